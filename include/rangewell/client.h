@@ -1,0 +1,66 @@
+// A connection to a Rangewell pool.
+//
+// A Client may be used from many threads at once, but not across a fork(). Every call ends by its timeout,
+// and once it has ended the library no longer touches the caller's buffers. The Async forms return at once
+// and call `done` exactly once, on a library thread: `done` must not block or destroy the Client, and the
+// buffers must stay valid until it runs. Destroying a Client ends the calls in flight as kUnavailable.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "rangewell/status.h"
+#include "rangewell/types.h"
+
+namespace rangewell {
+
+struct ClientOptions {
+  std::string name_space = "default";  // The same key in two namespaces names two objects.
+  int threads = 0;                     // Threads that move bytes. 0 picks a number to suit the machine.
+  Duration connect_timeout = std::chrono::seconds(5);
+};
+
+class Client {
+ public:
+  template <typename T>
+  using Done = std::function<void(T)>;
+
+  // `address` is a comma-separated list of meta servers (HOST:PORT), of which any one is enough.
+  static Result<std::unique_ptr<Client>> Connect(std::string_view address, const ClientOptions& options = {});
+  ~Client();
+
+  // Stores the concatenation of `data`. True means that every replica is complete. False means that the
+  // key already exists, and nothing was changed.
+  Result<bool> Put(std::string_view key, std::vector<ConstBuffer> data, PutOptions options = {});
+  void PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOptions options,
+                Done<Result<bool>> done);
+
+  // A read succeeds whole or fails whole. After a failure the buffers' contents are undefined.
+  Status Read(std::string_view key, std::vector<Range> ranges, Buffer into, ReadOptions options = {});
+  Status Read(std::vector<ObjectRead> objects, ReadOptions options = {});
+  void ReadAsync(std::vector<ObjectRead> objects, ReadOptions options, Done<Status> done);
+
+  // Several keys are looked up in one round trip, and each gets its own result.
+  Result<ObjectInfo> Stat(std::string_view key, StatOptions options = {});
+  std::vector<Result<ObjectInfo>> StatMany(std::vector<std::string> keys, StatOptions options = {});
+  void StatAsync(std::vector<std::string> keys, StatOptions options,
+                 Done<std::vector<Result<ObjectInfo>>> done);
+
+  // True if the object was there. Either way, no read that starts afterwards returns it. This can take a
+  // whole lease (11 s) if one of its holders is silent.
+  Result<bool> Remove(std::string_view key, Duration timeout = std::chrono::seconds(15));
+  void RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done);
+
+  Result<PoolStatus> Describe(Duration timeout = std::chrono::seconds(2));
+  Counters counters() const;
+
+ private:
+  struct Impl;
+  explicit Client(std::unique_ptr<Impl> impl);
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace rangewell

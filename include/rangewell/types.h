@@ -1,0 +1,133 @@
+// The values that calls take and return.
+#pragma once
+
+#include <chrono>
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace rangewell {
+
+using Duration = std::chrono::nanoseconds;
+using Buffer = std::span<std::byte>;
+using ConstBuffer = std::span<const std::byte>;
+
+// Names one successful put. A key that is removed and written again has a new version.
+struct Version {
+  uint64_t high = 0;
+  uint64_t low = 0;
+
+  auto operator<=>(const Version&) const = default;
+  std::string ToString() const;  // 32 hexadecimal digits
+  static std::optional<Version> Parse(std::string_view text);
+};
+
+// `count` runs of `length` bytes. The first starts at `offset`, and each next one `stride` further on.
+struct Range {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  uint64_t stride = 0;
+  uint64_t count = 1;
+};
+
+// What to read from one object. The bytes of `ranges`, in the order given, fill the buffers of `into`, in
+// the order given. Ranges may be unsorted, empty, repeated or overlapping; buffers may not overlap.
+struct ObjectRead {
+  std::string key;
+  std::vector<Range> ranges;
+  std::vector<Buffer> into;
+  std::optional<Version> version = {};  // If set, any other version is a miss.
+};
+
+struct ReadOptions {
+  Duration timeout = std::chrono::seconds(5);
+
+  // Use a cached placement even after its lease has run out, if no meta server can renew it. The read may
+  // then return a version that has been removed, so this suits keys that name their content.
+  bool accept_expired = false;
+
+  // Called, on a library thread, whenever more has arrived: the first `bytes` bytes that `object` (an index
+  // into the read's objects) puts into its buffers are verified and final.
+  std::function<void(size_t object, uint64_t bytes)> on_progress = {};
+};
+
+struct PutOptions {
+  Duration timeout = std::chrono::seconds(30);
+  uint32_t replicas = 0;        // 0 means the pool's default.
+  std::string attributes = {};  // Stored with the object and returned by Stat. At most 256 KiB.
+
+  // Called, on a library thread, with how many of the object's bytes have been sent to every replica.
+  std::function<void(uint64_t bytes)> on_progress = {};
+};
+
+struct StatOptions {
+  Duration timeout = std::chrono::seconds(5);
+  bool cached = false;          // Answer from an unexpired cached placement, if there is one.
+  bool accept_expired = false;  // As in ReadOptions.
+};
+
+struct ObjectInfo {
+  uint64_t size = 0;
+  Version version;
+  std::vector<std::string> holders;  // Addresses of the nodes that hold a replica.
+  std::string attributes;
+};
+
+// Totals since the client connected.
+struct Counters {
+  uint64_t reads = 0;
+  uint64_t puts = 0;
+  uint64_t lookups = 0;         // Keys looked up at a meta server, renewals included.
+  uint64_t renewals = 0;        // Those of the lookups that no call waited for.
+  uint64_t requests = 0;        // Read requests sent to nodes.
+  uint64_t bytes_received = 0;  // From nodes, in answer to read requests.
+  uint64_t bytes_sent = 0;      // To nodes, by puts.
+  uint64_t retries = 0;         // Read requests that followed a refused, broken or silent one.
+  uint64_t failed_checks = 0;   // Parts that did not match their checksum, and so were not delivered.
+  uint64_t misses = 0;
+  uint64_t busy = 0;
+  uint64_t timeouts = 0;
+};
+
+struct NodeStatus {
+  std::string address;
+  std::string domain;
+  bool up = false;
+  bool draining = false;
+  uint64_t memory = 0;
+  uint64_t used = 0;          // Pages in use, in bytes.
+  uint64_t object_bytes = 0;  // The sizes of its replicas.
+  uint64_t replicas = 0;
+  uint64_t relay_bytes = 0;
+  uint64_t evictions = 0;
+  uint64_t bytes_read = 0;
+  uint64_t bytes_written = 0;
+};
+
+struct MetaStatus {
+  std::string address;
+  bool up = false;
+  uint32_t shards = 0;  // Those it owns and is serving.
+  uint64_t objects = 0;
+  uint64_t under_replicated = 0;  // Objects that lost a replica to a failure and wait for a repair.
+  uint64_t repairs = 0;
+  uint64_t lookups = 0;
+};
+
+struct PoolStatus {
+  std::string pool_id;
+  uint32_t shards = 0;
+  uint32_t replicas = 0;  // The default for puts.
+  // Every shard is being served, and every meta server that answered sees the same nodes as up.
+  bool serving = false;
+  std::vector<MetaStatus> metas;
+  std::vector<NodeStatus> nodes;
+};
+
+}  // namespace rangewell

@@ -1,0 +1,4 @@
+rangewell_library(base absl::flat_hash_map absl::btree absl::inlined_vector spdlog::spdlog OpenSSL::Crypto
+                  ${ISAL_LIBRARY})
+target_include_directories(rangewell_base PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+                                                 $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)

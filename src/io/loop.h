@@ -1,0 +1,93 @@
+// The one seam between Rangewell's logic and the world: time, randomness and byte streams.
+// io/loop_threads.h has the real side, and the simulator in tests/ has the other.
+//
+// A Loop runs callbacks one at a time. Everything made from a Loop is used and destroyed only in that
+// Loop's callbacks (or while it is not running). No callback is ever run from inside the call that
+// registered it, and destroying a Timer, Stream or Listener, even from its own callback, cancels what is
+// registered on it.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "rangewell/status.h"
+
+namespace rangewell::io {
+
+using Callback = std::function<void()>;
+
+class Timer {
+ public:
+  virtual ~Timer() = default;
+  // Runs `callback` once, at `when` or later. Replaces whatever was set before.
+  virtual void Set(Time when, Callback callback) = 0;
+  virtual void Cancel() = 0;
+  virtual bool pending() const = 0;
+};
+
+// The outcome of a read or write. No bytes and not closed means "not now": wait and try again.
+struct Moved {
+  size_t bytes = 0;
+  bool closed = false;
+};
+
+// One end of a TCP connection. No call blocks. Destroying it closes the connection after what was written.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // At most kMaxBuffers buffers, which hold at least one byte.
+  static constexpr size_t kMaxBuffers = 1024;
+  virtual Moved Read(std::span<const iovec> into) = 0;
+  virtual Moved Write(std::span<const iovec> from) = 0;
+
+  // Runs `callback` once, as soon as a Read (or Write) is worth trying, which may be right away. Replaces
+  // a callback that has not run yet.
+  virtual void WhenReadable(Callback callback) = 0;
+  virtual void WhenWritable(Callback callback) = 0;
+
+  // Makes the destructor reset the connection, discarding whatever has not been delivered.
+  virtual void DiscardOnClose() = 0;
+
+  // Numeric addresses without a port. They are known once a byte has been moved.
+  virtual std::string local_host() const = 0;
+  virtual std::string peer_host() const = 0;
+
+  // Why the stream closed, for messages.
+  virtual std::string error() const = 0;
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  virtual std::string address() const = 0;  // HOST:PORT, with the real port if 0 was asked for.
+};
+
+class Loop {
+ public:
+  virtual ~Loop() = default;
+
+  // These two may be called from any thread. Callbacks posted by one thread run in order.
+  virtual Time Now() const = 0;
+  virtual void Post(Callback callback) = 0;
+
+  virtual uint64_t Random() = 0;
+  virtual std::unique_ptr<Timer> NewTimer() = 0;
+
+  // Returns at once. The stream moves nothing until it is connected, and closes if that fails.
+  virtual std::unique_ptr<Stream> Connect(const std::string& address) = 0;
+
+  // Deals connections out to `workers` in turn. `on_accept` runs on the worker, with that worker's index.
+  using AcceptCallback = std::function<void(size_t worker, std::unique_ptr<Stream>)>;
+  virtual Result<std::unique_ptr<Listener>> Listen(const std::string& address, std::vector<Loop*> workers,
+                                                   AcceptCallback on_accept) = 0;
+};
+
+}  // namespace rangewell::io

@@ -1,0 +1,37 @@
+// The real side of the seam: each Loop is a thread that runs Asio.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "io/loop.h"
+
+namespace rangewell::io {
+
+class AsioLoop;
+
+// Make this, build the server or client on loops(), Start, and at the end Stop before destroying them:
+//
+//   LoopThreads threads(4, "node");
+//   auto node = node::Node::Start(threads.loops(), config);
+//   threads.Start();
+//   ...
+//   threads.Stop();
+class LoopThreads {
+ public:
+  LoopThreads(int count, std::string name);
+  ~LoopThreads();
+
+  std::vector<Loop*> loops() const;
+  void Start();
+  void Stop();  // Waits for the threads. Callbacks that have not run by then never do.
+
+ private:
+  std::string name_;
+  std::vector<std::unique_ptr<AsioLoop>> loops_;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace rangewell::io

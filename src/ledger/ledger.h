@@ -1,0 +1,68 @@
+// The little that needs consensus, behind two calls: a guarded transaction and a range read.
+// Both are linearizable. Keys and values are arbitrary bytes, and values are never empty.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace rangewell::ledger {
+
+// As a guard: the key must have this value, or be absent. As a write: give it this value, or delete it.
+struct Cell {
+  std::string key;
+  std::optional<std::string> value;
+};
+
+// etcd refuses more guards or more writes than this in one transaction.
+inline constexpr size_t kMaxCells = 128;
+
+struct Transaction {
+  std::vector<Cell> guards;
+  std::vector<Cell> writes;  // No key twice.
+  // Ownership depends on it, so it must not queue behind transactions and scans that are not urgent.
+  bool urgent = false;
+};
+
+enum class Outcome {
+  kCommitted,
+  kRefused,  // A guard did not hold, and nothing was written.
+  kUnknown,  // No answer. It may have landed, or may land at any later time, but at most once.
+};
+
+struct Commit {
+  Outcome outcome = Outcome::kUnknown;
+  // Unless unknown: the ledger's revision after the transaction. It rises with every change, so a lower one
+  // than was seen before the call began means that the ledger was wiped or restored.
+  uint64_t revision = 0;
+};
+
+struct Scan {
+  std::string begin;  // The first key.
+  std::string end;    // The first key that is not wanted.
+  uint32_t limit = 1000;
+  bool urgent = false;
+};
+
+struct Page {
+  std::vector<Cell> cells;  // In key order.
+  bool more = false;        // The limit cut it short.
+  uint64_t revision = 0;
+};
+
+// A Ledger belongs to one io::Loop. It is called on that loop, and runs each `done` there exactly once, no
+// later than the timeout and never from inside the call. Destroying it cancels the callbacks not yet run.
+// Calls in flight at the same time may take effect in any order.
+class Ledger {
+ public:
+  virtual ~Ledger() = default;
+  virtual void Apply(Transaction transaction, Duration timeout, std::function<void(Commit)> done) = 0;
+  // Gives no page if the ledger did not answer.
+  virtual void Read(Scan scan, Duration timeout, std::function<void(std::optional<Page>)> done) = 0;
+};
+
+}  // namespace rangewell::ledger

@@ -1,0 +1,17 @@
+// Chooses a ledger from its address.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "io/loop.h"
+#include "ledger/ledger.h"
+#include "rangewell/status.h"
+
+namespace rangewell::ledger {
+
+// `address` is `sqlite:PATH`, which several processes on one machine may share, or
+// `etcd:HOST:PORT,HOST:PORT,...`. An etcd that does not answer yet is not an error.
+Result<std::unique_ptr<Ledger>> Open(io::Loop& loop, const std::string& address);
+
+}  // namespace rangewell::ledger

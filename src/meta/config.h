@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace rangewell::meta {
+
+struct Config {
+  std::string listen;     // HOST:PORT
+  std::string advertise;  // The address that others use. Empty means the one it listens on.
+  uint32_t replicas = 2;  // For puts that name no count.
+  uint32_t shards = 256;  // Used only if this server finds the ledger empty and founds the pool.
+};
+
+}  // namespace rangewell::meta

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace rangewell::node {
+
+struct Config {
+  std::string listen;              // HOST:PORT
+  std::string advertise;           // The address that others use. Empty means the one it listens on.
+  std::vector<std::string> metas;  // Any one that answers is enough to find the rest.
+  std::string domain;              // No two replicas share one. Empty means the advertised host.
+  uint64_t memory = 0;
+};
+
+}  // namespace rangewell::node
