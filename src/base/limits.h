@@ -1,0 +1,46 @@
+// The limits and times that more than one role must agree on. A limit that concerns one class is beside it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace rangewell {
+
+inline constexpr size_t kKiB = 1024;
+inline constexpr size_t kMiB = 1024 * kKiB;
+inline constexpr size_t kGiB = 1024 * kMiB;
+
+inline constexpr size_t kMaxKeyBytes = 1024;
+inline constexpr size_t kMaxNamespaceBytes = 128;
+inline constexpr size_t kMaxAttributeBytes = 256 * kKiB;
+inline constexpr uint64_t kMaxObjectBytes = 64 * kGiB;
+inline constexpr uint32_t kMaxReplicas = 16;
+inline constexpr uint32_t kMaxShards = 4096;
+inline constexpr size_t kMaxAddressBytes = 300;
+
+inline constexpr size_t kMaxRangesPerRead = size_t{1} << 22;
+inline constexpr size_t kMaxExtentsPerRequest = size_t{1} << 16;
+inline constexpr size_t kMaxKeysPerLookup = 256;
+inline constexpr size_t kMaxFrameBytes = 16 * kMiB;
+
+// No server holds anything for a call longer than this, whatever the call's deadline.
+inline constexpr Duration kMaxCallTime = 10min;
+
+// A placement may start reads for kLease from when the client asked for it. An owner waits kLeaseWait for
+// one to run out, which allows for clocks whose rates differ by up to a tenth.
+inline constexpr Duration kLease = 10s;
+inline constexpr Duration kLeaseWait = 11s;
+
+// A meta server beats in the ledger, and is confirmed for kConfirmedFor from sending a beat that landed.
+// Others take its shards after seeing no beat for kTakeoverWait, by when it is no longer confirmed.
+inline constexpr Duration kBeatInterval = 250ms;
+inline constexpr Duration kConfirmedFor = 1750ms;
+inline constexpr Duration kTakeoverWait = 2s;
+
+// A node and a meta server exchange a pulse this often, and give up on a stream that stays silent.
+inline constexpr Duration kPulseInterval = 1s;
+inline constexpr Duration kSilenceLimit = 3s;
+
+}  // namespace rangewell

@@ -1,0 +1,67 @@
+#include "base/manifest.h"
+
+#include <openssl/evp.h>
+
+#include "base/check.h"
+#include "base/crc.h"
+#include "base/limits.h"
+
+namespace rangewell {
+
+static_assert(std::endian::native == std::endian::little, "integers are sent as they lie in memory");
+
+Manifest::Ptr Manifest::Make(uint64_t size, std::span<const uint32_t> checksums, std::string_view attributes) {
+  RW_CHECK(checksums.size() == Parts(size).count());
+  std::string bytes(reinterpret_cast<const char*>(&size), sizeof size);
+  bytes.append(reinterpret_cast<const char*>(checksums.data()), checksums.size_bytes()).append(attributes);
+  return Ptr(new Manifest(std::move(bytes), size));
+}
+
+Manifest::Ptr Manifest::Parse(std::string bytes) {
+  uint64_t size = 0;
+  if (bytes.size() < sizeof size) return nullptr;
+  std::memcpy(&size, bytes.data(), sizeof size);
+  if (size > kMaxObjectBytes) return nullptr;
+  size_t fixed = OffsetOf(Parts(size).count());
+  if (bytes.size() < fixed || bytes.size() - fixed > kMaxAttributeBytes) return nullptr;
+  return Ptr(new Manifest(std::move(bytes), size));
+}
+
+std::string Manifest::Digest() const {
+  // Fetched once: OpenSSL otherwise looks the algorithm up, under a lock, on every call.
+  static const EVP_MD* const sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
+  RW_CHECK(EVP_Digest(bytes_.data(), bytes_.size(), digest.data(), nullptr, sha256, nullptr) == 1);
+  return {reinterpret_cast<const char*>(digest.data()), 16};
+}
+
+ManifestBuilder::ManifestBuilder(std::span<const ConstBuffer> data, uint64_t size, std::string attributes)
+    : data_(data), parts_(size), attributes_(std::move(attributes)), state_(crc::kStart) {}
+
+void ManifestBuilder::AdvanceTo(uint64_t offset) {
+  while (position_ < offset) {
+    uint64_t part_end = parts_.End(checksums_.size());
+    size_t length = std::min<uint64_t>(data_.front().size() - taken_, part_end - position_);
+    state_ = crc::Extend(state_, data_.front().subspan(taken_, length));
+    position_ += length;
+    taken_ += length;
+    if (taken_ == data_.front().size()) {
+      data_ = data_.subspan(1);
+      taken_ = 0;
+    }
+    if (position_ == part_end) {
+      checksums_.push_back(~state_);
+      state_ = crc::kStart;
+    }
+  }
+}
+
+const Manifest::Ptr& ManifestBuilder::Finish() {
+  if (!manifest_) {
+    AdvanceTo(parts_.object_size());
+    manifest_ = Manifest::Make(parts_.object_size(), checksums_, attributes_);
+  }
+  return manifest_;
+}
+
+}  // namespace rangewell

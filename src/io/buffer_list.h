@@ -1,0 +1,54 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <span>
+#include <vector>
+
+#include "io/loop.h"
+
+namespace rangewell::io {
+
+// The buffers of one gathered write or scattered read, which may take several calls to get through.
+class BufferList {
+ public:
+  // Joins the buffer to the last one if they touch.
+  void Add(const void* data, size_t length) {
+    if (length == 0) return;
+    bytes_ += length;
+    if (!buffers_.empty() && static_cast<char*>(buffers_.back().iov_base) + buffers_.back().iov_len == data) {
+      buffers_.back().iov_len += length;
+    } else {
+      buffers_.push_back({const_cast<void*>(data), length});
+    }
+  }
+
+  void Consume(size_t length) {
+    bytes_ -= length;
+    if (bytes_ == 0) {
+      buffers_.clear();
+      first_ = 0;
+      return;
+    }
+    while (length >= buffers_[first_].iov_len) length -= buffers_[first_++].iov_len;
+    buffers_[first_].iov_base = static_cast<char*>(buffers_[first_].iov_base) + length;
+    buffers_[first_].iov_len -= length;
+  }
+
+  // As many of the buffers as one call takes.
+  std::span<const iovec> next() const {
+    return std::span(buffers_).subspan(first_, std::min(count(), Stream::kMaxBuffers));
+  }
+
+  size_t count() const { return buffers_.size() - first_; }
+  size_t bytes() const { return bytes_; }
+  bool empty() const { return bytes_ == 0; }
+
+ private:
+  std::vector<iovec> buffers_;
+  size_t first_ = 0;
+  size_t bytes_ = 0;
+};
+
+}  // namespace rangewell::io
