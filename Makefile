@@ -1,0 +1,52 @@
+# The front door. Each target installs what it lacks, then drives CMake and pytest. `make help` lists them.
+
+JOBS ?= $(shell scripts/jobs.sh)
+# A pool under test is a dozen processes, so fewer tests run at once than compilers do.
+TEST_JOBS ?= $(shell echo $$(( $(JOBS) > 16 ? 8 : $(JOBS) > 4 ? $(JOBS) / 2 : 2 )))
+VENV_PYTHON := .venv/bin/python
+PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS)
+export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
+
+.PHONY: all demo test test-sanitizers test-asan test-tsan lint format clean help configure test-deps
+.NOTPARALLEL:
+
+all: configure ## Build build/bin/rangewell, build/bin/rangewell-bench, and .venv with the Python package
+	cmake --build build -j $(JOBS) --target src/cli/all python/all bench/all
+
+demo: configure ## Start a local pool, and read a prefix of an object beside the whole of it
+	cmake --build build -j $(JOBS) --target src/cli/all python/all
+	@$(VENV_PYTHON) examples/demo.py build/bin/rangewell
+
+test: test-deps configure ## Run the C++ tests, then the tests on pools of real processes
+	cmake --build build -j $(JOBS)
+	ctest --preset release -j $(TEST_JOBS)
+	$(PYTEST)
+
+test-sanitizers: test-asan test-tsan ## Run the unit and cluster tests under ASan with UBSan, then TSan
+
+test-asan test-tsan: test-%: test-deps
+	cmake --preset $* --log-level=WARNING
+	cmake --build build-$* -j $(JOBS)
+	scripts/sanitized.sh $* ctest --preset $* -j $(TEST_JOBS)
+	scripts/sanitized.sh $* $(PYTEST) tests/cluster
+
+lint: test-deps ## Check the layout of all code, and the style and types of the Python
+	scripts/style.sh check
+
+format: test-deps ## Lay out all code
+	scripts/style.sh fix
+
+clean: ## Delete the builds and .venv
+	rm -rf build build-debug build-asan build-tsan .venv
+
+help:
+	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 18
+
+# .venv imports the package from the build folder, so the client is compiled once for C++ and Python.
+configure:
+	@scripts/install-deps.sh build
+	@cmake --preset release --log-level=WARNING >/dev/null
+	@echo "$(CURDIR)/build/python" > "$$($(VENV_PYTHON) -c 'import site; print(site.getsitepackages()[0])')/rangewell.pth"
+
+test-deps:
+	@scripts/install-deps.sh build test

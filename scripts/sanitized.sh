@@ -1,0 +1,35 @@
+#!/usr/bin/env bash
+# sanitized.sh asan|tsan COMMAND...: runs COMMAND against build-asan or build-tsan, and fails if any
+# process made a report. Servers run in the background, where an exit code would go unseen.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+sanitizer=$1
+shift
+
+export RANGEWELL_BUILD=$PWD/build-$sanitizer
+export PYTHONPATH=$RANGEWELL_BUILD/python
+reports=$RANGEWELL_BUILD/sanitizer-reports
+rm -rf "$reports"
+mkdir -p "$reports"
+export ASAN_OPTIONS="log_path='$reports/asan':allocator_may_return_null=1"
+export UBSAN_OPTIONS="log_path='$reports/ubsan':print_stacktrace=1"
+export TSAN_OPTIONS="log_path='$reports/tsan':allocator_may_return_null=1:die_after_fork=0"
+
+launcher=()
+# GCC 12's runtimes cannot cope with the widest address randomisation of newer kernels.
+if setarch -R true 2>/dev/null; then launcher=(setarch -R); fi
+if [[ $1 == *python ]]; then
+  # The interpreter is not instrumented, so the runtime is loaded ahead of it. It never frees some of its
+  # own memory, hence no leak check. tests/conftest.py keeps both settings from the servers.
+  runtime="$(c++ -print-file-name="lib$sanitizer.so") $(c++ -print-file-name=libstdc++.so)"
+  launcher+=(env "LD_PRELOAD=$runtime" LSAN_OPTIONS=detect_leaks=0)
+fi
+
+status=0
+"${launcher[@]}" "$@" || status=$?
+if [ -n "$(ls -A "$reports")" ]; then
+  head -n 80 "$reports"/*
+  echo "The sanitizer made reports. They are in $reports" >&2
+  exit 1
+fi
+exit $status

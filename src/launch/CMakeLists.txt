@@ -1,0 +1,1 @@
+rangewell_library(launch rangewell_base)

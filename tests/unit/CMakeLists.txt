@@ -1,0 +1,7 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(unit_tests ${sources})
+foreach(library base io wire client ledger node meta launch)
+  target_link_libraries(unit_tests PRIVATE $<TARGET_NAME_IF_EXISTS:rangewell_${library}>)
+endforeach()
+target_link_libraries(unit_tests PRIVATE GTest::gmock GTest::gtest_main)
+gtest_discover_tests(unit_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
