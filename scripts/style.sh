@@ -15,4 +15,5 @@ else
   sources | xargs -0 -P "$(nproc)" -n 16 "$clang_format" --dry-run --Werror
   .venv/bin/ruff format --check
   .venv/bin/ruff check
+  .venv/bin/mypy --cache-dir build/mypy-cache
 fi

@@ -1,0 +1,31 @@
+"""A client for Rangewell, a shared memory pool with verified ranged reads.
+
+Start with `connect`, or with `connect_async` under asyncio.
+"""
+
+from rangewell._async_pool import AsyncPool, connect_async
+from rangewell._errors import Busy, Corrupt, Denied, Error, Miss, Timeout, Unavailable
+from rangewell._pool import Pool, connect
+from rangewell._types import Buffers, Key, ObjectInfo, ObjectRead, Pieces, Ranges, Strided, strided
+
+__all__ = [
+    "AsyncPool",
+    "Buffers",
+    "Busy",
+    "Corrupt",
+    "Denied",
+    "Error",
+    "Key",
+    "Miss",
+    "ObjectInfo",
+    "ObjectRead",
+    "Pieces",
+    "Pool",
+    "Ranges",
+    "Strided",
+    "Timeout",
+    "Unavailable",
+    "connect",
+    "connect_async",
+    "strided",
+]

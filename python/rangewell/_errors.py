@@ -1,0 +1,33 @@
+"""How a call can fail. Bad input raises ValueError instead, and changes nothing."""
+
+
+class Error(Exception):
+    """The base of every failure of a pool."""
+
+
+class Miss(Error):
+    """The pool does not hold the object, or not the version asked for. Recompute it."""
+
+
+class Busy(Error):
+    """Refused at once because of load. Nothing changed."""
+
+
+class Timeout(Error):
+    """The deadline passed. A put or a remove may still take effect."""
+
+
+class Unavailable(Error):
+    """A server that the call needs is away. A put or a remove may still take effect."""
+
+
+class Corrupt(Error):
+    """Every copy that could be reached failed its checksums."""
+
+
+class Denied(Error):
+    """The token does not allow the call."""
+
+
+for _error in (Error, *Error.__subclasses__()):
+    _error.__module__ = "rangewell"  # The name that tracebacks show.
