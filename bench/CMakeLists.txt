@@ -1,0 +1,22 @@
+if(NOT TARGET rangewell_client OR NOT TARGET rangewell)
+  return()
+endif()
+
+find_package(CLI11 REQUIRED)
+find_package(fmt REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+# As under src/: each folder is one library, and may include only those it links.
+function(bench_library name)
+  file(GLOB sources CONFIGURE_DEPENDS ${name}/*.cc)
+  add_library(bench_${name} STATIC ${sources})
+  target_include_directories(bench_${name} PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+  target_link_libraries(bench_${name} PUBLIC ${ARGN})
+endfunction()
+
+bench_library(common rangewell_client fmt::fmt nlohmann_json::nlohmann_json)
+bench_library(pool bench_common rangewell_launch)
+
+add_executable(rangewell-bench main.cc)
+target_link_libraries(rangewell-bench PRIVATE bench_pool CLI11::CLI11)
+add_dependencies(rangewell-bench rangewell)

@@ -1,0 +1,35 @@
+// The bytes of the objects that benchmarks store. Any stretch of an object follows from its seed alone, so
+// an answer is checked without keeping a copy, and without any of the library's code.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "rangewell/types.h"
+
+namespace rangewell::bench {
+
+// A number that no earlier run has used.
+uint64_t NewNonce();
+
+class Contents {
+ public:
+  // Different pairs give different bytes: any eight in a row all but surely tell two objects apart, or two
+  // places in one.
+  Contents(uint64_t nonce, uint64_t object);
+
+  void Fill(uint64_t offset, Buffer out) const;
+  bool Matches(uint64_t offset, ConstBuffer bytes) const;
+
+  // As above, for the bytes of `ranges` laid end to end. The buffer has TotalBytes(ranges) bytes.
+  void Fill(std::span<const Range> ranges, Buffer out) const;
+  bool Matches(std::span<const Range> ranges, ConstBuffer bytes) const;
+
+ private:
+  uint64_t start_;
+  uint64_t mask_;
+};
+
+uint64_t TotalBytes(std::span<const Range> ranges);
+
+}  // namespace rangewell::bench

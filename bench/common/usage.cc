@@ -1,0 +1,48 @@
+#include "common/usage.h"
+
+#include <unistd.h>
+
+#include <ctime>
+#include <fstream>
+#include <sstream>
+#include <string>
+
+namespace rangewell::bench {
+namespace {
+
+double Read(clockid_t clock) {
+  timespec time{};
+  return clock_gettime(clock, &time) == 0 ? time.tv_sec + time.tv_nsec * 1e-9 : 0;
+}
+
+}  // namespace
+
+double CpuSeconds(pid_t pid) {
+  clockid_t clock;
+  return clock_getcpuclockid(pid, &clock) == 0 ? Read(clock) : 0;
+}
+
+double ThreadCpuSeconds() { return Read(CLOCK_THREAD_CPUTIME_ID); }
+
+uint64_t ResidentBytes(pid_t pid) {
+  uint64_t size = 0, resident = 0;
+  std::ifstream("/proc/" + std::to_string(pid) + "/statm") >> size >> resident;
+  return resident * sysconf(_SC_PAGESIZE);
+}
+
+uint64_t WireBytes() {
+  constexpr int kSentBytesColumn = 9;
+  std::ifstream devices("/proc/thread-self/net/dev");
+  uint64_t total = 0;
+  for (std::string line; std::getline(devices, line);) {
+    const size_t colon = line.find(':');
+    if (colon == std::string::npos) continue;
+    std::istringstream columns(line.substr(colon + 1));
+    uint64_t value = 0;
+    for (int i = 0; i < kSentBytesColumn; ++i) columns >> value;
+    total += value;
+  }
+  return total;
+}
+
+}  // namespace rangewell::bench

@@ -1,0 +1,21 @@
+// What the kernel says a run has used: processor time, memory and bytes on the wire.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+
+namespace rangewell::bench {
+
+// User plus kernel time of all the threads of a process, or 0 if it is gone. Pid 0 is this process.
+double CpuSeconds(pid_t pid = 0);
+
+// The same for the calling thread. Work that is the benchmark's own is measured with this and subtracted.
+double ThreadCpuSeconds();
+
+uint64_t ResidentBytes(pid_t pid);
+
+// Bytes sent, headers included, on all devices of the calling thread's network namespace, loopback too.
+uint64_t WireBytes();
+
+}  // namespace rangewell::bench

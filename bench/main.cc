@@ -1,0 +1,73 @@
+// rangewell-bench: the command line, and the table of scenarios. docs/benchmarks.md describes them.
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <cstdio>
+
+#include "common/options.h"
+#include "common/report.h"
+#include "common/sandbox.h"
+
+namespace rangewell::bench {
+namespace {
+
+class Commands {
+ public:
+  explicit Commands(CLI::App& app) : app_(app) {}
+
+  // Returns the subcommand, so that a scenario can add options of its own.
+  CLI::App* Add(const std::string& name, const std::string& summary,
+                std::function<Report(const Options&)> run) {
+    CLI::App* command = app_.add_subcommand(name, summary);
+    command->add_flag("--json", options_.json, "Print one JSON object instead of progress and a table");
+    command->add_option("--scale", options_.scale, "Shrink the scenario, such as 0.25 for 8 cores")
+        ->check(CLI::PositiveNumber);
+    command->add_option("--seconds", options_.seconds, "Measure for this long instead")
+        ->check(CLI::PositiveNumber);
+    command->add_option("--seed", options_.seed, "Chooses sizes, keys and times (default 1)");
+    command->add_option("--against", options_.against, "Systems to compare with: floor,redis,mooncake")
+        ->delimiter(',');
+    command->callback([this, name, run] { chosen_ = name, run_ = run; });
+    return command;
+  }
+
+  int RunChosen() const {
+    try {
+      ShowProgress(!options_.json);
+      Report report = {{"scenario", chosen_}, {"scale", options_.scale}};
+      report.update(run_(options_));
+      Print(report, options_.json);
+      return report.value("passed", true) ? 0 : 1;
+    } catch (const std::invalid_argument& error) {
+      std::fprintf(stderr, "rangewell-bench: %s\n", error.what());
+      return 2;
+    } catch (const std::exception& error) {
+      std::fprintf(stderr, "rangewell-bench: %s\n", error.what());
+      return 3;
+    }
+  }
+
+ private:
+  CLI::App& app_;
+  Options options_;
+  std::string chosen_;
+  std::function<Report(const Options&)> run_;
+};
+
+int Main(int argc, char** argv) {
+  CLI::App app("Starts a Rangewell pool, loads it, checks every answer and reports.", "rangewell-bench");
+  app.require_subcommand(1);
+  Commands commands(app);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  std::signal(SIGPIPE, SIG_IGN);
+  return RunSandboxed([&] { return commands.RunChosen(); });
+}
+
+}  // namespace
+}  // namespace rangewell::bench
+
+int main(int argc, char** argv) { return rangewell::bench::Main(argc, argv); }

@@ -1,0 +1,225 @@
+#include "pool/pool.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "common/clock.h"
+#include "common/must.h"
+#include "common/sandbox.h"
+#include "common/usage.h"
+#include "launch/etcd.h"
+
+namespace rangewell::bench {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint16_t kServerPort = 7400;
+constexpr uint16_t kEtcdPeerPort = 7401;
+// Servers run in this group, which is how a cut tells their sockets from those of the clients beside them.
+constexpr gid_t kServerGroup = 7400;
+constexpr double kStartSeconds = 120;
+
+std::string RangewellProgram() {
+  const fs::path beside = launch::ThisProgram().parent_path() / "rangewell";
+  if (fs::exists(beside)) return beside;
+  if (const auto found = launch::FindProgram("rangewell")) return *found;
+  throw std::runtime_error("the rangewell program is neither beside this one nor in PATH; run `make`");
+}
+
+}  // namespace
+
+std::string ToString(Role role) {
+  return role == Role::kNode ? "node" : role == Role::kMeta ? "meta" : "etcd";
+}
+
+std::string ToString(Target target) { return fmt::format("{}:{}", ToString(target.role), target.index); }
+
+Pool::Pool(const PoolShape& shape) : shape_(shape) {
+  static int pools = 0;
+  folder_ = ScratchFolder() / fmt::format("pool-{}", pools++);
+  fs::create_directory(folder_);
+  if (shape.hosts) {
+    network_.emplace(shape.nodes + shape.metas + shape.etcds + 1, shape.link_mbit > 0 ? shape.nodes : 0,
+                     shape.link_mbit);
+  }
+  for (const auto& [role, count] :
+       {std::pair{Role::kNode, shape.nodes}, {Role::kMeta, shape.metas}, {Role::kEtcd, shape.etcds}}) {
+    for (uint32_t i = 0; i < count; ++i) {
+      servers_.push_back({.target = {role, i},
+                          .listen = Listen(servers_.size(), kServerPort),
+                          .log = folder_ / fmt::format("{}-{}.log", ToString(role), i)});
+      if (role == Role::kMeta) address_ += (i > 0 ? "," : "") + servers_.back().listen;
+    }
+  }
+
+  const std::string program = RangewellProgram();
+  const std::string ledger = PlanLedger();
+  for (Server& server : servers_) {
+    if (server.target.role == Role::kEtcd) continue;
+    server.argv = {program, ToString(server.target.role), "--listen", server.listen};
+    const auto add = [&](const launch::Argv& more) { std::ranges::copy(more, back_inserter(server.argv)); };
+    if (shape.hosts) add({"--insecure"});
+    if (server.target.role == Role::kMeta) {
+      add({"--ledger", ledger, "--replicas", std::to_string(shape.replicas)});
+    } else {
+      add({"--pool", address_, "--memory", std::to_string(shape.node_bytes)});
+      add({"--domain", ToString(server.target)});
+      if (shape.node_threads > 0) add({"--threads", std::to_string(shape.node_threads)});
+    }
+  }
+
+  for (uint32_t i = 0; i < shape.etcds; ++i) Start(servers_[IndexOf({Role::kEtcd, i})]);
+  {
+    const auto visit = VisitOwnHost();
+    auto init = Must(launch::Process::Start({program, "init", "--ledger", ledger}, {folder_ / "init.log"}));
+    while (init.Running()) SleepFor(0.01);
+  }
+  for (uint32_t i = 0; i < shape.metas; ++i) Start(servers_[IndexOf({Role::kMeta, i})]);
+  for (uint32_t i = 0; i < shape.nodes; ++i) Start(servers_[i]);
+}
+
+std::string Pool::Listen(size_t host, uint16_t port) {
+  return network_ ? fmt::format("{}:{}", Network::Address(host), port) : Must(ports_.Reserve());
+}
+
+std::string Pool::PlanLedger() {
+  if (shape_.etcds == 0) return "sqlite:" + (folder_ / "ledger.db").string();
+  const size_t first = IndexOf({Role::kEtcd, 0});
+  std::vector<launch::EtcdMember> members;
+  for (uint32_t i = 0; i < shape_.etcds; ++i) {
+    members.push_back({.name = fmt::format("etcd{}", i),
+                       .client = servers_[first + i].listen,
+                       .peer = Listen(first + i, kEtcdPeerPort),
+                       .data_dir = EtcdData(i)});
+  }
+  const std::vector<launch::Argv> commands = Must(launch::EtcdCommands(members));
+  for (uint32_t i = 0; i < shape_.etcds; ++i) servers_[first + i].argv = commands[i];
+  return launch::EtcdLedgerAddress(members);
+}
+
+void Pool::Start(Server& server) {
+  launch::Argv argv = server.argv;
+  if (network_) {
+    argv.insert(argv.begin(), {launch::FindProgram("setpriv").value_or("setpriv"), "--keep-groups",
+                               fmt::format("--regid={}", kServerGroup), "--pdeathsig=KILL"});
+  }
+  const auto visit = VisitHost(IndexOf(server.target));
+  server.process = Must(launch::Process::Start(argv, {.log = server.log}));
+}
+
+std::unique_ptr<Client> Pool::AwaitServing() {
+  const auto visit = VisitOwnHost();
+  std::unique_ptr<Client> client;
+  std::string state;
+  for (const double limit = Now() + kStartSeconds; Now() < limit; SleepFor(0.05)) {
+    if (!Crashes().empty()) throw std::runtime_error("the pool did not start: " + crashes_.front());
+    if (!client) {
+      auto connected = Client::Connect(address_, {.threads = 1});
+      state = connected.status().ToString();
+      if (!connected.ok()) continue;
+      client = std::move(*connected);
+    }
+    const Result<PoolStatus> status = client->Describe();
+    state = status.status().ToString();
+    if (!status.ok()) continue;
+    const size_t nodes = std::ranges::count(status->nodes, true, &NodeStatus::up);
+    const size_t metas = std::ranges::count_if(status->metas, [](auto& m) { return m.up && m.shards > 0; });
+    if (status->serving && nodes == shape_.nodes && metas == shape_.metas) return client;
+    state = fmt::format("{} nodes are up and {} meta servers own shards", nodes, metas);
+  }
+  throw std::runtime_error(fmt::format("the pool does not serve after {} s: {}\n{}", kStartSeconds, state,
+                                       launch::LogTail(servers_[shape_.nodes].log)));
+}
+
+size_t Pool::IndexOf(Target target) const {
+  if (target.role == Role::kNode) return target.index;
+  return shape_.nodes + (target.role == Role::kEtcd ? shape_.metas : 0) + target.index;
+}
+
+NetworkNamespace::Visit Pool::VisitHost(uint32_t node) const {
+  return NetworkNamespace::Visit(network_ ? &network_->host(node) : nullptr);
+}
+
+void Pool::CapLinks() {
+  if (network_) network_->CapLinks();
+}
+
+void Pool::Kill(Target target) {
+  Server& server = servers_[IndexOf(target)];
+  NoteIfCrashed(server);
+  if (!server.process) return;
+  server.earlier_cpu_seconds += bench::CpuSeconds(server.process->pid());
+  // Freeing a large arena takes a while, and the next fault may be due at the same moment.
+  server.process->Signal(SIGKILL);
+  server.dying = std::exchange(server.process, std::nullopt);
+}
+
+void Pool::Restart(Target target) {
+  Kill(target);
+  Server& server = servers_[IndexOf(target)];
+  server.dying.reset();
+  Start(server);
+}
+
+void Pool::Pause(Target target) {
+  if (auto& process = servers_[IndexOf(target)].process) process->Signal(SIGSTOP);
+}
+
+void Pool::Resume(Target target) {
+  if (auto& process = servers_[IndexOf(target)].process) process->Signal(SIGCONT);
+}
+
+void Pool::Cut(Target target) {
+  Server& server = servers_[IndexOf(target)];
+  if (std::exchange(server.cut, true)) return;
+  network_.value().Cut(IndexOf(target), kServerGroup, kServerPort);
+}
+
+void Pool::Heal(Target target) {
+  if (std::exchange(servers_[IndexOf(target)].cut, false)) network_->Heal(IndexOf(target));
+}
+
+double Pool::CpuSeconds(std::optional<Role> role) const {
+  double total = 0;
+  for (const Server& server : servers_) {
+    if (role && server.target.role != role) continue;
+    total += server.earlier_cpu_seconds + (server.process ? bench::CpuSeconds(server.process->pid()) : 0);
+  }
+  return total;
+}
+
+uint64_t Pool::WireBytes() const { return network_ ? network_->WireBytes() : bench::WireBytes(); }
+
+std::vector<uint64_t> Pool::ResidentBytes(Role role) const {
+  std::vector<uint64_t> sizes;
+  for (const Server& server : servers_) {
+    if (server.target.role != role || !server.process) continue;
+    sizes.push_back(bench::ResidentBytes(server.process->pid()));
+  }
+  return sizes;
+}
+
+void Pool::NoteIfCrashed(Server& server) {
+  if (!server.process || server.process->Running()) return;
+  server.process.reset();
+  crashes_.push_back(ToString(server.target) + " ended by itself:\n" + launch::LogTail(server.log));
+}
+
+std::vector<std::string> Pool::Crashes() {
+  for (Server& server : servers_) NoteIfCrashed(server);
+  return crashes_;
+}
+
+void Pool::CopyLogs(const fs::path& folder) const {
+  fs::create_directories(folder);
+  for (const Server& server : servers_) {
+    fs::copy_file(server.log, folder / server.log.filename(), fs::copy_options::overwrite_existing);
+  }
+}
+
+fs::path Pool::EtcdData(uint32_t member) const { return folder_ / fmt::format("etcd-{}", member); }
+
+}  // namespace rangewell::bench

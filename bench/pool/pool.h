@@ -1,0 +1,112 @@
+// A pool of real processes on this machine, which lasts as long as this object.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "launch/ports.h"
+#include "launch/process.h"
+#include "pool/network.h"
+#include "rangewell/client.h"
+
+namespace rangewell::bench {
+
+struct PoolShape {
+  uint32_t nodes = 4;
+  uint64_t node_bytes = 256 << 20;
+  uint32_t replicas = 2;
+  uint32_t metas = 2;
+  uint32_t etcds = 0;         // With none, the ledger is a SQLite file.
+  uint32_t node_threads = 0;  // 0 leaves the node's default.
+  bool hosts = false;         // A network namespace for each server. Otherwise all are on loopback.
+  double link_mbit = 0;       // Caps the links of the nodes' hosts; 0 is no cap. Needs `hosts`.
+};
+
+enum class Role : uint8_t { kNode, kMeta, kEtcd };
+
+// One server process.
+struct Target {
+  Role role = Role::kNode;
+  uint32_t index = 0;
+
+  auto operator<=>(const Target&) const = default;
+};
+
+std::string ToString(Role role);
+std::string ToString(Target target);  // "node:3"
+
+// Use it from one thread: the servers die when the thread that started them ends.
+class Pool {
+ public:
+  // Starts the processes and returns. It starts no lasting thread, so the caller may still fork.
+  explicit Pool(const PoolShape& shape);
+
+  // Returns a client, on an uncapped host of its own, once the pool serves with all its nodes.
+  std::unique_ptr<Client> AwaitServing();
+
+  const std::string& address() const { return address_; }
+  const std::string& AddressOf(Target target) const { return servers_[IndexOf(target)].listen; }
+
+  // Where the clients that share `node`'s host connect from.
+  NetworkNamespace::Visit VisitHost(uint32_t node) const;
+
+  // Links run at full speed until this is called, so that filling the pool is quick.
+  void CapLinks();
+
+  // Each does nothing if the server is already in that state, except that Restart first kills a live one.
+  void Kill(Target target);
+  void Restart(Target target);
+  void Pause(Target target);
+  void Resume(Target target);
+  void Cut(Target target);
+  void Heal(Target target);
+
+  // Copies an etcd member's data directory aside; restarts the member with that copy; and takes the member
+  // out of its cluster and brings it back as a new one with no data.
+  void BackUpEtcd(uint32_t member);
+  void RestoreEtcd(uint32_t member);
+  void ReplaceEtcd(uint32_t member);
+
+  // Totals since the start. Those who were killed count too.
+  double CpuSeconds(std::optional<Role> role = {}) const;
+  uint64_t WireBytes() const;
+  std::vector<uint64_t> ResidentBytes(Role role) const;  // Of each live server.
+
+  // Servers that ended though nobody killed them, each with the end of its log.
+  std::vector<std::string> Crashes();
+
+  void CopyLogs(const std::filesystem::path& folder) const;
+
+ private:
+  struct Server {
+    Target target;
+    std::string listen;
+    launch::Argv argv;
+    std::filesystem::path log;
+    std::optional<launch::Process> process;
+    std::optional<launch::Process> dying;
+    double earlier_cpu_seconds = 0;
+    bool cut = false;
+  };
+
+  size_t IndexOf(Target target) const;  // In servers_, and also the number of its host.
+  std::string Listen(size_t host, uint16_t port);
+  std::string PlanLedger();
+  void Start(Server& server);
+  void NoteIfCrashed(Server& server);
+  std::filesystem::path EtcdData(uint32_t member) const;
+  std::string Etcdctl(uint32_t without_member, launch::Argv arguments);
+  NetworkNamespace::Visit VisitOwnHost() const { return VisitHost(servers_.size()); }
+
+  PoolShape shape_;
+  std::filesystem::path folder_;
+  std::optional<Network> network_;
+  launch::PortReservations ports_;
+  std::vector<Server> servers_;  // Nodes, then meta servers, then etcd members.
+  std::string address_;
+  std::vector<std::string> crashes_;
+};
+
+}  // namespace rangewell::bench
