@@ -1,0 +1,98 @@
+#include "ledger/etcd.h"
+
+#include <absl/strings/numbers.h>
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+
+#include "ledger/etcd_cluster.h"
+#include "ledger/worker.h"
+
+namespace rangewell::ledger {
+namespace {
+
+namespace asio = boost::asio;
+
+std::optional<etcd::Address> ParseAddress(const std::string& text) {
+  const size_t colon = text.rfind(':');
+  if (colon == std::string::npos || colon == 0 || text.find('/') != std::string::npos) return std::nullopt;
+  etcd::Address address{text.substr(0, colon), text.substr(colon + 1)};
+  uint32_t port = 0;
+  if (!absl::SimpleAtoi(address.port, &port) || port == 0 || port > UINT16_MAX) return std::nullopt;
+  if (address.host.starts_with('[')) address.host = address.host.substr(1, address.host.size() - 2);
+  return address;
+}
+
+class Etcd final : public Backend {
+ public:
+  Etcd(const std::vector<etcd::Address>& members, Duration compaction_period)
+      : urgent_(members), bulk_(members) {
+    asio::co_spawn(bulk_.worker.context(), CompactEvery(compaction_period), asio::detached);
+  }
+
+  void Apply(Transaction transaction, Deadline deadline, std::function<void(Commit)> done) override {
+    Lane& lane = transaction.urgent ? urgent_ : bulk_;
+    lane.Call(etcd::TransactionRequest(transaction), deadline, [done](std::optional<etcd::Reply> reply) {
+      if (!reply) return done({});
+      done({reply->succeeded ? Outcome::kCommitted : Outcome::kRefused, reply->page.revision});
+    });
+  }
+
+  void Read(Scan scan, Deadline deadline, std::function<void(std::optional<Page>)> done) override {
+    Lane& lane = scan.urgent ? urgent_ : bulk_;
+    lane.Call(etcd::ScanRequest(scan), deadline, [done](std::optional<etcd::Reply> reply) {
+      done(reply ? std::optional(std::move(reply->page)) : std::nullopt);
+    });
+  }
+
+ private:
+  struct Lane {
+    explicit Lane(const std::vector<etcd::Address>& members) : cluster(worker.context(), members) {}
+    ~Lane() { worker.Stop(); }
+
+    void Call(etcd::Request request, Deadline deadline,
+              std::function<void(std::optional<etcd::Reply>)> done) {
+      asio::co_spawn(
+          worker.context(), cluster.Call(std::move(request), deadline),
+          [done](const std::exception_ptr&, std::optional<etcd::Reply> reply) { done(std::move(reply)); });
+    }
+
+    Worker worker;
+    etcd::Cluster cluster;
+  };
+
+  // etcd keeps every old value until it is told not to, and stops taking writes at 2 GB. Nothing here
+  // reads history, so any revision is safe to compact to.
+  asio::awaitable<void> CompactEvery(Duration period) {
+    for (uint64_t compacted = 0;;) {
+      const uint64_t revision = bulk_.cluster.revision();
+      co_await etcd::Sleep(period);
+      const Deadline deadline = std::chrono::steady_clock::now() + period;
+      if (revision != compacted) co_await bulk_.cluster.Call(etcd::CompactionRequest(revision), deadline);
+      compacted = revision;
+      // An idle pool makes only urgent calls, which this lane does not see.
+      co_await bulk_.cluster.Call(etcd::ProbeRequest(), deadline);
+    }
+  }
+
+  Lane urgent_;
+  Lane bulk_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Backend>> OpenEtcd(const EtcdOptions& options) {
+  std::vector<etcd::Address> members;
+  for (const std::string& member : options.members) {
+    const auto address = ParseAddress(member);
+    if (!address) {
+      return Status(Code::kInvalid,
+                    "'" + member + "' is not an etcd member; write HOST:PORT, without http://");
+    }
+    members.push_back(*address);
+  }
+  if (members.empty()) return Status(Code::kInvalid, "an etcd ledger needs at least one HOST:PORT");
+  return std::unique_ptr<Backend>(std::make_unique<Etcd>(members, options.compaction_period));
+}
+
+}  // namespace rangewell::ledger

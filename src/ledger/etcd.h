@@ -1,0 +1,21 @@
+// The ledger as an etcd cluster (3.4 or later), reached through its JSON gateway.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "ledger/backend.h"
+#include "rangewell/status.h"
+
+namespace rangewell::ledger {
+
+struct EtcdOptions {
+  std::vector<std::string> members;  // HOST:PORT of each member's client URL.
+  // History older than one to two periods is discarded, for every user of the cluster.
+  Duration compaction_period = 30s;
+};
+
+Result<std::unique_ptr<Backend>> OpenEtcd(const EtcdOptions& options);
+
+}  // namespace rangewell::ledger

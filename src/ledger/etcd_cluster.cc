@@ -1,0 +1,88 @@
+#include "ledger/etcd_cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+namespace rangewell::ledger::etcd {
+namespace {
+
+namespace asio = boost::asio;
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kSlowCall = 100ms;
+constexpr Duration kProbeTimeout = 500ms;
+// How far the current member may lag behind another before it is left. Leaving costs the outcomes of its
+// transactions in flight, so losing a race is not enough.
+constexpr Duration kGrace = 100ms;
+constexpr Duration kRetryPause = 25ms;
+
+}  // namespace
+
+asio::awaitable<void> Sleep(Duration duration) {
+  asio::steady_timer timer(co_await asio::this_coro::executor, duration);
+  co_await timer.async_wait(asio::use_awaitable);
+}
+
+Cluster::Cluster(asio::io_context& context, const std::vector<Address>& addresses) : context_(context) {
+  for (const Address& address : addresses) candidates_.push_back({Member(address)});
+  current_ = &candidates_.front();
+}
+
+asio::awaitable<std::optional<Reply>> Cluster::Call(Request request, Deadline deadline) {
+  const auto under_way = std::make_shared<bool>();
+  asio::co_spawn(context_, ProbeWhileSlow(under_way), asio::detached);
+  while (Clock::now() < deadline) {
+    Member& member = current_->member;
+    Exchange exchange = co_await member.Call(request, deadline);
+    if (exchange.reply) {
+      if (std::exchange(failing_, false)) spdlog::info("etcd answers again, at {}", member.name());
+      term_ = exchange.reply->term;
+      revision_ = exchange.reply->page.revision;
+      co_return std::move(exchange.reply);
+    }
+    // Every meta server compacts, so all but one are told that it has been done.
+    if (exchange.error.find("has been compacted") != std::string::npos) break;
+    if (!std::exchange(failing_, true)) spdlog::warn("etcd at {}: {}", member.name(), exchange.error);
+    ProbeAll();
+    if (exchange.sent && !request.repeatable) break;
+    if (&member == &current_->member) co_await Sleep(kRetryPause);
+  }
+  co_return std::nullopt;
+}
+
+asio::awaitable<void> Cluster::ProbeWhileSlow(std::weak_ptr<void> call) {
+  while (true) {
+    co_await Sleep(kSlowCall);
+    if (call.expired()) break;
+    ProbeAll();
+  }
+}
+
+void Cluster::ProbeAll() {
+  for (Candidate& candidate : candidates_) {
+    if (!std::exchange(candidate.probing, true)) asio::co_spawn(context_, Probe(candidate), asio::detached);
+  }
+}
+
+asio::awaitable<void> Cluster::Probe(Candidate& candidate) {
+  const Request probe = ProbeRequest();
+  const Deadline sent = Clock::now();
+  const Exchange exchange = co_await candidate.member.Call(probe, sent + kProbeTimeout);
+  if (exchange.reply) candidate.answered_probe_of = sent;
+  co_await Sleep(exchange.reply ? kGrace : kRetryPause);
+  candidate.probing = false;
+  if (!exchange.reply) co_return;
+
+  // Probes go out in rounds, so one sent shortly before this one is as good as this one.
+  const bool current_is_silent = current_->answered_probe_of + 2 * kGrace < sent;
+  const bool new_leader = term_ != 0 && exchange.reply->term > term_;
+  if (current_is_silent || new_leader) current_->member.HangUp();
+  if (current_is_silent) current_ = &candidate;
+  term_ = exchange.reply->term;
+}
+
+}  // namespace rangewell::ledger::etcd

@@ -1,0 +1,93 @@
+#include "ledger/etcd_json.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+// The gateway ignores fields that it does not know, so a misspelt name here makes a transaction
+// unconditional. The tests run every form against a real etcd.
+namespace rangewell::ledger::etcd {
+namespace {
+
+using nlohmann::json;
+
+// etcd has no empty key, and none of ours is this one.
+const std::string kLowestKey(1, '\0');
+
+std::string Encode(const std::string& bytes) { return absl::Base64Escape(bytes); }
+
+std::string Decode(const json& field) {
+  std::string bytes;
+  if (!absl::Base64Unescape(field.get<std::string>(), &bytes)) throw std::invalid_argument("not base64");
+  return bytes;
+}
+
+// 64-bit integers travel as strings.
+uint64_t Number(const json& field) {
+  uint64_t number = 0;
+  if (!absl::SimpleAtoi(field.get<std::string>(), &number)) throw std::invalid_argument("not a number");
+  return number;
+}
+
+json Comparison(const Cell& guard) {
+  if (!guard.value)
+    return {{"key", Encode(guard.key)}, {"result", "EQUAL"}, {"target", "VERSION"}, {"version", "0"}};
+  return {
+      {"key", Encode(guard.key)}, {"result", "EQUAL"}, {"target", "VALUE"}, {"value", Encode(*guard.value)}};
+}
+
+json Operation(const Cell& write) {
+  if (!write.value) return {{"request_delete_range", {{"key", Encode(write.key)}}}};
+  return {{"request_put", {{"key", Encode(write.key)}, {"value", Encode(*write.value)}}}};
+}
+
+json ReadOfNothing() { return {{"key", Encode(kLowestKey)}, {"count_only", true}}; }
+
+}  // namespace
+
+Request TransactionRequest(const Transaction& transaction) {
+  json compare = json::array();
+  json success = json::array();
+  for (const Cell& guard : transaction.guards) compare.push_back(Comparison(guard));
+  for (const Cell& write : transaction.writes) success.push_back(Operation(write));
+  // A member answers a transaction without operations from its own copy, however stale that is.
+  if (success.empty()) success.push_back({{"request_range", ReadOfNothing()}});
+  return {"/v3/kv/txn", json{{"compare", std::move(compare)}, {"success", std::move(success)}}.dump()};
+}
+
+Request ScanRequest(const Scan& scan) {
+  const std::string& begin = std::max(scan.begin, kLowestKey);
+  // etcd gives an empty or zero `range_end` other meanings.
+  if (scan.end <= begin) return ProbeRequest();
+  const json range = {{"key", Encode(begin)}, {"range_end", Encode(scan.end)}, {"limit", scan.limit}};
+  return {"/v3/kv/range", range.dump(), true};
+}
+
+Request CompactionRequest(uint64_t revision) {
+  return {"/v3/kv/compaction", json{{"revision", std::to_string(revision)}}.dump()};
+}
+
+Request ProbeRequest() { return {"/v3/kv/range", ReadOfNothing().dump(), true}; }
+
+std::optional<Reply> ParseReply(std::string_view body) {
+  try {
+    const json answer = json::parse(body);
+    const json& header = answer.at("header");
+    // Fields that are false or empty are left out.
+    Reply reply{.term = Number(header.at("raft_term")),
+                .succeeded = answer.value("succeeded", false),
+                .page = {.more = answer.value("more", false), .revision = Number(header.at("revision"))}};
+    if (const auto cells = answer.find("kvs"); cells != answer.end()) {
+      for (const json& cell : *cells) {
+        reply.page.cells.push_back({Decode(cell.at("key")), Decode(cell.value("value", json("")))});
+      }
+    }
+    return reply;
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace rangewell::ledger::etcd

@@ -1,0 +1,34 @@
+// The ledger's calls in the words of etcd's JSON gateway.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "ledger/ledger.h"
+
+namespace rangewell::ledger::etcd {
+
+struct Request {
+  std::string path;
+  std::string body;
+  bool repeatable = false;  // It does no harm to send it twice.
+};
+
+Request TransactionRequest(const Transaction& transaction);
+Request ScanRequest(const Scan& scan);
+Request CompactionRequest(uint64_t revision);
+Request ProbeRequest();  // Only a member that is in touch with a quorum answers it.
+
+// The answer to any of these. The fields that a request does not have stay as they are here.
+struct Reply {
+  uint64_t term = 0;  // Rises with every election.
+  bool succeeded = false;
+  Page page;
+};
+
+// Gives nothing unless `body` is a well-formed answer.
+std::optional<Reply> ParseReply(std::string_view body);
+
+}  // namespace rangewell::ledger::etcd

@@ -1,0 +1,82 @@
+#include "ledger/etcd_member.h"
+
+#include <poll.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+
+namespace rangewell::ledger::etcd {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+
+constexpr size_t kMaxIdleConnections = 16;
+constexpr size_t kMaxReplyBytes = 256 << 20;
+
+// An idle connection has something to read only if the member closed it. Finding that out by sending a
+// transaction would leave the outcome unknown.
+bool Closed(tcp::socket& socket) {
+  pollfd descriptor{.fd = socket.native_handle(), .events = POLLIN};
+  return !socket.is_open() || poll(&descriptor, 1, 0) != 0;
+}
+
+}  // namespace
+
+asio::awaitable<Exchange> Member::Call(const Request& request, Deadline deadline) {
+  const auto executor = co_await asio::this_coro::executor;
+  idle_.remove_if([](Connection& connection) { return Closed(connection.socket()); });
+  if (idle_.empty()) idle_.emplace_back(executor);
+  const auto connection = idle_.begin();
+  busy_.splice(busy_.end(), idle_, connection);
+
+  http::request<http::string_body> message(http::verb::post, request.path, 11, request.body);
+  message.set(http::field::host, name());
+  message.set("Grpc-Metadata-hasleader", "true");  // A member without a leader refuses, instead of waiting.
+  message.prepare_payload();
+
+  Exchange exchange;
+  bool reusable = false;
+  try {
+    connection->expires_at(deadline);
+    if (!connection->socket().is_open()) co_await Connect(*connection);
+    exchange.sent = true;
+    co_await http::async_write(*connection, message, asio::use_awaitable);
+
+    boost::beast::flat_buffer buffer;
+    buffer.reserve(64 << 10);  // Beast reads only as much at a time as there is room for.
+    http::response_parser<http::string_body> parser;
+    parser.body_limit(kMaxReplyBytes);
+    co_await http::async_read(*connection, buffer, parser, asio::use_awaitable);
+    const auto& response = parser.get();
+    if (response.result() == http::status::ok) exchange.reply = ParseReply(response.body());
+    if (!exchange.reply) exchange.error = response.body().substr(0, 200);
+    reusable = response.keep_alive();
+  } catch (const boost::system::system_error& error) {
+    exchange.error = error.code().message();
+  }
+
+  if (reusable && idle_.size() < kMaxIdleConnections) {
+    idle_.splice(idle_.begin(), busy_, connection);
+  } else {
+    busy_.erase(connection);
+  }
+  co_return exchange;
+}
+
+asio::awaitable<void> Member::Connect(Connection& connection) {
+  tcp::resolver resolver(connection.get_executor());
+  const auto endpoints = co_await resolver.async_resolve(address_.host, address_.port, asio::use_awaitable);
+  co_await connection.async_connect(endpoints, asio::use_awaitable);
+  connection.socket().set_option(tcp::no_delay(true));
+}
+
+void Member::HangUp() {
+  idle_.clear();
+  for (Connection& connection : busy_) connection.close();
+}
+
+}  // namespace rangewell::ledger::etcd

@@ -1,0 +1,48 @@
+// HTTP to one etcd member, over connections that are kept alive. Used on one thread.
+#pragma once
+
+#include <boost/asio/awaitable.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <list>
+#include <optional>
+#include <string>
+
+#include "ledger/backend.h"
+#include "ledger/etcd_json.h"
+
+namespace rangewell::ledger::etcd {
+
+struct Address {
+  std::string host;
+  std::string port;
+};
+
+struct Exchange {
+  std::optional<Reply> reply;
+  bool sent = false;  // The member may have received the request.
+  std::string error;  // Why there is no reply.
+};
+
+class Member {
+ public:
+  explicit Member(Address address) : address_(std::move(address)) {}
+
+  // Calls made at the same time get a connection each.
+  boost::asio::awaitable<Exchange> Call(const Request& request, Deadline deadline);
+
+  // Ends the calls under way, without a reply.
+  void HangUp();
+
+  std::string name() const { return address_.host + ":" + address_.port; }
+
+ private:
+  using Connection = boost::beast::tcp_stream;
+
+  boost::asio::awaitable<void> Connect(Connection& connection);
+
+  Address address_;
+  std::list<Connection> idle_;
+  std::list<Connection> busy_;
+};
+
+}  // namespace rangewell::ledger::etcd

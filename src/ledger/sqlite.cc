@@ -1,0 +1,251 @@
+#include "ledger/sqlite.h"
+
+#include <spdlog/spdlog.h>
+#include <sqlite3.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <boost/asio/post.hpp>
+#include <stdexcept>
+#include <utility>
+
+#include "ledger/worker.h"
+
+namespace rangewell::ledger {
+namespace {
+
+constexpr Duration kOpenTimeout = 10s;
+
+// SQLite has one write lock and no queue for it, so whoever asks most often gets it first.
+constexpr Duration kUrgentLockPoll = 100us;
+constexpr Duration kBulkLockPoll = 1ms;
+
+struct Failure : std::runtime_error {
+  explicit Failure(sqlite3* db)
+      : std::runtime_error(sqlite3_errmsg(db)), locked(sqlite3_errcode(db) == SQLITE_BUSY) {}
+  bool locked;
+};
+
+class Statement {
+ public:
+  Statement(sqlite3* db, const char* sql) : db_(db) {
+    if (sqlite3_prepare_v2(db, sql, -1, &statement_, nullptr) != SQLITE_OK) throw Failure(db);
+  }
+  Statement(const Statement&) = delete;
+  ~Statement() { sqlite3_finalize(statement_); }
+
+  // Rewinds, and gives the parameters these values, which must outlive the calls of Next().
+  template <typename... Blobs>
+  Statement& With(const Blobs&... blobs) {
+    sqlite3_reset(statement_);
+    int index = 0;
+    (sqlite3_bind_blob64(statement_, ++index, blobs.data(), blobs.size(), SQLITE_STATIC), ...);
+    return *this;
+  }
+
+  bool Next() {
+    const int code = sqlite3_step(statement_);
+    if (code != SQLITE_ROW && code != SQLITE_DONE) throw Failure(db_);
+    return code == SQLITE_ROW;
+  }
+
+  std::string Blob(int column) {
+    const char* bytes = static_cast<const char*>(sqlite3_column_blob(statement_, column));
+    return {bytes, bytes + sqlite3_column_bytes(statement_, column)};
+  }
+  uint64_t Number(int column) { return sqlite3_column_int64(statement_, column); }
+
+ private:
+  sqlite3* db_;
+  sqlite3_stmt* statement_ = nullptr;
+};
+
+// Used by one thread at a time.
+class Connection {
+ public:
+  Connection(Duration lock_poll, const std::atomic<bool>& stopping)
+      : lock_poll_(lock_poll), stopping_(stopping) {}
+
+  Status Open(const std::string& path) {
+    sqlite3* db = nullptr;
+    const int code = sqlite3_open(path.c_str(), &db);
+    db_.reset(db);
+    try {
+      if (code != SQLITE_OK) throw Failure(db);
+      RetryWhileLocked(std::chrono::steady_clock::now() + kOpenTimeout, [&] {
+        Execute(
+            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; BEGIN IMMEDIATE;"
+            "CREATE TABLE IF NOT EXISTS cells (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;"
+            "CREATE TABLE IF NOT EXISTS revision AS SELECT 1 AS number; COMMIT");
+      });
+    } catch (const Failure& failure) {
+      return {Code::kInvalid, "cannot use '" + path + "' as a ledger (" + failure.what() +
+                                  "); name a file in a folder that exists and can be written"};
+    }
+    path_ = sqlite3_db_filename(db, "main");
+    files_ = IdentifyFiles();
+    return {};
+  }
+
+  Commit Apply(const Transaction& transaction, Deadline deadline) {
+    Commit commit;
+    return Run(deadline, [&] { commit = Transact(transaction); }) ? commit : Commit{};
+  }
+
+  std::optional<Page> Read(const Scan& scan, Deadline deadline) {
+    Page page;
+    if (!Run(deadline, [&] { page = Select(scan); })) return std::nullopt;
+    return page;
+  }
+
+ private:
+  using FileIds = std::array<std::pair<dev_t, ino_t>, 3>;
+
+  Commit Transact(const Transaction& transaction) {
+    Execute("BEGIN IMMEDIATE");
+    const bool allowed = Hold(transaction.guards);
+    if (allowed && Write(transaction.writes)) Execute("UPDATE revision SET number = number + 1");
+    const Commit commit{allowed ? Outcome::kCommitted : Outcome::kRefused, Revision()};
+    Execute("COMMIT");
+    return commit;
+  }
+
+  bool Hold(const std::vector<Cell>& guards) {
+    Statement get(db_.get(), "SELECT value FROM cells WHERE key = ?");
+    return std::ranges::all_of(guards, [&](const Cell& guard) {
+      return get.With(guard.key).Next() ? guard.value == get.Blob(0) : !guard.value;
+    });
+  }
+
+  // Says whether anything was written or deleted.
+  bool Write(const std::vector<Cell>& writes) {
+    Statement set(db_.get(), "INSERT OR REPLACE INTO cells VALUES (?, ?)");
+    Statement erase(db_.get(), "DELETE FROM cells WHERE key = ?");
+    const auto before = sqlite3_total_changes64(db_.get());
+    for (const Cell& cell : writes)
+      (cell.value ? set.With(cell.key, *cell.value) : erase.With(cell.key)).Next();
+    return sqlite3_total_changes64(db_.get()) != before;
+  }
+
+  Page Select(const Scan& scan) {
+    Execute("BEGIN");
+    Page page{.revision = Revision()};
+    {
+      Statement rows(db_.get(), "SELECT key, value FROM cells WHERE key >= ? AND key < ? ORDER BY key");
+      rows.With(scan.begin, scan.end);
+      while ((page.more = rows.Next()) && page.cells.size() < scan.limit) {
+        page.cells.push_back({rows.Blob(0), rows.Blob(1)});
+      }
+    }
+    Execute("COMMIT");
+    return page;
+  }
+
+  uint64_t Revision() {
+    Statement revision(db_.get(), "SELECT number FROM revision");
+    revision.Next();
+    return revision.Number(0);
+  }
+
+  // The files are checked again afterwards: an answer counts only if it came from the ledger that every
+  // other process sees.
+  bool Run(Deadline deadline, const std::function<void()>& work) {
+    if (std::chrono::steady_clock::now() >= deadline || !FilesInPlace()) return false;
+    try {
+      RetryWhileLocked(deadline, work);
+    } catch (const Failure& failure) {
+      if (!std::exchange(failing_, true)) spdlog::warn("ledger {}: {}", path_, failure.what());
+      return false;
+    }
+    failing_ = false;
+    return FilesInPlace();
+  }
+
+  void RetryWhileLocked(Deadline deadline, const std::function<void()>& work) {
+    while (true) {
+      try {
+        return work();
+      } catch (const Failure& failure) {
+        sqlite3_exec(db_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
+        if (!failure.locked || stopping_ || std::chrono::steady_clock::now() >= deadline) throw;
+      }
+      std::this_thread::sleep_for(lock_poll_);
+    }
+  }
+
+  void Execute(const char* sql) {
+    if (sqlite3_exec(db_.get(), sql, nullptr, nullptr, nullptr) != SQLITE_OK) throw Failure(db_.get());
+  }
+
+  FileIds IdentifyFiles() const {
+    auto identify = [&](const char* suffix) {
+      struct stat file {};
+      stat((path_ + suffix).c_str(), &file);
+      return std::pair(file.st_dev, file.st_ino);
+    };
+    return {identify(""), identify("-wal"), identify("-shm")};
+  }
+
+  bool FilesInPlace() {
+    if (db_ && IdentifyFiles() != files_) {
+      spdlog::error("ledger {} was deleted or replaced while in use; restart this server", path_);
+      // Closing would otherwise delete, by name, the log of whichever ledger is there now.
+      sqlite3_db_config(db_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+      db_.reset();
+    }
+    return db_ != nullptr;
+  }
+
+  const Duration lock_poll_;
+  const std::atomic<bool>& stopping_;
+  std::unique_ptr<sqlite3, decltype(&sqlite3_close)> db_{nullptr, &sqlite3_close};
+  std::string path_;
+  FileIds files_{};
+  bool failing_ = false;
+};
+
+class Sqlite final : public Backend {
+ public:
+  ~Sqlite() override { stopping_ = true; }
+
+  Status Open(const std::string& path) {
+    Status status = urgent_.connection.Open(path);
+    return status.ok() ? bulk_.connection.Open(path) : status;
+  }
+
+  void Apply(Transaction transaction, Deadline deadline, std::function<void(Commit)> done) override {
+    Lane& lane = transaction.urgent ? urgent_ : bulk_;
+    boost::asio::post(lane.worker.context(), [&lane, transaction = std::move(transaction), deadline, done] {
+      done(lane.connection.Apply(transaction, deadline));
+    });
+  }
+
+  void Read(Scan scan, Deadline deadline, std::function<void(std::optional<Page>)> done) override {
+    Lane& lane = scan.urgent ? urgent_ : bulk_;
+    boost::asio::post(lane.worker.context(), [&lane, scan = std::move(scan), deadline, done] {
+      done(lane.connection.Read(scan, deadline));
+    });
+  }
+
+ private:
+  struct Lane {
+    Connection connection;
+    Worker worker;
+  };
+
+  std::atomic<bool> stopping_ = false;
+  Lane urgent_{{kUrgentLockPoll, stopping_}};
+  Lane bulk_{{kBulkLockPoll, stopping_}};
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Backend>> OpenSqlite(const std::string& path) {
+  auto sqlite = std::make_unique<Sqlite>();
+  if (Status status = sqlite->Open(path); !status.ok()) return status;
+  return std::unique_ptr<Backend>(std::move(sqlite));
+}
+
+}  // namespace rangewell::ledger

@@ -1,0 +1,5 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(ledger_tests ${sources})
+find_package(SQLite3 REQUIRED)
+target_link_libraries(ledger_tests rangewell_ledger rangewell_launch SQLite::SQLite3 GTest::gtest_main)
+gtest_discover_tests(ledger_tests DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 180)

@@ -1,0 +1,93 @@
+#include "ledger/etcd.h"
+
+#include <gtest/gtest.h>
+
+#include "fixtures.h"
+
+namespace rangewell::ledger {
+namespace {
+
+// Swaps as an owner does, until one commits. The timeout is longer than the test will wait, so a swap that
+// hangs on a useless member fails the test.
+void ExpectSwapsResume(BlockingLedger& ledger) {
+  const auto start = std::chrono::steady_clock::now();
+  EXPECT_TRUE(Eventually([&] {
+    auto swap = ledger.Start({{}, {{"beat", "1"}}, true}, 2 * kPatience);
+    return swap.wait_for(kPatience) == std::future_status::ready && swap.get().outcome == Outcome::kCommitted;
+  }));
+  std::printf("swaps resumed after %.2f s\n", Seconds(std::chrono::steady_clock::now() - start));
+}
+
+struct Failure {
+  const char* name;
+  void (EtcdCluster::*strike)(int);
+  bool victim_leads;
+  bool victim_in_use;
+};
+
+class EtcdLosesAMember : public testing::TestWithParam<Failure> {};
+
+TEST_P(EtcdLosesAMember, AndCallsResume) {
+  EtcdCluster etcd(3);
+  const int victim = (etcd.Leader() + !GetParam().victim_leads) % 3;
+  BlockingLedger ledger(etcd.address(victim + !GetParam().victim_in_use));
+  ASSERT_TRUE(Eventually([&] { return ledger.Apply({{}, {{"a", "1"}}}).outcome == Outcome::kCommitted; }));
+  ExpectSwapsResume(ledger);
+  (etcd.*GetParam().strike)(victim);
+  ExpectSwapsResume(ledger);
+  EXPECT_EQ(ledger.Get("a"), "1");
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, EtcdLosesAMember,
+                         testing::Values(Failure{"FollowerKilled", &EtcdCluster::Kill, false, true},
+                                         Failure{"FollowerPaused", &EtcdCluster::Pause, false, true},
+                                         Failure{"LeaderKilled", &EtcdCluster::Kill, true, true},
+                                         Failure{"LeaderPaused", &EtcdCluster::Pause, true, true},
+                                         Failure{"OtherLeaderPaused", &EtcdCluster::Pause, true, false}),
+                         [](const auto& test) { return test.param.name; });
+
+TEST(EtcdLedger, AMemberWithoutQuorumAnswersNothing) {
+  EtcdCluster etcd(3);
+  BlockingLedger ledger(etcd.address());
+  ExpectSwapsResume(ledger);
+  etcd.Kill(1);
+  etcd.Kill(2);
+  EXPECT_EQ(ledger.Apply({{{"beat", "1"}}, {}}, 300ms).outcome, Outcome::kUnknown);
+  EXPECT_EQ(ledger.Apply({{{"beat", "2"}}, {{"a", "1"}}}, 300ms).outcome, Outcome::kUnknown);
+  EXPECT_FALSE(ledger.Read({"a", "z"}, 300ms));
+  etcd.Start(1);
+  ExpectSwapsResume(ledger);
+}
+
+TEST(EtcdLedger, ATransactionThatMayHaveBeenSentIsNotSentAgain) {
+  EtcdCluster etcd(3);
+  const int follower = (etcd.Leader() + 1) % 3;
+  BlockingLedger ledger(etcd.address(follower));
+  etcd.Pause(follower);
+  EXPECT_EQ(ledger.Apply({{}, {{"a", "1"}}}).outcome, Outcome::kUnknown);
+  EXPECT_EQ(ledger.Get("a"), std::nullopt);
+}
+
+TEST(EtcdLedger, ARestartBetweenCallsCostsNoOutcome) {
+  EtcdCluster etcd(1);
+  BlockingLedger ledger(etcd.address());
+  ASSERT_EQ(ledger.Apply({{}, {{"a", "1"}}}).outcome, Outcome::kCommitted);
+  etcd.Kill(0);
+  etcd.Start(0);
+  etcd.AwaitServing(0);
+  EXPECT_EQ(ledger.Apply({{{"a", "1"}}, {{"a", "2"}}}).outcome, Outcome::kCommitted);
+}
+
+TEST(EtcdLedger, HistoryIsCompactedEvenIfAllCallsAreUrgent) {
+  EtcdCluster etcd(1);
+  BlockingLedger ledger(std::move(*OpenEtcd({{etcd.member(0)}, 200ms})));
+  const uint64_t old = ledger.Apply({{}, {{"a", "1"}}, true}).revision;
+  ASSERT_GT(ledger.Apply({{}, {{"a", "2"}}, true}).revision, old);
+  EXPECT_TRUE(Eventually([&] {
+    return etcd.Control(0, "get a --rev=" + std::to_string(old)).find("compacted") != std::string::npos;
+  }));
+  EXPECT_EQ(ledger.Get("a"), "2");
+}
+
+}  // namespace
+}  // namespace rangewell::ledger

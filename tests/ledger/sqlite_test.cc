@@ -1,0 +1,67 @@
+#include <gtest/gtest.h>
+#include <sqlite3.h>
+
+#include "fixtures.h"
+
+namespace rangewell::ledger {
+namespace {
+
+class SqliteLedger : public testing::Test {
+ protected:
+  TempFolder folder_;
+  std::string path_ = folder_ / "ledger.db";
+  std::string address_ = "sqlite:" + path_;
+};
+
+TEST_F(SqliteLedger, KeepsCellsAndRevisionWhenReopened) {
+  const Commit commit = BlockingLedger(address_).Apply({{}, {{"a", "1"}}});
+  BlockingLedger reopened(address_);
+  EXPECT_EQ(reopened.Get("a"), "1");
+  EXPECT_EQ(reopened.Read({"a", "b"})->revision, commit.revision);
+}
+
+TEST_F(SqliteLedger, ManyMayCreateItAtOnce) {
+  std::vector<std::jthread> servers;
+  for (int i = 0; i < 8; ++i)
+    servers.emplace_back([&] { EXPECT_TRUE(BlockingLedger(address_).Read({"a", "b"})); });
+}
+
+TEST_F(SqliteLedger, ADeletedFileIsNeverAPrivateLedger) {
+  for (const char* suffix : {"", "-wal", "-shm"}) {
+    BlockingLedger old(address_);
+    ASSERT_EQ(old.Apply({{}, {{"owner", "old"}}}).outcome, Outcome::kCommitted);
+    std::filesystem::remove(path_ + suffix);
+    EXPECT_EQ(old.Apply({{{"owner", "old"}}, {{"owner", "still"}}, true}).outcome, Outcome::kUnknown);
+    EXPECT_FALSE(old.Read({"a", "z"}));
+  }
+}
+
+TEST_F(SqliteLedger, AnOldServerLeavesTheNewFileAlone) {
+  auto old = std::make_unique<BlockingLedger>(address_);
+  ASSERT_EQ(old->Apply({{}, {{"owner", "old"}}}).outcome, Outcome::kCommitted);
+  for (const char* suffix : {"", "-wal", "-shm"}) std::filesystem::remove(path_ + suffix);
+  BlockingLedger fresh(address_);
+  EXPECT_EQ(fresh.Apply({{{"owner", std::nullopt}}, {{"owner", "new"}}}).outcome, Outcome::kCommitted);
+  EXPECT_FALSE(old->Read({"a", "z"}));
+  old.reset();
+  EXPECT_EQ(fresh.Get("owner"), "new");
+}
+
+TEST_F(SqliteLedger, AHeldLockDelaysNeitherTimeoutsNorUrgentReads) {
+  BlockingLedger ledger(address_);
+  sqlite3* other = nullptr;
+  sqlite3_open(path_.c_str(), &other);
+  ASSERT_EQ(sqlite3_exec(other, "BEGIN IMMEDIATE", nullptr, nullptr, nullptr), SQLITE_OK);
+
+  auto waiting = ledger.Start({{}, {{"a", "1"}}});
+  EXPECT_EQ(ledger.Apply({{}, {{"b", "1"}}}, 10ms).outcome, Outcome::kUnknown);
+  EXPECT_TRUE(ledger.Read({.begin = "a", .end = "z", .urgent = true}));
+  EXPECT_EQ(waiting.wait_for(0s), std::future_status::timeout);
+
+  sqlite3_close(other);
+  EXPECT_EQ(waiting.get().outcome, Outcome::kCommitted);
+  EXPECT_EQ(ledger.Get("b"), std::nullopt) << "a call that timed out while queued is not made";
+}
+
+}  // namespace
+}  // namespace rangewell::ledger
