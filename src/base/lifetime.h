@@ -18,7 +18,7 @@ class Lifetime {
   // Returns `callback`, changed to do nothing once the owner is gone.
   template <typename F>
   auto Guard(F callback) const {
-    return [alive = Watch(), callback = std::move(callback)](auto&&... args) mutable {
+    return [alive = Watch(), callback = std::move(callback)](auto&&... args) mutable -> void {
       if (!alive.expired()) callback(std::forward<decltype(args)>(args)...);
     };
   }
