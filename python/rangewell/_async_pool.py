@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from rangewell import _native, _operations
+from rangewell._errors import Error
 from rangewell._operations import Operation, T, Wait
 from rangewell._pool import Pool, connect
 from rangewell._types import Buffers, Key, ObjectInfo, ObjectRead, Ranges
@@ -88,6 +89,11 @@ class AsyncPool:
         self, keys: Iterable[Key], timeout: float = 5.0, *, cached: bool = False, accept_expired: bool = False
     ) -> list[ObjectInfo | None]:
         return await _run(_operations.stat_many(self._client, keys, timeout, cached, accept_expired))
+
+    async def stat_each(
+        self, keys: Iterable[Key], timeout: float = 5.0, *, cached: bool = False, accept_expired: bool = False
+    ) -> list[ObjectInfo | Error]:
+        return await _run(_operations.stat_each(self._client, keys, timeout, cached, accept_expired))
 
     async def remove(self, key: Key, timeout: float = 15.0) -> bool:
         return await _run(_operations.remove(self._client, key, timeout))

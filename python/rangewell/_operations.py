@@ -9,7 +9,7 @@ from collections.abc import Callable, Generator, Iterable
 from typing import Any, NamedTuple, TypeAlias, TypeVar
 
 from rangewell import _native
-from rangewell._errors import Miss
+from rangewell._errors import Error, Miss
 from rangewell._types import Buffers, Key, ObjectInfo, ObjectRead, Ranges
 
 T = TypeVar("T")
@@ -130,13 +130,24 @@ def stat(
 def stat_many(
     client: _native.Client, keys: Iterable[Key], timeout: float, cached: bool, accept_expired: bool
 ) -> Operation[list[ObjectInfo | None]]:
-    call = client.stat(keys, timeout, cached, accept_expired)
-    yield Wait(call)
-    answers = call.result()
+    answers = yield from stat_each(client, keys, timeout, cached, accept_expired)
     for answer in answers:
         if isinstance(answer, Exception) and not isinstance(answer, Miss):
             raise answer
     return [answer if isinstance(answer, ObjectInfo) else None for answer in answers]
+
+
+def stat_each(
+    client: _native.Client, keys: Iterable[Key], timeout: float, cached: bool, accept_expired: bool
+) -> Operation[list[ObjectInfo | Error]]:
+    call = client.stat(keys, timeout, cached, accept_expired)
+    yield Wait(call)
+    answers: list[ObjectInfo | Error] = []
+    for answer in call.result():
+        if not isinstance(answer, ObjectInfo | Error):
+            raise answer
+        answers.append(answer)
+    return answers
 
 
 def remove(client: _native.Client, key: Key, timeout: float) -> Operation[bool]:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from rangewell import _native, _operations
+from rangewell._errors import Error
 from rangewell._operations import Operation, T
 from rangewell._types import Buffers, Key, ObjectInfo, ObjectRead, Ranges
 
@@ -110,6 +111,12 @@ class Pool:
     ) -> list[ObjectInfo | None]:
         """Like `stat`, in one round trip, with None for each miss. Any other failure is raised."""
         return _run(_operations.stat_many(self._client, keys, timeout, cached, accept_expired))
+
+    def stat_each(
+        self, keys: Iterable[Key], timeout: float = 5.0, *, cached: bool = False, accept_expired: bool = False
+    ) -> list[ObjectInfo | Error]:
+        """Like `stat_many`, but a key's failure, a `Miss` too, is returned in its place."""
+        return _run(_operations.stat_each(self._client, keys, timeout, cached, accept_expired))
 
     def remove(self, key: Key, timeout: float = 15.0) -> bool:
         """True if the object was there. Either way, no read that starts afterwards returns it.
