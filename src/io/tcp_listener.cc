@@ -33,10 +33,10 @@ class TcpListener final : public Listener {
  private:
   void Accept() {
     size_t worker = accepted_++ % workers_.size();
-    auto& context = static_cast<AsioLoop*>(workers_[worker])->context();
-    acceptor_.async_accept(context, lifetime_.Guard([this, worker, &context](error_code error, auto socket) {
+    tcp::socket::executor_type owner = static_cast<AsioLoop*>(workers_[worker])->context().get_executor();
+    acceptor_.async_accept(owner, lifetime_.Guard([this, worker, owner](error_code error, tcp::socket socket) {
       if (error) return PauseAfter(error);
-      boost::asio::post(context, [worker, weak = std::weak_ptr(on_accept_), s = std::move(socket)]() mutable {
+      boost::asio::post(owner, [worker, weak = std::weak_ptr(on_accept_), s = std::move(socket)]() mutable {
         if (auto on_accept = weak.lock()) (*on_accept)(worker, std::make_unique<TcpStream>(std::move(s)));
       });
       Accept();
