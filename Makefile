@@ -7,7 +7,7 @@ VENV_PYTHON := .venv/bin/python
 PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS)
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
-.PHONY: all demo test test-sanitizers test-asan test-tsan lint format clean help configure test-deps
+.PHONY: all demo bench test test-sanitizers test-asan test-tsan lint format clean help configure test-deps
 .NOTPARALLEL:
 
 all: configure ## Build build/bin/rangewell, build/bin/rangewell-bench, and .venv with the Python package
@@ -16,6 +16,12 @@ all: configure ## Build build/bin/rangewell, build/bin/rangewell-bench, and .ven
 demo: configure ## Start a local pool, and read a prefix of an object beside the whole of it
 	cmake --build build -j $(JOBS) --target src/cli/all python/all
 	@$(VENV_PYTHON) examples/demo.py build/bin/rangewell
+
+bench: all ## Install Redis and Mooncake, and compare Rangewell with them (about 10 minutes on 32 cores)
+	@scripts/install-peers.sh
+	for scenario in full storm single; do \
+	  build/bin/rangewell-bench $$scenario --against floor,redis,mooncake $(BENCH_FLAGS) || exit; \
+	done
 
 test: test-deps configure ## Run the C++ tests, then the tests on pools of real processes
 	cmake --build build -j $(JOBS)

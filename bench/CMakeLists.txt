@@ -16,7 +16,10 @@ endfunction()
 
 bench_library(common rangewell_client fmt::fmt nlohmann_json::nlohmann_json)
 bench_library(pool bench_common rangewell_launch)
+bench_library(closed bench_pool)
+# For the Python clients and their virtual environments.
+target_compile_definitions(bench_closed PRIVATE RANGEWELL_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 
 add_executable(rangewell-bench main.cc)
-target_link_libraries(rangewell-bench PRIVATE bench_pool CLI11::CLI11)
+target_link_libraries(rangewell-bench PRIVATE bench_closed bench_pool CLI11::CLI11)
 add_dependencies(rangewell-bench rangewell)

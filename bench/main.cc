@@ -3,6 +3,10 @@
 #include <csignal>
 #include <cstdio>
 
+#include "closed/comparison.h"
+#include "closed/floor_server.h"
+#include "closed/overload.h"
+#include "closed/write.h"
 #include "common/options.h"
 #include "common/report.h"
 #include "common/sandbox.h"
@@ -53,10 +57,40 @@ class Commands {
   std::function<Report(const Options&)> run_;
 };
 
+void AddClosedLoop(CLI::App& app, Commands& commands) {
+  const auto add = [&](const char* name, const char* summary, auto scenario) {
+    const auto closed = std::make_shared<ClosedOptions>();
+    CLI::App* command =
+        commands.Add(name, summary, [=](const Options& options) { return scenario(options, *closed); });
+    command->add_option("--readers", closed->readers, "Use this many; a list gives wait against load")
+        ->delimiter(',')
+        ->check(CLI::PositiveNumber);
+    command->add_option("--rounds", closed->rounds, "Turns that each system gets (default 3)")
+        ->check(CLI::PositiveNumber);
+    command->add_option("--node-threads", closed->node_threads,
+                        "For every system (default: as a node picks)");
+  };
+  add("full", "16 readers take 50 MB each, in 80 ranges. Also runs --against python", Full);
+  add("storm", "200 readers take 786 KB each, in 80 ranges. Also runs --against whole,blocks", Storm);
+  add("single", "As full, with one reader", Single);
+  add("overload", "The reads of storm, at three times the rate that the pool can serve", Overload);
+  add("write", "Two-replica puts into a full pool, against sending the bytes twice", Write);
+
+  CLI::App* floor = app.add_subcommand("floor-server")->group("");
+  floor->add_option("port");
+  floor->add_option("bytes");
+  floor->add_option("threads");
+  floor->callback([floor] {
+    ServeFloor((*floor)["port"]->as<uint16_t>(), (*floor)["bytes"]->as<uint64_t>(),
+               (*floor)["threads"]->as<int>());
+  });
+}
+
 int Main(int argc, char** argv) {
   CLI::App app("Starts a Rangewell pool, loads it, checks every answer and reports.", "rangewell-bench");
   app.require_subcommand(1);
   Commands commands(app);
+  AddClosedLoop(app, commands);
 
   try {
     app.parse(argc, argv);

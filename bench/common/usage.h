@@ -14,6 +14,7 @@ double CpuSeconds(pid_t pid = 0);
 double ThreadCpuSeconds();
 
 uint64_t ResidentBytes(pid_t pid);
+uint64_t PeakResidentBytes(pid_t pid);
 
 // Bytes sent, headers included, on all devices of the calling thread's network namespace, loopback too.
 uint64_t WireBytes();

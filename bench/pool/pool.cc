@@ -193,12 +193,17 @@ double Pool::CpuSeconds(std::optional<Role> role) const {
 
 uint64_t Pool::WireBytes() const { return network_ ? network_->WireBytes() : bench::WireBytes(); }
 
+std::vector<pid_t> Pool::Pids(std::optional<Role> role) const {
+  std::vector<pid_t> pids;
+  for (const Server& server : servers_) {
+    if (server.process && (!role || server.target.role == role)) pids.push_back(server.process->pid());
+  }
+  return pids;
+}
+
 std::vector<uint64_t> Pool::ResidentBytes(Role role) const {
   std::vector<uint64_t> sizes;
-  for (const Server& server : servers_) {
-    if (server.target.role != role || !server.process) continue;
-    sizes.push_back(bench::ResidentBytes(server.process->pid()));
-  }
+  for (const pid_t pid : Pids(role)) sizes.push_back(bench::ResidentBytes(pid));
   return sizes;
 }
 

@@ -72,7 +72,8 @@ class Pool {
   // Totals since the start. Those who were killed count too.
   double CpuSeconds(std::optional<Role> role = {}) const;
   uint64_t WireBytes() const;
-  std::vector<uint64_t> ResidentBytes(Role role) const;  // Of each live server.
+  std::vector<pid_t> Pids(std::optional<Role> role = {}) const;  // Of the live servers.
+  std::vector<uint64_t> ResidentBytes(Role role) const;          // Of each live server.
 
   // Servers that ended though nobody killed them, each with the end of its log.
   std::vector<std::string> Crashes();

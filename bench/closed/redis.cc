@@ -1,0 +1,99 @@
+#include "closed/redis.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "closed/connections.h"
+#include "closed/reader_threads.h"
+#include "closed/servers.h"
+
+namespace rangewell::bench {
+namespace {
+
+std::string Argument(const std::string& text) { return fmt::format("${}\r\n{}\r\n", text.size(), text); }
+
+// This speaks the protocol itself. Every reply's length is known, so one call scatters the bytes straight
+// into the reader's buffer, where a client library would copy them three times and charge that to Redis.
+class Redis final : public System {
+ public:
+  explicit Redis(const Deployment& deployment) : shape_(deployment.shape), threads_(deployment.readers) {
+    const auto program = launch::FindProgram("redis-server");
+    if (!program) throw std::runtime_error("redis-server is not installed; run `make bench`");
+    // A Redis server has one thread, so it takes several to match a node.
+    for (int i = 0; i < deployment.nodes * deployment.node_threads; ++i) {
+      const uint16_t port = servers_.ReservePort();
+      servers_.Start({*program, "--bind", "127.0.0.1", "--port", std::to_string(port), "--save", "",
+                      "--appendonly", "no", "--latency-tracking", "no", "--tcp-backlog", "4096"});
+      connections_.AddServer(port);
+    }
+    const std::string header = fmt::format("${}\r\n", shape_.prefix_bytes);
+    header_bytes_ = header.size();
+    for (uint64_t layer = 0; layer < shape_.layers; ++layer) {
+      const uint64_t first = layer * shape_.layer_bytes;
+      bounds_.push_back(Argument(std::to_string(first)) +
+                        Argument(std::to_string(first + shape_.prefix_bytes - 1)));
+      framing_ += header + "\r\n";
+    }
+  }
+
+  void Load(uint32_t object, ConstBuffer contents) override {
+    const std::string command =
+        fmt::format("*3\r\n{}{}${}\r\n", Argument("SET"), Argument(std::to_string(object)), contents.size());
+    const bool stored = connections_.With(object % connections_.servers(), [&](const Socket& socket) {
+      std::string reply(5, ' ');
+      return socket.Send(command.data(), command.size()) && socket.Send(contents.data(), contents.size()) &&
+             socket.Send("\r\n", 2) && socket.Receive(reply.data(), reply.size()) && reply == "+OK\r\n";
+    });
+    if (!stored) throw std::runtime_error("Redis refused a SET");
+  }
+
+  void Read(int reader, uint32_t object, Buffer into, Done done) override {
+    threads_.Run(reader, [=, this] {
+      const bool read = connections_.With(object % connections_.servers(), [&](const Socket& socket) {
+        return GetRanges(socket, object, into);
+      });
+      done(read ? Code::kOk : Code::kUnavailable);
+    });
+  }
+
+  std::vector<pid_t> processes() const override {
+    std::vector<pid_t> pids = servers_.pids();
+    pids.push_back(getpid());
+    return pids;
+  }
+
+  std::optional<Counters> counters() const override { return Counters{.requests = requests_}; }
+
+ private:
+  bool GetRanges(const Socket& socket, uint32_t object, Buffer into) {
+    const std::string start = "*4\r\n" + Argument("GETRANGE") + Argument(std::to_string(object));
+    std::string commands;
+    std::string framing(framing_.size(), ' ');
+    std::vector<iovec> pieces = {{framing.data(), header_bytes_}};
+    const size_t gap = header_bytes_ + 2;  // One reply's end and the next one's header.
+    for (uint64_t layer = 0; layer < shape_.layers; ++layer) {
+      commands.append(start).append(bounds_[layer]);
+      pieces.push_back({into.data() + layer * shape_.prefix_bytes, shape_.prefix_bytes});
+      pieces.push_back({framing.data() + header_bytes_ + layer * gap, layer + 1 < shape_.layers ? gap : 2});
+    }
+    requests_ += shape_.layers;
+    return socket.Send(commands.data(), commands.size()) && socket.Receive(pieces) && framing == framing_;
+  }
+
+  const Shape shape_;
+  std::vector<std::string> bounds_;  // The last two arguments of each layer's command.
+  std::string framing_;              // All that the replies hold besides the bytes asked for.
+  size_t header_bytes_;
+  Servers servers_;
+  Connections connections_;
+  std::atomic<uint64_t> requests_ = 0;
+  ReaderThreads threads_;
+};
+
+}  // namespace
+
+std::unique_ptr<System> StartRedis(const Deployment& deployment) {
+  return std::make_unique<Redis>(deployment);
+}
+
+}  // namespace rangewell::bench

@@ -1,0 +1,62 @@
+// A store under closed-loop test: Rangewell, or something it is compared with.
+#pragma once
+
+#include <sys/types.h>
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "rangewell/status.h"
+#include "rangewell/types.h"
+
+namespace rangewell::bench {
+
+// Objects are numbered from 0, and all have the same layers. A read takes the same prefix of each layer.
+struct Shape {
+  uint32_t objects = 0;
+  uint64_t layers = 0;
+  uint64_t layer_bytes = 0;
+  uint64_t prefix_bytes = 0;
+
+  uint64_t object_bytes() const { return layers * layer_bytes; }
+  uint64_t read_bytes() const { return layers * prefix_bytes; }
+  Range prefixes() const { return {0, prefix_bytes, layer_bytes, layers}; }
+  uint64_t data_bytes() const { return objects * object_bytes(); }
+};
+
+// What every system is given.
+struct Deployment {
+  Shape shape;
+  int nodes = 0;
+  int node_threads = 0;
+  int readers = 0;
+  std::chrono::duration<double> deadline{10};  // Of a read.
+};
+
+// Constructors and Load throw std::runtime_error if the system can't be started or filled.
+class System {
+ public:
+  using Done = std::function<void(Code)>;
+  virtual ~System() = default;
+
+  // Stores an object. Several threads call this at once.
+  virtual void Load(uint32_t object, ConstBuffer contents) = 0;
+
+  // Starts a read of the prefixes into the start of `into`. A reader has one read at a time, and may start
+  // its next from inside `done`.
+  virtual void Read(int reader, uint32_t object, Buffer into, Done done) = 0;
+
+  // What a read leaves in `into`.
+  virtual Range Delivered(const Shape& shape) const { return shape.prefixes(); }
+
+  // The processes whose CPU time counts: its servers, and its clients wherever they run.
+  virtual std::vector<pid_t> processes() const = 0;
+
+  // Totals of `lookups` and `requests`, if the system can tell.
+  virtual std::optional<Counters> counters() const { return std::nullopt; }
+};
+
+}  // namespace rangewell::bench
