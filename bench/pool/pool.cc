@@ -31,12 +31,6 @@ std::string RangewellProgram() {
 
 }  // namespace
 
-std::string ToString(Role role) {
-  return role == Role::kNode ? "node" : role == Role::kMeta ? "meta" : "etcd";
-}
-
-std::string ToString(Target target) { return fmt::format("{}:{}", ToString(target.role), target.index); }
-
 Pool::Pool(const PoolShape& shape) : shape_(shape) {
   static int pools = 0;
   folder_ = ScratchFolder() / fmt::format("pool-{}", pools++);
@@ -210,6 +204,7 @@ std::vector<uint64_t> Pool::ResidentBytes(Role role) const {
 void Pool::NoteIfCrashed(Server& server) {
   if (!server.process || server.process->Running()) return;
   server.process.reset();
+  if (std::exchange(server.may_end, false)) return;
   crashes_.push_back(ToString(server.target) + " ended by itself:\n" + launch::LogTail(server.log));
 }
 
@@ -224,7 +219,5 @@ void Pool::CopyLogs(const fs::path& folder) const {
     fs::copy_file(server.log, folder / server.log.filename(), fs::copy_options::overwrite_existing);
   }
 }
-
-fs::path Pool::EtcdData(uint32_t member) const { return folder_ / fmt::format("etcd-{}", member); }
 
 }  // namespace rangewell::bench

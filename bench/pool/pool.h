@@ -9,33 +9,10 @@
 #include "launch/ports.h"
 #include "launch/process.h"
 #include "pool/network.h"
+#include "pool/shape.h"
 #include "rangewell/client.h"
 
 namespace rangewell::bench {
-
-struct PoolShape {
-  uint32_t nodes = 4;
-  uint64_t node_bytes = 256 << 20;
-  uint32_t replicas = 2;
-  uint32_t metas = 2;
-  uint32_t etcds = 0;         // With none, the ledger is a SQLite file.
-  uint32_t node_threads = 0;  // 0 leaves the node's default.
-  bool hosts = false;         // A network namespace for each server. Otherwise all are on loopback.
-  double link_mbit = 0;       // Caps the links of the nodes' hosts; 0 is no cap. Needs `hosts`.
-};
-
-enum class Role : uint8_t { kNode, kMeta, kEtcd };
-
-// One server process.
-struct Target {
-  Role role = Role::kNode;
-  uint32_t index = 0;
-
-  auto operator<=>(const Target&) const = default;
-};
-
-std::string ToString(Role role);
-std::string ToString(Target target);  // "node:3"
 
 // Use it from one thread: the servers die when the thread that started them ends.
 class Pool {
@@ -51,6 +28,7 @@ class Pool {
 
   // Where the clients that share `node`'s host connect from.
   NetworkNamespace::Visit VisitHost(uint32_t node) const;
+  NetworkNamespace::Visit VisitOwnHost() const { return VisitHost(servers_.size()); }  // An uncapped one.
 
   // Links run at full speed until this is called, so that filling the pool is quick.
   void CapLinks();
@@ -68,6 +46,7 @@ class Pool {
   void BackUpEtcd(uint32_t member);
   void RestoreEtcd(uint32_t member);
   void ReplaceEtcd(uint32_t member);
+  uint32_t EtcdLeader();
 
   // Totals since the start. Those who were killed count too.
   double CpuSeconds(std::optional<Role> role = {}) const;
@@ -90,6 +69,7 @@ class Pool {
     std::optional<launch::Process> dying;
     double earlier_cpu_seconds = 0;
     bool cut = false;
+    bool may_end = false;  // etcd stops itself when it finds that it has lost part of its log.
   };
 
   size_t IndexOf(Target target) const;  // In servers_, and also the number of its host.
@@ -98,8 +78,7 @@ class Pool {
   void Start(Server& server);
   void NoteIfCrashed(Server& server);
   std::filesystem::path EtcdData(uint32_t member) const;
-  std::string Etcdctl(uint32_t without_member, launch::Argv arguments);
-  NetworkNamespace::Visit VisitOwnHost() const { return VisitHost(servers_.size()); }
+  std::optional<std::string> Etcdctl(uint32_t member, const launch::Argv& arguments);
 
   PoolShape shape_;
   std::filesystem::path folder_;

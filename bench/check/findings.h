@@ -1,0 +1,37 @@
+// A judged record, and the fields that every replay reports.
+#pragma once
+
+#include <functional>
+
+#include "check/judge.h"
+
+namespace rangewell::bench {
+
+class Findings {
+ public:
+  explicit Findings(Record record, Tolerances tolerances = {})
+      : record_(std::move(record)), judgement_(Judge(record_, tolerances)) {}
+
+  const Record& record() const { return record_; }
+  const Workload& workload() const { return record_.workload; }
+  const Judgement& judgement() const { return judgement_; }
+
+  Sample SampleOf(OpId read) const;
+
+  // Of the reads due after the warm-up that `chosen` accepts.
+  std::vector<Sample> Samples(const std::function<bool(const Op&)>& chosen) const;
+
+  Report Summary() const;
+
+ private:
+  Report OtherCalls(Costs& costs) const;
+  Report FailureCauses() const;
+
+  Record record_;
+  Judgement judgement_;
+};
+
+// Adds how often each promise was tested and broken, and "passed".
+void AddVerdict(const Findings& findings, Report& report);
+
+}  // namespace rangewell::bench

@@ -1,0 +1,195 @@
+#include "check/key_history.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/contents.h"
+
+namespace rangewell::bench {
+namespace {
+
+// These answers promise that nothing was changed.
+bool Refused(const Outcome& outcome) {
+  return outcome.code == Code::kBusy || outcome.code == Code::kInvalid || outcome.code == Code::kDenied;
+}
+
+// Fewer than eight bytes in a row may by chance be the same in two puts.
+bool TellsPutsApart(std::span<const Range> ranges) {
+  return std::ranges::any_of(ranges, [](const Range& range) { return range.length >= 8 && range.count > 0; });
+}
+
+}  // namespace
+
+KeyHistory::KeyHistory(const Record& record, const Outages& outages, double clock_skew, std::vector<OpId> calls)
+    : record_(record), outages_(outages), clock_skew_(clock_skew), calls_(std::move(calls)) {
+  std::ranges::sort(calls_, {}, [this](OpId id) { return Start(id); });
+  for (const OpId id : calls_) {
+    const Outcome& result = outcome(id);
+    if (Refused(result)) continue;
+    if (op(id).kind == Kind::kRemove) removes_.push_back(id);
+    if (op(id).kind == Kind::kStat && result.holder_count > 0) stats_.push_back(id);
+    if (op(id).kind != Kind::kPut || (result.ok() && !result.changed)) continue;
+    version_of_put_[id] = versions_.size();
+    versions_.push_back({id, result.ok() ? End(id) : kForever, Start(id)});
+  }
+  for (const OpId id : calls_) {
+    const auto found = version_of_put_.find(outcome(id).source);
+    if (found == version_of_put_.end() || !TellsPutsApart(record.workload.RangesOf(op(id)))) continue;
+    Version& version = versions_[found->second];
+    version.exists_by = std::min(version.exists_by, End(id));
+    version.exists_after = std::max(version.exists_after, Start(id));
+  }
+  for (const Version& version : versions_) {
+    if (outcome(version.put).ok()) acknowledged_.push_back(&version);
+  }
+  std::ranges::sort(acknowledged_, {}, [this](const Version* version) { return End(version->put); });
+  FindRetirements();
+}
+
+void KeyHistory::FindRetirements() {
+  // Whatever had come to exist before `after` is gone by `by`.
+  struct Sweep {
+    double after, by;
+    OpId call;
+  };
+  std::vector<Sweep> sweeps;
+  for (const OpId id : removes_) {
+    if (outcome(id).ok()) sweeps.push_back({Start(id), End(id), id});
+  }
+  for (const Version& version : versions_) sweeps.push_back({version.exists_after, version.exists_by, version.put});
+  std::ranges::sort(sweeps, {}, &Sweep::by);
+  for (Version& version : versions_) {
+    const auto first = std::find_if(
+        std::ranges::lower_bound(sweeps, Start(version.put), {}, &Sweep::by), sweeps.end(),
+        [&](const Sweep& sweep) { return sweep.after > version.exists_by && sweep.call != version.put; });
+    if (first != sweeps.end()) version.retired_by = first->by;
+  }
+}
+
+void KeyHistory::JudgeCalls(Judgement& judgement) const {
+  for (const OpId id : calls_) {
+    const Outcome& result = outcome(id);
+    const Kind kind = op(id).kind;
+    Verdict& verdict = judgement.verdicts[id];
+    if (result.code == Code::kMiss) {
+      verdict = JudgeAbsence(id, judgement) ? Verdict::kMiss : Verdict::kFailure;
+    } else if (result.ok() && kind == Kind::kRead) {
+      verdict = JudgeHit(id, judgement);
+    } else if (result.ok() && kind != Kind::kStat && result.changed == (kind == Kind::kPut)) {
+      JudgeAbsence(id, judgement);  // A put that stored, or a remove that found nothing.
+    } else if (result.ok()) {
+      JudgePresence(id, judgement);
+      if (kind == Kind::kStat) JudgeHolders(id, judgement);
+    }
+    if (IsSettled(id)) {
+      judgement.Expect(result.ok() || result.code == Code::kMiss, Promise::kRecovers, id,
+                       "failed though all faults were long over");
+    }
+  }
+}
+
+Verdict KeyHistory::JudgeHit(OpId read, Judgement& judgement) const {
+  const OpId source = outcome(read).source;
+  const Version* version = Find(source);
+  if ((version == nullptr || !MayReturn(*version, read)) && HasTwinThatMayReturn(read)) return Verdict::kHit;
+  const bool right =
+      judgement.Expect(version != nullptr && Start(source) <= End(read), Promise::kRightBytes, read,
+                       source == kNoOp ? "got bytes that no put of its key wrote"
+                                       : "got the bytes of a put that was refused or had not begun") &&
+      judgement.Expect(MayReturn(*version, read), Promise::kNotRetired, read,
+                       "got a version that had been removed or replaced");
+  if (!right) return Verdict::kWrong;
+  if (outcome(source).ok() && !MayBeGone(*version, read, false)) {
+    judgement.Expect(true, Promise::kKept, read, "");
+    judgement.survivors_read += IsSettled(read) && outages_.AnyDuring({End(source), Start(read)});
+  }
+  return Verdict::kHit;
+}
+
+// The call found no object. Returns whether that is fair.
+bool KeyHistory::JudgeAbsence(OpId call, Judgement& judgement) const {
+  // Of two puts that both stored, each found the other absent or came first; the later to end is blamed.
+  const bool put = op(call).kind == Kind::kPut;
+  const Version* version = LastAcknowledged(put ? End(call) : Start(call));
+  if (version == nullptr) return true;
+  const bool read_later = !put && version->exists_after > End(call);
+  return judgement.Expect(MayBeGone(*version, call, read_later), Promise::kKept, call,
+                          put          ? "stored an object over one that had to be there still"
+                          : read_later ? "missed an object that a later read found"
+                                       : "missed an object that no remove, eviction or fault can have taken");
+}
+
+// The call found an object, without saying which.
+void KeyHistory::JudgePresence(OpId call, Judgement& judgement) const {
+  const auto begun = std::ranges::partition_point(versions_, [&](auto& v) { return Start(v.put) <= End(call); });
+  const bool possible = std::any_of(std::make_reverse_iterator(begun), versions_.rend(),
+                                    [&](const Version& version) { return MayReturn(version, call); });
+  judgement.Expect(possible, Promise::kNotRetired, call, "found an object where none could be");
+}
+
+void KeyHistory::JudgeHolders(OpId stat, Judgement& judgement) const {
+  constexpr double kCalm = 15;
+  const Version* version = LastAcknowledged(Start(stat));
+  if (version == nullptr || outcome(stat).holder_count == 0 || MayBeRemoved(*version, stat)) return;
+  const Interval life = {Start(version->put), End(stat)};
+  if (outages_.EvictingDuring(life) || (!IsSettled(stat) && outages_.AnyDuring({life.from - kCalm, life.to}))) return;
+  judgement.Expect(outcome(stat).holder_count >= std::min<size_t>(Replicas(version->put), outcome(stat).holders.size()),
+                   Promise::kReplicated, stat, "found too few replicas");
+}
+
+const KeyHistory::Version* KeyHistory::Find(OpId put) const {
+  const auto found = version_of_put_.find(put);
+  return found == version_of_put_.end() ? nullptr : &versions_[found->second];
+}
+
+const KeyHistory::Version* KeyHistory::LastAcknowledged(double before) const {
+  const auto after = std::ranges::partition_point(acknowledged_, [&](auto* v) { return End(v->put) < before; });
+  return after == acknowledged_.begin() ? nullptr : after[-1];
+}
+
+bool KeyHistory::MayReturn(const Version& version, OpId read) const {
+  return Start(version.put) <= End(read) && Start(read) <= version.retired_by;
+}
+
+// Whether the bytes that a very short read got are also those of a version that it may return.
+bool KeyHistory::HasTwinThatMayReturn(OpId read) const {
+  const std::span<const Range> ranges = record_.workload.RangesOf(op(read));
+  if (outcome(read).source == kNoOp || TellsPutsApart(ranges)) return false;
+  std::vector<std::byte> got(op(read).bytes);
+  Contents(record_.nonce, outcome(read).source).Fill(ranges, got);
+  return std::ranges::any_of(versions_, [&](const Version& version) {
+    return MayReturn(version, read) && op(version.put).bytes >= Reach(ranges) &&
+           Contents(record_.nonce, version.put).Matches(ranges, got);
+  });
+}
+
+// A remove names the version that it found, so it cannot hit one whose put began after it had ended.
+bool KeyHistory::MayBeRemoved(const Version& version, OpId call) const {
+  const auto begun = std::ranges::partition_point(removes_, [&](OpId id) { return Start(id) <= End(call); });
+  const double since = std::min(Start(version.put), Start(call));
+  return std::any_of(std::make_reverse_iterator(begun), removes_.rend(),
+                     [&](OpId id) { return id != call && End(id) >= since; });
+}
+
+bool KeyHistory::MayBeGone(const Version& version, OpId call, bool read_later) const {
+  if (MayBeRemoved(version, call)) return true;
+  const Interval life = {std::min(Start(version.put), Start(call)), End(call)};
+  if (!read_later && outages_.EvictingDuring(life)) return true;
+
+  // While its holders were silent, another put may have replaced it.
+  const auto begun = std::ranges::partition_point(versions_, [&](auto& v) { return Start(v.put) <= End(call); });
+  const bool contested = begun[-1].put != version.put;
+  const auto stat = std::ranges::find_if(stats_ | std::views::reverse, [&](OpId id) { return End(id) < Start(call); });
+  const bool has_stat = stat.base() != stats_.begin() && Start(*stat) > End(version.put) && !contested;
+  return outages_.MayHaveLost({.span = life,
+                               .replicas = Replicas(version.put),
+                               .silent_since = contested ? life.from : Start(call),
+                               .read_later = read_later,
+                               .stat = has_stat ? &outcome(*stat) : nullptr});
+}
+
+uint32_t KeyHistory::Replicas(OpId put) const {
+  return op(put).replicas != 0 ? op(put).replicas : record_.workload.pool.replicas;
+}
+
+}  // namespace rangewell::bench

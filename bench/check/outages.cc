@@ -1,0 +1,79 @@
+#include "check/outages.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace rangewell::bench {
+namespace {
+
+// A holder is given up after a lease (10 s) of silence. That silence starts at its last pulse, and ends only
+// once it has connected again.
+constexpr double kRejoin = 4;
+constexpr double kLongSilence = 10 - 1 - kRejoin;
+// A lost object's record waits 10 minutes for a holder to return.
+constexpr double kFinalSilence = 590;
+// A node that is away can still be listed as a holder for about this long.
+constexpr double kStaleListing = 15;
+
+}  // namespace
+
+Outages::Outages(const Record& record) : evicting_(record.evicting) {
+  struct State {
+    bool paused = false, cut = false;
+    std::optional<size_t> silence, death;  // In outages_.
+  };
+  std::map<Target, State> states;
+  const auto track = [this](std::optional<size_t>& open, bool away, const Fault& fault, bool killed) {
+    // A fault in the set-up has no time, so it is given the whole of the set-up.
+    if (!away && open) outages_[*std::exchange(open, {})].span.to = std::max(fault.t, 0.0);
+    if (!away || open) return;
+    open = outages_.size();
+    outages_.push_back({fault.target, {fault.t, kForever}, killed});
+  };
+  for (const Fault& fault : record.workload.faults) {
+    State& state = states[fault.target];
+    const Action action = fault.action;
+    const bool restarts = action == Action::kRestart || action == Action::kRestore || action == Action::kReplace;
+    if (action == Action::kKill || restarts) track(state.death, true, fault, true), state.paused = false;
+    if (restarts) track(state.death, false, fault, true);
+    if (action == Action::kPause || action == Action::kResume) state.paused = action == Action::kPause;
+    if (action == Action::kCut || action == Action::kHeal) state.cut = action == Action::kCut;
+    track(state.silence, state.paused || state.cut, fault, false);
+  }
+}
+
+bool Outages::MayHaveLost(const Question& question) const {
+  const auto& [span, replicas, silent_since, needs_silence, stat] = question;
+  constexpr double kDying = 0.1;  // A kill is timed before it takes effect.
+  std::set<uint32_t> gone, disturbed;
+  bool silence = false;
+  for (const Outage& outage : outages_) {
+    if (outage.target.role != Role::kNode) continue;
+    const Interval away = {outage.span.from, outage.span.to + kRejoin};
+    if (!away.Overlaps({stat != nullptr ? std::max(span.from, stat->start - kStaleListing) : span.from, span.to})) continue;
+    disturbed.insert(outage.target.index);
+    const double length = std::min(outage.span.to, span.to) - outage.span.from;
+    const bool killed = outage.killed && (away.from == kSetUp ? span.from < 0 : away.from + kDying >= span.from);
+    const bool silent = !outage.killed && (length >= kFinalSilence || (length >= kLongSilence && away.to >= silent_since));
+    if (killed || silent) gone.insert(outage.target.index);
+    silence |= silent;
+  }
+  if (needs_silence && !silence) return false;
+  if (EvictingDuring(span)) return !gone.empty();
+  // A holder that was never disturbed has kept its replica. Any other may have been replaced by a repair.
+  for (size_t i = 0; stat != nullptr && i < stat->holder_count; ++i) {
+    if (!disturbed.contains(stat->holders[i])) return false;
+  }
+  return gone.size() >= replicas;
+}
+
+bool Outages::AnyDuring(Interval span) const {
+  return std::ranges::any_of(outages_, [&](const Outage& outage) { return outage.span.Overlaps(span); });
+}
+
+bool Outages::EvictingDuring(Interval span) const {
+  return std::ranges::any_of(evicting_, [&](Interval spell) { return spell.Overlaps(span); });
+}
+
+}  // namespace rangewell::bench

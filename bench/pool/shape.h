@@ -1,0 +1,36 @@
+// What a pool is made of, and the names of its servers.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace rangewell::bench {
+
+struct PoolShape {
+  uint32_t nodes = 4;
+  uint64_t node_bytes = 256 << 20;
+  uint32_t replicas = 2;
+  uint32_t metas = 2;
+  uint32_t etcds = 0;         // With none, the ledger is a SQLite file.
+  uint32_t node_threads = 0;  // 0 leaves the node's default.
+  bool hosts = false;         // A network namespace for each server. Otherwise all are on loopback.
+  double link_mbit = 0;       // Caps the links of the nodes' hosts; 0 is no cap. Needs `hosts`.
+};
+
+enum class Role : uint8_t { kNode, kMeta, kEtcd };
+
+// One server process.
+struct Target {
+  Role role = Role::kNode;
+  uint32_t index = 0;
+
+  auto operator<=>(const Target&) const = default;
+};
+
+inline std::string ToString(Role role) {
+  return role == Role::kNode ? "node" : role == Role::kMeta ? "meta" : "etcd";
+}
+
+inline std::string ToString(Target target) { return ToString(target.role) + ":" + std::to_string(target.index); }
+
+}  // namespace rangewell::bench

@@ -1,0 +1,44 @@
+#include "replay/monitor.h"
+
+#include "common/clock.h"
+
+namespace rangewell::bench {
+namespace {
+
+constexpr double kReportDelay = 1.5;  // Nodes send their counts to the meta servers once a second.
+
+}  // namespace
+
+Monitor::Monitor(Client& client, double interval)
+    : client_(client), last_answered_(Now()), thread_([this, interval](const std::stop_token& stop) {
+        for (; !stop.stop_requested(); SleepFor(interval)) Ask();
+      }) {}
+
+void Monitor::Ask() {
+  const double asked = Now();
+  const Result<PoolStatus> status = client_.Describe(std::chrono::seconds(1));
+  if (!status.ok()) return;
+  bool evicted = false;
+  for (const NodeStatus& node : status->nodes) {
+    if (node.up) evicted |= std::exchange(evictions_[node.address], node.evictions) < node.evictions;
+  }
+  const Interval since{std::exchange(last_answered_, asked) - kReportDelay, Now()};
+  if (evicted && !evicting_.empty() && evicting_.back().Overlaps(since)) {
+    evicting_.back().to = since.to;
+  } else if (evicted) {
+    evicting_.push_back(since);
+  }
+  PoolSample& sample = samples_.emplace_back(PoolSample{.t = Now()});
+  for (const MetaStatus& meta : status->metas) sample.under_replicated += meta.under_replicated;
+}
+
+void Monitor::Finish(double zero, Record& record) {
+  thread_.request_stop();
+  SleepFor(kReportDelay);
+  thread_.join();
+  Ask();
+  for (const Interval& spell : evicting_) record.evicting.push_back({spell.from - zero, spell.to - zero});
+  for (const PoolSample& sample : samples_) record.pool_samples.push_back({sample.t - zero, sample.under_replicated});
+}
+
+}  // namespace rangewell::bench

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <thread>
+
+#include "rangewell/client.h"
+#include "workload/record.h"
+
+namespace rangewell::bench {
+
+// Asks a pool about itself now and then, to learn when it evicted and when it was short of replicas.
+class Monitor {
+ public:
+  Monitor(Client& client, double interval);
+
+  // Stops, and adds what was seen to the record, whose clock started at `zero`.
+  void Finish(double zero, Record& record);
+
+ private:
+  void Ask();
+
+  Client& client_;
+  double last_answered_;
+  std::map<std::string, uint64_t> evictions_;  // By node.
+  std::vector<Interval> evicting_;
+  std::vector<PoolSample> samples_;
+  std::jthread thread_;
+};
+
+}  // namespace rangewell::bench

@@ -1,0 +1,276 @@
+#include "replay/replay.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "common/clock.h"
+#include "common/contents.h"
+#include "common/sandbox.h"
+#include "common/usage.h"
+#include "replay/faults.h"
+#include "replay/monitor.h"
+#include "replay/worker.h"
+#include "workload/lines.h"
+
+namespace rangewell::bench {
+namespace {
+
+constexpr size_t kMaxClientsPerWorker = 20;
+constexpr size_t kMaxPairsPerWorker = 6000;  // Of a client and a node. Each may take a few of 20,000 open files.
+constexpr double kGiveUpAfter = 10;          // Past its deadline, a call is taken never to return.
+constexpr std::array kRoles = {Role::kNode, Role::kMeta, Role::kEtcd};
+
+size_t Cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+std::vector<std::vector<uint32_t>> ClientsByWorker(const Workload& workload, Share share) {
+  const size_t most = std::clamp<size_t>(kMaxPairsPerWorker / workload.pool.nodes, 1, kMaxClientsPerWorker);
+  const size_t count = (workload.clients + share.count - 1 - share.index) / share.count;
+  std::vector<std::vector<uint32_t>> workers(
+      std::max({(count + most - 1) / most, std::min(count, Cores() / 2), size_t{1}}));
+  for (size_t i = 0; i < count; ++i) workers[i % workers.size()].push_back(share.index + i * share.count);
+  return workers;
+}
+
+class Driver {
+ public:
+  Driver(Workload workload, const ReplayOptions& options)
+      : options_(options),
+        running_(options.running.value_or(RunningPool{})),
+        record_{.workload = std::move(workload)},
+        faults_(std::exchange(record_.workload.faults, {})),
+        clients_(ClientsByWorker(workload_, running_.share)),
+        schedule_(workload_, running_.share),
+        shared_(workload_, clients_.size()) {
+    record_.nonce = running_.start_at ? static_cast<uint64_t>(*running_.start_at * 1000) : NewNonce();
+    client_options_.name_space = fmt::format("bench-{}", record_.nonce);
+    if (running_.start_at) agreed_zero_ = Now() + *running_.start_at - UnixNow();
+    if (options.running) faults_.clear();
+  }
+
+  Record Run() {
+    if (!options_.running) StartPool();
+    ForkWorkers();
+    client_ = Connect(std::nullopt, 1);
+    std::optional<Monitor> monitor;
+    if (running_.share.index == 0) monitor.emplace(*client_, workload_.pool.nodes <= 32 ? 0.25 : 1);
+    SetUp();
+    RunTimed();
+    if (monitor) monitor->Finish(control_.zero, record_);
+    if (pool_) record_.crashes = pool_->Crashes();
+    if (pool_ && !options_.logs.empty()) pool_->CopyLogs(options_.logs);
+    CollectOutcomes();
+    return std::move(record_);
+  }
+
+ private:
+  void StartPool() {
+    PoolShape& shape = record_.workload.pool;
+    shape.hosts = EnterNewNetwork() && !options_.loopback;
+    if (!shape.hosts && (shape.link_mbit > 0 || std::ranges::count(faults_, Action::kCut, &Fault::action) > 0)) {
+      throw std::runtime_error(
+          "capped links and cuts need network namespaces: run as root (in a container, with CAP_SYS_ADMIN and "
+          "CAP_NET_ADMIN), and without --loopback");
+    }
+    Progress(fmt::format("starting {} nodes, {} meta servers and {} etcd members", shape.nodes, shape.metas, shape.etcds));
+    pool_.emplace(shape);
+    pool_->AwaitServing();
+  }
+
+  // On the host of a client's node, or else on the driver's own.
+  std::unique_ptr<Client> Connect(std::optional<uint32_t> client, int threads) {
+    ClientOptions options = client_options_;
+    options.threads = threads;
+    options.connect_timeout = std::chrono::seconds(30);
+    if (!pool_) return Must(Client::Connect(running_.address, options));
+    const auto visit = client ? pool_->VisitHost(*client % workload_.pool.nodes) : pool_->VisitOwnHost();
+    return Must(Client::Connect(pool_->address(), options));
+  }
+
+  void ForkWorkers() {
+    const uint64_t memory = uint64_t(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+    Worker::Job job{workload_, schedule_, shared_, record_.nonce, memory / 4 / clients_.size(),
+                    std::clamp<size_t>(Cores() / 2 / clients_.size(), 1, 4)};
+    if (agreed_zero_) job.set_up_pace = {*agreed_zero_ - running_.set_up_seconds - 5, *agreed_zero_ - 5};
+    for (uint32_t i = 0; pool_ && i < workload_.pool.nodes; ++i) job.server_indexes[pool_->AddressOf({Role::kNode, i})] = i;
+    for (uint32_t i = 0; pool_ && i < workload_.pool.metas; ++i) job.server_indexes[pool_->AddressOf({Role::kMeta, i})] = i;
+    // A client's default suits one that has a machine to itself.
+    const int threads = workload_.clients / running_.share.count > Cores() / 2 ? 1 : 0;
+
+    for (size_t i = 0; i < clients_.size(); ++i) {
+      workers_.push_back(MustCall(fork(), "start a worker"));
+      if (workers_.back() != 0) continue;
+      prctl(PR_SET_PDEATHSIG, SIGKILL);
+      try {
+        std::map<uint32_t, std::unique_ptr<Client>> clients;
+        for (const uint32_t number : clients_[i]) clients[number] = Connect(number, threads);
+        shared_.workers[i].connected = true;
+        Worker(job, shared_.workers[i], std::move(clients)).Run();
+      } catch (const std::exception& error) {
+        fmt::print(stderr, "rangewell-bench: {}\n", error.what());
+        _exit(1);  // Unwinding would stop the pool, which is the driver's.
+      }
+    }
+  }
+
+  template <typename Condition>
+  void Await(Condition condition) {
+    for (; !condition(); SleepFor(0.005)) CheckWorkers();
+  }
+
+  void CheckWorkers() {
+    for (const pid_t worker : workers_) {
+      int status = 0;
+      if (waitpid(worker, &status, WNOHANG) == 0) continue;
+      throw std::runtime_error(fmt::format("a process of clients ended early ({})",
+                                           WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : "see above"));
+    }
+  }
+
+  // Until the share's operations before `limit` have finished, or the rest are long overdue.
+  void AwaitOps(OpId limit) {
+    uint32_t count = 0;
+    double patience = kGiveUpAfter;
+    for (OpId id = 0; id < limit; ++id) {
+      count += running_.share.Has(workload_.ops[id].client);
+      if (!shared_.finished[id]) patience = std::max(patience, workload_.ops[id].deadline + kGiveUpAfter);
+    }
+    uint32_t finished = 0;
+    double progressed = std::max(Now(), agreed_zero_.value_or(0));
+    Await([&] {
+      if (std::exchange(finished, control_.finished) != control_.finished) progressed = std::max(progressed, Now());
+      return finished >= count || Now() > progressed + patience;
+    });
+  }
+
+  void SetUp() {
+    Await([&] { return std::ranges::all_of(shared_.workers, [](auto& w) { return w.connected.load(); }); });
+    const OpId count = workload_.SetUpCount();
+    Progress(fmt::format("setting up: {} operations", count));
+    control_.phase = Phase::kSetUp;
+    for (const Fault& fault : faults_) {
+      if (fault.t != kSetUp) break;
+      AwaitOps(control_.set_up_limit = fault.after_ops);
+      CarryOut(fault);
+    }
+    AwaitOps(control_.set_up_limit = count);
+    if (pool_) pool_->CapLinks();
+    if (agreed_zero_) SleepUntil(*agreed_zero_ - 3);  // The other generators' set-up is done by then.
+    if (options_.aim) options_.aim(workload_, *client_, shared_.ops.subspan(count));
+    control_.phase = Phase::kTimed;
+    Await([&] { return std::ranges::all_of(shared_.workers, [](auto& w) { return w.primed.load(); }); });
+    if (agreed_zero_ && Now() > *agreed_zero_) {
+      throw std::runtime_error("the set-up ran past --start-at; start later, or give more --set-up-seconds");
+    }
+  }
+
+  void RunTimed() {
+    control_.zero = agreed_zero_.value_or(Now() + 0.05);
+    Progress(fmt::format("running for {:.1f} s, of which {:.1f} s are warm-up", workload_.end, workload_.warm_up));
+    const auto pass_time = [&](double until) {
+      for (const Fault& fault : faults_) {
+        if (fault.t == kSetUp || fault.t > until || &fault - faults_.data() < std::ssize(workload_.faults)) continue;
+        AwaitTime(fault.t);
+        CarryOut(fault);
+      }
+      AwaitTime(until);
+    };
+    pass_time(workload_.warm_up);
+    AddUsage(-1);
+    pass_time(workload_.end);
+    AwaitOps(workload_.ops.size());
+    control_.phase = Phase::kOver;
+    AddUsage(+1);
+    NoteMemory();
+    for (const pid_t worker : workers_) waitpid(worker, nullptr, 0);
+  }
+
+  void AwaitTime(double t) {
+    for (const double at = control_.zero + t; Now() < at; SleepFor(std::min(at - Now(), 0.2))) CheckWorkers();
+  }
+
+  void CarryOut(Fault fault) {
+    fault.target = ChooseTarget(fault, workload_.faults, workload_, *pool_, *client_);
+    fault.pick = Fault::Pick::kNamed;
+    if (fault.t != kSetUp) fault.t = Now() - control_.zero;
+    Inflict(fault.action, fault.target, *pool_);
+    Progress(fmt::format("{} {}", ToString(fault.action), ToString(fault.target)));
+    record_.workload.faults.push_back(fault);
+  }
+
+  void AddUsage(int sign) {
+    for (size_t i = 0; pool_ && i < kRoles.size(); ++i) cpu_by_role_[i] += sign * pool_->CpuSeconds(kRoles[i]);
+    record_.costs.wire_bytes += sign * (pool_ ? pool_->WireBytes() : WireBytes());
+  }
+
+  void NoteMemory() {
+    for (size_t i = 0; pool_ && i < kRoles.size(); ++i) {
+      const std::vector<uint64_t> sizes = pool_->ResidentBytes(kRoles[i]);
+      if (sizes.empty()) continue;
+      record_.usage["largest_resident_mb"][ToString(kRoles[i])] = Ratio(std::ranges::max(sizes), 1e6);
+    }
+  }
+
+  void CollectOutcomes() {
+    std::ranges::copy(shared_.ops, record_.workload.ops.begin());
+    for (OpId id = 0; id < shared_.ops.size(); ++id) {
+      Outcome& outcome = record_.outcomes.emplace_back(shared_.outcomes[id]);
+      outcome.start -= control_.zero;
+      outcome.end = shared_.finished[id] ? outcome.end - control_.zero : kForever;
+    }
+    for (size_t i = 1; i < std::min<size_t>(control_.messages, shared_.messages.size()); ++i) {
+      record_.messages.emplace_back(shared_.messages[i].data());
+    }
+
+    Costs& costs = record_.costs;
+    costs.seconds = workload_.end - workload_.warm_up;
+    double own_cpu_seconds = 0;
+    uint64_t retries = 0, resident_bytes = 0;
+    for (const WorkerState& worker : shared_.workers) {
+      costs.cpu_seconds += worker.cpu_seconds - worker.own_cpu_seconds;
+      costs.lookups += worker.lookups;
+      costs.requests += worker.requests;
+      own_cpu_seconds += worker.own_cpu_seconds;
+      retries += worker.retries;
+      resident_bytes = std::max(resident_bytes, worker.resident_bytes);
+    }
+    record_.usage["largest_resident_mb"]["process_of_clients"] = Ratio(resident_bytes, 1e6);
+    record_.usage["retries"] = retries;
+    Report& cores = record_.usage["cores_used"];
+    cores["client"] = Ratio(costs.cpu_seconds, costs.seconds);
+    for (size_t i = 0; pool_ && i < kRoles.size(); ++i) {
+      cores[ToString(kRoles[i])] = Ratio(cpu_by_role_[i], costs.seconds);
+      costs.cpu_seconds += cpu_by_role_[i];
+    }
+    cores["benchmark"] = Ratio(own_cpu_seconds, costs.seconds);
+  }
+
+  const ReplayOptions& options_;
+  const RunningPool running_;
+  Record record_;
+  const Workload& workload_ = record_.workload;
+  std::vector<Fault> faults_;  // As planned.
+  const std::vector<std::vector<uint32_t>> clients_;
+  const Schedule schedule_;
+  SharedState shared_;
+  Control& control_ = shared_.control();
+  ClientOptions client_options_;
+  std::optional<double> agreed_zero_;
+  std::optional<Pool> pool_;
+  std::vector<pid_t> workers_;
+  std::unique_ptr<Client> client_;
+  std::array<double, kRoles.size()> cpu_by_role_ = {};
+};
+
+}  // namespace
+
+Record Replay(Workload workload, const ReplayOptions& options) { return Driver(std::move(workload), options).Run(); }
+
+}  // namespace rangewell::bench

@@ -1,0 +1,223 @@
+#include "replay/worker.h"
+
+#include <pthread.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include "common/clock.h"
+#include "common/contents.h"
+#include "common/usage.h"
+
+namespace rangewell::bench {
+namespace {
+
+constexpr double kLookAhead = 1;
+constexpr uint64_t kSetUpBufferBytes = 32 << 20;
+
+// Threads poll, since waking one would be work for a library thread and would count against the system.
+template <typename Condition>
+void Await(Condition condition, double interval = 0.001) {
+  while (!condition()) SleepFor(interval);
+}
+
+double CpuSecondsOf(std::thread& thread) {
+  clockid_t clock;
+  timespec time{};
+  if (pthread_getcpuclockid(thread.native_handle(), &clock) == 0) clock_gettime(clock, &time);
+  return time.tv_sec + time.tv_nsec * 1e-9;
+}
+
+}  // namespace
+
+Worker::Worker(const Job& job, WorkerState& state, std::map<uint32_t, std::unique_ptr<Client>> clients)
+    : job_(job),
+      shared_(job.shared),
+      control_(job.shared.control()),
+      state_(state),
+      clients_(std::move(clients)),
+      buffers_(job.memory) {
+  for (OpId id = 0; id < shared_.ops.size(); ++id) {
+    if (clients_.contains(job.workload.ops[id].client)) ids_.push_back(id);
+  }
+  calls_.resize(ids_.size());
+}
+
+void Worker::Run() {
+  own_threads_.emplace_back([this] {
+    PrepareAll();
+    while (true) pause();  // A thread's clock can be read only while it lives.
+  });
+  for (size_t i = 0; i < job_.checkers; ++i) own_threads_.emplace_back([this] { CheckAll(); });
+  std::thread([this] { DispatchAll(); }).detach();
+
+  Await([&] { return control_.zero != kForever; }, 0.01);
+  SleepUntil(control_.zero + job_.workload.warm_up);
+  AddUsage(-1);
+  Await([&] { return control_.phase == Phase::kOver; }, 0.02);
+  AddUsage(+1);
+  state_.resident_bytes = ResidentBytes(getpid());
+  _exit(0);
+}
+
+void Worker::AddUsage(int sign) {
+  state_.cpu_seconds += sign * CpuSeconds();
+  for (std::thread& thread : own_threads_) state_.own_cpu_seconds += sign * CpuSecondsOf(thread);
+  for (const auto& [number, client] : clients_) {
+    const Counters counters = client->counters();
+    state_.lookups += sign * counters.lookups;
+    state_.requests += sign * counters.requests;
+    state_.retries += sign * counters.retries;
+  }
+}
+
+void Worker::PrepareAll() {
+  for (const OpId id : ids_) {
+    if (!job_.workload.ops[id].set_up()) Await([&] { return control_.phase >= Phase::kTimed; });
+    const Op& op = shared_.ops[id];
+    AwaitRoomFor(op);
+    buffer_bytes_ += op.bytes;
+    Call* call = new Call{.id = id, .buffer = buffers_.Take(op.bytes)};
+    if (op.kind == Kind::kPut) Contents(job_.nonce, id).Fill(0, call->buffer);
+    calls_[prepared_] = call;
+    ++prepared_;
+  }
+  state_.primed = true;
+}
+
+void Worker::AwaitRoomFor(const Op& op) {
+  const uint64_t limit = op.set_up() ? kSetUpBufferBytes : job_.memory;
+  while (op.t > kLookAhead + std::max(0.0, Now() - control_.zero) ||
+         (buffer_bytes_ > 0 && buffer_bytes_ + op.bytes > limit)) {
+    if (!op.set_up()) state_.primed = true;
+    SleepFor(0.002);
+  }
+}
+
+void Worker::DispatchAll() {
+  prctl(PR_SET_TIMERSLACK, 1);
+  for (size_t i = 0; i < ids_.size(); ++i) {
+    AwaitTurn(ids_[i]);
+    Await([&] { return prepared_ > i; }, 0.0001);
+    shared_.outcomes[ids_[i]].start = Now();
+    Issue(calls_[i]);
+  }
+}
+
+void Worker::AwaitTurn(OpId id) const {
+  if (!job_.workload.ops[id].set_up()) {
+    Await([&] { return control_.zero != kForever; });
+    return SleepUntil(control_.zero + job_.workload.ops[id].t);
+  }
+  if (const auto pace = job_.set_up_pace) {
+    SleepUntil(pace->from + (pace->to - pace->from) * id / job_.schedule.gates.size());
+  }
+  const Schedule::Gate gate = job_.schedule.gates[id];
+  Await([&] {
+    return id < control_.set_up_limit && control_.finished >= gate.finished &&
+           (gate.same_key == kNoOp || shared_.finished[gate.same_key]);
+  });
+}
+
+void Worker::Issue(Call* call) {
+  const Op& op = shared_.ops[call->id];
+  Outcome* outcome = &shared_.outcomes[call->id];
+  Client& client = *clients_.at(op.client);
+  const std::string& key = job_.workload.keys[op.key];
+  const auto timeout = std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(Allowance(op, outcome->start - control_.zero)));
+  const auto changed = [this, call, outcome](Result<bool> result) {
+    outcome->changed = result.ok() && *result;
+    Returned(call, result.status());
+  };
+  switch (op.kind) {
+    case Kind::kPut:
+      return client.PutAsync(key, {call->buffer}, {.timeout = timeout, .replicas = op.replicas}, changed);
+    case Kind::kRemove:
+      return client.RemoveAsync(key, timeout, changed);
+    case Kind::kStat:
+      return client.StatAsync({key}, {.timeout = timeout}, [this, call, outcome](auto results) {
+        if (results.at(0).ok()) NoteStat(*results[0], *outcome);
+        Returned(call, results[0].status());
+      });
+    case Kind::kRead:
+      const std::span<const Range> ranges = job_.workload.RangesOf(op);
+      std::vector<ObjectRead> objects;
+      objects.push_back({.key = key, .ranges = {ranges.begin(), ranges.end()}, .into = {call->buffer}});
+      return client.ReadAsync(std::move(objects), {.timeout = timeout},
+                              [this, call](Status status) { Returned(call, status); });
+  }
+}
+
+void Worker::NoteStat(const ObjectInfo& info, Outcome& outcome) const {
+  const auto& indexes = job_.server_indexes;
+  for (const std::string& holder : info.holders) {
+    const auto found = indexes.find(holder);
+    if (found == indexes.end() || outcome.holder_count == outcome.holders.size()) continue;
+    outcome.holders[outcome.holder_count++] = found->second;
+  }
+}
+
+void Worker::Returned(Call* call, const Status& status) {
+  shared_.outcomes[call->id].end = Now();
+  call->status = status;
+  const std::lock_guard lock(mutex_);
+  returned_.push_back(call);
+}
+
+void Worker::CheckAll() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    if (returned_.empty()) {
+      lock.unlock();
+      SleepFor(control_.phase == Phase::kSetUp ? 0.001 : 0.005);
+      continue;
+    }
+    Call* call = returned_.front();
+    returned_.pop_front();
+    lock.unlock();
+    Check(call);
+  }
+}
+
+void Worker::Check(Call* call) {
+  const Op& op = shared_.ops[call->id];
+  Outcome& outcome = shared_.outcomes[call->id];
+  if (op.set_up() && call->status.code() == Code::kBusy && outcome.end < outcome.start + op.deadline) {
+    SleepFor(0.002);  // The set-up goes as fast as it can, so being refused is its own doing.
+    return Issue(call);
+  }
+  outcome.code = call->status.code();
+  if (!outcome.ok() && outcome.code != Code::kMiss) outcome.message = MessageNumber(call->status.message());
+  if (op.kind == Kind::kRead && outcome.ok()) outcome.source = SourceOf(op, call->buffer);
+  buffers_.Give(call->buffer);
+  buffer_bytes_ -= op.bytes;
+  shared_.finished[call->id] = true;
+  ++control_.finished;
+  delete call;
+}
+
+// Only finds out whose bytes these are. Whether the read may have them is for the judge to say.
+OpId Worker::SourceOf(const Op& read, ConstBuffer bytes) const {
+  const std::span<const Range> ranges = job_.workload.RangesOf(read);
+  const uint64_t reach = Reach(ranges);
+  const std::vector<OpId>& puts = job_.schedule.puts_by_key[read.key];
+  const double now = Now() - control_.zero;
+  const size_t due = std::ranges::partition_point(puts, [&](OpId id) { return shared_.ops[id].t <= now; }) - puts.begin();
+  for (size_t i = 1; i <= puts.size(); ++i) {
+    const OpId id = puts[i <= due ? due - i : i - 1];  // The newest that is due is the likeliest.
+    if (shared_.ops[id].bytes >= reach && Contents(job_.nonce, id).Matches(ranges, bytes)) return id;
+  }
+  return kNoOp;
+}
+
+uint16_t Worker::MessageNumber(const std::string& message) {
+  const std::lock_guard lock(mutex_);
+  if (const auto known = message_numbers_.find(message); known != message_numbers_.end()) return known->second;
+  if (control_.messages >= shared_.messages.size()) return 0;
+  const uint32_t number = control_.messages++;
+  if (number >= shared_.messages.size()) return 0;
+  message.copy(shared_.messages[number].data(), sizeof(SharedState::Message) - 1);
+  return message_numbers_[message] = number;
+}
+
+}  // namespace rangewell::bench

@@ -1,0 +1,233 @@
+// Load of every kind under faults of every kind, for the judge to hold against the promises.
+//
+// It runs in rounds. Faults come in a round's first part. The pool then gets time to settle, and the round
+// ends with calls that must all work. Only every fourth round writes enough to evict, since eviction excuses
+// a miss: in the others an object must be there unless its holders were hit.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "scenarios/scenario.h"
+#include "scenarios/traffic.h"
+
+namespace rangewell::bench {
+namespace {
+
+// Seconds from the start of a round.
+constexpr double kFaultsFrom = 3, kFaultsUntil = 21, kSettledFrom = 39, kCleanUpFrom = 41, kRound = 45;
+
+constexpr uint32_t kContendedKeys = 48;
+constexpr double kCallDeadline = 5;
+
+class Planner {
+ public:
+  Planner(const Options& options, Workload& workload)
+      : workload_(workload), random_(options.seed), load_(std::min(options.scale, 1.0)) {
+    for (uint32_t i = 0; i < kContendedKeys; ++i) contended_.push_back({NewKey("contended"), AnySize()});
+  }
+
+  void AddRound(uint32_t number) {
+    start_ = number * kRound;
+    AddContention();
+    AddWitnesses();
+    AddCrowds();
+    if (number % 4 == 1) AddFlood();
+    AddFaults(number);
+  }
+
+ private:
+  struct Object {
+    uint32_t key;
+    uint64_t size;  // Every version has at least this many bytes.
+  };
+
+  double Between(double from, double to) { return std::uniform_real_distribution(from, to)(random_); }
+  uint32_t AnyClient() { return AnyOf(random_, workload_.clients); }
+  uint64_t AnySize() { return std::exp(AnyOf(random_, 5) == 0 ? Between(0, 9) : Between(9, 12.6)); }  // To 300 KB.
+  uint32_t NewKey(const char* sort) { return workload_.AddKey(fmt::format("{}-{}", sort, workload_.keys.size())); }
+  std::vector<double> Times(double rate, double from, double to) {
+    return Arrivals(random_, rate * load_, start_ + from, start_ + to);
+  }
+
+  Op& Put(double t, Object object) {
+    Op& op = workload_.Put(t, AnyClient(), object.key, object.size);
+    op.deadline = AnyOf(random_, 10) == 0 ? Between(0.001, 0.1) : kCallDeadline;  // Some are given up halfway.
+    return op;
+  }
+
+  Op& Call(double t, Kind kind, uint32_t key) { return workload_.Add(t, kind, AnyClient(), key); }
+
+  // Whole, strided, or scattered with overlaps and empty ranges.
+  Op& Read(double t, Object object) {
+    std::vector<Range> ranges;
+    const uint32_t shape = AnyOf(random_, 4);
+    if (shape == 0) {
+      ranges = {{.length = object.size}};
+    } else if (shape == 1 && object.size >= kLayers) {
+      ranges = {Prefix(object.size, Between(0, 1))};
+    } else {
+      for (uint32_t count = 1 + AnyOf(random_, 8); count > 0; --count) {
+        const uint64_t offset = random_() % object.size;
+        ranges.push_back({offset, random_() % (std::min<uint64_t>(object.size - offset, 20'000) + 1)});
+      }
+    }
+    Op& op = workload_.Read(t, AnyClient(), object.key, ranges);
+    op.deadline = AnyOf(random_, 10) == 0 ? Between(0.001, 0.05) : 0.25;
+    return op;
+  }
+
+  void Settle(Op& op) {
+    op.deadline = kCallDeadline;
+    op.label = workload_.AddLabel(kSettled);
+  }
+
+  // All clients put, read and remove the same few keys.
+  void AddContention() {
+    auto zipf = Zipf(kContendedKeys);
+    for (const double t : Times(500, 0, kRound)) {
+      const Object object = contended_[zipf(random_)];
+      const uint32_t choice = AnyOf(random_, 100);
+      if (choice < 8) {
+        Put(t, {object.key, object.size + AnyOf(random_, 5000)});
+      } else if (choice < 14) {
+        Call(t, choice < 11 ? Kind::kRemove : Kind::kStat, object.key);
+      } else {
+        Read(t, object);
+      }
+    }
+  }
+
+  // Objects that are written once and must outlive the round's faults.
+  void AddWitnesses() {
+    for (const double t : Times(20, 0, kFaultsUntil)) {
+      const Object object = {NewKey("witness"), AnySize()};
+      Put(t, object).replicas = AnyOf(random_, 8) == 0 ? 3 : 0;
+      Call(t + Between(0.02, 0.3), Kind::kStat, object.key);
+      for (int i = 0; i < 10; ++i) Read(Between(t, start_ + kSettledFrom), object);
+      if (AnyOf(random_, 5) == 0) Call(Between(t, start_ + kFaultsUntil), Kind::kRemove, object.key);
+      Settle(Read(start_ + Between(kSettledFrom, kCleanUpFrom - 0.5), object));
+      Settle(Call(start_ + Between(kSettledFrom, kCleanUpFrom - 0.5), Kind::kStat, object.key));
+      Settle(Call(start_ + Between(kCleanUpFrom, kRound - 1), Kind::kRemove, object.key));
+    }
+    for (const double t : Times(40, kSettledFrom, kCleanUpFrom)) {
+      const Object object = {NewKey("newcomer"), AnySize()};
+      Settle(Put(t, object));
+      Call(t + 0.5, Kind::kStat, object.key);
+      Settle(Read(t + 1, object));
+      Settle(Call(t + 2, Kind::kRemove, object.key));
+    }
+  }
+
+  // Everybody reads one object, twice. Sometimes it is removed and written again meanwhile.
+  void AddCrowds() {
+    for (double t = start_ + Between(0, 1); t < start_ + kFaultsUntil; t += Between(2, 5) / load_) {
+      const Object object = {NewKey("crowd"), static_cast<uint64_t>(Between(1e6, 3e6))};
+      Put(t, object).deadline = kCallDeadline;
+      const double rush = t + 1;
+      crowds_.push_back(rush);
+      for (const double wave : {rush, rush + Between(0.3, 2)}) {
+        const Range range = Prefix(object.size, Between(0.2, 0.6));
+        for (uint32_t client = 0; client < workload_.clients; ++client) {
+          workload_.Read(wave, client, object.key, {&range, 1}).deadline = 3;
+        }
+      }
+      if (AnyOf(random_, 2) == 0) {
+        const double removed = rush + Between(0, 0.5);
+        Call(removed, Kind::kRemove, object.key);
+        Put(removed + Between(0.01, 0.5), object);
+      }
+      Settle(Read(start_ + Between(kSettledFrom, kCleanUpFrom - 0.5), object));
+      Call(start_ + kCleanUpFrom, Kind::kRemove, object.key);
+    }
+  }
+
+  // Writes more than the pool holds, and clears it away at the end of the round.
+  void AddFlood() {
+    constexpr double kFillerBytes = 400'000, kFloodUntil = 30;
+    const PoolShape& pool = workload_.pool;
+    const double fillers = 1.5 * pool.nodes * pool.node_bytes / pool.replicas / kFillerBytes;
+    for (const double t : Arrivals(random_, fillers / kFloodUntil, start_, start_ + kFloodUntil)) {
+      const Object object = {NewKey("filler"), static_cast<uint64_t>(Between(0.5, 1.5) * kFillerBytes)};
+      Put(t, object);
+      for (int i = 0; i < 2; ++i) Read(Between(t, start_ + kSettledFrom), object);
+      Call(start_ + Between(kCleanUpFrom, kRound - 2), Kind::kRemove, object.key);
+    }
+  }
+
+  // Half of the faults come just as a crowd does, when a node is likeliest to be relaying.
+  double FaultTime() {
+    const double t = start_ + Between(kFaultsFrom, kFaultsUntil - 3);
+    const auto crowd = std::ranges::lower_bound(crowds_, t);
+    const bool aim = AnyOf(random_, 2) == 0 && crowd != crowds_.end() && *crowd < start_ + kFaultsUntil - 1;
+    return aim ? *crowd + Between(0.01, 0.2) : t;
+  }
+
+  // Outages run from a blink to longer than a lease.
+  void AddOutage(Target target, uint32_t sort, double t) {
+    constexpr std::array<std::pair<Action, Action>, 3> kSorts = {
+        {{Action::kKill, Action::kRestart}, {Action::kPause, Action::kResume}, {Action::kCut, Action::kHeal}}};
+    const auto [harm, cure] = kSorts[sort % (workload_.pool.link_mbit > 0 ? 3 : 2)];
+    const double length = AnyOf(random_, 3) == 0 ? Between(0.05, 2) : Between(2, 16);
+    workload_.faults.push_back({t, harm, target});
+    workload_.faults.push_back({std::min(t + length, start_ + kFaultsUntil), cure, target});
+  }
+
+  // Hits `count` servers of a role, each differently, or all alike and at once.
+  void AddOutages(Role role, uint32_t servers, uint32_t count, bool together) {
+    const uint32_t first = AnyOf(random_, servers), sort = AnyOf(random_, 3);
+    const double t = FaultTime();
+    for (uint32_t i = 0; i < count; ++i) {
+      AddOutage({role, (first + i) % servers}, together ? sort : sort + i, together ? t : FaultTime());
+    }
+  }
+
+  void AddFaults(uint32_t round) {
+    const PoolShape& pool = workload_.pool;
+    AddOutages(Role::kNode, pool.nodes, round % 3 == 0 ? 3 : 1 + AnyOf(random_, 4), round % 3 == 2);
+    const bool all_metas = round % 5 == 3;
+    AddOutages(Role::kMeta, pool.metas, all_metas ? pool.metas : 1 + AnyOf(random_, 2), all_metas);
+    if (round % 6 != 0) return AddOutages(Role::kEtcd, pool.etcds, round % 6 == 2 ? 2 : 1, true);  // Two are a quorum.
+    // Raft survives a member that forgets only while the others are well.
+    const Target member = {Role::kEtcd, AnyOf(random_, pool.etcds)};
+    workload_.faults.push_back({start_ + 1, Action::kBackUp, member});
+    workload_.faults.push_back({start_ + 6, Action::kRestore, member});
+    workload_.faults.push_back({start_ + 12, Action::kReplace, member});
+  }
+
+  Workload& workload_;
+  Random random_;
+  const double load_;
+  std::vector<Object> contended_;
+  std::vector<double> crowds_;
+  double start_ = 0;
+};
+
+Workload Plan(const Options& options, const Tuning& tuning) {
+  Workload workload =
+      EmptyWorkload(options, tuning, {.nodes = 12, .node_bytes = 64 << 20, .metas = 3, .link_mbit = 100}, 6);
+  workload.pool.metas = 3;
+  const uint32_t rounds = std::ceil(options.seconds.value_or(4 * kRound) / kRound);
+  workload.clients = 2 * workload.pool.nodes;
+  workload.warm_up = 0;
+  workload.end = rounds * kRound;
+  Planner planner(options, workload);
+  for (uint32_t round = 0; round < rounds; ++round) planner.AddRound(round);
+  return workload;
+}
+
+void AddFields(const Findings& findings, Report& report) {
+  AddVerdict(findings, report);
+  // A pool that always misses breaks no promise about bytes, so the run must show that it did not.
+  const uint64_t survivors = findings.judgement().survivors_read;
+  report["survivors_read"] = survivors;
+  if (survivors > 0) return;
+  report["violations"].push_back("no object was read back after the faults");
+  report["passed"] = false;
+}
+
+}  // namespace
+
+const Scenario kChaos = {"chaos", "Every kind of fault under load, with the record checked against each promise",
+                         Plan, AddFields};
+
+}  // namespace rangewell::bench

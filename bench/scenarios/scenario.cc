@@ -1,0 +1,15 @@
+#include "scenarios/scenario.h"
+
+namespace rangewell::bench {
+
+Workload EmptyWorkload(const Options& options, const Tuning& tuning, PoolShape pool, uint32_t least_hosts) {
+  pool.nodes = tuning.hosts.value_or(options.Scaled(pool.nodes, least_hosts));
+  pool.metas = options.Scaled(pool.metas, 2);
+  pool.etcds = 3;
+  pool.node_bytes = tuning.node_bytes.value_or(pool.node_bytes);
+  pool.link_mbit = tuning.link_mbit.value_or(pool.link_mbit);
+  const double warm_up = tuning.warm_up.value_or(5);
+  return {.pool = pool, .clients = pool.nodes, .warm_up = warm_up, .end = warm_up + options.seconds.value_or(60)};
+}
+
+}  // namespace rangewell::bench

@@ -1,0 +1,63 @@
+// What each client sent and got, and what was done to the pool meanwhile. Times count from the end of set-up.
+#pragma once
+
+#include <array>
+
+#include "common/report.h"
+#include "rangewell/status.h"
+#include "workload/workload.h"
+
+namespace rangewell::bench {
+
+// Plain data, since processes share it.
+struct Outcome {
+  double start = kForever;  // Stays so if the call was never made,
+  double end = kForever;    // and if it never returned.
+  Code code = Code::kTimeout;
+  bool changed = false;  // A put stored its object, or a remove found one.
+  uint16_t message = 0;  // In Record::messages.
+  OpId source = kNoOp;   // The put whose bytes a read got.
+
+  // What a stat said: the indexes of nodes, and of the meta server that owns the key.
+  uint8_t holder_count = 0;
+  std::array<uint16_t, 4> holders = {};
+  int16_t owner = -1;
+
+  bool ok() const { return code == Code::kOk; }
+};
+
+struct Interval {
+  double from = 0;
+  double to = 0;
+
+  bool Overlaps(Interval other) const { return from <= other.to && other.from <= to; }
+  bool Contains(double t) const { return from <= t && t < to; }
+};
+
+// What the pool said about itself at one time.
+struct PoolSample {
+  double t = 0;
+  uint64_t under_replicated = 0;
+};
+
+struct Record {
+  Workload workload;  // Its faults are those that were carried out, at the times they were.
+  uint64_t nonce = 0;
+  std::vector<Outcome> outcomes;  // One for each operation.
+  std::vector<std::string> messages = {""};
+
+  std::vector<Interval> evicting;  // When nodes may have evicted, going by their own counts.
+  std::vector<PoolSample> pool_samples;
+  std::vector<std::string> crashes;
+
+  Costs costs;                    // Without the bytes of puts, which follow from the outcomes.
+  Report usage = Report::object();  // Processor time and memory by role.
+};
+
+// How long the library is given. A read that starts behind time gets only what is left of its deadline.
+inline double Allowance(const Op& op, double start) {
+  if (op.kind != Kind::kRead || op.set_up()) return op.deadline;
+  return std::max(op.t + op.deadline - start, std::min(op.deadline, 0.001));
+}
+
+}  // namespace rangewell::bench

@@ -1,0 +1,146 @@
+#include "workload/record_file.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "workload/lines.h"
+
+namespace rangewell::bench {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, from, to)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolSample, t, under_replicated)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, seconds, cpu_seconds, wire_bytes, lookups, requests)
+
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::array<std::string_view, 8> kCodes = {"ok",          "miss",    "busy",   "timeout",
+                                                    "unavailable", "corrupt", "denied", "invalid"};
+constexpr std::array<std::string_view, 4> kVerdicts = {"hit", "miss", "failure", "wrong"};
+
+std::string Dump(const Json& value) { return value.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+std::string OutcomeFields(const Record& record, const Op& op, const Outcome& outcome) {
+  std::string text;
+  const auto out = std::back_inserter(text);
+  if (outcome.start != kForever) fmt::format_to(out, R"(,"start":{:.7f})", outcome.start);
+  if (outcome.end == kForever) return text;
+  fmt::format_to(out, R"(,"end":{:.7f},"code":"{}")", outcome.end, kCodes.at(static_cast<size_t>(outcome.code)));
+  if (outcome.message != 0) text += R"(,"message":)" + Dump(record.messages[outcome.message]);
+  if (!outcome.ok()) return text;
+  if (op.kind == Kind::kStat) {
+    fmt::format_to(out, R"(,"holders":[{}],"owner":{})",
+                   fmt::join(std::span(outcome.holders).first(outcome.holder_count), ","), outcome.owner);
+  } else if (op.kind != Kind::kRead) {
+    fmt::format_to(out, R"(,"changed":{})", outcome.changed);
+  } else if (outcome.source != kNoOp) {
+    fmt::format_to(out, R"(,"source":{})", outcome.source);
+  }
+  return text;
+}
+
+class RecordReader {
+ public:
+  Record Read(const std::vector<std::filesystem::path>& files) {
+    for (const auto& file : files) {
+      ForEachLine(
+          file, [this](const Json& line) { ReadHeader(line); }, [this](const Json& line) { ReadBody(line); });
+    }
+    if (const auto missing = std::ranges::count(seen_, false)) {
+      throw std::invalid_argument(fmt::format("{} operations are missing; give every share's record", missing));
+    }
+    record_.workload.ops = std::move(ops_);
+    std::ranges::stable_sort(record_.workload.faults, {}, &Fault::t);
+    return std::move(record_);
+  }
+
+ private:
+  void ReadHeader(const Json& line) {
+    if (!line.contains("nonce")) throw std::invalid_argument("this is not a record; make one with --record");
+    if (ops_.empty()) {
+      lines_.ReadHeader(line);
+      record_.nonce = line["nonce"];
+      record_.usage = line.value("usage", Json::object());
+      const size_t count = line.at("ops");
+      ops_.resize(count), seen_.resize(count), record_.outcomes.resize(count);
+    } else if (record_.nonce != line["nonce"] || ops_.size() != line.at("ops")) {
+      throw std::invalid_argument("this record is of another run than the one before it");
+    } else {
+      record_.usage = Report::object();  // It would be one machine's alone.
+    }
+    for (const Json& item : line.value("evicting", Json())) record_.evicting.push_back(item);
+    for (const Json& item : line.value("pool_samples", Json())) record_.pool_samples.push_back(item);
+    for (const Json& item : line.value("crashes", Json())) record_.crashes.push_back(item);
+    const Costs costs = line.value("costs", Costs{});
+    record_.costs.seconds = costs.seconds;
+    record_.costs.cpu_seconds += costs.cpu_seconds;
+    record_.costs.wire_bytes += costs.wire_bytes;
+    record_.costs.lookups += costs.lookups;
+    record_.costs.requests += costs.requests;
+  }
+
+  void ReadBody(const Json& line) {
+    if (!lines_.ReadBody(line)) return;
+    const OpId id = line.at("id");
+    if (seen_.at(id)) throw std::invalid_argument("this operation was recorded twice");
+    seen_[id] = true;
+    ops_[id] = record_.workload.ops.back();
+    record_.workload.ops.pop_back();
+
+    Outcome& outcome = record_.outcomes[id];
+    outcome.start = line.value("start", kForever);
+    outcome.end = line.value("end", kForever);
+    const auto code = std::ranges::find(kCodes, line.value("code", "timeout"));
+    if (code == kCodes.end()) throw std::invalid_argument("no call ends with this code");
+    outcome.code = static_cast<Code>(code - kCodes.begin());
+    outcome.changed = line.value("changed", false);
+    outcome.source = line.value("source", kNoOp);
+    outcome.owner = line.value("owner", -1);
+    for (const Json& holder : line.value("holders", Json())) outcome.holders.at(outcome.holder_count++) = holder;
+    if (line.contains("message") && messages_.size() < UINT16_MAX) {
+      const auto [entry, is_new] = messages_.try_emplace(line["message"], record_.messages.size());
+      if (is_new) record_.messages.push_back(entry->first);
+      outcome.message = entry->second;
+    }
+  }
+
+  Record record_;
+  LineReader lines_{record_.workload};
+  std::vector<Op> ops_;
+  std::vector<bool> seen_;
+  std::unordered_map<std::string, uint16_t> messages_;
+};
+
+}  // namespace
+
+void WriteRecord(const std::filesystem::path& file, const Record& record, Share share,
+                 std::span<const Verdict> verdicts) {
+  const Workload& workload = record.workload;
+  Report header = HeaderLine(workload);
+  header.update({{"nonce", record.nonce},
+                 {"ops", workload.ops.size()},
+                 {"costs", Json(record.costs)},
+                 {"usage", record.usage},
+                 {"crashes", record.crashes},
+                 {"evicting", Json(record.evicting)},
+                 {"pool_samples", Json(record.pool_samples)}});
+  std::ofstream out(file);
+  out << header.dump(-1, ' ', false, Json::error_handler_t::replace) << '\n';
+  for (const Fault& fault : workload.faults) out << FaultLine(fault) << '\n';
+  for (OpId id = 0; id < workload.ops.size(); ++id) {
+    const Op& op = workload.ops[id];
+    if (!share.Has(op.client)) continue;
+    out << R"({"id":)" << id << ',' << OpFields(workload, op) << OutcomeFields(record, op, record.outcomes[id]);
+    if (op.kind == Kind::kRead && !verdicts.empty()) {
+      out << R"(,"verdict":")" << kVerdicts[static_cast<size_t>(verdicts[id])] << '"';
+    }
+    out << "}\n";
+  }
+  if (!out.flush()) throw std::runtime_error("cannot write " + file.string());
+}
+
+Record ReadRecord(const std::vector<std::filesystem::path>& files) { return RecordReader().Read(files); }
+
+}  // namespace rangewell::bench

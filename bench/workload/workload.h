@@ -1,0 +1,85 @@
+// What to do to a pool, and when. Scenarios generate workloads, and files hold them. Times are in seconds.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "pool/shape.h"
+#include "rangewell/types.h"
+
+namespace rangewell::bench {
+
+inline constexpr double kForever = std::numeric_limits<double>::infinity();
+inline constexpr double kSetUp = -kForever;  // The time of what is done before the clock starts.
+
+enum class Kind : uint8_t { kPut, kRead, kRemove, kStat };
+
+// The place of an operation in Workload::ops. A put's id also chooses its contents.
+using OpId = uint32_t;
+inline constexpr OpId kNoOp = std::numeric_limits<OpId>::max();
+
+// One call by one client. Plain data, since processes share it.
+struct Op {
+  double t = kSetUp;  // When it is due.
+  Kind kind = Kind::kRead;
+  uint32_t client = 0;
+  uint32_t key = 0;    // In Workload::keys.
+  uint64_t bytes = 0;  // That it stores or reads.
+  double deadline = 0;
+  uint64_t first_range = 0;  // In Workload::ranges.
+  uint32_t range_count = 0;
+  uint8_t replicas = 0;  // 0 means the pool's default.
+  uint8_t label = 0;     // In Workload::labels.
+
+  bool set_up() const { return t == kSetUp; }
+};
+
+enum class Action : uint8_t { kKill, kRestart, kPause, kResume, kCut, kHeal, kBackUp, kRestore, kReplace };
+
+struct Fault {
+  double t = kSetUp;
+  Action action = Action::kKill;
+  Target target;
+  // These three are found out when the time comes, and override the target's index.
+  enum class Pick : uint8_t { kNamed, kHolderOfKey, kEtcdLeader, kSameAsBefore } pick = Pick::kNamed;
+  uint32_t key = 0;
+  OpId after_ops = 0;  // In the set-up: how many of its operations come first.
+};
+
+struct Workload {
+  std::string name;
+  PoolShape pool;
+  uint32_t clients = 1;  // Client c lives on the host of node c mod nodes.
+  double warm_up = 0;    // What is due earlier is checked, but not measured.
+  double end = 0;        // Of measuring.
+
+  std::vector<std::string> keys;
+  std::vector<Range> ranges;
+  std::vector<std::string> labels = {""};  // Sorts of operations that a scenario reports apart.
+  std::vector<Op> ops;
+  std::vector<Fault> faults;
+
+  uint32_t AddKey(std::string key);
+  uint8_t AddLabel(const std::string& label);  // Or finds it.
+
+  // Each returns the new operation, with the library's default deadline, for the caller to adjust.
+  Op& Add(double t, Kind kind, uint32_t client, uint32_t key);
+  Op& Put(double t, uint32_t client, uint32_t key, uint64_t size);
+  Op& Read(double t, uint32_t client, uint32_t key, std::span<const Range> ranges);
+
+  // Puts operations and faults in order of time. Those due together keep the order they were added in.
+  void Sort();
+
+  OpId SetUpCount() const;
+  std::span<const Range> RangesOf(const Op& op) const { return {ranges.data() + op.first_range, op.range_count}; }
+  const std::string& LabelOf(const Op& op) const { return labels[op.label]; }
+};
+
+// One past the last byte that the ranges touch, or the largest number if that overflows.
+uint64_t Reach(std::span<const Range> ranges);
+
+}  // namespace rangewell::bench
