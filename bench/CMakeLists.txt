@@ -19,7 +19,11 @@ bench_library(pool bench_common rangewell_launch)
 bench_library(closed bench_pool)
 # For the Python clients and their virtual environments.
 target_compile_definitions(bench_closed PRIVATE RANGEWELL_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+bench_library(workload bench_pool)
+bench_library(check bench_workload)
+bench_library(replay bench_workload)
+bench_library(scenarios bench_check bench_replay)
 
-add_executable(rangewell-bench main.cc)
-target_link_libraries(rangewell-bench PRIVATE bench_closed bench_pool CLI11::CLI11)
+add_executable(rangewell-bench main.cc replay_commands.cc)
+target_link_libraries(rangewell-bench PRIVATE bench_closed bench_scenarios CLI11::CLI11)
 add_dependencies(rangewell-bench rangewell)

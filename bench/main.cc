@@ -10,6 +10,7 @@
 #include "common/options.h"
 #include "common/report.h"
 #include "common/sandbox.h"
+#include "replay_commands.h"
 
 namespace rangewell::bench {
 namespace {
@@ -91,6 +92,7 @@ int Main(int argc, char** argv) {
   app.require_subcommand(1);
   Commands commands(app);
   AddClosedLoop(app, commands);
+  AddReplayCommands(std::bind_front(&Commands::Add, &commands));
 
   try {
     app.parse(argc, argv);

@@ -27,15 +27,17 @@ Judgement Judge(const Record& record, Tolerances tolerances) {
     if (outcome.start == kForever) continue;
     calls_by_key[workload.ops[id].key].push_back(id);
     const double overrun = outcome.end - outcome.start - Allowance(workload.ops[id], outcome.start);
-    judgement.late[id] = !judgement.Expect(overrun <= tolerances.late_after, Promise::kOnTime, id,
-                                           overrun == kForever ? "never returned" : "returned past its deadline");
+    judgement.late[id] =
+        !judgement.Expect(overrun <= tolerances.late_after, Promise::kOnTime, id,
+                          overrun == kForever ? "never returned" : "returned past its deadline");
   }
   const Outages outages(record);
   for (std::vector<OpId>& calls : calls_by_key) {
     KeyHistory(record, outages, tolerances.clock_skew, std::move(calls)).JudgeCalls(judgement);
   }
   if (record.crashes.empty()) judgement.Expect(true, Promise::kServersLive, kNoOp, "");
-  for (const std::string& crash : record.crashes) judgement.Expect(false, Promise::kServersLive, kNoOp, crash);
+  for (const std::string& crash : record.crashes)
+    judgement.Expect(false, Promise::kServersLive, kNoOp, crash);
 
   std::ranges::stable_sort(judgement.violations, {}, [](auto& v) { return std::pair(v.promise, v.op); });
   return judgement;
@@ -46,9 +48,10 @@ std::string Explain(const Violation& violation, const Record& record) {
   if (violation.op == kNoOp) return fmt::format("{}: {}", promise, violation.what);
   const Op& op = record.workload.ops[violation.op];
   const Outcome& outcome = record.outcomes[violation.op];
-  return fmt::format("{}: the {} of {} by client {} (id {}, {:.3f} to {:.3f} s) {}{}{}", promise, ToString(op.kind),
-                     record.workload.keys[op.key], op.client, violation.op, outcome.start, outcome.end,
-                     violation.what, outcome.message != 0 ? ": " : "", record.messages[outcome.message]);
+  return fmt::format("{}: the {} of {} by client {} (id {}, {:.3f} to {:.3f} s) {}{}{}", promise,
+                     ToString(op.kind), record.workload.keys[op.key], op.client, violation.op, outcome.start,
+                     outcome.end, violation.what, outcome.message != 0 ? ": " : "",
+                     record.messages[outcome.message]);
 }
 
 }  // namespace rangewell::bench

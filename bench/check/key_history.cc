@@ -20,7 +20,8 @@ bool TellsPutsApart(std::span<const Range> ranges) {
 
 }  // namespace
 
-KeyHistory::KeyHistory(const Record& record, const Outages& outages, double clock_skew, std::vector<OpId> calls)
+KeyHistory::KeyHistory(const Record& record, const Outages& outages, double clock_skew,
+                       std::vector<OpId> calls)
     : record_(record), outages_(outages), clock_skew_(clock_skew), calls_(std::move(calls)) {
   std::ranges::sort(calls_, {}, [this](OpId id) { return Start(id); });
   for (const OpId id : calls_) {
@@ -56,7 +57,8 @@ void KeyHistory::FindRetirements() {
   for (const OpId id : removes_) {
     if (outcome(id).ok()) sweeps.push_back({Start(id), End(id), id});
   }
-  for (const Version& version : versions_) sweeps.push_back({version.exists_after, version.exists_by, version.put});
+  for (const Version& version : versions_)
+    sweeps.push_back({version.exists_after, version.exists_by, version.put});
   std::ranges::sort(sweeps, {}, &Sweep::by);
   for (Version& version : versions_) {
     const auto first = std::find_if(
@@ -121,7 +123,8 @@ bool KeyHistory::JudgeAbsence(OpId call, Judgement& judgement) const {
 
 // The call found an object, without saying which.
 void KeyHistory::JudgePresence(OpId call, Judgement& judgement) const {
-  const auto begun = std::ranges::partition_point(versions_, [&](auto& v) { return Start(v.put) <= End(call); });
+  const auto begun =
+      std::ranges::partition_point(versions_, [&](auto& v) { return Start(v.put) <= End(call); });
   const bool possible = std::any_of(std::make_reverse_iterator(begun), versions_.rend(),
                                     [&](const Version& version) { return MayReturn(version, call); });
   judgement.Expect(possible, Promise::kNotRetired, call, "found an object where none could be");
@@ -132,9 +135,11 @@ void KeyHistory::JudgeHolders(OpId stat, Judgement& judgement) const {
   const Version* version = LastAcknowledged(Start(stat));
   if (version == nullptr || outcome(stat).holder_count == 0 || MayBeRemoved(*version, stat)) return;
   const Interval life = {Start(version->put), End(stat)};
-  if (outages_.EvictingDuring(life) || (!IsSettled(stat) && outages_.AnyDuring({life.from - kCalm, life.to}))) return;
-  judgement.Expect(outcome(stat).holder_count >= std::min<size_t>(Replicas(version->put), outcome(stat).holders.size()),
-                   Promise::kReplicated, stat, "found too few replicas");
+  if (outages_.EvictingDuring(life) || (!IsSettled(stat) && outages_.AnyDuring({life.from - kCalm, life.to})))
+    return;
+  judgement.Expect(
+      outcome(stat).holder_count >= std::min<size_t>(Replicas(version->put), outcome(stat).holders.size()),
+      Promise::kReplicated, stat, "found too few replicas");
 }
 
 const KeyHistory::Version* KeyHistory::Find(OpId put) const {
@@ -143,7 +148,8 @@ const KeyHistory::Version* KeyHistory::Find(OpId put) const {
 }
 
 const KeyHistory::Version* KeyHistory::LastAcknowledged(double before) const {
-  const auto after = std::ranges::partition_point(acknowledged_, [&](auto* v) { return End(v->put) < before; });
+  const auto after =
+      std::ranges::partition_point(acknowledged_, [&](auto* v) { return End(v->put) < before; });
   return after == acknowledged_.begin() ? nullptr : after[-1];
 }
 
@@ -177,9 +183,11 @@ bool KeyHistory::MayBeGone(const Version& version, OpId call, bool read_later) c
   if (!read_later && outages_.EvictingDuring(life)) return true;
 
   // While its holders were silent, another put may have replaced it.
-  const auto begun = std::ranges::partition_point(versions_, [&](auto& v) { return Start(v.put) <= End(call); });
+  const auto begun =
+      std::ranges::partition_point(versions_, [&](auto& v) { return Start(v.put) <= End(call); });
   const bool contested = begun[-1].put != version.put;
-  const auto stat = std::ranges::find_if(stats_ | std::views::reverse, [&](OpId id) { return End(id) < Start(call); });
+  const auto stat =
+      std::ranges::find_if(stats_ | std::views::reverse, [&](OpId id) { return End(id) < Start(call); });
   const bool has_stat = stat.base() != stats_.begin() && Start(*stat) > End(version.put) && !contested;
   return outages_.MayHaveLost({.span = life,
                                .replicas = Replicas(version.put),

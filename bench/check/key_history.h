@@ -53,10 +53,10 @@ class KeyHistory {
   const Record& record_;
   const Outages& outages_;
   const double clock_skew_;
-  std::vector<OpId> calls_;        // By start, like the next three.
+  std::vector<OpId> calls_;  // By start, like the next three.
   std::vector<Version> versions_;
-  std::vector<OpId> removes_;      // Those that were not refused.
-  std::vector<OpId> stats_;        // Those that named holders.
+  std::vector<OpId> removes_;                 // Those that were not refused.
+  std::vector<OpId> stats_;                   // Those that named holders.
   std::vector<const Version*> acknowledged_;  // By end.
   std::unordered_map<OpId, size_t> version_of_put_;
 };

@@ -34,7 +34,8 @@ Outages::Outages(const Record& record) : evicting_(record.evicting) {
   for (const Fault& fault : record.workload.faults) {
     State& state = states[fault.target];
     const Action action = fault.action;
-    const bool restarts = action == Action::kRestart || action == Action::kRestore || action == Action::kReplace;
+    const bool restarts =
+        action == Action::kRestart || action == Action::kRestore || action == Action::kReplace;
     if (action == Action::kKill || restarts) track(state.death, true, fault, true), state.paused = false;
     if (restarts) track(state.death, false, fault, true);
     if (action == Action::kPause || action == Action::kResume) state.paused = action == Action::kPause;
@@ -51,11 +52,15 @@ bool Outages::MayHaveLost(const Question& question) const {
   for (const Outage& outage : outages_) {
     if (outage.target.role != Role::kNode) continue;
     const Interval away = {outage.span.from, outage.span.to + kRejoin};
-    if (!away.Overlaps({stat != nullptr ? std::max(span.from, stat->start - kStaleListing) : span.from, span.to})) continue;
+    if (!away.Overlaps(
+            {stat != nullptr ? std::max(span.from, stat->start - kStaleListing) : span.from, span.to}))
+      continue;
     disturbed.insert(outage.target.index);
     const double length = std::min(outage.span.to, span.to) - outage.span.from;
-    const bool killed = outage.killed && (away.from == kSetUp ? span.from < 0 : away.from + kDying >= span.from);
-    const bool silent = !outage.killed && (length >= kFinalSilence || (length >= kLongSilence && away.to >= silent_since));
+    const bool killed =
+        outage.killed && (away.from == kSetUp ? span.from < 0 : away.from + kDying >= span.from);
+    const bool silent =
+        !outage.killed && (length >= kFinalSilence || (length >= kLongSilence && away.to >= silent_since));
     if (killed || silent) gone.insert(outage.target.index);
     silence |= silent;
   }

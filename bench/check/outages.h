@@ -18,7 +18,7 @@ class Outages {
     // From when on a silent node counts as gone. One that came back before then brought its replicas along.
     double silent_since = 0;
     bool read_later = false;  // Then it was not lost for good, so a holder must have been merely silent.
-    const Outcome* stat = nullptr;               // The last that named the object's holders, if any did.
+    const Outcome* stat = nullptr;  // The last that named the object's holders, if any did.
   };
   bool MayHaveLost(const Question& question) const;
 

@@ -84,8 +84,9 @@ void Pool::ReplaceEtcd(uint32_t member) {
   fs::remove_all(EtcdData(member));
 
   const std::string flag = "--listen-peer-urls=";
-  const std::string url =
-      std::ranges::find_if(server.argv, [&](auto& word) { return word.starts_with(flag); })->substr(flag.size());
+  const std::string url = std::ranges::find_if(server.argv, [&](auto& word) {
+                            return word.starts_with(flag);
+                          })->substr(flag.size());
   // A change that timed out may have been made, so the list of members decides what is left to do.
   const uint32_t other = (member + 1) % shape_.etcds;
   Insist("replace a member", [&] {

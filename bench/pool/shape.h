@@ -31,6 +31,8 @@ inline std::string ToString(Role role) {
   return role == Role::kNode ? "node" : role == Role::kMeta ? "meta" : "etcd";
 }
 
-inline std::string ToString(Target target) { return ToString(target.role) + ":" + std::to_string(target.index); }
+inline std::string ToString(Target target) {
+  return ToString(target.role) + ":" + std::to_string(target.index);
+}
 
 }  // namespace rangewell::bench

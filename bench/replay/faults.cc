@@ -18,8 +18,8 @@ Target ChooseTarget(const Fault& fault, std::span<const Fault> earlier, const Wo
       for (uint32_t node = 0; info.ok() && node < workload.pool.nodes; ++node) {
         if (pool.AddressOf({Role::kNode, node}) == info->holders.at(0)) return {Role::kNode, node};
       }
-      throw std::runtime_error("cannot find a holder of " + workload.keys[fault.key] + " to hit: " +
-                               info.status().ToString());
+      throw std::runtime_error("cannot find a holder of " + workload.keys[fault.key] +
+                               " to hit: " + info.status().ToString());
   }
   return fault.target;
 }

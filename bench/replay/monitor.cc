@@ -38,7 +38,8 @@ void Monitor::Finish(double zero, Record& record) {
   thread_.join();
   Ask();
   for (const Interval& spell : evicting_) record.evicting.push_back({spell.from - zero, spell.to - zero});
-  for (const PoolSample& sample : samples_) record.pool_samples.push_back({sample.t - zero, sample.under_replicated});
+  for (const PoolSample& sample : samples_)
+    record.pool_samples.push_back({sample.t - zero, sample.under_replicated});
 }
 
 }  // namespace rangewell::bench

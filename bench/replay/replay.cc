@@ -21,8 +21,9 @@ namespace rangewell::bench {
 namespace {
 
 constexpr size_t kMaxClientsPerWorker = 20;
-constexpr size_t kMaxPairsPerWorker = 6000;  // Of a client and a node. Each may take a few of 20,000 open files.
-constexpr double kGiveUpAfter = 10;          // Past its deadline, a call is taken never to return.
+constexpr size_t kMaxPairsPerWorker =
+    6000;                            // Of a client and a node. Each may take a few of 20,000 open files.
+constexpr double kGiveUpAfter = 10;  // Past its deadline, a call is taken never to return.
 constexpr std::array kRoles = {Role::kNode, Role::kMeta, Role::kEtcd};
 
 size_t Cores() {
@@ -74,12 +75,15 @@ class Driver {
   void StartPool() {
     PoolShape& shape = record_.workload.pool;
     shape.hosts = EnterNewNetwork() && !options_.loopback;
-    if (!shape.hosts && (shape.link_mbit > 0 || std::ranges::count(faults_, Action::kCut, &Fault::action) > 0)) {
+    if (!shape.hosts &&
+        (shape.link_mbit > 0 || std::ranges::count(faults_, Action::kCut, &Fault::action) > 0)) {
       throw std::runtime_error(
-          "capped links and cuts need network namespaces: run as root (in a container, with CAP_SYS_ADMIN and "
+          "capped links and cuts need network namespaces: run as root (in a container, with CAP_SYS_ADMIN "
+          "and "
           "CAP_NET_ADMIN), and without --loopback");
     }
-    Progress(fmt::format("starting {} nodes, {} meta servers and {} etcd members", shape.nodes, shape.metas, shape.etcds));
+    Progress(fmt::format("starting {} nodes, {} meta servers and {} etcd members", shape.nodes, shape.metas,
+                         shape.etcds));
     pool_.emplace(shape);
     pool_->AwaitServing();
   }
@@ -96,11 +100,17 @@ class Driver {
 
   void ForkWorkers() {
     const uint64_t memory = uint64_t(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-    Worker::Job job{workload_, schedule_, shared_, record_.nonce, memory / 4 / clients_.size(),
+    Worker::Job job{workload_,
+                    schedule_,
+                    shared_,
+                    record_.nonce,
+                    memory / 4 / clients_.size(),
                     std::clamp<size_t>(Cores() / 2 / clients_.size(), 1, 4)};
     if (agreed_zero_) job.set_up_pace = {*agreed_zero_ - running_.set_up_seconds - 5, *agreed_zero_ - 5};
-    for (uint32_t i = 0; pool_ && i < workload_.pool.nodes; ++i) job.server_indexes[pool_->AddressOf({Role::kNode, i})] = i;
-    for (uint32_t i = 0; pool_ && i < workload_.pool.metas; ++i) job.server_indexes[pool_->AddressOf({Role::kMeta, i})] = i;
+    for (uint32_t i = 0; pool_ && i < workload_.pool.nodes; ++i)
+      job.server_indexes[pool_->AddressOf({Role::kNode, i})] = i;
+    for (uint32_t i = 0; pool_ && i < workload_.pool.metas; ++i)
+      job.server_indexes[pool_->AddressOf({Role::kMeta, i})] = i;
     // A client's default suits one that has a machine to itself.
     const int threads = workload_.clients / running_.share.count > Cores() / 2 ? 1 : 0;
 
@@ -145,7 +155,8 @@ class Driver {
     uint32_t finished = 0;
     double progressed = std::max(Now(), agreed_zero_.value_or(0));
     Await([&] {
-      if (std::exchange(finished, control_.finished) != control_.finished) progressed = std::max(progressed, Now());
+      if (std::exchange(finished, control_.finished) != control_.finished)
+        progressed = std::max(progressed, Now());
       return finished >= count || Now() > progressed + patience;
     });
   }
@@ -173,10 +184,12 @@ class Driver {
 
   void RunTimed() {
     control_.zero = agreed_zero_.value_or(Now() + 0.05);
-    Progress(fmt::format("running for {:.1f} s, of which {:.1f} s are warm-up", workload_.end, workload_.warm_up));
+    Progress(
+        fmt::format("running for {:.1f} s, of which {:.1f} s are warm-up", workload_.end, workload_.warm_up));
     const auto pass_time = [&](double until) {
       for (const Fault& fault : faults_) {
-        if (fault.t == kSetUp || fault.t > until || &fault - faults_.data() < std::ssize(workload_.faults)) continue;
+        if (fault.t == kSetUp || fault.t > until || &fault - faults_.data() < std::ssize(workload_.faults))
+          continue;
         AwaitTime(fault.t);
         CarryOut(fault);
       }
@@ -206,7 +219,8 @@ class Driver {
   }
 
   void AddUsage(int sign) {
-    for (size_t i = 0; pool_ && i < kRoles.size(); ++i) cpu_by_role_[i] += sign * pool_->CpuSeconds(kRoles[i]);
+    for (size_t i = 0; pool_ && i < kRoles.size(); ++i)
+      cpu_by_role_[i] += sign * pool_->CpuSeconds(kRoles[i]);
     record_.costs.wire_bytes += sign * (pool_ ? pool_->WireBytes() : WireBytes());
   }
 
@@ -271,6 +285,8 @@ class Driver {
 
 }  // namespace
 
-Record Replay(Workload workload, const ReplayOptions& options) { return Driver(std::move(workload), options).Run(); }
+Record Replay(Workload workload, const ReplayOptions& options) {
+  return Driver(std::move(workload), options).Run();
+}
 
 }  // namespace rangewell::bench

@@ -14,7 +14,8 @@ Schedule::Schedule(const Workload& workload, Share share)
 
   // What is being written cannot be evicted, so only a small part of the pool may be at a time.
   const PoolShape& pool = workload.pool;
-  const uint64_t max_bytes = std::min<uint64_t>(pool.nodes * pool.node_bytes / pool.replicas / 16, 2ull << 30);
+  const uint64_t max_bytes =
+      std::min<uint64_t>(pool.nodes * pool.node_bytes / pool.replicas / 16, 2ull << 30);
   const size_t max_ops = std::max<size_t>(std::clamp<size_t>(16 * pool.nodes, 64, 512) / share.count, 8);
   std::vector<OpId> last_on_key(workload.keys.size(), kNoOp);
   std::deque<uint64_t> window;
@@ -23,7 +24,8 @@ Schedule::Schedule(const Workload& workload, Share share)
   for (OpId id = 0; id < gates.size(); ++id) {
     const Op& op = workload.ops[id];
     if (!share.Has(op.client)) continue;
-    while (!window.empty() && (window.size() >= max_ops || window_bytes + op.bytes > max_bytes / share.count)) {
+    while (!window.empty() &&
+           (window.size() >= max_ops || window_bytes + op.bytes > max_bytes / share.count)) {
       window_bytes -= window.front();
       window.pop_front();
       ++left_window;

@@ -13,7 +13,7 @@ struct Schedule {
   // The set-up runs many operations at once, yet close enough to its order that the newest objects are the
   // last to be evicted, and strictly in order on each key.
   struct Gate {
-    uint32_t finished = 0;     // How many of the share's operations must have finished.
+    uint32_t finished = 0;  // How many of the share's operations must have finished.
     OpId same_key = kNoOp;  // And this one.
   };
   std::vector<Gate> gates;  // For each operation of the set-up.

@@ -24,7 +24,8 @@ class SharedArray : public std::span<T> {
 
  private:
   static T* Map(size_t count) {
-    void* memory = mmap(nullptr, count * sizeof(T) + 1, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    void* memory =
+        mmap(nullptr, count * sizeof(T) + 1, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     MustCall(memory == MAP_FAILED ? -1 : 0, "map memory for the record");
     return static_cast<T*>(memory);
   }
@@ -34,7 +35,7 @@ enum class Phase { kStarting, kSetUp, kTimed, kOver };
 
 struct Control {
   std::atomic<Phase> phase = Phase::kStarting;
-  std::atomic<OpId> set_up_limit = 0;  // Later operations wait, for a fault in the set-up to be carried out.
+  std::atomic<OpId> set_up_limit = 0;   // Later operations wait, for a fault in the set-up to be carried out.
   std::atomic<double> zero = kForever;  // When the workload's clock starts, by Now().
   std::atomic<uint32_t> finished = 0;   // Operations.
   std::atomic<uint32_t> messages = 1;

@@ -202,7 +202,8 @@ OpId Worker::SourceOf(const Op& read, ConstBuffer bytes) const {
   const uint64_t reach = Reach(ranges);
   const std::vector<OpId>& puts = job_.schedule.puts_by_key[read.key];
   const double now = Now() - control_.zero;
-  const size_t due = std::ranges::partition_point(puts, [&](OpId id) { return shared_.ops[id].t <= now; }) - puts.begin();
+  const size_t due =
+      std::ranges::partition_point(puts, [&](OpId id) { return shared_.ops[id].t <= now; }) - puts.begin();
   for (size_t i = 1; i <= puts.size(); ++i) {
     const OpId id = puts[i <= due ? due - i : i - 1];  // The newest that is due is the likeliest.
     if (shared_.ops[id].bytes >= reach && Contents(job_.nonce, id).Matches(ranges, bytes)) return id;
@@ -212,7 +213,8 @@ OpId Worker::SourceOf(const Op& read, ConstBuffer bytes) const {
 
 uint16_t Worker::MessageNumber(const std::string& message) {
   const std::lock_guard lock(mutex_);
-  if (const auto known = message_numbers_.find(message); known != message_numbers_.end()) return known->second;
+  if (const auto known = message_numbers_.find(message); known != message_numbers_.end())
+    return known->second;
   if (control_.messages >= shared_.messages.size()) return 0;
   const uint32_t number = control_.messages++;
   if (number >= shared_.messages.size()) return 0;

@@ -1,5 +1,6 @@
 // A process that holds some of a replay's clients. Its threads form a line, so that the one that keeps time
-// does nothing else: one prepares calls ahead of time, one makes them when they are due, others check answers.
+// does nothing else: one prepares calls ahead of time, one makes them when they are due, others check
+// answers.
 #pragma once
 
 #include <deque>

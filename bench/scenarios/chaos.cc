@@ -43,15 +43,20 @@ class Planner {
 
   double Between(double from, double to) { return std::uniform_real_distribution(from, to)(random_); }
   uint32_t AnyClient() { return AnyOf(random_, workload_.clients); }
-  uint64_t AnySize() { return std::exp(AnyOf(random_, 5) == 0 ? Between(0, 9) : Between(9, 12.6)); }  // To 300 KB.
-  uint32_t NewKey(const char* sort) { return workload_.AddKey(fmt::format("{}-{}", sort, workload_.keys.size())); }
+  uint64_t AnySize() {
+    return std::exp(AnyOf(random_, 5) == 0 ? Between(0, 9) : Between(9, 12.6));
+  }  // To 300 KB.
+  uint32_t NewKey(const char* sort) {
+    return workload_.AddKey(fmt::format("{}-{}", sort, workload_.keys.size()));
+  }
   std::vector<double> Times(double rate, double from, double to) {
     return Arrivals(random_, rate * load_, start_ + from, start_ + to);
   }
 
   Op& Put(double t, Object object) {
     Op& op = workload_.Put(t, AnyClient(), object.key, object.size);
-    op.deadline = AnyOf(random_, 10) == 0 ? Between(0.001, 0.1) : kCallDeadline;  // Some are given up halfway.
+    op.deadline =
+        AnyOf(random_, 10) == 0 ? Between(0.001, 0.1) : kCallDeadline;  // Some are given up halfway.
     return op;
   }
 
@@ -164,8 +169,9 @@ class Planner {
 
   // Outages run from a blink to longer than a lease.
   void AddOutage(Target target, uint32_t sort, double t) {
-    constexpr std::array<std::pair<Action, Action>, 3> kSorts = {
-        {{Action::kKill, Action::kRestart}, {Action::kPause, Action::kResume}, {Action::kCut, Action::kHeal}}};
+    constexpr std::array<std::pair<Action, Action>, 3> kSorts = {{{Action::kKill, Action::kRestart},
+                                                                  {Action::kPause, Action::kResume},
+                                                                  {Action::kCut, Action::kHeal}}};
     const auto [harm, cure] = kSorts[sort % (workload_.pool.link_mbit > 0 ? 3 : 2)];
     const double length = AnyOf(random_, 3) == 0 ? Between(0.05, 2) : Between(2, 16);
     workload_.faults.push_back({t, harm, target});
@@ -186,7 +192,8 @@ class Planner {
     AddOutages(Role::kNode, pool.nodes, round % 3 == 0 ? 3 : 1 + AnyOf(random_, 4), round % 3 == 2);
     const bool all_metas = round % 5 == 3;
     AddOutages(Role::kMeta, pool.metas, all_metas ? pool.metas : 1 + AnyOf(random_, 2), all_metas);
-    if (round % 6 != 0) return AddOutages(Role::kEtcd, pool.etcds, round % 6 == 2 ? 2 : 1, true);  // Two are a quorum.
+    if (round % 6 != 0)
+      return AddOutages(Role::kEtcd, pool.etcds, round % 6 == 2 ? 2 : 1, true);  // Two are a quorum.
     // Raft survives a member that forgets only while the others are well.
     const Target member = {Role::kEtcd, AnyOf(random_, pool.etcds)};
     workload_.faults.push_back({start_ + 1, Action::kBackUp, member});
@@ -227,7 +234,7 @@ void AddFields(const Findings& findings, Report& report) {
 
 }  // namespace
 
-const Scenario kChaos = {"chaos", "Every kind of fault under load, with the record checked against each promise",
-                         Plan, AddFields};
+const Scenario kChaos = {
+    "chaos", "Every kind of fault under load, with the record checked against each promise", Plan, AddFields};
 
 }  // namespace rangewell::bench

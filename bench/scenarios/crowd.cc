@@ -35,7 +35,8 @@ Workload Plan(const Options& options, Tuning const& given) {
   Workload workload =
       EmptyWorkload(options, tuning, {.nodes = 400, .node_bytes = 64 << 20, .metas = 4, .link_mbit = 100}, 8);
   const uint32_t hosts = workload.pool.nodes;
-  if (!tuning.node_bytes && hosts < 32) workload.pool.node_bytes *= 4;  // Few nodes hold all the large objects.
+  if (!tuning.node_bytes && hosts < 32)
+    workload.pool.node_bytes *= 4;  // Few nodes hold all the large objects.
   const double measured = workload.end - workload.warm_up;
   const uint32_t rounds = std::clamp<uint32_t>(measured / (2 * kBefore), 1, tuning.rounds);
   const double round = std::max(measured / rounds, 2 * kBefore);
@@ -45,14 +46,16 @@ Workload Plan(const Options& options, Tuning const& given) {
   // With one replica, a bystander's read cannot dodge the crowd by going to another holder.
   const uint32_t small = hosts * kSmallPerHost;
   for (uint32_t i = 0; i < small; ++i) {
-    workload.Put(kSetUp, AnyOf(random, hosts), workload.AddKey(fmt::format("small-{}", i)), kSmallBytes).replicas = 1;
+    workload.Put(kSetUp, AnyOf(random, hosts), workload.AddKey(fmt::format("small-{}", i)), kSmallBytes)
+        .replicas = 1;
   }
   const auto add_object = [&] {
     const uint32_t key = workload.AddKey(fmt::format("large-{}", workload.keys.size() - small));
     workload.Put(kSetUp, AnyOf(random, hosts), key, kObjectBytes);
     return key;
   };
-  for (int i = 0; i < kIdleReads; ++i) AddRead(workload, i, AnyOf(random, hosts), add_object(), kObjectBytes, 5, "idle");
+  for (int i = 0; i < kIdleReads; ++i)
+    AddRead(workload, i, AnyOf(random, hosts), add_object(), kObjectBytes, 5, "idle");
   for (uint32_t i = 0; i < rounds; ++i) {
     const double from = workload.warm_up + i * round;
     const uint32_t key = add_object();
@@ -63,18 +66,21 @@ Workload Plan(const Options& options, Tuning const& given) {
       AddRead(workload, t, AnyOf(random, hosts), key, kSmallBytes, 2, "bystander");  // See Aim.
     }
   }
-  for (const double t : Arrivals(random, tuning.rate.value_or(kBackgroundPerHost * hosts), workload.warm_up, workload.end)) {
+  for (const double t :
+       Arrivals(random, tuning.rate.value_or(kBackgroundPerHost * hosts), workload.warm_up, workload.end)) {
     AddRead(workload, t, AnyOf(random, hosts), AnyOf(random, small), kSmallBytes, 2, "background");
   }
   return workload;
 }
 
-// A bystander is planned as reading its crowd's object. This turns it to a small one on one of the same holders.
+// A bystander is planned as reading its crowd's object. This turns it to a small one on one of the same
+// holders.
 void Aim(const Workload& workload, Client& client, std::span<Op> timed) {
   const std::vector<Result<ObjectInfo>> infos = client.StatMany(workload.keys);
   std::map<std::string, std::vector<uint32_t>> small_by_holder;
   for (uint32_t key = 0; key < infos.size(); ++key) {
-    if (infos[key].ok() && infos[key]->size == kSmallBytes) small_by_holder[infos[key]->holders.at(0)].push_back(key);
+    if (infos[key].ok() && infos[key]->size == kSmallBytes)
+      small_by_holder[infos[key]->holders.at(0)].push_back(key);
   }
   Random random(0);
   for (Op& op : timed) {
@@ -113,7 +119,8 @@ void AddFields(const Findings& findings, Report& report) {
     return Waits(findings.Samples([&](const Op& op) {
              return workload.LabelOf(op) == "bystander" &&
                     std::ranges::any_of(spans, [&](Interval span) { return span.Contains(op.t); });
-           })).PercentileMs(99);
+           }))
+        .PercentileMs(99);
   };
   report["idle_read_ms"] = idle_ms;
   report["crowd_ms"] = Waits(lasts).PercentileMs(50);

@@ -14,7 +14,7 @@ constexpr double kReadsPerPut = 20;
 // A fault's turn. It is undone after two thirds. A node stays away for longer than its repair should take.
 constexpr double kNodeTurn = 27, kOtherTurn = 12;
 constexpr double kAffectedFor = 5;
-constexpr double kSurvey = 3;     // For this long before a fault, observers ask where objects are.
+constexpr double kSurvey = 3;  // For this long before a fault, observers ask where objects are.
 constexpr double kStalledPut = 1;
 
 // Adds a stat of each key that will be read just after the fault, to tell which reads it touches.
@@ -23,14 +23,16 @@ void AddSurvey(Workload& workload, double fault_time, Random& random) {
   std::set<uint32_t> keys;
   std::vector<double> stored(workload.keys.size(), kSetUp);
   for (const Op& op : workload.ops) {
-    if (op.kind == Kind::kRead && Interval{fault_time - 1, fault_time + kAffectedFor}.Contains(op.t)) keys.insert(op.key);
+    if (op.kind == Kind::kRead && Interval{fault_time - 1, fault_time + kAffectedFor}.Contains(op.t))
+      keys.insert(op.key);
     if (op.kind == Kind::kPut) stored[op.key] = op.t + 0.2;
   }
   for (const uint32_t key : keys) {
     const double from = std::max({fault_time - kSurvey, stored[key], 0.0}), to = fault_time - 0.1;
     if (from >= to) continue;
     // Observers are clients of their own, so that they warm no reader's cache.
-    workload.Add(std::uniform_real_distribution(from, to)(random), Kind::kStat, hosts + AnyOf(random, hosts), key);
+    workload.Add(std::uniform_real_distribution(from, to)(random), Kind::kStat, hosts + AnyOf(random, hosts),
+                 key);
   }
 }
 
@@ -62,7 +64,8 @@ Workload Plan(const Options& options, const Tuning& tuning) {
     for (const Role role : {Role::kNode, Role::kMeta, Role::kEtcd}) {
       const double turn = pace * (role == Role::kNode ? kNodeTurn : kOtherTurn);
       const Target target = {role, count % (role == Role::kNode ? pool.nodes : pool.metas)};
-      workload.faults.push_back({t, harm, target, role == Role::kEtcd ? Fault::Pick::kEtcdLeader : Fault::Pick::kNamed});
+      workload.faults.push_back(
+          {t, harm, target, role == Role::kEtcd ? Fault::Pick::kEtcdLeader : Fault::Pick::kNamed});
       workload.faults.push_back({t + turn * 2 / 3, cure, target, Fault::Pick::kSameAsBefore});
       if (role != Role::kEtcd) AddSurvey(workload, t, random);
       t += turn;
@@ -103,14 +106,16 @@ double PutOutage(const Record& record, Interval turn) {
   return longest;
 }
 
-// From the fault until the pool no longer says that it is short of replicas. All of the turn, if it never said so.
+// From the fault until the pool no longer says that it is short of replicas. All of the turn, if it never
+// said so.
 double RepairSeconds(const Record& record, Interval turn) {
   double repaired = turn.to;
   bool short_of_replicas = false;
   for (const PoolSample& sample : record.pool_samples) {
     if (!turn.Contains(sample.t)) continue;
     if (sample.under_replicated > 0) repaired = turn.to;
-    if (std::exchange(short_of_replicas, sample.under_replicated > 0) && !short_of_replicas) repaired = sample.t;
+    if (std::exchange(short_of_replicas, sample.under_replicated > 0) && !short_of_replicas)
+      repaired = sample.t;
   }
   return repaired - turn.from;
 }
@@ -120,7 +125,8 @@ void AddFields(const Findings& findings, Report& report) {
   double affected_p99 = 0, put_outage = 0, repair = 0;
   for (size_t i = 0; i < faults.size(); i += 2) {
     const Fault& fault = faults[i];
-    const Interval turn = {fault.t - 0.1, i + 2 < faults.size() ? faults[i + 2].t - 0.1 : findings.workload().end};
+    const Interval turn = {fault.t - 0.1,
+                           i + 2 < faults.size() ? faults[i + 2].t - 0.1 : findings.workload().end};
     const std::vector<Sample> all = findings.Samples([&](const Op& op) { return turn.Contains(op.t); });
     const std::vector<Sample> affected =
         fault.target.role == Role::kEtcd ? std::vector<Sample>() : AffectedReads(findings, fault);
@@ -132,7 +138,8 @@ void AddFields(const Findings& findings, Report& report) {
         {"affected", affected.size()},
         {"affected_p99_ms", Waits(affected).PercentileMs(99)},
         {"put_outage_s", Ratio(PutOutage(findings.record(), turn))},
-        {"repair_s", fault.target.role == Role::kNode ? Ratio(RepairSeconds(findings.record(), {fault.t, turn.to})) : 0}};
+        {"repair_s",
+         fault.target.role == Role::kNode ? Ratio(RepairSeconds(findings.record(), {fault.t, turn.to})) : 0}};
     affected_p99 = std::max<double>(affected_p99, row["affected_p99_ms"]);
     put_outage = std::max<double>(put_outage, row["put_outage_s"]);
     repair = std::max<double>(repair, row["repair_s"]);
@@ -143,7 +150,7 @@ void AddFields(const Findings& findings, Report& report) {
 
 }  // namespace
 
-const Scenario kFailover = {"failover", "A node, a meta server and etcd's leader are killed, paused and cut off", Plan,
-                            AddFields};
+const Scenario kFailover = {
+    "failover", "A node, a meta server and etcd's leader are killed, paused and cut off", Plan, AddFields};
 
 }  // namespace rangewell::bench

@@ -63,7 +63,8 @@ void AddAims(const Findings& findings, Report& report) {
     sample.wait /= aim_ms, sample.deadline /= aim_ms;
     by_size[std::bit_ceil(sample.bytes)].push_back(sample);
   }
-  for (Report& row : report["by_size"]) row["p99_over_aim"] = Waits(by_size[row["up_to_bytes"]]).PercentileMs(99);
+  for (Report& row : report["by_size"])
+    row["p99_over_aim"] = Waits(by_size[row["up_to_bytes"]]).PercentileMs(99);
 }
 
 void AddFields(const Findings& findings, Report& report) {
@@ -82,7 +83,7 @@ void AddFields(const Findings& findings, Report& report) {
 
 const Scenario kKestrel = {"kestrel", "The headline: 120 capped hosts at peak load, one of which is killed",
                            PlanKestrel, AddFields};
-const Scenario kFleet = {"fleet", "600 nodes at 50,000 reads a second; six and a meta server are killed", PlanFleet,
-                         AddFields};
+const Scenario kFleet = {"fleet", "600 nodes at 50,000 reads a second; six and a meta server are killed",
+                         PlanFleet, AddFields};
 
 }  // namespace rangewell::bench

@@ -20,7 +20,8 @@ Workload Plan(const Options& options, const Tuning& tuning) {
 
   // Reads and puts each fill a quarter. What stays on its own host crosses no link, so there is more of both.
   const double hosts = pool.nodes;
-  const double transfers_per_s = hosts * (pool.link_mbit > 0 ? pool.link_mbit : 1000) * 1e6 / 8 / 4 / kBulkBytes;
+  const double transfers_per_s =
+      hosts * (pool.link_mbit > 0 ? pool.link_mbit : 1000) * 1e6 / 8 / 4 / kBulkBytes;
   Traffic bulk{.name = "bulk",
                .clients = pool.nodes,
                .smallest = kBulkBytes,
@@ -49,7 +50,8 @@ void AddFields(const Findings& findings, Report& report) {
   const auto p99 = [&](const std::string& label, bool beside_bulk) {
     return Waits(findings.Samples([&](const Op& op) {
              return workload.LabelOf(op) == label && (op.t >= BulkFrom(workload)) == beside_bulk;
-           })).PercentileMs(99);
+           }))
+        .PercentileMs(99);
   };
   report["small_p99_alone_ms"] = p99("small", false);
   report["small_p99_beside_ms"] = p99("small", true);

@@ -33,7 +33,8 @@ extern const Scenario kKestrel, kFleet, kCrowd, kFailover, kMixed, kChaos;
 
 // A workload with no operations yet: a pool on three etcd members with a client on each host, measured for
 // 60 s. The arguments are the scenario's own figures, which `options` and `tuning` override.
-Workload EmptyWorkload(const Options& options, const Tuning& tuning, PoolShape pool, uint32_t least_hosts = 4);
+Workload EmptyWorkload(const Options& options, const Tuning& tuning, PoolShape pool,
+                       uint32_t least_hosts = 4);
 
 // What TCP carries of a capped link's rate, in bytes a second.
 inline double Goodput(double link_mbit) { return link_mbit * 1e6 / 8 * 1448 / 1514; }

@@ -54,7 +54,8 @@ uint32_t AddTraffic(const Traffic& traffic, Random& random, Workload& workload, 
   const uint8_t label = workload.AddLabel(traffic.name);
   std::vector<Object> objects;
   const auto put = [&](double t) {
-    const double size = traffic.smallest * std::pow(1.0 * traffic.largest / traffic.smallest, Fraction(random));
+    const double size =
+        traffic.smallest * std::pow(1.0 * traffic.largest / traffic.smallest, Fraction(random));
     const Object& object = objects.emplace_back(
         Object{.key = workload.AddKey(fmt::format("{}-{}", traffic.name, objects.size())),
                .size = static_cast<uint64_t>(size) / kLayers * kLayers,
@@ -80,7 +81,8 @@ uint32_t AddTraffic(const Traffic& traffic, Random& random, Workload& workload, 
   auto zipf = Zipf(ranks);
   for (const double t : Arrivals(random, traffic.reads_per_s, traffic.from, workload.end)) {
     const Object& object = object_at(t, zipf(random));
-    const double share = traffic.vary_prefix ? 0.01 + 0.99 * std::pow(Fraction(random), 0.99 / 0.29 - 1) : traffic.prefix;
+    const double share =
+        traffic.vary_prefix ? 0.01 + 0.99 * std::pow(Fraction(random), 0.99 / 0.29 - 1) : traffic.prefix;
     const Range range = Prefix(object.size, share);
     Op& op = workload.Read(t, AnyOf(random, traffic.clients), object.key, {&range, 1});
     op.deadline = traffic.read_deadline;

@@ -115,7 +115,8 @@ std::vector<Range> LineReader::ReadRanges(const Json& line, uint32_t key) const 
       throw std::invalid_argument("a range is [offset, length] or [offset, length, stride, count]");
     }
     Range& range = ranges.emplace_back(Range{Whole(numbers[0], "an offset"), Whole(numbers[1], "a length")});
-    if (numbers.size() == 4) range.stride = Whole(numbers[2], "a stride"), range.count = Whole(numbers[3], "a count");
+    if (numbers.size() == 4)
+      range.stride = Whole(numbers[2], "a stride"), range.count = Whole(numbers[3], "a count");
     total += static_cast<double>(range.length) * range.count;
   }
   if (total > kMaxBytes) throw std::invalid_argument("the ranges add up to more than any buffer could hold");
@@ -131,9 +132,9 @@ void LineReader::ReadFault(const Json& line, double t) {
   if (target == "etcd:leader") {
     fault.pick = Fault::Pick::kEtcdLeader;
   } else {
-    fault.target.index = Whole(Json::parse(target.substr(std::min(colon + 1, target.size())), nullptr, false),
-                               "the target's number", 0,
-                               (fault.target.role == Role::kNode ? pool.nodes : kMaxServers) - 1);
+    fault.target.index =
+        Whole(Json::parse(target.substr(std::min(colon + 1, target.size())), nullptr, false),
+              "the target's number", 0, (fault.target.role == Role::kNode ? pool.nodes : kMaxServers) - 1);
   }
   if (fault.action >= Action::kBackUp && fault.target.role != Role::kEtcd) {
     throw std::invalid_argument("only an etcd member can be backed up, restored or replaced");
@@ -147,23 +148,19 @@ Workload ReadWorkload(const std::filesystem::path& file) {
   Workload workload;
   LineReader reader(workload);
   ForEachLine(
-      file, [&](const Json& line) { reader.ReadHeader(line); }, [&](const Json& line) { reader.ReadBody(line); });
+      file, [&](const Json& line) { reader.ReadHeader(line); },
+      [&](const Json& line) { reader.ReadBody(line); });
   workload.Sort();
   return workload;
 }
 
 nlohmann::ordered_json HeaderLine(const Workload& workload) {
   const PoolShape& pool = workload.pool;
-  return {{"name", workload.name},
-          {"nodes", pool.nodes},
-          {"node_bytes", pool.node_bytes},
-          {"replicas", pool.replicas},
-          {"clients", workload.clients},
-          {"link_mbit", pool.link_mbit > 0 ? Json(pool.link_mbit) : Json()},
-          {"metas", pool.metas},
-          {"etcds", pool.etcds},
-          {"warm_up", workload.warm_up},
-          {"end", workload.end}};
+  return {{"name", workload.name},         {"nodes", pool.nodes},
+          {"node_bytes", pool.node_bytes}, {"replicas", pool.replicas},
+          {"clients", workload.clients},   {"link_mbit", pool.link_mbit > 0 ? Json(pool.link_mbit) : Json()},
+          {"metas", pool.metas},           {"etcds", pool.etcds},
+          {"warm_up", workload.warm_up},   {"end", workload.end}};
 }
 
 nlohmann::ordered_json FaultLine(const Fault& fault) {

@@ -50,7 +50,7 @@ struct Record {
   std::vector<PoolSample> pool_samples;
   std::vector<std::string> crashes;
 
-  Costs costs;                    // Without the bytes of puts, which follow from the outcomes.
+  Costs costs;                      // Without the bytes of puts, which follow from the outcomes.
   Report usage = Report::object();  // Processor time and memory by role.
 };
 

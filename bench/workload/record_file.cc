@@ -27,7 +27,8 @@ std::string OutcomeFields(const Record& record, const Op& op, const Outcome& out
   const auto out = std::back_inserter(text);
   if (outcome.start != kForever) fmt::format_to(out, R"(,"start":{:.7f})", outcome.start);
   if (outcome.end == kForever) return text;
-  fmt::format_to(out, R"(,"end":{:.7f},"code":"{}")", outcome.end, kCodes.at(static_cast<size_t>(outcome.code)));
+  fmt::format_to(out, R"(,"end":{:.7f},"code":"{}")", outcome.end,
+                 kCodes.at(static_cast<size_t>(outcome.code)));
   if (outcome.message != 0) text += R"(,"message":)" + Dump(record.messages[outcome.message]);
   if (!outcome.ok()) return text;
   if (op.kind == Kind::kStat) {
@@ -49,7 +50,8 @@ class RecordReader {
           file, [this](const Json& line) { ReadHeader(line); }, [this](const Json& line) { ReadBody(line); });
     }
     if (const auto missing = std::ranges::count(seen_, false)) {
-      throw std::invalid_argument(fmt::format("{} operations are missing; give every share's record", missing));
+      throw std::invalid_argument(
+          fmt::format("{} operations are missing; give every share's record", missing));
     }
     record_.workload.ops = std::move(ops_);
     std::ranges::stable_sort(record_.workload.faults, {}, &Fault::t);
@@ -61,6 +63,7 @@ class RecordReader {
     if (!line.contains("nonce")) throw std::invalid_argument("this is not a record; make one with --record");
     if (ops_.empty()) {
       lines_.ReadHeader(line);
+      record_.workload.scenario = line.value("scenario", "");
       record_.nonce = line["nonce"];
       record_.usage = line.value("usage", Json::object());
       const size_t count = line.at("ops");
@@ -98,7 +101,8 @@ class RecordReader {
     outcome.changed = line.value("changed", false);
     outcome.source = line.value("source", kNoOp);
     outcome.owner = line.value("owner", -1);
-    for (const Json& holder : line.value("holders", Json())) outcome.holders.at(outcome.holder_count++) = holder;
+    for (const Json& holder : line.value("holders", Json()))
+      outcome.holders.at(outcome.holder_count++) = holder;
     if (line.contains("message") && messages_.size() < UINT16_MAX) {
       const auto [entry, is_new] = messages_.try_emplace(line["message"], record_.messages.size());
       if (is_new) record_.messages.push_back(entry->first);
@@ -119,7 +123,8 @@ void WriteRecord(const std::filesystem::path& file, const Record& record, Share 
                  std::span<const Verdict> verdicts) {
   const Workload& workload = record.workload;
   Report header = HeaderLine(workload);
-  header.update({{"nonce", record.nonce},
+  header.update({{"scenario", workload.scenario},
+                 {"nonce", record.nonce},
                  {"ops", workload.ops.size()},
                  {"costs", Json(record.costs)},
                  {"usage", record.usage},
@@ -132,7 +137,8 @@ void WriteRecord(const std::filesystem::path& file, const Record& record, Share 
   for (OpId id = 0; id < workload.ops.size(); ++id) {
     const Op& op = workload.ops[id];
     if (!share.Has(op.client)) continue;
-    out << R"({"id":)" << id << ',' << OpFields(workload, op) << OutcomeFields(record, op, record.outcomes[id]);
+    out << R"({"id":)" << id << ',' << OpFields(workload, op)
+        << OutcomeFields(record, op, record.outcomes[id]);
     if (op.kind == Kind::kRead && !verdicts.empty()) {
       out << R"(,"verdict":")" << kVerdicts[static_cast<size_t>(verdicts[id])] << '"';
     }

@@ -50,7 +50,8 @@ uint64_t Reach(std::span<const Range> ranges) {
   unsigned __int128 reach = 0;
   for (const Range& range : ranges) {
     if (range.count == 0 || range.length == 0) continue;
-    reach = std::max(reach, static_cast<unsigned __int128>(range.count - 1) * range.stride + range.offset + range.length);
+    reach = std::max(
+        reach, static_cast<unsigned __int128>(range.count - 1) * range.stride + range.offset + range.length);
   }
   return std::min<unsigned __int128>(reach, UINT64_MAX);
 }

@@ -52,6 +52,7 @@ struct Fault {
 
 struct Workload {
   std::string name;
+  std::string scenario;  // That generated it, if one did.
   PoolShape pool;
   uint32_t clients = 1;  // Client c lives on the host of node c mod nodes.
   double warm_up = 0;    // What is due earlier is checked, but not measured.
@@ -75,7 +76,9 @@ struct Workload {
   void Sort();
 
   OpId SetUpCount() const;
-  std::span<const Range> RangesOf(const Op& op) const { return {ranges.data() + op.first_range, op.range_count}; }
+  std::span<const Range> RangesOf(const Op& op) const {
+    return {ranges.data() + op.first_range, op.range_count};
+  }
   const std::string& LabelOf(const Op& op) const { return labels[op.label]; }
 };
 

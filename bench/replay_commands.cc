@@ -1,0 +1,170 @@
+#include "replay_commands.h"
+
+#include <fmt/format.h>
+
+#include "scenarios/churn.h"
+#include "scenarios/scenario.h"
+#include "workload/lines.h"
+
+namespace rangewell::bench {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::array kScenarios = {&kKestrel, &kCrowd, &kFailover, &kMixed, &kFleet, &kChaos};
+
+// Where the options of these commands land. Only one command runs.
+struct Arguments {
+  fs::path file;
+  std::vector<fs::path> records;
+  fs::path record_to;
+  Tuning tuning;
+  ReplayOptions replay;
+  RunningPool running;
+  std::string share = "0/1";
+  double late_ms = kLateAfter * 1000;
+  double skew_ms = 0;
+
+  Tolerances tolerances() const { return {late_ms / 1000, skew_ms / 1000}; }
+};
+
+Share ParseShare(const std::string& text) {
+  Share share;
+  if (std::sscanf(text.c_str(), "%u/%u", &share.index, &share.count) == 2 && share.index < share.count)
+    return share;
+  throw std::invalid_argument("--share is I/N with I from 0 to N-1, such as 0/4");
+}
+
+// Judges a record and reports on it, with the fields of the scenario if it is one's.
+Report Conclude(Record record, const Scenario* scenario, const Arguments& arguments) {
+  Progress("checking the record");
+  const Findings findings(std::move(record), arguments.tolerances());
+  if (!arguments.record_to.empty()) {
+    WriteRecord(arguments.record_to, findings.record(), {}, findings.judgement().verdicts);
+  }
+  const Workload& workload = findings.workload();
+  Report report = {
+      {"name", workload.name}, {"nodes", workload.pool.nodes}, {"link_mbit", workload.pool.link_mbit}};
+  report.update(findings.Summary());
+  if (scenario != nullptr) scenario->add_fields(findings, report);
+  if (!arguments.records.empty() && !report.contains("passed")) AddVerdict(findings, report);
+  return report;
+}
+
+Report ReplayAndConclude(Workload workload, const Scenario* scenario, const Options& options,
+                         Arguments arguments) {
+  if (!options.against.empty())
+    throw std::invalid_argument("only the closed-loop scenarios run --against others");
+  const Share share = arguments.running.share = ParseShare(arguments.share);
+  if (share.count > 1 && (!arguments.running.start_at || arguments.record_to.empty())) {
+    throw std::invalid_argument("a share needs --start-at, and --record for `merge` to read");
+  }
+  if (!arguments.running.address.empty()) arguments.replay.running = arguments.running;
+  if (scenario != nullptr && scenario->aim != nullptr) arguments.replay.aim = scenario->aim;
+  if (arguments.tuning.no_faults) workload.faults.clear();
+  Record record = Replay(std::move(workload), arguments.replay);
+  if (share.count == 1) return Conclude(std::move(record), scenario, arguments);
+  WriteRecord(arguments.record_to, record, share);
+  return {{"share", arguments.share}, {"record", arguments.record_to}};
+}
+
+// Whoever runs a pool also inflicts its faults, and lists them in a file as a workload does.
+void AddFaultsFrom(const fs::path& file, Workload& workload) {
+  Workload listed{.pool = workload.pool};
+  LineReader reader(listed);
+  const auto read = [&](const nlohmann::json& line) { reader.ReadBody(line); };
+  ForEachLine(file, read, read);
+  std::ranges::copy(listed.faults, std::back_inserter(workload.faults));
+  std::ranges::stable_sort(workload.faults, {}, &Fault::t);
+}
+
+Report CheckRecords(const Arguments& arguments) {
+  Record record = ReadRecord(arguments.records);
+  if (!arguments.file.empty()) AddFaultsFrom(arguments.file, record.workload);
+  const auto found =
+      std::ranges::find_if(kScenarios, [&](auto* s) { return s->name == record.workload.scenario; });
+  return Conclude(std::move(record), found == kScenarios.end() ? nullptr : *found, arguments);
+}
+
+void AddJudgeOptions(CLI::App& command, Arguments& arguments) {
+  command.add_option("--record", arguments.record_to, "Save every operation and its outcome, as JSON Lines");
+  command.add_option("--late-ms", arguments.late_ms, "How far past its deadline a call is late (default 50)");
+}
+
+void AddReplayOptions(CLI::App& command, Arguments& arguments) {
+  AddJudgeOptions(command, arguments);
+  command.add_option("--logs", arguments.replay.logs, "Keep the servers' logs in this folder");
+  command.add_flag("--no-faults", arguments.tuning.no_faults, "Leave the faults out");
+  command.add_flag("--loopback", arguments.replay.loopback,
+                   "Give the servers no network namespaces of their own");
+  CLI::Option* pool =
+      command.add_option("--pool", arguments.running.address, "Load this running pool; no faults");
+  command.add_option("--share", arguments.share, "I/N: be load generator I of N")->needs(pool);
+  command.add_option("--start-at", arguments.running.start_at, "Unix time at which all generators start")
+      ->needs(pool);
+  command
+      .add_option("--set-up-seconds", arguments.running.set_up_seconds,
+                  "Fill the pool over this long, ending 5 s before --start-at (default 30)")
+      ->needs(pool);
+}
+
+void AddTuningOptions(CLI::App& command, const Scenario& scenario, Tuning& tuning) {
+  command.add_option("--hosts", tuning.hosts, "Nodes, each on a host with clients")
+      ->check(CLI::Range(3, 4096));
+  command.add_option("--link-mbit", tuning.link_mbit, "The cap on each host's link; 0 for none");
+  command.add_option("--node-bytes", tuning.node_bytes, "Each node's memory")
+      ->transform(CLI::AsSizeValue(true));
+  if (&scenario == &kChaos) return;
+  command.add_option("--rate", tuning.rate, "Reads a second in all; puts keep their proportion")
+      ->check(CLI::PositiveNumber);
+  if (&scenario == &kCrowd) {
+    command.add_option("--readers", tuning.readers,
+                       "The size of the crowd; sets --hosts too, unless that is more");
+    command.add_option("--rounds", tuning.rounds, "Crowds, which share --seconds (default 5)")
+        ->check(CLI::Range(1, 1000));
+    return;
+  }
+  command.add_option("--warm-up", tuning.warm_up, "Seconds before measuring (default 5)");
+  if (&scenario == &kKestrel)
+    command.add_flag("--all-prefixes", tuning.vary_prefix, "Read from 1% to 100%, 30% on average");
+}
+
+}  // namespace
+
+void AddReplayCommands(const AddCommand& add) {
+  static Arguments arguments;
+  CLI::App* command = add("run", "Replay a workload file", [](const Options& options) {
+    if (options.scale != 1 || options.seconds)
+      throw std::invalid_argument("a file is replayed as it is: no --scale or --seconds");
+    return ReplayAndConclude(ReadWorkload(arguments.file), nullptr, options, arguments);
+  });
+  command->add_option("file", arguments.file, "JSON Lines: see docs/benchmarks.md")->required();
+  AddReplayOptions(*command, arguments);
+
+  for (const Scenario* scenario : kScenarios) {
+    command = add(scenario->name, scenario->summary, [scenario](const Options& options) {
+      Workload workload = scenario->plan(options, arguments.tuning);
+      workload.name = workload.scenario = scenario->name;
+      workload.Sort();
+      return ReplayAndConclude(std::move(workload), scenario, options, arguments);
+    });
+    AddTuningOptions(*command, *scenario, arguments.tuning);
+    AddReplayOptions(*command, arguments);
+  }
+
+  add("churn", "A trace of chat requests on a pool a quarter its size, against an ideal LRU",
+      [](const Options& options) { return Churn(options, arguments.file); })
+      ->add_option("--trace", arguments.file, "JSON Lines, each with the \"hash_ids\" of a request's blocks")
+      ->required();
+
+  command = add("check", "Hold a saved record, or all the shares of one, against the promises",
+                [](const Options&) { return CheckRecords(arguments); });
+  command->alias("merge");
+  command->add_option("records", arguments.records, "Files made by --record")->required();
+  command->add_option("--faults", arguments.file,
+                      "Faults inflicted on a running pool, as lines of a workload");
+  command->add_option("--skew-ms", arguments.skew_ms, "How far a load generator's clock may be off");
+  AddJudgeOptions(*command, arguments);
+}
+
+}  // namespace rangewell::bench
