@@ -1,0 +1,7 @@
+if(NOT TARGET bench_scenarios)
+  return()
+endif()
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(bench_tests ${sources})
+target_link_libraries(bench_tests PRIVATE bench_scenarios GTest::gmock GTest::gtest_main)
+gtest_discover_tests(bench_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)

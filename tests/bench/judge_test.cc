@@ -1,0 +1,218 @@
+// Small records written by hand: each broken promise must be found, and its lawful twin must pass.
+#include "check/judge.h"
+
+#include <gmock/gmock.h>
+
+#include "common/contents.h"
+
+namespace rangewell::bench {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Every call is on one key, and lasts 10 ms unless the test says otherwise.
+class JudgeTest : public testing::Test {
+ protected:
+  JudgeTest() { record_.workload.AddKey("k"); }
+
+  OpId Put(double t, Code code = Code::kOk, bool stored = true) {
+    record_.workload.Put(t, 0, 0, 1000);
+    return Ended({.code = code, .changed = code == Code::kOk && stored});
+  }
+  OpId PutToldExists(double t) { return Put(t, Code::kOk, false); }
+  OpId Remove(double t, Code code = Code::kOk, bool found = true) {
+    record_.workload.Add(t, Kind::kRemove, 0, 0);
+    return Ended({.code = code, .changed = code == Code::kOk && found});
+  }
+  OpId Read(double t, OpId source, Range range = {0, 100}) {
+    record_.workload.Read(t, 0, 0, {&range, 1});
+    return Ended({.code = Code::kOk, .source = source});
+  }
+  OpId FailedRead(double t, Code code) {
+    const OpId id = Read(t, kNoOp);
+    record_.outcomes[id].code = code;
+    return id;
+  }
+  OpId Miss(double t) { return FailedRead(t, Code::kMiss); }
+  OpId Stat(double t, std::vector<uint16_t> holders) {
+    record_.workload.Add(t, Kind::kStat, 0, 0);
+    Outcome outcome{.code = Code::kOk, .holder_count = static_cast<uint8_t>(holders.size())};
+    std::ranges::copy(holders, outcome.holders.begin());
+    return Ended(outcome);
+  }
+  void Node(double t, Action action, uint32_t node) {
+    record_.workload.faults.push_back({t, action, {Role::kNode, node}});
+  }
+  OpId Settled(OpId id) {
+    record_.workload.ops[id].label = record_.workload.AddLabel(kSettled);
+    return id;
+  }
+
+  std::vector<Promise> Broken(Tolerances tolerances = {}) const {
+    std::vector<Promise> promises;
+    for (const Violation& violation : Judge(record_, tolerances).violations)
+      promises.push_back(violation.promise);
+    return promises;
+  }
+  Verdict VerdictOn(OpId read) const { return Judge(record_).verdicts[read]; }
+
+  Record record_;
+
+ private:
+  OpId Ended(Outcome outcome) {
+    outcome.start = record_.workload.ops.back().t;
+    outcome.end = outcome.start + 0.01;
+    record_.outcomes.push_back(outcome);
+    return record_.outcomes.size() - 1;
+  }
+};
+
+TEST_F(JudgeTest, AnOrdinaryLifePasses) {
+  const OpId early = Miss(0), first = Put(1), hit = Read(2, first);
+  PutToldExists(3), Stat(3.5, {0, 1}), Remove(4), Miss(5), Remove(6, Code::kOk, false), Read(8, Put(7));
+  EXPECT_THAT(Broken(), IsEmpty());
+  EXPECT_EQ(VerdictOn(early), Verdict::kMiss);
+  EXPECT_EQ(VerdictOn(hit), Verdict::kHit);
+}
+
+TEST_F(JudgeTest, BytesOfNoPutOfARefusedPutOrOfAFuturePutAreWrong) {
+  Put(0);
+  for (const OpId source : {kNoOp, PutToldExists(1), Put(2, Code::kBusy), Put(9, Code::kTimeout)}) {
+    EXPECT_EQ(VerdictOn(Read(3, source)), Verdict::kWrong);
+  }
+  EXPECT_THAT(Broken(), testing::Each(Promise::kRightBytes));
+}
+
+TEST_F(JudgeTest, ARemovedVersionMayBeReadOnlyUntilTheRemoveIsAcknowledged) {
+  const OpId put = Put(0);
+  Remove(1);
+  EXPECT_EQ(VerdictOn(Read(1.009, put)), Verdict::kHit);
+  EXPECT_EQ(VerdictOn(Read(1.011, put)), Verdict::kWrong);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kNotRetired));
+  EXPECT_THAT(Broken({.clock_skew = 0.002}), IsEmpty());
+}
+
+TEST_F(JudgeTest, ARemoveThatTimedOutAllowsEitherOutcome) {
+  const OpId put = Put(0);
+  Remove(1, Code::kTimeout), Read(2, put), Miss(3);
+  EXPECT_THAT(Broken(), IsEmpty());
+}
+
+TEST_F(JudgeTest, ARemoveThatEndedBeforeThePutExcusesNoMiss) {
+  Remove(0, Code::kTimeout), Put(1), Miss(2);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
+}
+
+TEST_F(JudgeTest, APutThatTimedOutMayLandLateButIsRetiredOnceSeen) {
+  const OpId put = Put(0, Code::kTimeout);
+  Remove(1, Code::kOk, false), Read(2, put), Remove(3);
+  EXPECT_THAT(Broken(), IsEmpty());
+  EXPECT_EQ(VerdictOn(Read(4, put)), Verdict::kWrong);
+}
+
+TEST_F(JudgeTest, AReplacedVersionNeverComesBack) {
+  record_.evicting = {{0, 10}};
+  const OpId old = Put(0);
+  Put(1);
+  EXPECT_THAT(Broken(), IsEmpty());
+  EXPECT_EQ(VerdictOn(Read(2, old)), Verdict::kWrong);
+}
+
+TEST_F(JudgeTest, TwoVersionsCannotTakeTurns) {
+  const OpId a = Put(0, Code::kTimeout), b = Put(0, Code::kTimeout);
+  Read(1, a), Read(2, b);
+  EXPECT_THAT(Broken(), IsEmpty());
+  EXPECT_EQ(VerdictOn(Read(3, a)), Verdict::kWrong);
+}
+
+TEST_F(JudgeTest, OneByteIsRightIfTheLiveVersionHasItToo) {
+  const OpId old = Put(0);
+  Remove(1);
+  const OpId live = Put(2);
+  std::array<std::byte, 1000> a, b;
+  Contents(record_.nonce, old).Fill(0, a);
+  Contents(record_.nonce, live).Fill(0, b);
+  int twins = 0;
+  for (uint64_t offset = 0; offset < a.size(); ++offset) {
+    const bool same = a[offset] == b[offset];
+    twins += same;
+    EXPECT_EQ(VerdictOn(Read(3, old, {offset, 1})), same ? Verdict::kHit : Verdict::kWrong);
+  }
+  EXPECT_GT(twins, 0);
+}
+
+TEST_F(JudgeTest, TheFirstPutWins) {
+  Put(0), Put(0.001);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
+}
+
+TEST_F(JudgeTest, NothingExistsAfterARemove) {
+  Put(0), Remove(1), PutToldExists(2), Stat(3, {0, 1}), Remove(4);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kNotRetired, Promise::kNotRetired, Promise::kNotRetired));
+}
+
+TEST_F(JudgeTest, EvictionExcusesAMissOnlyIfItHappenedMeanwhileAndTheObjectStaysGone) {
+  const OpId put = Put(5), miss = Miss(7);
+  record_.evicting = {{0, 4}, {8, 9}};
+  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  record_.evicting = {{6, 6.5}};
+  EXPECT_EQ(VerdictOn(miss), Verdict::kMiss);
+  Read(8, put);
+  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+}
+
+TEST_F(JudgeTest, ItTakesAsManyDeathsAsReplicasToLoseAnObject) {
+  Node(0, Action::kRestart, 3);
+  Put(1);
+  const OpId miss = Miss(30);
+  Node(2, Action::kKill, 0);
+  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  Node(3, Action::kKill, 1);
+  EXPECT_EQ(VerdictOn(miss), Verdict::kMiss);
+  Stat(1.5, {0, 2});  // So they were not both its holders.
+  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+}
+
+TEST_F(JudgeTest, SilentHoldersExcuseAMissOnlyAfterALeaseAndUntilTheyReturn) {
+  Put(0);
+  Node(1, Action::kPause, 0), Node(1, Action::kCut, 1), Node(20, Action::kResume, 0),
+      Node(20, Action::kHeal, 1);
+  EXPECT_EQ(VerdictOn(Miss(3)), Verdict::kFailure);
+  EXPECT_EQ(VerdictOn(Miss(12)), Verdict::kMiss);
+  EXPECT_EQ(VerdictOn(Miss(40)), Verdict::kFailure);
+}
+
+TEST_F(JudgeTest, AnAcknowledgementNeedsEveryReplica) {
+  Put(0), Stat(1, {0});
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kReplicated));
+}
+
+TEST_F(JudgeTest, AfterTheFaultsCallsWorkAndReplicasAreBack) {
+  const OpId put = Put(0);
+  Node(1, Action::kKill, 0);
+  FailedRead(2, Code::kUnavailable), Stat(5, {1}), Settled(Read(30, put));
+  EXPECT_THAT(Broken(), IsEmpty());
+  EXPECT_EQ(Judge(record_).survivors_read, 1);
+  Settled(FailedRead(30, Code::kUnavailable)), Settled(Stat(30, {1}));
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kReplicated, Promise::kRecovers));
+}
+
+TEST_F(JudgeTest, CallsEndWithinFiftyMillisecondsOfTheirDeadline) {
+  const OpId read = FailedRead(1, Code::kTimeout);
+  record_.workload.ops[read].deadline = 0.25;
+  record_.outcomes[read].end = 1.299;
+  EXPECT_THAT(Broken(), IsEmpty());
+  for (const double end : {1.301, kForever}) {
+    record_.outcomes[read].end = end;
+    EXPECT_THAT(Broken(), ElementsAre(Promise::kOnTime));
+  }
+}
+
+TEST_F(JudgeTest, ACrashIsAViolation) {
+  record_.crashes = {"node:1 ended by itself"};
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kServersLive));
+}
+
+}  // namespace
+}  // namespace rangewell::bench

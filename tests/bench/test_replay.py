@@ -1,0 +1,161 @@
+"""rangewell-bench on real processes: workload files, capped links, shares, chaos, and the checker."""
+
+import json
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from local_pool import BUILD
+
+BENCH = BUILD / "bin" / "rangewell-bench"
+# A test machine may stall any process, so here only a call that hangs counts as late.
+PATIENT = ("--late-ms", 5000)
+
+NAMESPACES = subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode == 0
+needs_namespaces = pytest.mark.skipif(
+    not NAMESPACES, reason="capped links and cuts need network namespaces, which need root"
+)
+
+
+def start(*arguments: object) -> subprocess.Popen[str]:
+    command = [str(BENCH), *map(str, arguments), "--json"]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+
+def finish(process: subprocess.Popen[str], status: int = 0) -> dict:
+    out, errors = process.communicate()
+    assert out, errors
+    report = json.loads(out.splitlines()[-1])
+    assert process.returncode == status, report.get("violations")
+    return report
+
+
+def write(path: Path, lines: list[dict]) -> Path:
+    path.write_text("".join(json.dumps(line) + "\n" for line in lines))
+    return path
+
+
+def load(path: Path) -> list[dict]:
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def header(**fields: object) -> dict:
+    return {"name": "test", "nodes": 3, "node_bytes": 64 << 20, "replicas": 2, "clients": 3, "etcds": 0} | fields
+
+
+def put(key: str, size: int, **fields: object) -> dict:
+    return {"op": "put", "key": key, "size": size} | fields
+
+
+def read(key: str, ranges: list[list[int]], **fields: object) -> dict:
+    return {"op": "read", "key": key, "ranges": ranges, "deadline_ms": 30_000} | fields
+
+
+def fault(t: float, action: str, target: str) -> dict:
+    return {"t": t, "op": "fault", "action": action, "target": target}
+
+
+def test_a_file_is_replayed_and_a_doctored_record_of_it_is_refused(tmp_path):
+    ranges = [[90_000, 7], [0, 0], [13, 100, 1024, 80], [50, 5000]]
+    workload = [
+        header(),
+        put("rewritten", 100_000),
+        {"op": "remove", "key": "rewritten", "client": 1},
+        put("rewritten", 200_000, client=2),
+        put("empty", 0),
+        *(read("rewritten", ranges, t=i / 100, client=i % 3) for i in range(100)),
+        read("empty", [], t=1),
+        read("never stored", [[0, 10]], t=1),
+        read("rewritten", [[199_999, 2]], t=1),
+        fault(0.5, "kill", "node:0"),
+    ]
+    record = tmp_path / "record.jsonl"
+    report = finish(start("run", write(tmp_path / "workload.jsonl", workload), "--record", record, *PATIENT))
+    counts = {field: report[field] for field in ("reads", "hits", "misses", "failures", "wrong", "late")}
+    assert counts == {"reads": 103, "hits": 101, "misses": 1, "failures": 1, "wrong": 0, "late": 0}
+    assert finish(start("check", record, *PATIENT))["hits"] == 101
+
+    for change, promise in [
+        ({"source": 0}, "not_retired"),
+        ({"source": 3}, "right_bytes"),
+        ({"code": "miss"}, "kept"),
+        ({"end": 100}, "on_time"),
+    ]:
+        lines = load(record)
+        next(line for line in lines if line.get("verdict") == "hit").update(change)
+        report = finish(start("check", write(tmp_path / "doctored.jsonl", lines), *PATIENT), status=1)
+        assert [row["promise"] for row in report["promises"] if row["broken"]] == [promise]
+
+
+@pytest.mark.parametrize(
+    ("line", "complaint"),
+    [
+        (read("k", [[1, 2, 3]]), "a range is"),
+        (put("k", -1), "size must be"),
+        (fault(1, "kill", "node:3"), "from 0 to 2"),
+        (fault(1, "shake", "node:0"), "not one of kill"),
+    ],
+)
+def test_a_bad_line_is_named(tmp_path, line, complaint):
+    process = start("run", write(tmp_path / "workload.jsonl", [header(), line]))
+    errors = process.communicate()[1]
+    assert process.returncode == 2
+    assert "line 2" in errors
+    assert complaint in errors
+
+
+@needs_namespaces
+def test_a_capped_link_is_no_faster_than_its_cap(tmp_path):
+    # Of three hosts, one has no replica and must fetch 16 Mbit.
+    reads = [read("k", [[0, 2_000_000]], t=0, client=client) for client in range(3)]
+    workload = write(tmp_path / "workload.jsonl", [header(link_mbit=20), put("k", 2_000_000), *reads])
+    report = finish(start("run", workload, *PATIENT))
+    assert report["hits"] == 3
+    assert report["p99_ms"] >= 800
+    assert report["wire_ratio"] >= 1
+
+
+@needs_namespaces
+def test_a_cut_hits_the_node_and_spares_the_clients_on_its_host(tmp_path):
+    # Each object has one replica, and all are read from node 0's host.
+    keys = [f"k{i}" for i in range(60)]
+    workload = [header(replicas=1)]
+    for i, key in enumerate(keys):
+        workload += [put(key, 1000, client=i % 3), {"op": "stat", "key": key}]
+        workload += [read(key, [[0, 1000]], t=2, deadline_ms=5000), read(key, [[0, 1000]], t=16)]
+    workload += [fault(0, "cut", "node:0"), fault(8, "heal", "node:0")]
+    record = tmp_path / "record.jsonl"
+    finish(start("run", write(tmp_path / "workload.jsonl", workload), "--record", record, *PATIENT))
+
+    lines = load(record)
+    on_node_0 = {line["key"] for line in lines if line.get("holders") == [0]}
+    assert on_node_0
+    assert {line["key"] for line in lines if line.get("verdict", "hit") != "hit" and line["t"] == 2} == on_node_0
+    assert all(line["verdict"] == "hit" for line in lines if line.get("t") == 16)
+
+
+def test_two_generators_load_a_running_pool_and_their_records_merge(start_pool, tmp_path):
+    pool = start_pool()
+    workload = [header(clients=2), put("a", 50_000, client=0), put("b", 50_000, client=1)]
+    workload += [read(key, [[5, 40_000]], t=0.1, client=client) for key in "ab" for client in range(2)]
+    file = write(tmp_path / "workload.jsonl", workload)
+    common = ["run", file, "--pool", pool.address, "--start-at", int(time.time()) + 12, "--set-up-seconds", 7]
+    records = [tmp_path / f"share-{i}.jsonl" for i in range(2)]
+    for process in [start(*common, "--share", f"{i}/2", "--record", records[i]) for i in range(2)]:
+        finish(process)
+
+    assert finish(start("merge", *records, *PATIENT))["hits"] == 4
+    assert "missing" in start("merge", records[0]).communicate()[1]
+
+
+def test_chaos_keeps_every_promise(tmp_path):
+    """One round. Where namespaces are not permitted, links are not capped and nothing is cut off."""
+    record = tmp_path / "record.jsonl"
+    links = ("--link-mbit", 100 if NAMESPACES else 0)
+    options = ("--seconds", 45, "--scale", 0.5, "--record", record, "--logs", tmp_path / "logs")
+    report = finish(start("chaos", *links, *options, *PATIENT))
+    assert all(row["cases"] > 0 for row in report["promises"])
+    assert {"kill", "restart", "pause", "restore", "replace"} <= {row["action"] for row in report["faults"]}
+    assert finish(start("check", record, *PATIENT))["promises"] == report["promises"]
