@@ -48,8 +48,9 @@ struct ObjectRead {
 struct ReadOptions {
   Duration timeout = std::chrono::seconds(5);
 
-  // Use a cached placement even after its lease has run out, if no meta server can renew it. The read may
-  // then return a version that has been removed, so this suits keys that name their content.
+  // Use a cached placement even after its lease has run out, and so read on through an outage of the
+  // metadata. The read may then return a version that has been removed: this suits keys that name their
+  // content.
   bool accept_expired = false;
 
   // Called, on a library thread, whenever more has arrived: the first `bytes` bytes that `object` (an index

@@ -30,8 +30,8 @@ Result<std::string> QualifiedKey(std::string_view name_space, std::string_view k
                   fmt::format("a namespace must have 1 to {} bytes and no slash", kMaxNamespaceBytes));
   }
   if (key.empty() || key.size() > kMaxKeyBytes) {
-    return Status(Code::kInvalid,
-                  fmt::format("a key must have 1 to {} bytes, and this one has {}", kMaxKeyBytes, key.size()));
+    return Status(Code::kInvalid, fmt::format("a key must have 1 to {} bytes, and this one has {}",
+                                              kMaxKeyBytes, key.size()));
   }
   std::string qualified;
   qualified.reserve(name_space.size() + 1 + key.size());

@@ -10,7 +10,8 @@ namespace rangewell {
 
 static_assert(std::endian::native == std::endian::little, "integers are sent as they lie in memory");
 
-Manifest::Ptr Manifest::Make(uint64_t size, std::span<const uint32_t> checksums, std::string_view attributes) {
+Manifest::Ptr Manifest::Make(uint64_t size, std::span<const uint32_t> checksums,
+                             std::string_view attributes) {
   RW_CHECK(checksums.size() == Parts(size).count());
   std::string bytes(reinterpret_cast<const char*>(&size), sizeof size);
   bytes.append(reinterpret_cast<const char*>(checksums.data()), checksums.size_bytes()).append(attributes);

@@ -22,7 +22,8 @@ struct Extent {
 class Parts {
  public:
   explicit Parts(uint64_t object_size)
-      : size_(object_size), shift_(std::clamp(static_cast<int>(std::bit_width(object_size / 2048)), 12, 16)) {}
+      : size_(object_size),
+        shift_(std::clamp(static_cast<int>(std::bit_width(object_size / 2048)), 12, 16)) {}
 
   uint64_t object_size() const { return size_; }
   uint64_t part_size() const { return uint64_t{1} << shift_; }

@@ -1,0 +1,1 @@
+rangewell_library(client rangewell_transfer)

@@ -3,10 +3,9 @@
 #include <absl/container/btree_map.h>
 
 #include <array>
-#include <utility>  // Boost's headers use std::exchange without including this.
-
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <utility>  // Boost's headers use std::exchange without including this.
 
 #include "io/loop.h"
 

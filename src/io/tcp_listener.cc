@@ -27,14 +27,16 @@ class TcpListener final : public Listener {
   std::string address() const override {
     tcp::endpoint endpoint = acceptor_.local_endpoint();
     std::string host = endpoint.address().to_string();
-    return (endpoint.address().is_v6() ? "[" + host + "]" : host) + ":" + std::to_string(endpoint.port());
+    if (endpoint.address().is_v6()) host = fmt::format("[{}]", host);
+    return fmt::format("{}:{}", host, endpoint.port());
   }
 
  private:
   void Accept() {
     size_t worker = accepted_++ % workers_.size();
     tcp::socket::executor_type owner = static_cast<AsioLoop*>(workers_[worker])->context().get_executor();
-    acceptor_.async_accept(owner, lifetime_.Guard([this, worker, owner](error_code error, tcp::socket socket) {
+    acceptor_.async_accept(owner, lifetime_.Guard([this, worker, owner](error_code error,
+                                                                        tcp::socket socket) {
       if (error) return PauseAfter(error);
       boost::asio::post(owner, [worker, weak = std::weak_ptr(on_accept_), s = std::move(socket)]() mutable {
         if (auto on_accept = weak.lock()) (*on_accept)(worker, std::make_unique<TcpStream>(std::move(s)));

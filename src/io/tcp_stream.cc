@@ -50,14 +50,13 @@ TcpStream::TcpStream(boost::asio::io_context& context, const std::string& addres
     return;
   }
   resolver_.emplace(context);
-  resolver_->async_resolve(host, digits,
-                           lifetime_.Guard([this](error_code error, const tcp::resolver::results_type& found) {
-                             if (error) return Connected(error);
-                             auto v4 = std::find_if(found.begin(), found.end(), [](const auto& entry) {
-                               return entry.endpoint().address().is_v4();
-                             });
-                             ConnectTo((v4 != found.end() ? v4 : found.begin())->endpoint());
-                           }));
+  resolver_->async_resolve(
+      host, digits, lifetime_.Guard([this](error_code error, const tcp::resolver::results_type& found) {
+        if (error) return Connected(error);
+        auto v4 = std::find_if(found.begin(), found.end(),
+                               [](const auto& entry) { return entry.endpoint().address().is_v4(); });
+        ConnectTo((v4 != found.end() ? v4 : found.begin())->endpoint());
+      }));
 }
 
 void TcpStream::ConnectTo(const tcp::endpoint& endpoint) {

@@ -1,9 +1,8 @@
 #pragma once
 
+#include <boost/asio/ip/tcp.hpp>
 #include <optional>
 #include <utility>  // Boost's headers use std::exchange without including this.
-
-#include <boost/asio/ip/tcp.hpp>
 
 #include "base/lifetime.h"
 #include "io/loop.h"

@@ -1,0 +1,1 @@
+rangewell_library(meta rangewell_wire rangewell_ledger)

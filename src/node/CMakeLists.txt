@@ -1,0 +1,1 @@
+rangewell_library(node rangewell_transfer)

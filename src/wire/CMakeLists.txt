@@ -1,0 +1,10 @@
+set(generated ${PROJECT_BINARY_DIR}/generated)
+file(MAKE_DIRECTORY ${generated})
+add_custom_command(
+  OUTPUT ${generated}/wire/messages.pb.cc ${generated}/wire/messages.pb.h
+  COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated} wire/messages.proto
+  DEPENDS messages.proto)
+
+rangewell_library(wire rangewell_io protobuf::libprotobuf-lite)
+target_sources(rangewell_wire PRIVATE ${generated}/wire/messages.pb.cc)
+target_include_directories(rangewell_wire SYSTEM PUBLIC $<BUILD_INTERFACE:${generated}>)

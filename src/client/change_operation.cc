@@ -1,0 +1,52 @@
+#include "client/change_operation.h"
+
+namespace rangewell::client {
+
+void ChangeOperation::Start() {
+  deadline_timer_ = loop().NewTimer();
+  pause_timer_ = loop().NewTimer();
+  deadline_timer_->Set(deadline_, [this] {
+    std::string because = obstacle_.empty() ? "" : " (" + obstacle_ + ")";
+    End({Code::kTimeout, "it did not finish in time" + because + ", and may or may not take effect"});
+  });
+  Begin();
+}
+
+void ChangeOperation::AskOwner(wire::Message call, std::function<void(const wire::Verdict&, bool)> answered) {
+  context_.meta_loop().Post([&router = context_.router, &home = loop(), key = key_, call = std::move(call),
+                             answered = lifetime_.Guard(std::move(answered))]() mutable {
+    router.AskOwner(key, call, [&home, answered](wire::Verdict verdict, bool heard) {
+      home.Post([answered, verdict = std::move(verdict), heard]() mutable { answered(verdict, heard); });
+    });
+  });
+}
+
+void ChangeOperation::RetryOrFail(const wire::Verdict& verdict, io::Callback again) {
+  switch (verdict.answer()) {
+    case wire::RETRY:
+      return Pause(verdict.reason(), std::move(again));
+    case wire::NO_LEDGER:
+      // The first time, it may be just this server that is cut off, and the key may have a new owner.
+      if (!std::exchange(told_no_ledger_, true))
+        return pause_timer_->Set(loop().Now() + 20ms, std::move(again));
+      return End(
+          {Code::kUnavailable, "the pool's ledger has lost its quorum, so nothing can be changed for now"});
+    case wire::BUSY:
+      return End({Code::kBusy, verdict.reason()});
+    case wire::INVALID:
+      return End({Code::kInvalid, verdict.reason()});
+    case wire::DENIED:
+      return End({Code::kDenied, verdict.reason()});
+    case wire::CORRUPT:
+      return End({Code::kCorrupt, verdict.reason()});
+    default:
+      return End({Code::kUnavailable, verdict.reason()});
+  }
+}
+
+void ChangeOperation::Pause(std::string reason, io::Callback again) {
+  obstacle_ = std::move(reason);
+  pause_timer_->Set(loop().Now() + backoff_.Next(loop()), std::move(again));
+}
+
+}  // namespace rangewell::client

@@ -1,0 +1,141 @@
+// The public Client: an Engine, the threads that run it, and blocking forms of its calls.
+#include "rangewell/client.h"
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "base/ids.h"
+#include "client/engine.h"
+#include "io/loop_threads.h"
+
+namespace rangewell {
+namespace {
+
+constexpr int kMaxThreads = 256;
+
+int DefaultThreads() { return std::clamp(static_cast<int>(std::thread::hardware_concurrency()) / 2, 1, 16); }
+
+Result<std::vector<std::string>> SplitAddresses(std::string_view list) {
+  std::vector<std::string> addresses;
+  for (size_t begin = 0; begin <= list.size();) {
+    size_t end = std::min(list.find(',', begin), list.size());
+    std::string address(list.substr(begin, end - begin));
+    std::erase(address, ' ');
+    size_t colon = address.rfind(':');
+    if (colon == 0 || colon == std::string::npos || colon + 1 == address.size() ||
+        address.find_first_not_of("0123456789", colon + 1) != std::string::npos) {
+      return Status(Code::kInvalid,
+                    "'" + std::string(list) + "' is not a pool's address, like 10.0.0.1:7400,10.0.0.2:7400");
+    }
+    addresses.push_back(std::move(address));
+    begin = end + 1;
+  }
+  return addresses;
+}
+
+// Starts an asynchronous call by giving `start` its callback, and returns the result.
+template <typename T, typename Start>
+T Await(Start start) {
+  std::mutex mutex;
+  std::condition_variable ready;
+  std::optional<T> result;
+  start([&](T value) {
+    std::lock_guard lock(mutex);
+    result = std::move(value);
+    ready.notify_one();
+  });
+  std::unique_lock lock(mutex);
+  ready.wait(lock, [&] { return result.has_value(); });
+  return std::move(*result);
+}
+
+}  // namespace
+
+struct Client::Impl {
+  Impl(int thread_count, std::vector<std::string> metas, std::string name_space)
+      : threads(thread_count, "client"), engine(threads.loops(), std::move(metas), std::move(name_space)) {
+    threads.Start();
+  }
+  ~Impl() { threads.Stop(); }
+
+  io::LoopThreads threads;
+  client::Engine engine;
+};
+
+Client::Client(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+Client::~Client() = default;
+
+Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const ClientOptions& options) {
+  auto metas = SplitAddresses(address);
+  if (!metas.ok()) return metas.status();
+  if (auto key = QualifiedKey(options.name_space, "key"); !key.ok()) return key.status();
+  if (options.threads < 0 || options.threads > kMaxThreads) {
+    return Status(Code::kInvalid,
+                  "a client has 1 to " + std::to_string(kMaxThreads) + " threads, or 0 to let it choose");
+  }
+  std::unique_ptr<Impl> impl;
+  try {
+    impl = std::make_unique<Impl>(options.threads != 0 ? options.threads : DefaultThreads(),
+                                  std::move(*metas), options.name_space);
+  } catch (const std::exception& error) {
+    return Status(Code::kUnavailable, std::string("cannot start the client's threads (") + error.what() +
+                                          "): raise this process's limits on open files and threads");
+  }
+  auto reached = Await<Status>([&](auto done) { impl->engine.Reach(options.connect_timeout, done); });
+  if (!reached.ok()) return reached;
+  return std::unique_ptr<Client>(new Client(std::move(impl)));
+}
+
+Result<bool> Client::Put(std::string_view key, std::vector<ConstBuffer> data, PutOptions options) {
+  return Await<Result<bool>>([&](auto done) { PutAsync(key, std::move(data), std::move(options), done); });
+}
+
+void Client::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOptions options,
+                      Done<Result<bool>> done) {
+  impl_->engine.PutAsync(key, std::move(data), std::move(options), std::move(done));
+}
+
+Status Client::Read(std::string_view key, std::vector<Range> ranges, Buffer into, ReadOptions options) {
+  std::vector<ObjectRead> objects;
+  objects.push_back({std::string(key), std::move(ranges), {into}});
+  return Read(std::move(objects), std::move(options));
+}
+
+Status Client::Read(std::vector<ObjectRead> objects, ReadOptions options) {
+  return Await<Status>([&](auto done) { ReadAsync(std::move(objects), std::move(options), done); });
+}
+
+void Client::ReadAsync(std::vector<ObjectRead> objects, ReadOptions options, Done<Status> done) {
+  impl_->engine.ReadAsync(std::move(objects), std::move(options), std::move(done));
+}
+
+Result<ObjectInfo> Client::Stat(std::string_view key, StatOptions options) {
+  return std::move(StatMany({std::string(key)}, options).front());
+}
+
+std::vector<Result<ObjectInfo>> Client::StatMany(std::vector<std::string> keys, StatOptions options) {
+  return Await<std::vector<Result<ObjectInfo>>>(
+      [&](auto done) { StatAsync(std::move(keys), options, done); });
+}
+
+void Client::StatAsync(std::vector<std::string> keys, StatOptions options,
+                       Done<std::vector<Result<ObjectInfo>>> done) {
+  impl_->engine.StatAsync(std::move(keys), options, std::move(done));
+}
+
+Result<bool> Client::Remove(std::string_view key, Duration timeout) {
+  return Await<Result<bool>>([&](auto done) { RemoveAsync(key, timeout, done); });
+}
+
+void Client::RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done) {
+  impl_->engine.RemoveAsync(key, timeout, std::move(done));
+}
+
+Result<PoolStatus> Client::Describe(Duration timeout) {
+  return Await<Result<PoolStatus>>([&](auto done) { impl_->engine.DescribeAsync(timeout, done); });
+}
+
+Counters Client::counters() const { return impl_->engine.counters(); }
+
+}  // namespace rangewell

@@ -1,0 +1,45 @@
+// What all of a client's operations share.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+#include "client/lane.h"
+#include "client/resolver.h"
+#include "client/router.h"
+#include "client/source_picker.h"
+#include "client/tallies.h"
+
+namespace rangewell::client {
+
+struct Context {
+  Context(const std::vector<io::Loop*>& loops, std::vector<std::string> metas)
+      : lanes(MakeLanes(loops)),
+        router(*loops.front(), std::move(metas)),
+        resolver(lanes.front()->connections(), router, tallies) {}
+
+  // The earliest of the least loaded, so that a quiet client keeps to few threads and few connections.
+  Lane& IdlestLane() const {
+    return **std::min_element(lanes.begin(), lanes.end(),
+                              [](auto& a, auto& b) { return a->load() < b->load(); });
+  }
+
+  // The loop on which `router` may be used.
+  io::Loop& meta_loop() const { return lanes.front()->loop(); }
+
+  Tallies tallies;
+  SourcePicker sources;
+  std::vector<std::unique_ptr<Lane>> lanes;
+  Router router;
+  Resolver resolver;
+
+ private:
+  static std::vector<std::unique_ptr<Lane>> MakeLanes(const std::vector<io::Loop*>& loops) {
+    std::vector<std::unique_ptr<Lane>> lanes;
+    for (io::Loop* loop : loops) lanes.push_back(std::make_unique<Lane>(*loop));
+    return lanes;
+  }
+};
+
+}  // namespace rangewell::client

@@ -1,0 +1,89 @@
+#include "client/describe_operation.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "wire/pool_map.h"
+
+namespace rangewell::client {
+namespace {
+
+NodeStatus StatusOf(const wire::Description::Node& node) {
+  const wire::NodePulse& pulse = node.pulse();
+  return {.address = pulse.address(),
+          .domain = pulse.domain(),
+          .up = node.up(),
+          .memory = pulse.memory(),
+          .used = pulse.used(),
+          .object_bytes = pulse.object_bytes(),
+          .replicas = pulse.replicas(),
+          .relay_bytes = pulse.relay_bytes(),
+          .evictions = pulse.evictions(),
+          .bytes_read = pulse.bytes_read(),
+          .bytes_written = pulse.bytes_written()};
+}
+
+bool Balanced(const wire::PoolMap& map) {
+  for (int shard = 0; shard < map.shards_size(); ++shard) {
+    const wire::Member* owner = wire::OwnerOf(map, shard);
+    if (owner == nullptr || owner != wire::PreferredFor(map, shard)) return false;
+  }
+  return map.shards_size() > 0;
+}
+
+}  // namespace
+
+void DescribeOperation::Start() {
+  context_.router.Reach(timeout_ / 2,
+                        [this](Status status) { status.ok() ? AskMembers() : End(std::move(status)); });
+}
+
+void DescribeOperation::AskMembers() {
+  map_ = context_.router.map();
+  waiting_ = map_.members_size();
+  descriptions_.resize(waiting_);
+  if (waiting_ == 0) return Finish(done_, Result<PoolStatus>(Combine()));
+  for (int index = 0; index < map_.members_size(); ++index) {
+    wire::Message call;
+    call.mutable_describe();
+    wire::Caller& server = context_.router.CallerFor(map_.members(index).address());
+    context_.router.Call(server, call, timeout_ / 2, [this, index](wire::Message* answer) {
+      if (answer != nullptr) descriptions_[index] = std::move(*answer->mutable_description());
+      if (--waiting_ == 0) Finish(done_, Result<PoolStatus>(Combine()));
+    });
+  }
+}
+
+PoolStatus DescribeOperation::Combine() const {
+  PoolStatus status{.pool_id = fmt::format("{:016x}", map_.pool_id()),
+                    .shards = static_cast<uint32_t>(map_.shards_size())};
+  std::map<std::string, NodeStatus> nodes;
+  std::set<std::set<std::string_view>> views_of_nodes_up;
+  uint32_t served = 0;
+  for (int index = 0; index < map_.members_size(); ++index) {
+    MetaStatus& meta = status.metas.emplace_back(MetaStatus{.address = map_.members(index).address()});
+    const auto& description = descriptions_[index];
+    if (!description) continue;
+    meta.up = true;
+    meta.shards = description->shards_served();
+    meta.objects = description->objects();
+    meta.under_replicated = description->under_replicated();
+    meta.repairs = description->repairs();
+    meta.lookups = description->lookups();
+    status.replicas = description->default_replicas();
+    if (wire::Fingerprint(description->map()) == wire::Fingerprint(map_)) served += meta.shards;
+    std::set<std::string_view> up;
+    for (const auto& node : description->nodes()) {
+      NodeStatus& known = nodes[node.pulse().address()];
+      if (!known.up) known = StatusOf(node);
+      if (node.up()) up.insert(node.pulse().address());
+    }
+    views_of_nodes_up.insert(std::move(up));
+  }
+  for (auto& [address, node] : nodes) status.nodes.push_back(std::move(node));
+  status.serving = Balanced(map_) && served == status.shards && views_of_nodes_up.size() == 1;
+  return status;
+}
+
+}  // namespace rangewell::client

@@ -1,0 +1,120 @@
+#include "client/engine.h"
+
+#include <fmt/format.h>
+
+#include "base/ids.h"
+#include "client/describe_operation.h"
+#include "client/put_operation.h"
+#include "client/read_operation.h"
+#include "client/remove_operation.h"
+#include "client/stat_operation.h"
+
+namespace rangewell::client {
+namespace {
+
+// A call with bad input. It too ends on a lane, so that `done` never runs inside the call.
+template <typename T>
+class Rejection final : public Operation {
+ public:
+  Rejection(Status why, Client::Done<T> done) : why_(std::move(why)), done_(std::move(done)) {}
+  void Start() override { End(why_); }
+  void End(Status status) override { Finish(done_, T(std::move(status))); }
+
+ private:
+  Status why_;
+  Client::Done<T> done_;
+};
+
+// So that adding it to a time cannot overflow.
+Duration Bounded(Duration timeout) { return std::clamp<Duration>(timeout, 0s, 24h); }
+
+Result<std::vector<ObjectPlan>> PlanRead(std::string_view name_space,
+                                         const std::vector<ObjectRead>& objects) {
+  std::vector<ObjectPlan> plans;
+  std::vector<Buffer> buffers;
+  for (const ObjectRead& object : objects) {
+    Result<std::string> key = QualifiedKey(name_space, object.key);
+    if (!key.ok()) return key.status();
+    Result<Plan> plan = Plan::Make(object.ranges, object.into);
+    if (!plan.ok()) return plan.status();
+    plans.push_back({std::move(*key), std::move(*plan), object.version});
+    buffers.insert(buffers.end(), object.into.begin(), object.into.end());
+  }
+  if (AnyOverlap(std::move(buffers)))
+    return Status(Code::kInvalid, "the destination's buffers overlap each other");
+  return plans;
+}
+
+}  // namespace
+
+Engine::Engine(std::vector<io::Loop*> loops, std::vector<std::string> metas, std::string name_space)
+    : name_space_(std::move(name_space)), context_(std::make_unique<Context>(loops, std::move(metas))) {}
+
+Engine::~Engine() {
+  for (auto& lane : context_->lanes) lane->DropFetches();
+  for (auto& lane : context_->lanes) lane->EndOperations();
+}
+
+Time Engine::Now() const { return context_->meta_loop().Now(); }
+
+Counters Engine::counters() const { return context_->tallies.Snapshot(); }
+
+template <typename T>
+void Engine::Reject(Status why, Done<T> done) {
+  context_->IdlestLane().Launch(std::make_unique<Rejection<T>>(std::move(why), std::move(done)));
+}
+
+void Engine::Reach(Duration timeout, Done<Status> done) {
+  context_->meta_loop().Post(
+      [this, timeout, done = std::move(done)] { context_->router.Reach(Bounded(timeout), done); });
+}
+
+void Engine::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOptions options,
+                      Done<Result<bool>> done) {
+  Time began = Now();
+  Result<std::string> qualified = QualifiedKey(name_space_, key);
+  if (!qualified.ok()) return Reject(qualified.status(), std::move(done));
+  uint64_t size = 0;
+  for (ConstBuffer buffer : data) size += buffer.size();
+  if (size > kMaxObjectBytes || options.attributes.size() > kMaxAttributeBytes) {
+    return Reject({Code::kInvalid, fmt::format("an object has at most {} GiB, and {} KiB of attributes",
+                                               kMaxObjectBytes / kGiB, kMaxAttributeBytes / kKiB)},
+                  std::move(done));
+  }
+  options.timeout = Bounded(options.timeout);
+  context_->IdlestLane().Launch(std::make_unique<PutOperation>(
+      *context_, std::move(*qualified), std::move(data), size, std::move(options), began, std::move(done)));
+}
+
+void Engine::ReadAsync(std::vector<ObjectRead> objects, ReadOptions options, Done<Status> done) {
+  Time began = Now();
+  auto plans = PlanRead(name_space_, objects);
+  if (!plans.ok()) return Reject(plans.status(), std::move(done));
+  options.timeout = Bounded(options.timeout);
+  context_->IdlestLane().Launch(std::make_unique<ReadOperation>(*context_, std::move(*plans),
+                                                                std::move(options), began, std::move(done)));
+}
+
+void Engine::StatAsync(std::vector<std::string> keys, StatOptions options,
+                       Done<std::vector<Result<ObjectInfo>>> done) {
+  std::vector<Result<std::string>> qualified;
+  qualified.reserve(keys.size());
+  for (const std::string& key : keys) qualified.push_back(QualifiedKey(name_space_, key));
+  options.timeout = Bounded(options.timeout);
+  context_->lanes.front()->Launch(
+      std::make_unique<StatOperation>(*context_, std::move(qualified), options, Now(), std::move(done)));
+}
+
+void Engine::RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done) {
+  Result<std::string> qualified = QualifiedKey(name_space_, key);
+  if (!qualified.ok()) return Reject(qualified.status(), std::move(done));
+  context_->lanes.front()->Launch(std::make_unique<RemoveOperation>(
+      *context_, std::move(*qualified), Now() + Bounded(timeout), std::move(done)));
+}
+
+void Engine::DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done) {
+  context_->lanes.front()->Launch(
+      std::make_unique<DescribeOperation>(*context_, Bounded(timeout), std::move(done)));
+}
+
+}  // namespace rangewell::client

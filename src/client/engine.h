@@ -1,0 +1,44 @@
+// The client without its threads: it checks each call's input, and launches an operation for it on a lane.
+#pragma once
+
+#include <memory>
+
+#include "io/loop.h"
+#include "rangewell/client.h"
+
+namespace rangewell::client {
+
+struct Context;
+
+// The calls are those of Client, and may be made from any thread. It is made and destroyed while its loops
+// are not running.
+class Engine {
+ public:
+  template <typename T>
+  using Done = Client::Done<T>;
+
+  Engine(std::vector<io::Loop*> loops, std::vector<std::string> metas, std::string name_space);
+  ~Engine();
+
+  // Succeeds as soon as one meta server has answered.
+  void Reach(Duration timeout, Done<Status> done);
+
+  void PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOptions options,
+                Done<Result<bool>> done);
+  void ReadAsync(std::vector<ObjectRead> objects, ReadOptions options, Done<Status> done);
+  void StatAsync(std::vector<std::string> keys, StatOptions options,
+                 Done<std::vector<Result<ObjectInfo>>> done);
+  void RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done);
+  void DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done);
+  Counters counters() const;
+
+ private:
+  template <typename T>
+  void Reject(Status why, Done<T> done);
+  Time Now() const;
+
+  std::string name_space_;
+  std::unique_ptr<Context> context_;
+};
+
+}  // namespace rangewell::client

@@ -1,0 +1,85 @@
+// One of a client's loops, with the calls and transfers that run on it.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "rangewell/status.h"
+#include "transfer/fetch.h"
+#include "transfer/inquiry.h"
+
+namespace rangewell::client {
+
+class Lane;
+
+// One call of the public API. It is made on the caller's thread, and lives on a lane from Start.
+class Operation {
+ public:
+  virtual ~Operation() = default;
+  virtual void Start() = 0;
+  // Ends the call with `status` at once. No fetch of its is running.
+  virtual void End(Status status) = 0;
+
+ protected:
+  Lane& lane() const { return *lane_; }
+  io::Loop& loop() const;
+
+  // Destroys the operation, and only then calls `done`, so that nothing can touch the caller's memory after.
+  template <typename Done, typename T>
+  void Finish(Done& done, T result) {
+    Done callback = std::move(done);
+    Destroy();
+    callback(std::move(result));
+  }
+
+ private:
+  friend class Lane;
+  void Destroy();
+
+  Lane* lane_ = nullptr;
+  uint64_t id_ = 0;
+};
+
+class Lane {
+ public:
+  explicit Lane(io::Loop& loop);
+
+  io::Loop& loop() const { return connections_.loop(); }
+  transfer::ConnectionPool& connections() { return connections_; }
+
+  // These may be used from any thread.
+  void Launch(std::unique_ptr<Operation> operation);
+  uint64_t NewId() { return ++last_id_; }
+  // Its operations, and the transfers that it runs for other lanes'.
+  int load() const { return load_; }
+  void AddLoad(int change) { load_ += change; }
+
+  // `done` is called exactly once, when the fetch has stopped writing, even if it is cancelled.
+  void StartFetch(uint64_t id, transfer::FetchRequest request,
+                  std::function<void(transfer::FetchResult)> done);
+  void CancelFetch(uint64_t id);
+
+  // Sends a message whose answer nobody waits for.
+  void Tell(const std::string& node, wire::Message message);
+
+  // For shutting down, with the loops stopped. The first is done on every lane before the second on any.
+  void DropFetches() { fetches_.clear(); }
+  void EndOperations();
+
+ private:
+  friend class Operation;
+
+  transfer::ConnectionPool connections_;
+  std::atomic<uint64_t> last_id_ = 0;
+  std::atomic<int> load_ = 0;
+  std::map<uint64_t, std::unique_ptr<transfer::Fetch>> fetches_;
+  std::map<uint64_t, std::unique_ptr<transfer::Inquiry>> inquiries_;
+  std::mutex mutex_;
+  std::map<uint64_t, std::unique_ptr<Operation>> operations_;
+};
+
+inline io::Loop& Operation::loop() const { return lane_->loop(); }
+
+}  // namespace rangewell::client

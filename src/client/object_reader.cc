@@ -1,0 +1,253 @@
+#include "client/object_reader.h"
+
+#include <absl/container/inlined_vector.h>
+#include <fmt/format.h>
+
+#include "wire/fields.h"
+
+namespace rangewell::client {
+namespace {
+
+using transfer::FetchResult;
+
+// One stream is limited by what one core can copy, so a large read uses several. A small one gains nothing.
+constexpr uint64_t kLeastBytesPerWay = 2 * kMiB;
+constexpr size_t kMostWays = 4;
+constexpr uint64_t kProgressStripe = 512 * kKiB;
+
+// After every holder has failed, the placement is looked up again this many times (about 130 ms in all).
+constexpr int kMostRefreshes = 7;
+constexpr int kMostPatienceDoublings = 6;
+
+}  // namespace
+
+ObjectReader::ObjectReader(Context& context, Lane& home, ObjectPlan object, Terms terms)
+    : context_(context),
+      home_(home),
+      loop_(home.loop()),
+      object_(std::move(object)),
+      terms_(std::move(terms)),
+      timer_(loop_.NewTimer()) {}
+
+void ObjectReader::Start(std::vector<Resolver::Request>& lookups) {
+  // A read of no bytes asks no node, so only a fresh lookup can tell it that the object is gone.
+  bool empty = object_.plan.pieces().empty();
+  PlacementPtr cached =
+      empty ? nullptr : context_.resolver.Cached(object_.key, terms_.began, terms_.accept_expired);
+  if (!cached || !Unsuitable(*cached).ok()) return lookups.push_back(LookupRequest(empty || cached));
+  Begin(std::move(cached));
+  Advance();
+}
+
+Resolver::Request ObjectReader::LookupRequest(bool fresh) {
+  resolving_ = true;
+  fresh_ = fresh;
+  return {object_.key,
+          terms_.began,
+          terms_.deadline,
+          fresh,
+          &loop_,
+          lifetime_.Guard([this](Result<PlacementPtr> placement) { Resolved(std::move(placement)); })};
+}
+
+Status ObjectReader::Unsuitable(const Placement& placement) const {
+  if (object_.version && placement.version != *object_.version) {
+    return {Code::kMiss, "the version asked for has been replaced"};
+  }
+  if (object_.plan.end() > placement.manifest->size()) {
+    return {Code::kInvalid, fmt::format("a range ends at byte {}, past the end of the object, which has {}",
+                                        object_.plan.end(), placement.manifest->size())};
+  }
+  return {};
+}
+
+void ObjectReader::Resolved(Result<PlacementPtr> placement) {
+  resolving_ = false;
+  if (ending_) return;
+  if (!placement.ok()) return Stop(placement.status());
+  if (Status unsuitable = Unsuitable(**placement); !unsuitable.ok()) {
+    // The answer may be older than the read, and about a version that has since been replaced.
+    if (!fresh_) return context_.resolver.Resolve({LookupRequest(true)});
+    return Stop(std::move(unsuitable));
+  }
+  if (placement_ && (*placement)->version == placement_->version) {
+    placement_ = std::move(*placement);
+  } else {
+    next_placement_ = std::move(*placement);
+    CancelFetches();
+  }
+  Advance();
+}
+
+void ObjectReader::Begin(PlacementPtr placement) {
+  placement_ = std::move(placement);
+  failures_.clear();
+  slices_.clear();
+  uint64_t bytes = object_.plan.fetched_bytes();
+  if (bytes == 0) return;
+  size_t most_ways = std::min(kMostWays, std::max(context_.lanes.size(), placement_->holders.size()));
+  ways_ = std::clamp<size_t>(bytes / kLeastBytesPerWay, 1, most_ways);
+  uint64_t stripe = terms_.on_progress ? kProgressStripe : (bytes + ways_ - 1) / ways_;
+  for (std::vector<Piece>& pieces : Divide(object_.plan.pieces(), ways_, stripe)) {
+    slices_.push_back({.pieces = std::move(pieces)});
+  }
+}
+
+void ObjectReader::Advance() {
+  if (running_ > 0 && (ending_ || next_placement_)) return;
+  if (ending_) return std::exchange(terms_.done, nullptr)(std::move(*ending_));
+  if (next_placement_) Begin(std::exchange(next_placement_, nullptr));
+
+  bool complete = true;
+  for (size_t index = 0; index < slices_.size(); ++index) {
+    if (slices_[index].pieces.empty()) continue;
+    complete = false;
+    if (slices_[index].lane != nullptr || running_ == ways_) continue;
+    if (!StartFetch(index)) return OutOfSources();
+  }
+  if (!complete) return;
+  object_.plan.FillRepeats();
+  if (terms_.on_progress && announced_ < object_.plan.delivered_bytes()) {
+    terms_.on_progress(object_.plan.delivered_bytes());
+  }
+  ending_ = Status();
+  std::exchange(terms_.done, nullptr)(Status());
+}
+
+bool ObjectReader::StartFetch(size_t index) {
+  absl::InlinedVector<const std::string*, 8> nodes;
+  for (const std::string& holder : placement_->holders) {
+    if (!failures_.contains(holder)) nodes.push_back(&holder);
+  }
+  if (nodes.empty()) return false;
+
+  Slice& slice = slices_[index];
+  slice.bytes = 0;
+  for (const Piece& piece : slice.pieces) slice.bytes += piece.length;
+  slice.node = *nodes[context_.sources.Pick(loop_, nodes, slice.bytes)];
+  slice.lane = index == 0 ? &home_ : &context_.IdlestLane();
+  slice.fetch = slice.lane->NewId();
+  ++running_;
+  context_.tallies.Add(&Counters::requests);
+  if (slice.attempts++ > 0) context_.tallies.Add(&Counters::retries);
+
+  transfer::FetchRequest request{
+      .node = slice.node,
+      .version = placement_->version,
+      .manifest = placement_->manifest,
+      .pieces = slice.pieces,
+      .deadline = terms_.deadline,
+      .patience = context_.sources.Patience() * (1 << std::min(slice.silences, kMostPatienceDoublings))};
+  // The reader is not destroyed while a fetch runs, and what the fetch posts arrives in order.
+  if (terms_.on_progress) {
+    request.on_verified = [this, index, at_home = slice.lane == &home_](uint64_t offset) {
+      auto note = [this, index, offset] {
+        slices_[index].verified_to = offset;
+        ReportProgress();
+      };
+      at_home ? note() : loop_.Post(note);
+    };
+  }
+  if (slice.lane == &home_) {
+    home_.StartFetch(slice.fetch, std::move(request),
+                     [this, index](FetchResult result) { Fetched(index, result); });
+    return true;
+  }
+  slice.lane->AddLoad(1);
+  slice.lane->loop().Post([this, index, &lane = *slice.lane, id = slice.fetch, request = std::move(request)] {
+    lane.StartFetch(id, request, [this, index, &lane](FetchResult result) {
+      lane.AddLoad(-1);
+      loop_.Post([this, index, result = std::move(result)] { Fetched(index, result); });
+    });
+  });
+  return true;
+}
+
+void ObjectReader::Fetched(size_t index, const FetchResult& result) {
+  Slice& slice = slices_[index];
+  slice.lane = nullptr;
+  --running_;
+  context_.tallies.Add(&Counters::bytes_received, result.bytes_received);
+  context_.sources.Finished(slice.node, slice.bytes, result, loop_.Now());
+  transfer::DropBefore(result.verified_to, slice.pieces);
+  if (result.outcome != FetchResult::kDone && result.outcome != FetchResult::kCancelled)
+    NoteFailure(slice, result);
+  if (terms_.on_progress) ReportProgress();
+  Advance();
+}
+
+void ObjectReader::NoteFailure(Slice& slice, const FetchResult& result) {
+  failures_[slice.node] = result.outcome;
+  std::string what = result.error;
+  if (result.outcome == FetchResult::kLacks) what = "it no longer holds the object";
+  if (result.outcome == FetchResult::kSilent) {
+    ++slice.silences;
+    what = "it does not answer";
+  }
+  if (result.outcome == FetchResult::kCorrupt) {
+    context_.tallies.Add(&Counters::failed_checks);
+    home_.Tell(slice.node, wire::RecheckMessage(placement_->version, result.failed_part));
+  }
+  last_error_ = slice.node + ": " + what;
+}
+
+bool ObjectReader::Failed(Outcome how) const {
+  return std::any_of(failures_.begin(), failures_.end(),
+                     [&](const auto& failure) { return failure.second == how; });
+}
+
+void ObjectReader::OutOfSources() {
+  if (resolving_ || timer_->pending()) return;
+  if (Failed(FetchResult::kDenied))
+    return Stop({Code::kDenied, "the token does not allow reading this object"});
+  if (Failed(FetchResult::kBusy)) return Stop({Code::kBusy, "its holders are too busy to answer in time"});
+  bool all_corrupt =
+      std::all_of(placement_->holders.begin(), placement_->holders.end(),
+                  [&](const auto& holder) { return failures_.at(holder) == FetchResult::kCorrupt; });
+  if (all_corrupt) return Stop({Code::kCorrupt, "every replica failed its checksums"});
+
+  // A node that was silent may only be slow, so it is tried again, with more patience, until the deadline.
+  bool silent = Failed(FetchResult::kSilent);
+  if (!silent && refreshes_++ == kMostRefreshes) {
+    return Stop({Code::kUnavailable, "none of its holders can be read (" + last_error_ + ")"});
+  }
+  std::erase_if(failures_, [](const auto& failure) { return failure.second != FetchResult::kCorrupt; });
+  Duration pause = silent || refreshes_ == 1 ? 0s : backoff_.Next(loop_);
+  timer_->Set(loop_.Now() + pause, [this, silent] {
+    if (silent && terms_.accept_expired) return Advance();  // The meta servers may be away.
+    context_.resolver.Resolve({LookupRequest(true)});
+  });
+}
+
+void ObjectReader::ReportProgress() {
+  if (ending_ || next_placement_) return;
+  uint64_t first_unverified = UINT64_MAX;
+  for (const Slice& slice : slices_) {
+    auto next = std::partition_point(slice.pieces.begin(), slice.pieces.end(),
+                                     [&](const Piece& piece) { return piece.end() <= slice.verified_to; });
+    if (next != slice.pieces.end())
+      first_unverified = std::min(first_unverified, std::max(next->offset, slice.verified_to));
+  }
+  uint64_t delivered = object_.plan.DeliveredBefore(first_unverified);
+  if (delivered <= announced_) return;
+  object_.version = placement_->version;  // The caller may use these bytes now, so there is no starting over.
+  announced_ = delivered;
+  terms_.on_progress(delivered);
+}
+
+void ObjectReader::Stop(Status why) {
+  if (ending_) return;
+  ending_ = std::move(why);
+  CancelFetches();
+  timer_->Cancel();
+  if (running_ == 0) timer_->Set(loop_.Now(), [this] { Advance(); });
+}
+
+void ObjectReader::CancelFetches() {
+  for (const Slice& slice : slices_) {
+    if (slice.lane == nullptr) continue;
+    slice.lane->loop().Post([&lane = *slice.lane, id = slice.fetch] { lane.CancelFetch(id); });
+  }
+}
+
+}  // namespace rangewell::client

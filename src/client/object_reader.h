@@ -1,0 +1,86 @@
+// Reads the ranges of one object: resolve, pull each slice from a holder, and recover when one fails.
+#pragma once
+
+#include <optional>
+
+#include "client/context.h"
+#include "client/plan.h"
+
+namespace rangewell::client {
+
+struct ObjectPlan {
+  std::string key;  // Qualified.
+  Plan plan;
+  std::optional<Version> version;
+};
+
+// Lives on its read's lane. The slices of a large read are fetched on other lanes too.
+class ObjectReader {
+ public:
+  struct Terms {
+    Time began;
+    Time deadline;
+    bool accept_expired = false;
+    std::function<void(uint64_t bytes)> on_progress;
+    // Called once, after which nothing writes to the caller's memory. It may destroy the reader.
+    std::function<void(Status)> done;
+  };
+
+  ObjectReader(Context& context, Lane& home, ObjectPlan object, Terms terms);
+
+  // Neither calls `done` before it returns. Start adds to `lookups` if it needs one, for the caller to send.
+  void Start(std::vector<Resolver::Request>& lookups);
+  void Stop(Status why);
+
+ private:
+  using Outcome = transfer::FetchResult::Outcome;
+
+  struct Slice {
+    std::vector<Piece> pieces;  // Not yet verified. Untouched while a fetch runs.
+    uint64_t verified_to = 0;
+    Lane* lane = nullptr;  // Set while a fetch runs. Only one at a time may write to a slice's memory.
+    uint64_t fetch = 0;
+    std::string node;
+    uint64_t bytes = 0;
+    int attempts = 0;
+    int silences = 0;
+  };
+
+  Resolver::Request LookupRequest(bool fresh);
+  void Resolved(Result<PlacementPtr> placement);
+  Status Unsuitable(const Placement& placement) const;
+  void Advance();
+  void Begin(PlacementPtr placement);
+  bool StartFetch(size_t index);
+  void Fetched(size_t index, const transfer::FetchResult& result);
+  void NoteFailure(Slice& slice, const transfer::FetchResult& result);
+  void OutOfSources();
+  bool Failed(Outcome how) const;
+  void ReportProgress();
+  void CancelFetches();
+
+  Context& context_;
+  Lane& home_;
+  io::Loop& loop_;
+  ObjectPlan object_;
+  Terms terms_;
+
+  PlacementPtr placement_;
+  PlacementPtr next_placement_;  // Of another version. It is begun when the fetches have stopped.
+  bool fresh_ = false;           // The latest lookup was sent after the read began.
+  bool resolving_ = false;
+  std::vector<Slice> slices_;
+  size_t ways_ = 1;
+  size_t running_ = 0;
+  uint64_t announced_ = 0;
+
+  std::map<std::string, Outcome> failures_;  // By node.
+  std::string last_error_;
+  int refreshes_ = 0;
+  Backoff backoff_;
+  std::optional<Status> ending_;
+  std::unique_ptr<io::Timer> timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::client

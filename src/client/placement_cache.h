@@ -1,0 +1,56 @@
+// The placements that a client has been granted. Safe to use from any thread.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "base/manifest.h"
+#include "base/time.h"
+
+namespace rangewell::client {
+
+struct Placement {
+  Version version;
+  Manifest::Ptr manifest;
+  std::vector<std::string> holders;
+  Time asked;
+  Time expires;  // A read that starts before this may use it.
+};
+using PlacementPtr = std::shared_ptr<const Placement>;
+
+// Expired placements stay until there is no room, since their manifests need not be fetched again.
+class PlacementCache {
+ public:
+  struct Found {
+    PlacementPtr placement;
+    bool renew = false;  // It is in use and its lease is running out. Only one caller is told so at a time.
+  };
+
+  // Finds only a placement that a read starting at `began` may use, unless `accept_expired`.
+  Found Use(const std::string& key, Time began, bool accept_expired);
+  PlacementPtr Peek(const std::string& key);
+  void Store(const std::string& key, PlacementPtr placement, Time renew_at);
+  void Forget(const std::string& key);
+
+ private:
+  struct Slot {
+    std::string key;
+    PlacementPtr placement;
+    Time renew_at;
+
+    size_t bytes() const;
+  };
+
+  void Erase(std::string_view key);
+
+  std::mutex mutex_;
+  std::list<Slot> slots_;  // Least recently used first.
+  std::unordered_map<std::string_view, std::list<Slot>::iterator> by_key_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace rangewell::client

@@ -1,0 +1,54 @@
+// Turns the ranges that a caller asks for into what is fetched, and remembers where each byte goes.
+#pragma once
+
+#include <vector>
+
+#include "rangewell/status.h"
+#include "transfer/fetch.h"
+
+namespace rangewell::client {
+
+using transfer::Piece;
+
+class Plan {
+ public:
+  // Refuses ranges that overflow, too many of them, and buffers that are too small.
+  static Result<Plan> Make(const std::vector<Range>& ranges, const std::vector<Buffer>& into);
+
+  // What to fetch: sorted and disjoint, so a byte that is asked for twice is fetched once.
+  const std::vector<Piece>& pieces() const { return reordered_ ? sorted_ : asked_; }
+  uint64_t fetched_bytes() const { return fetched_bytes_; }
+  uint64_t delivered_bytes() const { return delivered_bytes_; }
+
+  // The smallest object that has every range, the empty ones too.
+  uint64_t end() const { return end_; }
+
+  // Once the pieces have arrived: copies the bytes that were asked for more than once to their other places.
+  void FillRepeats() const;
+
+  // How many leading bytes of the caller's buffers are final, if all the pieces' bytes before `offset` are.
+  // `offset` never goes down from one call to the next.
+  uint64_t DeliveredBefore(uint64_t offset);
+
+ private:
+  void Reorder();
+
+  std::vector<Piece> asked_;  // In the caller's order.
+  bool reordered_ = false;
+  std::vector<Piece> sorted_;
+  std::vector<Piece> repeats_;
+  uint64_t fetched_bytes_ = 0;
+  uint64_t delivered_bytes_ = 0;
+  uint64_t end_ = 0;
+  size_t whole_pieces_delivered_ = 0;
+  uint64_t their_bytes_ = 0;
+};
+
+bool AnyOverlap(std::vector<Buffer> buffers);
+
+// Divides sorted pieces into slices that can be fetched side by side, each with one request. There are
+// `ways` of them, or more if a request could not name so many pieces. The bytes are dealt out `stripe` at a
+// time, so a small stripe has the slices advance through the object together.
+std::vector<std::vector<Piece>> Divide(const std::vector<Piece>& pieces, size_t ways, uint64_t stripe);
+
+}  // namespace rangewell::client

@@ -1,0 +1,148 @@
+#include "client/put_operation.h"
+
+#include "wire/fields.h"
+
+namespace rangewell::client {
+namespace {
+
+constexpr Duration kFirstPatience = 500ms;  // Longer than TCP's first retransmission timeout.
+constexpr int kMostPatienceDoublings = 4;
+// When there is no other node to turn to, those that failed are tried this many times more.
+constexpr int kMostSecondChances = 5;
+constexpr Duration kLongestWaitForRepair = 8s;
+
+}  // namespace
+
+PutOperation::PutOperation(Context& context, std::string key, std::vector<ConstBuffer> data, uint64_t size,
+                           PutOptions options, Time began, std::function<void(Result<bool>)> done)
+    : ChangeOperation(context, std::move(key), began + options.timeout, std::move(done)),
+      data_(std::move(data)),
+      size_(size),
+      options_(std::move(options)),
+      manifest_(data_, size_, std::move(options_.attributes)) {}
+
+void PutOperation::Begin() {
+  replicas_.clear();
+  version_ = {loop().Random(), loop().Random()};
+  Place();
+}
+
+void PutOperation::Place() {
+  placing_ = true;
+  wire::Message call;
+  wire::Place& place = *call.mutable_place();
+  place.set_key(key_);
+  place.set_size(size_);
+  place.set_replicas(replicas_.empty() ? options_.replicas : static_cast<uint32_t>(replica_count_));
+  for (const Replica& replica : replicas_) place.add_keep(replica.upload->node());
+  for (const std::string& node : failed_nodes_) place.add_avoid(node);
+  AskOwner(std::move(call), [this, kept = replicas_.size()](const wire::Verdict& verdict, bool) {
+    if (verdict.answer() == wire::OK) replica_count_ = kept + verdict.nodes_size();
+    Placed(verdict);
+  });
+}
+
+void PutOperation::Placed(const wire::Verdict& verdict) {
+  if (verdict.answer() == wire::EXISTS) return Exists(verdict);
+  bool too_few = verdict.answer() == wire::UNAVAILABLE || verdict.answer() == wire::INVALID;
+  if (too_few && !failed_nodes_.empty()) {
+    if (second_chances_++ == kMostSecondChances) return RetryOrFail(last_failure_, [this] { Place(); });
+    failed_nodes_.clear();
+    return Pause(last_failure_.reason(), [this] { Place(); });
+  }
+  if (verdict.answer() != wire::OK) return RetryOrFail(verdict, [this] { Place(); });
+  placing_ = false;
+  for (const std::string& node : verdict.nodes()) StartUpload(node);
+  Proceed();
+}
+
+void PutOperation::StartUpload(const std::string& node) {
+  transfer::UploadRequest request{
+      .node = node,
+      .key = key_,
+      .version = version_,
+      .data = data_,
+      .size = size_,
+      .manifest = &manifest_,
+      .deadline = deadline_,
+      .patience = kFirstPatience * (1 << std::min(silences_, kMostPatienceDoublings))};
+  if (options_.on_progress) request.on_progress = [this] { ReportProgress(); };
+  auto replica = replicas_.emplace(replicas_.end());
+  replica->upload = std::make_unique<transfer::Upload>(
+      lane().connections(), std::move(request),
+      [this, replica](wire::Answer answer, const std::string& reason) { Uploaded(replica, answer, reason); });
+}
+
+void PutOperation::Uploaded(std::list<Replica>::iterator replica, wire::Answer answer,
+                            const std::string& reason) {
+  context_.tallies.Add(&Counters::bytes_sent, replica->upload->sent());
+  if (answer == wire::OK) {
+    replica->sealed = true;
+    return Proceed();
+  }
+  failed_nodes_.push_back(replica->upload->node());
+  silences_ += answer == wire::UNAVAILABLE ? 1 : 0;
+  last_failure_.set_answer(answer == wire::RETRY ? wire::UNAVAILABLE : answer);
+  last_failure_.set_reason("the node " + failed_nodes_.back() + " did not take its replica: " + reason);
+  replicas_.erase(replica);
+  if (answer == wire::DENIED) return End({Code::kDenied, last_failure_.reason()});
+  Proceed();
+}
+
+void PutOperation::Proceed() {
+  if (placing_) return;
+  if (replicas_.size() < replica_count_) return Place();
+  if (std::all_of(replicas_.begin(), replicas_.end(), [](const Replica& replica) { return replica.sealed; }))
+    Commit();
+}
+
+void PutOperation::Commit() {
+  wire::Message call;
+  wire::Commit& commit = *call.mutable_commit();
+  commit.set_key(key_);
+  wire::SetVersion(commit.mutable_version(), version_);
+  commit.set_manifest(manifest_.Finish()->bytes());
+  for (const Replica& replica : replicas_) commit.add_holders(replica.upload->node());
+  AskOwner(std::move(call), [this](const wire::Verdict& verdict, bool heard) { Committed(verdict, heard); });
+}
+
+void PutOperation::Committed(const wire::Verdict& verdict, bool heard) {
+  bool stored = verdict.answer() == wire::OK;
+  bool in_doubt = !heard || verdict.answer() == wire::UNAVAILABLE;
+  if (stored || in_doubt) {
+    for (Replica& replica : replicas_) replica.upload->Release();
+  }
+  replicas_.clear();
+  if (stored) {
+    context_.tallies.Add(&Counters::puts);
+    context_.resolver.Forget(key_);
+    return Conclude(true);
+  }
+  if (verdict.answer() == wire::EXISTS) return Exists(verdict);
+  if (!in_doubt) return RetryOrFail(verdict, [this] { Begin(); });
+  maybe_committed_.push_back(version_);  // The next attempt is told "exists" if it was.
+  Pause(verdict.reason(), [this] { Begin(); });
+}
+
+void PutOperation::Exists(const wire::Verdict& verdict) {
+  Version existing = wire::VersionOf(verdict.version());
+  if (std::count(maybe_committed_.begin(), maybe_committed_.end(), existing) == 0) return Conclude(false);
+  if (verdict.complete()) {
+    context_.tallies.Add(&Counters::puts);
+    return Conclude(true);
+  }
+  replicas_.clear();
+  const std::string reason = "it was stored, but a node failed and not all its replicas are complete";
+  waiting_for_repair_since_ = std::min(waiting_for_repair_since_, loop().Now());
+  if (loop().Now() - waiting_for_repair_since_ > kLongestWaitForRepair)
+    return End({Code::kUnavailable, reason});
+  Pause(reason, [this] { Begin(); });
+}
+
+void PutOperation::ReportProgress() {
+  uint64_t least = size_;
+  for (const Replica& replica : replicas_) least = std::min(least, replica.upload->sent());
+  if (least > reported_) options_.on_progress(reported_ = least);
+}
+
+}  // namespace rangewell::client

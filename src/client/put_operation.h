@@ -1,0 +1,54 @@
+// One put: ask the owner where, fill the replicas, and commit.
+#pragma once
+
+#include <list>
+
+#include "client/change_operation.h"
+#include "transfer/upload.h"
+
+namespace rangewell::client {
+
+// Each attempt has a version of its own and at most one commit, so that a late message from one attempt
+// can never be mistaken for part of another.
+class PutOperation final : public ChangeOperation {
+ public:
+  PutOperation(Context& context, std::string key, std::vector<ConstBuffer> data, uint64_t size,
+               PutOptions options, Time began, std::function<void(Result<bool>)> done);
+
+ private:
+  struct Replica {
+    std::unique_ptr<transfer::Upload> upload;
+    bool sealed = false;
+  };
+
+  void Begin() override;
+  void Place();
+  void Placed(const wire::Verdict& verdict);
+  void StartUpload(const std::string& node);
+  void Uploaded(std::list<Replica>::iterator replica, wire::Answer answer, const std::string& reason);
+  void Proceed();
+  void Commit();
+  void Committed(const wire::Verdict& verdict, bool heard);
+  void Exists(const wire::Verdict& verdict);
+  void ReportProgress();
+
+  std::vector<ConstBuffer> data_;
+  const uint64_t size_;
+  PutOptions options_;
+  ManifestBuilder manifest_;
+
+  Version version_;
+  size_t replica_count_ = 0;  // Known once the owner has chosen nodes.
+  std::list<Replica> replicas_;
+  bool placing_ = false;
+  uint64_t reported_ = 0;
+
+  std::vector<std::string> failed_nodes_;
+  wire::Verdict last_failure_;
+  int second_chances_ = 0;
+  int silences_ = 0;
+  std::vector<Version> maybe_committed_;
+  Time waiting_for_repair_since_ = kNever;
+};
+
+}  // namespace rangewell::client

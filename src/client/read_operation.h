@@ -1,0 +1,36 @@
+// One read, of one object or several, under one deadline.
+#pragma once
+
+#include "client/object_reader.h"
+
+namespace rangewell::client {
+
+class ReadOperation final : public Operation {
+ public:
+  ReadOperation(Context& context, std::vector<ObjectPlan> objects, ReadOptions options, Time began,
+                std::function<void(Status)> done)
+      : context_(context),
+        objects_(std::move(objects)),
+        options_(std::move(options)),
+        began_(began),
+        done_(std::move(done)) {}
+
+  void Start() override;
+  void End(Status status) override;
+
+ private:
+  void ObjectDone(Status status);
+  void Fail(const Status& why);
+
+  Context& context_;
+  std::vector<ObjectPlan> objects_;  // Until they go to their readers.
+  ReadOptions options_;
+  Time began_;
+  std::function<void(Status)> done_;
+  std::vector<std::unique_ptr<ObjectReader>> readers_;
+  size_t unfinished_ = 0;
+  Status status_;
+  std::unique_ptr<io::Timer> deadline_;
+};
+
+}  // namespace rangewell::client

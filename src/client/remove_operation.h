@@ -1,0 +1,38 @@
+#pragma once
+
+#include "client/change_operation.h"
+#include "wire/fields.h"
+
+namespace rangewell::client {
+
+// First learns the version, and then removes that one by name, so that asking again after a lost answer
+// cannot remove a newer one.
+class RemoveOperation final : public ChangeOperation {
+ public:
+  RemoveOperation(Context& context, std::string key, Time deadline, std::function<void(Result<bool>)> done)
+      : ChangeOperation(context, std::move(key), deadline, std::move(done)) {}
+
+ private:
+  void Begin() override {
+    wire::Message call;
+    call.mutable_remove()->set_key(key_);
+    if (version_) wire::SetVersion(call.mutable_remove()->mutable_version(), *version_);
+    AskOwner(std::move(call), [this](const wire::Verdict& verdict, bool) { Answered(verdict); });
+  }
+
+  void Answered(const wire::Verdict& verdict) {
+    if (verdict.answer() == wire::EXISTS) {
+      version_ = wire::VersionOf(verdict.version());
+      return Begin();
+    }
+    if (verdict.answer() != wire::OK && verdict.answer() != wire::MISS) {
+      return RetryOrFail(verdict, [this] { Begin(); });
+    }
+    context_.resolver.Forget(key_);
+    Conclude(verdict.answer() == wire::OK);
+  }
+
+  std::optional<Version> version_;
+};
+
+}  // namespace rangewell::client

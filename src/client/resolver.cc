@@ -1,0 +1,195 @@
+#include "client/resolver.h"
+
+#include "wire/fields.h"
+
+namespace rangewell::client {
+namespace {
+
+constexpr Duration kGatherRenewalsFor = 100ms;
+constexpr Duration kManifestTimeout = 500ms;
+// Long enough for a remove in progress to turn into a miss. The caller can recompute, so it waits no longer.
+constexpr Duration kWaitOutUnavailableFor = 100ms;
+
+}  // namespace
+
+Resolver::Resolver(transfer::ConnectionPool& connections, Router& router, Tallies& tallies)
+    : loop_(connections.loop()),
+      connections_(connections),
+      router_(router),
+      tallies_(tallies),
+      batcher_(loop_, router, tallies),
+      renewal_timer_(loop_.NewTimer()) {}
+
+PlacementPtr Resolver::Cached(const std::string& key, Time began, bool accept_expired) {
+  auto [placement, renew] = cache_.Use(key, began, accept_expired);
+  if (renew) {
+    loop_.Post([this, key] {
+      to_renew_.push_back(key);
+      if (to_renew_.size() == 1)
+        renewal_timer_->Set(loop_.Now() + kGatherRenewalsFor, [this] { RenewGathered(); });
+    });
+  }
+  return placement;
+}
+
+void Resolver::RenewGathered() {
+  for (const std::string& key : std::exchange(to_renew_, {})) {
+    auto [entry, added] = searches_.try_emplace(key);
+    if (!added) continue;
+    tallies_.Add(&Counters::renewals);
+    StartRound(*entry);
+  }
+}
+
+void Resolver::Resolve(std::vector<Request> requests) {
+  loop_.Post([this, requests = std::move(requests)]() mutable {
+    for (Request& request : requests) Join(std::move(request));
+  });
+}
+
+void Resolver::Join(Request request) {
+  // It may have arrived while the request was on its way here.
+  if (PlacementPtr cached = request.fresh ? nullptr : Cached(request.key, request.began, false)) {
+    return Reply(request, cached);
+  }
+  auto [entry, added] = searches_.try_emplace(request.key);
+  Search& search = entry->second;
+  search.waiters.push_back({std::move(request), batcher_.flushes() != search.flushes_before});
+  if (added) StartRound(*entry);
+}
+
+void Resolver::StartRound(Entry& entry) {
+  auto& [key, search] = entry;
+  if (!search.timer) search.timer = loop_.NewTimer();
+  for (Waiter& waiter : search.waiters) waiter.joined_late = false;
+  search.known = cache_.Peek(key);
+  search.round = ++last_round_;
+  search.flushes_before = batcher_.flushes();
+  search.asked = loop_.Now();
+  search.unanswered = 0;
+  search.no_ledger = false;
+
+  auto [owner, standby] = router_.RouteFor(key);
+  search.standby = standby;
+  if (owner == nullptr) {
+    router_.Refresh();
+    return RetryLater(entry, "no meta server owns its shard yet");
+  }
+  Ask(entry, *owner);
+  // An owner that is already known to be silent gets no head start.
+  Time hedge_at = std::min(search.asked, owner->silent_since()) + batcher_.HedgeDelay();
+  search.timer->Set(hedge_at, [this, &entry] { AskStandby(entry); });
+}
+
+void Resolver::Ask(Entry& entry, wire::Caller& server) {
+  auto& [key, search] = entry;
+  wire::Lookup::Key wanted;
+  wanted.set_key(key);
+  if (search.known) wire::SetVersion(wanted.mutable_known(), search.known->version);
+  ++search.unanswered;
+  batcher_.Add(server, std::move(wanted), [this, key = key, round = search.round](wire::Placement& answer) {
+    auto found = searches_.find(key);
+    if (found != searches_.end() && found->second.round == round) Answered(*found, answer);
+  });
+}
+
+void Resolver::AskStandby(Entry& entry) {
+  if (wire::Caller* standby = std::exchange(entry.second.standby, nullptr)) Ask(entry, *standby);
+}
+
+void Resolver::Answered(Entry& entry, wire::Placement& answer) {
+  Search& search = entry.second;
+  --search.unanswered;
+  switch (answer.answer()) {
+    case wire::OK:
+      return Granted(entry, answer);
+    case wire::MISS:
+      cache_.Forget(entry.first);
+      return Settle(entry, Status(Code::kMiss, answer.reason()));
+    case wire::UNAVAILABLE:
+      return Unavailable(entry, answer.reason());
+    case wire::DENIED:
+      return Settle(entry, Status(Code::kDenied, answer.reason()));
+    default:
+      break;
+  }
+  search.no_ledger |= answer.answer() == wire::NO_LEDGER;
+  router_.Refresh();
+  AskStandby(entry);
+  if (search.unanswered > 0) return;
+  if (search.no_ledger)
+    return Settle(entry, Status(Code::kUnavailable, "the pool's ledger has lost its quorum"));
+  RetryLater(entry, answer.reason());
+}
+
+void Resolver::Granted(Entry& entry, wire::Placement& answer) {
+  Search& search = entry.second;
+  if (answer.holders().empty()) return RetryLater(entry, "the meta server named no holder");
+  search.round = 0;  // The other server's answer is no longer wanted.
+  search.timer->Cancel();
+  Duration lease = std::min(wire::FromMicros(answer.lease_us()), kLease);
+  Placement placement{.version = wire::VersionOf(answer.version()),
+                      .holders = {answer.holders().begin(), answer.holders().end()},
+                      .asked = search.asked,
+                      .expires = search.asked + lease};
+  auto complete = [this, &entry, placement, lease](Manifest::Ptr manifest) mutable {
+    if (!manifest) return Unavailable(entry, "none of its holders answers");
+    placement.manifest = std::move(manifest);
+    auto shared = std::make_shared<const Placement>(std::move(placement));
+    // At a random point, so that leases granted together are not renewed together.
+    cache_.Store(entry.first, shared, shared->asked + lease * (70 + loop_.Random() % 20) / 100);
+    Settle(entry, PlacementPtr(shared));
+  };
+  if (search.known && search.known->version == placement.version) return complete(search.known->manifest);
+  Manifest::Ptr manifest = Manifest::Parse(std::move(*answer.mutable_manifest()));
+  if (manifest && manifest->Digest() == answer.digest()) return complete(std::move(manifest));
+  search.manifest_search =
+      std::make_unique<transfer::ManifestSearch>(connections_, placement.version, answer.digest(),
+                                                 placement.holders, kManifestTimeout, std::move(complete));
+}
+
+void Resolver::Unavailable(Entry& entry, const std::string& reason) {
+  Search& search = entry.second;
+  search.unavailable_since = std::min(search.unavailable_since, loop_.Now());
+  if (loop_.Now() - search.unavailable_since < kWaitOutUnavailableFor) return RetryLater(entry, reason);
+  Settle(entry, Status(Code::kUnavailable, reason));
+}
+
+void Resolver::RetryLater(Entry& entry, const std::string& reason) {
+  Search& search = entry.second;
+  search.round = 0;
+  Time when = loop_.Now() + search.backoff.Next(loop_);
+  std::erase_if(search.waiters, [&](Waiter& waiter) {
+    if (waiter.request.deadline > when) return false;
+    Reply(waiter.request, Status(Code::kUnavailable, reason));
+    return true;
+  });
+  if (search.waiters.empty()) {
+    searches_.erase(searches_.find(entry.first));
+  } else {
+    search.timer->Set(when, [this, &entry] { StartRound(entry); });
+  }
+}
+
+// A lookup that was sent before a waiter began may have missed a put that the waiter must see. A placement
+// is as good to it as a cached one.
+void Resolver::Settle(Entry& entry, const Result<PlacementPtr>& result) {
+  Search& search = entry.second;
+  std::erase_if(search.waiters, [&](Waiter& waiter) {
+    bool suits = result.ok() && !waiter.request.fresh && waiter.request.began < (*result)->expires;
+    if (waiter.joined_late && !suits) return false;
+    Reply(waiter.request, result);
+    return true;
+  });
+  if (search.waiters.empty()) {
+    searches_.erase(searches_.find(entry.first));
+  } else {
+    StartRound(entry);
+  }
+}
+
+void Resolver::Reply(Request& request, Result<PlacementPtr> result) {
+  request.reply_on->Post([done = std::move(request.done), result = std::move(result)] { done(result); });
+}
+
+}  // namespace rangewell::client

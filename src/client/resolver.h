@@ -1,0 +1,79 @@
+// Finds out where an object is: from the cache, or else from its shard's owner or standby.
+#pragma once
+
+#include <unordered_map>
+
+#include "client/backoff.h"
+#include "client/lookup_batcher.h"
+#include "client/placement_cache.h"
+#include "transfer/manifest_search.h"
+
+namespace rangewell::client {
+
+// The public calls may be made on any loop. The work is done on the first.
+class Resolver {
+ public:
+  struct Request {
+    std::string key;
+    Time began;  // When the caller's call did.
+    Time deadline;
+    bool fresh = false;  // It must not share the answer to a lookup that had already been sent.
+    io::Loop* reply_on = nullptr;
+    std::function<void(Result<PlacementPtr>)> done;  // Not called if the deadline passes first.
+  };
+
+  Resolver(transfer::ConnectionPool& connections, Router& router, Tallies& tallies);
+
+  // Also sees to it that a placement in use is renewed before it runs out.
+  PlacementPtr Cached(const std::string& key, Time began, bool accept_expired);
+  void Resolve(std::vector<Request> requests);
+  void Forget(const std::string& key) { cache_.Forget(key); }
+
+ private:
+  struct Waiter {
+    Request request;
+    bool joined_late = false;
+  };
+
+  // Everyone who wants a key shares one search, which goes in rounds: the owner, and if need be the standby.
+  struct Search {
+    std::vector<Waiter> waiters;
+    PlacementPtr known;
+    uint64_t round = 0;
+    uint64_t flushes_before = 0;
+    Time asked;
+    int unanswered = 0;
+    wire::Caller* standby = nullptr;  // Until it is asked.
+    bool no_ledger = false;
+    Time unavailable_since = kNever;
+    Backoff backoff;
+    std::unique_ptr<io::Timer> timer;
+    std::unique_ptr<transfer::ManifestSearch> manifest_search;
+  };
+  using Entry = std::pair<const std::string, Search>;
+
+  void Join(Request request);
+  void RenewGathered();
+  void StartRound(Entry& entry);
+  void Ask(Entry& entry, wire::Caller& server);
+  void AskStandby(Entry& entry);
+  void Answered(Entry& entry, wire::Placement& answer);
+  void Granted(Entry& entry, wire::Placement& answer);
+  void Unavailable(Entry& entry, const std::string& reason);
+  void RetryLater(Entry& entry, const std::string& reason);
+  void Settle(Entry& entry, const Result<PlacementPtr>& result);
+  static void Reply(Request& request, Result<PlacementPtr> result);
+
+  io::Loop& loop_;
+  transfer::ConnectionPool& connections_;
+  Router& router_;
+  Tallies& tallies_;
+  PlacementCache cache_;
+  LookupBatcher batcher_;
+  std::unordered_map<std::string, Search> searches_;
+  uint64_t last_round_ = 0;
+  std::vector<std::string> to_renew_;
+  std::unique_ptr<io::Timer> renewal_timer_;
+};
+
+}  // namespace rangewell::client

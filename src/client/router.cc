@@ -1,0 +1,125 @@
+#include "client/router.h"
+
+#include "base/ids.h"
+#include "base/limits.h"
+#include "wire/pool_map.h"
+
+namespace rangewell::client {
+namespace {
+
+constexpr Duration kCallTimeout = 1s;
+constexpr Duration kLeastTimeBetweenFetches = 50ms;
+
+}  // namespace
+
+Router::Route Router::RouteFor(const std::string& key) const {
+  return routes_.empty() ? Route{} : routes_[ShardOf(StableHash(key), routes_.size())];
+}
+
+wire::Caller& Router::CallerFor(const std::string& address) {
+  auto& caller = callers_[address];
+  if (!caller) caller = std::make_unique<wire::Caller>(loop_, address);
+  return *caller;
+}
+
+void Router::Call(wire::Caller& server, wire::Message& call, Duration timeout, wire::Caller::Done done) {
+  server.Call(call, timeout, [this, &server, done = std::move(done)](wire::Message* answer) {
+    if (answer != nullptr && answer->map_version() != wire::Fingerprint(map_) && MayFetchMap()) {
+      FetchMap(server, kCallTimeout, [](bool) {});
+    }
+    done(answer);
+  });
+}
+
+void Router::AskOwner(const std::string& key, wire::Message& call,
+                      std::function<void(wire::Verdict, bool)> done) {
+  auto unheard = [this, done](std::string reason) {
+    Refresh();
+    wire::Verdict verdict;
+    verdict.set_reason(std::move(reason));
+    done(std::move(verdict), false);
+  };
+  Route route = RouteFor(key);
+  // An owner that has been silent this long would have been replaced, unless the ledger is away too. Its
+  // standby can tell us, so it gets every other call.
+  bool ask_standby = route.owner != nullptr && route.standby != nullptr &&
+                     loop_.Now() - route.owner->silent_since() > 2 * kTakeoverWait && loop_.Random() % 2 == 0;
+  wire::Caller* server = ask_standby ? route.standby : route.owner;
+  if (server == nullptr) return unheard("no meta server is known to own the key");
+  Call(*server, call, kCallTimeout, [this, server, unheard, done](wire::Message* answer) {
+    if (answer == nullptr)
+      return unheard("the meta server " + server->address() + ": " + server->last_error());
+    if (answer->verdict().answer() == wire::NO_LEDGER) Refresh();
+    done(std::move(*answer->mutable_verdict()), true);
+  });
+}
+
+bool Router::MayFetchMap() {
+  if (loop_.Now() - last_fetch_ < kLeastTimeBetweenFetches) return false;
+  last_fetch_ = loop_.Now();
+  return true;
+}
+
+void Router::Refresh() {
+  if (!MayFetchMap()) return;
+  std::vector<std::string> servers = KnownServers();
+  if (next_server_ == 0) next_server_ = loop_.Random() % servers.size();
+  wire::Caller* server = nullptr;
+  for (size_t tried = 0; tried <= servers.size(); ++tried) {
+    server = &CallerFor(servers[next_server_++ % servers.size()]);
+    if (server->silent_since() == kNever) break;
+  }
+  FetchMap(*server, kCallTimeout, [](bool) {});
+}
+
+void Router::Reach(Duration timeout, std::function<void(Status)> done) {
+  struct Attempt {
+    size_t waiting;
+    std::function<void(Status)> done;
+    std::string errors = {};
+  };
+  std::vector<std::string> servers = KnownServers();
+  auto attempt = std::make_shared<Attempt>(Attempt{servers.size(), std::move(done)});
+  for (const std::string& address : servers) {
+    wire::Caller& server = CallerFor(address);
+    FetchMap(server, timeout, [attempt, &server](bool answered) {
+      if (!attempt->done) return;
+      if (answered) return std::exchange(attempt->done, nullptr)(Status());
+      std::string error = server.last_error().empty() ? "it is not a meta server" : server.last_error();
+      attempt->errors += (attempt->errors.empty() ? "" : "; ") + server.address() + ": " + error;
+      if (--attempt->waiting > 0) return;
+      attempt->done({Code::kUnavailable, "no pool answers (" + attempt->errors +
+                                             "). Check the address, or start one with `rangewell up`"});
+    });
+  }
+}
+
+std::vector<std::string> Router::KnownServers() const {
+  std::vector<std::string> servers = seeds_;
+  for (const wire::Member& member : map_.members()) {
+    if (std::count(seeds_.begin(), seeds_.end(), member.address()) == 0) servers.push_back(member.address());
+  }
+  return servers;
+}
+
+void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done) {
+  wire::Message call;
+  call.mutable_get_map();
+  server.Call(call, timeout, [this, done = std::move(done)](wire::Message* answer) {
+    bool answered = answer != nullptr && answer->has_map();
+    if (answered) Adopt(std::move(*answer->mutable_map()));
+    done(answered);
+  });
+}
+
+void Router::Adopt(wire::PoolMap map) {
+  if (map.shards().empty() || (map.pool_id() == map_.pool_id() && map.version() <= map_.version())) return;
+  map_ = std::move(map);
+  auto caller = [&](const wire::Member* member) { return member ? &CallerFor(member->address()) : nullptr; };
+  routes_.clear();
+  for (int shard = 0; shard < map_.shards_size(); ++shard) {
+    routes_.push_back({caller(wire::OwnerOf(map_, shard)), caller(wire::StandbyOf(map_, shard))});
+  }
+}
+
+}  // namespace rangewell::client

@@ -1,0 +1,55 @@
+// Knows the meta servers, and which of them owns and stands by for each key. Lives on the first loop.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "rangewell/status.h"
+#include "wire/caller.h"
+
+namespace rangewell::client {
+
+// The map may be out of date. That costs a retry, since a server that is not the owner says so.
+class Router {
+ public:
+  Router(io::Loop& loop, std::vector<std::string> seeds) : loop_(loop), seeds_(std::move(seeds)) {}
+
+  struct Route {
+    wire::Caller* owner = nullptr;
+    wire::Caller* standby = nullptr;
+  };
+  Route RouteFor(const std::string& key) const;
+
+  // Caller::Call, which also notices when the server has a different map.
+  void Call(wire::Caller& server, wire::Message& call, Duration timeout, wire::Caller::Done done);
+
+  // Calls the key's owner once. If no verdict comes, `done` is given one that says RETRY and is not `heard`.
+  void AskOwner(const std::string& key, wire::Message& call,
+                std::function<void(wire::Verdict, bool heard)> done);
+
+  // Fetches the map soon, from the next server in turn. Cheap to call often.
+  void Refresh();
+
+  // Fetches the map from whichever known server answers first.
+  void Reach(Duration timeout, std::function<void(Status)> done);
+
+  wire::Caller& CallerFor(const std::string& address);
+  const wire::PoolMap& map() const { return map_; }
+
+ private:
+  std::vector<std::string> KnownServers() const;
+  void FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done);
+  bool MayFetchMap();
+  void Adopt(wire::PoolMap map);
+
+  io::Loop& loop_;
+  const std::vector<std::string> seeds_;
+  std::map<std::string, std::unique_ptr<wire::Caller>> callers_;
+  wire::PoolMap map_;
+  std::vector<Route> routes_;  // By shard.
+  Time last_fetch_ = kLongAgo;
+  size_t next_server_ = 0;
+};
+
+}  // namespace rangewell::client

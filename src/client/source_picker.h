@@ -1,0 +1,34 @@
+// What a client has learned about each node, and the choice of which to read from. Safe on any thread.
+#pragma once
+
+#include <mutex>
+#include <string>
+#include <unordered_map>
+
+#include "transfer/fetch.h"
+
+namespace rangewell::client {
+
+class SourcePicker {
+ public:
+  // The index of the best of `nodes`, which is then counted as having `bytes` to send until Finished.
+  size_t Pick(io::Loop& loop, std::span<const std::string* const> nodes, uint64_t bytes);
+  void Finished(const std::string& node, uint64_t bytes, const transfer::FetchResult& result, Time now);
+
+  // How long a node may be silent before another is asked. It follows the silences that have been usual,
+  // so that a pool that is slow all over is not asked for everything twice.
+  Duration Patience();
+
+ private:
+  struct Node {
+    uint64_t bytes_in_flight = 0;
+    Time avoid_until = kLongAgo;
+    int failures = 0;
+  };
+
+  std::mutex mutex_;
+  std::unordered_map<std::string, Node> nodes_;
+  Duration usual_silence_{};
+};
+
+}  // namespace rangewell::client

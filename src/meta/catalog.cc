@@ -1,0 +1,88 @@
+#include "meta/catalog.h"
+
+#include "base/check.h"
+#include "wire/fields.h"
+
+namespace rangewell::meta {
+
+Entry* Catalog::Find(std::string_view key) {
+  auto found = entries_.find(key);
+  return found != entries_.end() ? found->second.get() : nullptr;
+}
+
+Entry* Catalog::Find(std::string_view key, const Version& version) {
+  Entry* entry = Find(key);
+  return entry != nullptr && entry->version == version ? entry : nullptr;
+}
+
+Entry& Catalog::Add(const std::string& key, const wire::Record& record) {
+  auto entry = std::make_unique<Entry>();
+  entry->key = key;
+  entry->version = wire::VersionOf(record.version());
+  entry->size = record.size();
+  entry->digest = record.digest();
+  entry->replicas = entry->wanted = static_cast<uint8_t>(record.replicas());
+  auto [place, added] = entries_.try_emplace(entry->key, std::move(entry));
+  RW_CHECK(added);
+  return *place->second;
+}
+
+void Catalog::Erase(Entry& entry) { entries_.erase(entries_.find(entry.key)); }
+
+void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
+  RW_CHECK(entry.phase != Entry::kRetiring || state == Copy::kGone);
+  Copy& copy = entry.AddCopyOn(node);
+  bool was_held = std::exchange(copy.state, state) == Copy::kHeld;
+  if (was_held == (state == Copy::kHeld)) return;
+  services_.feed.Changed(shard_, entry.key);
+  if (was_held) {
+    copy.named_until = services_.loop.Now() + kLeaseWait;
+    return;
+  }
+  entry.lost_since = kNever;
+  if (entry.Count(Copy::kHeld) >= entry.wanted) entry.unknown_holders = false;
+}
+
+Catalog::Standing Catalog::StandingOf(const Entry& entry) const {
+  if (entry.phase == Entry::kRetiring)
+    return entry.lost_since != kNever ? Standing::kLost : Standing::kUnknown;
+  if (entry.Count(Copy::kHeld) > 0) return Standing::kReadable;
+  bool may_turn_up = entry.unknown_holders && services_.loop.Now() < taken_over_ + kLease;
+  return may_turn_up || entry.Count(Copy::kRepairing) > 0 ? Standing::kUnknown : Standing::kLost;
+}
+
+std::vector<NodeInfo*> Catalog::Holders(const Entry& entry) const {
+  std::vector<NodeInfo*> holders;
+  for (bool need_up : {true, false}) {
+    for (const Copy& copy : entry.copies) {
+      NodeInfo& node = services_.roster[copy.node];
+      if (copy.state == Copy::kHeld && (node.up() || !need_up)) holders.push_back(&node);
+    }
+    if (!holders.empty()) break;
+  }
+  return holders;
+}
+
+void Catalog::set_attached(NodeId node, bool attached) {
+  if (node >= attached_.size()) attached_.resize(node + 1);
+  attached_[node] = attached;
+}
+
+wire::Order Catalog::OrderFor(wire::Order::Kind kind, const std::string& key, const Version& version) {
+  wire::Order order;
+  order.set_kind(kind);
+  order.set_key(key);
+  wire::SetVersion(order.mutable_version(), version);
+  return order;
+}
+
+void Catalog::Order(NodeId node, wire::Order order, OnVerdict on_verdict) {
+  RW_CHECK(attached(node));
+  auto answered = [this, key = order.key(), version = wire::VersionOf(order.version()),
+                   on_verdict = std::move(on_verdict)](wire::Verdict* verdict) {
+    if (on_verdict) on_verdict(Find(key, version), verdict);
+  };
+  services_.roster.Send(services_.roster[node], std::move(order), lifetime_.Guard(std::move(answered)));
+}
+
+}  // namespace rangewell::meta

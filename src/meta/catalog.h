@@ -1,0 +1,69 @@
+// One shard's entries, and the only code that changes which nodes its placements name.
+#pragma once
+
+#include <string_view>
+#include <unordered_map>
+
+#include "meta/entry.h"
+#include "meta/services.h"
+
+namespace rangewell::meta {
+
+class Catalog {
+ public:
+  enum class Standing {
+    kReadable,
+    kUnknown,  // Not readable, but it is too soon to call it lost.
+    kLost,
+  };
+
+  Catalog(Services& services, uint32_t shard)
+      : services_(services), shard_(shard), taken_over_(services.loop.Now()) {}
+
+  Services& services() const { return services_; }
+  uint32_t shard() const { return shard_; }
+  Time taken_over() const { return taken_over_; }
+  size_t size() const { return entries_.size(); }
+
+  Entry* Find(std::string_view key);
+  Entry* Find(std::string_view key, const Version& version);
+  Entry& Add(const std::string& key, const wire::Record& record);
+  void Erase(Entry& entry);
+
+  // `visit` neither adds nor erases.
+  template <typename F>
+  void ForEach(F visit) {
+    for (auto& [key, entry] : entries_) visit(*entry);
+  }
+
+  // Every change of a copy's state goes through here, which tells the standby and keeps `named_until`.
+  void Set(Entry& entry, NodeId node, Copy::State state);
+
+  Standing StandingOf(const Entry& entry) const;
+
+  // The holders that are up, or if none is, those that a client might still reach.
+  std::vector<NodeInfo*> Holders(const Entry& entry) const;
+
+  // A node is attached from its inventory until its stream closes. Only then can it be given orders.
+  bool attached(NodeId node) const { return node < attached_.size() && attached_[node]; }
+  void set_attached(NodeId node, bool attached);
+
+  // `on_verdict` is given the entry, if it still has that version, and the verdict, if one came.
+  using OnVerdict = std::function<void(Entry*, wire::Verdict*)>;
+  void Order(NodeId node, wire::Order order, OnVerdict on_verdict);
+  static wire::Order OrderFor(wire::Order::Kind kind, const std::string& key, const Version& version);
+
+ private:
+  Services& services_;
+  const uint32_t shard_;
+  const Time taken_over_;
+  std::unordered_map<std::string_view, std::unique_ptr<Entry>> entries_;
+  std::vector<bool> attached_;
+  Lifetime lifetime_;
+};
+
+inline bool Confirms(const wire::Verdict* verdict) {
+  return verdict != nullptr && verdict->answer() == wire::OK;
+}
+
+}  // namespace rangewell::meta

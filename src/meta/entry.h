@@ -1,0 +1,69 @@
+// What a shard's owner knows about one key.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <string>
+
+#include "base/manifest.h"
+#include "meta/roster.h"
+
+namespace rangewell::meta {
+
+// One node's part in a version's story.
+struct Copy {
+  enum State : uint8_t {
+    kRepairing,
+    kHeld,  // The only state in which placements name the node.
+    kAway,  // Its node has been silent for a whole lease, but may come back with it.
+    kGone,
+  };
+
+  NodeId node = 0;
+  State state = kGone;
+  bool drop_sent = false;
+  // Once it is not held: until when a lease granted earlier, here or by the standby, may still name it.
+  Time named_until = kLongAgo;
+};
+
+struct Entry {
+  enum Phase : uint8_t {
+    kCommitting,  // Its record is on the way to the ledger.
+    kPublishing,
+    kLive,
+    kRetiring,
+  };
+
+  std::string key;
+  Version version;
+  uint64_t size = 0;
+  std::string digest;
+  Manifest::Ptr manifest;  // Null after a takeover, until a holder has been asked for it.
+  absl::InlinedVector<Copy, 2> copies;
+  Time review_at = kNever;
+  Time lost_since = kNever;
+  Phase phase = kLive;
+  uint8_t replicas = 0;          // As written.
+  uint8_t wanted = 0;            // Less those that were evicted, which are not made good.
+  bool inherited = false;        // Earlier owners may have granted leases on it.
+  bool unknown_holders = false;  // Inherited, and its holders have not all turned up.
+  bool manifest_asked = false;
+
+  Copy* CopyOn(NodeId node) {
+    auto found =
+        std::find_if(copies.begin(), copies.end(), [&](const Copy& copy) { return copy.node == node; });
+    return found != copies.end() ? &*found : nullptr;
+  }
+
+  Copy& AddCopyOn(NodeId node) {
+    Copy* copy = CopyOn(node);
+    return copy != nullptr ? *copy : copies.emplace_back(Copy{node});
+  }
+
+  size_t Count(Copy::State state) const {
+    return std::count_if(copies.begin(), copies.end(), [&](const Copy& copy) { return copy.state == state; });
+  }
+};
+
+}  // namespace rangewell::meta

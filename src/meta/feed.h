@@ -1,0 +1,67 @@
+// The owner's side of mirroring: it tells each standby what has changed in the shards that it stands by for.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "io/loop.h"
+#include "wire/messages.pb.h"
+
+namespace rangewell::meta {
+
+class Feed {
+ public:
+  // Where the feed gets what it sends.
+  struct Source {
+    std::function<std::optional<std::vector<std::string>>(uint32_t shard)> keys;  // None unless served here.
+    std::function<void(uint32_t shard, const std::string& key, wire::Changes::Change&)> describe;
+    std::function<bool()> confirmed;
+  };
+
+  Feed(io::Loop& loop, Source source) : loop_(loop), source_(std::move(source)) {}
+
+  // `stream` tells the standbys' connections apart.
+  void Sync(uint64_t stream, const wire::Sync& sync, std::function<void(wire::Message)> respond);
+  void StreamClosed(uint64_t stream);
+  void ShardEnded(uint32_t shard);
+
+  void Changed(uint32_t shard, const std::string& key);
+
+  // Calls `done` when the standby has the changes so far, or soon in any case: its silence stops nothing.
+  void WhenMirrored(uint32_t shard, io::Callback done);
+
+  // Whether that member has acknowledged a whole copy of the shard.
+  bool Mirrored(uint32_t shard, uint64_t member) const;
+
+ private:
+  // Changes are numbered in the order in which they were queued.
+  struct Subscriber {
+    uint64_t member = 0;
+    std::map<uint32_t, uint64_t> shards;  // Each with the number of the last change of its first copy.
+    std::vector<uint32_t> restarted;
+    std::deque<std::pair<uint32_t, std::string>> queue;
+    uint64_t sent = 0;
+    uint64_t acknowledged = 0;
+    std::function<void(wire::Message)> respond;  // Set while a call is held.
+    std::unique_ptr<io::Timer> hold_timer;
+    std::deque<std::pair<uint64_t, io::Callback>> waiting;
+    std::unique_ptr<io::Timer> patience_timer;
+    bool lagging = false;
+
+    uint64_t queued() const { return sent + queue.size(); }
+  };
+
+  void Subscribe(Subscriber& subscriber, const wire::Sync& sync);
+  void AnswerBy(Subscriber& subscriber, Time when);
+  void Answer(Subscriber& subscriber);
+  void Release(Subscriber& subscriber, uint64_t up_to);
+
+  io::Loop& loop_;
+  Source source_;
+  std::map<uint64_t, Subscriber> subscribers_;
+};
+
+}  // namespace rangewell::meta

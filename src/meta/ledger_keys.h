@@ -1,0 +1,39 @@
+// Where everything is in the ledger.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <string>
+#include <string_view>
+
+#include "ledger/ledger.h"
+
+namespace rangewell::meta::keys {
+
+// Every meta server reads these a few times a second: the PoolMap, and each member's count of beats.
+inline const std::string kWatched = "rangewell/watched/";
+inline const std::string kMap = kWatched + "map";
+inline std::string Beat(uint64_t member) { return fmt::format("{}beat/{:016x}", kWatched, member); }
+
+// These two exist while the member does. The first guards its beats, and never changes. The second guards
+// its record writes, and counts them.
+inline std::string Membership(uint64_t member) { return fmt::format("rangewell/member/{:016x}", member); }
+inline std::string WriteCount(uint64_t member) { return fmt::format("rangewell/writes/{:016x}", member); }
+inline const std::string kPresent = "present";
+
+inline std::string Records(uint32_t shard) { return fmt::format("rangewell/records/{:04x}/", shard); }
+
+// Everything under a prefix that ends in a slash.
+inline ledger::Scan Under(const std::string& prefix) {
+  return {.begin = prefix, .end = prefix.substr(0, prefix.size() - 1) + char('/' + 1)};
+}
+
+inline ledger::Scan Only(const std::string& key) { return {.begin = key, .end = key + '\0'}; }
+
+// Takes away a member's right to beat and to write.
+inline void Expel(uint64_t member, ledger::Transaction& transaction) {
+  for (auto& key : {Beat(member), Membership(member), WriteCount(member)})
+    transaction.writes.push_back({key});
+}
+
+}  // namespace rangewell::meta::keys

@@ -1,0 +1,244 @@
+#include "meta/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/limits.h"
+#include "meta/founding.h"
+#include "meta/ledger_keys.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr Duration kCallTimeout = 1s;
+constexpr Duration kLongestElection = 4s;
+constexpr int kMaxMembers = 100;  // Founding a new pool expels them all in one transaction.
+constexpr size_t kMaxExpulsionsAtOnce = 32;
+
+}  // namespace
+
+Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, std::string address,
+                       uint32_t shards_if_founding, io::Callback on_change)
+    : loop_(loop),
+      ledger_(ledger),
+      address_(std::move(address)),
+      shards_if_founding_(shards_if_founding),
+      on_change_(std::move(on_change)),
+      id_(loop.Random() | 1),
+      last_poll_(loop.Now()),
+      timer_(loop.NewTimer()) {
+  timer_->Set(loop_.Now(), [this] { Tick(); });
+}
+
+bool Membership::ledger_lost() const {
+  return !confirmed() && failed_polls_ >= 2 && loop_.Now() - last_poll_ > kLongestElection;
+}
+
+void Membership::Tick() {
+  timer_->Set(loop_.Now() + kBeatInterval, [this] { Tick(); });
+  if (joined_) Beat();
+  if (!polling_) PollNow();
+}
+
+// Beats don't wait for each other, so one that is stuck at a frozen ledger member delays no other.
+void Membership::Beat() {
+  ledger::Transaction beat{.guards = {{keys::Membership(id_), keys::kPresent}},
+                           .writes = {{keys::Beat(id_), std::to_string(++beats_)}},
+                           .urgent = true};
+  auto landed = [this, id = id_, sent = loop_.Now(), expected = revision_](ledger::Commit commit) {
+    if (id != id_ || commit.outcome == ledger::Outcome::kUnknown) return;
+    if (commit.revision < expected) return Condemn(map_.pool_id());
+    if (commit.outcome == ledger::Outcome::kRefused) return StartOver();
+    revision_ = std::max(revision_, commit.revision);
+    bool was_confirmed = confirmed();
+    confirmed_until_ = std::max(confirmed_until_, sent + kConfirmedFor);
+    if (!was_confirmed) on_change_();
+  };
+  ledger_.Apply(std::move(beat), kCallTimeout, lifetime_.Guard(landed));
+}
+
+void Membership::PollNow() {
+  poll_again_ = std::exchange(polling_, true);
+  if (poll_again_) return;
+  ledger::Scan scan = keys::Under(keys::kWatched);
+  scan.urgent = true;
+  auto polled = [this, expected = std::max(revision_, witnessed_)](std::optional<ledger::Page> page) {
+    failed_polls_ = page ? 0 : failed_polls_ + 1;
+    if (failed_polls_ == 4) spdlog::warn("the ledger does not answer: puts and removes fail until it does");
+    if (page) Polled(*page, expected);
+    polling_ = false;
+    if (poll_again_ && page) PollNow();
+  };
+  ledger_.Read(std::move(scan), kCallTimeout, lifetime_.Guard(polled));
+}
+
+void Membership::Polled(const ledger::Page& page, uint64_t expected_revision) {
+  std::optional<std::string> bytes;
+  for (const ledger::Cell& cell : page.cells) {
+    if (cell.key == keys::kMap) bytes = cell.value;
+  }
+  wire::PoolMap map;
+  bool usable = bytes && map.ParseFromString(*bytes) && map.shards_size() > 0;
+  if (map_.pool_id() != 0 && (map.pool_id() != map_.pool_id() || page.revision < expected_revision)) {
+    Condemn(map_.pool_id());
+  }
+  if (!usable || dead_pools_.contains(map.pool_id())) {
+    last_poll_ = loop_.Now();
+    uint32_t shards = usable ? map.shards_size() : shards_if_founding_;
+    return Swap(Founding(loop_, bytes, shards, /*settled=*/false));
+  }
+  Adopt(std::move(map), std::move(*bytes));
+  revision_ = std::max(revision_, page.revision);
+  WatchBeats(page);
+  Amend();
+}
+
+void Membership::Condemn(uint64_t pool_id) {
+  spdlog::error("the ledger was wiped or restored: pool {:016x} is over, and a new one starts empty",
+                pool_id);
+  dead_pools_.insert(pool_id);
+  map_.Clear();
+  revision_ = witnessed_ = 0;
+  watches_.clear();
+  StartOver();
+}
+
+void Membership::StartOver() {
+  if (joined_ && !leaving_)
+    spdlog::warn("no longer a member, so this server gives up its shards and joins again");
+  id_ = loop_.Random() | 1;
+  joined_ = false;
+  confirmed_until_ = kLongAgo;
+  released_.clear();
+  on_change_();
+}
+
+void Membership::Witness(uint64_t pool_id, uint64_t revision) {
+  if (pool_id == map_.pool_id()) witnessed_ = std::max(witnessed_, revision);
+}
+
+void Membership::Adopt(wire::PoolMap map, std::string bytes) {
+  if (map_.pool_id() == 0) {
+    pool_first_seen_ = loop_.Now();
+    if (!map.settled())
+      spdlog::info("this is a new pool: it serves once any earlier pool's leases have run out");
+  } else if (map.version() <= map_.version()) {
+    return;
+  }
+  map_ = std::move(map);
+  map_bytes_ = std::move(bytes);
+  bool member = wire::FindMember(map_, id_) != nullptr;
+  if (joined_ && !member) return StartOver();
+  if (!joined_ && member) {
+    joined_ = true;
+    Beat();
+  }
+  on_change_();
+}
+
+// Only time in which this server could itself reach the ledger counts against a member. Otherwise every
+// election in the ledger would end with the servers expelling each other.
+void Membership::WatchBeats(const ledger::Page& page) {
+  Time now = loop_.Now();
+  Duration watched = std::min(now - std::exchange(last_poll_, now), 2 * kBeatInterval);
+  std::map<uint64_t, Watch> watches;
+  for (const wire::Member& member : map_.members()) {
+    auto cell = std::find_if(page.cells.begin(), page.cells.end(),
+                             [key = keys::Beat(member.id())](const ledger::Cell& c) { return c.key == key; });
+    if (cell == page.cells.end()) continue;  // It joined after this page was read.
+    Watch& watch = watches[member.id()] = {*cell->value};
+    auto before = watches_.find(member.id());
+    if (before != watches_.end() && before->second.beat == watch.beat) {
+      watch.unchanged_for = before->second.unchanged_for + watched;
+    }
+  }
+  watches_ = std::move(watches);
+}
+
+void Membership::Amend() {
+  if (map_.pool_id() == 0) return;
+  wire::PoolMap next = map_;
+  ledger::Transaction transaction{.guards = {{keys::kMap, map_bytes_}}, .urgent = true};
+  if (loop_.Now() - pool_first_seen_ >= kTakeoverWait + kLeaseWait) next.set_settled(true);
+  ExpelSilent(next, transaction);
+  UpdateSelf(next, transaction);
+  AssignShards(next);
+  if (next.SerializeAsString() == map_bytes_) {
+    if (on_left_ && !joined_) std::exchange(on_left_, nullptr)();
+    return;
+  }
+  next.set_version(map_.version() + 1);
+  transaction.writes.push_back({keys::kMap, next.SerializeAsString()});
+  Swap(std::move(transaction));
+}
+
+void Membership::ExpelSilent(wire::PoolMap& next, ledger::Transaction& transaction) const {
+  for (auto member = next.mutable_members()->begin(); member != next.mutable_members()->end();) {
+    auto watch = watches_.find(member->id());
+    if (member->id() == id_ || watch == watches_.end() || watch->second.unchanged_for < kTakeoverWait ||
+        transaction.guards.size() > kMaxExpulsionsAtOnce) {
+      ++member;
+      continue;
+    }
+    transaction.guards.push_back({keys::Beat(member->id()), watch->second.beat});
+    keys::Expel(member->id(), transaction);
+    member = next.mutable_members()->erase(member);
+  }
+}
+
+void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction) const {
+  auto& members = *next.mutable_members();
+  auto self = std::find_if(members.begin(), members.end(), [&](auto& m) { return m.address() == address_; });
+  if (self == members.end() && !leaving_ && members.size() < kMaxMembers) {
+    wire::Member& member = *members.Add();
+    member.set_id(id_);
+    member.set_address(address_);
+    transaction.writes.push_back({keys::Membership(id_), keys::kPresent});
+    transaction.writes.push_back({keys::WriteCount(id_), "0"});
+    transaction.writes.push_back({keys::Beat(id_), "0"});
+    return;
+  }
+  // An earlier run at this address has to be expelled like anyone else.
+  if (self == members.end() || self->id() != id_ || !leaving_) return;
+  self->set_leaving(true);
+  if (std::none_of(next.shards().begin(), next.shards().end(), [&](auto& s) { return s.owner() == id_; })) {
+    members.erase(self);
+    keys::Expel(id_, transaction);
+  }
+}
+
+void Membership::AssignShards(wire::PoolMap& next) const {
+  if (!next.settled()) return;
+  for (int index = 0; index < next.shards_size(); ++index) {
+    wire::PoolMap::Shard& shard = *next.mutable_shards(index);
+    auto released = released_.find(index);
+    bool free = wire::FindMember(next, shard.owner()) == nullptr ||
+                (shard.owner() == id_ && released != released_.end() && released->second == shard.epoch());
+    if (!free) continue;
+    const wire::Member* heir = wire::PreferredFor(next, index);
+    if (heir == nullptr && shard.owner() == 0) continue;
+    shard.set_owner(heir != nullptr ? heir->id() : 0);
+    shard.set_epoch(shard.epoch() + 1);
+  }
+}
+
+// Whatever the outcome, the next poll shows what happened.
+void Membership::Swap(ledger::Transaction transaction) {
+  if (std::exchange(swapping_, true)) return;
+  ledger_.Apply(std::move(transaction), kCallTimeout, lifetime_.Guard([this](ledger::Commit commit) {
+    swapping_ = false;
+    if (commit.outcome != ledger::Outcome::kUnknown) PollNow();
+  }));
+}
+
+void Membership::Release(uint32_t shard, uint64_t epoch) {
+  released_[shard] = epoch;
+  PollNow();
+}
+
+void Membership::Leave(io::Callback done) {
+  leaving_ = true;
+  on_left_ = std::move(done);
+  PollNow();
+}
+
+}  // namespace rangewell::meta

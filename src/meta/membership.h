@@ -1,0 +1,100 @@
+// A meta server's place in the pool: joining, beating, expelling the silent, and moving shards.
+//
+// There is no coordinator. The PoolMap is one value in the ledger, and any server that sees something to put
+// right in it does so by compare-and-swap. A shard changes hands in only two ways: its owner releases it, or
+// its owner is expelled, in a transaction that holds only if the owner has not beaten for kTakeoverWait.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "base/lifetime.h"
+#include "io/loop.h"
+#include "ledger/ledger.h"
+#include "wire/pool_map.h"
+
+namespace rangewell::meta {
+
+class Membership {
+ public:
+  // `on_change` is called when the map, the id or confirmed() may have changed.
+  Membership(io::Loop& loop, ledger::Ledger& ledger, std::string address, uint32_t shards_if_founding,
+             io::Callback on_change);
+
+  // Changes when this server finds itself expelled, after which it owns nothing and joins afresh.
+  uint64_t id() const { return id_; }
+  const wire::PoolMap& map() const { return map_; }
+  uint64_t revision() const { return revision_; }
+
+  // While confirmed, no other server can have taken the shards that the map gives to this one.
+  bool confirmed() const { return loop_.Now() < confirmed_until_; }
+  Time confirmed_until() const { return confirmed_until_; }
+
+  // True once the ledger has been away for longer than an election takes.
+  bool ledger_lost() const;
+
+  // The shard is no longer served here and its writes have landed, so it may go to whoever should have it.
+  void Release(uint32_t shard, uint64_t epoch);
+
+  // Asks for no shards from now on, and leaves the map once it has none. `done` is called then.
+  void Leave(io::Callback done);
+  bool leaving() const { return leaving_; }
+
+  // A node has heard of this revision. If the ledger turns out to be behind it, it was restored.
+  void Witness(uint64_t pool_id, uint64_t revision);
+
+  // For when the ledger shows in some other way that this server has been expelled.
+  void StartOver();
+  void PollNow();
+
+ private:
+  struct Watch {
+    std::string beat;
+    Duration unchanged_for{};
+  };
+
+  void Tick();
+  void Beat();
+  void Polled(const ledger::Page& page, uint64_t expected_revision);
+  void Adopt(wire::PoolMap map, std::string bytes);
+  void WatchBeats(const ledger::Page& page);
+  void Amend();
+  void ExpelSilent(wire::PoolMap& next, ledger::Transaction& transaction) const;
+  void UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction) const;
+  void AssignShards(wire::PoolMap& next) const;
+  void Swap(ledger::Transaction transaction);
+  void Condemn(uint64_t pool_id);
+
+  io::Loop& loop_;
+  ledger::Ledger& ledger_;
+  const std::string address_;
+  const uint32_t shards_if_founding_;
+  io::Callback on_change_;
+
+  uint64_t id_ = 0;
+  bool joined_ = false;
+  uint64_t beats_ = 0;
+  Time confirmed_until_ = kLongAgo;
+  std::map<uint32_t, uint64_t> released_;  // Shard to epoch.
+  bool leaving_ = false;
+  io::Callback on_left_;
+
+  wire::PoolMap map_;
+  std::string map_bytes_;
+  Time pool_first_seen_;
+  std::set<uint64_t> dead_pools_;  // If the ledger holds one of these, it has gone back in time.
+  uint64_t revision_ = 0;
+  uint64_t witnessed_ = 0;
+  std::map<uint64_t, Watch> watches_;
+
+  bool polling_ = false;
+  bool poll_again_ = false;
+  bool swapping_ = false;
+  Time last_poll_;
+  int failed_polls_ = 0;
+  std::unique_ptr<io::Timer> timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::meta

@@ -1,0 +1,164 @@
+#include "meta/puts.h"
+
+#include <fmt/format.h>
+
+#include "meta/placement.h"
+#include "wire/fields.h"
+
+namespace rangewell::meta {
+namespace {
+
+// By this long after a takeover, every node that is up has been heard from.
+constexpr Duration kNodesKnownAfter = 1s;
+
+}  // namespace
+
+std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
+  if (services_.records.full())
+    return wire::VerdictMessage(wire::BUSY, "the ledger is behind with its writes");
+  Entry* entry = catalog_.Find(key);
+  if (entry == nullptr) return std::nullopt;
+  if (entry->phase != Entry::kLive)
+    return wire::VerdictMessage(wire::RETRY, "the key is being written or removed");
+  if (catalog_.StandingOf(*entry) == Catalog::Standing::kLost) {
+    retirements_.Retire(*entry);
+    return wire::VerdictMessage(wire::RETRY, "the key's lost version is being retired");
+  }
+  auto holders = catalog_.Holders(*entry);
+  if (holders.empty() || !holders.front()->up()) {
+    return wire::VerdictMessage(wire::RETRY, "the key exists, but its holders are silent");
+  }
+  wire::Message exists = wire::VerdictMessage(wire::EXISTS);
+  wire::SetVersion(exists.mutable_verdict()->mutable_version(), entry->version);
+  exists.mutable_verdict()->set_complete(holders.size() >= entry->replicas);
+  return exists;
+}
+
+wire::Message Puts::Place(const wire::Place& place) {
+  size_t replicas = place.replicas() != 0 ? place.replicas() : services_.default_replicas;
+  if (replicas > kMaxReplicas || place.keep_size() > static_cast<int>(replicas)) {
+    return wire::VerdictMessage(wire::INVALID,
+                                fmt::format("an object has at most {} replicas", kMaxReplicas));
+  }
+  if (auto obstacle = ObstacleTo(place.key())) return std::move(*obstacle);
+
+  std::vector<NodeInfo*> kept;
+  for (const std::string& address : place.keep()) {
+    NodeInfo* node = services_.roster.Find(address);
+    if (node == nullptr)
+      return wire::VerdictMessage(wire::RETRY, "a node that was written to is not known here");
+    kept.push_back(node);
+  }
+  auto chosen =
+      ChooseNodes(services_.loop, services_.roster, place.size(), replicas - kept.size(), kept,
+                  [&](const NodeInfo& node) {
+                    return catalog_.attached(node.id) &&
+                           std::count(place.avoid().begin(), place.avoid().end(), node.address()) == 0;
+                  });
+  if (kept.size() + chosen.size() < replicas) return WhyTooFewNodes(place, replicas);
+  wire::Message targets = wire::VerdictMessage(wire::OK);
+  for (const NodeInfo* node : chosen) targets.mutable_verdict()->add_nodes(node->address());
+  return targets;
+}
+
+wire::Message Puts::WhyTooFewNodes(const wire::Place& place, size_t replicas) {
+  std::set<std::string_view> domains;
+  std::set<std::string_view> large_enough;
+  uint64_t largest = 0;
+  bool attaching = services_.loop.Now() < catalog_.taken_over() + kNodesKnownAfter;
+  for (const NodeInfo& node : services_.roster.nodes()) {
+    domains.insert(node.pulse.domain());
+    if (node.pulse.largest_object() >= place.size()) large_enough.insert(node.pulse.domain());
+    largest = std::max(largest, node.pulse.largest_object());
+    attaching |= node.up() && !catalog_.attached(node.id);
+  }
+  if (attaching)
+    return wire::VerdictMessage(wire::RETRY, "the nodes are still reporting to the key's new owner");
+  if (domains.size() < replicas) {
+    // Unless the caller asked for that many, it is the pool that is at fault.
+    return wire::VerdictMessage(
+        place.replicas() != 0 ? wire::INVALID : wire::UNAVAILABLE,
+        fmt::format("{} replicas need as many nodes in different failure domains, and the pool has {}: "
+                    "ask for fewer replicas or add nodes",
+                    replicas, domains.size()));
+  }
+  if (large_enough.size() < replicas) {
+    return wire::VerdictMessage(
+        wire::INVALID,
+        fmt::format("an object of {} bytes is too large for {} of the pool's nodes, the largest of "
+                    "which holds {}: split it, or give the nodes more memory",
+                    place.size(), large_enough.empty() ? "any" : "enough", largest));
+  }
+  return wire::VerdictMessage(wire::UNAVAILABLE,
+                              fmt::format("fewer than {} nodes can take a replica now", replicas));
+}
+
+void Puts::Commit(wire::Commit& commit, Respond respond) {
+  Manifest::Ptr manifest = Manifest::Parse(std::move(*commit.mutable_manifest()));
+  if (!manifest || commit.holders().empty() || commit.holders_size() > static_cast<int>(kMaxReplicas)) {
+    return respond(wire::VerdictMessage(wire::INVALID, "the commit is malformed"));
+  }
+  if (auto obstacle = ObstacleTo(commit.key())) return respond(std::move(*obstacle));
+
+  std::vector<NodeId> holders;
+  std::set<std::string_view> domains;
+  for (const std::string& address : commit.holders()) {
+    NodeInfo* node = services_.roster.Find(address);
+    if (node == nullptr || !catalog_.attached(node->id) || !domains.insert(node->pulse.domain()).second) {
+      return respond(wire::VerdictMessage(wire::RETRY, "the node " + address + " can no longer be used"));
+    }
+    holders.push_back(node->id);
+  }
+
+  wire::Record record;
+  *record.mutable_version() = commit.version();
+  record.set_size(manifest->size());
+  record.set_digest(manifest->Digest());
+  record.set_replicas(static_cast<uint32_t>(holders.size()));
+  Entry& entry = catalog_.Add(commit.key(), record);
+  entry.phase = Entry::kCommitting;
+  entry.manifest = std::move(manifest);
+  // Nothing can erase the entry until it is live.
+  services_.records.Put(
+      catalog_.shard(), entry.key, std::move(record),
+      lifetime_.Guard([this, &entry, holders, respond] { Committed(entry, holders, respond); }));
+}
+
+void Puts::Committed(Entry& entry, const std::vector<NodeId>& holders, const Respond& respond) {
+  ++services_.stats.commits;
+  entry.phase = Entry::kPublishing;
+  struct Tally {
+    size_t waiting;
+    bool all_published = true;
+  };
+  auto count = [this, &entry, respond,
+                tally = std::make_shared<Tally>(Tally{holders.size()})](bool published) {
+    tally->all_published &= published;
+    if (--tally->waiting > 0) return;
+    entry.phase = Entry::kLive;
+    services_.feed.Changed(catalog_.shard(), entry.key);
+    upkeep_.Review(entry);
+    if (!tally->all_published)
+      return respond(wire::VerdictMessage(wire::UNAVAILABLE, "a node lost its replica"));
+    // So that the object stays readable even if this server dies the next moment.
+    services_.feed.WhenMirrored(catalog_.shard(), [respond] { respond(wire::VerdictMessage(wire::OK)); });
+  };
+  for (NodeId node : holders) Publish(entry, node, count);
+}
+
+void Puts::Publish(Entry& entry, NodeId node, std::function<void(bool)> done) {
+  if (!catalog_.attached(node)) return done(false);
+  catalog_.Order(node, Catalog::OrderFor(wire::Order::PUBLISH, entry.key, entry.version),
+                 [this, node, done = std::move(done)](Entry* published, wire::Verdict* verdict) {
+                   bool counts = published != nullptr && Confirms(verdict);
+                   if (counts && published->phase == Entry::kRetiring) {
+                     catalog_.Order(
+                         node, Catalog::OrderFor(wire::Order::DROP, published->key, published->version), {});
+                   } else if (counts) {
+                     catalog_.Set(*published, node, Copy::kHeld);
+                   }
+                   done(counts);
+                 });
+}
+
+}  // namespace rangewell::meta

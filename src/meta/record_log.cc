@@ -1,0 +1,134 @@
+#include "meta/record_log.h"
+
+#include <set>
+
+#include "meta/ledger_keys.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr size_t kMaxQueuedWrites = 16384;
+constexpr int kMaxPagesInFlight = 4;
+constexpr uint32_t kRecordsPerPage = 2000;
+constexpr Duration kWriteTimeout = 1s;
+constexpr Duration kPageTimeout = 3s;
+constexpr Duration kRetryAfter = 50ms;
+
+}  // namespace
+
+RecordLog::RecordLog(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, uint64_t member,
+                     io::Callback on_expelled)
+    : loop_(loop),
+      ledger_(ledger),
+      pool_id_(pool_id),
+      count_key_(keys::WriteCount(member)),
+      on_expelled_(std::move(on_expelled)),
+      write_timer_(loop.NewTimer()),
+      load_timer_(loop.NewTimer()) {}
+
+bool RecordLog::full() const { return writes_.size() >= kMaxQueuedWrites; }
+
+void RecordLog::Put(uint32_t shard, const std::string& key, wire::Record record, io::Callback landed) {
+  record.set_pool_id(pool_id_);
+  Enqueue({ledger::Cell{keys::Records(shard) + key, record.SerializeAsString()}, std::move(landed)});
+}
+
+void RecordLog::Delete(uint32_t shard, const std::string& key, io::Callback landed) {
+  Enqueue({ledger::Cell{keys::Records(shard) + key}, std::move(landed)});
+}
+
+void RecordLog::WhenWritten(io::Callback landed) { Enqueue({std::nullopt, std::move(landed)}); }
+
+void RecordLog::Enqueue(Write write) {
+  writes_.push_back(std::move(write));
+  if (group_size_ == 0 && !write_timer_->pending()) write_timer_->Set(loop_.Now(), [this] { StartGroup(); });
+}
+
+void RecordLog::StartGroup() {
+  std::set<std::string_view> keys;
+  while (group_size_ < writes_.size() && keys.size() + 1 < ledger::kMaxCells) {
+    const auto& cell = writes_[group_size_].cell;
+    if (cell && !keys.insert(cell->key).second) break;
+    ++group_size_;
+  }
+  if (group_size_ > 0) SendGroup();
+}
+
+void RecordLog::SendGroup() {
+  ledger::Transaction group{.guards = {{count_key_, std::to_string(groups_landed_)}},
+                            .writes = {{count_key_, std::to_string(groups_landed_ + 1)}}};
+  for (size_t i = 0; i < group_size_; ++i) {
+    if (writes_[i].cell) group.writes.push_back(*writes_[i].cell);
+  }
+  ledger_.Apply(std::move(group), kWriteTimeout, lifetime_.Guard([this](ledger::Commit commit) {
+    if (commit.outcome == ledger::Outcome::kCommitted) return GroupLanded();
+    if (commit.outcome == ledger::Outcome::kRefused) return FindOut();
+    write_timer_->Set(loop_.Now() + kRetryAfter, [this] { SendGroup(); });
+  }));
+}
+
+// Either an earlier copy of the group landed, or this member has been expelled.
+void RecordLog::FindOut() {
+  ledger_.Read(
+      keys::Only(count_key_), kWriteTimeout, lifetime_.Guard([this](std::optional<ledger::Page> page) {
+        if (!page) return write_timer_->Set(loop_.Now() + kRetryAfter, [this] { FindOut(); });
+        if (!page->cells.empty() && page->cells.front().value == std::to_string(groups_landed_ + 1)) {
+          return GroupLanded();
+        }
+        std::exchange(on_expelled_, nullptr)();
+      }));
+}
+
+void RecordLog::GroupLanded() {
+  ++groups_landed_;
+  std::vector<io::Callback> callbacks;
+  for (; group_size_ > 0; --group_size_) {
+    callbacks.push_back(std::move(writes_.front().landed));
+    writes_.pop_front();
+  }
+  StartGroup();
+  for (const io::Callback& landed : callbacks) landed();
+}
+
+void RecordLog::Load(uint32_t shard, std::function<void(Records)> loaded) {
+  ledger::Scan scan = keys::Under(keys::Records(shard));
+  scan.limit = kRecordsPerPage;
+  loads_.push_back(std::make_shared<Loading>(Loading{shard, std::move(scan), {}, std::move(loaded)}));
+  StartLoads();
+}
+
+void RecordLog::StartLoads() {
+  for (; !loads_.empty() && pages_in_flight_ < kMaxPagesInFlight; loads_.pop_front()) {
+    ++pages_in_flight_;
+    ledger_.Read(loads_.front()->scan, kPageTimeout,
+                 lifetime_.Guard([this, loading = loads_.front()](std::optional<ledger::Page> page) {
+                   --pages_in_flight_;
+                   PageLoaded(loading, std::move(page));
+                 }));
+  }
+}
+
+void RecordLog::PageLoaded(const std::shared_ptr<Loading>& loading, std::optional<ledger::Page> page) {
+  if (!page) {
+    loads_.push_front(loading);
+    return load_timer_->Set(loop_.Now() + kRetryAfter, [this] { StartLoads(); });
+  }
+  size_t prefix = keys::Records(loading->shard).size();
+  for (const ledger::Cell& cell : page->cells) {
+    wire::Record record;
+    if (record.ParseFromString(*cell.value) && record.pool_id() == pool_id_) {
+      loading->records.emplace_back(cell.key.substr(prefix), std::move(record));
+    } else {
+      Enqueue({ledger::Cell{cell.key}, [] {}});  // Left by the pool that this one replaced.
+    }
+  }
+  if (page->more && !page->cells.empty()) {
+    loading->scan.begin = page->cells.back().key + '\0';
+    loads_.push_front(loading);
+  } else {
+    loading->loaded(std::move(loading->records));
+  }
+  StartLoads();
+}
+
+}  // namespace rangewell::meta

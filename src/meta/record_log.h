@@ -1,0 +1,71 @@
+// The ledger's record of each key, as one member reads and writes it.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "base/lifetime.h"
+#include "io/loop.h"
+#include "ledger/ledger.h"
+#include "wire/messages.pb.h"
+
+namespace rangewell::meta {
+
+// Writes are committed in groups, one group at a time. Each group is guarded by the member's count of groups,
+// and moves that count on. So a group whose answer was lost can simply be sent again, since only one copy
+// can ever land; and nothing lands once the member is expelled, since that deletes the count.
+class RecordLog {
+ public:
+  using Records = std::vector<std::pair<std::string, wire::Record>>;
+
+  // `on_expelled` may destroy the log.
+  RecordLog(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, uint64_t member,
+            io::Callback on_expelled);
+
+  // These keep trying, so their callbacks mean success. Writes land in order.
+  void Put(uint32_t shard, const std::string& key, wire::Record record, io::Callback landed);
+  void Delete(uint32_t shard, const std::string& key, io::Callback landed);
+  void WhenWritten(io::Callback landed);
+  void Load(uint32_t shard, std::function<void(Records)> loaded);
+
+  bool full() const;
+
+ private:
+  struct Write {
+    std::optional<ledger::Cell> cell;
+    io::Callback landed;
+  };
+  struct Loading {
+    uint32_t shard;
+    ledger::Scan scan;
+    Records records;
+    std::function<void(Records)> loaded;
+  };
+
+  void Enqueue(Write write);
+  void StartGroup();
+  void SendGroup();
+  void FindOut();
+  void GroupLanded();
+  void StartLoads();
+  void PageLoaded(const std::shared_ptr<Loading>& loading, std::optional<ledger::Page> page);
+
+  io::Loop& loop_;
+  ledger::Ledger& ledger_;
+  const uint64_t pool_id_;
+  const std::string count_key_;
+  io::Callback on_expelled_;
+
+  std::deque<Write> writes_;
+  size_t group_size_ = 0;  // The first this many writes are on their way.
+  uint64_t groups_landed_ = 0;
+  std::unique_ptr<io::Timer> write_timer_;
+
+  std::deque<std::shared_ptr<Loading>> loads_;
+  int pages_in_flight_ = 0;
+  std::unique_ptr<io::Timer> load_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::meta

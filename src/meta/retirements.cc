@@ -1,0 +1,75 @@
+#include "meta/retirements.h"
+
+#include "base/check.h"
+#include "base/limits.h"
+
+namespace rangewell::meta {
+namespace {
+
+// Past this, a remove is not answered, and learns the outcome by asking again.
+constexpr size_t kMaxWaiting = 1024;
+
+}  // namespace
+
+Time Retirements::InheritedLeasesEnd(const Entry& entry) const {
+  return entry.inherited ? catalog_.taken_over() + kLeaseWait : kLongAgo;
+}
+
+void Retirements::Retire(Entry& entry, io::Callback done) {
+  Retirement& retirement = retirements_[entry.key];
+  if (done && retirement.waiting.size() < kMaxWaiting) retirement.waiting.push_back(std::move(done));
+  if (retirement.entry != nullptr) return;
+
+  RW_CHECK(entry.phase == Entry::kLive);
+  bool lost = catalog_.StandingOf(entry) == Catalog::Standing::kLost;
+  entry.lost_since = lost ? catalog_.services().loop.Now() : kNever;
+  entry.phase = Entry::kRetiring;
+  for (const Copy& copy : entry.copies) catalog_.Set(entry, copy.node, Copy::kGone);
+  retirement.entry = &entry;
+  retirement.timer = catalog_.services().loop.NewTimer();
+  Advance(retirement);
+}
+
+void Retirements::NodeAttached() {
+  for (auto& [key, retirement] : retirements_) Advance(retirement);
+}
+
+void Retirements::Advance(Retirement& retirement) {
+  if (retirement.deleting) return;
+  Entry& entry = *retirement.entry;
+  Time safe_from = InheritedLeasesEnd(entry);
+  for (Copy& copy : entry.copies) {
+    // Even to a node that reported an eviction: it may have been given the version again since.
+    if (!copy.drop_sent && catalog_.attached(copy.node)) SendDrop(entry, copy);
+    safe_from = std::max(safe_from, copy.named_until);
+  }
+  Services& services = catalog_.services();
+  if (services.loop.Now() < safe_from) {
+    return retirement.timer->Set(safe_from, [this, &retirement] { Advance(retirement); });
+  }
+  retirement.deleting = true;
+  services.records.Delete(catalog_.shard(), entry.key,
+                          lifetime_.Guard([this, key = entry.key] { Deleted(key); }));
+}
+
+void Retirements::SendDrop(Entry& entry, Copy& copy) {
+  copy.drop_sent = true;
+  catalog_.Order(copy.node, Catalog::OrderFor(wire::Order::DROP, entry.key, entry.version),
+                 [this, node = copy.node](Entry* retiring, wire::Verdict* verdict) {
+                   if (retiring == nullptr) return;
+                   Copy& dropped = *retiring->CopyOn(node);
+                   dropped.drop_sent = verdict != nullptr;
+                   if (!Confirms(verdict)) return;
+                   dropped.named_until = kLongAgo;
+                   Advance(retirements_.at(retiring->key));
+                 });
+}
+
+void Retirements::Deleted(const std::string& key) {
+  auto retirement = retirements_.extract(key);
+  catalog_.Erase(*retirement.mapped().entry);
+  ++catalog_.services().stats.retirements;
+  for (const io::Callback& done : retirement.mapped().waiting) done();
+}
+
+}  // namespace rangewell::meta

@@ -1,0 +1,42 @@
+// Ends versions. Every removal, replacement and tidying-up of a record comes through here.
+#pragma once
+
+#include <map>
+
+#include "meta/catalog.h"
+
+namespace rangewell::meta {
+
+// A client with a lease reads straight from the nodes it names. So the record is deleted only when each node
+// that any lease could name has confirmed the drop, or no such lease can be left.
+class Retirements {
+ public:
+  explicit Retirements(Catalog& catalog) : catalog_(catalog) {}
+
+  // The entry is live, or already retiring. `done` is called once it is gone from the ledger and the catalog.
+  void Retire(Entry& entry, io::Callback done = {});
+
+  // Sends the drops that could not be sent before.
+  void NodeAttached();
+
+  // When an entry stops being under the leases of earlier owners, whose holders are not known here.
+  Time InheritedLeasesEnd(const Entry& entry) const;
+
+ private:
+  struct Retirement {
+    Entry* entry = nullptr;
+    std::vector<io::Callback> waiting;
+    std::unique_ptr<io::Timer> timer;
+    bool deleting = false;
+  };
+
+  void Advance(Retirement& retirement);
+  void SendDrop(Entry& entry, Copy& copy);
+  void Deleted(const std::string& key);
+
+  Catalog& catalog_;
+  std::map<std::string, Retirement> retirements_;
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::meta

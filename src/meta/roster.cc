@@ -1,0 +1,61 @@
+#include "meta/roster.h"
+
+#include "base/limits.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr size_t kMaxNodes = 65536;
+
+}  // namespace
+
+NodeInfo* Roster::Find(const std::string& address) {
+  auto found = by_address_.find(address);
+  return found != by_address_.end() ? &nodes_[found->second] : nullptr;
+}
+
+NodeInfo* Roster::Enrol(const std::string& address) {
+  if (NodeInfo* known = Find(address)) return known;
+  if (nodes_.size() == kMaxNodes || address.empty() || address.size() > kMaxAddressBytes) return nullptr;
+  NodeInfo& node = nodes_.emplace_back();
+  node.id = by_address_[address] = static_cast<NodeId>(nodes_.size() - 1);
+  node.pulse.set_address(address);
+  return &node;
+}
+
+void Roster::Pulsed(NodeInfo& node, wire::NodePulse pulse) {
+  pulse.set_address(node.address());
+  node.pulse = std::move(pulse);
+  node.assigned = 0;
+}
+
+void Roster::Disconnected(NodeInfo& node) {
+  node.channel = nullptr;
+  node.down_since = loop_.Now();
+  for (auto& [id, on_verdict] : std::exchange(node.orders, {})) on_verdict(nullptr);
+}
+
+void Roster::Send(NodeInfo& node, wire::Order order, NodeInfo::OnVerdict on_verdict) {
+  if (order.kind() == wire::Order::REPAIR) {
+    ++node.repairs;
+    on_verdict = [&node, inner = std::move(on_verdict)](wire::Verdict* verdict) {
+      --node.repairs;
+      inner(verdict);
+    };
+  }
+  wire::Message message;
+  message.set_id(++last_order_);
+  *message.mutable_order() = std::move(order);
+  node.channel->Send(message);
+  node.orders.emplace(message.id(), std::move(on_verdict));
+}
+
+void Roster::Answered(NodeInfo& node, uint64_t order, wire::Verdict& verdict) {
+  if (verdict.node_used() > node.pulse.used()) {
+    node.assigned -= std::min(node.assigned, verdict.node_used() - node.pulse.used());
+  }
+  node.pulse.set_used(verdict.node_used());
+  if (auto waiting = node.orders.extract(order)) waiting.mapped()(&verdict);
+}
+
+}  // namespace rangewell::meta

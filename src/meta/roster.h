@@ -1,0 +1,57 @@
+// The nodes that a meta server knows, and its stream to each.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <unordered_map>
+
+#include "wire/channel.h"
+
+namespace rangewell::meta {
+
+// A node is its address: one that restarts is the same node with an empty inventory.
+using NodeId = uint32_t;
+
+struct NodeInfo {
+  // Is given null if the stream closed first, in which case the next inventory tells what happened.
+  using OnVerdict = std::function<void(wire::Verdict*)>;
+
+  NodeId id = 0;
+  wire::NodePulse pulse;
+  wire::Channel* channel = nullptr;  // Null while the node is down.
+  Time down_since = kLongAgo;
+  uint64_t assigned = 0;  // Bytes placed on it that its reports don't show yet.
+  int repairs = 0;        // Ordered and not finished.
+  std::map<uint64_t, OnVerdict> orders;
+
+  bool up() const { return channel != nullptr; }
+  const std::string& address() const { return pulse.address(); }
+};
+
+class Roster {
+ public:
+  explicit Roster(io::Loop& loop) : loop_(loop) {}
+
+  // Null if the address is unknown, or for Enrol, if there is no room for it.
+  NodeInfo* Find(const std::string& address);
+  NodeInfo* Enrol(const std::string& address);
+
+  NodeInfo& operator[](NodeId id) { return nodes_[id]; }
+  std::deque<NodeInfo>& nodes() { return nodes_; }
+
+  void Pulsed(NodeInfo& node, wire::NodePulse pulse);
+  void Disconnected(NodeInfo& node);
+
+  // The node is up.
+  void Send(NodeInfo& node, wire::Order order, NodeInfo::OnVerdict on_verdict);
+  void Answered(NodeInfo& node, uint64_t order, wire::Verdict& verdict);
+
+ private:
+  io::Loop& loop_;
+  std::deque<NodeInfo> nodes_;
+  std::unordered_map<std::string, NodeId> by_address_;
+  uint64_t last_order_ = 0;
+};
+
+}  // namespace rangewell::meta

@@ -1,0 +1,184 @@
+#include "meta/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/ids.h"
+#include "wire/fields.h"
+#include "wire/greeting.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr size_t kMaxPeers = 65536;
+constexpr Duration kMaxIdleTime = 120s;
+constexpr Duration kListDownNodesFor = 10min;
+// Manifests beyond this are left out of an answer, and the client gets them from the holders.
+constexpr size_t kMaxManifestBytesPerAnswer = kMaxFrameBytes / 2;
+
+}  // namespace
+
+Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& ledger, Config config) {
+  if (config.replicas == 0 || config.replicas > kMaxReplicas || config.shards == 0 ||
+      config.shards > kMaxShards) {
+    return Status(Code::kInvalid,
+                  fmt::format("a pool has 1 to {} replicas and 1 to {} shards", kMaxReplicas, kMaxShards));
+  }
+  std::unique_ptr<Server> server(new Server(loop, std::move(config)));
+  Server& self = *server;
+  auto listener =
+      loop.Listen(self.config_.listen, {&loop},
+                  [&self](size_t, std::unique_ptr<io::Stream> stream) { self.Accept(std::move(stream)); });
+  if (!listener.ok()) return listener.status();
+  self.listener_ = std::move(*listener);
+  if (self.config_.advertise.empty()) self.config_.advertise = self.listener_->address();
+  self.membership_.emplace(loop, ledger, self.address(), self.config_.shards,
+                           [&self] { self.shards_->FollowMap(); });
+  self.shards_.emplace(loop, ledger, *self.membership_, self.roster_, self.stats_, self.config_.replicas);
+  return server;
+}
+
+void Server::Accept(std::unique_ptr<io::Stream> stream) {
+  if (peers_.size() >= kMaxPeers) return;
+  uint64_t peer = ++last_peer_;
+  auto& channel = peers_[peer].channel = std::make_unique<wire::Channel>(
+      loop_, wire::Greet(std::move(stream)), [this, peer](wire::Message& message) { Handle(peer, message); },
+      [this, peer](const std::string& why) { Close(peer, why); });
+  channel->LimitSilence(kMaxIdleTime);
+}
+
+void Server::Close(uint64_t peer, const std::string& why) {
+  auto closed = peers_.extract(peer);
+  shards_->feed().StreamClosed(peer);
+  NodeInfo* node = closed.mapped().node;
+  if (node == nullptr) return;
+  spdlog::warn("lost the node {}: {}", node->address(), why);
+  node_peers_.erase(node->id);
+  shards_->NodeDown(node->id);
+  roster_.Disconnected(*node);
+}
+
+void Server::Send(uint64_t peer, uint64_t call, wire::Message message) {
+  auto found = peers_.find(peer);
+  if (found == peers_.end()) return;
+  message.set_id(call);
+  message.set_map_version(wire::Fingerprint(membership_->map()));
+  found->second.channel->Send(message);
+}
+
+void Server::Handle(uint64_t peer, wire::Message& message) {
+  auto respond = [this, peer, call = message.id()](wire::Message answer) {
+    Send(peer, call, std::move(answer));
+  };
+  wire::Message answer;
+  switch (message.body_case()) {
+    case wire::Message::kLookup:
+      return respond(Lookup(message.lookup()));
+    case wire::Message::kPlace:
+    case wire::Message::kCommit:
+    case wire::Message::kRemove:
+      return HandleChange(message, respond);
+    case wire::Message::kGetMap:
+      *answer.mutable_map() = membership_->map();
+      return respond(std::move(answer));
+    case wire::Message::kDescribe:
+      *answer.mutable_description() = Describe();
+      return respond(std::move(answer));
+    case wire::Message::kSync:
+      return shards_->feed().Sync(peer, message.sync(), respond);
+    case wire::Message::kNodePulse:
+      return HandlePulse(peer, *message.mutable_node_pulse());
+    default:
+      if (NodeInfo* node = peers_.at(peer).node) return HandleReport(*node, message);
+      return Close(peer, "it sent a message that is not for a meta server");
+  }
+}
+
+wire::Message Server::Lookup(const wire::Lookup& lookup) {
+  if (lookup.keys_size() > static_cast<int>(kMaxKeysPerLookup)) {
+    return wire::VerdictMessage(wire::INVALID, "too many keys in one lookup");
+  }
+  wire::Message answer;
+  wire::Placements& placements = *answer.mutable_placements();
+  size_t manifest_bytes = 0;
+  for (const wire::Lookup::Key& wanted : lookup.keys()) {
+    wire::Placement& placement = *placements.add_placements();
+    shards_->Lookup(wanted, placement);
+    manifest_bytes += placement.manifest().size();
+    if (manifest_bytes > kMaxManifestBytesPerAnswer) placement.clear_manifest();
+  }
+  return answer;
+}
+
+void Server::HandleChange(wire::Message& message, const Respond& respond) {
+  const std::string& key = message.has_place()    ? message.place().key()
+                           : message.has_commit() ? message.commit().key()
+                                                  : message.remove().key();
+  if (!IsQualifiedKey(key)) return respond(wire::VerdictMessage(wire::INVALID, "the key is malformed"));
+  if (membership_->ledger_lost()) return respond(wire::VerdictMessage(wire::NO_LEDGER));
+  Shard* shard = shards_->ForKey(key);
+  if (shard == nullptr || !shard->loaded() || !membership_->confirmed()) {
+    return respond(wire::VerdictMessage(wire::RETRY, "the key's shard has no confirmed owner"));
+  }
+  if (message.has_place()) return respond(shard->Place(message.place()));
+  if (message.has_commit()) return shard->Commit(*message.mutable_commit(), respond);
+  shard->Remove(message.remove(), respond);
+}
+
+void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
+  membership_->Witness(pulse.pool_id(), pulse.revision());
+  Peer& self = peers_.at(peer);
+  if (self.node == nullptr && pulse.dialed() == address()) {
+    NodeInfo* node = roster_.Enrol(pulse.address());
+    if (node == nullptr) return Close(peer, "it cannot be enrolled");
+    if (node->up()) Close(node_peers_.at(node->id), "it has opened a newer stream");
+    node_peers_[node->id] = peer;
+    node->channel = self.channel.get();
+    node->channel->LimitSilence(kSilenceLimit);
+    self.node = node;
+    shards_->NodeUp();
+  }
+  if (self.node != nullptr) roster_.Pulsed(*self.node, std::move(pulse));
+
+  wire::Message answer;
+  wire::MetaPulse& reply = *answer.mutable_meta_pulse();
+  reply.set_pool_id(membership_->map().pool_id());
+  reply.set_revision(membership_->revision());
+  reply.add_metas(address());
+  for (const wire::Member& member : membership_->map().members()) {
+    if (member.address() != address()) reply.add_metas(member.address());
+  }
+  Send(peer, 0, std::move(answer));
+}
+
+void Server::HandleReport(NodeInfo& node, wire::Message& message) {
+  if (message.has_verdict()) roster_.Answered(node, message.id(), *message.mutable_verdict());
+  if (Shard* shard = message.has_inventory() ? shards_->Find(message.inventory().shard()) : nullptr) {
+    shard->TakeInventory(node.id, message.inventory());
+  }
+  for (const wire::Losses::Loss& loss : message.losses().losses()) {
+    if (Shard* shard = shards_->ForKey(loss.key())) shard->TakeLoss(node.id, loss);
+  }
+}
+
+wire::Description Server::Describe() {
+  wire::Description description;
+  *description.mutable_map() = membership_->map();
+  description.set_default_replicas(config_.replicas);
+  description.set_repairs(stats_.repairs);
+  description.set_lookups(stats_.lookups);
+  shards_->ForEach([&](Shard& shard) {
+    bool served = membership_->confirmed() && shard.HeardFromAllNodes();
+    description.set_shards_served(description.shards_served() + (served ? 1 : 0));
+    description.set_objects(description.objects() + shard.objects());
+    description.set_under_replicated(description.under_replicated() + shard.CountUnderReplicated());
+  });
+  for (const NodeInfo& node : roster_.nodes()) {
+    if (!node.up() && loop_.Now() - node.down_since > kListDownNodesFor) continue;
+    wire::Description::Node& listed = *description.add_nodes();
+    *listed.mutable_pulse() = node.pulse;
+    listed.set_up(node.up());
+  }
+  return description;
+}
+
+}  // namespace rangewell::meta

@@ -1,0 +1,58 @@
+// A meta server: it owns some shards of the key space, stands by for others, and keeps nothing on disk.
+// This class holds the connections, and passes each message to the part that deals with it.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "io/loop.h"
+#include "ledger/ledger.h"
+#include "meta/config.h"
+#include "meta/shard_set.h"
+#include "rangewell/status.h"
+
+namespace rangewell::meta {
+
+// Lives on one loop, and is made and destroyed there or while it is not running.
+class Server {
+ public:
+  static Result<std::unique_ptr<Server>> Start(io::Loop& loop, ledger::Ledger& ledger, Config config);
+
+  // Hands this server's shards over and leaves the pool. `done` is not called while the ledger is away.
+  void Leave(io::Callback done) { membership_->Leave(std::move(done)); }
+
+  const std::string& address() const { return config_.advertise; }
+  const Stats& stats() const { return stats_; }
+  wire::Description Describe();
+
+ private:
+  struct Peer {
+    std::unique_ptr<wire::Channel> channel;
+    NodeInfo* node = nullptr;  // If this is a node's stream.
+  };
+
+  Server(io::Loop& loop, Config config) : loop_(loop), config_(std::move(config)), roster_(loop) {}
+
+  void Accept(std::unique_ptr<io::Stream> stream);
+  void Close(uint64_t peer, const std::string& why);
+  void Send(uint64_t peer, uint64_t call, wire::Message message);
+  void Handle(uint64_t peer, wire::Message& message);
+  void HandleChange(wire::Message& message, const Respond& respond);
+  void HandlePulse(uint64_t peer, wire::NodePulse& pulse);
+  void HandleReport(NodeInfo& node, wire::Message& message);
+  wire::Message Lookup(const wire::Lookup& lookup);
+
+  io::Loop& loop_;
+  Config config_;
+  Stats stats_;
+  std::map<uint64_t, Peer> peers_;
+  std::map<NodeId, uint64_t> node_peers_;
+  uint64_t last_peer_ = 0;
+  Roster roster_;
+  std::optional<Membership> membership_;
+  std::optional<ShardSet> shards_;
+  std::unique_ptr<io::Listener> listener_;
+};
+
+}  // namespace rangewell::meta

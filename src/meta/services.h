@@ -1,0 +1,34 @@
+// What all of a server's shards share.
+#pragma once
+
+#include "meta/feed.h"
+#include "meta/membership.h"
+#include "meta/record_log.h"
+#include "meta/roster.h"
+
+namespace rangewell::meta {
+
+// Totals since the server started.
+struct Stats {
+  uint64_t lookups = 0;
+  uint64_t standby_answers = 0;
+  uint64_t commits = 0;
+  uint64_t retirements = 0;
+  uint64_t repairs = 0;
+  uint64_t takeovers = 0;  // Shards taken from an earlier owner.
+};
+
+struct Services {
+  io::Loop& loop;
+  Membership& membership;
+  Roster& roster;
+  RecordLog& records;
+  Feed& feed;
+  Stats& stats;
+  uint32_t default_replicas;
+};
+
+// Answers one call. It may be kept, and does nothing if the caller has gone.
+using Respond = std::function<void(wire::Message)>;
+
+}  // namespace rangewell::meta

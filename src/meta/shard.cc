@@ -1,0 +1,194 @@
+#include "meta/shard.h"
+
+#include <unordered_set>
+
+#include "base/ids.h"
+#include "wire/fields.h"
+
+namespace rangewell::meta {
+namespace {
+
+void Refuse(wire::Placement& placement, wire::Answer answer, const char* reason) {
+  placement.set_answer(answer);
+  placement.set_reason(reason);
+}
+
+}  // namespace
+
+Shard::Shard(Services& services, const Standby& standby, uint32_t index, uint64_t epoch,
+             io::Callback on_loaded)
+    : services_(services), epoch_(epoch), catalog_(services, index) {
+  services_.records.Load(index, lifetime_.Guard([this, &standby, on_loaded](RecordLog::Records records) {
+    Load(std::move(records), standby);
+    on_loaded();
+  }));
+}
+
+void Shard::Load(RecordLog::Records records, const Standby& standby) {
+  for (auto& [key, record] : records) {
+    Entry& entry = catalog_.Add(key, record);
+    entry.inherited = entry.unknown_holders = true;
+    // Without this, replicas that were evicted would look lost to a failure, and be made again.
+    if (auto wanted = standby.ReplicasWanted(catalog_.shard(), key, entry.version)) entry.wanted = *wanted;
+    upkeep_.Review(entry, catalog_.taken_over() + kPulseInterval);
+  }
+  loaded_ = true;
+}
+
+bool Shard::HeardFromAllNodes() const {
+  auto& nodes = services_.roster.nodes();
+  return loaded_ && std::none_of(nodes.begin(), nodes.end(), [&](const NodeInfo& node) {
+           return node.up() && !catalog_.attached(node.id);
+         });
+}
+
+void Shard::Lookup(const wire::Lookup::Key& wanted, wire::Placement& placement) {
+  if (!loaded_) return Refuse(placement, wire::RETRY, "its shard is being rebuilt");
+  Entry* entry = catalog_.Find(wanted.key());
+  bool acknowledged = entry != nullptr && entry->phase >= Entry::kLive;
+  auto standing = acknowledged ? catalog_.StandingOf(*entry) : Catalog::Standing::kLost;
+  if (standing == Catalog::Standing::kReadable) return Grant(*entry, wanted, placement);
+  if (!services_.membership.confirmed()) return Refuse(placement, wire::RETRY, "its owner is not confirmed");
+  if (standing == Catalog::Standing::kLost) {
+    return Refuse(placement, wire::MISS,
+                  entry == nullptr     ? "it was never stored, or has been removed or evicted"
+                  : !acknowledged      ? "it is still being written"
+                  : entry->wanted == 0 ? "it was evicted"
+                                       : "every node that held it has failed or evicted it");
+  }
+  if (entry->phase == Entry::kRetiring) return Refuse(placement, wire::UNAVAILABLE, "it is being removed");
+  if (services_.loop.Now() < catalog_.taken_over() + kPulseInterval || !HeardFromAllNodes()) {
+    return Refuse(placement, wire::RETRY, "its holders have not yet reported to its new owner");
+  }
+  Refuse(placement, wire::UNAVAILABLE, "no node that holds it has been heard from");
+}
+
+void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, wire::Placement& placement) {
+  // A successor waits a lease from its takeover, which cannot come before this server's confirmation ends.
+  Duration lease = std::min(kLease, services_.membership.confirmed_until() + kLease - services_.loop.Now());
+  if (lease <= 0s) return Refuse(placement, wire::RETRY, "its owner is not confirmed");
+  placement.set_answer(wire::OK);
+  placement.set_lease_us(wire::ToMicros(lease));
+  wire::SetVersion(placement.mutable_version(), entry.version);
+  placement.set_digest(entry.digest);
+  auto holders = catalog_.Holders(entry);
+  for (const NodeInfo* holder : holders) placement.add_holders(holder->address());
+  if (wire::VersionOf(wanted.known()) == entry.version) return;
+  if (entry.manifest) return placement.set_manifest(entry.manifest->bytes());
+  AskForManifest(entry, holders[services_.loop.Random() % holders.size()]->id);
+}
+
+// This client gets it from a holder itself. Later ones will not have to.
+void Shard::AskForManifest(Entry& entry, NodeId holder) {
+  if (!catalog_.attached(holder) || std::exchange(entry.manifest_asked, true)) return;
+  catalog_.Order(holder, Catalog::OrderFor(wire::Order::SEND_MANIFEST, entry.key, entry.version),
+                 [](Entry* asked, wire::Verdict* verdict) {
+                   if (asked == nullptr) return;
+                   asked->manifest_asked = false;
+                   auto manifest = Confirms(verdict) ? Manifest::Parse(verdict->manifest()) : nullptr;
+                   if (manifest && manifest->Digest() == asked->digest) asked->manifest = std::move(manifest);
+                 });
+}
+
+void Shard::Remove(const wire::Remove& remove, const Respond& respond) {
+  Entry* entry = catalog_.Find(remove.key());
+  if (entry != nullptr && entry->phase < Entry::kLive) {
+    return respond(wire::VerdictMessage(wire::RETRY, "the key is being written"));
+  }
+  if (remove.has_version()) {
+    if (entry == nullptr || entry->version != wire::VersionOf(remove.version())) {
+      return respond(wire::VerdictMessage(wire::OK));
+    }
+    return retirements_.Retire(*entry, [respond] { respond(wire::VerdictMessage(wire::OK)); });
+  }
+  if (entry == nullptr) return respond(wire::VerdictMessage(wire::MISS));
+  if (entry->phase == Entry::kRetiring || catalog_.StandingOf(*entry) == Catalog::Standing::kLost) {
+    // Not there for this caller to remove, but it must not come back after the answer.
+    return retirements_.Retire(*entry, [respond] { respond(wire::VerdictMessage(wire::MISS)); });
+  }
+  wire::Message found = wire::VerdictMessage(wire::EXISTS);
+  wire::SetVersion(found.mutable_verdict()->mutable_version(), entry->version);
+  respond(std::move(found));
+}
+
+void Shard::TakeInventory(NodeId node, const wire::Inventory& inventory) {
+  if (!loaded_ || inventory.epoch() != epoch_) return;
+  auto& so_far = partial_inventories_[node];
+  so_far.insert(so_far.end(), inventory.items().begin(), inventory.items().end());
+  if (inventory.more()) return;
+  auto items = std::move(partial_inventories_.extract(node).mapped());
+  catalog_.set_attached(node, true);
+
+  if (!ever_attached_.insert(node).second) {
+    std::unordered_set<Version, VersionHash> present;
+    for (const auto& item : items) present.insert(wire::VersionOf(item.version()));
+    catalog_.ForEach([&](Entry& entry) {
+      Copy* copy = entry.CopyOn(node);
+      if (copy == nullptr || copy->state == Copy::kGone) return;
+      if (!present.contains(entry.version)) catalog_.Set(entry, node, Copy::kGone);
+      upkeep_.Review(entry);
+    });
+  }
+  for (const auto& item : items) TakeItem(node, item);
+  retirements_.NodeAttached();
+}
+
+void Shard::TakeItem(NodeId node, const wire::Inventory::Item& item) {
+  Version version = wire::VersionOf(item.version());
+  Entry* entry = catalog_.Find(item.key(), version);
+  bool named = entry != nullptr && entry->phase != Entry::kRetiring;
+  if (item.state() == wire::Inventory::SEALED) {
+    // Its put may still be going on. If the ledger names it already, an owner died before publishing it.
+    if (named && entry->phase == Entry::kLive) puts_.Publish(*entry, node, [](bool) {});
+  } else if (named) {
+    catalog_.Set(*entry, node, Copy::kHeld);
+    if (entry->review_at > services_.loop.Now() + kPulseInterval) upkeep_.Review(*entry);
+  } else {
+    catalog_.Order(node, Catalog::OrderFor(wire::Order::DROP, item.key(), version), {});
+  }
+}
+
+void Shard::TakeLoss(NodeId node, const wire::Losses::Loss& loss) {
+  Entry* entry =
+      catalog_.attached(node) ? catalog_.Find(loss.key(), wire::VersionOf(loss.version())) : nullptr;
+  Copy* copy = entry != nullptr ? entry->CopyOn(node) : nullptr;
+  if (copy == nullptr || copy->state != Copy::kHeld) return;
+  if (loss.evicted() && entry->Count(Copy::kHeld) <= entry->wanted) --entry->wanted;
+  catalog_.Set(*entry, node, Copy::kGone);
+  upkeep_.Review(*entry);
+}
+
+void Shard::NodeDown(NodeId node) {
+  partial_inventories_.erase(node);
+  if (!catalog_.attached(node)) return;
+  catalog_.set_attached(node, false);
+  catalog_.ForEach([&](Entry& entry) {
+    if (entry.CopyOn(node) != nullptr) upkeep_.Review(entry);
+  });
+}
+
+std::vector<std::string> Shard::Keys() {
+  std::vector<std::string> keys;
+  catalog_.ForEach([&](const Entry& entry) { keys.push_back(entry.key); });
+  return keys;
+}
+
+void Shard::Describe(const std::string& key, wire::Changes::Change& change) {
+  change.set_key(key);
+  Entry* entry = catalog_.Find(key);
+  if (entry == nullptr || entry->phase != Entry::kLive) return;
+  wire::SetVersion(change.mutable_version(), entry->version);
+  change.set_digest(entry->digest);
+  change.set_wanted(entry->wanted);
+  for (const Copy& copy : entry->copies) {
+    if (copy.state == Copy::kHeld) change.add_holders(services_.roster[copy.node].address());
+  }
+}
+
+size_t Shard::CountUnderReplicated() {
+  size_t count = 0;
+  catalog_.ForEach([&](const Entry& entry) { count += upkeep_.UnderReplicated(entry) ? 1 : 0; });
+  return count;
+}
+
+}  // namespace rangewell::meta

@@ -1,0 +1,61 @@
+// One shard, for as long as this server owns it at one epoch. It is rebuilt from the ledger and the nodes.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "meta/catalog.h"
+#include "meta/puts.h"
+#include "meta/retirements.h"
+#include "meta/standby.h"
+#include "meta/upkeep.h"
+
+namespace rangewell::meta {
+
+class Shard {
+ public:
+  // Made once the takeover has landed. `on_loaded` says that it is ready for inventories.
+  Shard(Services& services, const Standby& standby, uint32_t index, uint64_t epoch, io::Callback on_loaded);
+
+  uint64_t epoch() const { return epoch_; }
+  bool loaded() const { return loaded_; }
+  bool HeardFromAllNodes() const;
+
+  // Answers RETRY if it cannot say, in which case a mirror of the shard may be able to.
+  void Lookup(const wire::Lookup::Key& wanted, wire::Placement& placement);
+
+  // These three are called only while the shard is loaded and the owner confirmed.
+  wire::Message Place(const wire::Place& place) { return puts_.Place(place); }
+  void Commit(wire::Commit& commit, Respond respond) { puts_.Commit(commit, std::move(respond)); }
+  void Remove(const wire::Remove& remove, const Respond& respond);
+
+  void TakeInventory(NodeId node, const wire::Inventory& inventory);
+  void TakeLoss(NodeId node, const wire::Losses::Loss& loss);
+  void NodeDown(NodeId node);
+
+  // For the standby's feed.
+  std::vector<std::string> Keys();
+  void Describe(const std::string& key, wire::Changes::Change& change);
+
+  size_t objects() const { return catalog_.size(); }
+  size_t CountUnderReplicated();
+
+ private:
+  void Load(RecordLog::Records records, const Standby& standby);
+  void Grant(Entry& entry, const wire::Lookup::Key& wanted, wire::Placement& placement);
+  void AskForManifest(Entry& entry, NodeId holder);
+  void TakeItem(NodeId node, const wire::Inventory::Item& item);
+
+  Services& services_;
+  const uint64_t epoch_;
+  bool loaded_ = false;
+  Catalog catalog_;
+  Retirements retirements_{catalog_};
+  Upkeep upkeep_{catalog_, retirements_};
+  Puts puts_{catalog_, retirements_, upkeep_};
+  std::map<NodeId, std::vector<wire::Inventory::Item>> partial_inventories_;
+  std::set<NodeId> ever_attached_;
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::meta

@@ -1,0 +1,154 @@
+#include "meta/shard_set.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/ids.h"
+#include "base/limits.h"
+
+namespace rangewell::meta {
+namespace {
+
+// Shards that finish loading within this time of each other cost each node one pass over its store.
+constexpr Duration kGatherLoadsFor = 20ms;
+
+// An heir with a mirror answers lookups while it takes over, so a handover waits for that, but not for long.
+constexpr Duration kLongestWaitForMirror = 2s;
+constexpr Duration kHandoverCheckInterval = 20ms;
+
+}  // namespace
+
+ShardSet::ShardSet(io::Loop& loop, ledger::Ledger& ledger, Membership& membership, Roster& roster,
+                   Stats& stats, uint32_t default_replicas)
+    : loop_(loop),
+      ledger_(ledger),
+      membership_(membership),
+      roster_(roster),
+      stats_(stats),
+      default_replicas_(default_replicas),
+      feed_(loop, {.keys = [this](uint32_t index) -> std::optional<std::vector<std::string>> {
+                     Shard* shard = Find(index);
+                     if (shard == nullptr || !shard->loaded()) return std::nullopt;
+                     return shard->Keys();
+                   },
+                   .describe = [this](uint32_t index, const auto& key,
+                                      auto& change) { Find(index)->Describe(key, change); },
+                   .confirmed = [this] { return membership_.confirmed(); }}),
+      standby_(loop, membership),
+      attach_timer_(loop.NewTimer()),
+      handover_timer_(loop.NewTimer()) {}
+
+void ShardSet::FollowMap() {
+  const wire::PoolMap& map = membership_.map();
+  if (member_ != membership_.id() || slots_.size() != static_cast<size_t>(map.shards_size())) {
+    for (uint32_t index = 0; index < slots_.size(); ++index) End(index);
+    slots_ = std::vector<Slot>(map.shards_size());
+    member_ = membership_.id();
+    records_ = std::make_unique<RecordLog>(loop_, ledger_, map.pool_id(), member_,
+                                           [this] { membership_.StartOver(); });
+    services_ = std::make_unique<Services>(
+        Services{loop_, membership_, roster_, *records_, feed_, stats_, default_replicas_});
+  }
+  int started = 0;
+  for (uint32_t index = 0; index < slots_.size(); ++index) {
+    Slot& slot = slots_[index];
+    const wire::PoolMap::Shard& assigned = map.shards(static_cast<int>(index));
+    if (assigned.owner() != member_ || assigned.epoch() == slot.last_epoch) continue;
+    End(index);
+    slot.last_epoch = assigned.epoch();
+    slot.shard = std::make_unique<Shard>(*services_, standby_, index, assigned.epoch(),
+                                         [this] { AttachSoon(kGatherLoadsFor); });
+    stats_.takeovers += assigned.epoch() > 1 ? 1 : 0;
+    ++started;
+  }
+  if (started > 0) spdlog::info("taking over {} of the pool's {} shards", started, slots_.size());
+  standby_.FollowMap();
+  AttachSoon(0s);
+  HandOverUnwanted();
+}
+
+void ShardSet::End(uint32_t index) {
+  Slot& slot = slots_[index];
+  feed_.ShardEnded(index);
+  slot = {.last_epoch = slot.last_epoch};
+}
+
+void ShardSet::HandOverUnwanted() {
+  Time now = loop_.Now();
+  for (uint32_t index = 0; index < slots_.size(); ++index) {
+    Slot& slot = slots_[index];
+    if (!slot.shard) continue;
+    const wire::Member* heir = wire::PreferredFor(membership_.map(), index);
+    if (heir != nullptr && heir->id() == member_) {
+      slot.unwanted_since = kNever;
+      continue;
+    }
+    slot.unwanted_since = std::min(slot.unwanted_since, now);
+    bool heir_ready = heir == nullptr || slot.shard->objects() == 0 ||
+                      (slot.shard->HeardFromAllNodes() && feed_.Mirrored(index, heir->id()));
+    if (!heir_ready && now < slot.unwanted_since + kLongestWaitForMirror) {
+      handover_timer_->Set(now + kHandoverCheckInterval, [this] { HandOverUnwanted(); });
+      continue;
+    }
+    End(index);
+    records_->WhenWritten([this, index, epoch = slot.last_epoch] { membership_.Release(index, epoch); });
+  }
+}
+
+Shard* ShardSet::ForKey(const std::string& key) const {
+  return slots_.empty() ? nullptr : Find(ShardOf(StableHash(key), slots_.size()));
+}
+
+void ShardSet::Lookup(const wire::Lookup::Key& wanted, wire::Placement& placement) {
+  ++stats_.lookups;
+  uint32_t index = slots_.empty() ? 0 : ShardOf(StableHash(wanted.key()), slots_.size());
+  if (Shard* shard = Find(index)) {
+    shard->Lookup(wanted, placement);
+  } else {
+    placement.set_reason("its shard's owner does not answer");
+  }
+  if (placement.answer() != wire::RETRY) return;
+  if (standby_.Lookup(index, wanted.key(), placement)) {
+    ++stats_.standby_answers;
+  } else if (membership_.ledger_lost()) {
+    placement.set_answer(wire::NO_LEDGER);
+  }
+}
+
+void ShardSet::NodeUp() { AttachSoon(0s); }
+
+void ShardSet::NodeDown(NodeId node) {
+  for (Slot& slot : slots_) {
+    if (node < slot.attach_sent.size()) slot.attach_sent[node] = false;
+    if (slot.shard) slot.shard->NodeDown(node);
+  }
+}
+
+void ShardSet::AttachSoon(Duration delay) {
+  if (!attach_timer_->pending()) attach_timer_->Set(loop_.Now() + delay, [this] { Attach(); });
+}
+
+// Only while confirmed, since an Attach can make a node change pools. FollowMap runs when that begins again.
+void ShardSet::Attach() {
+  if (!membership_.confirmed()) return;
+  for (NodeInfo& node : roster_.nodes()) {
+    if (!node.up()) continue;
+    wire::Message message;
+    for (uint32_t index = 0; index < slots_.size(); ++index) {
+      Slot& slot = slots_[index];
+      if (!slot.shard || !slot.shard->loaded()) continue;
+      slot.attach_sent.resize(roster_.nodes().size());
+      if (slot.attach_sent[node.id]) continue;
+      slot.attach_sent[node.id] = true;
+      wire::Attach::Shard& shard = *message.mutable_attach()->add_shards();
+      shard.set_index(index);
+      shard.set_epoch(slot.last_epoch);
+    }
+    if (!message.has_attach()) continue;
+    message.mutable_attach()->set_pool_id(membership_.map().pool_id());
+    message.mutable_attach()->set_shard_count(static_cast<uint32_t>(slots_.size()));
+    message.mutable_attach()->set_node_clock_ns(node.pulse.clock_ns());
+    node.channel->Send(message);
+  }
+}
+
+}  // namespace rangewell::meta

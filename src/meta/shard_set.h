@@ -1,0 +1,68 @@
+// The shards that a server owns. It starts and ends them as the map says, and attaches the nodes to them.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "meta/shard.h"
+
+namespace rangewell::meta {
+
+class ShardSet {
+ public:
+  ShardSet(io::Loop& loop, ledger::Ledger& ledger, Membership& membership, Roster& roster, Stats& stats,
+           uint32_t default_replicas);
+
+  void FollowMap();
+
+  // Null unless this server owns the shard.
+  Shard* Find(uint32_t index) const { return index < slots_.size() ? slots_[index].shard.get() : nullptr; }
+  Shard* ForKey(const std::string& key) const;
+
+  template <typename F>
+  void ForEach(F visit) const {
+    for (const Slot& slot : slots_) {
+      if (slot.shard) visit(*slot.shard);
+    }
+  }
+
+  // From the shard if this server owns it, and from its mirror if that is all there is.
+  void Lookup(const wire::Lookup::Key& wanted, wire::Placement& placement);
+
+  void NodeUp();
+  void NodeDown(NodeId node);
+  Feed& feed() { return feed_; }
+
+ private:
+  struct Slot {
+    std::unique_ptr<Shard> shard;
+    uint64_t last_epoch = 0;  // A shard is never started twice at one epoch: its release may yet land.
+    Time unwanted_since = kNever;
+    std::vector<bool> attach_sent;  // By node.
+  };
+
+  void End(uint32_t index);
+  void HandOverUnwanted();
+  void AttachSoon(Duration delay);
+  void Attach();
+
+  io::Loop& loop_;
+  ledger::Ledger& ledger_;
+  Membership& membership_;
+  Roster& roster_;
+  Stats& stats_;
+  const uint32_t default_replicas_;
+  Feed feed_;
+  Standby standby_;
+
+  // These three last for one membership.
+  uint64_t member_ = 0;
+  std::unique_ptr<RecordLog> records_;
+  std::unique_ptr<Services> services_;
+
+  std::vector<Slot> slots_;
+  std::unique_ptr<io::Timer> attach_timer_;
+  std::unique_ptr<io::Timer> handover_timer_;
+};
+
+}  // namespace rangewell::meta

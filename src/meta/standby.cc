@@ -1,0 +1,119 @@
+#include "meta/standby.h"
+
+#include "base/ids.h"
+#include "wire/fields.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr Duration kSyncTimeout = 2s;
+constexpr Duration kRetryAfter = 100ms;
+
+}  // namespace
+
+void Standby::FollowMap() {
+  const wire::PoolMap& map = membership_.map();
+  if (std::exchange(pool_id_, map.pool_id()) != map.pool_id()) {
+    links_.clear();
+    mirrors_ = std::vector<Mirror>(map.shards_size());
+  }
+  std::set<uint64_t> owners;
+  for (uint32_t shard = 0; shard < mirrors_.size(); ++shard) {
+    const wire::Member* owner = wire::OwnerOf(map, shard);
+    const wire::Member* standby = wire::StandbyOf(map, shard);
+    bool follows = owner != nullptr && standby != nullptr && standby->id() == membership_.id();
+    mirrors_[shard].owner = follows ? owner->id() : 0;
+    if (follows) owners.insert(owner->id());
+  }
+  std::erase_if(links_, [&](const auto& link) { return !owners.contains(link.first); });
+  for (uint64_t owner : owners) {
+    Link& link = links_[owner];
+    if (link.caller) continue;
+    link = {std::make_unique<wire::Caller>(loop_, wire::FindMember(map, owner)->address()), loop_.NewTimer()};
+    Ask(owner);
+  }
+  tidy_timer_->Set(loop_.Now() + kLease, [this] { Tidy(); });
+}
+
+// A mirror that is no longer followed stays useful until its lease is over, above all to a new owner.
+void Standby::Tidy() {
+  for (Mirror& mirror : mirrors_) {
+    if (mirror.owner == 0) mirror = {};
+  }
+}
+
+void Standby::Ask(uint64_t owner) {
+  wire::Message call;
+  wire::Sync& sync = *call.mutable_sync();
+  sync.set_member(membership_.id());
+  for (uint32_t shard = 0; shard < mirrors_.size(); ++shard) {
+    if (mirrors_[shard].owner == owner) sync.add_shards(shard);
+  }
+  links_.at(owner).caller->Call(
+      call, kSyncTimeout, [this, owner, asked = loop_.Now()](wire::Message* answer) {
+        Link& link = links_.at(owner);
+        if (answer == nullptr || !answer->has_changes()) {
+          // The changes in a lost answer are not sent again, so start over on a new stream.
+          link.caller->HangUp("it did not answer a sync");
+          return link.retry->Set(loop_.Now() + kRetryAfter, [this, owner] { Ask(owner); });
+        }
+        Apply(owner, *answer->mutable_changes(), asked);
+        if (answer->map_version() != wire::Fingerprint(membership_.map())) membership_.PollNow();
+        Ask(owner);
+      });
+}
+
+void Standby::Apply(uint64_t owner, wire::Changes& changes, Time asked) {
+  auto followed = [&](uint32_t shard) {
+    return shard < mirrors_.size() && mirrors_[shard].owner == owner ? &mirrors_[shard] : nullptr;
+  };
+  for (uint32_t shard : changes.restarted()) {
+    if (Mirror* mirror = followed(shard)) mirror->incoming.emplace();
+  }
+  for (wire::Changes::Change& change : *changes.mutable_changes()) {
+    Mirror* mirror = followed(ShardOf(StableHash(change.key()), mirrors_.size()));
+    if (mirror == nullptr) continue;
+    Entries& entries = mirror->incoming ? *mirror->incoming : mirror->entries;
+    std::string key = std::move(*change.mutable_key());
+    if (change.holders().empty()) {
+      entries.erase(key);
+    } else {
+      entries[std::move(key)] = std::move(change);
+    }
+  }
+  for (uint32_t shard : changes.current()) {
+    Mirror* mirror = followed(shard);
+    if (mirror == nullptr) continue;
+    if (mirror->incoming) mirror->entries = *std::exchange(mirror->incoming, std::nullopt);
+    mirror->good_until = asked + kLease;
+  }
+}
+
+const wire::Changes::Change* Standby::Find(uint32_t shard, const std::string& key) const {
+  if (shard >= mirrors_.size()) return nullptr;
+  auto found = mirrors_[shard].entries.find(key);
+  return found != mirrors_[shard].entries.end() ? &found->second : nullptr;
+}
+
+bool Standby::Lookup(uint32_t shard, const std::string& key, wire::Placement& placement) const {
+  const wire::Changes::Change* entry = Find(shard, key);
+  if (entry == nullptr) return false;
+  Duration lease = mirrors_[shard].good_until - loop_.Now();
+  if (lease <= 0s) return false;
+  placement.Clear();
+  placement.set_answer(wire::OK);
+  placement.set_lease_us(wire::ToMicros(lease));
+  *placement.mutable_version() = entry->version();
+  placement.set_digest(entry->digest());
+  *placement.mutable_holders() = entry->holders();
+  return true;
+}
+
+std::optional<uint8_t> Standby::ReplicasWanted(uint32_t shard, const std::string& key,
+                                               const Version& version) const {
+  const wire::Changes::Change* entry = Find(shard, key);
+  if (entry == nullptr || wire::VersionOf(entry->version()) != version) return std::nullopt;
+  return static_cast<uint8_t>(entry->wanted());
+}
+
+}  // namespace rangewell::meta

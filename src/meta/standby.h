@@ -1,0 +1,53 @@
+// Mirrors of the shards that this server would own next, from which it answers lookups when the owner can't.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <unordered_map>
+
+#include "meta/membership.h"
+#include "wire/caller.h"
+
+namespace rangewell::meta {
+
+// A mirror may be behind, so it never says "miss". What it does say is safe for what is left of one lease,
+// counted from when it last asked a confirmed owner for changes and got them all.
+class Standby {
+ public:
+  Standby(io::Loop& loop, Membership& membership)
+      : loop_(loop), membership_(membership), tidy_timer_(loop.NewTimer()) {}
+
+  void FollowMap();
+
+  // False, and `placement` is untouched, if it has nothing to offer.
+  bool Lookup(uint32_t shard, const std::string& key, wire::Placement& placement) const;
+
+  std::optional<uint8_t> ReplicasWanted(uint32_t shard, const std::string& key, const Version& version) const;
+
+ private:
+  using Entries = std::unordered_map<std::string, wire::Changes::Change>;
+  struct Mirror {
+    uint64_t owner = 0;  // The member that it follows, if any.
+    Entries entries;
+    std::optional<Entries> incoming;  // A fresh copy, which replaces `entries` when it is whole.
+    Time good_until = kLongAgo;
+  };
+  struct Link {
+    std::unique_ptr<wire::Caller> caller;
+    std::unique_ptr<io::Timer> retry;
+  };
+
+  const wire::Changes::Change* Find(uint32_t shard, const std::string& key) const;
+  void Ask(uint64_t owner);
+  void Apply(uint64_t owner, wire::Changes& changes, Time asked);
+  void Tidy();
+
+  io::Loop& loop_;
+  Membership& membership_;
+  uint64_t pool_id_ = 0;
+  std::vector<Mirror> mirrors_;
+  std::map<uint64_t, Link> links_;
+  std::unique_ptr<io::Timer> tidy_timer_;
+};
+
+}  // namespace rangewell::meta

@@ -1,0 +1,139 @@
+#include "meta/upkeep.h"
+
+#include "base/limits.h"
+#include "meta/placement.h"
+
+namespace rangewell::meta {
+namespace {
+
+// A node that is down, or has not yet shown a new owner its inventory, gets this long before its replicas
+// are made again elsewhere.
+constexpr Duration kGrace = 1500ms;
+constexpr Duration kRetryRepairAfter = 500ms;
+constexpr int kMaxRepairsPerNode = 64;
+constexpr Duration kKeepLostRecordFor = 10min;
+constexpr int kReviewsPerTurn = 64;
+
+}  // namespace
+
+Upkeep::Upkeep(Catalog& catalog, Retirements& retirements)
+    : catalog_(catalog),
+      retirements_(retirements),
+      services_(catalog.services()),
+      timer_(services_.loop.NewTimer()) {}
+
+void Upkeep::Review(Entry& entry, Time when) {
+  when = std::max(when, services_.loop.Now());
+  if (when >= entry.review_at) return;
+  agenda_.erase({entry.review_at, entry.key});
+  entry.review_at = when;
+  if (auto added = agenda_.emplace(when, entry.key).first; added == agenda_.begin()) {
+    timer_->Set(when, [this] { ReviewDue(); });
+  }
+}
+
+void Upkeep::ReviewDue() {
+  Time now = services_.loop.Now();
+  for (int i = 0; i < kReviewsPerTurn && !agenda_.empty() && agenda_.begin()->first <= now; ++i) {
+    auto [when, key] = std::move(agenda_.extract(agenda_.begin()).value());
+    Entry* entry = catalog_.Find(key);
+    if (entry == nullptr || entry->review_at != when) continue;
+    entry->review_at = kNever;
+    if (entry->phase != Entry::kLive) continue;
+    Time next = NoteAbsences(*entry);
+    switch (catalog_.StandingOf(*entry)) {
+      case Catalog::Standing::kReadable:
+        next = std::min(next, Repair(*entry));
+        break;
+      case Catalog::Standing::kUnknown:
+        next = std::min(next, std::max(catalog_.taken_over() + kLease, now + kGrace));
+        break;
+      case Catalog::Standing::kLost:
+        next = std::min(next, TidyAway(*entry));
+        break;
+    }
+    Review(*entry, next);
+  }
+  if (!agenda_.empty()) timer_->Set(agenda_.begin()->first, [this] { ReviewDue(); });
+}
+
+// This and the next two return when the entry should next be looked at.
+Time Upkeep::NoteAbsences(Entry& entry) {
+  Time now = services_.loop.Now();
+  Time next = kNever;
+  for (const Copy& copy : entry.copies) {
+    const NodeInfo& node = services_.roster[copy.node];
+    if (copy.state != Copy::kHeld || node.up()) continue;
+    if (now >= node.down_since + kLease) {
+      catalog_.Set(entry, copy.node, Copy::kAway);
+    } else {
+      next = std::min(next, node.down_since + (now < node.down_since + kGrace ? kGrace : kLease));
+    }
+  }
+  auto forgotten = [&](const Copy& copy) { return copy.state == Copy::kGone && copy.named_until <= now; };
+  entry.copies.erase(std::remove_if(entry.copies.begin(), entry.copies.end(), forgotten), entry.copies.end());
+  return next;
+}
+
+Time Upkeep::Repair(Entry& entry) {
+  Time now = services_.loop.Now();
+  std::vector<NodeInfo*> counted;
+  wire::Order order = Catalog::OrderFor(wire::Order::REPAIR, entry.key, entry.version);
+  for (const Copy& copy : entry.copies) {
+    NodeInfo& node = services_.roster[copy.node];
+    bool held = copy.state == Copy::kHeld;
+    if (held && node.up()) order.add_sources(node.address());
+    if (copy.state == Copy::kRepairing || (held && (node.up() || now < node.down_since + kGrace))) {
+      counted.push_back(&node);
+    }
+  }
+  // With no source, the return of a holder brings the entry back here.
+  if (counted.size() >= entry.wanted || order.sources().empty()) return kNever;
+  if (entry.unknown_holders && now < catalog_.taken_over() + kGrace) return catalog_.taken_over() + kGrace;
+  if (!services_.membership.confirmed()) return now + kRetryRepairAfter;
+
+  auto targets = ChooseNodes(
+      services_.loop, services_.roster, entry.size, 1, counted,
+      [&](const NodeInfo& node) { return catalog_.attached(node.id) && node.repairs < kMaxRepairsPerNode; });
+  if (targets.empty()) return now + kRetryRepairAfter;
+  NodeInfo& target = *targets.front();
+  catalog_.Set(entry, target.id, Copy::kRepairing);
+  order.set_digest(entry.digest);
+  catalog_.Order(target.id, std::move(order),
+                 [this, node = target.id](Entry* repaired, wire::Verdict* verdict) {
+                   if (repaired == nullptr || repaired->phase != Entry::kLive)
+                     return;  // Its retirement drops the copy.
+                   Copy* copy = repaired->CopyOn(node);
+                   bool made = Confirms(verdict);
+                   if (made || (copy != nullptr && copy->state == Copy::kRepairing)) {
+                     catalog_.Set(*repaired, node, made ? Copy::kHeld : Copy::kGone);
+                   }
+                   services_.stats.repairs += made ? 1 : 0;
+                   Review(*repaired, services_.loop.Now() + (made ? 0s : kRetryRepairAfter));
+                 });
+  return now;
+}
+
+Time Upkeep::TidyAway(Entry& entry) {
+  Time now = services_.loop.Now();
+  entry.lost_since = std::min(entry.lost_since, now);
+  entry.manifest = nullptr;
+  entry.manifest_asked = false;
+  bool may_return = entry.unknown_holders || entry.Count(Copy::kAway) > 0;
+  Time due = std::max(entry.lost_since + (may_return ? kKeepLostRecordFor : 0s),
+                      retirements_.InheritedLeasesEnd(entry));
+  if (now < due) return due;
+  if (!services_.membership.confirmed()) return now + kGrace;
+  retirements_.Retire(entry);
+  return kNever;
+}
+
+bool Upkeep::UnderReplicated(const Entry& entry) const {
+  if (entry.phase != Entry::kLive) return false;
+  size_t up = std::count_if(entry.copies.begin(), entry.copies.end(), [&](const Copy& copy) {
+    return copy.state == Copy::kHeld && services_.roster[copy.node].up();
+  });
+  return up > 0 && up < entry.wanted;
+}
+
+}  // namespace rangewell::meta

@@ -1,0 +1,34 @@
+// What an owner does unasked: it repairs replicas lost to failures, and tidies away versions that are lost.
+#pragma once
+
+#include <set>
+
+#include "meta/catalog.h"
+#include "meta/retirements.h"
+
+namespace rangewell::meta {
+
+class Upkeep {
+ public:
+  Upkeep(Catalog& catalog, Retirements& retirements);
+
+  // Has the entry looked at by `when`, or as soon as possible. Call it whenever its copies change.
+  void Review(Entry& entry, Time when = kLongAgo);
+
+  // Whether a replica of it failed and has not been made good.
+  bool UnderReplicated(const Entry& entry) const;
+
+ private:
+  void ReviewDue();
+  Time NoteAbsences(Entry& entry);
+  Time Repair(Entry& entry);
+  Time TidyAway(Entry& entry);
+
+  Catalog& catalog_;
+  Retirements& retirements_;
+  Services& services_;
+  std::set<std::pair<Time, std::string>> agenda_;
+  std::unique_ptr<io::Timer> timer_;
+};
+
+}  // namespace rangewell::meta

@@ -1,0 +1,38 @@
+#include "node/node.h"
+
+#include "node/owner_links.h"
+#include "node/worker.h"
+
+namespace rangewell::node {
+
+Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena)
+    : store_(std::move(arena),
+             [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportLosses(); }); }) {}
+
+Node::~Node() = default;
+
+Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config config) {
+  auto arena = Arena::Reserve(config.memory);
+  if (!arena.ok()) return arena.status();
+  io::Loop& first_loop = *loops.front();
+  std::unique_ptr<Node> node(new Node(first_loop, std::move(*arena)));
+  for (io::Loop* loop : loops) {
+    node->workers_.push_back(std::make_unique<Worker>(*loop, node->store_, node->traffic_));
+  }
+
+  auto listener = first_loop.Listen(config.listen, std::move(loops),
+                                    [self = node.get()](size_t worker, std::unique_ptr<io::Stream> stream) {
+                                      self->workers_[worker]->Serve(std::move(stream));
+                                    });
+  if (!listener.ok()) return listener.status();
+  node->listener_ = std::move(*listener);
+
+  if (config.advertise.empty()) config.advertise = node->listener_->address();
+  if (config.domain.empty()) config.domain = HostOf(config.advertise);
+  node->address_ = config.advertise;
+  node->owner_links_ =
+      std::make_unique<OwnerLinks>(first_loop, std::move(config), node->store_, node->traffic_);
+  return node;
+}
+
+}  // namespace rangewell::node

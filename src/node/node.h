@@ -1,0 +1,42 @@
+// A node: it lends its memory to the pool, and serves a version or refuses. It knows nothing of the ledger.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "io/loop.h"
+#include "node/config.h"
+#include "node/store.h"
+#include "node/traffic.h"
+#include "rangewell/status.h"
+
+namespace rangewell::node {
+
+class OwnerLinks;
+class Worker;
+
+// Made and destroyed while its loops are not running.
+class Node {
+ public:
+  // Every loop serves transfers. The first also accepts connections and talks to the meta servers.
+  static Result<std::unique_ptr<Node>> Start(std::vector<io::Loop*> loops, Config config);
+  ~Node();
+
+  // These may be used from any thread.
+  const std::string& address() const { return address_; }
+  StoreStats stats() const { return store_.stats(); }
+  const Traffic& traffic() const { return traffic_; }
+  Store& store() { return store_; }
+
+ private:
+  Node(io::Loop& first_loop, std::shared_ptr<Arena> arena);
+
+  std::string address_;
+  Store store_;
+  Traffic traffic_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::unique_ptr<OwnerLinks> owner_links_;
+  std::unique_ptr<io::Listener> listener_;
+};
+
+}  // namespace rangewell::node

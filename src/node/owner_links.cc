@@ -1,0 +1,231 @@
+#include "node/owner_links.h"
+
+#include <spdlog/spdlog.h>
+
+#include "wire/fields.h"
+#include "wire/greeting.h"
+
+namespace rangewell::node {
+namespace {
+
+constexpr Duration kRedialAfter = 200ms;
+constexpr Duration kForgetMetaAfter = 60s;
+constexpr size_t kMaxLinks = 1024;
+constexpr size_t kMaxIdleConnections = 16;
+constexpr int kItemsPerMessage = 4096;
+
+// A new pool serves nothing until every server of the old one has been unconfirmed for longer than this.
+// So an Attach that is known to be younger cannot be a leftover, and may make the node drop everything.
+constexpr Duration kFreshAttach = 5s;
+static_assert(kFreshAttach + kConfirmedFor < kLease);
+
+}  // namespace
+
+OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& traffic)
+    : loop_(loop),
+      config_(std::move(config)),
+      store_(store),
+      traffic_(traffic),
+      pulse_timer_(loop.NewTimer()),
+      connections_(loop, kMaxIdleConnections),
+      repairer_(connections_, store) {
+  for (const std::string& address : config_.metas) AddLink(address);
+  pulse_timer_->Set(loop_.Now() + kPulseInterval, [this] { Pulse(); });
+}
+
+void OwnerLinks::AddLink(const std::string& address) {
+  if (links_.size() >= kMaxLinks) return;
+  Link& link = links_[address];
+  link.last_named = loop_.Now();
+  if (link.redial) return;
+  link.address = address;
+  link.redial = loop_.NewTimer();
+  Dial(link);
+}
+
+void OwnerLinks::Dial(Link& link) {
+  link.channel = std::make_unique<wire::Channel>(
+      loop_, wire::Dial(loop_, link.address),
+      [this, &link](wire::Message& message) { Handle(link, message); },
+      [this, &link](const std::string& why) { Closed(link, why); });
+  link.channel->LimitSilence(kSilenceLimit);
+  SendPulse(link);
+}
+
+void OwnerLinks::Closed(Link& link, const std::string& why) {
+  if (std::exchange(link.answered, false)) spdlog::warn("lost the meta server {}: {}", link.address, why);
+  link.channel.reset();
+  // Nobody would hear of these finishing, and a copy that no owner knows of must not exist.
+  repairer_.Cancel([&](const Repairer::Job& job) { return LinkFor(job.key) == &link; });
+  for (Attachment& shard : shards_) {
+    if (shard.link == &link) shard.link = nullptr;
+  }
+  bool configured = std::count(config_.metas.begin(), config_.metas.end(), link.address) > 0;
+  bool others_answer =
+      std::any_of(links_.begin(), links_.end(), [](auto& other) { return other.second.answered; });
+  if (!configured && others_answer && loop_.Now() - link.last_named > kForgetMetaAfter) {
+    links_.erase(links_.find(link.address));
+    return;
+  }
+  link.redial->Set(loop_.Now() + kRedialAfter, [this, &link] { Dial(link); });
+}
+
+void OwnerLinks::Pulse() {
+  for (auto& [address, link] : links_) {
+    if (link.channel) SendPulse(link);
+  }
+  pulse_timer_->Set(loop_.Now() + kPulseInterval, [this] { Pulse(); });
+}
+
+void OwnerLinks::SendPulse(Link& link) {
+  wire::Message message;
+  wire::NodePulse& pulse = *message.mutable_node_pulse();
+  StoreStats stats = store_.stats();
+  pulse.set_address(config_.advertise);
+  pulse.set_domain(config_.domain);
+  pulse.set_memory(config_.memory);
+  pulse.set_largest_object(store_.capacity());
+  pulse.set_used(stats.used);
+  pulse.set_object_bytes(stats.object_bytes);
+  pulse.set_replicas(stats.replicas);
+  pulse.set_evictions(stats.evictions);
+  pulse.set_bytes_read(traffic_.bytes_read);
+  pulse.set_bytes_written(traffic_.bytes_written);
+  pulse.set_clock_ns(loop_.Now().time_since_epoch().count());
+  pulse.set_pool_id(pool_id_);
+  pulse.set_revision(revision_);
+  pulse.set_dialed(link.address);
+  link.channel->Send(message);
+}
+
+void OwnerLinks::Handle(Link& link, wire::Message& message) {
+  link.answered = true;
+  // An owner must hear of a loss before it hears the outcome of any later order.
+  ReportLosses();
+  if (message.has_meta_pulse()) HandlePulse(message.meta_pulse());
+  if (message.has_attach()) HandleAttach(link, message.attach());
+  if (message.has_order()) HandleOrder(link, message.id(), message.order());
+}
+
+void OwnerLinks::HandlePulse(const wire::MetaPulse& pulse) {
+  if (pulse.pool_id() == pool_id_) revision_ = std::max(revision_, pulse.revision());
+  for (const std::string& address : pulse.metas()) AddLink(address);
+}
+
+void OwnerLinks::HandleAttach(Link& link, const wire::Attach& attach) {
+  if (attach.pool_id() != pool_id_ && !JoinPool(attach)) return Closed(link, "it spoke for another pool");
+  std::vector<uint32_t> attached;
+  for (const auto& shard : attach.shards()) {
+    if (shard.index() >= shards_.size() || shard.epoch() < shards_[shard.index()].epoch) continue;
+    shards_[shard.index()] = {shard.epoch(), &link};
+    attached.push_back(shard.index());
+  }
+  // The inventory then has no repair in progress to tell of. The new owner orders them again.
+  repairer_.Cancel([&](const Repairer::Job& job) {
+    return std::count(attached.begin(), attached.end(), ShardOf(StableHash(job.key), shards_.size())) > 0;
+  });
+  SendInventories(link, attached);
+}
+
+bool OwnerLinks::JoinPool(const wire::Attach& attach) {
+  bool fresh = Time(Duration(attach.node_clock_ns())) > loop_.Now() - kFreshAttach;
+  if (!fresh || attach.shard_count() == 0 || attach.shard_count() > kMaxShards) return false;
+  if (pool_id_ != 0) {
+    spdlog::warn("the ledger was wiped or restored, so this is a new pool: dropping every object");
+    repairer_.Cancel([](const Repairer::Job&) { return true; });
+    store_.Clear();
+  }
+  pool_id_ = attach.pool_id();
+  revision_ = 0;
+  shards_.assign(attach.shard_count(), {});
+  return true;
+}
+
+void OwnerLinks::SendInventories(Link& link, const std::vector<uint32_t>& shards) {
+  std::vector<std::unique_ptr<wire::Message>> messages(shards_.size());
+  for (uint32_t shard : shards) {
+    messages[shard] = std::make_unique<wire::Message>();
+    messages[shard]->mutable_inventory()->set_shard(shard);
+    messages[shard]->mutable_inventory()->set_epoch(shards_[shard].epoch);
+  }
+  auto message_for = [&](uint64_t key_hash) { return messages[ShardOf(key_hash, messages.size())].get(); };
+  for (const Holding& holding : store_.List([&](uint64_t hash) { return message_for(hash) != nullptr; })) {
+    if (holding.stage == Stage::kFilling) continue;  // A writer's, and not yet any owner's concern.
+    wire::Message& message = *message_for(holding.key_hash);
+    wire::Inventory& inventory = *message.mutable_inventory();
+    wire::Inventory::Item& item = *inventory.add_items();
+    item.set_key(holding.key);
+    wire::SetVersion(item.mutable_version(), holding.version);
+    item.set_state(holding.stage == Stage::kPublished ? wire::Inventory::PUBLISHED : wire::Inventory::SEALED);
+    if (inventory.items_size() == kItemsPerMessage) {
+      inventory.set_more(true);
+      link.channel->Send(message);
+      inventory.clear_items();
+      inventory.set_more(false);
+    }
+  }
+  for (const auto& message : messages) {
+    if (message) link.channel->Send(*message);
+  }
+}
+
+void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) {
+  auto answer = [this, &link, id](bool done) {
+    Answer(link, id, wire::VerdictMessage(done ? wire::OK : wire::MISS));
+  };
+  if (LinkFor(order.key()) != &link) return Answer(link, id, wire::VerdictMessage(wire::RETRY));
+  Version version = wire::VersionOf(order.version());
+  switch (order.kind()) {
+    case wire::Order::DROP:
+      repairer_.Cancel([&](const Repairer::Job& job) { return job.version == version; });
+      store_.Drop(version);
+      return answer(true);
+    case wire::Order::PUBLISH:
+      return answer(store_.Publish(version));
+    case wire::Order::REPAIR:
+      return repairer_.Add({order.key(),
+                            version,
+                            order.digest(),
+                            {order.sources().begin(), order.sources().end()},
+                            [this, answer](bool published) {
+                              traffic_.repairs += published ? 1 : 0;
+                              answer(published);
+                            }});
+    case wire::Order::SEND_MANIFEST: {
+      Pin object = store_.Peek(version);
+      wire::Message verdict = wire::VerdictMessage(object ? wire::OK : wire::MISS);
+      if (object) verdict.mutable_verdict()->set_manifest(object->manifest()->bytes());
+      return Answer(link, id, std::move(verdict));
+    }
+    default:
+      return answer(false);
+  }
+}
+
+void OwnerLinks::Answer(Link& link, uint64_t id, wire::Message verdict) {
+  verdict.set_id(id);
+  verdict.mutable_verdict()->set_node_used(store_.stats().used);
+  if (link.channel) link.channel->Send(verdict);
+}
+
+// A loss that no stream is attached for needs no report: the next inventory will lack it.
+void OwnerLinks::ReportLosses() {
+  std::map<std::string, wire::Message> reports;
+  for (Loss& loss : store_.TakeLosses()) {
+    Link* link = LinkFor(loss.key);
+    if (link == nullptr) continue;
+    wire::Message& report = reports[link->address];
+    wire::Losses::Loss& item = *report.mutable_losses()->add_losses();
+    item.set_key(std::move(loss.key));
+    wire::SetVersion(item.mutable_version(), loss.version);
+    item.set_evicted(loss.evicted);
+    if (report.losses().losses_size() == kItemsPerMessage) link->channel->Send(std::exchange(report, {}));
+  }
+  for (const auto& [address, report] : reports) links_.at(address).channel->Send(report);
+}
+
+OwnerLinks::Link* OwnerLinks::LinkFor(const std::string& key) const {
+  return shards_.empty() ? nullptr : shards_[ShardOf(StableHash(key), shards_.size())].link;
+}
+
+}  // namespace rangewell::node

@@ -1,0 +1,67 @@
+// A node's side of its streams to the meta servers: pulses, inventories, orders and losses.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "node/config.h"
+#include "node/repairer.h"
+#include "node/store.h"
+#include "node/traffic.h"
+#include "wire/channel.h"
+
+namespace rangewell::node {
+
+// Each shard is attached to at most one stream: the one on which its newest owner last asked for it. Only
+// that stream's orders for the shard are obeyed, and it hears of every change after its inventory.
+class OwnerLinks {
+ public:
+  // `config` has its address and domain filled in.
+  OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& traffic);
+
+  void ReportLosses();
+
+ private:
+  struct Link {
+    std::string address;
+    std::unique_ptr<wire::Channel> channel;  // Null while waiting to dial again.
+    std::unique_ptr<io::Timer> redial;
+    Time last_named;  // When a meta server last listed this one.
+    bool answered = false;
+  };
+  struct Attachment {
+    uint64_t epoch = 0;
+    Link* link = nullptr;
+  };
+
+  void AddLink(const std::string& address);
+  void Dial(Link& link);
+  void Closed(Link& link, const std::string& why);
+  void Pulse();
+  void SendPulse(Link& link);
+
+  void Handle(Link& link, wire::Message& message);
+  void HandlePulse(const wire::MetaPulse& pulse);
+  void HandleAttach(Link& link, const wire::Attach& attach);
+  bool JoinPool(const wire::Attach& attach);
+  void SendInventories(Link& link, const std::vector<uint32_t>& shards);
+  void HandleOrder(Link& link, uint64_t id, const wire::Order& order);
+  void Answer(Link& link, uint64_t id, wire::Message verdict);
+  Link* LinkFor(const std::string& key) const;
+
+  io::Loop& loop_;
+  Config config_;
+  Store& store_;
+  Traffic& traffic_;
+  std::map<std::string, Link> links_;
+  std::unique_ptr<io::Timer> pulse_timer_;
+
+  uint64_t pool_id_ = 0;
+  uint64_t revision_ = 0;
+  std::vector<Attachment> shards_;
+
+  transfer::ConnectionPool connections_;
+  Repairer repairer_;
+};
+
+}  // namespace rangewell::node

@@ -1,0 +1,48 @@
+#include "node/read_answer.h"
+
+#include "base/limits.h"
+
+namespace rangewell::node {
+namespace {
+
+// After this much, the thread's other transfers get a turn.
+constexpr size_t kBytesPerTurn = 1 * kMiB;
+// One span adds at most 16 pages and a residue.
+constexpr size_t kBuffersPerTurn = io::Stream::kMaxBuffers - 17;
+
+}  // namespace
+
+ReadAnswer::ReadAnswer(wire::ReadHeader header) : header_(header), walk_(Parts(0), extents_) {
+  buffers_.Add(&header_, sizeof header_);
+}
+
+ReadAnswer::ReadAnswer(wire::ReadHeader header, Pin object, std::vector<Extent> extents)
+    : header_(header),
+      object_(std::move(object)),
+      extents_(std::move(extents)),
+      walk_(object_->parts(), extents_),
+      residue_maker_(*object_) {
+  buffers_.Add(&header_, sizeof header_);
+  Gather();
+}
+
+void ReadAnswer::Gather() {
+  residues_.clear();
+  while (!walk_.done() && buffers_.bytes() < kBytesPerTurn && buffers_.count() < kBuffersPerTurn) {
+    Span span = walk_.Next();
+    object_->ForEachBuffer(span.offset, span.offset + span.length,
+                           [&](Buffer bytes) { buffers_.Add(bytes.data(), bytes.size()); });
+    uint32_t residue = residue_maker_->Add(span);
+    if (span.needs_residue) buffers_.Add(&residues_.emplace_back(residue), sizeof residue);
+  }
+}
+
+wire::Progress ReadAnswer::Send(io::Stream& stream) {
+  if (buffers_.empty()) Gather();
+  io::Moved moved = stream.Write(buffers_.next());
+  if (moved.closed) return wire::Progress::kFailed;
+  buffers_.Consume(moved.bytes);
+  return buffers_.empty() && walk_.done() ? wire::Progress::kDone : wire::Progress::kWait;
+}
+
+}  // namespace rangewell::node

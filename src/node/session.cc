@@ -1,0 +1,213 @@
+#include "node/session.h"
+
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
+#include "wire/fields.h"
+
+namespace rangewell::node {
+namespace {
+
+constexpr Duration kFirstRequestWithin = 10s;
+constexpr Duration kMaxIdleTime = 120s;  // Longer than clients keep a connection idle.
+constexpr Duration kReceiptInterval = 50ms;
+
+}  // namespace
+
+Session::Session(Worker& worker, uint64_t id, std::unique_ptr<io::Stream> stream)
+    : worker_(worker),
+      loop_(worker.loop()),
+      id_(id),
+      stream_(std::move(stream)),
+      deadline_(loop_.NewTimer()) {
+  CloseAt(loop_.Now() + kFirstRequestWithin);
+  AwaitMessage();
+}
+
+Session::~Session() {
+  if (!written_.expired()) worker_.store().Withdraw(written_version_, written_);
+}
+
+void Session::AwaitMessage() {
+  if (reader_.has_buffered()) {
+    loop_.Post(lifetime_.Guard([this] { ReceiveMessage(); }));
+  } else {
+    stream_->WhenReadable([this] { ReceiveMessage(); });
+  }
+}
+
+void Session::ReceiveMessage() {
+  wire::Message message;
+  switch (reader_.Next(*stream_, message)) {
+    case wire::Progress::kWait:
+      return stream_->WhenReadable([this] { ReceiveMessage(); });
+    case wire::Progress::kFailed:
+      return Close();
+    case wire::Progress::kDone:
+      return Handle(message);
+  }
+}
+
+void Session::Handle(wire::Message& message) {
+  if (write_) return message.has_seal() ? Seal(*message.mutable_seal()) : Close();
+  if (answer_) return message.has_receipt() ? BecomeIdle() : Close();
+  written_.reset();
+  switch (message.body_case()) {
+    case wire::Message::kRead:
+      return StartRead(message.read());
+    case wire::Message::kWrite:
+      return StartWrite(message.write());
+    case wire::Message::kGetManifest:
+      return SendManifest(wire::VersionOf(message.get_manifest()));
+    case wire::Message::kRecheck:
+      return Recheck(message.recheck());
+    default:
+      return Reply(
+          wire::VerdictMessage(wire::INVALID, "this is a node: a pool's address names meta servers"));
+  }
+}
+
+void Session::StartRead(const wire::Read& read) {
+  CloseAt(loop_.Now() + wire::FromMicros(read.time_left_us()));
+  Pin object = worker_.store().Use(wire::VersionOf(read.version()));
+  auto extents = object ? wire::DecodeExtents(read, object->size()) : std::nullopt;
+  if (!extents) {
+    ++worker_.traffic().refusals;
+    answer_ = std::make_unique<ReadAnswer>(
+        wire::ReadHeader{.answer = uint8_t(object ? wire::INVALID : wire::MISS)});
+    return SendAnswer();
+  }
+  ++worker_.traffic().reads;
+  worker_.traffic().bytes_read +=
+      std::accumulate(extents->begin(), extents->end(), uint64_t{0},
+                      [](uint64_t sum, const Extent& e) { return sum + e.length; });
+  answer_ = std::make_unique<ReadAnswer>(wire::ReadHeader{.answer = wire::OK}, std::move(object),
+                                         std::move(*extents));
+  SendAnswer();
+}
+
+void Session::SendAnswer() {
+  switch (answer_->Send(*stream_)) {
+    case wire::Progress::kWait:
+      return stream_->WhenWritable([this] { SendAnswer(); });
+    case wire::Progress::kFailed:
+      return Close();
+    case wire::Progress::kDone:
+      return answer_->header().wants_receipt() ? AwaitMessage() : BecomeIdle();
+  }
+}
+
+void Session::StartWrite(const wire::Write& write) {
+  Time deadline = loop_.Now() + wire::FromMicros(write.time_left_us());
+  CloseAt(deadline);
+  Store& store = worker_.store();
+  if (!IsQualifiedKey(write.key()) || write.size() > std::min(store.capacity(), kMaxObjectBytes)) {
+    return Refuse(wire::INVALID, "the key is malformed, or the object is larger than the node");
+  }
+  written_version_ = wire::VersionOf(write.version());
+  Pin object = store.Begin(write.key(), written_version_, write.size());
+  if (!object) return Refuse(wire::BUSY, "its memory is taken by transfers under way");
+  written_ = object;
+  worker_.WithdrawAt(deadline, written_version_, written_);
+  write_ = std::make_unique<IncomingWrite>(std::move(object));
+  last_receipt_ = loop_.Now();
+  ReceiveWrite();
+}
+
+void Session::ReceiveWrite() {
+  wire::Progress progress = write_->Receive(reader_, *stream_);
+  if (progress == wire::Progress::kFailed) return Close();
+  if (progress == wire::Progress::kDone) return AwaitMessage();
+  if (loop_.Now() - last_receipt_ >= kReceiptInterval && writer_.queued() == 0) {
+    last_receipt_ = loop_.Now();
+    wire::Message receipt;
+    receipt.mutable_receipt();
+    writer_.Add(receipt);
+    writer_.Flush(*stream_);  // What does not go now goes with the verdict.
+  }
+  stream_->WhenReadable([this] { ReceiveWrite(); });
+}
+
+void Session::Seal(wire::Seal& seal) {
+  auto write = std::move(write_);
+  Manifest::Ptr manifest = Manifest::Parse(std::move(*seal.mutable_manifest()));
+  if (!manifest || !write->Matches(*manifest)) {
+    worker_.store().Withdraw(written_version_, written_);
+    return Reply(wire::VerdictMessage(wire::CORRUPT, "the bytes it received do not match their checksums"));
+  }
+  if (!worker_.store().Seal(written_version_, write->object(), std::move(manifest))) {
+    return Reply(wire::VerdictMessage(wire::UNAVAILABLE, "it dropped the replica before it was complete"));
+  }
+  worker_.traffic().bytes_written += write->object().size();
+  Reply(wire::VerdictMessage(wire::OK));
+}
+
+// The writer is already sending. Closing now would reset the connection before it could read the reason.
+void Session::Refuse(wire::Answer answer, std::string reason) {
+  ++worker_.traffic().refusals;
+  writer_.Add(wire::VerdictMessage(answer, std::move(reason)));
+  writer_.Flush(*stream_);
+  DiscardInput();
+}
+
+void Session::DiscardInput() {
+  std::array<char, 16 * kKiB> scratch;
+  iovec buffer{scratch.data(), scratch.size()};
+  if (stream_->Read({&buffer, 1}).closed) return Close();
+  stream_->WhenReadable([this] { DiscardInput(); });
+}
+
+void Session::SendManifest(const Version& version) {
+  Pin object = worker_.store().Peek(version);
+  wire::Message reply = wire::VerdictMessage(object ? wire::OK : wire::MISS);
+  if (object) reply.mutable_verdict()->set_manifest(object->manifest()->bytes());
+  Reply(reply);
+}
+
+void Session::Recheck(const wire::Recheck& recheck) {
+  Version version = wire::VersionOf(recheck.version());
+  Pin object = worker_.store().Peek(version);
+  bool damaged = object && recheck.part() < object->parts().count() && !object->Intact(recheck.part());
+  if (damaged) {
+    spdlog::error(
+        "part {} of version {} is damaged in memory, so the replica is dropped. Check this host's RAM.",
+        recheck.part(), version.ToString());
+    worker_.store().ReportDamage(version);
+  }
+  Reply(wire::VerdictMessage(damaged ? wire::CORRUPT : wire::OK));
+}
+
+void Session::Reply(const wire::Message& message) {
+  writer_.Add(message);
+  FinishReply();
+}
+
+void Session::FinishReply() {
+  switch (writer_.Flush(*stream_)) {
+    case wire::Progress::kWait:
+      return stream_->WhenWritable([this] { FinishReply(); });
+    case wire::Progress::kFailed:
+      return Close();
+    case wire::Progress::kDone:
+      return BecomeIdle();
+  }
+}
+
+void Session::BecomeIdle() {
+  answer_.reset();
+  CloseAt(loop_.Now() + kMaxIdleTime);
+  AwaitMessage();
+}
+
+// This is what stops a stalled peer from holding a pin.
+void Session::CloseAt(Time deadline) {
+  deadline_->Set(deadline, [this] {
+    stream_->DiscardOnClose();
+    Close();
+  });
+}
+
+void Session::Close() { worker_.Close(*this); }
+
+}  // namespace rangewell::node

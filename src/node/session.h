@@ -1,0 +1,58 @@
+// One connection from a client or another node. It carries one request at a time.
+#pragma once
+
+#include <memory>
+
+#include "base/lifetime.h"
+#include "node/incoming_write.h"
+#include "node/read_answer.h"
+#include "node/worker.h"
+
+namespace rangewell::node {
+
+class Session {
+ public:
+  Session(Worker& worker, uint64_t id, std::unique_ptr<io::Stream> stream);
+  ~Session();
+
+  uint64_t id() const { return id_; }
+
+ private:
+  // Each of these ends by waiting for the stream, or by closing the session.
+  void AwaitMessage();
+  void ReceiveMessage();
+  void Handle(wire::Message& message);
+  void StartRead(const wire::Read& read);
+  void SendAnswer();
+  void StartWrite(const wire::Write& write);
+  void ReceiveWrite();
+  void Seal(wire::Seal& seal);
+  void Refuse(wire::Answer answer, std::string reason);
+  void DiscardInput();
+  void SendManifest(const Version& version);
+  void Recheck(const wire::Recheck& recheck);
+  void Reply(const wire::Message& message);
+  void FinishReply();
+  void Close();
+
+  void CloseAt(Time deadline);
+  void BecomeIdle();
+
+  Worker& worker_;
+  io::Loop& loop_;
+  const uint64_t id_;
+  std::unique_ptr<io::Stream> stream_;
+  wire::FrameReader reader_;
+  wire::FrameWriter writer_;
+  std::unique_ptr<io::Timer> deadline_;
+
+  std::unique_ptr<ReadAnswer> answer_;
+  std::unique_ptr<IncomingWrite> write_;
+  Time last_receipt_;
+  // The latest write, which is withdrawn if the writer goes away before it is published.
+  Version written_version_;
+  std::weak_ptr<StoredObject> written_;
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::node

@@ -1,0 +1,171 @@
+#include "node/store.h"
+
+#include "base/limits.h"
+
+namespace rangewell::node {
+namespace {
+
+// Keys, manifests and tables live outside the arena. They have an allowance of their own, past which
+// objects are evicted even if pages are free.
+size_t MaxOverhead(uint64_t capacity) { return capacity / 50 + 32 * kMiB; }
+constexpr size_t kOverheadPerReplica = 320;  // Its places in the containers, and the allocator's headers.
+
+}  // namespace
+
+Store::Store(std::shared_ptr<Arena> arena, std::function<void()> on_loss)
+    : arena_(std::move(arena)), on_loss_(std::move(on_loss)), max_overhead_(MaxOverhead(capacity())) {}
+
+Pin Store::Begin(const std::string& key, const Version& version, uint64_t size) {
+  size_t page_count = arena_->PagesFor(size);
+  std::vector<PageNumber> pages;
+  {
+    std::lock_guard making_room(room_mutex_);
+    auto has_allowance = [&] {
+      std::lock_guard lock(mutex_);
+      return overhead_ < max_overhead_;
+    };
+    auto could_fit = [&] {
+      std::lock_guard lock(mutex_);
+      return arena_->free_pages() + published_pages_ >= page_count;
+    };
+    while (!has_allowance() || !arena_->Allocate(page_count, pages)) {
+      if (!could_fit() || !EvictOne()) return nullptr;
+    }
+  }
+  auto object = std::make_shared<StoredObject>(arena_, std::move(pages), size);
+  size_t overhead = kOverheadPerReplica + key.size() + StoredObject::Overhead(size, page_count);
+  std::lock_guard lock(mutex_);
+  if (!replicas_.try_emplace(version, Replica{{key, StableHash(key), version}, object, overhead}).second) {
+    return nullptr;
+  }
+  overhead_ += overhead;
+  return object;
+}
+
+bool Store::EvictOne() {
+  Pin victim;  // Freed after the lock is released.
+  std::lock_guard lock(mutex_);
+  // Evicting what is being sent would free nothing.
+  auto unpinned = std::find_if(recency_.begin(), recency_.end(),
+                               [](const Replica* replica) { return replica->object.use_count() == 1; });
+  if (unpinned == recency_.end()) return false;
+  ++stats_.evictions;
+  victim = Lose(replicas_.find((*unpinned)->holding.version), /*evicted=*/true);
+  return true;
+}
+
+bool Store::Seal(const Version& version, const StoredObject& object, Manifest::Ptr manifest) {
+  std::lock_guard lock(mutex_);
+  auto found = replicas_.find(version);
+  if (found == replicas_.end() || found->second.object.get() != &object) return false;
+  Replica& replica = found->second;
+  replica.overhead += manifest->bytes().size();
+  overhead_ += manifest->bytes().size();
+  replica.object->set_manifest(std::move(manifest));
+  replica.holding.stage = Stage::kSealed;
+  return true;
+}
+
+bool Store::Publish(const Version& version) {
+  std::lock_guard lock(mutex_);
+  auto found = replicas_.find(version);
+  if (found == replicas_.end() || found->second.holding.stage == Stage::kFilling) return false;
+  Replica& replica = found->second;
+  if (std::exchange(replica.holding.stage, Stage::kPublished) == Stage::kSealed) {
+    replica.recency = recency_.insert(recency_.end(), &replica);
+    published_pages_ += replica.object->page_count();
+    stats_.object_bytes += replica.object->size();
+  }
+  return true;
+}
+
+Store::Replica* Store::FindPublished(const Version& version) {
+  auto found = replicas_.find(version);
+  return found != replicas_.end() && found->second.holding.stage == Stage::kPublished ? &found->second
+                                                                                      : nullptr;
+}
+
+Pin Store::Use(const Version& version) {
+  std::lock_guard lock(mutex_);
+  Replica* replica = FindPublished(version);
+  if (replica == nullptr) return nullptr;
+  recency_.splice(recency_.end(), recency_, replica->recency);
+  return replica->object;
+}
+
+Pin Store::Peek(const Version& version) {
+  std::lock_guard lock(mutex_);
+  Replica* replica = FindPublished(version);
+  return replica != nullptr ? replica->object : nullptr;
+}
+
+Pin Store::Unlist(Replicas::iterator found) {
+  Replica& replica = found->second;
+  if (replica.holding.stage == Stage::kPublished) {
+    recency_.erase(replica.recency);
+    published_pages_ -= replica.object->page_count();
+    stats_.object_bytes -= replica.object->size();
+  }
+  overhead_ -= replica.overhead;
+  Pin object = std::move(replica.object);
+  replicas_.erase(found);
+  return object;
+}
+
+Pin Store::Lose(Replicas::iterator replica, bool evicted) {
+  if (losses_.empty()) on_loss_();
+  losses_.push_back({replica->second.holding.key, replica->first, evicted});
+  return Unlist(replica);
+}
+
+void Store::Drop(const Version& version) {
+  std::lock_guard lock(mutex_);
+  if (auto found = replicas_.find(version); found != replicas_.end()) Unlist(found);
+}
+
+void Store::Withdraw(const Version& version, const std::weak_ptr<StoredObject>& object) {
+  std::lock_guard lock(mutex_);
+  auto found = replicas_.find(version);
+  if (found != replicas_.end() && found->second.holding.stage != Stage::kPublished &&
+      found->second.object == object.lock()) {
+    Unlist(found);
+  }
+}
+
+void Store::ReportDamage(const Version& version) {
+  std::lock_guard lock(mutex_);
+  if (FindPublished(version) == nullptr) return;
+  ++stats_.damaged;
+  Lose(replicas_.find(version), /*evicted=*/false);
+}
+
+void Store::Clear() {
+  std::lock_guard lock(mutex_);
+  while (!replicas_.empty()) Unlist(replicas_.begin());
+  losses_.clear();
+}
+
+std::vector<Loss> Store::TakeLosses() {
+  std::lock_guard lock(mutex_);
+  return std::exchange(losses_, {});
+}
+
+std::vector<Holding> Store::List(const std::function<bool(uint64_t)>& wanted) const {
+  std::lock_guard lock(mutex_);
+  std::vector<Holding> holdings;
+  for (const auto& [version, replica] : replicas_) {
+    if (wanted(replica.holding.key_hash)) holdings.push_back(replica.holding);
+  }
+  return holdings;
+}
+
+StoreStats Store::stats() const {
+  std::lock_guard lock(mutex_);
+  StoreStats stats = stats_;
+  stats.used = capacity() - arena_->free_pages() * arena_->page_size();
+  stats.replicas = recency_.size();
+  stats.unpublished = replicas_.size() - recency_.size();
+  return stats;
+}
+
+}  // namespace rangewell::node

@@ -1,0 +1,105 @@
+// What a node holds: its replicas, in each stage of their lives, and the choice of which to evict.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <mutex>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "base/ids.h"
+#include "node/stored_object.h"
+
+namespace rangewell::node {
+
+enum class Stage {
+  kFilling,  // By a writer or a repair.
+  kSealed,   // Complete and checked. It cannot be read or evicted yet.
+  kPublished,
+};
+
+// A replica that went without its owner's asking.
+struct Loss {
+  std::string key;
+  Version version;
+  bool evicted = false;
+};
+
+struct Holding {
+  std::string key;
+  uint64_t key_hash = 0;
+  Version version;
+  Stage stage = Stage::kFilling;
+};
+
+struct StoreStats {
+  uint64_t used = 0;  // Whether or not it is still listed: a pin keeps memory in use.
+  uint64_t object_bytes = 0;
+  uint64_t replicas = 0;  // Those published.
+  uint64_t unpublished = 0;
+  uint64_t evictions = 0;
+  uint64_t damaged = 0;
+};
+
+// Safe to use from any thread.
+class Store {
+ public:
+  // `on_loss` says that TakeLosses has something new. It is called on any thread.
+  Store(std::shared_ptr<Arena> arena, std::function<void()> on_loss);
+
+  // Makes room, and lists the version as filling. Null if it is listed already, or too much is pinned or
+  // unpublished for room to be made.
+  Pin Begin(const std::string& key, const Version& version, uint64_t size);
+
+  // Each is false, and does nothing, if the version has been taken off the list.
+  bool Seal(const Version& version, const StoredObject& object, Manifest::Ptr manifest);
+  bool Publish(const Version& version);
+
+  // A published replica, or null. Use counts as a use of it, and Peek does not.
+  Pin Use(const Version& version);
+  Pin Peek(const Version& version);
+
+  // These take a version off the list. Its memory is free once the last Pin has gone.
+  void Drop(const Version& version);
+  void Withdraw(const Version& version, const std::weak_ptr<StoredObject>& object);  // Unless published.
+  void ReportDamage(const Version& version);
+  void Clear();
+
+  std::vector<Loss> TakeLosses();
+  std::vector<Holding> List(const std::function<bool(uint64_t key_hash)>& wanted) const;
+  StoreStats stats() const;
+  uint64_t capacity() const { return arena_->page_count() * arena_->page_size(); }
+
+ private:
+  struct Replica {
+    Holding holding;
+    Pin object;
+    size_t overhead = 0;
+    std::list<Replica*>::iterator recency = {};  // If published.
+  };
+  using Replicas = std::unordered_map<Version, Replica, VersionHash>;
+
+  bool EvictOne();
+  Pin Unlist(Replicas::iterator replica);
+  Pin Lose(Replicas::iterator replica, bool evicted);
+  Replica* FindPublished(const Version& version);
+
+  const std::shared_ptr<Arena> arena_;
+  const std::function<void()> on_loss_;
+  const size_t max_overhead_;
+
+  // Held while making room, so that one writer does not take what another has just freed. Readers never
+  // wait for it: they need only `mutex_`, which is released between victims.
+  std::mutex room_mutex_;
+
+  mutable std::mutex mutex_;
+  Replicas replicas_;
+  std::list<Replica*> recency_;  // Least recently used first.
+  size_t published_pages_ = 0;
+  size_t overhead_ = 0;
+  std::vector<Loss> losses_;
+  StoreStats stats_;
+};
+
+}  // namespace rangewell::node

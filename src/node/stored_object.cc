@@ -1,0 +1,67 @@
+#include "node/stored_object.h"
+
+#include "base/crc.h"
+
+namespace rangewell::node {
+
+StoredObject::StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber> pages, uint64_t size)
+    : arena_(std::move(arena)),
+      pages_(std::move(pages)),
+      parts_(size),
+      marks_(std::make_unique_for_overwrite<uint32_t[]>(size / kMarkBytes + 1)) {}
+
+StoredObject::~StoredObject() { arena_->Free(pages_); }
+
+size_t StoredObject::Overhead(uint64_t size, size_t page_count) {
+  return sizeof(StoredObject) + size / kMarkBytes * sizeof(uint32_t) + page_count * sizeof(PageNumber);
+}
+
+uint32_t StoredObject::Extend(uint32_t state, uint64_t begin, uint64_t end) const {
+  ForEachBuffer(begin, end, [&](Buffer bytes) { state = crc::Extend(state, bytes); });
+  return state;
+}
+
+uint32_t StoredObject::Mark(size_t part) {
+  uint32_t state = crc::kStart;
+  for (uint64_t offset = parts_.Begin(part), end = parts_.End(part); offset < end; offset += kMarkBytes) {
+    state = marks_[offset / kMarkBytes] = Extend(state, offset, std::min(end, offset + kMarkBytes));
+  }
+  return ~state;
+}
+
+bool StoredObject::Intact(size_t part) const {
+  uint32_t state = crc::kStart;
+  for (uint64_t offset = parts_.Begin(part), end = parts_.End(part); offset < end; offset += kMarkBytes) {
+    state = Extend(state, offset, std::min(end, offset + kMarkBytes));
+    if (state != marks_[offset / kMarkBytes]) return false;
+  }
+  return ~state == manifest_->checksum(part);
+}
+
+uint32_t StoredObject::Fold(uint32_t state, uint64_t begin, uint64_t end) const {
+  uint64_t first = (begin + kMarkBytes - 1) / kMarkBytes * kMarkBytes;
+  uint64_t last = end / kMarkBytes * kMarkBytes;
+  if (first >= last) return Extend(state, begin, end);
+
+  // The marks at `first` and `last` differ by just what the bytes between them add.
+  uint32_t mark_at_first = first % parts_.part_size() == 0 ? crc::kStart : marks_[first / kMarkBytes - 1];
+  state = Extend(state, begin, first);
+  state =
+      crc::Skip(state ^ mark_at_first, static_cast<uint32_t>(last - first)) ^ marks_[last / kMarkBytes - 1];
+  return Extend(state, last, end);
+}
+
+uint32_t ResidueMaker::Add(const Span& span) {
+  if (span.ends_part && !span.needs_residue) {
+    state_ = 0;
+    return 0;
+  }
+  const Parts& parts = object_.parts();
+  state_ = object_.Fold(state_, std::max(position_, parts.Begin(span.part)), span.offset);
+  state_ = crc::Skip(state_, span.length);
+  position_ = span.offset + span.length;
+  if (!span.ends_part) return 0;
+  return object_.Fold(std::exchange(state_, 0), position_, parts.End(span.part));
+}
+
+}  // namespace rangewell::node

@@ -1,0 +1,87 @@
+// The bytes of one version on one node, and the table from which residues are made.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/manifest.h"
+#include "base/parts.h"
+#include "node/arena.h"
+
+namespace rangewell::node {
+
+// One thread fills it, calls Mark on what it filled, and sets the manifest. After that it never changes,
+// and any thread may read it.
+class StoredObject {
+ public:
+  StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber> pages, uint64_t size);
+  ~StoredObject();
+
+  const Parts& parts() const { return parts_; }
+  uint64_t size() const { return parts_.object_size(); }
+  size_t page_count() const { return pages_.size(); }
+
+  // The start of the bytes from `offset` to `end` that is contiguous in memory.
+  Buffer At(uint64_t offset, uint64_t end) const {
+    size_t within = offset & (arena_->page_size() - 1);
+    return {arena_->Address(pages_[offset >> arena_->page_shift()]) + within,
+            std::min<size_t>(end - offset, arena_->page_size() - within)};
+  }
+
+  template <typename F>
+  void ForEachBuffer(uint64_t offset, uint64_t end, F visit) const {
+    while (offset < end) {
+      Buffer buffer = At(offset, end);
+      visit(buffer);
+      offset += buffer.size();
+    }
+  }
+
+  // Notes the running checksum through a part that has been filled, and returns the part's checksum.
+  uint32_t Mark(size_t part);
+
+  // Whether a part's bytes and marks still agree with the manifest.
+  bool Intact(size_t part) const;
+
+  // Carries a CRC state over the bytes from `begin` to `end` of one part, reading few of them.
+  uint32_t Fold(uint32_t state, uint64_t begin, uint64_t end) const;
+
+  const Manifest::Ptr& manifest() const { return manifest_; }
+  void set_manifest(Manifest::Ptr manifest) { manifest_ = std::move(manifest); }
+
+  // The memory that an object of this size takes outside the arena, not counting its manifest.
+  static size_t Overhead(uint64_t size, size_t page_count);
+
+ private:
+  static constexpr size_t kMarkBytes = 1024;
+
+  uint32_t Extend(uint32_t state, uint64_t begin, uint64_t end) const;
+
+  std::shared_ptr<Arena> arena_;
+  std::vector<PageNumber> pages_;
+  Parts parts_;
+  // For every kMarkBytes, the CRC state from the start of their part to their end.
+  std::unique_ptr<uint32_t[]> marks_;
+  Manifest::Ptr manifest_;
+};
+
+// While any Pin exists, the object's memory is not reused.
+using Pin = std::shared_ptr<StoredObject>;
+
+// The sender's half of verification: see PartChecker for the reader's. It is given the spans of a SpanWalk
+// in order, and looks only at the bytes between them. A residue worked out from the bytes that are sent
+// would make every check pass, whatever those bytes were.
+class ResidueMaker {
+ public:
+  explicit ResidueMaker(const StoredObject& object) : object_(object) {}
+
+  // The result means something if the span needs a residue.
+  uint32_t Add(const Span& span);
+
+ private:
+  const StoredObject& object_;
+  uint32_t state_ = 0;
+  uint64_t position_ = 0;
+};
+
+}  // namespace rangewell::node

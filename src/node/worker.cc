@@ -1,0 +1,39 @@
+#include "node/worker.h"
+
+#include "node/session.h"
+#include "wire/greeting.h"
+
+namespace rangewell::node {
+namespace {
+
+constexpr size_t kMaxSessions = 65536;
+
+}  // namespace
+
+Worker::Worker(io::Loop& loop, Store& store, Traffic& traffic)
+    : loop_(loop), store_(store), traffic_(traffic), expiry_timer_(loop.NewTimer()) {}
+
+Worker::~Worker() = default;
+
+void Worker::Serve(std::unique_ptr<io::Stream> stream) {
+  if (sessions_.size() >= kMaxSessions) return;
+  uint64_t id = ++last_session_;
+  sessions_[id] = std::make_unique<Session>(*this, id, wire::Greet(std::move(stream)));
+}
+
+void Worker::Close(Session& session) { sessions_.erase(session.id()); }
+
+void Worker::WithdrawAt(Time deadline, const Version& version, std::weak_ptr<StoredObject> object) {
+  auto added = expiries_.emplace(deadline, std::pair(version, std::move(object)));
+  if (added == expiries_.begin()) expiry_timer_->Set(deadline, [this] { WithdrawExpired(); });
+}
+
+void Worker::WithdrawExpired() {
+  while (!expiries_.empty() && expiries_.begin()->first <= loop_.Now()) {
+    auto [version, object] = expiries_.extract(expiries_.begin()).mapped();
+    store_.Withdraw(version, object);
+  }
+  if (!expiries_.empty()) expiry_timer_->Set(expiries_.begin()->first, [this] { WithdrawExpired(); });
+}
+
+}  // namespace rangewell::node

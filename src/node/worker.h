@@ -1,0 +1,41 @@
+// One of a node's threads: the connections that it serves, and the writes that wait to be published.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "io/loop.h"
+#include "node/store.h"
+#include "node/traffic.h"
+
+namespace rangewell::node {
+
+class Session;
+
+class Worker {
+ public:
+  Worker(io::Loop& loop, Store& store, Traffic& traffic);
+  ~Worker();
+
+  void Serve(std::unique_ptr<io::Stream> stream);
+
+  // For sessions.
+  void Close(Session& session);
+  void WithdrawAt(Time deadline, const Version& version, std::weak_ptr<StoredObject> object);
+  io::Loop& loop() const { return loop_; }
+  Store& store() const { return store_; }
+  Traffic& traffic() const { return traffic_; }
+
+ private:
+  void WithdrawExpired();
+
+  io::Loop& loop_;
+  Store& store_;
+  Traffic& traffic_;
+  std::map<uint64_t, std::unique_ptr<Session>> sessions_;
+  uint64_t last_session_ = 0;
+  std::multimap<Time, std::pair<Version, std::weak_ptr<StoredObject>>> expiries_;
+  std::unique_ptr<io::Timer> expiry_timer_;
+};
+
+}  // namespace rangewell::node

@@ -1,0 +1,1 @@
+rangewell_library(transfer rangewell_wire)

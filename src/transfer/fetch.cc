@@ -1,0 +1,192 @@
+#include "transfer/fetch.h"
+
+#include "base/limits.h"
+#include "wire/fields.h"
+
+namespace rangewell::transfer {
+namespace {
+
+// Bytes are checked while they are still in the processor's cache, so few are received at a time.
+constexpr size_t kBatchBytes = 256 * kKiB;
+constexpr size_t kBatchSpans = io::Stream::kMaxBuffers / 2 - 1;
+// After this much, the loop's other transfers get a turn.
+constexpr size_t kBytesPerTurn = 1 * kMiB;
+
+std::vector<Extent> ExtentsOf(std::span<const Piece> pieces) {
+  std::vector<Extent> extents;
+  extents.reserve(pieces.size());
+  for (const Piece& piece : pieces) {
+    if (!extents.empty() && extents.back().end() == piece.offset) {
+      extents.back().length += piece.length;
+    } else {
+      extents.push_back({piece.offset, piece.length});
+    }
+  }
+  return extents;
+}
+
+}  // namespace
+
+void DropBefore(uint64_t offset, std::vector<Piece>& pieces) {
+  auto first = std::partition_point(pieces.begin(), pieces.end(),
+                                    [offset](const Piece& piece) { return piece.end() <= offset; });
+  pieces.erase(pieces.begin(), first);
+  if (!pieces.empty() && pieces.front().offset < offset) {
+    Piece& piece = pieces.front();
+    piece = {offset, piece.end() - offset, piece.into + (offset - piece.offset)};
+  }
+}
+
+Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(FetchResult)> done)
+    : pool_(pool),
+      loop_(pool.loop()),
+      request_(std::move(request)),
+      done_(std::move(done)),
+      walk_(request_.manifest->parts(), request_.pieces),
+      checker_(*request_.manifest),
+      last_heard_(loop_.Now()),
+      timer_(loop_.NewTimer()) {
+  Ask(pool_.Take(request_.node));
+  WatchForSilence();
+  buffers_.Add(&header_, sizeof header_);
+  ExpectMore();
+}
+
+void Fetch::Ask(std::unique_ptr<Connection> connection) {
+  connection_ = std::move(connection);
+  wire::Message message;
+  wire::Read& read = *message.mutable_read();
+  wire::SetVersion(read.mutable_version(), request_.version);
+  wire::EncodeExtents(ExtentsOf(request_.pieces), read);
+  read.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));
+  connection_->writer.Add(message);
+  SendRequest();
+}
+
+// A stream that failed is readable, so Receive deals with that.
+void Fetch::SendRequest() {
+  if (connection_->writer.Flush(*connection_->stream) == wire::Progress::kWait) {
+    connection_->stream->WhenWritable(lifetime_.Guard([this] { SendRequest(); }));
+  } else {
+    connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+  }
+}
+
+void Fetch::ExpectMore() {
+  batch_.clear();
+  checked_ = 0;
+  size_t bytes = 0;
+  while (!walk_.done() && bytes < kBatchBytes && batch_.size() < kBatchSpans) {
+    Span span = walk_.Next();
+    const Piece& piece = request_.pieces[span.extent];
+    batch_.push_back({span, piece.into + (span.offset - piece.offset)});
+    bytes += span.length;
+  }
+  for (const Expected& expected : batch_) {
+    buffers_.Add(expected.bytes, expected.span.length);
+    if (expected.span.needs_residue) buffers_.Add(&expected.residue, sizeof expected.residue);
+  }
+}
+
+void Fetch::Receive() {
+  for (size_t this_turn = 0; this_turn < kBytesPerTurn;) {
+    io::Moved moved = connection_->stream->Read(buffers_.next());
+    if (moved.closed) return Broke();
+    if (moved.bytes == 0) break;
+    Time now = loop_.Now();
+    result_.longest_silence = std::max(result_.longest_silence, now - std::exchange(last_heard_, now));
+    this_turn += moved.bytes;
+    if (!Absorb(moved.bytes)) return;
+    if (!buffers_.empty()) break;
+    if (walk_.done()) return Finish(FetchResult::kDone);
+    ExpectMore();
+  }
+  connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+}
+
+// False if the Fetch has finished.
+bool Fetch::Absorb(size_t bytes) {
+  buffers_.Consume(bytes);
+  result_.bytes_received += bytes;
+  unchecked_bytes_ += bytes;
+  if (!result_.header) {
+    if (unchecked_bytes_ < sizeof header_) return true;
+    if (!AbsorbHeader()) return false;
+  }
+  uint64_t verified_before = result_.verified_to;
+  for (; checked_ < batch_.size(); ++checked_) {
+    const auto& [span, data, residue] = batch_[checked_];
+    size_t size = span.length + (span.needs_residue ? sizeof residue : 0);
+    if (unchecked_bytes_ < size) break;
+    unchecked_bytes_ -= size;
+    if (!checker_.Check(span, data, residue)) {
+      result_.failed_part = span.part;
+      Finish(FetchResult::kCorrupt);
+      return false;
+    }
+    if (span.ends_part) result_.verified_to = span.offset + span.length;
+  }
+  if (request_.on_verified && result_.verified_to != verified_before)
+    request_.on_verified(result_.verified_to);
+  return true;
+}
+
+bool Fetch::AbsorbHeader() {
+  unchecked_bytes_ -= sizeof header_;
+  result_.header = header_;
+  switch (header_.answer) {
+    case wire::OK:
+      return true;
+    case wire::MISS:
+      Finish(FetchResult::kLacks);
+      return false;
+    case wire::BUSY:
+      Finish(FetchResult::kBusy);
+      return false;
+    case wire::DENIED:
+      Finish(FetchResult::kDenied);
+      return false;
+    default:
+      result_.error = "it did not understand the request";
+      Finish(FetchResult::kBroken);
+      return false;
+  }
+}
+
+void Fetch::Broke() {
+  if (connection_->reused && result_.bytes_received == 0) return Ask(pool_.TakeNew(request_.node));
+  result_.error = connection_->stream->error();
+  Finish(FetchResult::kBroken);
+}
+
+void Fetch::WatchForSilence() {
+  timer_->Set(last_heard_ + request_.patience, [this] {
+    // The silence may be ours: this thread could have been too busy to look.
+    auto alive = lifetime_.Watch();
+    if (connection_->writer.queued() == 0) Receive();
+    if (alive.expired()) return;
+    if (loop_.Now() - last_heard_ < request_.patience) return WatchForSilence();
+    result_.longest_silence = request_.patience;
+    Finish(FetchResult::kSilent);
+  });
+}
+
+void Fetch::Finish(FetchResult::Outcome outcome) {
+  lifetime_.Renew();
+  timer_->Cancel();
+  if (outcome == FetchResult::kDone && header_.wants_receipt()) {
+    wire::Message receipt;
+    receipt.mutable_receipt();
+    connection_->writer.Add(receipt);
+  }
+  bool refused = outcome == FetchResult::kLacks || outcome == FetchResult::kBusy;
+  if ((outcome == FetchResult::kDone || (refused && unchecked_bytes_ == 0)) &&
+      connection_->writer.Flush(*connection_->stream) == wire::Progress::kDone) {
+    pool_.GiveBack(std::move(connection_));
+  }
+  connection_.reset();
+  result_.outcome = outcome;
+  std::exchange(done_, nullptr)(std::move(result_));
+}
+
+}  // namespace rangewell::transfer

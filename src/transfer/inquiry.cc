@@ -1,0 +1,47 @@
+#include "transfer/inquiry.h"
+
+namespace rangewell::transfer {
+
+Inquiry::Inquiry(ConnectionPool& pool, const std::string& node, wire::Message question, Duration timeout,
+                 Done done)
+    : pool_(pool), question_(std::move(question)), done_(std::move(done)), timer_(pool.loop().NewTimer()) {
+  timer_->Set(pool.loop().Now() + timeout, [this] { Finish(nullptr); });
+  Ask(pool_.Take(node));
+}
+
+void Inquiry::Ask(std::unique_ptr<Connection> connection) {
+  connection_ = std::move(connection);
+  connection_->writer.Add(question_);
+  Send();
+}
+
+void Inquiry::Send() {
+  if (connection_->writer.Flush(*connection_->stream) == wire::Progress::kWait) {
+    connection_->stream->WhenWritable(lifetime_.Guard([this] { Send(); }));
+  } else {
+    connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+  }
+}
+
+void Inquiry::Receive() {
+  wire::Message answer;
+  switch (connection_->reader.Next(*connection_->stream, answer)) {
+    case wire::Progress::kWait:
+      return Send();
+    case wire::Progress::kFailed:
+      if (connection_->reused) return Ask(pool_.TakeNew(connection_->node));
+      return Finish(nullptr);
+    case wire::Progress::kDone:
+      pool_.GiveBack(std::move(connection_));
+      return Finish(answer.mutable_verdict());
+  }
+}
+
+void Inquiry::Finish(wire::Verdict* verdict) {
+  lifetime_.Renew();
+  timer_->Cancel();
+  connection_.reset();
+  std::exchange(done_, nullptr)(verdict);
+}
+
+}  // namespace rangewell::transfer

@@ -1,0 +1,30 @@
+#include "transfer/manifest_search.h"
+
+#include "base/check.h"
+#include "wire/fields.h"
+
+namespace rangewell::transfer {
+
+ManifestSearch::ManifestSearch(ConnectionPool& pool, const Version& version, std::string digest,
+                               const std::vector<std::string>& holders, Duration timeout,
+                               std::function<void(Manifest::Ptr)> done)
+    : digest_(std::move(digest)), unanswered_(holders.size()), done_(std::move(done)) {
+  RW_CHECK(!holders.empty());
+  wire::Message question;
+  wire::SetVersion(question.mutable_get_manifest(), version);
+  for (const std::string& holder : holders) {
+    inquiries_.push_back(std::make_unique<Inquiry>(pool, holder, question, timeout,
+                                                   [this](wire::Verdict* verdict) { Answered(verdict); }));
+  }
+}
+
+void ManifestSearch::Answered(wire::Verdict* verdict) {
+  Manifest::Ptr manifest =
+      verdict != nullptr ? Manifest::Parse(std::move(*verdict->mutable_manifest())) : nullptr;
+  if (manifest && manifest->Digest() != digest_) manifest = nullptr;
+  if (--unanswered_ > 0 && !manifest) return;
+  inquiries_.clear();
+  std::exchange(done_, nullptr)(std::move(manifest));
+}
+
+}  // namespace rangewell::transfer

@@ -1,0 +1,117 @@
+#include "transfer/upload.h"
+
+#include "base/limits.h"
+#include "wire/fields.h"
+
+namespace rangewell::transfer {
+namespace {
+
+// Checksummed and then sent while still in the processor's cache. Other transfers get a turn in between.
+constexpr size_t kBatchBytes = 256 * kKiB;
+
+}  // namespace
+
+Upload::Upload(ConnectionPool& pool, UploadRequest request, Done done)
+    : pool_(pool),
+      loop_(pool.loop()),
+      request_(std::move(request)),
+      done_(std::move(done)),
+      last_progress_(loop_.Now()),
+      timer_(loop_.NewTimer()) {
+  Begin(pool_.Take(request_.node));
+  WatchForSilence();
+}
+
+void Upload::Begin(std::unique_ptr<Connection> connection) {
+  connection_ = std::move(connection);
+  buffers_ = {};
+  queued_ = next_buffer_ = next_offset_ = 0;
+  sealed_ = false;
+
+  wire::Message message;
+  wire::Write& write = *message.mutable_write();
+  write.set_key(request_.key);
+  wire::SetVersion(write.mutable_version(), request_.version);
+  write.set_size(request_.size);
+  write.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));
+  connection_->writer.Add(message);
+  connection_->stream->WhenWritable(lifetime_.Guard([this] { Send(); }));
+  connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+}
+
+// A stream that failed is readable, so Receive deals with that.
+void Upload::Send() {
+  io::Stream& stream = *connection_->stream;
+  wire::Progress progress = connection_->writer.Flush(stream);
+  if (progress == wire::Progress::kDone && sent() < request_.size) {
+    if (buffers_.empty()) QueueMore();
+    io::Moved moved = stream.Write(buffers_.next());
+    if (moved.closed) return;
+    if (moved.bytes > 0) {
+      buffers_.Consume(moved.bytes);
+      last_progress_ = loop_.Now();
+      if (request_.on_progress) request_.on_progress();
+    }
+    if (sent() < request_.size) progress = wire::Progress::kWait;
+  }
+  if (progress == wire::Progress::kDone && !std::exchange(sealed_, true)) {
+    wire::Message seal;
+    seal.mutable_seal()->set_manifest(request_.manifest->Finish()->bytes());
+    connection_->writer.Add(seal);
+    progress = connection_->writer.Flush(stream);
+  }
+  if (progress == wire::Progress::kWait) stream.WhenWritable(lifetime_.Guard([this] { Send(); }));
+}
+
+void Upload::QueueMore() {
+  while (queued_ < request_.size && buffers_.bytes() < kBatchBytes &&
+         buffers_.count() < io::Stream::kMaxBuffers) {
+    ConstBuffer rest = request_.data[next_buffer_].subspan(next_offset_);
+    size_t length = std::min(rest.size(), kBatchBytes - buffers_.bytes());
+    buffers_.Add(rest.data(), length);
+    queued_ += length;
+    next_offset_ += length;
+    if (length == rest.size()) {
+      ++next_buffer_;
+      next_offset_ = 0;
+    }
+  }
+  request_.manifest->AdvanceTo(queued_);
+}
+
+void Upload::Receive() {
+  wire::Message message;
+  while (true) {
+    switch (connection_->reader.Next(*connection_->stream, message)) {
+      case wire::Progress::kWait:
+        return connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+      case wire::Progress::kFailed:
+        if (connection_->reused) return Begin(pool_.TakeNew(request_.node));
+        return Finish(wire::UNAVAILABLE, connection_->stream->error());
+      case wire::Progress::kDone:
+        if (message.has_verdict()) return Finish(message.verdict().answer(), message.verdict().reason());
+        // A receipt: on a slow link, the node is still working through what our kernel took long ago.
+        last_progress_ = loop_.Now();
+    }
+  }
+}
+
+void Upload::WatchForSilence() {
+  timer_->Set(last_progress_ + request_.patience, [this] {
+    if (loop_.Now() - last_progress_ < request_.patience) return WatchForSilence();
+    Finish(wire::UNAVAILABLE, "it stopped answering");
+  });
+}
+
+void Upload::Finish(wire::Answer answer, const std::string& reason) {
+  lifetime_.Renew();
+  timer_->Cancel();
+  if (answer != wire::OK) connection_.reset();
+  std::exchange(done_, nullptr)(answer, reason);
+}
+
+void Upload::Release() {
+  if (connection_ && !done_) pool_.GiveBack(std::move(connection_));
+}
+
+}  // namespace rangewell::transfer

@@ -1,0 +1,66 @@
+// Sends one replica of a new object to one node, straight from the caller's buffers.
+#pragma once
+
+#include <functional>
+
+#include "base/lifetime.h"
+#include "base/manifest.h"
+#include "io/buffer_list.h"
+#include "transfer/connection_pool.h"
+
+namespace rangewell::transfer {
+
+struct UploadRequest {
+  std::string node;
+  std::string key;
+  Version version;
+  std::span<const ConstBuffer> data;  // It and `manifest` outlive the Upload.
+  uint64_t size = 0;
+  ManifestBuilder* manifest = nullptr;
+  Time deadline;
+  Duration patience;  // How long the node may take nothing and say nothing.
+  io::Callback on_progress = {};
+};
+
+// The node keeps the replica, unpublished, until the deadline or until the Upload's connection closes. So
+// destroying an Upload withdraws it, and a writer that dies leaves nothing behind.
+class Upload {
+ public:
+  // The answer is OK if the node has the replica and has checked it, and UNAVAILABLE if it did not answer.
+  // `done` may destroy the Upload, and never runs in the constructor.
+  using Done = std::function<void(wire::Answer answer, const std::string& reason)>;
+
+  Upload(ConnectionPool& pool, UploadRequest request, Done done);
+
+  // After an OK: leaves the replica to its deadline, since an owner may be about to publish it.
+  void Release();
+
+  const std::string& node() const { return request_.node; }
+  uint64_t sent() const { return queued_ - buffers_.bytes(); }
+
+ private:
+  void Begin(std::unique_ptr<Connection> connection);
+  void Send();
+  void QueueMore();
+  void Receive();
+  void WatchForSilence();
+  void Finish(wire::Answer answer, const std::string& reason);
+
+  ConnectionPool& pool_;
+  io::Loop& loop_;
+  UploadRequest request_;
+  Done done_;
+  std::unique_ptr<Connection> connection_;
+
+  io::BufferList buffers_;
+  uint64_t queued_ = 0;     // How much of the object has been put in `buffers_`,
+  size_t next_buffer_ = 0;  // which is up to this buffer of the data,
+  size_t next_offset_ = 0;  // and this far into it.
+  bool sealed_ = false;
+
+  Time last_progress_;
+  std::unique_ptr<io::Timer> timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::transfer

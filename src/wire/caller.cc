@@ -1,0 +1,54 @@
+#include "wire/caller.h"
+
+#include "wire/greeting.h"
+
+namespace rangewell::wire {
+namespace {
+
+// TCP backs off for longer and longer while a path is cut, so a new connection notices a heal sooner.
+constexpr Duration kRedialAfter = 1500ms;
+
+}  // namespace
+
+void Caller::Call(Message& call, Duration timeout, Done done) {
+  if (!channel_) {
+    channel_ = std::make_unique<Channel>(
+        loop_, Dial(loop_, address_), [this](Message& answer) { Answered(answer); },
+        [this](const std::string& why) { HangUp(why); });
+  }
+  uint64_t id = ++last_id_;
+  call.set_id(id);
+  channel_->Send(call);
+  Time now = loop_.Now();
+  silent_since_ = std::min(silent_since_, now);
+  Waiting& waiting = waiting_[id] = {std::move(done), loop_.NewTimer()};
+  waiting.timer->Set(now + timeout, [this, id] { TimedOut(id); });
+}
+
+void Caller::Answered(Message& answer) {
+  if (local_host_.empty()) local_host_ = channel_->stream().local_host();
+  auto waiting = waiting_.extract(answer.id());
+  silent_since_ = waiting_.empty() ? kNever : loop_.Now();
+  if (waiting) waiting.mapped().done(&answer);
+}
+
+void Caller::TimedOut(uint64_t id) {
+  if (loop_.Now() - std::max(silent_since_, channel_->last_heard()) >= kRedialAfter &&
+      silent_since_ != kNever) {
+    return HangUp("it does not answer");
+  }
+  last_error_ = "it does not answer";
+  waiting_.extract(id).mapped().done(nullptr);
+}
+
+void Caller::HangUp(const std::string& why) {
+  last_error_ = why;
+  channel_.reset();
+  auto alive = lifetime_.Watch();
+  auto failed = std::exchange(waiting_, {});
+  for (auto& [id, waiting] : failed) {
+    if (!alive.expired()) waiting.done(nullptr);
+  }
+}
+
+}  // namespace rangewell::wire

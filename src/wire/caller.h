@@ -1,0 +1,51 @@
+// Calls to one meta server, many at a time over one connection, which is opened when it is needed.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "wire/channel.h"
+
+namespace rangewell::wire {
+
+class Caller {
+ public:
+  // Is given null if no answer came. The call may have been carried out all the same.
+  using Done = std::function<void(Message* answer)>;
+
+  Caller(io::Loop& loop, std::string address) : loop_(loop), address_(std::move(address)) {}
+
+  // `done` never runs inside this call, nor after the Caller is destroyed.
+  void Call(Message& call, Duration timeout, Done done);
+
+  // Closes the connection, and fails the calls that are waiting.
+  void HangUp(const std::string& why);
+
+  // Since when the server has left every call unanswered, or kNever.
+  Time silent_since() const { return silent_since_; }
+  const std::string& address() const { return address_; }
+  const std::string& last_error() const { return last_error_; }
+  const std::string& local_host() const { return local_host_; }
+
+ private:
+  struct Waiting {
+    Done done;
+    std::unique_ptr<io::Timer> timer;
+  };
+
+  void Answered(Message& answer);
+  void TimedOut(uint64_t id);
+
+  io::Loop& loop_;
+  std::string address_;
+  std::unique_ptr<Channel> channel_;
+  std::map<uint64_t, Waiting> waiting_;
+  uint64_t last_id_ = 0;
+  Time silent_since_ = kNever;
+  std::string last_error_;
+  std::string local_host_;
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::wire

@@ -1,0 +1,90 @@
+#include "wire/channel.h"
+
+#include "base/limits.h"
+
+namespace rangewell::wire {
+namespace {
+
+constexpr size_t kMaxQueuedBytes = 128 * kMiB;
+constexpr size_t kReadAhead = 64 * kKiB;
+constexpr int kMessagesPerTurn = 64;
+
+}  // namespace
+
+Channel::Channel(io::Loop& loop, std::unique_ptr<io::Stream> stream, OnMessage on_message, OnClosed on_closed)
+    : loop_(loop),
+      stream_(std::move(stream)),
+      on_message_(std::move(on_message)),
+      on_closed_(std::move(on_closed)),
+      reader_(kReadAhead),
+      last_heard_(loop.Now()),
+      flush_timer_(loop.NewTimer()),
+      silence_timer_(loop.NewTimer()) {
+  stream_->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+}
+
+void Channel::Send(const Message& message) {
+  if (writer_.queued() > kMaxQueuedBytes) {
+    flush_timer_->Set(loop_.Now(), [this] { Close("the peer does not read what it is sent"); });
+    return;
+  }
+  writer_.Add(message);
+  if (!std::exchange(flushing_, true)) flush_timer_->Set(loop_.Now(), [this] { Flush(); });
+}
+
+void Channel::Flush() {
+  if (writer_.queued() > kMaxQueuedBytes) return Close("the peer does not read what it is sent");
+  switch (writer_.Flush(*stream_)) {
+    case Progress::kDone:
+      flushing_ = false;
+      return;
+    case Progress::kWait:
+      return stream_->WhenWritable(lifetime_.Guard([this] { Flush(); }));
+    case Progress::kFailed:
+      return Close(stream_->error());
+  }
+}
+
+void Channel::Receive() {
+  auto alive = lifetime_.Watch();
+  OnMessage on_message = on_message_;  // It may destroy the channel.
+  Message message;
+  for (int handled = 0; handled < kMessagesPerTurn; ++handled) {
+    Progress progress = reader_.Next(*stream_, message);
+    if (progress == Progress::kFailed) {
+      std::string error = stream_->error();
+      return Close(error.empty() ? "the peer sent a malformed message" : error);
+    }
+    if (progress == Progress::kDone) {
+      last_heard_ = loop_.Now();
+      on_message(message);
+      if (alive.expired()) return;
+    }
+    if (progress == Progress::kWait || !reader_.has_buffered()) {
+      return stream_->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+    }
+  }
+  loop_.Post(lifetime_.Guard([this] { Receive(); }));
+}
+
+void Channel::LimitSilence(Duration limit) {
+  silence_limit_ = limit;
+  silence_timer_->Set(last_heard_ + limit, [this] { CheckSilence(); });
+}
+
+void Channel::CheckSilence() {
+  if (loop_.Now() - last_heard_ >= silence_limit_) return Close("the peer has been silent");
+  LimitSilence(silence_limit_);
+}
+
+void Channel::Close(const std::string& why) {
+  if (!on_closed_) return;
+  lifetime_.Renew();
+  flushing_ = true;
+  flush_timer_->Cancel();
+  silence_timer_->Cancel();
+  stream_->DiscardOnClose();
+  std::exchange(on_closed_, nullptr)(why);
+}
+
+}  // namespace rangewell::wire

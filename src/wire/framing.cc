@@ -1,0 +1,80 @@
+#include "wire/framing.h"
+
+#include <cstring>
+
+#include "base/limits.h"
+
+namespace rangewell::wire {
+namespace {
+
+// A process may have tens of thousands of connections, so buffers start small and don't stay large.
+constexpr size_t kSmallBuffer = 512;
+constexpr size_t kLargestKeptBuffer = 256 * kKiB;
+
+}  // namespace
+
+Progress FrameReader::Next(io::Stream& stream, Message& message) {
+  while (true) {
+    uint32_t length = 0;
+    if (end_ - begin_ >= sizeof length) {
+      std::memcpy(&length, &buffer_[begin_], sizeof length);
+      if (length > kMaxFrameBytes) return Progress::kFailed;
+      if (end_ - begin_ >= sizeof length + length) {
+        bool parsed = message.ParseFromArray(&buffer_[begin_ + sizeof length], static_cast<int>(length));
+        begin_ += sizeof length + length;
+        if (!has_buffered() && buffer_.size() > kLargestKeptBuffer) {
+          std::string().swap(buffer_);
+          begin_ = end_ = 0;
+        }
+        return parsed ? Progress::kDone : Progress::kFailed;
+      }
+    }
+    MakeRoom(sizeof length + length);
+    iovec room{&buffer_[end_], buffer_.size() - end_};
+    io::Moved moved = stream.Read({&room, 1});
+    if (moved.bytes == 0) return moved.closed ? Progress::kFailed : Progress::kWait;
+    end_ += moved.bytes;
+  }
+}
+
+// Grows only as bytes arrive, so that announcing a long frame costs the sender as much as it costs us.
+void FrameReader::MakeRoom(size_t frame_bytes) {
+  bool was_full = end_ == buffer_.size();
+  if (begin_ > 0) std::memmove(buffer_.data(), buffer_.data() + begin_, end_ - begin_);
+  end_ -= std::exchange(begin_, 0);
+  if (was_full && buffer_.size() < std::max(frame_bytes, read_ahead_)) {
+    buffer_.resize(std::max(kSmallBuffer, 2 * buffer_.size()));
+  }
+}
+
+io::Moved FrameReader::ReadRaw(io::Stream& stream, std::span<const iovec> into) {
+  if (!has_buffered()) return stream.Read(into);
+  size_t length = std::min(end_ - begin_, into.front().iov_len);
+  std::memcpy(into.front().iov_base, &buffer_[begin_], length);
+  begin_ += length;
+  return {.bytes = length};
+}
+
+void FrameWriter::Add(const Message& message) {
+  if (sent_ > queued()) buffer_.erase(0, std::exchange(sent_, 0));
+  auto length = static_cast<uint32_t>(message.ByteSizeLong());
+  buffer_.append(reinterpret_cast<const char*>(&length), sizeof length);
+  buffer_.resize(buffer_.size() + length);
+  message.SerializeWithCachedSizesToArray(
+      reinterpret_cast<uint8_t*>(buffer_.data() + buffer_.size() - length));
+}
+
+Progress FrameWriter::Flush(io::Stream& stream) {
+  while (queued() > 0) {
+    iovec rest{&buffer_[sent_], queued()};
+    io::Moved moved = stream.Write({&rest, 1});
+    if (moved.bytes == 0) return moved.closed ? Progress::kFailed : Progress::kWait;
+    sent_ += moved.bytes;
+  }
+  if (buffer_.capacity() > kLargestKeptBuffer) std::string().swap(buffer_);
+  buffer_.clear();
+  sent_ = 0;
+  return Progress::kDone;
+}
+
+}  // namespace rangewell::wire

@@ -1,0 +1,24 @@
+// What everyone works out from a PoolMap in the same way, so that it need not be agreed on.
+#pragma once
+
+#include "wire/messages.pb.h"
+
+namespace rangewell::wire {
+
+using Member = PoolMap::Member;
+
+// Each gives null if there is no such member.
+const Member* FindMember(const PoolMap& map, uint64_t id);
+const Member* OwnerOf(const PoolMap& map, uint32_t shard);
+
+// The member that should own the shard, by rendezvous hashing: one member joining or leaving moves only its
+// own share. Members that are leaving, and the one with the id `except`, are passed over.
+const Member* PreferredFor(const PoolMap& map, uint32_t shard, uint64_t except = 0);
+
+// The member that would own the shard next, which is why it keeps a mirror of it.
+const Member* StandbyOf(const PoolMap& map, uint32_t shard);
+
+// Differs for any two maps that a client could confuse.
+inline uint64_t Fingerprint(const PoolMap& map) { return map.pool_id() + map.version(); }
+
+}  // namespace rangewell::wire
