@@ -1,0 +1,23 @@
+// The public API's reports as JSON, so that the program and the Python package show the same fields.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "rangewell/types.h"
+
+namespace rangewell {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counters, reads, puts, lookups, renewals, requests, bytes_received,
+                                   bytes_sent, retries, failed_checks, misses, busy, timeouts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, domain, up, draining, memory, used, object_bytes,
+                                   replicas, relay_bytes, evictions, bytes_read, bytes_written)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetaStatus, address, up, shards, objects, under_replicated, repairs,
+                                   lookups)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolStatus, pool_id, shards, replicas, serving, metas, nodes)
+
+// Names come from other processes and need not be UTF-8.
+inline std::string JsonText(const nlohmann::json& value) {
+  return value.dump(2, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+}  // namespace rangewell

@@ -1,0 +1,39 @@
+// DIR/cluster.json: how to reach, restart and stop each process of a local pool.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "launch/process.h"
+#include "rangewell/status.h"
+
+namespace rangewell::cli {
+
+struct Member {
+  std::string name;  // ROLE:INDEX
+  pid_t pid = 0;
+  launch::Argv argv;
+  std::string listen;
+  std::string http;
+  std::string log;
+};
+
+struct Cluster {
+  std::string address;
+  std::vector<Member> processes;
+};
+
+// `dir` as an absolute path, or if it is empty the default folder, which must be this user's own.
+Result<std::filesystem::path> PoolFolder(const std::string& dir);
+
+std::filesystem::path ClusterFile(const std::filesystem::path& folder);
+
+// kMiss if there is no such file.
+Result<Cluster> ReadCluster(const std::filesystem::path& folder);
+
+// Readers see all of the file or none.
+Status WriteCluster(const std::filesystem::path& folder, const Cluster& cluster);
+
+}  // namespace rangewell::cli

@@ -1,0 +1,91 @@
+// What each command of the rangewell program takes. main.cc fills these in from the command line; it alone
+// includes the parser, which is slow to compile.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "meta/config.h"
+#include "node/config.h"
+#include "rangewell/status.h"
+
+namespace rangewell::cli {
+
+// local_pool.cc
+
+struct UpOptions {
+  uint32_t nodes = 3;
+  uint32_t metas = 2;
+  uint64_t memory = uint64_t{256} << 20;
+  uint32_t replicas = meta::Config{}.replicas;
+  std::string ledger = "sqlite";
+  std::string dir;  // Empty means the default.
+  bool detach = false;
+};
+Status Up(const UpOptions& options);
+Status Down(const std::string& dir);
+
+// servers.cc
+
+struct ServerOptions {
+  std::string http;
+  bool insecure = false;
+};
+
+struct NodeOptions {
+  node::Config config = {.listen = "127.0.0.1:7410"};
+  ServerOptions server;
+  int threads = 0;  // 0 picks a number.
+};
+Status RunNode(const NodeOptions& options);
+
+struct MetaOptions {
+  meta::Config config = {.listen = "127.0.0.1:7400"};
+  ServerOptions server;
+  std::string ledger;
+};
+Status RunMeta(const MetaOptions& options);
+
+// init.cc
+
+struct InitOptions {
+  std::string ledger;
+  uint32_t shards = meta::Config{}.shards;
+  bool replace = false;
+  double timeout = 30;
+};
+Status Init(const InitOptions& options);
+
+// objects.cc
+
+struct PoolOptions {
+  std::string address;  // Empty means the pool in the default folder.
+  std::string name_space = "default";
+  double timeout = 60;
+};
+
+struct PutCommand {
+  std::string key;
+  std::string file;
+  uint32_t replicas = 0;
+  bool progress = false;
+};
+Status Put(const PoolOptions& pool, const PutCommand& command);
+
+struct ReadCommand {
+  std::string key;
+  std::vector<std::string> ranges;
+  std::string output = "-";
+  bool progress = false;
+};
+Status Read(const PoolOptions& pool, const ReadCommand& command);
+
+Status Stat(const PoolOptions& pool, const std::string& key, bool json);
+Status Remove(const PoolOptions& pool, const std::string& key);
+
+// status.cc
+
+Status ShowStatus(const PoolOptions& pool, bool json);
+
+}  // namespace rangewell::cli

@@ -1,0 +1,89 @@
+#include "cli/pool_plan.h"
+
+#include <fmt/format.h>
+
+#include "launch/etcd.h"
+
+namespace rangewell::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint32_t kEtcdMembers = 3;
+constexpr uint16_t kFirstMetaPort = 7400;
+constexpr uint16_t kFirstNodePort = 7410;
+constexpr uint16_t kFirstEtcdPort = 7600;
+constexpr uint16_t kSecondPortOffset = 100;
+
+// Each has two ports: `listen`, and for now in `http` its second one.
+Result<std::vector<Member>> Reserve(const std::string& role, uint32_t count, uint16_t first_port,
+                                    const fs::path& folder, launch::PortReservations& ports) {
+  std::vector<Member> members;
+  for (uint32_t i = 0; i < count; ++i) {
+    const auto listen = ports.Reserve("127.0.0.1", first_port == 0 ? 0 : first_port + i);
+    if (!listen.ok()) return listen.status();
+    const auto second = ports.Reserve("127.0.0.1", first_port == 0 ? 0 : first_port + kSecondPortOffset + i);
+    if (!second.ok()) return second.status();
+    members.push_back({.name = fmt::format("{}:{}", role, i),
+                       .listen = *listen,
+                       .http = *second,
+                       .log = folder / fmt::format("{}-{}.log", role, i)});
+  }
+  return members;
+}
+
+// Returns the ledger's address.
+Result<std::string> PlanEtcd(std::vector<Member>& members, const fs::path& folder) {
+  std::vector<launch::EtcdMember> etcd;
+  for (Member& member : members) {
+    const std::string name = fs::path(member.log).stem();
+    etcd.push_back({name, member.listen, member.http, LedgerFolder(folder) / name});
+    member.http = member.listen;  // etcd serves its metrics to clients; its second port is for its peers.
+  }
+  const auto commands = launch::EtcdCommands(etcd);
+  if (!commands.ok()) return commands.status();
+  for (size_t i = 0; i < members.size(); ++i) members[i].argv = (*commands)[i];
+  return launch::EtcdLedgerAddress(etcd);
+}
+
+}  // namespace
+
+fs::path LedgerFolder(const fs::path& folder) { return folder / "rangewell-ledger"; }
+
+Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, launch::PortReservations& ports) {
+  // Only the default pool asks for the default ports. If all did, a new pool would take the port of another's
+  // killed meta server, and with it that pool's nodes.
+  const auto reserve = [&](const std::string& role, uint32_t count, uint16_t first_port) {
+    return Reserve(role, count, options.dir.empty() ? first_port : 0, folder, ports);
+  };
+  auto metas = reserve("meta", options.metas, kFirstMetaPort);
+  auto nodes = reserve("node", options.nodes, kFirstNodePort);
+  auto etcd = reserve("etcd", options.ledger == "etcd" ? kEtcdMembers : 0, kFirstEtcdPort);
+  for (const auto* members : {&metas, &nodes, &etcd}) {
+    if (!members->ok()) return members->status();
+  }
+  const Result<std::string> ledger =
+      etcd->empty() ? "sqlite:" + (LedgerFolder(folder) / "ledger.db").string() : PlanEtcd(*etcd, folder);
+  if (!ledger.ok()) return ledger.status();
+
+  PoolPlan plan{.ledger = *ledger};
+  const std::string program = launch::ThisProgram();
+  std::string& address = plan.cluster.address;
+  for (Member& meta : *metas) {
+    meta.argv = {program,   "meta",     "--listen",  meta.listen,  "--http",
+                 meta.http, "--ledger", plan.ledger, "--replicas", std::to_string(options.replicas)};
+    address += (address.empty() ? "" : ",") + meta.listen;
+  }
+  for (Member& node : *nodes) {
+    // Here a process is what fails, so each node is a failure domain of its own.
+    node.argv = {program,    "node",   "--listen", node.listen, "--http",
+                 node.http,  "--pool", address,    "--memory",  std::to_string(options.memory),
+                 "--domain", node.name};
+  }
+  for (auto* members : {&*nodes, &*metas, &*etcd}) {
+    plan.cluster.processes.insert(plan.cluster.processes.end(), members->begin(), members->end());
+  }
+  return plan;
+}
+
+}  // namespace rangewell::cli

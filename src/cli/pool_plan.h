@@ -1,0 +1,26 @@
+// The addresses and command lines of a local pool.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "cli/cluster_file.h"
+#include "cli/commands.h"
+#include "launch/ports.h"
+
+namespace rangewell::cli {
+
+struct PoolPlan {
+  std::string ledger;  // As --ledger takes it.
+  Cluster cluster;     // With no pids yet.
+};
+
+// Where the pool in `folder` keeps its ledger, of either kind.
+std::filesystem::path LedgerFolder(const std::filesystem::path& folder);
+
+inline bool IsEtcd(const Member& member) { return member.name.starts_with("etcd:"); }
+
+Result<PoolPlan> PlanPool(const UpOptions& options, const std::filesystem::path& folder,
+                          launch::PortReservations& ports);
+
+}  // namespace rangewell::cli

@@ -1,0 +1,134 @@
+// `rangewell node` and `rangewell meta`.
+
+#include <fmt/core.h>
+#include <netdb.h>
+#include <sched.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <future>
+
+#include "cli/commands.h"
+#include "cli/stop_signals.h"
+#include "cli/units.h"
+#include "io/loop_threads.h"
+#include "ledger/open.h"
+#include "meta/server.h"
+#include "node/node.h"
+
+namespace rangewell::cli {
+namespace {
+
+// By then the other meta servers take the shards over anyway.
+constexpr Duration kHandoverLimit = 2s;
+
+enum class Reach { kLoopback, kOneInterface, kAllInterfaces };
+
+Result<Reach> ReachOf(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  if (colon == std::string::npos)
+    return Status(Code::kInvalid, fmt::format("'{}' is not HOST:PORT", address));
+  std::string host = address.substr(0, colon);
+  std::erase_if(host, [](char c) { return c == '[' || c == ']'; });
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &found); error != 0) {
+    return Status(Code::kInvalid, fmt::format("cannot listen on '{}': {}", address, gai_strerror(error)));
+  }
+  Reach reach = Reach::kLoopback;
+  for (const addrinfo* entry = found; entry != nullptr; entry = entry->ai_next) {
+    char digits[NI_MAXHOST] = {};
+    getnameinfo(entry->ai_addr, entry->ai_addrlen, digits, sizeof(digits), nullptr, 0, NI_NUMERICHOST);
+    const std::string_view ip = digits;
+    if (ip.starts_with("127.") || ip == "::1") continue;
+    reach = std::max(reach, ip == "0.0.0.0" || ip == "::" ? Reach::kAllInterfaces : Reach::kOneInterface);
+  }
+  freeaddrinfo(found);
+  return reach;
+}
+
+Status CheckAddresses(const std::string& listen, const std::string& advertise, const ServerOptions& options) {
+  for (const std::string& address : {listen, options.http.empty() ? listen : options.http}) {
+    const Result<Reach> reach = ReachOf(address);
+    if (!reach.ok()) return reach.status();
+    if (*reach != Reach::kLoopback && !options.insecure) {
+      return {Code::kInvalid,
+              fmt::format("{} is beyond loopback, so whoever reaches it could read and remove "
+                          "every object; add --insecure if the network is trusted",
+                          address)};
+    }
+    if (*reach == Reach::kAllInterfaces && address == listen && advertise.empty()) {
+      return {Code::kInvalid, fmt::format("others cannot connect to {}; add --advertise HOST:PORT", address)};
+    }
+  }
+  return {};
+}
+
+void PrepareProcess() {
+  spdlog::set_default_logger(spdlog::stderr_color_mt(""));
+  spdlog::cfg::load_env_levels();
+  // Hundreds of hosts each keep several connections open, and the usual soft limit is 1024.
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+}
+
+// A node shares its host with serving, and the small nodes of a local pool share theirs with each other.
+int DefaultNodeThreads(uint64_t memory) {
+  constexpr uint64_t kMemoryPerThread = uint64_t{128} << 20;
+  cpu_set_t allowed;
+  const uint64_t cores =
+      sched_getaffinity(0, sizeof(allowed), &allowed) == 0 ? CPU_COUNT(&allowed) : CPU_SETSIZE;
+  return static_cast<int>(std::clamp<uint64_t>(std::min(cores / 2, memory / kMemoryPerThread), 1, 8));
+}
+
+}  // namespace
+
+Status RunNode(const NodeOptions& options) {
+  const node::Config& config = options.config;
+  if (Status status = CheckAddresses(config.listen, config.advertise, options.server); !status.ok())
+    return status;
+  const StopSignals stop;
+  PrepareProcess();
+
+  const int thread_count = options.threads > 0 ? options.threads : DefaultNodeThreads(config.memory);
+  io::LoopThreads threads(thread_count, "node");
+  auto node = node::Node::Start(threads.loops(), config);
+  if (!node.ok()) return node.status();
+  spdlog::info("node on {} with {} and {} threads", (*node)->address(), FormatSize(config.memory),
+               thread_count);
+  threads.Start();
+  stop.Wait();
+  threads.Stop();
+  return {};
+}
+
+Status RunMeta(const MetaOptions& options) {
+  const meta::Config& config = options.config;
+  if (Status status = CheckAddresses(config.listen, config.advertise, options.server); !status.ok())
+    return status;
+  const StopSignals stop;
+  PrepareProcess();
+
+  io::LoopThreads threads(1, "meta");
+  io::Loop& loop = *threads.loops().front();
+  auto ledger = ledger::Open(loop, options.ledger);
+  if (!ledger.ok()) return ledger.status();
+  auto server = meta::Server::Start(loop, **ledger, config);
+  if (!server.ok()) return server.status();
+  spdlog::info("meta server on {} with ledger {}", (*server)->address(), options.ledger);
+  threads.Start();
+  stop.Wait();
+
+  std::promise<void> left;
+  loop.Post([&] { (*server)->Leave([&] { left.set_value(); }); });
+  left.get_future().wait_for(kHandoverLimit);
+  threads.Stop();
+  return {};
+}
+
+}  // namespace rangewell::cli
