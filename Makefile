@@ -11,10 +11,10 @@ export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 .NOTPARALLEL:
 
 all: configure ## Build build/bin/rangewell, build/bin/rangewell-bench, and .venv with the Python package
-	cmake --build build -j $(JOBS) --target src/cli/all python/all bench/all
+	cmake --build build -j $(JOBS) --target rangewell_program rangewell_python rangewell_shared bench/all
 
 demo: configure ## Start a local pool, and read a prefix of an object beside the whole of it
-	cmake --build build -j $(JOBS) --target src/cli/all python/all
+	cmake --build build -j $(JOBS) --target rangewell_program rangewell_python rangewell_shared
 	@$(VENV_PYTHON) examples/demo.py build/bin/rangewell
 
 bench: all ## Install Redis and Mooncake, and compare Rangewell with them (about 10 minutes on 32 cores)

@@ -3,10 +3,11 @@
 import json
 import os
 from collections.abc import Callable, Iterable
+from pathlib import Path
 from typing import Any
 
 from rangewell import _native, _operations
-from rangewell._errors import Error
+from rangewell._errors import Error, Unavailable
 from rangewell._operations import Operation, T
 from rangewell._types import Buffers, Key, ObjectInfo, ObjectRead, Ranges
 
@@ -21,8 +22,19 @@ def connect(
     objects. `threads` is how many move bytes; 0 picks a number to suit the machine.
     """
     if address is None:
-        address = os.environ.get("RANGEWELL_POOL") or _native.default_address()
+        address = os.environ.get("RANGEWELL_POOL") or _local_pool_address()
     return Pool(_native.Client(address, namespace, threads, timeout))
+
+
+def _local_pool_address() -> str:
+    """Looks where src/cli/cluster_file.cc keeps the default pool."""
+    folder = Path(os.environ.get("TMPDIR") or "/tmp", f"rangewell-{os.getuid()}")
+    try:
+        if folder.lstat().st_uid == os.getuid():
+            return str(json.loads((folder / "cluster.json").read_text())["address"])
+    except FileNotFoundError:
+        pass
+    raise Unavailable("no local pool is running; start one with `rangewell up`, or give an address")
 
 
 class Pool:

@@ -1,0 +1,121 @@
+#include "arguments.h"
+
+#include <nanobind/ndarray.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "base/time.h"
+
+namespace rangewell::python {
+namespace {
+
+constexpr double kLongestTimeout = 24 * 3600;  // What math.inf comes to.
+
+uint64_t ToCount(nb::handle value, const char* what) {
+  const nb::object integer = nb::steal(PyNumber_Index(value.ptr()));
+  const uint64_t count = integer.is_valid() ? PyLong_AsUnsignedLongLong(integer.ptr()) : 0;
+  if (PyErr_Occurred() != nullptr) {
+    PyErr_Clear();
+    RaiseInvalid(std::string(what) + " must be an integer from 0 to 2**64 - 1, not " +
+                 nb::repr(value).c_str());
+  }
+  return count;
+}
+
+Range FromStrided(nb::handle range) {
+  const auto field = [&](const char* name) { return ToCount(range.attr(name), name); };
+  return {field("offset"), field("length"), field("stride"), field("count")};
+}
+
+Range ToRange(nb::handle range) {
+  if (range.type().is(Classes::Get().strided)) return FromStrided(range);
+  const nb::object fields = nb::steal(PySequence_Tuple(range.ptr()));
+  const Py_ssize_t count = fields.is_valid() ? PyTuple_GET_SIZE(fields.ptr()) : 0;
+  if (count != 2 && count != 4) {
+    PyErr_Clear();
+    RaiseInvalid(std::string("each range must be (offset, length) or (offset, length, stride, count), not ") +
+                 nb::repr(range).c_str());
+  }
+  const auto field = [&](int i, const char* name) {
+    return ToCount(PyTuple_GET_ITEM(fields.ptr(), i), name);
+  };
+  if (count == 2) return {field(0, "offset"), field(1, "length")};
+  return {field(0, "offset"), field(1, "length"), field(2, "stride"), field(3, "count")};
+}
+
+// Declines whatever is irregular, which the general path then converts or explains.
+std::optional<std::vector<Range>> FromTable(nb::handle ranges) {
+  nb::ndarray<const int64_t, nb::ndim<2>, nb::c_contig, nb::device::cpu> table;
+  if (nb::isinstance<nb::list>(ranges) || !nb::try_cast(ranges, table, /*convert=*/false))
+    return std::nullopt;
+  const size_t columns = table.shape(1);
+  const std::span<const int64_t> cells(table.data(), table.size());
+  if ((columns != 2 && columns != 4) || std::ranges::any_of(cells, [](int64_t cell) { return cell < 0; })) {
+    return std::nullopt;
+  }
+  std::vector<Range> converted;
+  converted.reserve(table.shape(0));
+  for (size_t i = 0; i < cells.size(); i += columns) {
+    const auto* row = reinterpret_cast<const uint64_t*>(&cells[i]);
+    converted.push_back(columns == 2 ? Range{row[0], row[1]} : Range{row[0], row[1], row[2], row[3]});
+  }
+  return converted;
+}
+
+}  // namespace
+
+std::string TypeName(nb::handle value) { return nb::inst_name(value).c_str(); }
+
+std::string ToKey(nb::handle key) {
+  if (nb::isinstance<nb::bytes>(key)) return ToAttributes(key);
+  if (!nb::isinstance<nb::str>(key)) RaiseInvalid("a key must be str or bytes, not " + TypeName(key));
+  Py_ssize_t size = 0;
+  const char* text = PyUnicode_AsUTF8AndSize(key.ptr(), &size);
+  if (text == nullptr) throw nb::python_error();
+  return {text, static_cast<size_t>(size)};
+}
+
+std::string ToAttributes(nb::handle attributes) {
+  if (PyObject_CheckBuffer(attributes.ptr()) == 0) {
+    RaiseInvalid("attributes must be bytes, not " + TypeName(attributes));
+  }
+  const nb::bytes bytes(attributes);
+  return {bytes.c_str(), bytes.size()};
+}
+
+uint32_t ToReplicas(nb::handle replicas) {
+  if (replicas.is_none()) return 0;
+  const uint64_t count = ToCount(replicas, "replicas");
+  if (count == 0) RaiseInvalid("replicas must be at least 1, or None for the pool's default");
+  return static_cast<uint32_t>(std::min<uint64_t>(count, std::numeric_limits<uint32_t>::max()));
+}
+
+Duration ToTimeout(nb::handle seconds) {
+  double value = 0;
+  if (!nb::try_cast(seconds, value) || !(value >= 0)) {
+    RaiseInvalid(std::string("timeout must be a number of seconds, not ") + nb::repr(seconds).c_str());
+  }
+  return FromSeconds(std::min(value, kLongestTimeout));
+}
+
+std::optional<Version> ToVersion(nb::handle version) {
+  if (version.is_none()) return std::nullopt;
+  const auto parsed = nb::isinstance<nb::str>(version) ? Version::Parse(ToKey(version)) : std::nullopt;
+  if (!parsed)
+    RaiseInvalid(std::string("version must come from stat(), not be ") + nb::repr(version).c_str());
+  return parsed;
+}
+
+std::vector<Range> ToRanges(nb::handle ranges) {
+  if (ranges.type().is(Classes::Get().strided)) return {FromStrided(ranges)};
+  if (auto table = FromTable(ranges)) return *std::move(table);
+  if (!nb::isinstance<nb::iterable>(ranges)) {
+    RaiseInvalid("ranges must be a list of (offset, length), not " + TypeName(ranges));
+  }
+  std::vector<Range> converted;
+  for (const nb::handle range : ranges) converted.push_back(ToRange(range));
+  return converted;
+}
+
+}  // namespace rangewell::python

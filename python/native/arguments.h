@@ -1,0 +1,22 @@
+// Python values as the C++ API's. Each function raises ValueError, saying what it expected.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "interpreter.h"
+#include "rangewell/types.h"
+
+namespace rangewell::python {
+
+std::string ToKey(nb::handle key);
+std::string ToAttributes(nb::handle attributes);
+uint32_t ToReplicas(nb::handle replicas);
+Duration ToTimeout(nb::handle seconds);
+std::optional<Version> ToVersion(nb::handle version);
+std::vector<Range> ToRanges(nb::handle ranges);
+
+std::string TypeName(nb::handle value);
+
+}  // namespace rangewell::python

@@ -1,0 +1,102 @@
+#include "call.h"
+
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <utility>
+
+namespace rangewell::python {
+
+Bell::Bell() : fd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  if (fd_ >= 0) return;
+  PyErr_SetFromErrno(PyExc_OSError);
+  throw nb::python_error();
+}
+
+Bell::~Bell() { close(fd_); }
+
+void Bell::Ring(uint64_t ticket) {
+  const std::lock_guard lock(mutex_);
+  if (tickets_.empty()) eventfd_write(fd_, 1);
+  tickets_.push_back(ticket);
+}
+
+std::vector<uint64_t> Bell::Take() {
+  const std::lock_guard lock(mutex_);
+  eventfd_t rings = 0;
+  eventfd_read(fd_, &rings);
+  return std::exchange(tickets_, {});
+}
+
+void Mailbox::Progress(size_t object, uint64_t bytes) {
+  std::unique_lock lock(mutex_);
+  const bool announced = has_news();
+  progress_[object] = bytes;
+  if (!announced) Announce(std::move(lock));
+}
+
+void Mailbox::Finish(Outcome outcome) {
+  std::unique_lock lock(mutex_);
+  outcome_ = std::move(outcome);
+  Announce(std::move(lock));
+}
+
+void Mailbox::Announce(std::unique_lock<std::mutex> lock) {
+  if (bell_) bell_->Ring(ticket_);
+  lock.unlock();
+  changed_.notify_all();
+}
+
+Call::~Call() {
+  if (mailbox_ && !birthplace_.forked()) Wait();
+}
+
+std::shared_ptr<Mailbox> Call::Start() { return mailbox_ = std::make_shared<Mailbox>(); }
+
+std::unique_lock<std::mutex> Call::Lock() const {
+  birthplace_.RaiseIfForked();
+  return std::unique_lock(mailbox_->mutex_);
+}
+
+bool Call::done() const {
+  const auto lock = Lock();
+  return mailbox_->outcome_ != nullptr;
+}
+
+void Call::Wait() {
+  if (done()) return;
+  WithoutGil([&box = *mailbox_] {
+    std::unique_lock lock(box.mutex_);
+    box.changed_.wait(lock, [&] { return box.outcome_ != nullptr; });
+  });
+}
+
+bool Call::WaitForNews() {
+  if (done()) return true;
+  WithoutGil([&box = *mailbox_] {
+    std::unique_lock lock(box.mutex_);
+    box.changed_.wait(lock, [&] { return box.has_news(); });
+  });
+  return done();
+}
+
+void Call::RingOnNews(std::shared_ptr<Bell> bell, uint64_t ticket) {
+  auto lock = Lock();
+  mailbox_->bell_ = std::move(bell);
+  mailbox_->ticket_ = ticket;
+  if (mailbox_->has_news()) mailbox_->Announce(std::move(lock));
+}
+
+std::vector<std::pair<size_t, uint64_t>> Call::TakeProgress() {
+  const auto lock = Lock();
+  const auto progress = std::exchange(mailbox_->progress_, {});
+  return {progress.begin(), progress.end()};
+}
+
+nb::object Call::result() {
+  Wait();
+  nb::object value = mailbox_->outcome_();
+  return value.is_none() ? result_ : value;
+}
+
+}  // namespace rangewell::python

@@ -1,0 +1,88 @@
+// A call in flight, between the library's threads and Python's.
+//
+// Library threads never take the GIL: a busy interpreter would stall every transfer on them, and an exiting
+// one would kill them. They leave news in a Mailbox, and Python fetches it.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "interpreter.h"
+#include "loans.h"
+
+namespace rangewell::python {
+
+// A file descriptor that an event loop can watch, readable while some call has news.
+class Bell {
+ public:
+  Bell();
+  ~Bell();
+
+  int fileno() const { return fd_; }
+  void Ring(uint64_t ticket);
+  std::vector<uint64_t> Take();
+
+ private:
+  const int fd_;
+  std::mutex mutex_;
+  std::vector<uint64_t> tickets_;
+};
+
+// Holds no Python object, so either side may be the last to let go of it.
+class Mailbox {
+ public:
+  // Runs later, with the GIL, and returns the call's result or raises its failure.
+  using Outcome = std::function<nb::object()>;
+
+  void Progress(size_t object, uint64_t bytes);
+  void Finish(Outcome outcome);
+
+ private:
+  friend class Call;
+  bool has_news() const { return outcome_ || !progress_.empty(); }
+  void Announce(std::unique_lock<std::mutex> lock);
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::map<size_t, uint64_t> progress_;  // Only the latest of each object, so a slow reader sees fewer steps.
+  Outcome outcome_;
+  std::shared_ptr<Bell> bell_;
+  uint64_t ticket_ = 0;
+};
+
+class Call {
+ public:
+  Call() = default;
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+  ~Call();  // Waits for the end, so that no way of dropping a call frees memory that is in use.
+
+  Loans& loans() { return loans_; }
+
+  // Call this once nothing can fail any more before the library has the call.
+  std::shared_ptr<Mailbox> Start();
+
+  // What result() returns if the outcome is None.
+  void set_result(nb::object result) { result_ = std::move(result); }
+
+  bool done() const;
+  void Wait();
+  bool WaitForNews();  // True if the call has ended.
+  void RingOnNews(std::shared_ptr<Bell> bell, uint64_t ticket);
+  std::vector<std::pair<size_t, uint64_t>> TakeProgress();
+  nb::object result();
+
+ private:
+  std::unique_lock<std::mutex> Lock() const;
+
+  Birthplace birthplace_;
+  Loans loans_;
+  nb::object result_;
+  std::shared_ptr<Mailbox> mailbox_;
+};
+
+}  // namespace rangewell::python

@@ -1,0 +1,41 @@
+// Living inside a Python process: its lock, its forks, and the package's own classes.
+#pragma once
+
+#include <nanobind/nanobind.h>
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "rangewell/status.h"
+
+namespace rangewell::python {
+
+namespace nb = nanobind;
+
+// `work` must not throw.
+void WithoutGil(const std::function<void()>& work);
+
+// Tells whether this is still the process that made it. Threads do not survive a fork.
+class Birthplace {
+ public:
+  Birthplace();
+  bool forked() const;
+  void RaiseIfForked() const;
+
+ private:
+  uint64_t forks_;
+};
+
+// The classes written in Python that the binding makes or recognises.
+struct Classes {
+  static const Classes& Get();
+  nb::handle object_info, pieces, strided;
+};
+
+// A subclass of rangewell.Error, or ValueError for bad input.
+nb::object ToException(const Status& status);
+[[noreturn]] void Raise(const Status& status);
+[[noreturn]] inline void RaiseInvalid(std::string message) { Raise({Code::kInvalid, std::move(message)}); }
+
+}  // namespace rangewell::python

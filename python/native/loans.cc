@@ -1,0 +1,122 @@
+#include "loans.h"
+
+#include <sys/mman.h>
+
+#include "arguments.h"
+
+namespace rangewell::python {
+namespace {
+
+constexpr size_t kMaxPieces = size_t{1} << 24;
+constexpr uintptr_t kHugePage = uintptr_t{2} << 20;
+
+void AppendPieces(Buffer whole, const std::vector<Range>& ranges, std::vector<Buffer>& into) {
+  for (const Range& range : ranges) {
+    if (range.count == 0) continue;
+    if (range.count > kMaxPieces || into.size() + range.count > kMaxPieces) {
+      RaiseInvalid("at most " + std::to_string(kMaxPieces) + " pieces fit in one call");
+    }
+    if (__uint128_t{range.stride} * (range.count - 1) + range.offset + range.length > whole.size()) {
+      RaiseInvalid("a piece goes past the end of its buffer of " + std::to_string(whole.size()) + " bytes");
+    }
+    for (uint64_t i = 0; i < range.count; ++i) {
+      into.push_back(whole.subspan(range.offset + i * range.stride, range.length));
+    }
+  }
+}
+
+}  // namespace
+
+Loans::~Loans() {
+  for (Py_buffer& view : views_) PyBuffer_Release(&view);
+}
+
+std::vector<ConstBuffer> Loans::BorrowToRead(nb::handle buffers) {
+  std::vector<Buffer> borrowed;
+  Borrow(buffers, false, borrowed);
+  return {borrowed.begin(), borrowed.end()};
+}
+
+std::vector<Buffer> Loans::BorrowToWrite(nb::handle buffers) {
+  std::vector<Buffer> borrowed;
+  Borrow(buffers, true, borrowed);
+  return borrowed;
+}
+
+void Loans::Borrow(nb::handle buffers, bool to_write, std::vector<Buffer>& into) {
+  const auto add = [&](nb::handle buffer) {
+    if (buffer.type().is(Classes::Get().pieces)) {
+      const Buffer whole = BorrowOne(buffer.attr("buffer"), to_write);
+      AppendPieces(whole, ToRanges(buffer.attr("ranges")), into);
+    } else {
+      into.push_back(BorrowOne(buffer, to_write));
+    }
+  };
+  if (nb::isinstance<nb::list>(buffers) || nb::isinstance<nb::tuple>(buffers)) {
+    for (const nb::handle buffer : buffers) add(buffer);
+  } else {
+    add(buffers);
+  }
+}
+
+Buffer Loans::BorrowOne(nb::handle buffer, bool to_write) {
+  if (PyObject_CheckBuffer(buffer.ptr()) != 0) return BorrowView(buffer, to_write);
+  if (!nb::hasattr(buffer, "__dlpack__")) {
+    RaiseInvalid("expected bytes, an array or a tensor, or a list of them, not " + TypeName(buffer));
+  }
+  return to_write ? BorrowTensor<nb::ndarray<nb::c_contig, nb::device::cpu>>(buffer)
+                  : BorrowTensor<nb::ndarray<nb::ro, nb::c_contig, nb::device::cpu>>(buffer);
+}
+
+Buffer Loans::BorrowView(nb::handle buffer, bool to_write) {
+  // No format is asked for, so that element types that the protocol cannot name (bfloat16) pass too.
+  Py_buffer& view = views_.emplace_back();
+  if (PyObject_GetBuffer(buffer.ptr(), &view, PyBUF_STRIDES) != 0) {
+    views_.pop_back();
+    throw nb::python_error();
+  }
+  if (PyBuffer_IsContiguous(&view, 'C') == 0) {
+    RaiseInvalid("a buffer must be contiguous; pass its rows as a list, or use rangewell.Pieces");
+  }
+  if (to_write && view.readonly != 0) {
+    RaiseInvalid("cannot read into a read-only " + TypeName(buffer) +
+                 "; use a bytearray or a writable array");
+  }
+  return {static_cast<std::byte*>(view.buf), static_cast<size_t>(view.len)};
+}
+
+template <typename Array>
+Buffer Loans::BorrowTensor(nb::handle tensor) {
+  Array array;
+  if (!nb::try_cast(tensor, array, /*convert=*/false)) {
+    RaiseInvalid("this " + TypeName(tensor) + " must be contiguous and in CPU memory" +
+                 (Array::ReadOnly ? "" : ", and writable"));
+  }
+  tensors_.emplace_back(array);
+  return {static_cast<std::byte*>(const_cast<void*>(array.data())), array.nbytes()};
+}
+
+std::pair<nb::object, Buffer> NewBytesFor(const std::vector<Range>& ranges) {
+  Py_ssize_t total = 0;
+  for (const Range& range : ranges) {
+    Py_ssize_t size = 0;
+    if (__builtin_mul_overflow(range.length, range.count, &size) ||
+        __builtin_add_overflow(total, size, &total)) {
+      RaiseInvalid("the total length of the ranges overflows");
+    }
+  }
+  nb::object bytes = nb::steal(PyBytes_FromStringAndSize(nullptr, total));
+  if (!bytes.is_valid()) {
+    PyErr_Clear();
+    RaiseInvalid("the ranges add up to " + std::to_string(total) + " bytes, more than can be allocated");
+  }
+  auto* const memory = reinterpret_cast<std::byte*>(PyBytes_AS_STRING(bytes.ptr()));
+
+  // Faulting fresh memory in 4 KiB at a time costs more than the transfer that fills it.
+  const uintptr_t begin = (reinterpret_cast<uintptr_t>(memory) + kHugePage - 1) & ~(kHugePage - 1);
+  const uintptr_t end = reinterpret_cast<uintptr_t>(memory + total) & ~(kHugePage - 1);
+  if (begin < end) madvise(reinterpret_cast<void*>(begin), end - begin, MADV_HUGEPAGE);
+  return {std::move(bytes), Buffer(memory, total)};
+}
+
+}  // namespace rangewell::python
