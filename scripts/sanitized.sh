@@ -20,7 +20,7 @@ launcher=()
 if setarch -R true 2>/dev/null; then launcher=(setarch -R); fi
 if [[ $1 == *python ]]; then
   # The interpreter is not instrumented, so the runtime is loaded ahead of it. It never frees some of its
-  # own memory, hence no leak check. tests/conftest.py keeps both settings from the servers.
+  # own memory, hence no leak check. tests/local_pool.py keeps both settings from the servers.
   runtime="$(c++ -print-file-name="lib$sanitizer.so") $(c++ -print-file-name=libstdc++.so)"
   launcher+=(env "LD_PRELOAD=$runtime" LSAN_OPTIONS=detect_leaks=0)
 fi

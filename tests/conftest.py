@@ -1,7 +1,6 @@
 """Fixtures that give any test a pool of real processes."""
 
 import itertools
-import os
 from collections.abc import Callable, Iterator
 
 import pytest
@@ -9,12 +8,17 @@ import pytest
 import rangewell
 from local_pool import LocalPool
 
-# Set by scripts/sanitized.sh for this interpreter alone. Servers and compilers must not inherit them.
-if "RANGEWELL_BUILD" in os.environ:
-    os.environ.pop("LD_PRELOAD", None)
-    os.environ.pop("LSAN_OPTIONS", None)
-
 _namespaces = itertools.count()
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item):
+    """Adds the end of each server's log to a failure."""
+    report = yield
+    if report.failed and "start_pool" in item.funcargs:
+        for log in sorted(item.funcargs["tmp_path"].glob("pool-*/*.log")):
+            report.sections.append((str(log), "\n".join(log.read_text(errors="replace").splitlines()[-15:])))
+    return report
 
 
 @pytest.fixture

@@ -5,10 +5,13 @@ import json
 import os
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
+
+import numpy as np
 
 import rangewell
 
@@ -18,13 +21,45 @@ ROOT = Path(__file__).resolve().parent.parent
 BUILD = Path(os.environ.get("RANGEWELL_BUILD", ROOT / "build"))
 PROGRAM = BUILD / "bin" / "rangewell"
 
+# scripts/sanitized.sh sets these for Python interpreters alone. Servers and compilers must not inherit them.
+NATIVE_ENVIRONMENT = {name: os.environ[name] for name in os.environ.keys() - {"LD_PRELOAD", "LSAN_OPTIONS"}}
+
 PATIENCE = 60.0
 """Seconds to allow for something that must happen. No test passes or fails on how soon it did."""
 
+TRANSIENT = (rangewell.Busy, rangewell.Timeout, rangewell.Unavailable)
+"""Failures that say nothing about an object."""
 
-def run_program(*arguments: object, **options) -> subprocess.CompletedProcess[bytes]:
+
+def contents(size: int, seed: object) -> bytes:
+    """Bytes that depend on `seed` alone."""
+    return np.random.default_rng(list(repr(seed).encode())).bytes(size)
+
+
+def run_program(
+    *arguments: object, env: dict[str, str] | None = None, **options
+) -> subprocess.CompletedProcess[bytes]:
     command = [str(PROGRAM), *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, timeout=2 * PATIENCE, **options)
+    return subprocess.run(
+        command, capture_output=True, timeout=2 * PATIENCE, env=NATIVE_ENVIRONMENT | (env or {}), **options
+    )
+
+
+def start_python(code: str, *arguments: object, **environment: str) -> subprocess.Popen[str]:
+    """Runs `code` in a new interpreter, with its output piped."""
+    command = [sys.executable, "-c", code, *map(str, arguments)]
+    return subprocess.Popen(command, env=os.environ | environment, stdout=subprocess.PIPE, text=True)
+
+
+def run_python(code: str, *arguments: object, **environment: str) -> str:
+    """Returns what `code` printed. It must succeed."""
+    with start_python(code, *arguments, **environment) as process:
+        try:
+            output = process.communicate(timeout=2 * PATIENCE)[0]
+        finally:
+            process.kill()
+    assert process.returncode == 0, output
+    return output
 
 
 def eventually(condition: Callable[[], T], despite: tuple[type[Exception], ...] = ()) -> T:
@@ -60,6 +95,7 @@ class LocalPool:
         self._up = subprocess.Popen(
             ["setpriv", "--pdeathsig=TERM", PROGRAM, "up", f"--dir={directory}", *flags],
             stdout=subprocess.PIPE,
+            env=NATIVE_ENVIRONMENT,
         )
         assert self._up.stdout.readline(), "`rangewell up` failed"
         description = json.loads((directory / "cluster.json").read_text())
@@ -72,14 +108,15 @@ class LocalPool:
         assert result.returncode == 0, result.stderr
         self._up.communicate(timeout=PATIENCE)
         for process in self._restarted:
-            process.wait(PATIENCE)
+            process.kill()  # `down` does not know of servers that a test added.
+            process.wait()
 
     def connect(self, namespace: str = "default") -> rangewell.Pool:
         return rangewell.connect(self.address, namespace, timeout=PATIENCE)
 
     def run(self, *arguments: object, **options) -> subprocess.CompletedProcess[bytes]:
         """Runs a client command of `rangewell` against this pool."""
-        return run_program(*arguments, env={**os.environ, "RANGEWELL_POOL": self.address}, **options)
+        return run_program(*arguments, env={"RANGEWELL_POOL": self.address}, **options)
 
     def names(self, role: str) -> list[str]:
         return [name for name in self.processes if name.startswith(f"{role}:")]
@@ -105,10 +142,23 @@ class LocalPool:
     def resume(self, *names: str) -> None:
         self.send(signal.SIGCONT, *names)
 
+    def await_ready(self, nodes: int | None = None) -> None:
+        """Waits until every shard is served and so many nodes are up, by default all."""
+        expected = len(self.names("node")) if nodes is None else nodes
+
+        def ready() -> bool:
+            with self.connect() as client:
+                status = client.status()
+            return status["serving"] and sum(node["up"] for node in status["nodes"]) == expected
+
+        eventually(ready, despite=TRANSIENT)
+
     def restart(self, *names: str) -> None:
         """Runs the `argv` of processes that have ended."""
         for name in names:
             with (self.directory / f"{name.replace(':', '-')}.log").open("ab") as log:
-                process = subprocess.Popen(self.processes[name]["argv"], stdout=log, stderr=log)
+                process = subprocess.Popen(
+                    self.processes[name]["argv"], stdout=log, stderr=log, env=NATIVE_ENVIRONMENT
+                )
             self._restarted.append(process)
             self.processes[name]["pid"] = process.pid

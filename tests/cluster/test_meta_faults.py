@@ -1,0 +1,182 @@
+"""Meta servers and the ledger fail, come back, join and leave."""
+
+import shutil
+import signal
+import socket
+
+import pytest
+
+import rangewell
+from cluster.workload import assert_readable, assert_readable_again, await_miss, fill, reading
+from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually, run_program
+
+
+def shards_owned(cluster: LocalPool, name: str) -> int:
+    with cluster.connect() as pool:
+        metas = pool.status()["metas"]
+    return sum(meta["shards"] for meta in metas if meta["address"] == cluster.processes[name]["listen"])
+
+
+def test_either_meta_server_can_be_killed(start_pool, ledger):
+    cluster = start_pool(ledger=ledger)
+    objects = fill(cluster)
+    with reading(cluster, objects.copy()):
+        for meta in cluster.names("meta"):
+            cluster.kill(meta)
+            assert_readable(cluster, objects)
+            objects |= fill(cluster, prefix=f"without {meta}")
+            cluster.restart(meta)
+            eventually(lambda meta=meta: shards_owned(cluster, meta))
+            cluster.await_ready()
+    assert_readable(cluster, objects)
+
+
+def test_a_paused_meta_server_wakes_up_to_a_changed_pool(start_pool):
+    cluster = start_pool(ledger="etcd")  # Paused during a write, it would keep a SQLite file locked.
+    objects, doomed = fill(cluster), fill(cluster, prefix="doomed")
+    with reading(cluster, objects), cluster.connect() as pool:
+        cluster.pause("meta:0")
+        assert_readable(cluster, objects)
+        newer = fill(cluster, prefix="newer")
+        for key in doomed:
+            assert pool.remove(key, timeout=PATIENCE)
+        cluster.resume("meta:0")
+        with rangewell.connect(cluster.processes["meta:0"]["listen"], timeout=PATIENCE) as through_sleeper:
+            assert not any(through_sleeper.stat_many(doomed, timeout=PATIENCE))
+            assert all(through_sleeper.stat_many(newer, timeout=PATIENCE))
+
+
+def test_killing_every_meta_server_loses_nothing(start_pool, ledger):
+    cluster = start_pool(ledger=ledger)
+    objects = fill(cluster)
+    with cluster.connect() as pool:
+        pool.put("removed", b"old")
+        pool.put("noted", b"x", attributes=b"a note")
+        assert pool.remove("removed")
+        cluster.kill(*cluster.names("meta"))
+        cluster.restart(*cluster.names("meta"))
+        assert_readable_again(cluster, objects)
+        await_miss(pool, "removed")
+        assert pool.stat("noted", timeout=PATIENCE).attributes == b"a note"
+        assert pool.put("k0", b"other", timeout=PATIENCE) is False
+
+
+def test_a_paused_node_keeps_its_objects_across_a_failover(start_pool, ledger):
+    cluster = start_pool(ledger=ledger, nodes=1, replicas=1)
+    objects = fill(cluster)
+    cluster.pause("node:0")
+    cluster.kill("meta:0")
+    cluster.await_ready(nodes=0)
+    cluster.resume("node:0")
+    cluster.await_ready()
+    assert_readable(cluster, objects)
+
+
+def test_meta_servers_join_and_leave(start_pool, ledger):
+    cluster = start_pool(ledger=ledger, metas=1)
+    objects = fill(cluster)
+    first = cluster.processes["meta:0"]
+    with socket.socket() as reservation, reading(cluster, objects):
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{reservation.getsockname()[1]}"
+        argv = [first["argv"][0], "meta", "--listen", address, "--ledger", ledger_address(cluster)]
+        cluster.processes["meta:1"] = {"listen": address, "argv": argv}
+        cluster.restart("meta:1")
+        eventually(lambda: shards_owned(cluster, "meta:1"))
+
+        cluster.address = address
+        cluster.send(signal.SIGTERM, "meta:0")
+        eventually(lambda: not cluster.alive("meta:0"))
+        assert_readable(cluster, objects | fill(cluster, prefix="newer"))
+
+
+def test_one_etcd_member_is_never_missed(start_pool):
+    cluster = start_pool(ledger="etcd")
+    objects = fill(cluster)
+    with reading(cluster, objects):
+        for member in cluster.names("etcd"):
+            cluster.kill(member)
+            fill(cluster, count=4, prefix=f"without {member}")
+            cluster.restart(member)
+
+
+def test_without_a_quorum_calls_fail_and_then_all_resumes(start_pool):
+    cluster = start_pool(ledger="etcd")
+    objects = fill(cluster)
+    with cluster.connect() as pool:
+        assert pool.read("k0") == objects["k0"]
+        cluster.kill("etcd:0", "etcd:1")
+
+        def lease_ran_out() -> bool:
+            assert pool.read("k0", accept_expired=True, timeout=PATIENCE) == objects["k0"]
+            try:
+                assert pool.read("k0", timeout=2) == objects["k0"]
+            except TRANSIENT:
+                return True
+            return False
+
+        eventually(lease_ran_out)
+        assert pool.read("k0", accept_expired=True, timeout=PATIENCE) == objects["k0"]
+        # Unavailable, not Timeout: the answer does not wait for the deadline.
+        for call in [
+            lambda: pool.put("new", b"x", timeout=PATIENCE),
+            lambda: pool.remove("k1", timeout=PATIENCE),
+        ]:
+            with pytest.raises(rangewell.Unavailable):
+                call()
+
+        cluster.restart("etcd:0")
+        assert eventually(lambda: pool.put("newer", b"x"), despite=TRANSIENT)
+    del objects["k1"]  # A remove that failed may still have taken effect.
+    assert_readable_again(cluster, objects)
+
+
+def ledger_address(cluster: LocalPool) -> str:
+    argv = cluster.processes["meta:0"]["argv"]
+    return argv[argv.index("--ledger") + 1]
+
+
+def test_a_wiped_ledger_starts_a_new_pool(start_pool, ledger):
+    cluster = start_pool(ledger=ledger)
+    with cluster.connect() as writer, cluster.connect() as reader:
+        writer.put("k", b"old")
+        assert reader.read("k") == b"old"
+        old_pool = reader.status()["pool_id"]
+
+        # Meta servers keep a SQLite file open, but run on while etcd is replaced under them.
+        stopped = cluster.names("etcd") or cluster.names("meta")
+        cluster.kill(*stopped)
+        shutil.rmtree(cluster.directory / "rangewell-ledger")
+        (cluster.directory / "rangewell-ledger").mkdir()
+        cluster.restart(*stopped)
+
+        assert eventually(lambda: writer.put("other", b"x"), despite=TRANSIENT)
+        assert writer.put("k", b"new", timeout=PATIENCE)
+        assert reader.read("k", timeout=PATIENCE) == b"new"
+        assert reader.status()["pool_id"] != old_pool
+        eventually(lambda: sum(node["replicas"] for node in reader.status()["nodes"]) == 4)
+
+
+@pytest.mark.parametrize("declared", [True, False], ids=["declared", "undeclared"])
+def test_a_restored_ledger_brings_back_no_old_data(start_pool, tmp_path, declared):
+    cluster = start_pool()
+    metas, folder = cluster.names("meta"), cluster.directory / "rangewell-ledger"
+    with cluster.connect() as pool:
+        pool.put("k", b"old")
+        cluster.pause(*metas)
+        shutil.copytree(folder, tmp_path / "backup")
+        cluster.resume(*metas)
+        assert pool.remove("k", timeout=PATIENCE)
+        assert pool.put("k", b"new", timeout=PATIENCE)
+
+    cluster.kill(*metas)
+    shutil.rmtree(folder)
+    shutil.copytree(tmp_path / "backup", folder)
+    if declared:
+        assert run_program("init", "--replace", "--ledger", ledger_address(cluster)).returncode == 0
+    cluster.restart(*metas)
+    with cluster.connect() as pool:
+        await_miss(pool, "k")
+        assert eventually(lambda: pool.put("k", b"newest", timeout=PATIENCE), despite=TRANSIENT)
+        assert pool.read("k") == b"newest"
