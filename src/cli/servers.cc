@@ -68,7 +68,8 @@ Status CheckAddresses(const std::string& listen, const std::string& advertise, c
 }
 
 void PrepareProcess() {
-  spdlog::set_default_logger(spdlog::stderr_color_mt(""));
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_color_sink_mt>()));
   spdlog::cfg::load_env_levels();
   // Hundreds of hosts each keep several connections open, and the usual soft limit is 1024.
   rlimit files{};

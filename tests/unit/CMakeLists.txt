@@ -1,6 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(unit_tests ${sources})
-foreach(library base io wire client ledger node meta launch)
+foreach(library base io wire transfer client ledger node meta launch)
   target_link_libraries(unit_tests PRIVATE $<TARGET_NAME_IF_EXISTS:rangewell_${library}>)
 endforeach()
 target_link_libraries(unit_tests PRIVATE GTest::gmock GTest::gtest_main)
