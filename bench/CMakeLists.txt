@@ -1,7 +1,3 @@
-if(NOT TARGET rangewell_client OR NOT TARGET rangewell)
-  return()
-endif()
-
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
@@ -26,4 +22,4 @@ bench_library(scenarios bench_check bench_replay)
 
 add_executable(rangewell-bench main.cc replay_commands.cc)
 target_link_libraries(rangewell-bench PRIVATE bench_closed bench_scenarios CLI11::CLI11)
-add_dependencies(rangewell-bench rangewell)
+add_dependencies(rangewell-bench rangewell_program)
