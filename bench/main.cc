@@ -5,6 +5,7 @@
 
 #include "closed/comparison.h"
 #include "closed/floor_server.h"
+#include "closed/lookups.h"
 #include "closed/overload.h"
 #include "closed/write.h"
 #include "common/options.h"
@@ -76,6 +77,7 @@ void AddClosedLoop(CLI::App& app, Commands& commands) {
   add("single", "As full, with one reader", Single);
   add("overload", "The reads of storm, at three times the rate that the pool can serve", Overload);
   add("write", "Two-replica puts into a full pool, against sending the bytes twice", Write);
+  add("lookups", "Uncached, batched lookups from one meta server and from four", Lookups);
 
   CLI::App* floor = app.add_subcommand("floor-server")->group("");
   floor->add_option("port");
