@@ -8,6 +8,8 @@
 namespace rangewell::cli {
 namespace {
 
+constexpr Duration kLongestConnect = 3s;  // Someone is waiting to hear that the address is wrong.
+
 Result<std::string> LocalPoolAddress() {
   const auto folder = PoolFolder("");
   if (!folder.ok()) return folder.status();
@@ -23,9 +25,8 @@ Result<std::string> LocalPoolAddress() {
 Result<std::unique_ptr<Client>> Connect(const PoolOptions& pool) {
   const Result<std::string> address = pool.address.empty() ? LocalPoolAddress() : pool.address;
   if (!address.ok()) return address.status();
-  ClientOptions options{.name_space = pool.name_space};
-  options.connect_timeout = std::min(options.connect_timeout, FromSeconds(pool.timeout));
-  return Client::Connect(*address, options);
+  return Client::Connect(*address, {.name_space = pool.name_space,
+                                    .connect_timeout = std::min(kLongestConnect, FromSeconds(pool.timeout))});
 }
 
 }  // namespace rangewell::cli

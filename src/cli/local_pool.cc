@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <unistd.h>
 
@@ -192,6 +193,7 @@ Status Up(const UpOptions& options) {
     return {Code::kInvalid, fmt::format("cannot create {}: {}", folder->string(), error.message())};
   }
 
+  spdlog::set_level(spdlog::level::err);  // That etcd does not answer while it starts is no news.
   LocalPool pool(options, *folder);
   if (Status status = pool.Start(); !status.ok()) return status;
   const std::string down = options.dir.empty() ? "rangewell down" : "rangewell down --dir " + options.dir;

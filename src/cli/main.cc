@@ -1,6 +1,9 @@
 // The command line of the rangewell program.
 
 #include <fmt/core.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <functional>
@@ -191,6 +194,10 @@ class CommandLine {
 }  // namespace rangewell::cli
 
 int main(int argc, char** argv) {
+  // Standard output is for results, which may be an object's bytes.
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_color_sink_mt>()));
+  spdlog::cfg::load_env_levels();
   try {
     return rangewell::cli::CommandLine().Run(argc, argv);
   } catch (const std::exception& error) {  // From the file system, or for lack of memory.

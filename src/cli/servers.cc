@@ -3,8 +3,6 @@
 #include <fmt/core.h>
 #include <netdb.h>
 #include <sched.h>
-#include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -67,11 +65,8 @@ Status CheckAddresses(const std::string& listen, const std::string& advertise, c
   return {};
 }
 
-void PrepareProcess() {
-  spdlog::set_default_logger(
-      std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_color_sink_mt>()));
-  spdlog::cfg::load_env_levels();
-  // Hundreds of hosts each keep several connections open, and the usual soft limit is 1024.
+// Hundreds of hosts each keep several connections open, and the usual soft limit is 1024.
+void RaiseOpenFileLimit() {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
@@ -94,7 +89,7 @@ Status RunNode(const NodeOptions& options) {
   if (Status status = CheckAddresses(config.listen, config.advertise, options.server); !status.ok())
     return status;
   const StopSignals stop;
-  PrepareProcess();
+  RaiseOpenFileLimit();
 
   const int thread_count = options.threads > 0 ? options.threads : DefaultNodeThreads(config.memory);
   io::LoopThreads threads(thread_count, "node");
@@ -113,7 +108,7 @@ Status RunMeta(const MetaOptions& options) {
   if (Status status = CheckAddresses(config.listen, config.advertise, options.server); !status.ok())
     return status;
   const StopSignals stop;
-  PrepareProcess();
+  RaiseOpenFileLimit();
 
   io::LoopThreads threads(1, "meta");
   io::Loop& loop = *threads.loops().front();

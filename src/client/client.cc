@@ -1,11 +1,13 @@
 // The public Client: an Engine, the threads that run it, and blocking forms of its calls.
 #include "rangewell/client.h"
 
+#include <charconv>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
 
 #include "base/ids.h"
+#include "base/limits.h"
 #include "client/engine.h"
 #include "io/loop_threads.h"
 
@@ -13,8 +15,14 @@ namespace rangewell {
 namespace {
 
 constexpr int kMaxThreads = 256;
+constexpr Duration kConnectPause = 20ms;
 
 int DefaultThreads() { return std::clamp(static_cast<int>(std::thread::hardware_concurrency()) / 2, 1, 16); }
+
+bool IsPort(std::string_view digits) {
+  uint16_t port = 0;
+  return std::from_chars(digits.begin(), digits.end(), port).ptr == digits.end() && port != 0;
+}
 
 Result<std::vector<std::string>> SplitAddresses(std::string_view list) {
   std::vector<std::string> addresses;
@@ -23,8 +31,7 @@ Result<std::vector<std::string>> SplitAddresses(std::string_view list) {
     std::string address(list.substr(begin, end - begin));
     std::erase(address, ' ');
     size_t colon = address.rfind(':');
-    if (colon == 0 || colon == std::string::npos || colon + 1 == address.size() ||
-        address.find_first_not_of("0123456789", colon + 1) != std::string::npos) {
+    if (colon == 0 || colon == std::string::npos || !IsPort(std::string_view(address).substr(colon + 1))) {
       return Status(Code::kInvalid,
                     "'" + std::string(list) + "' is not a pool's address, like 10.0.0.1:7400,10.0.0.2:7400");
     }
@@ -82,9 +89,15 @@ Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const 
     return Status(Code::kUnavailable, std::string("cannot start the client's threads (") + error.what() +
                                           "): raise this process's limits on open files and threads");
   }
-  auto reached = Await<Status>([&](auto done) { impl->engine.Reach(options.connect_timeout, done); });
-  if (!reached.ok()) return reached;
-  return std::unique_ptr<Client>(new Client(std::move(impl)));
+  // A refusal is not final: clients are often started together with the pool, or while it restarts.
+  const io::Loop& clock = *impl->threads.loops().front();
+  const Time deadline = clock.Now() + std::min(options.connect_timeout, kMaxCallTime);
+  for (;;) {
+    auto reached = Await<Status>([&](auto done) { impl->engine.Reach(deadline - clock.Now(), done); });
+    if (reached.ok()) return std::unique_ptr<Client>(new Client(std::move(impl)));
+    if (reached.code() != Code::kUnavailable || clock.Now() + 2 * kConnectPause >= deadline) return reached;
+    std::this_thread::sleep_for(kConnectPause);
+  }
 }
 
 Result<bool> Client::Put(std::string_view key, std::vector<ConstBuffer> data, PutOptions options) {
