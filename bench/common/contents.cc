@@ -29,10 +29,17 @@ WIDEST_VECTORS void FillWords(uint64_t counter, uint64_t mask, std::byte* out, s
 
 WIDEST_VECTORS bool WordsMatch(uint64_t counter, uint64_t mask, const std::byte* bytes, size_t words) {
   uint64_t difference = 0;
-  for (size_t i = 0; i < words; ++i, counter += kStep) {
-    uint64_t word;
-    std::memcpy(&word, bytes + 8 * i, 8);
-    difference |= word ^ Word(counter, mask);
+  constexpr size_t kBlockWords = 128;
+  constexpr size_t kAheadBytes = 2048;
+  for (size_t first = 0; first < words; first += kBlockWords) {
+    // The processor's own prefetching stops at every 4 KiB page.
+    for (size_t i = first; i < first + kBlockWords; i += 8)
+      __builtin_prefetch(bytes + 8 * i + kAheadBytes, 0, 2);
+    for (size_t i = first; i < std::min(words, first + kBlockWords); ++i, counter += kStep) {
+      uint64_t word;
+      std::memcpy(&word, bytes + 8 * i, 8);
+      difference |= word ^ Word(counter, mask);
+    }
   }
   return difference == 0;
 }
