@@ -31,10 +31,18 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
   if (!listener.ok()) return listener.status();
   self.listener_ = std::move(*listener);
   if (self.config_.advertise.empty()) self.config_.advertise = self.listener_->address();
-  self.membership_.emplace(loop, ledger, self.address(), self.config_.shards,
-                           [&self] { self.shards_->FollowMap(); });
+  self.membership_.emplace(loop, ledger, self.address(), self.config_.shards, [&self] { self.FollowMap(); });
   self.shards_.emplace(loop, ledger, *self.membership_, self.roster_, self.stats_, self.config_.replicas);
   return server;
+}
+
+void Server::FollowMap() {
+  shards_->FollowMap();
+  // Nodes hear of a new server at once. By their next pulse, all the servers they know may have left.
+  std::vector<std::string> members;
+  for (const wire::Member& member : membership_->map().members()) members.push_back(member.address());
+  if (std::exchange(announced_members_, members) == members) return;
+  for (const auto& [node, peer] : node_peers_) SendPulse(peer);
 }
 
 void Server::Accept(std::unique_ptr<io::Stream> stream) {
@@ -138,7 +146,10 @@ void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
     shards_->NodeUp();
   }
   if (self.node != nullptr) roster_.Pulsed(*self.node, std::move(pulse));
+  SendPulse(peer);
+}
 
+void Server::SendPulse(uint64_t peer) {
   wire::Message answer;
   wire::MetaPulse& reply = *answer.mutable_meta_pulse();
   reply.set_pool_id(membership_->map().pool_id());

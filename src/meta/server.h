@@ -34,12 +34,14 @@ class Server {
 
   Server(io::Loop& loop, Config config) : loop_(loop), config_(std::move(config)), roster_(loop) {}
 
+  void FollowMap();
   void Accept(std::unique_ptr<io::Stream> stream);
   void Close(uint64_t peer, const std::string& why);
   void Send(uint64_t peer, uint64_t call, wire::Message message);
   void Handle(uint64_t peer, wire::Message& message);
   void HandleChange(wire::Message& message, const Respond& respond);
   void HandlePulse(uint64_t peer, wire::NodePulse& pulse);
+  void SendPulse(uint64_t peer);
   void HandleReport(NodeInfo& node, wire::Message& message);
   wire::Message Lookup(const wire::Lookup& lookup);
 
@@ -49,6 +51,7 @@ class Server {
   std::map<uint64_t, Peer> peers_;
   std::map<NodeId, uint64_t> node_peers_;
   uint64_t last_peer_ = 0;
+  std::vector<std::string> announced_members_;
   Roster roster_;
   std::optional<Membership> membership_;
   std::optional<ShardSet> shards_;
