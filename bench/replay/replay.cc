@@ -107,10 +107,7 @@ class Driver {
                     memory / 4 / clients_.size(),
                     std::clamp<size_t>(Cores() / 2 / clients_.size(), 1, 4)};
     if (agreed_zero_) job.set_up_pace = {*agreed_zero_ - running_.set_up_seconds - 5, *agreed_zero_ - 5};
-    for (uint32_t i = 0; pool_ && i < workload_.pool.nodes; ++i)
-      job.server_indexes[pool_->AddressOf({Role::kNode, i})] = i;
-    for (uint32_t i = 0; pool_ && i < workload_.pool.metas; ++i)
-      job.server_indexes[pool_->AddressOf({Role::kMeta, i})] = i;
+    if (pool_) job.directory.emplace(*pool_, workload_.pool, client_options_.name_space);
     // A client's default suits one that has a machine to itself.
     const int threads = workload_.clients / running_.share.count > Cores() / 2 ? 1 : 0;
 

@@ -89,7 +89,7 @@ void Worker::AwaitRoomFor(const Op& op) {
   while (op.t > kLookAhead + std::max(0.0, Now() - control_.zero) ||
          (buffer_bytes_ > 0 && buffer_bytes_ + op.bytes > limit)) {
     if (!op.set_up()) state_.primed = true;
-    SleepFor(0.002);
+    SleepFor(op.set_up() ? 0.002 : 0.01);
   }
 }
 
@@ -135,8 +135,8 @@ void Worker::Issue(Call* call) {
     case Kind::kRemove:
       return client.RemoveAsync(key, timeout, changed);
     case Kind::kStat:
-      return client.StatAsync({key}, {.timeout = timeout}, [this, call, outcome](auto results) {
-        if (results.at(0).ok()) NoteStat(*results[0], *outcome);
+      return client.StatAsync({key}, {.timeout = timeout}, [this, call, outcome, &key](auto results) {
+        if (results.at(0).ok() && job_.directory) job_.directory->Note(key, *results[0], *outcome);
         Returned(call, results[0].status());
       });
     case Kind::kRead:
@@ -145,15 +145,6 @@ void Worker::Issue(Call* call) {
       objects.push_back({.key = key, .ranges = {ranges.begin(), ranges.end()}, .into = {call->buffer}});
       return client.ReadAsync(std::move(objects), {.timeout = timeout},
                               [this, call](Status status) { Returned(call, status); });
-  }
-}
-
-void Worker::NoteStat(const ObjectInfo& info, Outcome& outcome) const {
-  const auto& indexes = job_.server_indexes;
-  for (const std::string& holder : info.holders) {
-    const auto found = indexes.find(holder);
-    if (found == indexes.end() || outcome.holder_count == outcome.holders.size()) continue;
-    outcome.holders[outcome.holder_count++] = found->second;
   }
 }
 

@@ -11,6 +11,7 @@
 
 #include "rangewell/client.h"
 #include "replay/buffer_pool.h"
+#include "replay/directory.h"
 #include "replay/schedule.h"
 #include "replay/shared_state.h"
 
@@ -27,7 +28,7 @@ class Worker {
     uint64_t memory = 0;  // For buffers.
     size_t checkers = 1;
     std::optional<Interval> set_up_pace;  // If set, the set-up is spread evenly over this time.
-    std::unordered_map<std::string, uint16_t> server_indexes;  // By address, to record what a stat says.
+    std::optional<Directory> directory;   // Unless the pool is someone else's.
   };
 
   Worker(const Job& job, WorkerState& state, std::map<uint32_t, std::unique_ptr<Client>> clients);
@@ -48,7 +49,6 @@ class Worker {
   void AwaitTurn(OpId id) const;
   void Issue(Call* call);
   void Returned(Call* call, const Status& status);
-  void NoteStat(const ObjectInfo& info, Outcome& outcome) const;
   void CheckAll();
   void Check(Call* call);
   OpId SourceOf(const Op& read, ConstBuffer bytes) const;

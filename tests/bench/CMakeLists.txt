@@ -1,4 +1,4 @@
-if(NOT TARGET bench_scenarios)
+if(NOT RANGEWELL_BENCH)
   return()
 endif()
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
