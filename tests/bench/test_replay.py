@@ -42,7 +42,14 @@ def load(path: Path) -> list[dict]:
 
 
 def header(**fields: object) -> dict:
-    return {"name": "test", "nodes": 3, "node_bytes": 64 << 20, "replicas": 2, "clients": 3, "etcds": 0} | fields
+    return {
+        "name": "test",
+        "nodes": 3,
+        "node_bytes": 64 << 20,
+        "replicas": 2,
+        "clients": 3,
+        "etcds": 0,
+    } | fields
 
 
 def put(key: str, size: int, **fields: object) -> dict:
@@ -132,7 +139,9 @@ def test_a_cut_hits_the_node_and_spares_the_clients_on_its_host(tmp_path):
     lines = load(record)
     on_node_0 = {line["key"] for line in lines if line.get("holders") == [0]}
     assert on_node_0
-    assert {line["key"] for line in lines if line.get("verdict", "hit") != "hit" and line["t"] == 2} == on_node_0
+    assert {
+        line["key"] for line in lines if line.get("verdict", "hit") != "hit" and line["t"] == 2
+    } == on_node_0
     assert all(line["verdict"] == "hit" for line in lines if line.get("t") == 16)
 
 
