@@ -26,15 +26,13 @@ void ChangeOperation::RetryOrFail(const wire::Verdict& verdict, io::Callback aga
     case wire::RETRY:
       return Pause(verdict.reason(), std::move(again));
     case wire::NO_LEDGER:
-      // The first time, it may be just this server that is cut off, and the key may have a new owner.
-      if (!std::exchange(told_no_ledger_, true))
-        return pause_timer_->Set(loop().Now() + 20ms, std::move(again));
+
       return End(
           {Code::kUnavailable, "the pool's ledger has lost its quorum, so nothing can be changed for now"});
     case wire::BUSY:
-      return End({Code::kBusy, verdict.reason()});
+      return End({in_doubt() ? Code::kUnavailable : Code::kBusy, verdict.reason()});
     case wire::INVALID:
-      return End({Code::kInvalid, verdict.reason()});
+      return End({in_doubt() ? Code::kUnavailable : Code::kInvalid, verdict.reason()});
     case wire::DENIED:
       return End({Code::kDenied, verdict.reason()});
     case wire::CORRUPT:

@@ -16,6 +16,9 @@ class ChangeOperation : public Operation {
 
   virtual void Begin() = 0;
 
+  // An earlier attempt may have taken effect, so the call cannot end by saying that nothing changed.
+  virtual bool in_doubt() const { return false; }
+
   // `heard` is false if no verdict came, so that the call may or may not have been carried out.
   void AskOwner(wire::Message call, std::function<void(const wire::Verdict&, bool heard)> answered);
 
@@ -31,7 +34,7 @@ class ChangeOperation : public Operation {
  private:
   std::function<void(Result<bool>)> done_;
   std::string obstacle_;  // Why the latest attempt failed, while waiting to try again.
-  bool told_no_ledger_ = false;
+
   Backoff backoff_;
   std::unique_ptr<io::Timer> deadline_timer_;
   std::unique_ptr<io::Timer> pause_timer_;

@@ -204,7 +204,9 @@ void ObjectReader::OutOfSources() {
   bool all_corrupt =
       std::all_of(placement_->holders.begin(), placement_->holders.end(),
                   [&](const auto& holder) { return failures_.at(holder) == FetchResult::kCorrupt; });
-  if (all_corrupt) return Stop({Code::kCorrupt, "every replica failed its checksums"});
+  // The placement may be from before a repair, so it is looked up once more first.
+  if (all_corrupt && std::exchange(told_all_corrupt_, true))
+    return Stop({Code::kCorrupt, "every replica failed its checksums"});
 
   // A node that was silent may only be slow, so it is tried again, with more patience, until the deadline.
   bool silent = Failed(FetchResult::kSilent);

@@ -77,6 +77,7 @@ class ObjectReader {
   std::map<std::string, Outcome> failures_;  // By node.
   std::string last_error_;
   int refreshes_ = 0;
+  bool told_all_corrupt_ = false;
   Backoff backoff_;
   std::optional<Status> ending_;
   std::unique_ptr<io::Timer> timer_;

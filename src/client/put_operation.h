@@ -22,6 +22,7 @@ class PutOperation final : public ChangeOperation {
   };
 
   void Begin() override;
+  bool in_doubt() const override { return !maybe_committed_.empty(); }
   void Place();
   void Placed(const wire::Verdict& verdict);
   void StartUpload(const std::string& node);

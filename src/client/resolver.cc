@@ -70,6 +70,7 @@ void Resolver::StartRound(Entry& entry) {
   search.no_ledger = false;
 
   auto [owner, standby] = router_.RouteFor(key);
+  search.owner = owner;
   search.standby = standby;
   if (owner == nullptr) {
     router_.Refresh();
@@ -117,9 +118,12 @@ void Resolver::Answered(Entry& entry, wire::Placement& answer) {
   router_.Refresh();
   AskStandby(entry);
   if (search.unanswered > 0) return;
-  if (search.no_ledger)
-    return Settle(entry, Status(Code::kUnavailable, "the pool's ledger has lost its quorum"));
-  RetryLater(entry, answer.reason());
+  if (!search.no_ledger) return RetryLater(entry, answer.reason());
+  search.timer->Cancel();
+  router_.CheckForNewOwner(entry.first, search.owner, [this, &entry](bool moved) {
+    if (moved) return StartRound(entry);
+    Settle(entry, Status(Code::kUnavailable, "the pool's ledger has lost its quorum"));
+  });
 }
 
 void Resolver::Granted(Entry& entry, wire::Placement& answer) {

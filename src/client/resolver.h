@@ -43,6 +43,7 @@ class Resolver {
     uint64_t flushes_before = 0;
     Time asked;
     int unanswered = 0;
+    wire::Caller* owner = nullptr;
     wire::Caller* standby = nullptr;  // Until it is asked.
     bool no_ledger = false;
     Time unavailable_since = kNever;

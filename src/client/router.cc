@@ -8,6 +8,7 @@ namespace rangewell::client {
 namespace {
 
 constexpr Duration kCallTimeout = 1s;
+constexpr Duration kSecondOpinionTimeout = 200ms;
 constexpr Duration kLeastTimeBetweenFetches = 50ms;
 
 }  // namespace
@@ -46,12 +47,17 @@ void Router::AskOwner(const std::string& key, wire::Message& call,
                      loop_.Now() - route.owner->silent_since() > 2 * kTakeoverWait && loop_.Random() % 2 == 0;
   wire::Caller* server = ask_standby ? route.standby : route.owner;
   if (server == nullptr) return unheard("no meta server is known to own the key");
-  Call(*server, call, kCallTimeout, [this, server, unheard, done](wire::Message* answer) {
-    if (answer == nullptr)
-      return unheard("the meta server " + server->address() + ": " + server->last_error());
-    if (answer->verdict().answer() == wire::NO_LEDGER) Refresh();
-    done(std::move(*answer->mutable_verdict()), true);
-  });
+  Call(*server, call, kCallTimeout,
+       [this, key, server, owner = route.owner, unheard, done](wire::Message* answer) {
+         if (answer == nullptr)
+           return unheard("the meta server " + server->address() + ": " + server->last_error());
+         if (answer->verdict().answer() != wire::NO_LEDGER)
+           return done(std::move(*answer->mutable_verdict()), true);
+         CheckForNewOwner(key, owner, [done, verdict = answer->verdict()](bool moved) mutable {
+           if (moved) verdict.set_answer(wire::RETRY);
+           done(std::move(verdict), true);
+         });
+       });
 }
 
 bool Router::MayFetchMap() {
@@ -60,9 +66,27 @@ bool Router::MayFetchMap() {
   return true;
 }
 
+void Router::CheckForNewOwner(const std::string& key, const wire::Caller* owner,
+                              std::function<void(bool)> done) {
+  waiting_for_all_.push_back(
+      [this, key, owner, done = std::move(done)] { done(RouteFor(key).owner != owner); });
+  if (unanswered_by_all_ > 0) return;
+  for (const std::string& address : KnownServers()) {
+    ++unanswered_by_all_;
+    FetchMap(CallerFor(address), kSecondOpinionTimeout, [this](bool) {
+      if (--unanswered_by_all_ > 0) return;
+      for (const io::Callback& waiting : std::exchange(waiting_for_all_, {})) waiting();
+    });
+  }
+}
+
 void Router::Refresh() {
   if (!MayFetchMap()) return;
   std::vector<std::string> servers = KnownServers();
+  if (routes_.empty()) {
+    for (const std::string& address : servers) FetchMap(CallerFor(address), kCallTimeout, [](bool) {});
+    return;
+  }
   if (next_server_ == 0) next_server_ = loop_.Random() % servers.size();
   wire::Caller* server = nullptr;
   for (size_t tried = 0; tried <= servers.size(); ++tried) {
@@ -107,7 +131,9 @@ void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void
   call.mutable_get_map();
   server.Call(call, timeout, [this, done = std::move(done)](wire::Message* answer) {
     bool answered = answer != nullptr && answer->has_map();
-    if (answered) Adopt(std::move(*answer->mutable_map()));
+    bool doubtful =
+        answered && answer->unconfirmed() && !routes_.empty() && answer->map().pool_id() != map_.pool_id();
+    if (answered && !doubtful) Adopt(std::move(*answer->mutable_map()));
     done(answered);
   });
 }

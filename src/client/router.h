@@ -28,6 +28,11 @@ class Router {
   void AskOwner(const std::string& key, wire::Message& call,
                 std::function<void(wire::Verdict, bool heard)> done);
 
+  // For when a server says that the ledger is away. It may be just that server which is cut off, and then the
+  // others have moved its shards, so this asks them all.
+  void CheckForNewOwner(const std::string& key, const wire::Caller* owner,
+                        std::function<void(bool moved)> done);
+
   // Fetches the map soon, from the next server in turn. Cheap to call often.
   void Refresh();
 
@@ -50,6 +55,8 @@ class Router {
   std::vector<Route> routes_;  // By shard.
   Time last_fetch_ = kLongAgo;
   size_t next_server_ = 0;
+  int unanswered_by_all_ = 0;
+  std::vector<io::Callback> waiting_for_all_;
 };
 
 }  // namespace rangewell::client

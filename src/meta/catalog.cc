@@ -47,8 +47,17 @@ Catalog::Standing Catalog::StandingOf(const Entry& entry) const {
   if (entry.phase == Entry::kRetiring)
     return entry.lost_since != kNever ? Standing::kLost : Standing::kUnknown;
   if (entry.Count(Copy::kHeld) > 0) return Standing::kReadable;
-  bool may_turn_up = entry.unknown_holders && services_.loop.Now() < taken_over_ + kLease;
+  bool may_turn_up = entry.unknown_holders && InventoryAwaited();
   return may_turn_up || entry.Count(Copy::kRepairing) > 0 ? Standing::kUnknown : Standing::kLost;
+}
+
+// A lease since the takeover is not enough: an owner asks for no inventories while the ledger is away.
+bool Catalog::InventoryAwaited() const {
+  Time now = services_.loop.Now();
+  auto& nodes = services_.roster.nodes();
+  return now < taken_over_ + kLease || std::any_of(nodes.begin(), nodes.end(), [&](const NodeInfo& node) {
+           return (node.up() || now < node.down_since + kLease) && !ever_attached(node.id);
+         });
 }
 
 std::vector<NodeInfo*> Catalog::Holders(const Entry& entry) const {
@@ -66,6 +75,7 @@ std::vector<NodeInfo*> Catalog::Holders(const Entry& entry) const {
 void Catalog::set_attached(NodeId node, bool attached) {
   if (node >= attached_.size()) attached_.resize(node + 1);
   attached_[node] = attached;
+  if (attached) ever_attached_.insert(node);
 }
 
 wire::Order Catalog::OrderFor(wire::Order::Kind kind, const std::string& key, const Version& version) {
@@ -83,6 +93,15 @@ void Catalog::Order(NodeId node, wire::Order order, OnVerdict on_verdict) {
     if (on_verdict) on_verdict(Find(key, version), verdict);
   };
   services_.roster.Send(services_.roster[node], std::move(order), lifetime_.Guard(std::move(answered)));
+}
+
+size_t CountDomains(const std::vector<NodeInfo*>& nodes) {
+  size_t domains = 0;
+  for (auto node = nodes.begin(); node != nodes.end(); ++node) {
+    auto beside = [&](const NodeInfo* other) { return other->pulse.domain() == (*node)->pulse.domain(); };
+    domains += std::none_of(nodes.begin(), node, beside) ? 1 : 0;
+  }
+  return domains;
 }
 
 }  // namespace rangewell::meta

@@ -1,6 +1,7 @@
 // One shard's entries, and the only code that changes which nodes its placements name.
 #pragma once
 
+#include <set>
 #include <string_view>
 #include <unordered_map>
 
@@ -46,6 +47,7 @@ class Catalog {
 
   // A node is attached from its inventory until its stream closes. Only then can it be given orders.
   bool attached(NodeId node) const { return node < attached_.size() && attached_[node]; }
+  bool ever_attached(NodeId node) const { return ever_attached_.contains(node); }
   void set_attached(NodeId node, bool attached);
 
   // `on_verdict` is given the entry, if it still has that version, and the verdict, if one came.
@@ -54,13 +56,18 @@ class Catalog {
   static wire::Order OrderFor(wire::Order::Kind kind, const std::string& key, const Version& version);
 
  private:
+  bool InventoryAwaited() const;
+
   Services& services_;
   const uint32_t shard_;
   const Time taken_over_;
   std::unordered_map<std::string_view, std::unique_ptr<Entry>> entries_;
   std::vector<bool> attached_;
+  std::set<NodeId> ever_attached_;
   Lifetime lifetime_;
 };
+
+size_t CountDomains(const std::vector<NodeInfo*>& nodes);
 
 inline bool Confirms(const wire::Verdict* verdict) {
   return verdict != nullptr && verdict->answer() == wire::OK;

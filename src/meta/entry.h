@@ -25,6 +25,8 @@ struct Copy {
   bool drop_sent = false;
   // Once it is not held: until when a lease granted earlier, here or by the standby, may still name it.
   Time named_until = kLongAgo;
+
+  bool expected() const { return state == kHeld || state == kRepairing; }
 };
 
 struct Entry {

@@ -116,6 +116,10 @@ void Membership::Witness(uint64_t pool_id, uint64_t revision) {
   if (pool_id == map_.pool_id()) witnessed_ = std::max(witnessed_, revision);
 }
 
+void Membership::NoteDomain(const std::string& domain) {
+  if (domains_.size() < kMaxReplicas) domains_.insert(domain);
+}
+
 void Membership::Adopt(wire::PoolMap map, std::string bytes) {
   if (map_.pool_id() == 0) {
     pool_first_seen_ = loop_.Now();
@@ -159,6 +163,7 @@ void Membership::Amend() {
   wire::PoolMap next = map_;
   ledger::Transaction transaction{.guards = {{keys::kMap, map_bytes_}}, .urgent = true};
   if (loop_.Now() - pool_first_seen_ >= kTakeoverWait + kLeaseWait) next.set_settled(true);
+  next.set_most_domains(std::max<uint32_t>(next.most_domains(), domains_.size()));
   ExpelSilent(next, transaction);
   UpdateSelf(next, transaction);
   AssignShards(next);

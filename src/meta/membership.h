@@ -44,6 +44,9 @@ class Membership {
   // A node has heard of this revision. If the ledger turns out to be behind it, it was restored.
   void Witness(uint64_t pool_id, uint64_t revision);
 
+  // Of a node that has been heard from.
+  void NoteDomain(const std::string& domain);
+
   // For when the ledger shows in some other way that this server has been expelled.
   void StartOver();
   void PollNow();
@@ -87,6 +90,7 @@ class Membership {
   uint64_t revision_ = 0;
   uint64_t witnessed_ = 0;
   std::map<uint64_t, Watch> watches_;
+  std::set<std::string> domains_;
 
   bool polling_ = false;
   bool poll_again_ = false;

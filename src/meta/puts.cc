@@ -30,7 +30,7 @@ std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
   }
   wire::Message exists = wire::VerdictMessage(wire::EXISTS);
   wire::SetVersion(exists.mutable_verdict()->mutable_version(), entry->version);
-  exists.mutable_verdict()->set_complete(holders.size() >= entry->replicas);
+  exists.mutable_verdict()->set_complete(CountDomains(holders) >= entry->replicas);
   return exists;
 }
 
@@ -72,17 +72,18 @@ wire::Message Puts::WhyTooFewNodes(const wire::Place& place, size_t replicas) {
     largest = std::max(largest, node.pulse.largest_object());
     attaching |= node.up() && !catalog_.attached(node.id);
   }
-  if (attaching)
+  size_t ever_seen = std::max<size_t>(domains.size(), services_.membership.map().most_domains());
+  if (attaching || (domains.size() < ever_seen && services_.roster.young()))
     return wire::VerdictMessage(wire::RETRY, "the nodes are still reporting to the key's new owner");
-  if (domains.size() < replicas) {
+  if (ever_seen < replicas) {
     // Unless the caller asked for that many, it is the pool that is at fault.
     return wire::VerdictMessage(
         place.replicas() != 0 ? wire::INVALID : wire::UNAVAILABLE,
         fmt::format("{} replicas need as many nodes in different failure domains, and the pool has {}: "
                     "ask for fewer replicas or add nodes",
-                    replicas, domains.size()));
+                    replicas, ever_seen));
   }
-  if (large_enough.size() < replicas) {
+  if (large_enough.size() < std::min(replicas, domains.size())) {
     return wire::VerdictMessage(
         wire::INVALID,
         fmt::format("an object of {} bytes is too large for {} of the pool's nodes, the largest of "

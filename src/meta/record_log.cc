@@ -21,6 +21,7 @@ RecordLog::RecordLog(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, u
     : loop_(loop),
       ledger_(ledger),
       pool_id_(pool_id),
+      membership_key_(keys::Membership(member)),
       count_key_(keys::WriteCount(member)),
       on_expelled_(std::move(on_expelled)),
       write_timer_(loop.NewTimer()),
@@ -55,8 +56,9 @@ void RecordLog::StartGroup() {
 }
 
 void RecordLog::SendGroup() {
-  ledger::Transaction group{.guards = {{count_key_, std::to_string(groups_landed_)}},
-                            .writes = {{count_key_, std::to_string(groups_landed_ + 1)}}};
+  ledger::Transaction group{
+      .guards = {{count_key_, std::to_string(groups_landed_)}, {membership_key_, keys::kPresent}},
+      .writes = {{count_key_, std::to_string(groups_landed_ + 1)}}};
   for (size_t i = 0; i < group_size_; ++i) {
     if (writes_[i].cell) group.writes.push_back(*writes_[i].cell);
   }
@@ -117,9 +119,9 @@ void RecordLog::PageLoaded(const std::shared_ptr<Loading>& loading, std::optiona
   for (const ledger::Cell& cell : page->cells) {
     wire::Record record;
     if (record.ParseFromString(*cell.value) && record.pool_id() == pool_id_) {
-      loading->records.emplace_back(cell.key.substr(prefix), std::move(record));
+      loading->records.current.emplace_back(cell.key.substr(prefix), std::move(record));
     } else {
-      Enqueue({ledger::Cell{cell.key}, [] {}});  // Left by the pool that this one replaced.
+      loading->records.leftovers.push_back(cell.key.substr(prefix));
     }
   }
   if (page->more && !page->cells.empty()) {

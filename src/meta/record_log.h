@@ -14,10 +14,13 @@ namespace rangewell::meta {
 
 // Writes are committed in groups, one group at a time. Each group is guarded by the member's count of groups,
 // and moves that count on. So a group whose answer was lost can simply be sent again, since only one copy
-// can ever land; and nothing lands once the member is expelled, since that deletes the count.
+// can ever land. It is guarded by the membership too, which an expulsion or a new pool deletes.
 class RecordLog {
  public:
-  using Records = std::vector<std::pair<std::string, wire::Record>>;
+  struct Records {
+    std::vector<std::pair<std::string, wire::Record>> current;
+    std::vector<std::string> leftovers;  // Keys with a record from the pool that this one replaced.
+  };
 
   // `on_expelled` may destroy the log.
   RecordLog(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, uint64_t member,
@@ -54,6 +57,7 @@ class RecordLog {
   io::Loop& loop_;
   ledger::Ledger& ledger_;
   const uint64_t pool_id_;
+  const std::string membership_key_;
   const std::string count_key_;
   io::Callback on_expelled_;
 

@@ -9,6 +9,8 @@ constexpr size_t kMaxNodes = 65536;
 
 }  // namespace
 
+bool Roster::young() const { return loop_.Now() < started_ + kSilenceLimit + kPulseInterval; }
+
 NodeInfo* Roster::Find(const std::string& address) {
   auto found = by_address_.find(address);
   return found != by_address_.end() ? &nodes_[found->second] : nullptr;

@@ -31,7 +31,10 @@ struct NodeInfo {
 
 class Roster {
  public:
-  explicit Roster(io::Loop& loop) : loop_(loop) {}
+  explicit Roster(io::Loop& loop) : loop_(loop), started_(loop.Now()) {}
+
+  // Whether healthy nodes may still be waiting on a dead stream to an earlier run of this server.
+  bool young() const;
 
   // Null if the address is unknown, or for Enrol, if there is no room for it.
   NodeInfo* Find(const std::string& address);
@@ -49,6 +52,7 @@ class Roster {
 
  private:
   io::Loop& loop_;
+  const Time started_;
   std::deque<NodeInfo> nodes_;
   std::unordered_map<std::string, NodeId> by_address_;
   uint64_t last_order_ = 0;

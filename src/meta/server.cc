@@ -87,6 +87,7 @@ void Server::Handle(uint64_t peer, wire::Message& message) {
       return HandleChange(message, respond);
     case wire::Message::kGetMap:
       *answer.mutable_map() = membership_->map();
+      answer.set_unconfirmed(!membership_->confirmed());
       return respond(std::move(answer));
     case wire::Message::kDescribe:
       *answer.mutable_description() = Describe();
@@ -145,7 +146,10 @@ void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
     self.node = node;
     shards_->NodeUp();
   }
-  if (self.node != nullptr) roster_.Pulsed(*self.node, std::move(pulse));
+  if (self.node != nullptr) {
+    membership_->NoteDomain(pulse.domain());
+    roster_.Pulsed(*self.node, std::move(pulse));
+  }
   SendPulse(peer);
 }
 

@@ -25,7 +25,8 @@ Shard::Shard(Services& services, const Standby& standby, uint32_t index, uint64_
 }
 
 void Shard::Load(RecordLog::Records records, const Standby& standby) {
-  for (auto& [key, record] : records) {
+  for (const std::string& key : records.leftovers) services_.records.Delete(catalog_.shard(), key, [] {});
+  for (auto& [key, record] : records.current) {
     Entry& entry = catalog_.Add(key, record);
     entry.inherited = entry.unknown_holders = true;
     // Without this, replicas that were evicted would look lost to a failure, and be made again.
@@ -57,7 +58,8 @@ void Shard::Lookup(const wire::Lookup::Key& wanted, wire::Placement& placement) 
                                        : "every node that held it has failed or evicted it");
   }
   if (entry->phase == Entry::kRetiring) return Refuse(placement, wire::UNAVAILABLE, "it is being removed");
-  if (services_.loop.Now() < catalog_.taken_over() + kPulseInterval || !HeardFromAllNodes()) {
+  if (services_.loop.Now() < catalog_.taken_over() + kPulseInterval || !HeardFromAllNodes() ||
+      services_.roster.young()) {
     return Refuse(placement, wire::RETRY, "its holders have not yet reported to its new owner");
   }
   Refuse(placement, wire::UNAVAILABLE, "no node that holds it has been heard from");
@@ -117,9 +119,10 @@ void Shard::TakeInventory(NodeId node, const wire::Inventory& inventory) {
   so_far.insert(so_far.end(), inventory.items().begin(), inventory.items().end());
   if (inventory.more()) return;
   auto items = std::move(partial_inventories_.extract(node).mapped());
+  bool returned = catalog_.ever_attached(node);
   catalog_.set_attached(node, true);
 
-  if (!ever_attached_.insert(node).second) {
+  if (returned) {
     std::unordered_set<Version, VersionHash> present;
     for (const auto& item : items) present.insert(wire::VersionOf(item.version()));
     catalog_.ForEach([&](Entry& entry) {

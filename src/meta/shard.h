@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "meta/catalog.h"
 #include "meta/puts.h"
@@ -54,7 +53,7 @@ class Shard {
   Upkeep upkeep_{catalog_, retirements_};
   Puts puts_{catalog_, retirements_, upkeep_};
   std::map<NodeId, std::vector<wire::Inventory::Item>> partial_inventories_;
-  std::set<NodeId> ever_attached_;
+
   Lifetime lifetime_;
 };
 

@@ -63,7 +63,7 @@ Time Upkeep::NoteAbsences(Entry& entry) {
   Time next = kNever;
   for (const Copy& copy : entry.copies) {
     const NodeInfo& node = services_.roster[copy.node];
-    if (copy.state != Copy::kHeld || node.up()) continue;
+    if (!copy.expected() || node.up()) continue;
     if (now >= node.down_since + kLease) {
       catalog_.Set(entry, copy.node, Copy::kAway);
     } else {
@@ -81,14 +81,11 @@ Time Upkeep::Repair(Entry& entry) {
   wire::Order order = Catalog::OrderFor(wire::Order::REPAIR, entry.key, entry.version);
   for (const Copy& copy : entry.copies) {
     NodeInfo& node = services_.roster[copy.node];
-    bool held = copy.state == Copy::kHeld;
-    if (held && node.up()) order.add_sources(node.address());
-    if (copy.state == Copy::kRepairing || (held && (node.up() || now < node.down_since + kGrace))) {
-      counted.push_back(&node);
-    }
+    if (copy.state == Copy::kHeld && node.up()) order.add_sources(node.address());
+    if (copy.expected() && (node.up() || now < node.down_since + kGrace)) counted.push_back(&node);
   }
   // With no source, the return of a holder brings the entry back here.
-  if (counted.size() >= entry.wanted || order.sources().empty()) return kNever;
+  if (CountDomains(counted) >= entry.wanted || order.sources().empty()) return kNever;
   if (entry.unknown_holders && now < catalog_.taken_over() + kGrace) return catalog_.taken_over() + kGrace;
   if (!services_.membership.confirmed()) return now + kRetryRepairAfter;
 
@@ -103,6 +100,8 @@ Time Upkeep::Repair(Entry& entry) {
                  [this, node = target.id](Entry* repaired, wire::Verdict* verdict) {
                    if (repaired == nullptr || repaired->phase != Entry::kLive)
                      return;  // Its retirement drops the copy.
+                   // The copy may have been made. The node's next inventory will say, or else its absence.
+                   if (verdict == nullptr) return;
                    Copy* copy = repaired->CopyOn(node);
                    bool made = Confirms(verdict);
                    if (made || (copy != nullptr && copy->state == Copy::kRepairing)) {

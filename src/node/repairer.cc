@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxJobs = 4096;
 constexpr Duration kPatience = 1s;
+// If this node vanishes, the source keeps its replica pinned for this long. A slower copy takes more fetches.
+constexpr Duration kLongestFetch = 10s;
 constexpr int kRestPerWork = 3;
 constexpr Duration kLongestRest = 1s;
 
@@ -69,7 +71,7 @@ void Repairer::FetchFromNextSource() {
                              .version = job.version,
                              .manifest = copy_->manifest,
                              .pieces = copy_->missing,
-                             .deadline = loop_.Now() + kMaxCallTime,
+                             .deadline = loop_.Now() + kLongestFetch,
                              .patience = kPatience,
                              .on_verified = [this](uint64_t offset) { MarkUpTo(offset); }},
       [this](const transfer::FetchResult& result) { Fetched(result); });
@@ -77,6 +79,7 @@ void Repairer::FetchFromNextSource() {
 
 void Repairer::Fetched(const transfer::FetchResult& result) {
   copy_->fetch.reset();
+  if (result.outcome == transfer::FetchResult::kBroken && result.verified_to > 0) --copy_->next_source;
   MarkUpTo(result.verified_to);
   transfer::DropBefore(result.verified_to, copy_->missing);
   if (result.outcome != transfer::FetchResult::kCorrupt) return FetchFromNextSource();
