@@ -1,0 +1,19 @@
+find_package(CLI11 REQUIRED)
+
+file(GLOB sources CONFIGURE_DEPENDS world/*.cc check/*.cc random/*.cc)
+add_library(sim STATIC ${sources} pool.cc simulation.cc)
+target_include_directories(sim PUBLIC .)
+target_link_libraries(sim PUBLIC rangewell_node rangewell_meta rangewell_client)
+
+add_executable(rangewell-sim main.cc)
+target_link_libraries(rangewell-sim sim CLI11::CLI11)
+
+file(GLOB stories CONFIGURE_DEPENDS stories/*.cc)
+add_executable(sim_stories ${stories})
+target_link_libraries(sim_stories sim GTest::gtest_main)
+
+add_test(NAME sim.stories COMMAND sim_stories --gtest_brief=1)
+add_test(NAME sim.seeds COMMAND rangewell-sim --seeds 40 --jobs 2)
+add_test(NAME sim.more_seeds COMMAND rangewell-sim --first 41 --seeds 460 --jobs 4)
+add_test(NAME sim.replay COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-replay.sh $<TARGET_FILE:rangewell-sim>)
+set_tests_properties(sim.more_seeds PROPERTIES LABELS release-only)

@@ -1,0 +1,131 @@
+#include "check/answers.h"
+
+#include "base/limits.h"
+
+namespace rangewell::sim {
+namespace {
+
+// Timers and posted callbacks run up to 0.1 ms late each.
+constexpr Duration kDeadlineSlack = 2ms;
+
+}  // namespace
+
+std::optional<std::string> Extract(const std::string& data, const std::vector<Range>& ranges) {
+  std::string bytes;
+  for (const Range& range : ranges) {
+    for (uint64_t i = 0; i < range.count; ++i) {
+      const uint64_t offset = range.offset + i * range.stride;
+      if (offset + range.length > data.size()) return std::nullopt;
+      bytes.append(data, offset, range.length);
+    }
+  }
+  return bytes;
+}
+
+void Answers::Check(const Call& call) {
+  CheckDeadline(call);
+  const Code code = call.status.code();
+  // A meta server that has just started cannot tell a node that is away from one that never existed.
+  const bool invalid =
+      code == Code::kInvalid && call.replicas <= truth_.absences().DomainsInTouchSince(call.start);
+  if (invalid || code == Code::kDenied || (code == Code::kCorrupt && !corruption_allowed_)) {
+    violations_.Add("{}, with nothing to cause that", call.ToString());
+  }
+  switch (call.kind) {
+    case Call::Kind::kPut:
+      return CheckPut(call);
+    case Call::Kind::kRemove:
+      return CheckRemove(call);
+    case Call::Kind::kStat:
+      return CheckStat(call);
+    case Call::Kind::kRead:
+      break;
+  }
+  bool may_miss = false;
+  for (const Call::Piece& piece : call.pieces) {
+    const std::string bytes = piece.memory->Contents(call.ok() ? SIZE_MAX : piece.announced.size());
+    if (!bytes.starts_with(piece.announced))
+      violations_.Add("{} changed bytes it had announced", call.ToString());
+    if (call.ok() || !bytes.empty()) CheckDelivered(call, piece, bytes);
+    may_miss = may_miss || code != Code::kMiss || MayMiss(call, piece.key, piece.version);
+  }
+  if (!may_miss) violations_.Add("false miss: {}", call.ToString());
+}
+
+void Answers::CheckDeadline(const Call& call) {
+  const Program& client = pool_.clients()[call.client];
+  const Instant due = std::max(call.start + client.process->TrueLength(call.timeout), client.resumed_at);
+  if (call.end > due + kDeadlineSlack) {
+    violations_.Add("past its deadline by {}: {}", ToString(call.end - due), call.ToString());
+  }
+}
+
+void Answers::CheckPut(const Call& put) {
+  if (put.status.code() == Code::kMiss) violations_.Add("a put cannot miss: {}", put.ToString());
+  if (!put.ok()) return;
+  if (put.yes) return truth_.Acknowledged(put);
+  const bool existed = std::ranges::any_of(truth_.TenuresOf(put.key), [&](const Tenure& tenure) {
+    return tenure.put != &put && tenure.readable_until >= put.start;
+  });
+  if (!existed) violations_.Add("no other version existed: {}", put.ToString());
+}
+
+void Answers::CheckHadNoEffect(const Call& put) {
+  if (!(put.ok() && !put.yes) && put.status.code() != Code::kBusy) return;
+  for (const Tenure& tenure : truth_.TenuresOf(put.key)) {
+    if (tenure.put == &put && tenure.until > put.end) {
+      violations_.Add("said to have changed nothing, but has a record: {}", put.ToString());
+    }
+  }
+}
+
+void Answers::CheckRemove(const Call& remove) {
+  if (remove.status.code() == Code::kMiss) violations_.Add("a remove cannot miss: {}", remove.ToString());
+  if (!remove.ok()) return;
+  const bool existed = std::ranges::any_of(truth_.TenuresOf(remove.key), [&](const Tenure& tenure) {
+    return tenure.readable_until >= remove.start;
+  });
+  if (remove.yes && !existed) violations_.Add("there was nothing to remove: {}", remove.ToString());
+  truth_.Removed(remove);
+}
+
+void Answers::CheckStat(const Call& stat) {
+  if (stat.status.code() == Code::kMiss && !MayMiss(stat, stat.key, std::nullopt)) {
+    violations_.Add("false miss: {}", stat.ToString());
+  }
+  if (!stat.ok()) return;
+  const auto& tenures = truth_.TenuresOf(stat.key);
+  const auto tenure = std::ranges::find(tenures, stat.info.version, &Tenure::version);
+  if (tenure == tenures.end() || tenure->put->data.size() != stat.info.size ||
+      tenure->put->attributes != stat.info.attributes) {
+    return violations_.Add("describes no version that was written: {}", stat.ToString());
+  }
+  // A standby may not have heard yet, for as long as its last sync is good.
+  if (stat.start - kLeaseWait > tenure->readable_until) violations_.Add("long retired: {}", stat.ToString());
+}
+
+// A few bytes may fit several versions, and then one that could rightly be read is enough.
+void Answers::CheckDelivered(const Call& read, const Call::Piece& piece, const std::string& bytes) {
+  const Tenure* retired = nullptr;
+  const auto& tenures = truth_.TenuresOf(piece.key);
+  for (auto tenure = tenures.rbegin(); tenure != tenures.rend(); ++tenure) {
+    if (piece.version && piece.version != tenure->version) continue;
+    const auto expected = Extract(tenure->put->data, piece.ranges);
+    if (!expected || !expected->starts_with(bytes)) continue;
+    // A read of no bytes asks no node, so nothing can tell it that its placement is out of date.
+    if (read.accept_expired || read.start <= tenure->readable_until || bytes.empty()) return;
+    retired = &*tenure;
+  }
+  if (retired == nullptr) return violations_.Add("wrong bytes of {}: {}", piece.key, read.ToString());
+  violations_.Add("stale read of {}, retired at {}: {}", retired->version.ToString(),
+                  ToString(retired->readable_until), read.ToString());
+}
+
+bool Answers::MayMiss(const Call& call, const std::string& key, const std::optional<Version>& version) {
+  truth_.Refresh();
+  return std::ranges::none_of(truth_.TenuresOf(key), [&](const Tenure& tenure) {
+    return tenure.KeptThroughout(call.start, call.end) && version.value_or(tenure.version) == tenure.version;
+  });
+}
+
+}  // namespace rangewell::sim

@@ -1,0 +1,21 @@
+#include "check/call.h"
+
+#include <spdlog/fmt/fmt.h>
+
+namespace rangewell::sim {
+
+const char* Call::verb() const {
+  constexpr const char* kVerbs[] = {"put", "read", "stat", "remove"};
+  return kVerbs[static_cast<int>(kind)];
+}
+
+std::string Call::ToString() const {
+  std::string text = fmt::format("client {}'s {} of {}", client, verb(), key);
+  for (size_t i = 1; i < pieces.size(); ++i) text += "+" + pieces[i].key;
+  text += fmt::format(" (from {}, timeout {})", sim::ToString(start), sim::ToString(timeout));
+  if (!ended()) return text;
+  if (!status.ok()) return text + " = " + status.ToString();
+  return text + (kind == Kind::kRead || kind == Kind::kStat ? " = ok" : yes ? " = true" : " = false");
+}
+
+}  // namespace rangewell::sim

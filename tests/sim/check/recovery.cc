@@ -1,0 +1,98 @@
+#include "check/recovery.h"
+
+#include "base/limits.h"
+
+namespace rangewell::sim {
+namespace {
+
+// Long enough for a retirement that has to wait out two takeovers.
+constexpr Duration kPatience = 30s;
+
+// Lets time pass until `complaint` has nothing to say.
+void Await(Simulation& simulation, const std::function<std::string()>& complaint) {
+  for (const Instant limit = simulation.now() + kPatience; !simulation.violations().any();
+       simulation.RunFor(250ms)) {
+    const std::string text = complaint();
+    if (text.empty()) return;
+    if (simulation.now() > limit) simulation.violations().Add("long after the last fault, {}", text);
+  }
+}
+
+// Loss by eviction is not repaired, so this can be asked only of a run without any.
+std::string MissingReplicas(Truth& truth) {
+  if (truth.evictions() > 0) return "";
+  for (const Tenure* tenure : truth.Current()) {
+    std::set<std::string> domains;
+    for (const Program* holder : truth.HoldersOf(*tenure)) domains.insert(holder->domain);
+    if (!domains.empty() && domains.size() < tenure->replicas) {
+      return fmt::format("{} has replicas in {} domains of {}", tenure->key, domains.size(),
+                         tenure->replicas);
+    }
+  }
+  return "";
+}
+
+std::string LeakedMemory(Simulation& simulation) {
+  for (const Program& node : simulation.nodes()) {
+    const node::StoreStats stats = node.node->stats();
+    if (stats.used > 0 || stats.replicas > 0 || stats.unpublished > 0) {
+      return fmt::format("with every key removed, {} uses {} bytes for {} replicas and {} unpublished",
+                         node.name, stats.used, stats.replicas, stats.unpublished);
+    }
+  }
+  return "";
+}
+
+const Tenure* Survivor(Truth& truth, const std::string& key) {
+  for (const Tenure* tenure : truth.Current()) {
+    if (tenure->key != key) continue;
+    for (const Program* holder : truth.HoldersOf(*tenure)) {
+      if (!tenure->damaged_on.contains(holder->process)) return tenure;
+    }
+  }
+  return nullptr;
+}
+
+int AnyClient(Simulation& simulation) { return simulation.dice().Below(simulation.clients().size()); }
+
+void ReadSurvivor(Simulation& simulation, const std::string& key) {
+  const Tenure* survivor = Survivor(simulation.truth(), key);
+  if (survivor == nullptr) return;
+  const Call& read = simulation.Await(
+      simulation.Read(AnyClient(simulation), {{key, {{0, survivor->put->data.size()}}}}, 5s));
+  if (!read.ok() && Survivor(simulation.truth(), key) == survivor) {
+    simulation.violations().Add("it has a sound replica and every fault is over, but {}", read.ToString());
+  }
+}
+
+// Makes one call for each key, all at once.
+void MustSucceed(Simulation& simulation, const std::map<std::string, size_t>& sizes,
+                 const std::function<Call&(const std::string& key, size_t size)>& begin) {
+  std::vector<const Call*> calls;
+  for (const auto& [key, size] : sizes) calls.push_back(&begin(key, size));
+  for (const Call* call : calls) {
+    const bool crowded_out =
+        simulation.Await(*call).status.code() == Code::kBusy && simulation.truth().evictions() > 0;
+    if (!call->ok() && !crowded_out)
+      simulation.violations().Add("every fault is over, but {}", call->ToString());
+  }
+}
+
+}  // namespace
+
+void CheckRecovery(Simulation& simulation, const std::map<std::string, size_t>& sizes) {
+  simulation.Tell("every fault is over");
+  simulation.AwaitServing();
+  Await(simulation, [&] { return MissingReplicas(simulation.truth()); });
+  for (const auto& [key, size] : sizes) ReadSurvivor(simulation, key);
+  MustSucceed(simulation, sizes, [&](const std::string& key, size_t size) -> Call& {
+    return simulation.Put(AnyClient(simulation), key, size, kPatience);
+  });
+  MustSucceed(simulation, sizes, [&](const std::string& key, size_t) -> Call& {
+    return simulation.Remove(AnyClient(simulation), key, kPatience);
+  });
+  Await(simulation, [&] { return LeakedMemory(simulation); });
+  simulation.CheckCallsAreOver();
+}
+
+}  // namespace rangewell::sim

@@ -1,0 +1,207 @@
+#include "pool.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/ids.h"
+#include "meta/founding.h"
+#include "meta/ledger_keys.h"
+#include "wire/pool_map.h"
+
+namespace rangewell::sim {
+namespace {
+
+constexpr int kLedgerHost = 200;
+constexpr int kFirstMetaHost = 100;
+
+std::vector<io::Loop*> LoopsOf(Program& program) {
+  std::vector<io::Loop*> loops;
+  for (auto& loop : program.loops) loops.push_back(loop.get());
+  return loops;
+}
+
+// The first object of an empty store is at the start of its memory.
+ConstBuffer FindArena(node::Store& store) {
+  const std::byte* start = store.Begin("", {}, 1)->At(0, 1).data();
+  store.Drop({});
+  return {start, store.capacity()};
+}
+
+uint32_t ShardOfKey(const wire::PoolMap& map, const std::string& key) {
+  return ShardOf(StableHash(*QualifiedKey(kNamespace, key)), map.shards_size());
+}
+
+}  // namespace
+
+Pool::Pool(uint64_t seed, PoolShape shape)
+    : shape_(shape),
+      scheduler_(seed),
+      network_(scheduler_, shape.network),
+      ledger_(scheduler_, network_, {0, kLedgerHost}) {
+  for (int i = 0; i < shape.metas + shape.spare_metas; ++i) {
+    Add(metas_, Program::Role::kMeta, "meta", kFirstMetaHost + i, 7400);
+    if (i < shape.metas) meta_addresses_.push_back(metas_.back().address);
+  }
+  for (int i = 0; i < shape.nodes; ++i) {
+    Add(nodes_, Program::Role::kNode, "node", i, 7410);
+    nodes_.back().domain = "rack" + std::to_string(shape.domains ? i % shape.domains : i);
+  }
+  for (int i = 0; i < shape.clients; ++i) Add(clients_, Program::Role::kClient, "client", i, 0);
+
+  spdlog::set_level(spdlog::level::off);
+  bool founded = false;
+  Found(/*replace=*/false, [&] { founded = true; });
+  if (!scheduler_.RunUntil([&] { return founded; }, 60s))
+    throw std::runtime_error("the pool was never founded");
+  for (int i = 0; i < shape.metas; ++i) Start(metas_[i]);
+  for (Program& node : nodes_) Start(node);
+  for (Program& client : clients_) Start(client);
+}
+
+Pool::~Pool() {
+  on_kill = [](Program&) {};
+  narrating_ = false;
+  for (auto* group : {&clients_, &nodes_, &metas_, &operators_}) {
+    for (Program& program : *group) Kill(program, /*lose_power=*/true);
+  }
+}
+
+void Pool::Narrate() {
+  narrating_ = true;
+  spdlog::set_level(spdlog::level::debug);
+  spdlog::set_pattern("               log: %v");
+  for (auto* group : {&metas_, &nodes_}) {
+    for (const Program& program : *group)
+      Tell(program.name + " is at " + program.address + " " + program.domain);
+  }
+}
+
+void Pool::Tell(const std::string& line) {
+  if (!narrating_) return;
+  fmt::print("{:>11}  {}\n", ToString(now()), line);
+  std::fflush(stdout);
+}
+
+void Pool::Add(std::deque<Program>& group, Program::Role role, const std::string& kind, int host, int port) {
+  group.push_back({.role = role,
+                   .place = {places_++, host},
+                   .name = kind + " " + std::to_string(group.size()),
+                   .address = HostAddress(host) + ":" + std::to_string(port)});
+}
+
+void Pool::Boot(Program& program, int loops) {
+  const int64_t most = shape_.drift_ppm;
+  const int64_t drift =
+      dice().Percent(60) ? (dice().Percent(50) ? most : -most) : dice().Between(0, 2 * most) - most;
+  program.process = &processes_.emplace_back(scheduler_, program.place, drift);
+  while (loops-- > 0) program.loops.push_back(std::make_unique<Loop>(*program.process, network_));
+}
+
+void Pool::Start(Program& program) {
+  if (program.running()) return;
+  Tell(program.name + " starts");
+  Boot(program, program.role == Program::Role::kMeta ? 1 : dice().Between(1, shape_.loops));
+  switch (program.role) {
+    case Program::Role::kNode:
+      program.node = std::move(*node::Node::Start(LoopsOf(program), {.listen = program.address,
+                                                                     .metas = meta_addresses_,
+                                                                     .domain = program.domain,
+                                                                     .memory = shape_.node_memory}));
+      program.arena = FindArena(program.node->store());
+      break;
+    case Program::Role::kMeta:
+      program.ledger = ledger_.Open(*program.process, *program.loops[0]);
+      program.meta = std::move(*meta::Server::Start(
+          *program.loops[0], *program.ledger,
+          {.listen = program.address, .replicas = shape_.replicas, .shards = shape_.shards}));
+      break;
+    case Program::Role::kClient:
+      program.client = std::make_unique<client::Engine>(LoopsOf(program), meta_addresses_, kNamespace);
+      break;
+  }
+}
+
+void Pool::Kill(Program& program, bool lose_power) {
+  if (!program.running()) return;
+  Tell(program.name + (lose_power ? " loses power" : " is killed"));
+  on_kill(program);
+  program.process->Kill(lose_power);
+  program.client.reset();
+  program.node.reset();
+  program.meta.reset();
+  program.ledger.reset();
+  for (auto& loop : program.loops) loop->DropPosted();
+  program.loops.clear();
+}
+
+void Pool::Pause(Program& program) {
+  if (!program.running()) return;
+  Tell(program.name + " is paused");
+  program.process->Pause();
+}
+
+void Pool::Resume(Program& program) {
+  if (!program.running() || !program.process->paused()) return;
+  Tell(program.name + " resumes");
+  program.resumed_at = now();
+  program.process->Resume();
+}
+
+void Pool::Leave(Program& meta) {
+  if (!meta.running()) return;
+  Tell(meta.name + " is asked to leave");
+  Process* process = meta.process;
+  meta.loops[0]->Post([this, &meta, process] {
+    meta.meta->Leave([this, &meta, process] {
+      scheduler_.After(0s, [this, &meta, process] {
+        if (meta.process == process) Kill(meta);
+      });
+    });
+  });
+}
+
+void Pool::Found(bool replace, std::function<void()> done) {
+  Add(operators_, Program::Role::kClient, "operator", kLedgerHost, 0);
+  Program& tool = operators_.back();
+  Boot(tool, 1);
+  tool.ledger = ledger_.Open(*tool.process, *tool.loops[0]);
+  meta::FoundPool(*tool.loops[0], *tool.ledger, shape_.shards, replace, [=, this](Status status) {
+    if (status.code() != Code::kUnavailable) return done();
+    scheduler_.After(500ms, [=, this] { Found(replace, done); });
+  });
+}
+
+bool Pool::Damage(Program& node, const Version& version, uint64_t offset) {
+  const node::Pin object = node.running() ? node.node->store().Peek(version) : nullptr;
+  if (!object || object->size() == 0) return false;
+  offset %= object->size();
+  Tell(node.name + " has a bit flipped at " + std::to_string(offset) + " of " + version.ToString());
+  on_damage(node, version);
+  object->At(offset, offset + 1)[0] ^= std::byte{1} << dice().Below(8);
+  return true;
+}
+
+wire::PoolMap Pool::Map() {
+  wire::PoolMap map;
+  const auto& cells = ledger_.contents().cells;
+  if (const auto cell = cells.find(meta::keys::kMap); cell != cells.end()) map.ParseFromString(cell->second);
+  return map;
+}
+
+Program* Pool::MetaAt(const wire::PoolMap::Member* member) {
+  for (Program& meta : metas_) {
+    if (member != nullptr && member->address() == meta.address) return &meta;
+  }
+  return nullptr;
+}
+
+Program* Pool::OwnerOf(const std::string& key) {
+  const wire::PoolMap map = Map();
+  return map.shards().empty() ? nullptr : MetaAt(wire::OwnerOf(map, ShardOfKey(map, key)));
+}
+
+Program* Pool::StandbyOf(const std::string& key) {
+  const wire::PoolMap map = Map();
+  return map.shards().empty() ? nullptr : MetaAt(wire::StandbyOf(map, ShardOfKey(map, key)));
+}
+
+}  // namespace rangewell::sim

@@ -1,0 +1,120 @@
+// Real nodes, meta servers and client engines, running in the simulated world.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/engine.h"
+#include "meta/server.h"
+#include "node/node.h"
+#include "world/ledger.h"
+#include "world/loop.h"
+
+namespace rangewell::sim {
+
+inline constexpr char kNamespace[] = "sim";
+
+struct PoolShape {
+  int nodes = 4;
+  int metas = 2;
+  int spare_metas = 0;  // Not started with the rest.
+  int clients = 2;      // Client i is on the host of node i, if there is one.
+  int domains = 0;      // 0 gives each node its own.
+  int loops = 1;        // The most that a node or a client has.
+  uint32_t replicas = 2;
+  uint32_t shards = 4;
+  uint64_t node_memory = 64 << 20;
+  int64_t drift_ppm = 0;  // Each clock is this fast, this slow, or in between.
+  NetworkOptions network;
+};
+
+// A program at its place, running or not.
+struct Program {
+  enum class Role { kNode, kMeta, kClient };
+
+  Role role;
+  Place place;
+  std::string name;
+  std::string address;
+  std::string domain;
+
+  Process* process = nullptr;  // The latest run.
+  std::vector<std::unique_ptr<Loop>> loops;
+  std::unique_ptr<ledger::Ledger> ledger;
+  std::unique_ptr<node::Node> node;
+  std::unique_ptr<meta::Server> meta;
+  std::unique_ptr<client::Engine> client;
+  ConstBuffer arena;
+  Instant resumed_at{};
+
+  bool running() const { return process != nullptr && process->alive(); }
+  bool Holds(const Version& version) const { return node && node->store().Peek(version); }
+  int id() const { return place.id; }
+};
+
+class Pool {
+ public:
+  // Founds the pool and starts its programs. They need some time before they serve.
+  Pool(uint64_t seed, PoolShape shape);
+  ~Pool();
+
+  const PoolShape& shape() const { return shape_; }
+  Scheduler& scheduler() { return scheduler_; }
+  Dice& dice() { return scheduler_.dice(); }
+  Instant now() const { return scheduler_.now(); }
+  Network& network() { return network_; }
+  LedgerService& ledger() { return ledger_; }
+  std::deque<Program>& nodes() { return nodes_; }
+  std::deque<Program>& metas() { return metas_; }
+  std::deque<Program>& clients() { return clients_; }
+
+  // Each does nothing if it makes no sense for the program as it is.
+  void Start(Program& program);
+  void Kill(Program& program, bool lose_power = false);
+  void Pause(Program& program);
+  void Resume(Program& program);
+  void Leave(Program& meta);  // Hands its shards over, and then exits.
+
+  // What an operator does with an empty ledger, or (`replace`) with one restored from a backup.
+  void Found(
+      bool replace, std::function<void()> done = [] {});
+
+  // Inverts one bit of a published replica in a node's memory. Says whether there was one.
+  bool Damage(Program& node, const Version& version, uint64_t offset);
+
+  // The map in the ledger, and who it says owns a key or stands by for it. Null if nobody does.
+  wire::PoolMap Map();
+  Program* OwnerOf(const std::string& key);
+  Program* StandbyOf(const std::string& key);
+
+  // Called just before a program is killed, and with each replica that is damaged.
+  std::function<void(Program&)> on_kill = [](Program&) {};
+  std::function<void(Program&, const Version&)> on_damage = [](Program&, const Version&) {};
+
+  // From now on, prints what is told, and the programs' logs. It changes nothing about the run.
+  void Narrate();
+  bool narrating() const { return narrating_; }
+  void Tell(const std::string& line);
+
+ private:
+  void Add(std::deque<Program>& group, Program::Role role, const std::string& kind, int host, int port);
+  void Boot(Program& program, int loops);
+  Program* MetaAt(const wire::PoolMap::Member* member);
+
+  PoolShape shape_;
+  std::deque<Process> processes_;  // Of every run so far, since events may still name them.
+  Scheduler scheduler_;
+  Network network_;
+  LedgerService ledger_;
+  int places_ = 1;
+  std::deque<Program> nodes_;
+  std::deque<Program> metas_;
+  std::deque<Program> clients_;
+  std::deque<Program> operators_;
+  std::vector<std::string> meta_addresses_;
+  bool narrating_ = false;
+};
+
+}  // namespace rangewell::sim

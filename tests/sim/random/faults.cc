@@ -1,0 +1,183 @@
+#include "random/faults.h"
+
+namespace rangewell::sim {
+
+Faults::Faults(Simulation& simulation)
+    : simulation_(simulation),
+      dice_(simulation.dice()),
+      ledger_{.place = simulation.ledger().place(), .name = "the ledger"} {
+  // With the chance, in percent, that a run has it.
+  const std::pair<Kind, uint64_t> all[] = {{&Faults::CrashNode, 60},
+                                           {&Faults::CrashMeta, 50},
+                                           {&Faults::CrashAllMetas, 15},
+                                           {&Faults::CrashClient, 15},
+                                           {&Faults::PauseServer, 50},
+                                           {&Faults::PauseClient, 15},
+                                           {&Faults::Isolate, 35},
+                                           {&Faults::CutLink, 40},
+                                           {&Faults::CutNodeFromMetas, 40},
+                                           {&Faults::CutMetaFromServers, 35},
+                                           {&Faults::Delay, 30},
+                                           {&Faults::ResetConnections, 25},
+                                           {&Faults::DamageReplica, 25},
+                                           {&Faults::DamageTransfers, 15},
+                                           {&Faults::UpsetLedger, 35},
+                                           {&Faults::StopLedger, 15},
+                                           {&Faults::WipeLedger, 5},
+                                           {&Faults::RestoreLedger, 5},
+                                           {&Faults::JoinOrLeave, 30}};
+  while (kinds_.empty()) {
+    for (const auto& [kind, chance] : all) {
+      if (dice_.Percent(chance)) kinds_.push_back(kind);
+    }
+  }
+  simulation.ledger().fate = [this](const ledger::Transaction& transaction) -> LedgerService::Fate {
+    using enum LedgerService::Mishap;
+    if (ledger_upsets_ == 0 || !dice_.Percent(transaction.urgent ? 20 : 60)) return {};
+    if (dice_.Percent(50)) return {kLate, dice_.Magnitude(1ms, 16s)};
+    return {dice_.Percent(70) ? kAnswerLost : kDropped};
+  };
+}
+
+void Faults::Strike() {
+  ++struck_;
+  (this->*dice_.Pick(kinds_))();
+}
+
+// Around the times that matter: a hedge, a takeover, a lease.
+Duration Faults::Length() {
+  const uint64_t roll = dice_.Below(100);
+  if (roll < 25) return dice_.Magnitude(1ms, 1s);
+  return roll < 60 ? dice_.Between(1s, 5s) : dice_.Between(5s, 16s);
+}
+
+void Faults::Later(Duration length, Scheduler::Event undo) {
+  ++under_way_;
+  simulation_.scheduler().After(length, [this, undo = std::move(undo)] {
+    undo();
+    --under_way_;
+  });
+}
+
+Program& Faults::Server() {
+  return dice_.Pick(dice_.Percent(50) ? simulation_.nodes() : simulation_.metas());
+}
+
+Program& Faults::Anyone() {
+  if (dice_.Percent(10)) return ledger_;
+  return dice_.Percent(25) ? dice_.Pick(simulation_.clients()) : Server();
+}
+
+void Faults::Crash(Program& program, Duration length) {
+  simulation_.Kill(program, /*lose_power=*/dice_.Percent(30));
+  Later(length, [this, &program] { simulation_.Start(program); });
+}
+
+void Faults::CrashNode() { Crash(dice_.Pick(simulation_.nodes()), Length()); }
+void Faults::CrashMeta() { Crash(dice_.Pick(simulation_.metas()), Length()); }
+void Faults::CrashClient() { Crash(dice_.Pick(simulation_.clients()), dice_.Magnitude(1ms, 1s)); }
+
+void Faults::CrashAllMetas() {
+  for (Program& meta : simulation_.metas()) Crash(meta, Length());
+}
+
+void Faults::Pause(Program& program) {
+  simulation_.Pause(program);
+  Later(Length(), [this, &program] { simulation_.Resume(program); });
+}
+
+void Faults::PauseServer() { Pause(Server()); }
+void Faults::PauseClient() { Pause(dice_.Pick(simulation_.clients())); }
+
+// One way or both. `to` may be null, for everyone.
+void Faults::Obstruct(const Program& from, const Program* to, Duration length, Duration delay) {
+  const int other = to ? to->id() : Obstacle::kAnywhere;
+  const uint64_t ways = dice_.Percent(50) ? 3 : dice_.Between(1, 2);
+  constexpr const char* kArrows[] = {"", "->", "<-", "<->"};
+  simulation_.Tell(fmt::format("{} {} {} is {} for {}", from.name, kArrows[ways], to ? to->name : "everyone",
+                               delay == kForever ? "cut" : "delayed by " + ToString(delay),
+                               ToString(length)));
+  for (const uint64_t way : {1, 2}) {
+    if ((ways & way) == 0) continue;
+    const auto id = simulation_.network().Add(way == 1 ? Obstacle{from.id(), other, delay}
+                                                       : Obstacle{other, from.id(), delay});
+    Later(length, [this, id] { simulation_.network().Remove(id); });
+  }
+}
+
+void Faults::Isolate() { Obstruct(Anyone(), nullptr, Length()); }
+void Faults::StopLedger() { Obstruct(ledger_, nullptr, Length()); }
+
+void Faults::CutLink() {
+  const Program& from = Server();
+  Obstruct(from, &Anyone(), Length());
+}
+
+void Faults::Delay() {
+  const Program& from = Anyone();
+  const Program* to = dice_.Percent(50) ? &Server() : nullptr;
+  const Duration length = Length();
+  Obstruct(from, to, length, dice_.Magnitude(1ms, 4s));
+}
+
+// Clients can still read from it, but it hears of no drop.
+void Faults::CutNodeFromMetas() {
+  const Program& node = dice_.Pick(simulation_.nodes());
+  const Duration length = Length();
+  for (const Program& meta : simulation_.metas()) Obstruct(node, &meta, length);
+}
+
+// Clients can still ask it, but it knows less and less.
+void Faults::CutMetaFromServers() {
+  const Program& meta = dice_.Pick(simulation_.metas());
+  const Duration length = Length();
+  if (dice_.Percent(60)) Obstruct(meta, &ledger_, length);
+  for (const Program& other : simulation_.metas()) Obstruct(meta, &other, length);
+  if (dice_.Percent(50)) Obstruct(meta, &dice_.Pick(simulation_.nodes()), length);
+}
+
+void Faults::ResetConnections() {
+  const Program& program = dice_.Percent(25) ? dice_.Pick(simulation_.clients()) : Server();
+  simulation_.Tell(program.name + " has connections reset");
+  simulation_.network().ResetConnections(program.id(), dice_.Between(30, 100));
+}
+
+void Faults::DamageReplica() {
+  for (const Tenure* tenure : simulation_.truth().Current()) {
+    for (Program* holder : simulation_.truth().HoldersOf(*tenure)) {
+      if (dice_.Percent(25)) simulation_.DamageReplica(*holder, tenure->version, dice_.Next());
+    }
+  }
+}
+
+void Faults::DamageTransfers() {
+  const int percent = dice_.Magnitude(1, 40);
+  simulation_.DamageTransfers(percent);
+  Later(Length(), [this, percent] { simulation_.DamageTransfers(-percent); });
+}
+
+void Faults::UpsetLedger() {
+  const Duration length = Length();
+  simulation_.Tell("the ledger loses answers and lands writes late for " + ToString(length));
+  ++ledger_upsets_;
+  Later(length, [this] { --ledger_upsets_; });
+}
+
+void Faults::WipeLedger() { simulation_.ReplaceLedger({}); }
+
+void Faults::RestoreLedger() {
+  Later(Length(), [this, backup = simulation_.ledger().contents()] { simulation_.RestoreLedger(backup); });
+}
+
+void Faults::JoinOrLeave() {
+  Program& meta = dice_.Pick(simulation_.metas());
+  if (!meta.running()) return simulation_.Start(meta);
+  simulation_.Leave(meta);
+  // As an init system does, if it has not left in time.
+  Later(Length(), [this, &meta, process = meta.process] {
+    if (meta.process == process) simulation_.Kill(meta);
+    simulation_.Start(meta);
+  });
+}
+
+}  // namespace rangewell::sim

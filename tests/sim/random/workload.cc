@@ -1,0 +1,107 @@
+#include "random/workload.h"
+
+namespace rangewell::sim {
+
+Workload::Workload(Simulation& simulation) : simulation_(simulation), dice_(simulation.dice()) {
+  for (uint64_t i = dice_.Between(2, 12); i > 0; --i) {
+    const size_t size =
+        dice_.Percent(10) ? dice_.Magnitude(1, 4096) : dice_.Magnitude(4096, kLargestObject / 2);
+    least_sizes_["key" + std::to_string(i)] = dice_.Percent(10) ? (size + 4095) / 4096 * 4096 : size;
+  }
+}
+
+std::vector<Instant> Workload::Plan(int count, Duration span) {
+  Scheduler& scheduler = simulation_.scheduler();
+  const uint64_t put_percent = dice_.Between(10, 30);
+  const uint64_t remove_percent = dice_.Magnitude(1, 15);
+  for (const auto& [key, size] : least_sizes_) {
+    scheduler.After(dice_.Between(0s, 100ms), [this, key = key] { Put(key); });
+  }
+  std::vector<Instant> changes;
+  while (count > 0) {
+    // Calls come in bursts on one key, close enough to overlap.
+    Instant when = simulation_.now() + dice_.Between(0s, span);
+    const std::string key = dice_.Pick(least_sizes_).first;
+    for (uint64_t burst = dice_.Magnitude(1, 6); burst > 0; --burst, --count) {
+      const uint64_t roll = dice_.Below(100);
+      if (roll < put_percent + remove_percent) changes.push_back(when);
+      scheduler.At(when, [=, this] {
+        if (roll < put_percent) return Put(key);
+        if (roll < put_percent + remove_percent) return Remove(key);
+        if (roll < 92) return Read(key);
+        simulation_.Stat(Client(), key, Timeout(1s));
+      });
+      when += dice_.Magnitude(20us, 100ms);
+    }
+  }
+  return changes;
+}
+
+void Workload::Put(const std::string& key) {
+  const size_t least = least_sizes_[key];
+  const PoolShape& shape = simulation_.shape();
+  const uint32_t most_replicas = std::min(3, shape.domains ? shape.domains : shape.nodes);
+  simulation_.Put(Client(), key, dice_.Percent(70) ? least : dice_.Between(least, 2 * least), Timeout(5s),
+                  dice_.Percent(80) ? 0 : dice_.Between(1, most_replicas));
+}
+
+// The moment after a remove is when a stale placement would show, so every client reads then.
+void Workload::Remove(const std::string& key) {
+  simulation_.Remove(Client(), key, Timeout(15s)).then = [this, key] {
+    for (size_t client = 0; client < simulation_.clients().size(); ++client) {
+      if (dice_.Percent(70)) simulation_.Read(client, {PieceOf(key)}, Timeout(1s));
+    }
+  };
+}
+
+void Workload::Read(const std::string& key) {
+  std::vector<Call::Piece> pieces = {PieceOf(key)};
+  while (dice_.Percent(12)) pieces.push_back(PieceOf(dice_.Pick(least_sizes_).first));
+  simulation_.Read(Client(), std::move(pieces), Timeout(1s), /*accept_expired=*/dice_.Percent(5));
+}
+
+void Workload::Crowd() {
+  const std::string key = dice_.Pick(least_sizes_).first;
+  const Call::Piece piece = PieceOf(key);
+  const Duration span = dice_.Magnitude(1ms, 500ms);
+  simulation_.Tell("a crowd reads " + key);
+  for (uint64_t reads = dice_.Between(20, 60); reads > 0; --reads) {
+    simulation_.scheduler().After(dice_.Between(0s, span), [=, this] {
+      simulation_.Read(Client(), {dice_.Percent(90) ? piece : PieceOf(key)}, Timeout(1s));
+    });
+  }
+  if (dice_.Percent(30)) simulation_.scheduler().After(dice_.Between(0s, span), [=, this] { Remove(key); });
+}
+
+Call::Piece Workload::PieceOf(const std::string& key) {
+  const uint64_t size = least_sizes_[key];
+  Call::Piece piece{key};
+  const auto& tenures = simulation_.truth().TenuresOf(key);
+  if (!tenures.empty() && dice_.Percent(10)) {
+    piece.version = dice_.Percent(70) ? tenures.back().version : dice_.Pick(tenures).version;
+  }
+  if (dice_.Percent(15)) {
+    piece.ranges = {{0, size}};
+    return piece;
+  }
+  for (uint64_t ranges = dice_.Magnitude(1, 4); ranges > 0; --ranges) {
+    Range range{.offset = dice_.Below(size)};
+    const uint64_t room = size - range.offset;
+    range.length = dice_.Percent(3) ? 0 : dice_.Magnitude(1, room);
+    if (dice_.Percent(40)) {
+      range.stride = dice_.Magnitude(1, room);
+      range.count = std::min(dice_.Between(1, 8), (room - range.length) / range.stride + 1);
+    }
+    piece.ranges.push_back(range);
+  }
+  return piece;
+}
+
+int Workload::Client() { return dice_.Below(simulation_.clients().size()); }
+
+// Some are so short that they end a call at each of its steps.
+Duration Workload::Timeout(Duration usual) {
+  return dice_.Percent(20) ? dice_.Magnitude(100us, usual) : usual;
+}
+
+}  // namespace rangewell::sim

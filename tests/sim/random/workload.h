@@ -1,0 +1,40 @@
+// Random calls on a few keys, so that they collide.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "simulation.h"
+
+namespace rangewell::sim {
+
+class Workload {
+ public:
+  static constexpr size_t kLargestObject = 160 << 10;
+
+  explicit Workload(Simulation& simulation);
+
+  // Plans at least `count` calls over the next `span`. Returns when the puts and removes among them begin.
+  std::vector<Instant> Plan(int count, Duration span);
+
+  // Every client reads the same ranges of one key, again and again.
+  void Crowd();
+
+  // Every version of a key has at least this many bytes, so reads within them are always valid.
+  const std::map<std::string, size_t>& least_sizes() const { return least_sizes_; }
+
+ private:
+  void Put(const std::string& key);
+  void Remove(const std::string& key);
+  void Read(const std::string& key);
+  Call::Piece PieceOf(const std::string& key);
+  int Client();
+  Duration Timeout(Duration usual);
+
+  Simulation& simulation_;
+  Dice& dice_;
+  std::map<std::string, size_t> least_sizes_;
+};
+
+}  // namespace rangewell::sim

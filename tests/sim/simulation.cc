@@ -1,0 +1,222 @@
+#include "simulation.h"
+
+#include <cstring>
+
+#include "base/ids.h"
+
+namespace rangewell::sim {
+namespace {
+
+// How long memory is watched after its call has returned.
+constexpr Duration kQuarantine = 3s;
+
+std::string Contents(uint64_t seed, size_t size) {
+  std::string data(size + sizeof seed, '\0');
+  for (size_t offset = 0; offset < size; offset += sizeof seed) {
+    seed = seed * 6364136223846793005 + 1442695040888963407;
+    const uint64_t word = seed ^ (seed >> 32);
+    std::memcpy(&data[offset], &word, sizeof word);
+  }
+  data.resize(size);
+  return data;
+}
+
+}  // namespace
+
+Simulation::Simulation(uint64_t seed, PoolShape shape)
+    : Pool(seed, shape), truth_(*this, violations_), answers_(*this, truth_, violations_) {
+  network().tap = [this](Place from, const void* source, std::span<char> copy) { Watch(from, source, copy); };
+}
+
+Call& Simulation::Begin(Call call, std::function<void(Call&, client::Engine&)> issue) {
+  Call& recorded = calls_.emplace_back(std::move(call));
+  Program& client = clients()[recorded.client];
+  recorded.process = client.process;
+  client.process->After(0s, [this, &recorded, &client, issue = std::move(issue)] {
+    recorded.start = now();
+    truth_.Started(recorded);
+    issue(recorded, *client.client);
+  });
+  return recorded;
+}
+
+void Simulation::End(Call& call, Status status) {
+  if (!call.process->alive()) return;
+  if (call.ended()) return violations_.Add("ended twice: {}", call.ToString());
+  call.end = now();
+  call.status = std::move(status);
+  scheduler().Trace(static_cast<uint64_t>(call.status.code()));
+  if (narrating()) Tell(call.ToString());
+  answers_.Check(call);
+  for (Call::Piece& piece : call.pieces) piece = {piece.key};
+  for (auto loan = loans_.begin(); loan != loans_.end(); ++loan) {
+    if (loan->call != &call) continue;
+    loan->memory->TakeBack();
+    scheduler().After(kQuarantine, [this, loan] {
+      if (!loan->memory->Untouched())
+        violations_.Add("wrote to memory it had no right to: {}", loan->call->ToString());
+      loans_.erase(loan);
+    });
+  }
+  call.then();
+}
+
+std::shared_ptr<CallerMemory> Simulation::Lend(const Call& call, size_t bytes) {
+  return loans_.emplace_back(&call, std::make_shared<CallerMemory>(bytes, dice())).memory;
+}
+
+Call& Simulation::Put(int client, const std::string& key, size_t size, Duration timeout, uint32_t replicas) {
+  Call call{.kind = Call::Kind::kPut,
+            .client = client,
+            .key = key,
+            .timeout = timeout,
+            .data = Contents(dice().Next(), size),
+            .attributes = "call " + std::to_string(calls_.size()),
+            .replicas = replicas};
+  return Begin(std::move(call), [this](Call& put, client::Engine& engine) {
+    const auto memory = Lend(put, put.data.size());
+    memory->Fill(put.data);
+    engine.PutAsync(put.key, {memory->buffers().begin(), memory->buffers().end()},
+                    {.timeout = put.timeout, .replicas = put.replicas, .attributes = put.attributes},
+                    [this, &put](Result<bool> stored) {
+                      put.yes = stored.ok() && *stored;
+                      End(put, stored.status());
+                    });
+  });
+}
+
+Call& Simulation::Read(int client, std::vector<Call::Piece> pieces, Duration timeout, bool accept_expired) {
+  Call call{.kind = Call::Kind::kRead, .client = client, .key = pieces[0].key, .timeout = timeout};
+  call.pieces = std::move(pieces);
+  call.accept_expired = accept_expired;
+  return Begin(std::move(call), [this](Call& read, client::Engine& engine) {
+    std::vector<ObjectRead> objects;
+    for (Call::Piece& piece : read.pieces) {
+      size_t bytes = 0;
+      for (const Range& range : piece.ranges) bytes += range.length * range.count;
+      piece.memory = Lend(read, bytes);
+      objects.push_back({piece.key, piece.ranges, piece.memory->buffers(), piece.version});
+    }
+    ReadOptions options{.timeout = read.timeout, .accept_expired = read.accept_expired};
+    if (dice().Percent(30)) {
+      options.on_progress = [this, &read](size_t object, uint64_t bytes) {
+        if (read.ended()) return violations_.Add("progress after the end of {}", read.ToString());
+        Call::Piece& piece = read.pieces[object];
+        const std::string before = std::exchange(piece.announced, piece.memory->Contents(bytes));
+        if (!piece.announced.starts_with(before))
+          violations_.Add("{} changed bytes it had announced", read.ToString());
+      };
+    }
+    engine.ReadAsync(std::move(objects), std::move(options),
+                     [this, &read](Status status) { End(read, std::move(status)); });
+  });
+}
+
+Call& Simulation::Stat(int client, const std::string& key, Duration timeout) {
+  return Begin({.kind = Call::Kind::kStat, .client = client, .key = key, .timeout = timeout},
+               [this](Call& stat, client::Engine& engine) {
+                 engine.StatAsync({stat.key}, {.timeout = stat.timeout}, [this, &stat](auto results) {
+                   if (results[0].ok()) stat.info = *results[0];
+                   End(stat, results[0].status());
+                 });
+               });
+}
+
+Call& Simulation::Remove(int client, const std::string& key, Duration timeout) {
+  return Begin({.kind = Call::Kind::kRemove, .client = client, .key = key, .timeout = timeout},
+               [this](Call& remove, client::Engine& engine) {
+                 engine.RemoveAsync(remove.key, remove.timeout, [this, &remove](Result<bool> found) {
+                   remove.yes = found.ok() && *found;
+                   End(remove, found.status());
+                 });
+               });
+}
+
+void Simulation::Watch(Place from, const void* source, std::span<char> copy) {
+  bool payload = false;
+  if (from.id >= clients().front().id()) {
+    for (const Loan& loan : loans_) {
+      if (loan.call->kind != Call::Kind::kPut || !loan.memory->Contains(source)) continue;
+      if (loan.call->ended()) violations_.Add("read memory it had no right to: {}", loan.call->ToString());
+      payload = true;
+    }
+  }
+  if (damage_percent_ == 0) return;
+  const auto* byte = static_cast<const std::byte*>(source);
+  for (const Program& node : nodes()) {
+    payload |= node.id() == from.id && !std::less()(byte, node.arena.data()) &&
+               std::less()(byte, node.arena.data() + node.arena.size());
+  }
+  if (payload && dice().Percent(damage_percent_))
+    dice().Pick(copy) ^= static_cast<char>(1 << dice().Below(8));
+}
+
+void Simulation::DamageTransfers(int change_in_percent) {
+  answers_.AllowCorruption();
+  damage_percent_ += change_in_percent;
+  Tell(fmt::format("{}% of buffers are damaged on the wire", damage_percent_));
+}
+
+bool Simulation::DamageReplica(Program& node, const Version& version, uint64_t offset) {
+  answers_.AllowCorruption();
+  return Damage(node, version, offset);
+}
+
+void Simulation::ReplaceLedger(LedgerService::Contents contents) {
+  Tell(contents.cells.empty() ? "the ledger is wiped" : "the ledger is restored");
+  truth_.LedgerReplaced();
+  ledger().Replace(std::move(contents));
+}
+
+void Simulation::RestoreLedger(LedgerService::Contents backup) {
+  ledger().Close();
+  ReplaceLedger(std::move(backup));
+  Found(/*replace=*/true, [this] { ledger().Reopen(); });
+}
+
+bool Simulation::RunUntil(const std::function<bool()>& condition, Duration limit) {
+  return scheduler().RunUntil([&] { return violations_.any() || condition(); }, limit) && !violations_.any();
+}
+
+void Simulation::RunFor(Duration duration) {
+  RunUntil([] { return false; }, duration);
+}
+
+const Call& Simulation::Await(const Call& call) {
+  if (!RunUntil([&] { return call.ended(); }, call.timeout + 1s))
+    violations_.Add("hangs: {}", call.ToString());
+  return call;
+}
+
+void Simulation::AwaitCalls() {
+  for (size_t i = 0; i < calls_.size(); ++i) {
+    if (calls_[i].process->alive()) Await(calls_[i]);
+  }
+}
+
+void Simulation::AwaitServing() {
+  for (const Instant limit = now() + 60s; now() < limit && !violations_.any(); RunFor(250ms)) {
+    auto serving = std::make_shared<std::optional<bool>>();
+    const size_t up = std::ranges::count_if(nodes(), &Program::running);
+    clients()[0].client->DescribeAsync(1s, [serving, up](Result<PoolStatus> pool) {
+      *serving =
+          pool.ok() && pool->serving && size_t(std::ranges::count_if(pool->nodes, &NodeStatus::up)) == up;
+    });
+    if (RunUntil([&] { return serving->has_value(); }) && **serving) return;
+  }
+  violations_.Add("the pool does not serve, a minute after its last fault");
+}
+
+void Simulation::CheckCallsAreOver() {
+  for (const Loan& loan : loans_) {
+    if (loan.call->ended() && !loan.memory->Untouched()) {
+      violations_.Add("wrote to memory it had no right to: {}", loan.call->ToString());
+    }
+  }
+  for (const Call& call : calls_) {
+    if (call.process->alive() && !call.ended()) violations_.Add("hangs: {}", call.ToString());
+    if (call.kind == Call::Kind::kPut) answers_.CheckHadNoEffect(call);
+  }
+}
+
+}  // namespace rangewell::sim

@@ -1,0 +1,67 @@
+// A pool whose every call is recorded and checked. Random runs and scripts both drive one of these.
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "check/answers.h"
+#include "check/truth.h"
+#include "pool.h"
+
+namespace rangewell::sim {
+
+class Simulation : public Pool {
+ public:
+  Simulation(uint64_t seed, PoolShape shape);
+
+  // Each begins a call, with contents that no other put has. It returns at once, and the Call is filled in
+  // as time is made to pass.
+  Call& Put(int client, const std::string& key, size_t size, Duration timeout = 5s, uint32_t replicas = 0);
+  Call& Read(int client, std::vector<Call::Piece> pieces, Duration timeout = 1s, bool accept_expired = false);
+  Call& Stat(int client, const std::string& key, Duration timeout = 1s);
+  Call& Remove(int client, const std::string& key, Duration timeout = 15s);
+
+  // These let time pass, but stop early at the first violation.
+  bool RunUntil(const std::function<bool()>& condition, Duration limit = 60s);
+  void RunFor(Duration duration);
+  const Call& Await(const Call& call);
+  void AwaitCalls();
+  void AwaitServing();
+
+  // While this is above 0, so many in a hundred buffers of objects' bytes have a bit flipped on the wire.
+  void DamageTransfers(int change_in_percent);
+  bool DamageReplica(Program& node, const Version& version, uint64_t offset);
+
+  // Wipes the ledger, or restores it, and tells nobody.
+  void ReplaceLedger(LedgerService::Contents contents);
+
+  // As the documents prescribe: the restored ledger is declared a new pool before any server can reach it.
+  void RestoreLedger(LedgerService::Contents backup);
+
+  // The checks that can be made only when every call has had its time.
+  void CheckCallsAreOver();
+
+  Truth& truth() { return truth_; }
+  Violations& violations() { return violations_; }
+  const std::deque<Call>& calls() const { return calls_; }
+
+ private:
+  struct Loan {
+    const Call* call;
+    std::shared_ptr<CallerMemory> memory;
+  };
+
+  Call& Begin(Call call, std::function<void(Call&, client::Engine&)> issue);
+  void End(Call& call, Status status);
+  std::shared_ptr<CallerMemory> Lend(const Call& call, size_t bytes);
+  void Watch(Place from, const void* source, std::span<char> copy);
+
+  Violations violations_;
+  Truth truth_;
+  Answers answers_;
+  std::deque<Call> calls_;
+  std::list<Loan> loans_;
+  int damage_percent_ = 0;
+};
+
+}  // namespace rangewell::sim

@@ -1,0 +1,103 @@
+#include "stories/story.h"
+
+namespace rangewell::sim {
+
+TEST_P(Story, EvictionUnderASlowReader) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kSize * 5 / 2, .network = {.socket_buffer = 16 << 10}});
+  Put("k");
+  const Call& read = sim->Read(1, {{"k", {{0, kSize}}}}, 10s);
+  node::Node& node = *sim->nodes()[0].node;
+  Until([&] { return node.traffic().reads > 0; });
+  sim->Pause(Client(1));
+
+  for (int i = 0; i < 4; ++i) EXPECT_TRUE(Put("filler" + std::to_string(i)).yes);
+  EXPECT_GT(node.stats().evictions, 0u);
+  // Even a drop frees nothing that is being sent.
+  EXPECT_TRUE(Remove("k").yes);
+  for (int i = 4; i < 8; ++i) EXPECT_TRUE(Put("filler" + std::to_string(i)).yes);
+
+  sim->Resume(Client(1));
+  EXPECT_CODE(sim->Await(read), kOk);
+  EXPECT_EQ(Client(1).client->counters().failed_checks, 0u);
+}
+
+TEST_P(Story, AStalledReaderHoldsItsPinOnlyUntilItsDeadline) {
+  Begin({.nodes = 1, .replicas = 1, .network = {.socket_buffer = 16 << 10}});
+  Put("k");
+  sim->Read(1, {{"k", {{0, kSize}}}}, 2s);
+  node::Node& node = *sim->nodes()[0].node;
+  Until([&] { return node.traffic().reads > 0; });
+  sim->Pause(Client(1));
+  Remove("k");
+  EXPECT_GT(node.stats().used, 0u);
+  sim->RunFor(2s);
+  EXPECT_EQ(node.stats().used, 0u);
+}
+
+TEST_P(Story, AHolderGoesSilentInMidTransfer) {
+  Begin({.clients = 5, .network = {.socket_buffer = 16 << 10}});
+  Put("k");
+  const Call& read = sim->Read(4, {{"k", {{0, kSize}}}}, 1s);
+  const auto sending = [](Program* holder) { return holder->node->traffic().reads > 0; };
+  const auto holders = Holders("k");
+  Until([&] { return std::ranges::any_of(holders, sending); });
+  sim->Pause(**std::ranges::find_if(holders, sending));
+  EXPECT_CODE(sim->Await(read), kOk);
+}
+
+TEST_P(Story, EveryoneGoesSilent) {
+  Begin();
+  Put("k");
+  Read("k");
+  Cut(Client(0).id());
+  for (const Call* call :
+       {&sim->Read(0, {{"k", {{0, 10}}}}, 30ms), &sim->Read(0, {{"cold", {{0, 10}}}}, 30ms),
+        &sim->Put(0, "new", kSize, 30ms), &sim->Remove(0, "k", 30ms), &sim->Stat(0, "k", 30ms)}) {
+    EXPECT_FALSE(sim->Await(*call).ok());
+  }
+}
+
+TEST_P(Story, ADamagedByteInAPartThatIsReadOnlyInPart) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  sim->DamageReplica(*Holders("k")[0], Latest("k").version, 2600 + sim->dice().Below(1000));
+  EXPECT_FALSE(Read("k").ok());
+  Until([&] { return Holders("k").empty(); });
+}
+
+TEST_P(Story, ADamagedReplicaIsPassedOverAndRebuilt) {
+  Begin();
+  Put("k");
+  Program& damaged = *Holders("k")[0];
+  sim->DamageReplica(damaged, Latest("k").version, 100);
+  Cut(Client(1), *Holders("k")[1]);
+  EXPECT_CODE(Read("k", 1, 5s), kOk);  // From the new replica, in the end.
+  EXPECT_EQ(damaged.node->stats().damaged, 1u);
+  EXPECT_EQ(Holders("k").size(), 2u);
+}
+
+TEST_P(Story, AWriterDiesHalfway) {
+  Begin({.network = {.socket_buffer = 16 << 10}});
+  sim->Put(1, "k", kSize, 2s);
+  const auto used = [&] {
+    return std::ranges::any_of(sim->nodes(), [](Program& n) { return n.node->stats().used > 0; });
+  };
+  Until(used);
+  sim->Kill(Client(1), /*lose_power=*/GetParam() % 2 == 0);
+  sim->RunFor(2100ms);
+  EXPECT_FALSE(used());
+  EXPECT_CODE(Read("k"), kMiss);
+}
+
+TEST_P(Story, ATargetGoesSilentBeforeItsReplicaIsPublished) {
+  Begin();
+  const Call& put = sim->Put(0, "k", kSize, 30s);
+  Until([&] { return !sim->truth().Current().empty(); });
+  sim->Pause(*std::ranges::find_if(sim->nodes(), [](Program& n) { return n.node->stats().unpublished > 0; }));
+  sim->Await(put);
+  if (put.yes) {
+    EXPECT_EQ(Holders("k").size(), 2u);
+  }
+}
+
+}  // namespace rangewell::sim

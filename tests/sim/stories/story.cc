@@ -1,0 +1,66 @@
+#include "stories/story.h"
+
+#include "check/ledger_layout.h"
+#include "check/recovery.h"
+
+namespace rangewell::sim {
+
+INSTANTIATE_TEST_SUITE_P(, Story, testing::Range(1, 9), testing::PrintToStringParamName());
+
+void Story::Begin(PoolShape shape) {
+  sim.emplace(GetParam(), shape);
+  if (std::getenv("RANGEWELL_NARRATE")) sim->Narrate();
+  sim->AwaitServing();
+  sim->RunFor(3s);  // The first server to start hands the others their shards.
+}
+
+void Story::TearDown() {
+  Heal();
+  for (auto* group : {&sim->nodes(), &sim->metas(), &sim->clients()}) {
+    for (Program& program : *group) {
+      sim->Start(program);
+      sim->Resume(program);
+    }
+  }
+  std::map<std::string, size_t> sizes;
+  for (const Call& call : sim->calls()) sizes[call.key] = 1;
+  sim->AwaitCalls();
+  CheckRecovery(*sim, sizes);
+  EXPECT_EQ(sim->violations().first(), "");
+}
+
+const Call& Story::Put(const std::string& key, uint32_t replicas) {
+  return sim->Await(sim->Put(0, key, kSize, 30s, replicas));
+}
+
+const Call& Story::Read(const std::string& key, int client, Duration timeout) {
+  return sim->Await(sim->Read(client, {{key, {{100, 1000, 2500, 80}}}}, timeout));
+}
+
+void Story::Cut(int one, int other) {
+  cuts_.push_back(sim->network().Add({one, other}));
+  cuts_.push_back(sim->network().Add({other, one}));
+}
+
+void Story::CutFromMetas(const Program& node) {
+  for (const Program& meta : sim->metas()) Cut(node, meta);
+}
+
+void Story::Heal() {
+  for (const auto cut : std::exchange(cuts_, {})) sim->network().Remove(cut);
+}
+
+void Story::NextRecordWrite(LedgerService::Mishap mishap, Duration delay) {
+  sim->ledger().fate = [next = LedgerService::Fate{mishap, delay}](
+                           const ledger::Transaction& transaction) mutable {
+    const bool record =
+        std::ranges::any_of(transaction.writes, [](auto& cell) { return KeyOfRecord(cell.key).has_value(); });
+    return record ? std::exchange(next, {}) : LedgerService::Fate{};
+  };
+}
+
+void Story::Until(const std::function<bool()>& condition) {
+  EXPECT_TRUE(sim->RunUntil(condition)) << "the story did not get this far";
+}
+
+}  // namespace rangewell::sim

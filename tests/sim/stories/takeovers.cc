@@ -1,0 +1,82 @@
+#include "stories/story.h"
+
+namespace rangewell::sim {
+
+TEST_P(Story, TakeoverWhileTheOnlyHolderIsAway) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  sim->Pause(holder);
+  sim->Kill(Owner("k"));
+  sim->RunFor(5s);
+  EXPECT_NE(Read("k", 1).status.code(), Code::kMiss) << "too soon to call it lost";
+  sim->RunFor(20s);
+  EXPECT_CODE(Read("k", 1), kMiss);
+
+  sim->Resume(holder);
+  sim->RunFor(5s);
+  EXPECT_CODE(Read("k", 1), kOk);
+}
+
+TEST_P(Story, AStandbyAnswersTheMomentTheOwnerGoesSilent) {
+  Begin();
+  Put("k");
+  sim->Pause(Owner("k"));
+  EXPECT_CODE(Read("k", 1, 250ms), kOk);
+}
+
+TEST_P(Story, EveryMetaServerIsKilledAtOnce) {
+  Begin();
+  Put("k");
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  sim->RunFor(20s);
+  for (Program& meta : sim->metas()) sim->Start(meta);
+  EXPECT_CODE(Read("k", 1, 5s), kOk);
+  EXPECT_EQ(Holders("k").size(), 2u);
+}
+
+TEST_P(Story, MetaServersComeAndGoUnderReads) {
+  Begin({.spare_metas = 1});
+  Put("k");
+  sim->Start(sim->metas()[2]);
+  for (int step = 0; step < 60; ++step) {
+    if (step == 20) sim->Leave(Owner("k"));
+    EXPECT_CODE(sim->Await(sim->Stat(1, "k", 250ms)), kOk);
+    sim->RunFor(100ms);
+  }
+  EXPECT_EQ(sim->Map().members_size(), 2);
+}
+
+TEST_P(Story, TheLedgerGoesAwayJustAfterATakeover) {
+  Begin({.network = {.latency = 3ms}});
+  Put("k");
+  Program& owner = Owner("k");
+  sim->Kill(owner);
+  Until([&] { return &Owner("k") != &owner; });
+  sim->RunFor(sim->dice().Between(0ms, 40ms));
+  Cut(sim->ledger().place().id);
+  sim->RunFor(15s);
+
+  Heal();
+  for (int i = 0; i < 300; ++i, sim->RunFor(5ms)) sim->Stat(i % 2, "k", 20ms);  // None may miss.
+  EXPECT_FALSE(Put("k").yes);
+}
+
+TEST_P(Story, ARepairFinishesUnheardAndThenItsSourceDies) {
+  Begin({.nodes = 3, .network = {.link_bytes_per_second = 1'000'000}});
+  Put("k");
+  Program& source = *Holders("k")[0];
+  sim->Kill(*Holders("k")[1]);
+  Until([&] { return Holders("k").size() == 2; });
+  Program& target = *Holders("k")[Holders("k")[0] == &source];
+  CutFromMetas(target);
+  sim->Kill(source);
+  for (Program& node : sim->nodes()) sim->Start(node);
+  sim->RunFor(4s);
+
+  Heal();
+  sim->RunFor(5s);
+  EXPECT_CODE(Read("k", 1), kOk);
+}
+
+}  // namespace rangewell::sim

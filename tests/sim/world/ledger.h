@@ -1,0 +1,64 @@
+// A ledger that does everything that ledger.h allows it to: it is slow, loses answers and lands writes late.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "io/loop.h"
+#include "ledger/ledger.h"
+#include "world/network.h"
+#include "world/process.h"
+
+namespace rangewell::sim {
+
+class LedgerService {
+ public:
+  struct Contents {
+    std::map<std::string, std::string> cells;
+    uint64_t revision = 1;
+  };
+
+  enum class Mishap {
+    kNone,
+    kDropped,     // The caller hears nothing, and it never lands.
+    kAnswerLost,  // It lands, and the caller hears nothing.
+    kLate,        // The caller hears nothing, and it lands after `delay`.
+  };
+  struct Fate {
+    Mishap mishap = Mishap::kNone;
+    Duration delay = 0s;
+  };
+
+  LedgerService(Scheduler& scheduler, Network& network, Place place)
+      : scheduler_(scheduler), network_(network), place_(place) {}
+
+  Place place() const { return place_; }
+  const Contents& contents() const { return contents_; }
+  void Replace(Contents contents) { contents_ = std::move(contents); }
+
+  // In between, calls from other hosts than the ledger's own come to nothing.
+  void Close() { ++closings_; }
+  void Reopen() { --closings_; }
+
+  std::unique_ptr<ledger::Ledger> Open(Process& process, io::Loop& loop);
+
+  // Decides what becomes of each transaction.
+  std::function<Fate(const ledger::Transaction&)> fate;
+  // Told of each transaction whose guards hold, just before its writes are made.
+  std::function<void(Place from, const ledger::Transaction&)> on_commit;
+
+ private:
+  class Handle;
+
+  ledger::Commit Apply(Place from, const ledger::Transaction& transaction);
+  ledger::Page Read(const ledger::Scan& scan) const;
+
+  Scheduler& scheduler_;
+  Network& network_;
+  Place place_;
+  Contents contents_;
+  int closings_ = 0;
+};
+
+}  // namespace rangewell::sim

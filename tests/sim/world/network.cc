@@ -1,0 +1,122 @@
+#include "world/network.h"
+
+#include <algorithm>
+
+#include "world/socket.h"
+
+namespace rangewell::sim {
+namespace {
+
+constexpr Duration kLongestRetransmission = 400ms;
+
+bool InTheWay(const Obstacle& obstacle, int from, int to) {
+  return (obstacle.from == from || obstacle.from == Obstacle::kAnywhere) &&
+         (obstacle.to == to || obstacle.to == Obstacle::kAnywhere);
+}
+
+}  // namespace
+
+class Network::Listener final : public io::Listener {
+ public:
+  Listener(Port& port, std::string address) : port_(port), address_(std::move(address)) {}
+  ~Listener() override { port_.on_accept = nullptr; }
+  std::string address() const override { return address_; }
+
+ private:
+  Port& port_;
+  std::string address_;
+};
+
+Result<std::unique_ptr<io::Listener>> Network::Listen(Process& process, const std::string& address,
+                                                      size_t workers, io::Loop::AcceptCallback on_accept) {
+  Port& port = ports_[address];
+  if (port.on_accept) return Status(Code::kUnavailable, address + " is in use");
+  port = {&process, std::make_shared<io::Loop::AcceptCallback>(std::move(on_accept)), workers};
+  return std::unique_ptr<io::Listener>(std::make_unique<Listener>(port, address));
+}
+
+std::unique_ptr<io::Stream> Network::Connect(Process& process, const std::string& address) {
+  auto socket = std::make_shared<Socket>(process, *this);
+  if (const auto port = ports_.find(address); port != ports_.end()) {
+    Send(process.place(), port->second.process->place(), 0, [=, this] { Accept(socket, port->second); });
+  } else {
+    scheduler_.After(options_.latency, [socket] { socket->Break("connection refused"); });
+  }
+  return MakeStream(socket);
+}
+
+// The kernel accepts for a paused process too.
+void Network::Accept(const std::shared_ptr<Socket>& caller, Port& port) {
+  Process& process = *port.process;
+  if (process.lost_power()) return;
+  if (!port.on_accept) {
+    return Send(process.place(), caller->place(), 0, [caller] { caller->Break("connection refused"); });
+  }
+  auto callee = std::make_shared<Socket>(process, *this);
+  Socket::Join(caller, callee);
+  sockets_.insert(sockets_.end(), {caller, callee});
+  auto stream = std::make_shared<std::unique_ptr<io::Stream>>(MakeStream(callee));
+  process.After(10us,
+                [stream, worker = port.accepted++ % port.workers, listener = std::weak_ptr(port.on_accept)] {
+                  if (const auto on_accept = listener.lock()) (*on_accept)(worker, std::move(*stream));
+                });
+}
+
+Network::ObstacleId Network::Add(Obstacle obstacle) {
+  obstacles_[next_obstacle_] = obstacle;
+  return next_obstacle_++;
+}
+
+void Network::Remove(ObstacleId id) {
+  obstacles_.erase(id);
+  for (Held& held : std::exchange(held_, {})) {
+    scheduler_.After(scheduler_.dice().Magnitude(1ms, kLongestRetransmission),
+                     [this, held = std::move(held)] { Arrive(held.from, held.to, held.arrive); });
+  }
+}
+
+bool Network::IsCut(int from, int to) const {
+  return std::ranges::any_of(obstacles_, [&](const auto& entry) {
+    return entry.second.delay == kForever && InTheWay(entry.second, from, to);
+  });
+}
+
+bool Network::IsObstructed(int from, int to) const {
+  return std::ranges::any_of(obstacles_, [&](const auto& entry) { return InTheWay(entry.second, from, to); });
+}
+
+Duration Network::ExtraDelay(int from, int to) {
+  Duration delay = 0s;
+  for (const auto& [id, obstacle] : obstacles_) {
+    if (obstacle.delay == kForever || !InTheWay(obstacle, from, to)) continue;
+    delay = std::max(delay, scheduler_.dice().Between(obstacle.delay / 2, obstacle.delay));
+  }
+  return delay;
+}
+
+void Network::ResetConnections(int place, uint64_t percent) {
+  std::erase_if(sockets_, [](const auto& socket) { return socket.expired(); });
+  for (const auto& entry : sockets_) {
+    const auto socket = entry.lock();
+    if (socket && socket->place().id == place && scheduler_.dice().Percent(percent)) socket->Reset();
+  }
+}
+
+void Network::Send(Place from, Place to, size_t bytes, Scheduler::Event arrive) {
+  Instant sent = scheduler_.now();
+  if (from.host != to.host) {
+    Instant& free_at = link_free_at_[from.host];
+    sent = free_at = std::max(free_at, sent) + Duration(1s) * bytes / options_.link_bytes_per_second;
+  }
+  const Duration delay = scheduler_.dice().Between(options_.latency, 2 * options_.latency);
+  scheduler_.At(
+      sent + delay + ExtraDelay(from.id, to.id),
+      [this, from, to, arrive = std::move(arrive)]() mutable { Arrive(from, to, std::move(arrive)); });
+}
+
+void Network::Arrive(Place from, Place to, Scheduler::Event arrive) {
+  if (IsCut(from.id, to.id)) return held_.push_back({from, to, std::move(arrive)});
+  arrive();
+}
+
+}  // namespace rangewell::sim

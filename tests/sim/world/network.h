@@ -1,0 +1,86 @@
+// Who listens where, who can reach whom, and how long bytes take. world/socket.h has the connections.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "io/loop.h"
+#include "world/process.h"
+
+namespace rangewell::sim {
+
+class Socket;
+
+struct NetworkOptions {
+  Duration latency = 100us;                        // One way. Each segment adds up to as much again.
+  uint64_t link_bytes_per_second = 1'000'000'000;  // What one host can send.
+  size_t socket_buffer = 64 << 10;                 // Bytes written and not yet read, each way.
+  uint64_t short_percent = 0;                      // Reads and writes that move less than they could.
+};
+
+// Trouble on the way from one place to another. kAnywhere matches every place.
+struct Obstacle {
+  static constexpr int kAnywhere = -1;
+  int from = kAnywhere;
+  int to = kAnywhere;
+  Duration delay = kForever;  // Each segment is up to this much later. Forever is a cut.
+};
+
+class Network {
+ public:
+  Network(Scheduler& scheduler, NetworkOptions options) : scheduler_(scheduler), options_(options) {}
+
+  const NetworkOptions& options() const { return options_; }
+
+  std::unique_ptr<io::Stream> Connect(Process& process, const std::string& address);
+  Result<std::unique_ptr<io::Listener>> Listen(Process& process, const std::string& address, size_t workers,
+                                               io::Loop::AcceptCallback on_accept);
+
+  // As in TCP, a cut loses nothing: what it held back arrives soon after it is removed.
+  using ObstacleId = uint64_t;
+  ObstacleId Add(Obstacle obstacle);
+  void Remove(ObstacleId id);
+  bool IsCut(int from, int to) const;
+  bool IsObstructed(int from, int to) const;
+
+  // Resets each connection of `place` with the given chance.
+  void ResetConnections(int place, uint64_t percent);
+
+  // Runs `arrive` when `bytes` sent now have crossed the network, and any cut in their way is gone.
+  void Send(Place from, Place to, size_t bytes, Scheduler::Event arrive);
+
+  // Sees every buffer as it is written: where it came from, and the copy that will travel, which it may
+  // damage.
+  std::function<void(Place from, const void* source, std::span<char> copy)> tap;
+
+ private:
+  class Listener;
+  struct Port {
+    Process* process = nullptr;  // The last to listen here.
+    std::shared_ptr<io::Loop::AcceptCallback> on_accept;
+    size_t workers = 0;
+    size_t accepted = 0;
+  };
+  struct Held {
+    Place from, to;
+    Scheduler::Event arrive;
+  };
+
+  Duration ExtraDelay(int from, int to);
+  void Arrive(Place from, Place to, Scheduler::Event arrive);
+  void Accept(const std::shared_ptr<Socket>& caller, Port& port);
+
+  Scheduler& scheduler_;
+  NetworkOptions options_;
+  std::map<std::string, Port> ports_;
+  std::map<ObstacleId, Obstacle> obstacles_;
+  ObstacleId next_obstacle_ = 0;
+  std::vector<Held> held_;
+  std::map<int, Instant> link_free_at_;
+  std::vector<std::weak_ptr<Socket>> sockets_;
+};
+
+}  // namespace rangewell::sim

@@ -1,0 +1,163 @@
+#include "world/socket.h"
+
+#include <cstring>
+#include <stdexcept>
+
+namespace rangewell::sim {
+namespace {
+
+size_t TotalBytes(std::span<const iovec> buffers) {
+  size_t total = 0;
+  for (const iovec& buffer : buffers) total += buffer.iov_len;
+  if (total == 0 || buffers.size() > io::Stream::kMaxBuffers) {
+    throw std::logic_error("a stream was given no bytes, or too many buffers");
+  }
+  return total;
+}
+
+}  // namespace
+
+class Stream final : public io::Stream {
+ public:
+  explicit Stream(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {}
+  ~Stream() override { socket_->Close(discard_); }
+
+  io::Moved Read(std::span<const iovec> into) override { return socket_->Read(into); }
+  io::Moved Write(std::span<const iovec> from) override { return socket_->Write(from); }
+  void WhenReadable(io::Callback callback) override { Await(socket_->reader_, std::move(callback)); }
+  void WhenWritable(io::Callback callback) override { Await(socket_->writer_, std::move(callback)); }
+  void DiscardOnClose() override { discard_ = true; }
+  std::string local_host() const override { return Host(socket_->place()); }
+  std::string peer_host() const override { return Host(socket_->peer_place_); }
+  std::string error() const override {
+    return socket_->error_.empty() ? "closed by the peer" : socket_->error_;
+  }
+
+ private:
+  void Await(Socket::Waiter& waiter, io::Callback callback) {
+    waiter.callback = std::move(callback);
+    socket_->WakeWaiters();
+  }
+  std::string Host(Place place) const { return socket_->connected_ ? HostAddress(place.host) : ""; }
+
+  std::shared_ptr<Socket> socket_;
+  bool discard_ = false;
+};
+
+std::unique_ptr<io::Stream> MakeStream(std::shared_ptr<Socket> socket) {
+  return std::make_unique<Stream>(std::move(socket));
+}
+
+void Socket::Join(const std::shared_ptr<Socket>& caller, const std::shared_ptr<Socket>& callee) {
+  callee->former_peer_ = callee->peer_ = caller;
+  callee->peer_place_ = caller->place();
+  callee->connected_ = true;
+  caller->former_peer_ = callee;
+  caller->peer_place_ = callee->place();
+  if (!caller->closed_) caller->peer_ = callee;
+  callee->network_.Send(callee->place(), caller->place(), 0, [caller] {
+    if (caller->closed_ && !caller->connected_) return caller->SendReset();
+    caller->connected_ = true;
+    caller->WakeWaiters();
+  });
+}
+
+io::Moved Socket::Read(std::span<const iovec> into) {
+  const size_t bytes = Shorten(std::min<size_t>(TotalBytes(into), arrived_ - read_));
+  if (bytes == 0) return {0, peer_finished_ || !error_.empty()};
+  size_t left = bytes;
+  for (const iovec* buffer = into.data(); left > 0; ++buffer) {
+    const size_t length = std::min(left, buffer->iov_len);
+    std::copy_n(inbox_.data() + (read_ - inbox_start_), length, static_cast<char*>(buffer->iov_base));
+    read_ += length;
+    left -= length;
+  }
+  if (2 * (read_ - inbox_start_) >= inbox_.size())
+    inbox_.erase(0, read_ - std::exchange(inbox_start_, read_));
+  peer_->WakeWaiters();
+  return {bytes};
+}
+
+io::Moved Socket::Write(std::span<const iovec> from) {
+  const size_t offered = TotalBytes(from);
+  if (!error_.empty() || !process_.alive()) return {0, true};
+  const size_t bytes = Shorten(std::min(offered, Room()));
+  if (bytes == 0) return {};
+  size_t left = bytes;
+  for (const iovec* buffer = from.data(); left > 0; ++buffer) {
+    const size_t length = std::min(left, buffer->iov_len);
+    std::string& inbox = peer_->inbox_;
+    inbox.append(static_cast<const char*>(buffer->iov_base), length);
+    if (network_.tap && length > 0) network_.tap(place(), buffer->iov_base, std::span(inbox).last(length));
+    left -= length;
+  }
+  process_.scheduler().Trace(bytes);
+  network_.Send(place(), peer_place_, bytes,
+                [peer = peer_, up_to = peer_->written_by_peer_ += bytes] { peer->Receive(up_to, false); });
+  return {bytes};
+}
+
+void Socket::Receive(uint64_t up_to, bool last) {
+  if (closed_ || !error_.empty()) {
+    if (!last) SendReset();
+    return;
+  }
+  arrived_ = std::max(arrived_, up_to);
+  peer_finished_ |= last;
+  WakeWaiters();
+}
+
+void Socket::Close(bool discard) {
+  closed_ = true;
+  const auto peer = std::exchange(peer_, nullptr);
+  const auto callbacks =
+      std::pair(std::exchange(reader_.callback, nullptr), std::exchange(writer_.callback, nullptr));
+  if (!peer || !connected_ || !error_.empty() || process_.lost_power()) return;
+  // Like Linux, which also resets a connection that is closed with bytes unread.
+  if (discard || arrived_ > read_) return SendReset();
+  network_.Send(place(), peer_place_, 0, [peer] { peer->Receive(peer->written_by_peer_, true); });
+}
+
+void Socket::SendReset() {
+  const auto peer = former_peer_.lock();
+  if (!peer || process_.lost_power()) return;
+  network_.Send(place(), peer_place_, 0, [peer] { peer->Break("connection reset"); });
+}
+
+void Socket::Reset() {
+  Break("connection reset");
+  SendReset();
+}
+
+void Socket::Break(std::string why) {
+  error_ = std::move(why);
+  if (process_.scheduler().dice().Percent(50)) arrived_ = read_;
+  WakeWaiters();
+}
+
+size_t Socket::Shorten(size_t bytes) {
+  Dice& dice = process_.scheduler().dice();
+  return bytes > 1 && dice.Percent(network_.options().short_percent) ? dice.Between(1, bytes) : bytes;
+}
+
+size_t Socket::Room() const {
+  if (!connected_ || !peer_) return 0;
+  return network_.options().socket_buffer - (peer_->written_by_peer_ - peer_->read_);
+}
+
+void Socket::WakeWaiters() {
+  const bool broken = !error_.empty();
+  if (broken || peer_finished_ || arrived_ > read_) Wake(&Socket::reader_);
+  if (broken || Room() > network_.options().socket_buffer / 3) Wake(&Socket::writer_);
+}
+
+void Socket::Wake(Waiter Socket::*waiter) {
+  if (!(this->*waiter).callback || std::exchange((this->*waiter).woken, true)) return;
+  process_.After(process_.scheduler().dice().Between(1us, 30us), [self = shared_from_this(), waiter] {
+    Waiter& woken = (*self).*waiter;
+    woken.woken = false;
+    if (woken.callback) std::exchange(woken.callback, nullptr)();
+  });
+}
+
+}  // namespace rangewell::sim

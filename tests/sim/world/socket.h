@@ -1,0 +1,70 @@
+// One end of a simulated TCP connection: the kernel's part, which outlives the program's io::Stream.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "io/loop.h"
+#include "world/network.h"
+#include "world/process.h"
+
+namespace rangewell::sim {
+
+class Socket : public std::enable_shared_from_this<Socket> {
+ public:
+  Socket(Process& process, Network& network) : process_(process), network_(network) {}
+
+  // `callee` is connected at once, and `caller` when the answer reaches it.
+  static void Join(const std::shared_ptr<Socket>& caller, const std::shared_ptr<Socket>& callee);
+
+  Place place() const { return process_.place(); }
+
+  void Break(std::string why);  // This end only.
+  void Reset();                 // This end now, and the other when it hears.
+
+ private:
+  friend class Stream;
+
+  // A callback that waits for the socket to become readable, or writable.
+  struct Waiter {
+    io::Callback callback;
+    bool woken = false;
+  };
+
+  io::Moved Read(std::span<const iovec> into);
+  io::Moved Write(std::span<const iovec> from);
+  void Close(bool discard);
+
+  void Receive(uint64_t up_to, bool last);
+  void SendReset();
+  size_t Shorten(size_t bytes);
+  size_t Room() const;
+  void WakeWaiters();
+  void Wake(Waiter Socket::*waiter);
+
+  Process& process_;
+  Network& network_;
+  std::shared_ptr<Socket> peer_;  // Let go of on closing, which ends the cycle.
+  std::weak_ptr<Socket> former_peer_;
+  Place peer_place_;
+  bool connected_ = false;
+  bool closed_ = false;
+  bool peer_finished_ = false;
+  std::string error_;
+
+  // What the peer has written and this end has not read, arrived or not. Positions count from the start of
+  // the stream, so segments that overtake each other change nothing but the time.
+  std::string inbox_;
+  uint64_t inbox_start_ = 0;
+  uint64_t read_ = 0;
+  uint64_t arrived_ = 0;
+  uint64_t written_by_peer_ = 0;
+
+  Waiter reader_;
+  Waiter writer_;
+};
+
+std::unique_ptr<io::Stream> MakeStream(std::shared_ptr<Socket> socket);
+
+}  // namespace rangewell::sim
