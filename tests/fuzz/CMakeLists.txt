@@ -1,0 +1,12 @@
+# The targets need Clang: `make fuzz`. Other builds compile them without linking, so that they keep up.
+file(GLOB targets CONFIGURE_DEPENDS *_fuzz.cc)
+foreach(file IN LISTS targets)
+  cmake_path(GET file STEM name)
+  if(CMAKE_CXX_FLAGS MATCHES fuzzer-no-link)
+    add_executable(${name} ${file} entry.cc)
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(${name} OBJECT ${file})
+  endif()
+  target_link_libraries(${name} PRIVATE sim rangewell_ledger)
+endforeach()
