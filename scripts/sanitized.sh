@@ -11,9 +11,12 @@ export PYTHONPATH=$RANGEWELL_BUILD/python
 reports=$RANGEWELL_BUILD/sanitizer-reports
 rm -rf "$reports"
 mkdir -p "$reports"
-export ASAN_OPTIONS="log_path='$reports/asan':allocator_may_return_null=1"
+# GCC 12's runtimes misjudge the thread-local storage of a loaded module, and then crash. The presets'
+# -ftls-model keeps ours out of it.
+common=allocator_may_return_null=1:intercept_tls_get_addr=0
+export ASAN_OPTIONS="log_path='$reports/asan':$common"
 export UBSAN_OPTIONS="log_path='$reports/ubsan':print_stacktrace=1"
-export TSAN_OPTIONS="log_path='$reports/tsan':allocator_may_return_null=1:die_after_fork=0"
+export TSAN_OPTIONS="log_path='$reports/tsan':$common"
 
 launcher=()
 # GCC 12's runtimes cannot cope with the widest address randomisation of newer kernels.

@@ -79,9 +79,11 @@ def eventually(condition: Callable[[], T], despite: tuple[type[Exception], ...] 
 def thread_states(pid: int) -> set[str]:
     """The letters that `ps` would show. Empty once the process has ended."""
     states = set()
-    for stat in Path(f"/proc/{pid}/task").glob("*/stat"):
-        with contextlib.suppress(OSError):
-            states.add(stat.read_text().rpartition(")")[2].split()[0])
+    gone = contextlib.suppress(FileNotFoundError, ProcessLookupError)
+    with gone:
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with gone:
+                states.add((thread / "stat").read_text().rpartition(")")[2].split()[0])
     return states - {"Z", "X"}
 
 

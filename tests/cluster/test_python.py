@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import rangewell
-from local_pool import PATIENCE, contents, eventually, run_python
+from local_pool import BUILD, PATIENCE, contents, eventually, run_python
 
 
 class Tensor:
@@ -183,6 +183,7 @@ def test_a_call_lets_go_of_its_buffers(pool, stored):
         gc.enable()
 
 
+@pytest.mark.skipif(BUILD.name == "build-tsan", reason="TSan cannot follow threads started after a fork")
 def test_use_across_a_fork_is_explained(shared_pool, namespace):
     script = """
 import os, sys, rangewell
