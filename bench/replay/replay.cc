@@ -115,6 +115,7 @@ class Driver {
       workers_.push_back(MustCall(fork(), "start a worker"));
       if (workers_.back() != 0) continue;
       prctl(PR_SET_PDEATHSIG, SIGKILL);
+      setsid();  // As each server does. The scheduler may share the processors out by session.
       try {
         std::map<uint32_t, std::unique_ptr<Client>> clients;
         for (const uint32_t number : clients_[i]) clients[number] = Connect(number, threads);

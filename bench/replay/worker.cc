@@ -11,7 +11,7 @@
 namespace rangewell::bench {
 namespace {
 
-constexpr double kLookAhead = 1;
+constexpr double kLookAhead = 0.5;
 constexpr uint64_t kSetUpBufferBytes = 32 << 20;
 
 // Threads poll, since waking one would be work for a library thread and would count against the system.
@@ -27,6 +27,10 @@ double CpuSecondsOf(std::thread& thread) {
   return time.tv_sec + time.tv_nsec * 1e-9;
 }
 
+uint64_t LargestOp(const Workload& workload) {
+  return workload.ops.empty() ? 0 : std::ranges::max(workload.ops, {}, &Op::bytes).bytes;
+}
+
 }  // namespace
 
 Worker::Worker(const Job& job, WorkerState& state, std::map<uint32_t, std::unique_ptr<Client>> clients)
@@ -35,7 +39,7 @@ Worker::Worker(const Job& job, WorkerState& state, std::map<uint32_t, std::uniqu
       control_(job.shared.control()),
       state_(state),
       clients_(std::move(clients)),
-      buffers_(job.memory) {
+      buffers_(std::max(job.memory, LargestOp(job.workload))) {
   for (OpId id = 0; id < shared_.ops.size(); ++id) {
     if (clients_.contains(job.workload.ops[id].client)) ids_.push_back(id);
   }
@@ -71,12 +75,11 @@ void Worker::AddUsage(int sign) {
 }
 
 void Worker::PrepareAll() {
+  buffers_.Touch(PeakBufferBytes());
   for (const OpId id : ids_) {
     if (!job_.workload.ops[id].set_up()) Await([&] { return control_.phase >= Phase::kTimed; });
     const Op& op = shared_.ops[id];
-    AwaitRoomFor(op);
-    buffer_bytes_ += op.bytes;
-    Call* call = new Call{.id = id, .buffer = buffers_.Take(op.bytes)};
+    Call* call = new Call{.id = id, .buffer = AwaitBuffer(op)};
     if (op.kind == Kind::kPut) Contents(job_.nonce, id).Fill(0, call->buffer);
     calls_[prepared_] = call;
     ++prepared_;
@@ -84,10 +87,25 @@ void Worker::PrepareAll() {
   state_.primed = true;
 }
 
-void Worker::AwaitRoomFor(const Op& op) {
-  const uint64_t limit = op.set_up() ? kSetUpBufferBytes : job_.memory;
-  while (op.t > kLookAhead + std::max(0.0, Now() - control_.zero) ||
-         (buffer_bytes_ > 0 && buffer_bytes_ + op.bytes > limit)) {
+// The most that timed calls hold at once, if each takes a moment.
+uint64_t Worker::PeakBufferBytes() const {
+  const std::vector<Op>& ops = job_.workload.ops;
+  uint64_t held = 0, peak = 0;
+  auto oldest = std::ranges::partition_point(ids_, [&](OpId id) { return ops[id].set_up(); });
+  for (const OpId id : std::span(oldest, ids_.end())) {
+    held += ops[id].bytes;
+    while (ops[*oldest].t < ops[id].t - 2 * kLookAhead) held -= ops[*oldest++].bytes;
+    peak = std::max(peak, held);
+  }
+  return peak;
+}
+
+Buffer Worker::AwaitBuffer(const Op& op) {
+  while (true) {
+    if (op.t <= kLookAhead + std::max(0.0, Now() - control_.zero)) {
+      if (const auto buffer = buffers_.Take(op.bytes, op.set_up() ? kSetUpBufferBytes : UINT64_MAX))
+        return *buffer;
+    }
     if (!op.set_up()) state_.primed = true;
     SleepFor(op.set_up() ? 0.002 : 0.01);
   }
@@ -181,7 +199,6 @@ void Worker::Check(Call* call) {
   if (!outcome.ok() && outcome.code != Code::kMiss) outcome.message = MessageNumber(call->status.message());
   if (op.kind == Kind::kRead && outcome.ok()) outcome.source = SourceOf(op, call->buffer);
   buffers_.Give(call->buffer);
-  buffer_bytes_ -= op.bytes;
   shared_.finished[call->id] = true;
   ++control_.finished;
   delete call;

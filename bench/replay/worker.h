@@ -10,7 +10,7 @@
 #include <unordered_map>
 
 #include "rangewell/client.h"
-#include "replay/buffer_pool.h"
+#include "replay/buffer_arena.h"
 #include "replay/directory.h"
 #include "replay/schedule.h"
 #include "replay/shared_state.h"
@@ -44,7 +44,8 @@ class Worker {
   };
 
   void PrepareAll();
-  void AwaitRoomFor(const Op& op);
+  Buffer AwaitBuffer(const Op& op);
+  uint64_t PeakBufferBytes() const;
   void DispatchAll();
   void AwaitTurn(OpId id) const;
   void Issue(Call* call);
@@ -63,8 +64,7 @@ class Worker {
   std::vector<OpId> ids_;     // Of this worker's operations.
   std::vector<Call*> calls_;  // One for each id, once prepared. Whoever checks a call deletes it.
   std::atomic<size_t> prepared_ = 0;
-  std::atomic<uint64_t> buffer_bytes_ = 0;
-  BufferPool buffers_;
+  BufferArena buffers_;
   std::vector<std::thread> own_threads_;  // Those whose processor time is not the system's.
 
   std::mutex mutex_;
