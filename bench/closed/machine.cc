@@ -30,7 +30,7 @@ Machine ClaimMachine() {
   for (int core = 0; core < CPU_SETSIZE; ++core) {
     if (CPU_ISSET(core, &allowed)) cores.push_back(core);
   }
-  const auto border = cores.end() - cores.size() / 4;
+  const auto border = cores.end() - cores.size() * 3 / 8;
   Machine machine{.system_cores = {cores.begin(), border},
                   .checker_cores = {border == cores.end() ? cores.begin() : border, cores.end()},
                   .own_network = EnterNewNetwork()};

@@ -7,7 +7,7 @@ namespace rangewell::bench {
 
 struct Machine {
   std::vector<int> system_cores;
-  std::vector<int> checker_cores;  // A quarter of the cores. With fewer than four, all cores are shared.
+  std::vector<int> checker_cores;  // Three in eight. With fewer than three, all cores are shared.
   bool own_network = false;        // Otherwise the kernel's byte counters include other programs' traffic.
 };
 
