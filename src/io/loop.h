@@ -48,6 +48,11 @@ class Stream {
   virtual Moved Read(std::span<const iovec> into) = 0;
   virtual Moved Write(std::span<const iovec> from) = 0;
 
+  // As Write, except that buffers over kMaxCopiedBytes may be sent by reference. The kernel may then read
+  // their pages at any later time, even after the stream is gone, so those must never be written again.
+  static constexpr size_t kMaxCopiedBytes = 64;
+  virtual Moved Lend(std::span<const iovec> from) { return Write(from); }
+
   // Runs `callback` once, as soon as a Read (or Write) is worth trying, which may be right away. Replaces
   // a callback that has not run yet.
   virtual void WhenReadable(Callback callback) = 0;

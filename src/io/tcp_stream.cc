@@ -7,6 +7,7 @@
 #include <charconv>
 
 #include "base/ids.h"
+#include "io/page_lender.h"
 
 namespace rangewell::io {
 namespace {
@@ -88,6 +89,13 @@ Moved TcpStream::Write(std::span<const iovec> from) {
   if (connecting_ || !error_.empty()) return {.closed = !connecting_};
   msghdr message = MessageOf(from);
   return Outcome(sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL));
+}
+
+Moved TcpStream::Lend(std::span<const iovec> from) {
+  thread_local PageLender lender;
+  if (connecting_ || !error_.empty() || !lender.usable()) return Write(from);
+  if (!socket_.native_non_blocking()) socket_.native_non_blocking(true);
+  return Outcome(lender.Send(socket_.native_handle(), from));
 }
 
 Moved TcpStream::Outcome(ssize_t result) {

@@ -21,6 +21,7 @@ class TcpStream final : public Stream {
 
   Moved Read(std::span<const iovec> into) override;
   Moved Write(std::span<const iovec> from) override;
+  Moved Lend(std::span<const iovec> from) override;
   void WhenReadable(Callback callback) override { Wait(readable_, std::move(callback)); }
   void WhenWritable(Callback callback) override { Wait(writable_, std::move(callback)); }
   void DiscardOnClose() override;

@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
 
+#include "base/check.h"
 #include "base/limits.h"
 
 namespace rangewell::node {
@@ -49,6 +51,17 @@ void Arena::Free(std::span<const PageNumber> pages) {
   std::lock_guard lock(mutex_);
   freed_.insert(freed_.end(), pages.begin(), pages.end());
 }
+
+void Arena::Renew(std::span<const PageNumber> pages) {
+  while (!pages.empty()) {
+    size_t run = 1;
+    while (run < pages.size() && pages[run] == pages[0] + run) ++run;
+    RW_CHECK(madvise(Address(pages[0]), run << page_shift_, MADV_DONTNEED) == 0);
+    pages = pages.subspan(run);
+  }
+}
+
+bool Arena::can_renew() const { return page_size() % static_cast<size_t>(getpagesize()) == 0; }
 
 size_t Arena::free_pages() const {
   std::lock_guard lock(mutex_);

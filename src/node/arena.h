@@ -25,6 +25,11 @@ class Arena {
   bool Allocate(size_t count, std::vector<PageNumber>& pages);
   void Free(std::span<const PageNumber> pages);
 
+  // Gives the memory behind `pages` up to the kernel, which supplies other memory when they are next filled.
+  // Whatever still refers to the old memory, such as a socket that it was lent to, sees it unchanged.
+  void Renew(std::span<const PageNumber> pages);
+  bool can_renew() const;
+
   std::byte* Address(PageNumber page) const { return base_ + (size_t{page} << page_shift_); }
   size_t PagesFor(uint64_t bytes) const { return (bytes + page_size() - 1) >> page_shift_; }
   int page_shift() const { return page_shift_; }

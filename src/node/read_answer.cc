@@ -10,6 +10,17 @@ constexpr size_t kBytesPerTurn = 1 * kMiB;
 // One span adds at most 16 pages and a residue.
 constexpr size_t kBuffersPerTurn = io::Stream::kMaxBuffers - 17;
 
+// Lending takes more system calls than copying, and handles each page of each extent singly.
+constexpr uint64_t kLeastBytesToLend = 128 * kKiB;
+constexpr uint64_t kLeastExtentToLend = 4 * kKiB;
+
+bool ChooseToLend(StoredObject& object, const std::vector<Extent>& extents) {
+  uint64_t bytes = 0;
+  for (const Extent& extent : extents) bytes += extent.length;
+  return bytes >= std::max(kLeastBytesToLend, extents.size() * kLeastExtentToLend) &&
+         object.ChooseToLend(bytes);
+}
+
 }  // namespace
 
 ReadAnswer::ReadAnswer(wire::ReadHeader header) : header_(header), walk_(Parts(0), extents_) {
@@ -21,7 +32,8 @@ ReadAnswer::ReadAnswer(wire::ReadHeader header, Pin object, std::vector<Extent> 
       object_(std::move(object)),
       extents_(std::move(extents)),
       walk_(object_->parts(), extents_),
-      residue_maker_(*object_) {
+      residue_maker_(*object_),
+      lend_(ChooseToLend(*object_, extents_)) {
   buffers_.Add(&header_, sizeof header_);
   Gather();
 }
@@ -39,7 +51,7 @@ void ReadAnswer::Gather() {
 
 wire::Progress ReadAnswer::Send(io::Stream& stream) {
   if (buffers_.empty()) Gather();
-  io::Moved moved = stream.Write(buffers_.next());
+  io::Moved moved = lend_ ? stream.Lend(buffers_.next()) : stream.Write(buffers_.next());
   if (moved.closed) return wire::Progress::kFailed;
   buffers_.Consume(moved.bytes);
   return buffers_.empty() && walk_.done() ? wire::Progress::kDone : wire::Progress::kWait;

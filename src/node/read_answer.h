@@ -30,6 +30,7 @@ class ReadAnswer {
   std::vector<Extent> extents_;
   SpanWalk<Extent> walk_;
   std::optional<ResidueMaker> residue_maker_;
+  bool lend_ = false;
   io::BufferList buffers_;
   std::deque<uint32_t> residues_;  // Those in `buffers_`.
 };

@@ -119,8 +119,9 @@ Pin Store::Lose(Replicas::iterator replica, bool evicted) {
 }
 
 void Store::Drop(const Version& version) {
+  Pin dropped;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
-  if (auto found = replicas_.find(version); found != replicas_.end()) Unlist(found);
+  if (auto found = replicas_.find(version); found != replicas_.end()) dropped = Unlist(found);
 }
 
 void Store::Withdraw(const Version& version, const std::weak_ptr<StoredObject>& object) {

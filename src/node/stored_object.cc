@@ -10,7 +10,16 @@ StoredObject::StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber>
       parts_(size),
       marks_(std::make_unique_for_overwrite<uint32_t[]>(size / kMarkBytes + 1)) {}
 
-StoredObject::~StoredObject() { arena_->Free(pages_); }
+StoredObject::~StoredObject() {
+  if (lent_) arena_->Renew(pages_);
+  arena_->Free(pages_);
+}
+
+// Renewing an object's pages costs about as much as copying them once, and most objects are hardly read.
+bool StoredObject::ChooseToLend(uint64_t bytes) {
+  if (!lent_ && arena_->can_renew() && bytes_copied_.fetch_add(bytes) >= size()) lent_ = true;
+  return lent_;
+}
 
 size_t StoredObject::Overhead(uint64_t size, size_t page_count) {
   return sizeof(StoredObject) + size / kMarkBytes * sizeof(uint32_t) + page_count * sizeof(PageNumber);

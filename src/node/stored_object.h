@@ -1,6 +1,7 @@
 // The bytes of one version on one node, and the table from which residues are made.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -46,6 +47,10 @@ class StoredObject {
   // Carries a CRC state over the bytes from `begin` to `end` of one part, reading few of them.
   uint32_t Fold(uint32_t state, uint64_t begin, uint64_t end) const;
 
+  // Whether a read of `bytes` should be sent by Stream::Lend. If ever one is, the object's pages are renewed
+  // before they are reused, so no reader has to be trusted to say when it is done with them.
+  bool ChooseToLend(uint64_t bytes);
+
   const Manifest::Ptr& manifest() const { return manifest_; }
   void set_manifest(Manifest::Ptr manifest) { manifest_ = std::move(manifest); }
 
@@ -63,6 +68,8 @@ class StoredObject {
   // For every kMarkBytes, the CRC state from the start of their part to their end.
   std::unique_ptr<uint32_t[]> marks_;
   Manifest::Ptr manifest_;
+  std::atomic<uint64_t> bytes_copied_ = 0;
+  std::atomic<bool> lent_ = false;
 };
 
 // While any Pin exists, the object's memory is not reused.

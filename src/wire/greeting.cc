@@ -39,6 +39,10 @@ class GreetingStream final : public io::Stream {
     return {.bytes = moved.bytes - of_greeting, .closed = moved.closed};
   }
 
+  io::Moved Lend(std::span<const iovec> from) override {
+    return said_ == sizeof ours_ ? inner_->Lend(from) : Write(from);
+  }
+
   void WhenReadable(io::Callback callback) override { inner_->WhenReadable(std::move(callback)); }
   void WhenWritable(io::Callback callback) override { inner_->WhenWritable(std::move(callback)); }
   void DiscardOnClose() override { inner_->DiscardOnClose(); }

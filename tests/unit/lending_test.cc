@@ -1,0 +1,132 @@
+// Lent pages are read by the kernel long after the send has returned. These tests use real sockets.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/limits.h"
+#include "io/page_lender.h"
+#include "io/tcp_stream.h"
+#include "node/read_answer.h"
+
+namespace rangewell::node {
+namespace {
+
+using boost::asio::ip::tcp;
+
+struct SocketPair {
+  SocketPair() {
+    tcp::acceptor acceptor(context, {boost::asio::ip::address_v4::loopback(), 0});
+    reader.connect(acceptor.local_endpoint());
+    sender.emplace(acceptor.accept());
+  }
+
+  std::string ReadSome() {
+    std::string bytes(64 * kKiB, ' ');
+    boost::system::error_code closed;
+    bytes.resize(reader.read_some(boost::asio::buffer(bytes), closed));
+    return bytes;
+  }
+
+  std::string ReadToEnd() {
+    std::string all;
+    for (std::string some; !(some = ReadSome()).empty();) all += some;
+    return all;
+  }
+
+  boost::asio::io_context context;
+  tcp::socket reader{context};
+  std::optional<io::TcpStream> sender;
+};
+
+class Lending : public testing::Test {
+ protected:
+  static constexpr uint64_t kSize = 4 * kMiB;
+
+  void SetUp() override {
+    if (!io::PageLender().usable()) GTEST_SKIP() << "this system does not allow lending pages";
+  }
+
+  // It takes the whole arena, so each object lies where the last one did.
+  Pin Fill(char letter) {
+    std::vector<PageNumber> pages;
+    EXPECT_TRUE(arena_->Allocate(arena_->page_count(), pages));
+    auto object = std::make_shared<StoredObject>(arena_, std::move(pages), kSize);
+    object->ForEachBuffer(0, kSize, [&](Buffer room) { std::memset(room.data(), letter, room.size()); });
+    for (size_t part = 0; part < object->parts().count(); ++part) object->Mark(part);
+    return object;
+  }
+
+  // Sends the start of a much-read object to a reader that is not reading.
+  Pin SendAndHangUp(SocketPair& sockets) {
+    Pin object = Fill('a');
+    object->ChooseToLend(kSize);
+    ReadAnswer({.answer = wire::OK}, object, {{0, kSize}}).Send(*sockets.sender);
+    sockets.sender.reset();
+    return object;
+  }
+
+  std::shared_ptr<Arena> arena_ = std::move(*Arena::Reserve(kSize));
+};
+
+// Without this, the next test would pass just as well if nothing were lent.
+TEST_F(Lending, PagesAreSentByReference) {
+  SocketPair sockets;
+  Pin object = SendAndHangUp(sockets);
+  object->ForEachBuffer(0, kSize, [&](Buffer room) { std::memset(room.data(), 'b', room.size()); });
+  EXPECT_EQ(sockets.ReadToEnd().back(), 'b');
+}
+
+TEST_F(Lending, ALateReaderNeverGetsTheNextObject) {
+  SocketPair sockets;
+  SendAndHangUp(sockets);
+  Pin next = Fill('b');
+  std::string body = sockets.ReadToEnd().substr(sizeof(wire::ReadHeader));
+  ASSERT_GT(body.size(), 4 * kKiB);
+  EXPECT_EQ(static_cast<size_t>(std::ranges::count(body, 'a')), body.size());
+}
+
+TEST_F(Lending, SmallBuffersAreNotChangedByLaterSends) {
+  SocketPair late;
+  std::string small = "first";
+  iovec buffer{small.data(), small.size()};
+  ASSERT_EQ(late.sender->Lend({&buffer, 1}).bytes, small.size());
+  late.sender.reset();
+
+  SocketPair prompt;
+  small.assign(io::Stream::kMaxCopiedBytes, 'x');
+  std::vector<iovec> many(100, {small.data(), small.size()});
+  for (size_t sent = 0; sent < 2 * kMiB;) {
+    size_t unread = prompt.sender->Lend(many).bytes;
+    for (sent += unread; unread > 0;) unread -= prompt.ReadSome().size();
+  }
+  EXPECT_EQ(late.ReadToEnd(), "first");
+}
+
+TEST_F(Lending, WhatAFullSocketRefusedGoesToNoOther) {
+  std::string stuffing(kMiB, 'x');
+  iovec large{stuffing.data(), stuffing.size()};
+  SocketPair full;
+  while (full.sender->Lend({&large, 1}).bytes > 0) {
+  }
+
+  SocketPair other;
+  std::string letter(1000, 'y');
+  iovec buffer{letter.data(), letter.size()};
+  EXPECT_EQ(other.sender->Lend({&buffer, 1}).bytes, letter.size());
+  other.sender.reset();
+  EXPECT_EQ(other.ReadToEnd(), letter);
+}
+
+TEST_F(Lending, AReaderThatHasGoneRaisesNoSignal) {
+  std::string stuffing(kMiB, 'x');
+  iovec buffer{stuffing.data(), stuffing.size()};
+  SocketPair sockets;
+  sockets.reader.close();
+  while (!sockets.sender->Lend({&buffer, 1}).closed) {
+  }
+  EXPECT_FALSE(sockets.sender->error().empty());
+}
+
+}  // namespace
+}  // namespace rangewell::node
