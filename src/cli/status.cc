@@ -50,6 +50,7 @@ void Print(const PoolStatus& pool) {
                      FormatSize(node.bytes_read), FormatSize(node.bytes_written)});
   }
   Print(nodes);
+  fmt::print("\nNodes report once a second.\n");
 }
 
 }  // namespace
