@@ -85,7 +85,7 @@ void ObjectReader::Begin(PlacementPtr placement) {
   slices_.clear();
   uint64_t bytes = object_.plan.fetched_bytes();
   if (bytes == 0) return;
-  size_t most_ways = std::min(kMostWays, std::max(context_.lanes.size(), placement_->holders.size()));
+  size_t most_ways = std::min(kMostWays, std::max(context_.lanes.size(), placement_->sources.size()));
   ways_ = std::clamp<size_t>(bytes / kLeastBytesPerWay, 1, most_ways);
   uint64_t stripe = terms_.on_progress ? kProgressStripe : (bytes + ways_ - 1) / ways_;
   for (std::vector<Piece>& pieces : Divide(object_.plan.pieces(), ways_, stripe)) {
@@ -102,7 +102,7 @@ void ObjectReader::Advance() {
   for (size_t index = 0; index < slices_.size(); ++index) {
     if (slices_[index].pieces.empty()) continue;
     complete = false;
-    if (slices_[index].lane != nullptr || running_ == ways_) continue;
+    if (slices_[index].lane != nullptr || running_ == ways_ || spreading_) continue;
     if (!StartFetch(index)) return OutOfSources();
   }
   if (!complete) return;
@@ -115,16 +115,17 @@ void ObjectReader::Advance() {
 }
 
 bool ObjectReader::StartFetch(size_t index) {
-  absl::InlinedVector<const std::string*, 8> nodes;
-  for (const std::string& holder : placement_->holders) {
-    if (!failures_.contains(holder)) nodes.push_back(&holder);
+  absl::InlinedVector<const Source*, 8> sources;
+  for (const Source& source : placement_->sources) {
+    if (!failures_.contains(source.address)) sources.push_back(&source);
   }
-  if (nodes.empty()) return false;
+  if (sources.empty()) return false;
 
   Slice& slice = slices_[index];
   slice.bytes = 0;
   for (const Piece& piece : slice.pieces) slice.bytes += piece.length;
-  slice.node = *nodes[context_.sources.Pick(loop_, nodes, slice.bytes)];
+  const Source& source = context_.sources.Pick(loop_, sources, slice.bytes);
+  slice.node = source.address;
   slice.lane = index == 0 ? &home_ : &context_.IdlestLane();
   slice.fetch = slice.lane->NewId();
   ++running_;
@@ -137,7 +138,8 @@ bool ObjectReader::StartFetch(size_t index) {
       .manifest = placement_->manifest,
       .pieces = slice.pieces,
       .deadline = terms_.deadline,
-      .patience = context_.sources.Patience() * (1 << std::min(slice.silences, kMostPatienceDoublings))};
+      .patience = context_.sources.Patience() * (1 << std::min(slice.silences, kMostPatienceDoublings)),
+      .insist = insist_ || source.assigned};
   // The reader is not destroyed while a fetch runs, and what the fetch posts arrives in order.
   if (terms_.on_progress) {
     request.on_verified = [this, index, at_home = slice.lane == &home_](uint64_t offset) {
@@ -169,6 +171,8 @@ void ObjectReader::Fetched(size_t index, const FetchResult& result) {
   --running_;
   context_.tallies.Add(&Counters::bytes_received, result.bytes_received);
   context_.sources.Finished(slice.node, slice.bytes, result, loop_.Now());
+  if (result.outcome == FetchResult::kCrowded && !spreading_ && !insist_) Spread(/*wait=*/true);
+  if (result.header && result.header->hot() && !spread_asked_) Spread(/*wait=*/false);
   transfer::DropBefore(result.verified_to, slice.pieces);
   if (result.outcome != FetchResult::kDone && result.outcome != FetchResult::kCancelled)
     NoteFailure(slice, result);
@@ -177,6 +181,7 @@ void ObjectReader::Fetched(size_t index, const FetchResult& result) {
 }
 
 void ObjectReader::NoteFailure(Slice& slice, const FetchResult& result) {
+  if (result.outcome == FetchResult::kCrowded) return;
   failures_[slice.node] = result.outcome;
   std::string what = result.error;
   if (result.outcome == FetchResult::kLacks) what = "it no longer holds the object";
@@ -191,6 +196,28 @@ void ObjectReader::NoteFailure(Slice& slice, const FetchResult& result) {
   last_error_ = slice.node + ": " + what;
 }
 
+void ObjectReader::Spread(bool wait) {
+  spread_asked_ = true;
+  spreading_ = wait;
+  std::span<const Piece> pieces = object_.plan.pieces();
+  wire::Read read =
+      transfer::ReadOf(placement_->version, pieces.first(std::min(pieces.size(), kMaxExtentsPerRequest)));
+  if (!wait) return context_.resolver.Spread(object_.key, placement_, std::move(read), loop_, nullptr);
+  auto answered = lifetime_.Guard([this](PlacementPtr placement) { SpreadAnswered(std::move(placement)); });
+  context_.resolver.Spread(object_.key, placement_, std::move(read), loop_, answered);
+  // The owner may be away.
+  Time now = loop_.Now();
+  spread_timer_ = loop_.NewTimer();
+  spread_timer_->Set(now + (terms_.deadline - now) / 4, [this] { SpreadAnswered(nullptr); });
+}
+
+void ObjectReader::SpreadAnswered(PlacementPtr placement) {
+  if (!std::exchange(spreading_, false) || ending_) return;
+  insist_ = true;
+  if (placement && placement->version == placement_->version) placement_ = std::move(placement);
+  Advance();
+}
+
 bool ObjectReader::Failed(Outcome how) const {
   return std::any_of(failures_.begin(), failures_.end(),
                      [&](const auto& failure) { return failure.second == how; });
@@ -202,8 +229,9 @@ void ObjectReader::OutOfSources() {
     return Stop({Code::kDenied, "the token does not allow reading this object"});
   if (Failed(FetchResult::kBusy)) return Stop({Code::kBusy, "its holders are too busy to answer in time"});
   bool all_corrupt =
-      std::all_of(placement_->holders.begin(), placement_->holders.end(),
-                  [&](const auto& holder) { return failures_.at(holder) == FetchResult::kCorrupt; });
+      std::all_of(placement_->sources.begin(), placement_->sources.end(), [&](const Source& source) {
+        return source.relay || failures_.at(source.address) == FetchResult::kCorrupt;
+      });
   // The placement may be from before a repair, so it is looked up once more first.
   if (all_corrupt && std::exchange(told_all_corrupt_, true))
     return Stop({Code::kCorrupt, "every replica failed its checksums"});

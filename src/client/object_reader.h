@@ -55,6 +55,8 @@ class ObjectReader {
   void Fetched(size_t index, const transfer::FetchResult& result);
   void NoteFailure(Slice& slice, const transfer::FetchResult& result);
   void OutOfSources();
+  void Spread(bool wait);
+  void SpreadAnswered(PlacementPtr placement);
   bool Failed(Outcome how) const;
   void ReportProgress();
   void CancelFetches();
@@ -78,9 +80,13 @@ class ObjectReader {
   std::string last_error_;
   int refreshes_ = 0;
   bool told_all_corrupt_ = false;
+  bool spread_asked_ = false;
+  bool spreading_ = false;
+  bool insist_ = false;  // Spreading has been tried, so the read now takes its turn wherever it can.
   Backoff backoff_;
   std::optional<Status> ending_;
   std::unique_ptr<io::Timer> timer_;
+  std::unique_ptr<io::Timer> spread_timer_;
   Lifetime lifetime_;
 };
 

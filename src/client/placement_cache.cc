@@ -11,6 +11,14 @@ constexpr Duration kRenewAgainAfter = 500ms;
 
 }  // namespace
 
+std::vector<std::string> Placement::Holders() const {
+  std::vector<std::string> holders;
+  for (const Source& source : sources) {
+    if (!source.relay) holders.push_back(source.address);
+  }
+  return holders;
+}
+
 size_t PlacementCache::Slot::bytes() const {
   return kBytesPerSlot + key.size() + placement->manifest->bytes().size();
 }

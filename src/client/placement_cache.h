@@ -13,12 +13,21 @@
 
 namespace rangewell::client {
 
+// A node that a read may use.
+struct Source {
+  std::string address;
+  bool relay = false;
+  bool nearby = false;    // On this host, so that it costs no link.
+  bool assigned = false;  // The owner has made it a source for this client's sake.
+};
+
 struct Placement {
   Version version;
   Manifest::Ptr manifest;
-  std::vector<std::string> holders;
-  Time asked;
+  std::vector<Source> sources;
   Time expires;  // A read that starts before this may use it.
+
+  std::vector<std::string> Holders() const;
 };
 using PlacementPtr = std::shared_ptr<const Placement>;
 

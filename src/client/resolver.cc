@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kGatherRenewalsFor = 100ms;
 constexpr Duration kManifestTimeout = 500ms;
+constexpr Duration kSpreadTimeout = 500ms;
 // Long enough for a remove in progress to turn into a miss. The caller can recompute, so it waits no longer.
 constexpr Duration kWaitOutUnavailableFor = 100ms;
 
@@ -131,25 +132,71 @@ void Resolver::Granted(Entry& entry, wire::Placement& answer) {
   if (answer.holders().empty()) return RetryLater(entry, "the meta server named no holder");
   search.round = 0;  // The other server's answer is no longer wanted.
   search.timer->Cancel();
-  Duration lease = std::min(wire::FromMicros(answer.lease_us()), kLease);
-  Placement placement{.version = wire::VersionOf(answer.version()),
-                      .holders = {answer.holders().begin(), answer.holders().end()},
-                      .asked = search.asked,
-                      .expires = search.asked + lease};
-  auto complete = [this, &entry, placement, lease](Manifest::Ptr manifest) mutable {
-    if (!manifest) return Unavailable(entry, "none of its holders answers");
-    placement.manifest = std::move(manifest);
-    auto shared = std::make_shared<const Placement>(std::move(placement));
-    // At a random point, so that leases granted together are not renewed together.
-    cache_.Store(entry.first, shared, shared->asked + lease * (70 + loop_.Random() % 20) / 100);
-    Settle(entry, PlacementPtr(shared));
-  };
-  if (search.known && search.known->version == placement.version) return complete(search.known->manifest);
+  Version version = wire::VersionOf(answer.version());
   Manifest::Ptr manifest = Manifest::Parse(std::move(*answer.mutable_manifest()));
-  if (manifest && manifest->Digest() == answer.digest()) return complete(std::move(manifest));
-  search.manifest_search =
-      std::make_unique<transfer::ManifestSearch>(connections_, placement.version, answer.digest(),
-                                                 placement.holders, kManifestTimeout, std::move(complete));
+  if (manifest && manifest->Digest() != answer.digest()) manifest = nullptr;
+  if (search.known && search.known->version == version) manifest = search.known->manifest;
+  if (manifest) return Settle(entry, Keep(entry.first, answer, std::move(manifest), search.asked));
+  search.manifest_search = std::make_unique<transfer::ManifestSearch>(
+      connections_, version, answer.digest(),
+      std::vector<std::string>(answer.holders().begin(), answer.holders().end()), kManifestTimeout,
+      [this, &entry, answer](Manifest::Ptr found) {
+        if (!found) return Unavailable(entry, "none of its holders answers");
+        Settle(entry, Keep(entry.first, answer, std::move(found), entry.second.asked));
+      });
+}
+
+PlacementPtr Resolver::Keep(const std::string& key, const wire::Placement& answer, Manifest::Ptr manifest,
+                            Time asked) {
+  Duration lease = std::min(wire::FromMicros(answer.lease_us()), kLease);
+  auto placement = std::make_shared<Placement>(Placement{.version = wire::VersionOf(answer.version()),
+                                                         .manifest = std::move(manifest),
+                                                         .expires = asked + lease});
+  auto add = [&](const std::string& address, bool relay) {
+    bool nearby = std::count(answer.nearby().begin(), answer.nearby().end(), address) > 0;
+    placement->sources.push_back({address, relay, nearby, address == answer.assigned()});
+  };
+  for (const std::string& holder : answer.holders()) add(holder, false);
+  for (const std::string& relay : answer.relays()) add(relay, true);
+  auto& sources = placement->sources;
+  if (!answer.assigned().empty() &&
+      std::none_of(sources.begin(), sources.end(), [](auto& s) { return s.assigned; })) {
+    add(answer.assigned(), true);
+  }
+  // At a random point, so that leases granted together are not renewed together.
+  cache_.Store(key, placement, asked + lease * (70 + loop_.Random() % 20) / 100);
+  return placement;
+}
+
+void Resolver::Spread(std::string key, PlacementPtr known, wire::Read read, io::Loop& reply_on,
+                      std::function<void(PlacementPtr)> done) {
+  auto reply = [&reply_on, done = std::move(done)](PlacementPtr placement) {
+    if (done) reply_on.Post([done, placement = std::move(placement)] { done(placement); });
+  };
+  loop_.Post([this, key = std::move(key), known = std::move(known), read = std::move(read),
+              reply = std::move(reply)] {
+    wire::Caller* owner = router_.RouteFor(key).owner;
+    if (owner == nullptr || loop_.Now() - owner->silent_since() > kSpreadTimeout) return reply(nullptr);
+    auto& waiting = spreads_[key];
+    waiting.emplace_back(reply);
+    if (waiting.size() > 1) return;
+    wire::Message call;
+    call.mutable_spread()->set_key(key);
+    *call.mutable_spread()->mutable_read() = read;
+    tallies_.Add(&Counters::lookups);
+    router_.Call(
+        *owner, call, kSpreadTimeout, [this, key, known, asked = loop_.Now()](wire::Message* answer) {
+          PlacementPtr placement;
+          if (answer != nullptr && answer->placements().placements_size() == 1) {
+            const wire::Placement& granted = answer->placements().placements(0);
+            if (granted.answer() == wire::OK && wire::VersionOf(granted.version()) == known->version) {
+              placement = Keep(key, granted, known->manifest, asked);
+            }
+          }
+          auto answered = spreads_.extract(key);
+          for (const auto& waiter : answered.mapped()) waiter(placement);
+        });
+  });
 }
 
 void Resolver::Unavailable(Entry& entry, const std::string& reason) {

@@ -29,6 +29,11 @@ class Resolver {
   void Resolve(std::vector<Request> requests);
   void Forget(const std::string& key) { cache_.Forget(key); }
 
+  // Asks the owner for a further source of a hot object. `done` is given a placement of the same version, or
+  // null, on `reply_on`. Asking while another has just asked costs nothing.
+  void Spread(std::string key, PlacementPtr known, wire::Read read, io::Loop& reply_on,
+              std::function<void(PlacementPtr)> done);
+
  private:
   struct Waiter {
     Request request;
@@ -59,6 +64,8 @@ class Resolver {
   void Ask(Entry& entry, wire::Caller& server);
   void AskStandby(Entry& entry);
   void Answered(Entry& entry, wire::Placement& answer);
+  PlacementPtr Keep(const std::string& key, const wire::Placement& answer, Manifest::Ptr manifest,
+                    Time asked);
   void Granted(Entry& entry, wire::Placement& answer);
   void Unavailable(Entry& entry, const std::string& reason);
   void RetryLater(Entry& entry, const std::string& reason);
@@ -72,6 +79,7 @@ class Resolver {
   PlacementCache cache_;
   LookupBatcher batcher_;
   std::unordered_map<std::string, Search> searches_;
+  std::unordered_map<std::string, std::vector<std::function<void(PlacementPtr)>>> spreads_;
   uint64_t last_round_ = 0;
   std::vector<std::string> to_renew_;
   std::unique_ptr<io::Timer> renewal_timer_;

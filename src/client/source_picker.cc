@@ -9,21 +9,21 @@ constexpr int kMostDoublings = 5;
 
 }  // namespace
 
-size_t SourcePicker::Pick(io::Loop& loop, std::span<const std::string* const> nodes, uint64_t bytes) {
+const Source& SourcePicker::Pick(io::Loop& loop, std::span<const Source* const> sources, uint64_t bytes) {
   Time now = loop.Now();
-  size_t first = loop.Random() % nodes.size();
+  size_t first = loop.Random() % sources.size();
   std::lock_guard lock(mutex_);
-  auto cost = [&](size_t index) {
-    const Node& node = nodes_[*nodes[index]];
-    return std::pair(now < node.avoid_until, node.bytes_in_flight);
+  auto cost = [&](const Source* source) {
+    const Node& node = nodes_[source->address];
+    return std::tuple(now < node.avoid_until, !source->nearby, !source->assigned, node.bytes_in_flight);
   };
-  size_t best = first;
-  for (size_t i = 1; i < nodes.size(); ++i) {
-    size_t index = (first + i) % nodes.size();
-    if (cost(index) < cost(best)) best = index;
+  const Source* best = sources[first];
+  for (size_t i = 1; i < sources.size(); ++i) {
+    const Source* source = sources[(first + i) % sources.size()];
+    if (cost(source) < cost(best)) best = source;
   }
-  nodes_[*nodes[best]].bytes_in_flight += bytes;
-  return best;
+  nodes_[best->address].bytes_in_flight += bytes;
+  return *best;
 }
 
 void SourcePicker::Finished(const std::string& address, uint64_t bytes, const transfer::FetchResult& result,
@@ -34,7 +34,8 @@ void SourcePicker::Finished(const std::string& address, uint64_t bytes, const tr
   node.bytes_in_flight -= bytes;
   if (result.outcome == Outcome::kDone) {
     node.failures = 0;
-    usual_silence_ += (result.longest_silence - usual_silence_) / 8;
+    if (result.header->extra_patience_ms == 0)
+      usual_silence_ += (result.longest_silence - usual_silence_) / 8;
   } else if (result.outcome == Outcome::kSilent || result.outcome == Outcome::kBroken) {
     node.avoid_until = now + kAvoidFirstFor * (1 << std::min(node.failures++, kMostDoublings));
   }

@@ -5,14 +5,15 @@
 #include <string>
 #include <unordered_map>
 
+#include "client/placement_cache.h"
 #include "transfer/fetch.h"
 
 namespace rangewell::client {
 
 class SourcePicker {
  public:
-  // The index of the best of `nodes`, which is then counted as having `bytes` to send until Finished.
-  size_t Pick(io::Loop& loop, std::span<const std::string* const> nodes, uint64_t bytes);
+  // The best of `sources`, which is then counted as having `bytes` to send until Finished.
+  const Source& Pick(io::Loop& loop, std::span<const Source* const> sources, uint64_t bytes);
   void Finished(const std::string& node, uint64_t bytes, const transfer::FetchResult& result, Time now);
 
   // How long a node may be silent before another is asked. It follows the silences that have been usual,

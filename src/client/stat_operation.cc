@@ -4,7 +4,7 @@ namespace rangewell::client {
 namespace {
 
 ObjectInfo InfoFrom(const Placement& placement) {
-  return {placement.manifest->size(), placement.version, placement.holders,
+  return {placement.manifest->size(), placement.version, placement.Holders(),
           std::string(placement.manifest->attributes())};
 }
 

@@ -32,13 +32,12 @@ void Catalog::Erase(Entry& entry) { entries_.erase(entries_.find(entry.key)); }
 void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
   RW_CHECK(entry.phase != Entry::kRetiring || state == Copy::kGone);
   Copy& copy = entry.AddCopyOn(node);
+  if (copy.named()) copy.named_until = services_.loop.Now() + kLeaseWait;
   bool was_held = std::exchange(copy.state, state) == Copy::kHeld;
+  if (state != Copy::kRelay) copy.depth = 0;
   if (was_held == (state == Copy::kHeld)) return;
   services_.feed.Changed(shard_, entry.key);
-  if (was_held) {
-    copy.named_until = services_.loop.Now() + kLeaseWait;
-    return;
-  }
+  if (was_held) return;
   entry.lost_since = kNever;
   if (entry.Count(Copy::kHeld) >= entry.wanted) entry.unknown_holders = false;
 }

@@ -15,17 +15,22 @@ namespace rangewell::meta {
 struct Copy {
   enum State : uint8_t {
     kRepairing,
-    kHeld,  // The only state in which placements name the node.
-    kAway,  // Its node has been silent for a whole lease, but may come back with it.
+    kHeld,
+    kRelay,  // Of some parts. It never counts as a replica.
+    kAway,   // Its node has been silent for a whole lease, but may come back with it.
     kGone,
   };
 
   NodeId node = 0;
   State state = kGone;
   bool drop_sent = false;
-  // Once it is not held: until when a lease granted earlier, here or by the standby, may still name it.
+  uint16_t depth = 0;  // Of a relay, which is fed by `parent`.
+  NodeId parent = 0;
+  // Once it is not named: until when a lease granted earlier, here or by the standby, may still name it.
   Time named_until = kLongAgo;
 
+  // Whether placements name the node.
+  bool named() const { return state == kHeld || state == kRelay; }
   bool expected() const { return state == kHeld || state == kRepairing; }
 };
 
@@ -45,6 +50,7 @@ struct Entry {
   absl::InlinedVector<Copy, 2> copies;
   Time review_at = kNever;
   Time lost_since = kNever;
+  Time touched = kLongAgo;
   Phase phase = kLive;
   uint8_t replicas = 0;          // As written.
   uint8_t wanted = 0;            // Less those that were evicted, which are not made good.

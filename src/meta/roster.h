@@ -19,6 +19,7 @@ struct NodeInfo {
 
   NodeId id = 0;
   wire::NodePulse pulse;
+  std::string host;  // Where its stream comes from. A client that comes from there too shares its link.
   wire::Channel* channel = nullptr;  // Null while the node is down.
   Time down_since = kLongAgo;
   uint64_t assigned = 0;  // Bytes placed on it that its reports don't show yet.

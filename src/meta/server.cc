@@ -48,6 +48,7 @@ void Server::FollowMap() {
 void Server::Accept(std::unique_ptr<io::Stream> stream) {
   if (peers_.size() >= kMaxPeers) return;
   uint64_t peer = ++last_peer_;
+  peers_[peer].host = stream->peer_host();
   auto& channel = peers_[peer].channel = std::make_unique<wire::Channel>(
       loop_, wire::Greet(std::move(stream)), [this, peer](wire::Message& message) { Handle(peer, message); },
       [this, peer](const std::string& why) { Close(peer, why); });
@@ -80,7 +81,9 @@ void Server::Handle(uint64_t peer, wire::Message& message) {
   wire::Message answer;
   switch (message.body_case()) {
     case wire::Message::kLookup:
-      return respond(Lookup(message.lookup()));
+      return respond(Lookup(message.lookup(), peers_.at(peer).host));
+    case wire::Message::kSpread:
+      return Spread(message.spread(), peers_.at(peer).host, respond);
     case wire::Message::kPlace:
     case wire::Message::kCommit:
     case wire::Message::kRemove:
@@ -102,7 +105,7 @@ void Server::Handle(uint64_t peer, wire::Message& message) {
   }
 }
 
-wire::Message Server::Lookup(const wire::Lookup& lookup) {
+wire::Message Server::Lookup(const wire::Lookup& lookup, const std::string& reader_host) {
   if (lookup.keys_size() > static_cast<int>(kMaxKeysPerLookup)) {
     return wire::VerdictMessage(wire::INVALID, "too many keys in one lookup");
   }
@@ -111,11 +114,34 @@ wire::Message Server::Lookup(const wire::Lookup& lookup) {
   size_t manifest_bytes = 0;
   for (const wire::Lookup::Key& wanted : lookup.keys()) {
     wire::Placement& placement = *placements.add_placements();
-    shards_->Lookup(wanted, placement);
+    shards_->Lookup(wanted, reader_host, placement);
+    for (const auto* sources : {&placement.holders(), &placement.relays()}) {
+      for (const std::string& source : *sources) {
+        const NodeInfo* node = roster_.Find(source);
+        if (node != nullptr && node->host == reader_host) placement.add_nearby(source);
+      }
+    }
     manifest_bytes += placement.manifest().size();
     if (manifest_bytes > kMaxManifestBytesPerAnswer) placement.clear_manifest();
   }
   return answer;
+}
+
+void Server::Spread(const wire::Spread& spread, const std::string& reader_host, const Respond& respond) {
+  wire::Lookup lookup;
+  lookup.add_keys()->set_key(spread.key());
+  *lookup.mutable_keys(0)->mutable_known() = spread.read().version();
+  auto answer = [this, lookup, reader_host, respond](const NodeInfo* assigned) {
+    wire::Message message = Lookup(lookup, reader_host);
+    wire::Placement& placement = *message.mutable_placements()->mutable_placements(0);
+    if (assigned != nullptr &&
+        wire::VersionOf(placement.version()) == wire::VersionOf(lookup.keys(0).known())) {
+      placement.set_assigned(assigned->address());
+    }
+    respond(std::move(message));
+  };
+  Shard* shard = shards_->ForKey(spread.key());
+  shard != nullptr ? shard->Spread(spread, reader_host, answer) : answer(nullptr);
 }
 
 void Server::HandleChange(wire::Message& message, const Respond& respond) {
@@ -141,6 +167,7 @@ void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
     if (node == nullptr) return Close(peer, "it cannot be enrolled");
     if (node->up()) Close(node_peers_.at(node->id), "it has opened a newer stream");
     node_peers_[node->id] = peer;
+    node->host = self.host;
     node->channel = self.channel.get();
     node->channel->LimitSilence(kSilenceLimit);
     self.node = node;

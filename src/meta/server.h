@@ -29,6 +29,7 @@ class Server {
  private:
   struct Peer {
     std::unique_ptr<wire::Channel> channel;
+    std::string host;
     NodeInfo* node = nullptr;  // If this is a node's stream.
   };
 
@@ -43,7 +44,8 @@ class Server {
   void HandlePulse(uint64_t peer, wire::NodePulse& pulse);
   void SendPulse(uint64_t peer);
   void HandleReport(NodeInfo& node, wire::Message& message);
-  wire::Message Lookup(const wire::Lookup& lookup);
+  wire::Message Lookup(const wire::Lookup& lookup, const std::string& reader_host);
+  void Spread(const wire::Spread& spread, const std::string& reader_host, const Respond& respond);
 
   io::Loop& loop_;
   Config config_;

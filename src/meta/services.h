@@ -15,6 +15,7 @@ struct Stats {
   uint64_t commits = 0;
   uint64_t retirements = 0;
   uint64_t repairs = 0;
+  uint64_t relays = 0;
   uint64_t takeovers = 0;  // Shards taken from an earlier owner.
 };
 

@@ -43,12 +43,13 @@ bool Shard::HeardFromAllNodes() const {
          });
 }
 
-void Shard::Lookup(const wire::Lookup::Key& wanted, wire::Placement& placement) {
+void Shard::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_host,
+                   wire::Placement& placement) {
   if (!loaded_) return Refuse(placement, wire::RETRY, "its shard is being rebuilt");
   Entry* entry = catalog_.Find(wanted.key());
   bool acknowledged = entry != nullptr && entry->phase >= Entry::kLive;
   auto standing = acknowledged ? catalog_.StandingOf(*entry) : Catalog::Standing::kLost;
-  if (standing == Catalog::Standing::kReadable) return Grant(*entry, wanted, placement);
+  if (standing == Catalog::Standing::kReadable) return Grant(*entry, wanted, reader_host, placement);
   if (!services_.membership.confirmed()) return Refuse(placement, wire::RETRY, "its owner is not confirmed");
   if (standing == Catalog::Standing::kLost) {
     return Refuse(placement, wire::MISS,
@@ -65,7 +66,8 @@ void Shard::Lookup(const wire::Lookup::Key& wanted, wire::Placement& placement) 
   Refuse(placement, wire::UNAVAILABLE, "no node that holds it has been heard from");
 }
 
-void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, wire::Placement& placement) {
+void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::string& reader_host,
+                  wire::Placement& placement) {
   // A successor waits a lease from its takeover, which cannot come before this server's confirmation ends.
   Duration lease = std::min(kLease, services_.membership.confirmed_until() + kLease - services_.loop.Now());
   if (lease <= 0s) return Refuse(placement, wire::RETRY, "its owner is not confirmed");
@@ -75,9 +77,21 @@ void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, wire::Placement
   placement.set_digest(entry.digest);
   auto holders = catalog_.Holders(entry);
   for (const NodeInfo* holder : holders) placement.add_holders(holder->address());
+  for (const NodeInfo* relay : relays_.Offer(entry, reader_host)) placement.add_relays(relay->address());
   if (wire::VersionOf(wanted.known()) == entry.version) return;
   if (entry.manifest) return placement.set_manifest(entry.manifest->bytes());
   AskForManifest(entry, holders[services_.loop.Random() % holders.size()]->id);
+}
+
+void Shard::Spread(const wire::Spread& spread, const std::string& reader_host,
+                   std::function<void(const NodeInfo*)> done) {
+  Entry* entry = catalog_.Find(spread.key(), wire::VersionOf(spread.read().version()));
+  if (entry == nullptr || entry->phase != Entry::kLive || !services_.membership.confirmed() ||
+      catalog_.StandingOf(*entry) != Catalog::Standing::kReadable) {
+    return done(nullptr);
+  }
+  if (!entry->manifest) AskForManifest(*entry, catalog_.Holders(*entry).front()->id);
+  relays_.Spread(*entry, reader_host, spread.read(), std::move(done));
 }
 
 // This client gets it from a holder itself. Later ones will not have to.
@@ -124,7 +138,9 @@ void Shard::TakeInventory(NodeId node, const wire::Inventory& inventory) {
 
   if (returned) {
     std::unordered_set<Version, VersionHash> present;
-    for (const auto& item : items) present.insert(wire::VersionOf(item.version()));
+    for (const auto& item : items) {
+      if (item.state() != wire::Inventory::RELAY) present.insert(wire::VersionOf(item.version()));
+    }
     catalog_.ForEach([&](Entry& entry) {
       Copy* copy = entry.CopyOn(node);
       if (copy == nullptr || copy->state == Copy::kGone) return;
@@ -143,6 +159,11 @@ void Shard::TakeItem(NodeId node, const wire::Inventory::Item& item) {
   if (item.state() == wire::Inventory::SEALED) {
     // Its put may still be going on. If the ledger names it already, an owner died before publishing it.
     if (named && entry->phase == Entry::kLive) puts_.Publish(*entry, node, [](bool) {});
+  } else if (named && item.state() == wire::Inventory::RELAY) {
+    if (entry->AddCopyOn(node).state != Copy::kGone) return;
+    catalog_.Set(*entry, node, Copy::kRelay);
+    entry->CopyOn(node)->parent = node;  // Not known, and it no longer matters.
+    entry->CopyOn(node)->depth = static_cast<uint16_t>(item.relay_depth());
   } else if (named) {
     catalog_.Set(*entry, node, Copy::kHeld);
     if (entry->review_at > services_.loop.Now() + kPulseInterval) upkeep_.Review(*entry);
@@ -155,7 +176,7 @@ void Shard::TakeLoss(NodeId node, const wire::Losses::Loss& loss) {
   Entry* entry =
       catalog_.attached(node) ? catalog_.Find(loss.key(), wire::VersionOf(loss.version())) : nullptr;
   Copy* copy = entry != nullptr ? entry->CopyOn(node) : nullptr;
-  if (copy == nullptr || copy->state != Copy::kHeld) return;
+  if (copy == nullptr || copy->state != (loss.relay() ? Copy::kRelay : Copy::kHeld)) return;
   if (loss.evicted() && entry->Count(Copy::kHeld) <= entry->wanted) --entry->wanted;
   catalog_.Set(*entry, node, Copy::kGone);
   upkeep_.Review(*entry);

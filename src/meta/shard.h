@@ -5,6 +5,7 @@
 
 #include "meta/catalog.h"
 #include "meta/puts.h"
+#include "meta/relays.h"
 #include "meta/retirements.h"
 #include "meta/standby.h"
 #include "meta/upkeep.h"
@@ -21,7 +22,11 @@ class Shard {
   bool HeardFromAllNodes() const;
 
   // Answers RETRY if it cannot say, in which case a mirror of the shard may be able to.
-  void Lookup(const wire::Lookup::Key& wanted, wire::Placement& placement);
+  void Lookup(const wire::Lookup::Key& wanted, const std::string& reader_host, wire::Placement& placement);
+
+  // Calls `done` with the source that the reader should use, if there is one.
+  void Spread(const wire::Spread& spread, const std::string& reader_host,
+              std::function<void(const NodeInfo*)> done);
 
   // These three are called only while the shard is loaded and the owner confirmed.
   wire::Message Place(const wire::Place& place) { return puts_.Place(place); }
@@ -41,7 +46,8 @@ class Shard {
 
  private:
   void Load(RecordLog::Records records, const Standby& standby);
-  void Grant(Entry& entry, const wire::Lookup::Key& wanted, wire::Placement& placement);
+  void Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::string& reader_host,
+             wire::Placement& placement);
   void AskForManifest(Entry& entry, NodeId holder);
   void TakeItem(NodeId node, const wire::Inventory::Item& item);
 
@@ -52,6 +58,7 @@ class Shard {
   Retirements retirements_{catalog_};
   Upkeep upkeep_{catalog_, retirements_};
   Puts puts_{catalog_, retirements_, upkeep_};
+  Relays relays_{catalog_};
   std::map<NodeId, std::vector<wire::Inventory::Item>> partial_inventories_;
 
   Lifetime lifetime_;

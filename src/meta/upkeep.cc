@@ -63,6 +63,7 @@ Time Upkeep::NoteAbsences(Entry& entry) {
   Time next = kNever;
   for (const Copy& copy : entry.copies) {
     const NodeInfo& node = services_.roster[copy.node];
+    if (copy.state == Copy::kRelay && !node.up()) catalog_.Set(entry, copy.node, Copy::kGone);
     if (!copy.expected() || node.up()) continue;
     if (now >= node.down_since + kLease) {
       catalog_.Set(entry, copy.node, Copy::kAway);

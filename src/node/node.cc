@@ -6,8 +6,13 @@
 namespace rangewell::node {
 
 Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena)
-    : store_(std::move(arena),
-             [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportLosses(); }); }) {}
+    : store_(
+          std::move(arena),
+          [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportLosses(); }); },
+          [this, &first_loop](const Version& version) {
+            first_loop.Post([this, version] { owner_links_->relay_puller().Pull(version); });
+          }),
+      outflow_(first_loop) {}
 
 Node::~Node() = default;
 
@@ -17,7 +22,7 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
   io::Loop& first_loop = *loops.front();
   std::unique_ptr<Node> node(new Node(first_loop, std::move(*arena)));
   for (io::Loop* loop : loops) {
-    node->workers_.push_back(std::make_unique<Worker>(*loop, node->store_, node->traffic_));
+    node->workers_.push_back(std::make_unique<Worker>(*loop, node->store_, node->traffic_, node->outflow_));
   }
 
   auto listener = first_loop.Listen(config.listen, std::move(loops),

@@ -6,6 +6,7 @@
 
 #include "io/loop.h"
 #include "node/config.h"
+#include "node/outflow.h"
 #include "node/store.h"
 #include "node/traffic.h"
 #include "rangewell/status.h"
@@ -34,6 +35,7 @@ class Node {
   std::string address_;
   Store store_;
   Traffic traffic_;
+  Outflow outflow_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::unique_ptr<OwnerLinks> owner_links_;
   std::unique_ptr<io::Listener> listener_;

@@ -28,7 +28,8 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
       traffic_(traffic),
       pulse_timer_(loop.NewTimer()),
       connections_(loop, kMaxIdleConnections),
-      repairer_(connections_, store) {
+      repairer_(connections_, store),
+      relay_puller_(connections_, store.relays()) {
   for (const std::string& address : config_.metas) AddLink(address);
   pulse_timer_->Set(loop_.Now() + kPulseInterval, [this] { Pulse(); });
 }
@@ -88,6 +89,7 @@ void OwnerLinks::SendPulse(Link& link) {
   pulse.set_used(stats.used);
   pulse.set_object_bytes(stats.object_bytes);
   pulse.set_replicas(stats.replicas);
+  pulse.set_relay_bytes(stats.relay_bytes);
   pulse.set_evictions(stats.evictions);
   pulse.set_bytes_read(traffic_.bytes_read);
   pulse.set_bytes_written(traffic_.bytes_written);
@@ -133,6 +135,7 @@ bool OwnerLinks::JoinPool(const wire::Attach& attach) {
   if (pool_id_ != 0) {
     spdlog::warn("the ledger was wiped or restored, so this is a new pool: dropping every object");
     repairer_.Cancel([](const Repairer::Job&) { return true; });
+    for (const auto& relay : store_.relays().List()) relay_puller_.Drop(relay->terms().version);
     store_.Clear();
   }
   pool_id_ = attach.pool_id();
@@ -164,6 +167,15 @@ void OwnerLinks::SendInventories(Link& link, const std::vector<uint32_t>& shards
       inventory.set_more(false);
     }
   }
+  for (const auto& relay : store_.relays().List()) {
+    wire::Message* message = message_for(StableHash(relay->terms().key));
+    if (message == nullptr) continue;
+    wire::Inventory::Item& item = *message->mutable_inventory()->add_items();
+    item.set_key(relay->terms().key);
+    wire::SetVersion(item.mutable_version(), relay->terms().version);
+    item.set_state(wire::Inventory::RELAY);
+    item.set_relay_depth(relay->terms().depth);
+  }
   for (const auto& message : messages) {
     if (message) link.channel->Send(*message);
   }
@@ -178,10 +190,15 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
   switch (order.kind()) {
     case wire::Order::DROP:
       repairer_.Cancel([&](const Repairer::Job& job) { return job.version == version; });
+      relay_puller_.Drop(version);
       store_.Drop(version);
       return answer(true);
     case wire::Order::PUBLISH:
       return answer(store_.Publish(version));
+    case wire::Order::TOUCH:
+      return answer(store_.Use(version) != nullptr);
+    case wire::Order::RELAY:
+      return answer(relay_puller_.Open(order));
     case wire::Order::REPAIR:
       return repairer_.Add({order.key(),
                             version,
@@ -219,6 +236,7 @@ void OwnerLinks::ReportLosses() {
     item.set_key(std::move(loss.key));
     wire::SetVersion(item.mutable_version(), loss.version);
     item.set_evicted(loss.evicted);
+    item.set_relay(loss.relay);
     if (report.losses().losses_size() == kItemsPerMessage) link->channel->Send(std::exchange(report, {}));
   }
   for (const auto& [address, report] : reports) links_.at(address).channel->Send(report);

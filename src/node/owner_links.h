@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "node/config.h"
+#include "node/relay_puller.h"
 #include "node/repairer.h"
 #include "node/store.h"
 #include "node/traffic.h"
@@ -20,6 +21,7 @@ class OwnerLinks {
   OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& traffic);
 
   void ReportLosses();
+  RelayPuller& relay_puller() { return relay_puller_; }
 
  private:
   struct Link {
@@ -62,6 +64,7 @@ class OwnerLinks {
 
   transfer::ConnectionPool connections_;
   Repairer repairer_;
+  RelayPuller relay_puller_;
 };
 
 }  // namespace rangewell::node

@@ -27,9 +27,10 @@ ReadAnswer::ReadAnswer(wire::ReadHeader header) : header_(header), walk_(Parts(0
   buffers_.Add(&header_, sizeof header_);
 }
 
-ReadAnswer::ReadAnswer(wire::ReadHeader header, Pin object, std::vector<Extent> extents)
+ReadAnswer::ReadAnswer(wire::ReadHeader header, Pin object, std::vector<Extent> extents, Relay* filling)
     : header_(header),
       object_(std::move(object)),
+      filling_(filling),
       extents_(std::move(extents)),
       walk_(object_->parts(), extents_),
       residue_maker_(*object_),
@@ -41,6 +42,7 @@ ReadAnswer::ReadAnswer(wire::ReadHeader header, Pin object, std::vector<Extent> 
 void ReadAnswer::Gather() {
   residues_.clear();
   while (!walk_.done() && buffers_.bytes() < kBytesPerTurn && buffers_.count() < kBuffersPerTurn) {
+    if (filling_ != nullptr && !filling_->ready(NextPart())) return;
     Span span = walk_.Next();
     object_->ForEachBuffer(span.offset, span.offset + span.length,
                            [&](Buffer bytes) { buffers_.Add(bytes.data(), bytes.size()); });
@@ -51,10 +53,17 @@ void ReadAnswer::Gather() {
 
 wire::Progress ReadAnswer::Send(io::Stream& stream) {
   if (buffers_.empty()) Gather();
+  if (buffers_.empty()) return filling_->ended() ? wire::Progress::kFailed : wire::Progress::kWait;
   io::Moved moved = lend_ ? stream.Lend(buffers_.next()) : stream.Write(buffers_.next());
   if (moved.closed) return wire::Progress::kFailed;
   buffers_.Consume(moved.bytes);
   return buffers_.empty() && walk_.done() ? wire::Progress::kDone : wire::Progress::kWait;
+}
+
+void ReadAnswer::WhenSendable(io::Loop& loop, io::Stream& stream, io::Callback callback) {
+  if (filling_ != nullptr && buffers_.empty())
+    return filling_->WhenReady(NextPart(), loop, std::move(callback));
+  stream.WhenWritable(std::move(callback));
 }
 
 }  // namespace rangewell::node

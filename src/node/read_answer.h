@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "io/buffer_list.h"
-#include "node/stored_object.h"
+#include "node/relay.h"
 #include "wire/framing.h"
 #include "wire/read_format.h"
 
@@ -14,19 +14,25 @@ class ReadAnswer {
  public:
   // A refusal: just the header.
   explicit ReadAnswer(wire::ReadHeader header);
-  ReadAnswer(wire::ReadHeader header, Pin object, std::vector<Extent> extents);
+  // If `filling` is set, `object` is its, and each part is sent once it has arrived.
+  ReadAnswer(wire::ReadHeader header, Pin object, std::vector<Extent> extents, Relay* filling);
   ReadAnswer(const ReadAnswer&) = delete;
 
-  // Sends a turn's worth. kWait means: call again when the stream is writable.
+  // Sends a turn's worth. kWait means: call WhenSendable.
   wire::Progress Send(io::Stream& stream);
+  void WhenSendable(io::Loop& loop, io::Stream& stream, io::Callback callback);
+
+  bool from_filling_relay() const { return filling_ != nullptr; }
 
   const wire::ReadHeader& header() const { return header_; }
 
  private:
   void Gather();
+  size_t NextPart() const { return object_->parts().Containing(walk_.next_offset()); }
 
   wire::ReadHeader header_;
   Pin object_;
+  Relay* filling_ = nullptr;
   std::vector<Extent> extents_;
   SpanWalk<Extent> walk_;
   std::optional<ResidueMaker> residue_maker_;

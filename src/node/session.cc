@@ -13,6 +13,10 @@ constexpr Duration kFirstRequestWithin = 10s;
 constexpr Duration kMaxIdleTime = 120s;  // Longer than clients keep a connection idle.
 constexpr Duration kReceiptInterval = 50ms;
 
+// With this much of one version still to send, a further reader is better off at a relay.
+constexpr Duration kCrowdedFrom = 25ms;
+constexpr uint32_t kPatiencePerDepthMs = 150;
+
 }  // namespace
 
 Session::Session(Worker& worker, uint64_t id, std::unique_ptr<io::Stream> stream)
@@ -51,7 +55,7 @@ void Session::ReceiveMessage() {
 
 void Session::Handle(wire::Message& message) {
   if (write_) return message.has_seal() ? Seal(*message.mutable_seal()) : Close();
-  if (answer_) return message.has_receipt() ? BecomeIdle() : Close();
+  if (answer_) return message.has_receipt() ? Received() : Close();
   written_.reset();
   switch (message.body_case()) {
     case wire::Message::kRead:
@@ -69,28 +73,66 @@ void Session::Handle(wire::Message& message) {
 }
 
 void Session::StartRead(const wire::Read& read) {
-  CloseAt(loop_.Now() + wire::FromMicros(read.time_left_us()));
-  Pin object = worker_.store().Use(wire::VersionOf(read.version()));
-  auto extents = object ? wire::DecodeExtents(read, object->size()) : std::nullopt;
-  if (!extents) {
-    ++worker_.traffic().refusals;
-    answer_ = std::make_unique<ReadAnswer>(
-        wire::ReadHeader{.answer = uint8_t(object ? wire::INVALID : wire::MISS)});
-    return SendAnswer();
+  Time now = loop_.Now();
+  CloseAt(now + wire::FromMicros(read.time_left_us()));
+  Version version = wire::VersionOf(read.version());
+  Pin object = worker_.store().Use(version);
+  auto relay = object ? nullptr : worker_.store().relays().Use(version, now);
+  if (relay && (read.relay_depth() == 0 || read.relay_depth() > relay->terms().depth)) {
+    object = Pin(relay, &relay->object());
+  }
+  if (!object) return RefuseRead(wire::MISS);
+  auto extents = wire::DecodeExtents(read, object->size());
+  if (!extents) return RefuseRead(wire::INVALID);
+  uint64_t bytes = std::accumulate(extents->begin(), extents->end(), uint64_t{0},
+                                   [](uint64_t sum, const Extent& e) { return sum + e.length; });
+
+  wire::ReadHeader header{.answer = wire::OK};
+  Outflow::Outlook outlook = remote() ? worker_.outflow().For(version) : Outflow::Outlook{};
+  if (!read.insist() && outlook.same_version > kCrowdedFrom)
+    return RefuseRead(wire::CROWDED, outlook.backlog);
+  auto supply = relay ? relay->Want(*extents) : Relay::Supply::kReady;
+  if (supply == Relay::Supply::kRefused) return RefuseRead(wire::MISS);
+  bool filling = supply == Relay::Supply::kComing;
+  if (filling) {
+    // Its link is promised to the relays that it feeds.
+    if (remote() && !read.insist()) return RefuseRead(wire::CROWDED, outlook.backlog);
+    header.extra_patience_ms = std::min<uint32_t>(relay->terms().depth * kPatiencePerDepthMs, UINT16_MAX);
+  }
+  if (remote()) {
+    header.flags = wire::ReadHeader::kWantsReceipt | (outlook.hot ? wire::ReadHeader::kHot : 0);
+    header.backlog_us = wire::ToMicros(outlook.backlog);
+    transfer_.emplace(worker_.outflow(), version, bytes);
   }
   ++worker_.traffic().reads;
-  worker_.traffic().bytes_read +=
-      std::accumulate(extents->begin(), extents->end(), uint64_t{0},
-                      [](uint64_t sum, const Extent& e) { return sum + e.length; });
-  answer_ = std::make_unique<ReadAnswer>(wire::ReadHeader{.answer = wire::OK}, std::move(object),
-                                         std::move(*extents));
+  worker_.traffic().bytes_read += bytes;
+  answer_ = std::make_unique<ReadAnswer>(header, std::move(object), std::move(*extents),
+                                         filling ? relay.get() : nullptr);
   SendAnswer();
+}
+
+void Session::RefuseRead(wire::Answer answer, Duration backlog) {
+  ++worker_.traffic().refusals;
+  answer_ = std::make_unique<ReadAnswer>(wire::ReadHeader{
+      .answer = static_cast<uint8_t>(answer), .backlog_us = static_cast<uint32_t>(wire::ToMicros(backlog))});
+  SendAnswer();
+}
+
+void Session::Received() {
+  if (transfer_ && !answer_->from_filling_relay()) transfer_->Delivered();
+  BecomeIdle();
+}
+
+// Whether its bytes use this host's link.
+bool Session::remote() {
+  if (!remote_) remote_ = stream_->peer_host() != stream_->local_host();
+  return *remote_;
 }
 
 void Session::SendAnswer() {
   switch (answer_->Send(*stream_)) {
     case wire::Progress::kWait:
-      return stream_->WhenWritable([this] { SendAnswer(); });
+      return answer_->WhenSendable(loop_, *stream_, lifetime_.Guard([this] { SendAnswer(); }));
     case wire::Progress::kFailed:
       return Close();
     case wire::Progress::kDone:
@@ -168,12 +210,15 @@ void Session::SendManifest(const Version& version) {
 void Session::Recheck(const wire::Recheck& recheck) {
   Version version = wire::VersionOf(recheck.version());
   Pin object = worker_.store().Peek(version);
-  bool damaged = object && recheck.part() < object->parts().count() && !object->Intact(recheck.part());
+  auto relay = object ? nullptr : worker_.store().relays().Peek(version);
+  if (relay) object = Pin(relay, &relay->object());
+  bool held = object && recheck.part() < object->parts().count() && (!relay || relay->ready(recheck.part()));
+  bool damaged = held && !object->Intact(recheck.part());
   if (damaged) {
     spdlog::error(
-        "part {} of version {} is damaged in memory, so the replica is dropped. Check this host's RAM.",
+        "part {} of version {} is damaged in memory, so the copy is dropped. Check this host's RAM.",
         recheck.part(), version.ToString());
-    worker_.store().ReportDamage(version);
+    relay ? worker_.store().relays().Lose(*relay) : worker_.store().ReportDamage(version);
   }
   Reply(wire::VerdictMessage(damaged ? wire::CORRUPT : wire::OK));
 }
@@ -196,6 +241,7 @@ void Session::FinishReply() {
 
 void Session::BecomeIdle() {
   answer_.reset();
+  transfer_.reset();
   CloseAt(loop_.Now() + kMaxIdleTime);
   AwaitMessage();
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "base/lifetime.h"
 #include "node/incoming_write.h"
@@ -23,7 +24,9 @@ class Session {
   void ReceiveMessage();
   void Handle(wire::Message& message);
   void StartRead(const wire::Read& read);
+  void RefuseRead(wire::Answer answer, Duration backlog = {});
   void SendAnswer();
+  void Received();
   void StartWrite(const wire::Write& write);
   void ReceiveWrite();
   void Seal(wire::Seal& seal);
@@ -37,6 +40,7 @@ class Session {
 
   void CloseAt(Time deadline);
   void BecomeIdle();
+  bool remote();
 
   Worker& worker_;
   io::Loop& loop_;
@@ -46,7 +50,10 @@ class Session {
   wire::FrameWriter writer_;
   std::unique_ptr<io::Timer> deadline_;
 
+  std::optional<bool> remote_;
+
   std::unique_ptr<ReadAnswer> answer_;
+  std::optional<Outflow::Transfer> transfer_;
   std::unique_ptr<IncomingWrite> write_;
   Time last_receipt_;
   // The latest write, which is withdrawn if the writer goes away before it is published.

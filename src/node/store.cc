@@ -12,26 +12,46 @@ constexpr size_t kOverheadPerReplica = 320;  // Its places in the containers, an
 
 }  // namespace
 
-Store::Store(std::shared_ptr<Arena> arena, std::function<void()> on_loss)
-    : arena_(std::move(arena)), on_loss_(std::move(on_loss)), max_overhead_(MaxOverhead(capacity())) {}
+Store::Store(std::shared_ptr<Arena> arena, std::function<void()> on_loss,
+             std::function<void(const Version&)> on_wanted)
+    : arena_(std::move(arena)),
+      on_loss_(std::move(on_loss)),
+      max_overhead_(MaxOverhead(capacity())),
+      relays_(arena_,
+              {.wanted = std::move(on_wanted), .lost = [this](const Relay& relay) {
+                 std::lock_guard lock(mutex_);
+                 NoteLoss({.key = relay.terms().key, .version = relay.terms().version, .relay = true});
+               }}) {}
+
+bool Store::MakeRoom(size_t page_count, std::vector<PageNumber>& pages) {
+  std::lock_guard making_room(room_mutex_);
+  auto has_allowance = [&] {
+    std::lock_guard lock(mutex_);
+    return overhead_ < max_overhead_;
+  };
+  auto could_fit = [&] {
+    std::lock_guard lock(mutex_);
+    return arena_->free_pages() + relays_.pages() + published_pages_ >= page_count;
+  };
+  if (!could_fit()) return false;
+  while (!has_allowance()) {
+    if (!EvictOne()) return false;
+  }
+  // The relays' reserve is kept if it can be, but is no reason to refuse an object.
+  size_t reserve = relays_.reserve();
+  while (arena_->free_pages() + std::min(relays_.pages(), reserve) < page_count + reserve) {
+    if (!(relays_.pages() > reserve && relays_.Shed()) && !EvictOne()) break;
+  }
+  while (!arena_->Allocate(page_count, pages)) {
+    if (!relays_.Shed() && !EvictOne()) return false;
+  }
+  return true;
+}
 
 Pin Store::Begin(const std::string& key, const Version& version, uint64_t size) {
   size_t page_count = arena_->PagesFor(size);
   std::vector<PageNumber> pages;
-  {
-    std::lock_guard making_room(room_mutex_);
-    auto has_allowance = [&] {
-      std::lock_guard lock(mutex_);
-      return overhead_ < max_overhead_;
-    };
-    auto could_fit = [&] {
-      std::lock_guard lock(mutex_);
-      return arena_->free_pages() + published_pages_ >= page_count;
-    };
-    while (!has_allowance() || !arena_->Allocate(page_count, pages)) {
-      if (!could_fit() || !EvictOne()) return nullptr;
-    }
-  }
+  if (!MakeRoom(page_count, pages)) return nullptr;
   auto object = std::make_shared<StoredObject>(arena_, std::move(pages), size);
   size_t overhead = kOverheadPerReplica + key.size() + StoredObject::Overhead(size, page_count);
   std::lock_guard lock(mutex_);
@@ -112,9 +132,13 @@ Pin Store::Unlist(Replicas::iterator found) {
   return object;
 }
 
-Pin Store::Lose(Replicas::iterator replica, bool evicted) {
+void Store::NoteLoss(Loss loss) {
   if (losses_.empty()) on_loss_();
-  losses_.push_back({replica->second.holding.key, replica->first, evicted});
+  losses_.push_back(std::move(loss));
+}
+
+Pin Store::Lose(Replicas::iterator replica, bool evicted) {
+  NoteLoss({replica->second.holding.key, replica->first, evicted});
   return Unlist(replica);
 }
 
@@ -164,6 +188,7 @@ StoreStats Store::stats() const {
   std::lock_guard lock(mutex_);
   StoreStats stats = stats_;
   stats.used = capacity() - arena_->free_pages() * arena_->page_size();
+  stats.relay_bytes = relays_.pages() * arena_->page_size();
   stats.replicas = recency_.size();
   stats.unpublished = replicas_.size() - recency_.size();
   return stats;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "node/relay_shelf.h"
 #include "node/stored_object.h"
 
 namespace rangewell::node {
@@ -24,6 +25,7 @@ struct Loss {
   std::string key;
   Version version;
   bool evicted = false;
+  bool relay = false;
 };
 
 struct Holding {
@@ -40,13 +42,18 @@ struct StoreStats {
   uint64_t unpublished = 0;
   uint64_t evictions = 0;
   uint64_t damaged = 0;
+  uint64_t relay_bytes = 0;
 };
 
 // Safe to use from any thread.
 class Store {
  public:
-  // `on_loss` says that TakeLosses has something new. It is called on any thread.
-  Store(std::shared_ptr<Arena> arena, std::function<void()> on_loss);
+  // `on_loss` says that TakeLosses has something new, and `on_wanted` that a relay has parts to be pulled.
+  // They are called on any thread.
+  Store(std::shared_ptr<Arena> arena, std::function<void()> on_loss,
+        std::function<void(const Version&)> on_wanted);
+
+  RelayShelf& relays() { return relays_; }
 
   // Makes room, and lists the version as filling. Null if it is listed already, or too much is pinned or
   // unpublished for room to be made.
@@ -80,7 +87,9 @@ class Store {
   };
   using Replicas = std::unordered_map<Version, Replica, VersionHash>;
 
+  bool MakeRoom(size_t page_count, std::vector<PageNumber>& pages);
   bool EvictOne();
+  void NoteLoss(Loss loss);
   Pin Unlist(Replicas::iterator replica);
   Pin Lose(Replicas::iterator replica, bool evicted);
   Replica* FindPublished(const Version& version);
@@ -100,6 +109,8 @@ class Store {
   size_t overhead_ = 0;
   std::vector<Loss> losses_;
   StoreStats stats_;
+
+  RelayShelf relays_;
 };
 
 }  // namespace rangewell::node

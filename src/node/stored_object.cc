@@ -10,9 +10,28 @@ StoredObject::StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber>
       parts_(size),
       marks_(std::make_unique_for_overwrite<uint32_t[]>(size / kMarkBytes + 1)) {}
 
+StoredObject::StoredObject(std::shared_ptr<Arena> arena, uint64_t size)
+    : StoredObject(arena, std::vector(arena->PagesFor(size), kHole), size) {}
+
 StoredObject::~StoredObject() {
+  std::erase(pages_, kHole);
   if (lent_) arena_->Renew(pages_);
   arena_->Free(pages_);
+}
+
+std::vector<size_t> StoredObject::HolesIn(std::span<const size_t> parts) const {
+  std::vector<size_t> holes;
+  for (size_t part : parts) {
+    for (size_t place = parts_.Begin(part) >> arena_->page_shift();
+         place < arena_->PagesFor(parts_.End(part)); ++place) {
+      if (pages_[place] == kHole && (holes.empty() || holes.back() != place)) holes.push_back(place);
+    }
+  }
+  return holes;
+}
+
+void StoredObject::FillHoles(std::span<const size_t> holes, std::span<const PageNumber> pages) {
+  for (size_t i = 0; i < holes.size(); ++i) pages_[holes[i]] = pages[i];
 }
 
 // Renewing an object's pages costs about as much as copying them once, and most objects are hardly read.

@@ -11,12 +11,18 @@
 
 namespace rangewell::node {
 
-// One thread fills it, calls Mark on what it filled, and sets the manifest. After that it never changes,
-// and any thread may read it.
+// One thread fills a part and calls Mark on it. After that the part never changes, and any thread may read
+// it.
 class StoredObject {
  public:
   StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber> pages, uint64_t size);
   ~StoredObject();
+
+  // An object that has no memory yet, and is given it only for the parts that it will hold.
+  StoredObject(std::shared_ptr<Arena> arena, uint64_t size);
+  // The places, in order, at which sorted `parts` lack a page.
+  std::vector<size_t> HolesIn(std::span<const size_t> parts) const;
+  void FillHoles(std::span<const size_t> holes, std::span<const PageNumber> pages);
 
   const Parts& parts() const { return parts_; }
   uint64_t size() const { return parts_.object_size(); }
@@ -59,6 +65,7 @@ class StoredObject {
 
  private:
   static constexpr size_t kMarkBytes = 1024;
+  static constexpr PageNumber kHole = UINT32_MAX;
 
   uint32_t Extend(uint32_t state, uint64_t begin, uint64_t end) const;
 

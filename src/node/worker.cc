@@ -10,8 +10,8 @@ constexpr size_t kMaxSessions = 65536;
 
 }  // namespace
 
-Worker::Worker(io::Loop& loop, Store& store, Traffic& traffic)
-    : loop_(loop), store_(store), traffic_(traffic), expiry_timer_(loop.NewTimer()) {}
+Worker::Worker(io::Loop& loop, Store& store, Traffic& traffic, Outflow& outflow)
+    : loop_(loop), store_(store), traffic_(traffic), outflow_(outflow), expiry_timer_(loop.NewTimer()) {}
 
 Worker::~Worker() = default;
 

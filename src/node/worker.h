@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "io/loop.h"
+#include "node/outflow.h"
 #include "node/store.h"
 #include "node/traffic.h"
 
@@ -14,7 +15,7 @@ class Session;
 
 class Worker {
  public:
-  Worker(io::Loop& loop, Store& store, Traffic& traffic);
+  Worker(io::Loop& loop, Store& store, Traffic& traffic, Outflow& outflow);
   ~Worker();
 
   void Serve(std::unique_ptr<io::Stream> stream);
@@ -25,6 +26,7 @@ class Worker {
   io::Loop& loop() const { return loop_; }
   Store& store() const { return store_; }
   Traffic& traffic() const { return traffic_; }
+  Outflow& outflow() const { return outflow_; }
 
  private:
   void WithdrawExpired();
@@ -32,6 +34,7 @@ class Worker {
   io::Loop& loop_;
   Store& store_;
   Traffic& traffic_;
+  Outflow& outflow_;
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;
   uint64_t last_session_ = 0;
   std::multimap<Time, std::pair<Version, std::weak_ptr<StoredObject>>> expiries_;

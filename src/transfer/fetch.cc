@@ -27,6 +27,13 @@ std::vector<Extent> ExtentsOf(std::span<const Piece> pieces) {
 
 }  // namespace
 
+wire::Read ReadOf(const Version& version, std::span<const Piece> pieces) {
+  wire::Read read;
+  wire::SetVersion(read.mutable_version(), version);
+  wire::EncodeExtents(ExtentsOf(pieces), read);
+  return read;
+}
+
 void DropBefore(uint64_t offset, std::vector<Piece>& pieces) {
   auto first = std::partition_point(pieces.begin(), pieces.end(),
                                     [offset](const Piece& piece) { return piece.end() <= offset; });
@@ -55,9 +62,9 @@ Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(Fetc
 void Fetch::Ask(std::unique_ptr<Connection> connection) {
   connection_ = std::move(connection);
   wire::Message message;
-  wire::Read& read = *message.mutable_read();
-  wire::SetVersion(read.mutable_version(), request_.version);
-  wire::EncodeExtents(ExtentsOf(request_.pieces), read);
+  wire::Read& read = *message.mutable_read() = ReadOf(request_.version, request_.pieces);
+  read.set_insist(request_.insist);
+  read.set_relay_depth(request_.relay_depth);
   read.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));
   connection_->writer.Add(message);
   SendRequest();
@@ -136,7 +143,13 @@ bool Fetch::AbsorbHeader() {
   result_.header = header_;
   switch (header_.answer) {
     case wire::OK:
+      // But leave time to ask another.
+      request_.patience +=
+          std::min<Duration>(1ms * header_.extra_patience_ms, (request_.deadline - last_heard_) / 3);
       return true;
+    case wire::CROWDED:
+      Finish(FetchResult::kCrowded);
+      return false;
     case wire::MISS:
       Finish(FetchResult::kLacks);
       return false;
@@ -179,7 +192,8 @@ void Fetch::Finish(FetchResult::Outcome outcome) {
     receipt.mutable_receipt();
     connection_->writer.Add(receipt);
   }
-  bool refused = outcome == FetchResult::kLacks || outcome == FetchResult::kBusy;
+  bool refused =
+      outcome == FetchResult::kLacks || outcome == FetchResult::kBusy || outcome == FetchResult::kCrowded;
   if ((outcome == FetchResult::kDone || (refused && unchecked_bytes_ == 0)) &&
       connection_->writer.Flush(*connection_->stream) == wire::Progress::kDone) {
     pool_.GiveBack(std::move(connection_));

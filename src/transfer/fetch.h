@@ -24,13 +24,18 @@ struct Piece {
 // Removes from sorted `pieces` whatever lies before `offset`.
 void DropBefore(uint64_t offset, std::vector<Piece>& pieces);
 
+// The request for sorted `pieces` of a version.
+wire::Read ReadOf(const Version& version, std::span<const Piece> pieces);
+
 struct FetchRequest {
   std::string node;
   Version version;
   Manifest::Ptr manifest;
   std::span<const Piece> pieces;  // Sorted and disjoint. They outlive the Fetch.
   Time deadline;
-  Duration patience;  // How long the node may send nothing before the Fetch gives up.
+  Duration patience;    // How long the node may send nothing before the Fetch gives up.
+  bool insist = false;  // These two are as in wire::Read.
+  uint32_t relay_depth = 0;
   // If set, is told whenever every piece's bytes before `offset` have been verified.
   std::function<void(uint64_t offset)> on_verified = {};
 };
@@ -40,6 +45,7 @@ struct FetchResult {
     kDone,
     kLacks,  // The node does not hold the version.
     kBusy,
+    kCrowded,
     kDenied,
     kBroken,  // No connection, or it closed.
     kSilent,

@@ -1,0 +1,112 @@
+#include "meta/relays.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr int kFedByHolder = 1;
+constexpr int kFedByRelay = 2;
+constexpr size_t kOthersOffered = 2;
+constexpr size_t kMaxRelays = 4096;
+constexpr Duration kTouchInterval = 2s;
+
+}  // namespace
+
+void Relays::Spread(Entry& entry, const std::string& reader_host, const wire::Read& read,
+                    std::function<void(const NodeInfo*)> done) {
+  for (const Copy& copy : entry.copies) {
+    const NodeInfo& node = services_.roster[copy.node];
+    if (copy.named() && node.up() && node.host == reader_host) return done(&node);
+  }
+  const Copy* parent = ChooseParent(entry);
+  bool possible = parent != nullptr && entry.manifest && entry.Count(Copy::kRelay) < kMaxRelays;
+  NodeInfo* node = possible ? ChooseNode(entry, reader_host) : nullptr;
+  if (node == nullptr) return done(nullptr);
+
+  wire::Order order = Catalog::OrderFor(wire::Order::RELAY, entry.key, entry.version);
+  order.set_manifest(entry.manifest->bytes());
+  order.set_depth(parent->depth + 1);
+  *order.mutable_first_read() = read;
+  order.add_sources(services_.roster[parent->node].address());
+  // If the parent fails, its own parent has just been relieved of it. The holders are the last resort.
+  const Copy* grandparent = parent->state == Copy::kRelay ? entry.CopyOn(parent->parent) : nullptr;
+  if (grandparent != nullptr && grandparent->named())
+    order.add_sources(services_.roster[grandparent->node].address());
+  for (const NodeInfo* holder : catalog_.Holders(entry)) order.add_sources(holder->address());
+
+  NodeId parent_node = parent->node;
+  catalog_.Set(entry, node->id, Copy::kRelay);
+  Copy& relay = *entry.CopyOn(node->id);
+  relay.parent = parent_node;
+  relay.depth = static_cast<uint16_t>(order.depth());
+  ++services_.stats.relays;
+  catalog_.Order(node->id, std::move(order),
+                 [this, node, done = std::move(done)](Entry* spread, wire::Verdict* verdict) {
+                   Copy* copy = spread != nullptr ? spread->CopyOn(node->id) : nullptr;
+                   bool noted = copy != nullptr && copy->state == Copy::kRelay;
+                   if (noted && !Confirms(verdict)) catalog_.Set(*spread, node->id, Copy::kGone);
+                   done(noted && Confirms(verdict) ? node : nullptr);
+                 });
+}
+
+// The reader's own node costs no further link. Failing that, any other spreads the load.
+NodeInfo* Relays::ChooseNode(Entry& entry, const std::string& reader_host) {
+  std::vector<bool> taken(services_.roster.nodes().size());
+  for (const Copy& copy : entry.copies) taken[copy.node] = copy.state != Copy::kGone;
+  std::vector<NodeInfo*> others;
+  for (NodeInfo& node : services_.roster.nodes()) {
+    if (taken[node.id] || !catalog_.attached(node.id)) continue;
+    if (node.host == reader_host) return &node;
+    others.push_back(&node);
+  }
+  return others.empty() ? nullptr : others[services_.loop.Random() % others.size()];
+}
+
+// The shallowest source that has room for another.
+const Copy* Relays::ChooseParent(const Entry& entry) const {
+  std::vector<int> fed(services_.roster.nodes().size());
+  for (const Copy& copy : entry.copies) {
+    if (copy.state == Copy::kRelay && services_.roster[copy.node].up()) ++fed[copy.parent];
+  }
+  auto rank = [&](const Copy& copy) {
+    bool full = fed[copy.node] >= (copy.state == Copy::kHeld ? kFedByHolder : kFedByRelay);
+    return std::tuple(full, copy.depth, fed[copy.node]);
+  };
+  const Copy* best = nullptr;
+  for (const Copy& copy : entry.copies) {
+    if (copy.named() && services_.roster[copy.node].up() && (best == nullptr || rank(copy) < rank(*best)))
+      best = &copy;
+  }
+  return best;
+}
+
+std::vector<const NodeInfo*> Relays::Offer(Entry& entry, const std::string& reader_host) {
+  std::vector<const NodeInfo*> relays;
+  for (const Copy& copy : entry.copies) {
+    const NodeInfo& node = services_.roster[copy.node];
+    if (copy.state == Copy::kRelay && node.up()) relays.push_back(&node);
+  }
+  if (relays.empty()) return relays;
+  KeepHoldersWarm(entry);
+  auto own = std::find_if(relays.begin(), relays.end(),
+                          [&](const NodeInfo* node) { return node->host == reader_host; });
+  size_t offered = 0;
+  if (own != relays.end()) std::swap(relays[offered++], *own);
+  for (size_t most = std::min(relays.size(), offered + kOthersOffered); offered < most; ++offered) {
+    std::swap(relays[offered], relays[offered + services_.loop.Random() % (relays.size() - offered)]);
+  }
+  relays.resize(offered);
+  return relays;
+}
+
+// Relays take the reads away from the holders, which would otherwise evict the hottest objects as unused.
+void Relays::KeepHoldersWarm(Entry& entry) {
+  Time now = services_.loop.Now();
+  if (now - entry.touched < kTouchInterval) return;
+  entry.touched = now;
+  for (const Copy& copy : entry.copies) {
+    if (copy.state != Copy::kHeld || !catalog_.attached(copy.node)) continue;
+    catalog_.Order(copy.node, Catalog::OrderFor(wire::Order::TOUCH, entry.key, entry.version), {});
+  }
+}
+
+}  // namespace rangewell::meta

@@ -1,0 +1,31 @@
+// Spreads a hot object: each reader that asks gets a relay, on its own host if it can, in a tree.
+#pragma once
+
+#include "meta/catalog.h"
+
+namespace rangewell::meta {
+
+// Each holder feeds one relay and each relay two, so a crowd of any size is served in a little over twice
+// the time of one read. A relay is noted in its entry before it is ordered, so retirement knows of it.
+class Relays {
+ public:
+  explicit Relays(Catalog& catalog) : catalog_(catalog), services_(catalog.services()) {}
+
+  // The entry is readable and the owner confirmed. `done` is given the node that the reader should use, if
+  // there is one, once that node is ready for it.
+  void Spread(Entry& entry, const std::string& reader_host, const wire::Read& read,
+              std::function<void(const NodeInfo*)> done);
+
+  // The relays to name to a reader: any on its own host, and a few others.
+  std::vector<const NodeInfo*> Offer(Entry& entry, const std::string& reader_host);
+
+ private:
+  NodeInfo* ChooseNode(Entry& entry, const std::string& reader_host);
+  const Copy* ChooseParent(const Entry& entry) const;
+  void KeepHoldersWarm(Entry& entry);
+
+  Catalog& catalog_;
+  Services& services_;
+};
+
+}  // namespace rangewell::meta

@@ -1,0 +1,78 @@
+#include "node/outflow.h"
+
+#include <cmath>
+
+namespace rangewell::node {
+namespace {
+
+constexpr double kKeptPerTransfer = 31.0 / 32;
+constexpr Duration kHeatFadesOver = 1s;
+constexpr double kHotShareOfLink = 0.06;
+constexpr double kLeastHotReads = 5;  // One large read is not heat.
+constexpr size_t kMaxVersionsTracked = 16384;
+
+}  // namespace
+
+void Outflow::Heat::FadeTo(Time now) {
+  double kept = std::exp(-Seconds(now - std::exchange(as_of, now)) / Seconds(kHeatFadesOver));
+  seconds *= kept;
+  reads *= kept;
+}
+
+Time Outflow::Advance() {
+  Time now = clock_.Now();
+  if (!flows_.empty()) share_ += Seconds(now - advanced_) / static_cast<double>(flows_.size());
+  return advanced_ = now;
+}
+
+Outflow::Outlook Outflow::For(const Version& version) {
+  std::lock_guard lock(mutex_);
+  Time now = Advance();
+  double all = 0;
+  double same = 0;
+  for (const Flow& flow : flows_) {
+    // A stalled reader's transfer runs down to nothing here, so it does not make the node look busy.
+    double left =
+        std::max(0.0, flow.bytes * recent_seconds_ / recent_bytes_ - (share_ - flow.share_at_start));
+    all += left;
+    same += flow.version == version ? left : 0;
+  }
+  Outlook outlook{.backlog = FromSeconds(all), .same_version = FromSeconds(same)};
+  if (auto found = heat_.find(version); found != heat_.end()) {
+    Heat& heat = found->second;
+    heat.FadeTo(now);
+    outlook.hot = heat.reads >= kLeastHotReads && heat.seconds >= kHotShareOfLink * Seconds(kHeatFadesOver);
+  }
+  return outlook;
+}
+
+void Outflow::Learn(const Flow& flow, Time now) {
+  recent_bytes_ = recent_bytes_ * kKeptPerTransfer + flow.bytes;
+  recent_seconds_ = recent_seconds_ * kKeptPerTransfer + (share_ - flow.share_at_start);
+
+  if (now - swept_ > 2 * kHeatFadesOver) {
+    swept_ = now;
+    std::erase_if(heat_, [&](const auto& entry) { return now - entry.second.as_of > 2 * kHeatFadesOver; });
+  }
+  if (heat_.size() >= kMaxVersionsTracked && !heat_.contains(flow.version)) return;
+  Heat& heat = heat_.try_emplace(flow.version, Heat{.as_of = now}).first->second;
+  heat.FadeTo(now);
+  heat.seconds += flow.bytes * recent_seconds_ / recent_bytes_;
+  heat.reads += 1;
+}
+
+Outflow::Transfer::Transfer(Outflow& outflow, const Version& version, uint64_t bytes) : outflow_(outflow) {
+  std::lock_guard lock(outflow_.mutex_);
+  outflow_.Advance();
+  flow_ =
+      outflow_.flows_.insert(outflow_.flows_.end(), {version, static_cast<double>(bytes), outflow_.share_});
+}
+
+Outflow::Transfer::~Transfer() {
+  std::lock_guard lock(outflow_.mutex_);
+  Time now = outflow_.Advance();
+  if (delivered_) outflow_.Learn(*flow_, now);
+  outflow_.flows_.erase(flow_);
+}
+
+}  // namespace rangewell::node

@@ -1,0 +1,76 @@
+// What a node is sending to other hosts: how long that will take, and which versions it is spent on.
+#pragma once
+
+#include <list>
+#include <mutex>
+#include <unordered_map>
+
+#include "base/ids.h"
+#include "io/loop.h"
+
+namespace rangewell::node {
+
+// Nobody tells a node how fast its link is, and a write returns long before its bytes have left. So each
+// transfer is timed until the reader's receipt, and those that overlap are charged equal shares of the time.
+// Safe to use from any thread.
+class Outflow {
+ private:
+  struct Flow {
+    Version version;
+    double bytes;
+    double share_at_start;
+  };
+
+ public:
+  struct Outlook {
+    Duration backlog{};       // Until everything in flight has arrived.
+    Duration same_version{};  // The part of that which is for the version asked about.
+    bool hot = false;         // That version has lately taken more of the link than one object should.
+  };
+
+  // Counts as in flight for as long as it exists.
+  class Transfer {
+   public:
+    Transfer(Outflow& outflow, const Version& version, uint64_t bytes);
+    Transfer(const Transfer&) = delete;
+    ~Transfer();
+
+    // The reader has it all, and the link was all that it waited for, so its time says something.
+    void Delivered() { delivered_ = true; }
+
+   private:
+    Outflow& outflow_;
+    std::list<Flow>::iterator flow_;
+    bool delivered_ = false;
+  };
+
+  explicit Outflow(const io::Loop& clock) : clock_(clock) {}
+
+  Outlook For(const Version& version);
+
+ private:
+  // Sums that fade with time.
+  struct Heat {
+    double seconds = 0;
+    double reads = 0;
+    Time as_of;
+
+    void FadeTo(Time now);
+  };
+
+  Time Advance();
+  void Learn(const Flow& flow, Time now);
+
+  const io::Loop& clock_;
+  std::mutex mutex_;
+  std::list<Flow> flows_;
+  double share_ = 0;  // The seconds of link that a transfer would have had, if it had always been in flight.
+  Time advanced_;
+  // Of recent transfers. Until there are some, the link is taken to be slow, so that a crowd is noticed.
+  double recent_bytes_ = 10'000;
+  double recent_seconds_ = 0.001;
+  std::unordered_map<Version, Heat, VersionHash> heat_;
+  Time swept_;
+};
+
+}  // namespace rangewell::node

@@ -1,0 +1,128 @@
+#include "node/relay_puller.h"
+
+#include "wire/fields.h"
+
+namespace rangewell::node {
+namespace {
+
+constexpr size_t kPartsPerRequest = 4096;
+constexpr Duration kPatience = 300ms;  // Longer than TCP's first retransmission timeout.
+constexpr Duration kPullTimeout = 60s;
+constexpr Duration kCoolAfter = 15s;
+
+// The parent's own order may still be on its way to it.
+constexpr int kMostEarlyTries = 4;
+constexpr Duration kFirstEarlyPause = 4ms;
+
+}  // namespace
+
+RelayPuller::RelayPuller(transfer::ConnectionPool& connections, RelayShelf& shelf)
+    : connections_(connections), loop_(connections.loop()), shelf_(shelf), cool_timer_(loop_.NewTimer()) {}
+
+bool RelayPuller::Open(const wire::Order& order) {
+  Manifest::Ptr manifest = Manifest::Parse(order.manifest());
+  if (!manifest || order.sources().empty() || order.depth() == 0) return false;
+  auto extents = wire::DecodeExtents(order.first_read(), manifest->size());
+  if (!extents) return false;
+  Version version = wire::VersionOf(order.version());
+  auto relay = shelf_.Open({order.key(),
+                            version,
+                            std::move(manifest),
+                            {order.sources().begin(), order.sources().end()},
+                            order.depth()},
+                           loop_.Now());
+  if (!relay) return false;
+  if (!cool_timer_->pending()) Cool();
+  if (relay->Want(*extents) != Relay::Supply::kRefused) return true;
+  Drop(version);
+  return false;
+}
+
+void RelayPuller::Drop(const Version& version) {
+  jobs_.erase(version);
+  shelf_.Drop(version);
+}
+
+void RelayPuller::Pull(const Version& version) {
+  auto relay = shelf_.Peek(version);
+  if (!relay) return;
+  Job& job = jobs_[version];
+  if (job.relay == relay) return;  // It looks for more when it has finished this batch.
+  job = {.relay = std::move(relay), .pause = loop_.NewTimer()};
+  NextBatch(job);
+}
+
+void RelayPuller::NextBatch(Job& job) {
+  job.parts = job.relay->TakeWanted(kPartsPerRequest);
+  job.parts_ready = 0;
+  if (job.parts.empty() || job.relay->ended()) {
+    jobs_.erase(Version(job.relay->terms().version));
+    return;
+  }
+  const StoredObject& object = job.relay->object();
+  for (size_t part : job.parts) {
+    uint64_t offset = object.parts().Begin(part);
+    object.ForEachBuffer(offset, object.parts().End(part), [&](Buffer room) {
+      job.missing.push_back({offset, room.size(), room.data()});
+      offset += room.size();
+    });
+  }
+  Fetch(job);
+}
+
+void RelayPuller::Fetch(Job& job) {
+  const Relay::Terms& terms = job.relay->terms();
+  if (job.source == terms.sources.size()) {
+    shelf_.Lose(*job.relay);
+    jobs_.erase(Version(terms.version));
+    return;
+  }
+  job.fetch = std::make_unique<transfer::Fetch>(
+      connections_,
+      transfer::FetchRequest{.node = terms.sources[job.source],
+                             .version = terms.version,
+                             .manifest = terms.manifest,
+                             .pieces = job.missing,
+                             .deadline = loop_.Now() + kPullTimeout,
+                             .patience = kPatience,
+                             .insist = true,
+                             .relay_depth = terms.depth,
+                             .on_verified = [&job](uint64_t offset) { PassOn(job, offset); }},
+      [this, &job](const transfer::FetchResult& result) { Fetched(job, result); });
+}
+
+void RelayPuller::PassOn(Job& job, uint64_t verified_to) {
+  StoredObject& object = job.relay->object();
+  size_t first = job.parts_ready;
+  while (job.parts_ready < job.parts.size() &&
+         object.parts().End(job.parts[job.parts_ready]) <= verified_to) {
+    object.Mark(job.parts[job.parts_ready++]);
+  }
+  job.relay->SetReady(std::span(job.parts).subspan(first, job.parts_ready - first));
+}
+
+void RelayPuller::Fetched(Job& job, const transfer::FetchResult& result) {
+  job.fetch.reset();
+  PassOn(job, result.verified_to);
+  transfer::DropBefore(result.verified_to, job.missing);
+  if (job.missing.empty()) return NextBatch(job);
+  if (result.outcome == transfer::FetchResult::kLacks && job.source == 0 &&
+      job.early_tries < kMostEarlyTries) {
+    return job.pause->Set(loop_.Now() + kFirstEarlyPause * (1 << job.early_tries++),
+                          [this, &job] { Fetch(job); });
+  }
+  const Relay::Terms& terms = job.relay->terms();
+  const std::string& failed = terms.sources[job.source++];
+  if (result.outcome != transfer::FetchResult::kCorrupt) return Fetch(job);
+  job.recheck = std::make_unique<transfer::Inquiry>(connections_, failed,
+                                                    wire::RecheckMessage(terms.version, result.failed_part),
+                                                    kPatience, [this, &job](wire::Verdict*) { Fetch(job); });
+}
+
+void RelayPuller::Cool() {
+  while (shelf_.Shed(loop_.Now() - kCoolAfter)) {
+  }
+  if (!shelf_.List().empty()) cool_timer_->Set(loop_.Now() + kCoolAfter / 4, [this] { Cool(); });
+}
+
+}  // namespace rangewell::node

@@ -1,0 +1,88 @@
+#include "node/relay_shelf.h"
+
+namespace rangewell::node {
+namespace {
+
+constexpr size_t kMaxRelays = 256;
+constexpr size_t kMostOfMemory = 4;  // A quarter, however much is free.
+
+}  // namespace
+
+std::shared_ptr<Relay> RelayShelf::Open(Relay::Terms terms, Time now) {
+  do {
+    std::lock_guard lock(mutex_);
+    auto found = relays_.find(terms.version);
+    if (found != relays_.end()) return found->second.relay;
+    if (relays_.size() < kMaxRelays) {
+      auto relay = std::make_shared<Relay>(*this, std::move(terms));
+      relays_[relay->terms().version] = {relay, now};
+      return relay;
+    }
+  } while (Shed());
+  return nullptr;
+}
+
+std::shared_ptr<Relay> RelayShelf::Use(const Version& version, Time now) {
+  std::lock_guard lock(mutex_);
+  auto found = relays_.find(version);
+  if (found == relays_.end()) return nullptr;
+  found->second.last_used = now;
+  return found->second.relay;
+}
+
+std::shared_ptr<Relay> RelayShelf::Peek(const Version& version) {
+  std::lock_guard lock(mutex_);
+  auto found = relays_.find(version);
+  return found != relays_.end() ? found->second.relay : nullptr;
+}
+
+std::vector<std::shared_ptr<Relay>> RelayShelf::List() {
+  std::lock_guard lock(mutex_);
+  std::vector<std::shared_ptr<Relay>> relays;
+  for (const auto& [version, shelved] : relays_) relays.push_back(shelved.relay);
+  return relays;
+}
+
+std::shared_ptr<Relay> RelayShelf::Take(const Version& version, const Relay* only) {
+  std::lock_guard lock(mutex_);
+  auto found = relays_.find(version);
+  if (found == relays_.end() || (only != nullptr && found->second.relay.get() != only)) return nullptr;
+  if (only != nullptr) hooks_.lost(*only);
+  return std::move(relays_.extract(found).mapped().relay);
+}
+
+void RelayShelf::Drop(const Version& version) {
+  if (auto relay = Take(version, nullptr)) relay->End();
+}
+
+void RelayShelf::Lose(const Relay& lost) {
+  if (auto relay = Take(lost.terms().version, &lost)) relay->End();
+}
+
+bool RelayShelf::Shed(Time idle_since) {
+  std::shared_ptr<Relay>
+      shed;  // Freed after the lock is released. Nobody else has it, so nobody waits on it.
+  std::lock_guard lock(mutex_);
+  auto coldest = relays_.end();
+  for (auto it = relays_.begin(); it != relays_.end(); ++it) {
+    if (it->second.relay.use_count() > 1 || it->second.last_used >= idle_since) continue;
+    idle_since = it->second.last_used;
+    coldest = it;
+  }
+  if (coldest == relays_.end()) return false;
+  shed = std::move(relays_.extract(coldest).mapped().relay);
+  hooks_.lost(*shed);
+  return true;
+}
+
+bool RelayShelf::Allocate(size_t count, std::vector<PageNumber>& pages) {
+  size_t most = arena_->page_count() / kMostOfMemory;
+  if (count > std::min(most, pages_ + arena_->free_pages())) return false;
+  while (pages_ + count > most || !arena_->Allocate(count, pages)) {
+    if (!Shed()) return false;
+  }
+  pages_ += count;
+  return true;
+}
+
+}  // namespace rangewell::node

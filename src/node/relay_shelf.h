@@ -1,0 +1,60 @@
+// A node's relays, and their share of its memory. Safe to use from any thread.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "node/relay.h"
+
+namespace rangewell::node {
+
+// Relays take only pages that are free, and so never cost a replica. The Store keeps a few free for them
+// even when it is full, and takes back any more than that before it evicts.
+class RelayShelf {
+ public:
+  struct Hooks {
+    std::function<void(const Version&)> wanted;  // The relay has parts to be pulled.
+    std::function<void(const Relay&)> lost;      // It went without its owner's asking.
+  };
+
+  RelayShelf(std::shared_ptr<Arena> arena, Hooks hooks)
+      : arena_(std::move(arena)), hooks_(std::move(hooks)) {}
+
+  // Null if there is no room. If the version is relayed already, gives that relay.
+  std::shared_ptr<Relay> Open(Relay::Terms terms, Time now);
+
+  // Null if there is none. Use counts as a use, and Peek does not.
+  std::shared_ptr<Relay> Use(const Version& version, Time now);
+  std::shared_ptr<Relay> Peek(const Version& version);
+  std::vector<std::shared_ptr<Relay>> List();
+
+  void Drop(const Version& version);
+  void Lose(const Relay& relay);
+  // Gives up the relay that has been idle longest, if that is since before `idle_since`.
+  bool Shed(Time idle_since = kNever);
+
+  size_t pages() const { return pages_; }
+  size_t reserve() const { return arena_->page_count() * 3 / 100; }
+
+  // For relays.
+  const std::shared_ptr<Arena>& arena() const { return arena_; }
+  bool Allocate(size_t count, std::vector<PageNumber>& pages);
+  void Released(size_t count) { pages_ -= count; }
+  void Wanted(const Version& version) const { hooks_.wanted(version); }
+
+ private:
+  struct Shelved {
+    std::shared_ptr<Relay> relay;
+    Time last_used;
+  };
+
+  std::shared_ptr<Relay> Take(const Version& version, const Relay* only);
+
+  const std::shared_ptr<Arena> arena_;
+  const Hooks hooks_;
+  std::atomic<size_t> pages_ = 0;
+  std::mutex mutex_;
+  std::map<Version, Shelved> relays_;
+};
+
+}  // namespace rangewell::node
