@@ -21,7 +21,7 @@ std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
   if (entry->phase != Entry::kLive)
     return wire::VerdictMessage(wire::RETRY, "the key is being written or removed");
   if (catalog_.StandingOf(*entry) == Catalog::Standing::kLost) {
-    retirements_.Retire(*entry);
+    retirements_.Retire(*entry, [] {});  // As one that is waited for.
     return wire::VerdictMessage(wire::RETRY, "the key's lost version is being retired");
   }
   auto holders = catalog_.Holders(*entry);

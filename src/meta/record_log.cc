@@ -14,6 +14,12 @@ constexpr Duration kWriteTimeout = 1s;
 constexpr Duration kPageTimeout = 3s;
 constexpr Duration kRetryAfter = 50ms;
 
+// A transaction costs etcd about as much as a hundred records in it. So under concurrent writers the whole
+// pool keeps to one group in this time, unless the groups are full. A lone writer never waits.
+constexpr Duration kTimePerGroup = 3ms;
+constexpr Duration kConcurrencyRememberedFor = 250ms;
+constexpr Duration kLeisure = 100ms;
+
 }  // namespace
 
 RecordLog::RecordLog(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, uint64_t member,
@@ -38,21 +44,37 @@ void RecordLog::Delete(uint32_t shard, const std::string& key, io::Callback land
   Enqueue({ledger::Cell{keys::Records(shard) + key}, std::move(landed)});
 }
 
+void RecordLog::DeleteAtLeisure(uint32_t shard, const std::string& key, io::Callback landed) {
+  Enqueue({ledger::Cell{keys::Records(shard) + key}, std::move(landed), /*awaited=*/false});
+}
+
 void RecordLog::WhenWritten(io::Callback landed) { Enqueue({std::nullopt, std::move(landed)}); }
 
 void RecordLog::Enqueue(Write write) {
+  if (write.awaited && awaited_++ > 0) writers_overlapped_ = loop_.Now();
   writes_.push_back(std::move(write));
-  if (group_size_ == 0 && !write_timer_->pending()) write_timer_->Set(loop_.Now(), [this] { StartGroup(); });
+  if (group_size_ == 0) ScheduleGroup();
+}
+
+void RecordLog::ScheduleGroup() {
+  if (writes_.empty()) return;
+  Time now = loop_.Now();
+  Duration gap = awaited_ == 0 ? kLeisure : 0s;
+  if (awaited_ > 0 && now - writers_overlapped_ < kConcurrencyRememberedFor)
+    gap = kTimePerGroup * member_count_;
+  if (writes_.size() >= ledger::kMaxCells / 2) gap = 0s;
+  write_timer_->Set(std::max(now, group_started_ + gap), [this] { StartGroup(); });
 }
 
 void RecordLog::StartGroup() {
+  group_started_ = loop_.Now();
   std::set<std::string_view> keys;
   while (group_size_ < writes_.size() && keys.size() + 1 < ledger::kMaxCells) {
     const auto& cell = writes_[group_size_].cell;
     if (cell && !keys.insert(cell->key).second) break;
     ++group_size_;
   }
-  if (group_size_ > 0) SendGroup();
+  SendGroup();
 }
 
 void RecordLog::SendGroup() {
@@ -85,10 +107,11 @@ void RecordLog::GroupLanded() {
   ++groups_landed_;
   std::vector<io::Callback> callbacks;
   for (; group_size_ > 0; --group_size_) {
+    awaited_ -= writes_.front().awaited ? 1 : 0;
     callbacks.push_back(std::move(writes_.front().landed));
     writes_.pop_front();
   }
-  StartGroup();
+  ScheduleGroup();
   for (const io::Callback& landed : callbacks) landed();
 }
 

@@ -29,15 +29,21 @@ class RecordLog {
   // These keep trying, so their callbacks mean success. Writes land in order.
   void Put(uint32_t shard, const std::string& key, wire::Record record, io::Callback landed);
   void Delete(uint32_t shard, const std::string& key, io::Callback landed);
+  // For a deletion that nobody waits for, which can therefore wait for company.
+  void DeleteAtLeisure(uint32_t shard, const std::string& key, io::Callback landed);
   void WhenWritten(io::Callback landed);
   void Load(uint32_t shard, std::function<void(Records)> loaded);
 
   bool full() const;
 
+  // The members share the ledger, so the more there are, the less often each commits a group.
+  void set_member_count(int count) { member_count_ = count; }
+
  private:
   struct Write {
     std::optional<ledger::Cell> cell;
     io::Callback landed;
+    bool awaited = true;
   };
   struct Loading {
     uint32_t shard;
@@ -47,6 +53,7 @@ class RecordLog {
   };
 
   void Enqueue(Write write);
+  void ScheduleGroup();
   void StartGroup();
   void SendGroup();
   void FindOut();
@@ -64,6 +71,10 @@ class RecordLog {
   std::deque<Write> writes_;
   size_t group_size_ = 0;  // The first this many writes are on their way.
   uint64_t groups_landed_ = 0;
+  size_t awaited_ = 0;  // Of `writes_`.
+  int member_count_ = 1;
+  Time group_started_ = kLongAgo;
+  Time writers_overlapped_ = kLongAgo;
   std::unique_ptr<io::Timer> write_timer_;
 
   std::deque<std::shared_ptr<Loading>> loads_;

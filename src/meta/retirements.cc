@@ -48,8 +48,10 @@ void Retirements::Advance(Retirement& retirement) {
     return retirement.timer->Set(safe_from, [this, &retirement] { Advance(retirement); });
   }
   retirement.deleting = true;
-  services.records.Delete(catalog_.shard(), entry.key,
-                          lifetime_.Guard([this, key = entry.key] { Deleted(key); }));
+  auto deleted = lifetime_.Guard([this, key = entry.key] { Deleted(key); });
+  if (retirement.waiting.empty())
+    return services.records.DeleteAtLeisure(catalog_.shard(), entry.key, deleted);
+  services.records.Delete(catalog_.shard(), entry.key, deleted);
 }
 
 void Retirements::SendDrop(Entry& entry, Copy& copy) {

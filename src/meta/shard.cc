@@ -25,7 +25,8 @@ Shard::Shard(Services& services, const Standby& standby, uint32_t index, uint64_
 }
 
 void Shard::Load(RecordLog::Records records, const Standby& standby) {
-  for (const std::string& key : records.leftovers) services_.records.Delete(catalog_.shard(), key, [] {});
+  for (const std::string& key : records.leftovers)
+    services_.records.DeleteAtLeisure(catalog_.shard(), key, [] {});
   for (auto& [key, record] : records.current) {
     Entry& entry = catalog_.Add(key, record);
     entry.inherited = entry.unknown_holders = true;

@@ -48,6 +48,7 @@ void ShardSet::FollowMap() {
     services_ = std::make_unique<Services>(
         Services{loop_, membership_, roster_, *records_, feed_, stats_, default_replicas_});
   }
+  records_->set_member_count(map.members_size());
   int started = 0;
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
