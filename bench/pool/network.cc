@@ -11,7 +11,7 @@
 namespace rangewell::bench {
 namespace {
 
-constexpr char kGateway[] = "10.77.255.254";
+constexpr char kGateway[] = "10.200.255.254";
 // Every link has just two ends, so all devices can share one hardware address and nobody needs to ask.
 constexpr char kHardwareAddress[] = "02:00:00:00:00:01";
 constexpr int kQueueMs = 50;  // A link drops what would wait longer than this.
@@ -58,7 +58,7 @@ Network::Network(size_t hosts, size_t capped_hosts, double link_mbit)
   });
 }
 
-std::string Network::Address(size_t host) { return fmt::format("10.77.{}.{}", host / 200, host % 200 + 1); }
+std::string Network::Address(size_t host) { return fmt::format("10.200.{}.{}", host / 200, host % 200 + 1); }
 
 // 16 KB at 100 Mbit/s and as long a time at other speeds, but always room for two packets.
 int Network::BurstBytes() const { return std::clamp<double>(160 * link_mbit_, 3200, 1 << 20); }
