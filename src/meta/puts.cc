@@ -149,17 +149,19 @@ void Puts::Committed(Entry& entry, const std::vector<NodeId>& holders, const Res
 
 void Puts::Publish(Entry& entry, NodeId node, std::function<void(bool)> done) {
   if (!catalog_.attached(node)) return done(false);
+  auto answered = [this, node, done = std::move(done),
+                   drop = Catalog::OrderFor(wire::Order::DROP, entry.key, entry.version)](
+                      Entry* published, wire::Verdict* verdict) {
+    bool counts = Confirms(verdict) && published != nullptr && published->phase != Entry::kRetiring;
+    if (counts) {
+      catalog_.Set(*published, node, Copy::kHeld);
+    } else if (Confirms(verdict)) {
+      catalog_.Order(node, drop, {});  // It was retired meanwhile, without this copy.
+    }
+    done(counts);
+  };
   catalog_.Order(node, Catalog::OrderFor(wire::Order::PUBLISH, entry.key, entry.version),
-                 [this, node, done = std::move(done)](Entry* published, wire::Verdict* verdict) {
-                   bool counts = published != nullptr && Confirms(verdict);
-                   if (counts && published->phase == Entry::kRetiring) {
-                     catalog_.Order(
-                         node, Catalog::OrderFor(wire::Order::DROP, published->key, published->version), {});
-                   } else if (counts) {
-                     catalog_.Set(*published, node, Copy::kHeld);
-                   }
-                   done(counts);
-                 });
+                 std::move(answered));
 }
 
 }  // namespace rangewell::meta

@@ -19,10 +19,14 @@ std::unique_ptr<Connection> ConnectionPool::Take(const std::string& node) {
   return connection;
 }
 
-std::unique_ptr<Connection> ConnectionPool::TakeNew(const std::string& node) {
+void ConnectionPool::CloseIdle(const std::string& node) {
   if (auto stale = by_node_.extract(node)) {
     for (auto idle : stale.mapped()) idle_.erase(idle);
   }
+}
+
+std::unique_ptr<Connection> ConnectionPool::TakeNew(const std::string& node) {
+  CloseIdle(node);
   auto connection = std::make_unique<Connection>();
   connection->node = node;
   connection->stream = wire::Dial(loop_, node);

@@ -37,6 +37,7 @@ class ConnectionPool {
 
   // Also closes the idle ones to `node`, for when one of them has turned out to be stale.
   std::unique_ptr<Connection> TakeNew(const std::string& node);
+  void CloseIdle(const std::string& node);
 
   // For a connection with nothing under way on it. Callbacks left on its stream must be harmless.
   void GiveBack(std::unique_ptr<Connection> connection);

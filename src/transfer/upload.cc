@@ -99,6 +99,8 @@ void Upload::Receive() {
 void Upload::WatchForSilence() {
   timer_->Set(last_progress_ + request_.patience, [this] {
     if (loop_.Now() - last_progress_ < request_.patience) return WatchForSilence();
+    // If the node's machine lost power, its other idle connections are just as dead.
+    pool_.CloseIdle(request_.node);
     Finish(wire::UNAVAILABLE, "it stopped answering");
   });
 }
