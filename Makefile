@@ -7,7 +7,7 @@ VENV_PYTHON := .venv/bin/python
 PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS)
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
-.PHONY: all demo bench test test-sanitizers test-asan test-tsan lint format clean help configure test-deps
+.PHONY: all demo bench test test-sanitizers test-asan test-tsan test-seeds test-planted fuzz lint format clean help configure test-deps
 .NOTPARALLEL:
 
 all: configure ## Build build/bin/rangewell, build/bin/rangewell-bench, and .venv with the Python package
@@ -36,6 +36,21 @@ test-asan test-tsan: test-%: test-deps
 	scripts/sanitized.sh $* ctest --preset $* -j $(TEST_JOBS)
 	scripts/sanitized.sh $* $(PYTEST) tests/cluster
 
+SEEDS ?= 100000
+test-seeds: configure ## Run the simulator on SEEDS seeds (100,000 take about 40 core-minutes)
+	cmake --build build -j $(JOBS) --target rangewell-sim
+	build/bin/rangewell-sim --seeds $(SEEDS) --jobs $(JOBS)
+
+test-planted: configure ## Plant bugs in a copy of the tree, one at a time, and show that the tests catch each
+	$(VENV_PYTHON) tests/planted/plant.py --jobs $(JOBS)
+
+RUNS ?= 1000000
+fuzz: ## Give every decoder, and the range planner, RUNS inputs from libFuzzer
+	@scripts/install-deps.sh build fuzz
+	cmake --preset fuzz --log-level=WARNING
+	cmake --build build-fuzz -j $(JOBS) --target tests/fuzz/all
+	scripts/fuzz.sh $(RUNS) $(JOBS)
+
 lint: test-deps ## Check the layout of all code, and the style and types of the Python
 	scripts/style.sh check
 
@@ -43,7 +58,7 @@ format: test-deps ## Lay out all code
 	scripts/style.sh fix
 
 clean: ## Delete the builds and .venv
-	rm -rf build build-debug build-asan build-tsan .venv
+	rm -rf build build-debug build-asan build-tsan build-fuzz build-planted .venv
 
 help:
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 18

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "base/ids.h"
+#include "wire/pool_map.h"
 
 namespace rangewell::sim {
 namespace {
@@ -202,7 +202,13 @@ void Simulation::AwaitServing() {
       *serving =
           pool.ok() && pool->serving && size_t(std::ranges::count_if(pool->nodes, &NodeStatus::up)) == up;
     });
-    if (RunUntil([&] { return serving->has_value(); }) && **serving) return;
+    if (!RunUntil([&] { return serving->has_value(); }) || !**serving) continue;
+    const wire::PoolMap map = Map();
+    const auto in_step = [&](const Program& meta) {
+      return !meta.running() || wire::Fingerprint(meta.meta->Describe().map()) == wire::Fingerprint(map);
+    };
+    const bool all_joined = map.members_size() == std::ranges::count_if(metas(), &Program::running);
+    if (map.settled() && all_joined && std::ranges::all_of(metas(), in_step) && !ledger().closed()) return;
   }
   violations_.Add("the pool does not serve, a minute after its last fault");
 }

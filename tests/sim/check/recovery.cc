@@ -34,11 +34,12 @@ std::string MissingReplicas(Truth& truth) {
 
 std::string LeakedMemory(Simulation& simulation) {
   for (const Program& node : simulation.nodes()) {
-    const node::StoreStats stats = node.node->stats();
-    if (stats.used > 0 || stats.replicas > 0 || stats.unpublished > 0) {
-      return fmt::format("with every key removed, {} uses {} bytes for {} replicas and {} unpublished",
-                         node.name, stats.used, stats.replicas, stats.unpublished);
+    for (const node::Holding& holding : node.node->store().List([](uint64_t) { return true; })) {
+      return fmt::format("with every key removed, {} holds {} of {}", node.name, holding.version.ToString(),
+                         holding.key);
     }
+    if (node.node->stats().used > 0)
+      return fmt::format("with nothing stored, {} has {} bytes pinned", node.name, node.node->stats().used);
   }
   return "";
 }

@@ -10,7 +10,7 @@ namespace {
 // Leases allow for clocks whose rates differ by a tenth.
 constexpr int64_t kMostDriftPpm = 40'000;
 
-PoolShape RandomShape(Dice& dice) {
+PoolShape RandomShape(Dice& dice, bool large) {
   PoolShape shape;
   shape.nodes = dice.Between(2, 6);
   shape.metas = dice.Percent(10) ? 1 : dice.Between(2, 3);
@@ -28,6 +28,11 @@ PoolShape RandomShape(Dice& dice) {
                    .link_bytes_per_second = dice.Magnitude(2'000'000, 10'000'000'000),
                    .socket_buffer = dice.Magnitude(4 << 10, 256 << 10),
                    .short_percent = dice.Percent(50) ? dice.Between(1, 30) : 0};
+  if (large) {
+    shape.node_memory = PoolShape().node_memory;
+    shape.network.link_bytes_per_second = 1'000'000'000;
+    shape.network.socket_buffer = 512 << 10;
+  }
   return shape;
 }
 
@@ -52,11 +57,12 @@ std::map<std::string, uint64_t> Count(Simulation& simulation, const Faults& faul
 
 RunResult RunSeed(uint64_t seed, bool narrate) {
   Dice shape_dice(~seed);
-  Simulation simulation(seed, RandomShape(shape_dice));
+  const bool large = seed % 100 == 0;  // Such a run costs as much as twenty others.
+  Simulation simulation(seed, RandomShape(shape_dice, large));
   if (narrate) simulation.Narrate();
   Dice& dice = simulation.dice();
   Scheduler& scheduler = simulation.scheduler();
-  Workload workload(simulation);
+  Workload workload(simulation, large);
   Faults faults(simulation);
   try {
     simulation.AwaitServing();

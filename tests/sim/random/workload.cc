@@ -2,8 +2,9 @@
 
 namespace rangewell::sim {
 
-Workload::Workload(Simulation& simulation) : simulation_(simulation), dice_(simulation.dice()) {
-  for (uint64_t i = dice_.Between(2, 12); i > 0; --i) {
+Workload::Workload(Simulation& simulation, bool large) : simulation_(simulation), dice_(simulation.dice()) {
+  if (large) least_sizes_["large"] = 4'300'000;
+  for (uint64_t i = dice_.Between(large ? 8 : 2, 12); i > 0; --i) {
     const size_t size =
         dice_.Percent(10) ? dice_.Magnitude(1, 4096) : dice_.Magnitude(4096, kLargestObject / 2);
     least_sizes_["key" + std::to_string(i)] = dice_.Percent(10) ? (size + 4095) / 4096 * 4096 : size;
@@ -80,7 +81,7 @@ Call::Piece Workload::PieceOf(const std::string& key) {
   if (!tenures.empty() && dice_.Percent(10)) {
     piece.version = dice_.Percent(70) ? tenures.back().version : dice_.Pick(tenures).version;
   }
-  if (dice_.Percent(15)) {
+  if (dice_.Percent(size > kLargestObject ? 70 : 15)) {
     piece.ranges = {{0, size}};
     return piece;
   }

@@ -13,7 +13,8 @@ class Workload {
  public:
   static constexpr size_t kLargestObject = 160 << 10;
 
-  explicit Workload(Simulation& simulation);
+  // With `large`, one key is large enough for its reads to be split over holders and threads.
+  Workload(Simulation& simulation, bool large);
 
   // Plans at least `count` calls over the next `span`. Returns when the puts and removes among them begin.
   std::vector<Instant> Plan(int count, Duration span);

@@ -74,7 +74,10 @@ class LedgerService::Handle final : public ledger::Ledger {
       if (callback && calls->erase(id) > 0) (*callback)(std::move(answer));
     };
     (*calls_)[id] = loop_.NewTimer();
-    (*calls_)[id]->Set(loop_.Now() + timeout, [owned, finish] { finish(Answer()); });
+    (*calls_)[id]->Set(loop_.Now() + timeout, [owned, finish] {
+      static const Answer kNone{};
+      finish(kNone);
+    });
     return [&service = service_, &process = process_, finish](Answer answer) {
       service.network_.Send(service.place_, process.place(), 0,
                             [&process, finish, answer = std::move(answer)] {

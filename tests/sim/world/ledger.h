@@ -40,6 +40,7 @@ class LedgerService {
   // In between, calls from other hosts than the ledger's own come to nothing.
   void Close() { ++closings_; }
   void Reopen() { --closings_; }
+  bool closed() const { return closings_ > 0; }
 
   std::unique_ptr<ledger::Ledger> Open(Process& process, io::Loop& loop);
 

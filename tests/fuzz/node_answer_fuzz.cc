@@ -1,0 +1,61 @@
+// A node may answer a read with anything. The read must end, having written only to its destination.
+// What it delivers is not compared: a CRC stops accidents, and a fuzzer can forge the residue that makes a
+// part pass. residues_fuzz.cc covers damage.
+#include "fuzzing.h"
+#include "transfer/fetch.h"
+#include "wire/greeting.h"
+#include "world/loop.h"
+
+namespace rangewell::fuzz {
+
+void Fuzz(Input input) {
+  // Mostly zeros, so that the fuzzer can find answers that pass.
+  static const std::vector<std::byte> object = [] {
+    std::vector<std::byte> bytes(4096 + 8);
+    bytes[4097] = std::byte{7};
+    return bytes;
+  }();
+  static const ConstBuffer whole = object;
+  static const Manifest::Ptr manifest = ManifestBuilder({&whole, 1}, object.size(), "").Finish();
+
+  std::vector<std::vector<std::byte>> buffers;  // Each its own allocation, which the sanitizer guards.
+  std::vector<transfer::Piece> pieces;
+  for (uint64_t offset = 4088 + input.UpTo(15); offset < object.size();
+       offset = pieces.back().end() + input.UpTo(7)) {
+    auto& buffer = buffers.emplace_back(1 + input.UpTo(object.size() - offset - 1));
+    pieces.push_back({offset, buffer.size(), buffer.data()});
+  }
+
+  std::optional<sim::Process> process;
+  sim::Scheduler scheduler(input.UpTo(255));
+  process.emplace(scheduler, sim::Place{}, 0);
+  sim::Network network(scheduler, {.short_percent = 50});
+  sim::Loop loop(*process, network);
+  std::unique_ptr<io::Stream> node;
+  const auto listener = loop.Listen("node:1", {&loop}, [&](size_t, std::unique_ptr<io::Stream> accepted) {
+    node = wire::Greet(std::move(accepted));
+    for (std::string answer(input.Rest()); !answer.empty();) {
+      const iovec rest{answer.data(), answer.size()};
+      answer.erase(0, node->Write({&rest, 1}).bytes);
+    }
+  });
+
+  std::optional<transfer::FetchResult> result;
+  transfer::ConnectionPool pool(loop, 1);
+  const transfer::Fetch fetch(pool,
+                              {.node = "node:1",
+                               .manifest = manifest,
+                               .pieces = pieces,
+                               .deadline = loop.Now() + 1s,
+                               .patience = 10ms},
+                              [&](transfer::FetchResult ended) { result = std::move(ended); });
+  RW_CHECK(scheduler.RunUntil([&] { return result.has_value(); }, 1s));
+  process->Kill(/*lose_power=*/true);
+
+  for (const transfer::Piece& piece : pieces) {
+    if (result->outcome == transfer::FetchResult::kDone) RW_CHECK(piece.end() <= result->verified_to);
+  }
+  RW_CHECK(result->verified_to <= pieces.back().end());
+}
+
+}  // namespace rangewell::fuzz
