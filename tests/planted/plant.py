@@ -1,0 +1,103 @@
+"""Shows that the tests can fail: plants each bug of bugs.py in a copy of the tree, and runs the simulator on it.
+
+The copy is in build-planted/, so nothing of a planted bug reaches the sources or the programs.
+"""
+
+import argparse
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+from bugs import BUGS, Bug
+
+ROOT = Path(__file__).resolve().parents[2]
+TREE = ROOT / "build-planted" / "tree"
+BUILD = ROOT / "build-planted" / "build"
+SEEDS = 500  # As many as `make test` runs.
+
+
+def write_if_changed(path: Path, contents: bytes) -> None:
+    if not path.exists() or path.read_bytes() != contents:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(contents)
+
+
+def copy_tree(bug: Bug | None) -> None:
+    """Touches only the files that differ, so that little is compiled again."""
+    folders = [ROOT / name for name in ("cmake", "include", "src", "tests/sim")]
+    paths = [path for folder in folders for path in folder.rglob("*") if path.is_file()]
+    paths += [ROOT / "CMakeLists.txt", ROOT / "tests/CMakeLists.txt"]
+    files = {TREE / path.relative_to(ROOT): path.read_bytes() for path in paths}
+    if bug:
+        files[TREE / bug.file] = planted(bug).encode()
+    for path in list(TREE.rglob("*")):
+        if path.is_file() and path not in files:
+            path.unlink()
+    for path, contents in files.items():
+        write_if_changed(path, contents)
+
+
+def planted(bug: Bug) -> str:
+    """The bug's file with the bug in it. Layout is ignored, so that clang-format breaks no bug."""
+    pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", bug.right)))
+    text, count = re.subn(pattern, lambda _: bug.wrong, (ROOT / bug.file).read_text())
+    if count != 1:
+        sys.exit(f"'{bug.name}' fits {bug.file} {count} times instead of once: update it in bugs.py")
+    return text
+
+
+def run(*command: object) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([str(word) for word in command], capture_output=True, text=True, errors="replace")
+
+
+def build(bug: Bug | None, jobs: int) -> None:
+    copy_tree(bug)
+    for step in (
+        ("-S", TREE, "-B", BUILD, "-G", "Ninja", "-DRANGEWELL_BENCH=OFF", "-DCMAKE_CXX_FLAGS_RELEASE=-O1"),
+        ("--build", BUILD, "-j", jobs, "--target", "rangewell-sim", "sim_stories"),
+    ):
+        result = run("cmake", *step)
+        if result.returncode != 0:
+            sys.exit(result.stdout + result.stderr)
+
+
+def failures(jobs: int) -> list[str]:
+    """What the simulator's share of `make test` has to say about the build."""
+    found = []
+    stories = run(BUILD / "bin/sim_stories", "--gtest_brief=1")
+    if stories.returncode != 0:
+        names = sorted(set(re.findall(r"FAILED  \] Story\.(\w+)", stories.stdout)))
+        more = f" and {len(names) - 2} more" if len(names) > 2 else ""
+        found.append(f"stories: {', '.join(names[:2]) or 'a crash'}{more}")
+    seeds = run(BUILD / "bin/rangewell-sim", "--seeds", SEEDS, "--jobs", jobs, "--max-failures", SEEDS)
+    if seeds.returncode != 0:
+        lines = sorted(re.findall(r"^seed (\d+): (.*)", seeds.stdout, re.MULTILINE), key=lambda m: int(m[0]))
+        found.append(f"{len(lines)} of {SEEDS} seeds, the first {lines[0][0]}: {lines[0][1][:110]}")
+    return found
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--jobs", type=int, default=2)
+    parser.add_argument("words", nargs="*", help="plant only the bugs with one of these in their name")
+    arguments = parser.parse_args()
+    bugs = [bug for bug in BUGS if any(word in bug.name for word in arguments.words or [""])]
+    for bug in bugs:
+        planted(bug)
+
+    build(None, arguments.jobs)
+    if found := failures(arguments.jobs):
+        sys.exit(f"the tests fail with no bug planted: {found}")
+    missed = 0
+    for bug in bugs:
+        build(bug, arguments.jobs)
+        found = failures(arguments.jobs)
+        missed += not found
+        print(f"{'caught' if found else 'MISSED'}: {bug.name}", *found, sep="\n    ", flush=True)
+    print(f"{len(bugs) - missed} passed, {missed} failed")
+    return 1 if missed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
