@@ -237,11 +237,13 @@ void ObjectReader::OutOfSources() {
     return Stop({Code::kCorrupt, "every replica failed its checksums"});
 
   // A node that was silent may only be slow, so it is tried again, with more patience, until the deadline.
+  // Meanwhile a damaged replica may be rebuilt on the same node, so those are tried again too.
   bool silent = Failed(FetchResult::kSilent);
   if (!silent && refreshes_++ == kMostRefreshes) {
     return Stop({Code::kUnavailable, "none of its holders can be read (" + last_error_ + ")"});
   }
-  std::erase_if(failures_, [](const auto& failure) { return failure.second != FetchResult::kCorrupt; });
+  std::erase_if(failures_,
+                [silent](const auto& failure) { return silent || failure.second != FetchResult::kCorrupt; });
   Duration pause = silent || refreshes_ == 1 ? 0s : backoff_.Next(loop_);
   timer_->Set(loop_.Now() + pause, [this, silent] {
     if (silent && terms_.accept_expired) return Advance();  // The meta servers may be away.

@@ -7,7 +7,8 @@ namespace {
 
 constexpr size_t kPartsPerRequest = 4096;
 constexpr Duration kPatience = 300ms;  // Longer than TCP's first retransmission timeout.
-constexpr Duration kPullTimeout = 60s;
+// If this node vanishes, the source keeps its copy pinned for this long. A slower pull takes more fetches.
+constexpr Duration kPullTimeout = 10s;
 constexpr Duration kCoolAfter = 15s;
 
 // The parent's own order may still be on its way to it.
@@ -106,6 +107,7 @@ void RelayPuller::Fetched(Job& job, const transfer::FetchResult& result) {
   PassOn(job, result.verified_to);
   transfer::DropBefore(result.verified_to, job.missing);
   if (job.missing.empty()) return NextBatch(job);
+  if (result.outcome == transfer::FetchResult::kBroken && result.verified_to > 0) return Fetch(job);
   if (result.outcome == transfer::FetchResult::kLacks && job.source == 0 &&
       job.early_tries < kMostEarlyTries) {
     return job.pause->Set(loop_.Now() + kFirstEarlyPause * (1 << job.early_tries++),
