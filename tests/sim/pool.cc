@@ -171,11 +171,17 @@ void Pool::Found(bool replace, std::function<void()> done) {
 }
 
 bool Pool::Damage(Program& node, const Version& version, uint64_t offset) {
-  const node::Pin object = node.running() ? node.node->store().Peek(version) : nullptr;
-  if (!object || object->size() == 0) return false;
+  node::Pin object = node.running() ? node.node->store().Peek(version) : nullptr;
+  const auto relay = object ? nullptr : node.RelayOf(version);
+  if (relay) object = node::Pin(relay, &relay->object());
+  if (!object) return false;
   offset %= object->size();
+  const Parts& parts = object->parts();
+  while (relay && offset < object->size() && !relay->ready(parts.Containing(offset)))
+    offset += parts.part_size();
+  if (offset >= object->size()) return false;
   Tell(node.name + " has a bit flipped at " + std::to_string(offset) + " of " + version.ToString());
-  on_damage(node, version);
+  if (!relay) on_damage(node, version);
   object->At(offset, offset + 1)[0] ^= std::byte{1} << dice().Below(8);
   return true;
 }

@@ -50,6 +50,9 @@ struct Program {
   Instant resumed_at{};
 
   bool running() const { return process != nullptr && process->alive(); }
+  std::shared_ptr<node::Relay> RelayOf(const Version& version) const {
+    return node ? node->store().relays().Peek(version) : nullptr;
+  }
   bool Holds(const Version& version) const { return node && node->store().Peek(version); }
   int id() const { return place.id; }
 };
@@ -81,7 +84,8 @@ class Pool {
   void Found(
       bool replace, std::function<void()> done = [] {});
 
-  // Inverts one bit of a published replica in a node's memory. Says whether there was one.
+  // Inverts one bit of a published replica in a node's memory, or of the next part that its relay has.
+  // Says whether there was one.
   bool Damage(Program& node, const Version& version, uint64_t offset);
 
   // The map in the ledger, and who it says owns a key or stands by for it. Null if nobody does.

@@ -167,9 +167,9 @@ void Truth::RecordChanged(Place from, const std::string& name, const std::option
 }
 
 void Truth::Killed(Program& program) {
+  gone_.Add(program);
   if (!program.node) return;
   Refresh();
-  gone_.Add(*program.node);
   last_loss_[program.id()] = pool_.now();
   evictions_seen_[program.id()] = 0;
   for (auto& [name, key] : keys_) {
@@ -223,16 +223,17 @@ std::vector<Program*> Truth::HoldersOf(const Tenure& tenure) {
   return holders;
 }
 
-void Truth::NodeTotals::Add(const node::Node& node) {
-  evictions += node.stats().evictions;
-  repairs += node.traffic().repairs;
+void Truth::Totals::Add(const Program& program) {
+  if (program.meta) relays += program.meta->stats().relays;
+  if (!program.node) return;
+  evictions += program.node->stats().evictions;
+  repairs += program.node->traffic().repairs;
 }
 
-Truth::NodeTotals Truth::Living() const {
-  NodeTotals totals;
-  for (const Program& node : pool_.nodes()) {
-    if (node.node) totals.Add(*node.node);
-  }
+Truth::Totals Truth::Living() const {
+  Totals totals;
+  for (const Program& node : pool_.nodes()) totals.Add(node);
+  for (const Program& meta : pool_.metas()) totals.Add(meta);
   return totals;
 }
 

@@ -55,6 +55,7 @@ class Truth {
   // Totals over all runs of all programs.
   uint64_t evictions() const { return gone_.evictions + Living().evictions; }
   uint64_t repairs() const { return gone_.repairs + Living().repairs; }
+  uint64_t relays() const { return gone_.relays + Living().relays; }
   uint64_t takeovers() const { return takeovers_; }
   uint64_t retirements() const { return retirements_; }
 
@@ -66,10 +67,11 @@ class Truth {
       return !tenures.empty() && tenures.back().until == kForever ? &tenures.back() : nullptr;
     }
   };
-  struct NodeTotals {
+  struct Totals {
     uint64_t evictions = 0;
     uint64_t repairs = 0;
-    void Add(const node::Node& node);
+    uint64_t relays = 0;
+    void Add(const Program& program);
   };
 
   void Poll();
@@ -79,7 +81,7 @@ class Truth {
   void Killed(Program& program);
   void Review(Tenure& tenure);
   void Excuse(Tenure& tenure) { tenure.kept_until = std::min(tenure.kept_until, pool_.now()); }
-  NodeTotals Living() const;
+  Totals Living() const;
 
   Pool& pool_;
   Violations& violations_;
@@ -89,7 +91,7 @@ class Truth {
   std::set<Version> committed_;
   std::map<int, uint64_t> evictions_seen_;
   std::map<int, Instant> last_loss_;  // When each node last had a reason to lack a replica that it was given.
-  NodeTotals gone_;
+  Totals gone_;
   uint64_t takeovers_ = 0;
   uint64_t retirements_ = 0;
 };

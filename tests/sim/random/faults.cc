@@ -144,8 +144,8 @@ void Faults::ResetConnections() {
 
 void Faults::DamageReplica() {
   for (const Tenure* tenure : simulation_.truth().Current()) {
-    for (Program* holder : simulation_.truth().HoldersOf(*tenure)) {
-      if (dice_.Percent(25)) simulation_.DamageReplica(*holder, tenure->version, dice_.Next());
+    for (Program& node : simulation_.nodes()) {
+      if (dice_.Percent(25)) simulation_.DamageReplica(node, tenure->version, dice_.Next());
     }
   }
 }

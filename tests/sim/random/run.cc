@@ -10,12 +10,12 @@ namespace {
 // Leases allow for clocks whose rates differ by a tenth.
 constexpr int64_t kMostDriftPpm = 40'000;
 
-PoolShape RandomShape(Dice& dice, bool large) {
+PoolShape RandomShape(Dice& dice, Theme theme) {
   PoolShape shape;
-  shape.nodes = dice.Between(2, 6);
+  shape.nodes = theme == Theme::kCrowds ? dice.Between(4, 9) : dice.Between(2, 6);
   shape.metas = dice.Percent(10) ? 1 : dice.Between(2, 3);
   shape.spare_metas = dice.Percent(30);
-  shape.clients = dice.Between(2, 6);
+  shape.clients = theme == Theme::kCrowds ? shape.nodes + dice.Below(3) : dice.Between(2, 6);
   shape.domains = dice.Percent(25) ? dice.Between(2, shape.nodes) : 0;
   shape.loops = dice.Between(1, 3);
   shape.replicas = std::min<uint32_t>(dice.Percent(75) ? 2 : dice.Between(1, 3),
@@ -28,7 +28,11 @@ PoolShape RandomShape(Dice& dice, bool large) {
                    .link_bytes_per_second = dice.Magnitude(2'000'000, 10'000'000'000),
                    .socket_buffer = dice.Magnitude(4 << 10, 256 << 10),
                    .short_percent = dice.Percent(50) ? dice.Between(1, 30) : 0};
-  if (large) {
+  if (theme == Theme::kCrowds) {
+    shape.network.link_bytes_per_second = dice.Magnitude(500'000, 4'000'000);
+    shape.node_memory *= 2;
+  }
+  if (theme == Theme::kLargeObject) {
     shape.node_memory = PoolShape().node_memory;
     shape.network.link_bytes_per_second = 1'000'000'000;
     shape.network.socket_buffer = 512 << 10;
@@ -45,6 +49,7 @@ std::map<std::string, uint64_t> Count(Simulation& simulation, const Faults& faul
                                             {"faults", faults.struck()},
                                             {"takeovers", truth.takeovers()},
                                             {"repairs", truth.repairs()},
+                                            {"relays", truth.relays()},
                                             {"retirements", truth.retirements()},
                                             {"evictions", truth.evictions()}};
   for (const Call& call : simulation.calls()) {
@@ -57,20 +62,24 @@ std::map<std::string, uint64_t> Count(Simulation& simulation, const Faults& faul
 
 RunResult RunSeed(uint64_t seed, bool narrate) {
   Dice shape_dice(~seed);
-  const bool large = seed % 100 == 0;  // Such a run costs as much as twenty others.
-  Simulation simulation(seed, RandomShape(shape_dice, large));
+  // A run with a large object costs as much as twenty others.
+  const Theme theme = seed % 100 == 0 ? Theme::kLargeObject : seed % 4 == 1 ? Theme::kCrowds : Theme::kPlain;
+  Simulation simulation(seed, RandomShape(shape_dice, theme));
   if (narrate) simulation.Narrate();
   Dice& dice = simulation.dice();
   Scheduler& scheduler = simulation.scheduler();
-  Workload workload(simulation, large);
+  Workload workload(simulation, theme);
   Faults faults(simulation);
   try {
     simulation.AwaitServing();
     const Duration span = dice.Between(8s, 40s);
     const Instant start = simulation.now();
     std::vector<Instant> moments = workload.Plan(kLeastCalls, span);
-    for (uint64_t crowds = dice.Below(3); crowds > 0; --crowds) {
-      scheduler.At(moments.emplace_back(start + dice.Between(0s, span)), [&] { workload.Crowd(); });
+    for (uint64_t crowds = theme == Theme::kCrowds ? dice.Between(2, 5) : dice.Below(2); crowds > 0;
+         --crowds) {
+      const Instant when = start + dice.Between(0s, span);
+      scheduler.At(when, [&] { workload.Crowd(); });
+      for (int i = 0; i < 20; ++i) moments.push_back(when + dice.Magnitude(1ms, 500ms));
     }
     // Most faults strike just after a change or another fault has begun, while it is half done.
     for (uint64_t count = kLeastFaults + dice.Magnitude(1, 16) - 1; count > 0; --count) {

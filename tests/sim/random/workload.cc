@@ -2,7 +2,9 @@
 
 namespace rangewell::sim {
 
-Workload::Workload(Simulation& simulation, bool large) : simulation_(simulation), dice_(simulation.dice()) {
+Workload::Workload(Simulation& simulation, Theme theme) : simulation_(simulation), dice_(simulation.dice()) {
+  const bool large = theme == Theme::kLargeObject;
+  if (theme == Theme::kCrowds) least_sizes_["hot"] = kLargestObject / 2;
   if (large) least_sizes_["large"] = 4'300'000;
   for (uint64_t i = dice_.Between(large ? 8 : 2, 12); i > 0; --i) {
     const size_t size =
@@ -62,8 +64,11 @@ void Workload::Read(const std::string& key) {
 }
 
 void Workload::Crowd() {
-  const std::string key = dice_.Pick(least_sizes_).first;
-  const Call::Piece piece = PieceOf(key);
+  const std::string key =
+      least_sizes_.contains("hot") && dice_.Percent(80) ? "hot" : dice_.Pick(least_sizes_).first;
+  const uint64_t tenth = least_sizes_[key] / 10;
+  const Call::Piece piece =
+      dice_.Percent(20) ? PieceOf(key) : Call::Piece{key, {{0, dice_.Between(tenth / 3, tenth), tenth, 10}}};
   const Duration span = dice_.Magnitude(1ms, 500ms);
   simulation_.Tell("a crowd reads " + key);
   for (uint64_t reads = dice_.Between(20, 60); reads > 0; --reads) {

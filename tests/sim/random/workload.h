@@ -9,12 +9,17 @@
 
 namespace rangewell::sim {
 
+enum class Theme {
+  kPlain,
+  kCrowds,       // Slow links and large reads, so that relays are made.
+  kLargeObject,  // One key is large enough for its reads to be split over holders and threads.
+};
+
 class Workload {
  public:
   static constexpr size_t kLargestObject = 160 << 10;
 
-  // With `large`, one key is large enough for its reads to be split over holders and threads.
-  Workload(Simulation& simulation, bool large);
+  Workload(Simulation& simulation, Theme theme);
 
   // Plans at least `count` calls over the next `span`. Returns when the puts and removes among them begin.
   std::vector<Instant> Plan(int count, Duration span);

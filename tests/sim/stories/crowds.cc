@@ -1,0 +1,91 @@
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+// Every host has a node and a reader, and one read takes a tenth of a second of a link.
+constexpr int kHosts = 12;
+constexpr PoolShape kSlowLinks{
+    .nodes = kHosts, .clients = kHosts, .network = {.link_bytes_per_second = 1'000'000}};
+
+std::vector<const Call*> StartCrowd(Simulation& sim) {
+  std::vector<const Call*> reads;
+  for (int client = 0; client < kHosts; ++client)
+    reads.push_back(&sim.Read(client, {{"k", {{10, 10'000, 20'000, 10}}}}, 5s));
+  return reads;
+}
+
+void ExpectAllSucceed(Simulation& sim, const std::vector<const Call*>& reads) {
+  for (const Call* read : reads) EXPECT_CODE(sim.Await(*read), kOk);
+}
+
+// The relay nearest the holders that has a part to give.
+Program* FirstRelay(Simulation& sim, const Version& version) {
+  for (Program& node : sim.nodes()) {
+    const auto relay = node.RelayOf(version);
+    if (relay && relay->terms().depth == 1 && relay->ready(0)) return &node;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+TEST_P(Story, ACrowdIsServedByRelaysWhichThenCool) {
+  Begin(kSlowLinks);
+  Put("k");
+  ExpectAllSucceed(*sim, StartCrowd(*sim));
+  const Program* relay = FirstRelay(*sim, Latest("k").version);
+  ASSERT_NE(relay, nullptr);
+  EXPECT_GT(relay->node->traffic().reads, 0u);
+  Until([&] {
+    return std::ranges::none_of(sim->nodes(),
+                                [&](Program& n) { return n.RelayOf(Latest("k").version) != nullptr; });
+  });
+  EXPECT_EQ(Holders("k").size(), 2u);
+}
+
+TEST_P(Story, ARelayDiesOrStallsWhileItFeedsOthers) {
+  Begin(kSlowLinks);
+  Put("k");
+  const auto reads = StartCrowd(*sim);
+  Program* relay = nullptr;
+  Until([&] { return (relay = FirstRelay(*sim, Latest("k").version)) != nullptr; });
+  ASSERT_NE(relay, nullptr);
+  GetParam() % 2 == 0 ? sim->Kill(*relay) : sim->Pause(*relay);
+  ExpectAllSucceed(*sim, reads);
+}
+
+TEST_P(Story, ARelayHoldsADamagedByte) {
+  Begin(kSlowLinks);
+  Put("k");
+  const auto reads = StartCrowd(*sim);
+  Program* relay = nullptr;
+  Until([&] { return (relay = FirstRelay(*sim, Latest("k").version)) != nullptr; });
+  ASSERT_NE(relay, nullptr);
+  EXPECT_TRUE(sim->DamageReplica(*relay, Latest("k").version, 500));
+  ExpectAllSucceed(*sim, reads);
+  ExpectAllSucceed(*sim, StartCrowd(*sim));
+  EXPECT_EQ(Holders("k").size(), 2u);
+}
+
+TEST_P(Story, RemoveDuringACrowd) {
+  Begin(kSlowLinks);
+  Put("k");
+  StartCrowd(*sim);
+  sim->RunFor(sim->dice().Between(0ms, 300ms));
+  EXPECT_TRUE(Remove("k").yes);
+  for (const Call* read : StartCrowd(*sim)) EXPECT_CODE(sim->Await(*read), kMiss);
+}
+
+TEST_P(Story, RemoveWaitsForARelayThatOnlyReadersCanReach) {
+  Begin(kSlowLinks);
+  Put("k");
+  ExpectAllSucceed(*sim, StartCrowd(*sim));
+  Program* relay = FirstRelay(*sim, Latest("k").version);
+  ASSERT_NE(relay, nullptr);
+  CutFromMetas(*relay);
+  EXPECT_TRUE(Remove("k").yes);
+  for (const Call* read : StartCrowd(*sim)) EXPECT_CODE(sim->Await(*read), kMiss);
+}
+
+}  // namespace rangewell::sim
