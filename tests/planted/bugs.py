@@ -1,0 +1,128 @@
+"""The bugs that plant.py plants. Each replaces `right`, which must be in its file exactly once, with `wrong`."""
+
+from typing import NamedTuple
+
+
+class Bug(NamedTuple):
+    name: str
+    file: str
+    right: str
+    wrong: str
+
+
+BUGS = [
+    Bug(
+        "an early acknowledgement, before the replicas are published",
+        "src/meta/puts.cc",
+        "entry.phase = Entry::kPublishing;",
+        "entry.phase = Entry::kPublishing; respond(wire::VerdictMessage(wire::OK));",
+    ),
+    Bug(
+        "an early acknowledgement, although a replica was not published",
+        "src/meta/puts.cc",
+        "tally->all_published &= published;",
+        "(void)published;",
+    ),
+    Bug(
+        "a missing pin: a dropped replica's pages are reused while they are being sent",
+        "src/node/store.cc",
+        "Pin object = std::move(replica.object);",
+        # The object is leaked, so that its pages are not freed a second time.
+        """Pin object = std::move(replica.object);
+        if (replica.holding.stage == Stage::kPublished) {
+          std::vector<PageNumber> pages;
+          object->ForEachBuffer(0, object->size(), [&](Buffer page) {
+            pages.push_back((page.data() - arena_->Address(0)) >> arena_->page_shift());
+          });
+          arena_->Free(pages);
+          new Pin(object);
+        }""",
+    ),
+    Bug(
+        "a skipped check: the reader trusts parts that it reads only in part",
+        "src/transfer/fetch.cc",
+        "if (!checker_.Check(span, data, residue))",
+        "if (!checker_.Check(span, data, residue) && !span.needs_residue)",
+    ),
+    Bug(
+        "a skipped check: the node trusts what a writer sends",
+        "src/node/incoming_write.cc",
+        "if (checksums_[part] != manifest.checksum(part)) return false;",
+        "",
+    ),
+    Bug(
+        "a residue taken from the sent bytes",
+        "src/node/stored_object.cc",
+        """state_ = object_.Fold(state_, std::max(position_, parts.Begin(span.part)), span.offset);
+        state_ = crc::Skip(state_, span.length);
+        position_ = span.offset + span.length;
+        if (!span.ends_part) return 0;
+        return object_.Fold(std::exchange(state_, 0), position_, parts.End(span.part));""",
+        """if (position_ <= parts.Begin(span.part)) { position_ = parts.Begin(span.part); state_ = crc::kStart; }
+        state_ = crc::Skip(state_, span.offset - position_);
+        position_ = span.offset + span.length;
+        object_.ForEachBuffer(span.offset, position_, [&](Buffer sent) { state_ = crc::Extend(state_, sent); });
+        if (!span.ends_part) return 0;
+        return ~object_.manifest()->checksum(span.part) ^ crc::Skip(state_, parts.End(span.part) - position_);""",
+    ),
+    Bug(
+        "a remove that doesn't wait for a silent holder",
+        "src/meta/retirements.cc",
+        "safe_from = std::max(safe_from, copy.named_until);",
+        "",
+    ),
+    Bug(
+        "a remove that doesn't wait for an earlier owner's leases",
+        "src/meta/retirements.cc",
+        "Time safe_from = InheritedLeasesEnd(entry);",
+        "Time safe_from = kLongAgo;",
+    ),
+    Bug(
+        "a remove that doesn't wait for relays",
+        "src/meta/catalog.cc",
+        "if (copy.named()) copy.named_until",
+        "if (copy.state == Copy::kHeld) copy.named_until",
+    ),
+    Bug(
+        "an unguarded ledger write",
+        "src/meta/record_log.cc",
+        "ledger_.Apply(std::move(group),",
+        "group.guards.clear(); ledger_.Apply(std::move(group),",
+    ),
+    Bug(
+        "a standby that grants a full lease",
+        "src/meta/standby.cc",
+        "placement.set_lease_us(wire::ToMicros(lease));",
+        "placement.set_lease_us(wire::ToMicros(kLease));",
+    ),
+    Bug(
+        "a missed deadline: a read looks at it only between steps",
+        "src/client/read_operation.cc",
+        "deadline_->Set(deadline, [this]",
+        "deadline_->Set(deadline + 50ms, [this]",
+    ),
+    Bug(
+        "an owner that says 'miss' while it is not confirmed",
+        "src/meta/shard.cc",
+        """if (!services_.membership.confirmed()) return Refuse(placement, wire::RETRY, "its owner is not confirmed");""",
+        "",
+    ),
+    Bug(
+        "an owner that allows nothing for clock drift",
+        "src/base/limits.h",
+        "kLeaseWait = 11s;",
+        "kLeaseWait = 10s;",
+    ),
+    Bug(
+        "a new pool that doesn't wait for the old one's leases",
+        "src/meta/membership.cc",
+        "loop_.Now() - pool_first_seen_ >= kTakeoverWait + kLeaseWait",
+        "true",
+    ),
+    Bug(
+        "a repair that is forgotten when its stream closes",
+        "src/meta/upkeep.cc",
+        "if (verdict == nullptr) return;",
+        "",
+    ),
+]
