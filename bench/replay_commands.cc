@@ -24,6 +24,7 @@ struct Arguments {
   std::string share = "0/1";
   double late_ms = kLateAfter * 1000;
   double skew_ms = 0;
+  bool some_lost = false;
 
   Tolerances tolerances() const { return {late_ms / 1000, skew_ms / 1000}; }
 };
@@ -79,7 +80,7 @@ void AddFaultsFrom(const fs::path& file, Workload& workload) {
 }
 
 Report CheckRecords(const Arguments& arguments) {
-  Record record = ReadRecord(arguments.records);
+  Record record = ReadRecord(arguments.records, arguments.some_lost);
   if (!arguments.file.empty()) AddFaultsFrom(arguments.file, record.workload);
   const auto found =
       std::ranges::find_if(kScenarios, [&](auto* s) { return s->name == record.workload.scenario; });
@@ -163,6 +164,8 @@ void AddReplayCommands(const AddCommand& add) {
   command->add_option("records", arguments.records, "Files made by --record")->required();
   command->add_option("--faults", arguments.file,
                       "Faults inflicted on a running pool, as lines of a workload");
+  command->add_flag("--some-lost", arguments.some_lost,
+                    "Do without the shares that were lost with their machines");
   command->add_option("--skew-ms", arguments.skew_ms, "How far a load generator's clock may be off");
   AddJudgeOptions(*command, arguments);
 }

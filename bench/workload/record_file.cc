@@ -20,6 +20,8 @@ constexpr std::array<std::string_view, 8> kCodes = {"ok",          "miss",    "b
                                                     "unavailable", "corrupt", "denied", "invalid"};
 constexpr std::array<std::string_view, 4> kVerdicts = {"hit", "miss", "failure", "wrong"};
 
+constexpr double kLost = -1e9;  // The time of an operation whose share is missing: before all others.
+
 std::string Dump(const Json& value) { return value.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
 std::string OutcomeFields(const Record& record, const Op& op, const Outcome& outcome) {
@@ -44,14 +46,18 @@ std::string OutcomeFields(const Record& record, const Op& op, const Outcome& out
 
 class RecordReader {
  public:
-  Record Read(const std::vector<std::filesystem::path>& files) {
+  Record Read(const std::vector<std::filesystem::path>& files, bool some_lost) {
     for (const auto& file : files) {
       ForEachLine(
           file, [this](const Json& line) { ReadHeader(line); }, [this](const Json& line) { ReadBody(line); });
     }
     if (const auto missing = std::ranges::count(seen_, false)) {
-      throw std::invalid_argument(
-          fmt::format("{} operations are missing; give every share's record", missing));
+      if (!some_lost) {
+        throw std::invalid_argument(
+            fmt::format("{} operations are missing; give every share's record, or say --some-lost", missing));
+      }
+      record_.usage["lost_operations"] = missing;
+      StandInForLost();
     }
     record_.workload.ops = std::move(ops_);
     std::ranges::stable_sort(record_.workload.faults, {}, &Fault::t);
@@ -59,6 +65,18 @@ class RecordReader {
   }
 
  private:
+  void StandInForLost() {
+    for (OpId id = 0; id < ops_.size(); ++id) {
+      if (!seen_[id]) ops_[id] = {.t = kLost, .kind = Kind::kStat};
+    }
+    for (OpId id = 0; id < ops_.size(); ++id) {
+      const OpId put = record_.outcomes[id].source;
+      if (put >= ops_.size() || seen_[put]) continue;
+      ops_[put] = {.t = kLost, .kind = Kind::kPut, .key = ops_[id].key, .bytes = UINT64_MAX};
+      record_.outcomes[put] = {.start = kLost, .end = kLost, .code = Code::kTimeout};
+    }
+  }
+
   void ReadHeader(const Json& line) {
     if (!line.contains("nonce")) throw std::invalid_argument("this is not a record; make one with --record");
     if (ops_.empty()) {
@@ -136,7 +154,7 @@ void WriteRecord(const std::filesystem::path& file, const Record& record, Share 
   for (const Fault& fault : workload.faults) out << FaultLine(fault) << '\n';
   for (OpId id = 0; id < workload.ops.size(); ++id) {
     const Op& op = workload.ops[id];
-    if (!share.Has(op.client)) continue;
+    if (!share.Has(op.client) || op.t == kLost) continue;
     out << R"({"id":)" << id << ',' << OpFields(workload, op)
         << OutcomeFields(record, op, record.outcomes[id]);
     if (op.kind == Kind::kRead && !verdicts.empty()) {
@@ -147,6 +165,8 @@ void WriteRecord(const std::filesystem::path& file, const Record& record, Share 
   if (!out.flush()) throw std::runtime_error("cannot write " + file.string());
 }
 
-Record ReadRecord(const std::vector<std::filesystem::path>& files) { return RecordReader().Read(files); }
+Record ReadRecord(const std::vector<std::filesystem::path>& files, bool some_lost) {
+  return RecordReader().Read(files, some_lost);
+}
 
 }  // namespace rangewell::bench

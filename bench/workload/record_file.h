@@ -19,7 +19,8 @@ struct Share {
 void WriteRecord(const std::filesystem::path& file, const Record& record, Share share = {},
                  std::span<const Verdict> verdicts = {});
 
-// Reads a whole record, or merges all the shares of one.
-Record ReadRecord(const std::vector<std::filesystem::path>& files);
+// Reads a whole record, or merges all the shares of one. With `some_lost`, shares may be missing, as when a
+// generator's machine was destroyed. Their puts that others read then count as puts of unknown outcome.
+Record ReadRecord(const std::vector<std::filesystem::path>& files, bool some_lost = false);
 
 }  // namespace rangewell::bench

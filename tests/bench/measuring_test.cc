@@ -5,6 +5,7 @@
 
 #include "common/contents.h"
 #include "common/report.h"
+#include "replay/buffer_arena.h"
 #include "scenarios/prefix_cache.h"
 #include "scenarios/traffic.h"
 
@@ -43,6 +44,19 @@ TEST(Contents, RangesAreLaidEndToEndInTheOrderGiven) {
   EXPECT_FALSE(contents.Matches(ranges, bytes));
   contents.Fill(120, std::span(bytes).last(5));
   EXPECT_TRUE(contents.Matches(ranges, bytes));
+}
+
+TEST(BufferArena, GivesBackWipedMemoryAndJoinsItsGaps) {
+  BufferArena arena(3 * 1024);
+  std::vector<Buffer> buffers;
+  for (int i = 0; i < 3; ++i) Contents(7, i).Fill(0, buffers.emplace_back(arena.Take(1000).value()));
+  EXPECT_FALSE(arena.Take(1));
+  arena.Give(buffers[0]);
+  arena.Give(buffers[2]);
+  EXPECT_FALSE(arena.Take(2000));
+  EXPECT_TRUE(Contents(7, 1).Matches(0, buffers[1]));
+  arena.Give(buffers[1]);
+  EXPECT_EQ(std::ranges::count(arena.Take(3 * 1024).value(), std::byte{0}), 3 * 1024);
 }
 
 TEST(Summarize, LeavesOutFairMissesAndCountsAFailureAsItsDeadline) {

@@ -157,6 +157,7 @@ def test_two_generators_load_a_running_pool_and_their_records_merge(start_pool, 
 
     assert finish(start("merge", *records, *PATIENT))["hits"] == 4
     assert "missing" in start("merge", records[0]).communicate()[1]
+    assert finish(start("merge", records[0], "--some-lost", *PATIENT))["hits"] == 2
 
 
 def test_chaos_keeps_every_promise(tmp_path):
