@@ -40,6 +40,9 @@ Report Findings::Summary() const {
   report["late"] = std::count(judgement_.late.begin(), judgement_.late.end(), true);
   report.update(other_calls);
   report.update(record_.usage);
+  const std::vector<PoolSample>& samples = record_.pool_samples;
+  report["most_nodes_relaying"] =
+      samples.empty() ? 0 : std::ranges::max(samples, {}, &PoolSample::relaying).relaying;
   report["failure_causes"] = FailureCauses();
   report["faults"] = Report::array();
   for (Fault fault : workload().faults) {

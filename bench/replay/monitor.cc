@@ -30,6 +30,7 @@ void Monitor::Ask() {
   }
   PoolSample& sample = samples_.emplace_back(PoolSample{.t = Now()});
   for (const MetaStatus& meta : status->metas) sample.under_replicated += meta.under_replicated;
+  for (const NodeStatus& node : status->nodes) sample.relaying += node.up && node.relay_bytes > 0;
 }
 
 void Monitor::Finish(double zero, Record& record) {
@@ -38,8 +39,8 @@ void Monitor::Finish(double zero, Record& record) {
   thread_.join();
   Ask();
   for (const Interval& spell : evicting_) record.evicting.push_back({spell.from - zero, spell.to - zero});
-  for (const PoolSample& sample : samples_)
-    record.pool_samples.push_back({sample.t - zero, sample.under_replicated});
+  for (PoolSample& sample : samples_) sample.t -= zero;
+  record.pool_samples = std::move(samples_);
 }
 
 }  // namespace rangewell::bench

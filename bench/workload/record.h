@@ -38,6 +38,7 @@ struct Interval {
 struct PoolSample {
   double t = 0;
   uint64_t under_replicated = 0;
+  uint64_t relaying = 0;  // Nodes that hold relay copies.
 };
 
 struct Record {
