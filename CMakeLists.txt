@@ -37,6 +37,7 @@ endfunction()
 
 add_subdirectory(src/base)
 add_subdirectory(src/io)
+add_subdirectory(src/access)
 add_subdirectory(src/wire)
 add_subdirectory(src/transfer)
 add_subdirectory(src/client)

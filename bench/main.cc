@@ -11,6 +11,7 @@
 #include "common/options.h"
 #include "common/report.h"
 #include "common/sandbox.h"
+#include "pool/pool.h"
 #include "replay_commands.h"
 
 namespace rangewell::bench {
@@ -32,6 +33,8 @@ class Commands {
     command->add_option("--seed", options_.seed, "Chooses sizes, keys and times (default 1)");
     command->add_option("--against", options_.against, "Systems to compare with: floor,redis,mooncake")
         ->delimiter(',');
+    command->add_flag("--tokens", options_.tokens, "Give the pool a secret, and its clients a token");
+    command->add_flag("--tls", options_.tls, "Encrypt all of the pool's connections, etcd's too");
     command->callback([this, name, run] { chosen_ = name, run_ = run; });
     return command;
   }
@@ -39,7 +42,10 @@ class Commands {
   int RunChosen() const {
     try {
       ShowProgress(!options_.json);
+      Pool::SecureAll({.tokens = options_.tokens, .tls = options_.tls});
       Report report = {{"scenario", chosen_}, {"scale", options_.scale}};
+      if (options_.tokens) report["tokens"] = true;
+      if (options_.tls) report["tls"] = true;
       report.update(run_(options_));
       Print(report, options_.json);
       return report.value("passed", true) ? 0 : 1;

@@ -103,6 +103,11 @@ class LocalPool:
         description = json.loads((directory / "cluster.json").read_text())
         self.address: str = description["address"]
         self.processes: dict[str, dict] = {process["name"]: process for process in description["processes"]}
+        self._keys = {  # Arguments of `connect`.
+            name: directory / file
+            for option, name, file in [("secure", "token_file", "token"), ("tls", "tls_ca_file", "ca.pem")]
+            if options.get(option)
+        }
         self._restarted: list[subprocess.Popen] = []
 
     def stop(self) -> None:
@@ -114,11 +119,13 @@ class LocalPool:
             process.wait()
 
     def connect(self, namespace: str = "default") -> rangewell.Pool:
-        return rangewell.connect(self.address, namespace, timeout=PATIENCE)
+        return rangewell.connect(self.address, namespace, timeout=PATIENCE, **self._keys)
 
     def run(self, *arguments: object, **options) -> subprocess.CompletedProcess[bytes]:
         """Runs a client command of `rangewell` against this pool."""
-        return run_program(*arguments, env={"RANGEWELL_POOL": self.address}, **options)
+        variables = {"token_file": "RANGEWELL_TOKEN_FILE", "tls_ca_file": "RANGEWELL_TLS_CA"}
+        keys = {variables[name]: str(path) for name, path in self._keys.items()}
+        return run_program(*arguments, env={"RANGEWELL_POOL": self.address} | keys, **options)
 
     def names(self, role: str) -> list[str]:
         return [name for name in self.processes if name.startswith(f"{role}:")]

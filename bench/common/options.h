@@ -17,6 +17,8 @@ struct Options {
   std::optional<double> seconds;  // How long to measure, if not as long as the scenario prescribes.
   uint64_t seed = 1;              // Chooses sizes, keys and times. Contents are new in every run regardless.
   std::vector<std::string> against;
+  bool tokens = false;
+  bool tls = false;
 
   // `full` times the scale, and at least `least`.
   uint64_t Scaled(uint64_t full, uint64_t least = 1) const {

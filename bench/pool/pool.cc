@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <csignal>
+#include <set>
 
+#include "base/ids.h"
 #include "common/clock.h"
 #include "common/must.h"
 #include "common/sandbox.h"
@@ -31,7 +33,7 @@ std::string RangewellProgram() {
 
 }  // namespace
 
-Pool::Pool(const PoolShape& shape) : shape_(shape) {
+Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape) {
   static int pools = 0;
   folder_ = ScratchFolder() / fmt::format("pool-{}", pools++);
   fs::create_directory(folder_);
@@ -49,13 +51,15 @@ Pool::Pool(const PoolShape& shape) : shape_(shape) {
     }
   }
 
+  WriteKeys(name_space);
   const std::string program = RangewellProgram();
   const std::string ledger = PlanLedger();
   for (Server& server : servers_) {
     if (server.target.role == Role::kEtcd) continue;
     server.argv = {program, ToString(server.target.role), "--listen", server.listen};
     const auto add = [&](const launch::Argv& more) { std::ranges::copy(more, back_inserter(server.argv)); };
-    if (shape.hosts) add({"--insecure"});
+    if (shape.hosts && !security_.tokens) add({"--insecure"});
+    add(keys_.ServerFlags());
     if (server.target.role == Role::kMeta) {
       add({"--ledger", ledger, "--replicas", std::to_string(shape.replicas)});
     } else {
@@ -68,11 +72,25 @@ Pool::Pool(const PoolShape& shape) : shape_(shape) {
   for (uint32_t i = 0; i < shape.etcds; ++i) Start(servers_[IndexOf({Role::kEtcd, i})]);
   {
     const auto visit = VisitOwnHost();
-    auto init = Must(launch::Process::Start({program, "init", "--ledger", ledger}, {folder_ / "init.log"}));
+    launch::Argv argv = {program, "init", "--ledger", ledger};
+    std::ranges::copy(keys_.TlsFlags(), back_inserter(argv));
+    auto init = Must(launch::Process::Start(argv, {folder_ / "init.log"}));
     while (init.Running()) SleepFor(0.01);
   }
   for (uint32_t i = 0; i < shape.metas; ++i) Start(servers_[IndexOf({Role::kMeta, i})]);
   for (uint32_t i = 0; i < shape.nodes; ++i) Start(servers_[i]);
+}
+
+void Pool::WriteKeys(const std::string& name_space) {
+  std::set<std::string> hosts;
+  for (const Server& server : servers_) {
+    if (security_.tls) hosts.emplace(HostOf(server.listen));
+  }
+  // A token for one namespace, as a deployment's clients have, so that nodes do compare.
+  keys_ = Must(
+      launch::PoolKeys::Write(folder_, security_.tokens ? name_space : "", {hosts.begin(), hosts.end()}));
+  if (security_.tokens) setenv("RANGEWELL_TOKEN_FILE", keys_.token.c_str(), 1);
+  if (security_.tls) setenv("RANGEWELL_TLS_CA", keys_.tls.authority.c_str(), 1);
 }
 
 std::string Pool::Listen(size_t host, uint16_t port) {
@@ -89,7 +107,7 @@ std::string Pool::PlanLedger() {
                        .peer = Listen(first + i, kEtcdPeerPort),
                        .data_dir = EtcdData(i)});
   }
-  const std::vector<launch::Argv> commands = Must(launch::EtcdCommands(members));
+  const std::vector<launch::Argv> commands = Must(launch::EtcdCommands(members, keys_.tls));
   for (uint32_t i = 0; i < shape_.etcds; ++i) servers_[first + i].argv = commands[i];
   return launch::EtcdLedgerAddress(members);
 }

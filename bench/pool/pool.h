@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "launch/keys.h"
 #include "launch/ports.h"
 #include "launch/process.h"
 #include "pool/network.h"
@@ -17,8 +18,16 @@ namespace rangewell::bench {
 // Use it from one thread: the servers die when the thread that started them ends.
 class Pool {
  public:
+  // For every pool that this process starts from now on. Clients, whatever their language, find the latest
+  // pool's token and certificate in the environment.
+  struct Security {
+    bool tokens;
+    bool tls;
+  };
+  static void SecureAll(Security security) { security_ = security; }
+
   // Starts the processes and returns. It starts no lasting thread, so the caller may still fork.
-  explicit Pool(const PoolShape& shape);
+  explicit Pool(const PoolShape& shape, const std::string& name_space = ClientOptions().name_space);
 
   // Returns a client, on an uncapped host of its own, once the pool serves with all its nodes.
   std::unique_ptr<Client> AwaitServing();
@@ -74,13 +83,16 @@ class Pool {
 
   size_t IndexOf(Target target) const;  // In servers_, and also the number of its host.
   std::string Listen(size_t host, uint16_t port);
+  void WriteKeys(const std::string& name_space);
   std::string PlanLedger();
   void Start(Server& server);
   void NoteIfCrashed(Server& server);
   std::filesystem::path EtcdData(uint32_t member) const;
   std::optional<std::string> Etcdctl(uint32_t member, const launch::Argv& arguments);
 
+  static inline Security security_{};
   PoolShape shape_;
+  launch::PoolKeys keys_;
   std::filesystem::path folder_;
   std::optional<Network> network_;
   launch::PortReservations ports_;

@@ -32,6 +32,9 @@ std::optional<std::string> Pool::Etcdctl(uint32_t member, const launch::Argv& ar
   if (!program) throw std::runtime_error("etcdctl is not in PATH; install it (Debian: etcd-client)");
   launch::Argv argv = {*program, "--endpoints=" + AddressOf({Role::kEtcd, member}), "--write-out=json",
                        "--command-timeout=1s"};
+  if (const io::TlsFiles& tls = keys_.tls; !tls.empty()) {
+    argv.insert(argv.end(), {"--cacert=" + tls.authority, "--cert=" + tls.certificate, "--key=" + tls.key});
+  }
   argv.insert(argv.end(), arguments.begin(), arguments.end());
   const fs::path output = folder_ / "etcdctl.log";
   fs::remove(output);

@@ -84,7 +84,7 @@ class Driver {
     }
     Progress(fmt::format("starting {} nodes, {} meta servers and {} etcd members", shape.nodes, shape.metas,
                          shape.etcds));
-    pool_.emplace(shape);
+    pool_.emplace(shape, client_options_.name_space);
     pool_->AwaitServing();
   }
 

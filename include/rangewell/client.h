@@ -21,6 +21,13 @@ struct ClientOptions {
   std::string name_space = "default";  // The same key in two namespaces names two objects.
   int threads = 0;                     // Threads that move bytes. 0 picks a number to suit the machine.
   Duration connect_timeout = std::chrono::seconds(5);
+
+  // For a pool that has a secret: a token, or a file that holds one. If both are empty, RANGEWELL_TOKEN_FILE
+  // or else RANGEWELL_TOKEN is used. Files are read again when they change, so a running client follows them.
+  std::string token = {};
+  std::string token_file = {};
+  // Turns TLS on: the certificates (PEM) of the authorities to trust. If empty, RANGEWELL_TLS_CA is used.
+  std::string tls_ca_file = {};
 };
 
 class Client {

@@ -48,9 +48,14 @@ Client::Done<T> DeliverTo(std::shared_ptr<Mailbox> mailbox) {
 // close the connection, so each method fetches the client only after that.
 class Connection {
  public:
-  Connection(const std::string& address, const std::string& name_space, int threads, nb::handle timeout) {
-    const ClientOptions options{
-        .name_space = name_space, .threads = threads, .connect_timeout = ToTimeout(timeout)};
+  Connection(const std::string& address, const std::string& name_space, int threads, nb::handle timeout,
+             const std::string& token, const std::string& token_file, const std::string& tls_ca_file) {
+    const ClientOptions options{.name_space = name_space,
+                                .threads = threads,
+                                .connect_timeout = ToTimeout(timeout),
+                                .token = token,
+                                .token_file = token_file,
+                                .tls_ca_file = tls_ca_file};
     Status status;
     WithoutGil([&] {
       auto client = Client::Connect(address, options);
@@ -184,7 +189,8 @@ NB_MODULE(_native, module) {
   const auto any = nb::arg().none();
   const auto flag = nb::arg();
   nb::class_<Connection>(module, "Client")
-      .def(nb::init<const std::string&, const std::string&, int, nb::handle>())
+      .def(nb::init<const std::string&, const std::string&, int, nb::handle, const std::string&,
+                    const std::string&, const std::string&>())
       .def("close", &Connection::Close)
       .def("put", &Connection::Put, any, any, any, any, any, flag)
       .def("read", &Connection::Read, any, any, flag, flag)

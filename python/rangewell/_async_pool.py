@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import os
 import weakref
 from collections.abc import Callable, Iterable
 from typing import Any
@@ -15,10 +16,28 @@ from rangewell._types import Buffers, Key, ObjectInfo, ObjectRead, Ranges
 
 
 async def connect_async(
-    address: str | None = None, namespace: str = "default", *, threads: int = 0, timeout: float = 5.0
+    address: str | None = None,
+    namespace: str = "default",
+    *,
+    threads: int = 0,
+    timeout: float = 5.0,
+    token: str | None = None,
+    token_file: str | os.PathLike[str] | None = None,
+    tls_ca_file: str | os.PathLike[str] | None = None,
 ) -> "AsyncPool":
     """`connect`, for asyncio: `async with await rangewell.connect_async() as pool: ...`"""
-    return AsyncPool(await asyncio.to_thread(connect, address, namespace, threads=threads, timeout=timeout))
+    return AsyncPool(
+        await asyncio.to_thread(
+            connect,
+            address,
+            namespace,
+            threads=threads,
+            timeout=timeout,
+            token=token,
+            token_file=token_file,
+            tls_ca_file=tls_ca_file,
+        )
+    )
 
 
 class AsyncPool:

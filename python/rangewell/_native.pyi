@@ -22,7 +22,16 @@ class Call(Generic[_T_co]):
     def result(self) -> _T_co: ...
 
 class Client:
-    def __init__(self, address: str, namespace: str, threads: int, timeout: float) -> None: ...
+    def __init__(
+        self,
+        address: str,
+        namespace: str,
+        threads: int,
+        timeout: float,
+        token: str,
+        token_file: str,
+        tls_ca_file: str,
+    ) -> None: ...
     def close(self) -> None: ...
     def put(
         self, key: Key, data: Buffers, timeout: float, replicas: int | None, attributes: bytes, progress: bool

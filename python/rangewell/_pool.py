@@ -13,17 +13,32 @@ from rangewell._types import Buffers, Key, ObjectInfo, ObjectRead, Ranges
 
 
 def connect(
-    address: str | None = None, namespace: str = "default", *, threads: int = 0, timeout: float = 5.0
+    address: str | None = None,
+    namespace: str = "default",
+    *,
+    threads: int = 0,
+    timeout: float = 5.0,
+    token: str | None = None,
+    token_file: str | os.PathLike[str] | None = None,
+    tls_ca_file: str | os.PathLike[str] | None = None,
 ) -> "Pool":
     """Connects to a pool, or raises `Unavailable` if none answers within `timeout` seconds.
 
     `address` is a comma-separated list of meta servers, of which any one is enough. The default is
     $RANGEWELL_POOL, or else what a bare `rangewell up` started. The same key in two namespaces names two
     objects. `threads` is how many move bytes; 0 picks a number to suit the machine.
+
+    A pool that has a secret raises `Denied` without a `token` or a `token_file`, whose defaults are
+    $RANGEWELL_TOKEN and $RANGEWELL_TOKEN_FILE. `tls_ca_file` ($RANGEWELL_TLS_CA) turns TLS on, and holds the
+    certificates to trust. Files are read again when they change.
     """
     if address is None:
         address = os.environ.get("RANGEWELL_POOL") or _local_pool_address()
-    return Pool(_native.Client(address, namespace, threads, timeout))
+    # Checked here, since the binding's own complaint would be no help.
+    if token is not None and not isinstance(token, str):
+        raise ValueError("a token is a str")
+    files = [os.fspath(path or "") for path in (token_file, tls_ca_file)]
+    return Pool(_native.Client(address, namespace, threads, timeout, token or "", *files))
 
 
 def _local_pool_address() -> str:

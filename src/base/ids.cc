@@ -1,6 +1,7 @@
 #include "base/ids.h"
 
 #include <fmt/format.h>
+#include <openssl/sha.h>
 
 #include <charconv>
 
@@ -44,6 +45,14 @@ bool IsQualifiedKey(std::string_view key) {
   if (slash == 0 || slash > kMaxNamespaceBytes) return false;
   size_t rest = key.size() - slash - 1;
   return rest > 0 && rest <= kMaxKeyBytes;
+}
+
+uint64_t MarkOfNamespace(std::string_view name_space) {
+  unsigned char digest[SHA256_DIGEST_LENGTH];
+  SHA256(reinterpret_cast<const unsigned char*>(name_space.data()), name_space.size(), digest);
+  uint64_t mark = 0;
+  for (int i = 0; i < 7; ++i) mark = mark << 8 | digest[i];
+  return mark;
 }
 
 uint64_t Scramble(uint64_t value) {

@@ -14,6 +14,17 @@ namespace rangewell {
 Result<std::string> QualifiedKey(std::string_view name_space, std::string_view key);
 bool IsQualifiedKey(std::string_view key);
 
+inline std::string_view NamespaceOf(std::string_view key) { return key.substr(0, key.find('/')); }
+
+// A version begins with a mark of its object's namespace, so a node can tell who may use it without finding
+// the object, and no writer can make a version that collides with another namespace's. The other 72 bits are
+// random.
+uint64_t MarkOfNamespace(std::string_view name_space);
+inline uint64_t MarkOf(const Version& version) { return version.high >> 8; }
+inline Version NewVersion(std::string_view qualified_key, Version random) {
+  return {MarkOfNamespace(NamespaceOf(qualified_key)) << 8 | (random.high & 0xff), random.low};
+}
+
 // The same in every process and every release, since it decides which shard a key is in.
 uint64_t StableHash(std::string_view bytes);
 uint64_t Scramble(uint64_t value);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "access/key_sources.h"
 #include "meta/config.h"
 #include "node/config.h"
 #include "rangewell/status.h"
@@ -22,6 +23,8 @@ struct UpOptions {
   std::string ledger = "sqlite";
   std::string dir;  // Empty means the default.
   bool detach = false;
+  bool secure = false;
+  bool tls = false;
 };
 Status Up(const UpOptions& options);
 Status Down(const std::string& dir);
@@ -31,6 +34,8 @@ Status Down(const std::string& dir);
 struct ServerOptions {
   std::string http;
   bool insecure = false;
+  std::string secret_file;
+  io::TlsFiles tls;
 };
 
 struct NodeOptions {
@@ -44,6 +49,7 @@ struct MetaOptions {
   meta::Config config = {.listen = "127.0.0.1:7400"};
   ServerOptions server;
   std::string ledger;
+  io::TlsFiles ledger_tls;  // Empty means the server's own.
 };
 Status RunMeta(const MetaOptions& options);
 
@@ -54,8 +60,25 @@ struct InitOptions {
   uint32_t shards = meta::Config{}.shards;
   bool replace = false;
   double timeout = 30;
+  io::TlsFiles tls = {};
 };
 Status Init(const InitOptions& options);
+
+// keys.cc
+
+struct TokenCommand {
+  std::vector<std::string> name_spaces;
+  std::string right = "read";
+  std::string name;  // Empty picks one.
+  std::string secret_file;
+  std::string output = "-";
+};
+Status MakeSecret(const std::string& output);
+Status MakeToken(const TokenCommand& command);
+Status MakeCertificates(const std::string& dir, const std::vector<std::string>& hosts);
+
+// The file if there is one, and otherwise RANGEWELL_SECRET.
+access::Source SecretSource(const std::string& file);
 
 // objects.cc
 
@@ -63,6 +86,8 @@ struct PoolOptions {
   std::string address;  // Empty means the pool in the default folder.
   std::string name_space = "default";
   double timeout = 60;
+  std::string token_file;
+  std::string tls_authority;
 };
 
 struct PutCommand {

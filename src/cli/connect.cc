@@ -26,7 +26,9 @@ Result<std::unique_ptr<Client>> Connect(const PoolOptions& pool) {
   const Result<std::string> address = pool.address.empty() ? LocalPoolAddress() : pool.address;
   if (!address.ok()) return address.status();
   return Client::Connect(*address, {.name_space = pool.name_space,
-                                    .connect_timeout = std::min(kLongestConnect, FromSeconds(pool.timeout))});
+                                    .connect_timeout = std::min(kLongestConnect, FromSeconds(pool.timeout)),
+                                    .token_file = pool.token_file,
+                                    .tls_ca_file = pool.tls_authority});
 }
 
 }  // namespace rangewell::cli

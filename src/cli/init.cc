@@ -12,9 +12,11 @@
 namespace rangewell::cli {
 
 Status FoundPool(const InitOptions& options, const std::function<Status()>& keep_trying) {
+  const auto keys = access::KeyWatcher::Start({.tls = options.tls});
+  if (!keys.ok()) return keys.status();
   io::LoopThreads threads(1, "init");
   io::Loop& loop = *threads.loops().front();
-  auto ledger = ledger::Open(loop, options.ledger);
+  auto ledger = ledger::Open(loop, options.ledger, keys->credentials());
   if (!ledger.ok()) return ledger.status();
   threads.Start();
 

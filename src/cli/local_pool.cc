@@ -14,6 +14,7 @@
 #include "cli/commands.h"
 #include "cli/init.h"
 #include "cli/pool_plan.h"
+#include "cli/settings.h"
 #include "cli/stop_signals.h"
 #include "cli/units.h"
 #include "rangewell/client.h"
@@ -68,12 +69,17 @@ class LocalPool {
   Status Start() {
     const FolderLock lock(folder_);
     if (Status status = ClearFolder(); !status.ok()) return status;
-    auto plan = PlanPool(options_, folder_, ports_);
+    const auto keys = launch::PoolKeys::Write(
+        folder_, std::string(options_.secure ? access::kEveryNamespace : ""),
+        options_.tls ? std::vector<std::string>{"127.0.0.1", "localhost"} : std::vector<std::string>{});
+    if (!keys.ok()) return keys.status();
+    keys_ = *keys;
+    auto plan = PlanPool(options_, folder_, keys_, ports_);
     if (!plan.ok()) return plan.status();
     cluster_ = plan->cluster;
 
     if (Status status = Launch("etcd:"); !status.ok()) return status;
-    const InitOptions init{.ledger = plan->ledger, .timeout = Seconds(kStartLimit)};
+    const InitOptions init{.ledger = plan->ledger, .timeout = Seconds(kStartLimit), .tls = keys_.tls};
     if (Status status = FoundPool(init, [this] { return CheckStartup(); }); !status.ok()) return status;
     if (Status status = Launch("meta:"); !status.ok()) return status;
     if (Status status = Launch("node:"); !status.ok()) return status;
@@ -82,6 +88,7 @@ class LocalPool {
   }
 
   const std::string& address() const { return cluster_.address; }
+  const launch::PoolKeys& keys() const { return keys_; }
 
   void Detach() {
     for (Child& child : children_) child.process.Release();
@@ -162,7 +169,10 @@ class LocalPool {
       std::this_thread::sleep_for(10ms);
       if (Status status = CheckStartup(); !status.ok()) return status;
       if (!client) {
-        auto connected = Client::Connect(cluster_.address, {.threads = 1, .connect_timeout = 1s});
+        auto connected = Client::Connect(cluster_.address, {.threads = 1,
+                                                            .connect_timeout = 1s,
+                                                            .token_file = keys_.token,
+                                                            .tls_ca_file = keys_.tls.authority});
         if (!connected.ok()) continue;
         client = std::move(*connected);
       }
@@ -176,6 +186,7 @@ class LocalPool {
   const UpOptions& options_;
   const fs::path folder_;
   launch::PortReservations ports_;
+  launch::PoolKeys keys_;
   Cluster cluster_;
   std::vector<Child> children_;
 };
@@ -194,6 +205,8 @@ Status Up(const UpOptions& options) {
   }
 
   spdlog::set_level(spdlog::level::err);  // That etcd does not answer while it starts is no news.
+  // The command lines in cluster.json say all there is to say, whatever was set for some other pool.
+  for (const std::string& variable : VariablesOtherThan({})) unsetenv(variable.c_str());
   LocalPool pool(options, *folder);
   if (Status status = pool.Start(); !status.ok()) return status;
   const std::string down = options.dir.empty() ? "rangewell down" : "rangewell down --dir " + options.dir;
@@ -202,6 +215,9 @@ Status Up(const UpOptions& options) {
       "  cluster.json and the logs are in {}\n  Stop it with {}`{}`\n",
       pool.address(), options.nodes, FormatSize(options.memory), options.replicas, options.metas,
       options.ledger, folder->string(), options.detach ? "" : "Ctrl-C or ", down);
+  if (options.secure)
+    fmt::print("  Clients need a token: export RANGEWELL_TOKEN_FILE={}\n", pool.keys().token);
+  if (options.tls) fmt::print("  Clients need TLS: export RANGEWELL_TLS_CA={}\n", pool.keys().tls.authority);
   std::fflush(stdout);
   if (!options.detach) return pool.Watch();
   pool.Detach();

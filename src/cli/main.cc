@@ -1,6 +1,6 @@
 // The command line of the rangewell program.
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
@@ -10,6 +10,7 @@
 #include <map>
 
 #include "cli/commands.h"
+#include "cli/settings.h"
 #include "cli/units.h"
 
 namespace rangewell::cli {
@@ -36,6 +37,7 @@ class CommandLine {
     AddLocalPoolCommands();
     AddClientCommands();
     AddServerCommands();
+    AddAccessCommands();
   }
 
   int Run(int argc, char** argv) {
@@ -48,7 +50,9 @@ class CommandLine {
       fmt::print(stderr, "{}", app_.help());
       return kBadInput;
     }
-    const Status status = actions_.at(app_.get_subcommands().front())();
+    CLI::App* command = app_.get_subcommands().front();
+    Status status = configurable_.contains(command) ? Configure(*command) : Status();
+    if (status.ok()) status = actions_.at(command)();
     if (status.ok()) return kDone;
     fmt::print(stderr, "rangewell: {}\n", status.ToString());
     return status.code() == Code::kMiss ? kMiss : status.code() == Code::kInvalid ? kBadInput : kFailure;
@@ -61,6 +65,46 @@ class CommandLine {
     command->option_defaults()->always_capture_default();
     actions_[command] = std::move(action);
     return command;
+  }
+
+  // Call it once the command has all its options. Those that are required are looked for later, by Configure.
+  void MakeConfigurable(CLI::App* command) {
+    std::vector<CLI::Option*>& required = configurable_[command];
+    for (CLI::Option* option : command->get_options(&CLI::Option::get_required)) {
+      required.push_back(option->required(false)->description(option->get_description() + " (required)"));
+    }
+    command->add_option("--config", config_file_, "A file of lines such as `listen = 10.0.0.1:7400`")
+        ->envname("RANGEWELL_CONFIG");
+    command->footer(
+        command->get_footer() +
+        "Any option may instead be in the environment (--tls-ca is RANGEWELL_TLS_CA), or else in the "
+        "--config file.");
+  }
+
+  // Gives the options that the command line left out their values from the environment and the file.
+  Status Configure(CLI::App& command) {
+    std::vector<std::string> names;
+    for (const CLI::Option* option : command.get_options()) names.push_back(option->get_single_name());
+    std::erase_if(names, [](const std::string& name) { return name == "help" || name == "config"; });
+    const auto settings = GatherSettings(names, config_file_);
+    if (!settings.ok()) return settings.status();
+    for (const auto& [name, setting] : *settings) {
+      CLI::Option* option = command.get_option("--" + name);
+      try {
+        if (option->empty()) option->add_result(setting.value)->run_callback();
+      } catch (const CLI::Error& error) {
+        return {Code::kInvalid, setting.origin + ": " + error.what()};
+      }
+    }
+    // Only a warning: an orchestrator may add variables of its own with our prefix.
+    names.insert(names.end(), {"config", "secret", "secret-file", "pool", "token", "token-file"});
+    if (const auto unknown = VariablesOtherThan(names); !unknown.empty()) {
+      spdlog::warn("`rangewell {}` has no setting for {}", command.get_name(), fmt::join(unknown, ", "));
+    }
+    for (const CLI::Option* option : configurable_.at(&command)) {
+      if (option->empty()) return {Code::kInvalid, option->get_name() + " is required; see --help"};
+    }
+    return {};
   }
 
   void AddLocalPoolCommands() {
@@ -76,6 +120,8 @@ class CommandLine {
         ->check(CLI::IsMember({"sqlite", "etcd"}));
     up->add_option("--dir", up_.dir, dir_help + ". Without it, other commands find the pool by themselves");
     up->add_flag("--detach", up_.detach, "Return once the pool serves, and leave it running");
+    up->add_flag("--secure", up_.secure, "Give the pool a secret, and write a token for it to DIR/token");
+    up->add_flag("--tls", up_.tls, "Encrypt every connection, with test certificates written to DIR");
 
     CLI::App* down = Add(group, "down", "Stop a pool that `up` started", [this] { return Down(up_.dir); });
     down->add_option("--dir", up_.dir, dir_help);
@@ -89,6 +135,11 @@ class CommandLine {
       command->add_option("--namespace", pool_.name_space,
                           "The same key in two namespaces names two objects");
       command->add_option("--timeout", pool_.timeout, "Seconds to wait at most")->check(kSeconds);
+      command->add_option(
+          "--token-file", pool_.token_file,
+          "The token (default: RANGEWELL_TOKEN_FILE, or the token itself in RANGEWELL_TOKEN)");
+      command->add_option("--tls-ca", pool_.tls_authority,
+                          "Use TLS, trusting this certificate (default: RANGEWELL_TLS_CA)");
       return command;
     };
     const std::string progress_help = "Show progress even if standard error is no terminal";
@@ -131,7 +182,6 @@ class CommandLine {
     AddAddresses(node, node_.config.listen, node_.config.advertise, node_.server);
     node->add_option("--pool", node_.config.metas, "Meta servers, HOST:PORT,... Any one is enough")
         ->delimiter(',')
-        ->envname("RANGEWELL_POOL")
         ->required()
         ->default_str("");
     AddMemory(node, node_.config.memory)->required()->default_str("");
@@ -144,16 +194,57 @@ class CommandLine {
     CLI::App* meta = Add(group, "meta", "Run a meta server", [this] { return RunMeta(meta_); });
     AddAddresses(meta, meta_.config.listen, meta_.config.advertise, meta_.server);
     AddLedger(meta, meta_.ledger, meta_.config.shards);
+    AddTls(meta, "--ledger-tls", meta_.ledger_tls, " for etcd, if not the server's own");
     meta->add_option("--replicas", meta_.config.replicas, "Copies of each object, unless a put says")
         ->check(kCount);
 
     CLI::App* init = Add(group, "init", "Found a pool in an empty ledger", [this] { return Init(init_); });
     AddLedger(init, init_.ledger, init_.shards);
+    AddTls(init, "--tls", init_.tls, " for etcd");
     init->add_flag("--replace", init_.replace,
                    "After restoring the ledger from a backup: forget every object");
     init->add_option("--timeout", init_.timeout, "Seconds to wait for the ledger")->check(kSeconds);
     init->footer(
-        "Without this, the first meta server must assume that the ledger was wiped, and waits out a lease.");
+        "Without this, the first meta server must assume that the ledger was wiped, and waits out a "
+        "lease.\n");
+
+    for (CLI::App* command : {node, meta, init}) MakeConfigurable(command);
+  }
+
+  void AddAccessCommands() {
+    const std::string group = "Access";
+    const std::string output_help = "A file, which only you can read. - is standard output";
+
+    Add(group, "secret", "Make a secret for a pool's servers", [this] {
+      return MakeSecret(token_.output);
+    })->add_option("-o,--output", token_.output, output_help);
+
+    CLI::App* token = Add(group, "token", "Make a token for clients", [this] { return MakeToken(token_); });
+    token->add_option("NAMESPACE", token_.name_spaces, "Those that it opens. '*' is all")
+        ->required()
+        ->default_str("");
+    token->add_option("--allow", token_.right, "Each includes the last. admin may also drain nodes")
+        ->check(CLI::IsMember({"read", "write", "admin"}));
+    token->add_option("--name", token_.name, "By which it can be revoked (default: random)");
+    AddSecret(token, token_.secret_file)->envname("RANGEWELL_SECRET_FILE");
+    token->add_option("-o,--output", token_.output, output_help);
+
+    CLI::App* certs = Add(group, "certs", "Make certificates with which to try TLS",
+                          [this] { return MakeCertificates(up_.dir, hosts_); });
+    certs->add_option("DIR", up_.dir, "Where to write ca.pem, cert.pem and key.pem")->required();
+    certs->add_option("HOST", hosts_, "Every name or IP address by which a server is reached");
+  }
+
+  static CLI::Option* AddSecret(CLI::App* command, std::string& file) {
+    return command->add_option("--secret-file", file,
+                               "The pool's secrets (default: the text of RANGEWELL_SECRET)");
+  }
+
+  static void AddTls(CLI::App* command, const std::string& prefix, io::TlsFiles& files,
+                     const std::string& purpose = "") {
+    command->add_option(prefix + "-ca", files.authority, "TLS: the authorities to trust" + purpose);
+    command->add_option(prefix + "-cert", files.certificate, "TLS: the certificate to show" + purpose);
+    command->add_option(prefix + "-key", files.key, "TLS: that certificate's key");
   }
 
   static CLI::Option* AddMemory(CLI::App* command, uint64_t& memory) {
@@ -167,7 +258,10 @@ class CommandLine {
     command->add_option("--listen", listen, "HOST:PORT");
     command->add_option("--advertise", advertise, "HOST:PORT by which others reach it, if not --listen");
     command->add_option("--http", server.http, "HOST:PORT for /metrics and /healthz");
-    command->add_flag("--insecure", server.insecure, "Listen beyond loopback, open to whoever can connect");
+    command->add_flag("--insecure", server.insecure,
+                      "Listen beyond loopback without a secret, open to whoever can connect");
+    AddSecret(command, server.secret_file);
+    AddTls(command, "--tls", server.tls);
   }
 
   static void AddLedger(CLI::App* command, std::string& ledger, uint32_t& shards) {
@@ -178,6 +272,8 @@ class CommandLine {
 
   CLI::App app_{"A shared memory pool with verified ranged reads, for LLM serving.", "rangewell"};
   std::map<const CLI::App*, std::function<Status()>> actions_;
+  std::map<const CLI::App*, std::vector<CLI::Option*>> configurable_;  // With their required options.
+  std::string config_file_;
 
   UpOptions up_;
   NodeOptions node_;
@@ -186,6 +282,8 @@ class CommandLine {
   PoolOptions pool_;
   PutCommand put_;
   ReadCommand read_;
+  TokenCommand token_;
+  std::vector<std::string> hosts_ = {"127.0.0.1", "localhost"};
   std::string key_;
   bool json_ = false;
 };

@@ -33,14 +33,14 @@ Result<std::vector<Member>> Reserve(const std::string& role, uint32_t count, uin
 }
 
 // Returns the ledger's address.
-Result<std::string> PlanEtcd(std::vector<Member>& members, const fs::path& folder) {
+Result<std::string> PlanEtcd(std::vector<Member>& members, const fs::path& folder, const io::TlsFiles& tls) {
   std::vector<launch::EtcdMember> etcd;
   for (Member& member : members) {
     const std::string name = fs::path(member.log).stem();
     etcd.push_back({name, member.listen, member.http, LedgerFolder(folder) / name});
     member.http = member.listen;  // etcd serves its metrics to clients; its second port is for its peers.
   }
-  const auto commands = launch::EtcdCommands(etcd);
+  const auto commands = launch::EtcdCommands(etcd, tls);
   if (!commands.ok()) return commands.status();
   for (size_t i = 0; i < members.size(); ++i) members[i].argv = (*commands)[i];
   return launch::EtcdLedgerAddress(etcd);
@@ -50,7 +50,8 @@ Result<std::string> PlanEtcd(std::vector<Member>& members, const fs::path& folde
 
 fs::path LedgerFolder(const fs::path& folder) { return folder / "rangewell-ledger"; }
 
-Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, launch::PortReservations& ports) {
+Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, const launch::PoolKeys& keys,
+                          launch::PortReservations& ports) {
   // Only the default pool asks for the default ports. If all did, a new pool would take the port of another's
   // killed meta server, and with it that pool's nodes.
   const auto reserve = [&](const std::string& role, uint32_t count, uint16_t first_port) {
@@ -62,8 +63,8 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, laun
   for (const auto* members : {&metas, &nodes, &etcd}) {
     if (!members->ok()) return members->status();
   }
-  const Result<std::string> ledger =
-      etcd->empty() ? "sqlite:" + (LedgerFolder(folder) / "ledger.db").string() : PlanEtcd(*etcd, folder);
+  const Result<std::string> ledger = etcd->empty() ? "sqlite:" + (LedgerFolder(folder) / "ledger.db").string()
+                                                   : PlanEtcd(*etcd, folder, keys.tls);
   if (!ledger.ok()) return ledger.status();
 
   PoolPlan plan{.ledger = *ledger};
@@ -72,6 +73,7 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, laun
   for (Member& meta : *metas) {
     meta.argv = {program,   "meta",     "--listen",  meta.listen,  "--http",
                  meta.http, "--ledger", plan.ledger, "--replicas", std::to_string(options.replicas)};
+    std::ranges::copy(keys.ServerFlags(), std::back_inserter(meta.argv));
     address += (address.empty() ? "" : ",") + meta.listen;
   }
   for (Member& node : *nodes) {
@@ -79,6 +81,7 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, laun
     node.argv = {program,    "node",   "--listen", node.listen, "--http",
                  node.http,  "--pool", address,    "--memory",  std::to_string(options.memory),
                  "--domain", node.name};
+    std::ranges::copy(keys.ServerFlags(), std::back_inserter(node.argv));
   }
   for (auto* members : {&*nodes, &*metas, &*etcd}) {
     plan.cluster.processes.insert(plan.cluster.processes.end(), members->begin(), members->end());

@@ -6,6 +6,7 @@
 
 #include "cli/cluster_file.h"
 #include "cli/commands.h"
+#include "launch/keys.h"
 #include "launch/ports.h"
 
 namespace rangewell::cli {
@@ -21,6 +22,6 @@ std::filesystem::path LedgerFolder(const std::filesystem::path& folder);
 inline bool IsEtcd(const Member& member) { return member.name.starts_with("etcd:"); }
 
 Result<PoolPlan> PlanPool(const UpOptions& options, const std::filesystem::path& folder,
-                          launch::PortReservations& ports);
+                          const launch::PoolKeys& keys, launch::PortReservations& ports);
 
 }  // namespace rangewell::cli

@@ -52,17 +52,27 @@ Status CheckAddresses(const std::string& listen, const std::string& advertise, c
   for (const std::string& address : {listen, options.http.empty() ? listen : options.http}) {
     const Result<Reach> reach = ReachOf(address);
     if (!reach.ok()) return reach.status();
-    if (*reach != Reach::kLoopback && !options.insecure) {
-      return {Code::kInvalid,
-              fmt::format("{} is beyond loopback, so whoever reaches it could read and remove "
-                          "every object; add --insecure if the network is trusted",
-                          address)};
+    if (*reach != Reach::kLoopback && !options.insecure && SecretSource(options.secret_file).empty()) {
+      return {
+          Code::kInvalid,
+          fmt::format(
+              "{} is beyond loopback, so whoever reaches it could read and remove "
+              "every object; give the pool a secret (--secret-file or RANGEWELL_SECRET), or add --insecure",
+              address)};
     }
     if (*reach == Reach::kAllInterfaces && address == listen && advertise.empty()) {
       return {Code::kInvalid, fmt::format("others cannot connect to {}; add --advertise HOST:PORT", address)};
     }
   }
   return {};
+}
+
+Result<access::KeyWatcher> WatchKeys(const ServerOptions& options) {
+  const io::TlsFiles& tls = options.tls;
+  if (!tls.empty() && (tls.authority.empty() || tls.certificate.empty() || tls.key.empty())) {
+    return Status(Code::kInvalid, "TLS needs all of --tls-ca, --tls-cert and --tls-key");
+  }
+  return access::KeyWatcher::Start({.secrets = SecretSource(options.secret_file), .tls = tls});
 }
 
 // Hundreds of hosts each keep several connections open, and the usual soft limit is 1024.
@@ -85,11 +95,14 @@ int DefaultNodeThreads(uint64_t memory) {
 }  // namespace
 
 Status RunNode(const NodeOptions& options) {
-  const node::Config& config = options.config;
+  node::Config config = options.config;
   if (Status status = CheckAddresses(config.listen, config.advertise, options.server); !status.ok())
     return status;
   const StopSignals stop;
   RaiseOpenFileLimit();
+  const auto keys = WatchKeys(options.server);
+  if (!keys.ok()) return keys.status();
+  config.credentials = keys->credentials();
 
   const int thread_count = options.threads > 0 ? options.threads : DefaultNodeThreads(config.memory);
   io::LoopThreads threads(thread_count, "node");
@@ -104,15 +117,21 @@ Status RunNode(const NodeOptions& options) {
 }
 
 Status RunMeta(const MetaOptions& options) {
-  const meta::Config& config = options.config;
+  meta::Config config = options.config;
   if (Status status = CheckAddresses(config.listen, config.advertise, options.server); !status.ok())
     return status;
   const StopSignals stop;
   RaiseOpenFileLimit();
+  const auto keys = WatchKeys(options.server);
+  if (!keys.ok()) return keys.status();
+  config.credentials = keys->credentials();
+  const auto ledger_keys = access::KeyWatcher::Start(
+      {.tls = options.ledger_tls.empty() ? options.server.tls : options.ledger_tls});
+  if (!ledger_keys.ok()) return ledger_keys.status();
 
   io::LoopThreads threads(1, "meta");
   io::Loop& loop = *threads.loops().front();
-  auto ledger = ledger::Open(loop, options.ledger);
+  auto ledger = ledger::Open(loop, options.ledger, ledger_keys->credentials());
   if (!ledger.ok()) return ledger.status();
   auto server = meta::Server::Start(loop, **ledger, config);
   if (!server.ok()) return server.status();

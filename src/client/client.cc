@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "access/key_sources.h"
 #include "base/ids.h"
 #include "base/limits.h"
 #include "client/engine.h"
@@ -41,6 +42,15 @@ Result<std::vector<std::string>> SplitAddresses(std::string_view list) {
   return addresses;
 }
 
+access::KeySources KeySourcesOf(const ClientOptions& options) {
+  using access::FromEnvironment;
+  access::KeySources sources{.token = {options.token, options.token_file}, .tls = {options.tls_ca_file}};
+  if (sources.token.empty())
+    sources.token = {FromEnvironment("RANGEWELL_TOKEN"), FromEnvironment("RANGEWELL_TOKEN_FILE")};
+  if (sources.tls.empty()) sources.tls.authority = FromEnvironment("RANGEWELL_TLS_CA");
+  return sources;
+}
+
 // Starts an asynchronous call by giving `start` its callback, and returns the result.
 template <typename T, typename Start>
 T Await(Start start) {
@@ -60,12 +70,15 @@ T Await(Start start) {
 }  // namespace
 
 struct Client::Impl {
-  Impl(int thread_count, std::vector<std::string> metas, std::string name_space)
-      : threads(thread_count, "client"), engine(threads.loops(), std::move(metas), std::move(name_space)) {
+  Impl(int thread_count, std::vector<std::string> metas, std::string name_space, access::KeyWatcher watcher)
+      : keys(std::move(watcher)),
+        threads(thread_count, "client"),
+        engine(threads.loops(), std::move(metas), std::move(name_space), keys.credentials()) {
     threads.Start();
   }
   ~Impl() { threads.Stop(); }
 
+  access::KeyWatcher keys;
   io::LoopThreads threads;
   client::Engine engine;
 };
@@ -83,8 +96,10 @@ Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const 
   }
   std::unique_ptr<Impl> impl;
   try {
+    auto keys = access::KeyWatcher::Start(KeySourcesOf(options));
+    if (!keys.ok()) return keys.status();
     impl = std::make_unique<Impl>(options.threads != 0 ? options.threads : DefaultThreads(),
-                                  std::move(*metas), options.name_space);
+                                  std::move(*metas), options.name_space, std::move(*keys));
   } catch (const std::exception& error) {
     return Status(Code::kUnavailable, std::string("cannot start the client's threads (") + error.what() +
                                           "): raise this process's limits on open files and threads");

@@ -14,9 +14,10 @@
 namespace rangewell::client {
 
 struct Context {
-  Context(const std::vector<io::Loop*>& loops, std::vector<std::string> metas)
-      : lanes(MakeLanes(loops)),
-        router(*loops.front(), std::move(metas)),
+  Context(const std::vector<io::Loop*>& loops, std::vector<std::string> metas,
+          const access::CredentialsPtr& credentials)
+      : lanes(MakeLanes(loops, credentials)),
+        router(*loops.front(), credentials, std::move(metas)),
         resolver(lanes.front()->connections(), router, tallies) {}
 
   // The earliest of the least loaded, so that a quiet client keeps to few threads and few connections.
@@ -35,9 +36,10 @@ struct Context {
   Resolver resolver;
 
  private:
-  static std::vector<std::unique_ptr<Lane>> MakeLanes(const std::vector<io::Loop*>& loops) {
+  static std::vector<std::unique_ptr<Lane>> MakeLanes(const std::vector<io::Loop*>& loops,
+                                                      const access::CredentialsPtr& credentials) {
     std::vector<std::unique_ptr<Lane>> lanes;
-    for (io::Loop* loop : loops) lanes.push_back(std::make_unique<Lane>(*loop));
+    for (io::Loop* loop : loops) lanes.push_back(std::make_unique<Lane>(*loop, credentials));
     return lanes;
   }
 };

@@ -47,8 +47,10 @@ Result<std::vector<ObjectPlan>> PlanRead(std::string_view name_space,
 
 }  // namespace
 
-Engine::Engine(std::vector<io::Loop*> loops, std::vector<std::string> metas, std::string name_space)
-    : name_space_(std::move(name_space)), context_(std::make_unique<Context>(loops, std::move(metas))) {}
+Engine::Engine(std::vector<io::Loop*> loops, std::vector<std::string> metas, std::string name_space,
+               const access::CredentialsPtr& credentials)
+    : name_space_(std::move(name_space)),
+      context_(std::make_unique<Context>(loops, std::move(metas), credentials)) {}
 
 Engine::~Engine() {
   for (auto& lane : context_->lanes) lane->DropFetches();

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "access/credentials.h"
 #include "io/loop.h"
 #include "rangewell/client.h"
 
@@ -17,7 +18,8 @@ class Engine {
   template <typename T>
   using Done = Client::Done<T>;
 
-  Engine(std::vector<io::Loop*> loops, std::vector<std::string> metas, std::string name_space);
+  Engine(std::vector<io::Loop*> loops, std::vector<std::string> metas, std::string name_space,
+         const access::CredentialsPtr& credentials);
   ~Engine();
 
   // Succeeds as soon as one meta server has answered.

@@ -17,7 +17,8 @@ void Operation::Destroy() {
   --lane_->load_;
 }
 
-Lane::Lane(io::Loop& loop) : connections_(loop, kMaxIdleConnections) {}
+Lane::Lane(io::Loop& loop, access::CredentialsPtr credentials)
+    : connections_(loop, std::move(credentials), kMaxIdleConnections) {}
 
 void Lane::Launch(std::unique_ptr<Operation> operation) {
   Operation& launched = *operation;

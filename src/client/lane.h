@@ -44,7 +44,7 @@ class Operation {
 
 class Lane {
  public:
-  explicit Lane(io::Loop& loop);
+  Lane(io::Loop& loop, access::CredentialsPtr credentials);
 
   io::Loop& loop() const { return connections_.loop(); }
   transfer::ConnectionPool& connections() { return connections_; }

@@ -37,6 +37,10 @@ void LookupBatcher::Flush() {
           }
           wire::Placement none;
           none.set_reason("the meta server " + server.address() + ": " + server.last_error());
+          if (answer == nullptr ? server.denied() : answer->verdict().answer() == wire::DENIED) {
+            none.set_answer(wire::DENIED);
+            if (answer != nullptr) none.set_reason(answer->verdict().reason());
+          }
           done[i](none);
         }
       };

@@ -226,7 +226,7 @@ bool ObjectReader::Failed(Outcome how) const {
 void ObjectReader::OutOfSources() {
   if (resolving_ || timer_->pending()) return;
   if (Failed(FetchResult::kDenied))
-    return Stop({Code::kDenied, "the token does not allow reading this object"});
+    return Stop({Code::kDenied, "a holder denied the read (" + last_error_ + ")"});
   if (Failed(FetchResult::kBusy)) return Stop({Code::kBusy, "its holders are too busy to answer in time"});
   bool all_corrupt =
       std::all_of(placement_->sources.begin(), placement_->sources.end(), [&](const Source& source) {

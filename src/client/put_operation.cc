@@ -1,5 +1,6 @@
 #include "client/put_operation.h"
 
+#include "base/ids.h"
 #include "wire/fields.h"
 
 namespace rangewell::client {
@@ -23,7 +24,7 @@ PutOperation::PutOperation(Context& context, std::string key, std::vector<ConstB
 
 void PutOperation::Begin() {
   replicas_.clear();
-  version_ = {loop().Random(), loop().Random()};
+  version_ = NewVersion(key_, {loop().Random(), loop().Random()});
   Place();
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/ids.h"
 #include "base/limits.h"
+#include "wire/fields.h"
 #include "wire/pool_map.h"
 
 namespace rangewell::client {
@@ -19,7 +20,7 @@ Router::Route Router::RouteFor(const std::string& key) const {
 
 wire::Caller& Router::CallerFor(const std::string& address) {
   auto& caller = callers_[address];
-  if (!caller) caller = std::make_unique<wire::Caller>(loop_, address);
+  if (!caller) caller = std::make_unique<wire::Caller>(loop_, credentials_, address);
   return *caller;
 }
 
@@ -49,8 +50,11 @@ void Router::AskOwner(const std::string& key, wire::Message& call,
   if (server == nullptr) return unheard("no meta server is known to own the key");
   Call(*server, call, kCallTimeout,
        [this, key, server, owner = route.owner, unheard, done](wire::Message* answer) {
-         if (answer == nullptr)
-           return unheard("the meta server " + server->address() + ": " + server->last_error());
+         if (answer == nullptr) {
+           std::string reason = "the meta server " + server->address() + ": " + server->last_error();
+           return server->denied() ? done(wire::VerdictMessage(wire::DENIED, reason).verdict(), true)
+                                   : unheard(reason);
+         }
          if (answer->verdict().answer() != wire::NO_LEDGER)
            return done(std::move(*answer->mutable_verdict()), true);
          CheckForNewOwner(key, owner, [done, verdict = answer->verdict()](bool moved) mutable {
@@ -101,6 +105,7 @@ void Router::Reach(Duration timeout, std::function<void(Status)> done) {
     size_t waiting;
     std::function<void(Status)> done;
     std::string errors = {};
+    bool denied = false;
   };
   std::vector<std::string> servers = KnownServers();
   auto attempt = std::make_shared<Attempt>(Attempt{servers.size(), std::move(done)});
@@ -111,7 +116,9 @@ void Router::Reach(Duration timeout, std::function<void(Status)> done) {
       if (answered) return std::exchange(attempt->done, nullptr)(Status());
       std::string error = server.last_error().empty() ? "it is not a meta server" : server.last_error();
       attempt->errors += (attempt->errors.empty() ? "" : "; ") + server.address() + ": " + error;
+      attempt->denied |= server.denied();
       if (--attempt->waiting > 0) return;
+      if (attempt->denied) return attempt->done({Code::kDenied, attempt->errors});
       attempt->done({Code::kUnavailable, "no pool answers (" + attempt->errors +
                                              "). Check the address, or start one with `rangewell up`"});
     });

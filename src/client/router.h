@@ -13,7 +13,8 @@ namespace rangewell::client {
 // The map may be out of date. That costs a retry, since a server that is not the owner says so.
 class Router {
  public:
-  Router(io::Loop& loop, std::vector<std::string> seeds) : loop_(loop), seeds_(std::move(seeds)) {}
+  Router(io::Loop& loop, access::CredentialsPtr credentials, std::vector<std::string> seeds)
+      : loop_(loop), credentials_(std::move(credentials)), seeds_(std::move(seeds)) {}
 
   struct Route {
     wire::Caller* owner = nullptr;
@@ -49,6 +50,7 @@ class Router {
   void Adopt(wire::PoolMap map);
 
   io::Loop& loop_;
+  const access::CredentialsPtr credentials_;
   const std::vector<std::string> seeds_;
   std::map<std::string, std::unique_ptr<wire::Caller>> callers_;
   wire::PoolMap map_;

@@ -43,7 +43,8 @@ class Stream {
  public:
   virtual ~Stream() = default;
 
-  // At most kMaxBuffers buffers, which hold at least one byte.
+  // At most kMaxBuffers buffers, which hold at least one byte. A Write must begin with the bytes that the
+  // last one did not take, since TLS may have encrypted them already.
   static constexpr size_t kMaxBuffers = 1024;
   virtual Moved Read(std::span<const iovec> into) = 0;
   virtual Moved Write(std::span<const iovec> from) = 0;
@@ -67,6 +68,11 @@ class Stream {
 
   // Why the stream closed, for messages.
   virtual std::string error() const = 0;
+  // Whether that was because one end did not accept the other's credentials.
+  virtual bool denied() const { return false; }
+
+  // Bytes that only the two ends of an encrypted stream know, once a byte has been moved. Otherwise nothing.
+  virtual std::string binding() const { return {}; }
 };
 
 class Listener {

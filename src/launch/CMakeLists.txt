@@ -1,1 +1,1 @@
-rangewell_library(launch rangewell_base)
+rangewell_library(launch rangewell_access)

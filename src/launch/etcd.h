@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "io/tls_context.h"
 #include "launch/process.h"
 #include "rangewell/status.h"
 
@@ -18,8 +19,9 @@ struct EtcdMember {
 };
 
 // One command line for each member. It founds the cluster if the member's data_dir is empty, and rejoins it
-// otherwise. Fails if etcd is not installed.
-Result<std::vector<Argv>> EtcdCommands(const std::vector<EtcdMember>& members);
+// otherwise. Fails if etcd is not installed. With `tls`, members take only peers and clients that show a
+// certificate.
+Result<std::vector<Argv>> EtcdCommands(const std::vector<EtcdMember>& members, const io::TlsFiles& tls = {});
 
 // What to give to --ledger.
 std::string EtcdLedgerAddress(const std::vector<EtcdMember>& members);

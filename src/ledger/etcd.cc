@@ -84,11 +84,12 @@ class Etcd final : public Backend {
 Result<std::unique_ptr<Backend>> OpenEtcd(const EtcdOptions& options) {
   std::vector<etcd::Address> members;
   for (const std::string& member : options.members) {
-    const auto address = ParseAddress(member);
+    auto address = ParseAddress(member);
     if (!address) {
       return Status(Code::kInvalid,
                     "'" + member + "' is not an etcd member; write HOST:PORT, without http://");
     }
+    address->credentials = options.credentials;
     members.push_back(*address);
   }
   if (members.empty()) return Status(Code::kInvalid, "an etcd ledger needs at least one HOST:PORT");

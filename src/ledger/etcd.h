@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "access/credentials.h"
 #include "ledger/backend.h"
 #include "rangewell/status.h"
 
@@ -14,6 +15,7 @@ struct EtcdOptions {
   std::vector<std::string> members;  // HOST:PORT of each member's client URL.
   // History older than one to two periods is discarded, for every user of the cluster.
   Duration compaction_period = 30s;
+  access::CredentialsPtr credentials = nullptr;
 };
 
 Result<std::unique_ptr<Backend>> OpenEtcd(const EtcdOptions& options);

@@ -13,6 +13,7 @@ namespace {
 namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using asio::ip::tcp;
+using Response = http::response<http::string_body>;
 
 constexpr size_t kMaxIdleConnections = 16;
 constexpr size_t kMaxReplyBytes = 256 << 20;
@@ -22,6 +23,17 @@ constexpr size_t kMaxReplyBytes = 256 << 20;
 bool Closed(tcp::socket& socket) {
   pollfd descriptor{.fd = socket.native_handle(), .events = POLLIN};
   return !socket.is_open() || poll(&descriptor, 1, 0) != 0;
+}
+
+template <typename Stream>
+asio::awaitable<Response> Ask(Stream& stream, const http::request<http::string_body>& message) {
+  co_await http::async_write(stream, message, asio::use_awaitable);
+  boost::beast::flat_buffer buffer;
+  buffer.reserve(64 << 10);  // Beast reads only as much at a time as there is room for.
+  http::response_parser<http::string_body> parser;
+  parser.body_limit(kMaxReplyBytes);
+  co_await http::async_read(stream, buffer, parser, asio::use_awaitable);
+  co_return parser.release();
 }
 
 }  // namespace
@@ -44,14 +56,12 @@ asio::awaitable<Exchange> Member::Call(const Request& request, Deadline deadline
     connection->expires_at(deadline);
     if (!connection->socket().is_open()) co_await Connect(*connection);
     exchange.sent = true;
-    co_await http::async_write(*connection, message, asio::use_awaitable);
-
-    boost::beast::flat_buffer buffer;
-    buffer.reserve(64 << 10);  // Beast reads only as much at a time as there is room for.
-    http::response_parser<http::string_body> parser;
-    parser.body_limit(kMaxReplyBytes);
-    co_await http::async_read(*connection, buffer, parser, asio::use_awaitable);
-    const auto& response = parser.get();
+    Response response;
+    if (connection->tls) {
+      response = co_await Ask(*connection->tls, message);
+    } else {
+      response = co_await Ask<boost::beast::tcp_stream>(*connection, message);
+    }
     if (response.result() == http::status::ok) exchange.reply = ParseReply(response.body());
     if (!exchange.reply) exchange.error = response.body().substr(0, 200);
     reusable = response.keep_alive();
@@ -72,6 +82,11 @@ asio::awaitable<void> Member::Connect(Connection& connection) {
   const auto endpoints = co_await resolver.async_resolve(address_.host, address_.port, asio::use_awaitable);
   co_await connection.async_connect(endpoints, asio::use_awaitable);
   connection.socket().set_option(tcp::no_delay(true));
+  const io::TlsContext::Ptr tls = access::KeysOf(address_.credentials)->tls;
+  if (!tls) co_return;
+  connection.tls.emplace(connection, SSL_new(tls->native()));
+  io::ExpectHost(connection.tls->native_handle(), address_.host);
+  co_await connection.tls->async_handshake(asio::ssl::stream_base::client, asio::use_awaitable);
 }
 
 void Member::HangUp() {

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <boost/asio/awaitable.hpp>
+#include <boost/asio/ssl/stream.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <list>
 #include <optional>
 #include <string>
 
+#include "access/credentials.h"
 #include "ledger/backend.h"
 #include "ledger/etcd_json.h"
 
@@ -15,6 +17,7 @@ namespace rangewell::ledger::etcd {
 struct Address {
   std::string host;
   std::string port;
+  access::CredentialsPtr credentials = nullptr;
 };
 
 struct Exchange {
@@ -36,7 +39,10 @@ class Member {
   std::string name() const { return address_.host + ":" + address_.port; }
 
  private:
-  using Connection = boost::beast::tcp_stream;
+  struct Connection : boost::beast::tcp_stream {
+    using boost::beast::tcp_stream::tcp_stream;
+    std::optional<boost::asio::ssl::stream<boost::beast::tcp_stream&>> tls;
+  };
 
   boost::asio::awaitable<void> Connect(Connection& connection);
 

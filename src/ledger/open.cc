@@ -10,18 +10,20 @@
 namespace rangewell::ledger {
 namespace {
 
-Result<std::unique_ptr<Backend>> OpenBackend(const std::string& address) {
+Result<std::unique_ptr<Backend>> OpenBackend(const std::string& address, access::CredentialsPtr credentials) {
   absl::string_view rest = address;
   if (absl::ConsumePrefix(&rest, "sqlite:") && !rest.empty()) return OpenSqlite(std::string(rest));
-  if (absl::ConsumePrefix(&rest, "etcd:")) return OpenEtcd({.members = absl::StrSplit(rest, ',')});
+  if (absl::ConsumePrefix(&rest, "etcd:"))
+    return OpenEtcd({.members = absl::StrSplit(rest, ','), .credentials = std::move(credentials)});
   return Status(Code::kInvalid,
                 "'" + address + "' is not a ledger; write sqlite:PATH or etcd:HOST:PORT,HOST:PORT,...");
 }
 
 }  // namespace
 
-Result<std::unique_ptr<Ledger>> Open(io::Loop& loop, const std::string& address) {
-  auto backend = OpenBackend(address);
+Result<std::unique_ptr<Ledger>> Open(io::Loop& loop, const std::string& address,
+                                     access::CredentialsPtr credentials) {
+  auto backend = OpenBackend(address, std::move(credentials));
   if (!backend.ok()) return backend.status();
   return BindToLoop(loop, std::move(*backend));
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "access/credentials.h"
 #include "io/loop.h"
 #include "ledger/ledger.h"
 #include "rangewell/status.h"
@@ -11,7 +12,9 @@
 namespace rangewell::ledger {
 
 // `address` is `sqlite:PATH`, which several processes on one machine may share, or
-// `etcd:HOST:PORT,HOST:PORT,...`. An etcd that does not answer yet is not an error.
-Result<std::unique_ptr<Ledger>> Open(io::Loop& loop, const std::string& address);
+// `etcd:HOST:PORT,HOST:PORT,...`. An etcd that does not answer yet is not an error. It is reached by TLS if
+// `credentials` have certificates.
+Result<std::unique_ptr<Ledger>> Open(io::Loop& loop, const std::string& address,
+                                     access::CredentialsPtr credentials = nullptr);
 
 }  // namespace rangewell::ledger

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string>
 
+#include "access/credentials.h"
+
 namespace rangewell::meta {
 
 struct Config {
@@ -10,6 +12,7 @@ struct Config {
   std::string advertise;  // The address that others use. Empty means the one it listens on.
   uint32_t replicas = 2;  // For puts that name no count.
   uint32_t shards = 256;  // Used only if this server finds the ledger empty and founds the pool.
+  access::CredentialsPtr credentials = nullptr;
 };
 
 }  // namespace rangewell::meta

@@ -4,7 +4,7 @@
 
 #include "base/ids.h"
 #include "wire/fields.h"
-#include "wire/greeting.h"
+#include "wire/permissions.h"
 
 namespace rangewell::meta {
 namespace {
@@ -32,7 +32,8 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
   self.listener_ = std::move(*listener);
   if (self.config_.advertise.empty()) self.config_.advertise = self.listener_->address();
   self.membership_.emplace(loop, ledger, self.address(), self.config_.shards, [&self] { self.FollowMap(); });
-  self.shards_.emplace(loop, ledger, *self.membership_, self.roster_, self.stats_, self.config_.replicas);
+  self.shards_.emplace(loop, self.config_.credentials, ledger, *self.membership_, self.roster_, self.stats_,
+                       self.config_.replicas);
   return server;
 }
 
@@ -49,8 +50,10 @@ void Server::Accept(std::unique_ptr<io::Stream> stream) {
   if (peers_.size() >= kMaxPeers) return;
   uint64_t peer = ++last_peer_;
   peers_[peer].host = stream->peer_host();
+  wire::Door::Entrant entrant = door_.Admit(std::move(stream));
+  peers_[peer].grant = entrant.grant;
   auto& channel = peers_[peer].channel = std::make_unique<wire::Channel>(
-      loop_, wire::Greet(std::move(stream)), [this, peer](wire::Message& message) { Handle(peer, message); },
+      loop_, std::move(entrant.stream), [this, peer](wire::Message& message) { Handle(peer, message); },
       [this, peer](const std::string& why) { Close(peer, why); });
   channel->LimitSilence(kMaxIdleTime);
 }
@@ -78,6 +81,10 @@ void Server::Handle(uint64_t peer, wire::Message& message) {
   auto respond = [this, peer, call = message.id()](wire::Message answer) {
     Send(peer, call, std::move(answer));
   };
+  if (Status allowed = wire::Authorize(*peers_.at(peer).grant, message); !allowed.ok()) {
+    ++stats_.denials;
+    return respond(wire::VerdictMessage(wire::DENIED, allowed.message()));
+  }
   wire::Message answer;
   switch (message.body_case()) {
     case wire::Message::kLookup:

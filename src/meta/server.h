@@ -11,6 +11,7 @@
 #include "meta/config.h"
 #include "meta/shard_set.h"
 #include "rangewell/status.h"
+#include "wire/door.h"
 
 namespace rangewell::meta {
 
@@ -30,10 +31,15 @@ class Server {
   struct Peer {
     std::unique_ptr<wire::Channel> channel;
     std::string host;
+    const access::Grant* grant = nullptr;
     NodeInfo* node = nullptr;  // If this is a node's stream.
   };
 
-  Server(io::Loop& loop, Config config) : loop_(loop), config_(std::move(config)), roster_(loop) {}
+  Server(io::Loop& loop, Config config)
+      : loop_(loop),
+        config_(std::move(config)),
+        door_(loop, config_.credentials, [this] { ++stats_.turned_away; }),
+        roster_(loop) {}
 
   void FollowMap();
   void Accept(std::unique_ptr<io::Stream> stream);
@@ -50,6 +56,7 @@ class Server {
   io::Loop& loop_;
   Config config_;
   Stats stats_;
+  wire::Door door_;
   std::map<uint64_t, Peer> peers_;
   std::map<NodeId, uint64_t> node_peers_;
   uint64_t last_peer_ = 0;

@@ -16,7 +16,9 @@ struct Stats {
   uint64_t retirements = 0;
   uint64_t repairs = 0;
   uint64_t relays = 0;
-  uint64_t takeovers = 0;  // Shards taken from an earlier owner.
+  uint64_t denials = 0;      // Calls.
+  uint64_t turned_away = 0;  // Connections.
+  uint64_t takeovers = 0;    // Shards taken from an earlier owner.
 };
 
 struct Services {

@@ -17,8 +17,8 @@ constexpr Duration kHandoverCheckInterval = 20ms;
 
 }  // namespace
 
-ShardSet::ShardSet(io::Loop& loop, ledger::Ledger& ledger, Membership& membership, Roster& roster,
-                   Stats& stats, uint32_t default_replicas)
+ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::Ledger& ledger,
+                   Membership& membership, Roster& roster, Stats& stats, uint32_t default_replicas)
     : loop_(loop),
       ledger_(ledger),
       membership_(membership),
@@ -33,7 +33,7 @@ ShardSet::ShardSet(io::Loop& loop, ledger::Ledger& ledger, Membership& membershi
                    .describe = [this](uint32_t index, const auto& key,
                                       auto& change) { Find(index)->Describe(key, change); },
                    .confirmed = [this] { return membership_.confirmed(); }}),
-      standby_(loop, membership),
+      standby_(loop, std::move(credentials), membership),
       attach_timer_(loop.NewTimer()),
       handover_timer_(loop.NewTimer()) {}
 

@@ -10,8 +10,8 @@ namespace rangewell::meta {
 
 class ShardSet {
  public:
-  ShardSet(io::Loop& loop, ledger::Ledger& ledger, Membership& membership, Roster& roster, Stats& stats,
-           uint32_t default_replicas);
+  ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::Ledger& ledger, Membership& membership,
+           Roster& roster, Stats& stats, uint32_t default_replicas);
 
   void FollowMap();
 

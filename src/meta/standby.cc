@@ -29,7 +29,8 @@ void Standby::FollowMap() {
   for (uint64_t owner : owners) {
     Link& link = links_[owner];
     if (link.caller) continue;
-    link = {std::make_unique<wire::Caller>(loop_, wire::FindMember(map, owner)->address()), loop_.NewTimer()};
+    link = {std::make_unique<wire::Caller>(loop_, credentials_, wire::FindMember(map, owner)->address()),
+            loop_.NewTimer()};
     Ask(owner);
   }
   tidy_timer_->Set(loop_.Now() + kLease, [this] { Tidy(); });

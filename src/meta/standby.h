@@ -14,8 +14,11 @@ namespace rangewell::meta {
 // counted from when it last asked a confirmed owner for changes and got them all.
 class Standby {
  public:
-  Standby(io::Loop& loop, Membership& membership)
-      : loop_(loop), membership_(membership), tidy_timer_(loop.NewTimer()) {}
+  Standby(io::Loop& loop, access::CredentialsPtr credentials, Membership& membership)
+      : loop_(loop),
+        credentials_(std::move(credentials)),
+        membership_(membership),
+        tidy_timer_(loop.NewTimer()) {}
 
   void FollowMap();
 
@@ -43,6 +46,7 @@ class Standby {
   void Tidy();
 
   io::Loop& loop_;
+  access::CredentialsPtr credentials_;
   Membership& membership_;
   uint64_t pool_id_ = 0;
   std::vector<Mirror> mirrors_;

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "access/credentials.h"
+
 namespace rangewell::node {
 
 struct Config {
@@ -12,6 +14,7 @@ struct Config {
   std::vector<std::string> metas;  // Any one that answers is enough to find the rest.
   std::string domain;              // No two replicas share one. Empty means the advertised host.
   uint64_t memory = 0;
+  access::CredentialsPtr credentials = nullptr;
 };
 
 }  // namespace rangewell::node

@@ -22,7 +22,8 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
   io::Loop& first_loop = *loops.front();
   std::unique_ptr<Node> node(new Node(first_loop, std::move(*arena)));
   for (io::Loop* loop : loops) {
-    node->workers_.push_back(std::make_unique<Worker>(*loop, node->store_, node->traffic_, node->outflow_));
+    node->workers_.push_back(
+        std::make_unique<Worker>(*loop, config.credentials, node->store_, node->traffic_, node->outflow_));
   }
 
   auto listener = first_loop.Listen(config.listen, std::move(loops),

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "wire/dial.h"
 #include "wire/fields.h"
-#include "wire/greeting.h"
 
 namespace rangewell::node {
 namespace {
@@ -27,7 +27,7 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
       store_(store),
       traffic_(traffic),
       pulse_timer_(loop.NewTimer()),
-      connections_(loop, kMaxIdleConnections),
+      connections_(loop, config_.credentials, kMaxIdleConnections),
       repairer_(connections_, store),
       relay_puller_(connections_, store.relays()) {
   for (const std::string& address : config_.metas) AddLink(address);
@@ -44,9 +44,15 @@ void OwnerLinks::AddLink(const std::string& address) {
   Dial(link);
 }
 
+std::string OwnerLinks::Claims() const {
+  const auto keys = access::KeysOf(config_.credentials);
+  return keys->token ? keys->token->claims : "";
+}
+
 void OwnerLinks::Dial(Link& link) {
+  link.claims = Claims();
   link.channel = std::make_unique<wire::Channel>(
-      loop_, wire::Dial(loop_, link.address),
+      loop_, wire::Dial(loop_, config_.credentials, link.address),
       [this, &link](wire::Message& message) { Handle(link, message); },
       [this, &link](const std::string& why) { Closed(link, why); });
   link.channel->LimitSilence(kSilenceLimit);
@@ -54,7 +60,12 @@ void OwnerLinks::Dial(Link& link) {
 }
 
 void OwnerLinks::Closed(Link& link, const std::string& why) {
-  if (std::exchange(link.answered, false)) spdlog::warn("lost the meta server {}: {}", link.address, why);
+  bool news = std::exchange(link.last_fate, why) != why;
+  if (std::exchange(link.answered, false)) {
+    spdlog::warn("lost the meta server {}: {}", link.address, why);
+  } else if (news) {
+    spdlog::warn("cannot join the meta server {}, and will keep trying: {}", link.address, why);
+  }
   link.channel.reset();
   // Nobody would hear of these finishing, and a copy that no owner knows of must not exist.
   repairer_.Cancel([&](const Repairer::Job& job) { return LinkFor(job.key) == &link; });
@@ -73,7 +84,15 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
 
 void OwnerLinks::Pulse() {
   for (auto& [address, link] : links_) {
-    if (link.channel) SendPulse(link);
+    if (link.channel && link.claims != Claims()) {
+      // Otherwise every node's stream would be closed under it when the old secret is withdrawn.
+      link.last_named = loop_.Now();  // So that Closed keeps the link.
+      Closed(link, "reconnecting with the pool's new secret");
+      link.redial->Cancel();
+      Dial(link);
+    } else if (link.channel) {
+      SendPulse(link);
+    }
   }
   pulse_timer_->Set(loop_.Now() + kPulseInterval, [this] { Pulse(); });
 }

@@ -30,6 +30,8 @@ class OwnerLinks {
     std::unique_ptr<io::Timer> redial;
     Time last_named;  // When a meta server last listed this one.
     bool answered = false;
+    std::string claims;     // Those that it was dialed with.
+    std::string last_fate;  // Why it closed last time.
   };
   struct Attachment {
     uint64_t epoch = 0;
@@ -39,6 +41,7 @@ class OwnerLinks {
   void AddLink(const std::string& address);
   void Dial(Link& link);
   void Closed(Link& link, const std::string& why);
+  std::string Claims() const;
   void Pulse();
   void SendPulse(Link& link);
 

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "wire/fields.h"
+#include "wire/permissions.h"
 
 namespace rangewell::node {
 namespace {
@@ -19,11 +20,12 @@ constexpr uint32_t kPatiencePerDepthMs = 150;
 
 }  // namespace
 
-Session::Session(Worker& worker, uint64_t id, std::unique_ptr<io::Stream> stream)
+Session::Session(Worker& worker, uint64_t id, wire::Door::Entrant entrant)
     : worker_(worker),
       loop_(worker.loop()),
       id_(id),
-      stream_(std::move(stream)),
+      stream_(std::move(entrant.stream)),
+      grant_(*entrant.grant),
       deadline_(loop_.NewTimer()) {
   CloseAt(loop_.Now() + kFirstRequestWithin);
   AwaitMessage();
@@ -57,6 +59,8 @@ void Session::Handle(wire::Message& message) {
   if (write_) return message.has_seal() ? Seal(*message.mutable_seal()) : Close();
   if (answer_) return message.has_receipt() ? Received() : Close();
   written_.reset();
+  if (Status allowed = wire::Authorize(grant_, message); !allowed.ok())
+    return Deny(message, allowed.message());
   switch (message.body_case()) {
     case wire::Message::kRead:
       return StartRead(message.read());
@@ -70,6 +74,11 @@ void Session::Handle(wire::Message& message) {
       return Reply(
           wire::VerdictMessage(wire::INVALID, "this is a node: a pool's address names meta servers"));
   }
+}
+
+void Session::Deny(const wire::Message& message, const std::string& reason) {
+  if (message.has_read()) return RefuseRead(wire::DENIED);
+  Refuse(wire::DENIED, reason);
 }
 
 void Session::StartRead(const wire::Read& read) {

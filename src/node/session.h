@@ -13,7 +13,7 @@ namespace rangewell::node {
 
 class Session {
  public:
-  Session(Worker& worker, uint64_t id, std::unique_ptr<io::Stream> stream);
+  Session(Worker& worker, uint64_t id, wire::Door::Entrant entrant);
   ~Session();
 
   uint64_t id() const { return id_; }
@@ -23,6 +23,7 @@ class Session {
   void AwaitMessage();
   void ReceiveMessage();
   void Handle(wire::Message& message);
+  void Deny(const wire::Message& message, const std::string& reason);
   void StartRead(const wire::Read& read);
   void RefuseRead(wire::Answer answer, Duration backlog = {});
   void SendAnswer();
@@ -46,6 +47,7 @@ class Session {
   io::Loop& loop_;
   const uint64_t id_;
   std::unique_ptr<io::Stream> stream_;
+  const access::Grant& grant_;
   wire::FrameReader reader_;
   wire::FrameWriter writer_;
   std::unique_ptr<io::Timer> deadline_;

@@ -1,7 +1,6 @@
 #include "node/worker.h"
 
 #include "node/session.h"
-#include "wire/greeting.h"
 
 namespace rangewell::node {
 namespace {
@@ -10,15 +9,21 @@ constexpr size_t kMaxSessions = 65536;
 
 }  // namespace
 
-Worker::Worker(io::Loop& loop, Store& store, Traffic& traffic, Outflow& outflow)
-    : loop_(loop), store_(store), traffic_(traffic), outflow_(outflow), expiry_timer_(loop.NewTimer()) {}
+Worker::Worker(io::Loop& loop, access::CredentialsPtr credentials, Store& store, Traffic& traffic,
+               Outflow& outflow)
+    : loop_(loop),
+      store_(store),
+      traffic_(traffic),
+      outflow_(outflow),
+      door_(loop, std::move(credentials), [&traffic] { ++traffic.turned_away; }),
+      expiry_timer_(loop.NewTimer()) {}
 
 Worker::~Worker() = default;
 
 void Worker::Serve(std::unique_ptr<io::Stream> stream) {
   if (sessions_.size() >= kMaxSessions) return;
   uint64_t id = ++last_session_;
-  sessions_[id] = std::make_unique<Session>(*this, id, wire::Greet(std::move(stream)));
+  sessions_[id] = std::make_unique<Session>(*this, id, door_.Admit(std::move(stream)));
 }
 
 void Worker::Close(Session& session) { sessions_.erase(session.id()); }

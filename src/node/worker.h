@@ -8,6 +8,7 @@
 #include "node/outflow.h"
 #include "node/store.h"
 #include "node/traffic.h"
+#include "wire/door.h"
 
 namespace rangewell::node {
 
@@ -15,7 +16,8 @@ class Session;
 
 class Worker {
  public:
-  Worker(io::Loop& loop, Store& store, Traffic& traffic, Outflow& outflow);
+  Worker(io::Loop& loop, access::CredentialsPtr credentials, Store& store, Traffic& traffic,
+         Outflow& outflow);
   ~Worker();
 
   void Serve(std::unique_ptr<io::Stream> stream);
@@ -35,6 +37,7 @@ class Worker {
   Store& store_;
   Traffic& traffic_;
   Outflow& outflow_;
+  wire::Door door_;
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;
   uint64_t last_session_ = 0;
   std::multimap<Time, std::pair<Version, std::weak_ptr<StoredObject>>> expiries_;

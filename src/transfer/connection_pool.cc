@@ -1,6 +1,6 @@
 #include "transfer/connection_pool.h"
 
-#include "wire/greeting.h"
+#include "wire/dial.h"
 
 namespace rangewell::transfer {
 namespace {
@@ -29,7 +29,7 @@ std::unique_ptr<Connection> ConnectionPool::TakeNew(const std::string& node) {
   CloseIdle(node);
   auto connection = std::make_unique<Connection>();
   connection->node = node;
-  connection->stream = wire::Dial(loop_, node);
+  connection->stream = wire::Dial(loop_, credentials_, node);
   return connection;
 }
 

@@ -8,6 +8,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "access/credentials.h"
 #include "io/loop.h"
 #include "wire/framing.h"
 
@@ -27,8 +28,8 @@ struct Connection {
 // Belongs to one loop.
 class ConnectionPool {
  public:
-  ConnectionPool(io::Loop& loop, size_t max_idle)
-      : loop_(loop), max_idle_(max_idle), timer_(loop.NewTimer()) {}
+  ConnectionPool(io::Loop& loop, access::CredentialsPtr credentials, size_t max_idle)
+      : loop_(loop), credentials_(std::move(credentials)), max_idle_(max_idle), timer_(loop.NewTimer()) {}
 
   io::Loop& loop() const { return loop_; }
 
@@ -52,6 +53,7 @@ class ConnectionPool {
   void CloseUnused();
 
   io::Loop& loop_;
+  access::CredentialsPtr credentials_;
   size_t max_idle_;
   std::list<Idle> idle_;  // Oldest first, here and in `by_node_`.
   std::unordered_map<std::string, std::vector<std::list<Idle>::iterator>> by_node_;

@@ -157,6 +157,7 @@ bool Fetch::AbsorbHeader() {
       Finish(FetchResult::kBusy);
       return false;
     case wire::DENIED:
+      result_.error = "the token does not allow its holder to read in that namespace";
       Finish(FetchResult::kDenied);
       return false;
     default:
@@ -169,7 +170,7 @@ bool Fetch::AbsorbHeader() {
 void Fetch::Broke() {
   if (connection_->reused && result_.bytes_received == 0) return Ask(pool_.TakeNew(request_.node));
   result_.error = connection_->stream->error();
-  Finish(FetchResult::kBroken);
+  Finish(connection_->stream->denied() ? FetchResult::kDenied : FetchResult::kBroken);
 }
 
 void Fetch::WatchForSilence() {

@@ -87,7 +87,8 @@ void Upload::Receive() {
         return connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
       case wire::Progress::kFailed:
         if (connection_->reused) return Begin(pool_.TakeNew(request_.node));
-        return Finish(wire::UNAVAILABLE, connection_->stream->error());
+        return Finish(connection_->stream->denied() ? wire::DENIED : wire::UNAVAILABLE,
+                      connection_->stream->error());
       case wire::Progress::kDone:
         if (message.has_verdict()) return Finish(message.verdict().answer(), message.verdict().reason());
         // A receipt: on a slow link, the node is still working through what our kernel took long ago.

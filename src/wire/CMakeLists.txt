@@ -5,6 +5,6 @@ add_custom_command(
   COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated} wire/messages.proto
   DEPENDS messages.proto)
 
-rangewell_library(wire rangewell_io protobuf::libprotobuf-lite)
+rangewell_library(wire rangewell_access protobuf::libprotobuf-lite)
 target_sources(rangewell_wire PRIVATE ${generated}/wire/messages.pb.cc)
 target_include_directories(rangewell_wire SYSTEM PUBLIC $<BUILD_INTERFACE:${generated}>)

@@ -1,6 +1,6 @@
 #include "wire/caller.h"
 
-#include "wire/greeting.h"
+#include "wire/dial.h"
 
 namespace rangewell::wire {
 namespace {
@@ -13,7 +13,7 @@ constexpr Duration kRedialAfter = 1500ms;
 void Caller::Call(Message& call, Duration timeout, Done done) {
   if (!channel_) {
     channel_ = std::make_unique<Channel>(
-        loop_, Dial(loop_, address_), [this](Message& answer) { Answered(answer); },
+        loop_, Dial(loop_, credentials_, address_), [this](Message& answer) { Answered(answer); },
         [this](const std::string& why) { HangUp(why); });
   }
   uint64_t id = ++last_id_;
@@ -38,11 +38,13 @@ void Caller::TimedOut(uint64_t id) {
     return HangUp("it does not answer");
   }
   last_error_ = "it does not answer";
+  denied_ = false;
   waiting_.extract(id).mapped().done(nullptr);
 }
 
 void Caller::HangUp(const std::string& why) {
   last_error_ = why;
+  denied_ = channel_ && channel_->stream().denied();
   channel_.reset();
   auto alive = lifetime_.Watch();
   auto failed = std::exchange(waiting_, {});

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "access/credentials.h"
 #include "wire/channel.h"
 
 namespace rangewell::wire {
@@ -14,7 +15,8 @@ class Caller {
   // Is given null if no answer came. The call may have been carried out all the same.
   using Done = std::function<void(Message* answer)>;
 
-  Caller(io::Loop& loop, std::string address) : loop_(loop), address_(std::move(address)) {}
+  Caller(io::Loop& loop, access::CredentialsPtr credentials, std::string address)
+      : loop_(loop), credentials_(std::move(credentials)), address_(std::move(address)) {}
 
   // `done` never runs inside this call, nor after the Caller is destroyed.
   void Call(Message& call, Duration timeout, Done done);
@@ -26,6 +28,8 @@ class Caller {
   Time silent_since() const { return silent_since_; }
   const std::string& address() const { return address_; }
   const std::string& last_error() const { return last_error_; }
+  // Whether the last calls to fail did so over credentials. Then they were not carried out.
+  bool denied() const { return denied_; }
   const std::string& local_host() const { return local_host_; }
 
  private:
@@ -38,12 +42,14 @@ class Caller {
   void TimedOut(uint64_t id);
 
   io::Loop& loop_;
+  access::CredentialsPtr credentials_;
   std::string address_;
   std::unique_ptr<Channel> channel_;
   std::map<uint64_t, Waiting> waiting_;
   uint64_t last_id_ = 0;
   Time silent_since_ = kNever;
   std::string last_error_;
+  bool denied_ = false;
   std::string local_host_;
   Lifetime lifetime_;
 };

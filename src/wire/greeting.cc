@@ -3,76 +3,113 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <cstring>
+
+#include "access/token.h"
 
 namespace rangewell::wire {
 namespace {
 
+// Every version of the protocol must begin with the first two fields.
 struct Greeting {
   std::array<char, 4> magic{'R', 'N', 'G', 'W'};
-  uint32_t version = kProtocolVersion;
+  uint16_t version = kProtocolVersion;
+  uint16_t hello_bytes = 0;
 };
 
-class GreetingStream final : public io::Stream {
- public:
-  explicit GreetingStream(std::unique_ptr<io::Stream> inner) : inner_(std::move(inner)) {}
+constexpr size_t kMaxHelloBytes = access::kMaxClaimsBytes + 512;
 
-  io::Moved Read(std::span<const iovec> into) override {
-    if (heard_ < sizeof theirs_) {
-      iovec rest{reinterpret_cast<char*>(&theirs_) + heard_, sizeof theirs_ - heard_};
-      io::Moved moved = inner_->Read({&rest, 1});
-      heard_ += moved.bytes;
-      if (heard_ < sizeof theirs_) return {.closed = moved.closed};
-      CheckTheirs();
-    }
-    return refusal_.empty() ? inner_->Read(into) : io::Moved{.closed = true};
+bool IsTlsRecord(std::string_view bytes) {
+  return bytes.starts_with("\x15\x03") || bytes.starts_with("\x16\x03");
+}
+
+Status Check(const Greeting& theirs) {
+  if (theirs.magic != Greeting().magic) return {Code::kUnavailable, "the peer is not a Rangewell process"};
+  if (theirs.version != kProtocolVersion) {
+    return {Code::kUnavailable,
+            fmt::format("the peer speaks protocol version {} and this process {}: upgrade the older one",
+                        theirs.version, kProtocolVersion)};
   }
-
-  io::Moved Write(std::span<const iovec> from) override {
-    if (said_ == sizeof ours_) return inner_->Write(from);
-    size_t unsaid = sizeof ours_ - said_;
-    std::vector<iovec> buffers{{reinterpret_cast<char*>(&ours_) + said_, unsaid}};
-    from = from.first(std::min(from.size(), kMaxBuffers - 1));
-    buffers.insert(buffers.end(), from.begin(), from.end());
-    io::Moved moved = inner_->Write(buffers);
-    size_t of_greeting = std::min(moved.bytes, unsaid);
-    said_ += of_greeting;
-    return {.bytes = moved.bytes - of_greeting, .closed = moved.closed};
-  }
-
-  io::Moved Lend(std::span<const iovec> from) override {
-    return said_ == sizeof ours_ ? inner_->Lend(from) : Write(from);
-  }
-
-  void WhenReadable(io::Callback callback) override { inner_->WhenReadable(std::move(callback)); }
-  void WhenWritable(io::Callback callback) override { inner_->WhenWritable(std::move(callback)); }
-  void DiscardOnClose() override { inner_->DiscardOnClose(); }
-  std::string local_host() const override { return inner_->local_host(); }
-  std::string peer_host() const override { return inner_->peer_host(); }
-  std::string error() const override { return refusal_.empty() ? inner_->error() : refusal_; }
-
- private:
-  void CheckTheirs() {
-    if (theirs_.magic != ours_.magic) {
-      refusal_ = "the peer is not a Rangewell process";
-    } else if (theirs_.version != ours_.version) {
-      refusal_ = fmt::format("the peer speaks protocol version {} and this process {}: upgrade the older one",
-                             theirs_.version, ours_.version);
-      Write({});  // So that the peer can say the same.
-    }
-  }
-
-  std::unique_ptr<io::Stream> inner_;
-  Greeting ours_;
-  Greeting theirs_;
-  size_t said_ = 0;
-  size_t heard_ = 0;
-  std::string refusal_;
-};
+  if (theirs.hello_bytes > kMaxHelloBytes) return {Code::kUnavailable, "the peer's greeting is too long"};
+  return {};
+}
 
 }  // namespace
 
-std::unique_ptr<io::Stream> Greet(std::unique_ptr<io::Stream> stream) {
-  return std::make_unique<GreetingStream>(std::move(stream));
+Proofs MakeProofs(std::string_view key, std::string_view binding, const Hello& dialer, const Hello& server) {
+  const std::string opening =
+      fmt::format("/{}/{}{}{}", kProtocolVersion, dialer.nonce(), server.nonce(), binding);
+  return {access::Mac(key, "server" + opening), access::Mac(key, "dialer" + opening)};
+}
+
+std::string GreetingStream::NewNonce() {
+  const std::array<uint64_t, kNonceBytes / sizeof(uint64_t)> words = {loop().Random(), loop().Random()};
+  return {reinterpret_cast<const char*>(words.data()), kNonceBytes};
+}
+
+void GreetingStream::SayGreeting(const Hello& hello) {
+  const Greeting ours{.hello_bytes = static_cast<uint16_t>(hello.ByteSizeLong())};
+  Say({reinterpret_cast<const char*>(&ours), sizeof ours});
+  Say(hello.SerializeAsString());
+}
+
+bool GreetingStream::Flush() {
+  if (all_said()) return true;
+  iovec unsaid{unsaid_.data(), unsaid_.size()};
+  const io::Moved moved = inner().Write({&unsaid, 1});
+  if (moved.closed) Fail();
+  unsaid_.erase(0, moved.bytes);
+  return all_said();
+}
+
+io::Moved GreetingStream::Write(std::span<const iovec> from) {
+  if (!Open()) return {.closed = failed()};
+  if (all_said()) return inner().Write(from);
+  std::vector<iovec> buffers{{unsaid_.data(), unsaid_.size()}};
+  from = from.first(std::min(from.size(), kMaxBuffers - 1));
+  buffers.insert(buffers.end(), from.begin(), from.end());
+  const io::Moved moved = inner().Write(buffers);
+  const size_t of_greeting = std::min(moved.bytes, unsaid_.size());
+  unsaid_.erase(0, of_greeting);
+  return {.bytes = moved.bytes - of_greeting, .closed = moved.closed};
+}
+
+bool GreetingStream::Gather(size_t length) {
+  const size_t had = heard_.size();
+  if (had >= length) return true;
+  heard_.resize(length);
+  iovec rest{&heard_[had], length - had};
+  const io::Moved moved = inner().Read({&rest, 1});
+  heard_.resize(had + moved.bytes);
+  if (moved.closed) Fail();
+  return heard_.size() == length;
+}
+
+std::optional<std::string> GreetingStream::Hear(size_t length) {
+  if (!Gather(length)) return std::nullopt;
+  return std::exchange(heard_, {});
+}
+
+std::optional<Hello> GreetingStream::HearGreeting() {
+  const bool whole = Gather(sizeof(Greeting));
+  if (IsTlsRecord(heard_)) {
+    Mismatch({Code::kDenied,
+              "the peer uses TLS and this process does not: give it the authority's "
+              "certificate (--tls-ca or RANGEWELL_TLS_CA)"});
+    return std::nullopt;
+  }
+  if (!whole) return std::nullopt;
+  Greeting theirs;
+  std::memcpy(&theirs, heard_.data(), sizeof theirs);
+  if (Status status = Check(theirs); !status.ok()) {
+    Mismatch(std::move(status));
+    return std::nullopt;
+  }
+  const std::optional<std::string> bytes = Hear(sizeof theirs + theirs.hello_bytes);
+  if (!bytes) return std::nullopt;
+  if (Hello hello; hello.ParseFromString(bytes->substr(sizeof theirs))) return hello;
+  Fail({Code::kUnavailable, "the peer's greeting is malformed"});
+  return std::nullopt;
 }
 
 }  // namespace rangewell::wire

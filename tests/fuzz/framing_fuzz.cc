@@ -1,7 +1,10 @@
 // Any bytes on a port, as a greeting and frames: how they are cut up on the way must make no difference.
+#include <spdlog/spdlog.h>
+
 #include "fuzzing.h"
+#include "io/loop_threads.h"
+#include "wire/door.h"
 #include "wire/framing.h"
-#include "wire/greeting.h"
 
 namespace rangewell::fuzz {
 namespace {
@@ -39,8 +42,10 @@ class Tape final : public io::Stream {
 
 // Decodes messages until that fails, and returns them encoded again.
 std::string Echo(std::string_view bytes, size_t step) {
+  static io::LoopThreads idle(1, "fuzz");
+  static wire::Door door(*idle.loops().front(), nullptr, [] {});
   std::string echo;
-  const auto stream = wire::Greet(std::make_unique<Tape>(bytes, step, echo));
+  const auto stream = door.Admit(std::make_unique<Tape>(bytes, step, echo)).stream;
   wire::FrameReader reader;
   wire::FrameWriter writer;
   wire::Message message;
@@ -55,6 +60,7 @@ std::string Echo(std::string_view bytes, size_t step) {
 
 void Fuzz(Input input) {
   static const google::protobuf::LogSilencer silencer;
+  spdlog::set_level(spdlog::level::off);
   const size_t step = 1 + input.UpTo(255);
   const std::string_view bytes = input.Rest();
   const std::string echo = Echo(bytes, SIZE_MAX);

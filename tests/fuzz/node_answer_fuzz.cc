@@ -33,15 +33,18 @@ void Fuzz(Input input) {
   sim::Loop loop(*process, network);
   std::unique_ptr<io::Stream> node;
   const auto listener = loop.Listen("node:1", {&loop}, [&](size_t, std::unique_ptr<io::Stream> accepted) {
-    node = wire::Greet(std::move(accepted));
-    for (std::string answer(input.Rest()); !answer.empty();) {
+    node = std::move(accepted);
+    const uint32_t version = wire::kProtocolVersion;
+    const std::string greeting =
+        "RNGW" + std::string(reinterpret_cast<const char*>(&version), sizeof version);
+    for (std::string answer = greeting + std::string(input.Rest()); !answer.empty();) {
       const iovec rest{answer.data(), answer.size()};
       answer.erase(0, node->Write({&rest, 1}).bytes);
     }
   });
 
   std::optional<transfer::FetchResult> result;
-  transfer::ConnectionPool pool(loop, 1);
+  transfer::ConnectionPool pool(loop, nullptr, 1);
   const transfer::Fetch fetch(pool,
                               {.node = "node:1",
                                .manifest = manifest,

@@ -1,8 +1,8 @@
 // Any well-framed messages, sent to the real node and meta server of a simulated pool, must crash neither.
 #include "fuzzing.h"
 #include "simulation.h"
+#include "wire/dial.h"
 #include "wire/fields.h"
-#include "wire/greeting.h"
 
 namespace rangewell::fuzz {
 namespace {
@@ -60,7 +60,7 @@ void Fuzz(Input input) {
   sim::Simulation& pool = target->pool;
 
   const sim::Program& server = input.UpTo(1) ? pool.nodes()[0] : pool.metas()[0];
-  const auto stream = wire::Dial(*pool.clients()[0].loops[0], server.address);
+  const auto stream = wire::Dial(*pool.clients()[0].loops[0], nullptr, server.address);
   pool.scheduler().RunFor(500us);
   wire::FrameWriter writer;
   while (!input.empty()) {

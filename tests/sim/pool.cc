@@ -30,6 +30,14 @@ uint32_t ShardOfKey(const wire::PoolMap& map, const std::string& key) {
   return ShardOf(StableHash(*QualifiedKey(kNamespace, key)), map.shards_size());
 }
 
+access::CredentialsPtr CredentialsFor(Program::Role role) {
+  const access::Secrets secrets = *access::Secrets::Parse(std::string(32, 's'));
+  return std::make_shared<access::Credentials>(
+      role == Program::Role::kClient
+          ? access::Keys{.token = *secrets.Issue("sim", access::Right::kWrite, {kNamespace})}
+          : access::Keys::OfServer(secrets));
+}
+
 }  // namespace
 
 Pool::Pool(uint64_t seed, PoolShape shape)
@@ -100,22 +108,27 @@ void Pool::Start(Program& program) {
   if (program.running()) return;
   Tell(program.name + " starts");
   Boot(program, program.role == Program::Role::kMeta ? 1 : dice().Between(1, shape_.loops));
+  const auto credentials = shape_.tokens ? CredentialsFor(program.role) : nullptr;
   switch (program.role) {
     case Program::Role::kNode:
       program.node = std::move(*node::Node::Start(LoopsOf(program), {.listen = program.address,
                                                                      .metas = meta_addresses_,
                                                                      .domain = program.domain,
-                                                                     .memory = shape_.node_memory}));
+                                                                     .memory = shape_.node_memory,
+                                                                     .credentials = credentials}));
       program.arena = FindArena(program.node->store());
       break;
     case Program::Role::kMeta:
       program.ledger = ledger_.Open(*program.process, *program.loops[0]);
-      program.meta = std::move(*meta::Server::Start(
-          *program.loops[0], *program.ledger,
-          {.listen = program.address, .replicas = shape_.replicas, .shards = shape_.shards}));
+      program.meta = std::move(*meta::Server::Start(*program.loops[0], *program.ledger,
+                                                    {.listen = program.address,
+                                                     .replicas = shape_.replicas,
+                                                     .shards = shape_.shards,
+                                                     .credentials = credentials}));
       break;
     case Program::Role::kClient:
-      program.client = std::make_unique<client::Engine>(LoopsOf(program), meta_addresses_, kNamespace);
+      program.client =
+          std::make_unique<client::Engine>(LoopsOf(program), meta_addresses_, kNamespace, credentials);
       break;
   }
 }

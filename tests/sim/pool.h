@@ -28,6 +28,7 @@ struct PoolShape {
   uint64_t node_memory = 64 << 20;
   int64_t drift_ppm = 0;  // Each clock is this fast, this slow, or in between.
   NetworkOptions network;
+  bool tokens = false;  // Every connection opens with a challenge, and clients may use kNamespace alone.
 };
 
 // A program at its place, running or not.

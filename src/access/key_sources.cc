@@ -1,0 +1,108 @@
+#include "access/key_sources.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <fstream>
+
+#include "base/limits.h"
+
+namespace rangewell::access {
+namespace {
+
+constexpr Duration kLookEvery = 1s;
+constexpr size_t kMaxFileBytes = 1 * kMiB;
+
+Result<std::string> ReadFile(const std::string& path) {
+  std::ifstream file(path, std::ios::binary);
+  std::string text;
+  for (char c; text.size() < kMaxFileBytes && file.get(c);) text += c;
+  if (file.eof()) return text;
+  return Status(Code::kInvalid, file ? "it is far too long" : std::generic_category().message(errno));
+}
+
+// The path is not quoted if the file is missing, since it may be the secret itself, given in the wrong place.
+template <typename T>
+Result<T> Load(const Source& source, std::string_view what) {
+  const Result<std::string> text = source.file.empty() ? source.text : ReadFile(source.file);
+  if (!text.ok()) {
+    return Status(Code::kInvalid, fmt::format("cannot read the {} file: {}", what, text.status().message()));
+  }
+  Result<T> parsed = T::Parse(*text);
+  if (parsed.ok()) return parsed;
+  return Status(Code::kInvalid,
+                fmt::format("cannot use the {}{}: {}", what, source.file.empty() ? "" : " in " + source.file,
+                            parsed.status().message()));
+}
+
+// Contents, not times: a mounted secret changes by having a link above it swapped.
+std::vector<std::string> ContentsOfFiles(const KeySources& sources) {
+  std::vector<std::string> contents;
+  for (const std::string& path : {sources.token.file, sources.secrets.file, sources.tls.authority,
+                                  sources.tls.certificate, sources.tls.key}) {
+    if (path.empty()) continue;
+    const Result<std::string> text = ReadFile(path);
+    contents.push_back(text.ok() ? *text : "");
+  }
+  return contents;
+}
+
+void Watch(const std::stop_token& stop, const KeySources& sources, std::vector<std::string> seen,
+           Credentials& credentials) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  while (!stopped.wait_for(lock, stop, kLookEvery, [&] { return stop.stop_requested(); })) {
+    std::vector<std::string> contents = ContentsOfFiles(sources);
+    if (std::exchange(seen, contents) == contents) continue;
+    Result<Keys> keys = LoadKeys(sources);
+    if (keys.ok()) credentials.Replace(std::move(*keys));
+    // A client is a guest in its process, whose output is not ours to write to.
+    if (sources.secrets.empty() && sources.tls.key.empty()) continue;
+    if (keys.ok()) {
+      spdlog::info("the secrets or certificates have changed, and the new ones are in use");
+    } else {
+      spdlog::error("keeping the secrets and certificates that were in use: {}", keys.status().message());
+    }
+  }
+}
+
+}  // namespace
+
+std::string FromEnvironment(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
+Result<Keys> LoadKeys(const KeySources& sources) {
+  Keys keys;
+  if (!sources.secrets.empty()) {
+    auto secrets = Load<Secrets>(sources.secrets, "secret");
+    if (!secrets.ok()) return secrets.status();
+    keys = Keys::OfServer(std::move(*secrets));
+  } else if (!sources.token.empty()) {
+    auto token = Load<Token>(sources.token, "token");
+    if (!token.ok()) return token.status();
+    keys.token = std::move(*token);
+  }
+  if (!sources.tls.empty()) {
+    auto tls = io::TlsContext::Load(sources.tls);
+    if (!tls.ok()) return tls.status();
+    keys.tls = std::move(*tls);
+  }
+  return keys;
+}
+
+Result<KeyWatcher> KeyWatcher::Start(const KeySources& sources) {
+  std::vector<std::string> seen = ContentsOfFiles(sources);
+  Result<Keys> keys = LoadKeys(sources);
+  if (!keys.ok()) return keys.status();
+  KeyWatcher watcher;
+  watcher.credentials_ = std::make_shared<Credentials>(std::move(*keys));
+  if (!seen.empty()) {
+    watcher.thread_ = std::jthread(Watch, sources, std::move(seen), std::ref(*watcher.credentials_));
+  }
+  return watcher;
+}
+
+}  // namespace rangewell::access

@@ -1,0 +1,45 @@
+// Reads a process's keys from its files, and again whenever they change.
+#pragma once
+
+#include <string>
+#include <thread>
+
+#include "access/credentials.h"
+
+namespace rangewell::access {
+
+// Text that is given as it is, or else by the path of a file.
+struct Source {
+  std::string text;
+  std::string file;
+
+  bool empty() const { return text.empty() && file.empty(); }
+};
+
+struct KeySources {
+  Source token;    // A client's.
+  Source secrets;  // A server's.
+  io::TlsFiles tls;
+};
+
+// The variable's value, or nothing.
+std::string FromEnvironment(const char* name);
+
+Result<Keys> LoadKeys(const KeySources& sources);
+
+// If any source is a file, a thread looks at it for as long as this object lasts. A file that cannot be used
+// is complained of, and the keys stay as they were.
+class KeyWatcher {
+ public:
+  static Result<KeyWatcher> Start(const KeySources& sources);
+
+  CredentialsPtr credentials() const { return credentials_; }
+
+ private:
+  KeyWatcher() = default;
+
+  std::shared_ptr<Credentials> credentials_;
+  std::jthread thread_;
+};
+
+}  // namespace rangewell::access

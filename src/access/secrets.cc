@@ -1,0 +1,70 @@
+#include "access/secrets.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace rangewell::access {
+namespace {
+
+// Whoever can connect gets a proof to test guesses against, so a secret must be beyond guessing.
+constexpr size_t kLeastSecretBytes = 32;
+
+std::string IdOf(std::string_view secret) { return absl::BytesToHexString(Mac(secret, "id").substr(0, 4)); }
+
+}  // namespace
+
+Result<Secrets> Secrets::Parse(std::string_view text) {
+  Secrets parsed;
+  const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
+  for (size_t line = 0; line < lines.size(); ++line) {
+    const std::vector<std::string> words =
+        absl::StrSplit(lines[line], absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+    if (words.empty() || words[0].starts_with('#')) continue;
+    if (words.size() == 2 && words[0] == "revoke") {
+      parsed.revoked_.insert(words[1]);
+    } else if (words.size() == 1 && words[0].size() >= kLeastSecretBytes && !Token::Parse(words[0]).ok()) {
+      parsed.secrets_.push_back({IdOf(words[0]), words[0]});
+    } else {
+      return Status(Code::kInvalid,
+                    fmt::format("line {} is neither `revoke NAME` nor a secret of at least {} "
+                                "characters; `rangewell secret` makes one",
+                                line + 1, kLeastSecretBytes));
+    }
+  }
+  if (parsed.secrets_.empty())
+    return Status(Code::kInvalid, "it holds no secret; `rangewell secret` makes one");
+  return parsed;
+}
+
+Result<Token> Secrets::Issue(std::string name, Right right, std::vector<std::string> name_spaces) const {
+  const Secret& secret = secrets_.front();
+  const Claims claims{secret.id, std::move(name), right, std::move(name_spaces)};
+  if (Status status = claims.Check(); !status.ok()) return status;
+  return Token{claims.ToString(), Mac(secret.text, claims.ToString())};
+}
+
+Token Secrets::IssueForServer() const {
+  return *Issue("server", Right::kServer, {std::string(kEveryNamespace)});
+}
+
+Result<Secrets::Expected> Secrets::Expect(std::string_view text) const {
+  const Result<Claims> claims = Claims::Parse(text);
+  if (!claims.ok()) return Status(Code::kDenied, claims.status().message());
+  const auto secret = std::ranges::find(secrets_, claims->secret_id, &Secret::id);
+  if (secret == secrets_.end()) {
+    return Status(Code::kDenied,
+                  fmt::format("the token '{}' is of a secret that the server does not have: it is "
+                              "another pool's, or the secret was replaced",
+                              claims->name));
+  }
+  if (claims->right != Right::kServer && revoked_.contains(claims->name)) {
+    return Status(Code::kDenied,
+                  fmt::format("the token '{}' has been revoked; ask for a new one", claims->name));
+  }
+  return Expected{Mac(secret->text, text), Grant(claims->right, claims->name_spaces)};
+}
+
+}  // namespace rangewell::access

@@ -1,0 +1,42 @@
+// The pool's secrets, which only its servers have.
+#pragma once
+
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "access/token.h"
+
+namespace rangewell::access {
+
+class Secrets {
+ public:
+  // Each line is a secret, or `revoke NAME`, or a comment after '#'. The first secret issues tokens, and
+  // those of every secret are accepted, which is what lets one be replaced. An error never quotes `text`.
+  static Result<Secrets> Parse(std::string_view text);
+  static std::string NewSecret() { return RandomHex(32); }
+
+  Result<Token> Issue(std::string name, Right right, std::vector<std::string> name_spaces) const;
+  Token IssueForServer() const;
+
+  // The key that an honest holder of `claims` has, and what to allow whoever proves to have it.
+  struct Expected {
+    std::string key;
+    Grant grant;
+  };
+  Result<Expected> Expect(std::string_view claims) const;
+
+ private:
+  struct Secret {
+    std::string id;
+    std::string text;
+  };
+
+  Secrets() = default;
+
+  std::vector<Secret> secrets_;
+  std::set<std::string> revoked_;
+};
+
+}  // namespace rangewell::access

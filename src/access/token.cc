@@ -1,0 +1,94 @@
+#include "access/token.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/ids.h"
+
+namespace rangewell::access {
+namespace {
+
+constexpr std::string_view kFormat = "rw1";
+constexpr size_t kMaxNameBytes = 64;
+
+// Names appear in logs, and come from peers who have proved nothing yet.
+bool IsName(std::string_view name) {
+  return !name.empty() && name.size() <= kMaxNameBytes && std::ranges::all_of(name, [](char c) {
+    return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.';
+  });
+}
+
+Status NotAToken() { return {Code::kInvalid, "that is not a token; `rangewell token` makes one"}; }
+
+}  // namespace
+
+std::string Mac(std::string_view key, std::string_view text) {
+  std::string mac(kMacBytes, '\0');
+  RW_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
+                reinterpret_cast<const unsigned char*>(text.data()), text.size(),
+                reinterpret_cast<unsigned char*>(mac.data()), nullptr) != nullptr);
+  return mac;
+}
+
+bool SameMac(std::string_view a, std::string_view b) {
+  return a.size() == kMacBytes && b.size() == kMacBytes && CRYPTO_memcmp(a.data(), b.data(), kMacBytes) == 0;
+}
+
+std::string RandomHex(size_t bytes) {
+  std::string random(bytes, '\0');
+  RW_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(random.data()), static_cast<int>(bytes)) == 1);
+  return absl::BytesToHexString(random);
+}
+
+Result<Claims> Claims::Parse(std::string_view text) {
+  if (text.size() > kMaxClaimsBytes) {
+    return Status(Code::kInvalid, "one token cannot name that many namespaces; make several");
+  }
+  const std::vector<std::string> fields = absl::StrSplit(std::string(text), '/');
+  if (fields.size() < 4 || fields[0] != kFormat || !IsName(fields[1])) return NotAToken();
+  const std::optional<Right> right = ParseRight(fields[3]);
+  if (!right || !IsName(fields[2])) return NotAToken();
+  return Claims{fields[1], fields[2], *right, {fields.begin() + 4, fields.end()}};
+}
+
+std::string Claims::ToString() const {
+  std::string text = fmt::format("{}/{}/{}/{}", kFormat, secret_id, name, access::ToString(right));
+  for (const std::string& name_space : name_spaces) text += "/" + name_space;
+  return text;
+}
+
+Status Claims::Check() const {
+  if (!IsName(name)) {
+    return {Code::kInvalid,
+            fmt::format("a token's name has 1 to {} letters, digits, dots, dashes or underscores",
+                        kMaxNameBytes)};
+  }
+  for (const std::string& name_space : name_spaces) {
+    if (const auto key = QualifiedKey(name_space, "key"); !key.ok()) return key.status();
+  }
+  return Parse(ToString()).status();
+}
+
+Result<Token> Token::Parse(std::string_view text) {
+  const std::string stripped(absl::StripAsciiWhitespace(std::string(text)));
+  const size_t slash = stripped.rfind('/');
+  if (slash == std::string::npos) return NotAToken();
+  const std::string digits = stripped.substr(slash + 1);
+  if (digits.size() != 2 * kMacBytes || !std::ranges::all_of(digits, absl::ascii_isxdigit))
+    return NotAToken();
+  Token token{stripped.substr(0, slash), absl::HexStringToBytes(digits)};
+  if (const auto claims = Claims::Parse(token.claims); !claims.ok()) return claims.status();
+  return token;
+}
+
+std::string Token::Reveal() const { return claims + "/" + absl::BytesToHexString(key); }
+
+}  // namespace rangewell::access

@@ -1,0 +1,58 @@
+// `rangewell secret`, `rangewell token` and `rangewell certs`.
+
+#include "launch/keys.h"
+
+#include <fmt/core.h>
+
+#include "access/key_sources.h"
+#include "cli/commands.h"
+
+namespace rangewell::cli {
+namespace {
+
+// Overwriting a pool's only secret by mistake would lock every client out.
+Status Deliver(const std::string& text, const std::string& output, bool may_replace) {
+  if (output == "-") {
+    fmt::print("{}\n", text);
+    return {};
+  }
+  if (!may_replace && std::filesystem::exists(output)) {
+    return {Code::kInvalid,
+            fmt::format("{0} exists; to add a secret to it, run `rangewell secret >> {0}`", output)};
+  }
+  return launch::WritePrivateFile(output, text + "\n");
+}
+
+}  // namespace
+
+access::Source SecretSource(const std::string& file) {
+  return {access::FromEnvironment("RANGEWELL_SECRET"), file};
+}
+
+Status MakeSecret(const std::string& output) {
+  return Deliver(access::Secrets::NewSecret(), output, /*may_replace=*/false);
+}
+
+Status MakeToken(const TokenCommand& command) {
+  const Result<access::Keys> keys = access::LoadKeys({.secrets = SecretSource(command.secret_file)});
+  if (!keys.ok()) return keys.status();
+  if (!keys->secrets) {
+    return {Code::kInvalid, "a token is made from the pool's secret; give --secret-file or RANGEWELL_SECRET"};
+  }
+  const Result<access::Token> token =
+      keys->secrets->Issue(command.name.empty() ? access::RandomHex(4) : command.name,
+                           access::ParseRight(command.right).value(), command.name_spaces);
+  if (!token.ok()) return token.status();
+  return Deliver(token->Reveal(), command.output, /*may_replace=*/true);
+}
+
+Status MakeCertificates(const std::string& dir, const std::vector<std::string>& hosts) {
+  std::filesystem::create_directories(dir);
+  const Result<io::TlsFiles> files = launch::WriteCertificates(dir, hosts);
+  if (!files.ok()) return files.status();
+  fmt::print("For servers: --tls-ca {0} --tls-cert {1} --tls-key {2}\nFor clients: RANGEWELL_TLS_CA={0}\n",
+             files->authority, files->certificate, files->key);
+  return {};
+}
+
+}  // namespace rangewell::cli

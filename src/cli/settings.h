@@ -1,0 +1,26 @@
+// A server's settings come from flags, or else from the environment, or else from a file. The flag
+// --secret-file is the variable RANGEWELL_SECRET_FILE, and the line `secret-file = PATH`.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "rangewell/status.h"
+
+namespace rangewell::cli {
+
+struct Setting {
+  std::string value;
+  std::string origin;  // For messages: the variable, or the file and line.
+};
+
+// What the environment and `file` (if not empty) say for the flags in `names`, which have no leading dashes.
+// A line that names another is an error.
+Result<std::map<std::string, Setting>> GatherSettings(const std::vector<std::string>& names,
+                                                      const std::string& file);
+
+// The names of the RANGEWELL_ variables that are set, except those of the flags in `names`.
+std::vector<std::string> VariablesOtherThan(const std::vector<std::string>& names);
+
+}  // namespace rangewell::cli

@@ -1,0 +1,73 @@
+#include "io/tls_context.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include "base/check.h"
+#include "base/limits.h"
+
+namespace rangewell::io {
+namespace {
+
+constexpr size_t kReadAheadBytes = 64 * kKiB;
+
+Status Unusable(std::string_view what, const std::string& path) {
+  return {Code::kInvalid, fmt::format("cannot use '{}' as the TLS {}: {}", path, what, TakeOpenSslError())};
+}
+
+}  // namespace
+
+TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+  SSL_CTX* context = native();
+  RW_CHECK(context != nullptr);
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context,
+                           "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  SSL_CTX_set_num_tickets(context, 0);  // Connections are kept, not resumed.
+  SSL_CTX_set_read_ahead(context, 1);
+  SSL_CTX_set_default_read_buffer_len(context, kReadAheadBytes);
+  // Most of a process's connections are idle at any moment. The chain is sent just as the file has it.
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  // An encrypted key fails, instead of asking for its password on a terminal that nobody watches.
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });
+}
+
+Result<TlsContext::Ptr> TlsContext::Load(const TlsFiles& files) {
+  if (files.authority.empty() || files.certificate.empty() != files.key.empty()) {
+    return Status(Code::kInvalid, "TLS needs an authority's certificate, and a certificate needs its key");
+  }
+  Ptr loaded(new TlsContext);
+  SSL_CTX* context = loaded->native();
+  ERR_clear_error();
+  if (SSL_CTX_load_verify_file(context, files.authority.c_str()) != 1) {
+    return Unusable("authority", files.authority);
+  }
+  if (files.certificate.empty()) return loaded;
+  if (SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) != 1) {
+    return Unusable("certificate", files.certificate);
+  }
+  if (SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return Unusable("key", files.key);
+  }
+  return loaded;
+}
+
+void ExpectHost(SSL* session, const std::string& host) {
+  SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) == 1) return;
+  SSL_set1_host(session, host.c_str());
+  SSL_set_tlsext_host_name(session, host.c_str());
+}
+
+std::string TakeOpenSslError() {
+  const unsigned long first = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(first)) return std::generic_category().message(ERR_GET_REASON(first));
+  const char* reason = ERR_reason_error_string(first);
+  return reason != nullptr ? reason : "OpenSSL gives no reason";
+}
+
+}  // namespace rangewell::io

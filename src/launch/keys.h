@@ -1,0 +1,35 @@
+// Secrets, tokens and certificates for pools that are started to be tried out or tested.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "io/tls_context.h"
+#include "launch/process.h"
+
+namespace rangewell::launch {
+
+// Replaces the file in one step, with one that only this user can read.
+Status WritePrivateFile(const std::filesystem::path& path, const std::string& contents);
+
+// Writes a new authority's certificate to `folder`, and one certificate and key for all of `hosts`, good for
+// a year. The authority's own key is not kept.
+Result<io::TlsFiles> WriteCertificates(const std::filesystem::path& folder,
+                                       const std::vector<std::string>& hosts);
+
+// Paths, each empty if the pool goes without.
+struct PoolKeys {
+  std::string secret;
+  std::string token;  // An administrator's.
+  io::TlsFiles tls;
+
+  // There is a secret if the token is to open a `name_space`, and TLS if there are hosts.
+  static Result<PoolKeys> Write(const std::filesystem::path& folder, const std::string& name_space,
+                                const std::vector<std::string>& tls_hosts);
+
+  Argv TlsFlags() const;
+  Argv ServerFlags() const;
+};
+
+}  // namespace rangewell::launch

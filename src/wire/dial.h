@@ -1,0 +1,16 @@
+// The end of a connection that opens it. greeting.h describes the exchange.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "access/credentials.h"
+#include "io/loop.h"
+
+namespace rangewell::wire {
+
+// With a token, nothing that is written leaves before the server has proved that it has the pool's secret.
+std::unique_ptr<io::Stream> Dial(io::Loop& loop, const access::CredentialsPtr& credentials,
+                                 const std::string& address);
+
+}  // namespace rangewell::wire

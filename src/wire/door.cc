@@ -1,0 +1,151 @@
+#include "wire/door.h"
+
+#include <spdlog/spdlog.h>
+
+#include "io/tls_stream.h"
+#include "wire/greeting.h"
+
+namespace rangewell::wire {
+namespace {
+
+constexpr Duration kComplainEvery = 1s;
+
+}  // namespace
+
+class Door::CheckingStream final : public GreetingStream {
+ public:
+  CheckingStream(Door& door, std::unique_ptr<io::Stream> inner)
+      : GreetingStream(door.loop_, std::move(inner)),
+        door_(door),
+        place_(door.strangers_.insert(door.strangers_.end(), this)),
+        deadline_(loop().NewTimer()) {
+    deadline_->Set(loop().Now() + kGreetWithin, [this] {
+      // The delay may be ours: this process could have been paused.
+      if (!Open()) TurnAway({Code::kUnavailable, "it did not finish its greeting in time"});
+    });
+  }
+  ~CheckingStream() override { LeaveStrangers(); }
+
+  io::Moved Read(std::span<const iovec> into) override {
+    if (Open() && door_.credentials_ && door_.credentials_->generation() != generation_) CheckClaimsAgain();
+    return Open() ? inner().Read(into) : io::Moved{.closed = failed()};
+  }
+
+  const access::Grant& grant() const { return grant_; }
+
+  void TurnAway(Status why) {
+    LeaveStrangers();
+    if (failed()) return;
+    grant_ = {};
+    Fail(std::move(why));
+    door_.NoteRefusal(*this);
+  }
+
+ private:
+  struct Challenge {
+    std::string proof;
+    access::Grant grant;
+  };
+
+  Need Shake() override {
+    if (!challenge_) {
+      const std::optional<Hello> theirs = HearGreeting();
+      if (inner().denied()) door_.NoteRefusal(*this);  // By TLS.
+      if (!theirs) return Need::kInput;
+      const auto keys = access::KeysOf(door_.credentials_);
+      if (!keys->secrets) return AdmitAnyone(*theirs);
+      Answer(*theirs, *keys->secrets);
+    }
+    if (failed() || !Flush()) return Need::kRoom;
+    const std::optional<std::string> proof = Hear(access::kMacBytes);
+    if (!proof) return Need::kInput;
+    if (access::SameMac(*proof, challenge_->proof)) return Admit(std::move(challenge_->grant));
+    TurnAway({Code::kDenied, "it could not prove that it has the token which it named"});
+    return Need::kNothing;
+  }
+
+  Need AdmitAnyone(const Hello& theirs) {
+    SayGreeting({});
+    if (!theirs.claims().empty()) Flush();  // It sends no request before it has seen this.
+    return Admit(access::Grant::Everything());
+  }
+
+  void Answer(const Hello& theirs, const access::Secrets& secrets) {
+    if (theirs.nonce().size() != kNonceBytes) {
+      return Refuse(
+          "the pool needs a token, and none was given: set RANGEWELL_TOKEN_FILE or RANGEWELL_TOKEN "
+          "(or for a server, --secret-file)");
+    }
+    auto expected = secrets.Expect(theirs.claims());
+    if (!expected.ok()) return Refuse(expected.status().message());
+    Hello ours;
+    ours.set_nonce(NewNonce());
+    Proofs proofs = MakeProofs(expected->key, inner().binding(), theirs, ours);
+    ours.set_proof(proofs.of_server);
+    SayGreeting(ours);
+    claims_ = theirs.claims();
+    challenge_ = {std::move(proofs.of_dialer), std::move(expected->grant)};
+  }
+
+  Need Admit(access::Grant grant) {
+    grant_ = std::move(grant);
+    challenge_.reset();
+    LeaveStrangers();
+    return Need::kNothing;
+  }
+
+  void CheckClaimsAgain() {
+    generation_ = door_.credentials_->generation();
+    const auto keys = door_.credentials_->keys();
+    if (!keys->secrets) return;
+    if (const auto expected = keys->secrets->Expect(claims_); !expected.ok()) TurnAway(expected.status());
+  }
+
+  void Refuse(const std::string& why) {
+    Hello ours;
+    ours.set_refusal(why);
+    SayGreeting(ours);
+    Flush();
+    TurnAway({Code::kDenied, why});
+  }
+
+  void Mismatch(Status why) override {
+    SayGreeting({});
+    Flush();
+    TurnAway(std::move(why));
+  }
+
+  void LeaveStrangers() {
+    deadline_->Cancel();
+    if (place_) door_.strangers_.erase(*std::exchange(place_, std::nullopt));
+  }
+
+  Door& door_;
+  std::optional<std::list<CheckingStream*>::iterator> place_;
+  std::unique_ptr<io::Timer> deadline_;
+  std::optional<Challenge> challenge_;
+  std::string claims_;
+  uint64_t generation_ = 0;  // Of the keys against which the claims were last checked again.
+  access::Grant grant_;
+};
+
+Door::Entrant Door::Admit(std::unique_ptr<io::Stream> stream) {
+  if (strangers_.size() >= kMaxStrangers) {
+    strangers_.front()->TurnAway({Code::kUnavailable, "too many peers have not finished their greetings"});
+  }
+  if (const auto keys = access::KeysOf(credentials_); keys->tls) {
+    stream = std::make_unique<io::TlsStream>(loop_, std::move(stream), *keys->tls, std::nullopt);
+  }
+  auto checking = std::make_unique<CheckingStream>(*this, std::move(stream));
+  const access::Grant* grant = &checking->grant();
+  return {std::move(checking), grant};
+}
+
+void Door::NoteRefusal(const io::Stream& stream) {
+  on_refusal_();
+  if (loop_.Now() - complained_ < kComplainEvery) return;
+  complained_ = loop_.Now();
+  spdlog::warn("turned away a connection from {}: {}", stream.peer_host(), stream.error());
+}
+
+}  // namespace rangewell::wire

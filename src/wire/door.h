@@ -1,0 +1,42 @@
+// The end of a connection that accepts it. greeting.h describes the exchange.
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "access/credentials.h"
+#include "io/loop.h"
+
+namespace rangewell::wire {
+
+// Belongs to one loop, and outlives the streams that it makes. A peer that has not finished its greeting is a
+// stranger. It gets a few seconds and a few kilobytes, and is the first to go when there are many.
+class Door {
+ public:
+  static constexpr Duration kGreetWithin = 5s;
+  static constexpr size_t kMaxStrangers = 1024;
+
+  // `on_refusal` is called for each peer that is turned away.
+  Door(io::Loop& loop, access::CredentialsPtr credentials, io::Callback on_refusal)
+      : loop_(loop), credentials_(std::move(credentials)), on_refusal_(std::move(on_refusal)) {}
+
+  struct Entrant {
+    // Gives no byte until the peer has proved its token, and closes if that is later revoked.
+    std::unique_ptr<io::Stream> stream;
+    const access::Grant* grant;  // Part of the stream. It allows nothing until then.
+  };
+  Entrant Admit(std::unique_ptr<io::Stream> stream);
+
+ private:
+  class CheckingStream;
+
+  void NoteRefusal(const io::Stream& stream);
+
+  io::Loop& loop_;
+  const access::CredentialsPtr credentials_;
+  const io::Callback on_refusal_;
+  std::list<CheckingStream*> strangers_;  // Oldest first.
+  Time complained_ = kLongAgo;
+};
+
+}  // namespace rangewell::wire

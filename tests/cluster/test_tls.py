@@ -1,0 +1,137 @@
+"""A pool whose every connection is encrypted."""
+
+import ssl
+import urllib.request
+
+import pytest
+
+import rangewell
+from cluster.raw_peer import RawPeer, greeting
+from cluster.secured import connect_to, logs, output_of, pass_on, serving
+from local_pool import PATIENCE, TRANSIENT, LocalPool, contents, eventually, run_program
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    cluster = LocalPool(tmp_path_factory.mktemp("tls-pool"), secure=True, tls=True, ledger="etcd")
+    yield cluster
+    cluster.stop()
+
+
+def trusting(cluster) -> ssl.SSLContext:
+    return ssl.create_default_context(cafile=cluster.directory / "ca.pem")
+
+
+def connect(cluster, address=None, **options):
+    return rangewell.connect(
+        address or cluster.address, token_file=cluster.directory / "token", timeout=PATIENCE, **options
+    )
+
+
+def test_reads_are_exact(cluster):
+    data = contents(20_000_003, "tls")
+    with cluster.connect() as client:
+        assert client.put("k", [data[:5], data[5:70_000], data[70_000:]], timeout=PATIENCE)
+        for _ in range(8):  # Often enough that a node would lend its pages to a plain socket.
+            assert client.read("k", timeout=PATIENCE) == data
+        for length in [1, 9_830, 16_384, 200_001]:
+            expected = b"".join(data[start : start + length] for start in range(7, 80 * 250_000, 250_000))
+            assert client.read("k", rangewell.strided(7, length, 250_000, 80), timeout=PATIENCE) == expected
+    assert cluster.run("read", "k", "3:1000").stdout == data[3:1003]
+
+
+def test_repair_and_takeover(start_pool):
+    cluster = start_pool(secure=True, tls=True)
+    data = contents(3_000_000, "repaired")
+    with cluster.connect() as client:
+        client.put("k", data, timeout=PATIENCE)
+        first, second = client.stat("k").holders
+        cluster.kill(cluster.name_at(first), "meta:0")
+        eventually(lambda: set(client.stat("k").holders) - {first, second}, despite=TRANSIENT)
+        cluster.kill(cluster.name_at(second))
+        assert eventually(lambda: client.read("k"), despite=TRANSIENT) == data
+
+
+def test_only_tls_1_3(cluster):
+    for name in ["node:0", "meta:0"]:
+        address, context = cluster.processes[name]["listen"], trusting(cluster)
+        with context.wrap_socket(connect_to(address), server_hostname="localhost") as connection:
+            assert connection.version() == "TLSv1.3"
+        context.maximum_version = ssl.TLSVersion.TLSv1_2
+        with pytest.raises(ssl.SSLError, match="PROTOCOL_VERSION"):
+            context.wrap_socket(connect_to(address), server_hostname="localhost")
+
+
+def test_tls_does_not_stand_in_for_a_token(cluster):
+    address = cluster.processes["node:0"]["listen"]
+    with RawPeer(trusting(cluster).wrap_socket(connect_to(address), server_hostname="localhost")) as peer:
+        peer.send(greeting())
+        assert b"needs a token" in peer.hear_hello()[4]
+
+
+def test_tls_on_one_side_only(cluster, shared_pool):
+    with pytest.raises(rangewell.Denied, match="the peer uses TLS"):
+        connect(cluster)
+    with pytest.raises(rangewell.Denied, match="the peer does not"):
+        rangewell.connect(shared_pool.address, tls_ca_file=cluster.directory / "ca.pem", timeout=PATIENCE)
+
+
+def test_wrong_certificates(cluster, tmp_path):
+    output_of("certs", tmp_path, "elsewhere.example")
+    with pytest.raises(rangewell.Denied, match="issuer"):
+        connect(cluster, tls_ca_file=tmp_path / "ca.pem")
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "cert.pem", tmp_path / "key.pem")
+    with serving(lambda connection: context.wrap_socket(connection, server_side=True).close()) as address:
+        for name in [address, address.replace("127.0.0.1", "localhost")]:
+            with pytest.raises(rangewell.Denied, match="mismatch"):
+                connect(cluster, name, tls_ca_file=tmp_path / "ca.pem")
+
+
+def test_a_go_between_with_a_valid_certificate_cannot_pass_proofs_on(cluster):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(cluster.directory / "cert.pem", cluster.directory / "key.pem")
+    context.num_tickets = 0
+
+    def go_between(connection):
+        meta = connect_to(cluster.processes["meta:0"]["listen"])
+        with (
+            context.wrap_socket(connection, server_side=True) as client,
+            trusting(cluster).wrap_socket(meta, server_hostname="localhost") as server,
+        ):
+            pass_on(client, server, [])
+
+    with serving(go_between) as address, pytest.raises(rangewell.Denied, match="impostor"):
+        connect(cluster, address, tls_ca_file=cluster.directory / "ca.pem")
+
+
+def test_etcd_and_the_meta_servers_check_each_other(cluster, tmp_path):
+    address, context = cluster.processes["etcd:0"]["listen"], trusting(cluster)
+    with pytest.raises(OSError):
+        urllib.request.urlopen(f"https://{address}/version", context=context, timeout=PATIENCE)
+    context.load_cert_chain(cluster.directory / "cert.pem", cluster.directory / "key.pem")
+    with urllib.request.urlopen(f"https://{address}/version", context=context, timeout=PATIENCE) as answer:
+        assert b"etcdserver" in answer.read()
+
+    output_of("certs", tmp_path)
+    init = ["init", f"--ledger=etcd:{address}", f"--tls-ca={tmp_path}/ca.pem", "--timeout=0.1"]
+    assert b"certificate verify failed" in run_program(*init).stderr
+
+
+def test_certificates_are_replaced_without_a_restart(start_pool, tmp_path):
+    cluster = start_pool(tls=True)
+    old_authority = tmp_path / "old.pem"
+    old_authority.write_text((cluster.directory / "ca.pem").read_text())
+    output_of("certs", cluster.directory)
+    eventually(lambda: all("new ones are in use" in log for log in logs(cluster).values()))
+
+    def round_trip():
+        with cluster.connect() as client:
+            client.put("k", b"x", replicas=3)
+            return client.read("k") == b"x"
+
+    eventually(round_trip, despite=(rangewell.Denied, *TRANSIENT))
+    for name in cluster.names("meta"):
+        with pytest.raises(rangewell.Denied):
+            rangewell.connect(cluster.processes[name]["listen"], tls_ca_file=old_authority, timeout=PATIENCE)
