@@ -1,0 +1,215 @@
+"""Match, load and save, as calls on a pool."""
+
+import logging
+import time
+from collections.abc import Sequence
+
+import rangewell
+from rangewell.kv.layout import Layout
+from rangewell.kv.prompt import ID_BYTES, Prompt
+from rangewell.kv.state import State
+from rangewell.kv.tree import Boundaries, Match, Piece, shared_blocks
+
+_log = logging.getLogger("rangewell.kv")
+
+_MAX_OBJECT_BLOCKS = 256 * 1024 // ID_BYTES  # As many ids as an object's attributes hold.
+_MAX_REMEMBERED_BLOCKS = 1 << 20
+_MAX_FRUITLESS_PUTS = 3
+_TOUCH_TIMEOUT = 0.25
+
+
+class PrefixCache:
+    """The attention state that a pool holds for one layout. Thread-safe.
+
+    Trouble in the pool makes `match` and `load` come up short, with a warning in the "rangewell.kv" log, and
+    the caller computes the rest. `save` raises rangewell.Error.
+    """
+
+    def __init__(self, pool: rangewell.Pool, layout: Layout, *, max_object_bytes: int = 400 << 20) -> None:
+        """A save of more than `max_object_bytes` is split, so that no object takes much of a node."""
+        self.layout = layout
+        self._pool = pool
+        self._object_blocks = max(1, min(max_object_bytes // layout.block_bytes, _MAX_OBJECT_BLOCKS))
+        self._boundaries = Boundaries(_MAX_REMEMBERED_BLOCKS)
+
+    def match(self, prompt: Prompt, *, timeout: float = 1.0) -> Match:
+        """Finds the prefix that the pool holds, with one lookup for each object and one for the miss."""
+        self._check(prompt, self.layout)
+        pieces: list[Piece] = []
+        try:
+            self._follow(prompt, pieces, time.monotonic() + timeout)
+        except rangewell.Error as error:
+            _log.warning("A match stopped after %d objects: %s", len(pieces), error)
+        return Match(self.layout, prompt, tuple(pieces))
+
+    def load(
+        self, match: Match, into: State, *, start: int = 0, stop: int | None = None, timeout: float = 5.0
+    ) -> int:
+        """Loads the matched tokens from `start` to `stop`, which are multiples of the block size.
+
+        Returns the token at which good state ends, between `start` and `stop`. From there to `stop`, the
+        contents of `into` are undefined.
+        """
+        self._check(match.prompt, match.layout)
+        size = self.layout.block_tokens
+        stop = match.tokens if stop is None else stop
+        if start % size or stop % size or not 0 <= start <= stop <= match.tokens:
+            raise ValueError(f"tokens {start} to {stop} are not whole blocks of the {match.tokens} matched")
+        reads, starts = [], []
+        for piece in match.pieces:
+            first, end = max(piece.start, start // size), min(piece.stop, stop // size)
+            if first < end:
+                reads.append(self._read_of(piece, first, end, into))
+                starts.append(first * size)
+        done = self._read_in_order(reads, time.monotonic() + timeout)
+        return stop if done == len(reads) else starts[done]
+
+    def save(self, prompt: Prompt, state: State, *, match: Match | None = None, timeout: float = 30.0) -> int:
+        """Stores the blocks that the pool lacks, and returns how many tokens that was.
+
+        Passing a recent `match` of this prompt, or of its beginning, saves looking those objects up again.
+        """
+        self._check(prompt, self.layout)
+        deadline = time.monotonic() + timeout
+        if match is None:
+            pieces: list[Piece] = []
+            self._follow(prompt, pieces, deadline)
+        else:
+            self._check(match.prompt, match.layout)
+            if match.prompt.ids[: match.blocks] != prompt.ids[: match.blocks]:
+                raise ValueError("the match is of another prompt")
+            pieces = list(match.pieces)
+
+        stored = fruitless = 0
+        start = pieces[-1].stop if pieces else 0
+        while start < len(prompt.ids):
+            stop = min(start + self._object_blocks, len(prompt.ids))
+            if self._put(prompt, state, start, stop, deadline):
+                stored += stop - start
+                start = stop
+                continue
+            # Another writer came first, and its object may leave this prompt at any block.
+            found = len(pieces)
+            self._follow(prompt, pieces, deadline, start)
+            if len(pieces) > found:
+                start = pieces[-1].stop
+            elif (fruitless := fruitless + 1) == _MAX_FRUITLESS_PUTS:
+                key = self.layout.key(prompt.ids[start])
+                raise rangewell.Unavailable(f"{key} exists but holds no attention state: remove it")
+        self._touch(pieces)
+        return stored * self.layout.block_tokens
+
+    def _check(self, prompt: Prompt, layout: Layout) -> None:
+        if layout != self.layout:
+            raise ValueError(f"the match is for {layout}, but this cache is for {self.layout}")
+        if prompt.block_tokens != layout.block_tokens:
+            raise ValueError(
+                f"the prompt's blocks have {prompt.block_tokens} tokens, not {layout.block_tokens}"
+            )
+
+    def _follow(self, prompt: Prompt, pieces: list[Piece], deadline: float, start: int = 0) -> None:
+        """Appends the objects that hold the prompt from block `start` on."""
+        ids = prompt.ids
+        answers: dict[int, rangewell.ObjectInfo | rangewell.Error] = {}
+        while start < len(ids):
+            if start not in answers:
+                ask = [at for at in self._boundaries.guess(ids, start) if at not in answers]
+                keys = [self.layout.key(ids[at]) for at in ask]
+                answers.update(zip(ask, self._look_up(keys, deadline), strict=True))
+            info = answers[start]
+            if isinstance(info, rangewell.Error) and _is_failure(info):
+                raise info
+            if isinstance(info, rangewell.Error) or not self._begins_with(info, ids[start]):
+                self._boundaries.forget(ids[start])
+                return
+            self._boundaries.remember(info.attributes)
+            stop = start + shared_blocks(ids, start, info.attributes)
+            blocks = len(info.attributes) // ID_BYTES
+            pieces.append(Piece(self.layout.key(ids[start]), info.version, blocks, start, stop))
+            start = stop
+
+    def _look_up(self, keys: list[str], deadline: float) -> list[rangewell.ObjectInfo | rangewell.Error]:
+        # Not from the client's cache, which hears nothing of evictions: a save would skip what has gone.
+        answers = self._pool.stat_each(keys, timeout=_left(deadline))
+        failed = [index for index, answer in enumerate(answers) if _is_failure(answer)]
+        if failed:
+            # Keys name their content, so any old placement will do while no meta server answers.
+            known = self._pool.stat_each([keys[index] for index in failed], accept_expired=True, timeout=0)
+            for index, answer in zip(failed, known, strict=True):
+                if isinstance(answer, rangewell.ObjectInfo):
+                    answers[index] = answer
+        return answers
+
+    def _begins_with(self, info: rangewell.ObjectInfo, block_id: bytes) -> bool:
+        blocks, rest = divmod(len(info.attributes), ID_BYTES)
+        return (
+            info.attributes.startswith(block_id)
+            and not rest
+            and info.size == blocks * self.layout.block_bytes
+        )
+
+    def _read_of(self, piece: Piece, first: int, end: int, into: State) -> rangewell.ObjectRead:
+        page = self.layout.page_bytes
+        offset, length, stride = (
+            (first - piece.start) * page,
+            (end - first) * page,
+            piece.object_blocks * page,
+        )
+        ranges = [rangewell.strided(offset, length, stride, self.layout.layers)]
+        # The version is named because the key may by now hold another continuation.
+        return rangewell.ObjectRead(piece.key, ranges, into.buffers(self.layout, first, end), piece.version)
+
+    def _read_in_order(self, reads: Sequence[rangewell.ObjectRead], deadline: float) -> int:
+        """Returns how many of `reads`, counted from the first, are complete."""
+        if not reads or self._try_read(reads, deadline):
+            return len(reads)
+        if len(reads) == 1:
+            return 0
+        # A read fails whole and doesn't say for which object. Those before that one are still worth having.
+        for done, read in enumerate(reads):
+            if time.monotonic() >= deadline or not self._try_read([read], deadline):
+                return done
+        return len(reads)
+
+    def _try_read(self, reads: Sequence[rangewell.ObjectRead], deadline: float) -> bool:
+        try:
+            self._pool.read_many(reads, accept_expired=True, timeout=_left(deadline))
+        except rangewell.Error as error:
+            _log.warning("A load from %d objects failed: %s", len(reads), error)
+            return False
+        return True
+
+    def _put(self, prompt: Prompt, state: State, start: int, stop: int, deadline: float) -> bool:
+        listed = b"".join(prompt.ids[start:stop])
+        data = state.buffers(self.layout, start, stop)
+        stored = self._pool.put(
+            self.layout.key(prompt.ids[start]), data, attributes=listed, timeout=_left(deadline)
+        )
+        if stored:
+            self._boundaries.remember(listed)
+        return stored
+
+    def _touch(self, pieces: Sequence[Piece]) -> None:
+        """Reads one byte of each object, so that it is evicted after the objects that continue it.
+
+        Nodes evict what has gone longest without a read or a put. An engine that holds a popular prefix in
+        its own memory never reads it, and once the pool drops it nothing that follows can be found.
+        """
+        if not pieces:
+            return
+        reads = [rangewell.ObjectRead(each.key, [(0, 1)], bytearray(1), each.version) for each in pieces]
+        try:
+            self._pool.read_many(reads, accept_expired=True, timeout=_TOUCH_TIMEOUT)
+        except rangewell.Error as error:
+            _log.debug("The objects before a save were not marked as used: %s", error)
+
+
+def _is_failure(answer: rangewell.ObjectInfo | rangewell.Error) -> bool:
+    return not isinstance(answer, rangewell.ObjectInfo | rangewell.Miss)
+
+
+def _left(deadline: float) -> float:
+    left = deadline - time.monotonic()
+    if left <= 0:
+        raise rangewell.Timeout("the timeout passed")
+    return left
