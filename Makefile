@@ -7,7 +7,7 @@ VENV_PYTHON := .venv/bin/python
 PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS)
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
-.PHONY: all demo bench test test-sanitizers test-asan test-tsan test-seeds test-planted fuzz lint format clean help configure test-deps
+.PHONY: all demo bench test test-engines test-sanitizers test-asan test-tsan test-seeds test-planted fuzz lint format clean help configure test-deps
 .NOTPARALLEL:
 
 all: configure ## Build build/bin/rangewell, build/bin/rangewell-bench, and .venv with the Python package
@@ -27,6 +27,11 @@ test: test-deps configure ## Run the C++ tests, then the tests on pools of real 
 	cmake --build build -j $(JOBS)
 	ctest --preset release -j $(TEST_JOBS)
 	$(PYTEST)
+
+test-engines: configure ## Test with real transformers and vLLM, which it installs in .venv-engines (6 GB)
+	cmake --build build -j $(JOBS) --target src/cli/all python/all
+	@scripts/install-engines.sh
+	.venv-engines/bin/python -m pytest tests/engines
 
 test-sanitizers: test-asan test-tsan ## Run the unit and cluster tests under ASan with UBSan, then TSan
 
@@ -58,7 +63,7 @@ format: test-deps ## Lay out all code
 	scripts/style.sh fix
 
 clean: ## Delete the builds and .venv
-	rm -rf build build-debug build-asan build-tsan build-fuzz build-planted .venv
+	rm -rf build build-debug build-asan build-tsan build-fuzz build-planted .venv .venv-engines
 
 help:
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 18

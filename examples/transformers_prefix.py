@@ -1,0 +1,104 @@
+"""Generates with a transformers model, taking the prompt's prefix from a pool and leaving the rest there.
+
+    python examples/transformers_prefix.py MODEL_FOLDER --pool HOST:PORT < tokens.json
+
+Run it twice with prompts that begin alike. The second run loads what they share, and gives the same tokens
+as it does with no pool. It suits models whose layers all attend to every token, such as Llama.
+"""
+
+import argparse
+import json
+import pathlib
+import sys
+
+import torch
+import transformers
+
+import rangewell
+from rangewell import kv
+
+BLOCK_TOKENS = 16
+
+
+def token_shape(model: transformers.PreTrainedModel) -> tuple[int, int, int]:
+    """One token's state in one layer: its keys, then its values."""
+    return 2, model.config.num_key_value_heads, model.config.head_dim
+
+
+def layout_of(model: transformers.PreTrainedModel, name: str) -> kv.Layout:
+    return kv.Layout(
+        model=name,
+        dtype=str(model.dtype),
+        layers=model.config.num_hidden_layers,
+        bytes_per_token=torch.Size(token_shape(model)).numel() * model.dtype.itemsize,
+        block_tokens=BLOCK_TOKENS,
+        packing="token, key or value, head, channel",
+    )
+
+
+def load_prefix(
+    prefixes: kv.PrefixCache, model: transformers.PreTrainedModel, tokens: list[int]
+) -> transformers.DynamicCache:
+    # The last token is always computed, since its logits are needed.
+    match = prefixes.match(kv.Prompt.from_tokens(tokens[:-1], BLOCK_TOKENS))
+    layers = torch.empty(prefixes.layout.layers, match.tokens, *token_shape(model), dtype=model.dtype)
+    loaded = prefixes.load(match, kv.Tensors(list(layers)))
+    state = transformers.DynamicCache(config=model.config)
+    if loaded:
+        for index, layer in enumerate(layers):
+            keys, values = layer[:loaded].permute(1, 2, 0, 3)  # transformers puts heads before tokens.
+            state.update(keys[None], values[None], index)
+    return state
+
+
+def save_state(prefixes: kv.PrefixCache, state: transformers.DynamicCache, tokens: list[int]) -> int:
+    layers = [
+        torch.cat([layer.keys, layer.values]).permute(2, 0, 1, 3).contiguous() for layer in state.layers
+    ]
+    prompt = kv.Prompt.from_tokens(tokens[: state.get_seq_length()], BLOCK_TOKENS)
+    return prefixes.save(prompt, kv.Tensors(layers))
+
+
+def generate(
+    model: transformers.PreTrainedModel,
+    tokens: list[int],
+    state: transformers.DynamicCache | None,
+    count: int,
+) -> list[int]:
+    prompt = torch.tensor([tokens])
+    out = model.generate(
+        prompt,
+        attention_mask=torch.ones_like(prompt),
+        past_key_values=state,
+        max_new_tokens=count,
+        do_sample=False,
+    )
+    return out[0, len(tokens) :].tolist()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("model", type=pathlib.Path)
+    parser.add_argument("--pool", help="meta servers; without it nothing is loaded or saved")
+    parser.add_argument("--namespace", default="default")
+    parser.add_argument("--new-tokens", type=int, default=24)
+    args = parser.parse_args()
+    tokens = json.load(sys.stdin)
+    model = transformers.AutoModelForCausalLM.from_pretrained(args.model)
+
+    if args.pool is None:
+        print(json.dumps({"tokens": generate(model, tokens, None, args.new_tokens)}))
+        return
+    with rangewell.connect(args.pool, args.namespace) as pool:
+        prefixes = kv.PrefixCache(pool, layout_of(model, name=str(args.model.resolve())))
+        state = load_prefix(prefixes, model, tokens)
+        loaded = state.get_seq_length()
+        generated = generate(model, tokens, state, args.new_tokens)
+        saved = save_state(prefixes, state, tokens + generated)
+    print(json.dumps({"tokens": generated, "loaded": loaded, "saved": saved}))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,216 @@
+"""The connector in real vLLM on the CPU, where a block has 128 tokens.
+
+`first` computes each prompt from nothing, so its tokens are those of an engine with no cache.
+"""
+
+import contextlib
+import dataclasses
+from collections.abc import Iterator
+
+import pytest
+
+import rangewell
+from engines.support import damage, random_tokens
+from engines.vllm_server import Completion, VllmServer
+from local_pool import LocalPool, eventually
+
+pytestmark = pytest.mark.timeout(900)  # The first test waits for the engines to start.
+
+
+@dataclasses.dataclass
+class Site:
+    cluster: LocalPool
+    pool: rangewell.Pool
+    first: VllmServer
+    second: VllmServer
+    split: VllmServer  # Two tensor-parallel ranks, and no prefix cache of its own.
+
+    def fill(self, prompt: list[int]) -> list[int]:
+        completion = self.first.submit(prompt)
+        assert completion.saved() == [len(prompt) // 128 * 128]
+        assert completion.loaded() == []
+        return completion.tokens
+
+    @contextlib.contextmanager
+    def matched(self, prompt: list[int]) -> Iterator[tuple[Completion, str]]:
+        """Holds a request to `second` between match and load. Gives it, and the last key that it matched."""
+        self.second.post("/pause?mode=keep&clear_cache=false")
+        try:
+            completion = self.second.submit(prompt)
+            yield completion, completion.wait_for(r"matched \d+ tokens, ending in (\S+),")[0]
+        finally:
+            self.second.post("/resume")
+
+    def holders(self, key: str) -> list[str]:
+        return [self.cluster.name_at(address) for address in self.pool.stat(key).holders]
+
+    def heal(self) -> None:
+        names = list(self.cluster.processes)
+        self.cluster.restart(*(name for name in names if not self.cluster.alive(name)))
+        self.cluster.resume(*names)
+
+        def whole() -> bool:
+            status = self.pool.status()
+            return status["serving"] and all(each["up"] for each in status["nodes"] + status["metas"])
+
+        eventually(whole, despite=(rangewell.Error,))
+
+
+@pytest.fixture(scope="module")
+def running_site(llama, tmp_path_factory) -> Iterator[Site]:
+    folder = tmp_path_factory.mktemp("vllm")
+    with contextlib.ExitStack() as stack:
+        cluster = LocalPool(folder / "pool", nodes=3, metas=1, replicas=2)
+        stack.callback(cluster.stop)
+        pool = stack.enter_context(cluster.connect())
+        settings = {"pool": cluster.address, "match_timeout": 5, "load_timeout": 8, "save_timeout": 20}
+
+        def start(name: str, *options: str) -> VllmServer:
+            server = VllmServer(llama, folder / f"{name}.log", settings, *options)
+            stack.callback(server.stop)
+            return server
+
+        cluster.kill("meta:0")  # Engines must start without the pool.
+        servers = start("first"), start("second"), start("split", "-tp=2", "--no-enable-prefix-caching")
+        for server in servers:
+            server.wait_until_ready()
+        yield Site(cluster, pool, *servers)
+
+
+@pytest.fixture
+def site(running_site) -> Site:
+    running_site.heal()
+    return running_site
+
+
+def test_a_second_engine_hits_the_prefix_of_the_first_and_gives_the_same_tokens(site):
+    shared = random_tokens("shared", 700)
+    site.fill(shared + random_tokens("one", 200))
+    prompt = shared + random_tokens("two", 350)
+    expected = site.first.submit(prompt, cache_salt="apart").tokens
+
+    hits = site.second.pool_hits()
+    completion = site.second.submit(prompt)
+    assert completion.tokens == expected
+    assert completion.loaded() == [640]
+    assert completion.saved() == [1024 - 640]
+    eventually(lambda: site.second.pool_hits() == hits + 640)
+
+    # `first` holds the shared blocks itself, and loads only the continuation that `second` saved.
+    completion = site.first.submit(prompt)
+    assert completion.tokens == expected
+    assert completion.logged(r"is loading tokens (\d+ to \d+)") == ["640 to 1024"]
+    assert completion.loaded() == [384]
+
+
+def test_generated_tokens_are_saved_for_the_next_turn(site):
+    prompt = random_tokens("chat", 250)
+    answer = site.first.submit(prompt, max_tokens=134)  # The last token of block 3 is never computed.
+    assert answer.saved() == [256]
+    turn = prompt + answer.tokens + random_tokens("reply", 40)
+    completion = site.second.submit(turn)
+    assert completion.tokens == site.first.submit(turn, cache_salt="apart").tokens
+    assert completion.loaded() == [256]
+
+
+def test_damaged_state_would_change_the_tokens(site):
+    prompt = random_tokens("control", 600)
+    expected = site.fill(prompt)
+    key = site.first.submit(prompt).wait_for(r"matched \d+ tokens, ending in (\S+),")[0]
+    damage(site.pool, key)
+    completion = site.second.submit(prompt)
+    assert completion.loaded() == [512]
+    assert completion.tokens != expected
+
+
+def test_another_tenant_gets_no_hit(site):
+    prompt = random_tokens("tenants", 400)
+    assert site.first.submit(prompt, cache_salt="ours").saved() == [384]
+    assert site.second.submit(prompt, cache_salt="theirs").loaded() == []
+    assert site.second.submit(prompt, cache_salt="ours").loaded() == [384]
+
+
+def test_each_rank_keeps_its_own_state(site):
+    prompt = random_tokens("ranks", 600)
+    site.fill(prompt)
+    cold = site.split.submit(prompt)
+    assert cold.loaded() == []
+    assert cold.saved(ranks=2) == [512, 512]
+    warm = site.split.submit(prompt)
+    assert warm.tokens == cold.tokens
+    assert warm.wait_for(r"loaded (\d+)", times=2) == ["512", "512"]
+
+
+def test_many_requests_at_once_reuse_pages_without_mixing_them(site):
+    prompts = [random_tokens(f"crowd {index}", 900) for index in range(16)]  # Twice the engine's 64 pages.
+    expected = [site.fill(prompt) for prompt in prompts]
+    completions = [site.second.submit(prompt) for prompt in prompts]
+    assert [completion.tokens for completion in completions] == expected
+    assert [completion.loaded() for completion in completions] == [[896]] * len(prompts)
+
+
+def test_an_object_lost_after_the_match_is_recomputed_and_those_before_it_are_kept(site):
+    prompt = random_tokens("two objects", 900)
+    site.fill(prompt[:400])
+    longer = site.first.submit(prompt)
+    assert longer.saved() == [512]
+    with site.matched(prompt) as (completion, key):
+        assert site.pool.remove(key)
+    assert completion.tokens == longer.tokens
+    assert completion.loaded() == [384]
+
+
+def test_a_slow_pool_costs_a_recomputation(site):
+    prompt = random_tokens("slow", 600)
+    expected = site.fill(prompt)
+    with site.matched(prompt) as (completion, _):
+        site.cluster.pause(*site.cluster.names("node"))
+    assert completion.tokens == expected
+    assert completion.loaded() == [0]
+
+
+@pytest.mark.parametrize(("killed", "loaded"), [(1, 512), (2, 0)])
+def test_holders_that_die_in_mid_load(site, killed, loaded):
+    prompt = random_tokens(f"kill {killed}", 600)
+    expected = site.fill(prompt)
+    with site.matched(prompt) as (completion, key):
+        holders = site.holders(key)
+        site.cluster.pause(*holders)
+    completion.wait_for("is loading")
+    # The load is asynchronous: another request is served while it is stuck.
+    assert len(site.second.submit(random_tokens("short", 20)).tokens) == 16
+    site.cluster.kill(*holders[:killed])
+    site.cluster.resume(*holders[killed:])
+    assert completion.tokens == expected
+    assert completion.loaded() == [loaded]
+
+
+def test_a_request_aborted_in_mid_load_leaves_nothing_behind(site):
+    prompt = random_tokens("abort", 600)
+    expected = site.fill(prompt)
+    with site.matched(prompt) as (aborted, _):
+        site.cluster.pause(*site.cluster.names("node"))
+    aborted.wait_for("is loading")
+    site.second.post("/pause?mode=abort&clear_cache=false")
+    site.second.post("/resume")
+    assert aborted.tokens == []
+    aborted.wait_for("loaded")
+    site.heal()
+    assert site.second.submit(prompt).tokens == expected
+    assert aborted.logged("(saved|did not save)") == []
+
+
+def test_requests_succeed_while_the_pool_is_down_and_hit_again_when_it_is_back(site):
+    prompt = random_tokens("down", 600)
+    expected = site.fill(prompt)
+    site.cluster.kill(*site.cluster.processes)
+    completion = site.second.submit(prompt)
+    assert completion.tokens == expected
+    assert completion.loaded() == []
+
+    site.heal()
+    prompt = random_tokens("back", 600)
+    expected = site.fill(prompt)
+    completion = site.second.submit(prompt)
+    assert completion.tokens == expected
+    assert completion.loaded() == [512]

@@ -1,0 +1,47 @@
+"""The connector's two ways to its pages. A GPU takes the staged one, which gaps between pages force here."""
+
+import pytest
+import torch
+
+from rangewell import kv
+from rangewell.vllm import pages
+from rangewell.vllm.identity import digest_weights
+
+LAYERS, PAGES, HEADS, TOKENS, CHANNELS = 3, 8, 2, 4, 16
+LAYOUT = kv.Layout("model", "bfloat16", LAYERS, HEADS * CHANNELS * 2, TOKENS)
+
+
+def make_layers(interleaved: bool) -> list[torch.Tensor]:
+    memory = torch.randn(PAGES, LAYERS, HEADS, TOKENS, CHANNELS).bfloat16().transpose(0, 1)
+    caches = {
+        f"layer{index}": layer for index, layer in enumerate(memory if interleaved else memory.contiguous())
+    }
+    return list(pages.as_pages(caches, PAGES).values())
+
+
+@pytest.mark.parametrize("staged_save", [False, True])
+@pytest.mark.parametrize("staged_load", [False, True])
+def test_a_load_fills_its_own_pages_and_no_others(pool, staged_save, staged_load):
+    cache = kv.PrefixCache(pool, LAYOUT, max_object_bytes=2 * LAYOUT.block_bytes)
+    prompt = kv.Prompt.from_hashes(range(4), TOKENS)
+    source, target = make_layers(staged_save), make_layers(staged_load)
+    cache.save(prompt, pages.state_of(source, [5, 1, 2, 7], loading=False))
+
+    expected = [layer.clone() for layer in target]
+    for layer, origin in zip(expected, source, strict=True):
+        layer[[0, 6, 4]] = origin[[1, 2, 7]]
+    state = pages.state_of(target, [3, 0, 6, 4], loading=True)
+    assert isinstance(state, pages.Staged) == staged_load
+    assert cache.load(cache.match(prompt), state, start=TOKENS) == 4 * TOKENS
+    state.finish_load(4, 4)
+    assert all(map(torch.equal, target, expected))
+
+
+def test_weights_are_named_by_their_contents_and_not_by_their_folder(tmp_path):
+    digests = []
+    for name, seed in [("here", 0), ("there", 0), ("retrained", 1)]:
+        (tmp_path / name).mkdir()
+        weights = torch.randn(1 << 20, generator=torch.Generator().manual_seed(seed))
+        (tmp_path / name / "model.safetensors").write_bytes(weights.numpy().tobytes())
+        digests.append(digest_weights(tmp_path / name))
+    assert digests[0] == digests[1] != digests[2]
