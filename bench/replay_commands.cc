@@ -55,7 +55,8 @@ Report Conclude(Record record, const Scenario* scenario, const Arguments& argume
 Report ReplayAndConclude(Workload workload, const Scenario* scenario, const Options& options,
                          Arguments arguments) {
   if (!options.against.empty())
-    throw std::invalid_argument("only the closed-loop scenarios run --against others");
+    fmt::print(stderr,
+               "rangewell-bench: only closed-loop scenarios run --against others; going on without\n");
   const Share share = arguments.running.share = ParseShare(arguments.share);
   if (share.count > 1 && (!arguments.running.start_at || arguments.record_to.empty())) {
     throw std::invalid_argument("a share needs --start-at, and --record for `merge` to read");

@@ -198,6 +198,9 @@ class Driver {
     pass_time(workload_.end);
     AwaitOps(workload_.ops.size());
     control_.phase = Phase::kOver;
+    // If everything was due at once, the time that counts is the time it took.
+    record_.costs.seconds =
+        (workload_.end > workload_.warm_up ? workload_.end : Now() - control_.zero) - workload_.warm_up;
     AddUsage(+1);
     NoteMemory();
     for (const pid_t worker : workers_) waitpid(worker, nullptr, 0);
@@ -242,7 +245,6 @@ class Driver {
     }
 
     Costs& costs = record_.costs;
-    costs.seconds = workload_.end - workload_.warm_up;
     double own_cpu_seconds = 0;
     uint64_t retries = 0, resident_bytes = 0;
     for (const WorkerState& worker : shared_.workers) {
