@@ -4,9 +4,12 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
+import urllib.error
+import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
@@ -29,6 +32,19 @@ PATIENCE = 60.0
 
 TRANSIENT = (rangewell.Busy, rangewell.Timeout, rangewell.Unavailable)
 """Failures that say nothing about an object."""
+
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+"""Opens URLs whatever proxy the environment names."""
+
+_reservations: list[socket.socket] = []
+
+
+def free_address() -> str:
+    """It stays bound, so no one else is given it, but a server that sets SO_REUSEADDR can listen there."""
+    _reservations.append(reservation := socket.socket())
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return f"127.0.0.1:{reservation.getsockname()[1]}"
 
 
 def contents(size: int, seed: object) -> bytes:
@@ -144,6 +160,10 @@ class LocalPool:
         self.send(signal.SIGKILL, *names)
         eventually(lambda: not any(map(self.alive, names)))
 
+    def terminate(self, *names: str) -> None:
+        self.send(signal.SIGTERM, *names)
+        eventually(lambda: not any(map(self.alive, names)))
+
     def pause(self, *names: str) -> None:
         self.send(signal.SIGSTOP, *names)
         eventually(lambda: all(thread_states(self.processes[name]["pid"]) == {"T"} for name in names))
@@ -161,6 +181,25 @@ class LocalPool:
             return status["serving"] and sum(node["up"] for node in status["nodes"]) == expected
 
         eventually(ready, despite=TRANSIENT)
+
+    def get(self, name: str, path: str, **headers: str) -> tuple[int, str]:
+        """The status and text of a page at a server's HTTP address."""
+        request = urllib.request.Request(f"http://{self.processes[name]['http']}{path}", headers=headers)
+        try:
+            with DIRECT.open(request, timeout=PATIENCE) as answer:
+                return answer.status, answer.read().decode()
+        except urllib.error.HTTPError as answer:
+            return answer.code, answer.read().decode()
+
+    def await_page(self, name: str, path: str) -> None:
+        eventually(lambda: self.get(name, path)[0] == 200, despite=(OSError,))
+
+    def add_node(self, name: str) -> None:
+        """Like "node:0", in a failure domain of its own."""
+        model, node = self.processes["node:0"], {"listen": free_address(), "http": free_address()}
+        changes = {model["listen"]: node["listen"], model["http"]: node["http"], "node:0": name}
+        self.processes[name] = node | {"argv": [changes.get(word, word) for word in model["argv"]]}
+        self.restart(name)
 
     def restart(self, *names: str) -> None:
         """Runs the `argv` of processes that have ended."""

@@ -61,6 +61,12 @@ class Client {
   Result<bool> Remove(std::string_view key, Duration timeout = std::chrono::seconds(15));
   void RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done);
 
+  // Moves every replica off a node, named by its address. Once this succeeds the node can be stopped with no
+  // loss. It takes nothing new until it restarts or the drain is cancelled, even if this call fails or times
+  // out. A drain that would leave too few failure domains for a put is refused, as kUnavailable.
+  Status Drain(std::string_view node, DrainOptions options = {});
+  Status CancelDrain(std::string_view node, Duration timeout = std::chrono::seconds(15));
+
   Result<PoolStatus> Describe(Duration timeout = std::chrono::seconds(2));
   Counters counters() const;
 

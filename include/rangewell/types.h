@@ -80,6 +80,18 @@ struct ObjectInfo {
   std::string attributes;
 };
 
+struct DrainProgress {
+  uint64_t replicas = 0;  // What the node held when the call began.
+  uint64_t bytes = 0;
+  uint64_t replicas_left = 0;
+  uint64_t bytes_left = 0;
+};
+
+struct DrainOptions {
+  Duration timeout = std::chrono::hours(1);
+  std::function<void(const DrainProgress&)> on_progress = {};  // Called on a library thread.
+};
+
 // Totals since the client connected.
 struct Counters {
   uint64_t reads = 0;
@@ -109,6 +121,10 @@ struct NodeStatus {
   uint64_t evictions = 0;
   uint64_t bytes_read = 0;
   uint64_t bytes_written = 0;
+  uint64_t read_rate = 0;  // Bytes in the last second.
+  uint64_t write_rate = 0;
+  uint64_t incoming = 0;  // Replicas that are being written or copied to it.
+  uint64_t stranded = 0;  // Replicas that its drain has nowhere to put.
 };
 
 struct MetaStatus {

@@ -147,6 +147,17 @@ class Connection {
     return JsonText(*status);
   }
 
+  void Drain(const std::string& node, nb::handle timeout, bool cancel) {
+    const Duration limit = ToTimeout(timeout);
+    std::shared_ptr<Client> client = Open();
+    Status status;
+    WithoutGil([&] {
+      status = cancel ? client->CancelDrain(node, limit) : client->Drain(node, {limit});
+      client.reset();
+    });
+    if (!status.ok()) Raise(status);
+  }
+
   std::string CountersJson() { return JsonText(Open()->counters()); }
 
  private:
@@ -157,7 +168,7 @@ class Connection {
   }
 
   Birthplace birthplace_;
-  std::shared_ptr<Client> client_;  // Shared with threads that wait in Describe.
+  std::shared_ptr<Client> client_;  // Shared with threads that wait in Describe or Drain.
 };
 
 // A library thread may be the last to hold a Bell, so Python's object only refers to it.
@@ -196,6 +207,7 @@ NB_MODULE(_native, module) {
       .def("read", &Connection::Read, any, any, flag, flag)
       .def("stat", &Connection::Stat, any, any, flag, flag)
       .def("remove", &Connection::Remove, any, any)
+      .def("drain", &Connection::Drain, nb::arg(), any, flag)
       .def("status_json", &Connection::StatusJson, any)
       .def("counters_json", &Connection::CountersJson);
 }

@@ -117,6 +117,12 @@ class AsyncPool:
     async def remove(self, key: Key, timeout: float = 15.0) -> bool:
         return await _run(_operations.remove(self._client, key, timeout))
 
+    async def drain(self, node: str, timeout: float = 3600.0) -> None:
+        await asyncio.to_thread(self._pool.drain, node, timeout)
+
+    async def cancel_drain(self, node: str, timeout: float = 15.0) -> None:
+        await asyncio.to_thread(self._pool.cancel_drain, node, timeout)
+
     async def status(self, timeout: float = 2.0) -> dict[str, Any]:
         return await asyncio.to_thread(self._pool.status, timeout)
 

@@ -1,15 +1,20 @@
 """The blocking API."""
 
+import contextlib
 import json
 import os
+import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
 from rangewell import _native, _operations
-from rangewell._errors import Error, Unavailable
+from rangewell._errors import Error, Timeout, Unavailable
 from rangewell._operations import Operation, T
 from rangewell._types import Buffers, Key, ObjectInfo, ObjectRead, Ranges
+
+_DRAIN_STEP = 5.0
+"""A drain is awaited this many seconds at a time, so that Ctrl-C gets through."""
 
 
 def connect(
@@ -151,6 +156,22 @@ class Pool:
         This can take a whole lease (11 s) if one of its holders is silent.
         """
         return _run(_operations.remove(self._client, key, timeout))
+
+    def drain(self, node: str, timeout: float = 3600.0) -> None:
+        """Moves every replica off the node at that address, so that it can be stopped with no loss.
+
+        The node takes nothing new until it restarts or `cancel_drain` is called, even after a `Timeout`.
+        `status` shows the progress. Raises `Unavailable` if the replicas have nowhere to go.
+        """
+        deadline = time.monotonic() + timeout
+        while deadline - time.monotonic() > _DRAIN_STEP:
+            with contextlib.suppress(Timeout):
+                return self._client.drain(node, _DRAIN_STEP, False)
+        return self._client.drain(node, max(deadline - time.monotonic(), 0), False)
+
+    def cancel_drain(self, node: str, timeout: float = 15.0) -> None:
+        """Puts a draining or drained node back in service."""
+        self._client.drain(node, timeout, True)
 
     def status(self, timeout: float = 2.0) -> dict[str, Any]:
         """The pool's meta servers and nodes, as `rangewell status --json` prints them."""

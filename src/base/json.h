@@ -10,7 +10,8 @@ namespace rangewell {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counters, reads, puts, lookups, renewals, requests, bytes_received,
                                    bytes_sent, retries, failed_checks, misses, busy, timeouts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, domain, up, draining, memory, used, object_bytes,
-                                   replicas, relay_bytes, evictions, bytes_read, bytes_written)
+                                   replicas, relay_bytes, evictions, bytes_read, bytes_written, read_rate,
+                                   write_rate, incoming, stranded)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetaStatus, address, up, shards, objects, under_replicated, repairs,
                                    lookups)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolStatus, pool_id, shards, replicas, serving, metas, nodes)

@@ -111,6 +111,15 @@ Status Remove(const PoolOptions& pool, const std::string& key);
 
 // status.cc
 
-Status ShowStatus(const PoolOptions& pool, bool json);
+Status ShowStatus(const PoolOptions& pool, bool json, bool watch);
+
+// drain.cc
+
+struct DrainCommand {
+  std::string node;
+  bool cancel = false;
+  double timeout = 3600;
+};
+Status Drain(const PoolOptions& pool, const DrainCommand& command);
 
 }  // namespace rangewell::cli

@@ -169,9 +169,18 @@ class CommandLine {
         ->add_option("KEY", key_)
         ->required();
 
-    add("status", "Show the meta servers and nodes", [this] {
-      return ShowStatus(pool_, json_);
-    })->add_flag("--json", json_, "Print JSON");
+    CLI::App* status =
+        add("status", "Show the meta servers and nodes", [this] { return ShowStatus(pool_, json_, watch_); });
+    status->add_flag("--json", json_, "Print JSON");
+    status->add_flag("--watch", watch_, "Show it afresh every second, until Ctrl-C");
+
+    CLI::App* drain = add("drain", "Move a node's replicas away, so that it can be stopped",
+                          [this] { return Drain(pool_, drain_); });
+    drain->add_option("NODE", drain_.node, "Its address, as `status` shows it")->required();
+    drain->add_flag("--cancel", drain_.cancel, "Put a draining or drained node back in service");
+    drain->remove_option(drain->get_option("--timeout"));
+    drain->add_option("--timeout", drain_.timeout, "Seconds to wait at most. The drain goes on regardless")
+        ->check(kSeconds);
   }
 
   void AddServerCommands() {
@@ -257,7 +266,8 @@ class CommandLine {
                            ServerOptions& server) {
     command->add_option("--listen", listen, "HOST:PORT");
     command->add_option("--advertise", advertise, "HOST:PORT by which others reach it, if not --listen");
-    command->add_option("--http", server.http, "HOST:PORT for /metrics and /healthz");
+    command->add_option("--http", server.http,
+                        "HOST:PORT for /metrics, /healthz, /readyz and a meta server's page");
     command->add_flag("--insecure", server.insecure,
                       "Listen beyond loopback without a secret, open to whoever can connect");
     AddSecret(command, server.secret_file);
@@ -286,6 +296,8 @@ class CommandLine {
   std::vector<std::string> hosts_ = {"127.0.0.1", "localhost"};
   std::string key_;
   bool json_ = false;
+  bool watch_ = false;
+  DrainCommand drain_;
 };
 
 }  // namespace

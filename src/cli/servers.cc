@@ -15,13 +15,14 @@
 #include "io/loop_threads.h"
 #include "ledger/open.h"
 #include "meta/server.h"
+#include "monitor/sites.h"
 #include "node/node.h"
 
 namespace rangewell::cli {
 namespace {
 
-// By then the other meta servers take the shards over anyway.
-constexpr Duration kHandoverLimit = 2s;
+// A handover waits up to 2 s for its heirs to catch up, and then for the ledger.
+constexpr Duration kHandoverLimit = 5s;
 
 enum class Reach { kLoopback, kOneInterface, kAllInterfaces };
 
@@ -92,6 +93,12 @@ int DefaultNodeThreads(uint64_t memory) {
   return static_cast<int>(std::clamp<uint64_t>(std::min(cores / 2, memory / kMemoryPerThread), 1, 8));
 }
 
+// Null if no address was given.
+Result<std::unique_ptr<monitor::HttpServer>> ServeHttp(const std::string& address, monitor::Site site) {
+  if (address.empty()) return std::unique_ptr<monitor::HttpServer>();
+  return monitor::HttpServer::Start(address, std::move(site));
+}
+
 }  // namespace
 
 Status RunNode(const NodeOptions& options) {
@@ -108,10 +115,13 @@ Status RunNode(const NodeOptions& options) {
   io::LoopThreads threads(thread_count, "node");
   auto node = node::Node::Start(threads.loops(), config);
   if (!node.ok()) return node.status();
+  auto http = ServeHttp(options.server.http, monitor::NodeSite(**node, threads.loops()));
+  if (!http.ok()) return http.status();
   spdlog::info("node on {} with {} and {} threads", (*node)->address(), FormatSize(config.memory),
                thread_count);
   threads.Start();
   stop.Wait();
+  (*http).reset();
   threads.Stop();
   return {};
 }
@@ -135,13 +145,21 @@ Status RunMeta(const MetaOptions& options) {
   if (!ledger.ok()) return ledger.status();
   auto server = meta::Server::Start(loop, **ledger, config);
   if (!server.ok()) return server.status();
+  auto http = ServeHttp(options.server.http, monitor::MetaSite(**server, loop, config.credentials));
+  if (!http.ok()) return http.status();
   spdlog::info("meta server on {} with ledger {}", (*server)->address(), options.ledger);
   threads.Start();
   stop.Wait();
 
   std::promise<void> left;
   loop.Post([&] { (*server)->Leave([&] { left.set_value(); }); });
-  left.get_future().wait_for(kHandoverLimit);
+  if (left.get_future().wait_for(kHandoverLimit) == std::future_status::ready) {
+    spdlog::info("this server has left the pool, and owns no shard");
+  } else {
+    spdlog::warn(
+        "the ledger did not record a handover, so the other meta servers will take over by themselves");
+  }
+  (*http).reset();
   threads.Stop();
   return {};
 }

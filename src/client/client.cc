@@ -160,6 +160,15 @@ void Client::RemoveAsync(std::string_view key, Duration timeout, Done<Result<boo
   impl_->engine.RemoveAsync(key, timeout, std::move(done));
 }
 
+Status Client::Drain(std::string_view node, DrainOptions options) {
+  return Await<Status>(
+      [&](auto done) { impl_->engine.DrainAsync(node, /*cancel=*/false, std::move(options), done); });
+}
+
+Status Client::CancelDrain(std::string_view node, Duration timeout) {
+  return Await<Status>([&](auto done) { impl_->engine.DrainAsync(node, /*cancel=*/true, {timeout}, done); });
+}
+
 Result<PoolStatus> Client::Describe(Duration timeout) {
   return Await<Result<PoolStatus>>([&](auto done) { impl_->engine.DescribeAsync(timeout, done); });
 }

@@ -14,6 +14,7 @@ NodeStatus StatusOf(const wire::Description::Node& node) {
   return {.address = pulse.address(),
           .domain = pulse.domain(),
           .up = node.up(),
+          .draining = pulse.draining(),
           .memory = pulse.memory(),
           .used = pulse.used(),
           .object_bytes = pulse.object_bytes(),
@@ -21,7 +22,10 @@ NodeStatus StatusOf(const wire::Description::Node& node) {
           .relay_bytes = pulse.relay_bytes(),
           .evictions = pulse.evictions(),
           .bytes_read = pulse.bytes_read(),
-          .bytes_written = pulse.bytes_written()};
+          .bytes_written = pulse.bytes_written(),
+          .read_rate = pulse.read_rate(),
+          .write_rate = pulse.write_rate(),
+          .incoming = pulse.incoming()};
 }
 
 bool Balanced(const wire::PoolMap& map) {
@@ -76,7 +80,9 @@ PoolStatus DescribeOperation::Combine() const {
     std::set<std::string_view> up;
     for (const auto& node : description->nodes()) {
       NodeStatus& known = nodes[node.pulse().address()];
-      if (!known.up) known = StatusOf(node);
+      // One server's stale word must not make a node that is back in service look safe to stop.
+      if (!known.up || (known.draining && node.up() && !node.pulse().draining())) known = StatusOf(node);
+      known.stranded += node.stranded();
       if (node.up()) up.insert(node.pulse().address());
     }
     views_of_nodes_up.insert(std::move(up));

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "client/describe_operation.h"
+#include "client/drain_operation.h"
 #include "client/put_operation.h"
 #include "client/read_operation.h"
 #include "client/remove_operation.h"
@@ -112,6 +113,12 @@ void Engine::RemoveAsync(std::string_view key, Duration timeout, Done<Result<boo
   if (!qualified.ok()) return Reject(qualified.status(), std::move(done));
   context_->lanes.front()->Launch(std::make_unique<RemoveOperation>(
       *context_, std::move(*qualified), Now() + Bounded(timeout), std::move(done)));
+}
+
+void Engine::DrainAsync(std::string_view node, bool cancel, DrainOptions options, Done<Status> done) {
+  options.timeout = Bounded(options.timeout);
+  context_->lanes.front()->Launch(std::make_unique<DrainOperation>(*context_, std::string(node), cancel,
+                                                                   std::move(options), std::move(done)));
 }
 
 void Engine::DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done) {

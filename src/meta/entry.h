@@ -24,7 +24,8 @@ struct Copy {
   NodeId node = 0;
   State state = kGone;
   bool drop_sent = false;
-  uint16_t depth = 0;  // Of a relay, which is fed by `parent`.
+  bool vacating = false;  // Its node is draining, and has been told to drop it.
+  uint16_t depth = 0;     // Of a relay, which is fed by `parent`.
   NodeId parent = 0;
   // Once it is not named: until when a lease granted earlier, here or by the standby, may still name it.
   Time named_until = kLongAgo;

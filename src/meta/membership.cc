@@ -45,6 +45,7 @@ void Membership::Beat() {
                            .writes = {{keys::Beat(id_), std::to_string(++beats_)}},
                            .urgent = true};
   auto landed = [this, id = id_, sent = loop_.Now(), expected = revision_](ledger::Commit commit) {
+    beat_waits_.Add(loop_.Now() - sent);
     if (id != id_ || commit.outcome == ledger::Outcome::kUnknown) return;
     if (commit.revision < expected) return Condemn(map_.pool_id());
     if (commit.outcome == ledger::Outcome::kRefused) return StartOver();

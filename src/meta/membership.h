@@ -9,6 +9,7 @@
 #include <memory>
 #include <set>
 
+#include "base/histogram.h"
 #include "base/lifetime.h"
 #include "io/loop.h"
 #include "ledger/ledger.h"
@@ -33,6 +34,7 @@ class Membership {
 
   // True once the ledger has been away for longer than an election takes.
   bool ledger_lost() const;
+  const Histogram& beat_waits() const { return beat_waits_; }
 
   // The shard is no longer served here and its writes have landed, so it may go to whoever should have it.
   void Release(uint32_t shard, uint64_t epoch);
@@ -78,6 +80,7 @@ class Membership {
   uint64_t id_ = 0;
   bool joined_ = false;
   uint64_t beats_ = 0;
+  Histogram beat_waits_;
   Time confirmed_until_ = kLongAgo;
   std::map<uint32_t, uint64_t> released_;  // Shard to epoch.
   bool leaving_ = false;

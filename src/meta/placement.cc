@@ -24,14 +24,16 @@ double Cost(const NodeInfo& node, uint64_t size, Time now) {
 
 }  // namespace
 
+bool CanTake(const NodeInfo& node, uint64_t size) {
+  return node.up() && !node.draining() && node.pulse.memory() > 0 && node.pulse.largest_object() >= size;
+}
+
 std::vector<NodeInfo*> ChooseNodes(io::Loop& loop, Roster& roster, uint64_t size, size_t count,
                                    const std::vector<NodeInfo*>& beside,
                                    const std::function<bool(const NodeInfo&)>& allowed) {
   std::vector<NodeInfo*> candidates;
   for (NodeInfo& node : roster.nodes()) {
-    if (node.up() && node.pulse.memory() > 0 && node.pulse.largest_object() >= size && allowed(node)) {
-      candidates.push_back(&node);
-    }
+    if (CanTake(node, size) && allowed(node)) candidates.push_back(&node);
   }
   auto rule_out_domain = [&](const NodeInfo* taken) {
     std::erase_if(candidates,

@@ -8,6 +8,8 @@
 
 namespace rangewell::meta {
 
+bool CanTake(const NodeInfo& node, uint64_t size);
+
 // Chooses up to `count` nodes that `allowed` accepts, each in a failure domain of its own that is not one
 // of those of `beside`, and counts `size` against each.
 std::vector<NodeInfo*> ChooseNodes(io::Loop& loop, Roster& roster, uint64_t size, size_t count,

@@ -54,7 +54,7 @@ NodeInfo* Relays::ChooseNode(Entry& entry, const std::string& reader_host) {
   for (const Copy& copy : entry.copies) taken[copy.node] = copy.state != Copy::kGone;
   std::vector<NodeInfo*> others;
   for (NodeInfo& node : services_.roster.nodes()) {
-    if (taken[node.id] || !catalog_.attached(node.id)) continue;
+    if (taken[node.id] || node.draining() || !catalog_.attached(node.id)) continue;
     if (node.host == reader_host) return &node;
     others.push_back(&node);
   }

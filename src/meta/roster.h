@@ -27,6 +27,7 @@ struct NodeInfo {
   std::map<uint64_t, OnVerdict> orders;
 
   bool up() const { return channel != nullptr; }
+  bool draining() const { return pulse.draining(); }
   const std::string& address() const { return pulse.address(); }
 };
 

@@ -94,7 +94,9 @@ void Server::Handle(uint64_t peer, wire::Message& message) {
     case wire::Message::kPlace:
     case wire::Message::kCommit:
     case wire::Message::kRemove:
-      return HandleChange(message, respond);
+      return HandleChange(message, Measured(message, respond));
+    case wire::Message::kDrain:
+      return respond(Drain(message.drain()));
     case wire::Message::kGetMap:
       *answer.mutable_map() = membership_->map();
       answer.set_unconfirmed(!membership_->confirmed());
@@ -128,6 +130,7 @@ wire::Message Server::Lookup(const wire::Lookup& lookup, const std::string& read
         if (node != nullptr && node->host == reader_host) placement.add_nearby(source);
       }
     }
+    ++stats_.lookup_answers[placement.answer()];
     manifest_bytes += placement.manifest().size();
     if (manifest_bytes > kMaxManifestBytesPerAnswer) placement.clear_manifest();
   }
@@ -166,6 +169,26 @@ void Server::HandleChange(wire::Message& message, const Respond& respond) {
   shard->Remove(message.remove(), respond);
 }
 
+Respond Server::Measured(const wire::Message& change, Respond respond) {
+  Histogram* waits = change.has_commit()             ? &stats_.commit_waits
+                     : change.remove().has_version() ? &stats_.remove_waits
+                                                     : nullptr;
+  return [this, waits, began = loop_.Now(), respond = std::move(respond)](wire::Message answer) {
+    ++stats_.change_answers[answer.verdict().answer()];
+    if (waits != nullptr) waits->Add(loop_.Now() - began);
+    respond(std::move(answer));
+  };
+}
+
+wire::Message Server::Drain(const wire::Drain& drain) {
+  const NodeInfo* node = roster_.Find(drain.node());
+  if (node == nullptr || !node->up()) return wire::VerdictMessage(wire::UNAVAILABLE, "the node is not up");
+  wire::Message order;
+  *order.mutable_drain() = drain;
+  node->channel->Send(order);
+  return wire::VerdictMessage(wire::OK);
+}
+
 void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
   membership_->Witness(pulse.pool_id(), pulse.revision());
   Peer& self = peers_.at(peer);
@@ -182,7 +205,9 @@ void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
   }
   if (self.node != nullptr) {
     membership_->NoteDomain(pulse.domain());
+    bool drain_begins = pulse.draining() && !self.node->draining();
     roster_.Pulsed(*self.node, std::move(pulse));
+    if (drain_begins) shards_->ForEach([&](Shard& shard) { shard.ReviewCopiesOn(self.node->id); });
   }
   SendPulse(peer);
 }
@@ -215,16 +240,21 @@ wire::Description Server::Describe() {
   description.set_default_replicas(config_.replicas);
   description.set_repairs(stats_.repairs);
   description.set_lookups(stats_.lookups);
+  bool any_draining = std::ranges::any_of(roster_.nodes(), &NodeInfo::draining);
+  std::map<NodeId, uint64_t> stranded;
   shards_->ForEach([&](Shard& shard) {
     bool served = membership_->confirmed() && shard.HeardFromAllNodes();
     description.set_shards_served(description.shards_served() + (served ? 1 : 0));
     description.set_objects(description.objects() + shard.objects());
     description.set_under_replicated(description.under_replicated() + shard.CountUnderReplicated());
+    if (any_draining) shard.CountStranded(stranded);
   });
   for (const NodeInfo& node : roster_.nodes()) {
     if (!node.up() && loop_.Now() - node.down_since > kListDownNodesFor) continue;
     wire::Description::Node& listed = *description.add_nodes();
     *listed.mutable_pulse() = node.pulse;
+    listed.mutable_pulse()->clear_hot();  // The caller may have no right to those keys.
+    listed.set_stranded(stranded[node.id]);
     listed.set_up(node.up());
   }
   return description;

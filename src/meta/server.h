@@ -25,6 +25,8 @@ class Server {
 
   const std::string& address() const { return config_.advertise; }
   const Stats& stats() const { return stats_; }
+  const Membership& membership() const { return *membership_; }
+  const std::deque<NodeInfo>& nodes() { return roster_.nodes(); }
   wire::Description Describe();
 
  private:
@@ -47,6 +49,8 @@ class Server {
   void Send(uint64_t peer, uint64_t call, wire::Message message);
   void Handle(uint64_t peer, wire::Message& message);
   void HandleChange(wire::Message& message, const Respond& respond);
+  Respond Measured(const wire::Message& change, Respond respond);
+  wire::Message Drain(const wire::Drain& drain);
   void HandlePulse(uint64_t peer, wire::NodePulse& pulse);
   void SendPulse(uint64_t peer);
   void HandleReport(NodeInfo& node, wire::Message& message);

@@ -1,6 +1,9 @@
 // What all of a server's shards share.
 #pragma once
 
+#include <array>
+
+#include "base/histogram.h"
 #include "meta/feed.h"
 #include "meta/membership.h"
 #include "meta/record_log.h"
@@ -19,6 +22,10 @@ struct Stats {
   uint64_t denials = 0;      // Calls.
   uint64_t turned_away = 0;  // Connections.
   uint64_t takeovers = 0;    // Shards taken from an earlier owner.
+  std::array<uint64_t, wire::Answer_ARRAYSIZE> lookup_answers{};
+  std::array<uint64_t, wire::Answer_ARRAYSIZE> change_answers{};
+  Histogram commit_waits;
+  Histogram remove_waits;
 };
 
 struct Services {

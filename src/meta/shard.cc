@@ -187,6 +187,10 @@ void Shard::NodeDown(NodeId node) {
   partial_inventories_.erase(node);
   if (!catalog_.attached(node)) return;
   catalog_.set_attached(node, false);
+  ReviewCopiesOn(node);
+}
+
+void Shard::ReviewCopiesOn(NodeId node) {
   catalog_.ForEach([&](Entry& entry) {
     if (entry.CopyOn(node) != nullptr) upkeep_.Review(entry);
   });
@@ -214,6 +218,15 @@ size_t Shard::CountUnderReplicated() {
   size_t count = 0;
   catalog_.ForEach([&](const Entry& entry) { count += upkeep_.UnderReplicated(entry) ? 1 : 0; });
   return count;
+}
+
+void Shard::CountStranded(std::map<NodeId, uint64_t>& by_node) {
+  catalog_.ForEach([&](const Entry& entry) {
+    for (const Copy& copy : entry.copies) {
+      bool leaving = copy.state == Copy::kHeld && services_.roster[copy.node].draining();
+      if (leaving && upkeep_.Stranded(entry)) ++by_node[copy.node];
+    }
+  });
 }
 
 }  // namespace rangewell::meta

@@ -36,6 +36,7 @@ class Shard {
   void TakeInventory(NodeId node, const wire::Inventory& inventory);
   void TakeLoss(NodeId node, const wire::Losses::Loss& loss);
   void NodeDown(NodeId node);
+  void ReviewCopiesOn(NodeId node);
 
   // For the standby's feed.
   std::vector<std::string> Keys();
@@ -43,6 +44,7 @@ class Shard {
 
   size_t objects() const { return catalog_.size(); }
   size_t CountUnderReplicated();
+  void CountStranded(std::map<NodeId, uint64_t>& by_node);
 
  private:
   void Load(RecordLog::Records records, const Standby& standby);

@@ -57,7 +57,7 @@ void Upkeep::ReviewDue() {
   if (!agenda_.empty()) timer_->Set(agenda_.begin()->first, [this] { ReviewDue(); });
 }
 
-// This and the next two return when the entry should next be looked at.
+// This, Repair, Vacate and TidyAway return when the entry should next be looked at.
 Time Upkeep::NoteAbsences(Entry& entry) {
   Time now = services_.loop.Now();
   Time next = kNever;
@@ -76,24 +76,40 @@ Time Upkeep::NoteAbsences(Entry& entry) {
   return next;
 }
 
-Time Upkeep::Repair(Entry& entry) {
-  Time now = services_.loop.Now();
+// A replica on a draining node is not counted, so a drain is a repair made before the loss.
+std::vector<NodeInfo*> Upkeep::Counted(const Entry& entry) const {
   std::vector<NodeInfo*> counted;
-  wire::Order order = Catalog::OrderFor(wire::Order::REPAIR, entry.key, entry.version);
   for (const Copy& copy : entry.copies) {
     NodeInfo& node = services_.roster[copy.node];
-    if (copy.state == Copy::kHeld && node.up()) order.add_sources(node.address());
-    if (copy.expected() && (node.up() || now < node.down_since + kGrace)) counted.push_back(&node);
+    bool present = node.up() || services_.loop.Now() < node.down_since + kGrace;
+    if (copy.expected() && present && !node.draining()) counted.push_back(&node);
+  }
+  return counted;
+}
+
+Time Upkeep::Repair(Entry& entry) {
+  Time now = services_.loop.Now();
+  std::vector<NodeInfo*> counted = Counted(entry);
+  if (CountDomains(counted) >= entry.wanted) return Vacate(entry);
+  wire::Order order = Catalog::OrderFor(wire::Order::REPAIR, entry.key, entry.version);
+  // A draining node is the last resort, or its link would carry the whole drain.
+  for (bool draining : {false, true}) {
+    for (const NodeInfo* holder : catalog_.Holders(entry)) {
+      if (!holder->up() || holder->draining() != draining) continue;
+      order.add_sources(holder->address());
+      order.set_for_drain(draining);
+    }
   }
   // With no source, the return of a holder brings the entry back here.
-  if (CountDomains(counted) >= entry.wanted || order.sources().empty()) return kNever;
+  if (order.sources().empty()) return kNever;
   if (entry.unknown_holders && now < catalog_.taken_over() + kGrace) return catalog_.taken_over() + kGrace;
   if (!services_.membership.confirmed()) return now + kRetryRepairAfter;
 
   auto targets = ChooseNodes(
       services_.loop, services_.roster, entry.size, 1, counted,
       [&](const NodeInfo& node) { return catalog_.attached(node.id) && node.repairs < kMaxRepairsPerNode; });
-  if (targets.empty()) return now + kRetryRepairAfter;
+  // At scattered times, so that the nodes' queues are topped up steadily.
+  if (targets.empty()) return now + kRetryRepairAfter * (50 + services_.loop.Random() % 100) / 100;
   NodeInfo& target = *targets.front();
   catalog_.Set(entry, target.id, Copy::kRepairing);
   order.set_digest(entry.digest);
@@ -112,6 +128,51 @@ Time Upkeep::Repair(Entry& entry) {
                    Review(*repaired, services_.loop.Now() + (made ? 0s : kRetryRepairAfter));
                  });
   return now;
+}
+
+// Empty until enough replicas are complete on nodes that stay.
+std::vector<NodeId> Upkeep::ReadyToLeave(const Entry& entry) const {
+  std::vector<NodeInfo*> staying;
+  std::vector<NodeId> leaving;
+  for (const Copy& copy : entry.copies) {
+    if (copy.state != Copy::kHeld || copy.vacating || !catalog_.attached(copy.node)) continue;
+    NodeInfo& node = services_.roster[copy.node];
+    node.draining() ? leaving.push_back(node.id) : staying.push_back(&node);
+  }
+  bool safe = entry.phase == Entry::kLive && services_.membership.confirmed() &&
+              CountDomains(staying) >= entry.wanted;
+  return safe ? leaving : std::vector<NodeId>();
+}
+
+// A client whose placement names a dropped replica is refused there, and looks the key up again. The standby
+// may have to answer that, so it hears of the new holder first.
+Time Upkeep::Vacate(Entry& entry) {
+  auto on_draining_node = [&](const Copy& copy) {
+    return copy.state == Copy::kHeld && services_.roster[copy.node].draining();
+  };
+  if (std::ranges::none_of(entry.copies, on_draining_node)) return kNever;
+  if (!ReadyToLeave(entry).empty()) {
+    services_.feed.WhenMirrored(catalog_.shard(), lifetime_.Guard([this, key = entry.key] {
+      if (Entry* moved = catalog_.Find(key)) DropLeavers(*moved);
+    }));
+  }
+  return services_.loop.Now() + kRetryRepairAfter;
+}
+
+// Each stays a holder until its node confirms, since until then it may be the one that survives.
+void Upkeep::DropLeavers(Entry& entry) {
+  for (NodeId node : ReadyToLeave(entry)) {
+    entry.CopyOn(node)->vacating = true;
+    catalog_.Order(node, Catalog::OrderFor(wire::Order::DROP, entry.key, entry.version),
+                   [this, node](Entry* moved, wire::Verdict* verdict) {
+                     Copy* copy = moved != nullptr ? moved->CopyOn(node) : nullptr;
+                     if (copy == nullptr) return;
+                     copy->vacating = false;
+                     if (Confirms(verdict) && copy->state == Copy::kHeld)
+                       catalog_.Set(*moved, node, Copy::kGone);
+                     Review(*moved, services_.loop.Now() + (Confirms(verdict) ? 0s : kRetryRepairAfter));
+                   });
+  }
 }
 
 Time Upkeep::TidyAway(Entry& entry) {
@@ -134,6 +195,15 @@ bool Upkeep::UnderReplicated(const Entry& entry) const {
     return copy.state == Copy::kHeld && services_.roster[copy.node].up();
   });
   return up > 0 && up < entry.wanted;
+}
+
+bool Upkeep::Stranded(const Entry& entry) const {
+  std::vector<NodeInfo*> counted = Counted(entry);
+  if (entry.phase != Entry::kLive || CountDomains(counted) >= entry.wanted) return false;
+  return std::ranges::none_of(services_.roster.nodes(), [&](const NodeInfo& node) {
+    auto beside = [&](const NodeInfo* other) { return other->pulse.domain() == node.pulse.domain(); };
+    return CanTake(node, entry.size) && std::ranges::none_of(counted, beside);
+  });
 }
 
 }  // namespace rangewell::meta

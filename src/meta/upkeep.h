@@ -1,4 +1,5 @@
-// What an owner does unasked: it repairs replicas lost to failures, and tidies away versions that are lost.
+// What an owner does unasked: it repairs replicas lost to failures, moves those of draining nodes, and tidies
+// away versions that are lost.
 #pragma once
 
 #include <set>
@@ -18,17 +19,25 @@ class Upkeep {
   // Whether a replica of it failed and has not been made good.
   bool UnderReplicated(const Entry& entry) const;
 
+  // Whether it needs another replica before one can leave a draining node, and no node could take that.
+  bool Stranded(const Entry& entry) const;
+
  private:
   void ReviewDue();
   Time NoteAbsences(Entry& entry);
   Time Repair(Entry& entry);
+  Time Vacate(Entry& entry);
   Time TidyAway(Entry& entry);
+  std::vector<NodeInfo*> Counted(const Entry& entry) const;
+  std::vector<NodeId> ReadyToLeave(const Entry& entry) const;
+  void DropLeavers(Entry& entry);
 
   Catalog& catalog_;
   Retirements& retirements_;
   Services& services_;
   std::set<std::pair<Time, std::string>> agenda_;
   std::unique_ptr<io::Timer> timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace rangewell::meta

@@ -26,6 +26,7 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
       config_(std::move(config)),
       store_(store),
       traffic_(traffic),
+      activity_(store, traffic, loop.Now()),
       pulse_timer_(loop.NewTimer()),
       connections_(loop, config_.credentials, kMaxIdleConnections),
       repairer_(connections_, store),
@@ -72,6 +73,7 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
   for (Attachment& shard : shards_) {
     if (shard.link == &link) shard.link = nullptr;
   }
+  CountUnattached();
   bool configured = std::count(config_.metas.begin(), config_.metas.end(), link.address) > 0;
   bool others_answer =
       std::any_of(links_.begin(), links_.end(), [](auto& other) { return other.second.answered; });
@@ -83,6 +85,7 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
 }
 
 void OwnerLinks::Pulse() {
+  activity_.Tick(loop_.Now());
   for (auto& [address, link] : links_) {
     if (link.channel && link.claims != Claims()) {
       // Otherwise every node's stream would be closed under it when the old secret is withdrawn.
@@ -99,7 +102,7 @@ void OwnerLinks::Pulse() {
 
 void OwnerLinks::SendPulse(Link& link) {
   wire::Message message;
-  wire::NodePulse& pulse = *message.mutable_node_pulse();
+  wire::NodePulse& pulse = *message.mutable_node_pulse() = activity_.pulse();
   StoreStats stats = store_.stats();
   pulse.set_address(config_.advertise);
   pulse.set_domain(config_.domain);
@@ -108,6 +111,8 @@ void OwnerLinks::SendPulse(Link& link) {
   pulse.set_used(stats.used);
   pulse.set_object_bytes(stats.object_bytes);
   pulse.set_replicas(stats.replicas);
+  pulse.set_incoming(stats.unpublished);
+  pulse.set_draining(stats.draining);
   pulse.set_relay_bytes(stats.relay_bytes);
   pulse.set_evictions(stats.evictions);
   pulse.set_bytes_read(traffic_.bytes_read);
@@ -125,12 +130,32 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
   ReportLosses();
   if (message.has_meta_pulse()) HandlePulse(message.meta_pulse());
   if (message.has_attach()) HandleAttach(link, message.attach());
+  if (message.has_drain()) HandleDrain(message.drain());
   if (message.has_order()) HandleOrder(link, message.id(), message.order());
 }
 
 void OwnerLinks::HandlePulse(const wire::MetaPulse& pulse) {
   if (pulse.pool_id() == pool_id_) revision_ = std::max(revision_, pulse.revision());
   for (const std::string& address : pulse.metas()) AddLink(address);
+}
+
+// The owners see it in the pulse, and move the replicas. Relays are not worth moving.
+void OwnerLinks::HandleDrain(const wire::Drain& drain) {
+  if (store_.draining() != drain.cancel()) return;
+  spdlog::info(drain.cancel() ? "the drain is cancelled" : "draining: nothing new is taken until a restart");
+  store_.SetDraining(!drain.cancel());
+  if (store_.draining()) {
+    for (const auto& relay : store_.relays().List()) store_.relays().Lose(*relay);
+  }
+  for (auto& [address, link] : links_) {
+    if (link.channel) SendPulse(link);
+  }
+}
+
+void OwnerLinks::CountUnattached() {
+  if (shards_.empty()) return;
+  traffic_.unattached_shards =
+      std::count_if(shards_.begin(), shards_.end(), [](const Attachment& shard) { return !shard.link; });
 }
 
 void OwnerLinks::HandleAttach(Link& link, const wire::Attach& attach) {
@@ -145,6 +170,7 @@ void OwnerLinks::HandleAttach(Link& link, const wire::Attach& attach) {
   repairer_.Cancel([&](const Repairer::Job& job) {
     return std::count(attached.begin(), attached.end(), ShardOf(StableHash(job.key), shards_.size())) > 0;
   });
+  CountUnattached();
   SendInventories(link, attached);
 }
 
@@ -217,12 +243,14 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
     case wire::Order::TOUCH:
       return answer(store_.Use(version) != nullptr);
     case wire::Order::RELAY:
-      return answer(relay_puller_.Open(order));
+      return answer(!store_.draining() && relay_puller_.Open(order));
     case wire::Order::REPAIR:
+      if (store_.draining()) return answer(false);
       return repairer_.Add({order.key(),
                             version,
                             order.digest(),
                             {order.sources().begin(), order.sources().end()},
+                            order.for_drain(),
                             [this, answer](bool published) {
                               traffic_.repairs += published ? 1 : 0;
                               answer(published);

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "node/activity.h"
 #include "node/config.h"
 #include "node/relay_puller.h"
 #include "node/repairer.h"
@@ -47,6 +48,8 @@ class OwnerLinks {
 
   void Handle(Link& link, wire::Message& message);
   void HandlePulse(const wire::MetaPulse& pulse);
+  void HandleDrain(const wire::Drain& drain);
+  void CountUnattached();
   void HandleAttach(Link& link, const wire::Attach& attach);
   bool JoinPool(const wire::Attach& attach);
   void SendInventories(Link& link, const std::vector<uint32_t>& shards);
@@ -58,6 +61,7 @@ class OwnerLinks {
   Config config_;
   Store& store_;
   Traffic& traffic_;
+  Activity activity_;
   std::map<std::string, Link> links_;
   std::unique_ptr<io::Timer> pulse_timer_;
 

@@ -103,7 +103,7 @@ void Repairer::Finish(bool published) {
   if (copy_->object) store_.Withdraw(job.version, copy_->object);
   copy_.reset();
   Time now = loop_.Now();
-  Duration rest = published ? std::min(kRestPerWork * (now - started_), kLongestRest) : 0s;
+  Duration rest = published && !job.for_drain ? std::min(kRestPerWork * (now - started_), kLongestRest) : 0s;
   rest_->Set(now + rest, [this] { StartNext(); });
   job.done(published);
 }

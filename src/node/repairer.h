@@ -18,6 +18,7 @@ class Repairer {
     Version version;
     std::string digest;
     std::vector<std::string> sources;
+    bool for_drain = false;  // An operator is waiting, so there is no rest after it.
     std::function<void(bool published)> done;
   };
 

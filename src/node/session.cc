@@ -114,6 +114,8 @@ void Session::StartRead(const wire::Read& read) {
     transfer_.emplace(worker_.outflow(), version, bytes);
   }
   ++worker_.traffic().reads;
+  if (relay) ++worker_.traffic().relay_reads;
+  began_ = now;
   worker_.traffic().bytes_read += bytes;
   answer_ = std::make_unique<ReadAnswer>(header, std::move(object), std::move(*extents),
                                          filling ? relay.get() : nullptr);
@@ -121,7 +123,7 @@ void Session::StartRead(const wire::Read& read) {
 }
 
 void Session::RefuseRead(wire::Answer answer, Duration backlog) {
-  ++worker_.traffic().refusals;
+  ++worker_.traffic().refusals[answer];
   answer_ = std::make_unique<ReadAnswer>(wire::ReadHeader{
       .answer = static_cast<uint8_t>(answer), .backlog_us = static_cast<uint32_t>(wire::ToMicros(backlog))});
   SendAnswer();
@@ -157,12 +159,13 @@ void Session::StartWrite(const wire::Write& write) {
     return Refuse(wire::INVALID, "the key is malformed, or the object is larger than the node");
   }
   written_version_ = wire::VersionOf(write.version());
+  if (store.draining()) return Refuse(wire::BUSY, "it is being drained");
   Pin object = store.Begin(write.key(), written_version_, write.size());
   if (!object) return Refuse(wire::BUSY, "its memory is taken by transfers under way");
   written_ = object;
   worker_.WithdrawAt(deadline, written_version_, written_);
   write_ = std::make_unique<IncomingWrite>(std::move(object));
-  last_receipt_ = loop_.Now();
+  last_receipt_ = began_ = loop_.Now();
   ReceiveWrite();
 }
 
@@ -184,6 +187,7 @@ void Session::Seal(wire::Seal& seal) {
   auto write = std::move(write_);
   Manifest::Ptr manifest = Manifest::Parse(std::move(*seal.mutable_manifest()));
   if (!manifest || !write->Matches(*manifest)) {
+    ++worker_.traffic().corrupt_writes;
     worker_.store().Withdraw(written_version_, written_);
     return Reply(wire::VerdictMessage(wire::CORRUPT, "the bytes it received do not match their checksums"));
   }
@@ -191,12 +195,13 @@ void Session::Seal(wire::Seal& seal) {
     return Reply(wire::VerdictMessage(wire::UNAVAILABLE, "it dropped the replica before it was complete"));
   }
   worker_.traffic().bytes_written += write->object().size();
+  worker_.traffic().write_waits.Add(loop_.Now() - began_);
   Reply(wire::VerdictMessage(wire::OK));
 }
 
 // The writer is already sending. Closing now would reset the connection before it could read the reason.
 void Session::Refuse(wire::Answer answer, std::string reason) {
-  ++worker_.traffic().refusals;
+  ++worker_.traffic().refusals[answer];
   writer_.Add(wire::VerdictMessage(answer, std::move(reason)));
   writer_.Flush(*stream_);
   DiscardInput();
@@ -223,7 +228,9 @@ void Session::Recheck(const wire::Recheck& recheck) {
   if (relay) object = Pin(relay, &relay->object());
   bool held = object && recheck.part() < object->parts().count() && (!relay || relay->ready(recheck.part()));
   bool damaged = held && !object->Intact(recheck.part());
+  ++worker_.traffic().corrupt_reads;
   if (damaged) {
+    ++worker_.traffic().corrupt_copies;
     spdlog::error(
         "part {} of version {} is damaged in memory, so the copy is dropped. Check this host's RAM.",
         recheck.part(), version.ToString());
@@ -248,8 +255,14 @@ void Session::FinishReply() {
   }
 }
 
-void Session::BecomeIdle() {
+// Answers that are given up count too, or the slowest reads would be missing from the waits.
+void Session::EndAnswer() {
+  if (answer_ && answer_->header().answer == wire::OK) worker_.traffic().read_waits.Add(loop_.Now() - began_);
   answer_.reset();
+}
+
+void Session::BecomeIdle() {
+  EndAnswer();
   transfer_.reset();
   CloseAt(loop_.Now() + kMaxIdleTime);
   AwaitMessage();
@@ -258,11 +271,15 @@ void Session::BecomeIdle() {
 // This is what stops a stalled peer from holding a pin.
 void Session::CloseAt(Time deadline) {
   deadline_->Set(deadline, [this] {
+    if (answer_ || write_) ++worker_.traffic().overdue;
     stream_->DiscardOnClose();
     Close();
   });
 }
 
-void Session::Close() { worker_.Close(*this); }
+void Session::Close() {
+  EndAnswer();
+  worker_.Close(*this);
+}
 
 }  // namespace rangewell::node

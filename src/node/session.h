@@ -40,6 +40,7 @@ class Session {
   void Close();
 
   void CloseAt(Time deadline);
+  void EndAnswer();
   void BecomeIdle();
   bool remote();
 
@@ -57,6 +58,7 @@ class Session {
   std::unique_ptr<ReadAnswer> answer_;
   std::optional<Outflow::Transfer> transfer_;
   std::unique_ptr<IncomingWrite> write_;
+  Time began_;  // Of the read or write.
   Time last_receipt_;
   // The latest write, which is withdrawn if the writer goes away before it is published.
   Version written_version_;

@@ -9,6 +9,7 @@ namespace {
 // objects are evicted even if pages are free.
 size_t MaxOverhead(uint64_t capacity) { return capacity / 50 + 32 * kMiB; }
 constexpr size_t kOverheadPerReplica = 320;  // Its places in the containers, and the allocator's headers.
+constexpr size_t kMostUsedReported = 4;
 
 }  // namespace
 
@@ -55,7 +56,8 @@ Pin Store::Begin(const std::string& key, const Version& version, uint64_t size) 
   auto object = std::make_shared<StoredObject>(arena_, std::move(pages), size);
   size_t overhead = kOverheadPerReplica + key.size() + StoredObject::Overhead(size, page_count);
   std::lock_guard lock(mutex_);
-  if (!replicas_.try_emplace(version, Replica{{key, StableHash(key), version}, object, overhead}).second) {
+  if (draining_ ||
+      !replicas_.try_emplace(version, Replica{{key, StableHash(key), version}, object, overhead}).second) {
     return nullptr;
   }
   overhead_ += overhead;
@@ -70,6 +72,7 @@ bool Store::EvictOne() {
                                [](const Replica* replica) { return replica->object.use_count() == 1; });
   if (unpinned == recency_.end()) return false;
   ++stats_.evictions;
+  eviction_ages_.Add(last_tick_ - (*unpinned)->last_used);
   victim = Lose(replicas_.find((*unpinned)->holding.version), /*evicted=*/true);
   return true;
 }
@@ -93,6 +96,7 @@ bool Store::Publish(const Version& version) {
   Replica& replica = found->second;
   if (std::exchange(replica.holding.stage, Stage::kPublished) == Stage::kSealed) {
     replica.recency = recency_.insert(recency_.end(), &replica);
+    replica.last_used = last_tick_;
     published_pages_ += replica.object->page_count();
     stats_.object_bytes += replica.object->size();
   }
@@ -107,8 +111,10 @@ Store::Replica* Store::FindPublished(const Version& version) {
 
 Pin Store::Use(const Version& version) {
   std::lock_guard lock(mutex_);
+  most_used_.Add(version);  // Even if it is not here, since a relay may have it.
   Replica* replica = FindPublished(version);
   if (replica == nullptr) return nullptr;
+  replica->last_used = last_tick_;
   recency_.splice(recency_.end(), recency_, replica->recency);
   return replica->object;
 }
@@ -170,6 +176,23 @@ void Store::Clear() {
   losses_.clear();
 }
 
+void Store::SetDraining(bool draining) {
+  std::lock_guard lock(mutex_);
+  draining_ = draining;
+}
+
+std::vector<HeavyHitters::Count> Store::Tick(Time now) {
+  std::lock_guard lock(mutex_);
+  last_tick_ = now;
+  return most_used_.Take(kMostUsedReported);
+}
+
+std::optional<std::string> Store::KeyOf(const Version& version) const {
+  std::lock_guard lock(mutex_);
+  auto found = replicas_.find(version);
+  return found != replicas_.end() ? std::optional(found->second.holding.key) : std::nullopt;
+}
+
 std::vector<Loss> Store::TakeLosses() {
   std::lock_guard lock(mutex_);
   return std::exchange(losses_, {});
@@ -187,6 +210,7 @@ std::vector<Holding> Store::List(const std::function<bool(uint64_t)>& wanted) co
 StoreStats Store::stats() const {
   std::lock_guard lock(mutex_);
   StoreStats stats = stats_;
+  stats.draining = draining_;
   stats.used = capacity() - arena_->free_pages() * arena_->page_size();
   stats.relay_bytes = relays_.pages() * arena_->page_size();
   stats.replicas = recency_.size();

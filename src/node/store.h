@@ -8,7 +8,9 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/histogram.h"
 #include "base/ids.h"
+#include "node/heavy_hitters.h"
 #include "node/relay_shelf.h"
 #include "node/stored_object.h"
 
@@ -43,6 +45,7 @@ struct StoreStats {
   uint64_t evictions = 0;
   uint64_t damaged = 0;
   uint64_t relay_bytes = 0;
+  bool draining = false;
 };
 
 // Safe to use from any thread.
@@ -73,6 +76,15 @@ class Store {
   void ReportDamage(const Version& version);
   void Clear();
 
+  // While it is draining, Begin gives null. So stats() that show it draining and empty are final.
+  void SetDraining(bool draining);
+  bool draining() const { return draining_; }
+
+  // Moves on the coarse clock by which uses are timed, and gives the versions used most since the last tick.
+  std::vector<HeavyHitters::Count> Tick(Time now);
+  const Histogram& eviction_ages() const { return eviction_ages_; }
+  std::optional<std::string> KeyOf(const Version& version) const;
+
   std::vector<Loss> TakeLosses();
   std::vector<Holding> List(const std::function<bool(uint64_t key_hash)>& wanted) const;
   StoreStats stats() const;
@@ -84,6 +96,7 @@ class Store {
     Pin object;
     size_t overhead = 0;
     std::list<Replica*>::iterator recency = {};  // If published.
+    Time last_used = {};
   };
   using Replicas = std::unordered_map<Version, Replica, VersionHash>;
 
@@ -109,6 +122,10 @@ class Store {
   size_t overhead_ = 0;
   std::vector<Loss> losses_;
   StoreStats stats_;
+  std::atomic<bool> draining_ = false;  // Changed under `mutex_`.
+  Time last_tick_;
+  HeavyHitters most_used_;
+  Histogram eviction_ages_;
 
   RelayShelf relays_;
 };

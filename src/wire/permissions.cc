@@ -46,6 +46,8 @@ Status Authorize(const access::Grant& grant, const Message& message) {
       return Require(writable(message.place()), kWriting);
     case Message::kRemove:
       return Require(writable(message.remove()), kWriting);
+    case Message::kDrain:
+      return Require(grant.Allows(Right::kAdmin), "drain a node");
     case Message::kGetMap:
     case Message::kDescribe:
       return Require(grant.Allows(Right::kRead), "see the pool");

@@ -83,3 +83,26 @@ def reading(cluster: LocalPool, objects: Objects) -> Iterator[None]:
             stop.set()
         for reader in readers:
             reader.result()
+
+
+@contextlib.contextmanager
+def writing(cluster: LocalPool) -> Iterator[Objects]:
+    """Puts new objects throughout the block, and has a second client read each back. Nothing may fail."""
+    written: Objects = {}
+    stop = threading.Event()
+
+    def write_until_stopped() -> None:
+        while not written or not stop.wait(0.02):
+            key = f"written{len(written)}"
+            data = contents(20_000, key)
+            assert writer.put(key, data, timeout=PATIENCE, replicas=1 + len(written) % 2)
+            written[key] = data
+            assert reader.read(key, timeout=PATIENCE) == data
+
+    with cluster.connect() as writer, cluster.connect() as reader, ThreadPoolExecutor(1) as thread:
+        running = thread.submit(write_until_stopped)
+        try:
+            yield written
+        finally:
+            stop.set()
+        running.result()

@@ -49,6 +49,7 @@ struct Program {
   std::unique_ptr<client::Engine> client;
   ConstBuffer arena;
   Instant resumed_at{};
+  std::optional<Instant> drain_asked;  // The first time.
 
   bool running() const { return process != nullptr && process->alive(); }
   std::shared_ptr<node::Relay> RelayOf(const Version& version) const {

@@ -132,6 +132,35 @@ Call& Simulation::Remove(int client, const std::string& key, Duration timeout) {
                });
 }
 
+void Simulation::Drain(int client, Program& node, Duration timeout, std::function<void(Status)> done) {
+  Program& caller = clients()[client];
+  node.drain_asked = node.drain_asked.value_or(now());
+  Tell(node.name + " is to be drained");
+  auto ended = [this, &node, run = node.process, process = caller.process, done](Status status) {
+    if (!process->alive()) return;
+    Tell(fmt::format("the drain of {}: {}", node.name, status.ToString()));
+    if (status.ok() && run->alive() && node.node->stats().replicas + node.node->stats().unpublished > 0)
+      violations_.Add("{} was called drained, but is not empty", node.name);
+    done(std::move(status));
+  };
+  caller.process->After(0s, [&caller, &node, timeout, ended] {
+    caller.client->DrainAsync(node.address, /*cancel=*/false, {timeout}, ended);
+  });
+}
+
+void Simulation::CancelDrains() {
+  if (std::ranges::any_of(nodes(), [](const Program& node) { return node.drain_asked.has_value(); }))
+    RunFor(5s);  // An order may still be on its way.
+  for (Program& node : nodes()) {
+    if (!node.drain_asked) continue;
+    auto cancelled = std::make_shared<std::optional<Status>>();
+    clients()[0].client->DrainAsync(node.address, /*cancel=*/true, {30s},
+                                    [cancelled](Status status) { *cancelled = std::move(status); });
+    if (RunUntil([&] { return cancelled->has_value(); }) && node.node->stats().draining)
+      violations_.Add("the drain of {} was not cancelled: {}", node.name, (*cancelled)->ToString());
+  }
+}
+
 void Simulation::Watch(Place from, const void* source, std::span<char> copy) {
   bool payload = false;
   if (from.id >= clients().front().id()) {

@@ -21,6 +21,10 @@ class Simulation : public Pool {
   Call& Stat(int client, const std::string& key, Duration timeout = 1s);
   Call& Remove(int client, const std::string& key, Duration timeout = 15s);
 
+  // As an operator would. `done` is not called if the client is killed.
+  void Drain(int client, Program& node, Duration timeout, std::function<void(Status)> done);
+  void CancelDrains();
+
   // These let time pass, but stop early at the first violation.
   bool RunUntil(const std::function<bool()>& condition, Duration limit = 60s);
   void RunFor(Duration duration);

@@ -84,6 +84,7 @@ void MustSucceed(Simulation& simulation, const std::map<std::string, size_t>& si
 void CheckRecovery(Simulation& simulation, const std::map<std::string, size_t>& sizes) {
   simulation.Tell("every fault is over");
   simulation.AwaitServing();
+  simulation.CancelDrains();
   Await(simulation, [&] { return MissingReplicas(simulation.truth()); });
   for (const auto& [key, size] : sizes) ReadSurvivor(simulation, key);
   MustSucceed(simulation, sizes, [&](const std::string& key, size_t size) -> Call& {

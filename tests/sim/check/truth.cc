@@ -190,6 +190,17 @@ void Truth::Refresh() {
   }
 }
 
+// A drain's drop rests on replicas that may be lost while it is on its way. And a drain does not make good
+// what was evicted before it.
+bool Truth::CouldSpare(const Tenure& tenure, const Program& dropper) {
+  const size_t holders = HoldersOf(tenure).size();
+  if (!dropper.drain_asked) return holders >= tenure.replicas;
+  const size_t lost = std::ranges::count_if(pool_.nodes(), [&](const Program& node) {
+    return &node != &dropper && last_loss_[node.id()] >= *dropper.drain_asked;
+  });
+  return holders + lost >= (evictions() > 0 ? 1 : tenure.replicas);
+}
+
 void Truth::Review(Tenure& tenure) {
   const Instant now = pool_.now();
   if (!tenure.KeptThroughout(now, now)) return;
@@ -200,7 +211,7 @@ void Truth::Review(Tenure& tenure) {
     if (reliable && node.Holds(tenure.version)) {
       one_stayed |= !tenure.keepers.insert(&node).second;
     } else if (tenure.keepers.erase(&node) > 0 && reliable && last_loss_[node.id()] != now &&
-               HoldersOf(tenure).size() < tenure.replicas) {
+               !CouldSpare(tenure, node)) {
       violations_.Add("{} dropped its replica of {} for no reason", node.name, tenure.key);
     }
   }

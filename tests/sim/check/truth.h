@@ -80,6 +80,7 @@ class Truth {
   void RecordChanged(Place from, const std::string& key, const std::optional<std::string>& value);
   void Killed(Program& program);
   void Review(Tenure& tenure);
+  bool CouldSpare(const Tenure& tenure, const Program& dropper);
   void Excuse(Tenure& tenure) { tenure.kept_until = std::min(tenure.kept_until, pool_.now()); }
   Totals Living() const;
 

@@ -25,7 +25,8 @@ Faults::Faults(Simulation& simulation)
                                            {&Faults::StopLedger, 15},
                                            {&Faults::WipeLedger, 5},
                                            {&Faults::RestoreLedger, 5},
-                                           {&Faults::JoinOrLeave, 30}};
+                                           {&Faults::JoinOrLeave, 30},
+                                           {&Faults::DrainNode, 30}};
   while (kinds_.empty()) {
     for (const auto& [kind, chance] : all) {
       if (dice_.Percent(chance)) kinds_.push_back(kind);
@@ -167,6 +168,16 @@ void Faults::WipeLedger() { simulation_.ReplaceLedger({}); }
 
 void Faults::RestoreLedger() {
   Later(Length(), [this, backup = simulation_.ledger().contents()] { simulation_.RestoreLedger(backup); });
+}
+
+// Some drains end in a restart, some time out, and some are left for CancelDrains.
+void Faults::DrainNode() {
+  Program& node = dice_.Pick(simulation_.nodes());
+  const Duration length = Length();
+  simulation_.Drain(dice_.Below(simulation_.clients().size()), node, length, [](Status) {});
+  Later(length, [this, &node] {
+    if (dice_.Percent(50)) Crash(node, Length());
+  });
 }
 
 void Faults::JoinOrLeave() {

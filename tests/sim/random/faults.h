@@ -39,6 +39,7 @@ class Faults {
   void WipeLedger();
   void RestoreLedger();
   void JoinOrLeave();
+  void DrainNode();
 
   void Crash(Program& program, Duration length);
   void Pause(Program& program);

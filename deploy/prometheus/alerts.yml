@@ -1,0 +1,76 @@
+# docs/operations.md says what to do about each. alerts_test.yml shows when each fires.
+groups:
+  - name: rangewell
+    rules:
+      - alert: RangewellServerDown
+        expr: up{job=~"rangewell.*"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "A node or meta server does not answer."}
+
+      - alert: RangewellShardsUnserved
+        expr: sum by (job) (rangewell_meta_served_shards) < max by (job) (rangewell_meta_pool_shards)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Some keys have no meta server."}
+
+      - alert: RangewellLedgerUnreachable
+        expr: rangewell_meta_confirmed == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "A meta server cannot write to the ledger."}
+
+      - alert: RangewellLedgerSlow
+        expr: histogram_quantile(0.99, rate(rangewell_meta_ledger_wait_seconds_bucket[5m])) > 0.25
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The ledger is slow enough to put shard ownership at risk."}
+
+      - alert: RangewellNoStandby
+        expr: max by (job) (rangewell_meta_members) < 2
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The pool has a single meta server."}
+
+      - alert: RangewellNodeOutOfTouch
+        expr: rangewell_node_unattached_shards > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "A node runs, but does not reach every shard's owner."}
+
+      - alert: RangewellRepairsBehind
+        expr: sum by (job) (rangewell_meta_under_replicated_objects) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Objects are still short of replicas."}
+
+      - alert: RangewellDrainUnfinished
+        expr: rangewell_node_draining == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "A node has been out of service for an hour."}
+
+      - alert: RangewellFailedChecks
+        expr: increase(rangewell_node_failed_checks_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Bytes were damaged in memory or on the way. None were delivered."}
+
+      - alert: RangewellReadsSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(rangewell_node_read_wait_seconds_bucket[5m]))) > 0.05
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "Over 1% of read requests take more than 50 ms."}
+
+      - alert: RangewellOverloaded
+        expr: >
+          sum by (job) (rate(rangewell_node_refusals_total{answer="busy"}[5m]))
+          > 0.01 * sum by (job) (rate(rangewell_node_reads_total[5m]))
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "Nodes are refusing work as busy."}
+
+      - alert: RangewellEvictingEarly
+        expr: histogram_quantile(0.5, sum by (job, le) (rate(rangewell_node_eviction_age_seconds_bucket[15m]))) < 60
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Objects are evicted within a minute of their last use."}

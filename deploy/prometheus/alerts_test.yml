@@ -1,0 +1,151 @@
+# promtool test rules alerts_test.yml
+# In each case the job "rangewell-ill" must raise the alert, and the job "rangewell-well" must not.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="rangewell-ill"}', values: 0x90}
+      - {series: 'up{job="rangewell-well"}', values: 1x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellServerDown
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: ticket}
+            exp_annotations: {summary: "A node or meta server does not answer."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'rangewell_meta_served_shards{job="rangewell-ill"}', values: 128x90}
+      - {series: 'rangewell_meta_pool_shards{job="rangewell-ill"}', values: 256x90}
+      - {series: 'rangewell_meta_served_shards{job="rangewell-well"}', values: 256x90}
+      - {series: 'rangewell_meta_pool_shards{job="rangewell-well"}', values: 256x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellShardsUnserved
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: page}
+            exp_annotations: {summary: "Some keys have no meta server."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'rangewell_meta_confirmed{job="rangewell-ill"}', values: 0x90}
+      - {series: 'rangewell_meta_confirmed{job="rangewell-well"}', values: 1x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellLedgerUnreachable
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: page}
+            exp_annotations: {summary: "A meta server cannot write to the ledger."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'rangewell_meta_ledger_wait_seconds_bucket{job="rangewell-ill", le="0.131072"}', values: 0x90}
+      - {series: 'rangewell_meta_ledger_wait_seconds_bucket{job="rangewell-ill", le="0.524288"}', values: 0+100x90}
+      - {series: 'rangewell_meta_ledger_wait_seconds_bucket{job="rangewell-ill", le="+Inf"}', values: 0+100x90}
+      - {series: 'rangewell_meta_ledger_wait_seconds_bucket{job="rangewell-well", le="0.131072"}', values: 0+100x90}
+      - {series: 'rangewell_meta_ledger_wait_seconds_bucket{job="rangewell-well", le="0.524288"}', values: 0+100x90}
+      - {series: 'rangewell_meta_ledger_wait_seconds_bucket{job="rangewell-well", le="+Inf"}', values: 0+100x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellLedgerSlow
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: ticket}
+            exp_annotations: {summary: "The ledger is slow enough to put shard ownership at risk."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'rangewell_meta_members{job="rangewell-ill"}', values: 1x90}
+      - {series: 'rangewell_meta_members{job="rangewell-well"}', values: 2x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellNoStandby
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: ticket}
+            exp_annotations: {summary: "The pool has a single meta server."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'rangewell_node_unattached_shards{job="rangewell-ill"}', values: 128x90}
+      - {series: 'rangewell_node_unattached_shards{job="rangewell-well"}', values: 0x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellNodeOutOfTouch
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: ticket}
+            exp_annotations: {summary: "A node runs, but does not reach every shard's owner."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'rangewell_meta_under_replicated_objects{job="rangewell-ill"}', values: 7x90}
+      - {series: 'rangewell_meta_under_replicated_objects{job="rangewell-well"}', values: 0x70 7x20}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellRepairsBehind
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: ticket}
+            exp_annotations: {summary: "Objects are still short of replicas."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'rangewell_node_draining{job="rangewell-ill"}', values: 1x90}
+      - {series: 'rangewell_node_draining{job="rangewell-well"}', values: 0x70 1x20}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellDrainUnfinished
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: ticket}
+            exp_annotations: {summary: "A node has been out of service for an hour."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'rangewell_node_failed_checks_total{job="rangewell-ill"}', values: 0x70 1x20}
+      - {series: 'rangewell_node_failed_checks_total{job="rangewell-well"}', values: 0x10 1x80}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellFailedChecks
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: ticket}
+            exp_annotations: {summary: "Bytes were damaged in memory or on the way. None were delivered."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'rangewell_node_read_wait_seconds_bucket{job="rangewell-ill", le="0.032768"}', values: 0+90x90}
+      - {series: 'rangewell_node_read_wait_seconds_bucket{job="rangewell-ill", le="0.131072"}', values: 0+100x90}
+      - {series: 'rangewell_node_read_wait_seconds_bucket{job="rangewell-ill", le="+Inf"}', values: 0+100x90}
+      - {series: 'rangewell_node_read_wait_seconds_bucket{job="rangewell-well", le="0.032768"}', values: 0+100x90}
+      - {series: 'rangewell_node_read_wait_seconds_bucket{job="rangewell-well", le="0.131072"}', values: 0+100x90}
+      - {series: 'rangewell_node_read_wait_seconds_bucket{job="rangewell-well", le="+Inf"}', values: 0+100x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellReadsSlow
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: page}
+            exp_annotations: {summary: "Over 1% of read requests take more than 50 ms."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'rangewell_node_refusals_total{job="rangewell-ill", answer="busy"}', values: 0+20x90}
+      - {series: 'rangewell_node_reads_total{job="rangewell-ill"}', values: 0+1000x90}
+      - {series: 'rangewell_node_refusals_total{job="rangewell-well", answer="busy"}', values: 0+1x90}
+      - {series: 'rangewell_node_reads_total{job="rangewell-well"}', values: 0+1000x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellOverloaded
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: page}
+            exp_annotations: {summary: "Nodes are refusing work as busy."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'rangewell_node_eviction_age_seconds_bucket{job="rangewell-ill", le="33.554432"}', values: 0+100x90}
+      - {series: 'rangewell_node_eviction_age_seconds_bucket{job="rangewell-ill", le="536.870912"}', values: 0+100x90}
+      - {series: 'rangewell_node_eviction_age_seconds_bucket{job="rangewell-ill", le="+Inf"}', values: 0+100x90}
+      - {series: 'rangewell_node_eviction_age_seconds_bucket{job="rangewell-well", le="33.554432"}', values: 0x90}
+      - {series: 'rangewell_node_eviction_age_seconds_bucket{job="rangewell-well", le="536.870912"}', values: 0+100x90}
+      - {series: 'rangewell_node_eviction_age_seconds_bucket{job="rangewell-well", le="+Inf"}', values: 0+100x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellEvictingEarly
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: ticket}
+            exp_annotations: {summary: "Objects are evicted within a minute of their last use."}

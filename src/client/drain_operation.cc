@@ -1,0 +1,127 @@
+#include "client/drain_operation.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/limits.h"
+#include "client/describe_operation.h"
+
+namespace rangewell::client {
+namespace {
+
+constexpr Duration kCallTimeout = 2s;
+constexpr Duration kLongestPause = 500ms;  // Each look costs every meta server a pass over its objects.
+
+// Without this, a drain would make every put fail, and still not finish.
+Status CheckRoomWithout(const std::string& leaver, const PoolStatus& pool) {
+  std::set<std::string_view> domains;
+  for (const NodeStatus& node : pool.nodes) {
+    if (node.up && !node.draining && node.address != leaver) domains.insert(node.domain);
+  }
+  if (domains.size() >= pool.replicas) return {};
+  return {
+      Code::kUnavailable,
+      fmt::format("{} cannot be drained, and is left as it was: objects have {} replicas, each in its own "
+                  "failure domain, and the other nodes span only {}. Add a node first",
+                  leaver, pool.replicas, domains.size())};
+}
+
+}  // namespace
+
+void DrainOperation::Start() {
+  look_timer_ = loop().NewTimer();
+  deadline_timer_ = loop().NewTimer();
+  deadline_timer_->Set(loop().Now() + options_.timeout, [this] {
+    End({Code::kTimeout, begun_ ? fmt::format("{} still holds {} replicas. The drain goes on: ask again to "
+                                              "wait for it",
+                                              node_, progress_.replicas_left)
+                                : fmt::format("{} has not confirmed the order. Ask again", node_)});
+  });
+  Look();
+}
+
+void DrainOperation::Look() {
+  lane().Launch(std::make_unique<DescribeOperation>(context_, kCallTimeout,
+                                                    lifetime_.Guard([this](Result<PoolStatus> pool) {
+                                                      pool.ok() ? Saw(*pool) : EndIfItLasts(pool.status());
+                                                    })));
+}
+
+void DrainOperation::LookSoon() {
+  pause_ = std::min(2 * pause_, kLongestPause);
+  look_timer_->Set(loop().Now() + pause_, [this] { Look(); });
+}
+
+void DrainOperation::Saw(const PoolStatus& pool) {
+  auto node = std::find_if(pool.nodes.begin(), pool.nodes.end(),
+                           [&](const NodeStatus& listed) { return listed.address == node_; });
+  if (node == pool.nodes.end() && pool.serving && !begun_) {
+    return End(
+        {Code::kInvalid,
+         fmt::format("the pool has no node at '{}'. `rangewell status` lists their addresses", node_)});
+  }
+  if (node == pool.nodes.end() || !node->up) {
+    return EndIfItLasts({Code::kUnavailable, fmt::format("{} is down, so nothing can be moved from it. What "
+                                                         "has a replica elsewhere is repaired by itself",
+                                                         node_)});
+  }
+  if (cancel_) return node->draining ? Tell(pool) : End({});
+  if (node->draining) return Follow(*node);
+  if (begun_) {
+    return EndIfItLasts(
+        {Code::kUnavailable,
+         fmt::format("{} was restarted, or its drain cancelled, before it was empty", node_)});
+  }
+  if (Status room = CheckRoomWithout(node_, pool); !room.ok()) return EndIfItLasts(std::move(room));
+  Tell(pool);
+}
+
+// Through every meta server, since some may be out of touch with the node. Its pulse is the confirmation.
+void DrainOperation::Tell(const PoolStatus& pool) {
+  for (const MetaStatus& meta : pool.metas) {
+    wire::Message call;
+    call.mutable_drain()->set_node(node_);
+    call.mutable_drain()->set_cancel(cancel_);
+    context_.router.Call(context_.router.CallerFor(meta.address), call, kCallTimeout,
+                         lifetime_.Guard([this](wire::Message* answer) {
+                           if (answer != nullptr && answer->verdict().answer() == wire::DENIED) {
+                             End({Code::kDenied, answer->verdict().reason()});
+                           }
+                         }));
+  }
+  LookSoon();
+}
+
+// A draining node takes nothing new, so once it says that it is empty it stays so.
+void DrainOperation::Follow(const NodeStatus& node) {
+  begun_ = true;
+  progress_.replicas_left = node.replicas + node.incoming;
+  progress_.bytes_left = node.object_bytes;
+  progress_.replicas = std::max(progress_.replicas, progress_.replicas_left);
+  progress_.bytes = std::max(progress_.bytes, progress_.bytes_left);
+  if (options_.on_progress) options_.on_progress(progress_);
+  if (progress_.replicas_left == 0) return End({});
+  if (node.stranded >= progress_.replicas_left) {
+    return EndIfItLasts(
+        {Code::kUnavailable,
+         fmt::format(
+             "the drain cannot finish: {0} replicas on {1} have nowhere to go, since every other node "
+             "is too small or shares a failure domain with another replica. Add a node and ask again, "
+             "or give up with `rangewell drain --cancel {1}`",
+             node.stranded, node_)});
+  }
+  obstructed_since_ = kNever;
+  LookSoon();
+}
+
+// A server that has just restarted has a partial view of the pool for a moment.
+void DrainOperation::EndIfItLasts(Status obstacle) {
+  obstructed_since_ = std::min(obstructed_since_, loop().Now());
+  if (obstacle.code() == Code::kDenied || loop().Now() - obstructed_since_ >= kSilenceLimit) {
+    return End(std::move(obstacle));
+  }
+  LookSoon();
+}
+
+}  // namespace rangewell::client

@@ -1,0 +1,47 @@
+// Tells a node to drain, and then watches it empty. The shards' owners do the moving, so a drain goes on if
+// this call ends early. Runs on the first lane.
+#pragma once
+
+#include "base/lifetime.h"
+#include "client/context.h"
+
+namespace rangewell::client {
+
+class DrainOperation final : public Operation {
+ public:
+  // With `cancel`, it puts a draining node back in service instead.
+  DrainOperation(Context& context, std::string node, bool cancel, DrainOptions options,
+                 std::function<void(Status)> done)
+      : context_(context),
+        node_(std::move(node)),
+        cancel_(cancel),
+        options_(std::move(options)),
+        done_(std::move(done)) {}
+
+  void Start() override;
+  void End(Status status) override { Finish(done_, std::move(status)); }
+
+ private:
+  void Look();
+  void LookSoon();
+  void Saw(const PoolStatus& pool);
+  void Tell(const PoolStatus& pool);
+  void Follow(const NodeStatus& node);
+  void EndIfItLasts(Status obstacle);
+
+  Context& context_;
+  const std::string node_;
+  const bool cancel_;
+  const DrainOptions options_;
+  std::function<void(Status)> done_;
+
+  bool begun_ = false;
+  DrainProgress progress_;
+  Time obstructed_since_ = kNever;
+  Duration pause_ = 10ms;
+  std::unique_ptr<io::Timer> deadline_timer_;
+  std::unique_ptr<io::Timer> look_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::client

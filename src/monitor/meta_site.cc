@@ -1,0 +1,113 @@
+#include "monitor/metrics.h"
+#include "monitor/on_loop.h"
+#include "monitor/sites.h"
+#include "monitor/status_page.h"
+#include "wire/pool_map.h"
+
+namespace rangewell::monitor {
+namespace {
+
+struct Ownership {
+  uint32_t owned = 0;
+  uint32_t due = 0;  // Those that are this server's once every handover has ended.
+  uint32_t ownerless = 0;
+};
+
+Ownership OwnershipOf(const meta::Membership& membership) {
+  Ownership shards;
+  const wire::PoolMap& map = membership.map();
+  for (int shard = 0; shard < map.shards_size(); ++shard) {
+    const wire::Member* owner = wire::OwnerOf(map, shard);
+    const wire::Member* heir = wire::PreferredFor(map, shard);
+    shards.ownerless += owner == nullptr ? 1 : 0;
+    shards.owned += owner != nullptr && owner->id() == membership.id() ? 1 : 0;
+    shards.due += heir != nullptr && heir->id() == membership.id() ? 1 : 0;
+  }
+  return shards;
+}
+
+void AddNodes(const wire::Description& description, Metrics& metrics) {
+  std::map<std::string, int> nodes = {{"up", 0}, {"draining", 0}, {"down", 0}};
+  uint64_t stranded = 0;
+  for (const auto& node : description.nodes()) {
+    ++nodes[!node.up() ? "down" : node.pulse().draining() ? "draining" : "up"];
+    stranded += node.stranded();
+  }
+  for (const auto& [state, count] : nodes) {
+    metrics.Gauge("nodes", "Nodes as this server sees them. One that is down is forgotten in ten minutes.",
+                  count, {{"state", state}});
+  }
+  metrics.Gauge("stranded_replicas", "Replicas on draining nodes that no other node can take.", stranded);
+}
+
+Response Scrape(meta::Server& server) {
+  const wire::Description description = server.Describe();
+  const meta::Membership& membership = server.membership();
+  const meta::Stats& stats = server.stats();
+  const Ownership shards = OwnershipOf(membership);
+  Metrics metrics("meta");
+  metrics.Gauge("confirmed", "1 while this server's beats are landing in the ledger.",
+                membership.confirmed());
+  metrics.Gauge("members", "Meta servers in the pool.", membership.map().members_size());
+  metrics.Gauge("pool_shards", "Shards in the pool.", membership.map().shards_size());
+  metrics.Gauge("ownerless_shards", "Shards in the pool that have no owner.", shards.ownerless);
+  metrics.Gauge("owned_shards", "Shards that the ledger gives to this server.", shards.owned);
+  metrics.Gauge("served_shards", "Owned shards that are rebuilt and confirmed.", description.shards_served());
+  metrics.Counter("takeovers_total", "Shards taken or received from an earlier owner.", stats.takeovers);
+  AddNodes(description, metrics);
+
+  metrics.Gauge("objects", "Objects in this server's shards.", description.objects());
+  metrics.Gauge("under_replicated_objects", "Objects that lost a replica to a failure and await a repair.",
+                description.under_replicated());
+  metrics.ByAnswer("lookups_total", "Keys looked up.", stats.lookup_answers,
+                   {wire::OK, wire::MISS, wire::RETRY, wire::UNAVAILABLE, wire::NO_LEDGER});
+  metrics.ByAnswer("refusals_total", "Steps of puts and removes that were refused.", stats.change_answers,
+                   {wire::RETRY, wire::BUSY, wire::UNAVAILABLE, wire::NO_LEDGER, wire::INVALID});
+  metrics.Counter("denials_total", "Calls that a token did not allow.", stats.denials);
+  metrics.Counter("turned_away_total", "Connections closed before they proved a secret.", stats.turned_away);
+  metrics.Counter("standby_answers_total", "Lookups answered in an owner's place.", stats.standby_answers);
+  metrics.Counter("commits_total", "Puts recorded in the ledger.", stats.commits);
+  metrics.Counter("retirements_total", "Versions removed, replaced or tidied away.", stats.retirements);
+  metrics.Counter("repairs_total", "Replicas copied, for a repair or a drain.", stats.repairs);
+  metrics.Counter("relays_total", "Relays ordered for hot objects.", stats.relays);
+  metrics.Durations("commit_wait_seconds", "From a put's commit to its answer.", stats.commit_waits);
+  metrics.Durations("remove_wait_seconds", "From a remove of a version to its answer.", stats.remove_waits);
+  metrics.Durations("ledger_wait_seconds", "How long the ledger took over a beat.", membership.beat_waits());
+  return metrics.Render();
+}
+
+// Once it is ready after a restart, it has all its shards back, and the next server may be stopped.
+std::string WhyNotReady(meta::Server& server) {
+  const meta::Membership& membership = server.membership();
+  if (membership.leaving()) return "it is handing its shards over";
+  if (!membership.confirmed()) return "it has not joined the pool, or cannot write to the ledger";
+  const Ownership shards = OwnershipOf(membership);
+  const bool whole = shards.owned >= shards.due && server.Describe().shards_served() == shards.owned;
+  return whole ? "" : "it is still taking over its shards";
+}
+
+// A pool without a secret has no tokens, so its page never shows a key.
+access::Grant GrantOf(const Request& request, const access::CredentialsPtr& credentials) {
+  constexpr std::string_view kScheme = "Bearer ";
+  if (!request.authorization.starts_with(kScheme) || !access::KeysOf(credentials)->secrets) return {};
+  auto grant = access::CheckToken(credentials, request.authorization.substr(kScheme.size()));
+  return grant.ok() ? *grant : access::Grant();
+}
+
+}  // namespace
+
+Site MetaSite(meta::Server& server, io::Loop& loop, access::CredentialsPtr credentials) {
+  auto on_loop = [&loop](auto look) {
+    return [&loop, look](const Request& request) { return OnLoop(loop, [=] { return look(request); }); };
+  };
+  auto report = [&server, credentials](const Request& request) {
+    return StatusReport(server, GrantOf(request, credentials));
+  };
+  return {{"/", [](const Request&) { return StatusPage(); }},
+          {"/status.json", on_loop(report)},
+          {"/metrics", on_loop([&server](const Request&) { return Scrape(server); })},
+          {"/healthz", on_loop([](const Request&) { return Verdict(""); })},
+          {"/readyz", on_loop([&server](const Request&) { return Verdict(WhyNotReady(server)); })}};
+}
+
+}  // namespace rangewell::monitor

@@ -1,0 +1,72 @@
+#include "monitor/metrics.h"
+
+#include <prometheus/text_serializer.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <fstream>
+#include <limits>
+
+namespace rangewell::monitor {
+namespace {
+
+using prometheus::MetricType;
+
+double ResidentBytes() {
+  uint64_t mapped_pages = 0;
+  uint64_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  return static_cast<double>(resident_pages * getpagesize());
+}
+
+}  // namespace
+
+Metrics::Metrics(const std::string& role) {
+  Gauge("build_info", "Always 1. Its labels say what is running.", 1,
+        {{"role", role}, {"version", RANGEWELL_VERSION}});
+  Gauge("process_resident_bytes", "The memory that this process occupies.", ResidentBytes());
+  Add("process_cpu_seconds_total", "The processor time that this process has used.", MetricType::Counter, {})
+      .counter.value = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  prefix_ += role + "_";
+}
+
+void Metrics::Gauge(const std::string& name, const std::string& help, double value, Labels labels) {
+  Add(name, help, MetricType::Gauge, std::move(labels)).gauge.value = value;
+}
+
+void Metrics::Counter(const std::string& name, const std::string& help, uint64_t value, Labels labels) {
+  Add(name, help, MetricType::Counter, std::move(labels)).counter.value = static_cast<double>(value);
+}
+
+void Metrics::Durations(const std::string& name, const std::string& help, const Histogram& histogram,
+                        Duration least, Duration most) {
+  auto& series = Add(name, help, MetricType::Histogram, {}).histogram;
+  for (size_t bucket = 0; bucket < Histogram::kBuckets; ++bucket) {
+    series.sample_count += histogram.count(bucket);
+    const Duration bound = Histogram::UpperBound(bucket);
+    if (bound >= least && bound <= most) series.bucket.push_back({series.sample_count, Seconds(bound)});
+  }
+  series.bucket.push_back({series.sample_count, std::numeric_limits<double>::infinity()});
+  series.sample_sum = histogram.total_seconds();
+}
+
+Response Metrics::Render() const {
+  return {.content_type = "text/plain; version=0.0.4; charset=utf-8",
+          .body = prometheus::TextSerializer().Serialize(families_)};
+}
+
+std::string Metrics::NameOf(wire::Answer answer) {
+  std::string name = wire::Answer_Name(answer);
+  for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
+  return name;
+}
+
+prometheus::ClientMetric& Metrics::Add(const std::string& name, const std::string& help, MetricType type,
+                                       Labels labels) {
+  if (families_.empty() || families_.back().name != prefix_ + name) {
+    families_.push_back({prefix_ + name, help, type});
+  }
+  return families_.back().metric.emplace_back(prometheus::ClientMetric{.label = std::move(labels)});
+}
+
+}  // namespace rangewell::monitor

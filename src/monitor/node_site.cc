@@ -1,0 +1,68 @@
+#include "monitor/metrics.h"
+#include "monitor/on_loop.h"
+#include "monitor/sites.h"
+
+namespace rangewell::monitor {
+namespace {
+
+Response Scrape(node::Node& node) {
+  const node::StoreStats store = node.stats();
+  const node::Traffic& traffic = node.traffic();
+  Metrics metrics("node");
+  metrics.Gauge("capacity_bytes", "Memory for objects.", node.store().capacity());
+  metrics.Gauge("used_bytes", "Memory in use, in whole pages.", store.used);
+  metrics.Gauge("object_bytes", "The sizes of the replicas.", store.object_bytes);
+  metrics.Gauge("relay_bytes", "Memory that holds hot parts of other nodes' objects.", store.relay_bytes);
+  metrics.Gauge("replicas", "Replicas that can be read.", store.replicas);
+  metrics.Gauge("incoming_replicas", "Replicas that are being written or copied here.", store.unpublished);
+  metrics.Gauge("draining", "1 from the start of a drain until the node restarts.", store.draining);
+  metrics.Gauge("unattached_shards", "Shards whose owner this node is not in touch with.",
+                traffic.unattached_shards);
+
+  metrics.Counter("reads_total", "Read requests accepted.", traffic.reads);
+  metrics.Counter("read_bytes_total", "Bytes asked for by accepted read requests.", traffic.bytes_read);
+  metrics.Counter("written_bytes_total", "Bytes of replicas written by clients.", traffic.bytes_written);
+  metrics.Durations("read_wait_seconds", "From taking up a read request to the end of its answer.",
+                    traffic.read_waits);
+  metrics.Durations("write_wait_seconds", "From a write's request to its replica being complete.",
+                    traffic.write_waits);
+  metrics.ByAnswer("refusals_total", "Reads and writes refused.", traffic.refusals,
+                   {wire::MISS, wire::BUSY, wire::CROWDED, wire::INVALID, wire::DENIED});
+  metrics.Counter("turned_away_total", "Connections closed before they proved a secret.",
+                  traffic.turned_away);
+  metrics.Counter("overdue_transfers_total", "Reads and writes cut off at their deadline.", traffic.overdue);
+
+  metrics.Counter("evictions_total", "Replicas evicted to make room.", store.evictions);
+  metrics.Durations("eviction_age_seconds", "How long evicted replicas had gone unused, to within a second.",
+                    node.store().eviction_ages(), 1s, 48h);
+
+  const std::string checks =
+      "Checksums that did not match: of a write, at a reader, or in this node's memory.";
+  metrics.Counter("failed_checks_total", checks, traffic.corrupt_writes, {{"where", "write"}});
+  metrics.Counter("failed_checks_total", checks, traffic.corrupt_reads, {{"where", "reader"}});
+  metrics.Counter("failed_checks_total", checks, traffic.corrupt_copies, {{"where", "memory"}});
+  metrics.Counter("repairs_total", "Replicas copied here, for a repair or a drain.", traffic.repairs);
+  metrics.Counter("relay_reads_total", "Read requests answered from a relay.", traffic.relay_reads);
+  return metrics.Render();
+}
+
+Response Health(const std::vector<io::Loop*>& loops) {
+  for (io::Loop* loop : loops) {
+    if (Response stuck = OnLoop(*loop, [] { return Response{}; }); stuck.status != 200) return stuck;
+  }
+  return Verdict("");
+}
+
+}  // namespace
+
+Site NodeSite(node::Node& node, std::vector<io::Loop*> loops) {
+  auto ready = [&node](const Request&) {
+    if (node.stats().draining) return Verdict("it is being drained, or has been");
+    return Verdict(node.traffic().unattached_shards > 0 ? "it is not in touch with every shard's owner" : "");
+  };
+  return {{"/metrics", [&node](const Request&) { return Scrape(node); }},
+          {"/healthz", [loops = std::move(loops)](const Request&) { return Health(loops); }},
+          {"/readyz", ready}};
+}
+
+}  // namespace rangewell::monitor

@@ -1,0 +1,100 @@
+#include "monitor/status_page.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "wire/fields.h"
+#include "wire/pool_map.h"
+
+namespace rangewell::monitor {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kHotObjectsShown = 8;
+
+json Nodes(const wire::Description& description) {
+  json nodes = json::array();
+  for (const auto& node : description.nodes()) {
+    const wire::NodePulse& pulse = node.pulse();
+    const char* const up = pulse.draining() ? "draining" : "up";
+    nodes.push_back({{"address", pulse.address()},
+                     {"domain", pulse.domain()},
+                     {"state", node.up() ? up : "down"},
+                     {"memory", pulse.memory()},
+                     {"used", pulse.used()},
+                     {"replicas", pulse.replicas()},
+                     {"evictions", pulse.evictions()},
+                     {"read_rate", pulse.read_rate()},
+                     {"write_rate", pulse.write_rate()}});
+  }
+  return nodes;
+}
+
+json HotObjects(const std::deque<meta::NodeInfo>& nodes, const access::Grant& visitor) {
+  struct Heat {
+    const wire::NodePulse::Hot* object = nullptr;
+    uint64_t reads = 0;
+    int nodes = 0;
+  };
+  std::map<Version, Heat> by_version;
+  for (const meta::NodeInfo& node : nodes) {
+    if (!node.up()) continue;
+    for (const wire::NodePulse::Hot& object : node.pulse.hot()) {
+      Heat& heat = by_version[wire::VersionOf(object.version())];
+      heat = {&object, heat.reads + object.reads(), heat.nodes + 1};
+    }
+  }
+  std::vector<Heat> hottest;
+  for (const auto& [version, heat] : by_version) hottest.push_back(heat);
+  std::sort(hottest.begin(), hottest.end(), [](const Heat& a, const Heat& b) { return a.reads > b.reads; });
+  hottest.resize(std::min(hottest.size(), kHotObjectsShown));
+
+  json objects = json::array();
+  for (const auto& [object, reads, node_count] : hottest) {
+    objects.push_back(
+        {{"key", visitor.Allows(access::Right::kRead, object->key()) ? json(object->key()) : json()},
+         {"version", wire::VersionOf(object->version()).ToString().substr(0, 8)},
+         {"size", object->size()},
+         {"reads", reads},
+         {"nodes", node_count}});
+  }
+  return objects;
+}
+
+}  // namespace
+
+Response StatusPage() {
+  static constexpr std::string_view kPage =
+#include "status_page.html.inc"
+      ;
+  return {.content_type = "text/html; charset=utf-8", .body = std::string(kPage)};
+}
+
+Response StatusReport(meta::Server& server, const access::Grant& visitor) {
+  const wire::Description description = server.Describe();
+  const wire::PoolMap& map = description.map();
+  json report = {{"pool_id", fmt::format("{:016x}", map.pool_id())},
+                 {"server", server.address()},
+                 {"confirmed", server.membership().confirmed()},
+                 {"objects", description.objects()},
+                 {"under_replicated", description.under_replicated()},
+                 {"nodes", Nodes(description)},
+                 {"hot", HotObjects(server.nodes(), visitor)},
+                 {"metas", json::array()},
+                 {"owners", json::array()}};
+  for (const wire::Member& member : map.members()) {
+    report["metas"].push_back({{"address", member.address()}, {"leaving", member.leaving()}});
+  }
+  for (int shard = 0; shard < map.shards_size(); ++shard) {
+    const wire::Member* owner = wire::OwnerOf(map, shard);
+    report["owners"].push_back(owner != nullptr ? json(owner->address()) : json());
+  }
+  // Keys need not be UTF-8.
+  return {.content_type = "application/json",
+          .body = report.dump(-1, ' ', false, json::error_handler_t::replace)};
+}
+
+}  // namespace rangewell::monitor

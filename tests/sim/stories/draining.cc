@@ -1,0 +1,45 @@
+#include "stories/story.h"
+
+namespace rangewell::sim {
+
+TEST_P(Story, TheOnlyHolderIsDrainedAndStoppedUnderACachedPlacement) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Read("k");
+  Program& holder = *Holders("k")[0];
+  std::optional<Status> drained;
+  sim->Drain(1, holder, 30s, [&](Status status) { drained = status; });
+  Until([&] { return drained.has_value(); });
+  EXPECT_TRUE(drained->ok()) << drained->ToString();
+  sim->Kill(holder);
+  EXPECT_CODE(Read("k"), kOk);
+  EXPECT_EQ(Holders("k").size(), 1);
+}
+
+TEST_P(Story, TheOwnerDiesAsADrainDropsAReplica) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Read("k");
+  Program& holder = *Holders("k")[0];
+  sim->Drain(1, holder, 30s, [](Status) {});
+  Until([&] { return !holder.Holds(Latest("k").version); });
+  sim->Kill(Owner("k"));
+  EXPECT_CODE(Read("k", 0, 250ms), kOk);
+}
+
+TEST_P(Story, ADrainKeepsAReplicaUntilItsCopyIsComplete) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  for (Program& node : sim->nodes()) {
+    if (&node != &holder) Cut(holder, node);
+  }
+  sim->Drain(1, holder, 30s, [](Status) {});
+  sim->RunFor(15s);
+  EXPECT_TRUE(holder.Holds(Latest("k").version));
+  Heal();
+  Until([&] { return !holder.Holds(Latest("k").version); });
+  EXPECT_CODE(Read("k"), kOk);
+}
+
+}  // namespace rangewell::sim
