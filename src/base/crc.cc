@@ -47,6 +47,8 @@ __attribute__((target("pclmul,sse4.2"))) inline uint32_t Multiply(uint32_t a, ui
 __attribute__((target("pclmul,sse4.2"))) uint32_t SkipQuickly(uint32_t state, uint32_t zeros) {
   return Multiply(state, Multiply(kPowers.low[zeros % 256], kPowers.high[zeros / 256]));
 }
+
+__attribute__((target("avx"))) void ClearWideRegisters() { _mm256_zeroupper(); }
 #endif
 
 }  // namespace
@@ -54,7 +56,12 @@ __attribute__((target("pclmul,sse4.2"))) uint32_t SkipQuickly(uint32_t state, ui
 uint32_t Extend(uint32_t state, ConstBuffer bytes) {
   if (bytes.empty()) return state;
   auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
-  return crc32_iscsi(data, static_cast<int>(bytes.size()), state);
+  state = crc32_iscsi(data, static_cast<int>(bytes.size()), state);
+#if defined(__x86_64__)
+  // ISA-L 2.30 leaves the wide registers dirty, which slows every SSE instruction that follows.
+  if (__builtin_cpu_supports("avx")) ClearWideRegisters();
+#endif
+  return state;
 }
 
 uint32_t SkipPortably(uint32_t state, uint32_t zeros) {

@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kBytesPerTurn = 1 * kMiB;
 // One span adds at most 16 pages and a residue.
 constexpr size_t kBuffersPerTurn = io::Stream::kMaxBuffers - 17;
+// Residues are made from cold memory, and would wait for each cache line in turn.
+constexpr size_t kPrefetchExtents = 4;
 
 // Lending takes more system calls than copying, and handles each page of each extent singly.
 constexpr uint64_t kLeastBytesToLend = 128 * kKiB;
@@ -44,6 +46,9 @@ void ReadAnswer::Gather() {
   while (!walk_.done() && buffers_.bytes() < kBytesPerTurn && buffers_.count() < kBuffersPerTurn) {
     if (filling_ != nullptr && !filling_->ready(NextPart())) return;
     Span span = walk_.Next();
+    if (span.offset == extents_[span.extent].offset && span.extent + kPrefetchExtents < extents_.size()) {
+      object_->PrefetchEdges(extents_[span.extent + kPrefetchExtents]);
+    }
     object_->ForEachBuffer(span.offset, span.offset + span.length,
                            [&](Buffer bytes) { buffers_.Add(bytes.data(), bytes.size()); });
     uint32_t residue = residue_maker_->Add(span);

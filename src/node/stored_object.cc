@@ -79,6 +79,20 @@ uint32_t StoredObject::Fold(uint32_t state, uint64_t begin, uint64_t end) const 
   return Extend(state, last, end);
 }
 
+void StoredObject::PrefetchEdges(const Extent& extent) const {
+  constexpr size_t kCacheLine = 64;
+  auto prefetch = [](Buffer bytes) {
+    for (size_t i = 0; i < bytes.size(); i += kCacheLine) {
+      __builtin_prefetch(&bytes[i]);
+      asm volatile("");  // g++ deletes a loop that only prefetches.
+    }
+  };
+  uint64_t next_mark = (extent.end() + kMarkBytes - 1) / kMarkBytes;
+  ForEachBuffer(extent.offset / kMarkBytes * kMarkBytes, extent.offset, prefetch);
+  ForEachBuffer(extent.end(), std::min(size(), next_mark * kMarkBytes), prefetch);
+  __builtin_prefetch(&marks_[next_mark - 1]);
+}
+
 uint32_t ResidueMaker::Add(const Span& span) {
   if (span.ends_part && !span.needs_residue) {
     state_ = 0;

@@ -53,6 +53,9 @@ class StoredObject {
   // Carries a CRC state over the bytes from `begin` to `end` of one part, reading few of them.
   uint32_t Fold(uint32_t state, uint64_t begin, uint64_t end) const;
 
+  // Starts to bring into the cache what Fold will read on either side of `extent`.
+  void PrefetchEdges(const Extent& extent) const;
+
   // Whether a read of `bytes` should be sent by Stream::Lend. If ever one is, the object's pages are renewed
   // before they are reused, so no reader has to be trusted to say when it is done with them.
   bool ChooseToLend(uint64_t bytes);

@@ -9,6 +9,7 @@ namespace {
 // Bytes are checked while they are still in the processor's cache, so few are received at a time.
 constexpr size_t kBatchBytes = 256 * kKiB;
 constexpr size_t kBatchSpans = io::Stream::kMaxBuffers / 2 - 1;
+constexpr size_t kUsualSpans = 128;
 // After this much, the loop's other transfers get a turn.
 constexpr size_t kBytesPerTurn = 1 * kMiB;
 
@@ -55,6 +56,7 @@ Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(Fetc
       timer_(loop_.NewTimer()) {
   Ask(pool_.Take(request_.node));
   WatchForSilence();
+  batch_.reserve(kUsualSpans);
   buffers_.Add(&header_, sizeof header_);
   ExpectMore();
 }
@@ -84,10 +86,11 @@ void Fetch::ExpectMore() {
   checked_ = 0;
   size_t bytes = 0;
   while (!walk_.done() && bytes < kBatchBytes && batch_.size() < kBatchSpans) {
-    Span span = walk_.Next();
-    const Piece& piece = request_.pieces[span.extent];
-    batch_.push_back({span, piece.into + (span.offset - piece.offset)});
-    bytes += span.length;
+    Expected& expected = batch_.emplace_back();
+    expected.span = walk_.Next();
+    const Piece& piece = request_.pieces[expected.span.extent];
+    expected.bytes = piece.into + (expected.span.offset - piece.offset);
+    bytes += expected.span.length;
   }
   for (const Expected& expected : batch_) {
     buffers_.Add(expected.bytes, expected.span.length);
