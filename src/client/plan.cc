@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <cstring>
 
 #include "base/limits.h"
@@ -84,8 +85,8 @@ Result<Plan> Plan::Make(const std::vector<Range>& ranges, const std::vector<Buff
 
 void Plan::Reorder() {
   sorted_ = asked_;
-  std::sort(sorted_.begin(), sorted_.end(),
-            [](const Piece& a, const Piece& b) { return a.offset < b.offset; });
+  boost::sort::pdqsort_branchless(sorted_.begin(), sorted_.end(),
+                                  [](const Piece& a, const Piece& b) { return a.offset < b.offset; });
   uint64_t covered_to = 0;
   size_t kept = 0;
   for (Piece piece : sorted_) {
@@ -126,8 +127,8 @@ uint64_t Plan::DeliveredBefore(uint64_t offset) {
 
 bool AnyOverlap(std::vector<Buffer> buffers) {
   std::erase_if(buffers, [](Buffer buffer) { return buffer.empty(); });
-  std::sort(buffers.begin(), buffers.end(),
-            [](Buffer a, Buffer b) { return std::less()(a.data(), b.data()); });
+  boost::sort::pdqsort_branchless(buffers.begin(), buffers.end(),
+                                  [](Buffer a, Buffer b) { return std::less()(a.data(), b.data()); });
   return std::adjacent_find(buffers.begin(), buffers.end(), [](Buffer a, Buffer b) {
            return std::less()(b.data(), a.data() + a.size());
          }) != buffers.end();
