@@ -13,6 +13,8 @@ namespace {
 using boost::asio::ip::tcp;
 using boost::system::error_code;
 
+constexpr int kAcceptsPerTurn = 256;
+
 class TcpListener final : public Listener {
  public:
   TcpListener(Loop& loop, tcp::acceptor acceptor, std::vector<Loop*> workers, Loop::AcceptCallback on_accept)
@@ -33,16 +35,24 @@ class TcpListener final : public Listener {
 
  private:
   void Accept() {
-    size_t worker = accepted_++ % workers_.size();
-    tcp::socket::executor_type owner = static_cast<AsioLoop*>(workers_[worker])->context().get_executor();
-    acceptor_.async_accept(owner, lifetime_.Guard([this, worker, owner](error_code error,
-                                                                        tcp::socket socket) {
+    acceptor_.async_wait(tcp::acceptor::wait_read, lifetime_.Guard([this](error_code) { AcceptWaiting(); }));
+  }
+
+  // A busy loop's turns are long. At one connection a turn, the rest would wait past their deadlines.
+  void AcceptWaiting() {
+    for (int i = 0; i < kAcceptsPerTurn; ++i) {
+      size_t worker = accepted_ % workers_.size();
+      tcp::socket::executor_type owner = static_cast<AsioLoop*>(workers_[worker])->context().get_executor();
+      error_code error;
+      tcp::socket socket = acceptor_.accept(owner, error);
+      if (error == boost::asio::error::would_block) break;
       if (error) return PauseAfter(error);
+      ++accepted_;
       boost::asio::post(owner, [worker, weak = std::weak_ptr(on_accept_), s = std::move(socket)]() mutable {
         if (auto on_accept = weak.lock()) (*on_accept)(worker, std::make_unique<TcpStream>(std::move(s)));
       });
-      Accept();
-    }));
+    }
+    Accept();
   }
 
   // The usual cause is a lack of descriptors, and trying again at once would only spin.
@@ -83,6 +93,7 @@ Result<std::unique_ptr<Listener>> ListenOnTcp(AsioLoop& loop, const std::string&
     TuneSocket(acceptor.native_handle());
     acceptor.set_option(tcp::acceptor::reuse_address(true), error);
   }
+  if (!error) acceptor.non_blocking(true, error);
   if (!error) acceptor.bind(endpoint, error);
   if (!error) acceptor.listen(tcp::acceptor::max_listen_connections, error);
   if (error) {
