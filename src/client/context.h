@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "client/admission.h"
 #include "client/lane.h"
 #include "client/resolver.h"
 #include "client/router.h"
@@ -21,8 +22,10 @@ struct Context {
         resolver(lanes.front()->connections(), router, tallies) {}
 
   // The earliest of the least loaded, so that a quiet client keeps to few threads and few connections.
+  // A busy client that can spare its first lane leaves that one to lookups and refusals, which must be quick.
   Lane& IdlestLane() const {
-    return **std::min_element(lanes.begin(), lanes.end(),
+    bool spare_first = lanes.size() > 4 && lanes[0]->load() + lanes[1]->load() > 0;
+    return **std::min_element(lanes.begin() + (spare_first ? 1 : 0), lanes.end(),
                               [](auto& a, auto& b) { return a->load() < b->load(); });
   }
 
@@ -30,6 +33,7 @@ struct Context {
   io::Loop& meta_loop() const { return lanes.front()->loop(); }
 
   Tallies tallies;
+  Admission admission;
   SourcePicker sources;
   std::vector<std::unique_ptr<Lane>> lanes;
   Router router;

@@ -64,7 +64,7 @@ Counters Engine::counters() const { return context_->tallies.Snapshot(); }
 
 template <typename T>
 void Engine::Reject(Status why, Done<T> done) {
-  context_->IdlestLane().Launch(std::make_unique<Rejection<T>>(std::move(why), std::move(done)));
+  context_->lanes.front()->Launch(std::make_unique<Rejection<T>>(std::move(why), std::move(done)));
 }
 
 void Engine::Reach(Duration timeout, Done<Status> done) {
@@ -94,8 +94,17 @@ void Engine::ReadAsync(std::vector<ObjectRead> objects, ReadOptions options, Don
   auto plans = PlanRead(name_space_, objects);
   if (!plans.ok()) return Reject(plans.status(), std::move(done));
   options.timeout = Bounded(options.timeout);
-  context_->IdlestLane().Launch(std::make_unique<ReadOperation>(*context_, std::move(*plans),
-                                                                std::move(options), began, std::move(done)));
+  uint64_t bytes = 0;
+  for (const ObjectPlan& object : *plans) bytes += object.plan.fetched_bytes();
+  auto ticket = context_->admission.Admit(bytes, options.timeout, began);
+  if (!ticket) {
+    context_->tallies.Add(&Counters::reads);
+    context_->tallies.Add(&Counters::busy);
+    return Reject({Code::kBusy, "this client has more reads in flight than it can finish in time"},
+                  std::move(done));
+  }
+  context_->IdlestLane().Launch(std::make_unique<ReadOperation>(
+      *context_, std::move(*plans), std::move(options), *ticket, std::move(done)));
 }
 
 void Engine::StatAsync(std::vector<std::string> keys, StatOptions options,

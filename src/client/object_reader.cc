@@ -132,14 +132,14 @@ bool ObjectReader::StartFetch(size_t index) {
   context_.tallies.Add(&Counters::requests);
   if (slice.attempts++ > 0) context_.tallies.Add(&Counters::retries);
 
-  transfer::FetchRequest request{
-      .node = slice.node,
-      .version = placement_->version,
-      .manifest = placement_->manifest,
-      .pieces = slice.pieces,
-      .deadline = terms_.deadline,
-      .patience = context_.sources.Patience() * (1 << std::min(slice.silences, kMostPatienceDoublings)),
-      .insist = insist_ || source.assigned};
+  transfer::FetchRequest request{.node = slice.node,
+                                 .version = placement_->version,
+                                 .manifest = placement_->manifest,
+                                 .pieces = slice.pieces,
+                                 .deadline = terms_.deadline,
+                                 .patience = context_.sources.Patience(loop_.Now()) *
+                                             (1 << std::min(slice.silences, kMostPatienceDoublings)),
+                                 .insist = insist_ || source.assigned};
   // The reader is not destroyed while a fetch runs, and what the fetch posts arrives in order.
   if (terms_.on_progress) {
     request.on_verified = [this, index, at_home = slice.lane == &home_](uint64_t offset) {

@@ -9,7 +9,7 @@ Status TooLate() { return {Code::kTimeout, "the read did not finish in time"}; }
 
 void ReadOperation::Start() {
   if (objects_.empty()) return End(Status());
-  Time deadline = began_ + options_.timeout;
+  Time deadline = ticket_.issued + options_.timeout;
   if (loop().Now() >= deadline) return End(TooLate());
   deadline_ = loop().NewTimer();
   deadline_->Set(deadline, [this] { Fail(TooLate()); });
@@ -17,7 +17,7 @@ void ReadOperation::Start() {
   unfinished_ = objects_.size();
   std::vector<Resolver::Request> lookups;
   for (size_t index = 0; index < objects_.size(); ++index) {
-    ObjectReader::Terms terms{.began = began_,
+    ObjectReader::Terms terms{.began = ticket_.issued,
                               .deadline = deadline,
                               .accept_expired = options_.accept_expired,
                               .done = [this](Status status) { ObjectDone(std::move(status)); }};
@@ -42,6 +42,8 @@ void ReadOperation::Fail(const Status& why) {
 }
 
 void ReadOperation::End(Status status) {
+  context_.admission.Finished(ticket_, status.code() != Code::kTimeout && status.code() != Code::kBusy,
+                              loop().Now());
   context_.tallies.Add(&Counters::reads);
   if (status.code() == Code::kMiss) context_.tallies.Add(&Counters::misses);
   if (status.code() == Code::kBusy) context_.tallies.Add(&Counters::busy);

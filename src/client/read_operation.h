@@ -7,12 +7,12 @@ namespace rangewell::client {
 
 class ReadOperation final : public Operation {
  public:
-  ReadOperation(Context& context, std::vector<ObjectPlan> objects, ReadOptions options, Time began,
-                std::function<void(Status)> done)
+  ReadOperation(Context& context, std::vector<ObjectPlan> objects, ReadOptions options,
+                Admission::Ticket ticket, std::function<void(Status)> done)
       : context_(context),
         objects_(std::move(objects)),
         options_(std::move(options)),
-        began_(began),
+        ticket_(ticket),
         done_(std::move(done)) {}
 
   void Start() override;
@@ -25,7 +25,7 @@ class ReadOperation final : public Operation {
   Context& context_;
   std::vector<ObjectPlan> objects_;  // Until they go to their readers.
   ReadOptions options_;
-  Time began_;
+  Admission::Ticket ticket_;
   std::function<void(Status)> done_;
   std::vector<std::unique_ptr<ObjectReader>> readers_;
   size_t unfinished_ = 0;

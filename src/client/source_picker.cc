@@ -1,5 +1,7 @@
 #include "client/source_picker.h"
 
+#include "base/limits.h"
+
 namespace rangewell::client {
 namespace {
 
@@ -32,8 +34,10 @@ void SourcePicker::Finished(const std::string& address, uint64_t bytes, const tr
   std::lock_guard lock(mutex_);
   Node& node = nodes_[address];
   node.bytes_in_flight -= bytes;
+  if (result.outcome == Outcome::kSilent) retries_.Spend();
   if (result.outcome == Outcome::kDone) {
     node.failures = 0;
+    retries_.Earn();
     if (result.header->extra_patience_ms == 0)
       usual_silence_ += (result.longest_silence - usual_silence_) / 8;
   } else if (result.outcome == Outcome::kSilent || result.outcome == Outcome::kBroken) {
@@ -41,8 +45,9 @@ void SourcePicker::Finished(const std::string& address, uint64_t bytes, const tr
   }
 }
 
-Duration SourcePicker::Patience() {
+Duration SourcePicker::Patience(Time now) {
   std::lock_guard lock(mutex_);
+  if (!retries_.Allows(now)) return kMaxCallTime;
   return std::max(kLeastPatience, 4 * usual_silence_);
 }
 

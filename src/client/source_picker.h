@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "client/placement_cache.h"
+#include "client/retry_budget.h"
 #include "transfer/fetch.h"
 
 namespace rangewell::client {
@@ -17,8 +18,9 @@ class SourcePicker {
   void Finished(const std::string& node, uint64_t bytes, const transfer::FetchResult& result, Time now);
 
   // How long a node may be silent before another is asked. It follows the silences that have been usual,
-  // so that a pool that is slow all over is not asked for everything twice.
-  Duration Patience();
+  // so that a pool that is slow all over is not asked for everything twice. With the retry budget spent,
+  // it has no end.
+  Duration Patience(Time now);
 
  private:
   struct Node {
@@ -30,6 +32,7 @@ class SourcePicker {
   std::mutex mutex_;
   std::unordered_map<std::string, Node> nodes_;
   Duration usual_silence_{};
+  RetryBudget retries_;
 };
 
 }  // namespace rangewell::client

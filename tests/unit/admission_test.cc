@@ -1,0 +1,93 @@
+#include "client/admission.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "base/limits.h"
+#include "client/retry_budget.h"
+
+namespace rangewell::client {
+namespace {
+
+// A client whose reads of a mebibyte are served in order, one a millisecond.
+struct Queue {
+  void Offer(int reads, Duration timeout) {
+    for (int i = 0; i < reads; ++i) {
+      auto ticket = admission.Admit(kMiB, timeout, now);
+      ticket ? waiting.push_back(*ticket) : void(++refused);
+    }
+  }
+
+  void Run(int milliseconds, int offered_each, Duration timeout) {
+    for (int i = 0; i < milliseconds; ++i) {
+      Offer(offered_each, timeout);
+      now += 1ms;
+      if (waiting.empty()) continue;
+      longest_wait = std::max(longest_wait, now - waiting.front().issued);
+      admission.Finished(waiting.front(), /*served=*/true, now);
+      waiting.pop_front();
+      ++served;
+    }
+  }
+
+  Admission admission;
+  Time now;
+  std::deque<Admission::Ticket> waiting;
+  int served = 0;
+  int refused = 0;
+  Duration longest_wait{};
+};
+
+TEST(Admission, AnOverloadIsShedAndTheRestServedInTime) {
+  Queue queue;
+  queue.Run(3000, 3, 400ms);
+  EXPECT_EQ(queue.served, 3000);
+  queue.longest_wait = {};
+  queue.Run(3000, 3, 400ms);
+  EXPECT_EQ(queue.served, 6000);
+  EXPECT_LT(queue.longest_wait, 100ms);
+}
+
+TEST(Admission, NothingIsRefusedOnceTheOverloadEnds) {
+  Queue queue;
+  queue.Run(3000, 3, 400ms);
+  queue.Run(500, 0, 400ms);
+  queue.refused = 0;
+  queue.Offer(150, 400ms);
+  queue.Run(3000, 1, 400ms);
+  EXPECT_EQ(queue.refused, 0);
+}
+
+TEST(Admission, ALongQueueIsFineForPatientReadsAndForSmallOnes) {
+  Queue queue;
+  queue.Offer(1000, 5s);
+  queue.Run(3000, 1, 5s);
+  EXPECT_TRUE(queue.admission.Admit(kKiB, 200ms, queue.now));
+  EXPECT_FALSE(queue.admission.Admit(kMiB, 200ms, queue.now));
+  queue.Run(1000, 1, 5s);
+  EXPECT_EQ(queue.refused, 0);
+}
+
+TEST(Admission, AFewStalledReadsRefuseNoOthers) {
+  Queue queue;
+  queue.Offer(Admission::kAlwaysAdmitted - 1, 10s);
+  EXPECT_TRUE(queue.admission.Admit(kMiB, 10ms, queue.now + 5s));
+}
+
+TEST(RetryBudget, RunsOutAndComesBackWithAnswersOrTime) {
+  Time now;
+  RetryBudget budget;
+  int retries = 0;
+  for (; retries < 1000 && budget.Allows(now); ++retries) budget.Spend();
+  EXPECT_GE(retries, 50);
+  EXPECT_LT(retries, 1000);
+  budget.Earn();
+  EXPECT_TRUE(budget.Allows(now));
+  for (int i = 0; i < 100'000; ++i) budget.Spend();
+  EXPECT_FALSE(budget.Allows(now));
+  EXPECT_TRUE(budget.Allows(now + 3s));
+}
+
+}  // namespace
+}  // namespace rangewell::client
