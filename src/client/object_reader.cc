@@ -68,7 +68,9 @@ void ObjectReader::Resolved(Result<PlacementPtr> placement) {
   if (Status unsuitable = Unsuitable(**placement); !unsuitable.ok()) {
     // The answer may be older than the read, and about a version that has since been replaced.
     if (!fresh_) return context_.resolver.Resolve({LookupRequest(true)});
-    return Stop(std::move(unsuitable));
+    if ((*placement)->latest) return Stop(std::move(unsuitable));
+    return timer_->Set(loop_.Now() + backoff_.Next(loop_),
+                       [this] { context_.resolver.Resolve({LookupRequest(true)}); });
   }
   if (placement_ && (*placement)->version == placement_->version) {
     placement_ = std::move(*placement);

@@ -25,7 +25,8 @@ struct Placement {
   Version version;
   Manifest::Ptr manifest;
   std::vector<Source> sources;
-  Time expires;  // A read that starts before this may use it.
+  Time expires;         // A read that starts before this may use it.
+  bool latest = false;  // When it was granted. A standby cannot know that.
 
   std::vector<std::string> Holders() const;
 };

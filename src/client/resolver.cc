@@ -151,7 +151,8 @@ PlacementPtr Resolver::Keep(const std::string& key, const wire::Placement& answe
   Duration lease = std::min(wire::FromMicros(answer.lease_us()), kLease);
   auto placement = std::make_shared<Placement>(Placement{.version = wire::VersionOf(answer.version()),
                                                          .manifest = std::move(manifest),
-                                                         .expires = asked + lease});
+                                                         .expires = asked + lease,
+                                                         .latest = answer.latest()});
   auto add = [&](const std::string& address, bool relay) {
     bool nearby = std::count(answer.nearby().begin(), answer.nearby().end(), address) > 0;
     placement->sources.push_back({address, relay, nearby, address == answer.assigned()});

@@ -46,7 +46,8 @@ Catalog::Standing Catalog::StandingOf(const Entry& entry) const {
   if (entry.phase == Entry::kRetiring)
     return entry.lost_since != kNever ? Standing::kLost : Standing::kUnknown;
   if (entry.Count(Copy::kHeld) > 0) return Standing::kReadable;
-  bool may_turn_up = entry.unknown_holders && InventoryAwaited();
+  // Even if as many as are wanted have turned up: an earlier owner's repair may have left one more.
+  bool may_turn_up = entry.inherited && InventoryAwaited();
   return may_turn_up || entry.Count(Copy::kRepairing) > 0 ? Standing::kUnknown : Standing::kLost;
 }
 

@@ -74,6 +74,7 @@ void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::stri
   if (lease <= 0s) return Refuse(placement, wire::RETRY, "its owner is not confirmed");
   placement.set_answer(wire::OK);
   placement.set_lease_us(wire::ToMicros(lease));
+  placement.set_latest(services_.membership.confirmed());
   wire::SetVersion(placement.mutable_version(), entry.version);
   placement.set_digest(entry.digest);
   auto holders = catalog_.Holders(entry);
