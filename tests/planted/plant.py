@@ -4,6 +4,7 @@ The copy is in build-planted/, so nothing of a planted bug reaches the sources o
 """
 
 import argparse
+import functools
 import re
 import subprocess
 import sys
@@ -23,12 +24,18 @@ def write_if_changed(path: Path, contents: bytes) -> None:
         path.write_bytes(contents)
 
 
-def copy_tree(bug: Bug | None) -> None:
-    """Touches only the files that differ, so that little is compiled again."""
+@functools.cache
+def sources() -> dict[Path, bytes]:
+    """Read once, so that editing the tree meanwhile changes nothing."""
     folders = [ROOT / name for name in ("cmake", "include", "src", "tests/sim")]
     paths = [path for folder in folders for path in folder.rglob("*") if path.is_file()]
     paths += [ROOT / "CMakeLists.txt", ROOT / "tests/CMakeLists.txt"]
-    files = {TREE / path.relative_to(ROOT): path.read_bytes() for path in paths}
+    return {TREE / path.relative_to(ROOT): path.read_bytes() for path in paths}
+
+
+def copy_tree(bug: Bug | None) -> None:
+    """Touches only the files that differ, so that little is compiled again."""
+    files = dict(sources())
     if bug:
         files[TREE / bug.file] = planted(bug).encode()
     for path in list(TREE.rglob("*")):
@@ -41,7 +48,7 @@ def copy_tree(bug: Bug | None) -> None:
 def planted(bug: Bug) -> str:
     """The bug's file with the bug in it. Layout is ignored, so that clang-format breaks no bug."""
     pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", bug.right)))
-    text, count = re.subn(pattern, lambda _: bug.wrong, (ROOT / bug.file).read_text())
+    text, count = re.subn(pattern, lambda _: bug.wrong, sources()[TREE / bug.file].decode())
     if count != 1:
         sys.exit(f"'{bug.name}' fits {bug.file} {count} times instead of once: update it in bugs.py")
     return text

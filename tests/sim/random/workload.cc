@@ -44,8 +44,15 @@ void Workload::Put(const std::string& key) {
   const size_t least = least_sizes_[key];
   const PoolShape& shape = simulation_.shape();
   const uint32_t most_replicas = std::min(3, shape.domains ? shape.domains : shape.nodes);
-  simulation_.Put(Client(), key, dice_.Percent(70) ? least : dice_.Between(least, 2 * least), Timeout(5s),
-                  dice_.Percent(80) ? 0 : dice_.Between(1, most_replicas));
+  Call& put = simulation_.Put(Client(), key, dice_.Percent(70) ? least : dice_.Between(least, 2 * least),
+                              Timeout(5s), dice_.Percent(80) ? 0 : dice_.Between(1, most_replicas));
+  // The moment after a put is when a server that is behind would deny the new version.
+  put.then = [this, &put] {
+    if (!put.yes || simulation_.violations().any() || dice_.Percent(30)) return;
+    Call::Piece piece = PieceOf(put.key);
+    piece.version = simulation_.truth().TenuresOf(put.key).back().version;
+    simulation_.Read(Client(), {piece}, Timeout(1s));
+  };
 }
 
 // The moment after a remove is when a stale placement would show, so every client reads then.

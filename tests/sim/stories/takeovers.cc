@@ -25,6 +25,20 @@ TEST_P(Story, AStandbyAnswersTheMomentTheOwnerGoesSilent) {
   EXPECT_CODE(Read("k", 1, 250ms), kOk);
 }
 
+TEST_P(Story, AStandbyThatIsBehindCannotDenyANewVersion) {
+  Begin();
+  Put("k");
+  Read("k", 1);
+  Cut(Owner("k"), Standby("k"));
+  Remove("k");
+  Put("k");
+  Cut(Owner("k"), Client(1));
+  const Call& read = sim->Read(1, {{"k", {{0, 10}}, Latest("k").version}}, 2s);
+  sim->RunFor(500ms);
+  Heal();
+  EXPECT_CODE(sim->Await(read), kOk);
+}
+
 TEST_P(Story, EveryMetaServerIsKilledAtOnce) {
   Begin();
   Put("k");
