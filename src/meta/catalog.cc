@@ -55,7 +55,8 @@ Catalog::Standing Catalog::StandingOf(const Entry& entry) const {
 bool Catalog::InventoryAwaited() const {
   Time now = services_.loop.Now();
   auto& nodes = services_.roster.nodes();
-  return now < taken_over_ + kLease || std::any_of(nodes.begin(), nodes.end(), [&](const NodeInfo& node) {
+  return now < std::max(taken_over_, services_.roster.found_at()) + kLease ||
+         std::any_of(nodes.begin(), nodes.end(), [&](const NodeInfo& node) {
            return (node.up() || now < node.down_since + kLease) && !ever_attached(node.id);
          });
 }

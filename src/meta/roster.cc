@@ -19,6 +19,7 @@ NodeInfo* Roster::Find(const std::string& address) {
 NodeInfo* Roster::Enrol(const std::string& address) {
   if (NodeInfo* known = Find(address)) return known;
   if (nodes_.size() == kMaxNodes || address.empty() || address.size() > kMaxAddressBytes) return nullptr;
+  found_at_ = std::min(found_at_, loop_.Now());
   NodeInfo& node = nodes_.emplace_back();
   node.id = by_address_[address] = static_cast<NodeId>(nodes_.size() - 1);
   node.pulse.set_address(address);

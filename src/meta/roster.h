@@ -38,6 +38,9 @@ class Roster {
   // Whether healthy nodes may still be waiting on a dead stream to an earlier run of this server.
   bool young() const;
 
+  // When the first node was heard from, or kNever. Until then the nodes may not know of this server.
+  Time found_at() const { return found_at_; }
+
   // Null if the address is unknown, or for Enrol, if there is no room for it.
   NodeInfo* Find(const std::string& address);
   NodeInfo* Enrol(const std::string& address);
@@ -55,6 +58,7 @@ class Roster {
  private:
   io::Loop& loop_;
   const Time started_;
+  Time found_at_ = kNever;
   std::deque<NodeInfo> nodes_;
   std::unordered_map<std::string, NodeId> by_address_;
   uint64_t last_order_ = 0;

@@ -1,4 +1,4 @@
-"""The bugs that plant.py plants. Each replaces `right`, which must be in its file exactly once, with `wrong`."""
+"""What plant.py plants. Each bug replaces `right`, which must be in its file exactly once, with `wrong`."""
 
 from typing import NamedTuple
 
@@ -58,12 +58,16 @@ BUGS = [
         position_ = span.offset + span.length;
         if (!span.ends_part) return 0;
         return object_.Fold(std::exchange(state_, 0), position_, parts.End(span.part));""",
-        """if (position_ <= parts.Begin(span.part)) { position_ = parts.Begin(span.part); state_ = crc::kStart; }
+        """if (position_ <= parts.Begin(span.part)) {
+          position_ = parts.Begin(span.part);
+          state_ = crc::kStart;
+        }
         state_ = crc::Skip(state_, span.offset - position_);
         position_ = span.offset + span.length;
-        object_.ForEachBuffer(span.offset, position_, [&](Buffer sent) { state_ = crc::Extend(state_, sent); });
+        object_.ForEachBuffer(span.offset, position_, [&](Buffer b) { state_ = crc::Extend(state_, b); });
         if (!span.ends_part) return 0;
-        return ~object_.manifest()->checksum(span.part) ^ crc::Skip(state_, parts.End(span.part) - position_);""",
+        return ~object_.manifest()->checksum(span.part) ^
+               crc::Skip(state_, parts.End(span.part) - position_);""",
     ),
     Bug(
         "a remove that doesn't wait for a silent holder",
@@ -104,7 +108,8 @@ BUGS = [
     Bug(
         "an owner that says 'miss' while it is not confirmed",
         "src/meta/shard.cc",
-        """if (!services_.membership.confirmed()) return Refuse(placement, wire::RETRY, "its owner is not confirmed");""",
+        """if (!services_.membership.confirmed())
+        return Refuse(placement, wire::RETRY, "its owner is not confirmed");""",
         "",
     ),
     Bug(

@@ -1,4 +1,4 @@
-"""Shows that the tests can fail: plants each bug of bugs.py in a copy of the tree, and runs the simulator on it.
+"""Shows that the tests can fail: plants each of bugs.py in a copy of the tree, and runs the simulator.
 
 The copy is in build-planted/, so nothing of a planted bug reaches the sources or the programs.
 """

@@ -39,6 +39,17 @@ TEST_P(Story, AStandbyThatIsBehindCannotDenyANewVersion) {
   EXPECT_CODE(sim->Await(read), kOk);
 }
 
+TEST_P(Story, AnOwnerThatNoNodeKnowsOfCallsNothingLost) {
+  Begin({.metas = 1, .spare_metas = 1});
+  Put("k");
+  sim->Kill(sim->metas()[0]);
+  sim->Start(sim->metas()[1]);
+  sim->RunFor(20s);
+  for (const Program& node : sim->nodes()) Cut(node, sim->metas()[1]);
+  sim->Start(sim->metas()[0]);
+  for (int i = 0; i < 30; ++i, sim->RunFor(10ms)) sim->Stat(1, "k");  // None may miss.
+}
+
 TEST_P(Story, EveryMetaServerIsKilledAtOnce) {
   Begin();
   Put("k");
