@@ -18,7 +18,7 @@ if [ "${1:-}" = --lock ]; then
     --override <(grep '^torch==' scripts/deps/engines.in) --custom-compile-command "$0 --lock" -o "$lock"
 fi
 if ! cmp -s "$lock" "$venv/installed.lock"; then
-  echo "Installing into $venv (3 GB to download, 6 GB on disk): the packages in $lock"
+  echo "Installing into $venv (6 GB on disk): the packages in $lock"
   UV_HTTP_TIMEOUT=300 "$venv/bin/uv" pip install --quiet --python "$venv/bin/python" --compile-bytecode \
     --no-deps -r "$lock"
   cp "$lock" "$venv/installed.lock"

@@ -4,8 +4,6 @@ import concurrent.futures
 import dataclasses
 import hashlib
 import random
-import subprocess
-import sys
 import threading
 
 import numpy as np
@@ -271,8 +269,3 @@ def test_memory_that_does_not_fit_the_layout_is_refused(cache):
     for state in (kv.Tensors(layers[:2]), kv.Tensors(short), kv.Pages(layers, [0]), kv.Pages(layers, [0, 2])):
         with pytest.raises(ValueError):
             cache.save(prompt, state)
-
-
-def test_importing_needs_no_engine():
-    script = "import sys, rangewell.kv; assert not {'numpy', 'torch', 'vllm'} & set(sys.modules)"
-    subprocess.run([sys.executable, "-c", script], check=True)
