@@ -11,6 +11,7 @@
 #include "client/router.h"
 #include "client/source_picker.h"
 #include "client/tallies.h"
+#include "transfer/link_gauge.h"
 
 namespace rangewell::client {
 
@@ -34,6 +35,7 @@ struct Context {
 
   Tallies tallies;
   Admission admission;
+  transfer::LinkGauge outbound;
   SourcePicker sources;
   std::vector<std::unique_ptr<Lane>> lanes;
   Router router;

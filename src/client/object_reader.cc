@@ -13,6 +13,13 @@ using transfer::FetchResult;
 // One stream is limited by what one core can copy, so a large read uses several. A small one gains nothing.
 constexpr uint64_t kLeastBytesPerWay = 2 * kMiB;
 constexpr size_t kMostWays = 4;
+// Where links are the limit, a read that takes this long on one is split over two sources, so that it has
+// its own link's whole rate even if both are sending to someone else too.
+constexpr Duration kSplitFrom = 4ms;
+// A source that would delay a request by more than kMostDelay says so instead, and another is tried. For a
+// short request, that costs more than it saves.
+constexpr Duration kMostDelay = 3ms;
+constexpr Duration kDivertFrom = 1ms;
 constexpr uint64_t kProgressStripe = 512 * kKiB;
 
 // After every holder has failed, the placement is looked up again this many times (about 130 ms in all).
@@ -89,6 +96,12 @@ void ObjectReader::Begin(PlacementPtr placement) {
   if (bytes == 0) return;
   size_t most_ways = std::min(kMostWays, std::max(context_.lanes.size(), placement_->sources.size()));
   ways_ = std::clamp<size_t>(bytes / kLeastBytesPerWay, 1, most_ways);
+  const std::vector<Source>& sources = placement_->sources;
+  bool nearby =
+      std::any_of(sources.begin(), sources.end(), [](const Source& source) { return source.nearby; });
+  if (!nearby && context_.sources.LinkTime(bytes) > kSplitFrom) {
+    ways_ = std::max(ways_, std::min<size_t>(2, sources.size()));
+  }
   uint64_t stripe = terms_.on_progress ? kProgressStripe : (bytes + ways_ - 1) / ways_;
   for (std::vector<Piece>& pieces : Divide(object_.plan.pieces(), ways_, stripe)) {
     slices_.push_back({.pieces = std::move(pieces)});
@@ -124,6 +137,11 @@ bool ObjectReader::StartFetch(size_t index) {
   if (sources.empty()) return false;
 
   Slice& slice = slices_[index];
+  if (slice.diverted && sources.size() > 1) {
+    sources.erase(std::remove_if(sources.begin(), sources.end(),
+                                 [&](const Source* s) { return s->address == slice.node; }),
+                  sources.end());
+  }
   slice.bytes = 0;
   for (const Piece& piece : slice.pieces) slice.bytes += piece.length;
   const Source& source = context_.sources.Pick(loop_, sources, slice.bytes);
@@ -132,16 +150,19 @@ bool ObjectReader::StartFetch(size_t index) {
   slice.fetch = slice.lane->NewId();
   ++running_;
   context_.tallies.Add(&Counters::requests);
-  if (slice.attempts++ > 0) context_.tallies.Add(&Counters::retries);
+  bool may_divert =
+      slice.attempts == 0 && sources.size() > 1 && context_.sources.LinkTime(slice.bytes) > kDivertFrom;
+  if (slice.attempts++ > 0 && !std::exchange(slice.diverted, false)) context_.tallies.Add(&Counters::retries);
 
-  transfer::FetchRequest request{.node = slice.node,
-                                 .version = placement_->version,
-                                 .manifest = placement_->manifest,
-                                 .pieces = slice.pieces,
-                                 .deadline = terms_.deadline,
-                                 .patience = context_.sources.Patience(loop_.Now()) *
-                                             (1 << std::min(slice.silences, kMostPatienceDoublings)),
-                                 .insist = insist_ || source.assigned};
+  transfer::FetchRequest request{
+      .node = slice.node,
+      .version = placement_->version,
+      .manifest = placement_->manifest,
+      .pieces = slice.pieces,
+      .deadline = terms_.deadline,
+      .patience = context_.sources.Patience(loop_.Now()) * (1 << std::min(slice.silences, kMostPatienceDoublings)),
+      .insist = insist_ || source.assigned,
+      .most_delay = may_divert ? kMostDelay : 0s};
   // The reader is not destroyed while a fetch runs, and what the fetch posts arrives in order.
   if (terms_.on_progress) {
     request.on_verified = [this, index, at_home = slice.lane == &home_](uint64_t offset) {
@@ -183,7 +204,10 @@ void ObjectReader::Fetched(size_t index, const FetchResult& result) {
 }
 
 void ObjectReader::NoteFailure(Slice& slice, const FetchResult& result) {
-  if (result.outcome == FetchResult::kCrowded) return;
+  slice.diverted = result.outcome == FetchResult::kLoaded;
+  if (slice.diverted || result.outcome == FetchResult::kCrowded) return;
+  // Asking again shows whether it is alive. If so it sees to its own sources, given time.
+  if (result.waited_on_relay() && terms_.deadline - loop_.Now() > loop_.Now() - terms_.began) return;
   failures_[slice.node] = result.outcome;
   std::string what = result.error;
   if (result.outcome == FetchResult::kLacks) what = "it no longer holds the object";

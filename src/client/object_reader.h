@@ -44,6 +44,7 @@ class ObjectReader {
     uint64_t bytes = 0;
     int attempts = 0;
     int silences = 0;
+    bool diverted = false;  // `node` said that it was loaded, which is tried only once.
   };
 
   Resolver::Request LookupRequest(bool fresh);

@@ -65,6 +65,7 @@ void PutOperation::StartUpload(const std::string& node) {
       .data = data_,
       .size = size_,
       .manifest = &manifest_,
+      .gauge = &context_.outbound,
       .deadline = deadline_,
       .patience = kFirstPatience * (1 << std::min(silences_, kMostPatienceDoublings))};
   if (options_.on_progress) request.on_progress = [this] { ReportProgress(); };

@@ -34,13 +34,15 @@ void SourcePicker::Finished(const std::string& address, uint64_t bytes, const tr
   std::lock_guard lock(mutex_);
   Node& node = nodes_[address];
   node.bytes_in_flight -= bytes;
-  if (result.outcome == Outcome::kSilent) retries_.Spend();
+  if (result.outcome == Outcome::kSilent && !result.waited_on_relay()) retries_.Spend();
   if (result.outcome == Outcome::kDone) {
     node.failures = 0;
     retries_.Earn();
-    if (result.header->extra_patience_ms == 0)
+    if (result.header->wants_receipt()) inbound_.Saw(result.bytes_received, result.took);
+    if (!result.header->filling() && !result.header->windowed())
       usual_silence_ += (result.longest_silence - usual_silence_) / 8;
-  } else if (result.outcome == Outcome::kSilent || result.outcome == Outcome::kBroken) {
+  } else if ((result.outcome == Outcome::kSilent && !result.waited_on_relay()) ||
+             result.outcome == Outcome::kBroken) {
     node.avoid_until = now + kAvoidFirstFor * (1 << std::min(node.failures++, kMostDoublings));
   }
 }

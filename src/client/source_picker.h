@@ -8,6 +8,7 @@
 #include "client/placement_cache.h"
 #include "client/retry_budget.h"
 #include "transfer/fetch.h"
+#include "transfer/link_gauge.h"
 
 namespace rangewell::client {
 
@@ -22,6 +23,9 @@ class SourcePicker {
   // it has no end.
   Duration Patience(Time now);
 
+  // How long these bytes take to arrive over this host's link when it is idle.
+  Duration LinkTime(uint64_t bytes) const { return inbound_.TimeFor(bytes); }
+
  private:
   struct Node {
     uint64_t bytes_in_flight = 0;
@@ -29,6 +33,7 @@ class SourcePicker {
     int failures = 0;
   };
 
+  transfer::LinkGauge inbound_;
   std::mutex mutex_;
   std::unordered_map<std::string, Node> nodes_;
   Duration usual_silence_{};

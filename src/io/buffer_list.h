@@ -41,12 +41,24 @@ class BufferList {
     return std::span(buffers_).subspan(first_, std::min(count(), Stream::kMaxBuffers));
   }
 
+  // The same, cut off after `most` bytes, which is not 0. It is valid until the next call.
+  std::span<const iovec> next(size_t most) {
+    if (most >= bytes_) return next();
+    cut_.clear();
+    for (const iovec& buffer : next()) {
+      cut_.push_back({buffer.iov_base, std::min(buffer.iov_len, most)});
+      if ((most -= cut_.back().iov_len) == 0) break;
+    }
+    return cut_;
+  }
+
   size_t count() const { return buffers_.size() - first_; }
   size_t bytes() const { return bytes_; }
   bool empty() const { return bytes_ == 0; }
 
  private:
   std::vector<iovec> buffers_;
+  std::vector<iovec> cut_;
   size_t first_ = 0;
   size_t bytes_ = 0;
 };

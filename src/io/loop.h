@@ -65,6 +65,7 @@ class Stream {
   // Numeric addresses without a port. They are known once a byte has been moved.
   virtual std::string local_host() const = 0;
   virtual std::string peer_host() const = 0;
+  bool crosses_link() const { return local_host() != peer_host(); }
 
   // Why the stream closed, for messages.
   virtual std::string error() const = 0;

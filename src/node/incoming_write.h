@@ -14,6 +14,7 @@ class IncomingWrite {
   // Receives a turn's worth. kWait means: call again when the stream is readable.
   wire::Progress Receive(wire::FrameReader& reader, io::Stream& stream);
 
+  uint64_t received() const { return received_; }
   bool complete() const { return received_ == object_->size(); }
   bool Matches(const Manifest& manifest) const;
   const StoredObject& object() const { return *object_; }

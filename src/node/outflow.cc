@@ -6,6 +6,7 @@ namespace rangewell::node {
 namespace {
 
 constexpr double kKeptPerTransfer = 31.0 / 32;
+constexpr double kLeastTransfersMeasured = 8;
 constexpr Duration kHeatFadesOver = 1s;
 constexpr double kHotShareOfLink = 0.06;
 constexpr double kLeastHotReads = 5;  // One large read is not heat.
@@ -25,19 +26,19 @@ Time Outflow::Advance() {
   return advanced_ = now;
 }
 
-Outflow::Outlook Outflow::For(const Version& version) {
-  std::lock_guard lock(mutex_);
-  Time now = Advance();
-  double all = 0;
+Outflow::Outlook Outflow::Survey(const Version& version, double bytes, Time now) {
+  double seconds_per_byte = recent_seconds_ / recent_bytes_;
+  double delay = 0;
   double same = 0;
   for (const Flow& flow : flows_) {
     // A stalled reader's transfer runs down to nothing here, so it does not make the node look busy.
-    double left =
-        std::max(0.0, flow.bytes * recent_seconds_ / recent_bytes_ - (share_ - flow.share_at_start));
-    all += left;
+    double left = std::max(0.0, flow.bytes * seconds_per_byte - (share_ - flow.share_at_start));
+    delay += std::min(left, bytes * seconds_per_byte);
     same += flow.version == version ? left : 0;
   }
-  Outlook outlook{.backlog = FromSeconds(all), .same_version = FromSeconds(same)};
+  Outlook outlook{.delay = FromSeconds(delay),
+                  .measured = recent_bytes_ >= kLeastTransfersMeasured * bytes,
+                  .same_version = FromSeconds(same)};
   if (auto found = heat_.find(version); found != heat_.end()) {
     Heat& heat = found->second;
     heat.FadeTo(now);
@@ -63,7 +64,7 @@ void Outflow::Learn(const Flow& flow, Time now) {
 
 Outflow::Transfer::Transfer(Outflow& outflow, const Version& version, uint64_t bytes) : outflow_(outflow) {
   std::lock_guard lock(outflow_.mutex_);
-  outflow_.Advance();
+  outlook_ = outflow_.Survey(version, static_cast<double>(bytes), outflow_.Advance());
   flow_ =
       outflow_.flows_.insert(outflow_.flows_.end(), {version, static_cast<double>(bytes), outflow_.share_});
 }

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "io/loop.h"
+#include "transfer/link_gauge.h"
 
 namespace rangewell::node {
 
@@ -22,9 +23,11 @@ class Outflow {
   };
 
  public:
+  // What a new transfer finds.
   struct Outlook {
-    Duration backlog{};       // Until everything in flight has arrived.
-    Duration same_version{};  // The part of that which is for the version asked about.
+    Duration delay{};         // How much longer it will take, sharing the link with what is in flight.
+    bool measured = false;    // The delay rests on transfers like these, not on a guess.
+    Duration same_version{};  // The time that the link already owes to its version.
     bool hot = false;         // That version has lately taken more of the link than one object should.
   };
 
@@ -35,18 +38,21 @@ class Outflow {
     Transfer(const Transfer&) = delete;
     ~Transfer();
 
+    const Outlook& outlook() const { return outlook_; }
+
     // The reader has it all, and the link was all that it waited for, so its time says something.
     void Delivered() { delivered_ = true; }
 
    private:
     Outflow& outflow_;
+    Outlook outlook_;
     std::list<Flow>::iterator flow_;
     bool delivered_ = false;
   };
 
   explicit Outflow(const io::Loop& clock) : clock_(clock) {}
 
-  Outlook For(const Version& version);
+  transfer::LinkGauge& gauge() { return gauge_; }
 
  private:
   // Sums that fade with time.
@@ -59,9 +65,11 @@ class Outflow {
   };
 
   Time Advance();
+  Outlook Survey(const Version& version, double bytes, Time now);
   void Learn(const Flow& flow, Time now);
 
   const io::Loop& clock_;
+  transfer::LinkGauge gauge_;
   std::mutex mutex_;
   std::list<Flow> flows_;
   double share_ = 0;  // The seconds of link that a transfer would have had, if it had always been in flight.

@@ -56,16 +56,26 @@ void ReadAnswer::Gather() {
   }
 }
 
-wire::Progress ReadAnswer::Send(io::Stream& stream) {
+wire::Progress ReadAnswer::Send(io::Stream& stream, Time now) {
+  size_t room = window_ ? window_->Room() : SIZE_MAX;
+  if (room == 0) return wire::Progress::kWait;
   if (buffers_.empty()) Gather();
   if (buffers_.empty()) return filling_->ended() ? wire::Progress::kFailed : wire::Progress::kWait;
-  io::Moved moved = lend_ ? stream.Lend(buffers_.next()) : stream.Write(buffers_.next());
+  io::Moved moved = lend_ ? stream.Lend(buffers_.next(room)) : stream.Write(buffers_.next(room));
   if (moved.closed) return wire::Progress::kFailed;
   buffers_.Consume(moved.bytes);
-  return buffers_.empty() && walk_.done() ? wire::Progress::kDone : wire::Progress::kWait;
+  if (window_) window_->Sent(moved.bytes, now);
+  return sent() ? wire::Progress::kDone : wire::Progress::kWait;
+}
+
+bool ReadAnswer::Received(uint64_t bytes, Time now) {
+  if (window_) window_->Received(bytes, now);
+  return std::exchange(awaiting_receipt_, false);
 }
 
 void ReadAnswer::WhenSendable(io::Loop& loop, io::Stream& stream, io::Callback callback) {
+  awaiting_receipt_ = window_ && window_->Room() == 0;
+  if (awaiting_receipt_) return;
   if (filling_ != nullptr && buffers_.empty())
     return filling_->WhenReady(NextPart(), loop, std::move(callback));
   stream.WhenWritable(std::move(callback));

@@ -5,6 +5,7 @@
 
 #include "io/buffer_list.h"
 #include "node/relay.h"
+#include "transfer/send_window.h"
 #include "wire/framing.h"
 #include "wire/read_format.h"
 
@@ -19,9 +20,14 @@ class ReadAnswer {
   ReadAnswer(const ReadAnswer&) = delete;
 
   // Sends a turn's worth. kWait means: call WhenSendable.
-  wire::Progress Send(io::Stream& stream);
+  wire::Progress Send(io::Stream& stream, Time now);
   void WhenSendable(io::Loop& loop, io::Stream& stream, io::Callback callback);
 
+  // For an answer whose header says that it is windowed. Received is true if it was waiting for that.
+  void UseWindow(transfer::LinkGauge& gauge, Time now) { window_.emplace(gauge, now); }
+  bool Received(uint64_t bytes, Time now);
+
+  bool sent() const { return buffers_.empty() && walk_.done(); }
   bool from_filling_relay() const { return filling_ != nullptr; }
 
   const wire::ReadHeader& header() const { return header_; }
@@ -37,6 +43,8 @@ class ReadAnswer {
   SpanWalk<Extent> walk_;
   std::optional<ResidueMaker> residue_maker_;
   bool lend_ = false;
+  std::optional<transfer::SendWindow> window_;
+  bool awaiting_receipt_ = false;
   io::BufferList buffers_;
   std::deque<uint32_t> residues_;  // Those in `buffers_`.
 };

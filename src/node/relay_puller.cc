@@ -88,6 +88,7 @@ void RelayPuller::Fetch(Job& job) {
                              .patience = kPatience,
                              .insist = true,
                              .relay_depth = terms.depth,
+                             .background = true,
                              .on_verified = [&job](uint64_t offset) { PassOn(job, offset); }},
       [this, &job](const transfer::FetchResult& result) { Fetched(job, result); });
 }
@@ -107,6 +108,8 @@ void RelayPuller::Fetched(Job& job, const transfer::FetchResult& result) {
   PassOn(job, result.verified_to);
   transfer::DropBefore(result.verified_to, job.missing);
   if (job.missing.empty()) return NextBatch(job);
+  // Only the relay just below a stalled one should turn elsewhere. Asking again shows if that is this one.
+  if (result.waited_on_relay()) return Fetch(job);
   if (result.outcome == transfer::FetchResult::kBroken && result.verified_to > 0) return Fetch(job);
   if (result.outcome == transfer::FetchResult::kLacks && job.source == 0 &&
       job.early_tries < kMostEarlyTries) {

@@ -73,6 +73,7 @@ void Repairer::FetchFromNextSource() {
                              .pieces = copy_->missing,
                              .deadline = loop_.Now() + kLongestFetch,
                              .patience = kPatience,
+                             .background = true,
                              .on_verified = [this](uint64_t offset) { MarkUpTo(offset); }},
       [this](const transfer::FetchResult& result) { Fetched(result); });
 }

@@ -16,7 +16,19 @@ constexpr Duration kReceiptInterval = 50ms;
 
 // With this much of one version still to send, a further reader is better off at a relay.
 constexpr Duration kCrowdedFrom = 25ms;
-constexpr uint32_t kPatiencePerDepthMs = 150;
+
+// A read that takes longer than this on an idle link gives way to shorter ones.
+constexpr Duration kBulkFrom = 30ms;
+
+std::optional<wire::Answer> ReasonToRefuse(const wire::Read& read, const Outflow::Outlook& outlook) {
+  if (read.background()) return std::nullopt;
+  if (!read.insist() && outlook.same_version > kCrowdedFrom) return wire::CROWDED;
+  // Reads that come after it will delay it about as much again.
+  if (outlook.measured && 2 * outlook.delay > wire::FromMicros(read.time_left_us())) return wire::BUSY;
+  if (read.most_delay_us() != 0 && outlook.delay > wire::FromMicros(read.most_delay_us()))
+    return wire::LOADED;
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -57,7 +69,7 @@ void Session::ReceiveMessage() {
 
 void Session::Handle(wire::Message& message) {
   if (write_) return message.has_seal() ? Seal(*message.mutable_seal()) : Close();
-  if (answer_) return message.has_receipt() ? Received() : Close();
+  if (answer_) return message.has_receipt() ? Received(message.receipt()) : Close();
   written_.reset();
   if (Status allowed = wire::Authorize(grant_, message); !allowed.ok())
     return Deny(message, allowed.message());
@@ -97,21 +109,20 @@ void Session::StartRead(const wire::Read& read) {
                                    [](uint64_t sum, const Extent& e) { return sum + e.length; });
 
   wire::ReadHeader header{.answer = wire::OK};
-  Outflow::Outlook outlook = remote() ? worker_.outflow().For(version) : Outflow::Outlook{};
-  if (!read.insist() && outlook.same_version > kCrowdedFrom)
-    return RefuseRead(wire::CROWDED, outlook.backlog);
+  if (remote()) {
+    const Outflow::Outlook& outlook = transfer_.emplace(worker_.outflow(), version, bytes).outlook();
+    if (auto refusal = ReasonToRefuse(read, outlook)) return RefuseRead(*refusal);
+    bool bulk = read.background() || worker_.outflow().gauge().TimeFor(bytes) > kBulkFrom;
+    header.flags = wire::ReadHeader::kWantsReceipt | (outlook.hot ? wire::ReadHeader::kHot : 0) |
+                   (bulk ? wire::ReadHeader::kWindowed : 0);
+  }
   auto supply = relay ? relay->Want(*extents) : Relay::Supply::kReady;
   if (supply == Relay::Supply::kRefused) return RefuseRead(wire::MISS);
   bool filling = supply == Relay::Supply::kComing;
   if (filling) {
     // Its link is promised to the relays that it feeds.
-    if (remote() && !read.insist()) return RefuseRead(wire::CROWDED, outlook.backlog);
-    header.extra_patience_ms = std::min<uint32_t>(relay->terms().depth * kPatiencePerDepthMs, UINT16_MAX);
-  }
-  if (remote()) {
-    header.flags = wire::ReadHeader::kWantsReceipt | (outlook.hot ? wire::ReadHeader::kHot : 0);
-    header.backlog_us = wire::ToMicros(outlook.backlog);
-    transfer_.emplace(worker_.outflow(), version, bytes);
+    if (remote() && !read.insist()) return RefuseRead(wire::CROWDED);
+    header.flags |= wire::ReadHeader::kFilling;
   }
   ++worker_.traffic().reads;
   if (relay) ++worker_.traffic().relay_reads;
@@ -119,34 +130,46 @@ void Session::StartRead(const wire::Read& read) {
   worker_.traffic().bytes_read += bytes;
   answer_ = std::make_unique<ReadAnswer>(header, std::move(object), std::move(*extents),
                                          filling ? relay.get() : nullptr);
+  if (header.windowed()) {
+    answer_->UseWindow(worker_.outflow().gauge(), now);
+    AwaitMessage();
+  }
   SendAnswer();
 }
 
-void Session::RefuseRead(wire::Answer answer, Duration backlog) {
+void Session::RefuseRead(wire::Answer answer) {
+  transfer_.reset();
   ++worker_.traffic().refusals[answer];
-  answer_ = std::make_unique<ReadAnswer>(wire::ReadHeader{
-      .answer = static_cast<uint8_t>(answer), .backlog_us = static_cast<uint32_t>(wire::ToMicros(backlog))});
+  answer_ = std::make_unique<ReadAnswer>(wire::ReadHeader{.answer = static_cast<uint8_t>(answer)});
   SendAnswer();
 }
 
-void Session::Received() {
+void Session::Received(const wire::Receipt& receipt) {
+  bool may_send = answer_->Received(receipt.bytes(), loop_.Now());
+  if (!receipt.last()) {
+    AwaitMessage();
+    if (may_send) SendAnswer();
+    return;
+  }
+  if (!answer_->sent()) return Close();
   if (transfer_ && !answer_->from_filling_relay()) transfer_->Delivered();
   BecomeIdle();
 }
 
 // Whether its bytes use this host's link.
 bool Session::remote() {
-  if (!remote_) remote_ = stream_->peer_host() != stream_->local_host();
+  if (!remote_) remote_ = stream_->crosses_link();
   return *remote_;
 }
 
 void Session::SendAnswer() {
-  switch (answer_->Send(*stream_)) {
+  switch (answer_->Send(*stream_, loop_.Now())) {
     case wire::Progress::kWait:
       return answer_->WhenSendable(loop_, *stream_, lifetime_.Guard([this] { SendAnswer(); }));
     case wire::Progress::kFailed:
       return Close();
     case wire::Progress::kDone:
+      if (answer_->header().windowed()) return;  // It is already waiting for receipts.
       return answer_->header().wants_receipt() ? AwaitMessage() : BecomeIdle();
   }
 }
@@ -165,22 +188,28 @@ void Session::StartWrite(const wire::Write& write) {
   written_ = object;
   worker_.WithdrawAt(deadline, written_version_, written_);
   write_ = std::make_unique<IncomingWrite>(std::move(object));
+  // Even a writer with no window needs signs of life, since its kernel may take the bytes long before we do.
+  receipt_interval_ = write.windowed() ? 0s : kReceiptInterval;
   last_receipt_ = began_ = loop_.Now();
   ReceiveWrite();
 }
 
 void Session::ReceiveWrite() {
+  uint64_t before = write_->received();
   wire::Progress progress = write_->Receive(reader_, *stream_);
   if (progress == wire::Progress::kFailed) return Close();
   if (progress == wire::Progress::kDone) return AwaitMessage();
-  if (loop_.Now() - last_receipt_ >= kReceiptInterval && writer_.queued() == 0) {
+  if (write_->received() != before && loop_.Now() - last_receipt_ >= receipt_interval_) {
     last_receipt_ = loop_.Now();
-    wire::Message receipt;
-    receipt.mutable_receipt();
-    writer_.Add(receipt);
-    writer_.Flush(*stream_);  // What does not go now goes with the verdict.
+    writer_.Add(wire::ReceiptMessage(write_->received(), /*last=*/false));
+    SendReceipts();
   }
   stream_->WhenReadable([this] { ReceiveWrite(); });
+}
+
+// A stream that failed is readable, so ReceiveWrite deals with that.
+void Session::SendReceipts() {
+  if (writer_.Flush(*stream_) == wire::Progress::kWait) stream_->WhenWritable([this] { SendReceipts(); });
 }
 
 void Session::Seal(wire::Seal& seal) {

@@ -25,9 +25,9 @@ class Session {
   void Handle(wire::Message& message);
   void Deny(const wire::Message& message, const std::string& reason);
   void StartRead(const wire::Read& read);
-  void RefuseRead(wire::Answer answer, Duration backlog = {});
+  void RefuseRead(wire::Answer answer);
   void SendAnswer();
-  void Received();
+  void Received(const wire::Receipt& receipt);
   void StartWrite(const wire::Write& write);
   void ReceiveWrite();
   void Seal(wire::Seal& seal);
@@ -39,6 +39,7 @@ class Session {
   void FinishReply();
   void Close();
 
+  void SendReceipts();
   void CloseAt(Time deadline);
   void EndAnswer();
   void BecomeIdle();
@@ -59,6 +60,7 @@ class Session {
   std::optional<Outflow::Transfer> transfer_;
   std::unique_ptr<IncomingWrite> write_;
   Time began_;  // Of the read or write.
+  Duration receipt_interval_{};
   Time last_receipt_;
   // The latest write, which is withdrawn if the writer goes away before it is published.
   Version written_version_;

@@ -12,6 +12,7 @@ constexpr size_t kBatchSpans = io::Stream::kMaxBuffers / 2 - 1;
 constexpr size_t kUsualSpans = 128;
 // After this much, the loop's other transfers get a turn.
 constexpr size_t kBytesPerTurn = 1 * kMiB;
+constexpr Duration kPatienceWithRelay = 200ms;
 
 std::vector<Extent> ExtentsOf(std::span<const Piece> pieces) {
   std::vector<Extent> extents;
@@ -52,7 +53,8 @@ Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(Fetc
       done_(std::move(done)),
       walk_(request_.manifest->parts(), request_.pieces),
       checker_(*request_.manifest),
-      last_heard_(loop_.Now()),
+      began_(loop_.Now()),
+      last_heard_(began_),
       timer_(loop_.NewTimer()) {
   Ask(pool_.Take(request_.node));
   WatchForSilence();
@@ -65,17 +67,19 @@ void Fetch::Ask(std::unique_ptr<Connection> connection) {
   connection_ = std::move(connection);
   wire::Message message;
   wire::Read& read = *message.mutable_read() = ReadOf(request_.version, request_.pieces);
+  read.set_most_delay_us(wire::ToMicros(request_.most_delay));
+  read.set_background(request_.background);
   read.set_insist(request_.insist);
   read.set_relay_depth(request_.relay_depth);
   read.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));
   connection_->writer.Add(message);
-  SendRequest();
+  SendAndWait();
 }
 
 // A stream that failed is readable, so Receive deals with that.
-void Fetch::SendRequest() {
+void Fetch::SendAndWait() {
   if (connection_->writer.Flush(*connection_->stream) == wire::Progress::kWait) {
-    connection_->stream->WhenWritable(lifetime_.Guard([this] { SendRequest(); }));
+    connection_->stream->WhenWritable(lifetime_.Guard([this] { SendAndWait(); }));
   } else {
     connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
   }
@@ -111,7 +115,11 @@ void Fetch::Receive() {
     if (walk_.done()) return Finish(FetchResult::kDone);
     ExpectMore();
   }
-  connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+  if (result_.header && header_.windowed() && receipted_ != result_.bytes_received) {
+    receipted_ = result_.bytes_received;
+    connection_->writer.Add(wire::ReceiptMessage(receipted_, /*last=*/false));
+  }
+  SendAndWait();
 }
 
 // False if the Fetch has finished.
@@ -146,10 +154,12 @@ bool Fetch::AbsorbHeader() {
   result_.header = header_;
   switch (header_.answer) {
     case wire::OK:
-      // But leave time to ask another.
-      request_.patience +=
-          std::min<Duration>(1ms * header_.extra_patience_ms, (request_.deadline - last_heard_) / 3);
+      if (header_.filling())
+        request_.patience += std::min(kPatienceWithRelay, (request_.deadline - last_heard_) / 4);
       return true;
+    case wire::LOADED:
+      Finish(FetchResult::kLoaded);
+      return false;
     case wire::CROWDED:
       Finish(FetchResult::kCrowded);
       return false;
@@ -191,13 +201,12 @@ void Fetch::WatchForSilence() {
 void Fetch::Finish(FetchResult::Outcome outcome) {
   lifetime_.Renew();
   timer_->Cancel();
+  result_.took = last_heard_ - began_;
   if (outcome == FetchResult::kDone && header_.wants_receipt()) {
-    wire::Message receipt;
-    receipt.mutable_receipt();
-    connection_->writer.Add(receipt);
+    connection_->writer.Add(wire::ReceiptMessage(result_.bytes_received, /*last=*/true));
   }
-  bool refused =
-      outcome == FetchResult::kLacks || outcome == FetchResult::kBusy || outcome == FetchResult::kCrowded;
+  bool refused = outcome == FetchResult::kLacks || outcome == FetchResult::kBusy ||
+                 outcome == FetchResult::kCrowded || outcome == FetchResult::kLoaded;
   if ((outcome == FetchResult::kDone || (refused && unchecked_bytes_ == 0)) &&
       connection_->writer.Flush(*connection_->stream) == wire::Progress::kDone) {
     pool_.GiveBack(std::move(connection_));

@@ -34,8 +34,10 @@ struct FetchRequest {
   std::span<const Piece> pieces;  // Sorted and disjoint. They outlive the Fetch.
   Time deadline;
   Duration patience;    // How long the node may send nothing before the Fetch gives up.
-  bool insist = false;  // These two are as in wire::Read.
+  bool insist = false;  // These four are as in wire::Read.
   uint32_t relay_depth = 0;
+  Duration most_delay{};
+  bool background = false;
   // If set, is told whenever every piece's bytes before `offset` have been verified.
   std::function<void(uint64_t offset)> on_verified = {};
 };
@@ -46,6 +48,7 @@ struct FetchResult {
     kLacks,  // The node does not hold the version.
     kBusy,
     kCrowded,
+    kLoaded,
     kDenied,
     kBroken,  // No connection, or it closed.
     kSilent,
@@ -59,7 +62,10 @@ struct FetchResult {
   size_t failed_part = 0;
   std::optional<wire::ReadHeader> header;
   Duration longest_silence{};
+  Duration took{};
   std::string error;
+
+  bool waited_on_relay() const { return outcome == kSilent && header && header->filling(); }
 };
 
 // Writes to the pieces only until it calls `done` or is destroyed. `done` may destroy it; `on_verified`
@@ -78,7 +84,7 @@ class Fetch {
   };
 
   void Ask(std::unique_ptr<Connection> connection);
-  void SendRequest();
+  void SendAndWait();
   void Receive();
   void ExpectMore();
   bool Absorb(size_t bytes);
@@ -102,6 +108,8 @@ class Fetch {
   size_t checked_ = 0;           // How many of `batch_`.
   size_t unchecked_bytes_ = 0;   // Received, but not yet a whole span.
 
+  uint64_t receipted_ = 0;
+  const Time began_;
   Time last_heard_;
   std::unique_ptr<io::Timer> timer_;
   Lifetime lifetime_;

@@ -26,33 +26,46 @@ void Upload::Begin(std::unique_ptr<Connection> connection) {
   connection_ = std::move(connection);
   buffers_ = {};
   queued_ = next_buffer_ = next_offset_ = 0;
-  sealed_ = false;
+  sealed_ = announced_ = false;
+  window_.reset();
+  connection_->stream->WhenWritable(lifetime_.Guard([this] { Send(); }));
+  connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+}
 
+void Upload::Announce() {
+  if (connection_->stream->crosses_link()) window_.emplace(*request_.gauge, loop_.Now());
   wire::Message message;
   wire::Write& write = *message.mutable_write();
   write.set_key(request_.key);
   wire::SetVersion(write.mutable_version(), request_.version);
   write.set_size(request_.size);
   write.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));
+  write.set_windowed(window_.has_value());
   connection_->writer.Add(message);
-  connection_->stream->WhenWritable(lifetime_.Guard([this] { Send(); }));
-  connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
 }
 
 // A stream that failed is readable, so Receive deals with that.
 void Upload::Send() {
   io::Stream& stream = *connection_->stream;
+  if (!std::exchange(announced_, true)) Announce();
   wire::Progress progress = connection_->writer.Flush(stream);
   if (progress == wire::Progress::kDone && sent() < request_.size) {
+    size_t room = window_ ? window_->Room() : SIZE_MAX;
+    if (room == 0) return;  // The next receipt brings it back here.
     if (buffers_.empty()) QueueMore();
-    io::Moved moved = stream.Write(buffers_.next());
+    Time now = loop_.Now();
+    io::Moved moved = stream.Write(buffers_.next(room));
     if (moved.closed) return;
+    if (window_) window_->Sent(moved.bytes, now);
     if (moved.bytes > 0) {
       buffers_.Consume(moved.bytes);
       last_progress_ = loop_.Now();
       if (request_.on_progress) request_.on_progress();
     }
-    if (sent() < request_.size) progress = wire::Progress::kWait;
+    if (sent() < request_.size) {
+      if (moved.bytes == room) return;
+      progress = wire::Progress::kWait;
+    }
   }
   if (progress == wire::Progress::kDone && !std::exchange(sealed_, true)) {
     wire::Message seal;
@@ -84,15 +97,22 @@ void Upload::Receive() {
   while (true) {
     switch (connection_->reader.Next(*connection_->stream, message)) {
       case wire::Progress::kWait:
+        if (window_) Send();
         return connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
       case wire::Progress::kFailed:
         if (connection_->reused) return Begin(pool_.TakeNew(request_.node));
         return Finish(connection_->stream->denied() ? wire::DENIED : wire::UNAVAILABLE,
                       connection_->stream->error());
       case wire::Progress::kDone:
+        if (message.has_verdict() && window_ && message.verdict().answer() == wire::OK)
+          window_->Received(request_.size, loop_.Now());
         if (message.has_verdict()) return Finish(message.verdict().answer(), message.verdict().reason());
-        // A receipt: on a slow link, the node is still working through what our kernel took long ago.
         last_progress_ = loop_.Now();
+        if (window_) window_->Received(message.receipt().bytes(), last_progress_);
+        if (connection_->reader.has_buffered()) continue;
+        connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+        if (window_) Send();
+        return;
     }
   }
 }
@@ -109,6 +129,7 @@ void Upload::WatchForSilence() {
 void Upload::Finish(wire::Answer answer, const std::string& reason) {
   lifetime_.Renew();
   timer_->Cancel();
+  window_.reset();
   if (answer != wire::OK) connection_.reset();
   std::exchange(done_, nullptr)(answer, reason);
 }

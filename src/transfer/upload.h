@@ -2,11 +2,13 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "base/lifetime.h"
 #include "base/manifest.h"
 #include "io/buffer_list.h"
 #include "transfer/connection_pool.h"
+#include "transfer/send_window.h"
 
 namespace rangewell::transfer {
 
@@ -17,6 +19,7 @@ struct UploadRequest {
   std::span<const ConstBuffer> data;  // It and `manifest` outlive the Upload.
   uint64_t size = 0;
   ManifestBuilder* manifest = nullptr;
+  LinkGauge* gauge = nullptr;
   Time deadline;
   Duration patience;  // How long the node may take nothing and say nothing.
   io::Callback on_progress = {};
@@ -40,6 +43,7 @@ class Upload {
 
  private:
   void Begin(std::unique_ptr<Connection> connection);
+  void Announce();
   void Send();
   void QueueMore();
   void Receive();
@@ -57,6 +61,8 @@ class Upload {
   size_t next_buffer_ = 0;  // which is up to this buffer of the data,
   size_t next_offset_ = 0;  // and this far into it.
   bool sealed_ = false;
+  bool announced_ = false;
+  std::optional<SendWindow> window_;  // Unless the node is on this host.
 
   Time last_progress_;
   std::unique_ptr<io::Timer> timer_;

@@ -30,6 +30,13 @@ inline Message VerdictMessage(Answer answer, std::string reason = {}) {
   return message;
 }
 
+inline Message ReceiptMessage(uint64_t bytes, bool last) {
+  Message message;
+  message.mutable_receipt()->set_bytes(bytes);
+  message.mutable_receipt()->set_last(last);
+  return message;
+}
+
 inline Message RecheckMessage(const Version& version, size_t part) {
   Message message;
   SetVersion(message.mutable_recheck()->mutable_version(), version);

@@ -16,18 +16,21 @@ struct ReadHeader {
   static constexpr uint8_t kWantsReceipt = 1;
   // The version takes much of the node's link, so the reader should ask its owner to spread it.
   static constexpr uint8_t kHot = 2;
+  // The node waits for receipts along the way too: see SendWindow.
+  static constexpr uint8_t kWindowed = 4;
+  // The node is a relay that has yet to get some of the parts, so it may fall silent through no fault of its
+  // own.
+  static constexpr uint8_t kFilling = 8;
 
   uint8_t answer = RETRY;
   uint8_t flags = 0;
-  // From a relay that is still filling: how much longer than usual it may be silent. It grows with the
-  // relay's depth, so that those just below a stalled relay turn elsewhere before the rest lose patience.
-  uint16_t extra_patience_ms = 0;
-  uint32_t backlog_us = 0;  // How long the node needs for what it had taken on before this read.
 
   bool wants_receipt() const { return (flags & kWantsReceipt) != 0; }
+  bool windowed() const { return (flags & kWindowed) != 0; }
+  bool filling() const { return (flags & kFilling) != 0; }
   bool hot() const { return (flags & kHot) != 0; }
 };
-static_assert(sizeof(ReadHeader) == 8);
+static_assert(sizeof(ReadHeader) == 2);
 
 // `extents` are sorted, not empty, and don't overlap.
 void EncodeExtents(std::span<const Extent> extents, Read& read);

@@ -1,0 +1,42 @@
+// Keeps a bulk transfer from delaying reads.
+//
+// Left to itself, TCP fills every queue on the path, and a read that shares a link then waits behind that
+// queue and gets half of the link. A transfer that has only a little in flight still fills an idle link,
+// but as soon as a read's bytes queue ahead of it, its round trips lengthen and it gives way.
+#pragma once
+
+#include <deque>
+
+#include "transfer/link_gauge.h"
+
+namespace rangewell::transfer {
+
+class SendWindow {
+ public:
+  SendWindow(LinkGauge& gauge, Time now);
+  SendWindow(const SendWindow&) = delete;
+  ~SendWindow() { --gauge_.windows; }
+
+  // How much more may be sent before the next receipt.
+  size_t Room() const;
+  void Sent(size_t bytes, Time now);
+  void Received(uint64_t total, Time now);
+
+ private:
+  struct Burst {
+    uint64_t begin;
+    Time sent;
+  };
+
+  void Resize(Time now);
+
+  LinkGauge& gauge_;
+  uint64_t size_ = 0;
+  Time probing_until_ = kLongAgo;
+  uint64_t sent_ = 0;
+  uint64_t received_ = 0;
+  std::deque<Burst> unreceived_;  // Of which no byte has been confirmed.
+  Burst timing_since_{0, kNever};
+};
+
+}  // namespace rangewell::transfer
