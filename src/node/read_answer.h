@@ -24,7 +24,9 @@ class ReadAnswer {
   void WhenSendable(io::Loop& loop, io::Stream& stream, io::Callback callback);
 
   // For an answer whose header says that it is windowed. Received is true if it was waiting for that.
-  void UseWindow(transfer::LinkGauge& gauge, Time now) { window_.emplace(gauge, now); }
+  void UseWindow(transfer::LinkGauge& gauge, Time now, uint64_t weight) {
+    window_.emplace(gauge, now, weight);
+  }
   bool Received(uint64_t bytes, Time now);
 
   bool sent() const { return buffers_.empty() && walk_.done(); }

@@ -19,6 +19,8 @@ constexpr Duration kCrowdedFrom = 25ms;
 
 // A read that takes longer than this on an idle link gives way to shorter ones.
 constexpr Duration kBulkFrom = 30ms;
+// A whole branch of a crowd may be waiting for what goes to a relay.
+constexpr uint64_t kRelayWeight = 4;
 
 std::optional<wire::Answer> ReasonToRefuse(const wire::Read& read, const Outflow::Outlook& outlook) {
   if (read.background()) return std::nullopt;
@@ -131,7 +133,7 @@ void Session::StartRead(const wire::Read& read) {
   answer_ = std::make_unique<ReadAnswer>(header, std::move(object), std::move(*extents),
                                          filling ? relay.get() : nullptr);
   if (header.windowed()) {
-    answer_->UseWindow(worker_.outflow().gauge(), now);
+    answer_->UseWindow(worker_.outflow().gauge(), now, read.relay_depth() > 0 ? kRelayWeight : 1);
     AwaitMessage();
   }
   SendAnswer();

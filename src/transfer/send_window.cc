@@ -20,14 +20,15 @@ constexpr Duration kLongestTiming = 50ms;
 
 }  // namespace
 
-SendWindow::SendWindow(LinkGauge& gauge, Time now) : gauge_(gauge) {
+SendWindow::SendWindow(LinkGauge& gauge, Time now, uint64_t weight) : gauge_(gauge), weight_(weight) {
   ++gauge_.windows;
   Resize(now);
 }
 
 void SendWindow::Resize(Time now) {
   if (gauge_.BeginProbe(now)) probing_until_ = now + kProbeFor;
-  size_ = std::max(kLeastWindow, gauge_.BytesIn(kQueued / std::clamp<int>(gauge_.windows, 1, kMostSharing)));
+  size_ = weight_ *
+          std::max(kLeastWindow, gauge_.BytesIn(kQueued / std::clamp<int>(gauge_.windows, 1, kMostSharing)));
   if (now < probing_until_) size_ = std::max(kLeastProbeWindow, kProbeGain * size_);
 }
 

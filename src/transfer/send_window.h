@@ -13,7 +13,8 @@ namespace rangewell::transfer {
 
 class SendWindow {
  public:
-  SendWindow(LinkGauge& gauge, Time now);
+  // Transfers that share a link share it in proportion to their weights.
+  SendWindow(LinkGauge& gauge, Time now, uint64_t weight = 1);
   SendWindow(const SendWindow&) = delete;
   ~SendWindow() { --gauge_.windows; }
 
@@ -31,6 +32,7 @@ class SendWindow {
   void Resize(Time now);
 
   LinkGauge& gauge_;
+  const uint64_t weight_;
   uint64_t size_ = 0;
   Time probing_until_ = kLongAgo;
   uint64_t sent_ = 0;
