@@ -25,6 +25,8 @@ constexpr uint32_t kKeys = 8192;
 // kept, sent and verified as one blob, so tiny objects with 10 KB of attributes cost a lookup the same.
 constexpr size_t kBlobBytes = 10000;
 
+constexpr uint64_t kNodeBytes = uint64_t{2} << 30;  // A smaller node has no room for so many blobs.
+
 struct Tally {
   uint64_t lookups = 0;
   uint64_t failures = 0;
@@ -59,7 +61,7 @@ struct Tally {
 
 class LookupPool {
  public:
-  LookupPool(uint32_t metas, int clients) : pool_({.metas = metas, .node_threads = 1}), next_(clients) {
+  LookupPool(uint32_t metas, int clients) : pool_({.node_bytes = kNodeBytes, .metas = metas, .node_threads = 1}), next_(clients) {
     const std::unique_ptr<Client> writer = pool_.AwaitServing();
     const std::byte body{};
     for (uint32_t first = 0; first < kKeys; first += kBatchKeys) {
