@@ -1,13 +1,15 @@
 """What the tests of access and of TLS share."""
 
 import contextlib
+import ctypes
+import os
 import select
 import socket
 import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from local_pool import LocalPool, run_program
+from local_pool import PATIENCE, LocalPool, run_program
 
 
 def output_of(*arguments: object, **options) -> str:
@@ -25,6 +27,16 @@ def replace(path: Path, *lines: str) -> None:
     draft = path.with_suffix(".draft")
     draft.write_text("\n".join(lines))
     draft.rename(path)
+
+
+def await_reloaded(path: Path) -> None:
+    """A client says nothing, but it opens a file to see a change, to load it, and then for its next look."""
+    libc, in_open = ctypes.CDLL(None), 0x20
+    with open(libc.inotify_init1(os.O_CLOEXEC), "rb", buffering=0) as events:
+        assert libc.inotify_add_watch(events.fileno(), bytes(path), in_open) >= 0
+        for _ in range(3):
+            assert select.select([events], [], [], PATIENCE)[0]
+            events.read(4096)
 
 
 def logs(cluster: LocalPool) -> dict[str, str]:

@@ -11,7 +11,7 @@ import pytest
 
 import rangewell
 from cluster.raw_peer import DENIED, OK, RawPeer, field, frame, greeting, proof, version_id
-from cluster.secured import connect_to, logs, make_token, output_of, pass_on, replace, serving
+from cluster.secured import await_reloaded, connect_to, logs, make_token, output_of, pass_on, replace, serving
 from local_pool import PATIENCE, LocalPool, contents, eventually, run_program
 
 DATA = contents(300_000, "alice's")
@@ -130,6 +130,19 @@ def test_no_client_can_act_as_a_server(cluster):
             with RawPeer(address) as peer:
                 assert peer.log_in(token).verdict(number) == DENIED
     assert run_program("token", "--allow=server", "*", env={"RANGEWELL_SECRET": "s" * 32}).returncode == 2
+
+
+def test_only_an_administrator_can_drain(start_pool):
+    cluster = start_pool(secure=True)
+    node = cluster.processes["node:0"]["listen"]
+    with connect(cluster, "a", token=make_token(cluster, "write", "*")) as writer:
+        with pytest.raises(rangewell.Denied, match="drain"):
+            writer.drain(node, timeout=PATIENCE)
+        with RawPeer(node) as peer:
+            assert peer.log_in(make_token(cluster, "write", "*")).verdict(40) == DENIED
+        assert not any(listed["draining"] for listed in writer.status()["nodes"])
+        with connect(cluster, "a", token=make_token(cluster, "admin", "a")) as administrator:
+            administrator.drain(node, timeout=PATIENCE)
 
 
 def test_wrong_proofs(cluster):
@@ -285,7 +298,7 @@ def test_the_secret_is_replaced_under_load_without_a_restart(start_pool, tmp_pat
             change_secrets(old, new)
             await_logged("new secret", change_secrets(new, old), "node")
             replace(token_file, make_token(cluster, "write", "a"))
-            stop.wait(3)  # A client does not say when it has looked at the file, which it does each second.
+            await_reloaded(token_file)
             change_secrets(new)
         finally:
             stop.set()

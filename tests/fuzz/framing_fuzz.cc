@@ -1,4 +1,5 @@
-// Any bytes on a port, as a greeting and frames: how they are cut up on the way must make no difference.
+// Any bytes on a port, as a greeting and frames: how they are cut up on the way must make no difference, and
+// a server that has a secret must take no message from them.
 #include <spdlog/spdlog.h>
 
 #include "fuzzing.h"
@@ -41,9 +42,7 @@ class Tape final : public io::Stream {
 };
 
 // Decodes messages until that fails, and returns them encoded again.
-std::string Echo(std::string_view bytes, size_t step) {
-  static io::LoopThreads idle(1, "fuzz");
-  static wire::Door door(*idle.loops().front(), nullptr, [] {});
+std::string Echo(wire::Door& door, std::string_view bytes, size_t step) {
   std::string echo;
   const auto stream = door.Admit(std::make_unique<Tape>(bytes, step, echo)).stream;
   wire::FrameReader reader;
@@ -60,11 +59,23 @@ std::string Echo(std::string_view bytes, size_t step) {
 
 void Fuzz(Input input) {
   static const google::protobuf::LogSilencer silencer;
+  static io::LoopThreads idle(1, "fuzz");
+  static wire::Door open(*idle.loops().front(), nullptr, [] {});
+  static wire::Door locked(*idle.loops().front(),
+                           std::make_shared<access::Credentials>(
+                               access::Keys::OfServer(*access::Secrets::Parse(std::string(32, 's')))),
+                           [] {});
   spdlog::set_level(spdlog::level::off);
   const size_t step = 1 + input.UpTo(255);
   const std::string_view bytes = input.Rest();
-  const std::string echo = Echo(bytes, SIZE_MAX);
-  RW_CHECK(echo == Echo(bytes, step));
+  RW_CHECK(Echo(open, bytes, SIZE_MAX) == Echo(open, bytes, step));
+
+  std::string answer;
+  const wire::Door::Entrant entrant = locked.Admit(std::make_unique<Tape>(bytes, step, answer));
+  char byte;
+  const iovec room{&byte, 1};
+  for (io::Moved moved; !moved.closed; moved = entrant.stream->Read({&room, 1})) RW_CHECK(moved.bytes == 0);
+  RW_CHECK(!entrant.grant->Allows(access::Right::kRead));
 }
 
 }  // namespace rangewell::fuzz
