@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import rangewell
+from cluster.secured import make_token
 from cluster.workload import assert_readable, fill, holders, reading, writing
 from local_pool import PATIENCE, LocalPool, eventually
 
@@ -69,6 +70,19 @@ def test_only_a_running_node_of_the_pool_can_be_drained(start_pool):
     cluster.kill("node:0")
     result = drain(cluster, "node:0")
     assert result.returncode == 3 and b"is down" in result.stderr
+
+
+def test_only_an_admin_token_may_drain(start_pool):
+    cluster = start_pool(secure=True, tls=True)
+    objects = fill(cluster)
+    token = cluster.directory / "another-token"
+    token.write_text(make_token(cluster, "write", "*"))
+    result = drain(cluster, "node:0", f"--token-file={token}")
+    assert result.returncode == 3 and b"denied" in result.stderr
+    assert not status_of(cluster, "node:0")["draining"]
+    token.write_text(make_token(cluster, "admin", "unrelated"))
+    assert drain(cluster, "node:0", f"--token-file={token}").returncode == 0
+    assert_readable(cluster, objects)
 
 
 def test_a_drain_outlives_its_caller_and_the_meta_server_that_began_it(start_pool):

@@ -1,5 +1,6 @@
 """The status page in a real browser, and `rangewell status --watch`."""
 
+import json
 import shutil
 import signal
 import subprocess
@@ -8,8 +9,12 @@ from collections.abc import Iterator
 import pytest
 from selenium import webdriver
 
+from cluster.raw_peer import RawPeer
+from cluster.secured import make_token
 from cluster.workload import fill, reading
 from local_pool import NATIVE_ENVIRONMENT, PATIENCE, PROGRAM, LocalPool, eventually
+
+DESCRIBE, DESCRIPTION = 17, 18  # In src/wire/messages.proto.
 
 
 @pytest.fixture
@@ -33,6 +38,12 @@ def visit(browser: webdriver.Chrome, cluster: LocalPool):
     )
 
 
+def hot_report(cluster: LocalPool, token: str) -> str:
+    """What the page is drawn from, or nothing while no object is hot."""
+    report = cluster.get("meta:0", "/status.json", Authorization=f"Bearer {token}")[1]
+    return report if json.loads(report)["hot"] else ""
+
+
 def test_the_page_follows_the_pool(start_pool, browser):
     cluster = start_pool()
     objects = fill(cluster, prefix="private")
@@ -52,6 +63,26 @@ def test_the_page_follows_the_pool(start_pool, browser):
     eventually(lambda: text("#node-count") == "2 of 3 up" and "down" in text("#nodes tr"))
     cluster.kill("meta:0")
     eventually(lambda: "does not answer" in text("#state"))
+
+
+def test_the_page_shows_a_key_only_for_a_token_that_may_read_it(start_pool, browser):
+    cluster = start_pool(secure=True)
+    objects = fill(cluster, count=1, prefix="<b>private")
+    token = make_token(cluster, "read", "default")
+    forged = token[:-1] + ("0" if token[-1] != "0" else "1")
+    with reading(cluster, objects):
+        for wrong in ["", "nonsense", forged, make_token(cluster, "admin", "other")]:
+            report = eventually(lambda wrong=wrong: hot_report(cluster, wrong))
+            assert "private" not in report
+        assert not any("private" in cluster.get(name, "/metrics")[1] for name in cluster.processes)
+        with RawPeer(cluster.processes["meta:0"]["listen"]) as stranger:
+            description = stranger.log_in(make_token(cluster, "read", "other")).call(DESCRIBE)[DESCRIPTION]
+        assert b"node:0" in description and b"private" not in description
+
+        text = visit(browser, cluster)
+        eventually(lambda: "version" in text("#hot"))
+        browser.find_element("id", "token").send_keys(token + "\n")
+        eventually(lambda: "default/<b>private0" in text("#hot"))
 
 
 def test_watch_follows_the_pool_through_an_outage(start_pool):

@@ -34,7 +34,7 @@ access::CredentialsPtr CredentialsFor(Program::Role role) {
   const access::Secrets secrets = *access::Secrets::Parse(std::string(32, 's'));
   return std::make_shared<access::Credentials>(
       role == Program::Role::kClient
-          ? access::Keys{.token = *secrets.Issue("sim", access::Right::kWrite, {kNamespace})}
+          ? access::Keys{.token = *secrets.Issue("sim", access::Right::kAdmin, {kNamespace})}
           : access::Keys::OfServer(secrets));
 }
 

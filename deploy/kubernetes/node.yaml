@@ -1,0 +1,54 @@
+apiVersion: apps/v1
+kind: DaemonSet
+metadata:
+  name: rangewell-node
+spec:
+  selector: {matchLabels: {app: rangewell-node}}
+  updateStrategy: {rollingUpdate: {maxUnavailable: 1}}
+  template:
+    metadata:
+      labels: {app: rangewell-node}
+      annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7510"}
+    spec:
+      automountServiceAccountToken: false
+      # Kubernetes would otherwise set variables that begin with RANGEWELL_.
+      enableServiceLinks: false
+      securityContext: {runAsNonRoot: true, seccompProfile: {type: RuntimeDefault}}
+      nodeSelector: {rangewell/node: "true"}
+      # A client finds its own host's node by having the same IP address, so engines should use this too.
+      hostNetwork: true
+      dnsPolicy: ClusterFirstWithHostNet
+      terminationGracePeriodSeconds: 630
+      containers:
+        - name: node
+          image: rangewell:0.1.0
+          args: [node, --secret-file=/etc/rangewell/secret]
+          env:
+            - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
+            - {name: RANGEWELL_LISTEN, value: "$(HOST_IP):7410"}
+            - {name: RANGEWELL_HTTP, value: "$(HOST_IP):7510"}
+            - {name: RANGEWELL_POOL, valueFrom: {configMapKeyRef: {name: rangewell, key: pool}}}
+            - {name: RANGEWELL_MEMORY, valueFrom: {configMapKeyRef: {name: rangewell, key: memory}}}
+          ports:
+            - {name: pool, containerPort: 7410}
+            - {name: http, containerPort: 7510}
+          lifecycle:
+            preStop:
+              exec:
+                command:
+                  - sh
+                  - -c
+                  - >-
+                    RANGEWELL_TOKEN=$(rangewell token --secret-file=/etc/rangewell/secret --allow=admin '*')
+                    rangewell drain --timeout=600 "$RANGEWELL_LISTEN"
+          livenessProbe: {httpGet: {path: /healthz, port: http}, timeoutSeconds: 5}
+          readinessProbe: {httpGet: {path: /readyz, port: http}, timeoutSeconds: 5, periodSeconds: 2}
+          resources: {requests: {cpu: "2", memory: 17Gi}, limits: {memory: 17Gi}}
+          securityContext:
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
+            readOnlyRootFilesystem: true
+          volumeMounts:
+            - {name: secret, mountPath: /etc/rangewell, readOnly: true}
+      volumes:
+        - {name: secret, secret: {secretName: rangewell}}

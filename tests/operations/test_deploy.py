@@ -1,0 +1,153 @@
+"""The files in deploy/ pass their linters, and their commands, moved to loopback, make a working pool."""
+
+import re
+import shlex
+import subprocess
+import sys
+from pathlib import Path
+
+import kubernetes_validate
+import pytest
+import yaml
+
+import rangewell
+from cluster.secured import output_of
+from local_pool import (
+    DIRECT,
+    NATIVE_ENVIRONMENT,
+    PATIENCE,
+    PROGRAM,
+    ROOT,
+    TRANSIENT,
+    eventually,
+    free_address,
+)
+
+DEPLOY = ROOT / "deploy"
+
+
+class Host:
+    """Runs processes with `tmp_path` in the place of /etc/rangewell, and with a SQLite ledger."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.ledger = f"sqlite:{folder}/ledger.db"
+        self.processes: list[subprocess.Popen] = []
+        output_of("secret", "-o", folder / "secret")
+
+    def localise(self, text: str) -> str:
+        return text.replace("/etc/rangewell", str(self.folder)).replace(
+            "/usr/local/bin/rangewell", str(PROGRAM)
+        )
+
+    def start(self, command: list[str], variables: dict[str, str]) -> subprocess.Popen:
+        path = {"PATH": f"{PROGRAM.parent}:{NATIVE_ENVIRONMENT['PATH']}"}
+        command = ["setpriv", "--pdeathsig=KILL", *map(self.localise, command)]
+        self.processes.append(subprocess.Popen(command, env=NATIVE_ENVIRONMENT | path | variables))
+        return self.processes[-1]
+
+    def connect(self, address: str) -> rangewell.Pool:
+        output_of(
+            "token",
+            "--secret-file",
+            self.folder / "secret",
+            "--allow=write",
+            "*",
+            "-o",
+            self.folder / "token",
+        )
+        return rangewell.connect(address, token_file=self.folder / "token", timeout=PATIENCE)
+
+
+@pytest.fixture
+def host(tmp_path):
+    yield (host := Host(tmp_path))
+    for process in host.processes:
+        process.kill()
+        process.wait()
+
+
+def test_the_systemd_units_start_a_pool(host):
+    meta = free_address()
+    output_of("init", "--ledger", host.ledger)
+    # The environment outranks the settings files.
+    for role, variables in {
+        "meta": {"RANGEWELL_LISTEN": meta, "RANGEWELL_LEDGER": host.ledger},
+        "node": {"RANGEWELL_LISTEN": free_address(), "RANGEWELL_POOL": meta, "RANGEWELL_MEMORY": "8MiB"},
+    }.items():
+        unit = host.folder / f"rangewell-{role}.service"
+        for file in unit, host.folder / f"{role}.conf":
+            file.write_text(host.localise((DEPLOY / "systemd" / file.name).read_text()))
+        verdict = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
+        assert verdict.returncode == 0 and unit.name not in verdict.stderr, verdict.stderr
+        command = shlex.split(re.search("^ExecStart=(.*)", unit.read_text(), re.M)[1])
+        host.start(command, variables | {"RANGEWELL_HTTP": free_address()})
+    with host.connect(meta) as pool:
+        eventually(lambda: pool.status()["nodes"])
+        eventually(lambda: pool.put("k", b"data", replicas=1), despite=TRANSIENT)
+        assert pool.read("k", timeout=PATIENCE) == b"data"
+
+
+def test_the_dockerfile_passes_its_linter():
+    subprocess.run([Path(sys.executable).with_name("hadolint"), DEPLOY / "Dockerfile"], check=True)
+
+
+def manifests() -> dict[str, dict]:
+    """By kind."""
+    files = (DEPLOY / "kubernetes").glob("*.yaml")
+    return {manifest["kind"]: manifest for file in files for manifest in yaml.safe_load_all(file.read_text())}
+
+
+class Pod:
+    """Does to a workload's container what the kubelet would, with free ports in the place of its own."""
+
+    def __init__(self, host: Host, kind: str, settings: dict[str, str], **variables: str) -> None:
+        self.host = host
+        (self.container,) = manifests()[kind]["spec"]["template"]["spec"]["containers"]
+        ports = self.container.get("ports", [])
+        self.addresses = {port["name"]: free_address() for port in ports}
+        self.moves = {f"127.0.0.1:{port['containerPort']}": self.addresses[port["name"]] for port in ports}
+        self.variables = variables
+        for variable in self.container["env"]:
+            setting = variable.get("valueFrom", {}).get("configMapKeyRef")
+            value = settings[setting["key"]] if setting else self.expand(variable.get("value", "127.0.0.1"))
+            self.variables[variable["name"]] = value
+        self.process = host.start(["rangewell", *map(self.expand, self.container["args"])], self.variables)
+
+    def expand(self, text: str) -> str:
+        text = re.sub(r"\$\((\w+)\)", lambda match: self.variables[match[1]], text)
+        return re.sub(r"127\.0\.0\.1:\d+", lambda match: self.moves[match[0]], text)
+
+    def await_probes(self) -> None:
+        for probe in ("livenessProbe", "readinessProbe"):
+            get = self.container[probe]["httpGet"]
+            url = f"http://{self.addresses[get['port']]}{get['path']}"
+            eventually(lambda url=url: DIRECT.open(url, timeout=PATIENCE).read(), despite=(OSError,))
+
+    def delete(self) -> None:
+        hook = self.container["lifecycle"]["preStop"]["exec"]["command"]
+        assert self.host.start(hook, self.variables).wait(PATIENCE) == 0
+        self.process.terminate()
+        assert self.process.wait(PATIENCE) == 0
+
+
+def test_the_kubernetes_manifests_match_the_schemas():
+    assert len(manifests()) == 6
+    for manifest in manifests().values():
+        kubernetes_validate.validate(manifest, kubernetes_validate.latest_version(), strict=True)
+
+
+def test_the_kubernetes_containers_make_a_pool_whose_nodes_drain_themselves(host):
+    settings = {"ledger": host.ledger, "memory": "8MiB", "pool": ""}
+    assert settings.keys() == manifests()["ConfigMap"]["data"].keys()
+    assert Pod(host, "Job", settings).process.wait(PATIENCE) == 0
+    meta = Pod(host, "StatefulSet", settings)
+    settings["pool"] = meta.addresses["pool"]
+    nodes = [Pod(host, "DaemonSet", settings, RANGEWELL_DOMAIN=f"host{i}") for i in range(3)]
+    for pod in (meta, *nodes):
+        pod.await_probes()
+    with host.connect(settings["pool"]) as pool:
+        assert pool.put("k", b"data", replicas=1, timeout=PATIENCE)
+        (holder,) = pool.stat("k", timeout=PATIENCE).holders
+        next(pod for pod in nodes if pod.addresses["pool"] == holder).delete()
+        assert pool.read("k", timeout=PATIENCE) == b"data"
