@@ -30,7 +30,8 @@ fi
 
 status=0
 "${launcher[@]}" "$@" || status=$?
-if [ -n "$(ls -A "$reports")" ]; then
+# The bad-input tests ask for an exabyte, and ASan notes that malloc refused. Any other line is a finding.
+if grep -qrv 'WARNING: AddressSanitizer failed to allocate 0x10000000000000.. bytes$' "$reports"; then
   head -n 80 "$reports"/*
   echo "The sanitizer made reports. They are in $reports" >&2
   exit 1
