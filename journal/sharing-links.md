@@ -1,0 +1,66 @@
+# Sharing a link between reads and everything else
+
+## The problem
+
+At Kestrel's peak a link is about 45% busy, and the largest read takes 10 ms on an idle one. Yet once hot objects were
+[relayed](crowds.md), `kestrel`'s p99 was still 47 ms, and even reads under 16 KB had a p99 of 26 ms. Those small reads
+could only be waiting in queues that something else had filled. Puts are a quarter of the bytes, but each is up to 33 ms of link,
+twice over.
+
+## How it was measured
+
+`rangewell-bench kestrel --hosts 40 --node-bytes 100000000 --seconds 15 --no-faults`, each variant once, on an 8-core virtual
+machine of its own. By mistake, the first two batches of ten ran the same program ten times, which gave the noise for
+free: p99 between 39.1 and 42.1 ms. The rows without a commit were socket options and constants changed for the trial only.
+
+| Puts | Reads | Read p99 | Read p99.9 | Put p50 | Requests a read |
+| --- | --- | --- | --- | --- | --- |
+| Plain TCP | One source, at random | 39.8 | 65 | 42 | 1.00 |
+| BBR | The same | 67.5 | 108 | 48 | 1.02 |
+| Paced at 20 Mbit/s | The same | 36.5 | 62 | 69 | 1.00 |
+| Paced at 10 Mbit/s | The same | 30.7 | 57 | 110 | 1.00 |
+| 16 KB send buffer | The same | 36.5 | 63 | 47 | 1.00 |
+| 8 KB send buffer | The same | 28.8 | 49 | 50 | 1.00 |
+| Plain TCP | Always split over two | 32.5 | 55 | 44 | 1.77 |
+| Plain TCP | A busy source says so; try the other | 35.8 | 57 | 42 | 1.21 |
+| Paced at 20 Mbit/s | Nodes send with BBR | 30.2 | 51 | 75 | 1.00 |
+| Paced at 20 Mbit/s | Receive window clamped to 16 KB | 38.2 | 67 | 71 | 1.00 |
+| 8 KB send buffer | Always split | 23.6 | 43 | 52 | 1.77 |
+| 8 KB send buffer | Split above 30 KB | 22.7 | 39 | 49 | 1.45 |
+| 8 KB send buffer | Busy source says so | 24.8 | 39 | 49 | 1.14 |
+| 8 KB send buffer | Both | 20.9 | 35 | 48 | 1.58 |
+| `SendWindow` | Split above 4 ms of link | 20.1 | 30 | 50 | 1.35 |
+| **`SendWindow`** | **Both** | **19.5** | **28** | **50** | **1.48** |
+
+Times are in ms. A queueing model in which only the reader's own link queues gives 18 ms, so little is left.
+
+## What we learned
+
+**A small window beats pacing.** Pacing slows a put even on an idle link, and still takes its share of a busy one. A flow with
+4 KB in flight fills an idle link, and almost stops while a read's bytes are queued ahead of it. We expected BBR to behave
+like that, and it was the worst of all; we did not find out why.
+
+**The window has to be ours.** A send buffer cannot be set above `wmem_max`, and setting it turns autotuning off for good, so it
+cannot suit both 100 Mbit/s and 100 Gbit/s. So the receiver sends receipts, and the window is the link's rate times two round trips
+and 250 µs. Nobody tells a process its link's rate, and measuring it took four tries:
+
+| Try | p99 | What was wrong |
+| --- | --- | --- |
+| Each transfer's own least round trip | 30.8 | A transfer that starts behind a queue takes the queue for distance, and then keeps it there |
+| The process's least round trip; 16 KB allowed for a burst | 30.1 | 17 KB through a token bucket in 20 µs read as 850 MB/s |
+| 2 ms allowed for a burst; the best rate kept for ever | 28.5 | The benchmark fills the pool before it caps the links, and the gauge remembered that. A real link can change too |
+| The best rate of the last 2-4 s, with a 5 ms probe every 2 s | 19.5 | |
+
+**Splitting helps only reads that are long for their link**, and would double the requests of `storm`, which is limited by
+processors. So the threshold is a time on the measured link, and reads from the same host are never split for this reason.
+
+**Telling the reader that a source is busy** is worth 4 ms without the other two, and only 0.6 ms with them, which is
+within the noise, for 10% more requests. It stayed because it is the only choice here that uses the source's real load.
+
+## What it costs
+
+- Puts take a fifth longer at the median (42 to 50 ms).
+- A window is sized by the *nearest* peer's round trip. A pool that spans distant sites would send slowly to the far ones.
+- Transfers within one host have no window, so `full`, `storm` and `write` are not affected, and do not measure its cost.
+- `mixed` improved, but misses its target of 5: `small_p99_ratio` was between 90 and 190 with the first two gauges, whose windows
+  were too large to do anything, and is 12 to 16 now. See [docs/performance.md](../docs/performance.md).
