@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "node/spreading.h"
-
 namespace rangewell::node {
 namespace {
 
@@ -41,7 +39,6 @@ Outflow::Outlook Outflow::Survey(const Version& version, double bytes, Time now)
   Outlook outlook{.delay = FromSeconds(delay),
                   .measured = recent_bytes_ >= kLeastTransfersMeasured * bytes,
                   .same_version = FromSeconds(same)};
-  if (ChosenSpreading() == Spreading::kNone) return {.delay = outlook.delay, .measured = outlook.measured};
   if (auto found = heat_.find(version); found != heat_.end()) {
     Heat& heat = found->second;
     heat.FadeTo(now);

@@ -1,6 +1,5 @@
 #include "node/relay_puller.h"
 
-#include "node/spreading.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -26,7 +25,6 @@ bool RelayPuller::Open(const wire::Order& order) {
   if (!manifest || order.sources().empty() || order.depth() == 0) return false;
   auto extents = wire::DecodeExtents(order.first_read(), manifest->size());
   if (!extents) return false;
-  if (ChosenSpreading() == Spreading::kWhole) extents = {{0, manifest->size()}};
   Version version = wire::VersionOf(order.version());
   auto relay = shelf_.Open({order.key(),
                             version,
@@ -97,7 +95,6 @@ void RelayPuller::Fetch(Job& job) {
 
 void RelayPuller::PassOn(Job& job, uint64_t verified_to) {
   StoredObject& object = job.relay->object();
-  if (ChosenSpreading() == Spreading::kWhole && verified_to < object.parts().End(job.parts.back())) return;
   size_t first = job.parts_ready;
   while (job.parts_ready < job.parts.size() &&
          object.parts().End(job.parts[job.parts_ready]) <= verified_to) {
