@@ -12,6 +12,8 @@ constexpr size_t kBuffersPerTurn = io::Stream::kMaxBuffers - 17;
 // Residues are made from cold memory, and would wait for each cache line in turn.
 constexpr size_t kPrefetchExtents = 4;
 
+constexpr uint64_t kBytesPerWaking = 64 * kKiB;
+
 // Lending takes more system calls than copying, and handles each page of each extent singly.
 constexpr uint64_t kLeastBytesToLend = 128 * kKiB;
 constexpr uint64_t kLeastExtentToLend = 4 * kKiB;
@@ -76,9 +78,14 @@ bool ReadAnswer::Received(uint64_t bytes, Time now) {
 void ReadAnswer::WhenSendable(io::Loop& loop, io::Stream& stream, io::Callback callback) {
   awaiting_receipt_ = window_ && window_->Room() == 0;
   if (awaiting_receipt_) return;
-  if (filling_ != nullptr && buffers_.empty())
-    return filling_->WhenReady(NextPart(), loop, std::move(callback));
-  stream.WhenWritable(std::move(callback));
+  if (filling_ == nullptr || !buffers_.empty()) return stream.WhenWritable(std::move(callback));
+  // Across a link each part goes on at once, to keep the link busy. Within a host, several go together.
+  SpanWalk ahead = walk_;
+  Span span = ahead.Next();
+  for (uint64_t bytes = span.length; !window_ && bytes < kBytesPerWaking && !ahead.done();
+       bytes += span.length)
+    span = ahead.Next();
+  filling_->WhenReady(span.part, loop, std::move(callback));
 }
 
 }  // namespace rangewell::node

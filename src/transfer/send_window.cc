@@ -34,7 +34,7 @@ void SendWindow::Resize(Time now) {
 
 size_t SendWindow::Room() const {
   uint64_t room = size_ - std::min(size_, sent_ - received_);
-  return room >= size_ / 4 ? room : 0;  // Or it would end up sending in crumbs.
+  return room >= size_ / 2 ? room : 0;  // Or it would end up sending in crumbs.
 }
 
 void SendWindow::Sent(size_t bytes, Time now) {
