@@ -152,11 +152,29 @@ Time Upkeep::Vacate(Entry& entry) {
   };
   if (std::ranges::none_of(entry.copies, on_draining_node)) return kNever;
   if (!ReadyToLeave(entry).empty()) {
-    services_.feed.WhenMirrored(catalog_.shard(), lifetime_.Guard([this, key = entry.key] {
-      if (Entry* moved = catalog_.Find(key)) DropLeavers(*moved);
-    }));
+    CallRoll(entry, [this, key = entry.key, version = entry.version] {
+      services_.feed.WhenMirrored(catalog_.shard(), lifetime_.Guard([this, key, version] {
+        if (Entry* moved = catalog_.Find(key, version)) DropLeavers(*moved);
+      }));
+    });
   }
   return services_.loop.Now() + kRetryRepairAfter;
+}
+
+// A holder that has lost power looks attached for a few seconds more, so a drain asks before it relies on
+// one. Publishing a published replica changes nothing, not even its place in the order of eviction.
+void Upkeep::CallRoll(Entry& entry, io::Callback all_present) {
+  auto waiting = std::make_shared<size_t>(0);
+  for (const Copy& copy : entry.copies) {
+    if (copy.state != Copy::kHeld || !catalog_.attached(copy.node)) continue;
+    if (services_.roster[copy.node].draining()) continue;
+    ++*waiting;
+    catalog_.Order(copy.node, Catalog::OrderFor(wire::Order::PUBLISH, entry.key, entry.version),
+                   [waiting, all_present](Entry*, wire::Verdict* verdict) {
+                     if (Confirms(verdict) && --*waiting == 0) all_present();
+                   });
+  }
+  if (*waiting == 0) all_present();
 }
 
 // Each stays a holder until its node confirms, since until then it may be the one that survives.

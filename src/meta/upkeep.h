@@ -30,6 +30,7 @@ class Upkeep {
   Time TidyAway(Entry& entry);
   std::vector<NodeInfo*> Counted(const Entry& entry) const;
   std::vector<NodeId> ReadyToLeave(const Entry& entry) const;
+  void CallRoll(Entry& entry, io::Callback all_present);
   void DropLeavers(Entry& entry);
 
   Catalog& catalog_;
