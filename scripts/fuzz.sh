@@ -8,6 +8,9 @@ jobs=$2
 shift 2
 (($#)) || set -- $(basename -s .cc tests/fuzz/*_fuzz.cc)
 
+# Recording a stack for every allocation halves the speed. Run a failing input by itself to see them.
+export ASAN_OPTIONS=malloc_context_size=0:quarantine_size_mb=16
+
 failed=0
 for target; do
   logs=build-fuzz/logs/$target

@@ -26,6 +26,7 @@ void Fuzz(Input input) {
     pieces.push_back({offset, buffer.size(), buffer.data()});
   }
 
+  const bool with_token = input.UpTo(7) == 7;
   std::optional<sim::Process> process;
   sim::Scheduler scheduler(input.UpTo(255));
   process.emplace(scheduler, sim::Place{}, 0);
@@ -44,7 +45,9 @@ void Fuzz(Input input) {
   });
 
   std::optional<transfer::FetchResult> result;
-  transfer::ConnectionPool pool(loop, nullptr, 1);
+  static const auto credentials = std::make_shared<access::Credentials>(
+      access::Keys::OfServer(*access::Secrets::Parse(std::string(64, 'a'))));
+  transfer::ConnectionPool pool(loop, with_token ? credentials : nullptr, 1);
   const transfer::Fetch fetch(pool,
                               {.node = "node:1",
                                .manifest = manifest,
@@ -54,6 +57,7 @@ void Fuzz(Input input) {
                               [&](transfer::FetchResult ended) { result = std::move(ended); });
   RW_CHECK(scheduler.RunUntil([&] { return result.has_value(); }, 1s));
   process->Kill(/*lose_power=*/true);
+  RW_CHECK(!with_token || result->bytes_received == 0);  // This node cannot have proved itself.
 
   for (const transfer::Piece& piece : pieces) {
     if (result->outcome == transfer::FetchResult::kDone) RW_CHECK(piece.end() <= result->verified_to);

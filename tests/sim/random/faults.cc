@@ -18,6 +18,7 @@ Faults::Faults(Simulation& simulation)
                                            {&Faults::CutNodeFromMetas, 40},
                                            {&Faults::CutMetaFromServers, 35},
                                            {&Faults::Delay, 30},
+                                           {&Faults::CutAroundKey, 40},
                                            {&Faults::ResetConnections, 25},
                                            {&Faults::DamageReplica, 25},
                                            {&Faults::DamageTransfers, 15},
@@ -135,6 +136,33 @@ void Faults::CutMetaFromServers() {
   if (dice_.Percent(60)) Obstruct(meta, &ledger_, length);
   for (const Program& other : simulation_.metas()) Obstruct(meta, &other, length);
   if (dice_.Percent(50)) Obstruct(meta, &dice_.Pick(simulation_.nodes()), length);
+}
+
+// The cuts that leases exist for seldom come together by chance. The key is then removed, and read
+// throughout.
+void Faults::CutAroundKey() {
+  const auto tenures = simulation_.truth().Current();
+  if (tenures.empty()) return CutLink();
+  const Tenure& tenure = *dice_.Pick(tenures);
+  const Program* owner = simulation_.OwnerOf(tenure.key);
+  if (owner == nullptr) return CutLink();
+
+  const Duration length = dice_.Between(8s, 16s);
+  for (const Program* holder : simulation_.truth().HoldersOf(tenure)) {
+    if (dice_.Percent(70)) Obstruct(*owner, holder, length);
+  }
+  if (const Program* standby = simulation_.StandbyOf(tenure.key); standby && dice_.Percent(70)) {
+    Obstruct(*owner, standby, length);
+  }
+  if (dice_.Percent(20)) Obstruct(*owner, &ledger_, length);
+  const int reader = dice_.Below(simulation_.clients().size());
+  Obstruct(*owner, &simulation_.clients()[reader], length);
+
+  const int remover = (reader + 1) % simulation_.clients().size();
+  Later(dice_.Magnitude(1ms, 2s), [this, remover, &tenure] { simulation_.Remove(remover, tenure.key); });
+  for (Duration delay = 0s; delay < length; delay += dice_.Between(200ms, 1500ms)) {
+    Later(delay, [this, reader, &tenure] { simulation_.Read(reader, {{tenure.key, {{0, 1}}}}); });
+  }
 }
 
 void Faults::ResetConnections() {

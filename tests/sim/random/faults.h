@@ -30,6 +30,7 @@ class Faults {
   void CutLink();
   void CutNodeFromMetas();
   void CutMetaFromServers();
+  void CutAroundKey();
   void Delay();
   void ResetConnections();
   void DamageReplica();

@@ -89,11 +89,13 @@ TEST_P(Story, AWriterDiesHalfway) {
   EXPECT_CODE(Read("k"), kMiss);
 }
 
-TEST_P(Story, ATargetGoesSilentBeforeItsReplicaIsPublished) {
+TEST_P(Story, ATargetFailsBeforeItsReplicaIsPublished) {
   Begin();
   const Call& put = sim->Put(0, "k", kSize, 30s);
   Until([&] { return !sim->truth().Current().empty(); });
-  sim->Pause(*std::ranges::find_if(sim->nodes(), [](Program& n) { return n.node->stats().unpublished > 0; }));
+  Program& target =
+      *std::ranges::find_if(sim->nodes(), [](Program& n) { return n.node->stats().unpublished > 0; });
+  GetParam() % 2 == 0 ? sim->Kill(target) : sim->Pause(target);
   sim->Await(put);
   if (put.yes) {
     EXPECT_EQ(Holders("k").size(), 2u);

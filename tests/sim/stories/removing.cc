@@ -21,7 +21,7 @@ TEST_P(Story, RemoveRacesARepair) {
 }
 
 TEST_P(Story, RemoveWaitsForAHolderThatOnlyReadersCanReach) {
-  Begin();
+  Begin({.drift_ppm = 40'000});
   Put("k", /*replicas=*/1);
   EXPECT_CODE(Read("k", 1), kOk);
   CutFromMetas(*Holders("k")[0]);

@@ -50,6 +50,15 @@ TEST_P(Story, AnOwnerThatNoNodeKnowsOfCallsNothingLost) {
   for (int i = 0; i < 30; ++i, sim->RunFor(10ms)) sim->Stat(1, "k");  // None may miss.
 }
 
+TEST_P(Story, AnOwnerThatWasReplacedUnawaresCannotSayMiss) {
+  Begin();
+  EXPECT_CODE(Read("k", 1), kMiss);
+  Cut(Client(1), Standby("k"));
+  Cut(Owner("k").id(), sim->ledger().place().id);
+  EXPECT_TRUE(Put("k").yes);
+  EXPECT_NE(Read("k", 1).status.code(), Code::kMiss);
+}
+
 TEST_P(Story, EveryMetaServerIsKilledAtOnce) {
   Begin();
   Put("k");
