@@ -1,0 +1,65 @@
+# The simulator
+
+## The problem
+
+The promises are about what happens between steps: a lease that ends while a drop is held up, a ledger write that lands
+after its owner was replaced. Real processes reach such moments rarely and never twice. The simulator runs the shipped
+node, meta server and client on virtual time, so that a rare interleaving costs milliseconds and replays exactly.
+
+## Choices
+
+- **Simulate bytes, not messages.** The seam is a stream, so framing, short reads, full socket buffers and pins under
+  slow readers are all real code. To keep that cheap, objects are at most 160 KB, except in one seed in a hundred,
+  which has one of 4 MB or more so that reads are split. A seed takes 20 to 30 ms.
+- **Check against the truth, not only against the history.** A checker that sees only calls has to allow any miss after
+  any fault. This one watches the ledger and each node's store, so it knows when a miss had no excuse, and holds a
+  read against the moment when the *record* changed, which is earlier than any acknowledgement.
+- **Aim the faults.** Each seed uses a few kinds of fault, and 70% of faults strike within 50 ms of a put, a remove, a
+  crowd, or a moment that an earlier fault made delicate. Even so, with a standby that granted full leases planted, none
+  of 500 seeds failed: it takes three cuts and a remove on one key. Only a story caught it. `CutAroundKey` now makes those
+  cuts together.
+- **Harsher than TCP in two ways.** A one-way cut lets the other direction flow for ever, and a machine that lost power
+  never resets its old connections, even after it is back. A firewall can do the second, and it found bugs 7 and 11.
+
+## What it found
+
+The first 8,000 seeds on the first version of the core gave 65 failures. None was wrong bytes or a stale read. "Review"
+means that reading the code raised the suspicion first, and a story or a seed then showed it.
+
+| # | What went wrong | Found by | Fix |
+| --- | --- | --- | --- |
+| 1 | After `init --replace`, a write from a server of the old pool could still land, and delete a record of the new one. Its guard was a count that founding did not reset. | Review, seeds | Record writes are guarded by the membership too. |
+| 2 | A server that had handed a shard on went on deleting that shard's leftover records, when its scan came back. | Review, story | The shard deletes them, so it stops with the shard. |
+| 3 | With the ledger away just after a takeover, the lease for holders to turn up ran out before they had been asked. False misses followed. | Review, story | A node that is in touch and has given no inventory is waited for. |
+| 4 | A repair whose stream closed was written off, though the copy was made. If the source then died, the record was deleted. | Review, story | It stays expected until the next inventory. |
+| 5 | Two replicas in one failure domain counted as two, after a repair and a return. | Review, 5 of 8,000 seeds | Domains are counted. |
+| 6 | A client with an old map took one cut-off server's word that the ledger had lost its quorum. It also went back to the map of a pool that was over. | 6 of 8,000, story | It asks every server for the map first, and takes another pool's only from a confirmed one. |
+| 7 | A server that had just started called a put for 2 replicas *invalid*, since it knew no nodes yet. | 27 of 8,000 | The map keeps the most domains ever seen, and a young server says "retry". |
+| 8 | *Corrupt* was said from a cached placement, though a sound replica had been made since. A read that waited on a silent holder never went back to a replica that had been rebuilt in place. | 3 of 8,000, story | One more lookup; damaged sources are tried again while waiting. |
+| 9 | A node that lost power during a repair left its source pinned for 10 minutes, and a relay for 60 s. | 1 and 8 of 8,000 | Fetches of 10 s, resumed while they make progress. |
+| 10 | A replica whose publication was confirmed after its version had been removed stayed in memory. | 1 of 12,000 | It is dropped. |
+| 11 | After a node lost power, a put spent its retries on dead idle connections, one after another. | 2 of 12,000 | Silence closes them all. |
+| 12 | A read that named a new version was told "replaced" on the word of a standby that was behind: a false miss. | 1 of 1,500 | Only a confirmed owner's placement can refuse a read. |
+| 13 | An owner that no node knew of called every object lost after a lease. | 1 of 20,000 | The lease starts when the first node is heard from. |
+| 14 | A drain dropped a replica in reliance on a holder that had lost power a moment before. | 5 of 12,000 | It asks the staying holders first. |
+| 15 | A client with no map asked one server at a time, so a paused one failed its first read. | Story | It asks all. |
+
+Two more were fixed from review alone, with no failing run: a put could end as *busy*, "nothing changed", after an attempt
+that may have committed; and after a takeover an object could be called lost while a surplus replica had yet to be reported.
+The second was a wrong guess at the cause of 13. The seed failed exactly as before, and a trace of the copies' states showed
+that the owner had never heard from any node.
+
+## Where the test was wrong
+
+Each of these was corrected in the test, not in the system.
+
+- A put for more replicas than a just-started server can know of may be refused as *invalid*. The check now allows that only
+  if too few domains had a node in touch. Fix 7 came afterwards, and leaves only a wiped ledger as the way to get there.
+- The recovery checks began while a restore was still under way, or 0.4 ms after a cut had healed and before the server
+  behind it had noticed. They now wait until every running meta server is a member and has the ledger's map, which also
+  checks that each one rejoins.
+- The story of the damaged replica expected the read to fail, but the pool rebuilt the replica within the read's deadline. It
+  now demands success.
+- The story of the crowd demanded 6 relays for 12 readers, which was a guess and no promise; two runs that were looked at made
+  4 and 5. It now demands that a relay serves reads, and that relays cool.
+- The story of the standby that is behind first left the reader without the old manifest, so it never reached the case.
