@@ -12,6 +12,9 @@ constexpr size_t kBatchSpans = io::Stream::kMaxBuffers / 2 - 1;
 constexpr size_t kUsualSpans = 128;
 // After this much, the loop's other transfers get a turn.
 constexpr size_t kBytesPerTurn = 1 * kMiB;
+// If a node's machine lost power, all idle connections to it are dead, and each would cost a longer wait than
+// the last. A shorter silence than this may be mere load, which new connections would add to.
+constexpr Duration kDeadConnectionAfter = 200ms;
 constexpr Duration kPatienceWithRelay = 200ms;
 
 std::vector<Extent> ExtentsOf(std::span<const Piece> pieces) {
@@ -194,6 +197,9 @@ void Fetch::WatchForSilence() {
     if (alive.expired()) return;
     if (loop_.Now() - last_heard_ < request_.patience) return WatchForSilence();
     result_.longest_silence = request_.patience;
+    if (connection_->reused && result_.bytes_received == 0 && request_.patience >= kDeadConnectionAfter) {
+      pool_.CloseIdle(request_.node);
+    }
     Finish(FetchResult::kSilent);
   });
 }

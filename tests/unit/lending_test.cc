@@ -61,7 +61,7 @@ class Lending : public testing::Test {
   Pin SendAndHangUp(SocketPair& sockets) {
     Pin object = Fill('a');
     object->ChooseToLend(kSize);
-    ReadAnswer({.answer = wire::OK}, object, {{0, kSize}}, nullptr).Send(*sockets.sender);
+    ReadAnswer({.answer = wire::OK}, object, {{0, kSize}}, nullptr).Send(*sockets.sender, Time());
     sockets.sender.reset();
     return object;
   }
