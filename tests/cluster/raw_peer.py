@@ -109,4 +109,4 @@ class RawPeer:
         """Asks for the first byte, and returns the node's answer."""
         body = field(1, version_id(version)) + field(2, bytes([0, 1, 0, 1])) + field(3, 10**7)
         self.send(frame(field(4, body)))
-        return self.receive(8)[0]
+        return self.receive(1)[0]
