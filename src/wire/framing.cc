@@ -1,5 +1,6 @@
 #include "wire/framing.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/limits.h"
@@ -9,7 +10,11 @@ namespace {
 
 // A process may have tens of thousands of connections, so buffers start small and don't stay large.
 constexpr size_t kSmallBuffer = 512;
-constexpr size_t kLargestKeptBuffer = 256 * kKiB;
+
+// Getting a large buffer anew for each of a run of large frames would cost more than filling it.
+bool WorthKeeping(size_t buffer_bytes, size_t last_used_bytes) {
+  return buffer_bytes <= std::clamp(8 * last_used_bytes, 256 * kKiB, 4 * kMiB);
+}
 
 }  // namespace
 
@@ -22,7 +27,7 @@ Progress FrameReader::Next(io::Stream& stream, Message& message) {
       if (end_ - begin_ >= sizeof length + length) {
         bool parsed = message.ParseFromArray(&buffer_[begin_ + sizeof length], static_cast<int>(length));
         begin_ += sizeof length + length;
-        if (!has_buffered() && buffer_.size() > kLargestKeptBuffer) {
+        if (!has_buffered() && !WorthKeeping(buffer_.size(), length)) {
           std::string().swap(buffer_);
           begin_ = end_ = 0;
         }
@@ -71,7 +76,7 @@ Progress FrameWriter::Flush(io::Stream& stream) {
     if (moved.bytes == 0) return moved.closed ? Progress::kFailed : Progress::kWait;
     sent_ += moved.bytes;
   }
-  if (buffer_.capacity() > kLargestKeptBuffer) std::string().swap(buffer_);
+  if (!WorthKeeping(buffer_.capacity(), buffer_.size())) std::string().swap(buffer_);
   buffer_.clear();
   sent_ = 0;
   return Progress::kDone;
