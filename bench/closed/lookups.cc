@@ -16,7 +16,7 @@ namespace {
 constexpr double kRunSeconds = 10;
 constexpr int kClients = 26;
 constexpr int kBatchesInFlight = 2;  // For each client.
-constexpr uint32_t kBatchKeys = 64;
+constexpr uint32_t kBatchKeys = 64;  // For each meta server, so that all get batches of the same size.
 
 // A client is not sent the checksums that it has cached, so it goes round more keys than its cache holds.
 constexpr uint32_t kKeys = 8192;
@@ -61,7 +61,10 @@ struct Tally {
 
 class LookupPool {
  public:
-  LookupPool(uint32_t metas, int clients) : pool_({.node_bytes = kNodeBytes, .metas = metas, .node_threads = 1}), next_(clients) {
+  LookupPool(uint32_t metas, int clients)
+      : batch_keys_(metas * kBatchKeys),
+        pool_({.node_bytes = kNodeBytes, .metas = metas, .node_threads = 1}),
+        next_(clients) {
     const std::unique_ptr<Client> writer = pool_.AwaitServing();
     const std::byte body{};
     for (uint32_t first = 0; first < kKeys; first += kBatchKeys) {
@@ -102,13 +105,13 @@ class LookupPool {
   Tally Ask(size_t client, double until) {
     Tally tally;
     for (double began; (began = Now()) < until;) {
-      const uint32_t first = next_[client].fetch_add(kBatchKeys);
+      const uint32_t first = next_[client].fetch_add(batch_keys_);
       std::vector<std::string> keys;
-      for (uint32_t i = 0; i < kBatchKeys; ++i) keys.push_back(std::to_string((first + i) % kKeys));
+      for (uint32_t i = 0; i < batch_keys_; ++i) keys.push_back(std::to_string((first + i) % kKeys));
       const auto results = clients_[client]->StatMany(std::move(keys));
       tally.waits.push_back(Now() - began);
-      tally.lookups += kBatchKeys;
-      for (uint32_t i = 0; i < kBatchKeys; ++i) {
+      tally.lookups += batch_keys_;
+      for (uint32_t i = 0; i < batch_keys_; ++i) {
         if (!results[i].ok()) {
           ++tally.failures;
         } else if (const auto blob = as_bytes(std::span(results[i]->attributes));
@@ -121,6 +124,7 @@ class LookupPool {
   }
 
   const uint64_t nonce_ = NewNonce();
+  const uint32_t batch_keys_;
   Pool pool_;
   std::vector<std::unique_ptr<Client>> clients_;
   std::vector<std::atomic<uint32_t>> next_;  // Each client's next key.
