@@ -26,6 +26,9 @@ The first version took the replica off the owner's list and then sent the drop. 
 hole: if that order is held up and the other holder dies, the owner says "miss" while a sound replica exists. Now the
 replica stays a holder until the node confirms.
 
+The simulator then found another, in 3 of 4,000 seeds: the other holder had lost power a second or two earlier and still
+looked up, so the drop left one replica where the owner counted two. Now every holder that stays is asked first.
+
 ## When it cannot finish
 
 Draining one of two nodes under two replicas would move nothing and make every put fail, so it is refused beforehand. Where

@@ -42,4 +42,15 @@ TEST_P(Story, ADrainKeepsAReplicaUntilItsCopyIsComplete) {
   EXPECT_CODE(Read("k"), kOk);
 }
 
+TEST_P(Story, ADrainDoesNotCountOnAHolderThatHasJustLostPower) {
+  Begin();
+  Put("k");
+  Program& drained = *Holders("k")[0];
+  sim->Kill(*Holders("k")[1], /*lose_power=*/true);
+  sim->RunFor(1ms);
+  sim->Drain(1, drained, 30s, [](Status) {});
+  Until([&] { return !drained.Holds(Latest("k").version); });
+  EXPECT_EQ(Holders("k").size(), 2);
+}
+
 }  // namespace rangewell::sim
