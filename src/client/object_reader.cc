@@ -154,15 +154,15 @@ bool ObjectReader::StartFetch(size_t index) {
       slice.attempts == 0 && sources.size() > 1 && context_.sources.LinkTime(slice.bytes) > kDivertFrom;
   if (slice.attempts++ > 0 && !std::exchange(slice.diverted, false)) context_.tallies.Add(&Counters::retries);
 
-  transfer::FetchRequest request{
-      .node = slice.node,
-      .version = placement_->version,
-      .manifest = placement_->manifest,
-      .pieces = slice.pieces,
-      .deadline = terms_.deadline,
-      .patience = context_.sources.Patience(loop_.Now()) * (1 << std::min(slice.silences, kMostPatienceDoublings)),
-      .insist = insist_ || source.assigned,
-      .most_delay = may_divert ? kMostDelay : 0s};
+  transfer::FetchRequest request{.node = slice.node,
+                                 .version = placement_->version,
+                                 .manifest = placement_->manifest,
+                                 .pieces = slice.pieces,
+                                 .deadline = terms_.deadline,
+                                 .patience = context_.sources.Patience(loop_.Now()) *
+                                             (1 << std::min(slice.silences, kMostPatienceDoublings)),
+                                 .insist = insist_ || source.assigned,
+                                 .most_delay = may_divert ? kMostDelay : 0s};
   // The reader is not destroyed while a fetch runs, and what the fetch posts arrives in order.
   if (terms_.on_progress) {
     request.on_verified = [this, index, at_home = slice.lane == &home_](uint64_t offset) {
