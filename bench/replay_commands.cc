@@ -154,10 +154,15 @@ void AddReplayCommands(const AddCommand& add) {
     AddReplayOptions(*command, arguments);
   }
 
-  add("churn", "A trace of chat requests on a pool a quarter its size, against an ideal LRU",
-      [](const Options& options) { return Churn(options, arguments.file); })
-      ->add_option("--trace", arguments.file, "JSON Lines, each with the \"hash_ids\" of a request's blocks")
-      ->required();
+  command =
+      add("churn", "A trace of chat requests on a pool a quarter its size, against an ideal LRU",
+          [](const Options& options) { return Churn(options, arguments.file, arguments.tuning.hosts); });
+  CLI::App* requests = command->add_option_group("Requests")->require_option(1);
+  requests->add_option("--trace", arguments.file,
+                       "JSON Lines, each with the \"hash_ids\" of a request's blocks");
+  requests->add_flag("--zipf")->description("Whole prompts from a fixed set, drawn by Zipf's law");
+  command->add_option("--hosts", arguments.tuning.hosts, "Nodes to divide the memory among (default 4)")
+      ->check(CLI::Range(2, 4096));
 
   command = add("check", "Hold a saved record, or all the shares of one, against the promises",
                 [](const Options&) { return CheckRecords(arguments); });

@@ -12,12 +12,16 @@
 #include "pool/pool.h"
 #include "replay/monitor.h"
 #include "scenarios/prefix_cache.h"
+#include "scenarios/traffic.h"
 #include "workload/lines.h"
 
 namespace rangewell::bench {
 namespace {
 
 constexpr uint64_t kBlockBytes = 64 << 10;
+constexpr uint32_t kZipfPrompts = 5000;
+constexpr uint32_t kZipfRequests = 20000;
+constexpr uint32_t kMostZipfBlocks = 8;
 
 using Request = std::vector<uint64_t>;
 
@@ -81,18 +85,38 @@ double MemoryUse(Client& client, const PoolShape& shape) {
   return 1.0 * bytes / (shape.nodes * shape.node_bytes);
 }
 
-}  // namespace
-
-Report Churn(const Options& options, const std::filesystem::path& trace) {
+std::vector<Request> ReadTrace(const std::filesystem::path& trace) {
   std::vector<Request> requests;
   const auto add = [&](const nlohmann::json& line) { requests.push_back(line.at("hash_ids")); };
   ForEachLine(trace, add, add);
+  return requests;
+}
+
+std::vector<Request> ZipfRequests(uint64_t seed) {
+  Random random(seed);
+  std::vector<Request> prompts(kZipfPrompts);
+  uint64_t next_block = 0;
+  for (Request& prompt : prompts) {
+    prompt.resize(1 + AnyOf(random, kMostZipfBlocks));
+    for (uint64_t& block : prompt) block = next_block++;
+  }
+  auto zipf = Zipf(kZipfPrompts);
+  std::vector<Request> requests(kZipfRequests);
+  for (Request& request : requests) request = prompts[zipf(random)];
+  return requests;
+}
+
+}  // namespace
+
+Report Churn(const Options& options, const std::filesystem::path& trace, std::optional<uint32_t> nodes) {
+  std::vector<Request> requests = trace.empty() ? ZipfRequests(options.seed) : ReadTrace(trace);
   requests.resize(std::min(requests.size(), options.Scaled(requests.size())));
   std::unordered_set<uint64_t> blocks;
   for (const Request& request : requests) blocks.insert(request.begin(), request.end());
 
   Record record{.nonce = NewNonce()};
   PoolShape& shape = record.workload.pool;
+  shape.nodes = nodes.value_or(shape.nodes);
   shape.node_bytes = blocks.size() * kBlockBytes / 4 / shape.nodes;
   IdealLru lru(shape.nodes * shape.node_bytes / shape.replicas / kBlockBytes);
   PrefixCache ideal(lru);

@@ -3,12 +3,14 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "common/options.h"
 #include "common/report.h"
 
 namespace rangewell::bench {
 
-Report Churn(const Options& options, const std::filesystem::path& trace);
+// Without a trace, each request is for one whole prompt, drawn by Zipf's law from a set that never changes.
+Report Churn(const Options& options, const std::filesystem::path& trace, std::optional<uint32_t> nodes);
 
 }  // namespace rangewell::bench
