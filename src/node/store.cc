@@ -68,12 +68,13 @@ bool Store::EvictOne() {
   Pin victim;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   // Evicting what is being sent would free nothing.
-  auto unpinned = std::find_if(recency_.begin(), recency_.end(),
-                               [](const Replica* replica) { return replica->object.use_count() == 1; });
-  if (unpinned == recency_.end()) return false;
+  auto chosen =
+      order_.Choose([&](const Version& version) { return replicas_.at(version).object.use_count() > 1; });
+  if (!chosen) return false;
+  auto replica = replicas_.find(*chosen);
   ++stats_.evictions;
-  eviction_ages_.Add(last_tick_ - (*unpinned)->last_used);
-  victim = Lose(replicas_.find((*unpinned)->holding.version), /*evicted=*/true);
+  eviction_ages_.Add(last_tick_ - replica->second.last_used);
+  victim = Lose(replica, /*evicted=*/true);
   return true;
 }
 
@@ -95,7 +96,7 @@ bool Store::Publish(const Version& version) {
   if (found == replicas_.end() || found->second.holding.stage == Stage::kFilling) return false;
   Replica& replica = found->second;
   if (std::exchange(replica.holding.stage, Stage::kPublished) == Stage::kSealed) {
-    replica.recency = recency_.insert(recency_.end(), &replica);
+    replica.place = order_.Add({version, replica.holding.key_hash, replica.object->page_count()});
     replica.last_used = last_tick_;
     published_pages_ += replica.object->page_count();
     stats_.object_bytes += replica.object->size();
@@ -115,7 +116,7 @@ Pin Store::Use(const Version& version) {
   Replica* replica = FindPublished(version);
   if (replica == nullptr) return nullptr;
   replica->last_used = last_tick_;
-  recency_.splice(recency_.end(), recency_, replica->recency);
+  order_.Use(replica->place);
   return replica->object;
 }
 
@@ -128,7 +129,7 @@ Pin Store::Peek(const Version& version) {
 Pin Store::Unlist(Replicas::iterator found) {
   Replica& replica = found->second;
   if (replica.holding.stage == Stage::kPublished) {
-    recency_.erase(replica.recency);
+    order_.Remove(replica.place);
     published_pages_ -= replica.object->page_count();
     stats_.object_bytes -= replica.object->size();
   }
@@ -213,8 +214,8 @@ StoreStats Store::stats() const {
   stats.draining = draining_;
   stats.used = capacity() - arena_->free_pages() * arena_->page_size();
   stats.relay_bytes = relays_.pages() * arena_->page_size();
-  stats.replicas = recency_.size();
-  stats.unpublished = replicas_.size() - recency_.size();
+  stats.replicas = order_.size();
+  stats.unpublished = replicas_.size() - order_.size();
   return stats;
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <list>
 #include <mutex>
 #include <string>
 #include <unordered_map>
@@ -10,6 +9,7 @@
 
 #include "base/histogram.h"
 #include "base/ids.h"
+#include "node/eviction_order.h"
 #include "node/heavy_hitters.h"
 #include "node/relay_shelf.h"
 #include "node/stored_object.h"
@@ -95,7 +95,7 @@ class Store {
     Holding holding;
     Pin object;
     size_t overhead = 0;
-    std::list<Replica*>::iterator recency = {};  // If published.
+    EvictionOrder::Place place = {};  // If published.
     Time last_used = {};
   };
   using Replicas = std::unordered_map<Version, Replica, VersionHash>;
@@ -117,7 +117,7 @@ class Store {
 
   mutable std::mutex mutex_;
   Replicas replicas_;
-  std::list<Replica*> recency_;  // Least recently used first.
+  EvictionOrder order_{PolicyOnTrial(), arena_->page_count()};
   size_t published_pages_ = 0;
   size_t overhead_ = 0;
   std::vector<Loss> losses_;
