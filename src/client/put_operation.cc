@@ -1,7 +1,5 @@
 #include "client/put_operation.h"
 
-#include <cstdlib>
-
 #include "base/ids.h"
 #include "wire/fields.h"
 
@@ -13,9 +11,6 @@ constexpr int kMostPatienceDoublings = 4;
 // When there is no other node to turn to, those that failed are tried this many times more.
 constexpr int kMostSecondChances = 5;
 constexpr Duration kLongestWaitForRepair = 8s;
-
-// On trial: see journal/replica-writes.md.
-const bool kChain = std::getenv("RANGEWELL_TRIAL_CHAIN") != nullptr;
 
 }  // namespace
 
@@ -40,9 +35,9 @@ void PutOperation::Place() {
   place.set_key(key_);
   place.set_size(size_);
   place.set_replicas(replicas_.empty() ? options_.replicas : static_cast<uint32_t>(replica_count_));
-  for (const std::string& node : Holders()) place.add_keep(node);
+  for (const Replica& replica : replicas_) place.add_keep(replica.upload->node());
   for (const std::string& node : failed_nodes_) place.add_avoid(node);
-  AskOwner(std::move(call), [this, kept = Holders().size()](const wire::Verdict& verdict, bool) {
+  AskOwner(std::move(call), [this, kept = replicas_.size()](const wire::Verdict& verdict, bool) {
     if (verdict.answer() == wire::OK) replica_count_ = kept + verdict.nodes_size();
     Placed(verdict);
   });
@@ -58,24 +53,13 @@ void PutOperation::Placed(const wire::Verdict& verdict) {
   }
   if (verdict.answer() != wire::OK) return RetryOrFail(verdict, [this] { Place(); });
   placing_ = false;
-  if (kChain && !verdict.nodes().empty()) {
-    StartUpload(verdict.nodes(0), {verdict.nodes().begin() + 1, verdict.nodes().end()});
-  } else {
-    for (const std::string& node : verdict.nodes()) StartUpload(node, {});
-  }
+  for (const std::string& node : verdict.nodes()) StartUpload(node);
   Proceed();
 }
 
-std::vector<std::string> PutOperation::Holders() const {
-  std::vector<std::string> nodes;
-  for (const Replica& replica : replicas_) std::ranges::copy(replica.upload->holders(), back_inserter(nodes));
-  return nodes;
-}
-
-void PutOperation::StartUpload(const std::string& node, std::vector<std::string> onward) {
+void PutOperation::StartUpload(const std::string& node) {
   transfer::UploadRequest request{
       .node = node,
-      .onward = onward,
       .key = key_,
       .version = version_,
       .data = data_,
@@ -86,7 +70,6 @@ void PutOperation::StartUpload(const std::string& node, std::vector<std::string>
       .patience = kFirstPatience * (1 << std::min(silences_, kMostPatienceDoublings))};
   if (options_.on_progress) request.on_progress = [this] { ReportProgress(); };
   auto replica = replicas_.emplace(replicas_.end());
-  replica->onward = std::move(onward);
   replica->upload = std::make_unique<transfer::Upload>(
       lane().connections(), std::move(request),
       [this, replica](wire::Answer answer, const std::string& reason) { Uploaded(replica, answer, reason); });
@@ -97,12 +80,6 @@ void PutOperation::Uploaded(std::list<Replica>::iterator replica, wire::Answer a
   context_.tallies.Add(&Counters::bytes_sent, replica->upload->sent());
   if (answer == wire::OK) {
     replica->sealed = true;
-    if (size_t reached = replica->upload->holders().size() - 1; reached < replica->onward.size()) {
-      failed_nodes_.push_back(replica->onward[reached]);
-      ++silences_;
-      last_failure_.set_answer(wire::UNAVAILABLE);
-      last_failure_.set_reason("the node " + failed_nodes_.back() + " did not take its replica: " + reason);
-    }
     return Proceed();
   }
   failed_nodes_.push_back(replica->upload->node());
@@ -116,7 +93,7 @@ void PutOperation::Uploaded(std::list<Replica>::iterator replica, wire::Answer a
 
 void PutOperation::Proceed() {
   if (placing_) return;
-  if (Holders().size() < replica_count_) return Place();
+  if (replicas_.size() < replica_count_) return Place();
   if (std::all_of(replicas_.begin(), replicas_.end(), [](const Replica& replica) { return replica.sealed; }))
     Commit();
 }
@@ -127,7 +104,7 @@ void PutOperation::Commit() {
   commit.set_key(key_);
   wire::SetVersion(commit.mutable_version(), version_);
   commit.set_manifest(manifest_.Finish()->bytes());
-  for (const std::string& node : Holders()) commit.add_holders(node);
+  for (const Replica& replica : replicas_) commit.add_holders(replica.upload->node());
   AskOwner(std::move(call), [this](const wire::Verdict& verdict, bool heard) { Committed(verdict, heard); });
 }
 

@@ -18,7 +18,6 @@ class PutOperation final : public ChangeOperation {
  private:
   struct Replica {
     std::unique_ptr<transfer::Upload> upload;
-    std::vector<std::string> onward;  // As planned.
     bool sealed = false;
   };
 
@@ -26,8 +25,7 @@ class PutOperation final : public ChangeOperation {
   bool in_doubt() const override { return !maybe_committed_.empty(); }
   void Place();
   void Placed(const wire::Verdict& verdict);
-  void StartUpload(const std::string& node, std::vector<std::string> onward);
-  std::vector<std::string> Holders() const;
+  void StartUpload(const std::string& node);
   void Uploaded(std::list<Replica>::iterator replica, wire::Answer answer, const std::string& reason);
   void Proceed();
   void Commit();

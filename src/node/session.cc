@@ -72,8 +72,6 @@ void Session::ReceiveMessage() {
 void Session::Handle(wire::Message& message) {
   if (write_) return message.has_seal() ? Seal(*message.mutable_seal()) : Close();
   if (answer_) return message.has_receipt() ? Received(message.receipt()) : Close();
-  if (forwarder_ && forwarder_->sealing()) return Close();
-  if (forwarder_) std::exchange(forwarder_, nullptr)->Release();
   written_.reset();
   if (Status allowed = wire::Authorize(grant_, message); !allowed.ok())
     return Deny(message, allowed.message());
@@ -191,7 +189,6 @@ void Session::StartWrite(const wire::Write& write) {
   if (!object) return Refuse(wire::BUSY, "its memory is taken by transfers under way");
   written_ = object;
   worker_.WithdrawAt(deadline, written_version_, written_);
-  if (!write.onward().empty()) forwarder_ = std::make_unique<Forwarder>(worker_, write, object, deadline);
   write_ = std::make_unique<IncomingWrite>(std::move(object));
   // Even a writer with no window needs signs of life, since its kernel may take the bytes long before we do.
   receipt_interval_ = write.windowed() ? 0s : kReceiptInterval;
@@ -203,7 +200,6 @@ void Session::ReceiveWrite() {
   uint64_t before = write_->received();
   wire::Progress progress = write_->Receive(reader_, *stream_);
   if (progress == wire::Progress::kFailed) return Close();
-  if (forwarder_) forwarder_->Arrived(write_->received());
   if (progress == wire::Progress::kDone) return AwaitMessage();
   if (write_->received() != before && loop_.Now() - last_receipt_ >= receipt_interval_) {
     last_receipt_ = loop_.Now();
@@ -223,23 +219,15 @@ void Session::Seal(wire::Seal& seal) {
   Manifest::Ptr manifest = Manifest::Parse(std::move(*seal.mutable_manifest()));
   if (!manifest || !write->Matches(*manifest)) {
     ++worker_.traffic().corrupt_writes;
-    forwarder_.reset();
     worker_.store().Withdraw(written_version_, written_);
     return Reply(wire::VerdictMessage(wire::CORRUPT, "the bytes it received do not match their checksums"));
   }
-  if (!worker_.store().Seal(written_version_, write->object(), manifest)) {
-    forwarder_.reset();
+  if (!worker_.store().Seal(written_version_, write->object(), std::move(manifest))) {
     return Reply(wire::VerdictMessage(wire::UNAVAILABLE, "it dropped the replica before it was complete"));
   }
   worker_.traffic().bytes_written += write->object().size();
   worker_.traffic().write_waits.Add(loop_.Now() - began_);
-  if (!forwarder_) return Reply(wire::VerdictMessage(wire::OK));
-  AwaitMessage();  // To notice if the writer goes away.
-  auto alive = [this, size = manifest->size()] {
-    writer_.Add(wire::ReceiptMessage(size, /*last=*/false));
-    SendReceipts();
-  };
-  forwarder_->Seal(std::move(manifest), alive, [this](const wire::Message& verdict) { Reply(verdict); });
+  Reply(wire::VerdictMessage(wire::OK));
 }
 
 // The writer is already sending. Closing now would reset the connection before it could read the reason.

@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "base/lifetime.h"
-#include "node/forwarder.h"
 #include "node/incoming_write.h"
 #include "node/read_answer.h"
 #include "node/worker.h"
@@ -60,8 +59,7 @@ class Session {
   std::unique_ptr<ReadAnswer> answer_;
   std::optional<Outflow::Transfer> transfer_;
   std::unique_ptr<IncomingWrite> write_;
-  std::unique_ptr<Forwarder> forwarder_;  // Of the latest write.
-  Time began_;                            // Of the read or write.
+  Time began_;  // Of the read or write.
   Duration receipt_interval_{};
   Time last_receipt_;
   // The latest write, which is withdrawn if the writer goes away before it is published.

@@ -6,7 +6,6 @@ namespace rangewell::node {
 namespace {
 
 constexpr size_t kMaxSessions = 65536;
-constexpr size_t kMaxIdleConnections = 1024;
 
 }  // namespace
 
@@ -16,7 +15,6 @@ Worker::Worker(io::Loop& loop, access::CredentialsPtr credentials, Store& store,
       store_(store),
       traffic_(traffic),
       outflow_(outflow),
-      connections_(loop, credentials, kMaxIdleConnections),
       door_(loop, std::move(credentials), [&traffic] { ++traffic.turned_away; }),
       expiry_timer_(loop.NewTimer()) {}
 

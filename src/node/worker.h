@@ -8,7 +8,6 @@
 #include "node/outflow.h"
 #include "node/store.h"
 #include "node/traffic.h"
-#include "transfer/connection_pool.h"
 #include "wire/door.h"
 
 namespace rangewell::node {
@@ -30,7 +29,6 @@ class Worker {
   Store& store() const { return store_; }
   Traffic& traffic() const { return traffic_; }
   Outflow& outflow() const { return outflow_; }
-  transfer::ConnectionPool& connections() { return connections_; }
 
  private:
   void WithdrawExpired();
@@ -39,7 +37,6 @@ class Worker {
   Store& store_;
   Traffic& traffic_;
   Outflow& outflow_;
-  transfer::ConnectionPool connections_;  // To the next nodes of chains.
   wire::Door door_;
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;
   uint64_t last_session_ = 0;

@@ -16,7 +16,6 @@ Upload::Upload(ConnectionPool& pool, UploadRequest request, Done done)
       loop_(pool.loop()),
       request_(std::move(request)),
       done_(std::move(done)),
-      supplied_(request_.manifest ? request_.size : 0),
       last_progress_(loop_.Now()),
       timer_(loop_.NewTimer()) {
   Begin(pool_.Take(request_.node));
@@ -41,8 +40,6 @@ void Upload::Announce() {
   wire::SetVersion(write.mutable_version(), request_.version);
   write.set_size(request_.size);
   write.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));
-  for (const std::string& node : request_.onward) write.add_onward(node);
-  write.set_patience_us(wire::ToMicros(request_.patience));
   write.set_windowed(window_.has_value());
   connection_->writer.Add(message);
 }
@@ -54,8 +51,7 @@ void Upload::Send() {
   wire::Progress progress = connection_->writer.Flush(stream);
   if (progress == wire::Progress::kDone && sent() < request_.size) {
     size_t room = window_ ? window_->Room() : SIZE_MAX;
-    if (room == 0) return;            // The next receipt brings it back here.
-    if (sent() == supplied_) return;  // As does Supply.
+    if (room == 0) return;  // The next receipt brings it back here.
     if (buffers_.empty()) QueueMore();
     Time now = loop_.Now();
     io::Moved moved = stream.Write(buffers_.next(room));
@@ -71,11 +67,9 @@ void Upload::Send() {
       progress = wire::Progress::kWait;
     }
   }
-  if (progress == wire::Progress::kDone && !request_.manifest && !supplied_manifest_) return;
   if (progress == wire::Progress::kDone && !std::exchange(sealed_, true)) {
     wire::Message seal;
-    seal.mutable_seal()->set_manifest(
-        (request_.manifest ? request_.manifest->Finish() : supplied_manifest_)->bytes());
+    seal.mutable_seal()->set_manifest(request_.manifest->Finish()->bytes());
     connection_->writer.Add(seal);
     progress = connection_->writer.Flush(stream);
   }
@@ -83,10 +77,10 @@ void Upload::Send() {
 }
 
 void Upload::QueueMore() {
-  while (queued_ < supplied_ && buffers_.bytes() < kBatchBytes &&
+  while (queued_ < request_.size && buffers_.bytes() < kBatchBytes &&
          buffers_.count() < io::Stream::kMaxBuffers) {
     ConstBuffer rest = request_.data[next_buffer_].subspan(next_offset_);
-    size_t length = std::min({rest.size(), kBatchBytes - buffers_.bytes(), supplied_ - queued_});
+    size_t length = std::min(rest.size(), kBatchBytes - buffers_.bytes());
     buffers_.Add(rest.data(), length);
     queued_ += length;
     next_offset_ += length;
@@ -95,24 +89,7 @@ void Upload::QueueMore() {
       next_offset_ = 0;
     }
   }
-  if (request_.manifest) request_.manifest->AdvanceTo(queued_);
-}
-
-void Upload::Supply(uint64_t bytes) {
-  supplied_ = bytes;
-  if (done_ && announced_) Send();
-}
-
-void Upload::Supply(Manifest::Ptr manifest) {
-  supplied_manifest_ = std::move(manifest);
-  last_progress_ = loop_.Now();
-  Supply(request_.size);
-}
-
-std::vector<std::string> Upload::holders() const {
-  std::vector<std::string> nodes = request_.onward;
-  nodes.insert(nodes.begin(), request_.node);
-  return nodes;
+  request_.manifest->AdvanceTo(queued_);
 }
 
 void Upload::Receive() {
@@ -129,8 +106,6 @@ void Upload::Receive() {
       case wire::Progress::kDone:
         if (message.has_verdict() && window_ && message.verdict().answer() == wire::OK)
           window_->Received(request_.size, loop_.Now());
-        if (message.has_verdict())
-          request_.onward.resize(std::min<size_t>(request_.onward.size(), message.verdict().nodes_size()));
         if (message.has_verdict()) return Finish(message.verdict().answer(), message.verdict().reason());
         last_progress_ = loop_.Now();
         if (window_) window_->Received(message.receipt().bytes(), last_progress_);
@@ -144,8 +119,6 @@ void Upload::Receive() {
 
 void Upload::WatchForSilence() {
   timer_->Set(last_progress_ + request_.patience, [this] {
-    bool starved = !request_.manifest && !supplied_manifest_ && sent() == supplied_;
-    if (starved) last_progress_ = loop_.Now();
     if (loop_.Now() - last_progress_ < request_.patience) return WatchForSilence();
     // If the node's machine lost power, its other idle connections are just as dead.
     pool_.CloseIdle(request_.node);

@@ -14,12 +14,11 @@ namespace rangewell::transfer {
 
 struct UploadRequest {
   std::string node;
-  std::vector<std::string> onward = {};  // It passes the bytes down this chain.
   std::string key;
   Version version;
   std::span<const ConstBuffer> data;  // It and `manifest` outlive the Upload.
   uint64_t size = 0;
-  ManifestBuilder* manifest = nullptr;  // Null if the data is still arriving: see Supply.
+  ManifestBuilder* manifest = nullptr;
   LinkGauge* gauge = nullptr;
   Time deadline;
   Duration patience;  // How long the node may take nothing and say nothing.
@@ -35,13 +34,6 @@ class Upload {
   using Done = std::function<void(wire::Answer answer, const std::string& reason)>;
 
   Upload(ConnectionPool& pool, UploadRequest request, Done done);
-
-  // For data that is still arriving: how much of it is there, and at last its manifest.
-  void Supply(uint64_t bytes);
-  void Supply(Manifest::Ptr manifest);
-
-  // The chain. After an OK, only as much of it as has the replica.
-  std::vector<std::string> holders() const;
 
   // After an OK: leaves the replica to its deadline, since an owner may be about to publish it.
   void Release();
@@ -68,8 +60,6 @@ class Upload {
   uint64_t queued_ = 0;     // How much of the object has been put in `buffers_`,
   size_t next_buffer_ = 0;  // which is up to this buffer of the data,
   size_t next_offset_ = 0;  // and this far into it.
-  uint64_t supplied_;
-  Manifest::Ptr supplied_manifest_;
   bool sealed_ = false;
   bool announced_ = false;
   std::optional<SendWindow> window_;  // Unless the node is on this host.
