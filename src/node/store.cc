@@ -18,6 +18,7 @@ Store::Store(std::shared_ptr<Arena> arena, std::function<void()> on_loss,
     : arena_(std::move(arena)),
       on_loss_(std::move(on_loss)),
       max_overhead_(MaxOverhead(capacity())),
+      order_(arena_->page_count()),
       relays_(arena_,
               {.wanted = std::move(on_wanted), .lost = [this](const Relay& relay) {
                  std::lock_guard lock(mutex_);
@@ -96,7 +97,7 @@ bool Store::Publish(const Version& version) {
   if (found == replicas_.end() || found->second.holding.stage == Stage::kFilling) return false;
   Replica& replica = found->second;
   if (std::exchange(replica.holding.stage, Stage::kPublished) == Stage::kSealed) {
-    replica.place = order_.Add({version, replica.holding.key_hash, replica.object->page_count()});
+    replica.place = order_.Add(version, replica.object->page_count());
     replica.last_used = last_tick_;
     published_pages_ += replica.object->page_count();
     stats_.object_bytes += replica.object->size();

@@ -1,4 +1,4 @@
-// What a node holds: its replicas, in each stage of their lives, and the choice of which to evict.
+// What a node holds: its replicas, in each stage of their lives.
 #pragma once
 
 #include <functional>
@@ -117,7 +117,7 @@ class Store {
 
   mutable std::mutex mutex_;
   Replicas replicas_;
-  EvictionOrder order_{PolicyOnTrial(), arena_->page_count()};
+  EvictionOrder order_;
   size_t published_pages_ = 0;
   size_t overhead_ = 0;
   std::vector<Loss> losses_;
