@@ -1,7 +1,6 @@
 #include "node/eviction_order.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace rangewell::node {
 namespace {
@@ -39,7 +38,9 @@ std::optional<Version> EvictionOrder::Choose(const IsPinned& pinned) {
 std::optional<Version> EvictionOrder::ChooseFromProbation(const IsPinned& pinned, size_t down_to_pages) {
   while (!probation_.empty() && probation_pages_ >= down_to_pages) {
     Entry& oldest = probation_.front();
-    if (std::exchange(oldest.uses, 0) == 0 && !pinned(oldest.version)) return oldest.version;
+    if (oldest.uses == 0 && !pinned(oldest.version)) return oldest.version;
+    // It keeps its other uses. When a node first fills, many are promoted and one of them must go at once.
+    oldest.uses = std::max(oldest.uses - 1, 0);
     oldest.on_probation = false;
     probation_pages_ -= oldest.pages;
     proven_.splice(proven_.end(), probation_, probation_.begin());
