@@ -127,8 +127,12 @@ void PutOperation::Committed(const wire::Verdict& verdict, bool heard) {
 }
 
 void PutOperation::Exists(const wire::Verdict& verdict) {
+  if (!in_doubt()) return Conclude(false);
   Version existing = wire::VersionOf(verdict.version());
-  if (std::count(maybe_committed_.begin(), maybe_committed_.end(), existing) == 0) return Conclude(false);
+  if (std::count(maybe_committed_.begin(), maybe_committed_.end(), existing) == 0) {
+    // False would promise that nothing changed, but an attempt may have been stored, read and removed since.
+    return End({Code::kUnavailable, "another put holds the key now, and this one may have held it before"});
+  }
   if (verdict.complete()) {
     context_.tallies.Add(&Counters::puts);
     return Conclude(true);

@@ -73,4 +73,20 @@ TEST_P(Story, AHolderComesBackWithAVersionThatWasReplaced) {
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
+// Found by `rangewell-bench chaos`: the writer said "exists, nothing changed" of bytes that others had read.
+TEST_P(Story, APutIsReadAndReplacedBeforeItsWriterHearsOfIt) {
+  Begin();
+  const Call& put = sim->Put(0, "k", kSize, 60s);
+  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
+  Cut(Client(0).id());
+  sim->network().ResetConnections(Client(0).id(), 100);
+  sim->RunFor(1s);
+  EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_TRUE(sim->Await(sim->Remove(1, "k")).yes);
+  EXPECT_TRUE(sim->Await(sim->Put(1, "k", kSize)).yes);
+
+  Heal();
+  EXPECT_CODE(sim->Await(put), kUnavailable);
+}
+
 }  // namespace rangewell::sim

@@ -1,0 +1,63 @@
+# Chaos on real processes, and what it found
+
+`rangewell-bench chaos` loads a pool under faults and records every call; `bench/check/` holds the record against the
+promises. [docs/benchmarks.md](../docs/benchmarks.md#the-checker) describes both.
+
+## Making a miss mean something
+
+A full cache may miss anything, so a run that always evicts cannot show that anything survives: in a merged `kestrel`
+record the promise `kept` had 0 cases. Chaos therefore runs in rounds, of which only every fourth evicts, and each
+clears away what it wrote. Eviction excuses a miss only if nodes reported evictions during the object's life, and never
+if the object is read again later.
+
+## Thirty minutes: failed, with one real bug
+
+`rangewell-bench chaos --seconds 1800` at 9be072d, with relays, on a machine shared with builds. 1,241,890 calls. Nodes
+were killed, paused or cut off 106 times, meta servers 68 times and etcd members 40 times; 7 times a member came back
+with an old data directory and was then replaced. 9,044 surviving objects were read back.
+
+| Promise | Cases | Broken |
+| --- | --- | --- |
+| `right_bytes` | 647,269 | **2** |
+| `not_retired` | 787,054 | 0 |
+| `kept` | 740,438 | 0 |
+| `replicated` | 21,130 | 0 |
+| `recovers` | 60,423 | 0 |
+| `on_time` | 1,241,890 | 0 |
+
+No server ended by itself. 12% of reads failed cleanly, most as *unavailable*: the workload keeps removing the keys it
+reads, and a remove whose holder is silent blocks its key for a lease.
+
+Both violations were reads of one put. It began just as etcd lost its quorum, so its writer could not learn whether the
+commit had landed. It had. When the quorum returned, two clients read the object, a third removed it and a fourth
+stored another, all within 40 ms. The writer's next attempt was told "exists", and returned *false*, which promises
+that nothing changed. The simulator had allowed this: it only asked that such a put leave no record *behind*.
+
+A put with an attempt in doubt that finds another's version now returns *unavailable*. The story
+`APutIsReadAndReplacedBeforeItsWriterHearsOfIt` failed on all 8 seeds before the change and passes after it.
+
+Still open, and seen in no run: if that writer finds the key *empty*, it stores its bytes again under a new version. A
+reader could then see them before a remove and after it, which the checker would report. Telling "never landed" from
+"landed and was removed" would need the owner to remember removed versions.
+
+## Other runs
+
+- 9 minutes (`--seed 2`, before relays), confined to four cores: 6,478 calls were late, by up to 4.8 s, and no other
+  promise was broken. All but 7 fell in the 30 s in which a full `fleet` saturated the same machine, and within a second
+  of each one the generator was itself over 20 ms behind. The limit of 50 ms was left as it is.
+- 4.5 minutes (`--seed 3`, with relays): nothing broken in 189,641 calls.
+- The round in `make test` allows 5 s past a deadline, since a test may not depend on the machine's speed.
+
+## Can it fail?
+
+Five of the bugs in `tests/planted/bugs.py` were built into the real programs, and each got 3 minutes of chaos.
+
+| Planted bug | Result |
+| --- | --- |
+| A remove that doesn't wait for a silent holder | Caught: `not_retired`, 5 times |
+| An acknowledgement before the replicas are published | Caught: `kept`, 32 times |
+| An owner that says "miss" while not confirmed | Missed |
+| A repair forgotten when its stream closes | Missed |
+| A remove that doesn't wait for relays | Missed |
+
+So a few minutes of chaos find the broad bugs, and the narrow races are left to the simulator.
