@@ -58,6 +58,21 @@ TEST_P(Story, AStandbyThatHearsNothingGrantsLessAndLess) {
   EXPECT_FALSE(Read("k", 1).ok());
 }
 
+TEST_P(Story, ARemoveThatAsksAgainSparesANewerVersion) {
+  Begin();
+  Put("k");
+  const Call& remove = sim->Remove(1, "k");
+  Until([&] { return sim->truth().Current().empty(); });
+  Cut(Client(1), Owner("k"));
+  EXPECT_TRUE(Put("k").yes);
+  sim->RunFor(3s);
+  EXPECT_FALSE(remove.ended());
+
+  Heal();
+  EXPECT_TRUE(sim->Await(remove).yes);
+  EXPECT_CODE(Read("k"), kOk);
+}
+
 TEST_P(Story, AHolderComesBackWithAVersionThatWasReplaced) {
   Begin();
   Put("k", /*replicas=*/1);
