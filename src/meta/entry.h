@@ -14,7 +14,7 @@ namespace rangewell::meta {
 // One node's part in a version's story.
 struct Copy {
   enum State : uint8_t {
-    kRepairing,
+    kRepairing,  // Or in any other way ordered and not confirmed.
     kHeld,
     kRelay,  // Of some parts. It never counts as a replica.
     kAway,   // Its node has been silent for a whole lease, but may come back with it.

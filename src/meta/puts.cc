@@ -132,11 +132,17 @@ void Puts::Committed(Entry& entry, const std::vector<NodeId>& holders, const Res
     size_t waiting;
     bool all_published = true;
   };
-  auto count = [this, &entry, respond,
+  auto count = [this, &entry, holders, respond,
                 tally = std::make_shared<Tally>(Tally{holders.size()})](bool published) {
     tally->all_published &= published;
     if (--tally->waiting > 0) return;
     entry.phase = Entry::kLive;
+    // A node that fell silent may have published its replica. If the put goes on to be acknowledged, that
+    // one can be the survivor.
+    for (NodeId node : holders) {
+      bool unheard = !catalog_.attached(node) && entry.CopyOn(node) == nullptr;
+      if (unheard && entry.Count(Copy::kHeld) > 0) catalog_.Set(entry, node, Copy::kRepairing);
+    }
     services_.feed.Changed(catalog_.shard(), entry.key);
     upkeep_.Review(entry);
     if (!tally->all_published)

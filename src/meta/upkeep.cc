@@ -81,7 +81,8 @@ std::vector<NodeInfo*> Upkeep::Counted(const Entry& entry) const {
   std::vector<NodeInfo*> counted;
   for (const Copy& copy : entry.copies) {
     NodeInfo& node = services_.roster[copy.node];
-    bool present = node.up() || services_.loop.Now() < node.down_since + kGrace;
+    bool present =
+        node.up() || (copy.state == Copy::kHeld && services_.loop.Now() < node.down_since + kGrace);
     if (copy.expected() && present && !node.draining()) counted.push_back(&node);
   }
   return counted;

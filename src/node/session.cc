@@ -204,14 +204,14 @@ void Session::ReceiveWrite() {
   if (write_->received() != before && loop_.Now() - last_receipt_ >= receipt_interval_) {
     last_receipt_ = loop_.Now();
     writer_.Add(wire::ReceiptMessage(write_->received(), /*last=*/false));
-    SendReceipts();
+    SendWhileReading();
   }
   stream_->WhenReadable([this] { ReceiveWrite(); });
 }
 
-// A stream that failed is readable, so ReceiveWrite deals with that.
-void Session::SendReceipts() {
-  if (writer_.Flush(*stream_) == wire::Progress::kWait) stream_->WhenWritable([this] { SendReceipts(); });
+// A stream that failed is readable, so whoever is reading it deals with that.
+void Session::SendWhileReading() {
+  if (writer_.Flush(*stream_) == wire::Progress::kWait) stream_->WhenWritable([this] { SendWhileReading(); });
 }
 
 void Session::Seal(wire::Seal& seal) {
@@ -234,7 +234,7 @@ void Session::Seal(wire::Seal& seal) {
 void Session::Refuse(wire::Answer answer, std::string reason) {
   ++worker_.traffic().refusals[answer];
   writer_.Add(wire::VerdictMessage(answer, std::move(reason)));
-  writer_.Flush(*stream_);
+  SendWhileReading();
   DiscardInput();
 }
 

@@ -39,7 +39,7 @@ class Session {
   void FinishReply();
   void Close();
 
-  void SendReceipts();
+  void SendWhileReading();
   void CloseAt(Time deadline);
   void EndAnswer();
   void BecomeIdle();
