@@ -125,6 +125,12 @@ BUGS = [
         "true",
     ),
     Bug(
+        "a publication that is forgotten when its stream closes",
+        "src/meta/puts.cc",
+        "if (unheard && entry.Count(Copy::kHeld) > 0)",
+        "if (unheard && false)",
+    ),
+    Bug(
         "a repair that is forgotten when its stream closes",
         "src/meta/upkeep.cc",
         "if (verdict == nullptr) return;",

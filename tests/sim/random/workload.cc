@@ -6,7 +6,8 @@ Workload::Workload(Simulation& simulation, Theme theme) : simulation_(simulation
   const bool large = theme == Theme::kLargeObject;
   if (theme == Theme::kCrowds) least_sizes_["hot"] = kLargestObject / 2;
   if (large) least_sizes_["large"] = 4'300'000;
-  for (uint64_t i = dice_.Between(large ? 8 : 2, 12); i > 0; --i) {
+  const bool tight = simulation.shape().node_memory < PoolShape().node_memory;
+  for (uint64_t i = dice_.Between(large ? 8 : 2, tight ? 40 : 12); i > 0; --i) {
     const size_t size =
         dice_.Percent(10) ? dice_.Magnitude(1, 4096) : dice_.Magnitude(4096, kLargestObject / 2);
     least_sizes_["key" + std::to_string(i)] = dice_.Percent(10) ? (size + 4095) / 4096 * 4096 : size;

@@ -96,6 +96,25 @@ TEST_P(Story, TheLedgerGoesAwayJustAfterATakeover) {
   EXPECT_FALSE(Put("k").yes);
 }
 
+TEST_P(Story, AReplicaIsPublishedUnheardAndThenTheOthersDie) {
+  Begin();
+  const Call& put = sim->Put(0, "k", kSize, 30s);
+  Until([&] { return !sim->truth().Current().empty() && !Holders("k").empty(); });
+  Program& unheard = *Holders("k")[0];
+  CutFromMetas(unheard);
+  EXPECT_TRUE(sim->Await(put).yes);
+  for (Program* holder : Holders("k")) {
+    if (holder == &unheard) continue;
+    sim->Kill(*holder);
+    sim->Start(*holder);
+  }
+  sim->RunFor(1s);
+
+  Heal();
+  sim->RunFor(5s);
+  EXPECT_CODE(Read("k", 1), kOk);
+}
+
 TEST_P(Story, ARepairFinishesUnheardAndThenItsSourceDies) {
   Begin({.nodes = 3, .network = {.link_bytes_per_second = 1'000'000}});
   Put("k");
