@@ -83,7 +83,8 @@ void PutOperation::Uploaded(std::list<Replica>::iterator replica, wire::Answer a
     return Proceed();
   }
   failed_nodes_.push_back(replica->upload->node());
-  silences_ += answer == wire::UNAVAILABLE ? 1 : 0;
+  // The first silence may be just a connection that died while idle, so it is never the last chance.
+  if (answer == wire::UNAVAILABLE && silences_++ == 0) --second_chances_;
   last_failure_.set_answer(answer == wire::RETRY ? wire::UNAVAILABLE : answer);
   last_failure_.set_reason("the node " + failed_nodes_.back() + " did not take its replica: " + reason);
   replicas_.erase(replica);
