@@ -48,6 +48,7 @@ Outflow::Outlook Outflow::Survey(const Version& version, double bytes, Time now)
 }
 
 void Outflow::Learn(const Flow& flow, Time now) {
+  gauge_.SawRoundTrip(now - flow.began);  // So that the first window need not learn it behind a queue.
   recent_bytes_ = recent_bytes_ * kKeptPerTransfer + flow.bytes;
   recent_seconds_ = recent_seconds_ * kKeptPerTransfer + (share_ - flow.share_at_start);
 
@@ -65,8 +66,8 @@ void Outflow::Learn(const Flow& flow, Time now) {
 Outflow::Transfer::Transfer(Outflow& outflow, const Version& version, uint64_t bytes) : outflow_(outflow) {
   std::lock_guard lock(outflow_.mutex_);
   outlook_ = outflow_.Survey(version, static_cast<double>(bytes), outflow_.Advance());
-  flow_ =
-      outflow_.flows_.insert(outflow_.flows_.end(), {version, static_cast<double>(bytes), outflow_.share_});
+  flow_ = outflow_.flows_.insert(outflow_.flows_.end(),
+                                 {version, static_cast<double>(bytes), outflow_.share_, outflow_.advanced_});
 }
 
 Outflow::Transfer::~Transfer() {

@@ -20,6 +20,7 @@ class Outflow {
     Version version;
     double bytes;
     double share_at_start;
+    Time began;
   };
 
  public:

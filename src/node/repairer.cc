@@ -80,6 +80,7 @@ void Repairer::FetchFromNextSource() {
 
 void Repairer::Fetched(const transfer::FetchResult& result) {
   copy_->fetch.reset();
+  copy_->gave_way = result.header && result.header->windowed();
   if (result.outcome == transfer::FetchResult::kBroken && result.verified_to > 0) --copy_->next_source;
   MarkUpTo(result.verified_to);
   transfer::DropBefore(result.verified_to, copy_->missing);
@@ -102,9 +103,10 @@ void Repairer::Finish(bool published) {
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
   if (copy_->object) store_.Withdraw(job.version, copy_->object);
+  bool needs_rest = published && !job.for_drain && !copy_->gave_way;
   copy_.reset();
   Time now = loop_.Now();
-  Duration rest = published && !job.for_drain ? std::min(kRestPerWork * (now - started_), kLongestRest) : 0s;
+  Duration rest = needs_rest ? std::min(kRestPerWork * (now - started_), kLongestRest) : 0s;
   rest_->Set(now + rest, [this] { StartNext(); });
   job.done(published);
 }

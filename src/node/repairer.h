@@ -10,7 +10,8 @@
 
 namespace rangewell::node {
 
-// It copies one object at a time and rests in between, which leaves most of every link to reads.
+// It copies one object at a time. Across a link a copy gives way to reads by itself (see SendWindow). Within
+// a host it does not, so there it rests in between.
 class Repairer {
  public:
   struct Job {
@@ -37,6 +38,7 @@ class Repairer {
     std::vector<transfer::Piece> missing;
     size_t marked_parts = 0;
     size_t next_source = 0;
+    bool gave_way = false;
     std::unique_ptr<transfer::Fetch> fetch;
     std::unique_ptr<transfer::Inquiry> recheck;
   };

@@ -21,6 +21,7 @@ constexpr Duration kCrowdedFrom = 25ms;
 constexpr Duration kBulkFrom = 30ms;
 // A whole branch of a crowd may be waiting for what goes to a relay.
 constexpr uint64_t kRelayWeight = 4;
+constexpr uint64_t kRepairWeight = 2;
 
 std::optional<wire::Answer> ReasonToRefuse(const wire::Read& read, const Outflow::Outlook& outlook) {
   if (read.background()) return std::nullopt;
@@ -133,7 +134,10 @@ void Session::StartRead(const wire::Read& read) {
   answer_ = std::make_unique<ReadAnswer>(header, std::move(object), std::move(*extents),
                                          filling ? relay.get() : nullptr);
   if (header.windowed()) {
-    answer_->UseWindow(worker_.outflow().gauge(), now, read.relay_depth() > 0 ? kRelayWeight : 1);
+    answer_->UseWindow(worker_.outflow().gauge(), now,
+                       read.relay_depth() > 0 ? kRelayWeight
+                       : read.background()    ? kRepairWeight
+                                              : 1);
     AwaitMessage();
   }
   SendAnswer();

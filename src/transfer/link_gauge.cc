@@ -37,7 +37,8 @@ void LinkGauge::SawRoundTrip(Duration time) {
 bool LinkGauge::BeginProbe(Time now) {
   std::lock_guard lock(mutex_);
   if (now - last_probe_ < kProbeInterval) return false;
-  last_probe_ = now;
+  // After an idle spell, even the latest rates are old.
+  if (now - std::exchange(last_probe_, now) > 2 * kProbeInterval) rate_since_probe_ = kLeastRate;
   rate_ = std::exchange(rate_since_probe_, kLeastRate);
   return true;
 }

@@ -13,7 +13,7 @@ namespace rangewell::transfer {
 
 class SendWindow {
  public:
-  // Transfers that share a link share it in proportion to their weights.
+  // On a slow link, where all windows are at their least, transfers share it in proportion to their weights.
   SendWindow(LinkGauge& gauge, Time now, uint64_t weight = 1);
   SendWindow(const SendWindow&) = delete;
   ~SendWindow() { --gauge_.windows; }
