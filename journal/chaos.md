@@ -36,9 +36,11 @@ that nothing changed. The simulator had allowed this: it only asked that such a 
 A put with an attempt in doubt that finds another's version now returns *unavailable*. The story
 `APutIsReadAndReplacedBeforeItsWriterHearsOfIt` failed on all 8 seeds before the change and passes after it.
 
-Still open, and seen in no run: if that writer finds the key *empty*, it stores its bytes again under a new version. A
-reader could then see them before a remove and after it, which the checker would report. Telling "never landed" from
-"landed and was removed" would need the owner to remember removed versions.
+That left a sibling, which no run had shown: if the writer found the key *empty*, it stored its bytes again under a new
+version, so they could be read before a remove and after it. We first thought that telling "never landed" from "landed
+and was removed" would need the owner to remember removed versions. But the holders know: a replica that is still sealed has never been
+read. So the writer now withdraws its replicas, goes on only if all were still sealed, and otherwise returns *unavailable*.
+`APutIsReadAndRemovedBeforeItsWriterHearsOfIt` failed on all 8 seeds before that, and passes.
 
 ## Other runs
 

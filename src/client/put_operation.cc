@@ -10,6 +10,7 @@ constexpr Duration kFirstPatience = 500ms;  // Longer than TCP's first retransmi
 constexpr int kMostPatienceDoublings = 4;
 // When there is no other node to turn to, those that failed are tried this many times more.
 constexpr int kMostSecondChances = 5;
+constexpr Duration kWithdrawalTimeout = 2s;
 constexpr Duration kLongestWaitForRepair = 8s;
 
 }  // namespace
@@ -52,6 +53,7 @@ void PutOperation::Placed(const wire::Verdict& verdict) {
     return Pause(last_failure_.reason(), [this] { Place(); });
   }
   if (verdict.answer() != wire::OK) return RetryOrFail(verdict, [this] { Place(); });
+  if (in_doubt()) return ClearDoubt();
   placing_ = false;
   for (const std::string& node : verdict.nodes()) StartUpload(node);
   Proceed();
@@ -112,8 +114,10 @@ void PutOperation::Commit() {
 void PutOperation::Committed(const wire::Verdict& verdict, bool heard) {
   bool stored = verdict.answer() == wire::OK;
   bool in_doubt = !heard || verdict.answer() == wire::UNAVAILABLE;
-  if (stored || in_doubt) {
-    for (Replica& replica : replicas_) replica.upload->Release();
+  if (in_doubt) doubt_ = Doubt{version_, {}};  // The next attempt is told "exists" if it was stored.
+  for (Replica& replica : replicas_) {
+    if (in_doubt) doubt_->holders.push_back(replica.upload->node());
+    if (stored || in_doubt) replica.upload->Release();
   }
   replicas_.clear();
   if (stored) {
@@ -123,14 +127,12 @@ void PutOperation::Committed(const wire::Verdict& verdict, bool heard) {
   }
   if (verdict.answer() == wire::EXISTS) return Exists(verdict);
   if (!in_doubt) return RetryOrFail(verdict, [this] { Begin(); });
-  maybe_committed_.push_back(version_);  // The next attempt is told "exists" if it was.
   Pause(verdict.reason(), [this] { Begin(); });
 }
 
 void PutOperation::Exists(const wire::Verdict& verdict) {
   if (!in_doubt()) return Conclude(false);
-  Version existing = wire::VersionOf(verdict.version());
-  if (std::count(maybe_committed_.begin(), maybe_committed_.end(), existing) == 0) {
+  if (wire::VersionOf(verdict.version()) != doubt_->version) {
     // False would promise that nothing changed, but an attempt may have been stored, read and removed since.
     return End({Code::kUnavailable, "another put holds the key now, and this one may have held it before"});
   }
@@ -144,6 +146,26 @@ void PutOperation::Exists(const wire::Verdict& verdict) {
   if (loop().Now() - waiting_for_repair_since_ > kLongestWaitForRepair)
     return End({Code::kUnavailable, reason});
   Pause(reason, [this] { Begin(); });
+}
+
+// The key is empty, but the attempt in doubt may have been stored, read and removed. Storing the bytes again
+// would then undo the remove. So the put goes on only if every holder shows that it was never published.
+void PutOperation::ClearDoubt() {
+  wire::Message question;
+  question.mutable_withdraw()->set_key(key_);
+  wire::SetVersion(question.mutable_withdraw()->mutable_version(), doubt_->version);
+  auto answered = [this](const wire::Verdict* verdict) {
+    if (verdict == nullptr || verdict->answer() != wire::OK) {
+      return End({Code::kUnavailable, "a server failed during the put, and the key is empty: put it again"});
+    }
+    if (++doubt_->withdrawn < doubt_->holders.size()) return;
+    doubt_.reset();
+    Place();
+  };
+  for (const std::string& holder : doubt_->holders) {
+    doubt_->withdrawals.push_back(std::make_unique<transfer::Inquiry>(lane().connections(), holder, question,
+                                                                      kWithdrawalTimeout, answered));
+  }
 }
 
 void PutOperation::ReportProgress() {

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <list>
+#include <optional>
 
 #include "client/change_operation.h"
+#include "transfer/inquiry.h"
 #include "transfer/upload.h"
 
 namespace rangewell::client {
@@ -21,8 +23,16 @@ class PutOperation final : public ChangeOperation {
     bool sealed = false;
   };
 
+  // An attempt whose commit may or may not have happened.
+  struct Doubt {
+    Version version;
+    std::vector<std::string> holders;
+    std::vector<std::unique_ptr<transfer::Inquiry>> withdrawals = {};
+    size_t withdrawn = 0;
+  };
+
   void Begin() override;
-  bool in_doubt() const override { return !maybe_committed_.empty(); }
+  bool in_doubt() const override { return doubt_.has_value(); }
   void Place();
   void Placed(const wire::Verdict& verdict);
   void StartUpload(const std::string& node);
@@ -31,6 +41,7 @@ class PutOperation final : public ChangeOperation {
   void Commit();
   void Committed(const wire::Verdict& verdict, bool heard);
   void Exists(const wire::Verdict& verdict);
+  void ClearDoubt();
   void ReportProgress();
 
   std::vector<ConstBuffer> data_;
@@ -48,7 +59,7 @@ class PutOperation final : public ChangeOperation {
   wire::Verdict last_failure_;
   int second_chances_ = 0;
   int silences_ = 0;
-  std::vector<Version> maybe_committed_;
+  std::optional<Doubt> doubt_;
   Time waiting_for_repair_since_ = kNever;
 };
 

@@ -83,6 +83,10 @@ void Session::Handle(wire::Message& message) {
       return StartWrite(message.write());
     case wire::Message::kGetManifest:
       return SendManifest(wire::VersionOf(message.get_manifest()));
+    case wire::Message::kWithdraw:
+      return Reply(wire::VerdictMessage(
+          worker_.store().WithdrawSealed(wire::VersionOf(message.withdraw().version())) ? wire::OK
+                                                                                        : wire::MISS));
     case wire::Message::kRecheck:
       return Recheck(message.recheck());
     default:

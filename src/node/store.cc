@@ -165,6 +165,15 @@ void Store::Withdraw(const Version& version, const std::weak_ptr<StoredObject>& 
   }
 }
 
+bool Store::WithdrawSealed(const Version& version) {
+  Pin withdrawn;  // Freed after the lock is released.
+  std::lock_guard lock(mutex_);
+  auto found = replicas_.find(version);
+  if (found == replicas_.end() || found->second.holding.stage != Stage::kSealed) return false;
+  withdrawn = Unlist(found);
+  return true;
+}
+
 void Store::ReportDamage(const Version& version) {
   std::lock_guard lock(mutex_);
   if (FindPublished(version) == nullptr) return;

@@ -73,6 +73,7 @@ class Store {
   // These take a version off the list. Its memory is free once the last Pin has gone.
   void Drop(const Version& version);
   void Withdraw(const Version& version, const std::weak_ptr<StoredObject>& object);  // Unless published.
+  bool WithdrawSealed(const Version& version);  // False if it is in any other stage, or not listed.
   void ReportDamage(const Version& version);
   void Clear();
 

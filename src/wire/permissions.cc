@@ -40,6 +40,8 @@ Status Authorize(const access::Grant& grant, const Message& message) {
       return Require(readable(message.spread()), kReading);
     case Message::kWrite:
       return Require(creatable(message.write()), kWriting);
+    case Message::kWithdraw:
+      return Require(creatable(message.withdraw()), kWriting);
     case Message::kCommit:
       return Require(creatable(message.commit()), kWriting);
     case Message::kPlace:

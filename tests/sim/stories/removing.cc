@@ -104,4 +104,19 @@ TEST_P(Story, APutIsReadAndReplacedBeforeItsWriterHearsOfIt) {
   EXPECT_CODE(sim->Await(put), kUnavailable);
 }
 
+TEST_P(Story, APutIsReadAndRemovedBeforeItsWriterHearsOfIt) {
+  Begin();
+  const Call& put = sim->Put(0, "k", kSize, 60s);
+  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
+  Cut(Client(0).id());
+  sim->network().ResetConnections(Client(0).id(), 100);
+  sim->RunFor(1s);
+  EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_TRUE(sim->Await(sim->Remove(1, "k")).yes);
+
+  Heal();
+  EXPECT_CODE(sim->Await(put), kUnavailable);
+  EXPECT_CODE(Read("k", 1), kMiss);
+}
+
 }  // namespace rangewell::sim
