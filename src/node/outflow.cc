@@ -7,6 +7,8 @@ namespace {
 
 constexpr double kKeptPerTransfer = 31.0 / 32;
 constexpr double kLeastTransfersMeasured = 8;
+// A transfer whose reader has stopped takes none of the link, and must not make the node look busy.
+constexpr Duration kStalledAfter = 250ms;
 constexpr Duration kHeatFadesOver = 1s;
 constexpr double kHotShareOfLink = 0.06;
 constexpr double kLeastHotReads = 5;  // One large read is not heat.
@@ -31,7 +33,7 @@ Outflow::Outlook Outflow::Survey(const Version& version, double bytes, Time now)
   double delay = 0;
   double same = 0;
   for (const Flow& flow : flows_) {
-    // A stalled reader's transfer runs down to nothing here, so it does not make the node look busy.
+    if (now - flow.last_sent.load(std::memory_order_relaxed) > kStalledAfter) continue;
     double left = std::max(0.0, flow.bytes * seconds_per_byte - (share_ - flow.share_at_start));
     delay += std::min(left, bytes * seconds_per_byte);
     same += flow.version == version ? left : 0;
@@ -66,8 +68,11 @@ void Outflow::Learn(const Flow& flow, Time now) {
 Outflow::Transfer::Transfer(Outflow& outflow, const Version& version, uint64_t bytes) : outflow_(outflow) {
   std::lock_guard lock(outflow_.mutex_);
   outlook_ = outflow_.Survey(version, static_cast<double>(bytes), outflow_.Advance());
-  flow_ = outflow_.flows_.insert(outflow_.flows_.end(),
-                                 {version, static_cast<double>(bytes), outflow_.share_, outflow_.advanced_});
+  flow_ = outflow_.flows_.emplace(outflow_.flows_.end());
+  flow_->version = version;
+  flow_->bytes = static_cast<double>(bytes);
+  flow_->share_at_start = outflow_.share_;
+  flow_->last_sent = flow_->began = outflow_.advanced_;
 }
 
 Outflow::Transfer::~Transfer() {

@@ -1,6 +1,7 @@
 // What a node is sending to other hosts: how long that will take, and which versions it is spent on.
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <mutex>
 #include <unordered_map>
@@ -21,6 +22,7 @@ class Outflow {
     double bytes;
     double share_at_start;
     Time began;
+    std::atomic<Time> last_sent;
   };
 
  public:
@@ -40,6 +42,8 @@ class Outflow {
     ~Transfer();
 
     const Outlook& outlook() const { return outlook_; }
+
+    void Sent(Time now) { flow_->last_sent.store(now, std::memory_order_relaxed); }
 
     // The reader has it all, and the link was all that it waited for, so its time says something.
     void Delivered() { delivered_ = true; }

@@ -84,9 +84,7 @@ void Session::Handle(wire::Message& message) {
     case wire::Message::kGetManifest:
       return SendManifest(wire::VersionOf(message.get_manifest()));
     case wire::Message::kWithdraw:
-      return Reply(wire::VerdictMessage(
-          worker_.store().WithdrawSealed(wire::VersionOf(message.withdraw().version())) ? wire::OK
-                                                                                        : wire::MISS));
+      return Withdraw(wire::VersionOf(message.withdraw().version()));
     case wire::Message::kRecheck:
       return Recheck(message.recheck());
     default:
@@ -173,6 +171,7 @@ bool Session::remote() {
 }
 
 void Session::SendAnswer() {
+  if (transfer_) transfer_->Sent(loop_.Now());
   switch (answer_->Send(*stream_, loop_.Now())) {
     case wire::Progress::kWait:
       return answer_->WhenSendable(loop_, *stream_, lifetime_.Guard([this] { SendAnswer(); }));
@@ -258,6 +257,10 @@ void Session::SendManifest(const Version& version) {
   wire::Message reply = wire::VerdictMessage(object ? wire::OK : wire::MISS);
   if (object) reply.mutable_verdict()->set_manifest(object->manifest()->bytes());
   Reply(reply);
+}
+
+void Session::Withdraw(const Version& version) {
+  Reply(wire::VerdictMessage(worker_.store().WithdrawSealed(version) ? wire::OK : wire::MISS));
 }
 
 void Session::Recheck(const wire::Recheck& recheck) {

@@ -1,0 +1,103 @@
+// How a process judges its link, and how much of it a bulk transfer may take.
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "node/outflow.h"
+#include "transfer/send_window.h"
+
+namespace rangewell {
+namespace {
+
+using node::Outflow;
+using transfer::LinkGauge;
+using transfer::SendWindow;
+
+// Outflow uses nothing of a loop but its time.
+class SetClock final : public io::Loop {
+ public:
+  Time now{1h};
+
+  Time Now() const override { return now; }
+  void Post(io::Callback) override { FAIL(); }
+  uint64_t Random() override { return 0; }
+  std::unique_ptr<io::Timer> NewTimer() override { return nullptr; }
+  std::unique_ptr<io::Stream> Connect(const std::string&) override { return nullptr; }
+  Result<std::unique_ptr<io::Listener>> Listen(const std::string&, std::vector<Loop*>,
+                                               AcceptCallback) override {
+    return Status(Code::kInvalid, "not a network");
+  }
+};
+
+// Sends a window at a time for `duration` over an otherwise idle link, and gives the size of the last.
+size_t LastWindow(LinkGauge& gauge, Time& now, Duration duration, double rate, Duration round_trip) {
+  SendWindow window(gauge, now);
+  uint64_t total = 0;
+  size_t room = 0;
+  for (Time end = now + duration; now < end;) {
+    room = window.Room();
+    window.Sent(room, now);
+    window.Received(total + 1, now + round_trip);
+    now += round_trip + FromSeconds(static_cast<double>(room) / rate);
+    window.Received(total += room, now);
+  }
+  return room;
+}
+
+TEST(SendWindow, GrowsToSuitAFastLinkAndShrinksWhenTheLinkIsCapped) {
+  LinkGauge gauge;
+  Time now{1h};
+  EXPECT_GT(LastWindow(gauge, now, 1s, 10e9, 50us), 2'000'000);
+  EXPECT_LT(LastWindow(gauge, now, 6s, 12e6, 50us), 8'000);
+}
+
+TEST(SendWindow, DoesNotTakeAQueueForDistance) {
+  LinkGauge gauge;
+  Time now{1h};
+  size_t idle = LastWindow(gauge, now, 500ms, 12e6, 50us);
+  EXPECT_LE(LastWindow(gauge, now, 500ms, 12e6, 20ms), idle);
+}
+
+class OutflowTest : public testing::Test {
+ protected:
+  // Each takes 10 ms, and they come `every` so long.
+  void Deliver(int reads, Version version, Duration every) {
+    for (int i = 0; i < reads; ++i) {
+      {
+        Outflow::Transfer transfer(outflow, version, kBytes);
+        clock.now += 10ms;
+        transfer.Delivered();
+      }
+      clock.now += every - 10ms;
+    }
+  }
+
+  Outflow::Outlook Outlook(Version version) { return Outflow::Transfer(outflow, version, kBytes).outlook(); }
+
+  static constexpr uint64_t kBytes = 100'000;
+  SetClock clock;
+  Outflow outflow{clock};
+};
+
+TEST_F(OutflowTest, StalledReadersDoNotMakeTheNodeLookBusy) {
+  Deliver(50, {1, 1}, 10ms);
+  std::deque<Outflow::Transfer> readers;
+  for (int i = 0; i < 100; ++i) readers.emplace_back(outflow, Version{2, 2}, 100 * kBytes);
+  EXPECT_NEAR(Seconds(Outlook({3, 3}).delay), 1.0, 0.01);
+  clock.now += 300ms;
+  readers.front().Sent(clock.now);
+  EXPECT_NEAR(Seconds(Outlook({3, 3}).delay), 0.01, 0.001);
+}
+
+TEST_F(OutflowTest, HeatFollowsAVersionsShareOfTheLink) {
+  Deliver(20, {1, 1}, 500ms);
+  EXPECT_FALSE(Outlook({1, 1}).hot);
+  Deliver(20, {1, 1}, 50ms);
+  EXPECT_TRUE(Outlook({1, 1}).hot);
+  EXPECT_FALSE(Outlook({2, 2}).hot);
+  clock.now += 3s;
+  EXPECT_FALSE(Outlook({1, 1}).hot);
+}
+
+}  // namespace
+}  // namespace rangewell
