@@ -163,6 +163,10 @@ void Puts::Publish(Entry& entry, NodeId node, std::function<void(bool)> done) {
       catalog_.Set(*published, node, Copy::kHeld);
     } else if (Confirms(verdict)) {
       catalog_.Order(node, drop, {});  // It was retired meanwhile, without this copy.
+    } else if (verdict != nullptr && published != nullptr) {
+      Copy* copy = published->CopyOn(node);
+      if (copy != nullptr && copy->state == Copy::kRepairing) catalog_.Set(*published, node, Copy::kGone);
+      upkeep_.Review(*published);
     }
     done(counts);
   };
