@@ -20,6 +20,7 @@ constexpr Duration kSplitFrom = 4ms;
 // short request, that costs more than it saves.
 constexpr Duration kMostDelay = 3ms;
 constexpr Duration kDivertFrom = 1ms;
+constexpr uint64_t kRepeatBytesPerTurn = 1 * kMiB;
 constexpr uint64_t kProgressStripe = 512 * kKiB;
 
 // After every holder has failed, the placement is looked up again this many times (about 130 ms in all).
@@ -70,7 +71,7 @@ Status ObjectReader::Unsuitable(const Placement& placement) const {
 
 void ObjectReader::Resolved(Result<PlacementPtr> placement) {
   resolving_ = false;
-  if (ending_) return;
+  if (ending_ || all_fetched_) return;
   if (!placement.ok()) return Stop(placement.status());
   if (Status unsuitable = Unsuitable(**placement); !unsuitable.ok()) {
     // The answer may be older than the read, and about a version that has since been replaced.
@@ -121,7 +122,9 @@ void ObjectReader::Advance() {
     if (!StartFetch(index)) return OutOfSources();
   }
   if (!complete) return;
-  object_.plan.FillRepeats();
+  // There may be gigabytes of repeats, so the deadline and other reads get turns.
+  all_fetched_ = true;
+  if (!object_.plan.FillRepeats(kRepeatBytesPerTurn)) return timer_->Set(loop_.Now(), [this] { Advance(); });
   if (terms_.on_progress && announced_ < object_.plan.delivered_bytes()) {
     terms_.on_progress(object_.plan.delivered_bytes());
   }

@@ -76,6 +76,7 @@ class ObjectReader {
   size_t ways_ = 1;
   size_t running_ = 0;
   uint64_t announced_ = 0;
+  bool all_fetched_ = false;  // From then on, the answer to a lookup changes nothing.
 
   std::map<std::string, Outcome> failures_;  // By node.
   std::string last_error_;

@@ -103,16 +103,20 @@ void Plan::Reorder() {
   sorted_.resize(kept);
 }
 
-void Plan::FillRepeats() const {
-  for (Piece repeat : repeats_) {
+bool Plan::FillRepeats(uint64_t most) {
+  constexpr uint64_t kLeastCharge = 256;  // Finding a source costs about as much as copying this.
+  for (uint64_t done = 0; filled_repeats_ < repeats_.size();) {
+    if (done >= most) return false;
+    Piece& repeat = repeats_[filled_repeats_];
     auto source = std::partition_point(sorted_.begin(), sorted_.end(),
                                        [&](const Piece& piece) { return piece.end() <= repeat.offset; });
-    for (; repeat.length > 0; ++source) {
-      uint64_t length = std::min(repeat.length, source->end() - repeat.offset);
-      std::memcpy(repeat.into, source->into + (repeat.offset - source->offset), length);
-      repeat = {repeat.offset + length, repeat.length - length, repeat.into + length};
-    }
+    uint64_t length = std::min({repeat.length, source->end() - repeat.offset, most});
+    std::memcpy(repeat.into, source->into + (repeat.offset - source->offset), length);
+    repeat = {repeat.offset + length, repeat.length - length, repeat.into + length};
+    filled_repeats_ += repeat.length == 0 ? 1 : 0;
+    done += std::max(length, kLeastCharge);
   }
+  return true;
 }
 
 uint64_t Plan::DeliveredBefore(uint64_t offset) {

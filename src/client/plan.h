@@ -24,7 +24,8 @@ class Plan {
   uint64_t end() const { return end_; }
 
   // Once the pieces have arrived: copies the bytes that were asked for more than once to their other places.
-  void FillRepeats() const;
+  // It does about `most` bytes at a call, and returns true once all are done.
+  bool FillRepeats(uint64_t most);
 
   // How many leading bytes of the caller's buffers are final, if all the pieces' bytes before `offset` are.
   // `offset` never goes down from one call to the next.
@@ -37,6 +38,7 @@ class Plan {
   bool reordered_ = false;
   std::vector<Piece> sorted_;
   std::vector<Piece> repeats_;
+  size_t filled_repeats_ = 0;
   uint64_t fetched_bytes_ = 0;
   uint64_t delivered_bytes_ = 0;
   uint64_t end_ = 0;

@@ -19,9 +19,9 @@ constexpr Duration kCrowdedFrom = 25ms;
 
 // A read that takes longer than this on an idle link gives way to shorter ones.
 constexpr Duration kBulkFrom = 30ms;
-// A whole branch of a crowd may be waiting for what goes to a relay.
-constexpr uint64_t kRelayWeight = 4;
-constexpr uint64_t kRepairWeight = 2;
+// A copy to another node gives way less: a branch of a crowd may be waiting for it, or an object may be down
+// to its last replica.
+constexpr uint64_t kCopyWeight = 4;
 
 std::optional<wire::Answer> ReasonToRefuse(const wire::Read& read, const Outflow::Outlook& outlook) {
   if (read.background()) return std::nullopt;
@@ -136,10 +136,7 @@ void Session::StartRead(const wire::Read& read) {
   answer_ = std::make_unique<ReadAnswer>(header, std::move(object), std::move(*extents),
                                          filling ? relay.get() : nullptr);
   if (header.windowed()) {
-    answer_->UseWindow(worker_.outflow().gauge(), now,
-                       read.relay_depth() > 0 ? kRelayWeight
-                       : read.background()    ? kRepairWeight
-                                              : 1);
+    answer_->UseWindow(worker_.outflow().gauge(), now, read.background() ? kCopyWeight : 1);
     AwaitMessage();
   }
   SendAnswer();

@@ -171,3 +171,13 @@ def test_a_full_pool_evicts_and_never_mixes_objects(start_pool):
             lambda: 0 < sum(map(bool, pool.stat_many(map(str, range(count))))) <= 22, despite=TRANSIENT
         )
         assert all(node["used"] <= node["memory"] for node in pool.status()["nodes"])
+
+
+def test_copying_repeated_ranges_stops_at_the_deadline(pool):
+    """No machine copies 2 GiB into fresh pages in 20 ms, so success would mean lateness."""
+    pool.put("repeated", b"x" * (1 << 16), timeout=PATIENCE)
+    pool.read("repeated", [(0, 1)], timeout=PATIENCE)
+    into = np.zeros(1 << 31, np.uint8)
+    with pytest.raises(rangewell.Timeout):
+        pool.read("repeated", rangewell.strided(0, 1 << 16, 0, 1 << 15), into=into, timeout=0.02)
+    assert into[-1] == 0

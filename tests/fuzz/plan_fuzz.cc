@@ -92,7 +92,8 @@ void Fuzz(Input input) {
     if (fetched_into[offset]) *fetched_into[offset] = static_cast<std::byte>(offset);
     check_up_to(plan->DeliveredBefore(offset + 1));
   }
-  plan->FillRepeats();
+  while (!plan->FillRepeats(/*most=*/1000)) {
+  }
   checked = 0;
   check_up_to(model.bytes.size());
   RW_CHECK(std::ranges::count(memory, kUnwritten) + model.bytes.size() == kMemory);
