@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/admission.h"
+#include "client/intake.h"
 #include "client/lane.h"
 #include "client/resolver.h"
 #include "client/router.h"
@@ -36,6 +37,7 @@ struct Context {
   Tallies tallies;
   Admission admission;
   transfer::LinkGauge outbound;
+  Intake intake;
   SourcePicker sources;
   std::vector<std::unique_ptr<Lane>> lanes;
   Router router;

@@ -103,10 +103,35 @@ void ObjectReader::Begin(PlacementPtr placement) {
   if (!nearby && context_.sources.LinkTime(bytes) > kSplitFrom) {
     ways_ = std::max(ways_, std::min<size_t>(2, sources.size()));
   }
+  if (!nearby && !turn_timer_) TakeTurn();
   uint64_t stripe = terms_.on_progress ? kProgressStripe : (bytes + ways_ - 1) / ways_;
   for (std::vector<Piece>& pieces : Divide(object_.plan.pieces(), ways_, stripe)) {
     slices_.push_back({.pieces = std::move(pieces)});
   }
+}
+
+void ObjectReader::TakeTurn() {
+  turn_timer_ = loop_.NewTimer();
+  turn_.emplace(context_.intake, context_.sources.LinkTime(object_.plan.fetched_bytes()), loop_,
+                lifetime_.Guard([this] { TurnCame(); }));
+  awaiting_turn_ = !turn_->came_at_once();
+  if (!awaiting_turn_) HoldTurn();
+}
+
+void ObjectReader::TurnCame() {
+  if (ending_) return;
+  // Starting a read that will not finish would only make the next one late too.
+  if (terms_.deadline - loop_.Now() < std::min(Intake::kInFlight, loop_.Now() - terms_.began)) {
+    return Stop({Code::kBusy, "this host's link is too busy to bring it in time"});
+  }
+  awaiting_turn_ = false;
+  HoldTurn();
+  Advance();
+}
+
+// A read that takes much longer than the link explains is waiting for something else, and lets others by.
+void ObjectReader::HoldTurn() {
+  turn_timer_->Set(loop_.Now() + 3 * Intake::kInFlight, [this] { turn_.reset(); });
 }
 
 void ObjectReader::Advance() {
@@ -118,12 +143,13 @@ void ObjectReader::Advance() {
   for (size_t index = 0; index < slices_.size(); ++index) {
     if (slices_[index].pieces.empty()) continue;
     complete = false;
-    if (slices_[index].lane != nullptr || running_ == ways_ || spreading_) continue;
+    if (slices_[index].lane != nullptr || running_ == ways_ || spreading_ || awaiting_turn_) continue;
     if (!StartFetch(index)) return OutOfSources();
   }
   if (!complete) return;
   // There may be gigabytes of repeats, so the deadline and other reads get turns.
   all_fetched_ = true;
+  turn_.reset();
   if (!object_.plan.FillRepeats(kRepeatBytesPerTurn)) return timer_->Set(loop_.Now(), [this] { Advance(); });
   if (terms_.on_progress && announced_ < object_.plan.delivered_bytes()) {
     terms_.on_progress(object_.plan.delivered_bytes());
@@ -301,6 +327,7 @@ void ObjectReader::ReportProgress() {
 void ObjectReader::Stop(Status why) {
   if (ending_) return;
   ending_ = std::move(why);
+  turn_.reset();
   CancelFetches();
   timer_->Cancel();
   if (running_ == 0) timer_->Set(loop_.Now(), [this] { Advance(); });

@@ -52,6 +52,9 @@ class ObjectReader {
   Status Unsuitable(const Placement& placement) const;
   void Advance();
   void Begin(PlacementPtr placement);
+  void TakeTurn();
+  void TurnCame();
+  void HoldTurn();
   bool StartFetch(size_t index);
   void Fetched(size_t index, const transfer::FetchResult& result);
   void NoteFailure(Slice& slice, const transfer::FetchResult& result);
@@ -77,6 +80,10 @@ class ObjectReader {
   size_t running_ = 0;
   uint64_t announced_ = 0;
   bool all_fetched_ = false;  // From then on, the answer to a lookup changes nothing.
+
+  std::optional<Intake::Turn> turn_;
+  bool awaiting_turn_ = false;
+  std::unique_ptr<io::Timer> turn_timer_;
 
   std::map<std::string, Outcome> failures_;  // By node.
   std::string last_error_;

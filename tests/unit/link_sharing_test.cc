@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "client/intake.h"
 #include "node/outflow.h"
 #include "transfer/send_window.h"
 
@@ -13,13 +14,14 @@ using node::Outflow;
 using transfer::LinkGauge;
 using transfer::SendWindow;
 
-// Outflow uses nothing of a loop but its time.
+// These classes use nothing of a loop but its time and Post.
 class SetClock final : public io::Loop {
  public:
   Time now{1h};
+  std::vector<io::Callback> posted;
 
   Time Now() const override { return now; }
-  void Post(io::Callback) override { FAIL(); }
+  void Post(io::Callback callback) override { posted.push_back(std::move(callback)); }
   uint64_t Random() override { return 0; }
   std::unique_ptr<io::Timer> NewTimer() override { return nullptr; }
   std::unique_ptr<io::Stream> Connect(const std::string&) override { return nullptr; }
@@ -56,6 +58,25 @@ TEST(SendWindow, DoesNotTakeAQueueForDistance) {
   Time now{1h};
   size_t idle = LastWindow(gauge, now, 500ms, 12e6, 50us);
   EXPECT_LE(LastWindow(gauge, now, 500ms, 12e6, 20ms), idle);
+}
+
+TEST(Intake, LongReadsTakeTurnsInOrderAndShortOnesPassThem) {
+  SetClock loop;
+  client::Intake intake;
+  std::vector<int> came;
+  std::deque<std::optional<client::Intake::Turn>> turns(6);
+  for (int i = 0; i < 6; ++i) {
+    turns[i].emplace(intake, 10ms, loop, [&came, i] { came.push_back(i); });
+    EXPECT_EQ(turns[i]->came_at_once(), i < 3);
+  }
+  EXPECT_TRUE(client::Intake::Turn(intake, 100us, loop, [] {}).came_at_once());
+
+  turns[3].reset();  // It gives up while waiting, which frees nothing.
+  EXPECT_TRUE(loop.posted.empty());
+  turns[1].reset();
+  turns[0].reset();
+  for (const io::Callback& callback : loop.posted) callback();
+  EXPECT_EQ(came, (std::vector{4, 5}));
 }
 
 class OutflowTest : public testing::Test {
