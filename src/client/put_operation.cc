@@ -53,7 +53,7 @@ void PutOperation::Placed(const wire::Verdict& verdict) {
     return Pause(last_failure_.reason(), [this] { Place(); });
   }
   if (verdict.answer() != wire::OK) return RetryOrFail(verdict, [this] { Place(); });
-  if (in_doubt()) return ClearDoubt();
+  if (doubt_) return ClearDoubt();
   placing_ = false;
   for (const std::string& node : verdict.nodes()) StartUpload(node);
   Proceed();
@@ -114,6 +114,7 @@ void PutOperation::Commit() {
 void PutOperation::Committed(const wire::Verdict& verdict, bool heard) {
   bool stored = verdict.answer() == wire::OK;
   bool in_doubt = !heard || verdict.answer() == wire::UNAVAILABLE;
+  may_have_record_ |= in_doubt;
   if (in_doubt) doubt_ = Doubt{version_, {}};  // The next attempt is told "exists" if it was stored.
   for (Replica& replica : replicas_) {
     if (in_doubt) doubt_->holders.push_back(replica.upload->node());
@@ -132,7 +133,7 @@ void PutOperation::Committed(const wire::Verdict& verdict, bool heard) {
 
 void PutOperation::Exists(const wire::Verdict& verdict) {
   if (!in_doubt()) return Conclude(false);
-  if (wire::VersionOf(verdict.version()) != doubt_->version) {
+  if (!doubt_ || wire::VersionOf(verdict.version()) != doubt_->version) {
     // False would promise that nothing changed, but an attempt may have been stored, read and removed since.
     return End({Code::kUnavailable, "another put holds the key now, and this one may have held it before"});
   }

@@ -32,7 +32,7 @@ class PutOperation final : public ChangeOperation {
   };
 
   void Begin() override;
-  bool in_doubt() const override { return doubt_.has_value(); }
+  bool in_doubt() const override { return may_have_record_; }
   void Place();
   void Placed(const wire::Verdict& verdict);
   void StartUpload(const std::string& node);
@@ -60,6 +60,7 @@ class PutOperation final : public ChangeOperation {
   int second_chances_ = 0;
   int silences_ = 0;
   std::optional<Doubt> doubt_;
+  bool may_have_record_ = false;  // Even a withdrawn attempt may have been in the ledger for a while.
   Time waiting_for_repair_since_ = kNever;
 };
 
