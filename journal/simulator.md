@@ -17,7 +17,7 @@ node, meta server and client on virtual time, so that a rare interleaving costs 
 - **Aim the faults.** Each seed uses a few kinds of fault, and 70% of faults strike within 50 ms of a put, a remove, a
   crowd, or a moment that an earlier fault made delicate. Even so, with a standby that granted full leases planted, none
   of 500 seeds failed: it takes three cuts and a remove on one key. Only a story caught it. `CutAroundKey` now makes those
-  cuts together.
+  cuts together, and 14 of 500 fail.
 - **Harsher than TCP in two ways.** A one-way cut lets the other direction flow for ever, and a machine that lost power
   never resets its old connections, even after it is back. A firewall can do the second, and it found bugs 7 and 11.
 
@@ -43,6 +43,17 @@ means that reading the code raised the suspicion first, and a story or a seed th
 | 13 | An owner that no node knew of called every object lost after a lease. | 1 of 20,000 | The lease starts when the first node is heard from. |
 | 14 | A drain dropped a replica in reliance on a holder that had lost power a moment before. | 5 of 12,000 | It asks the staying holders first. |
 | 15 | A client with no map asked one server at a time, so a paused one failed its first read. | Story | It asks all. |
+| 16 | As 11, for reads. The first guess was the retry budget; changing that left the seed's trace as it was. | 1 of 12,000 | 200 ms of silence closes them all. |
+| 17 | As 4, for a publication whose confirmation was lost. The put was acknowledged after a repair, and when the known replicas went, the record was deleted though that one survived. | 1 of 100,000 | It stays expected until the next inventory. |
+| 18 | The fix for 17 kept expecting a replica that had expired unpublished, so it was never rebuilt. | 1 of 100,000 | A refusal to publish ends the expectation. |
+| 19 | A node's *busy* to a writer was never finished if its first write was short, so the writer waited. | 6 of 12,000 | It waits for room. |
+| 20 | A put that had been told *busy* five times failed for good on one dead idle connection. | 2 of 12,000 | The first silence costs no chance. |
+
+The first 100,000 seeds made only 52,412 evictions, so runs with small nodes were given up to 40 keys. That made about 20
+times as many, and found 19 and 20.
+
+It missed one that `rangewell-bench chaos` found: a put whose commit was in doubt, and whose object was then read, removed and
+replaced, returned *false*. The checker allowed exactly that, and no longer does.
 
 Two more were fixed from review alone, with no failing run: a put could end as *busy*, "nothing changed", after an attempt
 that may have committed; and after a takeover an object could be called lost while a surplus replica had yet to be reported.
@@ -63,3 +74,28 @@ Each of these was corrected in the test, not in the system.
 - The story of the crowd demanded 6 relays for 12 readers, which was a guess and no promise; two runs that were looked at made
   4 and 5. It now demands that a relay serves reads, and that relays cool.
 - The story of the standby that is behind first left the reader without the old manifest, so it never reached the case.
+
+## Planted bugs
+
+`make test-planted`, at commit 2655882. Each bug is one substitution in a copy of the tree (`tests/planted/bugs.py`), and gets the
+stories and the 500 seeds of `make test`. All 17 were caught.
+
+| Bug | A story fails | Seeds of 500 that fail |
+| --- | --- | --- |
+| Acknowledging before publishing | yes | 498 |
+| Acknowledging though a replica was not published | yes | 8 |
+| A missing pin | yes | 0 |
+| The reader skips the check of partly read parts | yes | 51 |
+| The node skips the check of a write | no | 9 |
+| A residue taken from the sent bytes | yes | 25 |
+| A remove that doesn't wait: for a silent holder, for an earlier owner's leases, for relays | yes, each | 83, 18, 2 |
+| An unguarded ledger write | yes | 95 |
+| A standby that grants a full lease | yes | 14 |
+| A missed deadline | yes | 467 |
+| *Miss* from an owner that is not confirmed | yes | 5 |
+| No allowance for clock drift | yes | 2 |
+| A new pool that doesn't wait for old leases | yes | 2 |
+| Bugs 4 and 17 put back | yes, each | 0, 0 |
+
+No seed notices the missing pin, presumably because the reader's checksums turn reused memory into a retry. The story demands that no
+check fails.
