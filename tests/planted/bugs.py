@@ -131,6 +131,12 @@ BUGS = [
         "if (unheard && false)",
     ),
     Bug(
+        "a put that says 'exists' although its own attempt may have been stored",
+        "src/client/put_operation.cc",
+        "if (wire::VersionOf(verdict.version()) != doubt_->version) {",
+        "if (wire::VersionOf(verdict.version()) != doubt_->version) { return Conclude(false);",
+    ),
+    Bug(
         "a repair that is forgotten when its stream closes",
         "src/meta/upkeep.cc",
         "if (verdict == nullptr) return;",

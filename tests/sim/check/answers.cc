@@ -73,7 +73,8 @@ void Answers::CheckPut(const Call& put) {
 void Answers::CheckHadNoEffect(const Call& put) {
   if (!(put.ok() && !put.yes) && put.status.code() != Code::kBusy) return;
   for (const Tenure& tenure : truth_.TenuresOf(put.key)) {
-    if (tenure.put == &put) {
+    // A record whose replicas were never published, and which is gone again, changed nothing for any caller.
+    if (tenure.put == &put && (tenure.seen_readable || tenure.until > put.end)) {
       violations_.Add("said to have changed nothing, but has a record: {}", put.ToString());
     }
   }

@@ -71,11 +71,13 @@ void MustSucceed(Simulation& simulation, const std::map<std::string, size_t>& si
                  const std::function<Call&(const std::string& key, size_t size)>& begin) {
   std::vector<const Call*> calls;
   for (const auto& [key, size] : sizes) calls.push_back(&begin(key, size));
+  for (const Call* call : calls) simulation.Await(*call);
+  // Together they may not fit in small nodes, but alone each does.
+  const bool small_nodes = simulation.shape().node_memory < PoolShape().node_memory;
   for (const Call* call : calls) {
-    const bool crowded_out =
-        simulation.Await(*call).status.code() == Code::kBusy && simulation.truth().evictions() > 0;
-    if (!call->ok() && !crowded_out)
-      simulation.violations().Add("every fault is over, but {}", call->ToString());
+    if (small_nodes && call->status.code() == Code::kBusy)
+      call = &simulation.Await(begin(call->key, sizes.at(call->key)));
+    if (!call->ok()) simulation.violations().Add("every fault is over, but {}", call->ToString());
   }
 }
 

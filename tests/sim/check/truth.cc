@@ -40,6 +40,7 @@ void Truth::Poll() {
 void Truth::Started(const Call& call) {
   if (call.kind == Call::Kind::kPut) puts_by_digest_[DigestOf(call)] = &call;
   if (call.kind != Call::Kind::kRemove) return;
+  Refresh();
   Key& key = keys_[call.key];
   key.removes.push_back(&call);
   if (Tenure* tenure = key.current()) {
@@ -202,6 +203,7 @@ bool Truth::CouldSpare(const Tenure& tenure, const Program& dropper) {
 }
 
 void Truth::Review(Tenure& tenure) {
+  tenure.seen_readable = tenure.seen_readable || !HoldersOf(tenure).empty();
   const Instant now = pool_.now();
   if (!tenure.KeptThroughout(now, now)) return;
   const bool first = tenure.keepers.empty();
