@@ -77,5 +77,9 @@ The last row ran out of processors, and never recovered in its 15 s. No answer w
 client connects to every node, which is tens of thousands of handshakes on one machine. Resuming sessions, or not
 abandoning a half-open connection when a read gives up on it, might help. Neither was tried.
 
+The audit then found that handshakes made calls late: a thread did a step for every new connection before it looked at a
+deadline again. Steps now have a gap between them. That keeps deadlines, and makes no handshake cheaper. It also found that a
+client whose timeouts were shorter than a handshake never read anything, so a read that times out now leaves its handshake to finish.
+
 `chaos --tokens --tls --seconds 360` **did not pass**: 53 of 250,274 calls were late. All the other promises held. The 53
 all ended between seconds 232 and 248, while that 120-host run was overloading the same machine. It was not run again.

@@ -72,6 +72,9 @@ class Stream {
   // Whether that was because one end did not accept the other's credentials.
   virtual bool denied() const { return false; }
 
+  // Whether a handshake is still going on, in which case Write has taken nothing yet.
+  virtual bool opening() const { return false; }
+
   // Bytes that only the two ends of an encrypted stream know, once a byte has been moved. Otherwise nothing.
   virtual std::string binding() const { return {}; }
 };

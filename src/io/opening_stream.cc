@@ -23,6 +23,7 @@ bool OpeningStream::Proceed() {
     AwaitRoom();
     return true;
   }
+  if (need == Need::kTime) return false;
   auto again = [this] { Open(); };
   need == Need::kInput ? inner_->WhenReadable(again) : inner_->WhenWritable(again);
   return false;

@@ -17,9 +17,10 @@ class OpeningStream : public Stream {
   std::string peer_host() const override { return inner_->peer_host(); }
   std::string error() const override { return failure_.ok() ? inner_->error() : failure_.message(); }
   bool denied() const override { return failure_.code() == Code::kDenied || inner_->denied(); }
+  bool opening() const override { return state_ == State::kOpening || (!failed() && inner_->opening()); }
 
  protected:
-  enum class Need { kInput, kRoom, kNothing };
+  enum class Need { kInput, kRoom, kTime, kNothing };  // After kTime, the subclass calls Open again itself.
 
   OpeningStream(Loop& loop, std::unique_ptr<Stream> inner) : loop_(loop), inner_(std::move(inner)) {}
 

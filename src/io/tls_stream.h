@@ -30,6 +30,7 @@ class TlsStream final : public OpeningStream {
   static BIO_METHOD* Transport();
 
   std::unique_ptr<SSL, void (*)(SSL*)> session_;
+  std::unique_ptr<Timer> resume_;
   bool shaken_ = false;
   bool starved_ = false;  // What OpenSSL holds, if anything, is less than a record.
 

@@ -213,7 +213,10 @@ void Fetch::Finish(FetchResult::Outcome outcome) {
   }
   bool refused = outcome == FetchResult::kLacks || outcome == FetchResult::kBusy ||
                  outcome == FetchResult::kCrowded || outcome == FetchResult::kLoaded;
-  if ((outcome == FetchResult::kDone || (refused && unchecked_bytes_ == 0)) &&
+  // A handshake is left to finish, or reads that cannot wait for one would start them for ever.
+  bool unasked = outcome == FetchResult::kCancelled && connection_->stream->opening();
+  if (unasked) connection_->writer = {};
+  if ((outcome == FetchResult::kDone || (refused && unchecked_bytes_ == 0) || unasked) &&
       connection_->writer.Flush(*connection_->stream) == wire::Progress::kDone) {
     pool_.GiveBack(std::move(connection_));
   }
