@@ -19,7 +19,8 @@ constexpr double kTickSeconds = 200e-6;  // An open loop starts all the reads th
 }  // namespace
 
 Costs CostsSoFar(const System& system) {
-  Costs costs{.seconds = Now(), .wire_bytes = WireBytes()};
+  static std::ifstream devices = OpenWireCounters();
+  Costs costs{.seconds = Now(), .wire_bytes = WireBytes(devices)};
   for (const pid_t pid : system.processes()) costs.cpu_seconds += CpuSeconds(pid);
   if (const auto counters = system.counters()) {
     costs.lookups = counters->lookups;

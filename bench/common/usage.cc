@@ -5,6 +5,7 @@
 #include <ctime>
 #include <fstream>
 #include <sstream>
+#include <stdexcept>
 #include <string>
 
 namespace rangewell::bench {
@@ -40,8 +41,16 @@ uint64_t PeakResidentBytes(pid_t pid) {
 }
 
 uint64_t WireBytes() {
+  std::ifstream devices = OpenWireCounters();
+  return WireBytes(devices);
+}
+
+std::ifstream OpenWireCounters() { return std::ifstream("/proc/thread-self/net/dev"); }
+
+uint64_t WireBytes(std::istream& devices) {
   constexpr int kSentBytesColumn = 9;
-  std::ifstream devices("/proc/thread-self/net/dev");
+  devices.clear();
+  if (!devices.seekg(0)) throw std::runtime_error("cannot read the kernel's byte counters");
   uint64_t total = 0;
   for (std::string line; std::getline(devices, line);) {
     const size_t colon = line.find(':');

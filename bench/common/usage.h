@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <fstream>
 
 namespace rangewell::bench {
 
@@ -18,5 +19,9 @@ uint64_t PeakResidentBytes(pid_t pid);
 
 // Bytes sent, headers included, on all devices of the calling thread's network namespace, loopback too.
 uint64_t WireBytes();
+
+// The same from a file that is kept open, for a run that may use up its descriptors.
+std::ifstream OpenWireCounters();
+uint64_t WireBytes(std::istream& devices);
 
 }  // namespace rangewell::bench
