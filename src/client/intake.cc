@@ -9,12 +9,15 @@ constexpr Duration kShort = 2ms;
 // Longer reads are held back by their senders (see SendWindow), and so take no more of the queue than this.
 constexpr Duration kMostCost = Intake::kInFlight / 3;
 
+// Each read needs a connection, whatever its size, so a line lets in at most this many.
+constexpr Duration kLeastCost = Intake::kInFlight / 1024;
+
 }  // namespace
 
 Intake::Turn::Turn(Intake& intake, Duration link_time, io::Loop& loop, io::Callback on_come)
     : intake_(intake),
       line_(link_time < kShort ? intake.short_reads_ : intake.long_reads_),
-      cost_(std::min(link_time, kMostCost)),
+      cost_(std::clamp(link_time, kLeastCost, kMostCost)),
       loop_(loop),
       on_come_(std::move(on_come)) {
   std::lock_guard lock(intake_.mutex_);

@@ -24,8 +24,8 @@ class Intake {
   // A place in a line, and then a share of the link, for as long as it exists.
   class Turn {
    public:
-    // `link_time` is how long the read takes on the idle link. Unless the turn has come at once, `on_come` is
-    // posted to `loop` when it does.
+    // `link_time` is how long the read takes on the idle link, or 0 if it stays on this host. Unless the turn
+    // has come at once, `on_come` is posted to `loop` when it does.
     Turn(Intake& intake, Duration link_time, io::Loop& loop, io::Callback on_come);
     Turn(const Turn&) = delete;
     ~Turn();

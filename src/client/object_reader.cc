@@ -103,17 +103,16 @@ void ObjectReader::Begin(PlacementPtr placement) {
   if (!nearby && context_.sources.LinkTime(bytes) > kSplitFrom) {
     ways_ = std::max(ways_, std::min<size_t>(2, sources.size()));
   }
-  if (!nearby && !turn_timer_) TakeTurn();
+  if (!turn_timer_) TakeTurn(nearby ? 0s : context_.sources.LinkTime(bytes));
   uint64_t stripe = terms_.on_progress ? kProgressStripe : (bytes + ways_ - 1) / ways_;
   for (std::vector<Piece>& pieces : Divide(object_.plan.pieces(), ways_, stripe)) {
     slices_.push_back({.pieces = std::move(pieces)});
   }
 }
 
-void ObjectReader::TakeTurn() {
+void ObjectReader::TakeTurn(Duration link_time) {
   turn_timer_ = loop_.NewTimer();
-  turn_.emplace(context_.intake, context_.sources.LinkTime(object_.plan.fetched_bytes()), loop_,
-                lifetime_.Guard([this] { TurnCame(); }));
+  turn_.emplace(context_.intake, link_time, loop_, lifetime_.Guard([this] { TurnCame(); }));
   awaiting_turn_ = !turn_->came_at_once();
   if (!awaiting_turn_) HoldTurn();
 }
@@ -122,7 +121,7 @@ void ObjectReader::TurnCame() {
   if (ending_) return;
   // Starting a read that will not finish would only make the next one late too.
   if (terms_.deadline - loop_.Now() < std::min(Intake::kInFlight, loop_.Now() - terms_.began)) {
-    return Stop({Code::kBusy, "this host's link is too busy to bring it in time"});
+    return Stop({Code::kBusy, "this client has too much on its way to bring it in time"});
   }
   awaiting_turn_ = false;
   HoldTurn();

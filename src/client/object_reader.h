@@ -52,7 +52,7 @@ class ObjectReader {
   Status Unsuitable(const Placement& placement) const;
   void Advance();
   void Begin(PlacementPtr placement);
-  void TakeTurn();
+  void TakeTurn(Duration link_time);
   void TurnCame();
   void HoldTurn();
   bool StartFetch(size_t index);

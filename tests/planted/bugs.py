@@ -133,8 +133,8 @@ BUGS = [
     Bug(
         "a put that says 'exists' although its own attempt may have been stored",
         "src/client/put_operation.cc",
-        "if (wire::VersionOf(verdict.version()) != doubt_->version) {",
-        "if (wire::VersionOf(verdict.version()) != doubt_->version) { return Conclude(false);",
+        "if (!doubt_ || wire::VersionOf(verdict.version()) != doubt_->version) {",
+        "if (!doubt_ || wire::VersionOf(verdict.version()) != doubt_->version) { return Conclude(false);",
     ),
     Bug(
         "a repair that is forgotten when its stream closes",

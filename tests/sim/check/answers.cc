@@ -73,8 +73,7 @@ void Answers::CheckPut(const Call& put) {
 void Answers::CheckHadNoEffect(const Call& put) {
   if (!(put.ok() && !put.yes) && put.status.code() != Code::kBusy) return;
   for (const Tenure& tenure : truth_.TenuresOf(put.key)) {
-    // A record whose replicas were never published, and which is gone again, changed nothing for any caller.
-    if (tenure.put == &put && (tenure.seen_readable || tenure.until > put.end)) {
+    if (tenure.put == &put) {
       violations_.Add("said to have changed nothing, but has a record: {}", put.ToString());
     }
   }

@@ -203,7 +203,6 @@ bool Truth::CouldSpare(const Tenure& tenure, const Program& dropper) {
 }
 
 void Truth::Review(Tenure& tenure) {
-  tenure.seen_readable = tenure.seen_readable || !HoldersOf(tenure).empty();
   const Instant now = pool_.now();
   if (!tenure.KeptThroughout(now, now)) return;
   const bool first = tenure.keepers.empty();

@@ -31,7 +31,6 @@ struct Tenure {
 
   std::set<const Process*> damaged_on;
   bool remove_asked = false;
-  bool seen_readable = false;
 
   bool KeptThroughout(Instant start, Instant end) const { return kept_from <= start && end < kept_until; }
 };

@@ -18,6 +18,15 @@ TEST_P(Story, TakeoverWhileTheOnlyHolderIsAway) {
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
+TEST_P(Story, HoldersThatWereCutOffForLessThanALeaseAreNeverCalledLost) {
+  Begin();
+  Put("k");
+  for (const Program* holder : Holders("k")) Cut(holder->id());
+  sim->RunFor(8500ms);
+  Heal();
+  for (int i = 0; i < 100; ++i, sim->RunFor(100ms)) EXPECT_CODE(sim->Await(sim->Stat(1, "k")), kOk);
+}
+
 TEST_P(Story, AStandbyAnswersTheMomentTheOwnerGoesSilent) {
   Begin();
   Put("k");
