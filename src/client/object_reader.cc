@@ -100,7 +100,7 @@ void ObjectReader::Begin(PlacementPtr placement) {
   const std::vector<Source>& sources = placement_->sources;
   bool nearby =
       std::any_of(sources.begin(), sources.end(), [](const Source& source) { return source.nearby; });
-  if (!nearby && context_.sources.LinkTime(bytes) > kSplitFrom) {
+  if (!nearby && context_.sources.LinkTime(bytes) > kSplitFrom && !context_.sources.Overloaded(loop_.Now())) {
     ways_ = std::max(ways_, std::min<size_t>(2, sources.size()));
   }
   if (!turn_timer_) TakeTurn(nearby ? 0s : context_.sources.LinkTime(bytes));
@@ -178,8 +178,9 @@ bool ObjectReader::StartFetch(size_t index) {
   slice.fetch = slice.lane->NewId();
   ++running_;
   context_.tallies.Add(&Counters::requests);
-  bool may_divert =
-      slice.attempts == 0 && sources.size() > 1 && context_.sources.LinkTime(slice.bytes) > kDivertFrom;
+  bool may_divert = slice.attempts == 0 && sources.size() > 1 &&
+                    context_.sources.LinkTime(slice.bytes) > kDivertFrom &&
+                    !context_.sources.Overloaded(loop_.Now());
   if (slice.attempts++ > 0 && !std::exchange(slice.diverted, false)) context_.tallies.Add(&Counters::retries);
 
   transfer::FetchRequest request{.node = slice.node,

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kLeastPatience = 30ms;
 constexpr Duration kAvoidFirstFor = 250ms;
+constexpr Duration kOverloadedFor = 500ms;
 constexpr int kMostDoublings = 5;
 
 }  // namespace
@@ -34,6 +35,7 @@ void SourcePicker::Finished(const std::string& address, uint64_t bytes, const tr
   std::lock_guard lock(mutex_);
   Node& node = nodes_[address];
   node.bytes_in_flight -= bytes;
+  if (result.outcome == Outcome::kBusy) overloaded_until_ = now + kOverloadedFor;
   if (result.outcome == Outcome::kSilent && !result.waited_on_relay()) retries_.Spend();
   if (result.outcome == Outcome::kDone) {
     node.failures = 0;

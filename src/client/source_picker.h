@@ -1,6 +1,7 @@
 // What a client has learned about each node, and the choice of which to read from. Safe on any thread.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <string>
 #include <unordered_map>
@@ -26,6 +27,9 @@ class SourcePicker {
   // How long these bytes take to arrive over this host's link when it is idle.
   Duration LinkTime(uint64_t bytes) const { return inbound_.TimeFor(bytes); }
 
+  // Whether a node has lately said busy. A read that needs two nodes to say yes then wastes the first's work.
+  bool Overloaded(Time now) const { return now < overloaded_until_.load(std::memory_order_relaxed); }
+
  private:
   struct Node {
     uint64_t bytes_in_flight = 0;
@@ -34,6 +38,7 @@ class SourcePicker {
   };
 
   transfer::LinkGauge inbound_;
+  std::atomic<Time> overloaded_until_ = kLongAgo;
   std::mutex mutex_;
   std::unordered_map<std::string, Node> nodes_;
   Duration usual_silence_{};

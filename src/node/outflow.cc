@@ -9,6 +9,7 @@ constexpr double kKeptPerTransfer = 31.0 / 32;
 constexpr double kLeastTransfersMeasured = 8;
 // A transfer whose reader has stopped takes none of the link, and must not make the node look busy.
 constexpr Duration kStalledAfter = 250ms;
+constexpr Duration kOverloadedFor = 20ms;
 constexpr Duration kHeatFadesOver = 1s;
 constexpr double kHotShareOfLink = 0.06;
 constexpr double kLeastHotReads = 5;  // One large read is not heat.
@@ -40,6 +41,7 @@ Outflow::Outlook Outflow::Survey(const Version& version, double bytes, Time now)
   }
   Outlook outlook{.delay = FromSeconds(delay),
                   .measured = recent_bytes_ >= kLeastTransfersMeasured * bytes,
+                  .overloaded = now - refused_.load(std::memory_order_relaxed) < kOverloadedFor,
                   .same_version = FromSeconds(same)};
   if (auto found = heat_.find(version); found != heat_.end()) {
     Heat& heat = found->second;

@@ -30,6 +30,7 @@ class Outflow {
   struct Outlook {
     Duration delay{};         // How much longer it will take, sharing the link with what is in flight.
     bool measured = false;    // The delay rests on transfers like these, not on a guess.
+    bool overloaded = false;  // A read has just been refused as busy.
     Duration same_version{};  // The time that the link already owes to its version.
     bool hot = false;         // That version has lately taken more of the link than one object should.
   };
@@ -57,6 +58,7 @@ class Outflow {
 
   explicit Outflow(const io::Loop& clock) : clock_(clock) {}
 
+  void RefusedAsBusy(Time now) { refused_.store(now, std::memory_order_relaxed); }
   transfer::LinkGauge& gauge() { return gauge_; }
 
  private:
@@ -75,6 +77,7 @@ class Outflow {
 
   const io::Loop& clock_;
   transfer::LinkGauge gauge_;
+  std::atomic<Time> refused_ = kLongAgo;
   std::mutex mutex_;
   std::list<Flow> flows_;
   double share_ = 0;  // The seconds of link that a transfer would have had, if it had always been in flight.

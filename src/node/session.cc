@@ -26,8 +26,11 @@ constexpr uint64_t kCopyWeight = 4;
 std::optional<wire::Answer> ReasonToRefuse(const wire::Read& read, const Outflow::Outlook& outlook) {
   if (read.background()) return std::nullopt;
   if (!read.insist() && outlook.same_version > kCrowdedFrom) return wire::CROWDED;
-  // Reads that come after it will delay it about as much again.
-  if (outlook.measured && 2 * outlook.delay > wire::FromMicros(read.time_left_us())) return wire::BUSY;
+  // Reads that come after it will delay it about as much again. While refusals keep coming, the readers'
+  // links are probably full as well, and only a short queue here leaves time for theirs.
+  if (outlook.measured &&
+      (outlook.overloaded ? 10 : 2) * outlook.delay > wire::FromMicros(read.time_left_us()))
+    return wire::BUSY;
   if (read.most_delay_us() != 0 && outlook.delay > wire::FromMicros(read.most_delay_us()))
     return wire::LOADED;
   return std::nullopt;
@@ -144,6 +147,7 @@ void Session::StartRead(const wire::Read& read) {
 
 void Session::RefuseRead(wire::Answer answer) {
   transfer_.reset();
+  if (answer == wire::BUSY) worker_.outflow().RefusedAsBusy(loop_.Now());
   ++worker_.traffic().refusals[answer];
   answer_ = std::make_unique<ReadAnswer>(wire::ReadHeader{.answer = static_cast<uint8_t>(answer)});
   SendAnswer();
