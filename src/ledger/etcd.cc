@@ -13,6 +13,8 @@ namespace {
 
 namespace asio = boost::asio;
 
+const std::string kCompactionMark = "rangewell/compacted";
+
 std::optional<etcd::Address> ParseAddress(const std::string& text) {
   const size_t colon = text.rfind(':');
   if (colon == std::string::npos || colon == 0 || text.find('/') != std::string::npos) return std::nullopt;
@@ -63,15 +65,23 @@ class Etcd final : public Backend {
 
   // etcd keeps every old value until it is told not to, and stops taking writes at 2 GB. Nothing here
   // reads history, so any revision is safe to compact to.
+  //
+  // A compaction costs etcd a pass over every key, and those that are asked for meanwhile queue up without
+  // limit. So of all the servers only one compacts in a period: the first to find the mark a period old.
   asio::awaitable<void> CompactEvery(Duration period) {
-    for (uint64_t compacted = 0;;) {
-      const uint64_t revision = bulk_.cluster.revision();
+    const auto call = [&](etcd::Request request) {
+      return bulk_.cluster.Call(std::move(request), std::chrono::steady_clock::now() + period);
+    };
+    const etcd::Request read_mark = etcd::ScanRequest({kCompactionMark, kCompactionMark + '\0'});
+    for (;;) {
+      const auto seen = co_await call(read_mark);
       co_await etcd::Sleep(period);
-      const Deadline deadline = std::chrono::steady_clock::now() + period;
-      if (revision != compacted) co_await bulk_.cluster.Call(etcd::CompactionRequest(revision), deadline);
-      compacted = revision;
-      // An idle pool makes only urgent calls, which this lane does not see.
-      co_await bulk_.cluster.Call(etcd::ProbeRequest(), deadline);
+      if (!seen) continue;
+      const Page& page = seen->page;
+      const Transaction move_mark{.guards = {page.cells.empty() ? Cell{kCompactionMark} : page.cells.front()},
+                                  .writes = {{kCompactionMark, std::to_string(page.revision)}}};
+      const auto moved = co_await call(etcd::TransactionRequest(move_mark));
+      if (moved && moved->succeeded) co_await call(etcd::CompactionRequest(page.revision));
     }
   }
 

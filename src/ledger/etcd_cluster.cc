@@ -41,10 +41,9 @@ asio::awaitable<std::optional<Reply>> Cluster::Call(Request request, Deadline de
     if (exchange.reply) {
       if (std::exchange(failing_, false)) spdlog::info("etcd answers again, at {}", member.name());
       term_ = exchange.reply->term;
-      revision_ = exchange.reply->page.revision;
       co_return std::move(exchange.reply);
     }
-    // Every meta server compacts, so all but one are told that it has been done.
+    // Someone else has compacted further, which is no fault of the member.
     if (exchange.error.find("has been compacted") != std::string::npos) break;
     if (!std::exchange(failing_, true)) spdlog::warn("etcd at {}: {}", member.name(), exchange.error);
     ProbeAll();

@@ -22,9 +22,6 @@ class Cluster {
   // Never sends a request twice unless it is repeatable.
   boost::asio::awaitable<std::optional<Reply>> Call(Request request, Deadline deadline);
 
-  // Of the latest reply.
-  uint64_t revision() const { return revision_; }
-
  private:
   struct Candidate {
     Member member;
@@ -40,7 +37,6 @@ class Cluster {
   std::deque<Candidate> candidates_;
   Candidate* current_;
   uint64_t term_ = 0;
-  uint64_t revision_ = 0;
   bool failing_ = false;
 };
 

@@ -89,5 +89,22 @@ TEST(EtcdLedger, HistoryIsCompactedEvenIfAllCallsAreUrgent) {
   EXPECT_EQ(ledger.Get("a"), "2");
 }
 
+TEST(EtcdLedger, ManyServersCompactNoMoreOftenThanOne) {
+  constexpr Duration kPeriod = 200ms;
+  EtcdCluster etcd(1);
+  const auto began = std::chrono::steady_clock::now();
+  std::vector<std::unique_ptr<Backend>> servers;
+  for (int i = 0; i < 16; ++i) servers.push_back(std::move(*OpenEtcd({{etcd.member(0)}, kPeriod})));
+  int compactions = 0;  // Each moves the mark, and etcd counts a key's versions.
+  EXPECT_TRUE(Eventually([&] {
+    const std::string mark = etcd.Control(0, "get rangewell/compacted -w json");
+    const std::string field = "\"version\":";
+    if (size_t at = mark.find(field); at != std::string::npos)
+      compactions = std::stoi(mark.substr(at + field.size()));
+    return compactions >= 5;
+  }));
+  EXPECT_LE(compactions, (std::chrono::steady_clock::now() - began) / kPeriod);
+}
+
 }  // namespace
 }  // namespace rangewell::ledger
