@@ -115,15 +115,17 @@ void RecordLog::GroupLanded() {
   for (const io::Callback& landed : callbacks) landed();
 }
 
-void RecordLog::Load(uint32_t shard, std::function<void(Records)> loaded) {
+void RecordLog::Load(uint32_t shard, std::weak_ptr<void> wanted, std::function<void(Records)> loaded) {
   ledger::Scan scan = keys::Under(keys::Records(shard));
   scan.limit = kRecordsPerPage;
-  loads_.push_back(std::make_shared<Loading>(Loading{shard, std::move(scan), {}, std::move(loaded)}));
+  loads_.push_back(
+      std::make_shared<Loading>(Loading{shard, std::move(wanted), std::move(scan), {}, std::move(loaded)}));
   StartLoads();
 }
 
 void RecordLog::StartLoads() {
   for (; !loads_.empty() && pages_in_flight_ < kMaxPagesInFlight; loads_.pop_front()) {
+    if (loads_.front()->wanted.expired()) continue;
     ++pages_in_flight_;
     ledger_.Read(loads_.front()->scan, kPageTimeout,
                  lifetime_.Guard([this, loading = loads_.front()](std::optional<ledger::Page> page) {
@@ -134,6 +136,7 @@ void RecordLog::StartLoads() {
 }
 
 void RecordLog::PageLoaded(const std::shared_ptr<Loading>& loading, std::optional<ledger::Page> page) {
+  if (loading->wanted.expired()) return StartLoads();
   if (!page) {
     loads_.push_front(loading);
     return load_timer_->Set(loop_.Now() + kRetryAfter, [this] { StartLoads(); });

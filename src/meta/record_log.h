@@ -32,7 +32,8 @@ class RecordLog {
   // For a deletion that nobody waits for, which can therefore wait for company.
   void DeleteAtLeisure(uint32_t shard, const std::string& key, io::Callback landed);
   void WhenWritten(io::Callback landed);
-  void Load(uint32_t shard, std::function<void(Records)> loaded);
+  // Given up once `wanted` expires: while servers join, a shard may move on before its turn comes.
+  void Load(uint32_t shard, std::weak_ptr<void> wanted, std::function<void(Records)> loaded);
 
   bool full() const;
 
@@ -47,6 +48,7 @@ class RecordLog {
   };
   struct Loading {
     uint32_t shard;
+    std::weak_ptr<void> wanted;
     ledger::Scan scan;
     Records records;
     std::function<void(Records)> loaded;

@@ -18,10 +18,10 @@ void Refuse(wire::Placement& placement, wire::Answer answer, const char* reason)
 Shard::Shard(Services& services, const Standby& standby, uint32_t index, uint64_t epoch,
              io::Callback on_loaded)
     : services_(services), epoch_(epoch), catalog_(services, index) {
-  services_.records.Load(index, lifetime_.Guard([this, &standby, on_loaded](RecordLog::Records records) {
+  services_.records.Load(index, lifetime_.Watch(), [this, &standby, on_loaded](RecordLog::Records records) {
     Load(std::move(records), standby);
     on_loaded();
-  }));
+  });
 }
 
 void Shard::Load(RecordLog::Records records, const Standby& standby) {

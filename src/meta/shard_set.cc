@@ -8,8 +8,9 @@
 namespace rangewell::meta {
 namespace {
 
-// Shards that finish loading within this time of each other cost each node one pass over its store.
-constexpr Duration kGatherLoadsFor = 20ms;
+// An Attach costs each node a pass over its store, however many shards it names. So a shard that has been
+// loaded waits this long for those that are still loading.
+constexpr Duration kGatherLoadsFor = 1s;
 
 // An heir with a mirror answers lookups while it takes over, so a handover waits for that, but not for long.
 constexpr Duration kLongestWaitForMirror = 2s;
@@ -57,13 +58,13 @@ void ShardSet::FollowMap() {
     End(index);
     slot.last_epoch = assigned.epoch();
     slot.shard = std::make_unique<Shard>(*services_, standby_, index, assigned.epoch(),
-                                         [this] { AttachSoon(kGatherLoadsFor); });
+                                         [this] { AttachWhenLoaded(); });
     stats_.takeovers += assigned.epoch() > 1 ? 1 : 0;
     ++started;
   }
   if (started > 0) spdlog::info("taking over {} of the pool's {} shards", started, slots_.size());
   standby_.FollowMap();
-  AttachSoon(0s);
+  AttachWhenLoaded();
   HandOverUnwanted();
 }
 
@@ -125,8 +126,14 @@ void ShardSet::NodeDown(NodeId node) {
   }
 }
 
+void ShardSet::AttachWhenLoaded() {
+  bool more =
+      std::ranges::any_of(slots_, [](const Slot& slot) { return slot.shard && !slot.shard->loaded(); });
+  AttachSoon(more ? kGatherLoadsFor : 0s);
+}
+
 void ShardSet::AttachSoon(Duration delay) {
-  if (!attach_timer_->pending()) attach_timer_->Set(loop_.Now() + delay, [this] { Attach(); });
+  if (delay == 0s || !attach_timer_->pending()) attach_timer_->Set(loop_.Now() + delay, [this] { Attach(); });
 }
 
 // Only while confirmed, since an Attach can make a node change pools. FollowMap runs when that begins again.
