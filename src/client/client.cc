@@ -102,7 +102,7 @@ Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const 
                                   std::move(*metas), options.name_space, std::move(*keys));
   } catch (const std::exception& error) {
     return Status(Code::kUnavailable, std::string("cannot start the client's threads (") + error.what() +
-                                          "): raise this process's limits on open files and threads");
+                                          "): raise the limits on open files (ulimit -n) and threads");
   }
   // A refusal is not final: clients are often started together with the pool, or while it restarts.
   const io::Loop& clock = *impl->threads.loops().front();

@@ -1,0 +1,71 @@
+"""A process that runs out of file descriptors says so, lives, and serves again once it has some."""
+
+import resource
+
+import pytest
+
+import rangewell
+from local_pool import PATIENCE, TRANSIENT, contents, eventually, run_python
+
+DATA = contents(100_000, "k")
+
+STARVED_CLIENT = """
+import os, resource, sys, rangewell
+
+def attempt(call):
+    try:
+        call()
+        print("it worked")
+    except rangewell.Error as error:
+        print(error)
+
+pool = rangewell.connect(sys.argv[1], sys.argv[2], timeout=60, threads=1)
+pool.stat("k", timeout=60)
+resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128))
+hoard = []
+try:
+    while True:
+        hoard.append(os.dup(1))
+except OSError:
+    pass
+attempt(lambda: pool.read("k", timeout=2))
+attempt(lambda: pool.put("new", b"x", timeout=2))
+for _ in range(8):  # Connecting takes several descriptors, and any of them may be the one too many.
+    attempt(lambda: rangewell.connect(sys.argv[1], timeout=0.5, threads=2).close())
+    os.close(hoard.pop())
+for descriptor in hoard:
+    os.close(descriptor)
+print(len(pool.read("k", timeout=60)))
+"""
+
+
+def test_a_client_without_descriptors_says_so_and_recovers(shared_pool, pool, namespace):
+    assert pool.put("k", DATA, timeout=PATIENCE)
+    read, put, *connects, length = run_python(STARVED_CLIENT, shared_pool.address, namespace).splitlines()
+    for message in read, put, connects[0]:
+        assert "ulimit -n" in message
+    assert all("ulimit -n" in message or message == "it worked" for message in connects), connects
+    assert int(length) == len(DATA)
+
+
+@pytest.mark.parametrize("name", ["node:0", "meta:0"])
+def test_a_server_without_descriptors_says_so_and_recovers(start_pool, name):
+    cluster = start_pool(nodes=1, metas=1, replicas=1)
+    with cluster.connect() as writer:
+        assert writer.put("k", DATA, timeout=PATIENCE)
+
+    def read_anew(timeout: float) -> bytes:
+        with rangewell.connect(cluster.address, timeout=timeout) as reader:
+            return reader.read("k", timeout=timeout)
+
+    pid = cluster.processes[name]["pid"]
+    soft, hard = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, hard))
+    with pytest.raises(TRANSIENT):
+        read_anew(timeout=1)
+    log = cluster.directory / f"{name.replace(':', '-')}.log"
+    eventually(lambda: "ulimit -n" in log.read_text())
+
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (soft, hard))
+    assert eventually(lambda: read_anew(timeout=5), despite=TRANSIENT) == DATA
+    assert cluster.alive(name)
