@@ -39,7 +39,7 @@ Refusals took 27 ms at p99, against a target of 10. The decision is immediate, b
 thread, and about a hundred threads share 20 saturated cores. That is the likely cause, and I did not confirm it.
 The threads that offer the load run on the checker's cores, though their CPU time is counted.
 
-**Overload of links is not solved.** With 16 nodes at 100 Mbit/s, 160 clients, uniform reads of 60 KB and 100 ms
+**Overload of links was not solved by this.** With 16 nodes at 100 Mbit/s, 160 clients, uniform reads of 60 KB and 100 ms
 deadlines, for 8 s:
 
 | Offered reads/s | Hits/s | Late |
@@ -49,5 +49,16 @@ deadlines, for 8 s:
 | 10,000 | 1,689 (baseline 1,254) | 573 (baseline 4) |
 
 No client has enough reads in flight to refuse any, and the node's rule, half the time left, sheds too little.
-The short queue that worked at the client is the next thing to try there. The host was stealing processor time
+The host was stealing processor time
 during this run, which may or may not explain the late reads.
+
+The short queue that worked at the client then worked at the node: for 20 ms after a refusal it allows a tenth of the time
+left, not half. And a client that has been told busy stops splitting and diverting reads, since a read that needs two nodes to
+agree wastes the first one's bytes. Old and new ran side by side, once, on a machine that was far too busy:
+
+| Offered reads/s | Hits/s, old → new | Timeouts | Busy | Bytes moved per useful byte |
+| --- | --- | --- | --- | --- |
+| 2,800 | 2,749 → 2,718 | 318 → 147 | 63 → 498 | 1.07 → 1.06 |
+| 10,000 | 1,852 → 3,718 | 49,918 → 28 | 12,597 → 50,227 | 2.25 → 1.06 |
+
+Just at the limit it refuses about 1% of reads that might have made it. Lateness was not looked at in these runs.

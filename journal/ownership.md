@@ -23,6 +23,13 @@ second in an idle pool, and a takeover of a whole server does not fit in etcd's 
 
 The holes that the simulator found in the first version of this are in [simulator.md](simulator.md).
 
+## A handover to a server that is back too soon
+
+In `failover`, three reads of acknowledged objects timed out in the half second after a meta server's cut was healed. It had reached the
+ledger, and been handed its shards back, while others' connections to it were still backing off. The old owner had forgotten the shards, and
+had no mirror yet. Now it keeps what it knew for one lease, which the heir has to wait out anyway. And an owner whose holders have not reached it
+answers from its mirror before it says "unavailable".
+
 ## A wrong guess: group commit alone is enough
 
 We assumed that groups would form by themselves, since only one is in flight. But etcd answers in a few milliseconds, so at

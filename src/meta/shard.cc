@@ -67,6 +67,11 @@ void Shard::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_ho
   Refuse(placement, wire::UNAVAILABLE, "no node that holds it has been heard from");
 }
 
+bool Shard::Retiring(const std::string& key) {
+  const Entry* entry = catalog_.Find(key);
+  return entry != nullptr && entry->phase == Entry::kRetiring;
+}
+
 void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::string& reader_host,
                   wire::Placement& placement) {
   // A successor waits a lease from its takeover, which cannot come before this server's confirmation ends.

@@ -42,6 +42,8 @@ class Shard {
   std::vector<std::string> Keys();
   void Describe(const std::string& key, wire::Changes::Change& change);
 
+  bool Retiring(const std::string& key);
+
   size_t objects() const { return catalog_.size(); }
   size_t CountUnderReplicated();
   void CountStranded(std::map<NodeId, uint64_t>& by_node);

@@ -91,9 +91,22 @@ void ShardSet::HandOverUnwanted() {
       handover_timer_->Set(now + kHandoverCheckInterval, [this] { HandOverUnwanted(); });
       continue;
     }
+    KeepForLookups(index);
     End(index);
     records_->WhenWritten([this, index, epoch = slot.last_epoch] { membership_.Release(index, epoch); });
   }
+}
+
+void ShardSet::KeepForLookups(uint32_t index) {
+  Shard& shard = *slots_[index].shard;
+  Standby::Entries entries;
+  for (const std::string& key : shard.Keys()) {
+    wire::Changes::Change entry;
+    shard.Describe(key, entry);
+    if (!entry.holders().empty()) entries.emplace(key, std::move(entry));
+  }
+  standby_.KeepHandedOver(index, std::move(entries),
+                          std::min(loop_.Now(), membership_.confirmed_until()) + kLease);
 }
 
 Shard* ShardSet::ForKey(const std::string& key) const {
@@ -109,7 +122,9 @@ void ShardSet::Lookup(const wire::Lookup::Key& wanted, const std::string& reader
   } else {
     placement.set_reason("its shard's owner does not answer");
   }
-  if (placement.answer() != wire::RETRY) return;
+  // Holders that have not reached a new owner may well be within the client's reach.
+  bool unheard = placement.answer() == wire::UNAVAILABLE && !Find(index)->Retiring(wanted.key());
+  if (placement.answer() != wire::RETRY && !unheard) return;
   if (standby_.Lookup(index, wanted.key(), placement)) {
     ++stats_.standby_answers;
   } else if (membership_.ledger_lost()) {

@@ -43,6 +43,7 @@ class ShardSet {
 
   void End(uint32_t index);
   void HandOverUnwanted();
+  void KeepForLookups(uint32_t index);
   void AttachWhenLoaded();
   void AttachSoon(Duration delay);
   void Attach();

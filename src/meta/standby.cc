@@ -15,6 +15,7 @@ void Standby::FollowMap() {
   const wire::PoolMap& map = membership_.map();
   if (std::exchange(pool_id_, map.pool_id()) != map.pool_id()) {
     links_.clear();
+    handed_over_.clear();
     mirrors_ = std::vector<Mirror>(map.shards_size());
   }
   std::set<uint64_t> owners;
@@ -38,9 +39,15 @@ void Standby::FollowMap() {
 
 // A mirror that is no longer followed stays useful until its lease is over, above all to a new owner.
 void Standby::Tidy() {
+  handed_over_.clear();
   for (Mirror& mirror : mirrors_) {
     if (mirror.owner == 0) mirror = {};
   }
+}
+
+void Standby::KeepHandedOver(uint32_t shard, Entries entries, Time good_until) {
+  handed_over_[shard] = {.entries = std::move(entries), .good_until = good_until};
+  tidy_timer_->Set(loop_.Now() + kLease, [this] { Tidy(); });
 }
 
 void Standby::Ask(uint64_t owner) {
@@ -97,9 +104,16 @@ const wire::Changes::Change* Standby::Find(uint32_t shard, const std::string& ke
 }
 
 bool Standby::Lookup(uint32_t shard, const std::string& key, wire::Placement& placement) const {
-  const wire::Changes::Change* entry = Find(shard, key);
-  if (entry == nullptr) return false;
-  Duration lease = mirrors_[shard].good_until - loop_.Now();
+  if (shard < mirrors_.size() && Grant(mirrors_[shard], key, placement)) return true;
+  auto kept = handed_over_.find(shard);
+  return kept != handed_over_.end() && Grant(kept->second, key, placement);
+}
+
+bool Standby::Grant(const Mirror& mirror, const std::string& key, wire::Placement& placement) const {
+  auto found = mirror.entries.find(key);
+  if (found == mirror.entries.end()) return false;
+  const wire::Changes::Change* entry = &found->second;
+  Duration lease = mirror.good_until - loop_.Now();
   if (lease <= 0s) return false;
   placement.Clear();
   placement.set_answer(wire::OK);

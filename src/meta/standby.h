@@ -22,13 +22,17 @@ class Standby {
 
   void FollowMap();
 
+  // Keeps what this server knew of a shard that it is handing over, for clients that cannot reach the new
+  // owner yet. That is safe until `good_until`, a lease from now at most, since the new owner waits a lease.
+  using Entries = std::unordered_map<std::string, wire::Changes::Change>;
+  void KeepHandedOver(uint32_t shard, Entries entries, Time good_until);
+
   // False, and `placement` is untouched, if it has nothing to offer.
   bool Lookup(uint32_t shard, const std::string& key, wire::Placement& placement) const;
 
   std::optional<uint8_t> ReplicasWanted(uint32_t shard, const std::string& key, const Version& version) const;
 
  private:
-  using Entries = std::unordered_map<std::string, wire::Changes::Change>;
   struct Mirror {
     uint64_t owner = 0;  // The member that it follows, if any.
     Entries entries;
@@ -41,6 +45,7 @@ class Standby {
   };
 
   const wire::Changes::Change* Find(uint32_t shard, const std::string& key) const;
+  bool Grant(const Mirror& mirror, const std::string& key, wire::Placement& placement) const;
   void Ask(uint64_t owner);
   void Apply(uint64_t owner, wire::Changes& changes, Time asked);
   void Tidy();
@@ -50,6 +55,7 @@ class Standby {
   Membership& membership_;
   uint64_t pool_id_ = 0;
   std::vector<Mirror> mirrors_;
+  std::map<uint32_t, Mirror> handed_over_;
   std::map<uint64_t, Link> links_;
   std::unique_ptr<io::Timer> tidy_timer_;
 };

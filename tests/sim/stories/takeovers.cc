@@ -27,6 +27,23 @@ TEST_P(Story, HoldersThatWereCutOffForLessThanALeaseAreNeverCalledLost) {
   for (int i = 0; i < 100; ++i, sim->RunFor(100ms)) EXPECT_CODE(sim->Await(sim->Stat(1, "k")), kOk);
 }
 
+// Found by `rangewell-bench failover`: a server got its shards back before others could reach it again.
+TEST_P(Story, AnOwnerThatHasHandedOverStillAnswersForAnHeirThatIsOutOfReach) {
+  Begin();
+  Put("k");
+  Program& heir = Owner("k");
+  sim->Kill(heir);
+  sim->RunFor(15s);
+  Cut(heir, Client(1));
+  for (const Program& node : sim->nodes()) Cut(heir, node);
+  sim->Start(heir);
+  Until([&] { return sim->OwnerOf("k") == &heir; });
+  sim->RunFor(1s);
+  EXPECT_CODE(Read("k", 1, 500ms), kOk);
+  sim->RunFor(4s);
+  EXPECT_CODE(Read("k", 0, 500ms), kOk);  // This client reaches the heir, which no node has.
+}
+
 TEST_P(Story, AStandbyAnswersTheMomentTheOwnerGoesSilent) {
   Begin();
   Put("k");
