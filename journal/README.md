@@ -1,0 +1,40 @@
+# The journal
+
+One entry for each key decision: the problem, what was tried, the numbers, and what went wrong. Entries record what happened
+at the time and are not kept up to date; [docs/](../docs/) is.
+
+| The read | |
+| --- | --- |
+| [metadata-and-data.md](metadata-and-data.md) | A read names a version, never an address |
+| [partial-parts.md](partial-parts.md) | Checking ranges without reading more than was asked for |
+| [sharing-links.md](sharing-links.md) | Halving the p99: puts give way, reads split, and take turns |
+| [crowds.md](crowds.md) | Balancing, whole copies or relays |
+| [sending.md](sending.md) | Copying against lending pages |
+| [overload.md](overload.md) | Refusing early |
+
+| Storing | |
+| --- | --- |
+| [ledger.md](ledger.md) | etcd and SQLite behind two calls |
+| [ownership.md](ownership.md) | One map, beats, and guarded group commits |
+| [replica-writes.md](replica-writes.md) | Sending to each replica against a chain |
+| [eviction.md](eviction.md) | LRU, SIEVE and S3-FIFO |
+
+| Proof | |
+| --- | --- |
+| [simulator.md](simulator.md) | The simulator, the bugs that it found, and the planted ones |
+| [chaos.md](chaos.md) | Real processes under faults |
+| [audit.md](audit.md) | An audit made without the source |
+| [fuzzing.md](fuzzing.md) | Decoders and the planner |
+
+| Measuring | |
+| --- | --- |
+| [baseline.md](baseline.md) | What later versions are compared with |
+| [peers.md](peers.md) | The floor, Redis and Mooncake |
+| [capped-links.md](capped-links.md) | Hundreds of hosts on one machine |
+| [separate-machines.md](separate-machines.md) | 12, 48 and 176 machines |
+
+| Using and running it | |
+| --- | --- |
+| [python-binding.md](python-binding.md), [local-pools.md](local-pools.md) | The Python package, and `rangewell up` |
+| [engines-prefix-layer.md](engines-prefix-layer.md), [engines-vllm-connector.md](engines-vllm-connector.md) | From tokens to ranges |
+| [access.md](access.md), [drain.md](drain.md) | Tokens and TLS, and emptying a node |
