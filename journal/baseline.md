@@ -25,3 +25,18 @@ git worktree add ../baseline baseline
 git -C ../baseline checkout 5238895 -- bench/closed/machine.cc bench/common/contents.cc
 make -C ../baseline && ../baseline/build/bin/rangewell-bench full --against floor
 ```
+
+## On capped links
+
+`kestrel` for 60 s, in turns with commit `08cf754`, on 32 AMD EPYC cores. Each cell has all three runs.
+[docs/performance.md](../docs/performance.md) has the other fields and the machine's noise.
+
+| | Baseline | `08cf754` |
+| --- | --- | --- |
+| p50, ms | 11.4, 10.2, 10.2 | 5.2, 4.7, 4.7 |
+| p99, ms | 250, 250, 250 (the deadline) | 24.0, 21.5, 21.9 |
+| p99 after the kill, ms | 251, 250, 250 | 39.0, 28.2, 30.8 |
+| Failures of 599,919 reads | 21,449, 20,661, 20,896 | 0, 0, 0 |
+| Byte hit rate | 0.942, 0.944, 0.943 | 1.000 in each |
+
+The baseline missed all four of the scenario's targets, but gave no wrong or late answer.
