@@ -6,7 +6,7 @@ import statistics
 import time
 
 import numpy as np
-from harness import memory_mb, pids, report, running_pool, total
+from harness import report, running_pool, total
 
 import rangewell
 
@@ -46,11 +46,10 @@ def main() -> None:
                     times[size, "prefix"].append(seconds(client.read, key, FIRST_30_PERCENT, into=prefix))
                     times[size, "whole"].append(seconds(client.read, key, into=whole))
                     assert np.array_equal(whole, data)
-            for size, cluster in [(gib, large), (2, small)]:
+            for size in clients:
                 report(
                     gib=size,
                     evictions=total(clients[size], "nodes", "evictions"),
-                    beyond_arena_mb=round(memory_mb(pids(cluster, "node")) - size * GIB / 1e6),
                     **{
                         f"{call}_ms": round(1000 * statistics.median(of))
                         for (s, call), of in times.items()
