@@ -31,6 +31,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [baseline.md](baseline.md) | What later versions are compared with |
 | [peers.md](peers.md) | The floor, Redis and Mooncake |
 | [capped-links.md](capped-links.md) | Hundreds of hosts on one machine |
+| [scaling.md](scaling.md) | Two costs that grew with the number of meta servers |
 | [separate-machines.md](separate-machines.md) | 12, 48 and 176 machines |
 
 | Using and running it | |
