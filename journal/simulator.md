@@ -48,6 +48,8 @@ means that reading the code raised the suspicion first, and a story or a seed th
 | 18 | The fix for 17 kept expecting a replica that had expired unpublished, so it was never rebuilt. | 1 of 100,000 | A refusal to publish ends the expectation. |
 | 19 | A node's *busy* to a writer was never finished if its first write was short, so the writer waited. | 6 of 12,000 | It waits for room. |
 | 20 | A put that had been told *busy* five times failed for good on one dead idle connection. | 2 of 12,000 | The first silence costs no chance. |
+| 21 | As 11, for the search for a manifest. | 3 of 100,000 | A timeout closes them all. |
+| 22 | A holder that had been away came back while the ledger was down, so it gave no inventory, and stayed written off. When the other replica went, the record was deleted. | 1 of 100,000 | Being heard from starts its lease again. |
 
 The first 100,000 seeds made only 52,412 evictions, so runs with small nodes were given up to 40 keys. That made about 20
 times as many, and found 19 and 20.
@@ -74,6 +76,12 @@ Each of these was corrected in the test, not in the system.
 - The story of the crowd demanded 6 relays for 12 readers, which was a guess and no promise; two runs that were looked at made
   4 and 5. It now demands that a relay serves reads, and that relays cool.
 - The story of the standby that is behind first left the reader without the old manifest, so it never reached the case.
+- A put at the end of a run could be *busy* only if there had been evictions, but 40 puts at once can fill small nodes without
+  any. Now a crowded-out put is made again alone, and must succeed.
+
+Once it was the other way round. The stricter check of refused puts failed 16 of 100,000 seeds, in which, as far as they were looked
+at, a record had been written, never published, and deleted again. The check was loosened to allow that. Then the system was
+changed so that it never happens, and the strict check is back.
 
 ## Planted bugs
 

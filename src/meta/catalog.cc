@@ -48,7 +48,15 @@ Catalog::Standing Catalog::StandingOf(const Entry& entry) const {
   if (entry.Count(Copy::kHeld) > 0) return Standing::kReadable;
   // Even if as many as are wanted have turned up: an earlier owner's repair may have left one more.
   bool may_turn_up = entry.inherited && InventoryAwaited();
+  // A holder that was away has been back since, but could not be asked for its inventory.
+  may_turn_up |= std::any_of(entry.copies.begin(), entry.copies.end(), [&](const Copy& copy) {
+    return copy.state == Copy::kAway && HeardWithinALease(services_.roster[copy.node]);
+  });
   return may_turn_up || entry.Count(Copy::kRepairing) > 0 ? Standing::kUnknown : Standing::kLost;
+}
+
+bool Catalog::HeardWithinALease(const NodeInfo& node) const {
+  return node.up() || services_.loop.Now() < node.down_since + kLease;
 }
 
 // A lease since the takeover is not enough: an owner asks for no inventories while the ledger is away.
@@ -57,7 +65,7 @@ bool Catalog::InventoryAwaited() const {
   auto& nodes = services_.roster.nodes();
   return now < std::max(taken_over_, services_.roster.found_at()) + kLease ||
          std::any_of(nodes.begin(), nodes.end(), [&](const NodeInfo& node) {
-           return (node.up() || now < node.down_since + kLease) && !ever_attached(node.id);
+           return HeardWithinALease(node) && !ever_attached(node.id);
          });
 }
 

@@ -56,6 +56,7 @@ class Catalog {
   static wire::Order OrderFor(wire::Order::Kind kind, const std::string& key, const Version& version);
 
  private:
+  bool HeardWithinALease(const NodeInfo& node) const;
   bool InventoryAwaited() const;
 
   Services& services_;

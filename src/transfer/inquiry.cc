@@ -5,7 +5,10 @@ namespace rangewell::transfer {
 Inquiry::Inquiry(ConnectionPool& pool, const std::string& node, wire::Message question, Duration timeout,
                  Done done)
     : pool_(pool), question_(std::move(question)), done_(std::move(done)), timer_(pool.loop().NewTimer()) {
-  timer_->Set(pool.loop().Now() + timeout, [this] { Finish(nullptr); });
+  timer_->Set(pool.loop().Now() + timeout, [this] {
+    if (connection_->reused) pool_.CloseIdle(connection_->node);  // They may all have died while idle.
+    Finish(nullptr);
+  });
   Ask(pool_.Take(node));
 }
 
