@@ -32,6 +32,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [peers.md](peers.md) | The floor, Redis and Mooncake |
 | [capped-links.md](capped-links.md) | Hundreds of hosts on one machine |
 | [scaling.md](scaling.md) | Two costs that grew with the number of meta servers |
+| [scaling.md](scaling.md) | What bit at 600 nodes and 400,000 objects |
 | [separate-machines.md](separate-machines.md) | 12, 48 and 176 machines |
 
 | Using and running it | |

@@ -42,6 +42,9 @@ and was removed" would need the owner to remember removed versions. But the hold
 read. So the writer now withdraws its replicas, goes on only if all were still sealed, and otherwise returns *unavailable*.
 `APutIsReadAndRemovedBeforeItsWriterHearsOfIt` failed on all 8 seeds before that, and passes.
 
+The same run, with the same seed and limits, **passed** on the first of these fixes (10da7ad): 1,241,890 calls, nothing wrong, nothing late, and
+no promise broken.
+
 ## Other runs
 
 - 9 minutes (`--seed 2`, before relays), confined to four cores: 6,478 calls were late, by up to 4.8 s, and no other
