@@ -83,10 +83,32 @@ Once it was the other way round. The stricter check of refused puts failed 16 of
 at, a record had been written, never published, and deleted again. The check was loosened to allow that. Then the system was
 changed so that it never happens, and the strict check is back.
 
+## 100,000 seeds
+
+`make test-seeds SEEDS=100000 JOBS=8` at commit df845ba: seeds 1 to 100,000, each with at least 200 calls and 3 faults. None failed.
+It took 5 min 49 s, and the trace is `37ef333ed86d1b61`.
+
+| Reached | Count |
+| --- | --- |
+| Calls | 34,783,573 |
+| Faults | 670,379 |
+| Virtual time | 932 hours |
+| Takeovers (a member that owned shards was expelled or left) | 72,731 |
+| Repairs, drains' copies included | 399,768 |
+| Retirements | 2,124,593 |
+| Relays | 129,649 |
+| Evictions | 1,048,824 |
+| Reads that succeeded, all compared | 12,803,103 |
+
+It was the sixth such run, with fixes in between. The earlier ones had 1, 1, 17, 0 and 4 failures. Every change to the code deals
+the seeds anew, and the fifth run found bugs 21 and 22 after the fourth had found nothing. So bugs that need one seed in 100,000 or
+more may well remain. No run, from the first, showed wrong bytes, a stale read or a missed deadline.
+
 ## Planted bugs
 
 `make test-planted`, at commit 2655882. Each bug is one substitution in a copy of the tree (`tests/planted/bugs.py`), and gets the
-stories and the 500 seeds of `make test`. All 17 were caught.
+stories and the 500 seeds of `make test`. All 17 were caught. So was an eighteenth, added later and run by
+itself: the put that returned *false*, above (a story, and 1 seed).
 
 | Bug | A story fails | Seeds of 500 that fail |
 | --- | --- | --- |
