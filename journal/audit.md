@@ -83,3 +83,84 @@ every 100 calls, and holds each busy to 1 s from its own start. The only other c
 - A single etcd member's voting with an old disk: only that the pool's answers stayed right.
 - Rotating secrets and certificates, impostors, floods of handshakes, what travels on the wire, the status page.
 - A full rolling upgrade; the C++ API; `rangewell.kv` and vLLM (engines.md); performance figures; deployment files and alerts.
+
+## What was done about it
+
+Added by the developers. F1, F3 and F4 were fixed. F2 was not: guarantee 8 now says that this work is not cut short. F5 is
+unexplained. Two further auditors, also without the source, repeated the run unchanged on later builds.
+
+## Repeated on build 9909795
+
+By a second auditor, from the documents, the program and the Python client only. `run.sh` was run once, unchanged.
+
+**No check failed in 305,368 recorded calls under 345 faults:** 67 pauses, 56 kills and clean stops, 73 cuts, 142 rounds of
+memory damage, 6 of the ledger's disks and 1 drain. The checker caught 12 of 12 doctored records. The load average was 26 to 45
+on 32 cores. That is well below run 2's 69 to 160, so this run says little about what failed only there (F3, F5).
+
+| Promise | Checks | Verdict |
+| --- | --- | --- |
+| G1, B1: all replicas, in different domains | 10 | Held |
+| G2: the first put wins | 26,495 | Held |
+| G3: whole or absent | 861 | Held |
+| G4, B2: exact bytes of one version | 143,527 | Held |
+| G5: no old version | 137,180 | Held |
+| G6, B4: a miss only with cause | 76,842 | Held |
+| G7: a remove takes at most one version | 13,734 | Held |
+| G8, B4: ends by its deadline | 305,419 | Held by the checker's rule; **its new figure of 0.2 s was exceeded** (F2) |
+| G8: buffers untouched afterwards | 16,019 | Held |
+| G9, B4: busy at once | 3,637 | Held: slowest 0.23 s |
+| G10, B3, B5: survivors readable after faults | 5,373 | Held |
+| README, B3: readable during one failure | 6,810 | Held |
+| B3: no surviving replica means a miss | 62 | Held |
+| G11, B5: replicas rebuilt | 78 | Held |
+| G12: memory freed | 9 | Held |
+| Damaged replica; wiped or restored ledger; drain; SECURITY | 3; 4; 1; 13 | Held |
+
+**Promises that changed.** G8 is weaker: it now exempts work on arguments and results, "up to 0.2 s for a million unsorted ranges
+or 50,000 keys". Eviction now takes the unread first, and the sizing guide says that an unread object stays for two thirds of a
+turnover or more. Eviction order and that figure were not checked; nor was anything else on the first report's list.
+
+### The earlier findings
+
+The three reproductions were run on both builds side by side, at a load average of 22 to 26.
+
+| Finding | 185e908 | 9909795 | Verdict |
+| --- | --- | --- | --- |
+| F1: repeated ranges, timeout 0.02 s | Success after 0.13 to 2.8 s; a bystander took up to 0.29 s | Timeout after 0.020 to 0.026 s; a bystander up to 0.041 s (one of two timed out) | Fixed |
+| F2: huge requests | 50,000 keys: 0.22 s | 0.23 s | Documented, not fixed |
+| F3: TLS, 64 threads | 509 of 2,139 failed; worst 0.057 s late | 0 of 2,208; worst 0.021 s late | Fixed as reproduced; not tried at run 2's load |
+| F4: TLS, short timeouts | 0 of 100 reads | 98 of 100 | Fixed |
+| F5: slow busy, one timeout | No reproduction | Not seen | Still unexplained |
+
+**F2.** In the run, a stat of 50,000 keys ended 0.34 s past its deadline, 4 million strided ranges 0.27 s, and a million unsorted
+ranges 0.24 s. The checker passed them: the third is under its 250 ms, and for the others it subtracts heartbeat delay. But that delay is
+probably the call's own doing, by holding Python's lock. G8 should give 0.2 s as typical, not as a bound.
+The only other call over 0.19 s late (3.0 s) was in a client that the script had paused.
+
+### The replaced flood probe
+
+**It is right, and stricter for each call, but not as strict in one respect.** The old code was not kept; this goes by its record and the first report.
+
+- The old probe was wrong. Its loop did not yield, so no answer could be seen until all 20,000 calls had been made.
+- The new one holds every busy to 1 s from its own start, less heartbeat delay. The old one held only the first, to 2 s.
+- **The new one no longer requires any busy.** A client with an unbounded queue would pass, and other pools' busy answers would still
+  make G9 read "held". It should also assert that a busy arrives before the first call can time out.
+- It also records only the busy answers, so the 16,384 calls that time out are not held to their deadline.
+
+Neither gap hid a failure. In this run 3,616 calls were busy, the first 0.60 s into the flood (1.12 s in run 3; the old limit was 2 s),
+the slowest in 0.013 s. A separate flood that checks both gaps (`flood2.py`) saw the first busy after 0.44 s, and no call over 0.031 s late.
+
+## Repeated on build b7a037a
+
+By a third auditor, from the documents, the program and the Python client only. `run.sh` and `flood2.py` were each run once, unchanged.
+**No check failed in 277,676 recorded calls under 327 faults:** 64 pauses, 54 kills and clean stops, 75 cuts, 127 rounds of memory damage, 6 of the ledger's disks and 1 drain.
+The load average was 23 to 51 on 32 cores, well below run 2's 69 to 160. The checker caught 12 of 12 doctored records. guarantees.md is as in build 9909795.
+
+- **Held by the checker's rules (checks):** G1 (10), G2 (22,151), G3 (666), G4 (130,838), G5 (125,099), G6 (66,243), G7 (12,831), G8's deadline (277,718) and buffers (17,833), G9 (3,691), G10 (5,254), G11 (78), G12 (9), and with them B1 to B5.
+- **Also held:** readable during one failure (6,125); no surviving replica means a miss (62); damaged replica (3); wiped or restored ledger (4); drain (1); SECURITY (13).
+- **Flood, at a load average of 21: both assertions held.** Of 20,000 calls, 3,616 were busy, the first after 0.46 s (none can time out before 2 s). The other 16,384 timed out; no call was over 0.020 s late (allowance 0.25 s). The flood in `run.sh` still lacks both assertions.
+- **G8's figure of 0.2 s was exceeded again (F2).** A stat of 50,000 keys ended 0.43 s past its deadline (0.239 s less heartbeat delay; limit 0.25 s), 4 million strided ranges 0.34 s, and a million unsorted ranges 0.23 s. G8 still gives 0.2 s as a bound.
+- **Slow busy answers came back (F5), within the rule.** 10 of the evicting pool's 70 busy answers under overload, all to puts of 10 MiB, took 1.0 to 1.5 s (on 9909795, none of 16; slowest 0.25 s). Less heartbeat delay the slowest took 0.93 s (limit 1 s). They fell in the load peak; the cause is not established.
+- With TLS, the worst call was 0.20 s late (F3), while the library's threads waited 0.39 s for a core and ran for 0.01 s: the machine's doing. The evicting pool's calls up to 6.0 s late were in a client that the script had paused.
+
+The reproductions of F1 to F4 were not rerun, and the first report's "Not checked" list still stands.

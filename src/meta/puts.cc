@@ -8,7 +8,7 @@
 namespace rangewell::meta {
 namespace {
 
-// By this long after a takeover, every node that is up has been heard from.
+// By this long after a takeover, or after its stream closed, every node that is up has been heard from.
 constexpr Duration kNodesKnownAfter = 1s;
 
 }  // namespace
@@ -70,11 +70,12 @@ wire::Message Puts::WhyTooFewNodes(const wire::Place& place, size_t replicas) {
     domains.insert(node.pulse.domain());
     if (node.pulse.largest_object() >= place.size()) large_enough.insert(node.pulse.domain());
     largest = std::max(largest, node.pulse.largest_object());
-    attaching |= node.up() && !catalog_.attached(node.id);
+    attaching |=
+        node.up() ? !catalog_.attached(node.id) : services_.loop.Now() < node.down_since + kNodesKnownAfter;
   }
   size_t ever_seen = std::max<size_t>(domains.size(), services_.membership.map().most_domains());
   if (attaching || (domains.size() < ever_seen && services_.roster.young()))
-    return wire::VerdictMessage(wire::RETRY, "the nodes are still reporting to the key's new owner");
+    return wire::VerdictMessage(wire::RETRY, "nodes are still reporting to the key's owner");
   if (ever_seen < replicas) {
     // Unless the caller asked for that many, it is the pool that is at fault.
     return wire::VerdictMessage(

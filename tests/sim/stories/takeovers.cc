@@ -44,6 +44,14 @@ TEST_P(Story, AnOwnerThatHasHandedOverStillAnswersForAnHeirThatIsOutOfReach) {
   EXPECT_CODE(Read("k", 0, 500ms), kOk);  // This client reaches the heir, which no node has.
 }
 
+// As happens when the pool's secret is replaced.
+TEST_P(Story, APutWaitsForNodesThatAreReconnecting) {
+  Begin();
+  for (const Program& node : sim->nodes()) sim->network().ResetConnections(node.id(), 100);
+  sim->RunFor(50ms);
+  EXPECT_TRUE(Put("k").yes);
+}
+
 TEST_P(Story, AStandbyAnswersTheMomentTheOwnerGoesSilent) {
   Begin();
   Put("k");
