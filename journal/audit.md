@@ -164,3 +164,16 @@ The load average was 23 to 51 on 32 cores, well below run 2's 69 to 160. The che
 - With TLS, the worst call was 0.20 s late (F3), while the library's threads waited 0.39 s for a core and ran for 0.01 s: the machine's doing. The evicting pool's calls up to 6.0 s late were in a client that the script had paused.
 
 The reproductions of F1 to F4 were not rerun, and the first report's "Not checked" list still stands.
+
+## Repeated on build 2071bdf
+
+By a fourth auditor, without the source or the tests. `run.sh` was run once, unchanged.
+**No check failed in 306,484 recorded calls under 362 faults:** 65 pauses, 61 kills and clean stops, 72 cuts, 157 rounds of memory damage, 6 of the ledger's disks and 1 drain.
+The load average was 8 to 19 on 32 cores, the lightest so far (run 2: 69 to 160). The checker caught 12 of 12 doctored records.
+
+- **Held by the checker's rules (checks):** G1 (10), G2 (25,399), G3 (484), G4 (149,131), G5 (142,610), G6 (74,415), G7 (13,363), G8's deadline (306,529) and buffers (16,403), G9 (3,625), G10 (5,589), G11 (78), G12 (9), and with them B1 to B5.
+- **Also held:** readable during one failure (6,497); no surviving replica means a miss (62); damaged replica (3); wiped or restored ledger (4); drain (1); SECURITY (13).
+- **Huge requests still overrun (F2).** A stat of 50,000 keys ended up to 0.246 s past its deadline, a million unsorted ranges 0.161 s (limit 0.25 s). G8 was reworded for this build: its bound of 0.2 s is now an observation, "0.2 to 0.4 s". The last audit saw 0.43 s.
+- The evicting pool's 10 calls over 0.1 s late (up to 6.0 s) were all in a client that the script had paused; less heartbeat delay, the worst was 0.011 s.
+- **F3 and F5 did not appear:** the worst TLS call was 0.015 s late, and the slowest busy took 0.11 s less heartbeat delay. Both came at higher loads, and only 4 puts were busy (70 last time), so this run does not show that they are fixed.
+- Not rerun: `flood2.py` (the flood in `run.sh` lacks its two assertions) and the reproductions of F1 to F4. The first report's "Not checked" list still stands.

@@ -76,6 +76,10 @@ Each of these was corrected in the test, not in the system.
 - The story of the crowd demanded 6 relays for 12 readers, which was a guess and no promise; two runs that were looked at made
   4 and 5. It now demands that a relay serves reads, and that relays cool.
 - The story of the standby that is behind first left the reader without the old manifest, so it never reached the case.
+
+A developer who had not made these corrections read the list and the checks afterwards, and accepted them, though the one about *invalid*
+and the one about 6 relays ask less than before. One more, which let a refused put have had a record that was never readable, was undone:
+the system was changed to pass the stricter check.
 - A put at the end of a run could be *busy* only if there had been evictions, but 40 puts at once can fill small nodes without
   any. Now a crowded-out put is made again alone, and must succeed.
 
