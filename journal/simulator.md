@@ -107,6 +107,7 @@ It took 5 min 49 s, and the trace is `37ef333ed86d1b61`.
 It was the sixth such run, with fixes in between. The earlier ones had 1, 1, 17, 0 and 4 failures. Every change to the code deals
 the seeds anew, and the fifth run found bugs 21 and 22 after the fourth had found nothing. So bugs that need one seed in 100,000 or
 more may well remain. No run, from the first, showed wrong bytes, a stale read or a missed deadline.
+A seventh run, at 2071bdf after one more fix, also had no failure, with 72,742 takeovers, 400,305 repairs and 2,125,563 retirements.
 
 ## Planted bugs
 

@@ -5,7 +5,10 @@ import resource
 import pytest
 
 import rangewell
-from local_pool import PATIENCE, TRANSIENT, contents, eventually, run_python
+from local_pool import BUILD, PATIENCE, TRANSIENT, contents, eventually, run_python
+
+# UBSan opens a pipe to check an object's type, and if it cannot, reports that a sound object is invalid.
+pytestmark = pytest.mark.skipif(BUILD.name == "build-asan", reason="UBSan itself needs spare descriptors")
 
 DATA = contents(100_000, "k")
 
