@@ -7,7 +7,7 @@ VENV_PYTHON := .venv/bin/python
 PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS)
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
-.PHONY: all demo bench test test-engines test-sanitizers test-asan test-tsan test-seeds test-planted fuzz lint format clean help configure test-deps
+.PHONY: all demo bench test test-engines test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint format clean help configure test-deps
 .NOTPARALLEL:
 
 all: configure ## Build build/bin/rangewell, build/bin/rangewell-bench, and .venv with the Python package
@@ -33,13 +33,18 @@ test-engines: configure ## Test with real transformers and vLLM, which it instal
 	@scripts/install-engines.sh
 	.venv-engines/bin/python -m pytest tests/engines
 
-test-sanitizers: test-asan test-tsan ## Run the unit and cluster tests under ASan with UBSan, then TSan
+test-sanitizers: test-asan test-asan-starved test-tsan ## Run the unit and cluster tests under ASan with UBSan, then TSan
 
 test-asan test-tsan: test-%: test-deps
 	cmake --preset $* --log-level=WARNING
 	cmake --build build-$* -j $(JOBS)
 	scripts/sanitized.sh $* ctest --preset $* -j $(TEST_JOBS)
 	scripts/sanitized.sh $* $(PYTEST) tests/cluster
+
+test-asan-starved: test-deps
+	cmake --preset asan-starved --log-level=WARNING
+	cmake --build build-asan-starved -j $(JOBS) --target rangewell_program rangewell_python
+	scripts/sanitized.sh asan-starved $(PYTEST) tests/cluster/test_descriptors.py
 
 SEEDS ?= 100000
 test-seeds: configure ## Run the simulator on SEEDS seeds (100,000 take about 40 core-minutes)

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# sanitized.sh asan|tsan COMMAND...: runs COMMAND against build-asan or build-tsan, and fails if any
+# sanitized.sh PRESET COMMAND...: runs COMMAND against the build of a sanitizer preset, and fails if any
 # process made a report. Servers run in the background, where an exit code would go unseen.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -24,7 +24,7 @@ if setarch -R true 2>/dev/null; then launcher=(setarch -R); fi
 if [[ $1 == *python ]]; then
   # The interpreter is not instrumented, so the runtime is loaded ahead of it. It never frees some of its
   # own memory, hence no leak check. tests/local_pool.py keeps both settings from the servers.
-  runtime="$(c++ -print-file-name="lib$sanitizer.so") $(c++ -print-file-name=libstdc++.so)"
+  runtime="$(c++ -print-file-name="lib${sanitizer%%-*}.so") $(c++ -print-file-name=libstdc++.so)"
   launcher+=(env "LD_PRELOAD=$runtime" LSAN_OPTIONS=detect_leaks=0)
 fi
 

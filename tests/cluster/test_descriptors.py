@@ -8,7 +8,7 @@ import rangewell
 from local_pool import BUILD, PATIENCE, TRANSIENT, contents, eventually, run_python
 
 # UBSan opens a pipe to check an object's type, and if it cannot, reports that a sound object is invalid.
-pytestmark = pytest.mark.skipif(BUILD.name == "build-asan", reason="UBSan itself needs spare descriptors")
+pytestmark = pytest.mark.skipif(BUILD.name == "build-asan", reason="`make test-asan-starved` runs these")
 
 DATA = contents(100_000, "k")
 
