@@ -24,6 +24,11 @@ constexpr size_t kMaxClientsPerWorker = 20;
 constexpr size_t kMaxPairsPerWorker =
     6000;                            // Of a client and a node. Each may take a few of 20,000 open files.
 constexpr double kGiveUpAfter = 10;  // Past its deadline, a call is taken never to return.
+// How long before an agreed start the last of the set-up is issued. A generator that aims looks up what the
+// others stored, so it leaves time both for their puts to end and for its lookups.
+constexpr double kSetUpMargin = 5;
+constexpr double kSetUpMarginToAim = 25;
+constexpr double kAimMargin = 12;
 constexpr std::array kRoles = {Role::kNode, Role::kMeta, Role::kEtcd};
 
 size_t Cores() {
@@ -106,7 +111,10 @@ class Driver {
                     record_.nonce,
                     memory / 4 / clients_.size(),
                     std::clamp<size_t>(Cores() / 2 / clients_.size(), 1, 4)};
-    if (agreed_zero_) job.set_up_pace = {*agreed_zero_ - running_.set_up_seconds - 5, *agreed_zero_ - 5};
+    if (agreed_zero_) {
+      const double last = *agreed_zero_ - (options_.aim ? kSetUpMarginToAim : kSetUpMargin);
+      job.set_up_pace = {last - running_.set_up_seconds, last};
+    }
     if (pool_) job.directory.emplace(*pool_, workload_.pool, client_options_.name_space);
     // A client's default suits one that has a machine to itself.
     const int threads = workload_.clients / running_.share.count > Cores() / 2 ? 1 : 0;
@@ -171,7 +179,7 @@ class Driver {
     }
     AwaitOps(control_.set_up_limit = count);
     if (pool_) pool_->CapLinks();
-    if (agreed_zero_) SleepUntil(*agreed_zero_ - 3);  // The other generators' set-up is done by then.
+    if (agreed_zero_) SleepUntil(*agreed_zero_ - (options_.aim ? kAimMargin : 3));
     if (options_.aim) options_.aim(workload_, *client_, shared_.ops.subspan(count));
     control_.phase = Phase::kTimed;
     Await([&] { return std::ranges::all_of(shared_.workers, [](auto& w) { return w.primed.load(); }); });

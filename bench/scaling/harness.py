@@ -75,7 +75,7 @@ def percentile_ms(waits: list[float], percent: float) -> float:
     return round(float(np.percentile(waits, percent)) * 1000, 1)
 
 
-def put_small(address: str, prefix: str, count: int, rate: float, most_in_flight: int = 2000):
+def put_small(address: str, prefix: str, count: int, rate: float, most_in_flight: int = 2000, data=SMALL):
     """Puts keys `prefix/0`, `prefix/1`, ... Returns the waits, from when each was due, and failures."""
 
     async def run() -> tuple[list[float], int]:
@@ -87,7 +87,7 @@ def put_small(address: str, prefix: str, count: int, rate: float, most_in_flight
                 due = began + number / rate
                 await asyncio.sleep(due - time.monotonic())
                 try:
-                    await client.put(f"{prefix}/{number}", SMALL, timeout=5)
+                    await client.put(f"{prefix}/{number}", data, timeout=5)
                 except TRANSIENT:
                     failures += 1
                 waits.append(time.monotonic() - due)
@@ -100,11 +100,11 @@ def put_small(address: str, prefix: str, count: int, rate: float, most_in_flight
     return asyncio.run(run())
 
 
-def fill(cluster: LocalPool, prefix: str, count: int, writers: int = 4) -> None:
+def fill(cluster: LocalPool, prefix: str, count: int, writers: int = 4, data=SMALL) -> None:
     """Puts keys `prefix/WRITER/NUMBER` as fast as the pool takes them."""
     with workers(writers) as pool:
         jobs = [
-            pool.submit(put_small, cluster.address, f"{prefix}/{writer}", count // writers, 1e9, 256)
+            pool.submit(put_small, cluster.address, f"{prefix}/{writer}", count // writers, 1e9, 256, data)
             for writer in range(writers)
         ]
         assert sum(job.result()[1] for job in jobs) == 0, "some puts failed"

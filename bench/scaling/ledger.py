@@ -1,4 +1,7 @@
-"""Puts into a full pool on three etcd members, so that each put also evicts. Prints a line for each step."""
+"""Puts into a full pool on three etcd members, so that each put also evicts. Prints a line for each step.
+
+`records` counts every key in etcd, of which about twenty are not records. The defaults need 13 GB of memory.
+"""
 
 import argparse
 import re
@@ -20,6 +23,10 @@ from harness import (
 
 NODES = 8
 
+DATA = bytes(2 * PAGE)
+"""With objects of one page, a node's allowance for keys runs out before its arena is full. Placement then
+favours some nodes, an object's replicas go at different ages, and the records rise for long."""
+
 
 def etcd_metric(cluster, name: str) -> float:
     return float(re.search(rf"^{name} (\S+)", cluster.get("etcd:0", "/metrics")[1], re.MULTILINE)[1])
@@ -34,7 +41,9 @@ def step(cluster, client, writers, count: int, name: str, rate: int, seconds: in
 
     before, began = totals(), time.monotonic()
     jobs = [
-        writers.submit(put_small, cluster.address, f"{name}/{i}", rate * seconds // count, rate / count)
+        writers.submit(
+            put_small, cluster.address, f"{name}/{i}", rate * seconds // count, rate / count, data=DATA
+        )
         for i in range(count)
     ]
     waits = [wait for job in jobs for wait in job.result()[0]]
@@ -49,8 +58,12 @@ def step(cluster, client, writers, count: int, name: str, rate: int, seconds: in
         p99_ms=percentile_ms(waits, 99),
         objects=total(client, "metas", "objects"),
         replicas=total(client, "nodes", "replicas"),
-        ledger_keys=int(etcd_metric(cluster, "etcd_debugging_mvcc_keys_total")),
+        records=int(etcd_metric(cluster, "etcd_debugging_mvcc_keys_total")),
         file_mb=round(etcd_metric(cluster, "etcd_mvcc_db_total_size_in_bytes") / 1e6),
+        in_use_mb=round(etcd_metric(cluster, "etcd_mvcc_db_total_size_in_use_in_bytes") / 1e6),
+        compactions=int(
+            etcd_metric(cluster, "etcd_debugging_mvcc_db_compaction_total_duration_milliseconds_count")
+        ),
         etcd_member_mb=round(memory_mb(pids(cluster, "etcd")) / 3),
         all_metas_mb=round(memory_mb(pids(cluster, "meta"))),
         **{field: round((value - before[field]) / took, 2) for field, value in totals().items()},
@@ -68,13 +81,13 @@ def main() -> None:
         "--writers", type=int, default=1, help="processes; each makes up to 5,000 puts a second"
     )
     options = parser.parse_args()
-    memory = options.objects * 2 * PAGE // NODES
+    memory = options.objects * 2 * len(DATA) // NODES
     with (
         running_pool(nodes=NODES, metas=options.metas, memory=memory, ledger="etcd") as cluster,
         cluster.connect() as client,
         workers(options.writers) as writers,
     ):
-        fill(cluster, "old", options.objects)
+        fill(cluster, "old", options.objects, data=DATA)
         for number, rate in enumerate(rate for rate in options.rates for _ in range(options.steps)):
             step(cluster, client, writers, options.writers, str(number + 1), rate, options.seconds)
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <map>
 
+#include "common/clock.h"
 #include "common/must.h"
 #include "scenarios/scenario.h"
 #include "scenarios/traffic.h"
@@ -49,6 +50,7 @@ Workload Plan(const Options& options, Tuning const& given) {
     workload.Put(kSetUp, AnyOf(random, hosts), workload.AddKey(fmt::format("small-{}", i)), kSmallBytes)
         .replicas = 1;
   }
+  // These go last: stored first, they would turn the small objects away from their holders.
   const auto add_object = [&] {
     const uint32_t key = workload.AddKey(fmt::format("large-{}", workload.keys.size() - small));
     workload.Put(kSetUp, AnyOf(random, hosts), key, kObjectBytes);
@@ -73,9 +75,23 @@ Workload Plan(const Options& options, Tuning const& given) {
   return workload;
 }
 
+// With several generators, another may still be storing the object.
+std::vector<std::string> AwaitHolders(Client& client, const std::string& key) {
+  constexpr double kPatience = 10;
+  Result<ObjectInfo> info = client.Stat(key);
+  for (const double until = Now() + kPatience; !info.ok() && Now() < until; info = client.Stat(key))
+    SleepFor(0.2);
+  return Must(std::move(info)).holders;
+}
+
 // A bystander is planned as reading its crowd's object. This turns it to a small one on one of the same
 // holders.
 void Aim(const Workload& workload, Client& client, std::span<Op> timed) {
+  std::map<uint32_t, std::vector<std::string>> holders_by_key;
+  for (const Op& op : timed) {
+    if (workload.LabelOf(op) == "bystander" && !holders_by_key.contains(op.key))
+      holders_by_key[op.key] = AwaitHolders(client, workload.keys[op.key]);
+  }
   const std::vector<Result<ObjectInfo>> infos = client.StatMany(workload.keys);
   std::map<std::string, std::vector<uint32_t>> small_by_holder;
   for (uint32_t key = 0; key < infos.size(); ++key) {
@@ -85,8 +101,7 @@ void Aim(const Workload& workload, Client& client, std::span<Op> timed) {
   Random random(0);
   for (Op& op : timed) {
     if (workload.LabelOf(op) != "bystander") continue;
-    Must(infos[op.key].status());
-    const std::vector<std::string>& holders = infos[op.key]->holders;
+    const std::vector<std::string>& holders = holders_by_key.at(op.key);
     const std::vector<uint32_t>& keys = small_by_holder[holders[AnyOf(random, holders.size())]];
     if (keys.empty()) throw std::runtime_error("a holder of the crowd's object has no other; run it again");
     op.key = keys[AnyOf(random, keys.size())];
