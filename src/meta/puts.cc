@@ -171,8 +171,7 @@ void Puts::Publish(Entry& entry, NodeId node, std::function<void(bool)> done) {
     }
     done(counts);
   };
-  catalog_.Order(node, Catalog::OrderFor(wire::Order::PUBLISH, entry.key, entry.version),
-                 std::move(answered));
+  catalog_.Order(node, wire::Order::PUBLISH, entry, std::move(answered));
 }
 
 }  // namespace rangewell::meta

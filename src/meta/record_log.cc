@@ -8,10 +8,7 @@ namespace rangewell::meta {
 namespace {
 
 constexpr size_t kMaxQueuedWrites = 16384;
-constexpr int kMaxPagesInFlight = 4;
-constexpr uint32_t kRecordsPerPage = 2000;
 constexpr Duration kWriteTimeout = 1s;
-constexpr Duration kPageTimeout = 3s;
 constexpr Duration kRetryAfter = 50ms;
 
 // A transaction costs etcd about as much as a hundred records in it. So under concurrent writers the whole
@@ -30,8 +27,7 @@ RecordLog::RecordLog(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, u
       membership_key_(keys::Membership(member)),
       count_key_(keys::WriteCount(member)),
       on_expelled_(std::move(on_expelled)),
-      write_timer_(loop.NewTimer()),
-      load_timer_(loop.NewTimer()) {}
+      write_timer_(loop.NewTimer()) {}
 
 bool RecordLog::full() const { return writes_.size() >= kMaxQueuedWrites; }
 
@@ -113,50 +109,6 @@ void RecordLog::GroupLanded() {
   }
   ScheduleGroup();
   for (const io::Callback& landed : callbacks) landed();
-}
-
-void RecordLog::Load(uint32_t shard, std::weak_ptr<void> wanted, std::function<void(Records)> loaded) {
-  ledger::Scan scan = keys::Under(keys::Records(shard));
-  scan.limit = kRecordsPerPage;
-  loads_.push_back(
-      std::make_shared<Loading>(Loading{shard, std::move(wanted), std::move(scan), {}, std::move(loaded)}));
-  StartLoads();
-}
-
-void RecordLog::StartLoads() {
-  for (; !loads_.empty() && pages_in_flight_ < kMaxPagesInFlight; loads_.pop_front()) {
-    if (loads_.front()->wanted.expired()) continue;
-    ++pages_in_flight_;
-    ledger_.Read(loads_.front()->scan, kPageTimeout,
-                 lifetime_.Guard([this, loading = loads_.front()](std::optional<ledger::Page> page) {
-                   --pages_in_flight_;
-                   PageLoaded(loading, std::move(page));
-                 }));
-  }
-}
-
-void RecordLog::PageLoaded(const std::shared_ptr<Loading>& loading, std::optional<ledger::Page> page) {
-  if (loading->wanted.expired()) return StartLoads();
-  if (!page) {
-    loads_.push_front(loading);
-    return load_timer_->Set(loop_.Now() + kRetryAfter, [this] { StartLoads(); });
-  }
-  size_t prefix = keys::Records(loading->shard).size();
-  for (const ledger::Cell& cell : page->cells) {
-    wire::Record record;
-    if (record.ParseFromString(*cell.value) && record.pool_id() == pool_id_) {
-      loading->records.current.emplace_back(cell.key.substr(prefix), std::move(record));
-    } else {
-      loading->records.leftovers.push_back(cell.key.substr(prefix));
-    }
-  }
-  if (page->more && !page->cells.empty()) {
-    loading->scan.begin = page->cells.back().key + '\0';
-    loads_.push_front(loading);
-  } else {
-    loading->loaded(std::move(loading->records));
-  }
-  StartLoads();
 }
 
 }  // namespace rangewell::meta

@@ -1,4 +1,4 @@
-// The ledger's record of each key, as one member reads and writes it.
+// The ledger's record of each key, as one member writes it.
 #pragma once
 
 #include <deque>
@@ -17,11 +17,6 @@ namespace rangewell::meta {
 // can ever land. It is guarded by the membership too, which an expulsion or a new pool deletes.
 class RecordLog {
  public:
-  struct Records {
-    std::vector<std::pair<std::string, wire::Record>> current;
-    std::vector<std::string> leftovers;  // Keys with a record from the pool that this one replaced.
-  };
-
   // `on_expelled` may destroy the log.
   RecordLog(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, uint64_t member,
             io::Callback on_expelled);
@@ -32,8 +27,6 @@ class RecordLog {
   // For a deletion that nobody waits for, which can therefore wait for company.
   void DeleteAtLeisure(uint32_t shard, const std::string& key, io::Callback landed);
   void WhenWritten(io::Callback landed);
-  // Given up once `wanted` expires: while servers join, a shard may move on before its turn comes.
-  void Load(uint32_t shard, std::weak_ptr<void> wanted, std::function<void(Records)> loaded);
 
   bool full() const;
 
@@ -46,13 +39,6 @@ class RecordLog {
     io::Callback landed;
     bool awaited = true;
   };
-  struct Loading {
-    uint32_t shard;
-    std::weak_ptr<void> wanted;
-    ledger::Scan scan;
-    Records records;
-    std::function<void(Records)> loaded;
-  };
 
   void Enqueue(Write write);
   void ScheduleGroup();
@@ -60,8 +46,6 @@ class RecordLog {
   void SendGroup();
   void FindOut();
   void GroupLanded();
-  void StartLoads();
-  void PageLoaded(const std::shared_ptr<Loading>& loading, std::optional<ledger::Page> page);
 
   io::Loop& loop_;
   ledger::Ledger& ledger_;
@@ -78,10 +62,6 @@ class RecordLog {
   Time group_started_ = kLongAgo;
   Time writers_overlapped_ = kLongAgo;
   std::unique_ptr<io::Timer> write_timer_;
-
-  std::deque<std::shared_ptr<Loading>> loads_;
-  int pages_in_flight_ = 0;
-  std::unique_ptr<io::Timer> load_timer_;
   Lifetime lifetime_;
 };
 

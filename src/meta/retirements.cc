@@ -56,7 +56,7 @@ void Retirements::Advance(Retirement& retirement) {
 
 void Retirements::SendDrop(Entry& entry, Copy& copy) {
   copy.drop_sent = true;
-  catalog_.Order(copy.node, Catalog::OrderFor(wire::Order::DROP, entry.key, entry.version),
+  catalog_.Order(copy.node, wire::Order::DROP, entry,
                  [this, node = copy.node](Entry* retiring, wire::Verdict* verdict) {
                    if (retiring == nullptr) return;
                    Copy& dropped = *retiring->CopyOn(node);

@@ -1,38 +1,23 @@
 // What all of a server's shards share.
 #pragma once
 
-#include <array>
+#include <functional>
 
-#include "base/histogram.h"
 #include "meta/feed.h"
 #include "meta/membership.h"
+#include "meta/record_loader.h"
 #include "meta/record_log.h"
 #include "meta/roster.h"
+#include "meta/stats.h"
 
 namespace rangewell::meta {
-
-// Totals since the server started.
-struct Stats {
-  uint64_t lookups = 0;
-  uint64_t standby_answers = 0;
-  uint64_t commits = 0;
-  uint64_t retirements = 0;
-  uint64_t repairs = 0;
-  uint64_t relays = 0;
-  uint64_t denials = 0;      // Calls.
-  uint64_t turned_away = 0;  // Connections.
-  uint64_t takeovers = 0;    // Shards taken from an earlier owner.
-  std::array<uint64_t, wire::Answer_ARRAYSIZE> lookup_answers{};
-  std::array<uint64_t, wire::Answer_ARRAYSIZE> change_answers{};
-  Histogram commit_waits;
-  Histogram remove_waits;
-};
 
 struct Services {
   io::Loop& loop;
   Membership& membership;
   Roster& roster;
   RecordLog& records;
+  RecordLoader& loader;
   Feed& feed;
   Stats& stats;
   uint32_t default_replicas;

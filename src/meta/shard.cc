@@ -1,8 +1,5 @@
 #include "meta/shard.h"
 
-#include <unordered_set>
-
-#include "base/ids.h"
 #include "wire/fields.h"
 
 namespace rangewell::meta {
@@ -18,13 +15,13 @@ void Refuse(wire::Placement& placement, wire::Answer answer, const char* reason)
 Shard::Shard(Services& services, const Standby& standby, uint32_t index, uint64_t epoch,
              io::Callback on_loaded)
     : services_(services), epoch_(epoch), catalog_(services, index) {
-  services_.records.Load(index, lifetime_.Watch(), [this, &standby, on_loaded](RecordLog::Records records) {
+  services_.loader.Load(index, lifetime_.Watch(), [this, &standby, on_loaded](RecordLoader::Records records) {
     Load(std::move(records), standby);
     on_loaded();
   });
 }
 
-void Shard::Load(RecordLog::Records records, const Standby& standby) {
+void Shard::Load(RecordLoader::Records records, const Standby& standby) {
   for (const std::string& key : records.leftovers)
     services_.records.DeleteAtLeisure(catalog_.shard(), key, [] {});
   for (auto& [key, record] : records.current) {
@@ -104,13 +101,12 @@ void Shard::Spread(const wire::Spread& spread, const std::string& reader_host,
 // This client gets it from a holder itself. Later ones will not have to.
 void Shard::AskForManifest(Entry& entry, NodeId holder) {
   if (!catalog_.attached(holder) || std::exchange(entry.manifest_asked, true)) return;
-  catalog_.Order(holder, Catalog::OrderFor(wire::Order::SEND_MANIFEST, entry.key, entry.version),
-                 [](Entry* asked, wire::Verdict* verdict) {
-                   if (asked == nullptr) return;
-                   asked->manifest_asked = false;
-                   auto manifest = Confirms(verdict) ? Manifest::Parse(verdict->manifest()) : nullptr;
-                   if (manifest && manifest->Digest() == asked->digest) asked->manifest = std::move(manifest);
-                 });
+  catalog_.Order(holder, wire::Order::SEND_MANIFEST, entry, [](Entry* asked, wire::Verdict* verdict) {
+    if (asked == nullptr) return;
+    asked->manifest_asked = false;
+    auto manifest = Confirms(verdict) ? Manifest::Parse(verdict->manifest()) : nullptr;
+    if (manifest && manifest->Digest() == asked->digest) asked->manifest = std::move(manifest);
+  });
 }
 
 void Shard::Remove(const wire::Remove& remove, const Respond& respond) {
@@ -132,74 +128,6 @@ void Shard::Remove(const wire::Remove& remove, const Respond& respond) {
   wire::Message found = wire::VerdictMessage(wire::EXISTS);
   wire::SetVersion(found.mutable_verdict()->mutable_version(), entry->version);
   respond(std::move(found));
-}
-
-void Shard::TakeInventory(NodeId node, const wire::Inventory& inventory) {
-  if (!loaded_ || inventory.epoch() != epoch_) return;
-  auto& so_far = partial_inventories_[node];
-  so_far.insert(so_far.end(), inventory.items().begin(), inventory.items().end());
-  if (inventory.more()) return;
-  auto items = std::move(partial_inventories_.extract(node).mapped());
-  bool returned = catalog_.ever_attached(node);
-  catalog_.set_attached(node, true);
-
-  if (returned) {
-    std::unordered_set<Version, VersionHash> present;
-    for (const auto& item : items) {
-      if (item.state() != wire::Inventory::RELAY) present.insert(wire::VersionOf(item.version()));
-    }
-    catalog_.ForEach([&](Entry& entry) {
-      Copy* copy = entry.CopyOn(node);
-      if (copy == nullptr || copy->state == Copy::kGone) return;
-      if (!present.contains(entry.version)) catalog_.Set(entry, node, Copy::kGone);
-      upkeep_.Review(entry);
-    });
-  }
-  for (const auto& item : items) TakeItem(node, item);
-  retirements_.NodeAttached();
-}
-
-void Shard::TakeItem(NodeId node, const wire::Inventory::Item& item) {
-  Version version = wire::VersionOf(item.version());
-  Entry* entry = catalog_.Find(item.key(), version);
-  bool named = entry != nullptr && entry->phase != Entry::kRetiring;
-  if (item.state() == wire::Inventory::SEALED) {
-    // Its put may still be going on. If the ledger names it already, an owner died before publishing it.
-    if (named && entry->phase == Entry::kLive) puts_.Publish(*entry, node, [](bool) {});
-  } else if (named && item.state() == wire::Inventory::RELAY) {
-    if (entry->AddCopyOn(node).state != Copy::kGone) return;
-    catalog_.Set(*entry, node, Copy::kRelay);
-    entry->CopyOn(node)->parent = node;  // Not known, and it no longer matters.
-    entry->CopyOn(node)->depth = static_cast<uint16_t>(item.relay_depth());
-  } else if (named) {
-    catalog_.Set(*entry, node, Copy::kHeld);
-    if (entry->review_at > services_.loop.Now() + kPulseInterval) upkeep_.Review(*entry);
-  } else {
-    catalog_.Order(node, Catalog::OrderFor(wire::Order::DROP, item.key(), version), {});
-  }
-}
-
-void Shard::TakeLoss(NodeId node, const wire::Losses::Loss& loss) {
-  Entry* entry =
-      catalog_.attached(node) ? catalog_.Find(loss.key(), wire::VersionOf(loss.version())) : nullptr;
-  Copy* copy = entry != nullptr ? entry->CopyOn(node) : nullptr;
-  if (copy == nullptr || copy->state != (loss.relay() ? Copy::kRelay : Copy::kHeld)) return;
-  if (loss.evicted() && entry->Count(Copy::kHeld) <= entry->wanted) --entry->wanted;
-  catalog_.Set(*entry, node, Copy::kGone);
-  upkeep_.Review(*entry);
-}
-
-void Shard::NodeDown(NodeId node) {
-  partial_inventories_.erase(node);
-  if (!catalog_.attached(node)) return;
-  catalog_.set_attached(node, false);
-  ReviewCopiesOn(node);
-}
-
-void Shard::ReviewCopiesOn(NodeId node) {
-  catalog_.ForEach([&](Entry& entry) {
-    if (entry.CopyOn(node) != nullptr) upkeep_.Review(entry);
-  });
 }
 
 std::vector<std::string> Shard::Keys() {

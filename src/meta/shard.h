@@ -4,6 +4,7 @@
 #include <map>
 
 #include "meta/catalog.h"
+#include "meta/node_reports.h"
 #include "meta/puts.h"
 #include "meta/relays.h"
 #include "meta/retirements.h"
@@ -33,10 +34,12 @@ class Shard {
   void Commit(wire::Commit& commit, Respond respond) { puts_.Commit(commit, std::move(respond)); }
   void Remove(const wire::Remove& remove, const Respond& respond);
 
-  void TakeInventory(NodeId node, const wire::Inventory& inventory);
-  void TakeLoss(NodeId node, const wire::Losses::Loss& loss);
-  void NodeDown(NodeId node);
-  void ReviewCopiesOn(NodeId node);
+  void TakeInventory(NodeId node, const wire::Inventory& inventory) {
+    if (loaded_ && inventory.epoch() == epoch_) reports_.TakeInventory(node, inventory);
+  }
+  void TakeLoss(NodeId node, const wire::Losses::Loss& loss) { reports_.TakeLoss(node, loss); }
+  void NodeDown(NodeId node) { reports_.NodeDown(node); }
+  void ReviewCopiesOn(NodeId node) { reports_.ReviewCopiesOn(node); }
 
   // For the standby's feed.
   std::vector<std::string> Keys();
@@ -49,11 +52,10 @@ class Shard {
   void CountStranded(std::map<NodeId, uint64_t>& by_node);
 
  private:
-  void Load(RecordLog::Records records, const Standby& standby);
+  void Load(RecordLoader::Records records, const Standby& standby);
   void Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::string& reader_host,
              wire::Placement& placement);
   void AskForManifest(Entry& entry, NodeId holder);
-  void TakeItem(NodeId node, const wire::Inventory::Item& item);
 
   Services& services_;
   const uint64_t epoch_;
@@ -63,8 +65,7 @@ class Shard {
   Upkeep upkeep_{catalog_, retirements_};
   Puts puts_{catalog_, retirements_, upkeep_};
   Relays relays_{catalog_};
-  std::map<NodeId, std::vector<wire::Inventory::Item>> partial_inventories_;
-
+  NodeReports reports_{catalog_, retirements_, upkeep_, puts_};
   Lifetime lifetime_;
 };
 

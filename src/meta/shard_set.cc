@@ -46,8 +46,9 @@ void ShardSet::FollowMap() {
     member_ = membership_.id();
     records_ = std::make_unique<RecordLog>(loop_, ledger_, map.pool_id(), member_,
                                            [this] { membership_.StartOver(); });
+    loader_ = std::make_unique<RecordLoader>(loop_, ledger_, map.pool_id());
     services_ = std::make_unique<Services>(
-        Services{loop_, membership_, roster_, *records_, feed_, stats_, default_replicas_});
+        Services{loop_, membership_, roster_, *records_, *loader_, feed_, stats_, default_replicas_});
   }
   records_->set_member_count(map.members_size());
   int started = 0;

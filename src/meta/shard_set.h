@@ -57,9 +57,10 @@ class ShardSet {
   Feed feed_;
   Standby standby_;
 
-  // These three last for one membership.
+  // These four last for one membership.
   uint64_t member_ = 0;
   std::unique_ptr<RecordLog> records_;
+  std::unique_ptr<RecordLoader> loader_;
   std::unique_ptr<Services> services_;
 
   std::vector<Slot> slots_;

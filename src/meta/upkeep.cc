@@ -20,6 +20,7 @@ Upkeep::Upkeep(Catalog& catalog, Retirements& retirements)
     : catalog_(catalog),
       retirements_(retirements),
       services_(catalog.services()),
+      departures_(catalog, [this](Entry& entry, Time when) { Review(entry, when); }),
       timer_(services_.loop.NewTimer()) {}
 
 void Upkeep::Review(Entry& entry, Time when) {
@@ -57,7 +58,7 @@ void Upkeep::ReviewDue() {
   if (!agenda_.empty()) timer_->Set(agenda_.begin()->first, [this] { ReviewDue(); });
 }
 
-// This, Repair, Vacate and TidyAway return when the entry should next be looked at.
+// This, Repair and TidyAway return when the entry should next be looked at.
 Time Upkeep::NoteAbsences(Entry& entry) {
   Time now = services_.loop.Now();
   Time next = kNever;
@@ -91,7 +92,7 @@ std::vector<NodeInfo*> Upkeep::Counted(const Entry& entry) const {
 Time Upkeep::Repair(Entry& entry) {
   Time now = services_.loop.Now();
   std::vector<NodeInfo*> counted = Counted(entry);
-  if (CountDomains(counted) >= entry.wanted) return Vacate(entry);
+  if (CountDomains(counted) >= entry.wanted) return departures_.Vacate(entry);
   wire::Order order = Catalog::OrderFor(wire::Order::REPAIR, entry.key, entry.version);
   // A draining node is the last resort, or its link would carry the whole drain.
   for (bool draining : {false, true}) {
@@ -129,69 +130,6 @@ Time Upkeep::Repair(Entry& entry) {
                    Review(*repaired, services_.loop.Now() + (made ? 0s : kRetryRepairAfter));
                  });
   return now;
-}
-
-// Empty until enough replicas are complete on nodes that stay.
-std::vector<NodeId> Upkeep::ReadyToLeave(const Entry& entry) const {
-  std::vector<NodeInfo*> staying;
-  std::vector<NodeId> leaving;
-  for (const Copy& copy : entry.copies) {
-    if (copy.state != Copy::kHeld || copy.vacating || !catalog_.attached(copy.node)) continue;
-    NodeInfo& node = services_.roster[copy.node];
-    node.draining() ? leaving.push_back(node.id) : staying.push_back(&node);
-  }
-  bool safe = entry.phase == Entry::kLive && services_.membership.confirmed() &&
-              CountDomains(staying) >= entry.wanted;
-  return safe ? leaving : std::vector<NodeId>();
-}
-
-// A client whose placement names a dropped replica is refused there, and looks the key up again. The standby
-// may have to answer that, so it hears of the new holder first.
-Time Upkeep::Vacate(Entry& entry) {
-  auto on_draining_node = [&](const Copy& copy) {
-    return copy.state == Copy::kHeld && services_.roster[copy.node].draining();
-  };
-  if (std::ranges::none_of(entry.copies, on_draining_node)) return kNever;
-  if (!ReadyToLeave(entry).empty()) {
-    CallRoll(entry, [this, key = entry.key, version = entry.version] {
-      services_.feed.WhenMirrored(catalog_.shard(), lifetime_.Guard([this, key, version] {
-        if (Entry* moved = catalog_.Find(key, version)) DropLeavers(*moved);
-      }));
-    });
-  }
-  return services_.loop.Now() + kRetryRepairAfter;
-}
-
-// A holder that has lost power looks attached for a few seconds more, so a drain asks before it relies on
-// one. Publishing a published replica changes nothing, not even its place in the order of eviction.
-void Upkeep::CallRoll(Entry& entry, io::Callback all_present) {
-  auto waiting = std::make_shared<size_t>(0);
-  for (const Copy& copy : entry.copies) {
-    if (copy.state != Copy::kHeld || !catalog_.attached(copy.node)) continue;
-    if (services_.roster[copy.node].draining()) continue;
-    ++*waiting;
-    catalog_.Order(copy.node, Catalog::OrderFor(wire::Order::PUBLISH, entry.key, entry.version),
-                   [waiting, all_present](Entry*, wire::Verdict* verdict) {
-                     if (Confirms(verdict) && --*waiting == 0) all_present();
-                   });
-  }
-  if (*waiting == 0) all_present();
-}
-
-// Each stays a holder until its node confirms, since until then it may be the one that survives.
-void Upkeep::DropLeavers(Entry& entry) {
-  for (NodeId node : ReadyToLeave(entry)) {
-    entry.CopyOn(node)->vacating = true;
-    catalog_.Order(node, Catalog::OrderFor(wire::Order::DROP, entry.key, entry.version),
-                   [this, node](Entry* moved, wire::Verdict* verdict) {
-                     Copy* copy = moved != nullptr ? moved->CopyOn(node) : nullptr;
-                     if (copy == nullptr) return;
-                     copy->vacating = false;
-                     if (Confirms(verdict) && copy->state == Copy::kHeld)
-                       catalog_.Set(*moved, node, Copy::kGone);
-                     Review(*moved, services_.loop.Now() + (Confirms(verdict) ? 0s : kRetryRepairAfter));
-                   });
-  }
 }
 
 Time Upkeep::TidyAway(Entry& entry) {

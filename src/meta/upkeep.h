@@ -5,6 +5,7 @@
 #include <set>
 
 #include "meta/catalog.h"
+#include "meta/departures.h"
 #include "meta/retirements.h"
 
 namespace rangewell::meta {
@@ -26,19 +27,15 @@ class Upkeep {
   void ReviewDue();
   Time NoteAbsences(Entry& entry);
   Time Repair(Entry& entry);
-  Time Vacate(Entry& entry);
   Time TidyAway(Entry& entry);
   std::vector<NodeInfo*> Counted(const Entry& entry) const;
-  std::vector<NodeId> ReadyToLeave(const Entry& entry) const;
-  void CallRoll(Entry& entry, io::Callback all_present);
-  void DropLeavers(Entry& entry);
 
   Catalog& catalog_;
   Retirements& retirements_;
   Services& services_;
+  Departures departures_;
   std::set<std::pair<Time, std::string>> agenda_;
   std::unique_ptr<io::Timer> timer_;
-  Lifetime lifetime_;
 };
 
 }  // namespace rangewell::meta
