@@ -4,7 +4,6 @@
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -14,6 +13,7 @@
 #include <cstring>
 
 #include "common/must.h"
+#include "launch/process.h"
 
 namespace rangewell::bench {
 namespace {
@@ -21,20 +21,13 @@ namespace {
 std::filesystem::path scratch;
 pid_t child = 0;
 
-void RaiseOpenFileLimit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 }  // namespace
 
 int RunSandboxed(const std::function<int()>& body) {
   std::string pattern = std::filesystem::temp_directory_path() / "rangewell-bench-XXXXXX";
   MustCall(mkdtemp(pattern.data()) != nullptr ? 0 : -1, "make the folder " + pattern);
   scratch = pattern;
-  RaiseOpenFileLimit();
+  launch::RaiseOpenFileLimit();
   prctl(PR_SET_CHILD_SUBREAPER, 1);
 
   child = MustCall(fork(), "start a process");

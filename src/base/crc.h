@@ -11,12 +11,11 @@
 namespace rangewell::crc {
 
 inline constexpr uint32_t kStart = 0xffffffff;
-inline constexpr uint32_t kMaxSkip = 65536;
 
 // The state after `bytes` more.
 uint32_t Extend(uint32_t state, ConstBuffer bytes);
 
-// The state after `zeros` more zero bytes, in constant time. `zeros` is at most kMaxSkip.
+// The state after `zeros` more zero bytes, in constant time. `zeros` is at most 65,536, the largest part.
 uint32_t Skip(uint32_t state, uint32_t zeros);
 
 // Skip without special instructions, which tests compare with the fast one.

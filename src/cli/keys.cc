@@ -1,11 +1,11 @@
 // `rangewell secret`, `rangewell token` and `rangewell certs`.
 
-#include "launch/keys.h"
-
 #include <fmt/core.h>
 
 #include "access/key_sources.h"
 #include "cli/commands.h"
+#include "launch/certificates.h"
+#include "launch/private_file.h"
 
 namespace rangewell::cli {
 namespace {

@@ -1,18 +1,18 @@
 // `rangewell node` and `rangewell meta`.
 
 #include <fmt/core.h>
-#include <netdb.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <future>
 
+#include "cli/addresses.h"
 #include "cli/commands.h"
 #include "cli/stop_signals.h"
 #include "cli/units.h"
 #include "io/loop_threads.h"
+#include "launch/process.h"
 #include "ledger/open.h"
 #include "meta/server.h"
 #include "monitor/sites.h"
@@ -24,64 +24,24 @@ namespace {
 // A handover waits up to 2 s for its heirs to catch up, and then for the ledger.
 constexpr Duration kHandoverLimit = 5s;
 
-enum class Reach { kLoopback, kOneInterface, kAllInterfaces };
+// What every server needs before it starts its threads.
+struct ServerProcess {
+  StopSignals stop;
+  access::KeyWatcher keys;
+};
 
-Result<Reach> ReachOf(const std::string& address) {
-  const size_t colon = address.rfind(':');
-  if (colon == std::string::npos)
-    return Status(Code::kInvalid, fmt::format("'{}' is not HOST:PORT", address));
-  std::string host = address.substr(0, colon);
-  std::erase_if(host, [](char c) { return c == '[' || c == ']'; });
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &found); error != 0) {
-    return Status(Code::kInvalid, fmt::format("cannot listen on '{}': {}", address, gai_strerror(error)));
-  }
-  Reach reach = Reach::kLoopback;
-  for (const addrinfo* entry = found; entry != nullptr; entry = entry->ai_next) {
-    char digits[NI_MAXHOST] = {};
-    getnameinfo(entry->ai_addr, entry->ai_addrlen, digits, sizeof(digits), nullptr, 0, NI_NUMERICHOST);
-    const std::string_view ip = digits;
-    if (ip.starts_with("127.") || ip == "::1") continue;
-    reach = std::max(reach, ip == "0.0.0.0" || ip == "::" ? Reach::kAllInterfaces : Reach::kOneInterface);
-  }
-  freeaddrinfo(found);
-  return reach;
-}
-
-Status CheckAddresses(const std::string& listen, const std::string& advertise, const ServerOptions& options) {
-  for (const std::string& address : {listen, options.http.empty() ? listen : options.http}) {
-    const Result<Reach> reach = ReachOf(address);
-    if (!reach.ok()) return reach.status();
-    if (*reach != Reach::kLoopback && !options.insecure && SecretSource(options.secret_file).empty()) {
-      return {
-          Code::kInvalid,
-          fmt::format(
-              "{} is beyond loopback, so whoever reaches it could read and remove "
-              "every object; give the pool a secret (--secret-file or RANGEWELL_SECRET), or add --insecure",
-              address)};
-    }
-    if (*reach == Reach::kAllInterfaces && address == listen && advertise.empty()) {
-      return {Code::kInvalid, fmt::format("others cannot connect to {}; add --advertise HOST:PORT", address)};
-    }
-  }
-  return {};
-}
-
-Result<access::KeyWatcher> WatchKeys(const ServerOptions& options) {
+Result<ServerProcess> Prepare(const std::string& listen, const std::string& advertise,
+                              const ServerOptions& options) {
+  if (Status status = CheckAddresses(listen, advertise, options); !status.ok()) return status;
   const io::TlsFiles& tls = options.tls;
   if (!tls.empty() && (tls.authority.empty() || tls.certificate.empty() || tls.key.empty())) {
     return Status(Code::kInvalid, "TLS needs all of --tls-ca, --tls-cert and --tls-key");
   }
-  return access::KeyWatcher::Start({.secrets = SecretSource(options.secret_file), .tls = tls});
-}
-
-// Hundreds of hosts each keep several connections open, and the usual soft limit is 1024.
-void RaiseOpenFileLimit() {
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
+  const StopSignals stop;
+  launch::RaiseOpenFileLimit();
+  auto keys = access::KeyWatcher::Start({.secrets = SecretSource(options.secret_file), .tls = tls});
+  if (!keys.ok()) return keys.status();
+  return ServerProcess{stop, std::move(*keys)};
 }
 
 // A node shares its host with serving, and the small nodes of a local pool share theirs with each other.
@@ -103,13 +63,9 @@ Result<std::unique_ptr<monitor::HttpServer>> ServeHttp(const std::string& addres
 
 Status RunNode(const NodeOptions& options) {
   node::Config config = options.config;
-  if (Status status = CheckAddresses(config.listen, config.advertise, options.server); !status.ok())
-    return status;
-  const StopSignals stop;
-  RaiseOpenFileLimit();
-  const auto keys = WatchKeys(options.server);
-  if (!keys.ok()) return keys.status();
-  config.credentials = keys->credentials();
+  const auto process = Prepare(config.listen, config.advertise, options.server);
+  if (!process.ok()) return process.status();
+  config.credentials = process->keys.credentials();
 
   const int thread_count = options.threads > 0 ? options.threads : DefaultNodeThreads(config.memory);
   io::LoopThreads threads(thread_count, "node");
@@ -120,7 +76,7 @@ Status RunNode(const NodeOptions& options) {
   spdlog::info("node on {} with {} and {} threads", (*node)->address(), FormatSize(config.memory),
                thread_count);
   threads.Start();
-  stop.Wait();
+  process->stop.Wait();
   (*http).reset();
   threads.Stop();
   return {};
@@ -128,13 +84,9 @@ Status RunNode(const NodeOptions& options) {
 
 Status RunMeta(const MetaOptions& options) {
   meta::Config config = options.config;
-  if (Status status = CheckAddresses(config.listen, config.advertise, options.server); !status.ok())
-    return status;
-  const StopSignals stop;
-  RaiseOpenFileLimit();
-  const auto keys = WatchKeys(options.server);
-  if (!keys.ok()) return keys.status();
-  config.credentials = keys->credentials();
+  const auto process = Prepare(config.listen, config.advertise, options.server);
+  if (!process.ok()) return process.status();
+  config.credentials = process->keys.credentials();
   const auto ledger_keys = access::KeyWatcher::Start(
       {.tls = options.ledger_tls.empty() ? options.server.tls : options.ledger_tls});
   if (!ledger_keys.ok()) return ledger_keys.status();
@@ -149,7 +101,7 @@ Status RunMeta(const MetaOptions& options) {
   if (!http.ok()) return http.status();
   spdlog::info("meta server on {} with ledger {}", (*server)->address(), options.ledger);
   threads.Start();
-  stop.Wait();
+  process->stop.Wait();
 
   std::promise<void> left;
   loop.Post([&] { (*server)->Leave([&] { left.set_value(); }); });

@@ -10,14 +10,6 @@
 
 namespace rangewell::launch {
 
-// Replaces the file in one step, with one that only this user can read.
-Status WritePrivateFile(const std::filesystem::path& path, const std::string& contents);
-
-// Writes a new authority's certificate to `folder`, and one certificate and key for all of `hosts`, good for
-// a year. The authority's own key is not kept.
-Result<io::TlsFiles> WriteCertificates(const std::filesystem::path& folder,
-                                       const std::vector<std::string>& hosts);
-
 // Paths, each empty if the pool goes without.
 struct PoolKeys {
   std::string secret;

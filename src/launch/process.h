@@ -48,6 +48,9 @@ class Process {
 
 std::filesystem::path ThisProgram();
 
+// To the hard limit. Hundreds of hosts each keep several connections open, and the usual soft limit is 1024.
+void RaiseOpenFileLimit();
+
 // Looks in PATH.
 std::optional<std::filesystem::path> FindProgram(const std::string& name);
 

@@ -5,6 +5,7 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 
+#include "base/ids.h"
 #include "ledger/etcd_cluster.h"
 #include "ledger/worker.h"
 
@@ -18,10 +19,9 @@ const std::string kCompactionMark = "rangewell/compacted";
 std::optional<etcd::Address> ParseAddress(const std::string& text) {
   const size_t colon = text.rfind(':');
   if (colon == std::string::npos || colon == 0 || text.find('/') != std::string::npos) return std::nullopt;
-  etcd::Address address{text.substr(0, colon), text.substr(colon + 1)};
+  etcd::Address address{std::string(HostOf(text)), text.substr(colon + 1)};
   uint32_t port = 0;
   if (!absl::SimpleAtoi(address.port, &port) || port == 0 || port > UINT16_MAX) return std::nullopt;
-  if (address.host.starts_with('[')) address.host = address.host.substr(1, address.host.size() - 2);
   return address;
 }
 

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "io/asio_loop.h"
-#include "launch/keys.h"
+#include "launch/certificates.h"
 
 namespace rangewell::io {
 namespace {
