@@ -5,14 +5,12 @@ import contextlib
 import itertools
 import os
 import weakref
-from collections.abc import Callable, Iterable
-from typing import Any
+from collections.abc import Callable, Coroutine
+from typing import Any, Concatenate
 
 from rangewell import _native, _operations
-from rangewell._errors import Error
-from rangewell._operations import Operation, T, Wait
+from rangewell._operations import Operation, P, Start, T, Wait
 from rangewell._pool import Pool, connect
-from rangewell._types import Buffers, Key, ObjectInfo, ObjectRead, Ranges
 
 
 async def connect_async(
@@ -40,6 +38,14 @@ async def connect_async(
     )
 
 
+def _awaitable(start: Start[P, T]) -> Callable[Concatenate["AsyncPool", P], Coroutine[Any, Any, T]]:
+    async def method(self: "AsyncPool", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return await _run(start(self._client, *args, **kwargs))
+
+    _operations.document(method, start)
+    return method
+
+
 class AsyncPool:
     """The methods of `Pool` as coroutines, on that pool's connections and cache, for any event loop.
 
@@ -60,62 +66,13 @@ class AsyncPool:
     async def close(self) -> None:
         await asyncio.to_thread(self._pool.close)
 
-    async def put(
-        self,
-        key: Key,
-        data: Buffers,
-        timeout: float = 30.0,
-        *,
-        replicas: int | None = None,
-        attributes: bytes = b"",
-        on_progress: Callable[[int], object] | None = None,
-    ) -> bool:
-        return await _run(
-            _operations.put(self._client, key, data, timeout, replicas, attributes, on_progress)
-        )
-
-    async def read(
-        self,
-        key: Key,
-        ranges: Ranges | None = None,
-        *,
-        into: Buffers | None = None,
-        timeout: float = 5.0,
-        version: str | None = None,
-        accept_expired: bool = False,
-        on_progress: Callable[[int], object] | None = None,
-    ) -> Buffers:
-        return await _run(
-            _operations.read(self._client, key, ranges, into, timeout, version, accept_expired, on_progress)
-        )
-
-    async def read_many(
-        self,
-        objects: Iterable[ObjectRead],
-        *,
-        timeout: float = 5.0,
-        accept_expired: bool = False,
-        on_progress: Callable[[int, int], object] | None = None,
-    ) -> list[Buffers]:
-        return await _run(_operations.read_many(self._client, objects, timeout, accept_expired, on_progress))
-
-    async def stat(
-        self, key: Key, timeout: float = 5.0, *, cached: bool = False, accept_expired: bool = False
-    ) -> ObjectInfo:
-        return await _run(_operations.stat(self._client, key, timeout, cached, accept_expired))
-
-    async def stat_many(
-        self, keys: Iterable[Key], timeout: float = 5.0, *, cached: bool = False, accept_expired: bool = False
-    ) -> list[ObjectInfo | None]:
-        return await _run(_operations.stat_many(self._client, keys, timeout, cached, accept_expired))
-
-    async def stat_each(
-        self, keys: Iterable[Key], timeout: float = 5.0, *, cached: bool = False, accept_expired: bool = False
-    ) -> list[ObjectInfo | Error]:
-        return await _run(_operations.stat_each(self._client, keys, timeout, cached, accept_expired))
-
-    async def remove(self, key: Key, timeout: float = 15.0) -> bool:
-        return await _run(_operations.remove(self._client, key, timeout))
+    put = _awaitable(_operations.put)
+    read = _awaitable(_operations.read)
+    read_many = _awaitable(_operations.read_many)
+    stat = _awaitable(_operations.stat)
+    stat_many = _awaitable(_operations.stat_many)
+    stat_each = _awaitable(_operations.stat_each)
+    remove = _awaitable(_operations.remove)
 
     async def drain(self, node: str, timeout: float = 3600.0) -> None:
         await asyncio.to_thread(self._pool.drain, node, timeout)

@@ -1,18 +1,21 @@
-"""What each method of a pool does, written once for threads and for asyncio.
+"""The methods of a pool that move data, written once for threads and for asyncio.
 
 An operation is a generator. It yields each native call that it has started, and is resumed when that call
 has ended. How to wait in between is all that `Pool` and `AsyncPool` differ in.
 """
 
+import functools
+import inspect
 import time
 from collections.abc import Callable, Generator, Iterable
-from typing import Any, NamedTuple, TypeAlias, TypeVar
+from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeAlias, TypeVar, get_args
 
 from rangewell import _native
 from rangewell._errors import Error, Miss
 from rangewell._types import Buffers, Key, ObjectInfo, ObjectRead, Ranges
 
 T = TypeVar("T")
+P = ParamSpec("P")
 
 
 class Wait(NamedTuple):
@@ -27,6 +30,17 @@ class Wait(NamedTuple):
 
 
 Operation: TypeAlias = Generator[Wait, None, T]
+Start: TypeAlias = Callable[Concatenate[_native.Client, P], Operation[T]]
+
+
+def document(method: Callable[..., object], start: Callable[..., object]) -> None:
+    """Has `help` show a method with the name, parameters and words of the operation that it runs."""
+    functools.update_wrapper(method, start, assigned=("__name__", "__qualname__", "__doc__"))
+    signature = inspect.signature(start)
+    client, *rest = signature.parameters.values()
+    this = inspect.Parameter("self", client.kind)
+    result = get_args(signature.return_annotation)[-1]
+    vars(method)["__signature__"] = signature.replace(parameters=[this, *rest], return_annotation=result)
 
 
 def _for_one_object(on_progress: Callable[[int], object] | None) -> Callable[[int, int], object] | None:
@@ -37,11 +51,17 @@ def put(
     client: _native.Client,
     key: Key,
     data: Buffers,
-    timeout: float,
-    replicas: int | None,
-    attributes: bytes,
-    on_progress: Callable[[int], object] | None,
+    timeout: float = 30.0,
+    *,
+    replicas: int | None = None,
+    attributes: bytes = b"",
+    on_progress: Callable[[int], object] | None = None,
 ) -> Operation[bool]:
+    """Stores `data`, or the concatenation of a list of buffers, without copying it first.
+
+    True means that every replica is complete. False means that the key exists, and nothing changed.
+    `replicas` defaults to the pool's count. `attributes` (up to 256 KiB) comes back from `stat`.
+    """
     call = client.put(key, data, timeout, replicas, attributes, on_progress is not None)
     yield Wait(call, True, _for_one_object(on_progress))
     return call.result()
@@ -50,17 +70,41 @@ def put(
 def read(
     client: _native.Client,
     key: Key,
-    ranges: Ranges | None,
-    into: Buffers | None,
+    ranges: Ranges | None = None,
+    *,
+    into: Buffers | None = None,
+    timeout: float = 5.0,
+    version: str | None = None,
+    accept_expired: bool = False,
+    on_progress: Callable[[int], object] | None = None,
+) -> Operation[Buffers]:
+    """Returns the verified bytes of `ranges` in the order given, or of the whole object if it is None.
+
+    Ranges may be unsorted, unaligned, empty, repeated or overlapping. The result is `into` if given,
+    and otherwise new `bytes`. After a failure the contents of `into` are undefined.
+
+    With `version`, any other version is a `Miss`. With `accept_expired`, the read goes on while no meta
+    server can be reached, and may then return a removed version: use it for keys that name their
+    content. `on_progress(n)` says that the first n bytes are verified and final.
+    """
+    if ranges is None:
+        return (yield from _read_whole(client, key, into, timeout, version, accept_expired, on_progress))
+    return (
+        yield from _read_ranges(
+            client, ObjectRead(key, ranges, into, version), timeout, accept_expired, on_progress
+        )
+    )
+
+
+def _read_ranges(
+    client: _native.Client,
+    request: ObjectRead,
     timeout: float,
-    version: str | None,
     accept_expired: bool,
     on_progress: Callable[[int], object] | None,
 ) -> Operation[Buffers]:
-    if ranges is None:
-        return (yield from _read_whole(client, key, into, timeout, version, accept_expired, on_progress))
-    call = client.read([(key, ranges, into, version)], timeout, accept_expired, on_progress is not None)
-    yield Wait(call, into is not None, _for_one_object(on_progress))
+    call = client.read([request], timeout, accept_expired, on_progress is not None)
+    yield Wait(call, request.into is not None, _for_one_object(on_progress))
     return call.result()[0]
 
 
@@ -86,20 +130,19 @@ def _read_whole(
     def left() -> float:
         return max(0.0, deadline - time.monotonic())
 
-    info = yield from stat(client, key, timeout, True, accept_expired)
+    info = yield from stat(client, key, timeout, cached=True, accept_expired=accept_expired)
     if version is not None and version != info.version:
-        info = yield from stat(client, key, left(), False, accept_expired)
+        info = yield from stat(client, key, left(), accept_expired=accept_expired)
     while True:
         try:
             wanted = version or info.version
             report = announce if on_progress else None
-            return (
-                yield from read(client, key, [(0, info.size)], into, left(), wanted, accept_expired, report)
-            )
+            request = ObjectRead(key, [(0, info.size)], into, wanted)
+            return (yield from _read_ranges(client, request, left(), accept_expired, report))
         except Miss:
             if version is not None or announced:
                 raise
-            info = yield from stat(client, key, left(), False, accept_expired)
+            info = yield from stat(client, key, left(), accept_expired=accept_expired)
             if info.version == wanted:
                 raise
 
@@ -107,18 +150,29 @@ def _read_whole(
 def read_many(
     client: _native.Client,
     objects: Iterable[ObjectRead],
-    timeout: float,
-    accept_expired: bool,
-    on_progress: Callable[[int, int], object] | None,
+    *,
+    timeout: float = 5.0,
+    accept_expired: bool = False,
+    on_progress: Callable[[int, int], object] | None = None,
 ) -> Operation[list[Buffers]]:
+    """Reads from several objects at once, all or nothing, and returns each one's `into`.
+
+    `on_progress(i, n)` says that the first n bytes of `objects[i].into` are verified and final.
+    """
     call = client.read(objects, timeout, accept_expired, on_progress is not None)
     yield Wait(call, True, on_progress)
     return call.result()
 
 
 def stat(
-    client: _native.Client, key: Key, timeout: float, cached: bool, accept_expired: bool
+    client: _native.Client,
+    key: Key,
+    timeout: float = 5.0,
+    *,
+    cached: bool = False,
+    accept_expired: bool = False,
 ) -> Operation[ObjectInfo]:
+    """Describes an object, or raises `Miss`. With `cached`, an unexpired placement saves the lookup."""
     call = client.stat([key], timeout, cached, accept_expired)
     yield Wait(call)
     (answer,) = call.result()
@@ -128,9 +182,15 @@ def stat(
 
 
 def stat_many(
-    client: _native.Client, keys: Iterable[Key], timeout: float, cached: bool, accept_expired: bool
+    client: _native.Client,
+    keys: Iterable[Key],
+    timeout: float = 5.0,
+    *,
+    cached: bool = False,
+    accept_expired: bool = False,
 ) -> Operation[list[ObjectInfo | None]]:
-    answers = yield from stat_each(client, keys, timeout, cached, accept_expired)
+    """Like `stat`, in one round trip, with None for each miss. Any other failure is raised."""
+    answers = yield from stat_each(client, keys, timeout, cached=cached, accept_expired=accept_expired)
     for answer in answers:
         if isinstance(answer, Exception) and not isinstance(answer, Miss):
             raise answer
@@ -138,8 +198,14 @@ def stat_many(
 
 
 def stat_each(
-    client: _native.Client, keys: Iterable[Key], timeout: float, cached: bool, accept_expired: bool
+    client: _native.Client,
+    keys: Iterable[Key],
+    timeout: float = 5.0,
+    *,
+    cached: bool = False,
+    accept_expired: bool = False,
 ) -> Operation[list[ObjectInfo | Error]]:
+    """Like `stat_many`, but a key's failure, a `Miss` too, is returned in its place."""
     call = client.stat(keys, timeout, cached, accept_expired)
     yield Wait(call)
     answers: list[ObjectInfo | Error] = []
@@ -150,7 +216,11 @@ def stat_each(
     return answers
 
 
-def remove(client: _native.Client, key: Key, timeout: float) -> Operation[bool]:
+def remove(client: _native.Client, key: Key, timeout: float = 15.0) -> Operation[bool]:
+    """True if the object was there. Either way, no read that starts afterwards returns it.
+
+    This can take a whole lease (11 s) if one of its holders is silent.
+    """
     call = client.remove(key, timeout)
     yield Wait(call)
     return call.result()

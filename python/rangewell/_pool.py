@@ -4,14 +4,13 @@ import contextlib
 import json
 import os
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, Concatenate
 
 from rangewell import _native, _operations
-from rangewell._errors import Error, Timeout, Unavailable
-from rangewell._operations import Operation, T
-from rangewell._types import Buffers, Key, ObjectInfo, ObjectRead, Ranges
+from rangewell._errors import Timeout, Unavailable
+from rangewell._operations import Operation, P, Start, T
 
 _DRAIN_STEP = 5.0
 """A drain is awaited this many seconds at a time, so that Ctrl-C gets through."""
@@ -57,6 +56,30 @@ def _local_pool_address() -> str:
     raise Unavailable("no local pool is running; start one with `rangewell up`, or give an address")
 
 
+def _run(operation: Operation[T]) -> T:
+    while True:
+        try:
+            wait = next(operation)
+        except StopIteration as end:
+            return end.value  # type: ignore[no-any-return]
+        try:
+            ended = wait.on_progress is None
+            while not ended:
+                ended = wait.call.wait_for_news()
+                wait.report_progress()
+        finally:
+            # Also when on_progress raised or Ctrl-C came: the library may still be using the buffers.
+            wait.call.wait()
+
+
+def _blocking(start: Start[P, T]) -> Callable[Concatenate["Pool", P], T]:
+    def method(self: "Pool", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return _run(start(self._client, *args, **kwargs))
+
+    _operations.document(method, start)
+    return method
+
+
 class Pool:
     """A connection to a pool, for any number of threads but not across a fork.
 
@@ -77,85 +100,13 @@ class Pool:
         """Calls still in flight raise `Unavailable`."""
         self._client.close()
 
-    def put(
-        self,
-        key: Key,
-        data: Buffers,
-        timeout: float = 30.0,
-        *,
-        replicas: int | None = None,
-        attributes: bytes = b"",
-        on_progress: Callable[[int], object] | None = None,
-    ) -> bool:
-        """Stores `data`, or the concatenation of a list of buffers, without copying it first.
-
-        True means that every replica is complete. False means that the key exists, and nothing changed.
-        `replicas` defaults to the pool's count. `attributes` (up to 256 KiB) comes back from `stat`.
-        """
-        return _run(_operations.put(self._client, key, data, timeout, replicas, attributes, on_progress))
-
-    def read(
-        self,
-        key: Key,
-        ranges: Ranges | None = None,
-        *,
-        into: Buffers | None = None,
-        timeout: float = 5.0,
-        version: str | None = None,
-        accept_expired: bool = False,
-        on_progress: Callable[[int], object] | None = None,
-    ) -> Buffers:
-        """Returns the verified bytes of `ranges` in the order given, or of the whole object if it is None.
-
-        Ranges may be unsorted, unaligned, empty, repeated or overlapping. The result is `into` if given,
-        and otherwise new `bytes`. After a failure the contents of `into` are undefined.
-
-        With `version`, any other version is a `Miss`. With `accept_expired`, the read goes on while no meta
-        server can be reached, and may then return a removed version: use it for keys that name their
-        content. `on_progress(n)` says that the first n bytes are verified and final.
-        """
-        return _run(
-            _operations.read(self._client, key, ranges, into, timeout, version, accept_expired, on_progress)
-        )
-
-    def read_many(
-        self,
-        objects: Iterable[ObjectRead],
-        *,
-        timeout: float = 5.0,
-        accept_expired: bool = False,
-        on_progress: Callable[[int, int], object] | None = None,
-    ) -> list[Buffers]:
-        """Reads from several objects at once, all or nothing, and returns each one's `into`.
-
-        `on_progress(i, n)` says that the first n bytes of `objects[i].into` are verified and final.
-        """
-        return _run(_operations.read_many(self._client, objects, timeout, accept_expired, on_progress))
-
-    def stat(
-        self, key: Key, timeout: float = 5.0, *, cached: bool = False, accept_expired: bool = False
-    ) -> ObjectInfo:
-        """Describes an object, or raises `Miss`. With `cached`, an unexpired placement saves the lookup."""
-        return _run(_operations.stat(self._client, key, timeout, cached, accept_expired))
-
-    def stat_many(
-        self, keys: Iterable[Key], timeout: float = 5.0, *, cached: bool = False, accept_expired: bool = False
-    ) -> list[ObjectInfo | None]:
-        """Like `stat`, in one round trip, with None for each miss. Any other failure is raised."""
-        return _run(_operations.stat_many(self._client, keys, timeout, cached, accept_expired))
-
-    def stat_each(
-        self, keys: Iterable[Key], timeout: float = 5.0, *, cached: bool = False, accept_expired: bool = False
-    ) -> list[ObjectInfo | Error]:
-        """Like `stat_many`, but a key's failure, a `Miss` too, is returned in its place."""
-        return _run(_operations.stat_each(self._client, keys, timeout, cached, accept_expired))
-
-    def remove(self, key: Key, timeout: float = 15.0) -> bool:
-        """True if the object was there. Either way, no read that starts afterwards returns it.
-
-        This can take a whole lease (11 s) if one of its holders is silent.
-        """
-        return _run(_operations.remove(self._client, key, timeout))
+    put = _blocking(_operations.put)
+    read = _blocking(_operations.read)
+    read_many = _blocking(_operations.read_many)
+    stat = _blocking(_operations.stat)
+    stat_many = _blocking(_operations.stat_many)
+    stat_each = _blocking(_operations.stat_each)
+    remove = _blocking(_operations.remove)
 
     def drain(self, node: str, timeout: float = 3600.0) -> None:
         """Moves every replica off the node at that address, so that it can be stopped with no loss.
@@ -180,19 +131,3 @@ class Pool:
     def counters(self) -> dict[str, int]:
         """This connection's totals, named as in `Counters` in include/rangewell/types.h."""
         return dict(json.loads(self._client.counters_json()))
-
-
-def _run(operation: Operation[T]) -> T:
-    while True:
-        try:
-            wait = next(operation)
-        except StopIteration as end:
-            return end.value  # type: ignore[no-any-return]
-        try:
-            ended = wait.on_progress is None
-            while not ended:
-                ended = wait.call.wait_for_news()
-                wait.report_progress()
-        finally:
-            # Also when on_progress raised or Ctrl-C came: the library may still be using the buffers.
-            wait.call.wait()
