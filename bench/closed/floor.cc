@@ -1,22 +1,17 @@
 #include "closed/floor.h"
 
-#include <unistd.h>
-
-#include "closed/connections.h"
 #include "closed/floor_server.h"
-#include "closed/reader_threads.h"
-#include "closed/servers.h"
+#include "closed/socket_system.h"
 
 namespace rangewell::bench {
 namespace {
 
-class Floor final : public System {
+class Floor final : public SocketSystem {
  public:
   Floor(const Deployment& deployment, int copies)
-      : shape_(deployment.shape),
+      : SocketSystem(deployment),
         copies_(copies),
-        slots_((shape_.objects + deployment.nodes - 1) / deployment.nodes),
-        threads_(deployment.readers) {
+        slots_((shape_.objects + deployment.nodes - 1) / deployment.nodes) {
     for (int i = 0; i < deployment.nodes; ++i) {
       const uint16_t port = servers_.ReservePort();
       servers_.Start({launch::ThisProgram(), "floor-server", std::to_string(port),
@@ -38,39 +33,21 @@ class Floor final : public System {
     }
   }
 
-  void Read(int reader, uint32_t object, Buffer into, Done done) override {
-    threads_.Run(reader, [=, this] {
-      const FloorRequest request{FloorRequest::kRead, Offset(object, 0), shape_.prefix_bytes,
-                                 shape_.layer_bytes, shape_.layers};
-      ++requests_;
-      const bool read = connections_.With(Server(object, 0), [&](const Socket& socket) {
-        return socket.Send(&request, sizeof request) && socket.Receive(into.data(), into.size());
-      });
-      done(read ? Code::kOk : Code::kUnavailable);
-    });
-  }
-
-  std::vector<pid_t> processes() const override {
-    std::vector<pid_t> pids = servers_.pids();
-    pids.push_back(getpid());
-    return pids;
-  }
-
-  std::optional<Counters> counters() const override { return Counters{.requests = requests_}; }
-
  private:
+  bool Get(const Socket& socket, uint32_t object, Buffer into) override {
+    const FloorRequest request{FloorRequest::kRead, Offset(object, 0), shape_.prefix_bytes,
+                               shape_.layer_bytes, shape_.layers};
+    ++requests_;
+    return socket.Send(&request, sizeof request) && socket.Receive(into.data(), into.size());
+  }
+
   size_t Server(uint32_t object, int copy) const { return (object + copy) % connections_.servers(); }
   uint64_t Offset(uint32_t object, int copy) const {
     return (copy * slots_ + object / connections_.servers() % slots_) * shape_.object_bytes();
   }
 
-  const Shape shape_;
   const int copies_;
   const uint64_t slots_;  // On each server, for each copy.
-  Servers servers_;
-  Connections connections_;
-  std::atomic<uint64_t> requests_ = 0;
-  ReaderThreads threads_;
 };
 
 }  // namespace

@@ -1,11 +1,8 @@
 #include "closed/redis.h"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
-#include "closed/connections.h"
-#include "closed/reader_threads.h"
-#include "closed/servers.h"
+#include "closed/socket_system.h"
 
 namespace rangewell::bench {
 namespace {
@@ -14,9 +11,9 @@ std::string Argument(const std::string& text) { return fmt::format("${}\r\n{}\r\
 
 // This speaks the protocol itself. Every reply's length is known, so one call scatters the bytes straight
 // into the reader's buffer, where a client library would copy them three times and charge that to Redis.
-class Redis final : public System {
+class Redis final : public SocketSystem {
  public:
-  explicit Redis(const Deployment& deployment) : shape_(deployment.shape), threads_(deployment.readers) {
+  explicit Redis(const Deployment& deployment) : SocketSystem(deployment) {
     const auto program = launch::FindProgram("redis-server");
     if (!program) throw std::runtime_error("redis-server is not installed; run `make bench`");
     // A Redis server has one thread, so it takes several to match a node.
@@ -47,25 +44,8 @@ class Redis final : public System {
     if (!stored) throw std::runtime_error("Redis refused a SET");
   }
 
-  void Read(int reader, uint32_t object, Buffer into, Done done) override {
-    threads_.Run(reader, [=, this] {
-      const bool read = connections_.With(object % connections_.servers(), [&](const Socket& socket) {
-        return GetRanges(socket, object, into);
-      });
-      done(read ? Code::kOk : Code::kUnavailable);
-    });
-  }
-
-  std::vector<pid_t> processes() const override {
-    std::vector<pid_t> pids = servers_.pids();
-    pids.push_back(getpid());
-    return pids;
-  }
-
-  std::optional<Counters> counters() const override { return Counters{.requests = requests_}; }
-
  private:
-  bool GetRanges(const Socket& socket, uint32_t object, Buffer into) {
+  bool Get(const Socket& socket, uint32_t object, Buffer into) override {
     const std::string start = "*4\r\n" + Argument("GETRANGE") + Argument(std::to_string(object));
     std::string commands;
     std::string framing(framing_.size(), ' ');
@@ -80,14 +60,9 @@ class Redis final : public System {
     return socket.Send(commands.data(), commands.size()) && socket.Receive(pieces) && framing == framing_;
   }
 
-  const Shape shape_;
   std::vector<std::string> bounds_;  // The last two arguments of each layer's command.
   std::string framing_;              // All that the replies hold besides the bytes asked for.
   size_t header_bytes_;
-  Servers servers_;
-  Connections connections_;
-  std::atomic<uint64_t> requests_ = 0;
-  ReaderThreads threads_;
 };
 
 }  // namespace

@@ -8,7 +8,6 @@
 #include <unistd.h>
 
 #include <fstream>
-#include <thread>
 
 #include "common/must.h"
 #include "common/sandbox.h"
@@ -22,12 +21,6 @@ int OpenCurrent() {
 }
 
 }  // namespace
-
-bool NetworkNamespace::Permitted() {
-  bool permitted = false;
-  std::thread([&] { permitted = unshare(CLONE_NEWNET) == 0; }).join();
-  return permitted;
-}
 
 NetworkNamespace::NetworkNamespace() {
   fd_ = OpenCurrent();

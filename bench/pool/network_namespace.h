@@ -7,8 +7,6 @@ namespace rangewell::bench {
 // A network namespace with no name. The kernel removes it when this object and the processes in it are gone.
 class NetworkNamespace {
  public:
-  static bool Permitted();
-
   NetworkNamespace();
   NetworkNamespace(const NetworkNamespace&) = delete;
   ~NetworkNamespace();

@@ -90,14 +90,7 @@ TEST_P(Story, AHolderComesBackWithAVersionThatWasReplaced) {
 
 // Found by `rangewell-bench chaos`: the writer said "exists, nothing changed" of bytes that others had read.
 TEST_P(Story, APutIsReadAndReplacedBeforeItsWriterHearsOfIt) {
-  Begin();
-  const Call& put = sim->Put(0, "k", kSize, 60s);
-  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
-  Cut(Client(0).id());
-  sim->network().ResetConnections(Client(0).id(), 100);
-  sim->RunFor(1s);
-  EXPECT_CODE(Read("k", 1), kOk);
-  EXPECT_TRUE(sim->Await(sim->Remove(1, "k")).yes);
+  const Call& put = PutUnheardAndRemove();
   EXPECT_TRUE(sim->Await(sim->Put(1, "k", kSize)).yes);
 
   Heal();
@@ -105,14 +98,7 @@ TEST_P(Story, APutIsReadAndReplacedBeforeItsWriterHearsOfIt) {
 }
 
 TEST_P(Story, APutIsReadAndRemovedBeforeItsWriterHearsOfIt) {
-  Begin();
-  const Call& put = sim->Put(0, "k", kSize, 60s);
-  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
-  Cut(Client(0).id());
-  sim->network().ResetConnections(Client(0).id(), 100);
-  sim->RunFor(1s);
-  EXPECT_CODE(Read("k", 1), kOk);
-  EXPECT_TRUE(sim->Await(sim->Remove(1, "k")).yes);
+  const Call& put = PutUnheardAndRemove();
 
   Heal();
   EXPECT_CODE(sim->Await(put), kUnavailable);

@@ -59,6 +59,18 @@ void Story::NextRecordWrite(LedgerService::Mishap mishap, Duration delay) {
   };
 }
 
+const Call& Story::PutUnheardAndRemove() {
+  Begin();
+  const Call& put = sim->Put(0, "k", kSize, 60s);
+  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
+  Cut(Client(0).id());
+  sim->network().ResetConnections(Client(0).id(), 100);
+  sim->RunFor(1s);
+  EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_TRUE(sim->Await(sim->Remove(1, "k")).yes);
+  return put;
+}
+
 void Story::Until(const std::function<bool()>& condition) {
   EXPECT_TRUE(sim->RunUntil(condition)) << "the story did not get this far";
 }

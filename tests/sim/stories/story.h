@@ -43,6 +43,9 @@ class Story : public testing::TestWithParam<int> {
   // What becomes of the next transaction that writes a record.
   void NextRecordWrite(LedgerService::Mishap mishap, Duration delay = 0s);
 
+  // Begins a story in which client 0 is cut off as its put of "k" lands, and client 1 reads and removes that.
+  const Call& PutUnheardAndRemove();
+
   void Until(const std::function<bool()>& condition);
 
   std::optional<Simulation> sim;
