@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <memory>
 #include <thread>
 
 #include "launch/ports.h"
@@ -30,6 +31,26 @@ TEST(PortReservations, KeepsAPortFromOtherLaunchersButNotFromItsServer) {
   EXPECT_EQ(bind(server, reinterpret_cast<sockaddr*>(&address), sizeof(address)), 0);
   EXPECT_EQ(listen(server, 1), 0);
   close(server);
+}
+
+TEST(PortReservations, GivesAPreferredPortAgainAsSoonAsItsServerHasEnded) {
+  auto first = std::make_unique<PortReservations>();
+  const uint16_t port = PortOf(*first->Reserve());
+  sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  const int server = socket(AF_INET, SOCK_STREAM, 0);
+  const int client = socket(AF_INET, SOCK_STREAM, 0);
+  const int on = 1;
+  setsockopt(server, SOL_SOCKET, SO_REUSEADDR, &on, sizeof(on));
+  ASSERT_EQ(bind(server, reinterpret_cast<sockaddr*>(&address), sizeof(address)), 0);
+  ASSERT_EQ(listen(server, 1), 0);
+  first.reset();
+  EXPECT_NE(PortOf(*PortReservations().Reserve("127.0.0.1", port)), port);
+
+  ASSERT_EQ(connect(client, reinterpret_cast<sockaddr*>(&address), sizeof(address)), 0);
+  close(accept(server, nullptr, nullptr));  // The end that closes first lingers.
+  close(client);
+  close(server);
+  EXPECT_EQ(PortOf(*PortReservations().Reserve("127.0.0.1", port)), port);
 }
 
 TEST(Process, IsFoundByItsCommandLineAndStoppedEvenIfPaused) {
