@@ -67,8 +67,8 @@ lint: test-deps ## Check the layout of all code, and the style and types of the 
 format: test-deps ## Lay out all code
 	scripts/style.sh fix
 
-clean: ## Delete the builds and .venv
-	rm -rf build build-debug build-asan build-tsan build-fuzz build-planted .venv .venv-engines
+clean: ## Delete the builds, the virtual environments and the tools' caches
+	rm -rf build build-*/ .venv .venv-*/ .mypy_cache .pytest_cache .ruff_cache
 
 help:
 	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 18

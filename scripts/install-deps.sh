@@ -4,6 +4,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
+as_root=()
+
 entries() { [ ! -f "$1" ] || sed -e 's/#.*//' -e '/^[[:space:]]*$/d' "$1"; }
 installed() { [ "$(dpkg-query -W -f '${db:Status-Status}\n' "$1" 2>/dev/null | head -n 1)" = installed ]; }
 
@@ -31,12 +33,28 @@ missing_packages() {
   done
 }
 
+# Debian starts a server as soon as it is installed, and at every boot. Only the programs are wanted here.
+switch_off_services() {
+  local package unit
+  command -v systemctl >/dev/null || return 0
+  for package in "$@"; do
+    case $package in
+      etcd-server) unit=etcd ;;
+      prometheus | redis-server) unit=$package ;;
+      *) continue ;;
+    esac
+    echo "Switching off the $unit service that came with it. \`systemctl enable --now $unit\` brings it back."
+    "${as_root[@]}" systemctl --quiet disable "$unit" || true
+    [ ! -d /run/systemd/system ] || "${as_root[@]}" systemctl stop "$unit" || true
+  done
+}
+
 install_system_packages() {
   if ! command -v apt-get >/dev/null; then
     echo "This system has no apt. Going on as if the equivalents of scripts/deps/*.apt were installed."
     return
   fi
-  local missing as_root=()
+  local missing
   missing=$(missing_packages "$@" | xargs)
   [ -n "$missing" ] || return 0
   if [ "$(id -u)" != 0 ]; then
@@ -51,6 +69,7 @@ install_system_packages() {
   "${apt[@]}" update || echo "Could not refresh every package list. Trying with those at hand."
   # Chosen again, since fresh lists may settle an "a|b" differently.
   missing_packages "$@" | xargs "${apt[@]}" install -y --no-install-recommends
+  switch_off_services $missing
 }
 
 install_python_packages() {

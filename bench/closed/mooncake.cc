@@ -40,7 +40,12 @@ class Mooncake final : public System {
     servers_.Start({FindMaster(), "--rpc_address=127.0.0.1", fmt::format("--rpc_port={}", port),
                     "--metrics_host=127.0.0.1", fmt::format("--metrics_port={}", servers_.ReservePort()),
                     "--enable_metric_reporting=false"});
-    Socket::Connect(port);
+    try {
+      Socket::Connect(port);
+    } catch (const std::exception&) {
+      servers_.CheckRunning();  // If the master has ended, its log is the better explanation.
+      throw;
+    }
 
     // Each process moves its bytes on one thread. Large ranges want as many as the nodes have threads, and
     // small ones do better with fewer. Twice the room needed keeps the master from evicting.
