@@ -35,7 +35,11 @@ void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, bool rep
     const Status no_answer(Code::kUnavailable, "the ledger does not answer: check that it is running");
     if (!page) return done(no_answer);
     auto old_map = page->cells.empty() ? std::nullopt : page->cells.front().value;
-    if (old_map && !replace) return done({Code::kInvalid, "the ledger already holds a pool"});
+    if (old_map && !replace) {
+      return done({Code::kInvalid,
+                   "the ledger already holds a pool: start meta servers on it, or add --replace to forget "
+                   "every object"});
+    }
     ledger.Apply(Founding(loop, old_map, shards, /*settled=*/!replace), kTimeout, [=](ledger::Commit commit) {
       done(commit.outcome == ledger::Outcome::kCommitted ? Status() : no_answer);
     });

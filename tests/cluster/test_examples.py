@@ -29,7 +29,8 @@ def test_python(tmp_path):
     environment = {"TMPDIR": str(tmp_path), "RANGEWELL_POOL": ""}
     try:
         assert run_program("up", "--detach", env=environment).returncode == 0
-        assert run_python(readme_block("python"), **environment) == "same: True\n"
+        for _ in range(2):  # The second run finds the first's object.
+            assert run_python(readme_block("python"), **environment) == "same: True\n"
     finally:
         run_program("down", env=environment)
 
@@ -37,8 +38,7 @@ def test_python(tmp_path):
 def test_cpp_against_an_installed_copy(shared_pool, tmp_path):
     prefix, build = tmp_path / "prefix", tmp_path / "build"
     (tmp_path / "example.cc").write_text(readme_block("cpp"))
-    preamble = "cmake_minimum_required(VERSION 3.22)\nproject(Example CXX)\n"
-    (tmp_path / "CMakeLists.txt").write_text(preamble + readme_block("cmake"))
+    (tmp_path / "CMakeLists.txt").write_text(readme_block("cmake"))
     sanitizer_flags = re.search(
         r"^CMAKE_CXX_FLAGS:STRING=(.*)", (BUILD / "CMakeCache.txt").read_text(), re.M
     )[1]
