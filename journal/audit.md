@@ -87,7 +87,7 @@ every 100 calls, and holds each busy to 1 s from its own start. The only other c
 ## What was done about it
 
 Added by the developers. F1, F3 and F4 were fixed. F2 was not: guarantee 8 now says that this work is not cut short. F5 is
-unexplained. Two further auditors, also without the source, repeated the run unchanged on later builds.
+unexplained. (Both were dealt with later: see the last section.) Two further auditors, also without the source, repeated the run unchanged on later builds.
 
 ## Repeated on build 9909795
 
@@ -177,3 +177,58 @@ The load average was 8 to 19 on 32 cores, the lightest so far (run 2: 69 to 160)
 - The evicting pool's 10 calls over 0.1 s late (up to 6.0 s) were all in a client that the script had paused; less heartbeat delay, the worst was 0.011 s.
 - **F3 and F5 did not appear:** the worst TLS call was 0.015 s late, and the slowest busy took 0.11 s less heartbeat delay. Both came at higher loads, and only 4 puts were busy (70 last time), so this run does not show that they are fixed.
 - Not rerun: `flood2.py` (the flood in `run.sh` lacks its two assertions) and the reproductions of F1 to F4. The first report's "Not checked" list still stands.
+
+## F2 and F5, fixed
+
+Added by the developers, after the fourth audit. No auditor has checked these fixes yet.
+
+### F2: huge calls
+
+Each call below ran with seven timeouts, from 1 ms to 95% of the time that it needs, on a client with one thread, beside a
+Python thread that read 8 bytes with a timeout of 5 ms. The figures are the worst, in ms past the deadline, at a load average of
+about 45 on 32 cores. "Held" is the longest that the call kept an asyncio loop from running.
+
+| From Python | The call: before | after | The bystander: before | after | Held: before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| A list of a million unsorted ranges | 171 | 20 | 189 | 16 | 179 | 13 |
+| 4 million strided ranges | 84 | 16 | 97 | 24 | 73 | 2 |
+| 4,194,304 unsorted ranges, nearly all repeats | 469 | 39 | 538 | 38 | 446 | 11 |
+| As many unsorted ranges, into as many pieces | 633 | 35 | 686 | 31 | 605 | 10 |
+| A put of as many pieces | 105 | 18 | 120 | 16 | 118 | 11 |
+| A stat of 50,000 absent keys | 206 | 14 | 195 | 10 | 110 | 5 |
+| A stat of 50,000 keys that are there | 136 | 25 | 60 | 14 | 147 | 7 |
+| A stat of 65,536 keys of 1 KiB | 1,072 | 27 | 1,120 | 25 | 100 | 14 |
+| A stat of 128 MiB of attributes | 201 | 23 | 93 | 14 | 124 | 10 |
+| A read of 50,000 objects | 261 | 10 | 198 | 10 | 41 | 12 |
+
+From C++, a million unsorted ranges went from 88 to 2 ms late, 4,194,304 from 437 to 25, and 50,000 keys from 69 to 2.
+
+- **Planning** stays on the caller's thread, where it delays nobody, and looks at the clock every 16,384 steps, inside its sorts too.
+- **The client's threads** take on 65,536 pieces, 32 objects or 1,024 keys of a call at a time. The price: in a larger stat,
+  keys whose meta server is silent can fill the window and keep others from being asked.
+- **Python** tries each call as a small one. Past 16,384 steps, or on meeting an iterator, it begins again as a large one, which
+  watches the clock, lets other threads run, and under asyncio has a thread of its own. A stat's answers come back in batches.
+- **What is left is freeing memory**, hence the limits. Two were wrong guesses at first. A stat had no limit on attributes, and
+  500 MiB of them ended 55 ms late. And a stat's keys were thought too few to need the clock, until keys of 1 KiB ended 79 ms late.
+
+Planning and dividing 80 ranges took 430 ns strided, 655 sorted and 1,300 shuffled, and now takes 300, 560 and 1,340. Counting
+comparisons in every sort had made the last 1,545, so short sorts are not counted.
+
+### F5: slow "busy"
+
+There were two causes. The audit's own record shows that in the slow seconds the client's one thread ran for about 4% of the time,
+and waited for a core for 90%. And a refused put needed that thread very often: it tried every node, six times over, each with a
+question to the owner, a new connection and the first bytes. In the simulator, a put into 12 full nodes was refused 66 to 68 times.
+Now it gives up after two refusals more than it has replicas, provided that 50 ms have passed since the first.
+
+Ten threads each put 10 MiB twelve times into five nodes of 24 MiB, as in the audit:
+
+| The client | | Stored | Slowest stored | Busy | Slowest busy |
+| --- | --- | --- | --- | --- | --- |
+| Shares a core with 20 spinning processes (two runs) | before | 120, 119 | 3.4, 2.7 s | 0, 1 | 2.16 s |
+| | after | 74, 68 | 0.9, 1.2 s | 46, 52 | 0.73, 0.70 s |
+| Is left alone | before | 120 | 1.0 s | 0 | |
+| | after | 117 | 1.0 s | 3 | 0.16 s |
+
+So this is a trade: the long search was a queue in disguise, and often found room in the end. Overload is promised to give fast
+refusals, and a caller that would rather wait can put again. A thread that gets a twentieth of a core still makes *busy* slow.

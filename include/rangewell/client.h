@@ -4,6 +4,9 @@
 // and once it has ended the library no longer touches the caller's buffers. The Async forms return at once
 // and call `done` exactly once, on a library thread: `done` must not block or destroy the Client, and the
 // buffers must stay valid until it runs. Destroying a Client ends the calls in flight as kUnavailable.
+//
+// A call has at most 65,536 keys, 4,194,304 ranges and as many buffers. Even ReadAsync sorts its ranges on
+// the caller's thread, which for millions takes a while, though never past the timeout.
 #pragma once
 
 #include <functional>
@@ -50,7 +53,7 @@ class Client {
   Status Read(std::vector<ObjectRead> objects, ReadOptions options = {});
   void ReadAsync(std::vector<ObjectRead> objects, ReadOptions options, Done<Status> done);
 
-  // Several keys are looked up in one round trip, and each gets its own result.
+  // Up to 1,024 keys are looked up in one round trip. Each gets its own result.
   Result<ObjectInfo> Stat(std::string_view key, StatOptions options = {});
   std::vector<Result<ObjectInfo>> StatMany(std::vector<std::string> keys, StatOptions options = {});
   void StatAsync(std::vector<std::string> keys, StatOptions options,

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/limits.h"
 #include "base/time.h"
 
 namespace rangewell::python {
@@ -14,8 +15,8 @@ constexpr double kLongestTimeout = 24 * 3600;  // What math.inf comes to.
 
 uint64_t ToCount(nb::handle value, const char* what) {
   const nb::object integer = nb::steal(PyNumber_Index(value.ptr()));
-  const uint64_t count = integer.is_valid() ? PyLong_AsUnsignedLongLong(integer.ptr()) : 0;
-  if (PyErr_Occurred() != nullptr) {
+  const size_t count = integer.is_valid() ? PyLong_AsSize_t(integer.ptr()) : SIZE_MAX;
+  if (count == SIZE_MAX && PyErr_Occurred() != nullptr) {
     PyErr_Clear();
     RaiseInvalid(std::string(what) + " must be an integer from 0 to 2**64 - 1, not " +
                  nb::repr(value).c_str());
@@ -44,20 +45,24 @@ Range ToRange(nb::handle range) {
   return {field(0, "offset"), field(1, "length"), field(2, "stride"), field(3, "count")};
 }
 
+void CheckRangeCount(size_t count) {
+  if (count > kMaxRangesPerRead) RaiseTooMany("ranges", kMaxRangesPerRead);
+}
+
 // Declines whatever is irregular, which the general path then converts or explains.
-std::optional<std::vector<Range>> FromTable(nb::handle ranges) {
+std::optional<std::vector<Range>> FromTable(nb::handle ranges, Pace& pace) {
   nb::ndarray<const int64_t, nb::ndim<2>, nb::c_contig, nb::device::cpu> table;
   if (nb::isinstance<nb::list>(ranges) || !nb::try_cast(ranges, table, /*convert=*/false))
     return std::nullopt;
   const size_t columns = table.shape(1);
-  const std::span<const int64_t> cells(table.data(), table.size());
-  if ((columns != 2 && columns != 4) || std::ranges::any_of(cells, [](int64_t cell) { return cell < 0; })) {
-    return std::nullopt;
-  }
+  if (columns != 2 && columns != 4) return std::nullopt;
+  CheckRangeCount(table.shape(0));
   std::vector<Range> converted;
   converted.reserve(table.shape(0));
-  for (size_t i = 0; i < cells.size(); i += columns) {
-    const auto* row = reinterpret_cast<const uint64_t*>(&cells[i]);
+  for (size_t i = 0; i < table.size(); i += columns) {
+    pace.Step();
+    const auto* row = reinterpret_cast<const uint64_t*>(table.data() + i);
+    if (std::any_of(row, row + columns, [](uint64_t cell) { return cell > INT64_MAX; })) return std::nullopt;
     converted.push_back(columns == 2 ? Range{row[0], row[1]} : Range{row[0], row[1], row[2], row[3]});
   }
   return converted;
@@ -107,15 +112,28 @@ std::optional<Version> ToVersion(nb::handle version) {
   return parsed;
 }
 
-std::vector<Range> ToRanges(nb::handle ranges) {
+std::vector<Range> ToRanges(nb::handle ranges, Pace& pace) {
   if (ranges.type().is(Classes::Get().strided)) return {FromStrided(ranges)};
-  if (auto table = FromTable(ranges)) return *std::move(table);
+  if (auto table = FromTable(ranges, pace)) return *std::move(table);
   if (!nb::isinstance<nb::iterable>(ranges)) {
     RaiseInvalid("ranges must be a list of (offset, length), not " + TypeName(ranges));
   }
+  const size_t count = pace.WillIterate(ranges);
+  CheckRangeCount(count);
   std::vector<Range> converted;
-  for (const nb::handle range : ranges) converted.push_back(ToRange(range));
+  converted.reserve(count);
+  for (const nb::handle range : ranges) {
+    pace.Step();
+    CheckRangeCount(converted.size() + 1);
+    Append(converted, ToRange(range), kMaxRangesPerRead);
+  }
   return converted;
+}
+
+std::string ToKey(nb::handle key, Pace& pace) {
+  std::string name = ToKey(key);
+  pace.Step(4 + name.size() / 64);
+  return name;
 }
 
 }  // namespace rangewell::python

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "interpreter.h"
+#include "pace.h"
 #include "rangewell/types.h"
 
 namespace rangewell::python {
@@ -15,7 +16,8 @@ std::string ToAttributes(nb::handle attributes);
 uint32_t ToReplicas(nb::handle replicas);
 Duration ToTimeout(nb::handle seconds);
 std::optional<Version> ToVersion(nb::handle version);
-std::vector<Range> ToRanges(nb::handle ranges);
+std::vector<Range> ToRanges(nb::handle ranges, Pace& pace);
+std::string ToKey(nb::handle key, Pace& pace);  // For one of many.
 
 std::string TypeName(nb::handle value);
 

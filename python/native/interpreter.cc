@@ -45,7 +45,7 @@ const Classes& Classes::Get() {
   static const Classes classes = [] {
     const nb::module_ types = nb::module_::import_("rangewell._types");
     const auto keep = [&](const char* name) { return nb::object(types.attr(name)).release(); };
-    return Classes{keep("ObjectInfo"), keep("Pieces"), keep("Strided")};
+    return Classes{keep("ObjectInfo"), keep("Pieces"), keep("Strided"), keep("give_way")};
   }();
   return classes;
 }

@@ -27,10 +27,10 @@ class Birthplace {
   uint64_t forks_;
 };
 
-// The classes written in Python that the binding makes or recognises.
+// The classes, and one function, written in Python that the binding makes or recognises.
 struct Classes {
   static const Classes& Get();
-  nb::handle object_info, pieces, strided;
+  nb::handle object_info, pieces, strided, give_way;
 };
 
 // A subclass of rangewell.Error, or ValueError for bad input.

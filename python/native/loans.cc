@@ -3,24 +3,29 @@
 #include <sys/mman.h>
 
 #include "arguments.h"
+#include "base/limits.h"
 
 namespace rangewell::python {
 namespace {
 
-constexpr size_t kMaxPieces = size_t{1} << 24;
+// Python objects. Giving them back cannot be cut short.
+constexpr size_t kMaxLoans = size_t{1} << 17;
+constexpr size_t kStepsPerLoan = 16;
 constexpr uintptr_t kHugePage = uintptr_t{2} << 20;
 
-void AppendPieces(Buffer whole, const std::vector<Range>& ranges, std::vector<Buffer>& into) {
+template <typename Span>
+void AppendPieces(Buffer whole, const std::vector<Range>& ranges, std::vector<Span>& into, Pace& pace) {
   for (const Range& range : ranges) {
+    pace.Step();
     if (range.count == 0) continue;
-    if (range.count > kMaxPieces || into.size() + range.count > kMaxPieces) {
-      RaiseInvalid("at most " + std::to_string(kMaxPieces) + " pieces fit in one call");
-    }
+    if (range.count > kMaxBuffersPerCall || into.size() + range.count > kMaxBuffersPerCall)
+      RaiseTooMany("pieces", kMaxBuffersPerCall);
     if (__uint128_t{range.stride} * (range.count - 1) + range.offset + range.length > whole.size()) {
       RaiseInvalid("a piece goes past the end of its buffer of " + std::to_string(whole.size()) + " bytes");
     }
     for (uint64_t i = 0; i < range.count; ++i) {
-      into.push_back(whole.subspan(range.offset + i * range.stride, range.length));
+      pace.Step();
+      Append<Span>(into, whole.subspan(range.offset + i * range.stride, range.length), kMaxBuffersPerCall);
     }
   }
 }
@@ -31,25 +36,28 @@ Loans::~Loans() {
   for (Py_buffer& view : views_) PyBuffer_Release(&view);
 }
 
-std::vector<ConstBuffer> Loans::BorrowToRead(nb::handle buffers) {
-  std::vector<Buffer> borrowed;
-  Borrow(buffers, false, borrowed);
-  return {borrowed.begin(), borrowed.end()};
+std::vector<ConstBuffer> Loans::BorrowToRead(nb::handle buffers, Pace& pace) {
+  return Borrow<ConstBuffer>(buffers, pace);
 }
 
-std::vector<Buffer> Loans::BorrowToWrite(nb::handle buffers) {
-  std::vector<Buffer> borrowed;
-  Borrow(buffers, true, borrowed);
-  return borrowed;
+std::vector<Buffer> Loans::BorrowToWrite(nb::handle buffers, Pace& pace) {
+  return Borrow<Buffer>(buffers, pace);
 }
 
-void Loans::Borrow(nb::handle buffers, bool to_write, std::vector<Buffer>& into) {
+template <typename Span>
+std::vector<Span> Loans::Borrow(nb::handle buffers, Pace& pace) {
+  constexpr bool kToWrite = std::is_same_v<Span, Buffer>;
+  std::vector<Span> borrowed;
   const auto add = [&](nb::handle buffer) {
+    pace.Step(kStepsPerLoan);
+    if (views_.size() + tensors_.size() == kMaxLoans) {
+      RaiseInvalid("a call has at most " + std::to_string(kMaxLoans) + " buffers: use rangewell.Pieces");
+    }
     if (buffer.type().is(Classes::Get().pieces)) {
-      const Buffer whole = BorrowOne(buffer.attr("buffer"), to_write);
-      AppendPieces(whole, ToRanges(buffer.attr("ranges")), into);
+      const Buffer whole = BorrowOne(buffer.attr("buffer"), kToWrite);
+      AppendPieces(whole, ToRanges(buffer.attr("ranges"), pace), borrowed, pace);
     } else {
-      into.push_back(BorrowOne(buffer, to_write));
+      borrowed.push_back(BorrowOne(buffer, kToWrite));
     }
   };
   if (nb::isinstance<nb::list>(buffers) || nb::isinstance<nb::tuple>(buffers)) {
@@ -57,6 +65,7 @@ void Loans::Borrow(nb::handle buffers, bool to_write, std::vector<Buffer>& into)
   } else {
     add(buffers);
   }
+  return borrowed;
 }
 
 Buffer Loans::BorrowOne(nb::handle buffer, bool to_write) {
@@ -96,9 +105,10 @@ Buffer Loans::BorrowTensor(nb::handle tensor) {
   return {static_cast<std::byte*>(const_cast<void*>(array.data())), array.nbytes()};
 }
 
-std::pair<nb::object, Buffer> NewBytesFor(const std::vector<Range>& ranges) {
+std::pair<nb::object, Buffer> NewBytesFor(const std::vector<Range>& ranges, Pace& pace) {
   Py_ssize_t total = 0;
   for (const Range& range : ranges) {
+    pace.Step();
     Py_ssize_t size = 0;
     if (__builtin_mul_overflow(range.length, range.count, &size) ||
         __builtin_add_overflow(total, size, &total)) {

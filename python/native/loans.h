@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "interpreter.h"
+#include "pace.h"
 #include "rangewell/types.h"
 
 namespace rangewell::python {
@@ -20,11 +21,12 @@ class Loans {
   ~Loans();
 
   // `buffers` is as `Buffers` in rangewell/_types.py describes it.
-  std::vector<ConstBuffer> BorrowToRead(nb::handle buffers);
-  std::vector<Buffer> BorrowToWrite(nb::handle buffers);
+  std::vector<ConstBuffer> BorrowToRead(nb::handle buffers, Pace& pace);
+  std::vector<Buffer> BorrowToWrite(nb::handle buffers, Pace& pace);
 
  private:
-  void Borrow(nb::handle buffers, bool to_write, std::vector<Buffer>& into);
+  template <typename Span>
+  std::vector<Span> Borrow(nb::handle buffers, Pace& pace);
   Buffer BorrowOne(nb::handle buffer, bool to_write);
   Buffer BorrowView(nb::handle buffer, bool to_write);
   template <typename Array>
@@ -35,6 +37,6 @@ class Loans {
 };
 
 // A `bytes` of the ranges' total size, not initialised, and its memory.
-std::pair<nb::object, Buffer> NewBytesFor(const std::vector<Range>& ranges);
+std::pair<nb::object, Buffer> NewBytesFor(const std::vector<Range>& ranges, Pace& pace);
 
 }  // namespace rangewell::python

@@ -5,8 +5,10 @@
 #include <nanobind/stl/unique_ptr.h>
 #include <nanobind/stl/vector.h>
 
+#include "answers.h"
 #include "arguments.h"
 #include "base/json.h"
+#include "base/limits.h"
 #include "call.h"
 #include "rangewell/client.h"
 
@@ -23,25 +25,53 @@ nb::object ToPython(const Result<bool>& result) {
   return nb::bool_(*result);
 }
 
-nb::object ToPython(const std::vector<Result<ObjectInfo>>& results) {
-  nb::list answers;
-  for (const Result<ObjectInfo>& info : results) {
-    if (info.ok()) {
-      const nb::bytes attributes(info->attributes.data(), info->attributes.size());
-      answers.append(
-          Classes::Get().object_info(info->size, info->version.ToString(), info->holders, attributes));
-    } else {
-      answers.append(ToException(info.status()));
-    }
-  }
-  return answers;
-}
-
 template <typename T>
 Client::Done<T> DeliverTo(std::shared_ptr<Mailbox> mailbox) {
   return [mailbox = std::move(mailbox)](T value) {
     mailbox->Finish([value = std::move(value)] { return ToPython(value); });
   };
+}
+
+std::vector<ObjectRead> ToReads(nb::handle objects, Call& call, Pace& pace) {
+  if (pace.WillIterate(objects) > kMaxKeysPerCall) RaiseTooMany("objects", kMaxKeysPerCall);
+  std::vector<ObjectRead> reads;
+  nb::list destinations;
+  size_t ranges = 0;
+  size_t buffers = 0;
+  for (const nb::handle object : objects) {
+    if (!nb::isinstance<nb::tuple>(object) || nb::len(object) != 4) {
+      RaiseInvalid("expected a rangewell.ObjectRead, not " + TypeName(object));
+    }
+    if (reads.size() == kMaxKeysPerCall) RaiseTooMany("objects", kMaxKeysPerCall);
+    ObjectRead& read = reads.emplace_back(
+        ObjectRead{ToKey(object[0], pace), ToRanges(object[1], pace), {}, ToVersion(object[3])});
+    if ((ranges += read.ranges.size()) > kMaxRangesPerRead) RaiseTooMany("ranges", kMaxRangesPerRead);
+    if (const nb::object into = object[2]; into.is_none()) {
+      const auto [bytes, memory] = NewBytesFor(read.ranges, pace);
+      read.into = {memory};
+      destinations.append(bytes);
+    } else {
+      read.into = call.loans().BorrowToWrite(into, pace);
+      destinations.append(into);
+    }
+    if ((buffers += read.into.size()) > kMaxBuffersPerCall) RaiseTooMany("pieces", kMaxBuffersPerCall);
+    for (const Range& range : read.ranges) pace.WillPlan(range);
+  }
+  call.set_result(destinations);
+  return reads;
+}
+
+// Has `start` take in a call's arguments and start it. Returns null if they need a pace that is `large`.
+template <typename Start>
+std::unique_ptr<Call> NewCall(nb::handle timeout, bool large, Start start) {
+  Pace pace(ToTimeout(timeout), large);
+  auto call = std::make_unique<Call>();
+  try {
+    start(*call, pace);
+  } catch (const Pace::TooLarge&) {
+    return nullptr;
+  }
+  return call;
 }
 
 // The GIL guards its members. Converting an argument can run Python code, during which another thread may
@@ -77,56 +107,48 @@ class Connection {
     }
   }
 
-  std::unique_ptr<Call> Put(nb::handle key, nb::handle data, nb::handle timeout, nb::handle replicas,
-                            nb::handle attributes, bool progress) {
-    auto call = std::make_unique<Call>();
-    const std::string name = ToKey(key);
-    std::vector<ConstBuffer> buffers = call->loans().BorrowToRead(data);
-    PutOptions options{ToTimeout(timeout), ToReplicas(replicas), ToAttributes(attributes)};
-    const std::shared_ptr<Client>& client = Open();
-    auto mailbox = call->Start();
-    if (progress) options.on_progress = [mailbox](uint64_t bytes) { mailbox->Progress(0, bytes); };
-    client->PutAsync(name, std::move(buffers), std::move(options), DeliverTo<Result<bool>>(mailbox));
-    return call;
+  std::unique_ptr<Call> Put(nb::handle key, nb::handle data, nb::handle replicas, nb::handle attributes,
+                            bool progress, nb::handle timeout, bool large) {
+    return NewCall(timeout, large, [&](Call& call, Pace& pace) {
+      const std::string name = ToKey(key);
+      std::vector<ConstBuffer> buffers = call.loans().BorrowToRead(data, pace);
+      PutOptions options{pace.time_left(), ToReplicas(replicas), ToAttributes(attributes)};
+      Launch(call, pace, [&](Client& client, std::shared_ptr<Mailbox> mailbox) {
+        if (progress) options.on_progress = [mailbox](uint64_t bytes) { mailbox->Progress(0, bytes); };
+        client.PutAsync(name, std::move(buffers), std::move(options), DeliverTo<Result<bool>>(mailbox));
+      });
+    });
   }
 
-  std::unique_ptr<Call> Read(nb::handle objects, nb::handle timeout, bool accept_expired, bool progress) {
-    auto call = std::make_unique<Call>();
-    std::vector<ObjectRead> reads;
-    nb::list destinations;
-    for (const nb::handle object : objects) {
-      if (!nb::isinstance<nb::tuple>(object) || nb::len(object) != 4) {
-        RaiseInvalid("expected a rangewell.ObjectRead, not " + TypeName(object));
-      }
-      ObjectRead& read =
-          reads.emplace_back(ObjectRead{ToKey(object[0]), ToRanges(object[1]), {}, ToVersion(object[3])});
-      if (const nb::object into = object[2]; into.is_none()) {
-        const auto [bytes, memory] = NewBytesFor(read.ranges);
-        read.into = {memory};
-        destinations.append(bytes);
-      } else {
-        read.into = call->loans().BorrowToWrite(into);
-        destinations.append(into);
-      }
-    }
-    call->set_result(destinations);
-    ReadOptions options{.timeout = ToTimeout(timeout), .accept_expired = accept_expired};
-    const std::shared_ptr<Client>& client = Open();
-    auto mailbox = call->Start();
-    if (progress) options.on_progress = std::bind_front(&Mailbox::Progress, mailbox);
-    client->ReadAsync(std::move(reads), std::move(options), DeliverTo<Status>(mailbox));
-    return call;
+  std::unique_ptr<Call> Read(nb::handle objects, bool accept_expired, bool progress, nb::handle timeout,
+                             bool large) {
+    return NewCall(timeout, large, [&](Call& call, Pace& pace) {
+      std::vector<ObjectRead> reads = ToReads(objects, call, pace);
+      ReadOptions options{.timeout = pace.time_left(), .accept_expired = accept_expired};
+      Launch(call, pace, [&](Client& client, std::shared_ptr<Mailbox> mailbox) {
+        if (progress) options.on_progress = std::bind_front(&Mailbox::Progress, mailbox);
+        client.ReadAsync(std::move(reads), std::move(options), DeliverTo<Status>(mailbox));
+      });
+    });
   }
 
-  std::unique_ptr<Call> Stat(nb::handle keys, nb::handle timeout, bool cached, bool accept_expired) {
+  std::unique_ptr<Call> Stat(nb::handle keys, bool cached, bool accept_expired, nb::handle timeout,
+                             bool large) {
     if (nb::isinstance<nb::str>(keys)) RaiseInvalid("expected a list of keys, not one key");
-    auto call = std::make_unique<Call>();
-    std::vector<std::string> names;
-    for (const nb::handle key : keys) names.push_back(ToKey(key));
-    const StatOptions options{ToTimeout(timeout), cached, accept_expired};
-    const std::shared_ptr<Client>& client = Open();
-    client->StatAsync(std::move(names), options, DeliverTo<std::vector<Result<ObjectInfo>>>(call->Start()));
-    return call;
+    return NewCall(timeout, large, [&](Call& call, Pace& pace) {
+      if (pace.WillIterate(keys) > kMaxKeysPerCall) RaiseTooMany("keys", kMaxKeysPerCall);
+      std::vector<std::string> names;
+      for (const nb::handle key : keys) {
+        if (names.size() == kMaxKeysPerCall) RaiseTooMany("keys", kMaxKeysPerCall);
+        names.push_back(ToKey(key, pace));
+      }
+      const StatOptions options{pace.time_left(), cached, accept_expired};
+      Launch(call, pace, [&](Client& client, std::shared_ptr<Mailbox> mailbox) {
+        client.StatAsync(std::move(names), options, [mailbox](std::vector<Result<ObjectInfo>> results) {
+          mailbox->Finish([answers = Answers(std::move(results))]() mutable { return answers.TakeSome(); });
+        });
+      });
+    });
   }
 
   std::unique_ptr<Call> Remove(nb::handle key, nb::handle timeout) {
@@ -161,6 +183,17 @@ class Connection {
   std::string CountersJson() { return JsonText(Open()->counters()); }
 
  private:
+  // The library plans a call on the caller's thread, which for a large one must not hold up Python.
+  template <typename Issue>
+  void Launch(Call& call, const Pace& pace, Issue issue) {
+    std::shared_ptr<Client> client = Open();
+    if (!pace.large()) return issue(*client, call.Start());
+    WithoutGil([&, mailbox = call.Start()] {
+      issue(*client, mailbox);
+      client.reset();
+    });
+  }
+
   const std::shared_ptr<Client>& Open() const {
     birthplace_.RaiseIfForked();
     if (!client_) RaiseInvalid("this connection has been closed");
@@ -168,7 +201,7 @@ class Connection {
   }
 
   Birthplace birthplace_;
-  std::shared_ptr<Client> client_;  // Shared with threads that wait in Describe or Drain.
+  std::shared_ptr<Client> client_;  // Shared with threads that use it without the GIL.
 };
 
 // A library thread may be the last to hold a Bell, so Python's object only refers to it.
@@ -203,9 +236,9 @@ NB_MODULE(_native, module) {
       .def(nb::init<const std::string&, const std::string&, int, nb::handle, const std::string&,
                     const std::string&, const std::string&>())
       .def("close", &Connection::Close)
-      .def("put", &Connection::Put, any, any, any, any, any, flag)
-      .def("read", &Connection::Read, any, any, flag, flag)
-      .def("stat", &Connection::Stat, any, any, flag, flag)
+      .def("put", &Connection::Put, any, any, any, any, flag, any, flag)
+      .def("read", &Connection::Read, any, flag, flag, any, flag)
+      .def("stat", &Connection::Stat, any, flag, flag, any, flag)
       .def("remove", &Connection::Remove, any, any)
       .def("drain", &Connection::Drain, nb::arg(), any, flag)
       .def("status_json", &Connection::StatusJson, any)

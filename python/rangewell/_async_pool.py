@@ -1,4 +1,4 @@
-"""The asyncio API. Calls in flight cost no Python threads."""
+"""The asyncio API. Calls in flight cost no Python threads, but large arguments are taken in on one."""
 
 import asyncio
 import contextlib
@@ -6,10 +6,11 @@ import itertools
 import os
 import weakref
 from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Concatenate
 
 from rangewell import _native, _operations
-from rangewell._operations import Operation, P, Start, T, Wait
+from rangewell._operations import LargeStart, Operation, P, Start, T, Wait
 from rangewell._pool import Pool, connect
 
 
@@ -143,10 +144,25 @@ async def _finish(wait: Wait) -> None:
         raise
 
 
+async def _start_aside(start: LargeStart) -> None:
+    thread = ThreadPoolExecutor(1)  # In the loop's own executor it might wait past its deadline.
+    started = asyncio.wrap_future(thread.submit(start.run))
+    thread.shutdown(wait=False)
+    try:
+        await asyncio.shield(started)
+    except asyncio.CancelledError:
+        while not started.done():
+            with contextlib.suppress(asyncio.CancelledError):  # The first one is raised below.
+                await asyncio.wait([started])
+        if started.exception() is None and start.call is not None:
+            await _finish(Wait(start.call, uses_callers_memory=True))
+        raise
+
+
 async def _run(operation: Operation[T]) -> T:
     while True:
         try:
             wait = next(operation)
         except StopIteration as end:
             return end.value  # type: ignore[no-any-return]
-        await _finish(wait)
+        await (_start_aside(wait) if isinstance(wait, LargeStart) else _finish(wait))

@@ -33,19 +33,29 @@ class Client:
         tls_ca_file: str,
     ) -> None: ...
     def close(self) -> None: ...
+    # These three return None, having consumed no iterator, if the arguments are large and `large` is not set.
     def put(
-        self, key: Key, data: Buffers, timeout: float, replicas: int | None, attributes: bytes, progress: bool
-    ) -> Call[bool]: ...
+        self,
+        key: Key,
+        data: Buffers,
+        replicas: int | None,
+        attributes: bytes,
+        progress: bool,
+        timeout: float,
+        large: bool,
+    ) -> Call[bool] | None: ...
     def read(
         self,
         objects: Iterable[tuple[Key, Ranges, Buffers | None, str | None]],
-        timeout: float,
         accept_expired: bool,
         progress: bool,
-    ) -> Call[list[Buffers]]: ...
+        timeout: float,
+        large: bool,
+    ) -> Call[list[Buffers]] | None: ...
     def stat(
-        self, keys: Iterable[Key], timeout: float, cached: bool, accept_expired: bool
-    ) -> Call[list[ObjectInfo | Error | ValueError]]: ...
+        self, keys: Iterable[Key], cached: bool, accept_expired: bool, timeout: float, large: bool
+    ) -> Call[tuple[list[ObjectInfo | Error], int]] | None:
+        """Each `result()` gives the next few answers, and how many are left."""
     def remove(self, key: Key, timeout: float) -> Call[bool]: ...
     def drain(self, node: str, timeout: float, cancel: bool) -> None: ...
     def status_json(self, timeout: float) -> str: ...

@@ -1,21 +1,26 @@
 """The methods of a pool that move data, written once for threads and for asyncio.
 
 An operation is a generator. It yields each native call that it has started, and is resumed when that call
-has ended. How to wait in between is all that `Pool` and `AsyncPool` differ in.
+has ended. How to wait in between, and on which thread to start a large call, is all that `Pool` and
+`AsyncPool` differ in.
 """
 
+import contextlib
 import functools
 import inspect
 import time
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Callable, Generator, Iterable, Sized
 from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeAlias, TypeVar, get_args
 
 from rangewell import _native
-from rangewell._errors import Error, Miss
+from rangewell._errors import Error, Miss, Timeout
 from rangewell._types import Buffers, Key, ObjectInfo, ObjectRead, Ranges
 
 T = TypeVar("T")
 P = ParamSpec("P")
+
+_HAND_BACK_FOR = 0.01
+"""A stat that ends at its deadline still has this many seconds to turn its answers into Python objects."""
 
 
 class Wait(NamedTuple):
@@ -29,7 +34,22 @@ class Wait(NamedTuple):
                 self.on_progress(index, count)
 
 
-Operation: TypeAlias = Generator[Wait, None, T]
+class LargeStart:
+    """Starts a call whose arguments take so long to take in that an event loop must not do it."""
+
+    def __init__(self, method: Callable[..., Any], arguments: tuple[Any, ...], timeout: float) -> None:
+        self._method = method
+        self._arguments = arguments
+        self._deadline = time.monotonic() + timeout
+        self.call: _native.Call[Any] | None = None
+
+    def run(self) -> None:
+        """Leaves `call` as None if the time runs out."""
+        with contextlib.suppress(Timeout):
+            self.call = self._method(*self._arguments, max(0.0, self._deadline - time.monotonic()), True)
+
+
+Operation: TypeAlias = Generator[Wait | LargeStart, None, T]
 Start: TypeAlias = Callable[Concatenate[_native.Client, P], Operation[T]]
 
 
@@ -41,6 +61,16 @@ def document(method: Callable[..., object], start: Callable[..., object]) -> Non
     this = inspect.Parameter("self", client.kind)
     result = get_args(signature.return_annotation)[-1]
     vars(method)["__signature__"] = signature.replace(parameters=[this, *rest], return_annotation=result)
+
+
+def _start_large(
+    method: "Callable[..., _native.Call[T] | None]", arguments: tuple[Any, ...], timeout: float
+) -> "Operation[_native.Call[T]]":
+    start = LargeStart(method, arguments, timeout)
+    yield start
+    if start.call is None:
+        raise Timeout("the call's time ran out while its arguments were being taken in")
+    return start.call
 
 
 def _for_one_object(on_progress: Callable[[int], object] | None) -> Callable[[int, int], object] | None:
@@ -62,7 +92,8 @@ def put(
     True means that every replica is complete. False means that the key exists, and nothing changed.
     `replicas` defaults to the pool's count. `attributes` (up to 256 KiB) comes back from `stat`.
     """
-    call = client.put(key, data, timeout, replicas, attributes, on_progress is not None)
+    arguments = (key, data, replicas, attributes, on_progress is not None)
+    call = client.put(*arguments, timeout, False) or (yield from _start_large(client.put, arguments, timeout))
     yield Wait(call, True, _for_one_object(on_progress))
     return call.result()
 
@@ -103,7 +134,10 @@ def _read_ranges(
     accept_expired: bool,
     on_progress: Callable[[int], object] | None,
 ) -> Operation[Buffers]:
-    call = client.read([request], timeout, accept_expired, on_progress is not None)
+    arguments = ([request], accept_expired, on_progress is not None)
+    call = client.read(*arguments, timeout, False) or (
+        yield from _start_large(client.read, arguments, timeout)
+    )
     yield Wait(call, request.into is not None, _for_one_object(on_progress))
     return call.result()[0]
 
@@ -159,7 +193,10 @@ def read_many(
 
     `on_progress(i, n)` says that the first n bytes of `objects[i].into` are verified and final.
     """
-    call = client.read(objects, timeout, accept_expired, on_progress is not None)
+    arguments = (objects, accept_expired, on_progress is not None)
+    call = client.read(*arguments, timeout, False) or (
+        yield from _start_large(client.read, arguments, timeout)
+    )
     yield Wait(call, True, on_progress)
     return call.result()
 
@@ -173,9 +210,7 @@ def stat(
     accept_expired: bool = False,
 ) -> Operation[ObjectInfo]:
     """Describes an object, or raises `Miss`. With `cached`, an unexpired placement saves the lookup."""
-    call = client.stat([key], timeout, cached, accept_expired)
-    yield Wait(call)
-    (answer,) = call.result()
+    (answer,) = yield from stat_each(client, [key], timeout, cached=cached, accept_expired=accept_expired)
     if isinstance(answer, Exception):
         raise answer
     return answer
@@ -189,12 +224,11 @@ def stat_many(
     cached: bool = False,
     accept_expired: bool = False,
 ) -> Operation[list[ObjectInfo | None]]:
-    """Like `stat`, in one round trip, with None for each miss. Any other failure is raised."""
+    """Like `stat`, for up to 65,536 keys, with None for each miss. Any other failure is raised."""
     answers = yield from stat_each(client, keys, timeout, cached=cached, accept_expired=accept_expired)
-    for answer in answers:
-        if isinstance(answer, Exception) and not isinstance(answer, Miss):
-            raise answer
-    return [answer if isinstance(answer, ObjectInfo) else None for answer in answers]
+    if not set(map(type, answers)) <= {ObjectInfo, Miss}:
+        raise next(answer for answer in answers if type(answer) not in (ObjectInfo, Miss))  # type: ignore[misc]
+    return [answer if type(answer) is ObjectInfo else None for answer in answers]
 
 
 def stat_each(
@@ -205,14 +239,29 @@ def stat_each(
     cached: bool = False,
     accept_expired: bool = False,
 ) -> Operation[list[ObjectInfo | Error]]:
-    """Like `stat_many`, but a key's failure, a `Miss` too, is returned in its place."""
-    call = client.stat(keys, timeout, cached, accept_expired)
+    """Like `stat_many`, but a key's failure, a `Miss` too, is returned in its place.
+
+    Only if the time runs out while an iterator is still giving keys is `Timeout` raised.
+    """
+    began = time.monotonic()
+    try:
+        arguments = (keys, cached, accept_expired)
+        call = client.stat(*arguments, timeout, False) or (
+            yield from _start_large(client.stat, arguments, timeout)
+        )
+    except Timeout as late:
+        if not isinstance(keys, Sized):
+            raise  # There is no telling how many answers are owed.
+        return [late] * len(keys)
     yield Wait(call)
-    answers: list[ObjectInfo | Error] = []
-    for answer in call.result():
-        if not isinstance(answer, ObjectInfo | Error):
-            raise answer
-        answers.append(answer)
+    cutoff = max(began + timeout, time.monotonic()) + _HAND_BACK_FOR
+    answers, left = call.result()
+    while left and time.monotonic() < cutoff:
+        yield Wait(call)  # It has ended, so this only gives an event loop a turn.
+        more, left = call.result()
+        answers += more
+    if left:
+        answers += [Timeout("the stat's time ran out while its answers were being handed back")] * left
     return answers
 
 

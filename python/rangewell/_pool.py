@@ -10,7 +10,7 @@ from typing import Any, Concatenate
 
 from rangewell import _native, _operations
 from rangewell._errors import Timeout, Unavailable
-from rangewell._operations import Operation, P, Start, T
+from rangewell._operations import LargeStart, Operation, P, Start, T
 
 _DRAIN_STEP = 5.0
 """A drain is awaited this many seconds at a time, so that Ctrl-C gets through."""
@@ -62,6 +62,9 @@ def _run(operation: Operation[T]) -> T:
             wait = next(operation)
         except StopIteration as end:
             return end.value  # type: ignore[no-any-return]
+        if isinstance(wait, LargeStart):
+            wait.run()
+            continue
         try:
             ended = wait.on_progress is None
             while not ended:

@@ -63,3 +63,7 @@ class ObjectInfo:
     holders: list[str]
     """The addresses of the nodes that hold a replica."""
     attributes: bytes
+
+
+def give_way() -> None:
+    """Called during long native work, since entering a function is when Python lets another thread run."""

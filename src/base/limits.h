@@ -20,7 +20,12 @@ inline constexpr uint32_t kMaxReplicas = 16;
 inline constexpr uint32_t kMaxShards = 4096;
 inline constexpr size_t kMaxAddressBytes = 300;
 
+// These bound the one part of a call that its deadline cannot cut short, which is freeing its memory.
 inline constexpr size_t kMaxRangesPerRead = size_t{1} << 22;
+inline constexpr size_t kMaxBuffersPerCall = size_t{1} << 22;
+inline constexpr size_t kMaxKeysPerCall = size_t{1} << 16;
+inline constexpr size_t kMaxAttributeBytesPerStat = 128 * kMiB;
+
 inline constexpr size_t kMaxExtentsPerRequest = size_t{1} << 16;
 inline constexpr size_t kMaxKeysPerLookup = 256;
 inline constexpr size_t kMaxFrameBytes = 16 * kMiB;

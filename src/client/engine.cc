@@ -29,23 +29,6 @@ class Rejection final : public Operation {
 // So that adding it to a time cannot overflow.
 Duration Bounded(Duration timeout) { return std::clamp<Duration>(timeout, 0s, 24h); }
 
-Result<std::vector<ObjectPlan>> PlanRead(std::string_view name_space,
-                                         const std::vector<ObjectRead>& objects) {
-  std::vector<ObjectPlan> plans;
-  std::vector<Buffer> buffers;
-  for (const ObjectRead& object : objects) {
-    Result<std::string> key = QualifiedKey(name_space, object.key);
-    if (!key.ok()) return key.status();
-    Result<Plan> plan = Plan::Make(object.ranges, object.into);
-    if (!plan.ok()) return plan.status();
-    plans.push_back({std::move(*key), std::move(*plan), object.version});
-    buffers.insert(buffers.end(), object.into.begin(), object.into.end());
-  }
-  if (AnyOverlap(std::move(buffers)))
-    return Status(Code::kInvalid, "the destination's buffers overlap each other");
-  return plans;
-}
-
 }  // namespace
 
 Engine::Engine(std::vector<io::Loop*> loops, std::vector<std::string> metas, std::string name_space,
@@ -77,8 +60,16 @@ void Engine::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOp
   Time began = Now();
   Result<std::string> qualified = QualifiedKey(name_space_, key);
   if (!qualified.ok()) return Reject(qualified.status(), std::move(done));
+  if (data.size() > kMaxBuffersPerCall) {
+    return Reject(
+        {Code::kInvalid, fmt::format("a put has at most {} buffers: join some", kMaxBuffersPerCall)},
+        std::move(done));
+  }
   uint64_t size = 0;
-  for (ConstBuffer buffer : data) size += buffer.size();
+  std::erase_if(data, [&](ConstBuffer buffer) {
+    size += buffer.size();
+    return buffer.empty();  // A run of these would be stepped over in one turn of a loop.
+  });
   if (size > kMaxObjectBytes || options.attributes.size() > kMaxAttributeBytes) {
     return Reject({Code::kInvalid, fmt::format("an object has at most {} GiB, and {} KiB of attributes",
                                                kMaxObjectBytes / kGiB, kMaxAttributeBytes / kKiB)},
@@ -91,9 +82,15 @@ void Engine::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOp
 
 void Engine::ReadAsync(std::vector<ObjectRead> objects, ReadOptions options, Done<Status> done) {
   Time began = Now();
-  auto plans = PlanRead(name_space_, objects);
-  if (!plans.ok()) return Reject(plans.status(), std::move(done));
   options.timeout = Bounded(options.timeout);
+  // On the caller's thread, where it holds up no other call.
+  Cutoff cutoff([this, deadline = began + options.timeout] { return Now() >= deadline; });
+  auto plans = PlanRead(name_space_, objects, cutoff);
+  if (plans.status().code() == Code::kTimeout) {
+    context_->tallies.Add(&Counters::reads);
+    context_->tallies.Add(&Counters::timeouts);
+  }
+  if (!plans.ok()) return Reject(plans.status(), std::move(done));
   uint64_t bytes = 0;
   for (const ObjectPlan& object : *plans) bytes += object.plan.fetched_bytes();
   auto ticket = context_->admission.Admit(bytes, options.timeout, began);
@@ -109,12 +106,9 @@ void Engine::ReadAsync(std::vector<ObjectRead> objects, ReadOptions options, Don
 
 void Engine::StatAsync(std::vector<std::string> keys, StatOptions options,
                        Done<std::vector<Result<ObjectInfo>>> done) {
-  std::vector<Result<std::string>> qualified;
-  qualified.reserve(keys.size());
-  for (const std::string& key : keys) qualified.push_back(QualifiedKey(name_space_, key));
   options.timeout = Bounded(options.timeout);
-  context_->lanes.front()->Launch(
-      std::make_unique<StatOperation>(*context_, std::move(qualified), options, Now(), std::move(done)));
+  context_->lanes.front()->Launch(std::make_unique<StatOperation>(*context_, name_space_, std::move(keys),
+                                                                  options, Now(), std::move(done)));
 }
 
 void Engine::RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done) {

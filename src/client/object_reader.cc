@@ -104,8 +104,20 @@ void ObjectReader::Begin(PlacementPtr placement) {
     ways_ = std::max(ways_, std::min<size_t>(2, sources.size()));
   }
   if (!turn_timer_) TakeTurn(nearby ? 0s : context_.sources.LinkTime(bytes));
+  dealt_ = 0;
+  Deal();
+}
+
+// Millions of pieces are fetched a batch at a time, so that no turn of the loop is long.
+void ObjectReader::Deal() {
+  std::span<const Piece> batch = std::span(object_.plan.pieces()).subspan(dealt_);
+  batch = batch.first(std::min(batch.size(), kMaxExtentsPerRequest));
+  dealt_ += batch.size();
+  uint64_t bytes = 0;
+  for (const Piece& piece : batch) bytes += piece.length;
   uint64_t stripe = terms_.on_progress ? kProgressStripe : (bytes + ways_ - 1) / ways_;
-  for (std::vector<Piece>& pieces : Divide(object_.plan.pieces(), ways_, stripe)) {
+  slices_.clear();
+  for (std::vector<Piece>& pieces : Divide(batch, ways_, stripe)) {
     slices_.push_back({.pieces = std::move(pieces)});
   }
 }
@@ -146,6 +158,10 @@ void ObjectReader::Advance() {
     if (!StartFetch(index)) return OutOfSources();
   }
   if (!complete) return;
+  if (dealt_ < object_.plan.pieces().size()) {
+    Deal();
+    return Advance();
+  }
   // There may be gigabytes of repeats, so the deadline and other reads get turns.
   all_fetched_ = true;
   turn_.reset();
@@ -310,7 +326,8 @@ void ObjectReader::OutOfSources() {
 
 void ObjectReader::ReportProgress() {
   if (ending_ || next_placement_) return;
-  uint64_t first_unverified = UINT64_MAX;
+  const std::vector<Piece>& pieces = object_.plan.pieces();
+  uint64_t first_unverified = dealt_ < pieces.size() ? pieces[dealt_].offset : UINT64_MAX;
   for (const Slice& slice : slices_) {
     auto next = std::partition_point(slice.pieces.begin(), slice.pieces.end(),
                                      [&](const Piece& piece) { return piece.end() <= slice.verified_to; });

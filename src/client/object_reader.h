@@ -8,12 +8,6 @@
 
 namespace rangewell::client {
 
-struct ObjectPlan {
-  std::string key;  // Qualified.
-  Plan plan;
-  std::optional<Version> version;
-};
-
 // Lives on its read's lane. The slices of a large read are fetched on other lanes too.
 class ObjectReader {
  public:
@@ -31,6 +25,8 @@ class ObjectReader {
   // Neither calls `done` before it returns. Start adds to `lookups` if it needs one, for the caller to send.
   void Start(std::vector<Resolver::Request>& lookups);
   void Stop(Status why);
+
+  const Plan& plan() const { return object_.plan; }
 
  private:
   using Outcome = transfer::FetchResult::Outcome;
@@ -52,6 +48,7 @@ class ObjectReader {
   Status Unsuitable(const Placement& placement) const;
   void Advance();
   void Begin(PlacementPtr placement);
+  void Deal();
   void TakeTurn(Duration link_time);
   void TurnCame();
   void HoldTurn();
@@ -76,6 +73,7 @@ class ObjectReader {
   bool fresh_ = false;           // The latest lookup was sent after the read began.
   bool resolving_ = false;
   std::vector<Slice> slices_;
+  size_t dealt_ = 0;  // How many of the plan's pieces have been in slices.
   size_t ways_ = 1;
   size_t running_ = 0;
   uint64_t announced_ = 0;

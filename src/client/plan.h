@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "client/cutoff.h"
 #include "rangewell/status.h"
 #include "transfer/fetch.h"
 
@@ -12,11 +13,13 @@ using transfer::Piece;
 
 class Plan {
  public:
-  // Refuses ranges that overflow, too many of them, and buffers that are too small.
-  static Result<Plan> Make(const std::vector<Range>& ranges, const std::vector<Buffer>& into);
+  // Refuses ranges that overflow, too many of them, and buffers that are too small. Gives kTimeout if cut
+  // off.
+  static Result<Plan> Make(const std::vector<Range>& ranges, const std::vector<Buffer>& into, Cutoff& cutoff);
 
   // What to fetch: sorted and disjoint, so a byte that is asked for twice is fetched once.
   const std::vector<Piece>& pieces() const { return reordered_ ? sorted_ : asked_; }
+  uint64_t runs() const { return runs_; }  // What counts towards kMaxRangesPerRead.
   uint64_t fetched_bytes() const { return fetched_bytes_; }
   uint64_t delivered_bytes() const { return delivered_bytes_; }
 
@@ -32,13 +35,16 @@ class Plan {
   uint64_t DeliveredBefore(uint64_t offset);
 
  private:
-  void Reorder();
+  // These return false if they were cut off.
+  bool Lay(const std::vector<Range>& ranges, const std::vector<Buffer>& into, Cutoff& cutoff);
+  bool Reorder(Cutoff& cutoff);
 
   std::vector<Piece> asked_;  // In the caller's order.
   bool reordered_ = false;
   std::vector<Piece> sorted_;
   std::vector<Piece> repeats_;
   size_t filled_repeats_ = 0;
+  uint64_t runs_ = 0;
   uint64_t fetched_bytes_ = 0;
   uint64_t delivered_bytes_ = 0;
   uint64_t end_ = 0;
@@ -46,11 +52,19 @@ class Plan {
   uint64_t their_bytes_ = 0;
 };
 
-bool AnyOverlap(std::vector<Buffer> buffers);
+struct ObjectPlan {
+  std::string key;  // Qualified.
+  Plan plan;
+  std::optional<Version> version;
+};
+
+// Also refuses bad keys, a read that is over the limits as a whole, and buffers that overlap.
+Result<std::vector<ObjectPlan>> PlanRead(std::string_view name_space, const std::vector<ObjectRead>& objects,
+                                         Cutoff& cutoff);
 
 // Divides sorted pieces into slices that can be fetched side by side, each with one request. There are
 // `ways` of them, or more if a request could not name so many pieces. The bytes are dealt out `stripe` at a
 // time, so a small stripe has the slices advance through the object together.
-std::vector<std::vector<Piece>> Divide(const std::vector<Piece>& pieces, size_t ways, uint64_t stripe);
+std::vector<std::vector<Piece>> Divide(std::span<const Piece> pieces, size_t ways, uint64_t stripe);
 
 }  // namespace rangewell::client

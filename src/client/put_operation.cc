@@ -10,6 +10,11 @@ constexpr Duration kFirstPatience = 500ms;  // Longer than TCP's first retransmi
 constexpr int kMostPatienceDoublings = 4;
 // When there is no other node to turn to, those that failed are tried this many times more.
 constexpr int kMostSecondChances = 5;
+// Each node that refuses costs two round trips, so trying them all would make "busy" slow in a large or
+// loaded pool. The search for room ends when this many nodes more than the replicas have refused, and it has
+// taken so long.
+constexpr size_t kSpareRefusals = 2;
+constexpr Duration kSeekRoomFor = 50ms;
 constexpr Duration kWithdrawalTimeout = 2s;
 constexpr Duration kLongestWaitForRepair = 8s;
 
@@ -91,7 +96,13 @@ void PutOperation::Uploaded(std::list<Replica>::iterator replica, wire::Answer a
   last_failure_.set_reason("the node " + failed_nodes_.back() + " did not take its replica: " + reason);
   replicas_.erase(replica);
   if (answer == wire::DENIED) return End({Code::kDenied, last_failure_.reason()});
+  if (answer == wire::BUSY && SoughtRoomEnough()) return RetryOrFail(last_failure_, nullptr);
   Proceed();
+}
+
+bool PutOperation::SoughtRoomEnough() {
+  first_refused_ = std::min(first_refused_, loop().Now());
+  return ++refusals_ >= replica_count_ + kSpareRefusals && loop().Now() - first_refused_ >= kSeekRoomFor;
 }
 
 void PutOperation::Proceed() {

@@ -37,6 +37,7 @@ class PutOperation final : public ChangeOperation {
   void Placed(const wire::Verdict& verdict);
   void StartUpload(const std::string& node);
   void Uploaded(std::list<Replica>::iterator replica, wire::Answer answer, const std::string& reason);
+  bool SoughtRoomEnough();  // Counts a refusal.
   void Proceed();
   void Commit();
   void Committed(const wire::Verdict& verdict, bool heard);
@@ -59,6 +60,8 @@ class PutOperation final : public ChangeOperation {
   wire::Verdict last_failure_;
   int second_chances_ = 0;
   int silences_ = 0;
+  size_t refusals_ = 0;
+  Time first_refused_ = kNever;
   std::optional<Doubt> doubt_;
   bool may_have_record_ = false;  // Even a withdrawn attempt may have been in the ledger for a while.
   Time waiting_for_repair_since_ = kNever;

@@ -1,7 +1,13 @@
 #include "client/read_operation.h"
 
+#include "base/limits.h"
+
 namespace rangewell::client {
 namespace {
+
+// Every object that is under way may take a turn of the loop before a deadline, or another call, gets one.
+constexpr size_t kMostObjectsAtOnce = 32;
+constexpr size_t kMostPiecesAtOnce = kMaxExtentsPerRequest;
 
 Status TooLate() { return {Code::kTimeout, "the read did not finish in time"}; }
 
@@ -13,26 +19,33 @@ void ReadOperation::Start() {
   if (loop().Now() >= deadline) return End(TooLate());
   deadline_ = loop().NewTimer();
   deadline_->Set(deadline, [this] { Fail(TooLate()); });
+  StartMore();
+}
 
-  unfinished_ = objects_.size();
+void ReadOperation::StartMore() {
   std::vector<Resolver::Request> lookups;
-  for (size_t index = 0; index < objects_.size(); ++index) {
+  while (started_ < objects_.size() && readers_.size() < kMostObjectsAtOnce &&
+         their_pieces_ < kMostPiecesAtOnce) {
+    size_t index = started_++;
+    their_pieces_ += objects_[index].plan.pieces().size();
+    auto reader = readers_.emplace(readers_.end());
     ObjectReader::Terms terms{.began = ticket_.issued,
-                              .deadline = deadline,
+                              .deadline = ticket_.issued + options_.timeout,
                               .accept_expired = options_.accept_expired,
-                              .done = [this](Status status) { ObjectDone(std::move(status)); }};
+                              .done = [this, reader](Status status) { ObjectDone(reader, status); }};
     if (options_.on_progress)
       terms.on_progress = [this, index](uint64_t bytes) { options_.on_progress(index, bytes); };
-    readers_.push_back(
-        std::make_unique<ObjectReader>(context_, lane(), std::move(objects_[index]), std::move(terms)));
-    readers_.back()->Start(lookups);
+    reader->emplace(context_, lane(), std::move(objects_[index]), std::move(terms)).Start(lookups);
   }
   if (!lookups.empty()) context_.resolver.Resolve(std::move(lookups));
 }
 
-void ReadOperation::ObjectDone(Status status) {
+void ReadOperation::ObjectDone(Readers::iterator reader, const Status& status) {
+  their_pieces_ -= (*reader)->plan().pieces().size();
+  readers_.erase(reader);
   if (!status.ok()) Fail(status);
-  if (--unfinished_ == 0) End(status_);
+  if (status_.ok()) StartMore();
+  if (readers_.empty()) End(status_);
 }
 
 void ReadOperation::Fail(const Status& why) {

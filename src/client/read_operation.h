@@ -1,6 +1,8 @@
 // One read, of one object or several, under one deadline.
 #pragma once
 
+#include <list>
+
 #include "client/object_reader.h"
 
 namespace rangewell::client {
@@ -19,7 +21,10 @@ class ReadOperation final : public Operation {
   void End(Status status) override;
 
  private:
-  void ObjectDone(Status status);
+  using Readers = std::list<std::optional<ObjectReader>>;  // Optional, so that each can be told its place.
+
+  void StartMore();
+  void ObjectDone(Readers::iterator reader, const Status& status);
   void Fail(const Status& why);
 
   Context& context_;
@@ -27,8 +32,9 @@ class ReadOperation final : public Operation {
   ReadOptions options_;
   Admission::Ticket ticket_;
   std::function<void(Status)> done_;
-  std::vector<std::unique_ptr<ObjectReader>> readers_;
-  size_t unfinished_ = 0;
+  size_t started_ = 0;
+  Readers readers_;          // Those that are under way,
+  size_t their_pieces_ = 0;  // and how many pieces they have.
   Status status_;
   std::unique_ptr<io::Timer> deadline_;
 };

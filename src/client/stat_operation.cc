@@ -1,49 +1,104 @@
 #include "client/stat_operation.h"
 
+#include <fmt/format.h>
+
+#include "base/ids.h"
+#include "base/limits.h"
+
 namespace rangewell::client {
 namespace {
 
-ObjectInfo InfoFrom(const Placement& placement) {
-  return {placement.manifest->size(), placement.version, placement.Holders(),
-          std::string(placement.manifest->attributes())};
-}
+// The lookups of other calls queue behind these, here and at the meta servers.
+constexpr size_t kMostKeysAtOnce = 4 * kMaxKeysPerLookup;
+constexpr size_t kAttributeBytesPerTurn = 4 * kMiB;
 
 }  // namespace
 
-void StatOperation::Start() {
-  Time deadline = began_ + options_.timeout;
-  std::vector<Resolver::Request> lookups;
-  for (size_t index = 0; index < keys_.size(); ++index) {
-    if (!keys_[index].ok()) {
-      results_[index] = keys_[index].status();
-    } else if (PlacementPtr cached =
-                   options_.cached || options_.accept_expired
-                       ? context_.resolver.Cached(*keys_[index], began_, options_.accept_expired)
-                       : nullptr) {
-      results_[index] = InfoFrom(*cached);
-    } else {
-      lookups.push_back(
-          {*keys_[index], began_, deadline, !options_.cached, &loop(),
-           lifetime_.Guard([this, index](const Result<PlacementPtr>& found) { Resolved(index, found); })});
-    }
-  }
-  waiting_ = lookups.size();
-  if (waiting_ == 0) return End(Status());
-  deadline_ = loop().NewTimer();
-  deadline_->Set(deadline, [this] { End({Code::kTimeout, "no meta server answered in time"}); });
-  context_.resolver.Resolve(std::move(lookups));
+StatOperation::StatOperation(Context& context, std::string_view name_space, std::vector<std::string> keys,
+                             StatOptions options, Time began, std::function<void(Results)> done)
+    : context_(context),
+      name_space_(name_space),
+      keys_(std::move(keys)),
+      options_(options),
+      began_(began),
+      done_(std::move(done)) {
+  results_.reserve(keys_.size());
+  if (keys_.size() <= kMaxKeysPerCall) return;
+  // This is still the caller's thread, so however many there are, they hold up no other call.
+  results_.assign(keys_.size(), Status(Code::kInvalid,
+                                       fmt::format("a stat has at most {} keys: split it", kMaxKeysPerCall)));
+  keys_.clear();
 }
 
-void StatOperation::Resolved(size_t index, const Result<PlacementPtr>& placement) {
-  results_[index] = placement.ok() ? Result<ObjectInfo>(InfoFrom(**placement)) : placement.status();
-  if (--waiting_ == 0) End(Status());
+void StatOperation::Start() {
+  next_turn_ = loop().NewTimer();
+  deadline_ = loop().NewTimer();
+  deadline_->Set(began_ + options_.timeout, [this] {
+    End({Code::kTimeout, "no meta server answered in time"});
+  });
+  TakeTurn();
+}
+
+void StatOperation::TakeTurn() {
+  std::vector<Resolver::Request> lookups;
+  while (results_.size() < keys_.size() && waiting_ < kMostKeysAtOnce) Begin(keys_[results_.size()], lookups);
+  if (!lookups.empty()) context_.resolver.Resolve(std::move(lookups));
+  TakeAnswers();
+  bool all_begun = results_.size() >= keys_.size();
+  if (all_begun && waiting_ == 0) return End(Status());
+  if (!answers_.empty() || (!all_begun && waiting_ < kMostKeysAtOnce)) TakeTurnSoon();
+}
+
+void StatOperation::TakeAnswers() {
+  size_t enough = attribute_bytes_ + kAttributeBytesPerTurn;
+  for (; !answers_.empty() && attribute_bytes_ < enough; answers_.pop_front()) {
+    const auto& [index, placement] = answers_.front();
+    results_[index] = placement.ok() ? Describe(**placement) : placement.status();
+    --waiting_;
+  }
+}
+
+Result<ObjectInfo> StatOperation::Describe(const Placement& placement) {
+  std::string_view attributes = placement.manifest->attributes();
+  if (attribute_bytes_ + attributes.size() > kMaxAttributeBytesPerStat) {
+    return Status(Code::kInvalid, fmt::format("a stat returns at most {} MiB of attributes: split it",
+                                              kMaxAttributeBytesPerStat / kMiB));
+  }
+  attribute_bytes_ += attributes.size();
+  return ObjectInfo{placement.manifest->size(), placement.version, placement.Holders(),
+                    std::string(attributes)};
+}
+
+void StatOperation::TakeTurnSoon() {
+  if (!next_turn_->pending()) next_turn_->Set(loop().Now(), [this] { TakeTurn(); });
+}
+
+void StatOperation::Begin(std::string_view key, std::vector<Resolver::Request>& lookups) {
+  size_t index = results_.size();
+  results_.push_back(Status());
+  ++waiting_;
+  Result<std::string> qualified = QualifiedKey(name_space_, key);
+  if (!qualified.ok()) return answers_.push_back({index, qualified.status()});
+  if (options_.cached || options_.accept_expired) {
+    PlacementPtr cached = context_.resolver.Cached(*qualified, began_, options_.accept_expired);
+    if (cached) return answers_.push_back({index, std::move(cached)});
+  }
+  lookups.push_back({std::move(*qualified), began_, began_ + options_.timeout, !options_.cached, &loop(),
+                     lifetime_.Guard([this, index](Result<PlacementPtr> found) {
+                       answers_.emplace_back(index, std::move(found));
+                       TakeTurnSoon();
+                     })});
 }
 
 void StatOperation::End(Status status) {
-  Results results;
-  results.reserve(results_.size());
-  for (auto& result : results_) results.push_back(std::move(result).value_or(status));
-  Finish(done_, std::move(results));
+  TakeAnswers();
+  for (size_t index = 0; waiting_ > 0; ++index) {
+    if (results_[index].ok() || !results_[index].status().ok()) continue;
+    results_[index] = status;
+    --waiting_;
+  }
+  if (results_.size() < keys_.size()) results_.resize(keys_.size(), status);
+  Finish(done_, std::move(results_));
 }
 
 }  // namespace rangewell::client

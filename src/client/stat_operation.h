@@ -1,5 +1,7 @@
-// Looks up several keys in one round trip, and gives each its own result.
+// Looks up several keys together, and gives each its own result.
 #pragma once
+
+#include <deque>
 
 #include "client/context.h"
 
@@ -9,29 +11,32 @@ class StatOperation final : public Operation {
  public:
   using Results = std::vector<Result<ObjectInfo>>;
 
-  // A key that is not valid is given as the reason why not.
-  StatOperation(Context& context, std::vector<Result<std::string>> keys, StatOptions options, Time began,
-                std::function<void(Results)> done)
-      : context_(context),
-        keys_(std::move(keys)),
-        options_(options),
-        began_(began),
-        done_(std::move(done)),
-        results_(keys_.size()) {}
+  // `name_space` outlives it.
+  StatOperation(Context& context, std::string_view name_space, std::vector<std::string> keys,
+                StatOptions options, Time began, std::function<void(Results)> done);
 
   void Start() override;
   void End(Status status) override;
 
  private:
-  void Resolved(size_t index, const Result<PlacementPtr>& placement);
+  void TakeTurn();
+  void TakeTurnSoon();
+  void TakeAnswers();
+  Result<ObjectInfo> Describe(const Placement& placement);
+  void Begin(std::string_view key, std::vector<Resolver::Request>& lookups);
 
   Context& context_;
-  std::vector<Result<std::string>> keys_;
+  std::string_view name_space_;
+  std::vector<std::string> keys_;
   StatOptions options_;
   Time began_;
   std::function<void(Results)> done_;
-  std::vector<std::optional<Result<ObjectInfo>>> results_;
-  size_t waiting_ = 0;
+
+  Results results_;     // Of the keys that have been begun. An OK status with no value stands for "not yet".
+  size_t waiting_ = 0;  // How many of those there are.
+  size_t attribute_bytes_ = 0;                                   // In `results_`.
+  std::deque<std::pair<size_t, Result<PlacementPtr>>> answers_;  // Not yet in `results_`.
+  std::unique_ptr<io::Timer> next_turn_;
   std::unique_ptr<io::Timer> deadline_;
   Lifetime lifetime_;
 };

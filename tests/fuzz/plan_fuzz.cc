@@ -56,14 +56,15 @@ void Fuzz(Input input) {
     overlap |= taken[place - memory.data()];
     taken[place - memory.data()] = true;
   }
-  RW_CHECK(client::AnyOverlap(buffers) == overlap);
+  client::Cutoff never([] { return false; });
+  RW_CHECK(client::PlanRead("n", {{"k", {}, buffers}}, never).ok() == !overlap);
   if (overlap) return;
 
   std::vector<Range> ranges;
   while (!input.empty())
     ranges.push_back({Number(input, 200), Number(input, 40), Number(input, 40), Number(input, 6)});
   const Model model = Naively(ranges);
-  Result<client::Plan> plan = client::Plan::Make(ranges, buffers);
+  Result<client::Plan> plan = client::Plan::Make(ranges, buffers, never);
   RW_CHECK(plan.ok() == (model.total <= places.size() && model.end <= UINT64_MAX));
   if (!plan.ok()) return;
   RW_CHECK(plan->end() == model.end && plan->delivered_bytes() == model.total);

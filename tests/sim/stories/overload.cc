@@ -1,0 +1,59 @@
+// Computing takes no virtual time, so these count the work that a call takes on at once.
+#include "stories/story.h"
+
+namespace rangewell::sim {
+
+TEST_P(Story, AHugeStatTakesOnAFewKeysAtATime) {
+  Begin();
+  Put("7000");
+  std::vector<std::string> keys;
+  for (int i = 0; i < 10'000; ++i) keys.push_back(std::to_string(i));
+  client::Engine& engine = *Client(0).client;
+  std::vector<Result<ObjectInfo>> results;
+  const auto count = [&](Code code) {
+    return std::ranges::count_if(results, [&](auto& result) { return result.status().code() == code; });
+  };
+
+  Cut(Client(0).id());
+  engine.StatAsync(keys, {.timeout = 10ms}, [&](auto ended) { results = std::move(ended); });
+  Until([&] { return !results.empty(); });
+  EXPECT_EQ(count(Code::kTimeout), 10'000);
+  EXPECT_LE(engine.counters().lookups, 2 * 1024u);  // Of an owner and a standby.
+
+  Heal();
+  results.clear();
+  engine.StatAsync(keys, {.timeout = 30s}, [&](auto ended) { results = std::move(ended); });
+  Until([&] { return !results.empty(); });
+  EXPECT_EQ(count(Code::kMiss), 9'999);
+  EXPECT_TRUE(results.at(7000).ok());
+}
+
+TEST_P(Story, AReadOfManyObjectsTakesOnAFewAtATime) {
+  Begin();
+  Put("k");
+  Read("k");
+  std::vector<Call::Piece> pieces;
+  for (uint64_t i = 0; i < 300; ++i) pieces.push_back({"k", {{i, 10}}});
+  const uint64_t before = Client(0).client->counters().requests;
+  const Call& read = sim->Read(0, pieces, 30s);
+  Until([&] { return Client(0).client->counters().requests > before; });
+  EXPECT_LE(Client(0).client->counters().requests - before, 32u);
+  EXPECT_CODE(sim->Await(read), kOk);
+}
+
+TEST_P(Story, APutIntoAFullPoolDoesNotTryEveryNode) {
+  Begin({.nodes = 12, .node_memory = kSize * 3 / 2, .network = {.socket_buffer = 16 << 10}});
+  sim->Put(1, "stalled", kSize, 30s, 12);
+  Until(
+      [&] { return std::ranges::all_of(sim->nodes(), [](Program& n) { return n.node->stats().used > 0; }); });
+  sim->Pause(Client(1));
+
+  Slow(Client(0).id(), Obstacle::kAnywhere, 20ms);  // As when its thread has to wait for a core.
+  EXPECT_CODE(Put("k"), kBusy);
+  uint64_t refusals = 0;
+  for (Program& node : sim->nodes()) refusals += node.node->traffic().refusals[wire::BUSY];
+  EXPECT_GE(refusals, 4u);
+  EXPECT_LE(refusals, 8u);
+}
+
+}  // namespace rangewell::sim
