@@ -35,7 +35,7 @@ class Commands {
         ->delimiter(',');
     command->add_flag("--tokens", options_.tokens, "Give the pool a secret, and its clients a token");
     command->add_flag("--tls", options_.tls, "Encrypt all of the pool's connections, etcd's too");
-    command->callback([this, name, run] { chosen_ = name, run_ = run; });
+    command->callback([this, name, run = std::move(run)] { chosen_ = name, run_ = run; });
     return command;
   }
 

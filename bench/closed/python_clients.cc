@@ -56,7 +56,7 @@ void PythonClients::Load(uint32_t object, ConstBuffer contents) {
 }
 
 void PythonClients::Read(int reader, uint32_t object, Buffer into, System::Done done) {
-  threads_.Run(reader, [=, this] {
+  threads_.Run(reader, [=, this, done = std::move(done)] {
     done(Order(reader, kRead, object, into.data()) ? Code::kOk : Code::kUnavailable);
   });
 }

@@ -104,7 +104,7 @@ class Driver {
   }
 
   void ForkWorkers() {
-    const uint64_t memory = uint64_t(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+    const uint64_t memory = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
     Worker::Job job{workload_,
                     schedule_,
                     shared_,

@@ -162,7 +162,7 @@ void Worker::Issue(Call* call) {
       std::vector<ObjectRead> objects;
       objects.push_back({.key = key, .ranges = {ranges.begin(), ranges.end()}, .into = {call->buffer}});
       return client.ReadAsync(std::move(objects), {.timeout = timeout},
-                              [this, call](Status status) { Returned(call, status); });
+                              [this, call](const Status& status) { Returned(call, status); });
   }
 }
 

@@ -70,7 +70,7 @@ struct Workload {
   // Each returns the new operation, with the library's default deadline, for the caller to adjust.
   Op& Add(double t, Kind kind, uint32_t client, uint32_t key);
   Op& Put(double t, uint32_t client, uint32_t key, uint64_t size);
-  Op& Read(double t, uint32_t client, uint32_t key, std::span<const Range> ranges);
+  Op& Read(double t, uint32_t client, uint32_t key, std::span<const Range> wanted);
 
   // Puts operations and faults in order of time. Those due together keep the order they were added in.
   void Sort();

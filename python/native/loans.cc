@@ -102,7 +102,7 @@ Buffer Loans::BorrowTensor(nb::handle tensor) {
                  (Array::ReadOnly ? "" : ", and writable"));
   }
   tensors_.emplace_back(array);
-  return {static_cast<std::byte*>(const_cast<void*>(array.data())), array.nbytes()};
+  return {const_cast<std::byte*>(static_cast<const std::byte*>(array.data())), array.nbytes()};
 }
 
 std::pair<nb::object, Buffer> NewBytesFor(const std::vector<Range>& ranges, Pace& pace) {

@@ -211,7 +211,7 @@ struct BellHandle {
 
 }  // namespace
 
-NB_MODULE(_native, module) {
+NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
   nb::set_leak_warnings(false);  // A daemon thread may well hold a connection when the interpreter exits.
   Classes::Get();
 

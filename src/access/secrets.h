@@ -20,12 +20,12 @@ class Secrets {
   Result<Token> Issue(std::string name, Right right, std::vector<std::string> name_spaces) const;
   Token IssueForServer() const;
 
-  // The key that an honest holder of `claims` has, and what to allow whoever proves to have it.
+  // The key that an honest holder of the claims in `text` has, and what to allow whoever proves it.
   struct Expected {
     std::string key;
     Grant grant;
   };
-  Result<Expected> Expect(std::string_view claims) const;
+  Result<Expected> Expect(std::string_view text) const;
 
  private:
   struct Secret {

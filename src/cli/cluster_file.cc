@@ -46,7 +46,7 @@ Result<Cluster> ReadCluster(const fs::path& folder) {
 
 Status WriteCluster(const fs::path& folder, const Cluster& cluster) {
   const fs::path draft = ClusterFile(folder) += ".new";
-  if (!(std::ofstream(draft) << JsonText(cluster) << std::endl)) {
+  if (!(std::ofstream(draft) << JsonText(cluster) << '\n' << std::flush)) {
     return {Code::kUnavailable, "cannot write " + draft.string()};
   }
   fs::rename(draft, ClusterFile(folder));

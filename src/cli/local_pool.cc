@@ -51,9 +51,9 @@ std::vector<pid_t> Running(const Cluster& cluster, bool etcd) {
 
 // The ledger goes too: what it names was in the nodes' memory.
 Status Dismantle(const fs::path& folder, const Cluster& cluster) {
-  const Status servers = launch::StopProcesses(Running(cluster, /*etcd=*/false));
+  Status servers = launch::StopProcesses(Running(cluster, /*etcd=*/false));
   // Asked politely, each etcd member would spend seconds handing over to others that are leaving too.
-  const Status etcd = launch::StopProcesses(Running(cluster, /*etcd=*/true), /*grace=*/0s);
+  Status etcd = launch::StopProcesses(Running(cluster, /*etcd=*/true), /*grace=*/0s);
   if (!servers.ok()) return servers;
   if (!etcd.ok()) return etcd;
   fs::remove_all(LedgerFolder(folder));

@@ -46,7 +46,8 @@ class LoopLedger final : public Ledger {
     };
     auto& timer = (*calls)[id] = loop_.NewTimer();
     timer->Set(loop_.Now() + (admitted ? timeout : 0s), [owned, finish] {
-      auto survivor = finish;  // Finishing destroys the timer that holds this closure.
+      // Finishing destroys the timer that holds this closure.
+      auto survivor = finish;  // NOLINT(performance-unnecessary-copy-initialization)
       survivor(Answer{});
     });
     if (!admitted) return nullptr;

@@ -54,9 +54,10 @@ class Etcd final : public Backend {
 
     void Call(etcd::Request request, Deadline deadline,
               std::function<void(std::optional<etcd::Reply>)> done) {
-      asio::co_spawn(
-          worker.context(), cluster.Call(std::move(request), deadline),
-          [done](const std::exception_ptr&, std::optional<etcd::Reply> reply) { done(std::move(reply)); });
+      asio::co_spawn(worker.context(), cluster.Call(std::move(request), deadline),
+                     [done = std::move(done)](const std::exception_ptr&, std::optional<etcd::Reply> reply) {
+                       done(std::move(reply));
+                     });
     }
 
     Worker worker;

@@ -49,7 +49,7 @@ Catalog::Standing Catalog::StandingOf(const Entry& entry) const {
   // Even if as many as are wanted have turned up: an earlier owner's repair may have left one more.
   bool may_turn_up = entry.inherited && InventoryAwaited();
   // A holder that was away has been back since, but could not be asked for its inventory.
-  may_turn_up |= std::any_of(entry.copies.begin(), entry.copies.end(), [&](const Copy& copy) {
+  may_turn_up |= std::ranges::any_of(entry.copies, [&](const Copy& copy) {
     return copy.state == Copy::kAway && HeardWithinALease(services_.roster[copy.node]);
   });
   return may_turn_up || entry.Count(Copy::kRepairing) > 0 ? Standing::kUnknown : Standing::kLost;
@@ -64,9 +64,8 @@ bool Catalog::InventoryAwaited() const {
   Time now = services_.loop.Now();
   auto& nodes = services_.roster.nodes();
   return now < std::max(taken_over_, services_.roster.found_at()) + kLease ||
-         std::any_of(nodes.begin(), nodes.end(), [&](const NodeInfo& node) {
-           return HeardWithinALease(node) && !ever_attached(node.id);
-         });
+         std::ranges::any_of(
+             nodes, [&](const NodeInfo& node) { return HeardWithinALease(node) && !ever_attached(node.id); });
 }
 
 std::vector<NodeInfo*> Catalog::Holders(const Entry& entry) const {

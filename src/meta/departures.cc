@@ -40,7 +40,7 @@ Time Departures::Vacate(Entry& entry) {
 
 // A holder that has lost power looks attached for a few seconds more, so a drain asks before it relies on
 // one. Publishing a published replica changes nothing, not even its place in the order of eviction.
-void Departures::CallRoll(Entry& entry, io::Callback all_present) {
+void Departures::CallRoll(Entry& entry, const io::Callback& all_present) {
   auto waiting = std::make_shared<size_t>(0);
   for (const Copy& copy : entry.copies) {
     if (copy.state != Copy::kHeld || !catalog_.attached(copy.node)) continue;

@@ -16,7 +16,7 @@ class Departures {
 
  private:
   std::vector<NodeId> ReadyToLeave(const Entry& entry) const;
-  void CallRoll(Entry& entry, io::Callback all_present);
+  void CallRoll(Entry& entry, const io::Callback& all_present);
   void DropLeavers(Entry& entry);
 
   Catalog& catalog_;

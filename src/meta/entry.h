@@ -60,8 +60,7 @@ struct Entry {
   bool manifest_asked = false;
 
   Copy* CopyOn(NodeId node) {
-    auto found =
-        std::find_if(copies.begin(), copies.end(), [&](const Copy& copy) { return copy.node == node; });
+    auto found = std::ranges::find_if(copies, [&](const Copy& copy) { return copy.node == node; });
     return found != copies.end() ? &*found : nullptr;
   }
 
@@ -71,7 +70,7 @@ struct Entry {
   }
 
   size_t Count(Copy::State state) const {
-    return std::count_if(copies.begin(), copies.end(), [&](const Copy& copy) { return copy.state == state; });
+    return std::ranges::count_if(copies, [&](const Copy& copy) { return copy.state == state; });
   }
 };
 

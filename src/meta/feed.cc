@@ -1,6 +1,7 @@
 #include "meta/feed.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace rangewell::meta {
 namespace {
@@ -28,9 +29,8 @@ void Feed::Sync(uint64_t stream, const wire::Sync& sync, std::function<void(wire
 }
 
 void Feed::Subscribe(Subscriber& subscriber, const wire::Sync& sync) {
-  std::erase_if(subscriber.shards, [&](const auto& shard) {
-    return std::count(sync.shards().begin(), sync.shards().end(), shard.first) == 0;
-  });
+  std::erase_if(subscriber.shards,
+                [&](const auto& shard) { return std::ranges::count(sync.shards(), shard.first) == 0; });
   for (uint32_t shard : sync.shards()) {
     if (subscriber.shards.contains(shard)) continue;
     auto keys = source_.keys(shard);
@@ -77,10 +77,11 @@ void Feed::Changed(uint32_t shard, const std::string& key) {
 }
 
 void Feed::WhenMirrored(uint32_t shard, io::Callback done) {
-  auto found = std::find_if(subscribers_.rbegin(), subscribers_.rend(), [&](const auto& entry) {
+  auto newest_first = std::views::reverse(subscribers_);
+  auto found = std::ranges::find_if(newest_first, [&](const auto& entry) {
     return entry.second.shards.contains(shard) && !entry.second.lagging;
   });
-  if (found == subscribers_.rend() || found->second.acknowledged == found->second.queued()) return done();
+  if (found == newest_first.end() || found->second.acknowledged == found->second.queued()) return done();
   Subscriber& subscriber = found->second;
   subscriber.waiting.emplace_back(subscriber.queued(), std::move(done));
   if (!subscriber.patience_timer->pending()) Release(subscriber, 0);
@@ -100,7 +101,7 @@ void Feed::Release(Subscriber& subscriber, uint64_t up_to) {
 }
 
 bool Feed::Mirrored(uint32_t shard, uint64_t member) const {
-  return std::any_of(subscribers_.begin(), subscribers_.end(), [&](const auto& entry) {
+  return std::ranges::any_of(subscribers_, [&](const auto& entry) {
     auto found = entry.second.shards.find(shard);
     return entry.second.member == member && found != entry.second.shards.end() &&
            entry.second.acknowledged >= found->second;

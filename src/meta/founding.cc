@@ -27,7 +27,7 @@ ledger::Transaction Founding(io::Loop& loop, const std::optional<std::string>& o
 }
 
 void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, bool replace,
-               std::function<void(Status)> done) {
+               const std::function<void(Status)>& done) {
   if (shards == 0 || shards > kMaxShards) {
     return done({Code::kInvalid, fmt::format("a pool has 1 to {} shards", kMaxShards)});
   }

@@ -14,7 +14,7 @@ namespace rangewell::meta {
 // With `replace`, begins a new pool in place of any that is there, and that wait does apply.
 // Gives kInvalid if there is a pool and `replace` is false, and kUnavailable if it is worth trying again.
 void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, bool replace,
-               std::function<void(Status)> done);
+               const std::function<void(Status)>& done);
 
 // The transaction that does it. `old_map` is what the ledger holds now.
 ledger::Transaction Founding(io::Loop& loop, const std::optional<std::string>& old_map, uint32_t shards,

@@ -25,7 +25,7 @@ inline std::string Records(uint32_t shard) { return fmt::format("rangewell/recor
 
 // Everything under a prefix that ends in a slash.
 inline ledger::Scan Under(const std::string& prefix) {
-  return {.begin = prefix, .end = prefix.substr(0, prefix.size() - 1) + char('/' + 1)};
+  return {.begin = prefix, .end = prefix.substr(0, prefix.size() - 1) + static_cast<char>('/' + 1)};
 }
 
 inline ledger::Scan Only(const std::string& key) { return {.begin = key, .end = key + '\0'}; }

@@ -147,8 +147,8 @@ void Membership::WatchBeats(const ledger::Page& page) {
   Duration watched = std::min(now - std::exchange(last_poll_, now), 2 * kBeatInterval);
   std::map<uint64_t, Watch> watches;
   for (const wire::Member& member : map_.members()) {
-    auto cell = std::find_if(page.cells.begin(), page.cells.end(),
-                             [key = keys::Beat(member.id())](const ledger::Cell& c) { return c.key == key; });
+    auto cell = std::ranges::find_if(
+        page.cells, [key = keys::Beat(member.id())](const ledger::Cell& c) { return c.key == key; });
     if (cell == page.cells.end()) continue;  // It joined after this page was read.
     Watch& watch = watches[member.id()] = {*cell->value};
     auto before = watches_.find(member.id());
@@ -193,7 +193,7 @@ void Membership::ExpelSilent(wire::PoolMap& next, ledger::Transaction& transacti
 
 void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction) const {
   auto& members = *next.mutable_members();
-  auto self = std::find_if(members.begin(), members.end(), [&](auto& m) { return m.address() == address_; });
+  auto self = std::ranges::find_if(members, [&](auto& m) { return m.address() == address_; });
   if (self == members.end() && !leaving_ && members.size() < kMaxMembers) {
     wire::Member& member = *members.Add();
     member.set_id(id_);
@@ -206,7 +206,7 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
   // An earlier run at this address has to be expelled like anyone else.
   if (self == members.end() || self->id() != id_ || !leaving_) return;
   self->set_leaving(true);
-  if (std::none_of(next.shards().begin(), next.shards().end(), [&](auto& s) { return s.owner() == id_; })) {
+  if (std::ranges::none_of(next.shards(), [&](auto& s) { return s.owner() == id_; })) {
     members.erase(self);
     keys::Expel(id_, transaction);
   }

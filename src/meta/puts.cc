@@ -95,7 +95,7 @@ wire::Message Puts::WhyTooFewNodes(const wire::Place& place, size_t replicas) {
                               fmt::format("fewer than {} nodes can take a replica now", replicas));
 }
 
-void Puts::Commit(wire::Commit& commit, Respond respond) {
+void Puts::Commit(wire::Commit& commit, const Respond& respond) {
   Manifest::Ptr manifest = Manifest::Parse(std::move(*commit.mutable_manifest()));
   if (!manifest || commit.holders().empty() || commit.holders_size() > static_cast<int>(kMaxReplicas)) {
     return respond(wire::VerdictMessage(wire::INVALID, "the commit is malformed"));

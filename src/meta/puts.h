@@ -14,7 +14,7 @@ class Puts {
       : catalog_(catalog), retirements_(retirements), upkeep_(upkeep), services_(catalog.services()) {}
 
   wire::Message Place(const wire::Place& place);
-  void Commit(wire::Commit& commit, Respond respond);
+  void Commit(wire::Commit& commit, const Respond& respond);
 
   // Publishes a sealed replica that the ledger names, and counts it if that works.
   void Publish(Entry& entry, NodeId node, std::function<void(bool published)> done);

@@ -15,16 +15,18 @@ void Refuse(wire::Placement& placement, wire::Answer answer, const char* reason)
 Shard::Shard(Services& services, const Standby& standby, uint32_t index, uint64_t epoch,
              io::Callback on_loaded)
     : services_(services), epoch_(epoch), catalog_(services, index) {
-  services_.loader.Load(index, lifetime_.Watch(), [this, &standby, on_loaded](RecordLoader::Records records) {
-    Load(std::move(records), standby);
-    on_loaded();
-  });
+  services_.loader.Load(
+      index, lifetime_.Watch(),
+      [this, &standby, on_loaded = std::move(on_loaded)](const RecordLoader::Records& records) {
+        Load(records, standby);
+        on_loaded();
+      });
 }
 
-void Shard::Load(RecordLoader::Records records, const Standby& standby) {
+void Shard::Load(const RecordLoader::Records& records, const Standby& standby) {
   for (const std::string& key : records.leftovers)
     services_.records.DeleteAtLeisure(catalog_.shard(), key, [] {});
-  for (auto& [key, record] : records.current) {
+  for (const auto& [key, record] : records.current) {
     Entry& entry = catalog_.Add(key, record);
     entry.inherited = entry.unknown_holders = true;
     // Without this, replicas that were evicted would look lost to a failure, and be made again.
@@ -36,7 +38,7 @@ void Shard::Load(RecordLoader::Records records, const Standby& standby) {
 
 bool Shard::HeardFromAllNodes() const {
   auto& nodes = services_.roster.nodes();
-  return loaded_ && std::none_of(nodes.begin(), nodes.end(), [&](const NodeInfo& node) {
+  return loaded_ && std::ranges::none_of(nodes, [&](const NodeInfo& node) {
            return node.up() && !catalog_.attached(node.id);
          });
 }

@@ -31,7 +31,7 @@ class Shard {
 
   // These three are called only while the shard is loaded and the owner confirmed.
   wire::Message Place(const wire::Place& place) { return puts_.Place(place); }
-  void Commit(wire::Commit& commit, Respond respond) { puts_.Commit(commit, std::move(respond)); }
+  void Commit(wire::Commit& commit, const Respond& respond) { puts_.Commit(commit, respond); }
   void Remove(const wire::Remove& remove, const Respond& respond);
 
   void TakeInventory(NodeId node, const wire::Inventory& inventory) {
@@ -52,7 +52,7 @@ class Shard {
   void CountStranded(std::map<NodeId, uint64_t>& by_node);
 
  private:
-  void Load(RecordLoader::Records records, const Standby& standby);
+  void Load(const RecordLoader::Records& records, const Standby& standby);
   void Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::string& reader_host,
              wire::Placement& placement);
   void AskForManifest(Entry& entry, NodeId holder);

@@ -73,7 +73,7 @@ Time Upkeep::NoteAbsences(Entry& entry) {
     }
   }
   auto forgotten = [&](const Copy& copy) { return copy.state == Copy::kGone && copy.named_until <= now; };
-  entry.copies.erase(std::remove_if(entry.copies.begin(), entry.copies.end(), forgotten), entry.copies.end());
+  entry.copies.erase(std::ranges::remove_if(entry.copies, forgotten).begin(), entry.copies.end());
   return next;
 }
 
@@ -148,7 +148,7 @@ Time Upkeep::TidyAway(Entry& entry) {
 
 bool Upkeep::UnderReplicated(const Entry& entry) const {
   if (entry.phase != Entry::kLive) return false;
-  size_t up = std::count_if(entry.copies.begin(), entry.copies.end(), [&](const Copy& copy) {
+  size_t up = std::ranges::count_if(entry.copies, [&](const Copy& copy) {
     return copy.state == Copy::kHeld && services_.roster[copy.node].up();
   });
   return up > 0 && up < entry.wanted;

@@ -97,10 +97,10 @@ access::Grant GrantOf(const Request& request, const access::CredentialsPtr& cred
 }  // namespace
 
 Site MetaSite(meta::Server& server, io::Loop& loop, access::CredentialsPtr credentials) {
-  auto on_loop = [&loop](auto look) {
+  auto on_loop = [&loop](const auto& look) {
     return [&loop, look](const Request& request) { return OnLoop(loop, [=] { return look(request); }); };
   };
-  auto report = [&server, credentials](const Request& request) {
+  auto report = [&server, credentials = std::move(credentials)](const Request& request) {
     return StatusReport(server, GrantOf(request, credentials));
   };
   return {{"/", [](const Request&) { return StatusPage(); }},

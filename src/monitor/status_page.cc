@@ -49,7 +49,7 @@ json HotObjects(const std::deque<meta::NodeInfo>& nodes, const access::Grant& vi
   }
   std::vector<Heat> hottest;
   for (const auto& [version, heat] : by_version) hottest.push_back(heat);
-  std::sort(hottest.begin(), hottest.end(), [](const Heat& a, const Heat& b) { return a.reads > b.reads; });
+  std::ranges::sort(hottest, [](const Heat& a, const Heat& b) { return a.reads > b.reads; });
   hottest.resize(std::min(hottest.size(), kHotObjectsShown));
 
   json objects = json::array();

@@ -97,7 +97,7 @@ TEST_P(LedgerContract, RivalsNeverBothWinASwap) {
 TEST_P(LedgerContract, AnswersOnceAndNeverFromInsideTheCall) {
   std::atomic<int> answers = 0;
   ledger_.OnLoop([&](auto& ledger) {
-    for (int i = 0; i < 100; ++i) ledger->Read({"a", "b"}, i * 20us, [&](auto) { ++answers; });
+    for (int i = 0; i < 100; ++i) ledger->Read({"a", "b"}, i * 20us, [&](const auto&) { ++answers; });
     EXPECT_EQ(answers, 0);
   });
   EXPECT_TRUE(Eventually([&] { return answers >= 100; }));

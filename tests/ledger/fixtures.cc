@@ -1,10 +1,10 @@
 #include "fixtures.h"
 
 #include <gtest/gtest.h>
-#include <signal.h>
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <csignal>
 
 #include "ledger/open.h"
 

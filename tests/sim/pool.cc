@@ -172,12 +172,12 @@ void Pool::Leave(Program& meta) {
   });
 }
 
-void Pool::Found(bool replace, std::function<void()> done) {
+void Pool::Found(bool replace, const std::function<void()>& done) {
   Add(operators_, Program::Role::kClient, "operator", kLedgerHost, 0);
   Program& tool = operators_.back();
   Boot(tool, 1);
   tool.ledger = ledger_.Open(*tool.process, *tool.loops[0]);
-  meta::FoundPool(*tool.loops[0], *tool.ledger, shape_.shards, replace, [=, this](Status status) {
+  meta::FoundPool(*tool.loops[0], *tool.ledger, shape_.shards, replace, [=, this](const Status& status) {
     if (status.code() != Code::kUnavailable) return done();
     scheduler_.After(500ms, [=, this] { Found(replace, done); });
   });

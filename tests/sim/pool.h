@@ -84,7 +84,7 @@ class Pool {
 
   // What an operator does with an empty ledger, or (`replace`) with one restored from a backup.
   void Found(
-      bool replace, std::function<void()> done = [] {});
+      bool replace, const std::function<void()>& done = [] {});
 
   // Inverts one bit of a published replica in a node's memory, or of the next part that its relay has.
   // Says whether there was one.

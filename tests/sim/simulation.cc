@@ -132,7 +132,7 @@ Call& Simulation::Remove(int client, const std::string& key, Duration timeout) {
                });
 }
 
-void Simulation::Drain(int client, Program& node, Duration timeout, std::function<void(Status)> done) {
+void Simulation::Drain(int client, Program& node, Duration timeout, const std::function<void(Status)>& done) {
   Program& caller = clients()[client];
   node.drain_asked = node.drain_asked.value_or(now());
   Tell(node.name + " is to be drained");
@@ -214,10 +214,11 @@ void Simulation::RunFor(Duration duration) {
 const Call& Simulation::Await(const Call& call) {
   if (!RunUntil([&] { return call.ended(); }, call.timeout + 1s))
     violations_.Add("hangs: {}", call.ToString());
-  return call;
+  return call;  // NOLINT(bugprone-return-const-ref-from-parameter): every Call lives in `calls_`.
 }
 
 void Simulation::AwaitCalls() {
+  // NOLINTNEXTLINE(modernize-loop-convert): calls may be added while one is awaited.
   for (size_t i = 0; i < calls_.size(); ++i) {
     if (calls_[i].process->alive()) Await(calls_[i]);
   }
@@ -228,8 +229,8 @@ void Simulation::AwaitServing() {
     auto serving = std::make_shared<std::optional<bool>>();
     const size_t up = std::ranges::count_if(nodes(), &Program::running);
     clients()[0].client->DescribeAsync(1s, [serving, up](Result<PoolStatus> pool) {
-      *serving =
-          pool.ok() && pool->serving && size_t(std::ranges::count_if(pool->nodes, &NodeStatus::up)) == up;
+      *serving = pool.ok() && pool->serving &&
+                 static_cast<size_t>(std::ranges::count_if(pool->nodes, &NodeStatus::up)) == up;
     });
     if (!RunUntil([&] { return serving->has_value(); }) || !**serving) continue;
     const wire::PoolMap map = Map();

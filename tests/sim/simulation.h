@@ -22,7 +22,7 @@ class Simulation : public Pool {
   Call& Remove(int client, const std::string& key, Duration timeout = 15s);
 
   // As an operator would. `done` is not called if the client is killed.
-  void Drain(int client, Program& node, Duration timeout, std::function<void(Status)> done);
+  void Drain(int client, Program& node, Duration timeout, const std::function<void(Status)>& done);
   void CancelDrains();
 
   // These let time pass, but stop early at the first violation.

@@ -1,5 +1,7 @@
 #include "check/answers.h"
 
+#include <ranges>
+
 #include "base/limits.h"
 
 namespace rangewell::sim {
@@ -71,7 +73,7 @@ void Answers::CheckPut(const Call& put) {
 }
 
 void Answers::CheckHadNoEffect(const Call& put) {
-  if (!(put.ok() && !put.yes) && put.status.code() != Code::kBusy) return;
+  if ((!put.ok() || put.yes) && put.status.code() != Code::kBusy) return;
   for (const Tenure& tenure : truth_.TenuresOf(put.key)) {
     if (tenure.put == &put) {
       violations_.Add("said to have changed nothing, but has a record: {}", put.ToString());
@@ -108,13 +110,13 @@ void Answers::CheckStat(const Call& stat) {
 void Answers::CheckDelivered(const Call& read, const Call::Piece& piece, const std::string& bytes) {
   const Tenure* retired = nullptr;
   const auto& tenures = truth_.TenuresOf(piece.key);
-  for (auto tenure = tenures.rbegin(); tenure != tenures.rend(); ++tenure) {
-    if (piece.version && piece.version != tenure->version) continue;
-    const auto expected = Extract(tenure->put->data, piece.ranges);
+  for (const Tenure& tenure : std::views::reverse(tenures)) {
+    if (piece.version && piece.version != tenure.version) continue;
+    const auto expected = Extract(tenure.put->data, piece.ranges);
     if (!expected || !expected->starts_with(bytes)) continue;
     // A read of no bytes asks no node, so nothing can tell it that its placement is out of date.
-    if (read.accept_expired || read.start <= tenure->readable_until || bytes.empty()) return;
-    retired = &*tenure;
+    if (read.accept_expired || read.start <= tenure.readable_until || bytes.empty()) return;
+    retired = &tenure;
   }
   if (retired == nullptr) return violations_.Add("wrong bytes of {}: {}", piece.key, read.ToString());
   violations_.Add("stale read of {}, retired at {}: {}", retired->version.ToString(),

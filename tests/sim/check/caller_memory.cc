@@ -39,8 +39,8 @@ std::string CallerMemory::Contents(size_t limit) const {
 }
 
 bool CallerMemory::Contains(const void* address) const {
-  return std::less_equal<const void*>()(storage_.data(), address) &&
-         std::less<const void*>()(address, storage_.data() + storage_.size());
+  return std::less_equal()(storage_.data(), address) &&
+         std::less()(address, storage_.data() + storage_.size());
 }
 
 void CallerMemory::TakeBack() {

@@ -77,7 +77,7 @@ class Truth {
   void Poll();
   void Committed(Place from, const ledger::Transaction& transaction);
   void MapChanged(const std::string& value);
-  void RecordChanged(Place from, const std::string& key, const std::optional<std::string>& value);
+  void RecordChanged(Place from, const std::string& name, const std::optional<std::string>& value);
   void Killed(Program& program);
   void Review(Tenure& tenure);
   bool CouldSpare(const Tenure& tenure, const Program& dropper);

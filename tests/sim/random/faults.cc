@@ -202,7 +202,7 @@ void Faults::RestoreLedger() {
 void Faults::DrainNode() {
   Program& node = dice_.Pick(simulation_.nodes());
   const Duration length = Length();
-  simulation_.Drain(dice_.Below(simulation_.clients().size()), node, length, [](Status) {});
+  simulation_.Drain(dice_.Below(simulation_.clients().size()), node, length, [](const Status&) {});
   Later(length, [this, &node] {
     if (dice_.Percent(50)) Crash(node, Length());
   });

@@ -8,7 +8,7 @@ TEST_P(Story, TheOnlyHolderIsDrainedAndStoppedUnderACachedPlacement) {
   Read("k");
   Program& holder = *Holders("k")[0];
   std::optional<Status> drained;
-  sim->Drain(1, holder, 30s, [&](Status status) { drained = status; });
+  sim->Drain(1, holder, 30s, [&](const Status& status) { drained = status; });
   Until([&] { return drained.has_value(); });
   EXPECT_TRUE(drained->ok()) << drained->ToString();
   sim->Kill(holder);
@@ -21,7 +21,7 @@ TEST_P(Story, TheOwnerDiesAsADrainDropsAReplica) {
   Put("k", /*replicas=*/1);
   Read("k");
   Program& holder = *Holders("k")[0];
-  sim->Drain(1, holder, 30s, [](Status) {});
+  sim->Drain(1, holder, 30s, [](const Status&) {});
   Until([&] { return !holder.Holds(Latest("k").version); });
   sim->Kill(Owner("k"));
   EXPECT_CODE(Read("k", 0, 250ms), kOk);
@@ -34,7 +34,7 @@ TEST_P(Story, ADrainKeepsAReplicaUntilItsCopyIsComplete) {
   for (Program& node : sim->nodes()) {
     if (&node != &holder) Cut(holder, node);
   }
-  sim->Drain(1, holder, 30s, [](Status) {});
+  sim->Drain(1, holder, 30s, [](const Status&) {});
   sim->RunFor(15s);
   EXPECT_TRUE(holder.Holds(Latest("k").version));
   Heal();
@@ -48,7 +48,7 @@ TEST_P(Story, ADrainDoesNotCountOnAHolderThatHasJustLostPower) {
   Program& drained = *Holders("k")[0];
   sim->Kill(*Holders("k")[1], /*lose_power=*/true);
   sim->RunFor(1ms);
-  sim->Drain(1, drained, 30s, [](Status) {});
+  sim->Drain(1, drained, 30s, [](const Status&) {});
   Until([&] { return !drained.Holds(Latest("k").version); });
   EXPECT_EQ(Holders("k").size(), 2);
 }

@@ -119,7 +119,8 @@ ledger::Page LedgerService::Read(const ledger::Scan& scan) const {
   ledger::Page page{.revision = contents_.revision};
   for (auto cell = contents_.cells.lower_bound(scan.begin); cell != contents_.cells.end(); ++cell) {
     if (cell->first >= scan.end) break;
-    if ((page.more = page.cells.size() == scan.limit)) break;
+    page.more = page.cells.size() == scan.limit;
+    if (page.more) break;
     page.cells.push_back({cell->first, cell->second});
   }
   return page;

@@ -22,7 +22,7 @@ void Scheduler::At(Instant when, Event event) {
   free_slots_.pop_back();
   slots_[slot] = std::move(event);
   heap_.push_back({std::max(when, now_), next_order_++, slot});
-  std::push_heap(heap_.begin(), heap_.end());
+  std::ranges::push_heap(heap_, std::less());
 }
 
 bool Scheduler::Step(Instant end) {
@@ -32,7 +32,7 @@ bool Scheduler::Step(Instant end) {
   }
   if (++events_ > kMaxEvents)
     throw std::runtime_error("something spins: too many events by " + ToString(now_));
-  std::pop_heap(heap_.begin(), heap_.end());
+  std::ranges::pop_heap(heap_, std::less());
   const Entry entry = heap_.back();
   heap_.pop_back();
   const Event event = std::exchange(slots_[entry.slot], nullptr);
