@@ -7,7 +7,7 @@ VENV_PYTHON := .venv/bin/python
 PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS)
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
-.PHONY: all demo bench test test-engines test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint format clean help configure test-deps
+.PHONY: all demo bench test test-engines test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
 .NOTPARALLEL:
 
 all: configure ## Build build/bin/rangewell, build/bin/rangewell-bench, and .venv with the Python package
@@ -63,6 +63,11 @@ fuzz: ## Give every decoder, and the range planner, RUNS inputs from libFuzzer
 
 lint: test-deps ## Check the layout of all code, and the style and types of the Python
 	scripts/style.sh check
+
+tidy: configure ## Check all C++ with clang-tidy (about an hour of one core). FILES=... checks only those
+	@scripts/install-deps.sh tidy
+	cmake --build build -j $(JOBS) --target rangewell_wire
+	echo $(or $(FILES),$$(git ls-files '*.cc')) | xargs -n 1 -P $(JOBS) clang-tidy-19 -p build --quiet
 
 format: test-deps ## Lay out all code
 	scripts/style.sh fix
