@@ -24,6 +24,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [simulator.md](simulator.md) | The simulator, the bugs that it found, and the planted ones |
 | [chaos.md](chaos.md) | Real processes under faults |
 | [audit.md](audit.md) | An audit made without the source |
+| [reading-as-a-maintainer.md](reading-as-a-maintainer.md) | What a fresh reader split up, and what clang-tidy is good for |
 | [fuzzing.md](fuzzing.md) | Decoders and the planner |
 
 | Measuring | |
@@ -32,7 +33,6 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [peers.md](peers.md) | The floor, Redis and Mooncake |
 | [capped-links.md](capped-links.md) | Hundreds of hosts on one machine |
 | [scaling.md](scaling.md) | Two costs that grew with the number of meta servers |
-| [scaling.md](scaling.md) | What bit at 600 nodes and 400,000 objects |
 | [separate-machines.md](separate-machines.md) | 12, 48 and 176 machines |
 
 | Using and running it | |
