@@ -51,7 +51,7 @@ at small sizes. I stopped `idle.py` after 80 s of its two minutes. The machine w
 nothing: a small `fleet` failed 1.3% of its reads, and `failover` squeezed into 30 s had a put outage of 9 s.
 
 **Not run:** anything under Docker, Kubernetes or systemd, or on a GPU; changing certificates by hand; the tag `baseline`. With
-no systemd running, I saw Redis's service disabled, but no service stopped.
+no systemd running, I saw the three services disabled, but none stopped.
 
 One false alarm: two examples failed with "the ledger has lost its quorum". I had run them at once in separate namespaces
 that shared `/tmp`, so the second `up` could not see the first's processes, and cleared its folder.
