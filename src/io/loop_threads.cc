@@ -2,19 +2,15 @@
 
 #include <pthread.h>
 
-#include "io/asio_loop.h"
+#include "io/epoll_loop.h"
 
 namespace rangewell::io {
 
 LoopThreads::LoopThreads(int count, std::string name) : name_(std::move(name)) {
-  for (int i = 0; i < count; ++i) loops_.push_back(std::make_unique<AsioLoop>());
+  for (int i = 0; i < count; ++i) loops_.push_back(std::make_unique<EpollLoop>());
 }
 
-// The first loop goes first: an accept that is waiting on it holds a socket of one of the others.
-LoopThreads::~LoopThreads() {
-  Stop();
-  for (auto& loop : loops_) loop.reset();
-}
+LoopThreads::~LoopThreads() { Stop(); }
 
 std::vector<Loop*> LoopThreads::loops() const {
   std::vector<Loop*> loops;

@@ -1,4 +1,4 @@
-// The real side of the seam: each Loop is a thread that runs Asio.
+// The real side of the seam: each Loop has a thread.
 #pragma once
 
 #include <memory>
@@ -10,7 +10,7 @@
 
 namespace rangewell::io {
 
-class AsioLoop;
+class EpollLoop;
 
 // Make this, build the server or client on loops(), Start, and at the end Stop before destroying them:
 //
@@ -30,7 +30,7 @@ class LoopThreads {
 
  private:
   std::string name_;
-  std::vector<std::unique_ptr<AsioLoop>> loops_;
+  std::vector<std::unique_ptr<EpollLoop>> loops_;
   std::vector<std::thread> threads_;
 };
 

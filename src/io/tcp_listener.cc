@@ -2,106 +2,102 @@
 
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/post.hpp>
+#include <system_error>
 
-#include "base/ids.h"
 #include "io/tcp_stream.h"
 
 namespace rangewell::io {
 namespace {
 
-using boost::asio::ip::tcp;
-using boost::system::error_code;
-
 constexpr int kAcceptsPerTurn = 256;
 
 class TcpListener final : public Listener {
  public:
-  TcpListener(Loop& loop, tcp::acceptor acceptor, std::vector<Loop*> workers, Loop::AcceptCallback on_accept)
+  TcpListener(EpollLoop& loop, std::vector<Loop*> workers, Loop::AcceptCallback on_accept)
       : loop_(loop),
-        acceptor_(std::move(acceptor)),
+        socket_(loop.poller()),
         workers_(std::move(workers)),
         on_accept_(std::make_shared<Loop::AcceptCallback>(std::move(on_accept))),
-        pause_(loop.NewTimer()) {
-    Accept();
+        pause_(loop.NewTimer()) {}
+
+  // False, with errno set, if it cannot.
+  bool Open(const Endpoint& endpoint) {
+    Descriptor made = NewSocket(endpoint.family());
+    const int on = 1;
+    const bool open = made && setsockopt(made.number(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) == 0 &&
+                      bind(made.number(), endpoint.data(), endpoint.size()) == 0 &&
+                      listen(made.number(), SOMAXCONN) == 0 && socket_.Adopt(std::move(made));
+    if (open) Await();
+    return open;
   }
 
-  std::string address() const override {
-    tcp::endpoint endpoint = acceptor_.local_endpoint();
-    std::string host = endpoint.address().to_string();
-    if (endpoint.address().is_v6()) host = fmt::format("[{}]", host);
-    return fmt::format("{}:{}", host, endpoint.port());
-  }
+  std::string address() const override { return Endpoint::LocalOf(socket_.number()).value().ToString(); }
 
  private:
-  void Accept() {
-    acceptor_.async_wait(tcp::acceptor::wait_read, lifetime_.Guard([this](error_code) { AcceptWaiting(); }));
+  void Await() {
+    socket_.input.When([this] { AcceptWaiting(); });
   }
 
   // A busy loop's turns are long. At one connection a turn, the rest would wait past their deadlines.
   void AcceptWaiting() {
     for (int i = 0; i < kAcceptsPerTurn; ++i) {
-      size_t worker = accepted_ % workers_.size();
-      tcp::socket::executor_type owner = static_cast<AsioLoop*>(workers_[worker])->context().get_executor();
-      error_code error;
-      tcp::socket socket = acceptor_.accept(owner, error);
-      if (error == boost::asio::error::would_block) break;
-      if (error) return PauseAfter(error);
-      ++accepted_;
-      boost::asio::post(owner, [worker, weak = std::weak_ptr(on_accept_), s = std::move(socket)]() mutable {
-        if (auto on_accept = weak.lock()) (*on_accept)(worker, std::make_unique<TcpStream>(std::move(s)));
-      });
+      Descriptor accepted(accept4(socket_.number(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (accepted) {
+        HandOver(std::move(accepted));
+      } else if (errno == EAGAIN) {
+        socket_.input.Exhausted();
+        break;
+      } else if (errno != ECONNABORTED) {
+        return PauseAfter(errno);
+      }
     }
-    Accept();
+    Await();
+  }
+
+  void HandOver(Descriptor accepted) {
+    const size_t index = accepted_++ % workers_.size();
+    auto& worker = static_cast<EpollLoop&>(*workers_[index]);
+    worker.Post([index, &worker, listener = std::weak_ptr(on_accept_),
+                 accepted = std::make_shared<Descriptor>(std::move(accepted))] {
+      if (auto on_accept = listener.lock())
+        (*on_accept)(index, std::make_unique<TcpStream>(worker, std::move(*accepted)));
+    });
   }
 
   // The usual cause is a lack of descriptors, and trying again at once would only spin.
-  void PauseAfter(error_code error) {
+  void PauseAfter(int error) {
     if (loop_.Now() - complained_ > 10s) {
       complained_ = loop_.Now();
       spdlog::error("cannot accept connections on {}: {}. If out of file descriptors, raise ulimit -n.",
-                    address(), error.message());
+                    address(), std::generic_category().message(error));
     }
-    pause_->Set(loop_.Now() + 50ms, [this] { Accept(); });
+    pause_->Set(loop_.Now() + 50ms, [this] { Await(); });
   }
 
   Loop& loop_;
-  tcp::acceptor acceptor_;
+  Poller::Socket socket_;
   std::vector<Loop*> workers_;
   std::shared_ptr<Loop::AcceptCallback> on_accept_;
   std::unique_ptr<Timer> pause_;
   size_t accepted_ = 0;
   Time complained_ = kLongAgo;
-  Lifetime lifetime_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Listener>> ListenOnTcp(AsioLoop& loop, const std::string& address,
+Result<std::unique_ptr<Listener>> ListenOnTcp(EpollLoop& loop, const std::string& address,
                                               std::vector<Loop*> workers, Loop::AcceptCallback on_accept) {
-  error_code error;
-  auto found = tcp::resolver(loop.context())
-                   .resolve(HostOf(address), address.substr(address.rfind(':') + 1),
-                            tcp::resolver::numeric_service | tcp::resolver::passive, error);
-  if (error || address.find(':') == std::string::npos) {
+  const Result<Endpoint> endpoint = Endpoint::Resolve(address);
+  if (!endpoint.ok()) {
     return Status(Code::kInvalid, "cannot listen on '" + address + "': give an address like 127.0.0.1:7400");
   }
-  tcp::endpoint endpoint = found.begin()->endpoint();
-  tcp::acceptor acceptor(loop.context());
-  acceptor.open(endpoint.protocol(), error);
-  if (!error) {
-    TuneSocket(acceptor.native_handle());
-    acceptor.set_option(tcp::acceptor::reuse_address(true), error);
-  }
-  if (!error) acceptor.non_blocking(true, error);
-  if (!error) acceptor.bind(endpoint, error);
-  if (!error) acceptor.listen(tcp::acceptor::max_listen_connections, error);
-  if (error) {
+  auto listener = std::make_unique<TcpListener>(loop, std::move(workers), std::move(on_accept));
+  if (!listener->Open(*endpoint)) {
+    const std::string why = std::generic_category().message(errno);
     return Status(Code::kUnavailable,
-                  "cannot listen on " + address + ": " + error.message() + ". Choose another address.");
+                  "cannot listen on " + address + ": " + why + ". Choose another address.");
   }
-  return std::unique_ptr<Listener>(
-      new TcpListener(loop, std::move(acceptor), std::move(workers), std::move(on_accept)));
+  return std::unique_ptr<Listener>(std::move(listener));
 }
 
 }  // namespace rangewell::io

@@ -73,7 +73,12 @@ void Channel::LimitSilence(Duration limit) {
 }
 
 void Channel::CheckSilence() {
-  if (loop_.Now() - last_heard_ >= silence_limit_) return Close("the peer has been silent");
+  auto silent = [this] { return loop_.Now() - last_heard_ >= silence_limit_; };
+  // The silence may be ours: this thread could have been too busy to look.
+  auto alive = lifetime_.Watch();
+  if (silent()) Receive();
+  if (alive.expired()) return;
+  if (silent()) return Close("the peer has been silent");
   LimitSilence(silence_limit_);
 }
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <boost/asio/ip/tcp.hpp>
 #include <cstring>
 
 #include "base/limits.h"
@@ -18,7 +19,9 @@ struct SocketPair {
   SocketPair() {
     tcp::acceptor acceptor(context, {boost::asio::ip::address_v4::loopback(), 0});
     reader.connect(acceptor.local_endpoint());
-    sender.emplace(acceptor.accept());
+    tcp::socket accepted = acceptor.accept();
+    accepted.native_non_blocking(true);
+    sender.emplace(loop, io::Descriptor(accepted.release()));
   }
 
   std::string ReadSome() {
@@ -36,6 +39,7 @@ struct SocketPair {
 
   boost::asio::io_context context;
   tcp::socket reader{context};
+  io::EpollLoop loop;
   std::optional<io::TcpStream> sender;
 };
 

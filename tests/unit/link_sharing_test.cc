@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "client/intake.h"
+#include "manual_loop.h"
 #include "node/outflow.h"
 #include "transfer/send_window.h"
 
@@ -13,23 +14,6 @@ namespace {
 using node::Outflow;
 using transfer::LinkGauge;
 using transfer::SendWindow;
-
-// These classes use nothing of a loop but its time and Post.
-class SetClock final : public io::Loop {
- public:
-  Time now{1h};
-  std::vector<io::Callback> posted;
-
-  Time Now() const override { return now; }
-  void Post(io::Callback callback) override { posted.push_back(std::move(callback)); }
-  uint64_t Random() override { return 0; }
-  std::unique_ptr<io::Timer> NewTimer() override { return nullptr; }
-  std::unique_ptr<io::Stream> Connect(const std::string&) override { return nullptr; }
-  Result<std::unique_ptr<io::Listener>> Listen(const std::string&, std::vector<Loop*>,
-                                               AcceptCallback) override {
-    return Status(Code::kInvalid, "not a network");
-  }
-};
 
 // Sends a window at a time for `duration` over an otherwise idle link, and gives the size of the last.
 size_t LastWindow(LinkGauge& gauge, Time& now, Duration duration, double rate, Duration round_trip) {
@@ -61,7 +45,7 @@ TEST(SendWindow, DoesNotTakeAQueueForDistance) {
 }
 
 TEST(Intake, LongReadsTakeTurnsInOrderAndShortOnesPassThem) {
-  SetClock loop;
+  ManualLoop loop;
   client::Intake intake;
   std::vector<int> came;
   std::deque<std::optional<client::Intake::Turn>> turns(6);
@@ -96,7 +80,7 @@ class OutflowTest : public testing::Test {
   Outflow::Outlook Outlook(Version version) { return Outflow::Transfer(outflow, version, kBytes).outlook(); }
 
   static constexpr uint64_t kBytes = 100'000;
-  SetClock clock;
+  ManualLoop clock;
   Outflow outflow{clock};
 };
 

@@ -5,8 +5,8 @@
 
 #include <random>
 
-#include "io/asio_loop.h"
 #include "launch/certificates.h"
+#include "manual_loop.h"
 
 namespace rangewell::io {
 namespace {
@@ -103,7 +103,7 @@ TEST(TlsStream, CarriesBothWaysHoweverBytesAreCutUp) {
 
   for (unsigned seed = 0; seed < 200; ++seed) {
     std::mt19937 random(seed);
-    AsioLoop loop;
+    ManualLoop loop;
     Pipe up, down;
     TlsStream client(loop, std::make_unique<ChoppyStream>(loop, random, down, up), **context, "server");
     TlsStream server(loop, std::make_unique<ChoppyStream>(loop, random, up, down), **context, std::nullopt);
@@ -115,7 +115,7 @@ TEST(TlsStream, CarriesBothWaysHoweverBytesAreCutUp) {
                       {client, random, at_client, false},
                       {server, random, sent, true},
                       {server, random, at_server, false}};
-    loop.context().run();  // Until nothing is left to do.
+    loop.RunUntilIdle();
     for (const Mover& mover : movers) ASSERT_TRUE(mover.done()) << "seed " << seed << ": " << client.error();
     ASSERT_TRUE(at_client == sent && at_server == sent) << "seed " << seed;
     ASSERT_EQ(client.binding(), server.binding());

@@ -1,0 +1,39 @@
+// Socket addresses, and finding one from a name.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "rangewell/status.h"
+
+namespace rangewell::io {
+
+class Endpoint {
+ public:
+  // `address` is HOST:PORT. The first takes only a numeric host, and never blocks.
+  static std::optional<Endpoint> Parse(const std::string& address);
+  static Result<Endpoint> Resolve(const std::string& address);
+
+  static std::optional<Endpoint> LocalOf(int socket) { return Ask(getsockname, socket); }
+  static std::optional<Endpoint> PeerOf(int socket) { return Ask(getpeername, socket); }
+
+  const sockaddr* data() const { return reinterpret_cast<const sockaddr*>(&storage_); }
+  socklen_t size() const { return size_; }
+  int family() const { return storage_.ss_family; }
+
+  std::string host() const;
+  uint16_t port() const;
+  std::string ToString() const;
+
+ private:
+  static Result<Endpoint> Find(const std::string& address, int flags);
+  static std::optional<Endpoint> Ask(int (*question)(int, sockaddr*, socklen_t*), int socket);
+
+  sockaddr_storage storage_{};
+  socklen_t size_ = sizeof storage_;
+};
+
+}  // namespace rangewell::io

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <mutex>
+
+#include "io/loop.h"
+#include "io/name_resolver.h"
+#include "io/poller.h"
+#include "io/timer_queue.h"
+
+namespace rangewell::io {
+
+// The real Loop.
+class EpollLoop final : public Loop {
+ public:
+  ~EpollLoop() override;
+
+  void Run();
+  void Stop();  // From any thread, and for good.
+  Poller& poller() { return poller_; }
+  NameResolver& names() { return names_; }
+
+  Time Now() const override;
+  void Post(Callback callback) override;
+  uint64_t Random() override;
+  std::unique_ptr<Timer> NewTimer() override { return timers_.NewTimer(); }
+  std::unique_ptr<Stream> Connect(const std::string& address) override;
+  Result<std::unique_ptr<Listener>> Listen(const std::string& address, std::vector<Loop*> workers,
+                                           AcceptCallback on_accept) override;
+
+ private:
+  void Sleep();
+  bool RunPosted();
+  void RunFollowUps();
+
+  Poller poller_;
+  TimerQueue timers_;
+  NameResolver names_{*this};
+  std::atomic<bool> stopped_ = false;
+
+  std::mutex mutex_;
+  std::vector<Callback> posted_;
+  bool asleep_ = false;            // Or about to be, so that a Post must interrupt the poller.
+  std::vector<Callback> running_;  // Kept for its capacity.
+
+  std::array<uint64_t, 32> random_{};
+  size_t random_left_ = 0;
+};
+
+}  // namespace rangewell::io
