@@ -239,7 +239,7 @@ void ObjectReader::Fetched(size_t index, const FetchResult& result) {
   --running_;
   context_.tallies.Add(&Counters::bytes_received, result.bytes_received);
   // So that the first put need not learn the round trip behind a queue.
-  if (result.header && result.header->wants_receipt()) context_.outbound.SawRoundTrip(result.took);
+  if (result.header && result.header->crosses_link()) context_.outbound.SawRoundTrip(result.took);
   context_.sources.Finished(slice.node, slice.bytes, result, loop_.Now());
   if (result.outcome == FetchResult::kCrowded && !spreading_ && !insist_) Spread(/*wait=*/true);
   if (result.header && result.header->hot() && !spread_asked_) Spread(/*wait=*/false);

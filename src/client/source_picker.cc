@@ -40,7 +40,7 @@ void SourcePicker::Finished(const std::string& address, uint64_t bytes, const tr
   if (result.outcome == Outcome::kDone) {
     node.failures = 0;
     retries_.Earn();
-    if (result.header->wants_receipt()) inbound_.Saw(result.bytes_received, result.took);
+    if (result.header->crosses_link()) inbound_.Saw(result.bytes_received, result.took);
     if (!result.header->filling() && !result.header->windowed())
       usual_silence_ += (result.longest_silence - usual_silence_) / 8;
   } else if ((result.outcome == Outcome::kSilent && !result.waited_on_relay()) ||

@@ -14,6 +14,9 @@ constexpr Duration kHeatFadesOver = 1s;
 constexpr double kHotShareOfLink = 0.06;
 constexpr double kLeastHotReads = 5;  // One large read is not heat.
 constexpr size_t kMaxVersionsTracked = 16384;
+// A receipt wakes the node once more, which doubles its cost for a small read. Brief transfers that take no
+// more than one part in kLinkPerSpared of the link make no queue worth knowing of.
+constexpr int kLinkPerSpared = 5;
 
 }  // namespace
 
@@ -53,9 +56,14 @@ Outflow::Outlook Outflow::Survey(const Version& version, double bytes, Time now)
 
 void Outflow::Learn(const Flow& flow, Time now) {
   gauge_.SawRoundTrip(now - flow.began);  // So that the first window need not learn it behind a queue.
+  gauge_.Saw(static_cast<uint64_t>(flow.bytes), now - flow.began);
   recent_bytes_ = recent_bytes_ * kKeptPerTransfer + flow.bytes;
   recent_seconds_ = recent_seconds_ * kKeptPerTransfer + (share_ - flow.share_at_start);
+  spared_in_a_row_ = 0;
+  Warm(flow, now);
+}
 
+void Outflow::Warm(const Flow& flow, Time now) {
   if (now - swept_ > 2 * kHeatFadesOver) {
     swept_ = now;
     std::erase_if(heat_, [&](const auto& entry) { return now - entry.second.as_of > 2 * kHeatFadesOver; });
@@ -75,6 +83,19 @@ Outflow::Transfer::Transfer(Outflow& outflow, const Version& version, uint64_t b
   flow_->bytes = static_cast<double>(bytes);
   flow_->share_at_start = outflow_.share_;
   flow_->last_sent = flow_->began = outflow_.advanced_;
+}
+
+bool Outflow::Transfer::SpareReceipt() {
+  std::lock_guard lock(outflow_.mutex_);
+  Time now = outflow_.advanced_;
+  Time until = std::max(now, outflow_.spared_until_) +
+               kLinkPerSpared * outflow_.gauge_.TimeFor(static_cast<uint64_t>(flow_->bytes));
+  bool brief = until - now <= kLinkPerSpared * transfer::LinkGauge::kBrief;
+  if (!brief || outflow_.spared_in_a_row_ == kMostSparedInARow) return false;
+  outflow_.spared_until_ = until;
+  ++outflow_.spared_in_a_row_;
+  outflow_.Warm(*flow_, now);
+  return true;
 }
 
 Outflow::Transfer::~Transfer() {

@@ -46,6 +46,9 @@ class Outflow {
 
     void Sent(Time now) { flow_->last_sent.store(now, std::memory_order_relaxed); }
 
+    // Whether it is too brief, on a link too quiet, to be worth a receipt. If so it is counted without one.
+    bool SpareReceipt();
+
     // The reader has it all, and the link was all that it waited for, so its time says something.
     void Delivered() { delivered_ = true; }
 
@@ -62,6 +65,8 @@ class Outflow {
   transfer::LinkGauge& gauge() { return gauge_; }
 
  private:
+  static constexpr int kMostSparedInARow = 15;  // So that the rate stays known.
+
   // Sums that fade with time.
   struct Heat {
     double seconds = 0;
@@ -74,6 +79,7 @@ class Outflow {
   Time Advance();
   Outlook Survey(const Version& version, double bytes, Time now);
   void Learn(const Flow& flow, Time now);
+  void Warm(const Flow& flow, Time now);
 
   const io::Loop& clock_;
   transfer::LinkGauge gauge_;
@@ -85,6 +91,8 @@ class Outflow {
   // Of recent transfers. Until there are some, the link is taken to be slow, so that a crowd is noticed.
   double recent_bytes_ = 10'000;
   double recent_seconds_ = 0.001;
+  Time spared_until_ = kLongAgo;  // A leaky bucket of the transfers that went without receipts.
+  int spared_in_a_row_ = kMostSparedInARow;
   std::unordered_map<Version, Heat, VersionHash> heat_;
   Time swept_;
 };

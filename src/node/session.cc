@@ -121,8 +121,9 @@ void Session::StartRead(const wire::Read& read) {
     const Outflow::Outlook& outlook = transfer_.emplace(worker_.outflow(), version, bytes).outlook();
     if (auto refusal = ReasonToRefuse(read, outlook)) return RefuseRead(*refusal);
     bool bulk = read.background() || worker_.outflow().gauge().TimeFor(bytes) > kBulkFrom;
-    header.flags = wire::ReadHeader::kWantsReceipt | (outlook.hot ? wire::ReadHeader::kHot : 0) |
-                   (bulk ? wire::ReadHeader::kWindowed : 0);
+    bool timed = bulk || !transfer_->SpareReceipt();
+    header.flags = wire::ReadHeader::kCrossesLink | (timed ? wire::ReadHeader::kWantsReceipt : 0) |
+                   (outlook.hot ? wire::ReadHeader::kHot : 0) | (bulk ? wire::ReadHeader::kWindowed : 0);
   }
   auto supply = relay ? relay->Want(*extents) : Relay::Supply::kReady;
   if (supply == Relay::Supply::kRefused) return RefuseRead(wire::MISS);

@@ -13,6 +13,9 @@ namespace rangewell::transfer {
 // be small.
 class LinkGauge {
  public:
+  // A transfer that takes no longer than this delays no other by much, and is not worth managing.
+  static constexpr Duration kBrief = 3ms;
+
   // How long these bytes take on the idle link.
   Duration TimeFor(uint64_t bytes) const;
   // How many bytes it carries in two round trips and `more`.

@@ -21,6 +21,8 @@ struct ReadHeader {
   // The node is a relay that has yet to get some of the parts, so it may fall silent through no fault of its
   // own.
   static constexpr uint8_t kFilling = 8;
+  // The reader is on another host, so the time that the answer takes says something about its link.
+  static constexpr uint8_t kCrossesLink = 16;
 
   uint8_t answer = RETRY;
   uint8_t flags = 0;
@@ -28,6 +30,7 @@ struct ReadHeader {
   bool wants_receipt() const { return (flags & kWantsReceipt) != 0; }
   bool windowed() const { return (flags & kWindowed) != 0; }
   bool filling() const { return (flags & kFilling) != 0; }
+  bool crosses_link() const { return (flags & kCrossesLink) != 0; }
   bool hot() const { return (flags & kHot) != 0; }
 };
 static_assert(sizeof(ReadHeader) == 2);
