@@ -34,6 +34,11 @@ void LinkGauge::SawRoundTrip(Duration time) {
   if (round_trip_ == 0s || time < round_trip_) round_trip_ = time;
 }
 
+bool LinkGauge::ProbeDue(Time now) const {
+  std::lock_guard lock(mutex_);
+  return now - last_probe_ >= kProbeInterval;
+}
+
 bool LinkGauge::BeginProbe(Time now) {
   std::lock_guard lock(mutex_);
   if (now - last_probe_ < kProbeInterval) return false;

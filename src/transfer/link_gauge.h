@@ -28,6 +28,7 @@ class LinkGauge {
   // True now and then, which makes the gauge forget its older rates in case the link has changed. The caller
   // then sends freely for a moment, to show what the link can do.
   bool BeginProbe(Time now);
+  bool ProbeDue(Time now) const;
 
   std::atomic<int> windows = 0;  // That are open on the link.
 

@@ -33,7 +33,11 @@ void Upload::Begin(std::unique_ptr<Connection> connection) {
 }
 
 void Upload::Announce() {
-  if (connection_->stream->crosses_link()) window_.emplace(*request_.gauge, loop_.Now());
+  announced_at_ = loop_.Now();
+  crosses_link_ = connection_->stream->crosses_link();
+  LinkGauge& gauge = *request_.gauge;
+  if (crosses_link_ && (gauge.TimeFor(request_.size) > LinkGauge::kBrief || gauge.ProbeDue(announced_at_)))
+    window_.emplace(gauge, announced_at_);
   wire::Message message;
   wire::Write& write = *message.mutable_write();
   write.set_key(request_.key);
@@ -104,8 +108,7 @@ void Upload::Receive() {
         return Finish(connection_->stream->denied() ? wire::DENIED : wire::UNAVAILABLE,
                       connection_->stream->error());
       case wire::Progress::kDone:
-        if (message.has_verdict() && window_ && message.verdict().answer() == wire::OK)
-          window_->Received(request_.size, loop_.Now());
+        if (message.has_verdict() && message.verdict().answer() == wire::OK) NoteDelivery();
         if (message.has_verdict()) return Finish(message.verdict().answer(), message.verdict().reason());
         last_progress_ = loop_.Now();
         if (window_) window_->Received(message.receipt().bytes(), last_progress_);
@@ -115,6 +118,11 @@ void Upload::Receive() {
         return;
     }
   }
+}
+
+void Upload::NoteDelivery() {
+  if (window_) return window_->Received(request_.size, loop_.Now());
+  if (crosses_link_) request_.gauge->Saw(request_.size, loop_.Now() - announced_at_);
 }
 
 void Upload::WatchForSilence() {

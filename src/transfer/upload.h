@@ -47,6 +47,7 @@ class Upload {
   void Send();
   void QueueMore();
   void Receive();
+  void NoteDelivery();
   void WatchForSilence();
   void Finish(wire::Answer answer, const std::string& reason);
 
@@ -62,7 +63,9 @@ class Upload {
   size_t next_offset_ = 0;  // and this far into it.
   bool sealed_ = false;
   bool announced_ = false;
-  std::optional<SendWindow> window_;  // Unless the node is on this host.
+  Time announced_at_;
+  bool crosses_link_ = false;
+  std::optional<SendWindow> window_;  // Unless the node is on this host, or the upload is brief.
 
   Time last_progress_;
   std::unique_ptr<io::Timer> timer_;
