@@ -1,5 +1,6 @@
 #include "meta/upkeep.h"
 
+#include "base/ids.h"
 #include "base/limits.h"
 #include "meta/placement.h"
 
@@ -9,10 +10,22 @@ namespace {
 // A node that is down, or has not yet shown a new owner its inventory, gets this long before its replicas
 // are made again elsewhere.
 constexpr Duration kGrace = 1500ms;
+// In a large pool every repair would find an idle node, and they would all run in the same instant. So those
+// that one node's loss causes begin at scattered times.
+constexpr Duration kScatterPerReplica = 5ms;
+constexpr Duration kMostScatter = 5s;
+static_assert(kGrace + kMostScatter < kLease);
 constexpr Duration kRetryRepairAfter = 500ms;
 constexpr int kMaxRepairsPerNode = 64;
 constexpr Duration kKeepLostRecordFor = 10min;
 constexpr int kReviewsPerTurn = 64;
+
+// When the entry's replica on `node`, which is down, stops counting.
+Time GraceEnds(const Entry& entry, const NodeInfo& node) {
+  const auto replicas = static_cast<int64_t>(std::min<uint64_t>(node.pulse.replicas(), UINT32_MAX));
+  const Duration scatter = std::min(kMostScatter, kScatterPerReplica * replicas);
+  return node.down_since + kGrace + Duration(VersionHash()(entry.version) % (scatter.count() + 1));
+}
 
 }  // namespace
 
@@ -69,7 +82,8 @@ Time Upkeep::NoteAbsences(Entry& entry) {
     if (now >= node.down_since + kLease) {
       catalog_.Set(entry, copy.node, Copy::kAway);
     } else {
-      next = std::min(next, node.down_since + (now < node.down_since + kGrace ? kGrace : kLease));
+      Time grace_ends = GraceEnds(entry, node);
+      next = std::min(next, now < grace_ends ? grace_ends : node.down_since + kLease);
     }
   }
   auto forgotten = [&](const Copy& copy) { return copy.state == Copy::kGone && copy.named_until <= now; };
@@ -82,8 +96,7 @@ std::vector<NodeInfo*> Upkeep::Counted(const Entry& entry) const {
   std::vector<NodeInfo*> counted;
   for (const Copy& copy : entry.copies) {
     NodeInfo& node = services_.roster[copy.node];
-    bool present =
-        node.up() || (copy.state == Copy::kHeld && services_.loop.Now() < node.down_since + kGrace);
+    bool present = node.up() || (copy.state == Copy::kHeld && services_.loop.Now() < GraceEnds(entry, node));
     if (copy.expected() && present && !node.draining()) counted.push_back(&node);
   }
   return counted;
