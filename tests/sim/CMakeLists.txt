@@ -8,6 +8,13 @@ target_link_libraries(sim PUBLIC rangewell_node rangewell_meta rangewell_client)
 add_executable(rangewell-sim main.cc)
 target_link_libraries(rangewell-sim sim CLI11::CLI11)
 
+if(TARGET bench_scenarios)
+  add_executable(rangewell-model load/main.cc load/player.cc)
+  target_link_libraries(rangewell-model sim bench_scenarios CLI11::CLI11)
+  add_test(NAME sim.model COMMAND rangewell-model --hosts 6 --node-bytes 20000000 --warm-up 1 --seconds 2)
+  set_tests_properties(sim.model PROPERTIES PASS_REGULAR_EXPRESSION "\"reads\":[1-9][0-9]+,\"failures\":0,")
+endif()
+
 file(GLOB stories CONFIGURE_DEPENDS stories/*.cc)
 add_executable(sim_stories ${stories})
 target_link_libraries(sim_stories sim GTest::gtest_main)

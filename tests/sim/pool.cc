@@ -10,8 +10,8 @@
 namespace rangewell::sim {
 namespace {
 
-constexpr int kLedgerHost = 200;
-constexpr int kFirstMetaHost = 100;
+int FirstMetaHost(const PoolShape& shape) { return std::max({100, shape.nodes, shape.clients}); }
+int LedgerHost(const PoolShape& shape) { return 2 * FirstMetaHost(shape); }
 
 std::vector<io::Loop*> LoopsOf(Program& program) {
   std::vector<io::Loop*> loops;
@@ -42,11 +42,11 @@ access::CredentialsPtr CredentialsFor(Program::Role role) {
 
 Pool::Pool(uint64_t seed, PoolShape shape)
     : shape_(shape),
-      scheduler_(seed),
+      scheduler_(seed, shape.most_events),
       network_(scheduler_, shape.network),
-      ledger_(scheduler_, network_, {0, kLedgerHost}) {
+      ledger_(scheduler_, network_, {0, LedgerHost(shape_)}) {
   for (int i = 0; i < shape.metas + shape.spare_metas; ++i) {
-    Add(metas_, Program::Role::kMeta, "meta", kFirstMetaHost + i, 7400);
+    Add(metas_, Program::Role::kMeta, "meta", FirstMetaHost(shape_) + i, 7400);
     if (i < shape.metas) meta_addresses_.push_back(metas_.back().address);
   }
   for (int i = 0; i < shape.nodes; ++i) {
@@ -173,7 +173,7 @@ void Pool::Leave(Program& meta) {
 }
 
 void Pool::Found(bool replace, const std::function<void()>& done) {
-  Add(operators_, Program::Role::kClient, "operator", kLedgerHost, 0);
+  Add(operators_, Program::Role::kClient, "operator", LedgerHost(shape_), 0);
   Program& tool = operators_.back();
   Boot(tool, 1);
   tool.ledger = ledger_.Open(*tool.process, *tool.loops[0]);

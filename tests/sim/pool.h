@@ -27,6 +27,7 @@ struct PoolShape {
   uint32_t shards = 4;
   uint64_t node_memory = 64 << 20;
   int64_t drift_ppm = 0;  // Each clock is this fast, this slow, or in between.
+  uint64_t most_events = Scheduler::kMostEvents;
   NetworkOptions network;
   bool tokens = false;  // Every connection opens with a challenge, and clients may use kNamespace alone.
 };

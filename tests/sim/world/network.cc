@@ -8,6 +8,8 @@ namespace rangewell::sim {
 namespace {
 
 constexpr Duration kLongestRetransmission = 400ms;
+constexpr size_t kHeaderBytes = 66;
+constexpr Duration kBurst = 1280us;  // As the benchmarks' links have.
 
 bool InTheWay(const Obstacle& obstacle, int from, int to) {
   return (obstacle.from == from || obstacle.from == Obstacle::kAnywhere) &&
@@ -50,7 +52,8 @@ void Network::Accept(const std::shared_ptr<Socket>& caller, Port& port) {
   Process& process = *port.process;
   if (process.lost_power()) return;
   if (!port.on_accept) {
-    return Send(process.place(), caller->place(), 0, [caller] { caller->Break("connection refused"); });
+    Send(process.place(), caller->place(), 0, [caller] { caller->Break("connection refused"); });
+    return;
   }
   auto callee = std::make_shared<Socket>(process, *this);
   Socket::Join(caller, callee);
@@ -102,16 +105,40 @@ void Network::ResetConnections(int place, uint64_t percent) {
   }
 }
 
-void Network::Send(Place from, Place to, size_t bytes, Scheduler::Event arrive) {
+Instant Network::Send(Place from, Place to, size_t bytes, Scheduler::Event arrive) {
+  if (Shaped(from, to)) return SendShaped(from, to, bytes, std::move(arrive));
   Instant sent = scheduler_.now();
-  if (from.host != to.host) {
-    Instant& free_at = link_free_at_[from.host];
-    sent = free_at = std::max(free_at, sent) + Duration(1s) * bytes / options_.link_bytes_per_second;
-  }
+  if (from.host != to.host) sent = uplinks_[from.host].Carry(sent, bytes, options_.link_bytes_per_second, 0s);
   const Duration delay = scheduler_.dice().Between(options_.latency, 2 * options_.latency);
   scheduler_.At(
       sent + delay + ExtraDelay(from.id, to.id),
       [this, from, to, arrive = std::move(arrive)]() mutable { Arrive(from, to, std::move(arrive)); });
+  return sent;
+}
+
+void Network::ShapeLinks(size_t hosts, uint64_t bytes_per_second) {
+  shaped_.resize(hosts);
+  shaped_rate_ = bytes_per_second;
+}
+
+uint64_t Network::ShapedBytes() const {
+  uint64_t bytes = 0;
+  for (const Duplex& link : shaped_) bytes += link.out.carried();
+  return bytes;
+}
+
+Instant Network::Carry(Place place, Link Duplex::*direction, size_t bytes) {
+  if (place.host >= std::ssize(shaped_)) return scheduler_.now();
+  return (shaped_[place.host].*direction).Carry(scheduler_.now(), bytes, shaped_rate_, kBurst);
+}
+
+Instant Network::SendShaped(Place from, Place to, size_t bytes, Scheduler::Event arrive) {
+  bytes += kHeaderBytes * std::max<size_t>(1, (bytes + kPacketBytes - 1) / kPacketBytes);
+  const Instant sent = Carry(from, &Duplex::out, bytes);
+  scheduler_.At(sent + options_.latency * 3 / 2, [this, to, bytes, arrive = std::move(arrive)]() mutable {
+    scheduler_.At(Carry(to, &Duplex::in, bytes), std::move(arrive));
+  });
+  return sent;
 }
 
 void Network::Arrive(Place from, Place to, Scheduler::Event arrive) {

@@ -8,11 +8,14 @@
 #include <vector>
 
 #include "io/loop.h"
+#include "world/link.h"
 #include "world/process.h"
 
 namespace rangewell::sim {
 
 class Socket;
+
+inline constexpr size_t kPacketBytes = 1448;  // Without headers.
 
 struct NetworkOptions {
   Duration latency = 100us;                        // One way. Each segment adds up to as much again.
@@ -49,8 +52,15 @@ class Network {
   // Resets each connection of `place` with the given chance.
   void ResetConnections(int place, uint64_t percent);
 
-  // Runs `arrive` when `bytes` sent now have crossed the network, and any cut in their way is gone.
-  void Send(Place from, Place to, size_t bytes, Scheduler::Event arrive);
+  // Runs `arrive` when `bytes` sent now have crossed the network, and any cut in their way is gone. Returns
+  // when they will have left the sender's host.
+  Instant Send(Place from, Place to, size_t bytes, Scheduler::Event arrive);
+
+  // For timing, as opposed to faults. From now on the first `hosts` hosts have a queue each way, in which
+  // packets' headers count, and connections between hosts grow a window as TCP does.
+  void ShapeLinks(size_t hosts, uint64_t bytes_per_second);
+  bool Shaped(Place from, Place to) const { return !shaped_.empty() && from.host != to.host; }
+  uint64_t ShapedBytes() const;  // That have been sent.
 
   // Sees every buffer as it is written: where it came from, and the copy that will travel, which it may
   // damage.
@@ -69,6 +79,12 @@ class Network {
     Scheduler::Event arrive;
   };
 
+  struct Duplex {
+    Link out, in;
+  };
+
+  Instant SendShaped(Place from, Place to, size_t bytes, Scheduler::Event arrive);
+  Instant Carry(Place place, Link Duplex::*direction, size_t bytes);
   Duration ExtraDelay(int from, int to);
   void Arrive(Place from, Place to, Scheduler::Event arrive);
   void Accept(const std::shared_ptr<Socket>& caller, Port& port);
@@ -79,7 +95,9 @@ class Network {
   std::map<ObstacleId, Obstacle> obstacles_;
   ObstacleId next_obstacle_ = 0;
   std::vector<Held> held_;
-  std::map<int, Instant> link_free_at_;
+  std::map<int, Link> uplinks_;
+  std::vector<Duplex> shaped_;
+  uint64_t shaped_rate_ = 0;
   std::vector<std::weak_ptr<Socket>> sockets_;
 };
 

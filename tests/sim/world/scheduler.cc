@@ -4,12 +4,6 @@
 #include <stdexcept>
 
 namespace rangewell::sim {
-namespace {
-
-// About a hundred times what the busiest healthy run needs.
-constexpr uint64_t kMaxEvents = 30'000'000;
-
-}  // namespace
 
 std::string ToString(Instant instant) { return std::to_string(Seconds(instant)) + "s"; }
 
@@ -30,7 +24,7 @@ bool Scheduler::Step(Instant end) {
     now_ = end;
     return false;
   }
-  if (++events_ > kMaxEvents)
+  if (++events_ > most_events_)
     throw std::runtime_error("something spins: too many events by " + ToString(now_));
   std::ranges::pop_heap(heap_, std::less());
   const Entry entry = heap_.back();

@@ -6,6 +6,13 @@
 namespace rangewell::sim {
 namespace {
 
+// As Linux has them, with the segmentation that the benchmarks' links use.
+constexpr size_t kSegmentBytes = 5 * kPacketBytes;
+constexpr size_t kFirstWindow = 10 * kPacketBytes;
+constexpr Duration kForgetWindowAfter = 200ms;
+constexpr int kMostSegmentsInHost = 2;
+constexpr size_t kLargestIdleInbox = 1024;
+
 size_t TotalBytes(std::span<const iovec> buffers) {
   size_t total = 0;
   for (const iovec& buffer : buffers) total += buffer.iov_len;
@@ -74,6 +81,7 @@ io::Moved Socket::Read(std::span<const iovec> into) {
   }
   if (2 * (read_ - inbox_start_) >= inbox_.size())
     inbox_.erase(0, read_ - std::exchange(inbox_start_, read_));
+  if (inbox_.empty() && inbox_.capacity() > kLargestIdleInbox) inbox_.shrink_to_fit();
   peer_->WakeWaiters();
   return {bytes};
 }
@@ -92,9 +100,43 @@ io::Moved Socket::Write(std::span<const iovec> from) {
     left -= length;
   }
   process_.scheduler().Trace(bytes);
-  network_.Send(place(), peer_place_, bytes,
-                [peer = peer_, up_to = peer_->written_by_peer_ += bytes] { peer->Receive(up_to, false); });
+  peer_->written_by_peer_ += bytes;
+  if (network_.Shaped(place(), peer_place_)) {
+    SendSegments();
+  } else {
+    acknowledged_ = sent_ = peer_->written_by_peer_;
+    network_.Send(place(), peer_place_, bytes,
+                  [peer = peer_, up_to = sent_] { peer->Receive(up_to, false); });
+  }
   return {bytes};
+}
+
+void Socket::SendSegments() {
+  Scheduler& scheduler = process_.scheduler();
+  if (sent_ == acknowledged_ && scheduler.now() - last_sent_ > kForgetWindowAfter) window_ = kFirstWindow;
+  while (peer_ && sent_ < peer_->written_by_peer_ && sent_ - acknowledged_ < window_ &&
+         segments_in_host_ < kMostSegmentsInHost) {
+    const size_t bytes = std::min(kSegmentBytes, peer_->written_by_peer_ - sent_);
+    auto arrive = [self = shared_from_this(), peer = peer_, up_to = sent_ += bytes, bytes] {
+      peer->Receive(up_to, false);
+      if (bytes <= kPacketBytes) {  // Its acknowledgement will ride on the answer.
+        self->acknowledged_ = up_to;
+        return self->SendSegments();
+      }
+      self->network_.Send(self->peer_place_, self->place(), 0, [self, up_to, bytes] {
+        self->acknowledged_ = std::max(self->acknowledged_, up_to);
+        self->window_ += bytes;
+        self->SendSegments();
+      });
+    };
+    last_sent_ = network_.Send(place(), peer_place_, bytes, std::move(arrive));
+    if (last_sent_ == scheduler.now()) continue;
+    ++segments_in_host_;
+    scheduler.At(last_sent_, [self = shared_from_this()] {
+      --self->segments_in_host_;
+      self->SendSegments();
+    });
+  }
 }
 
 void Socket::Receive(uint64_t up_to, bool last) {

@@ -36,6 +36,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   io::Moved Write(std::span<const iovec> from);
   void Close(bool discard);
 
+  void SendSegments();
   void Receive(uint64_t up_to, bool last);
   void SendReset();
   size_t Shorten(size_t bytes);
@@ -60,6 +61,13 @@ class Socket : public std::enable_shared_from_this<Socket> {
   uint64_t read_ = 0;
   uint64_t arrived_ = 0;
   uint64_t written_by_peer_ = 0;
+
+  // On a shaped link: how far this end has sent what it wrote, and how much more it may.
+  uint64_t sent_ = 0;
+  uint64_t acknowledged_ = 0;
+  uint64_t window_ = 0;
+  int segments_in_host_ = 0;
+  Instant last_sent_ = -kForever;
 
   Waiter reader_;
   Waiter writer_;

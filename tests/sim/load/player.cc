@@ -1,0 +1,133 @@
+#include "load/player.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "io/descriptor.h"
+
+namespace rangewell::sim {
+namespace {
+
+constexpr size_t kSetUpPutsInFlight = 512;
+
+PoolShape ShapeOf(const bench::Workload& workload, Duration round_trip) {
+  return {.nodes = static_cast<int>(workload.pool.nodes),
+          .metas = static_cast<int>(workload.pool.metas),
+          .clients = static_cast<int>(workload.clients),
+          .shards = 256,
+          .node_memory = workload.pool.node_bytes,
+          .most_events = UINT64_MAX,
+          .network = {.latency = round_trip / 3, .socket_buffer = 4 << 20}};
+}
+
+double PercentileMs(std::vector<double>& waits, double percent) {
+  if (waits.empty()) return 0;
+  const auto place = waits.begin() + static_cast<ptrdiff_t>(percent / 100 * (waits.size() - 1));
+  std::ranges::nth_element(waits, place);
+  return bench::Ratio(*place * 1000, 1);
+}
+
+}  // namespace
+
+Player::Player(const bench::Workload& workload, Duration round_trip, uint64_t seed)
+    : workload_(workload),
+      pool_(seed, ShapeOf(workload, round_trip)),
+      zeros_(std::ranges::max(workload.ops, {}, &bench::Op::bytes).bytes) {}
+
+void Player::ShareOneArena() {
+  const io::Descriptor memory(memfd_create("arena", MFD_CLOEXEC));
+  RW_CHECK(memory && ftruncate(memory.number(), static_cast<off_t>(workload_.pool.node_bytes)) == 0);
+  for (const Program& node : pool_.nodes()) {
+    RW_CHECK(mmap(const_cast<std::byte*>(node.arena.data()), node.arena.size(), PROT_READ | PROT_WRITE,
+                  MAP_SHARED | MAP_FIXED | MAP_POPULATE, memory.number(), 0) != MAP_FAILED);
+  }
+}
+
+void Player::SetUp() {
+  ShareOneArena();
+  pool_.scheduler().RunFor(10s);
+  for (const bench::Op& op : std::span(workload_.ops).first(workload_.SetUpCount())) {
+    pool_.scheduler().RunUntil([this] { return in_flight_ < kSetUpPutsInFlight; }, 60s);
+    Issue(op);
+  }
+  pool_.scheduler().RunFor(5s);
+  pool_.network().ShapeLinks(workload_.pool.nodes, static_cast<uint64_t>(workload_.pool.link_mbit * 1e6 / 8));
+}
+
+void Player::Issue(const bench::Op& op) {
+  client::Engine& client = *pool_.clients()[op.client].client;
+  const std::string& key = workload_.keys[op.key];
+  const Buffer buffer = std::span(zeros_).first(op.bytes);
+  const Duration timeout = FromSeconds(op.deadline);
+  ++in_flight_;
+  auto ended = [this, &op, began = pool_.now()](const Status& status) {
+    --in_flight_;
+    const bool fair_miss = status.code() == Code::kMiss;
+    if (op.t < workload_.warm_up || fair_miss) return;
+    failures_ += status.ok() ? 0 : 1;
+    const bool read = op.kind == bench::Kind::kRead;
+    useful_bytes_ += read && status.ok() ? op.bytes : 0;
+    (read ? read_waits_ : put_waits_).push_back(status.ok() ? Seconds(pool_.now() - began) : op.deadline);
+  };
+  if (op.kind == bench::Kind::kPut) {
+    return client.PutAsync(key, {buffer}, {.timeout = timeout},
+                           [ended](const Result<bool>& stored) { ended(stored.status()); });
+  }
+  const std::span<const Range> ranges = workload_.RangesOf(op);
+  client.ReadAsync({{.key = key, .ranges = {ranges.begin(), ranges.end()}, .into = {buffer}}},
+                   {.timeout = timeout}, ended);
+}
+
+Player::Counts Player::Count() {
+  Counts counts;
+  const auto add = [&](const char* name, uint64_t count) { counts[name] += static_cast<double>(count); };
+  for (const Program& program : pool_.clients()) {
+    const Counters counters = program.client->counters();
+    add("lookups", counters.lookups);
+    add("requests", counters.requests);
+    add("retries", counters.retries);
+  }
+  for (const Program& program : pool_.nodes()) {
+    const node::Traffic& traffic = program.node->traffic();
+    add("relay_reads", traffic.relay_reads);
+    add("lacking", traffic.refusals[wire::MISS]);
+    add("crowded", traffic.refusals[wire::CROWDED]);
+    add("loaded", traffic.refusals[wire::LOADED]);
+  }
+  for (const Program& program : pool_.metas()) add("relays_made", program.meta->stats().relays);
+  add("wire_bytes", pool_.network().ShapedBytes());
+  return counts;
+}
+
+bench::Report Player::Play() {
+  SetUp();
+  const Instant zero = pool_.now();
+  std::optional<Counts> before;
+  for (const bench::Op& op : std::span(workload_.ops).subspan(workload_.SetUpCount())) {
+    pool_.scheduler().RunFor(zero + FromSeconds(op.t) - pool_.now());
+    if (!before && op.t >= workload_.warm_up) before = Count();
+    Issue(op);
+  }
+  pool_.scheduler().RunUntil([this] { return in_flight_ == 0; }, 60s);
+
+  bench::Report report = {{"hosts", workload_.pool.nodes},
+                          {"reads", read_waits_.size()},
+                          {"failures", failures_},
+                          {"p50_ms", PercentileMs(read_waits_, 50)},
+                          {"p99_ms", PercentileMs(read_waits_, 99)},
+                          {"p999_ms", PercentileMs(read_waits_, 99.9)},
+                          {"put_p50_ms", PercentileMs(put_waits_, 50)}};
+  for (const auto& [name, count] : Count()) {
+    const double growth = count - before.value().at(name);
+    if (name == "wire_bytes") {
+      report["wire_bytes_per_byte_read"] = bench::Ratio(growth, useful_bytes_);
+    } else {
+      report["per_read"][name] = bench::Ratio(growth, read_waits_.size());
+    }
+  }
+  return report;
+}
+
+}  // namespace rangewell::sim
