@@ -18,7 +18,7 @@ constexpr size_t kMostWays = 4;
 constexpr Duration kSplitFrom = 4ms;
 // A source that would delay a request by more than kMostDelay says so instead, and another is tried. For a
 // short request, that costs more than it saves.
-constexpr Duration kMostDelay = 3ms;
+constexpr Duration kMostDelay = 6ms;
 constexpr Duration kDivertFrom = 1ms;
 constexpr uint64_t kRepeatBytesPerTurn = 1 * kMiB;
 constexpr uint64_t kProgressStripe = 512 * kKiB;
@@ -102,6 +102,10 @@ void ObjectReader::Begin(PlacementPtr placement) {
       std::any_of(sources.begin(), sources.end(), [](const Source& source) { return source.nearby; });
   if (!nearby && context_.sources.LinkTime(bytes) > kSplitFrom && !context_.sources.Overloaded(loop_.Now())) {
     ways_ = std::max(ways_, std::min<size_t>(2, sources.size()));
+  }
+  if (!nearby && placement_->relay_count > 0 && !spread_asked_ &&
+      context_.resolver.cache().ReadOften(object_.key, terms_.began)) {
+    Spread(Need::kOften);
   }
   if (!turn_timer_) TakeTurn(nearby ? 0s : context_.sources.LinkTime(bytes));
   dealt_ = 0;
@@ -241,8 +245,10 @@ void ObjectReader::Fetched(size_t index, const FetchResult& result) {
   // So that the first put need not learn the round trip behind a queue.
   if (result.header && result.header->crosses_link()) context_.outbound.SawRoundTrip(result.took);
   context_.sources.Finished(slice.node, slice.bytes, result, loop_.Now());
-  if (result.outcome == FetchResult::kCrowded && !spreading_ && !insist_) Spread(/*wait=*/true);
-  if (result.header && result.header->hot() && !spread_asked_) Spread(/*wait=*/false);
+  if (result.outcome == FetchResult::kCrowded && !spreading_ && !insist_) Spread(Need::kCrowded);
+  if (result.header && result.header->hot() && !spread_asked_) Spread(Need::kHot);
+  if (result.outcome == FetchResult::kLacks)
+    context_.resolver.cache().Strike(object_.key, placement_->version, slice.node);
   transfer::DropBefore(result.verified_to, slice.pieces);
   if (result.outcome != FetchResult::kDone && result.outcome != FetchResult::kCancelled)
     NoteFailure(slice, result);
@@ -269,15 +275,19 @@ void ObjectReader::NoteFailure(Slice& slice, const FetchResult& result) {
   last_error_ = slice.node + ": " + what;
 }
 
-void ObjectReader::Spread(bool wait) {
+void ObjectReader::Spread(Need need) {
   spread_asked_ = true;
-  spreading_ = wait;
+  spreading_ = need == Need::kCrowded;
+  wire::Spread spread;
+  spread.set_key(object_.key);
+  spread.set_for_itself(need != Need::kHot);
+  spread.set_known_relays(placement_->relay_count);
   std::span<const Piece> pieces = object_.plan.pieces();
-  wire::Read read =
+  *spread.mutable_read() =
       transfer::ReadOf(placement_->version, pieces.first(std::min(pieces.size(), kMaxExtentsPerRequest)));
-  if (!wait) return context_.resolver.Spread(object_.key, placement_, std::move(read), loop_, nullptr);
+  if (!spreading_) return context_.resolver.Spread(placement_, std::move(spread), loop_, nullptr);
   auto answered = lifetime_.Guard([this](PlacementPtr placement) { SpreadAnswered(std::move(placement)); });
-  context_.resolver.Spread(object_.key, placement_, std::move(read), loop_, answered);
+  context_.resolver.Spread(placement_, std::move(spread), loop_, answered);
   // The owner may be away.
   Time now = loop_.Now();
   spread_timer_ = loop_.NewTimer();

@@ -56,7 +56,8 @@ class ObjectReader {
   void Fetched(size_t index, const transfer::FetchResult& result);
   void NoteFailure(Slice& slice, const transfer::FetchResult& result);
   void OutOfSources();
-  void Spread(bool wait);
+  enum class Need { kCrowded, kOften, kHot };
+  void Spread(Need need);
   void SpreadAnswered(PlacementPtr placement);
   bool Failed(Outcome how) const;
   void ReportProgress();

@@ -1,5 +1,8 @@
 #include "client/placement_cache.h"
 
+#include <cmath>
+#include <utility>
+
 #include "base/limits.h"
 
 namespace rangewell::client {
@@ -8,6 +11,9 @@ namespace {
 constexpr size_t kMaxBytes = 64 * kMiB;
 constexpr size_t kBytesPerSlot = 1024;  // More than it takes, so that tiny placements are limited in number.
 constexpr Duration kRenewAgainAfter = 500ms;
+// A relay costs up to a few reads to fill, and a share of its node's small reserve.
+constexpr double kOftenReads = 4;
+constexpr Duration kReadsFadeOver = 10s;
 
 }  // namespace
 
@@ -43,11 +49,37 @@ PlacementPtr PlacementCache::Peek(const std::string& key) {
 
 void PlacementCache::Store(const std::string& key, PlacementPtr placement, Time renew_at) {
   std::lock_guard lock(mutex_);
+  Slot fresh{key, std::move(placement), renew_at};
+  if (auto old = by_key_.find(key); old != by_key_.end()) {
+    fresh.reads = old->second->reads;
+    fresh.last_read = old->second->last_read;
+  }
   Erase(key);
-  auto slot = slots_.insert(slots_.end(), {key, std::move(placement), renew_at});
+  auto slot = slots_.insert(slots_.end(), std::move(fresh));
   by_key_.emplace(slot->key, slot);
   bytes_ += slot->bytes();
   while (bytes_ > kMaxBytes) Erase(slots_.front().key);
+}
+
+bool PlacementCache::ReadOften(const std::string& key, Time now) {
+  std::lock_guard lock(mutex_);
+  auto found = by_key_.find(key);
+  if (found == by_key_.end()) return false;
+  Slot& slot = *found->second;
+  slot.reads =
+      1 + slot.reads * std::exp(-Seconds(now - std::exchange(slot.last_read, now)) / Seconds(kReadsFadeOver));
+  if (slot.reads < kOftenReads) return false;
+  slot.reads = 0;
+  return true;
+}
+
+void PlacementCache::Strike(const std::string& key, const Version& version, const std::string& source) {
+  std::lock_guard lock(mutex_);
+  auto found = by_key_.find(key);
+  if (found == by_key_.end() || found->second->placement->version != version) return;
+  auto rest = std::make_shared<Placement>(*found->second->placement);
+  std::erase_if(rest->sources, [&](const Source& listed) { return listed.address == source; });
+  if (!rest->Holders().empty()) found->second->placement = std::move(rest);
 }
 
 void PlacementCache::Forget(const std::string& key) {

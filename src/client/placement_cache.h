@@ -19,12 +19,14 @@ struct Source {
   bool relay = false;
   bool nearby = false;    // On this host, so that it costs no link.
   bool assigned = false;  // The owner has made it a source for this client's sake.
+  double weight = 1;      // How many sources it stands for. A relay may be a sample of many.
 };
 
 struct Placement {
   Version version;
   Manifest::Ptr manifest;
   std::vector<Source> sources;
+  uint32_t relay_count = 0;
   Time expires;         // A read that starts before this may use it.
   bool latest = false;  // When it was granted. A standby cannot know that.
 
@@ -44,6 +46,10 @@ class PlacementCache {
   Found Use(const std::string& key, Time began, bool accept_expired);
   PlacementPtr Peek(const std::string& key);
   void Store(const std::string& key, PlacementPtr placement, Time renew_at);
+  // Notes a read. True once the key has been read often enough lately, and then the count starts again.
+  bool ReadOften(const std::string& key, Time now);
+  // Takes a source that has refused off the cached placement of that version, unless it is the last.
+  void Strike(const std::string& key, const Version& version, const std::string& source);
   void Forget(const std::string& key);
 
  private:
@@ -51,6 +57,8 @@ class PlacementCache {
     std::string key;
     PlacementPtr placement;
     Time renew_at;
+    double reads = 0;  // Lately.
+    Time last_read = kLongAgo;
 
     size_t bytes() const;
   };

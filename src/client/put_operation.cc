@@ -134,7 +134,7 @@ void PutOperation::Committed(const wire::Verdict& verdict, bool heard) {
   replicas_.clear();
   if (stored) {
     context_.tallies.Add(&Counters::puts);
-    context_.resolver.Forget(key_);
+    context_.resolver.cache().Forget(key_);
     return Conclude(true);
   }
   if (verdict.answer() == wire::EXISTS) return Exists(verdict);

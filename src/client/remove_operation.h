@@ -28,7 +28,7 @@ class RemoveOperation final : public ChangeOperation {
     if (verdict.answer() != wire::OK && verdict.answer() != wire::MISS) {
       return RetryOrFail(verdict, [this] { Begin(); });
     }
-    context_.resolver.Forget(key_);
+    context_.resolver.cache().Forget(key_);
     Conclude(verdict.answer() == wire::OK);
   }
 

@@ -116,9 +116,9 @@ void Resolver::Answered(Entry& entry, wire::Placement& answer) {
       break;
   }
   search.no_ledger |= answer.answer() == wire::NO_LEDGER;
-  router_.Refresh();
   AskStandby(entry);
-  if (search.unanswered > 0) return;
+  if (search.unanswered > 0) return;  // Any answer also says whether the map has changed.
+  router_.Refresh();
   if (!search.no_ledger) return RetryLater(entry, answer.reason());
   search.timer->Cancel();
   router_.CheckForNewOwner(entry.first, search.owner, [this, &entry](bool moved) {
@@ -151,11 +151,14 @@ PlacementPtr Resolver::Keep(const std::string& key, const wire::Placement& answe
   Duration lease = std::min(wire::FromMicros(answer.lease_us()), kLease);
   auto placement = std::make_shared<Placement>(Placement{.version = wire::VersionOf(answer.version()),
                                                          .manifest = std::move(manifest),
+                                                         .relay_count = answer.relay_count(),
                                                          .expires = asked + lease,
                                                          .latest = answer.latest()});
+  const double relay_weight = std::max(1.0, 1.0 * answer.relay_count() / std::max(1, answer.relays_size()));
   auto add = [&](const std::string& address, bool relay) {
     bool nearby = std::count(answer.nearby().begin(), answer.nearby().end(), address) > 0;
-    placement->sources.push_back({address, relay, nearby, address == answer.assigned()});
+    placement->sources.push_back(
+        {address, relay, nearby, address == answer.assigned(), relay ? relay_weight : 1});
   };
   for (const std::string& holder : answer.holders()) add(holder, false);
   for (const std::string& relay : answer.relays()) add(relay, true);
@@ -169,32 +172,32 @@ PlacementPtr Resolver::Keep(const std::string& key, const wire::Placement& answe
   return placement;
 }
 
-void Resolver::Spread(std::string key, PlacementPtr known, wire::Read read, io::Loop& reply_on,
+void Resolver::Spread(PlacementPtr known, wire::Spread spread, io::Loop& reply_on,
                       std::function<void(PlacementPtr)> done) {
   auto reply = [&reply_on, done = std::move(done)](PlacementPtr placement) {
     if (done) reply_on.Post([done, placement = std::move(placement)] { done(placement); });
   };
-  loop_.Post([this, key = std::move(key), known = std::move(known), read = std::move(read),
-              reply = std::move(reply)] {
+  loop_.Post([this, known = std::move(known), spread = std::move(spread), reply = std::move(reply)] {
+    const std::string& key = spread.key();
     wire::Caller* owner = router_.RouteFor(key).owner;
     if (owner == nullptr || loop_.Now() - owner->silent_since() > kSpreadTimeout) return reply(nullptr);
-    auto& waiting = spreads_[key];
+    const std::pair question(key, spread.for_itself());
+    auto& waiting = spreads_[question];
     waiting.emplace_back(reply);
     if (waiting.size() > 1) return;
     wire::Message call;
-    call.mutable_spread()->set_key(key);
-    *call.mutable_spread()->mutable_read() = read;
+    *call.mutable_spread() = spread;
     tallies_.Add(&Counters::lookups);
     router_.Call(
-        *owner, call, kSpreadTimeout, [this, key, known, asked = loop_.Now()](wire::Message* answer) {
+        *owner, call, kSpreadTimeout, [this, question, known, asked = loop_.Now()](wire::Message* answer) {
           PlacementPtr placement;
           if (answer != nullptr && answer->placements().placements_size() == 1) {
             const wire::Placement& granted = answer->placements().placements(0);
             if (granted.answer() == wire::OK && wire::VersionOf(granted.version()) == known->version) {
-              placement = Keep(key, granted, known->manifest, asked);
+              placement = Keep(question.first, granted, known->manifest, asked);
             }
           }
-          auto answered = spreads_.extract(key);
+          auto answered = spreads_.extract(question);
           for (const auto& waiter : answered.mapped()) waiter(placement);
         });
   });

@@ -27,11 +27,11 @@ class Resolver {
   // Also sees to it that a placement in use is renewed before it runs out.
   PlacementPtr Cached(const std::string& key, Time began, bool accept_expired);
   void Resolve(std::vector<Request> requests);
-  void Forget(const std::string& key) { cache_.Forget(key); }
+  PlacementCache& cache() { return cache_; }
 
   // Asks the owner for a further source of a hot object. `done` is given a placement of the same version, or
   // null, on `reply_on`. Asking while another has just asked costs nothing.
-  void Spread(std::string key, PlacementPtr known, wire::Read read, io::Loop& reply_on,
+  void Spread(PlacementPtr known, wire::Spread spread, io::Loop& reply_on,
               std::function<void(PlacementPtr)> done);
 
  private:
@@ -79,7 +79,8 @@ class Resolver {
   PlacementCache cache_;
   LookupBatcher batcher_;
   std::unordered_map<std::string, Search> searches_;
-  std::unordered_map<std::string, std::vector<std::function<void(PlacementPtr)>>> spreads_;
+  // By key, and by whether the reader wants a relay for itself.
+  std::map<std::pair<std::string, bool>, std::vector<std::function<void(PlacementPtr)>>> spreads_;
   uint64_t last_round_ = 0;
   std::vector<std::string> to_renew_;
   std::unique_ptr<io::Timer> renewal_timer_;

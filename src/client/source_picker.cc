@@ -1,5 +1,7 @@
 #include "client/source_picker.h"
 
+#include <cmath>
+
 #include "base/limits.h"
 
 namespace rangewell::client {
@@ -9,21 +11,23 @@ constexpr Duration kLeastPatience = 30ms;
 constexpr Duration kAvoidFirstFor = 250ms;
 constexpr Duration kOverloadedFor = 500ms;
 constexpr int kMostDoublings = 5;
+constexpr uint64_t kDraws = 1 << 24;
 
 }  // namespace
 
 const Source& SourcePicker::Pick(io::Loop& loop, std::span<const Source* const> sources, uint64_t bytes) {
   Time now = loop.Now();
-  size_t first = loop.Random() % sources.size();
   std::lock_guard lock(mutex_);
   auto cost = [&](const Source* source) {
     const Node& node = nodes_[source->address];
-    return std::tuple(now < node.avoid_until, !source->nearby, !source->assigned, node.bytes_in_flight);
+    // The least of exponential draws falls to each in proportion to its weight.
+    const double draw = -std::log(static_cast<double>(loop.Random() % kDraws + 1) / kDraws) / source->weight;
+    return std::tuple(now < node.avoid_until, !source->nearby, !source->assigned, node.bytes_in_flight, draw);
   };
-  const Source* best = sources[first];
-  for (size_t i = 1; i < sources.size(); ++i) {
-    const Source* source = sources[(first + i) % sources.size()];
-    if (cost(source) < cost(best)) best = source;
+  const Source* best = sources.front();
+  auto least = cost(best);
+  for (const Source* source : sources.subspan(1)) {
+    if (auto its = cost(source); its < least) std::tie(best, least) = std::pair(source, its);
   }
   nodes_[best->address].bytes_in_flight += bytes;
   return *best;

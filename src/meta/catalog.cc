@@ -36,7 +36,10 @@ void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
   bool was_held = std::exchange(copy.state, state) == Copy::kHeld;
   if (state != Copy::kRelay) copy.depth = 0;
   if (was_held == (state == Copy::kHeld)) return;
-  services_.feed.Changed(shard_, entry.key);
+  // The standby hears of a new entry when it goes live. If it names a holder too many, a reader tries the
+  // other.
+  bool urgent = !was_held || entry.phase == Entry::kRetiring;
+  if (entry.phase >= Entry::kLive) services_.feed.Changed(shard_, entry.key, urgent);
   if (was_held) return;
   entry.lost_since = kNever;
   if (entry.Count(Copy::kHeld) >= entry.wanted) entry.unknown_holders = false;

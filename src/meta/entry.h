@@ -52,6 +52,7 @@ struct Entry {
   Time review_at = kNever;
   Time lost_since = kNever;
   Time touched = kLongAgo;
+  Time may_grow_at = kLongAgo;  // For the sake of heat alone: see Relays.
   Phase phase = kLive;
   uint8_t replicas = 0;          // As written.
   uint8_t wanted = 0;            // Less those that were evicted, which are not made good.

@@ -25,7 +25,7 @@ void Feed::Sync(uint64_t stream, const wire::Sync& sync, std::function<void(wire
   Release(subscriber, subscriber.acknowledged);
   Subscribe(subscriber, sync);
   subscriber.respond = std::move(respond);
-  AnswerBy(subscriber, loop_.Now() + (subscriber.queue.empty() ? kHoldFor : 0s));
+  AnswerBy(subscriber, loop_.Now() + (subscriber.sent < subscriber.urgent ? 0s : kHoldFor));
 }
 
 void Feed::Subscribe(Subscriber& subscriber, const wire::Sync& sync) {
@@ -37,9 +37,14 @@ void Feed::Subscribe(Subscriber& subscriber, const wire::Sync& sync) {
     if (!keys) continue;
     keys->emplace_back();  // So that even an empty shard has a last change to acknowledge.
     for (std::string& key : *keys) subscriber.queue.emplace_back(shard, std::move(key));
-    subscriber.shards[shard] = subscriber.queued();
+    subscriber.urgent = subscriber.shards[shard] = subscriber.queued();
     subscriber.restarted.push_back(shard);
   }
+}
+
+void Feed::Hurry(Subscriber& subscriber) {
+  subscriber.urgent = subscriber.queued();
+  if (!subscriber.queue.empty()) AnswerBy(subscriber, loop_.Now());
 }
 
 void Feed::AnswerBy(Subscriber& subscriber, Time when) {
@@ -64,7 +69,7 @@ void Feed::Answer(Subscriber& subscriber) {
   std::exchange(subscriber.respond, nullptr)(std::move(message));
 }
 
-void Feed::Changed(uint32_t shard, const std::string& key) {
+void Feed::Changed(uint32_t shard, const std::string& key, bool urgent) {
   for (auto& [stream, subscriber] : subscribers_) {
     if (!subscriber.shards.contains(shard)) continue;
     if (subscriber.queue.size() >= kMaxQueuedChanges) {
@@ -72,7 +77,7 @@ void Feed::Changed(uint32_t shard, const std::string& key) {
       continue;
     }
     subscriber.queue.emplace_back(shard, key);
-    if (subscriber.queue.size() == 1) AnswerBy(subscriber, loop_.Now());
+    if (urgent || subscriber.queue.size() >= kChangesPerAnswer) Hurry(subscriber);
   }
 }
 
@@ -83,6 +88,7 @@ void Feed::WhenMirrored(uint32_t shard, io::Callback done) {
   });
   if (found == newest_first.end() || found->second.acknowledged == found->second.queued()) return done();
   Subscriber& subscriber = found->second;
+  Hurry(subscriber);
   subscriber.waiting.emplace_back(subscriber.queued(), std::move(done));
   if (!subscriber.patience_timer->pending()) Release(subscriber, 0);
 }

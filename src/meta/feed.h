@@ -28,7 +28,8 @@ class Feed {
   void StreamClosed(uint64_t stream);
   void ShardEnded(uint32_t shard);
 
-  void Changed(uint32_t shard, const std::string& key);
+  // A change that is not urgent travels with the next that is, or within a quarter of a second.
+  void Changed(uint32_t shard, const std::string& key, bool urgent);
 
   // Calls `done` when the standby has the changes so far, or soon in any case: its silence stops nothing.
   void WhenMirrored(uint32_t shard, io::Callback done);
@@ -45,6 +46,7 @@ class Feed {
     std::deque<std::pair<uint32_t, std::string>> queue;
     uint64_t sent = 0;
     uint64_t acknowledged = 0;
+    uint64_t urgent = 0;                         // The last that should not wait.
     std::function<void(wire::Message)> respond;  // Set while a call is held.
     std::unique_ptr<io::Timer> hold_timer;
     std::deque<std::pair<uint64_t, io::Callback>> waiting;
@@ -55,6 +57,7 @@ class Feed {
   };
 
   void Subscribe(Subscriber& subscriber, const wire::Sync& sync);
+  void Hurry(Subscriber& subscriber);
   void AnswerBy(Subscriber& subscriber, Time when);
   void Answer(Subscriber& subscriber);
   void Release(Subscriber& subscriber, uint64_t up_to);

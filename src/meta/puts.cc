@@ -144,7 +144,7 @@ void Puts::Committed(Entry& entry, const std::vector<NodeId>& holders, const Res
       bool unheard = !catalog_.attached(node) && entry.CopyOn(node) == nullptr;
       if (unheard && entry.Count(Copy::kHeld) > 0) catalog_.Set(entry, node, Copy::kRepairing);
     }
-    services_.feed.Changed(catalog_.shard(), entry.key);
+    services_.feed.Changed(catalog_.shard(), entry.key, /*urgent=*/true);
     upkeep_.Review(entry);
     if (!tally->all_published)
       return respond(wire::VerdictMessage(wire::UNAVAILABLE, "a node lost its replica"));

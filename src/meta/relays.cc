@@ -5,18 +5,21 @@ namespace {
 
 constexpr int kFedByHolder = 1;
 constexpr int kFedByRelay = 2;
-constexpr size_t kOthersOffered = 2;
+constexpr size_t kOthersOffered = 3;
+// Heat alone adds sources at a pace that would double them in this time, if it did not quicken as they grow.
+constexpr Duration kGrowOver = 500ms;
 constexpr size_t kMaxRelays = 4096;
 constexpr Duration kTouchInterval = 2s;
 
 }  // namespace
 
-void Relays::Spread(Entry& entry, const std::string& reader_host, const wire::Read& read,
+void Relays::Spread(Entry& entry, const std::string& reader_host, const wire::Spread& spread,
                     std::function<void(const NodeInfo*)> done) {
   for (const Copy& copy : entry.copies) {
     const NodeInfo& node = services_.roster[copy.node];
     if (copy.named() && node.up() && node.host == reader_host) return done(&node);
   }
+  if (!spread.for_itself() && !NeedsMore(entry, spread.known_relays())) return done(nullptr);
   const Copy* parent = ChooseParent(entry);
   bool possible = parent != nullptr && entry.manifest && entry.Count(Copy::kRelay) < kMaxRelays;
   NodeInfo* node = possible ? ChooseNode(entry, reader_host) : nullptr;
@@ -25,7 +28,7 @@ void Relays::Spread(Entry& entry, const std::string& reader_host, const wire::Re
   wire::Order order = Catalog::OrderFor(wire::Order::RELAY, entry.key, entry.version);
   order.set_manifest(entry.manifest->bytes());
   order.set_depth(parent->depth + 1);
-  *order.mutable_first_read() = read;
+  *order.mutable_first_read() = spread.read();
   order.add_sources(services_.roster[parent->node].address());
   // If the parent fails, its own parent has just been relieved of it. The holders are the last resort.
   const Copy* grandparent = parent->state == Copy::kRelay ? entry.CopyOn(parent->parent) : nullptr;
@@ -46,6 +49,17 @@ void Relays::Spread(Entry& entry, const std::string& reader_host, const wire::Re
                    if (noted && !Confirms(verdict)) catalog_.Set(*spread, node->id, Copy::kGone);
                    done(noted && Confirms(verdict) ? node : nullptr);
                  });
+}
+
+// Heat fades slowly, and readers go on using old placements, so complaints outlast their cause. Answering
+// each with a relay would put one on every host.
+bool Relays::NeedsMore(Entry& entry, uint32_t known_relays) {
+  const Time now = services_.loop.Now();
+  const size_t sources = entry.Count(Copy::kRelay) + entry.Count(Copy::kHeld);
+  const bool out_of_date = entry.Count(Copy::kRelay) > 2 * (size_t{known_relays} + 1);
+  if (out_of_date || now < entry.may_grow_at) return false;
+  entry.may_grow_at = now + kGrowOver / sources;
+  return true;
 }
 
 // The reader's own node costs no further link. Failing that, any other spreads the load.

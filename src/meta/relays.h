@@ -1,4 +1,4 @@
-// Spreads a hot object: each reader that asks gets a relay, on its own host if it can, in a tree.
+// Spreads a hot object over a tree of relays, each on the host of the reader that asked if it can be.
 #pragma once
 
 #include "meta/catalog.h"
@@ -13,13 +13,14 @@ class Relays {
 
   // The entry is readable and the owner confirmed. `done` is given the node that the reader should use, if
   // there is one, once that node is ready for it.
-  void Spread(Entry& entry, const std::string& reader_host, const wire::Read& read,
+  void Spread(Entry& entry, const std::string& reader_host, const wire::Spread& spread,
               std::function<void(const NodeInfo*)> done);
 
   // The relays to name to a reader: any on its own host, and a few others.
   std::vector<const NodeInfo*> Offer(Entry& entry, const std::string& reader_host);
 
  private:
+  bool NeedsMore(Entry& entry, uint32_t known_relays);
   NodeInfo* ChooseNode(Entry& entry, const std::string& reader_host);
   const Copy* ChooseParent(const Entry& entry) const;
   void KeepHoldersWarm(Entry& entry);

@@ -84,6 +84,7 @@ void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::stri
   auto holders = catalog_.Holders(entry);
   for (const NodeInfo* holder : holders) placement.add_holders(holder->address());
   for (const NodeInfo* relay : relays_.Offer(entry, reader_host)) placement.add_relays(relay->address());
+  placement.set_relay_count(static_cast<uint32_t>(entry.Count(Copy::kRelay)));
   if (wire::VersionOf(wanted.known()) == entry.version) return;
   if (entry.manifest) return placement.set_manifest(entry.manifest->bytes());
   AskForManifest(entry, holders[services_.loop.Random() % holders.size()]->id);
@@ -97,7 +98,7 @@ void Shard::Spread(const wire::Spread& spread, const std::string& reader_host,
     return done(nullptr);
   }
   if (!entry->manifest) AskForManifest(*entry, catalog_.Holders(*entry).front()->id);
-  relays_.Spread(*entry, reader_host, spread.read(), std::move(done));
+  relays_.Spread(*entry, reader_host, spread, std::move(done));
 }
 
 // This client gets it from a holder itself. Later ones will not have to.

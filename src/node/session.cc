@@ -120,7 +120,8 @@ void Session::StartRead(const wire::Read& read) {
   if (remote()) {
     const Outflow::Outlook& outlook = transfer_.emplace(worker_.outflow(), version, bytes).outlook();
     if (auto refusal = ReasonToRefuse(read, outlook)) return RefuseRead(*refusal);
-    bool bulk = read.background() || worker_.outflow().gauge().TimeFor(bytes) > kBulkFrom;
+    bool bulk = worker_.outflow().gauge().TimeFor(bytes) >
+                (read.background() ? transfer::LinkGauge::kBrief : kBulkFrom);
     bool timed = bulk || !transfer_->SpareReceipt();
     header.flags = wire::ReadHeader::kCrossesLink | (timed ? wire::ReadHeader::kWantsReceipt : 0) |
                    (outlook.hot ? wire::ReadHeader::kHot : 0) | (bulk ? wire::ReadHeader::kWindowed : 0);

@@ -222,7 +222,11 @@ StoreStats Store::stats() const {
   std::lock_guard lock(mutex_);
   StoreStats stats = stats_;
   stats.draining = draining_;
-  stats.used = capacity() - arena_->free_pages() * arena_->page_size();
+  // With tiny objects it is the allowance that runs out, and placement must see that the node is full.
+  const double allowance_used =
+      std::min(1.0, static_cast<double>(overhead_) / static_cast<double>(max_overhead_));
+  stats.used = std::max(capacity() - arena_->free_pages() * arena_->page_size(),
+                        static_cast<uint64_t>(allowance_used * static_cast<double>(capacity())));
   stats.relay_bytes = relays_.pages() * arena_->page_size();
   stats.replicas = order_.size();
   stats.unpublished = replicas_.size() - order_.size();

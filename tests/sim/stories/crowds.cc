@@ -44,6 +44,35 @@ TEST_P(Story, ACrowdIsServedByRelaysWhichThenCool) {
   EXPECT_EQ(Holders("k").size(), 2u);
 }
 
+// The object takes a fifth of one link, which a handful of sources carry at their ease.
+TEST_P(Story, AWarmObjectGetsAFewRelaysAndNotOneOnEveryHost) {
+  constexpr int kManyHosts = 60;
+  Begin({.nodes = kManyHosts, .clients = kManyHosts, .network = kSlowLinks.network});
+  Put("k");
+  for (int read = 0; read < 3 * kManyHosts; ++read) {
+    sim->Read(read % kManyHosts, {{"k", {{0, 10'000}}}});
+    sim->RunFor(50ms);
+  }
+  const auto relays =
+      std::ranges::count_if(sim->nodes(), [&](Program& n) { return n.RelayOf(Latest("k").version) != nullptr; });
+  EXPECT_GT(relays, 0);
+  EXPECT_LT(relays, kManyHosts / 4);
+}
+
+TEST_P(Story, AReaderIsRefusedOnlyOnceByARelayThatHasGone) {
+  Begin(kSlowLinks);
+  Put("k");
+  ExpectAllSucceed(*sim, StartCrowd(*sim));
+  Program* relay = FirstRelay(*sim, Latest("k").version);
+  ASSERT_NE(relay, nullptr);
+  sim->RunFor(1s);
+  relay->node->store().relays().Lose(*relay->RelayOf(Latest("k").version));
+  const uint64_t before = relay->node->traffic().refusals[wire::MISS];
+  for (int read = 0; read < 3; ++read)
+    EXPECT_CODE(sim->Await(sim->Read(relay->place.host, {{"k", {{10, 100}}}})), kOk);
+  EXPECT_LE(relay->node->traffic().refusals[wire::MISS] - before, 1u);
+}
+
 TEST_P(Story, ARelayDiesOrStallsWhileItFeedsOthers) {
   Begin(kSlowLinks);
   Put("k");
