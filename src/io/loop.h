@@ -67,6 +67,10 @@ class Stream {
   virtual std::string peer_host() const = 0;
   bool crosses_link() const { return local_host() != peer_host(); }
 
+  // How long ago the bytes last read reached this host, or 0 if that is not known. It is time that they
+  // waited for a processor, which says nothing about the network.
+  virtual Duration since_arrival() const { return {}; }
+
   // Why the stream closed, for messages.
   virtual std::string error() const = 0;
   // Whether that was because one end did not accept the other's credentials.

@@ -15,6 +15,7 @@ class OpeningStream : public Stream {
   void DiscardOnClose() override { inner_->DiscardOnClose(); }
   std::string local_host() const override { return inner_->local_host(); }
   std::string peer_host() const override { return inner_->peer_host(); }
+  Duration since_arrival() const override { return inner_->since_arrival(); }
   std::string error() const override { return failure_.ok() ? inner_->error() : failure_.message(); }
   bool denied() const override { return failure_.code() == Code::kDenied || inner_->denied(); }
   bool opening() const override { return state_ == State::kOpening || (!failed() && inner_->opening()); }

@@ -18,13 +18,11 @@ msghdr MessageOf(std::span<const iovec> buffers) {
   return message;
 }
 
-// With TCP_INQ the kernel says how much is left, which saves a call that would only say "not now".
-bool NothingLeft(const msghdr& received) {
-  const cmsghdr* note = CMSG_FIRSTHDR(&received);
-  if (note == nullptr || note->cmsg_level != IPPROTO_TCP || note->cmsg_type != TCP_CM_INQ) return false;
-  int left = 0;
-  std::memcpy(&left, CMSG_DATA(note), sizeof left);
-  return left == 0;
+template <typename T>
+T ValueOf(const cmsghdr* note) {
+  T value{};
+  std::memcpy(&value, CMSG_DATA(note), sizeof value);
+  return value;
 }
 
 }  // namespace
@@ -35,6 +33,7 @@ Descriptor NewSocket(int family) {
   const int on = 1;
   setsockopt(made.number(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   setsockopt(made.number(), IPPROTO_TCP, TCP_INQ, &on, sizeof on);
+  setsockopt(made.number(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on);
   // BBR, the default of some kernels, paces in software and halves the throughput of a fast link. Failing
   // to change it costs only speed.
   constexpr std::string_view kCubic = "cubic";
@@ -68,12 +67,29 @@ void TcpStream::ConnectTo(const Endpoint& endpoint) {
 Moved TcpStream::Read(std::span<const iovec> into) {
   if (!usable()) return {.closed = !error_.empty()};
   msghdr message = MessageOf(into);
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> notes{};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> notes{};
   message.msg_control = notes.data();
   message.msg_controllen = notes.size();
   const Moved moved = Outcome(recvmsg(socket_.number(), &message, 0), socket_.input);
-  if (moved.bytes > 0 && NothingLeft(message)) socket_.input.Exhausted();
+  if (moved.bytes > 0) TakeNotes(message);
   return moved;
+}
+
+void TcpStream::TakeNotes(msghdr& received) {
+  arrival_.reset();
+  for (cmsghdr* note = CMSG_FIRSTHDR(&received); note != nullptr; note = CMSG_NXTHDR(&received, note)) {
+    // Knowing that nothing is left saves a call that would only say "not now".
+    if (note->cmsg_level == IPPROTO_TCP && note->cmsg_type == TCP_CM_INQ && ValueOf<int>(note) == 0)
+      socket_.input.Exhausted();
+    if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SCM_TIMESTAMPNS) {
+      const auto stamp = ValueOf<timespec>(note);
+      arrival_.emplace(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec));
+    }
+  }
+}
+
+Duration TcpStream::since_arrival() const {
+  return arrival_ ? std::max<Duration>(std::chrono::system_clock::now() - *arrival_, 0s) : 0s;
 }
 
 Moved TcpStream::Write(std::span<const iovec> from) {

@@ -22,17 +22,20 @@ class TcpStream final : public Stream {
   void DiscardOnClose() override;
   std::string local_host() const override;
   std::string peer_host() const override;
+  Duration since_arrival() const override;
   std::string error() const override { return error_; }
 
  private:
   void ConnectTo(const Endpoint& endpoint);
   bool usable() const { return socket_.number() >= 0 && error_.empty(); }
+  void TakeNotes(msghdr& received);
   Moved Outcome(ssize_t result, Poller::Waiter& direction);
   void FailWithErrno();
   void Fail(std::string why);
 
   Poller::Socket socket_;  // Has no descriptor while a name is being resolved.
   std::string error_;      // Set once the stream has closed.
+  std::optional<std::chrono::system_clock::time_point> arrival_;  // The kernel stamps packets by this clock.
   Lifetime lifetime_;
 };
 

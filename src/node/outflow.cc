@@ -54,11 +54,15 @@ Outflow::Outlook Outflow::Survey(const Version& version, double bytes, Time now)
   return outlook;
 }
 
-void Outflow::Learn(const Flow& flow, Time now) {
+void Outflow::Learn(const Flow& flow, Duration held, Time now) {
+  // The reader's clock may have been set meanwhile, so it is believed only so far.
+  const Duration whole = std::max<Duration>(now - flow.began, 1ns);
+  const Duration on_link = std::max(whole - held, whole / 16);
   gauge_.SawRoundTrip(now - flow.began);  // So that the first window need not learn it behind a queue.
-  gauge_.Saw(static_cast<uint64_t>(flow.bytes), now - flow.began);
+  gauge_.Saw(static_cast<uint64_t>(flow.bytes), on_link);
   recent_bytes_ = recent_bytes_ * kKeptPerTransfer + flow.bytes;
-  recent_seconds_ = recent_seconds_ * kKeptPerTransfer + (share_ - flow.share_at_start);
+  recent_seconds_ =
+      recent_seconds_ * kKeptPerTransfer + (share_ - flow.share_at_start) * Seconds(on_link) / Seconds(whole);
   spared_in_a_row_ = 0;
   Warm(flow, now);
 }
@@ -101,7 +105,7 @@ bool Outflow::Transfer::SpareReceipt() {
 Outflow::Transfer::~Transfer() {
   std::lock_guard lock(outflow_.mutex_);
   Time now = outflow_.Advance();
-  if (delivered_) outflow_.Learn(*flow_, now);
+  if (held_) outflow_.Learn(*flow_, *held_, now);
   outflow_.flows_.erase(flow_);
 }
 

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <list>
 #include <mutex>
+#include <optional>
 #include <unordered_map>
 
 #include "base/ids.h"
@@ -49,14 +50,14 @@ class Outflow {
     // Whether it is too brief, on a link too quiet, to be worth a receipt. If so it is counted without one.
     bool SpareReceipt();
 
-    // The reader has it all, and the link was all that it waited for, so its time says something.
-    void Delivered() { delivered_ = true; }
+    // The reader has it all, so its time says something, less the `held` for which the reader was busy.
+    void Delivered(Duration held) { held_ = held; }
 
    private:
     Outflow& outflow_;
     Outlook outlook_;
     std::list<Flow>::iterator flow_;
-    bool delivered_ = false;
+    std::optional<Duration> held_;
   };
 
   explicit Outflow(const io::Loop& clock) : clock_(clock) {}
@@ -78,7 +79,7 @@ class Outflow {
 
   Time Advance();
   Outlook Survey(const Version& version, double bytes, Time now);
-  void Learn(const Flow& flow, Time now);
+  void Learn(const Flow& flow, Duration held, Time now);
   void Warm(const Flow& flow, Time now);
 
   const io::Loop& clock_;

@@ -70,8 +70,8 @@ wire::Progress ReadAnswer::Send(io::Stream& stream, Time now) {
   return sent() ? wire::Progress::kDone : wire::Progress::kWait;
 }
 
-bool ReadAnswer::Received(uint64_t bytes, Time now) {
-  if (window_) window_->Received(bytes, now);
+bool ReadAnswer::Received(uint64_t bytes, Duration held, Time now) {
+  if (window_) window_->Received(bytes, held, now);
   return std::exchange(awaiting_receipt_, false);
 }
 

@@ -27,7 +27,7 @@ class ReadAnswer {
   void UseWindow(transfer::LinkGauge& gauge, Time now, uint64_t weight) {
     window_.emplace(gauge, now, weight);
   }
-  bool Received(uint64_t bytes, Time now);
+  bool Received(uint64_t bytes, Duration held, Time now);
 
   bool sent() const { return buffers_.empty() && walk_.done(); }
   bool from_filling_relay() const { return filling_ != nullptr; }

@@ -156,14 +156,16 @@ void Session::RefuseRead(wire::Answer answer) {
 }
 
 void Session::Received(const wire::Receipt& receipt) {
-  bool may_send = answer_->Received(receipt.bytes(), loop_.Now());
+  Duration held_there = wire::FromMicros(receipt.held_us());
+  Duration held = held_there + stream_->since_arrival();
+  bool may_send = answer_->Received(receipt.bytes(), held, loop_.Now());
   if (!receipt.last()) {
     AwaitMessage();
     if (may_send) SendAnswer();
     return;
   }
   if (!answer_->sent()) return Close();
-  if (transfer_ && !answer_->from_filling_relay()) transfer_->Delivered();
+  if (transfer_ && !answer_->from_filling_relay()) transfer_->Delivered(held_there);
   BecomeIdle();
 }
 
@@ -213,7 +215,7 @@ void Session::ReceiveWrite() {
   if (progress == wire::Progress::kDone) return AwaitMessage();
   if (write_->received() != before && loop_.Now() - last_receipt_ >= receipt_interval_) {
     last_receipt_ = loop_.Now();
-    writer_.Add(wire::ReceiptMessage(write_->received(), /*last=*/false));
+    writer_.Add(wire::ReceiptMessage(write_->received(), stream_->since_arrival(), /*last=*/false));
     SendWhileReading();
   }
   stream_->WhenReadable([this] { ReceiveWrite(); });

@@ -120,7 +120,8 @@ void Fetch::Receive() {
   }
   if (result_.header && header_.windowed() && receipted_ != result_.bytes_received) {
     receipted_ = result_.bytes_received;
-    connection_->writer.Add(wire::ReceiptMessage(receipted_, /*last=*/false));
+    connection_->writer.Add(
+        wire::ReceiptMessage(receipted_, connection_->stream->since_arrival(), /*last=*/false));
   }
   SendAndWait();
 }
@@ -209,7 +210,8 @@ void Fetch::Finish(FetchResult::Outcome outcome) {
   timer_->Cancel();
   result_.took = last_heard_ - began_;
   if (outcome == FetchResult::kDone && header_.wants_receipt()) {
-    connection_->writer.Add(wire::ReceiptMessage(result_.bytes_received, /*last=*/true));
+    connection_->writer.Add(
+        wire::ReceiptMessage(result_.bytes_received, connection_->stream->since_arrival(), /*last=*/true));
   }
   bool refused = outcome == FetchResult::kLacks || outcome == FetchResult::kBusy ||
                  outcome == FetchResult::kCrowded || outcome == FetchResult::kLoaded;

@@ -13,6 +13,10 @@ constexpr Duration kQueued = 250us;
 constexpr int kMostSharing = 4;  // Some of the others may be stalled.
 constexpr uint64_t kLeastWindow = 4 * kKiB;
 
+// A window also covers the time for which its round trips wait for processors. Otherwise a busy host would
+// look like a slow link, and get smaller windows, more receipts, and so less processor still.
+constexpr Duration kMostHeld = 10ms;
+
 constexpr Duration kProbeFor = 5ms;
 constexpr uint64_t kProbeGain = 2;
 constexpr uint64_t kLeastProbeWindow = 64 * kKiB;
@@ -28,7 +32,7 @@ SendWindow::SendWindow(LinkGauge& gauge, Time now, uint64_t weight) : gauge_(gau
 void SendWindow::Resize(Time now) {
   if (gauge_.BeginProbe(now)) probing_until_ = now + kProbeFor;
   size_ = std::max(weight_ * kLeastWindow,
-                   gauge_.BytesIn(kQueued / std::clamp<int>(gauge_.windows, 1, kMostSharing)));
+                   gauge_.BytesIn(held_ + kQueued / std::clamp<int>(gauge_.windows, 1, kMostSharing)));
   if (now < probing_until_) size_ = std::max(kLeastProbeWindow, kProbeGain * size_);
 }
 
@@ -44,7 +48,8 @@ void SendWindow::Sent(size_t bytes, Time now) {
   sent_ += bytes;
 }
 
-void SendWindow::Received(uint64_t total, Time now) {
+void SendWindow::Received(uint64_t total, Duration held, Time now) {
+  held_ += (std::min(held, kMostHeld) - held_) / 2;
   received_ = std::clamp(total, received_, sent_);
   for (; !unreceived_.empty() && unreceived_.front().begin < received_; unreceived_.pop_front()) {
     gauge_.SawRoundTrip(now - unreceived_.front().sent);

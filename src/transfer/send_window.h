@@ -21,7 +21,8 @@ class SendWindow {
   // How much more may be sent before the next receipt.
   size_t Room() const;
   void Sent(size_t bytes, Time now);
-  void Received(uint64_t total, Time now);
+  // `held` is how long the bytes and their receipt waited for processors, at both ends together.
+  void Received(uint64_t total, Duration held, Time now);
 
  private:
   struct Burst {
@@ -34,6 +35,7 @@ class SendWindow {
   LinkGauge& gauge_;
   const uint64_t weight_;
   uint64_t size_ = 0;
+  Duration held_{};  // Lately.
   Time probing_until_ = kLongAgo;
   uint64_t sent_ = 0;
   uint64_t received_ = 0;

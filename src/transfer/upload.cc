@@ -111,7 +111,11 @@ void Upload::Receive() {
         if (message.has_verdict() && message.verdict().answer() == wire::OK) NoteDelivery();
         if (message.has_verdict()) return Finish(message.verdict().answer(), message.verdict().reason());
         last_progress_ = loop_.Now();
-        if (window_) window_->Received(message.receipt().bytes(), last_progress_);
+        if (window_)
+          window_->Received(
+              message.receipt().bytes(),
+              wire::FromMicros(message.receipt().held_us()) + connection_->stream->since_arrival(),
+              last_progress_);
         if (connection_->reader.has_buffered()) continue;
         connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
         if (window_) Send();
@@ -121,7 +125,7 @@ void Upload::Receive() {
 }
 
 void Upload::NoteDelivery() {
-  if (window_) return window_->Received(request_.size, loop_.Now());
+  if (window_) return window_->Received(request_.size, 0s, loop_.Now());
   if (crosses_link_) request_.gauge->Saw(request_.size, loop_.Now() - announced_at_);
 }
 

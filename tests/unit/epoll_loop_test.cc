@@ -72,6 +72,23 @@ TEST_F(RealLoop, CarriesMoreThanTheKernelHoldsToAReaderThatTakesLittle) {
   EXPECT_TRUE(received_ == sent);
 }
 
+TEST_F(RealLoop, SaysHowLongBytesWaitedToBeRead) {
+  client_ = loop_.Connect(listener_->address());
+  char byte = 0;
+  const iovec one{&byte, 1};
+  // The kernel takes a moment to begin stamping packets.
+  Callback send = [&] {
+    client_->Write({&one, 1});
+    server_->WhenReadable([&] {
+      std::this_thread::sleep_for(5ms);
+      server_->Read({&one, 1});
+      server_->since_arrival() >= 5ms ? loop_.Stop() : send();
+    });
+  };
+  on_accept_ = [&] { client_->WhenWritable(send); };
+  loop_.Run();
+}
+
 TEST_F(RealLoop, ConnectsByName) {
   client_ = loop_.Connect("localhost:" + std::to_string(Endpoint::Parse(listener_->address())->port()));
   WriteAndClose("found");

@@ -16,16 +16,17 @@ using transfer::LinkGauge;
 using transfer::SendWindow;
 
 // Sends a window at a time for `duration` over an otherwise idle link, and gives the size of the last.
-size_t LastWindow(LinkGauge& gauge, Time& now, Duration duration, double rate, Duration round_trip) {
+size_t LastWindow(LinkGauge& gauge, Time& now, Duration duration, double rate, Duration round_trip,
+                  Duration held = 0s) {
   SendWindow window(gauge, now);
   uint64_t total = 0;
   size_t room = 0;
   for (Time end = now + duration; now < end;) {
     room = window.Room();
     window.Sent(room, now);
-    window.Received(total + 1, now + round_trip);
-    now += round_trip + FromSeconds(static_cast<double>(room) / rate);
-    window.Received(total += room, now);
+    window.Received(total + 1, held, now + round_trip + held);
+    now += round_trip + held + FromSeconds(static_cast<double>(room) / rate);
+    window.Received(total += room, held, now);
   }
   return room;
 }
@@ -35,6 +36,13 @@ TEST(SendWindow, GrowsToSuitAFastLinkAndShrinksWhenTheLinkIsCapped) {
   Time now{1h};
   EXPECT_GT(LastWindow(gauge, now, 1s, 10e9, 50us), 2'000'000);
   EXPECT_LT(LastWindow(gauge, now, 6s, 12e6, 50us), 8'000);
+}
+
+TEST(SendWindow, DoesNotTakeABusyProcessorForASlowLink) {
+  LinkGauge gauge;
+  Time now{1h};
+  LastWindow(gauge, now, 1s, 10e9, 50us);
+  EXPECT_GT(LastWindow(gauge, now, 30s, 10e9, 50us, /*held=*/3ms), 2'000'000);
 }
 
 TEST(SendWindow, DoesNotTakeAQueueForDistance) {
@@ -71,7 +79,7 @@ class OutflowTest : public testing::Test {
       {
         Outflow::Transfer transfer(outflow, version, kBytes);
         clock.now += 10ms;
-        transfer.Delivered();
+        transfer.Delivered(0s);
       }
       clock.now += every - 10ms;
     }

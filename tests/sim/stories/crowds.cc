@@ -53,8 +53,8 @@ TEST_P(Story, AWarmObjectGetsAFewRelaysAndNotOneOnEveryHost) {
     sim->Read(read % kManyHosts, {{"k", {{0, 10'000}}}});
     sim->RunFor(50ms);
   }
-  const auto relays =
-      std::ranges::count_if(sim->nodes(), [&](Program& n) { return n.RelayOf(Latest("k").version) != nullptr; });
+  const auto relays = std::ranges::count_if(
+      sim->nodes(), [&](Program& n) { return n.RelayOf(Latest("k").version) != nullptr; });
   EXPECT_GT(relays, 0);
   EXPECT_LT(relays, kManyHosts / 4);
 }
