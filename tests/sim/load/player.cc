@@ -69,7 +69,9 @@ void Player::Issue(const bench::Op& op) {
     failures_ += status.ok() ? 0 : 1;
     const bool read = op.kind == bench::Kind::kRead;
     useful_bytes_ += read && status.ok() ? op.bytes : 0;
-    (read ? read_waits_ : put_waits_).push_back(status.ok() ? Seconds(pool_.now() - began) : op.deadline);
+    const double wait = status.ok() ? Seconds(pool_.now() - began) : op.deadline;
+    (read ? read_waits_ : put_waits_).push_back(wait);
+    if (read) waits_by_size_[std::bit_ceil(op.bytes)].push_back(wait);
   };
   if (op.kind == bench::Kind::kPut) {
     return client.PutAsync(key, {buffer}, {.timeout = timeout},
@@ -119,6 +121,8 @@ bench::Report Player::Play() {
                           {"p99_ms", PercentileMs(read_waits_, 99)},
                           {"p999_ms", PercentileMs(read_waits_, 99.9)},
                           {"put_p50_ms", PercentileMs(put_waits_, 50)}};
+  for (auto& [bytes, waits] : waits_by_size_)
+    report["p99_ms_up_to_kib"][std::to_string(bytes >> 10)] = PercentileMs(waits, 99);
   for (const auto& [name, count] : Count()) {
     const double growth = count - before.value().at(name);
     if (name == "wire_bytes") {

@@ -29,6 +29,7 @@ class Player {
   uint64_t useful_bytes_ = 0;
   uint64_t failures_ = 0;
   std::vector<double> read_waits_;
+  std::map<uint64_t, std::vector<double>> waits_by_size_;
   std::vector<double> put_waits_;
 };
 
