@@ -5,6 +5,7 @@
 // is full either way.
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <mutex>
 
@@ -31,8 +32,11 @@ class Intake {
     ~Turn();
 
     bool came_at_once() const { return came_at_once_; }
+    std::shared_ptr<const std::atomic<bool>> follows() const { return follows_; }
 
    private:
+    void Come();
+    std::shared_ptr<std::atomic<bool>> follows_;
     Intake& intake_;
     Line& line_;
     const Duration cost_;
@@ -47,6 +51,7 @@ class Intake {
   struct Line {
     Duration in_flight{};
     std::list<Turn*> waiting;
+    std::list<Turn*> running;
   };
 
   std::mutex mutex_;

@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "base/limits.h"
+#include "base/knob.h"
+
 
 namespace rangewell::client {
 namespace {
@@ -68,7 +70,7 @@ bool PlacementCache::ReadOften(const std::string& key, Time now) {
   Slot& slot = *found->second;
   slot.reads =
       1 + slot.reads * std::exp(-Seconds(now - std::exchange(slot.last_read, now)) / Seconds(kReadsFadeOver));
-  if (slot.reads < kOftenReads) return false;
+  if (slot.reads < KNOB("OFTEN", 4)) return false;
   slot.reads = 0;
   return true;
 }
