@@ -5,7 +5,6 @@
 // is full either way.
 #pragma once
 
-#include <atomic>
 #include <list>
 #include <mutex>
 
@@ -32,11 +31,8 @@ class Intake {
     ~Turn();
 
     bool came_at_once() const { return came_at_once_; }
-    std::shared_ptr<const std::atomic<bool>> follows() const { return follows_; }
 
    private:
-    void Come();
-    std::shared_ptr<std::atomic<bool>> follows_;
     Intake& intake_;
     Line& line_;
     const Duration cost_;
@@ -51,7 +47,6 @@ class Intake {
   struct Line {
     Duration in_flight{};
     std::list<Turn*> waiting;
-    std::list<Turn*> running;
   };
 
   std::mutex mutex_;

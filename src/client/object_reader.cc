@@ -4,8 +4,6 @@
 #include <fmt/format.h>
 
 #include "wire/fields.h"
-#include "base/knob.h"
-
 
 namespace rangewell::client {
 namespace {
@@ -102,8 +100,8 @@ void ObjectReader::Begin(PlacementPtr placement) {
   const std::vector<Source>& sources = placement_->sources;
   bool nearby =
       std::any_of(sources.begin(), sources.end(), [](const Source& source) { return source.nearby; });
-  if (!nearby && context_.sources.LinkTime(bytes) > KMS("SPLIT", 4) && !context_.sources.Overloaded(loop_.Now())) {
-    ways_ = std::max(ways_, std::min<size_t>(KNOB("WAYS", 2), sources.size()));
+  if (!nearby && context_.sources.LinkTime(bytes) > kSplitFrom && !context_.sources.Overloaded(loop_.Now())) {
+    ways_ = std::max(ways_, std::min<size_t>(2, sources.size()));
   }
   if (!nearby && placement_->relay_count > 0 && !spread_asked_ &&
       context_.resolver.cache().ReadOften(object_.key, terms_.began)) {
@@ -213,7 +211,7 @@ bool ObjectReader::StartFetch(size_t index) {
                                  .patience = context_.sources.Patience(loop_.Now()) *
                                              (1 << std::min(slice.silences, kMostPatienceDoublings)),
                                  .insist = insist_ || source.assigned,
-                                 .most_delay = may_divert ? KMS("DELAY", 6) : 0s, .follows = turn_ ? turn_->follows() : nullptr};
+                                 .most_delay = may_divert ? kMostDelay : 0s};
   // The reader is not destroyed while a fetch runs, and what the fetch posts arrives in order.
   if (terms_.on_progress) {
     request.on_verified = [this, index, at_home = slice.lane == &home_](uint64_t offset) {

@@ -4,8 +4,6 @@
 #include <utility>
 
 #include "base/limits.h"
-#include "base/knob.h"
-
 
 namespace rangewell::client {
 namespace {
@@ -70,7 +68,7 @@ bool PlacementCache::ReadOften(const std::string& key, Time now) {
   Slot& slot = *found->second;
   slot.reads =
       1 + slot.reads * std::exp(-Seconds(now - std::exchange(slot.last_read, now)) / Seconds(kReadsFadeOver));
-  if (slot.reads < KNOB("OFTEN", 4)) return false;
+  if (slot.reads < kOftenReads) return false;
   slot.reads = 0;
   return true;
 }

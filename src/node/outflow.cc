@@ -1,8 +1,6 @@
 #include "node/outflow.h"
 
 #include <cmath>
-#include "base/knob.h"
-
 
 namespace rangewell::node {
 namespace {
@@ -51,7 +49,7 @@ Outflow::Outlook Outflow::Survey(const Version& version, double bytes, Time now)
   if (auto found = heat_.find(version); found != heat_.end()) {
     Heat& heat = found->second;
     heat.FadeTo(now);
-    outlook.hot = heat.reads >= kLeastHotReads && heat.seconds >= KNOB("HOT", 0.06) * Seconds(kHeatFadesOver);
+    outlook.hot = heat.reads >= kLeastHotReads && heat.seconds >= kHotShareOfLink * Seconds(kHeatFadesOver);
   }
   return outlook;
 }
@@ -97,7 +95,7 @@ bool Outflow::Transfer::SpareReceipt() {
   Time until = std::max(now, outflow_.spared_until_) +
                kLinkPerSpared * outflow_.gauge_.TimeFor(static_cast<uint64_t>(flow_->bytes));
   bool brief = until - now <= kLinkPerSpared * transfer::LinkGauge::kBrief;
-  if (!KNOB("SPARE", 1) || !brief || outflow_.spared_in_a_row_ == kMostSparedInARow) return false;
+  if (!brief || outflow_.spared_in_a_row_ == kMostSparedInARow) return false;
   outflow_.spared_until_ = until;
   ++outflow_.spared_in_a_row_;
   outflow_.Warm(*flow_, now);

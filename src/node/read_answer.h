@@ -27,7 +27,6 @@ class ReadAnswer {
   void UseWindow(transfer::LinkGauge& gauge, Time now, uint64_t weight) {
     window_.emplace(gauge, now, weight);
   }
-  void DropWindow() { window_.reset(); }
   bool Received(uint64_t bytes, Duration held, Time now);
 
   bool sent() const { return buffers_.empty() && walk_.done(); }

@@ -6,8 +6,6 @@
 
 #include "wire/fields.h"
 #include "wire/permissions.h"
-#include "base/knob.h"
-
 
 namespace rangewell::node {
 namespace {
@@ -123,11 +121,9 @@ void Session::StartRead(const wire::Read& read) {
     const Outflow::Outlook& outlook = transfer_.emplace(worker_.outflow(), version, bytes).outlook();
     if (auto refusal = ReasonToRefuse(read, outlook)) return RefuseRead(*refusal);
     bool bulk = worker_.outflow().gauge().TimeFor(bytes) >
-                (read.background() ? transfer::LinkGauge::kBrief : KMS("BULK", 30));
-    bool follows = !bulk && read.follows();
-    bulk |= follows;
+                (read.background() ? transfer::LinkGauge::kBrief : kBulkFrom);
     bool timed = bulk || !transfer_->SpareReceipt();
-    header.flags = wire::ReadHeader::kCrossesLink | (follows ? wire::ReadHeader::kFollows : 0) | (timed ? wire::ReadHeader::kWantsReceipt : 0) |
+    header.flags = wire::ReadHeader::kCrossesLink | (timed ? wire::ReadHeader::kWantsReceipt : 0) |
                    (outlook.hot ? wire::ReadHeader::kHot : 0) | (bulk ? wire::ReadHeader::kWindowed : 0);
   }
   auto supply = relay ? relay->Want(*extents) : Relay::Supply::kReady;
@@ -145,7 +141,7 @@ void Session::StartRead(const wire::Read& read) {
   answer_ = std::make_unique<ReadAnswer>(header, std::move(object), std::move(*extents),
                                          filling ? relay.get() : nullptr);
   if (header.windowed()) {
-    answer_->UseWindow(worker_.outflow().gauge(), now, read.background() ? kCopyWeight : uint64_t(KNOB("RW", 1)));
+    answer_->UseWindow(worker_.outflow().gauge(), now, read.background() ? kCopyWeight : 1);
     AwaitMessage();
   }
   SendAnswer();
@@ -162,7 +158,6 @@ void Session::RefuseRead(wire::Answer answer) {
 void Session::Received(const wire::Receipt& receipt) {
   Duration held_there = wire::FromMicros(receipt.held_us());
   Duration held = held_there + stream_->since_arrival();
-  if (receipt.leads() && answer_->header().follows()) answer_->DropWindow();
   bool may_send = answer_->Received(receipt.bytes(), held, loop_.Now());
   if (!receipt.last()) {
     AwaitMessage();
@@ -170,7 +165,7 @@ void Session::Received(const wire::Receipt& receipt) {
     return;
   }
   if (!answer_->sent()) return Close();
-  if (transfer_ && !answer_->from_filling_relay() && !answer_->header().follows()) transfer_->Delivered(held_there);
+  if (transfer_ && !answer_->from_filling_relay()) transfer_->Delivered(held_there);
   BecomeIdle();
 }
 

@@ -72,7 +72,6 @@ void Fetch::Ask(std::unique_ptr<Connection> connection) {
   wire::Read& read = *message.mutable_read() = ReadOf(request_.version, request_.pieces);
   read.set_most_delay_us(wire::ToMicros(request_.most_delay));
   read.set_background(request_.background);
-  read.set_follows(request_.follows && *request_.follows);
   read.set_insist(request_.insist);
   read.set_relay_depth(request_.relay_depth);
   read.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));
@@ -119,12 +118,10 @@ void Fetch::Receive() {
     if (walk_.done()) return Finish(FetchResult::kDone);
     ExpectMore();
   }
-  if (result_.header && header_.windowed() && !leads_ && receipted_ != result_.bytes_received) {
+  if (result_.header && header_.windowed() && receipted_ != result_.bytes_received) {
     receipted_ = result_.bytes_received;
-    wire::Message receipt = wire::ReceiptMessage(receipted_, connection_->stream->since_arrival(), /*last=*/false);
-    leads_ = header_.follows() && request_.follows && !*request_.follows;
-    receipt.mutable_receipt()->set_leads(leads_);
-    connection_->writer.Add(receipt);
+    connection_->writer.Add(
+        wire::ReceiptMessage(receipted_, connection_->stream->since_arrival(), /*last=*/false));
   }
   SendAndWait();
 }

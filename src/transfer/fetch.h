@@ -38,8 +38,6 @@ struct FetchRequest {
   uint32_t relay_depth = 0;
   Duration most_delay{};
   bool background = false;
-  // If set, says whether the reader has older reads under way, to which this one should leave its link.
-  std::shared_ptr<const std::atomic<bool>> follows = {};
   // If set, is told whenever every piece's bytes before `offset` have been verified.
   std::function<void(uint64_t offset)> on_verified = {};
 };
@@ -111,7 +109,6 @@ class Fetch {
   size_t unchecked_bytes_ = 0;   // Received, but not yet a whole span.
 
   uint64_t receipted_ = 0;
-  bool leads_ = false;  // The node has been told so, and needs no more receipts until the last.
   const Time began_;
   Time last_heard_;
   std::unique_ptr<io::Timer> timer_;

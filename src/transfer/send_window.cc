@@ -3,8 +3,6 @@
 #include <algorithm>
 
 #include "base/limits.h"
-#include "base/knob.h"
-
 
 namespace rangewell::transfer {
 namespace {
@@ -33,7 +31,7 @@ SendWindow::SendWindow(LinkGauge& gauge, Time now, uint64_t weight) : gauge_(gau
 
 void SendWindow::Resize(Time now) {
   if (gauge_.BeginProbe(now)) probing_until_ = now + kProbeFor;
-  size_ = std::max(weight_ * (weight_ == 1 ? uint64_t(KNOB("LW", 4096)) : 4096),
+  size_ = std::max(weight_ * kLeastWindow,
                    gauge_.BytesIn(held_ + kQueued / std::clamp<int>(gauge_.windows, 1, kMostSharing)));
   if (now < probing_until_) size_ = std::max(kLeastProbeWindow, kProbeGain * size_);
 }

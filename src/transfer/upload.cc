@@ -2,8 +2,6 @@
 
 #include "base/limits.h"
 #include "wire/fields.h"
-#include "base/knob.h"
-
 
 namespace rangewell::transfer {
 namespace {
@@ -38,7 +36,7 @@ void Upload::Announce() {
   announced_at_ = loop_.Now();
   crosses_link_ = connection_->stream->crosses_link();
   LinkGauge& gauge = *request_.gauge;
-  if (crosses_link_ && (gauge.TimeFor(request_.size) > KMS("BRIEF", 3) || gauge.ProbeDue(announced_at_)))
+  if (crosses_link_ && (gauge.TimeFor(request_.size) > LinkGauge::kBrief || gauge.ProbeDue(announced_at_)))
     window_.emplace(gauge, announced_at_);
   wire::Message message;
   wire::Write& write = *message.mutable_write();

@@ -23,8 +23,6 @@ struct ReadHeader {
   static constexpr uint8_t kFilling = 8;
   // The reader is on another host, so the time that the answer takes says something about its link.
   static constexpr uint8_t kCrossesLink = 16;
-  // The window is there only because the read follows others, and goes when a receipt says that it leads.
-  static constexpr uint8_t kFollows = 32;
 
   uint8_t answer = RETRY;
   uint8_t flags = 0;
@@ -33,7 +31,6 @@ struct ReadHeader {
   bool windowed() const { return (flags & kWindowed) != 0; }
   bool filling() const { return (flags & kFilling) != 0; }
   bool crosses_link() const { return (flags & kCrossesLink) != 0; }
-  bool follows() const { return (flags & kFollows) != 0; }
   bool hot() const { return (flags & kHot) != 0; }
 };
 static_assert(sizeof(ReadHeader) == 2);
