@@ -195,7 +195,9 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
   auto& members = *next.mutable_members();
   auto self = std::ranges::find_if(members, [&](auto& m) { return m.address() == address_; });
   if (self == members.end() && !leaving_ && members.size() < kMaxMembers) {
+    const uint64_t seed = wire::EvenestSeed(next, address_);
     wire::Member& member = *members.Add();
+    member.set_seed(seed);
     member.set_id(id_);
     member.set_address(address_);
     transaction.writes.push_back({keys::Membership(id_), keys::kPresent});

@@ -1,8 +1,17 @@
 #include "wire/pool_map.h"
 
+#include <numeric>
+
 #include "base/ids.h"
 
 namespace rangewell::wire {
+namespace {
+
+constexpr uint64_t kSeedsTried = 256;
+
+uint64_t Score(uint64_t seed, uint32_t shard) { return Scramble(seed + shard); }
+
+}  // namespace
 
 const Member* FindMember(const PoolMap& map, uint64_t id) {
   for (const Member& member : map.members()) {
@@ -20,14 +29,38 @@ const Member* PreferredFor(const PoolMap& map, uint32_t shard, uint64_t except) 
   uint64_t best_score = 0;
   for (const Member& member : map.members()) {
     if (member.leaving() || member.id() == except) continue;
-    // By address, so that a server that restarts gets the same shards back.
-    uint64_t score = Scramble(StableHash(member.address()) + shard);
+    const uint64_t score = Score(member.seed(), shard);
     if (best == nullptr || score > best_score) {
       best = &member;
       best_score = score;
     }
   }
   return best;
+}
+
+uint64_t EvenestSeed(const PoolMap& map, const std::string& address) {
+  struct Claim {
+    uint64_t score = 0;
+    size_t member = 0;
+  };
+  std::vector<Claim> claims(map.shards_size());
+  for (int index = 0; index < map.members_size(); ++index) {
+    if (map.members(index).leaving()) continue;
+    for (uint32_t shard = 0; shard < claims.size(); ++shard) {
+      const uint64_t score = Score(map.members(index).seed(), shard);
+      if (score > claims[shard].score) claims[shard] = {score, static_cast<size_t>(index)};
+    }
+  }
+  std::pair<uint64_t, uint64_t> best(UINT64_MAX, 0);  // The sum of the squares of the shares, and the seed.
+  for (uint64_t attempt = 0; attempt < kSeedsTried; ++attempt) {
+    const uint64_t seed = Scramble(StableHash(address) + attempt);
+    std::vector<uint64_t> shares(map.members_size() + 1);
+    for (uint32_t shard = 0; shard < claims.size(); ++shard)
+      ++shares[Score(seed, shard) > claims[shard].score ? shares.size() - 1 : claims[shard].member];
+    best =
+        std::min(best, {std::inner_product(shares.begin(), shares.end(), shares.begin(), uint64_t{0}), seed});
+  }
+  return best.second;
 }
 
 const Member* StandbyOf(const PoolMap& map, uint32_t shard) {

@@ -15,6 +15,10 @@ const Member* OwnerOf(const PoolMap& map, uint32_t shard);
 // own share. Members that are leaving, and the one with the id `except`, are passed over.
 const Member* PreferredFor(const PoolMap& map, uint32_t shard, uint64_t except = 0);
 
+// The seed with which a new member would leave the shards most evenly spread, of a few hundred tried. With a
+// random one, the busiest of four members would have about 15% more than its share of 256 shards.
+uint64_t EvenestSeed(const PoolMap& map, const std::string& address);
+
 // The member that would own the shard next, which is why it keeps a mirror of it.
 const Member* StandbyOf(const PoolMap& map, uint32_t shard);
 
