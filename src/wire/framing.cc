@@ -61,12 +61,15 @@ io::Moved FrameReader::ReadRaw(io::Stream& stream, std::span<const iovec> into) 
 }
 
 void FrameWriter::Add(const Message& message) {
-  if (sent_ > queued()) buffer_.erase(0, std::exchange(sent_, 0));
+  if (sent_ > queued()) {
+    std::memmove(buffer_.data(), buffer_.data() + sent_, queued());
+    end_ -= std::exchange(sent_, 0);
+  }
   auto length = static_cast<uint32_t>(message.ByteSizeLong());
-  buffer_.append(reinterpret_cast<const char*>(&length), sizeof length);
-  buffer_.resize(buffer_.size() + length);
-  message.SerializeWithCachedSizesToArray(
-      reinterpret_cast<uint8_t*>(buffer_.data() + buffer_.size() - length));
+  size_t begin = std::exchange(end_, end_ + sizeof length + length);
+  if (end_ > buffer_.size()) buffer_.resize(end_);
+  std::memcpy(&buffer_[begin], &length, sizeof length);
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(buffer_.data() + begin + sizeof length));
 }
 
 Progress FrameWriter::Flush(io::Stream& stream) {
@@ -76,9 +79,8 @@ Progress FrameWriter::Flush(io::Stream& stream) {
     if (moved.bytes == 0) return moved.closed ? Progress::kFailed : Progress::kWait;
     sent_ += moved.bytes;
   }
-  if (!WorthKeeping(buffer_.capacity(), buffer_.size())) std::string().swap(buffer_);
-  buffer_.clear();
-  sent_ = 0;
+  if (!WorthKeeping(buffer_.capacity(), end_)) std::string().swap(buffer_);
+  sent_ = end_ = 0;
   return Progress::kDone;
 }
 

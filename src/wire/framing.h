@@ -39,11 +39,12 @@ class FrameWriter {
  public:
   void Add(const Message& message);
   Progress Flush(io::Stream& stream);
-  size_t queued() const { return buffer_.size() - sent_; }
+  size_t queued() const { return end_ - sent_; }
 
  private:
-  std::string buffer_;
+  std::string buffer_;  // It keeps its size, since growing it again would fill it with zeros first.
   size_t sent_ = 0;
+  size_t end_ = 0;
 };
 
 }  // namespace rangewell::wire
