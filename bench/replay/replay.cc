@@ -115,7 +115,7 @@ class Driver {
       const double last = *agreed_zero_ - (options_.aim ? kSetUpMarginToAim : kSetUpMargin);
       job.set_up_pace = {last - running_.set_up_seconds, last};
     }
-    if (pool_) job.directory.emplace(*pool_, workload_.pool, client_options_.name_space);
+    if (pool_) job.directory.emplace(*pool_, workload_.pool);
     // A client's default suits one that has a machine to itself.
     const int threads = workload_.clients / running_.share.count > Cores() / 2 ? 1 : 0;
 

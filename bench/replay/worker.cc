@@ -153,8 +153,8 @@ void Worker::Issue(Call* call) {
     case Kind::kRemove:
       return client.RemoveAsync(key, timeout, changed);
     case Kind::kStat:
-      return client.StatAsync({key}, {.timeout = timeout}, [this, call, outcome, &key](auto results) {
-        if (results.at(0).ok() && job_.directory) job_.directory->Note(key, *results[0], *outcome);
+      return client.StatAsync({key}, {.timeout = timeout}, [this, call, outcome](auto results) {
+        if (results.at(0).ok() && job_.directory) job_.directory->Note(*results[0], *outcome);
         Returned(call, results[0].status());
       });
     case Kind::kRead:

@@ -78,6 +78,7 @@ struct ObjectInfo {
   Version version;
   std::vector<std::string> holders;  // Addresses of the nodes that hold a replica.
   std::string attributes;
+  std::string owner;  // The meta server that answers for the key, as far as this client knows.
 };
 
 struct DrainProgress {

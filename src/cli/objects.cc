@@ -139,6 +139,7 @@ Status Stat(const PoolOptions& pool, const std::string& key, bool json) {
     fmt::print("{}\n", JsonText({{"size", info->size},
                                  {"version", info->version.ToString()},
                                  {"holders", info->holders},
+                                 {"owner", info->owner},
                                  {"attribute_bytes", info->attributes.size()}}));
     return {};
   }

@@ -53,20 +53,21 @@ void StatOperation::TakeAnswers() {
   size_t enough = attribute_bytes_ + kAttributeBytesPerTurn;
   for (; !answers_.empty() && attribute_bytes_ < enough; answers_.pop_front()) {
     const auto& [index, placement] = answers_.front();
-    results_[index] = placement.ok() ? Describe(**placement) : placement.status();
+    results_[index] = placement.ok() ? Describe(keys_[index], **placement) : placement.status();
     --waiting_;
   }
 }
 
-Result<ObjectInfo> StatOperation::Describe(const Placement& placement) {
+Result<ObjectInfo> StatOperation::Describe(const std::string& key, const Placement& placement) {
   std::string_view attributes = placement.manifest->attributes();
   if (attribute_bytes_ + attributes.size() > kMaxAttributeBytesPerStat) {
     return Status(Code::kInvalid, fmt::format("a stat returns at most {} MiB of attributes: split it",
                                               kMaxAttributeBytesPerStat / kMiB));
   }
   attribute_bytes_ += attributes.size();
+  const wire::Caller* owner = context_.router.RouteFor(*QualifiedKey(name_space_, key)).owner;
   return ObjectInfo{placement.manifest->size(), placement.version, placement.Holders(),
-                    std::string(attributes)};
+                    std::string(attributes), owner != nullptr ? owner->address() : ""};
 }
 
 void StatOperation::TakeTurnSoon() {

@@ -22,7 +22,7 @@ class StatOperation final : public Operation {
   void TakeTurn();
   void TakeTurnSoon();
   void TakeAnswers();
-  Result<ObjectInfo> Describe(const Placement& placement);
+  Result<ObjectInfo> Describe(const std::string& key, const Placement& placement);
   void Begin(std::string_view key, std::vector<Resolver::Request>& lookups);
 
   Context& context_;
