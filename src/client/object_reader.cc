@@ -105,7 +105,7 @@ void ObjectReader::Begin(PlacementPtr placement) {
   }
   if (!nearby && placement_->relay_count > 0 && !spread_asked_ &&
       context_.resolver.cache().ReadOften(object_.key, terms_.began)) {
-    Spread(Need::kOften);
+    Spread(wire::Spread::OFTEN);
   }
   if (!turn_timer_) TakeTurn(nearby ? 0s : context_.sources.LinkTime(bytes));
   dealt_ = 0;
@@ -245,8 +245,8 @@ void ObjectReader::Fetched(size_t index, const FetchResult& result) {
   // So that the first put need not learn the round trip behind a queue.
   if (result.header && result.header->crosses_link()) context_.outbound.SawRoundTrip(result.took);
   context_.sources.Finished(slice.node, slice.bytes, result, loop_.Now());
-  if (result.outcome == FetchResult::kCrowded && !spreading_ && !insist_) Spread(Need::kCrowded);
-  if (result.header && result.header->hot() && !spread_asked_) Spread(Need::kHot);
+  if (result.outcome == FetchResult::kCrowded && !spreading_ && !insist_) Spread(wire::Spread::CROWDED);
+  if (result.header && result.header->hot() && !spread_asked_) Spread(wire::Spread::HOT);
   if (result.outcome == FetchResult::kLacks)
     context_.resolver.cache().Strike(object_.key, placement_->version, slice.node);
   transfer::DropBefore(result.verified_to, slice.pieces);
@@ -275,12 +275,12 @@ void ObjectReader::NoteFailure(Slice& slice, const FetchResult& result) {
   last_error_ = slice.node + ": " + what;
 }
 
-void ObjectReader::Spread(Need need) {
+void ObjectReader::Spread(wire::Spread::Reason reason) {
   spread_asked_ = true;
-  spreading_ = need == Need::kCrowded;
+  spreading_ = reason == wire::Spread::CROWDED;
   wire::Spread spread;
   spread.set_key(object_.key);
-  spread.set_for_itself(need != Need::kHot);
+  spread.set_reason(reason);
   spread.set_known_relays(placement_->relay_count);
   std::span<const Piece> pieces = object_.plan.pieces();
   *spread.mutable_read() =

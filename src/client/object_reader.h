@@ -56,8 +56,7 @@ class ObjectReader {
   void Fetched(size_t index, const transfer::FetchResult& result);
   void NoteFailure(Slice& slice, const transfer::FetchResult& result);
   void OutOfSources();
-  enum class Need { kCrowded, kOften, kHot };
-  void Spread(Need need);
+  void Spread(wire::Spread::Reason reason);
   void SpreadAnswered(PlacementPtr placement);
   bool Failed(Outcome how) const;
   void ReportProgress();

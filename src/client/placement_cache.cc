@@ -12,7 +12,7 @@ constexpr size_t kMaxBytes = 64 * kMiB;
 constexpr size_t kBytesPerSlot = 1024;  // More than it takes, so that tiny placements are limited in number.
 constexpr Duration kRenewAgainAfter = 500ms;
 // A relay costs up to a few reads to fill, and a share of its node's small reserve.
-constexpr double kOftenReads = 4;
+constexpr double kOftenReads = 3;
 constexpr Duration kReadsFadeOver = 10s;
 
 }  // namespace

@@ -181,7 +181,7 @@ void Resolver::Spread(PlacementPtr known, wire::Spread spread, io::Loop& reply_o
     const std::string& key = spread.key();
     wire::Caller* owner = router_.RouteFor(key).owner;
     if (owner == nullptr || loop_.Now() - owner->silent_since() > kSpreadTimeout) return reply(nullptr);
-    const std::pair question(key, spread.for_itself());
+    const std::pair question(key, spread.reason());
     auto& waiting = spreads_[question];
     waiting.emplace_back(reply);
     if (waiting.size() > 1) return;

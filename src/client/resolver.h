@@ -79,8 +79,8 @@ class Resolver {
   PlacementCache cache_;
   LookupBatcher batcher_;
   std::unordered_map<std::string, Search> searches_;
-  // By key, and by whether the reader wants a relay for itself.
-  std::map<std::pair<std::string, bool>, std::vector<std::function<void(PlacementPtr)>>> spreads_;
+  std::map<std::pair<std::string, wire::Spread::Reason>, std::vector<std::function<void(PlacementPtr)>>>
+      spreads_;
   uint64_t last_round_ = 0;
   std::vector<std::string> to_renew_;
   std::unique_ptr<io::Timer> renewal_timer_;

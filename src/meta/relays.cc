@@ -19,7 +19,7 @@ void Relays::Spread(Entry& entry, const std::string& reader_host, const wire::Sp
     const NodeInfo& node = services_.roster[copy.node];
     if (copy.named() && node.up() && node.host == reader_host) return done(&node);
   }
-  if (!spread.for_itself() && !NeedsMore(entry, spread.known_relays())) return done(nullptr);
+  if (spread.reason() == wire::Spread::HOT && !NeedsMore(entry, spread.known_relays())) return done(nullptr);
   const Copy* parent = ChooseParent(entry);
   bool possible = parent != nullptr && entry.manifest && entry.Count(Copy::kRelay) < kMaxRelays;
   NodeInfo* node = possible ? ChooseNode(entry, reader_host) : nullptr;
@@ -28,6 +28,7 @@ void Relays::Spread(Entry& entry, const std::string& reader_host, const wire::Sp
   wire::Order order = Catalog::OrderFor(wire::Order::RELAY, entry.key, entry.version);
   order.set_manifest(entry.manifest->bytes());
   order.set_depth(parent->depth + 1);
+  order.set_reason(spread.reason());
   *order.mutable_first_read() = spread.read();
   order.add_sources(services_.roster[parent->node].address());
   // If the parent fails, its own parent has just been relieved of it. The holders are the last resort.

@@ -15,6 +15,22 @@ constexpr Duration kCoolAfter = 15s;
 constexpr int kMostEarlyTries = 4;
 constexpr Duration kFirstEarlyPause = 4ms;
 
+// A relay that nobody is waiting for displaces only one that has been idle this long. Otherwise, with more
+// hot objects than room, they would push each other out before any had paid for its filling.
+constexpr Duration kHotDisplacesAfter = 3s;
+constexpr Duration kOftenDisplacesAfter = 8s;
+
+uint64_t BytesInPartsOf(std::span<const Extent> extents, const Parts& parts) {
+  uint64_t bytes = 0;
+  uint64_t counted_to = 0;
+  for (const Extent& extent : extents) {
+    const uint64_t begin = std::max(counted_to, parts.Begin(parts.Containing(extent.offset)));
+    counted_to = parts.End(parts.Containing(extent.end() - 1));
+    bytes += counted_to - begin;
+  }
+  return bytes;
+}
+
 }  // namespace
 
 RelayPuller::RelayPuller(transfer::ConnectionPool& connections, RelayShelf& shelf)
@@ -25,6 +41,11 @@ bool RelayPuller::Open(const wire::Order& order) {
   if (!manifest || order.sources().empty() || order.depth() == 0) return false;
   auto extents = wire::DecodeExtents(order.first_read(), manifest->size());
   if (!extents) return false;
+  if (order.reason() != wire::Spread::CROWDED) {
+    const Duration idle = order.reason() == wire::Spread::HOT ? kHotDisplacesAfter : kOftenDisplacesAfter;
+    const size_t pages = shelf_.arena()->PagesFor(BytesInPartsOf(*extents, manifest->parts()));
+    if (!shelf_.MakeRoomToStay(pages, loop_.Now() - idle)) return false;
+  }
   Version version = wire::VersionOf(order.version());
   auto relay = shelf_.Open({order.key(),
                             version,

@@ -75,6 +75,14 @@ bool RelayShelf::Shed(Time idle_since) {
   return true;
 }
 
+bool RelayShelf::MakeRoomToStay(size_t count, Time idle_since) {
+  // On a node that is nearly full, the next put would take back whatever is beyond the reserve.
+  while (pages_ + count > reserve() && arena_->free_pages() < count + 2 * reserve()) {
+    if (count > reserve() || !Shed(idle_since)) return false;
+  }
+  return true;
+}
+
 bool RelayShelf::Allocate(size_t count, std::vector<PageNumber>& pages) {
   size_t most = arena_->page_count() / kMostOfMemory;
   if (count > std::min(most, pages_ + arena_->free_pages())) return false;

@@ -33,6 +33,9 @@ class RelayShelf {
   // Gives up the relay that has been idle longest, if that is since before `idle_since`.
   bool Shed(Time idle_since = kNever);
 
+  // Whether `count` more pages could stay, at the cost only of relays that have been idle since `idle_since`.
+  bool MakeRoomToStay(size_t count, Time idle_since);
+
   size_t pages() const { return pages_; }
   size_t reserve() const { return arena_->page_count() * 3 / 100; }
 
