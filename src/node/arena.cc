@@ -43,7 +43,7 @@ bool Arena::Allocate(size_t count, std::vector<PageNumber>& pages) {
     freed_.resize(freed_.size() - reused);
     while (pages.size() < count) pages.push_back(static_cast<PageNumber>(never_used_from_++));
   }
-  std::sort(pages.begin(), pages.end());
+  std::ranges::sort(pages);
   return true;
 }
 

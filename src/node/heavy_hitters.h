@@ -37,7 +37,7 @@ class HeavyHitters {
     for (const Slot& slot : std::exchange(slots_, {})) {
       if (slot.weight > 0) counts.push_back(slot.count);
     }
-    std::sort(counts.begin(), counts.end(), [](const Count& a, const Count& b) { return a.reads > b.reads; });
+    std::ranges::sort(counts, [](const Count& a, const Count& b) { return a.reads > b.reads; });
     counts.resize(std::min(most, counts.size()));
     return counts;
   }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/inquiries.h"
+#include "node/inventory.h"
 #include "wire/dial.h"
 #include "wire/fields.h"
 
@@ -12,7 +14,7 @@ constexpr Duration kRedialAfter = 200ms;
 constexpr Duration kForgetMetaAfter = 60s;
 constexpr size_t kMaxLinks = 1024;
 constexpr size_t kMaxIdleConnections = 16;
-constexpr int kItemsPerMessage = 4096;
+constexpr int kLossesPerMessage = 4096;
 
 // A new pool serves nothing until every server of the old one has been unconfirmed for longer than this.
 // So an Attach that is known to be younger cannot be a leftover, and may make the node drop everything.
@@ -74,9 +76,8 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
     if (shard.link == &link) shard.link = nullptr;
   }
   CountUnattached();
-  bool configured = std::count(config_.metas.begin(), config_.metas.end(), link.address) > 0;
-  bool others_answer =
-      std::any_of(links_.begin(), links_.end(), [](auto& other) { return other.second.answered; });
+  bool configured = std::ranges::count(config_.metas, link.address) > 0;
+  bool others_answer = std::ranges::any_of(links_, [](auto& other) { return other.second.answered; });
   if (!configured && others_answer && loop_.Now() - link.last_named > kForgetMetaAfter) {
     links_.erase(links_.find(link.address));
     return;
@@ -155,23 +156,23 @@ void OwnerLinks::HandleDrain(const wire::Drain& drain) {
 void OwnerLinks::CountUnattached() {
   if (shards_.empty()) return;
   traffic_.unattached_shards =
-      std::count_if(shards_.begin(), shards_.end(), [](const Attachment& shard) { return !shard.link; });
+      std::ranges::count_if(shards_, [](const Attachment& shard) { return !shard.link; });
 }
 
 void OwnerLinks::HandleAttach(Link& link, const wire::Attach& attach) {
   if (attach.pool_id() != pool_id_ && !JoinPool(attach)) return Closed(link, "it spoke for another pool");
-  std::vector<uint32_t> attached;
+  std::map<uint32_t, uint64_t> attached;
   for (const auto& shard : attach.shards()) {
     if (shard.index() >= shards_.size() || shard.epoch() < shards_[shard.index()].epoch) continue;
     shards_[shard.index()] = {shard.epoch(), &link};
-    attached.push_back(shard.index());
+    attached[shard.index()] = shard.epoch();
   }
   // The inventory then has no repair in progress to tell of. The new owner orders them again.
   repairer_.Cancel([&](const Repairer::Job& job) {
-    return std::count(attached.begin(), attached.end(), ShardOf(StableHash(job.key), shards_.size())) > 0;
+    return attached.contains(ShardOf(StableHash(job.key), shards_.size()));
   });
   CountUnattached();
-  SendInventories(link, attached);
+  SendInventories(store_, shards_.size(), attached, *link.channel);
 }
 
 bool OwnerLinks::JoinPool(const wire::Attach& attach) {
@@ -187,43 +188,6 @@ bool OwnerLinks::JoinPool(const wire::Attach& attach) {
   revision_ = 0;
   shards_.assign(attach.shard_count(), {});
   return true;
-}
-
-void OwnerLinks::SendInventories(Link& link, const std::vector<uint32_t>& shards) {
-  std::vector<std::unique_ptr<wire::Message>> messages(shards_.size());
-  for (uint32_t shard : shards) {
-    messages[shard] = std::make_unique<wire::Message>();
-    messages[shard]->mutable_inventory()->set_shard(shard);
-    messages[shard]->mutable_inventory()->set_epoch(shards_[shard].epoch);
-  }
-  auto message_for = [&](uint64_t key_hash) { return messages[ShardOf(key_hash, messages.size())].get(); };
-  for (const Holding& holding : store_.List([&](uint64_t hash) { return message_for(hash) != nullptr; })) {
-    if (holding.stage == Stage::kFilling) continue;  // A writer's, and not yet any owner's concern.
-    wire::Message& message = *message_for(holding.key_hash);
-    wire::Inventory& inventory = *message.mutable_inventory();
-    wire::Inventory::Item& item = *inventory.add_items();
-    item.set_key(holding.key);
-    wire::SetVersion(item.mutable_version(), holding.version);
-    item.set_state(holding.stage == Stage::kPublished ? wire::Inventory::PUBLISHED : wire::Inventory::SEALED);
-    if (inventory.items_size() == kItemsPerMessage) {
-      inventory.set_more(true);
-      link.channel->Send(message);
-      inventory.clear_items();
-      inventory.set_more(false);
-    }
-  }
-  for (const auto& relay : store_.relays().List()) {
-    wire::Message* message = message_for(StableHash(relay->terms().key));
-    if (message == nullptr) continue;
-    wire::Inventory::Item& item = *message->mutable_inventory()->add_items();
-    item.set_key(relay->terms().key);
-    wire::SetVersion(item.mutable_version(), relay->terms().version);
-    item.set_state(wire::Inventory::RELAY);
-    item.set_relay_depth(relay->terms().depth);
-  }
-  for (const auto& message : messages) {
-    if (message) link.channel->Send(*message);
-  }
 }
 
 void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) {
@@ -255,12 +219,8 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
                               traffic_.repairs += published ? 1 : 0;
                               answer(published);
                             }});
-    case wire::Order::SEND_MANIFEST: {
-      Pin object = store_.Peek(version);
-      wire::Message verdict = wire::VerdictMessage(object ? wire::OK : wire::MISS);
-      if (object) verdict.mutable_verdict()->set_manifest(object->manifest()->bytes());
-      return Answer(link, id, std::move(verdict));
-    }
+    case wire::Order::SEND_MANIFEST:
+      return Answer(link, id, AnswerGetManifest(store_, version));
     default:
       return answer(false);
   }
@@ -284,7 +244,7 @@ void OwnerLinks::ReportLosses() {
     wire::SetVersion(item.mutable_version(), loss.version);
     item.set_evicted(loss.evicted);
     item.set_relay(loss.relay);
-    if (report.losses().losses_size() == kItemsPerMessage) link->channel->Send(std::exchange(report, {}));
+    if (report.losses().losses_size() == kLossesPerMessage) link->channel->Send(std::exchange(report, {}));
   }
   for (const auto& [address, report] : reports) links_.at(address).channel->Send(report);
 }

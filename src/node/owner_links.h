@@ -52,7 +52,6 @@ class OwnerLinks {
   void CountUnattached();
   void HandleAttach(Link& link, const wire::Attach& attach);
   bool JoinPool(const wire::Attach& attach);
-  void SendInventories(Link& link, const std::vector<uint32_t>& shards);
   void HandleOrder(Link& link, uint64_t id, const wire::Order& order);
   void Answer(Link& link, uint64_t id, wire::Message verdict);
   Link* LinkFor(const std::string& key) const;

@@ -29,7 +29,7 @@ class RelayShelf {
   std::vector<std::shared_ptr<Relay>> List();
 
   void Drop(const Version& version);
-  void Lose(const Relay& relay);
+  void Lose(const Relay& lost);
   // Gives up the relay that has been idle longest, if that is since before `idle_since`.
   bool Shed(Time idle_since = kNever);
 

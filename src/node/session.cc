@@ -1,9 +1,8 @@
 #include "node/session.h"
 
-#include <spdlog/spdlog.h>
-
 #include <numeric>
 
+#include "node/inquiries.h"
 #include "wire/fields.h"
 #include "wire/permissions.h"
 
@@ -85,11 +84,11 @@ void Session::Handle(wire::Message& message) {
     case wire::Message::kWrite:
       return StartWrite(message.write());
     case wire::Message::kGetManifest:
-      return SendManifest(wire::VersionOf(message.get_manifest()));
+      return Reply(AnswerGetManifest(worker_.store(), wire::VersionOf(message.get_manifest())));
     case wire::Message::kWithdraw:
-      return Withdraw(wire::VersionOf(message.withdraw().version()));
+      return Reply(AnswerWithdraw(worker_.store(), wire::VersionOf(message.withdraw().version())));
     case wire::Message::kRecheck:
-      return Recheck(message.recheck());
+      return Reply(AnswerRecheck(worker_.store(), worker_.traffic(), message.recheck()));
     default:
       return Reply(
           wire::VerdictMessage(wire::INVALID, "this is a node: a pool's address names meta servers"));
@@ -255,35 +254,6 @@ void Session::DiscardInput() {
   iovec buffer{scratch.data(), scratch.size()};
   if (stream_->Read({&buffer, 1}).closed) return Close();
   stream_->WhenReadable([this] { DiscardInput(); });
-}
-
-void Session::SendManifest(const Version& version) {
-  Pin object = worker_.store().Peek(version);
-  wire::Message reply = wire::VerdictMessage(object ? wire::OK : wire::MISS);
-  if (object) reply.mutable_verdict()->set_manifest(object->manifest()->bytes());
-  Reply(reply);
-}
-
-void Session::Withdraw(const Version& version) {
-  Reply(wire::VerdictMessage(worker_.store().WithdrawSealed(version) ? wire::OK : wire::MISS));
-}
-
-void Session::Recheck(const wire::Recheck& recheck) {
-  Version version = wire::VersionOf(recheck.version());
-  Pin object = worker_.store().Peek(version);
-  auto relay = object ? nullptr : worker_.store().relays().Peek(version);
-  if (relay) object = Pin(relay, &relay->object());
-  bool held = object && recheck.part() < object->parts().count() && (!relay || relay->ready(recheck.part()));
-  bool damaged = held && !object->Intact(recheck.part());
-  ++worker_.traffic().corrupt_reads;
-  if (damaged) {
-    ++worker_.traffic().corrupt_copies;
-    spdlog::error(
-        "part {} of version {} is damaged in memory, so the copy is dropped. Check this host's RAM.",
-        recheck.part(), version.ToString());
-    relay ? worker_.store().relays().Lose(*relay) : worker_.store().ReportDamage(version);
-  }
-  Reply(wire::VerdictMessage(damaged ? wire::CORRUPT : wire::OK));
 }
 
 void Session::Reply(const wire::Message& message) {

@@ -33,9 +33,6 @@ class Session {
   void Seal(wire::Seal& seal);
   void Refuse(wire::Answer answer, std::string reason);
   void DiscardInput();
-  void SendManifest(const Version& version);
-  void Withdraw(const Version& version);
-  void Recheck(const wire::Recheck& recheck);
   void Reply(const wire::Message& message);
   void FinishReply();
   void Close();

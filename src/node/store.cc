@@ -42,7 +42,8 @@ bool Store::MakeRoom(size_t page_count, std::vector<PageNumber>& pages) {
   // The relays' reserve is kept if it can be, but is no reason to refuse an object.
   size_t reserve = relays_.reserve();
   while (arena_->free_pages() + std::min(relays_.pages(), reserve) < page_count + reserve) {
-    if (!(relays_.pages() > reserve && relays_.Shed()) && !EvictOne()) break;
+    bool shed = relays_.pages() > reserve && relays_.Shed();
+    if (!shed && !EvictOne()) break;
   }
   while (!arena_->Allocate(page_count, pages)) {
     if (!relays_.Shed() && !EvictOne()) return false;

@@ -104,7 +104,7 @@ class Store {
   bool MakeRoom(size_t page_count, std::vector<PageNumber>& pages);
   bool EvictOne();
   void NoteLoss(Loss loss);
-  Pin Unlist(Replicas::iterator replica);
+  Pin Unlist(Replicas::iterator found);
   Pin Lose(Replicas::iterator replica, bool evicted);
   Replica* FindPublished(const Version& version);
 

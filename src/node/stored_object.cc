@@ -10,7 +10,7 @@ StoredObject::StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber>
       parts_(size),
       marks_(std::make_unique_for_overwrite<uint32_t[]>(size / kMarkBytes + 1)) {}
 
-StoredObject::StoredObject(std::shared_ptr<Arena> arena, uint64_t size)
+StoredObject::StoredObject(const std::shared_ptr<Arena>& arena, uint64_t size)
     : StoredObject(arena, std::vector(arena->PagesFor(size), kHole), size) {}
 
 StoredObject::~StoredObject() {

@@ -19,7 +19,7 @@ class StoredObject {
   ~StoredObject();
 
   // An object that has no memory yet, and is given it only for the parts that it will hold.
-  StoredObject(std::shared_ptr<Arena> arena, uint64_t size);
+  StoredObject(const std::shared_ptr<Arena>& arena, uint64_t size);
   // The places, in order, at which sorted `parts` lack a page.
   std::vector<size_t> HolesIn(std::span<const size_t> parts) const;
   void FillHoles(std::span<const size_t> holes, std::span<const PageNumber> pages);

@@ -1,0 +1,18 @@
+// The requests that a node answers at once with one verdict. transfer/inquiry.h has the asking side.
+#pragma once
+
+#include "node/store.h"
+#include "node/traffic.h"
+#include "wire/messages.pb.h"
+
+namespace rangewell::node {
+
+wire::Message AnswerGetManifest(Store& store, const Version& version);
+
+// OK shows the writer that the replica was never published, and now never will be.
+wire::Message AnswerWithdraw(Store& store, const Version& version);
+
+// A reader found a part wrong. The copy is dropped if the fault lies in this node's memory.
+wire::Message AnswerRecheck(Store& store, Traffic& traffic, const wire::Recheck& recheck);
+
+}  // namespace rangewell::node
