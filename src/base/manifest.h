@@ -20,6 +20,10 @@ class Manifest {
 
   static Ptr Make(uint64_t size, std::span<const uint32_t> checksums, std::string_view attributes);
   static Ptr Parse(std::string bytes);  // Null if malformed.
+  static Ptr ParseIfDigest(std::string bytes, std::string_view digest) {
+    Ptr manifest = Parse(std::move(bytes));
+    return manifest && manifest->Digest() == digest ? manifest : nullptr;
+  }
 
   const std::string& bytes() const { return bytes_; }
   const Parts& parts() const { return parts_; }

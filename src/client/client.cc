@@ -134,8 +134,9 @@ Status Client::Read(std::vector<ObjectRead> objects, ReadOptions options) {
   return Await<Status>([&](auto done) { ReadAsync(std::move(objects), std::move(options), done); });
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): every call takes its arguments, needed or not.
 void Client::ReadAsync(std::vector<ObjectRead> objects, ReadOptions options, Done<Status> done) {
-  impl_->engine.ReadAsync(std::move(objects), std::move(options), std::move(done));
+  impl_->engine.ReadAsync(objects, std::move(options), std::move(done));
 }
 
 Result<ObjectInfo> Client::Stat(std::string_view key, StatOptions options) {

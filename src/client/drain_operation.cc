@@ -54,8 +54,8 @@ void DrainOperation::LookSoon() {
 }
 
 void DrainOperation::Saw(const PoolStatus& pool) {
-  auto node = std::find_if(pool.nodes.begin(), pool.nodes.end(),
-                           [&](const NodeStatus& listed) { return listed.address == node_; });
+  auto node =
+      std::ranges::find_if(pool.nodes, [&](const NodeStatus& listed) { return listed.address == node_; });
   if (node == pool.nodes.end() && pool.serving && !begun_) {
     return End(
         {Code::kInvalid,

@@ -31,7 +31,7 @@ Duration Bounded(Duration timeout) { return std::clamp<Duration>(timeout, 0s, 24
 
 }  // namespace
 
-Engine::Engine(std::vector<io::Loop*> loops, std::vector<std::string> metas, std::string name_space,
+Engine::Engine(const std::vector<io::Loop*>& loops, std::vector<std::string> metas, std::string name_space,
                const access::CredentialsPtr& credentials)
     : name_space_(std::move(name_space)),
       context_(std::make_unique<Context>(loops, std::move(metas), credentials)) {}
@@ -80,7 +80,7 @@ void Engine::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOp
       *context_, std::move(*qualified), std::move(data), size, std::move(options), began, std::move(done)));
 }
 
-void Engine::ReadAsync(std::vector<ObjectRead> objects, ReadOptions options, Done<Status> done) {
+void Engine::ReadAsync(const std::vector<ObjectRead>& objects, ReadOptions options, Done<Status> done) {
   Time began = Now();
   options.timeout = Bounded(options.timeout);
   // On the caller's thread, where it holds up no other call.

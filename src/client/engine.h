@@ -18,7 +18,7 @@ class Engine {
   template <typename T>
   using Done = Client::Done<T>;
 
-  Engine(std::vector<io::Loop*> loops, std::vector<std::string> metas, std::string name_space,
+  Engine(const std::vector<io::Loop*>& loops, std::vector<std::string> metas, std::string name_space,
          const access::CredentialsPtr& credentials);
   ~Engine();
 
@@ -27,7 +27,7 @@ class Engine {
 
   void PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOptions options,
                 Done<Result<bool>> done);
-  void ReadAsync(std::vector<ObjectRead> objects, ReadOptions options, Done<Status> done);
+  void ReadAsync(const std::vector<ObjectRead>& objects, ReadOptions options, Done<Status> done);
   void StatAsync(std::vector<std::string> keys, StatOptions options,
                  Done<std::vector<Result<ObjectInfo>>> done);
   void RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done);

@@ -33,8 +33,18 @@ void Lane::Launch(std::unique_ptr<Operation> operation) {
   loop().Post([&launched] { launched.End({Code::kBusy, "this client has too many calls in flight"}); });
 }
 
-void Lane::StartFetch(uint64_t id, transfer::FetchRequest request,
-                      std::function<void(transfer::FetchResult)> done) {
+void Lane::FetchFor(Lane& home, uint64_t id, transfer::FetchRequest request, FetchDone done) {
+  if (&home == this) return StartFetch(id, std::move(request), std::move(done));
+  ++load_;
+  loop().Post([this, &home, id, request = std::move(request), done = std::move(done)] {
+    StartFetch(id, request, [this, &home, done](transfer::FetchResult result) {
+      --load_;
+      home.loop().Post([done, result = std::move(result)] { done(result); });
+    });
+  });
+}
+
+void Lane::StartFetch(uint64_t id, transfer::FetchRequest request, FetchDone done) {
   fetches_[id] = std::make_unique<transfer::Fetch>(
       connections_, std::move(request), [this, id, done = std::move(done)](transfer::FetchResult result) {
         fetches_.erase(id);
@@ -43,7 +53,9 @@ void Lane::StartFetch(uint64_t id, transfer::FetchRequest request,
 }
 
 void Lane::CancelFetch(uint64_t id) {
-  if (auto found = fetches_.find(id); found != fetches_.end()) found->second->Cancel();
+  loop().Post([this, id] {
+    if (auto found = fetches_.find(id); found != fetches_.end()) found->second->Cancel();
+  });
 }
 
 void Lane::Tell(const std::string& node, wire::Message message) {

@@ -54,11 +54,11 @@ class Lane {
   uint64_t NewId() { return ++last_id_; }
   // Its operations, and the transfers that it runs for other lanes'.
   int load() const { return load_; }
-  void AddLoad(int change) { load_ += change; }
 
-  // `done` is called exactly once, when the fetch has stopped writing, even if it is cancelled.
-  void StartFetch(uint64_t id, transfer::FetchRequest request,
-                  std::function<void(transfer::FetchResult)> done);
+  // Runs a fetch on this lane for an operation of `home`, which may be another. It is called on `home`, and
+  // so is `done`: exactly once, when the fetch has stopped writing, even if it is cancelled.
+  using FetchDone = std::function<void(transfer::FetchResult)>;
+  void FetchFor(Lane& home, uint64_t id, transfer::FetchRequest request, FetchDone done);
   void CancelFetch(uint64_t id);
 
   // Sends a message whose answer nobody waits for.
@@ -70,6 +70,8 @@ class Lane {
 
  private:
   friend class Operation;
+
+  void StartFetch(uint64_t id, transfer::FetchRequest request, FetchDone done);
 
   transfer::ConnectionPool connections_;
   std::atomic<uint64_t> last_id_ = 0;

@@ -9,6 +9,17 @@ constexpr Duration kTimeout = 500ms;
 constexpr Duration kShortestHedge = 20ms;
 constexpr Duration kLongestHedge = 150ms;
 
+// Stands in for what a server did not answer, or answered with something else. Unless denied, it says RETRY.
+wire::Placement NoPlacement(const wire::Caller& server, const wire::Message* answer) {
+  wire::Placement none;
+  none.set_reason("the meta server " + server.address() + ": " + server.last_error());
+  if (answer == nullptr ? server.denied() : answer->verdict().answer() == wire::DENIED) {
+    none.set_answer(wire::DENIED);
+    if (answer != nullptr) none.set_reason(answer->verdict().reason());
+  }
+  return none;
+}
+
 }  // namespace
 
 void LookupBatcher::Add(wire::Caller& server, wire::Lookup::Key key, Done done) {
@@ -33,15 +44,10 @@ void LookupBatcher::Flush() {
         for (size_t i = 0; i < done.size(); ++i) {
           if (whole) {
             done[i](*answer->mutable_placements()->mutable_placements(static_cast<int>(i)));
-            continue;
+          } else {
+            wire::Placement none = NoPlacement(server, answer);
+            done[i](none);
           }
-          wire::Placement none;
-          none.set_reason("the meta server " + server.address() + ": " + server.last_error());
-          if (answer == nullptr ? server.denied() : answer->verdict().answer() == wire::DENIED) {
-            none.set_answer(wire::DENIED);
-            if (answer != nullptr) none.set_reason(answer->verdict().reason());
-          }
-          done[i](none);
         }
       };
       router_.Call(server, batch.call, kTimeout, std::move(answered));

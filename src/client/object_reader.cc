@@ -23,8 +23,6 @@ constexpr Duration kDivertFrom = 1ms;
 constexpr uint64_t kRepeatBytesPerTurn = 1 * kMiB;
 constexpr uint64_t kProgressStripe = 512 * kKiB;
 
-// After every holder has failed, the placement is looked up again this many times (about 130 ms in all).
-constexpr int kMostRefreshes = 7;
 constexpr int kMostPatienceDoublings = 6;
 
 }  // namespace
@@ -91,15 +89,14 @@ void ObjectReader::Resolved(Result<PlacementPtr> placement) {
 
 void ObjectReader::Begin(PlacementPtr placement) {
   placement_ = std::move(placement);
-  failures_.clear();
+  failures_.Clear();
   slices_.clear();
   uint64_t bytes = object_.plan.fetched_bytes();
   if (bytes == 0) return;
   size_t most_ways = std::min(kMostWays, std::max(context_.lanes.size(), placement_->sources.size()));
   ways_ = std::clamp<size_t>(bytes / kLeastBytesPerWay, 1, most_ways);
   const std::vector<Source>& sources = placement_->sources;
-  bool nearby =
-      std::any_of(sources.begin(), sources.end(), [](const Source& source) { return source.nearby; });
+  bool nearby = std::ranges::any_of(sources, [](const Source& source) { return source.nearby; });
   if (!nearby && context_.sources.LinkTime(bytes) > kSplitFrom && !context_.sources.Overloaded(loop_.Now())) {
     ways_ = std::max(ways_, std::min<size_t>(2, sources.size()));
   }
@@ -180,15 +177,14 @@ void ObjectReader::Advance() {
 bool ObjectReader::StartFetch(size_t index) {
   absl::InlinedVector<const Source*, 8> sources;
   for (const Source& source : placement_->sources) {
-    if (!failures_.contains(source.address)) sources.push_back(&source);
+    if (!failures_.RulesOut(source.address)) sources.push_back(&source);
   }
   if (sources.empty()) return false;
 
   Slice& slice = slices_[index];
   if (slice.diverted && sources.size() > 1) {
-    sources.erase(std::remove_if(sources.begin(), sources.end(),
-                                 [&](const Source* s) { return s->address == slice.node; }),
-                  sources.end());
+    auto loaded = std::ranges::remove(sources, slice.node, &Source::address);
+    sources.erase(loaded.begin(), loaded.end());
   }
   slice.bytes = 0;
   for (const Piece& piece : slice.pieces) slice.bytes += piece.length;
@@ -222,18 +218,8 @@ bool ObjectReader::StartFetch(size_t index) {
       at_home ? note() : loop_.Post(note);
     };
   }
-  if (slice.lane == &home_) {
-    home_.StartFetch(slice.fetch, std::move(request),
-                     [this, index](FetchResult result) { Fetched(index, result); });
-    return true;
-  }
-  slice.lane->AddLoad(1);
-  slice.lane->loop().Post([this, index, &lane = *slice.lane, id = slice.fetch, request = std::move(request)] {
-    lane.StartFetch(id, request, [this, index, &lane](FetchResult result) {
-      lane.AddLoad(-1);
-      loop_.Post([this, index, result = std::move(result)] { Fetched(index, result); });
-    });
-  });
+  slice.lane->FetchFor(home_, slice.fetch, std::move(request),
+                       [this, index](const FetchResult& result) { Fetched(index, result); });
   return true;
 }
 
@@ -261,18 +247,12 @@ void ObjectReader::NoteFailure(Slice& slice, const FetchResult& result) {
   if (slice.diverted || result.outcome == FetchResult::kCrowded) return;
   // Asking again shows whether it is alive. If so it sees to its own sources, given time.
   if (result.waited_on_relay() && terms_.deadline - loop_.Now() > loop_.Now() - terms_.began) return;
-  failures_[slice.node] = result.outcome;
-  std::string what = result.error;
-  if (result.outcome == FetchResult::kLacks) what = "it no longer holds the object";
-  if (result.outcome == FetchResult::kSilent) {
-    ++slice.silences;
-    what = "it does not answer";
-  }
+  failures_.Note(slice.node, result);
+  if (result.outcome == FetchResult::kSilent) ++slice.silences;
   if (result.outcome == FetchResult::kCorrupt) {
     context_.tallies.Add(&Counters::failed_checks);
     home_.Tell(slice.node, wire::RecheckMessage(placement_->version, result.failed_part));
   }
-  last_error_ = slice.node + ": " + what;
 }
 
 void ObjectReader::Spread(wire::Spread::Reason reason) {
@@ -301,34 +281,12 @@ void ObjectReader::SpreadAnswered(PlacementPtr placement) {
   Advance();
 }
 
-bool ObjectReader::Failed(Outcome how) const {
-  return std::any_of(failures_.begin(), failures_.end(),
-                     [&](const auto& failure) { return failure.second == how; });
-}
-
 void ObjectReader::OutOfSources() {
   if (resolving_ || timer_->pending()) return;
-  if (Failed(FetchResult::kDenied))
-    return Stop({Code::kDenied, "a holder denied the read (" + last_error_ + ")"});
-  if (Failed(FetchResult::kBusy)) return Stop({Code::kBusy, "its holders are too busy to answer in time"});
-  bool all_corrupt =
-      std::all_of(placement_->sources.begin(), placement_->sources.end(), [&](const Source& source) {
-        return source.relay || failures_.at(source.address) == FetchResult::kCorrupt;
-      });
-  // The placement may be from before a repair, so it is looked up once more first.
-  if (all_corrupt && std::exchange(told_all_corrupt_, true))
-    return Stop({Code::kCorrupt, "every replica failed its checksums"});
-
-  // A node that was silent may only be slow, so it is tried again, with more patience, until the deadline.
-  // Meanwhile a damaged replica may be rebuilt on the same node, so those are tried again too.
-  bool silent = Failed(FetchResult::kSilent);
-  if (!silent && refreshes_++ == kMostRefreshes) {
-    return Stop({Code::kUnavailable, "none of its holders can be read (" + last_error_ + ")"});
-  }
-  std::erase_if(failures_,
-                [silent](const auto& failure) { return silent || failure.second != FetchResult::kCorrupt; });
-  Duration pause = silent || refreshes_ == 1 ? 0s : backoff_.Next(loop_);
-  timer_->Set(loop_.Now() + pause, [this, silent] {
+  Result<SourceFailures::Retry> retry = failures_.StartOver(placement_->sources);
+  if (!retry.ok()) return Stop(retry.status());
+  Duration pause = retry->at_once ? 0s : backoff_.Next(loop_);
+  timer_->Set(loop_.Now() + pause, [this, silent = retry->after_silence] {
     if (silent && terms_.accept_expired) return Advance();  // The meta servers may be away.
     context_.resolver.Resolve({LookupRequest(true)});
   });
@@ -339,8 +297,8 @@ void ObjectReader::ReportProgress() {
   const std::vector<Piece>& pieces = object_.plan.pieces();
   uint64_t first_unverified = dealt_ < pieces.size() ? pieces[dealt_].offset : UINT64_MAX;
   for (const Slice& slice : slices_) {
-    auto next = std::partition_point(slice.pieces.begin(), slice.pieces.end(),
-                                     [&](const Piece& piece) { return piece.end() <= slice.verified_to; });
+    auto next = std::ranges::partition_point(
+        slice.pieces, [&](const Piece& piece) { return piece.end() <= slice.verified_to; });
     if (next != slice.pieces.end())
       first_unverified = std::min(first_unverified, std::max(next->offset, slice.verified_to));
   }
@@ -362,8 +320,7 @@ void ObjectReader::Stop(Status why) {
 
 void ObjectReader::CancelFetches() {
   for (const Slice& slice : slices_) {
-    if (slice.lane == nullptr) continue;
-    slice.lane->loop().Post([&lane = *slice.lane, id = slice.fetch] { lane.CancelFetch(id); });
+    if (slice.lane != nullptr) slice.lane->CancelFetch(slice.fetch);
   }
 }
 

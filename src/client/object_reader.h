@@ -5,6 +5,7 @@
 
 #include "client/context.h"
 #include "client/plan.h"
+#include "client/source_failures.h"
 
 namespace rangewell::client {
 
@@ -29,8 +30,6 @@ class ObjectReader {
   const Plan& plan() const { return object_.plan; }
 
  private:
-  using Outcome = transfer::FetchResult::Outcome;
-
   struct Slice {
     std::vector<Piece> pieces;  // Not yet verified. Untouched while a fetch runs.
     uint64_t verified_to = 0;
@@ -58,7 +57,6 @@ class ObjectReader {
   void OutOfSources();
   void Spread(wire::Spread::Reason reason);
   void SpreadAnswered(PlacementPtr placement);
-  bool Failed(Outcome how) const;
   void ReportProgress();
   void CancelFetches();
 
@@ -83,10 +81,7 @@ class ObjectReader {
   bool awaiting_turn_ = false;
   std::unique_ptr<io::Timer> turn_timer_;
 
-  std::map<std::string, Outcome> failures_;  // By node.
-  std::string last_error_;
-  int refreshes_ = 0;
-  bool told_all_corrupt_ = false;
+  SourceFailures failures_;
   bool spread_asked_ = false;
   bool spreading_ = false;
   bool insist_ = false;  // Spreading has been tried, so the read now takes its turn wherever it can.

@@ -183,8 +183,8 @@ bool Plan::FillRepeats(uint64_t most) {
   for (uint64_t done = 0; filled_repeats_ < repeats_.size();) {
     if (done >= most) return false;
     Piece& repeat = repeats_[filled_repeats_];
-    auto source = std::partition_point(sorted_.begin(), sorted_.end(),
-                                       [&](const Piece& piece) { return piece.end() <= repeat.offset; });
+    auto source = std::ranges::partition_point(
+        sorted_, [&](const Piece& piece) { return piece.end() <= repeat.offset; });
     uint64_t length = std::min({repeat.length, source->end() - repeat.offset, most});
     std::memcpy(repeat.into, source->into + (repeat.offset - source->offset), length);
     repeat = {repeat.offset + length, repeat.length - length, repeat.into + length};

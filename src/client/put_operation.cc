@@ -108,8 +108,7 @@ bool PutOperation::SoughtRoomEnough() {
 void PutOperation::Proceed() {
   if (placing_) return;
   if (replicas_.size() < replica_count_) return Place();
-  if (std::all_of(replicas_.begin(), replicas_.end(), [](const Replica& replica) { return replica.sealed; }))
-    Commit();
+  if (std::ranges::all_of(replicas_, [](const Replica& replica) { return replica.sealed; })) Commit();
 }
 
 void PutOperation::Commit() {

@@ -133,8 +133,7 @@ void Resolver::Granted(Entry& entry, wire::Placement& answer) {
   search.round = 0;  // The other server's answer is no longer wanted.
   search.timer->Cancel();
   Version version = wire::VersionOf(answer.version());
-  Manifest::Ptr manifest = Manifest::Parse(std::move(*answer.mutable_manifest()));
-  if (manifest && manifest->Digest() != answer.digest()) manifest = nullptr;
+  Manifest::Ptr manifest = Manifest::ParseIfDigest(std::move(*answer.mutable_manifest()), answer.digest());
   if (search.known && search.known->version == version) manifest = search.known->manifest;
   if (manifest) return Settle(entry, Keep(entry.first, answer, std::move(manifest), search.asked));
   search.manifest_search = std::make_unique<transfer::ManifestSearch>(
@@ -156,15 +155,14 @@ PlacementPtr Resolver::Keep(const std::string& key, const wire::Placement& answe
                                                          .latest = answer.latest()});
   const double relay_weight = std::max(1.0, 1.0 * answer.relay_count() / std::max(1, answer.relays_size()));
   auto add = [&](const std::string& address, bool relay) {
-    bool nearby = std::count(answer.nearby().begin(), answer.nearby().end(), address) > 0;
+    bool nearby = std::ranges::count(answer.nearby(), address) > 0;
     placement->sources.push_back(
         {address, relay, nearby, address == answer.assigned(), relay ? relay_weight : 1});
   };
   for (const std::string& holder : answer.holders()) add(holder, false);
   for (const std::string& relay : answer.relays()) add(relay, true);
   auto& sources = placement->sources;
-  if (!answer.assigned().empty() &&
-      std::none_of(sources.begin(), sources.end(), [](auto& s) { return s.assigned; })) {
+  if (!answer.assigned().empty() && std::ranges::none_of(sources, [](auto& s) { return s.assigned; })) {
     add(answer.assigned(), true);
   }
   // At a random point, so that leases granted together are not renewed together.

@@ -34,7 +34,7 @@ void Router::Call(wire::Caller& server, wire::Message& call, Duration timeout, w
 }
 
 void Router::AskOwner(const std::string& key, wire::Message& call,
-                      std::function<void(wire::Verdict, bool)> done) {
+                      const std::function<void(wire::Verdict, bool)>& done) {
   auto unheard = [this, done](std::string reason) {
     Refresh();
     wire::Verdict verdict;
@@ -72,7 +72,7 @@ bool Router::MayFetchMap() {
 
 void Router::CheckForNewOwner(const std::string& key, const wire::Caller* owner,
                               std::function<void(bool)> done) {
-  waiting_for_all_.push_back(
+  waiting_for_all_.emplace_back(
       [this, key, owner, done = std::move(done)] { done(RouteFor(key).owner != owner); });
   if (unanswered_by_all_ > 0) return;
   for (const std::string& address : KnownServers()) {

@@ -27,7 +27,7 @@ class Router {
 
   // Calls the key's owner once. If no verdict comes, `done` is given one that says RETRY and is not `heard`.
   void AskOwner(const std::string& key, wire::Message& call,
-                std::function<void(wire::Verdict, bool heard)> done);
+                const std::function<void(wire::Verdict, bool heard)>& done);
 
   // For when a server says that the ledger is away. It may be just that server which is cut off, and then the
   // others have moved its shards, so this asks them all.

@@ -17,7 +17,7 @@ class SourcePicker {
  public:
   // The best of `sources`, which is then counted as having `bytes` to send until Finished.
   const Source& Pick(io::Loop& loop, std::span<const Source* const> sources, uint64_t bytes);
-  void Finished(const std::string& node, uint64_t bytes, const transfer::FetchResult& result, Time now);
+  void Finished(const std::string& address, uint64_t bytes, const transfer::FetchResult& result, Time now);
 
   // How long a node may be silent before another is asked. It follows the silences that have been usual,
   // so that a pool that is slow all over is not asked for everything twice. With the retry budget spent,

@@ -76,13 +76,19 @@ void StatOperation::TakeTurnSoon() {
 
 void StatOperation::Begin(std::string_view key, std::vector<Resolver::Request>& lookups) {
   size_t index = results_.size();
-  results_.push_back(Status());
+  results_.emplace_back(Status());
   ++waiting_;
   Result<std::string> qualified = QualifiedKey(name_space_, key);
-  if (!qualified.ok()) return answers_.push_back({index, qualified.status()});
+  if (!qualified.ok()) {
+    answers_.emplace_back(index, qualified.status());
+    return;
+  }
   if (options_.cached || options_.accept_expired) {
     PlacementPtr cached = context_.resolver.Cached(*qualified, began_, options_.accept_expired);
-    if (cached) return answers_.push_back({index, std::move(cached)});
+    if (cached) {
+      answers_.emplace_back(index, std::move(cached));
+      return;
+    }
   }
   lookups.push_back({std::move(*qualified), began_, began_ + options_.timeout, !options_.cached, &loop(),
                      lifetime_.Guard([this, index](Result<PlacementPtr> found) {

@@ -47,7 +47,8 @@ class BufferList {
     cut_.clear();
     for (const iovec& buffer : next()) {
       cut_.push_back({buffer.iov_base, std::min(buffer.iov_len, most)});
-      if ((most -= cut_.back().iov_len) == 0) break;
+      most -= cut_.back().iov_len;
+      if (most == 0) break;
     }
     return cut_;
   }

@@ -31,7 +31,7 @@ Result<Endpoint> Endpoint::Find(const std::string& address, int flags) {
   const addrinfo wanted{.ai_flags = flags | AI_NUMERICSERV | AI_PASSIVE, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (const int failure =
-          getaddrinfo(host.empty() ? nullptr : host.c_str(), digits.data(), &wanted, &found)) {
+          getaddrinfo(host.empty() ? nullptr : host.c_str(), std::string(digits).c_str(), &wanted, &found)) {
     return Status(Code::kUnavailable, gai_strerror(failure));
   }
   // Servers listen on IPv4 unless they are told otherwise.

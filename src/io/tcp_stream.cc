@@ -99,7 +99,7 @@ Moved TcpStream::Write(std::span<const iovec> from) {
 }
 
 Moved TcpStream::Lend(std::span<const iovec> from) {
-  thread_local PageLender lender;
+  static thread_local PageLender lender;
   if (!usable() || !lender.usable()) return Write(from);
   return Outcome(lender.Send(socket_.number(), from), socket_.output);
 }

@@ -102,8 +102,7 @@ std::vector<const NodeInfo*> Relays::Offer(Entry& entry, const std::string& read
   }
   if (relays.empty()) return relays;
   KeepHoldersWarm(entry);
-  auto own = std::find_if(relays.begin(), relays.end(),
-                          [&](const NodeInfo* node) { return node->host == reader_host; });
+  auto own = std::ranges::find_if(relays, [&](const NodeInfo* node) { return node->host == reader_host; });
   size_t offered = 0;
   if (own != relays.end()) std::swap(relays[offered++], *own);
   for (size_t most = std::min(relays.size(), offered + kOthersOffered); offered < most; ++offered) {

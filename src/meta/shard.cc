@@ -107,8 +107,9 @@ void Shard::AskForManifest(Entry& entry, NodeId holder) {
   catalog_.Order(holder, wire::Order::SEND_MANIFEST, entry, [](Entry* asked, wire::Verdict* verdict) {
     if (asked == nullptr) return;
     asked->manifest_asked = false;
-    auto manifest = Confirms(verdict) ? Manifest::Parse(verdict->manifest()) : nullptr;
-    if (manifest && manifest->Digest() == asked->digest) asked->manifest = std::move(manifest);
+    if (!Confirms(verdict)) return;
+    auto manifest = Manifest::ParseIfDigest(std::move(*verdict->mutable_manifest()), asked->digest);
+    if (manifest) asked->manifest = std::move(manifest);
   });
 }
 

@@ -30,6 +30,23 @@ std::vector<Extent> ExtentsOf(std::span<const Piece> pieces) {
   return extents;
 }
 
+std::pair<FetchResult::Outcome, const char*> RefusalOf(uint8_t answer) {
+  switch (answer) {
+    case wire::LOADED:
+      return {FetchResult::kLoaded, ""};
+    case wire::CROWDED:
+      return {FetchResult::kCrowded, ""};
+    case wire::MISS:
+      return {FetchResult::kLacks, ""};
+    case wire::BUSY:
+      return {FetchResult::kBusy, ""};
+    case wire::DENIED:
+      return {FetchResult::kDenied, "the token does not allow its holder to read in that namespace"};
+    default:
+      return {FetchResult::kBroken, "it did not understand the request"};
+  }
+}
+
 }  // namespace
 
 wire::Read ReadOf(const Version& version, std::span<const Piece> pieces) {
@@ -40,8 +57,8 @@ wire::Read ReadOf(const Version& version, std::span<const Piece> pieces) {
 }
 
 void DropBefore(uint64_t offset, std::vector<Piece>& pieces) {
-  auto first = std::partition_point(pieces.begin(), pieces.end(),
-                                    [offset](const Piece& piece) { return piece.end() <= offset; });
+  auto first =
+      std::ranges::partition_point(pieces, [offset](const Piece& piece) { return piece.end() <= offset; });
   pieces.erase(pieces.begin(), first);
   if (!pieces.empty() && pieces.front().offset < offset) {
     Piece& piece = pieces.front();
@@ -156,32 +173,15 @@ bool Fetch::Absorb(size_t bytes) {
 bool Fetch::AbsorbHeader() {
   unchecked_bytes_ -= sizeof header_;
   result_.header = header_;
-  switch (header_.answer) {
-    case wire::OK:
-      if (header_.filling())
-        request_.patience += std::min(kPatienceWithRelay, (request_.deadline - last_heard_) / 4);
-      return true;
-    case wire::LOADED:
-      Finish(FetchResult::kLoaded);
-      return false;
-    case wire::CROWDED:
-      Finish(FetchResult::kCrowded);
-      return false;
-    case wire::MISS:
-      Finish(FetchResult::kLacks);
-      return false;
-    case wire::BUSY:
-      Finish(FetchResult::kBusy);
-      return false;
-    case wire::DENIED:
-      result_.error = "the token does not allow its holder to read in that namespace";
-      Finish(FetchResult::kDenied);
-      return false;
-    default:
-      result_.error = "it did not understand the request";
-      Finish(FetchResult::kBroken);
-      return false;
+  if (header_.answer == wire::OK) {
+    if (header_.filling())
+      request_.patience += std::min(kPatienceWithRelay, (request_.deadline - last_heard_) / 4);
+    return true;
   }
+  auto [outcome, error] = RefusalOf(header_.answer);
+  result_.error = error;
+  Finish(outcome);
+  return false;
 }
 
 void Fetch::Broke() {

@@ -19,9 +19,9 @@ ManifestSearch::ManifestSearch(ConnectionPool& pool, const Version& version, std
 }
 
 void ManifestSearch::Answered(wire::Verdict* verdict) {
-  Manifest::Ptr manifest =
-      verdict != nullptr ? Manifest::Parse(std::move(*verdict->mutable_manifest())) : nullptr;
-  if (manifest && manifest->Digest() != digest_) manifest = nullptr;
+  Manifest::Ptr manifest = verdict != nullptr
+                               ? Manifest::ParseIfDigest(std::move(*verdict->mutable_manifest()), digest_)
+                               : nullptr;
   if (--unanswered_ > 0 && !manifest) return;
   inquiries_.clear();
   std::exchange(done_, nullptr)(std::move(manifest));

@@ -26,7 +26,6 @@ void Caller::Call(Message& call, Duration timeout, Done done) {
 }
 
 void Caller::Answered(Message& answer) {
-  if (local_host_.empty()) local_host_ = channel_->stream().local_host();
   auto waiting = waiting_.extract(answer.id());
   silent_since_ = waiting_.empty() ? kNever : loop_.Now();
   if (waiting) waiting.mapped().done(&answer);

@@ -30,7 +30,6 @@ class Caller {
   const std::string& last_error() const { return last_error_; }
   // Whether the last calls to fail did so over credentials. Then they were not carried out.
   bool denied() const { return denied_; }
-  const std::string& local_host() const { return local_host_; }
 
  private:
   struct Waiting {
@@ -50,7 +49,6 @@ class Caller {
   Time silent_since_ = kNever;
   std::string last_error_;
   bool denied_ = false;
-  std::string local_host_;
   Lifetime lifetime_;
 };
 

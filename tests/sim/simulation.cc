@@ -107,7 +107,7 @@ Call& Simulation::Read(int client, std::vector<Call::Piece> pieces, Duration tim
           violations_.Add("{} changed bytes it had announced", read.ToString());
       };
     }
-    engine.ReadAsync(std::move(objects), std::move(options),
+    engine.ReadAsync(objects, std::move(options),
                      [this, &read](Status status) { End(read, std::move(status)); });
   });
 }

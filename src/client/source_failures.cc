@@ -1,0 +1,50 @@
+#include "client/source_failures.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace rangewell::client {
+namespace {
+
+using transfer::FetchResult;
+
+// After every holder has failed, the placement is looked up again this many times (about 130 ms in all).
+constexpr int kMostRefreshes = 7;
+
+}  // namespace
+
+void SourceFailures::Note(const std::string& node, const FetchResult& result) {
+  by_node_[node] = result.outcome;
+  std::string what = result.error;
+  if (result.outcome == FetchResult::kLacks) what = "it no longer holds the object";
+  if (result.outcome == FetchResult::kSilent) what = "it does not answer";
+  last_error_ = node + ": " + what;
+}
+
+bool SourceFailures::Any(FetchResult::Outcome how) const {
+  return std::ranges::any_of(by_node_, [&](const auto& failure) { return failure.second == how; });
+}
+
+Result<SourceFailures::Retry> SourceFailures::StartOver(const std::vector<Source>& sources) {
+  if (Any(FetchResult::kDenied))
+    return Status(Code::kDenied, "a holder denied the read (" + last_error_ + ")");
+  if (Any(FetchResult::kBusy)) return Status(Code::kBusy, "its holders are too busy to answer in time");
+  bool all_corrupt = std::ranges::all_of(sources, [&](const Source& source) {
+    return source.relay || by_node_.at(source.address) == FetchResult::kCorrupt;
+  });
+  // The placement may be from before a repair, so it is looked up once more first.
+  if (all_corrupt && std::exchange(were_all_corrupt_, true))
+    return Status(Code::kCorrupt, "every replica failed its checksums");
+
+  // A node that was silent may only be slow, so it is tried again, with more patience, until the deadline.
+  // Meanwhile a damaged replica may be rebuilt on the same node, so those are tried again too.
+  bool silent = Any(FetchResult::kSilent);
+  if (!silent && refreshes_++ == kMostRefreshes) {
+    return Status(Code::kUnavailable, "none of its holders can be read (" + last_error_ + ")");
+  }
+  std::erase_if(by_node_,
+                [silent](const auto& failure) { return silent || failure.second != FetchResult::kCorrupt; });
+  return Retry{.at_once = silent || refreshes_ == 1, .after_silence = silent};
+}
+
+}  // namespace rangewell::client
