@@ -125,10 +125,10 @@ void PutOperation::Committed(const wire::Verdict& verdict, bool heard) {
   bool stored = verdict.answer() == wire::OK;
   bool in_doubt = !heard || verdict.answer() == wire::UNAVAILABLE;
   may_have_record_ |= in_doubt;
-  if (in_doubt) doubt_ = Doubt{version_, {}};  // The next attempt is told "exists" if it was stored.
+  // The next attempt is told "exists" if it was stored.
+  if (in_doubt) doubt_.emplace(version_, std::exchange(replicas_, {}));
   for (Replica& replica : replicas_) {
-    if (in_doubt) doubt_->holders.push_back(replica.upload->node());
-    if (stored || in_doubt) replica.upload->Release();
+    if (stored) replica.upload->Release();
   }
   replicas_.clear();
   if (stored) {
@@ -173,9 +173,9 @@ void PutOperation::ClearDoubt() {
     doubt_.reset();
     Place();
   };
-  for (const std::string& holder : doubt_->holders) {
-    doubt_->withdrawals.push_back(std::make_unique<transfer::Inquiry>(lane().connections(), holder, question,
-                                                                      kWithdrawalTimeout, answered));
+  for (const Replica& holder : doubt_->holders) {
+    doubt_->withdrawals.push_back(std::make_unique<transfer::Inquiry>(
+        lane().connections(), holder.upload->node(), question, kWithdrawalTimeout, answered));
   }
 }
 

@@ -25,9 +25,17 @@ class PutOperation final : public ChangeOperation {
 
   // An attempt whose commit may or may not have happened.
   struct Doubt {
+    Doubt(const Version& version, std::list<Replica> holders)
+        : version(version), holders(std::move(holders)) {}
+    ~Doubt() {
+      for (Replica& holder : holders) holder.upload->Release();
+    }
+
     Version version;
-    std::vector<std::string> holders;
-    std::vector<std::unique_ptr<transfer::Inquiry>> withdrawals = {};
+    // Their connections are kept from other use. If one closed, its node would drop the replica, and could
+    // then no longer show that it was never published.
+    std::list<Replica> holders;
+    std::vector<std::unique_ptr<transfer::Inquiry>> withdrawals;
     size_t withdrawn = 0;
   };
 
