@@ -31,8 +31,9 @@ SendWindow::SendWindow(LinkGauge& gauge, Time now, uint64_t weight) : gauge_(gau
 
 void SendWindow::Resize(Time now) {
   if (gauge_.BeginProbe(now)) probing_until_ = now + kProbeFor;
-  size_ = std::max(weight_ * kLeastWindow,
-                   gauge_.BytesIn(held_ + kQueued / std::clamp<int>(gauge_.windows, 1, kMostSharing)));
+  size_ =
+      std::max(weight_ * kLeastWindow,
+               gauge_.BytesIn(std::max(held_, kQueued / std::clamp<int>(gauge_.windows, 1, kMostSharing))));
   if (now < probing_until_) size_ = std::max(kLeastProbeWindow, kProbeGain * size_);
 }
 
