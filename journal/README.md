@@ -9,6 +9,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [partial-parts.md](partial-parts.md) | Checking ranges without reading more than was asked for |
 | [sharing-links.md](sharing-links.md) | Halving the p99: puts give way, reads split, and take turns |
 | [crowds.md](crowds.md) | Balancing, whole copies or relays |
+| [how-many-relays.md](how-many-relays.md) | Why large pools were slower, and a model of 600 hosts |
+| [event-loop.md](event-loop.md) | From Asio to epoll |
 | [sending.md](sending.md) | Copying against lending pages |
 | [overload.md](overload.md) | Refusing early |
 
@@ -33,6 +35,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [peers.md](peers.md) | The floor, Redis and Mooncake |
 | [capped-links.md](capped-links.md) | Hundreds of hosts on one machine |
 | [scaling.md](scaling.md) | Two costs that grew with the number of meta servers |
+| [fleet.md](fleet.md) | Two loops in which a shortage of processors fed itself |
 | [separate-machines.md](separate-machines.md) | 12, 48 and 176 machines |
 
 | Using and running it | |

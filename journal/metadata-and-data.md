@@ -39,7 +39,7 @@ Multiplexing was not built.
 
 **Callbacks, not coroutines.** The plan was Asio coroutines. But the simulator has to own every wait, and a process that it
 crashes has to vanish in the middle of any of them. Objects that own their timers and streams do that by being destroyed.
-Asio stayed, behind `io::Loop`.
+Asio stayed, behind `io::Loop`, [for a time](event-loop.md).
 
 **The standby has no checksums.** They are nearly all of the metadata. A placement may come without them, and the client
 then gets them from a holder and checks them against the ledger's digest. The same path serves a new owner that has not

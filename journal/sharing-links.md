@@ -85,3 +85,30 @@ within a host, and have the relays' window.
 - Puts take a fifth longer at the median (42 to 50 ms).
 - A window is sized by the *nearest* peer's round trip. A pool that spans distant sites would send slowly to the far ones.
 - Transfers within one host have no window, so `full`, `storm` and `write` are not affected, and do not measure its cost.
+
+## Trying for less than the link's own queue
+
+A later calculation showed that the 18 ms above assumes that a link serves reads in order. With a fifth of the reads local, a link that is *shared*
+among them gives a p99 of 20.5 ms, and one that serves the oldest first gives 15.9. We measure about the first. So we tried for the second, in
+[the model](how-many-relays.md#a-model-to-see-600-hosts) on 40 hosts (the first row on 120, where the same program gave 20.4):
+
+| | p99 ms | With prefixes of 1-100%: p99 | and of reads up to 4 KiB |
+| --- | --- | --- | --- |
+| One read at a time on a reader's link | 21.7 | | |
+| **As it is** | **19.6** | **36.1** | **16** |
+| Younger reads get a window until they are the oldest (`4340552`, removed in `5490051`) | 20.8 | 36.4 | 12 |
+| The best of twelve variations of that | 20.0 | 36.0 | 12 |
+| Every request over 4 ms of link gets a window | 22.8 | 43.3 | 8 |
+| Every request over 2 ms | 22.5 | 42.1 | 7 |
+| No splitting | 22.0 | 39.6 | 13 |
+
+Order did not help. Our guess is that the holder's link is as loaded as the reader's, so that the oldest read cannot use what the others leave it.
+Ordering at both ends was not built.
+
+The last rows but one show why small reads miss their aim: they do queue behind large ones, and windows on those halve their p99. That costs the overall
+p99 a sixth, and the overall p99 is the number that matters, so small reads go on waiting.
+
+One setting did change. A source now sends a reader elsewhere from 6 ms of delay, not 3, which gave the same p99 with 8% fewer requests.
+
+With a round trip of 2.5 ms, a window of 1.2 round trips instead of 2 lowered the p99 from 46 to 41 ms. By our arithmetic a gauge fed by such a window sinks
+to a third of an idle link's rate, so we left it.

@@ -76,7 +76,7 @@ Response Scrape(meta::Server& server) {
   return metrics.Render();
 }
 
-// Once it is ready after a restart, it has all its shards back, and the next server may be stopped.
+// Once it is ready after a restart, it has its share of the shards again, and the next server may be stopped.
 std::string WhyNotReady(meta::Server& server) {
   const meta::Membership& membership = server.membership();
   if (membership.leaving()) return "it is handing its shards over";

@@ -1,0 +1,79 @@
+# Fitting 600 hosts onto 32 cores
+
+## The problem
+
+`fleet` missed every target: p99 640 ms, 80% failed. At half the rate it held until six nodes and a meta server were killed,
+and on one machine it then did not recover. We suspected retries. It was two other loops, in each of which a shortage of
+processors made Rangewell ask for more of them.
+
+All figures are from single runs of 16 to 20 s on one 32-core Intel machine, with the kill halfway, so over half of each run
+is the aftermath. Near saturation, runs of one program differ widely: three of one gave a p99 of 85, 90 and 118 ms.
+
+## First, fewer messages
+
+| At 25,000 reads/s | Cores | p99 ms | Worst second's p99 |
+| --- | --- | --- | --- |
+| Before | 19.9 | 32 | 118 |
+| [Our own event loop](event-loop.md) | 18.6 | 23 | 90 |
+| No receipt after a brief read on a quiet link | 18.5 | 42 | 132 |
+| No window for a brief put, and repairs scattered | 17.9 | 6.8 | 34 |
+
+The receipts were a fifth of a read's messages, and we expected 12% from them. We could not measure any gain, and kept the change
+only because the model showed that it costs nothing on capped links.
+
+The bad second began 1.5 s after the kill, when 4,800 repairs each found an idle node and all ran at once. They now begin at times
+scattered over up to 5 s, by the number of replicas that the node had. A lost replica so waits 2.5 s longer on average.
+
+At 50,000 a second this held a p99 of 17-29 ms until the kill. Then it rose every second, to 446 ms, with 20,000 late calls.
+
+## The two loops
+
+**Heat.** A node times its link by receipts. Late receipts made objects look hot, hot objects got a relay on every host, and the
+relays pushed each other out and were made again. With [a limit on relays](how-many-relays.md), the same run recovered by itself:
+p99 46 ms in 20 s, and 105 in the next run, of 16.
+
+**Windows.** The median put took 35 ms at half the rate, and 100 to 400 at the full one. A window is the link's measured rate times a
+round trip, but the round trip was the least ever seen, and the rate included waits for a processor. So a busy host looked like a
+slow link, got smaller windows, measured a lower rate still, and ended at 4 KB: forty round trips for each replica. This is no
+artefact of the benchmark. A node shares its host with serving, and on a fast link 3 ms of scheduling delay would do the same
+(`SendWindow.DoesNotTakeABusyProcessorForASlowLink`).
+
+Now the kernel stamps arriving packets, and each end says how long the bytes lay waiting. A window covers that time, and heat
+leaves out the reader's part of it. We weighed asking the kernel for its own delivery rate instead, and expected the burst of a token
+bucket to fool it as it had fooled [our first gauges](sharing-links.md).
+
+| At 50,000 reads/s | Cores | p99 ms | Late calls |
+| --- | --- | --- | --- |
+| With the limit on relays, and fewer messages around a put | 28.8, 29.7, 28.9 | 85, 118, 90 | 0, 1, 2 |
+| Waits for a processor told apart (`79ce3b3`) | 27.7, 28.0 | 38, 42 | 0, 0 |
+
+At first a window covered the wait *plus* its usual allowance. That raised `mixed`'s ratio from 6.1 and 5.9 to 9.4 and 6.9. With the
+larger of the two instead, it is 6.5 and 6.3.
+
+"Fewer messages" are three. A standby no longer hears of each step of a put, or at once of each eviction. A client whose lookup
+fails asks for the map only if the standby fails too. And a brief copy between nodes has no window.
+
+## Allocators: a gain that we left
+
+`malloc` and `free` were 7% of the profile. The cause seems to be the TLB, since every waking starts with it empty:
+
+| Before the windows were mended | Cores | p99 ms |
+| --- | --- | --- |
+| glibc | 28.8, 29.7, 28.9 | 85, 118, 90 |
+| mimalloc in the servers | 30.1, 27.8 | 144, 41 |
+| The same, with huge pages | 28.5, 28.7 | 52, 50 |
+| mimalloc in servers and clients | 27.5 | 33 |
+| glibc with huge pages (`GLIBC_TUNABLES`), in servers and clients | 26.5 | 28 |
+
+The best rows need the client's heap, which is its program's business and not ours. And the gain comes from 1,200 threads taking turns on
+32 cores, which no real pool does. So nothing was changed.
+
+## Four meta servers did not give four times one
+
+`lookups` gave 2.6 to 2.9 times. The four servers used 3.1 cores between them while the clients had cores to spare: the
+callers were all queued at one server. Rendezvous hashing of 256 shards gives the busiest of four about 15% more than its share. More
+shards would even that out, but each costs every node a message at a takeover. Instead a joining server tries 256 seeds, and takes the
+one that leaves the shares most even. The four then used 3.7 cores and gave 3.4 times one.
+
+The price is that a restarted server may not get the same shards back, and that nobody can tell an owner from addresses alone. The
+benchmark had been doing that, and for one run found no read affected by a meta server's death. A `stat` now names the owner.
