@@ -37,10 +37,13 @@ def test_damage_to_every_replica_gives_an_error_and_then_a_miss(start_pool, rang
         pool.put("k", DATA)
         for node in cluster.names("node"):
             flip_a_bit(cluster, node)
-        with pytest.raises((rangewell.Corrupt, rangewell.Miss)):
+        with pytest.raises((rangewell.Corrupt, rangewell.Miss)) as failure:
             pool.read("k", ranges, timeout=PATIENCE)
-        assert pool.counters()["failed_checks"] >= 2
+        # The repair of the first replica may find the damage in the second before the reader gets there.
+        assert pool.counters()["failed_checks"] >= (2 if failure.type is rangewell.Corrupt else 1)
         eventually(lambda: pool.stat_many(["k"]) == [None], despite=TRANSIENT)
+        for log in ("node-0.log", "node-1.log"):
+            assert "is damaged in memory" in (cluster.directory / log).read_text()
         await_miss(pool, "k")
 
 

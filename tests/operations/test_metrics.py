@@ -122,10 +122,13 @@ def test_the_metrics_count_what_clients_did(start_pool):
         assert totals["meta_owned_shards"] == pool.status()["shards"]
         assert totals["node_evictions_total"] == totals["node_failed_checks_total"] == 0
 
+        # Objects that have been read may outlast any number that have not. The stat caches its placement.
+        pool.put("unread", contents(400_000, "unread"), timeout=PATIENCE)
+        pool.stat("unread", timeout=PATIENCE)
         for i in range(12):
             pool.put(f"large{i}", contents(4 << 20, i), timeout=PATIENCE)
         with pytest.raises(rangewell.Miss):
-            pool.read("k1", accept_expired=True, timeout=PATIENCE)
+            pool.read("unread", accept_expired=True, timeout=PATIENCE)
     totals = scrape(cluster, *cluster.names("node"))
     assert totals["node_eviction_age_seconds_count"] == totals["node_evictions_total"] > len(objects)
     assert totals["node_refusals_total:miss"] >= 2
