@@ -11,6 +11,8 @@ namespace rangewell::node {
 namespace {
 
 constexpr Duration kRedialAfter = 200ms;
+// Nodes learn of a new secret together, and a put fails if it loses touch with all its holders at once.
+constexpr Duration kScatterRenewalsOver = 500ms;
 constexpr Duration kForgetMetaAfter = 60s;
 constexpr size_t kMaxLinks = 1024;
 constexpr size_t kMaxIdleConnections = 16;
@@ -88,17 +90,22 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
 void OwnerLinks::Pulse() {
   activity_.Tick(loop_.Now());
   for (auto& [address, link] : links_) {
-    if (link.channel && link.claims != Claims()) {
-      // Otherwise every node's stream would be closed under it when the old secret is withdrawn.
-      link.last_named = loop_.Now();  // So that Closed keeps the link.
-      Closed(link, "reconnecting with the pool's new secret");
-      link.redial->Cancel();
-      Dial(link);
-    } else if (link.channel) {
-      SendPulse(link);
-    }
+    if (!link.channel) continue;
+    SendPulse(link);
+    if (link.claims == Claims()) continue;
+    link.redial->Set(loop_.Now() + Duration(loop_.Random() % kScatterRenewalsOver.count()),
+                     [this, &link = link] { Renew(link); });
   }
   pulse_timer_->Set(loop_.Now() + kPulseInterval, [this] { Pulse(); });
+}
+
+// Otherwise every node's stream would be closed under it when the old secret is withdrawn.
+void OwnerLinks::Renew(Link& link) {
+  link.last_named = loop_.Now();  // So that Closed keeps the link.
+  link.channel->FlushLast();      // An owner that missed a verdict could take a new object for lost.
+  Closed(link, "reconnecting with the pool's new secret");
+  link.redial->Cancel();
+  Dial(link);
 }
 
 void OwnerLinks::SendPulse(Link& link) {

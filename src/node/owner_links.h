@@ -44,6 +44,7 @@ class OwnerLinks {
   void Closed(Link& link, const std::string& why);
   std::string Claims() const;
   void Pulse();
+  void Renew(Link& link);
   void SendPulse(Link& link);
 
   void Handle(Link& link, wire::Message& message);

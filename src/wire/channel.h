@@ -21,6 +21,9 @@ class Channel {
   // Messages sent in one turn of the loop leave together.
   void Send(const Message& message);
 
+  // For just before destroying it: hands the stream what it will take of the messages that have not left.
+  void FlushLast() { writer_.Flush(*stream_); }
+
   // Closes the channel whenever nothing has arrived for this long.
   void LimitSilence(Duration limit);
 
