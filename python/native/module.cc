@@ -45,7 +45,8 @@ std::vector<ObjectRead> ToReads(nb::handle objects, Call& call, Pace& pace) {
     if (reads.size() == kMaxKeysPerCall) RaiseTooMany("objects", kMaxKeysPerCall);
     ObjectRead& read = reads.emplace_back(
         ObjectRead{ToKey(object[0], pace), ToRanges(object[1], pace), {}, ToVersion(object[3])});
-    if ((ranges += read.ranges.size()) > kMaxRangesPerRead) RaiseTooMany("ranges", kMaxRangesPerRead);
+    ranges += read.ranges.size();
+    if (ranges > kMaxRangesPerRead) RaiseTooMany("ranges", kMaxRangesPerRead);
     if (const nb::object into = object[2]; into.is_none()) {
       const auto [bytes, memory] = NewBytesFor(read.ranges, pace);
       read.into = {memory};
@@ -54,7 +55,8 @@ std::vector<ObjectRead> ToReads(nb::handle objects, Call& call, Pace& pace) {
       read.into = call.loans().BorrowToWrite(into, pace);
       destinations.append(into);
     }
-    if ((buffers += read.into.size()) > kMaxBuffersPerCall) RaiseTooMany("pieces", kMaxBuffersPerCall);
+    buffers += read.into.size();
+    if (buffers > kMaxBuffersPerCall) RaiseTooMany("pieces", kMaxBuffersPerCall);
     for (const Range& range : read.ranges) pace.WillPlan(range);
   }
   call.set_result(destinations);
@@ -113,7 +115,7 @@ class Connection {
       const std::string name = ToKey(key);
       std::vector<ConstBuffer> buffers = call.loans().BorrowToRead(data, pace);
       PutOptions options{pace.time_left(), ToReplicas(replicas), ToAttributes(attributes)};
-      Launch(call, pace, [&](Client& client, std::shared_ptr<Mailbox> mailbox) {
+      Launch(call, pace, [&](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
         if (progress) options.on_progress = [mailbox](uint64_t bytes) { mailbox->Progress(0, bytes); };
         client.PutAsync(name, std::move(buffers), std::move(options), DeliverTo<Result<bool>>(mailbox));
       });
@@ -125,7 +127,7 @@ class Connection {
     return NewCall(timeout, large, [&](Call& call, Pace& pace) {
       std::vector<ObjectRead> reads = ToReads(objects, call, pace);
       ReadOptions options{.timeout = pace.time_left(), .accept_expired = accept_expired};
-      Launch(call, pace, [&](Client& client, std::shared_ptr<Mailbox> mailbox) {
+      Launch(call, pace, [&](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
         if (progress) options.on_progress = std::bind_front(&Mailbox::Progress, mailbox);
         client.ReadAsync(std::move(reads), std::move(options), DeliverTo<Status>(mailbox));
       });
@@ -143,7 +145,7 @@ class Connection {
         names.push_back(ToKey(key, pace));
       }
       const StatOptions options{pace.time_left(), cached, accept_expired};
-      Launch(call, pace, [&](Client& client, std::shared_ptr<Mailbox> mailbox) {
+      Launch(call, pace, [&](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
         client.StatAsync(std::move(names), options, [mailbox](std::vector<Result<ObjectInfo>> results) {
           mailbox->Finish([answers = Answers(std::move(results))]() mutable { return answers.TakeSome(); });
         });

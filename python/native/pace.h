@@ -22,7 +22,8 @@ class Pace {
 
   // A step is about the work of converting one range. This may run Python code, and raise Timeout.
   void Step(size_t steps = 1) {
-    if ((steps_ += steps) >= next_look_) Look();
+    steps_ += steps;
+    if (steps_ >= next_look_) Look();
   }
 
   // Counts what the library will do for `range` before it returns.

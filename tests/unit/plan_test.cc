@@ -61,8 +61,8 @@ TEST(Plan, StopsAtOnceWhereverTheDeadlineFalls) {
 TEST(Plan, TheLimitsAreOfTheWholeRead) {
   EXPECT_EQ(PlanWith(std::vector<ObjectRead>(kMaxKeysPerCall, {"k", {}, {}})).code, Code::kOk);
   EXPECT_EQ(PlanWith(std::vector<ObjectRead>(kMaxKeysPerCall + 1, {"k", {}, {}})).code, Code::kInvalid);
-  for (ObjectRead half : {ObjectRead{"k", std::vector<Range>(kMaxRangesPerRead / 2), {}},
-                          ObjectRead{"k", {}, std::vector<Buffer>(kMaxBuffersPerCall / 2)}}) {
+  for (const ObjectRead& half : {ObjectRead{"k", std::vector<Range>(kMaxRangesPerRead / 2), {}},
+                                 ObjectRead{"k", {}, std::vector<Buffer>(kMaxBuffersPerCall / 2)}}) {
     std::vector<ObjectRead> objects(2, half);
     EXPECT_EQ(PlanWith(objects).code, Code::kOk);
     objects.push_back({"k", {Range()}, {Buffer()}});
