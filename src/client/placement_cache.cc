@@ -14,6 +14,7 @@ constexpr Duration kRenewAgainAfter = 500ms;
 // A relay costs up to a few reads to fill, and a share of its node's small reserve.
 constexpr double kOftenReads = 3;
 constexpr Duration kReadsFadeOver = 10s;
+constexpr Duration kOftenAgainAfter = 5s;  // This host may have no node, or no room.
 
 }  // namespace
 
@@ -53,6 +54,7 @@ void PlacementCache::Store(const std::string& key, PlacementPtr placement, Time 
   if (auto old = by_key_.find(key); old != by_key_.end()) {
     fresh.reads = old->second->reads;
     fresh.last_read = old->second->last_read;
+    fresh.called_often = old->second->called_often;
   }
   Erase(key);
   auto slot = slots_.insert(slots_.end(), std::move(fresh));
@@ -68,8 +70,8 @@ bool PlacementCache::ReadOften(const std::string& key, Time now) {
   Slot& slot = *found->second;
   slot.reads =
       1 + slot.reads * std::exp(-Seconds(now - std::exchange(slot.last_read, now)) / Seconds(kReadsFadeOver));
-  if (slot.reads < kOftenReads) return false;
-  slot.reads = 0;
+  if (slot.reads < kOftenReads || now < slot.called_often + kOftenAgainAfter) return false;
+  slot.called_often = now;
   return true;
 }
 

@@ -46,7 +46,7 @@ class PlacementCache {
   Found Use(const std::string& key, Time began, bool accept_expired);
   PlacementPtr Peek(const std::string& key);
   void Store(const std::string& key, PlacementPtr placement, Time renew_at);
-  // Notes a read. True once the key has been read often enough lately, and then the count starts again.
+  // Notes a read. True if the key has been read often lately, but only once in a while.
   bool ReadOften(const std::string& key, Time now);
   // Takes a source that has refused off the cached placement of that version, unless it is the last.
   void Strike(const std::string& key, const Version& version, const std::string& source);
@@ -59,6 +59,7 @@ class PlacementCache {
     Time renew_at;
     double reads = 0;  // Lately.
     Time last_read = kLongAgo;
+    Time called_often = kLongAgo;
 
     size_t bytes() const;
   };

@@ -54,8 +54,9 @@ void Poller::Interrupt() { eventfd_write(bell_.number(), 1); }
 void Poller::Wait(Duration longest) {
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(std::clamp<Duration>(longest, 0s, 1h));
   std::array<epoll_event, kEventsPerWait> events;  // NOLINT(*-member-init): the kernel fills it.
-  const int count =
-      epoll_wait(epoll_.number(), events.data(), kEventsPerWait, static_cast<int>(timeout.count()));
+  int count = epoll_wait(epoll_.number(), events.data(), kEventsPerWait, static_cast<int>(timeout.count()));
+  // After a pause of the process, what arrived meanwhile must be seen before the timers that ran out.
+  if (count < 0) count = epoll_wait(epoll_.number(), events.data(), kEventsPerWait, 0);
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
     auto* socket = static_cast<Socket*>(event.data.ptr);
     if (socket == nullptr) continue;

@@ -24,6 +24,7 @@ void Relays::Spread(Entry& entry, const std::string& reader_host, const wire::Sp
   bool possible = parent != nullptr && entry.manifest && entry.Count(Copy::kRelay) < kMaxRelays;
   NodeInfo* node = possible ? ChooseNode(entry, reader_host) : nullptr;
   if (node == nullptr) return done(nullptr);
+  if (spread.reason() == wire::Spread::OFTEN && node->host != reader_host) return done(nullptr);
 
   wire::Order order = Catalog::OrderFor(wire::Order::RELAY, entry.key, entry.version);
   order.set_manifest(entry.manifest->bytes());

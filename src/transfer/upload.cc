@@ -131,7 +131,12 @@ void Upload::NoteDelivery() {
 
 void Upload::WatchForSilence() {
   timer_->Set(last_progress_ + request_.patience, [this] {
-    if (loop_.Now() - last_progress_ < request_.patience) return WatchForSilence();
+    auto silent = [this] { return loop_.Now() - last_progress_ >= request_.patience; };
+    // The silence may be ours: this thread could have been too busy to look.
+    auto alive = lifetime_.Watch();
+    if (silent()) Receive();
+    if (alive.expired()) return;
+    if (!silent()) return WatchForSilence();
     // If the node's machine lost power, its other idle connections are just as dead.
     pool_.CloseIdle(request_.node);
     Finish(wire::UNAVAILABLE, "it stopped answering");

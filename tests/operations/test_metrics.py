@@ -127,6 +127,12 @@ def test_the_metrics_count_what_clients_did(start_pool):
         pool.stat("unread", timeout=PATIENCE)
         for i in range(12):
             pool.put(f"large{i}", contents(4 << 20, i), timeout=PATIENCE)
+        # Placement is random, so one of its holders may not have had enough yet.
+        with cluster.connect() as other:
+            for i in range(12, 200):
+                if other.stat_many(["unread"], timeout=PATIENCE) == [None]:
+                    break
+                other.put(f"large{i}", contents(4 << 20, i), timeout=PATIENCE)
         with pytest.raises(rangewell.Miss):
             pool.read("unread", accept_expired=True, timeout=PATIENCE)
     totals = scrape(cluster, *cluster.names("node"))

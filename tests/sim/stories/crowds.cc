@@ -59,6 +59,30 @@ TEST_P(Story, AWarmObjectGetsAFewRelaysAndNotOneOnEveryHost) {
   EXPECT_LT(relays, kManyHosts / 4);
 }
 
+TEST_P(Story, AFrequentReaderOfAHotObjectGetsARelayOnlyOnItsOwnHost) {
+  constexpr int kNodes = 2 * kHosts;
+  Begin({.nodes = kNodes, .clients = kNodes + 1, .network = kSlowLinks.network});
+  Put("k");
+  ExpectAllSucceed(*sim, StartCrowd(*sim));
+  const auto relays = [&] { return Owner("k").meta->stats().relays; };
+  const auto read_often = [&](int client) {
+    for (int read = 0; read < 10; ++read) {
+      EXPECT_CODE(sim->Await(sim->Read(client, {{"k", {{10, 100}}}})), kOk);
+      sim->RunFor(300ms);
+    }
+  };
+  sim->RunFor(4s);  // For the crowd's heat to fade.
+  const uint64_t before = relays();
+  read_often(kNodes);  // Its host has no node.
+  EXPECT_EQ(relays(), before);
+
+  const Version version = Latest("k").version;
+  const auto idle = std::ranges::find_if(
+      sim->nodes(), [&](Program& n) { return !n.Holds(version) && !n.RelayOf(version); });
+  read_often(idle->place.host);
+  EXPECT_NE(idle->RelayOf(version), nullptr);
+}
+
 TEST_P(Story, AReaderIsRefusedOnlyOnceByARelayThatHasGone) {
   Begin(kSlowLinks);
   Put("k");
