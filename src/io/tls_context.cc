@@ -17,6 +17,15 @@ Status Unusable(std::string_view what, const std::string& path) {
   return {Code::kInvalid, fmt::format("cannot use '{}' as the TLS {}: {}", path, what, TakeOpenSslError())};
 }
 
+// OpenSSL parses a certificate's extensions when a handshake first needs them, and publishes the result to
+// other threads in a way that ThreadSanitizer cannot see. Done now, it leaves nothing for them to share but
+// constants.
+void ParseExtensions(X509_STORE* authorities) {
+  STACK_OF(X509)* all = X509_STORE_get1_all_certs(authorities);
+  for (int i = 0; i < sk_X509_num(all); ++i) X509_check_purpose(sk_X509_value(all, i), -1, 0);
+  sk_X509_pop_free(all, X509_free);
+}
+
 }  // namespace
 
 TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
@@ -44,6 +53,7 @@ Result<TlsContext::Ptr> TlsContext::Load(const TlsFiles& files) {
   if (SSL_CTX_load_verify_file(context, files.authority.c_str()) != 1) {
     return Unusable("authority", files.authority);
   }
+  ParseExtensions(SSL_CTX_get_cert_store(context));
   if (files.certificate.empty()) return loaded;
   if (SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) != 1) {
     return Unusable("certificate", files.certificate);
