@@ -132,9 +132,9 @@ void ObjectReader::TakeTurn(Duration link_time) {
 
 void ObjectReader::TurnCame() {
   if (ending_) return;
-  // Starting a read that will not finish would only make the next one late too.
+  // Starting a read that will not finish would only make the next one late too. It is left to time out.
   if (terms_.deadline - loop_.Now() < std::min(Intake::kInFlight, loop_.Now() - terms_.began)) {
-    return Stop({Code::kBusy, "this client has too much on its way to bring it in time"});
+    return turn_.reset();
   }
   awaiting_turn_ = false;
   HoldTurn();
@@ -180,6 +180,14 @@ bool ObjectReader::StartFetch(size_t index) {
     if (!failures_.RulesOut(source.address)) sources.push_back(&source);
   }
   if (sources.empty()) return false;
+  auto jammed = std::ranges::remove_if(sources, [this](const Source* source) {
+    return context_.sources.Jammed(source->address, loop_.Now());
+  });
+  sources.erase(jammed.begin(), jammed.end());
+  if (sources.empty()) {
+    if (!timer_->pending()) timer_->Set(loop_.Now() + backoff_.Next(loop_), [this] { Advance(); });
+    return true;
+  }
 
   Slice& slice = slices_[index];
   if (slice.diverted && sources.size() > 1) {
@@ -283,7 +291,7 @@ void ObjectReader::SpreadAnswered(PlacementPtr placement) {
 
 void ObjectReader::OutOfSources() {
   if (resolving_ || timer_->pending()) return;
-  Result<SourceFailures::Retry> retry = failures_.StartOver(placement_->sources);
+  Result<SourceFailures::Retry> retry = failures_.StartOver(*placement_);
   if (!retry.ok()) return Stop(retry.status());
   Duration pause = retry->at_once ? 0s : backoff_.Next(loop_);
   timer_->Set(loop_.Now() + pause, [this, silent = retry->after_silence] {

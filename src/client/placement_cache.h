@@ -26,6 +26,7 @@ struct Placement {
   Version version;
   Manifest::Ptr manifest;
   std::vector<Source> sources;
+  bool more_holders = false;  // May exist than are among the sources.
   uint32_t relay_count = 0;
   Time expires;         // A read that starts before this may use it.
   bool latest = false;  // When it was granted. A standby cannot know that.

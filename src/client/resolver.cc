@@ -150,6 +150,7 @@ PlacementPtr Resolver::Keep(const std::string& key, const wire::Placement& answe
   Duration lease = std::min(wire::FromMicros(answer.lease_us()), kLease);
   auto placement = std::make_shared<Placement>(Placement{.version = wire::VersionOf(answer.version()),
                                                          .manifest = std::move(manifest),
+                                                         .more_holders = answer.more_holders(),
                                                          .relay_count = answer.relay_count(),
                                                          .expires = asked + lease,
                                                          .latest = answer.latest()});

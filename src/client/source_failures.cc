@@ -18,6 +18,7 @@ void SourceFailures::Note(const std::string& node, const FetchResult& result) {
   std::string what = result.error;
   if (result.outcome == FetchResult::kLacks) what = "it no longer holds the object";
   if (result.outcome == FetchResult::kSilent) what = "it does not answer";
+  if (result.outcome == FetchResult::kCorrupt) what = "its bytes failed their checksums";
   last_error_ = node + ": " + what;
 }
 
@@ -25,13 +26,14 @@ bool SourceFailures::Any(FetchResult::Outcome how) const {
   return std::ranges::any_of(by_node_, [&](const auto& failure) { return failure.second == how; });
 }
 
-Result<SourceFailures::Retry> SourceFailures::StartOver(const std::vector<Source>& sources) {
+Result<SourceFailures::Retry> SourceFailures::StartOver(const Placement& placement) {
   if (Any(FetchResult::kDenied))
     return Status(Code::kDenied, "a holder denied the read (" + last_error_ + ")");
   if (Any(FetchResult::kBusy)) return Status(Code::kBusy, "its holders are too busy to answer in time");
-  bool all_corrupt = std::ranges::all_of(sources, [&](const Source& source) {
-    return source.relay || by_node_.at(source.address) == FetchResult::kCorrupt;
-  });
+  bool all_corrupt =
+      !placement.more_holders && std::ranges::all_of(placement.sources, [&](const Source& source) {
+        return source.relay || by_node_.at(source.address) == FetchResult::kCorrupt;
+      });
   // The placement may be from before a repair, so it is looked up once more first.
   if (all_corrupt && std::exchange(were_all_corrupt_, true))
     return Status(Code::kCorrupt, "every replica failed its checksums");

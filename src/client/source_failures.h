@@ -22,9 +22,9 @@ class SourceFailures {
   bool RulesOut(const std::string& node) const { return by_node_.contains(node); }
   void Clear() { by_node_.clear(); }
 
-  // For when all of `sources` are ruled out. Lets in those that may be tried again, or says why the read
+  // For when all of its sources are ruled out. Lets in those that may be tried again, or says why the read
   // fails.
-  Result<Retry> StartOver(const std::vector<Source>& sources);
+  Result<Retry> StartOver(const Placement& placement);
 
  private:
   bool Any(transfer::FetchResult::Outcome how) const;

@@ -11,6 +11,9 @@ constexpr Duration kLeastPatience = 30ms;
 constexpr Duration kAvoidFirstFor = 250ms;
 constexpr Duration kOverloadedFor = 500ms;
 constexpr int kMostDoublings = 5;
+// Each has a connection, and closing thousands as their deadlines come would make the rest late.
+constexpr int kMostRequestsToFailedNode = 256;
+constexpr Duration kProbeInterval = 100ms;
 constexpr uint64_t kDraws = 1 << 24;
 
 }  // namespace
@@ -29,8 +32,19 @@ const Source& SourcePicker::Pick(io::Loop& loop, std::span<const Source* const> 
   for (const Source* source : sources.subspan(1)) {
     if (auto its = cost(source); its < least) std::tie(best, least) = std::pair(source, its);
   }
-  nodes_[best->address].bytes_in_flight += bytes;
+  Node& chosen = nodes_[best->address];
+  chosen.bytes_in_flight += bytes;
+  ++chosen.requests;
   return *best;
+}
+
+bool SourcePicker::Jammed(const std::string& address, Time now) {
+  std::lock_guard lock(mutex_);
+  Node& node = nodes_[address];
+  if (node.failures == 0 || node.requests < kMostRequestsToFailedNode) return false;
+  if (now < node.next_probe) return true;
+  node.next_probe = now + kProbeInterval;
+  return false;
 }
 
 void SourcePicker::Finished(const std::string& address, uint64_t bytes, const transfer::FetchResult& result,
@@ -39,6 +53,7 @@ void SourcePicker::Finished(const std::string& address, uint64_t bytes, const tr
   std::lock_guard lock(mutex_);
   Node& node = nodes_[address];
   node.bytes_in_flight -= bytes;
+  --node.requests;
   if (result.outcome == Outcome::kBusy) overloaded_until_ = now + kOverloadedFor;
   if (result.outcome == Outcome::kSilent && !result.waited_on_relay()) retries_.Spend();
   if (result.outcome == Outcome::kDone) {

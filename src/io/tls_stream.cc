@@ -22,7 +22,8 @@ constexpr std::string_view kWrongProtocolAlert{"\x15\x03\x03\x00\x02\x02\x46", 7
 thread_local std::string spare_records;
 
 // A step of a handshake can take milliseconds. A gap after each keeps a hundred new connections from holding
-// up the thread's deadlines, and its transfers, until all of them are done.
+// up the thread's deadlines, and its transfers, until all of them are done. The gap begins only when the
+// callbacks that were waiting have run, or a long run of those could each take a step.
 constexpr Duration kHandshakeGap = 200us;
 thread_local Time next_handshake_step = kLongAgo;
 
@@ -66,12 +67,15 @@ OpeningStream::Need TlsStream::Shake() {
   const Time began = loop().Now();
   if (began < next_handshake_step) {
     if (!resume_) resume_ = loop().NewTimer();
-    resume_->Set(next_handshake_step, [this] { Open(); });
+    resume_->Set(std::min(next_handshake_step, began + kHandshakeGap), [this] { Open(); });
     return Need::kTime;
   }
   ERR_clear_error();
   const int result = SSL_do_handshake(session_.get());
-  if (const Time now = loop().Now(); now - began > kHandshakeGap) next_handshake_step = now + kHandshakeGap;
+  if (loop().Now() - began > kHandshakeGap) {
+    next_handshake_step = kNever;
+    loop().Post([&loop = loop()] { next_handshake_step = loop.Now() + kHandshakeGap; });
+  }
   if (result != 1 && SSL_get_error(session_.get(), result) != SSL_ERROR_WANT_READ) return FailFromOpenSsl();
   shaken_ = result == 1;
   if (!Flush()) return Need::kRoom;

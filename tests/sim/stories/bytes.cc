@@ -1,6 +1,20 @@
+#include "base/limits.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
+
+TEST_P(Story, NothingIsCalledCorruptWhileASoundHolderIsUnheard) {
+  Begin();
+  Put("k");
+  const std::vector<Program*> holders = Holders("k");
+  CutFromMetas(*holders[0]);
+  sim->RunFor(kSilenceLimit + 100ms);
+  ASSERT_TRUE(sim->DamageReplica(*holders[1], Latest("k").version, 500));
+  EXPECT_NE(Read("k", 1).status.code(), Code::kCorrupt);
+  Heal();
+  sim->RunFor(2s);
+  EXPECT_CODE(Read("k", 1), kOk);
+}
 
 TEST_P(Story, EvictionUnderASlowReader) {
   Begin({.nodes = 1, .replicas = 1, .node_memory = kSize * 5 / 2, .network = {.socket_buffer = 16 << 10}});

@@ -28,6 +28,22 @@ TEST_P(Story, AHugeStatTakesOnAFewKeysAtATime) {
   EXPECT_TRUE(results.at(7000).ok());
 }
 
+TEST_P(Story, AFloodOfReadsOpensOnlySoManyConnectionsToSilentHolders) {
+  Begin();
+  Put("k");
+  Read("k");
+  for (Program* holder : Holders("k")) sim->Pause(*holder);
+  std::vector<const Call*> reads;
+  for (uint64_t i = 0; i < 6000; ++i) reads.push_back(&sim->Read(0, {{"k", {{i, 8}}}}, 30s));
+  for (int step = 0; step < 100; ++step) {
+    sim->RunFor(10ms);
+    // As many as take a turn at once, 256 more for each holder, and a few probes and meta servers.
+    ASSERT_LE(sim->network().OpenConnections(Client(0).id()), 1024u + 2 * 256 + 32);
+  }
+  for (Program* holder : Holders("k")) sim->Resume(*holder);
+  for (const Call* read : reads) EXPECT_CODE(sim->Await(*read), kOk);
+}
+
 TEST_P(Story, AReadOfManyObjectsTakesOnAFewAtATime) {
   Begin();
   Put("k");

@@ -97,6 +97,13 @@ Duration Network::ExtraDelay(int from, int to) {
   return delay;
 }
 
+size_t Network::OpenConnections(int place) const {
+  return std::ranges::count_if(sockets_, [&](const auto& entry) {
+    const auto socket = entry.lock();
+    return socket && socket->place().id == place && !socket->closed();
+  });
+}
+
 void Network::ResetConnections(int place, uint64_t percent) {
   std::erase_if(sockets_, [](const auto& socket) { return socket.expired(); });
   for (const auto& entry : sockets_) {

@@ -49,6 +49,8 @@ class Network {
   bool IsCut(int from, int to) const;
   bool IsObstructed(int from, int to) const;
 
+  size_t OpenConnections(int place) const;
+
   // Resets each connection of `place` with the given chance.
   void ResetConnections(int place, uint64_t percent);
 

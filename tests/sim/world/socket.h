@@ -19,6 +19,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   static void Join(const std::shared_ptr<Socket>& caller, const std::shared_ptr<Socket>& callee);
 
   Place place() const { return process_.place(); }
+  bool closed() const { return closed_; }
 
   void Break(std::string why);  // This end only.
   void Reset();                 // This end now, and the other when it hears.
