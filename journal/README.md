@@ -36,7 +36,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [capped-links.md](capped-links.md) | Hundreds of hosts on one machine |
 | [scaling.md](scaling.md) | Two costs that grew with the number of meta servers |
 | [fleet.md](fleet.md) | Two loops in which a shortage of processors fed itself |
-| [separate-machines.md](separate-machines.md) | 12, 48 and 176 machines |
+| [separate-machines.md](separate-machines.md) | Two attempts, on 12 to 176 machines |
 
 | Using and running it | |
 | --- | --- |
