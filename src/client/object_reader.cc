@@ -177,17 +177,14 @@ void ObjectReader::Advance() {
 bool ObjectReader::StartFetch(size_t index) {
   absl::InlinedVector<const Source*, 8> sources;
   for (const Source& source : placement_->sources) {
-    if (!failures_.RulesOut(source.address)) sources.push_back(&source);
+    if (failures_.RulesOut(source.address)) continue;
+    if (context_.sources.Jammed(source.address, loop_.Now())) {
+      failures_.NoteJammed(source.address);
+    } else {
+      sources.push_back(&source);
+    }
   }
   if (sources.empty()) return false;
-  auto jammed = std::ranges::remove_if(sources, [this](const Source* source) {
-    return context_.sources.Jammed(source->address, loop_.Now());
-  });
-  sources.erase(jammed.begin(), jammed.end());
-  if (sources.empty()) {
-    if (!timer_->pending()) timer_->Set(loop_.Now() + backoff_.Next(loop_), [this] { Advance(); });
-    return true;
-  }
 
   Slice& slice = slices_[index];
   if (slice.diverted && sources.size() > 1) {

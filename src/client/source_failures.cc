@@ -22,6 +22,11 @@ void SourceFailures::Note(const std::string& node, const FetchResult& result) {
   last_error_ = node + ": " + what;
 }
 
+void SourceFailures::NoteJammed(const std::string& node) {
+  Note(node, {.outcome = FetchResult::kSilent});
+  jammed_ = true;
+}
+
 bool SourceFailures::Any(FetchResult::Outcome how) const {
   return std::ranges::any_of(by_node_, [&](const auto& failure) { return failure.second == how; });
 }
@@ -46,7 +51,8 @@ Result<SourceFailures::Retry> SourceFailures::StartOver(const Placement& placeme
   }
   std::erase_if(by_node_,
                 [silent](const auto& failure) { return silent || failure.second != FetchResult::kCorrupt; });
-  return Retry{.at_once = silent || refreshes_ == 1, .after_silence = silent};
+  return Retry{.at_once = !std::exchange(jammed_, false) && (silent || refreshes_ == 1),
+               .after_silence = silent};
 }
 
 }  // namespace rangewell::client

@@ -19,6 +19,7 @@ class SourceFailures {
   };
 
   void Note(const std::string& node, const transfer::FetchResult& result);
+  void NoteJammed(const std::string& node);  // It counts as silent without being asked.
   bool RulesOut(const std::string& node) const { return by_node_.contains(node); }
   void Clear() { by_node_.clear(); }
 
@@ -33,6 +34,7 @@ class SourceFailures {
   std::string last_error_;
   int refreshes_ = 0;
   bool were_all_corrupt_ = false;
+  bool jammed_ = false;  // No time was spent waiting for that node, so starting over at once would spin.
 };
 
 }  // namespace rangewell::client

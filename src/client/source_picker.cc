@@ -12,7 +12,8 @@ constexpr Duration kAvoidFirstFor = 250ms;
 constexpr Duration kOverloadedFor = 500ms;
 constexpr int kMostDoublings = 5;
 // Each has a connection, and closing thousands as their deadlines come would make the rest late.
-constexpr int kMostRequestsToFailedNode = 256;
+constexpr int kMostRequestsToSilentNode = 256;
+constexpr Duration kStuckAfter = 100ms;
 constexpr Duration kProbeInterval = 100ms;
 constexpr uint64_t kDraws = 1 << 24;
 
@@ -34,17 +35,16 @@ const Source& SourcePicker::Pick(io::Loop& loop, std::span<const Source* const> 
   }
   Node& chosen = nodes_[best->address];
   chosen.bytes_in_flight += bytes;
-  ++chosen.requests;
+  if (chosen.requests++ == 0) chosen.silent_since = now;
+  chosen.last_asked = now;
   return *best;
 }
 
 bool SourcePicker::Jammed(const std::string& address, Time now) {
   std::lock_guard lock(mutex_);
-  Node& node = nodes_[address];
-  if (node.failures == 0 || node.requests < kMostRequestsToFailedNode) return false;
-  if (now < node.next_probe) return true;
-  node.next_probe = now + kProbeInterval;
-  return false;
+  const Node& node = nodes_[address];
+  return node.requests >= kMostRequestsToSilentNode && now - node.last_asked < kProbeInterval &&
+         (node.failures > 0 || now - node.silent_since > kStuckAfter);
 }
 
 void SourcePicker::Finished(const std::string& address, uint64_t bytes, const transfer::FetchResult& result,
@@ -54,6 +54,7 @@ void SourcePicker::Finished(const std::string& address, uint64_t bytes, const tr
   Node& node = nodes_[address];
   node.bytes_in_flight -= bytes;
   --node.requests;
+  if (result.header) node.silent_since = now;
   if (result.outcome == Outcome::kBusy) overloaded_until_ = now + kOverloadedFor;
   if (result.outcome == Outcome::kSilent && !result.waited_on_relay()) retries_.Spend();
   if (result.outcome == Outcome::kDone) {

@@ -17,8 +17,8 @@ class SourcePicker {
  public:
   // The best of `sources`, which is then counted as having `bytes` to send until Finished.
   const Source& Pick(io::Loop& loop, std::span<const Source* const> sources, uint64_t bytes);
-  // Whether so many requests are waiting for a node that has failed that one more would be in vain. Now and
-  // then it says no all the same, so that the node's return is noticed.
+  // Whether so many requests are waiting for a node that does not answer that one more would be in vain. Now
+  // and then it says no all the same, so that the node's return is noticed.
   bool Jammed(const std::string& node, Time now);
   void Finished(const std::string& address, uint64_t bytes, const transfer::FetchResult& result, Time now);
 
@@ -39,7 +39,8 @@ class SourcePicker {
     Time avoid_until = kLongAgo;
     int failures = 0;  // Since it last answered.
     int requests = 0;
-    Time next_probe = kLongAgo;
+    Time silent_since;  // While it has requests.
+    Time last_asked;
   };
 
   transfer::LinkGauge inbound_;

@@ -33,6 +33,7 @@ TEST_P(Story, AFloodOfReadsOpensOnlySoManyConnectionsToSilentHolders) {
   Put("k");
   Read("k");
   for (Program* holder : Holders("k")) sim->Pause(*holder);
+  const uint64_t before = Client(0).client->counters().requests;
   std::vector<const Call*> reads;
   for (uint64_t i = 0; i < 6000; ++i) reads.push_back(&sim->Read(0, {{"k", {{i, 8}}}}, 30s));
   for (int step = 0; step < 100; ++step) {
@@ -40,8 +41,39 @@ TEST_P(Story, AFloodOfReadsOpensOnlySoManyConnectionsToSilentHolders) {
     // As many as take a turn at once, 256 more for each holder, and a few probes and meta servers.
     ASSERT_LE(sim->network().OpenConnections(Client(0).id()), 1024u + 2 * 256 + 32);
   }
+  // Nor does it keep closing and opening them: the first to take a turn try each holder once.
+  EXPECT_LE(Client(0).client->counters().requests - before, 2 * 1024u + 2 * 256 + 32);
   for (Program* holder : Holders("k")) sim->Resume(*holder);
   for (const Call* read : reads) EXPECT_CODE(sim->Await(*read), kOk);
+}
+
+TEST_P(Story, AReadGoesBackToASlowHolderWhileTheOtherIsJammed) {
+  Begin({.nodes = 2});
+  Put("k");
+  Read("k");
+  Program& slow = sim->nodes()[0];
+  Program& jammed = sim->nodes()[1];
+  sim->Pause(slow);
+  sim->Pause(jammed);
+  for (uint64_t i = 0; i < 1024; ++i) sim->Read(0, {{"k", {{i, 8}}}}, 30s);
+  sim->RunFor(500ms);
+  sim->Resume(slow);
+  sim->RunFor(4s);
+  for (int i = 0; i < 100; ++i) {  // Until the client expects quick answers again.
+    sim->Read(0, {{"k", {{0, 8}}}}, 30s);
+    sim->RunFor(1ms);
+  }
+
+  sim->Pause(slow);
+  std::vector<const Call*> reads;
+  // With shorter deadlines than the stuck reads have, the client would refuse these as busy.
+  for (uint64_t i = 0; i < 40; ++i) reads.push_back(&sim->Read(0, {{"k", {{i, 8}}}}, 30s));
+  sim->RunFor(50ms);
+  sim->Resume(slow);
+  sim->RunFor(1100ms);
+  // A probe may have taken a few of them to the jammed one for good.
+  EXPECT_GE(std::ranges::count_if(reads, &Call::ok), 35);
+  sim->Resume(jammed);
 }
 
 TEST_P(Story, AReadOfManyObjectsTakesOnAFewAtATime) {
