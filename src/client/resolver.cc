@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kGatherRenewalsFor = 100ms;
 constexpr Duration kManifestTimeout = 500ms;
+constexpr int kMostManifestDoublings = 3;
 constexpr Duration kSpreadTimeout = 500ms;
 // Long enough for a remove in progress to turn into a miss. The caller can recompute, so it waits no longer.
 constexpr Duration kWaitOutUnavailableFor = 100ms;
@@ -136,12 +137,16 @@ void Resolver::Granted(Entry& entry, wire::Placement& answer) {
   Manifest::Ptr manifest = Manifest::ParseIfDigest(std::move(*answer.mutable_manifest()), answer.digest());
   if (search.known && search.known->version == version) manifest = search.known->manifest;
   if (manifest) return Settle(entry, Keep(entry.first, answer, std::move(manifest), search.asked));
+  const Duration timeout = kManifestTimeout * (1 << std::min(search.silences, kMostManifestDoublings));
   search.manifest_search = std::make_unique<transfer::ManifestSearch>(
       connections_, version, answer.digest(),
-      std::vector<std::string>(answer.holders().begin(), answer.holders().end()), kManifestTimeout,
-      [this, &entry, answer](Manifest::Ptr found) {
-        if (!found) return Unavailable(entry, "none of its holders answers");
-        Settle(entry, Keep(entry.first, answer, std::move(found), entry.second.asked));
+      std::vector<std::string>(answer.holders().begin(), answer.holders().end()), timeout,
+      [this, &entry, answer, gives_up = loop_.Now() + timeout](Manifest::Ptr found) {
+        if (found) return Settle(entry, Keep(entry.first, answer, std::move(found), entry.second.asked));
+        if (loop_.Now() < gives_up) return Unavailable(entry, "none of its holders can give its checksums");
+        // A holder that is silent may only be slow, as when many connections open at once.
+        ++entry.second.silences;
+        RetryLater(entry, "none of its holders answers");
       });
 }
 

@@ -48,6 +48,7 @@ class Resolver {
     uint64_t flushes_before = 0;
     Time asked;
     int unanswered = 0;
+    int silences = 0;  // Of its holders, when asked for the manifest.
     wire::Caller* owner = nullptr;
     wire::Caller* standby = nullptr;  // Until it is asked.
     bool no_ledger = false;

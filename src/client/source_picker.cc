@@ -8,6 +8,7 @@ namespace rangewell::client {
 namespace {
 
 constexpr Duration kLeastPatience = 30ms;
+constexpr Duration kMostPatience = 500ms;
 constexpr Duration kAvoidFirstFor = 250ms;
 constexpr Duration kOverloadedFor = 500ms;
 constexpr int kMostDoublings = 5;
@@ -16,6 +17,10 @@ constexpr int kMostRequestsToSilentNode = 256;
 constexpr Duration kStuckAfter = 100ms;
 constexpr Duration kProbeInterval = 100ms;
 constexpr uint64_t kDraws = 1 << 24;
+
+Duration PatienceAfter(Duration usual_silence) {
+  return std::clamp(4 * usual_silence, kLeastPatience, kMostPatience);
+}
 
 }  // namespace
 
@@ -61,8 +66,10 @@ void SourcePicker::Finished(const std::string& address, uint64_t bytes, const tr
     node.failures = 0;
     retries_.Earn();
     if (result.header->crosses_link()) inbound_.Saw(result.bytes_received, result.took);
+    // A read that sat out a cut says nothing about what is usual.
+    const Duration silence = std::min(result.longest_silence, PatienceAfter(usual_silence_));
     if (!result.header->filling() && !result.header->windowed())
-      usual_silence_ += (result.longest_silence - usual_silence_) / 8;
+      usual_silence_ += (silence - usual_silence_) / 8;
   } else if ((result.outcome == Outcome::kSilent && !result.waited_on_relay()) ||
              result.outcome == Outcome::kBroken) {
     node.avoid_until = now + kAvoidFirstFor * (1 << std::min(node.failures++, kMostDoublings));
@@ -72,7 +79,7 @@ void SourcePicker::Finished(const std::string& address, uint64_t bytes, const tr
 Duration SourcePicker::Patience(Time now) {
   std::lock_guard lock(mutex_);
   if (!retries_.Allows(now)) return kMaxCallTime;
-  return std::max(kLeastPatience, 4 * usual_silence_);
+  return PatienceAfter(usual_silence_);
 }
 
 }  // namespace rangewell::client

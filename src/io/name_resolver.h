@@ -1,39 +1,35 @@
 #pragma once
 
-#include <condition_variable>
 #include <map>
-#include <mutex>
-#include <thread>
+#include <memory>
 
 #include "io/endpoint.h"
 #include "io/loop.h"
 
 namespace rangewell::io {
 
-// Resolves a loop's host names on another thread, since that can block for seconds. The thread starts with
-// the first name, so that a pool that uses only numbers has none.
+// Resolves a loop's host names on other threads, since that can block for seconds and cannot be cancelled.
+// The threads last only while there are names, and nobody waits for them.
 class NameResolver {
  public:
   using Done = std::function<void(const Result<Endpoint>&)>;
 
-  explicit NameResolver(Loop& loop) : loop_(loop) {}
+  explicit NameResolver(Loop& loop);
   ~NameResolver() { Stop(); }
 
   // Called on the loop, and so is `done`. Those who ask for one address meanwhile share the answer.
   void Resolve(const std::string& address, Done done);
+  // From then on, nothing is posted to the loop.
   void Stop();
 
  private:
-  void Work();
+  struct Shared;
+  static void Work(const std::shared_ptr<Shared>& shared);
+  void Deliver(const std::string& address, Result<Endpoint> found);
 
   Loop& loop_;
   std::map<std::string, std::vector<Done>> waiting_;  // The loop's alone.
-
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  std::vector<std::string> asked_;
-  bool stopped_ = false;
-  std::thread thread_;
+  std::shared_ptr<Shared> shared_;
 };
 
 }  // namespace rangewell::io

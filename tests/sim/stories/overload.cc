@@ -76,6 +76,16 @@ TEST_P(Story, AReadGoesBackToASlowHolderWhileTheOtherIsJammed) {
   sim->Resume(jammed);
 }
 
+TEST_P(Story, HoldersThatAreSlowToGiveTheChecksumsAreWaitedFor) {
+  Begin();
+  Put("k");
+  // The standby has no checksums, so a new reader must ask the holders.
+  sim->Kill(Owner("k"));
+  for (const Program* holder : Holders("k")) Slow(holder->id(), Client(1).id(), 600ms);
+  for (Program* holder : Holders("k")) CutFromMetas(*holder);
+  EXPECT_CODE(Read("k", 1, 30s), kOk);
+}
+
 TEST_P(Story, AReadOfManyObjectsTakesOnAFewAtATime) {
   Begin();
   Put("k");
