@@ -24,9 +24,19 @@ void Admission::Advance(Time now) {
     queued_for_ += passed;
     recent_seconds_ += Seconds(passed);
   } else if (advanced_ > last_queueing_ + kForgetAfter) {
-    queued_for_ = {};
-    recent_seconds_ = recent_costs_ = 0;
+    ForgetQueue();
   }
+}
+
+void Admission::ForgetQueue() {
+  queued_for_ = {};
+  recent_seconds_ = recent_costs_ = 0;
+}
+
+bool Admission::TooLong(uint64_t reads, uint64_t cost, Duration longest_wait) const {
+  // Reads take turns, so a small one does not wait for all of a large one.
+  auto ahead = static_cast<double>(std::min(costs_, reads * cost));
+  return reads >= kAlwaysAdmitted && ahead * recent_seconds_ > Seconds(longest_wait) * recent_costs_;
 }
 
 std::optional<Admission::Ticket> Admission::Admit(uint64_t bytes, Duration timeout, Time now) {
@@ -36,14 +46,14 @@ std::optional<Admission::Ticket> Admission::Admit(uint64_t bytes, Duration timeo
   Duration longest_wait = timeout / (overloaded ? kTimeoutsPerWaitInOverload : kTimeoutsPerWait);
   Advance(now);
   // A burst is given time to show how fast it drains.
-  if (queueing() && queued_for_ > longest_wait) {
-    // Reads take turns, so a small one does not wait for all of a large one.
-    auto ahead = static_cast<double>(std::min(costs_, reads_ * cost));
-    if (ahead * recent_seconds_ > Seconds(longest_wait) * recent_costs_) {
+  if (queued_for_ > longest_wait && TooLong(reads_, cost, longest_wait)) {
+    uint64_t moving = reads_ - std::min(reads_, count_stuck_(now));
+    if (TooLong(moving, cost, longest_wait)) {
       refused_ = now;
       refused_timeout_ = timeout;
       return std::nullopt;
     }
+    if (moving < kAlwaysAdmitted) ForgetQueue();  // What was measured was no queue.
   }
   ++reads_;
   costs_ += cost;

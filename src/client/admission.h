@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <mutex>
 #include <optional>
 
@@ -22,6 +23,11 @@ class Admission {
     uint64_t cost = 0;
   };
 
+  // `count_stuck` says how many reads are waiting for nodes that have fallen silent. Those are in nobody's
+  // way.
+  explicit Admission(std::function<uint64_t(Time now)> count_stuck = [](Time) { return 0; })
+      : count_stuck_(std::move(count_stuck)) {}
+
   // Every ticket must be given to Finished.
   std::optional<Ticket> Admit(uint64_t bytes, Duration timeout, Time now);
   void Finished(const Ticket& ticket, bool served, Time now);
@@ -29,7 +35,11 @@ class Admission {
  private:
   bool queueing() const { return reads_ >= kAlwaysAdmitted; }
   void Advance(Time now);
+  void ForgetQueue();
 
+  bool TooLong(uint64_t reads, uint64_t cost, Duration longest_wait) const;
+
+  const std::function<uint64_t(Time)> count_stuck_;
   std::mutex mutex_;
   uint64_t reads_ = 0;
   uint64_t costs_ = 0;

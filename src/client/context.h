@@ -35,7 +35,7 @@ struct Context {
   io::Loop& meta_loop() const { return lanes.front()->loop(); }
 
   Tallies tallies;
-  Admission admission;
+  Admission admission{[this](Time now) { return sources.CountStuck(now); }};
   transfer::LinkGauge outbound;
   Intake intake;
   SourcePicker sources;

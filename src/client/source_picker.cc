@@ -52,6 +52,14 @@ bool SourcePicker::Jammed(const std::string& address, Time now) {
          (node.failures > 0 || now - node.silent_since > kStuckAfter);
 }
 
+uint64_t SourcePicker::CountStuck(Time now) {
+  std::lock_guard lock(mutex_);
+  uint64_t stuck = 0;
+  for (const auto& [address, node] : nodes_)
+    stuck += now - node.silent_since > kStuckAfter ? node.requests : 0;
+  return stuck;
+}
+
 void SourcePicker::Finished(const std::string& address, uint64_t bytes, const transfer::FetchResult& result,
                             Time now) {
   using Outcome = transfer::FetchResult;

@@ -20,6 +20,8 @@ class SourcePicker {
   // Whether so many requests are waiting for a node that does not answer that one more would be in vain. Now
   // and then it says no all the same, so that the node's return is noticed.
   bool Jammed(const std::string& node, Time now);
+  // The requests to nodes that have answered none for a while.
+  uint64_t CountStuck(Time now);
   void Finished(const std::string& address, uint64_t bytes, const transfer::FetchResult& result, Time now);
 
   // How long a node may be silent before another is asked. It follows the silences that have been usual,

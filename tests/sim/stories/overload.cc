@@ -66,13 +66,14 @@ TEST_P(Story, AReadGoesBackToASlowHolderWhileTheOtherIsJammed) {
 
   sim->Pause(slow);
   std::vector<const Call*> reads;
-  // With shorter deadlines than the stuck reads have, the client would refuse these as busy.
-  for (uint64_t i = 0; i < 40; ++i) reads.push_back(&sim->Read(0, {{"k", {{i, 8}}}}, 30s));
+  const uint64_t retries = Client(0).client->counters().retries;
+  for (uint64_t i = 0; i < 40; ++i) reads.push_back(&sim->Read(0, {{"k", {{i, 8}}}}, 1s));
   sim->RunFor(50ms);
   sim->Resume(slow);
   sim->RunFor(1100ms);
   // A probe may have taken a few of them to the jammed one for good.
   EXPECT_GE(std::ranges::count_if(reads, &Call::ok), 35);
+  EXPECT_GT(Client(0).client->counters().retries, retries);
   sim->Resume(jammed);
 }
 
