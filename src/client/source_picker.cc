@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "base/limits.h"
-
 namespace rangewell::client {
 namespace {
 
@@ -86,7 +84,7 @@ void SourcePicker::Finished(const std::string& address, uint64_t bytes, const tr
 
 Duration SourcePicker::Patience(Time now) {
   std::lock_guard lock(mutex_);
-  if (!retries_.Allows(now)) return kMaxCallTime;
+  if (!retries_.Allows(now)) return kMostPatience;
   return PatienceAfter(usual_silence_);
 }
 

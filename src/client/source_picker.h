@@ -26,7 +26,7 @@ class SourcePicker {
 
   // How long a node may be silent before another is asked. It follows the silences that have been usual,
   // so that a pool that is slow all over is not asked for everything twice. With the retry budget spent,
-  // it has no end.
+  // it is longer than a short read's deadline.
   Duration Patience(Time now);
 
   // How long these bytes take to arrive over this host's link when it is idle.

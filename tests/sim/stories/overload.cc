@@ -77,6 +77,23 @@ TEST_P(Story, AReadGoesBackToASlowHolderWhileTheOtherIsJammed) {
   sim->Resume(jammed);
 }
 
+TEST_P(Story, AReadLeavesAPausedHolderEvenWithNoRetriesToSpare) {
+  Begin({.nodes = 2});
+  Put("k");
+  Read("k");
+  Program& slow = sim->nodes()[0];
+  Program& paused = sim->nodes()[1];
+  sim->Pause(slow);
+  sim->Pause(paused);
+  // These give up on the holder on their own host, which spends the budget, and turn to the other.
+  std::vector<const Call*> reads;
+  for (uint64_t i = 0; i < 200; ++i) reads.push_back(&sim->Read(0, {{"k", {{i, 8}}}}, 2s));
+  sim->RunFor(50ms);
+  sim->Resume(slow);
+  for (const Call* read : reads) EXPECT_CODE(sim->Await(*read), kOk);
+  sim->Resume(paused);
+}
+
 TEST_P(Story, HoldersThatAreSlowToGiveTheChecksumsAreWaitedFor) {
   Begin();
   Put("k");
