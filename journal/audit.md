@@ -232,3 +232,50 @@ Ten threads each put 10 MiB twelve times into five nodes of 24 MiB, as in the au
 
 So this is a trade: the long search was a queue in disguise, and often found room in the end. Overload is promised to give fast
 refusals, and a caller that would rather wait can put again. A thread that gets a twentieth of a core still makes *busy* slow.
+
+## The fifth audit: tokens and TLS everywhere, and relays
+
+A new auditor, again with only the documents and the programs. It turned tokens and TLS on in every pool, and added four: crowds under overlapping faults, changing
+every key under load, a rolling upgrade, and host names with a name server that fails. It showed that relays were in use, by reading a hot object 155 times
+with all its holders stopped. It also tightened the rule for lateness from 250 ms to the documented 50, and showed that it catches 19 kinds of doctored record or
+planted breach.
+
+| Build | Calls | Faults | Wrong, stale or lost | Found |
+| --- | --- | --- | --- | --- |
+| `82b7427`, the old harness, without and with TLS | 588,914 | 691 | None | F6, F7 |
+| `21fedc6` | 432,366 | 433 | None | F8, F9, F10; two calls in the flood |
+| `9a8fac4` | 429,165 | 448 | None | The same |
+| `2183ffc`, the harness unchanged, beside a build | 412,718 | 448 | None | F11; one call in the flood |
+| `bfafdef`, the same | 417,101 | 465 | None | F11 again; the flood |
+
+- **F6.** In a flood of 20,000 reads at paused holders, half were told *busy* only at their deadline. A read that waited too long for its turn now times out.
+- **F7.** With TLS, every timeout in that flood was 0.1 to 0.3 s late. We first blamed handshakes crowding one turn of the loop, and mending that halved it. We then
+  blamed a thousand reads being woken at once, which was wrong, and that change was dropped. Timing each turn showed the cause: every read had a connection, and
+  closing 16,000 took longer than their deadlines took to come. Once 256 requests wait for a silent node, more now wait in the client. The worst is 12 ms.
+- **F8.** With TLS and no fault, a large `stat` said that no holder answered. It allowed 500 ms for the checksums, and its own handshakes took longer. Our first
+  mend for F7 had made this ten times likelier. Slow holders are now waited for until the deadline.
+- **F9 and F10.** With a silent name server, `connect` took 10 s whatever its timeout, and one such name held up the others. Names now get threads that nobody waits for.
+  Only the audit tests this.
+- **F11, not fixed.** In each of the last two runs, one read of about 7,000 timed out while a single node was paused, though its object had a sound replica. After the
+  first we found that a spent retry budget made a read wait for ever on a paused holder, reproduced that, and mended it (`bfafdef`). It then happened again, so that
+  was not the whole cause. In the second, the other holder had been killed and restarted 11 s before, and the client may still have been avoiding it. A read does
+  not remember, when it starts over, which source it found silent, so it may have chosen the paused one twice. That is a guess. Both runs shared the machine with a build,
+  and the runs that did not had no such read.
+- **Not fixed: two of the flood's 16,384 timeouts end 0.10 to 0.14 s late**, in each run. With Python's garbage collector off, the worst is 18 ms, so it is probably that.
+  In the last run, though, that probe too was 60 ms late once.
+  The rule was left as it is, and the audit therefore **does not pass cleanly**.
+- **Not fixed:** attributes have only a node's small allowance for keys, so 128 MiB of them make nearly empty nodes evict. The sizing guide now says so.
+
+### Tests that were changed after failing
+
+Each change was checked by someone who had not made it.
+
+| Test | Why it was wrong | The check |
+| --- | --- | --- |
+| Three in the audit's harness | It missed a pause that it had ordered itself; it doctored a record under the wrong rule; its own attributes evicted its object | As strict |
+| `test_damage_to_every_replica...` | A repair can find the second damage before the reader does | Accepted |
+| `test_the_metrics_count...` | It expected an object that had been read to be evicted, and failed 15% of runs under load, before this work too | As strict, once it also allowed for random placement |
+| `AFloodOfReadsOpensOnly...` | Its limit of 2,048 requests was a guess, below the 2,592 that the design allows | Our replacement, a limit on open connections, was *not* as strict. It now has both |
+| `AReadGoesBackToASlowHolder...` | **It was not wrong.** Reads stuck at one node got the client's others refused, and we lengthened its timeouts | Refused. The system was fixed, and the timeouts put back |
+
+Reviews of the fixes found four more defects, all mended. The worst was that a read whose only remaining source was jammed never went back to the others.

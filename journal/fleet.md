@@ -73,7 +73,17 @@ The best rows need the client's heap, which is its program's business and not ou
 `lookups` gave 2.6 to 2.9 times. The four servers used 3.1 cores between them while the clients had cores to spare: the
 callers were all queued at one server. Rendezvous hashing of 256 shards gives the busiest of four about 15% more than its share. More
 shards would even that out, but each costs every node a message at a takeover. Instead a joining server tries 256 seeds, and takes the
-one that leaves the shares most even. The four then used 3.7 cores and gave 3.4 times one.
+one that leaves the shares most even. The four then used 3.7 cores and gave 3.4 times one, and 3.1 in a later run.
 
 The price is that a restarted server may not get the same shards back, and that nobody can tell an owner from addresses alone. The
 benchmark had been doing that, and for one run found no read affected by a meta server's death. A `stat` now names the owner.
+
+## It did not hold for the full run
+
+We took the 38 and 42 ms for a pass, and they were not. The full 60 s missed every target: p99 251-256 ms in three runs on a 32-core AMD machine, and 153 ms in one on
+this Intel machine. The commit before this work had 545-607 ms on the AMD one, and a million late calls where there are now a few thousand. So the work moved the limit,
+and did not remove it. The mistake was to tune on short runs, and to make the long one last.
+
+The long runs are already bad in their *first* second, where a short run has 25 ms, and then improve until the kill. So the cause is not the length itself. Two
+guesses, neither tested: the generator holds a workload four times as large, and the same seed makes other objects hot. Past the limit the puts give way first, which
+may be a third loop. [docs/scaling.md](../docs/scaling.md#the-whole-fleet-on-32-cores) has the figures.

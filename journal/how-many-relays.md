@@ -27,6 +27,8 @@ piece of memory, and every object is zeros. 600 hosts take ten minutes for 20 s.
 
 ## What changed
 
+The first four are `74f8381`, whose parent has the old way, and the fifth is `6397b51`.
+
 1. **A relay stands for the others.** A placement says how many relays there are, and those that it names are chosen that much more often.
    Every source then gets the same share, so the holders cool.
 2. **Heat alone adds relays slowly,** and not for a reader whose placement is out of date. A reader that is *turned away* still gets one at once, so
@@ -61,3 +63,6 @@ Without the third change, p99 at 120 hosts was 21.8 against 20.4. A larger reser
 Even in the model a small pool sustains more for each host. With a round trip of 1.5 ms, p99 at 125 reads a second was 32 ms on 12 hosts, 44 on 48 and 57 on
 192 (before change 5). A sixth of the reads of 12 hosts find a replica on their own host, and Zipf's law over fewer objects puts more on the few that are
 relayed everywhere. Both spare the link, and neither is a cost that grows in Rangewell. We did not separate them by experiment.
+
+A reviewer then found that a client on a host with no node, reading often, had a relay made on a random node every few reads. Change 3 now applies only to the
+reader's own host.

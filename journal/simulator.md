@@ -134,3 +134,14 @@ itself: the put that returned *false*, above (a story, and 1 seed).
 
 No seed notices the missing pin, presumably because the reader's checksums turn reused memory into a retry. The story demands that no
 check fails.
+
+## Later runs of 100,000 seeds
+
+Each change gives the seeds new meanings, so each run is a new search. Two of them found a bug, in one seed each. Both bugs were old.
+
+| Commit | Result |
+| --- | --- |
+| `82b7427` | **Seed 72520 failed.** Just after a takeover only the damaged holder had reported, and a read said *corrupt* though the other was sound. A placement now says when holders may be missing from it |
+| `21fedc6` | Passed |
+| `9a8fac4` | **Seed 20657 failed.** A read that had sat out a cut raised the client's patience with silence to 6 s, and a later read waited out its deadline on a dead connection. One read now moves it little, and it ends at 500 ms |
+| `2183ffc` | Passed, and so did `2e40e35` and `bfafdef`: 34.8 million calls, 670,029 faults, 79,139 takeovers |
