@@ -70,6 +70,7 @@ Status ObjectReader::Unsuitable(const Placement& placement) const {
 void ObjectReader::Resolved(Result<PlacementPtr> placement) {
   resolving_ = false;
   if (ending_ || all_fetched_) return;
+  if (carrying_on_ && placement.status().code() == Code::kUnavailable) return Advance();
   if (!placement.ok()) return Stop(placement.status());
   if (Status unsuitable = Unsuitable(**placement); !unsuitable.ok()) {
     // The answer may be older than the read, and about a version that has since been replaced.
@@ -79,6 +80,7 @@ void ObjectReader::Resolved(Result<PlacementPtr> placement) {
                        [this] { context_.resolver.Resolve({LookupRequest(true)}); });
   }
   if (placement_ && (*placement)->version == placement_->version) {
+    if (carrying_on_ && (*placement)->HasSourceBeyond(*placement_)) CancelFetches();
     placement_ = std::move(*placement);
   } else {
     next_placement_ = std::move(*placement);
@@ -287,13 +289,14 @@ void ObjectReader::SpreadAnswered(PlacementPtr placement) {
 }
 
 void ObjectReader::OutOfSources() {
-  if (resolving_ || timer_->pending()) return;
+  if ((resolving_ && !carrying_on_) || timer_->pending()) return;
   Result<SourceFailures::Retry> retry = failures_.StartOver(*placement_);
   if (!retry.ok()) return Stop(retry.status());
   Duration pause = retry->at_once ? 0s : backoff_.Next(loop_);
   timer_->Set(loop_.Now() + pause, [this, silent = retry->after_silence] {
-    if (silent && terms_.accept_expired) return Advance();  // The meta servers may be away.
-    context_.resolver.Resolve({LookupRequest(true)});
+    carrying_on_ = silent && terms_.accept_expired;
+    if (!resolving_) context_.resolver.Resolve({LookupRequest(true)});
+    if (carrying_on_) Advance();
   });
 }
 

@@ -70,6 +70,7 @@ class ObjectReader {
   PlacementPtr next_placement_;  // Of another version. It is begun when the fetches have stopped.
   bool fresh_ = false;           // The latest lookup was sent after the read began.
   bool resolving_ = false;
+  bool carrying_on_ = false;  // With the sources that it has, since the meta servers may be away.
   std::vector<Slice> slices_;
   size_t dealt_ = 0;  // How many of the plan's pieces have been in slices.
   size_t ways_ = 1;

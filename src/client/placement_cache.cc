@@ -26,6 +26,12 @@ std::vector<std::string> Placement::Holders() const {
   return holders;
 }
 
+bool Placement::HasSourceBeyond(const Placement& other) const {
+  return std::ranges::any_of(sources, [&](const Source& source) {
+    return std::ranges::count(other.sources, source.address, &Source::address) == 0;
+  });
+}
+
 size_t PlacementCache::Slot::bytes() const {
   return kBytesPerSlot + key.size() + placement->manifest->bytes().size();
 }

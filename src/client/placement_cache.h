@@ -32,6 +32,7 @@ struct Placement {
   bool latest = false;  // When it was granted. A standby cannot know that.
 
   std::vector<std::string> Holders() const;
+  bool HasSourceBeyond(const Placement& other) const;
 };
 using PlacementPtr = std::shared_ptr<const Placement>;
 

@@ -77,6 +77,35 @@ TEST_P(Story, AReadGoesBackToASlowHolderWhileTheOtherIsJammed) {
   sim->Resume(jammed);
 }
 
+TEST_P(Story, AReadThatAcceptsAnExpiredPlacementStillFindsTheRepairedReplica) {
+  Begin();
+  Put("k");
+  Read("k", 1);
+  const std::vector<Program*> first_holders = Holders("k");
+  sim->Kill(*first_holders[0]);
+  sim->RunFor(15s);
+  ASSERT_EQ(Holders("k").size(), 2u);
+
+  sim->Pause(*first_holders[1]);
+  EXPECT_CODE(sim->Await(sim->Read(1, {{"k", {{0, 10}}}}, 200ms, /*accept_expired=*/true)), kOk);
+  sim->Resume(*first_holders[1]);
+}
+
+TEST_P(Story, AReadThatAcceptsAnExpiredPlacementWaitsForItsHolderWhileNoMetaServerAnswers) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Read("k", 1);
+  Program& holder = *Holders("k")[0];
+  for (const Program& meta : sim->metas()) Cut(Client(1), meta);
+  sim->RunFor(15s);
+
+  sim->Pause(holder);
+  const Call& read = sim->Read(1, {{"k", {{0, 10}}}}, 5s, /*accept_expired=*/true);
+  sim->RunFor(2s);
+  sim->Resume(holder);
+  EXPECT_CODE(sim->Await(read), kOk);
+}
+
 TEST_P(Story, AReadLeavesAPausedHolderEvenWithNoRetriesToSpare) {
   Begin({.nodes = 2});
   Put("k");
