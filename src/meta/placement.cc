@@ -1,5 +1,7 @@
 #include "meta/placement.h"
 
+#include <array>
+
 #include "base/limits.h"
 
 namespace rangewell::meta {
@@ -8,19 +10,96 @@ namespace {
 // Each replica goes to the best of this many nodes, drawn in proportion to their memory. Taking the best of
 // all would send every write to the emptiest, and swamp it. This way no node gets over three times its share.
 constexpr int kDraws = 3;
+// A draw tries this many nodes blindly before it goes through them all.
+constexpr int kBlindTries = 16;
 
 // Above this a node counts as full. Writes then follow memory alone, so that all evict at the same age.
 constexpr double kFull = 0.95;
 
-// Lower is better.
-double Cost(const NodeInfo& node, uint64_t size, Time now) {
-  auto wanted = static_cast<double>(node.pulse.used() + node.assigned + size);
-  double fill = std::min(wanted / static_cast<double>(node.pulse.memory()), kFull);
-  // Among the full, prefer the one that has just been given least: it has the least traffic coming.
-  double load = std::min(static_cast<double>(node.assigned) / static_cast<double>(node.pulse.memory()), 1.0);
-  bool overdue = now - node.channel->last_heard() > kPulseInterval * 3 / 2;
-  return fill + load / 100 + (overdue ? 1 : 0);
-}
+// One replica goes to the writer's own host, which spares two links and serves that host's later reads. But a
+// host that writes more than the others must not evict sooner, so its node may be only so much fuller than
+// the one drawn, and have been given only so much more. These are shares of a node's memory.
+constexpr double kMostFuller = 0.05;
+constexpr double kMostAhead = 0.1;
+// A node that has been away, or is new, is not owed all that the others were given meanwhile.
+constexpr double kMostBehind = 2 * kMostAhead;
+
+class Chooser {
+ public:
+  Chooser(io::Loop& loop, Roster& roster, int meta_servers, Vacancies vacancies)
+      : loop_(loop),
+        roster_(roster),
+        now_(loop_.Now()),
+        meta_servers_(meta_servers),
+        vacancies_(std::move(vacancies)) {}
+
+  NodeInfo* Next() {
+    NodeInfo* best = BestOfDraws();
+    if (best == nullptr) return nullptr;
+    NodeInfo* own = best->host != vacancies_.writer_host ? WritersNode() : nullptr;
+    if (own != nullptr && Cost(*own) <= Cost(*best) + kMostFuller && own->given <= best->given + kMostAhead)
+      best = own;
+    best->assigned += vacancies_.size;
+    best->given +=
+        meta_servers_ * static_cast<double>(vacancies_.size) / static_cast<double>(best->pulse.memory());
+    vacancies_.beside.push_back(best);
+    return best;
+  }
+
+ private:
+  bool Suits(const NodeInfo& node) const {
+    auto same_domain = [&](const NodeInfo* taken) { return taken->pulse.domain() == node.pulse.domain(); };
+    return CanTake(node, vacancies_.size) && vacancies_.allowed(node) &&
+           std::ranges::none_of(vacancies_.beside, same_domain);
+  }
+
+  // Lower is better.
+  double Cost(const NodeInfo& node) const {
+    auto bytes = static_cast<double>(node.pulse.used() + node.assigned + vacancies_.size);
+    bool overdue = now_ - node.channel->last_heard() > kPulseInterval * 3 / 2;
+    return std::min(bytes / static_cast<double>(node.pulse.memory()), kFull) + (overdue ? 1 : 0);
+  }
+
+  NodeInfo* Draw() {
+    auto& nodes = roster_.nodes();
+    for (int tries = 0; tries < kBlindTries && roster_.most_memory() > 0; ++tries) {
+      NodeInfo& node = nodes[loop_.Random() % nodes.size()];
+      if (loop_.Random() % roster_.most_memory() < node.pulse.memory() && Suits(node)) return &node;
+    }
+    NodeInfo* drawn = nullptr;
+    uint64_t total = 0;
+    for (NodeInfo& node : nodes) {
+      if (Suits(node) && loop_.Random() % (total += node.pulse.memory()) < node.pulse.memory()) drawn = &node;
+    }
+    return drawn;
+  }
+
+  NodeInfo* BestOfDraws() {
+    std::array<NodeInfo*, kDraws> drawn{};
+    for (NodeInfo*& node : drawn) {
+      node = Draw();
+      if (node == nullptr) return nullptr;
+    }
+    const double most_given = std::ranges::max(drawn, {}, &NodeInfo::given)->given;
+    for (NodeInfo* node : drawn) node->given = std::max(node->given, most_given - kMostBehind);
+    return std::ranges::min(drawn, {},
+                            [&](const NodeInfo* node) { return std::pair(Cost(*node), node->given); });
+  }
+
+  NodeInfo* WritersNode() {
+    const std::vector<NodeInfo*>& nodes = roster_.OnHost(vacancies_.writer_host);
+    if (nodes.empty() || std::ranges::count(vacancies_.beside, vacancies_.writer_host, &NodeInfo::host) > 0)
+      return nullptr;
+    NodeInfo* node = nodes[loop_.Random() % nodes.size()];
+    return Suits(*node) ? node : nullptr;
+  }
+
+  io::Loop& loop_;
+  Roster& roster_;
+  const Time now_;
+  const int meta_servers_;
+  Vacancies vacancies_;
+};
 
 }  // namespace
 
@@ -28,35 +107,14 @@ bool CanTake(const NodeInfo& node, uint64_t size) {
   return node.up() && !node.draining() && node.pulse.memory() > 0 && node.pulse.largest_object() >= size;
 }
 
-std::vector<NodeInfo*> ChooseNodes(io::Loop& loop, Roster& roster, uint64_t size, size_t count,
-                                   const std::vector<NodeInfo*>& beside,
-                                   const std::function<bool(const NodeInfo&)>& allowed) {
-  std::vector<NodeInfo*> candidates;
-  for (NodeInfo& node : roster.nodes()) {
-    if (CanTake(node, size) && allowed(node)) candidates.push_back(&node);
-  }
-  auto rule_out_domain = [&](const NodeInfo* taken) {
-    std::erase_if(candidates,
-                  [&](const NodeInfo* node) { return node->pulse.domain() == taken->pulse.domain(); });
-  };
-  for (const NodeInfo* node : beside) rule_out_domain(node);
-
+std::vector<NodeInfo*> ChooseNodes(io::Loop& loop, Roster& roster, int meta_servers, Vacancies vacancies) {
+  const size_t count = vacancies.count;
+  Chooser chooser(loop, roster, meta_servers, std::move(vacancies));
   std::vector<NodeInfo*> chosen;
-  Time now = loop.Now();
-  while (chosen.size() < count && !candidates.empty()) {
-    std::vector<uint64_t> running_memory;
-    running_memory.reserve(candidates.size());
-    uint64_t total = 0;
-    for (const NodeInfo* node : candidates) running_memory.push_back(total += node->pulse.memory());
-    NodeInfo* best = nullptr;
-    for (int draw = 0; draw < kDraws; ++draw) {
-      auto drawn = std::upper_bound(running_memory.begin(), running_memory.end() - 1, loop.Random() % total);
-      NodeInfo* node = candidates[drawn - running_memory.begin()];
-      if (best == nullptr || Cost(*node, size, now) < Cost(*best, size, now)) best = node;
-    }
-    best->assigned += size;
-    chosen.push_back(best);
-    rule_out_domain(best);
+  while (chosen.size() < count) {
+    NodeInfo* node = chooser.Next();
+    if (node == nullptr) break;
+    chosen.push_back(node);
   }
   return chosen;
 }

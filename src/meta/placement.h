@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <string>
 #include <vector>
 
 #include "meta/roster.h"
@@ -10,10 +11,16 @@ namespace rangewell::meta {
 
 bool CanTake(const NodeInfo& node, uint64_t size);
 
-// Chooses up to `count` nodes that `allowed` accepts, each in a failure domain of its own that is not one
-// of those of `beside`, and counts `size` against each.
-std::vector<NodeInfo*> ChooseNodes(io::Loop& loop, Roster& roster, uint64_t size, size_t count,
-                                   const std::vector<NodeInfo*>& beside,
-                                   const std::function<bool(const NodeInfo&)>& allowed);
+struct Vacancies {
+  uint64_t size = 0;
+  size_t count = 0;
+  std::vector<NodeInfo*> beside;  // The nodes that have the object already.
+  std::string writer_host;        // If a client will send the bytes.
+  std::function<bool(const NodeInfo&)> allowed;
+};
+
+// Chooses up to `count` nodes, each in a failure domain of its own, and counts `size` against each.
+// `meta_servers` share the pool's keys, and each balances its own.
+std::vector<NodeInfo*> ChooseNodes(io::Loop& loop, Roster& roster, int meta_servers, Vacancies vacancies);
 
 }  // namespace rangewell::meta

@@ -34,7 +34,7 @@ std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
   return exists;
 }
 
-wire::Message Puts::Place(const wire::Place& place) {
+wire::Message Puts::Place(const wire::Place& place, const std::string& writer_host) {
   size_t replicas = place.replicas() != 0 ? place.replicas() : services_.default_replicas;
   if (replicas > kMaxReplicas || place.keep_size() > static_cast<int>(replicas)) {
     return wire::VerdictMessage(wire::INVALID,
@@ -49,12 +49,15 @@ wire::Message Puts::Place(const wire::Place& place) {
       return wire::VerdictMessage(wire::RETRY, "a node that was written to is not known here");
     kept.push_back(node);
   }
-  auto chosen =
-      ChooseNodes(services_.loop, services_.roster, place.size(), replicas - kept.size(), kept,
-                  [&](const NodeInfo& node) {
-                    return catalog_.attached(node.id) &&
-                           std::count(place.avoid().begin(), place.avoid().end(), node.address()) == 0;
-                  });
+  auto allowed = [&](const NodeInfo& node) {
+    return catalog_.attached(node.id) && std::ranges::count(place.avoid(), node.address()) == 0;
+  };
+  auto chosen = ChooseNodes(services_.loop, services_.roster, services_.membership.map().members_size(),
+                            {.size = place.size(),
+                             .count = replicas - kept.size(),
+                             .beside = kept,
+                             .writer_host = writer_host,
+                             .allowed = allowed});
   if (kept.size() + chosen.size() < replicas) return WhyTooFewNodes(place, replicas);
   wire::Message targets = wire::VerdictMessage(wire::OK);
   for (const NodeInfo* node : chosen) targets.mutable_verdict()->add_nodes(node->address());

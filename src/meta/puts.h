@@ -13,7 +13,7 @@ class Puts {
   Puts(Catalog& catalog, Retirements& retirements, Upkeep& upkeep)
       : catalog_(catalog), retirements_(retirements), upkeep_(upkeep), services_(catalog.services()) {}
 
-  wire::Message Place(const wire::Place& place);
+  wire::Message Place(const wire::Place& place, const std::string& writer_host);
   void Commit(wire::Commit& commit, const Respond& respond);
 
   // Publishes a sealed replica that the ledger names, and counts it if that works.

@@ -68,11 +68,15 @@ bool Relays::NeedsMore(Entry& entry, uint32_t known_relays) {
 NodeInfo* Relays::ChooseNode(Entry& entry, const std::string& reader_host) {
   std::vector<bool> taken(services_.roster.nodes().size());
   for (const Copy& copy : entry.copies) taken[copy.node] = copy.state != Copy::kGone;
+  auto suits = [&](const NodeInfo& node) {
+    return !taken[node.id] && !node.draining() && catalog_.attached(node.id);
+  };
+  for (NodeInfo* own : services_.roster.OnHost(reader_host)) {
+    if (suits(*own)) return own;
+  }
   std::vector<NodeInfo*> others;
   for (NodeInfo& node : services_.roster.nodes()) {
-    if (taken[node.id] || node.draining() || !catalog_.attached(node.id)) continue;
-    if (node.host == reader_host) return &node;
-    others.push_back(&node);
+    if (suits(node)) others.push_back(&node);
   }
   return others.empty() ? nullptr : others[services_.loop.Random() % others.size()];
 }

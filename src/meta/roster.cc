@@ -26,13 +26,28 @@ NodeInfo* Roster::Enrol(const std::string& address) {
   return &node;
 }
 
+const std::vector<NodeInfo*>& Roster::OnHost(const std::string& host) const {
+  static const std::vector<NodeInfo*> none;
+  auto found = by_host_.find(host);
+  return found != by_host_.end() ? found->second : none;
+}
+
+void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string& host) {
+  node.channel = &channel;
+  node.host = host;
+  by_host_[host].push_back(&node);
+}
+
 void Roster::Pulsed(NodeInfo& node, wire::NodePulse pulse) {
   pulse.set_address(node.address());
   node.pulse = std::move(pulse);
   node.assigned = 0;
+  most_memory_ = std::max(most_memory_, node.pulse.memory());
 }
 
 void Roster::Disconnected(NodeInfo& node) {
+  std::erase(by_host_[node.host], &node);
+  if (by_host_[node.host].empty()) by_host_.erase(node.host);
   node.channel = nullptr;
   node.down_since = loop_.Now();
   for (auto& [id, on_verdict] : std::exchange(node.orders, {})) on_verdict(nullptr);

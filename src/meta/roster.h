@@ -23,7 +23,9 @@ struct NodeInfo {
   wire::Channel* channel = nullptr;  // Null while the node is down.
   Time down_since = kLongAgo;
   uint64_t assigned = 0;  // Bytes placed on it that its reports don't show yet.
-  int repairs = 0;        // Ordered and not finished.
+  double given =
+      0;            // All that has been placed on it, in units of its memory. Only differences mean anything.
+  int repairs = 0;  // Ordered and not finished.
   std::map<uint64_t, OnVerdict> orders;
 
   bool up() const { return channel != nullptr; }
@@ -48,6 +50,10 @@ class Roster {
   NodeInfo& operator[](NodeId id) { return nodes_[id]; }
   std::deque<NodeInfo>& nodes() { return nodes_; }
 
+  const std::vector<NodeInfo*>& OnHost(const std::string& host) const;
+  uint64_t most_memory() const { return most_memory_; }  // That any node has had.
+
+  void Connected(NodeInfo& node, wire::Channel& channel, const std::string& host);
   void Pulsed(NodeInfo& node, wire::NodePulse pulse);
   void Disconnected(NodeInfo& node);
 
@@ -61,6 +67,8 @@ class Roster {
   Time found_at_ = kNever;
   std::deque<NodeInfo> nodes_;
   std::unordered_map<std::string, NodeId> by_address_;
+  std::unordered_map<std::string, std::vector<NodeInfo*>> by_host_;  // Those that are up.
+  uint64_t most_memory_ = 0;
   uint64_t last_order_ = 0;
 };
 

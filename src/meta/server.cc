@@ -94,7 +94,7 @@ void Server::Handle(uint64_t peer, wire::Message& message) {
     case wire::Message::kPlace:
     case wire::Message::kCommit:
     case wire::Message::kRemove:
-      return HandleChange(message, Measured(message, respond));
+      return HandleChange(message, peers_.at(peer).host, Measured(message, respond));
     case wire::Message::kDrain:
       return respond(Drain(message.drain()));
     case wire::Message::kGetMap:
@@ -154,7 +154,7 @@ void Server::Spread(const wire::Spread& spread, const std::string& reader_host, 
   shard != nullptr ? shard->Spread(spread, reader_host, answer) : answer(nullptr);
 }
 
-void Server::HandleChange(wire::Message& message, const Respond& respond) {
+void Server::HandleChange(wire::Message& message, const std::string& writer_host, const Respond& respond) {
   const std::string& key = message.has_place()    ? message.place().key()
                            : message.has_commit() ? message.commit().key()
                                                   : message.remove().key();
@@ -164,7 +164,7 @@ void Server::HandleChange(wire::Message& message, const Respond& respond) {
   if (shard == nullptr || !shard->loaded() || !membership_->confirmed()) {
     return respond(wire::VerdictMessage(wire::RETRY, "the key's shard has no confirmed owner"));
   }
-  if (message.has_place()) return respond(shard->Place(message.place()));
+  if (message.has_place()) return respond(shard->Place(message.place(), writer_host));
   if (message.has_commit()) return shard->Commit(*message.mutable_commit(), respond);
   shard->Remove(message.remove(), respond);
 }
@@ -197,8 +197,7 @@ void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
     if (node == nullptr) return Close(peer, "it cannot be enrolled");
     if (node->up()) Close(node_peers_.at(node->id), "it has opened a newer stream");
     node_peers_[node->id] = peer;
-    node->host = self.host;
-    node->channel = self.channel.get();
+    roster_.Connected(*node, *self.channel, self.host);
     node->channel->LimitSilence(kSilenceLimit);
     self.node = node;
     shards_->NodeUp();

@@ -30,7 +30,9 @@ class Shard {
               std::function<void(const NodeInfo*)> done);
 
   // These three are called only while the shard is loaded and the owner confirmed.
-  wire::Message Place(const wire::Place& place) { return puts_.Place(place); }
+  wire::Message Place(const wire::Place& place, const std::string& writer_host) {
+    return puts_.Place(place, writer_host);
+  }
   void Commit(wire::Commit& commit, const Respond& respond) { puts_.Commit(commit, respond); }
   void Remove(const wire::Remove& remove, const Respond& respond);
 

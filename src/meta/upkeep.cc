@@ -120,9 +120,11 @@ Time Upkeep::Repair(Entry& entry) {
   if (entry.unknown_holders && now < catalog_.taken_over() + kGrace) return catalog_.taken_over() + kGrace;
   if (!services_.membership.confirmed()) return now + kRetryRepairAfter;
 
-  auto targets = ChooseNodes(
-      services_.loop, services_.roster, entry.size, 1, counted,
-      [&](const NodeInfo& node) { return catalog_.attached(node.id) && node.repairs < kMaxRepairsPerNode; });
+  auto allowed = [&](const NodeInfo& node) {
+    return catalog_.attached(node.id) && node.repairs < kMaxRepairsPerNode;
+  };
+  auto targets = ChooseNodes(services_.loop, services_.roster, services_.membership.map().members_size(),
+                             {.size = entry.size, .count = 1, .beside = counted, .allowed = allowed});
   // At scattered times, so that the nodes' queues are topped up steadily.
   if (targets.empty()) return now + kRetryRepairAfter * (50 + services_.loop.Random() % 100) / 100;
   NodeInfo& target = *targets.front();
