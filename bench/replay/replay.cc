@@ -156,7 +156,8 @@ class Driver {
     double patience = kGiveUpAfter;
     for (OpId id = 0; id < limit; ++id) {
       count += running_.share.Has(workload_.ops[id].client);
-      if (!shared_.finished[id]) patience = std::max(patience, workload_.ops[id].deadline + kGiveUpAfter);
+      if (!shared_.slot(id).finished)
+        patience = std::max(patience, workload_.ops[id].deadline + kGiveUpAfter);
     }
     uint32_t finished = 0;
     double progressed = std::max(Now(), agreed_zero_.value_or(0));
@@ -244,9 +245,9 @@ class Driver {
   void CollectOutcomes() {
     std::ranges::copy(shared_.ops, record_.workload.ops.begin());
     for (OpId id = 0; id < shared_.ops.size(); ++id) {
-      Outcome& outcome = record_.outcomes.emplace_back(shared_.outcomes[id]);
+      Outcome& outcome = record_.outcomes.emplace_back(shared_.slot(id).outcome);
       outcome.start -= control_.zero;
-      outcome.end = shared_.finished[id] ? outcome.end - control_.zero : kForever;
+      outcome.end = shared_.slot(id).finished ? outcome.end - control_.zero : kForever;
     }
     for (size_t i = 1; i < std::min<size_t>(control_.messages, shared_.messages.size()); ++i) {
       record_.messages.emplace_back(shared_.messages[i].data());

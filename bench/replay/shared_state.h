@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <memory>
+#include <numeric>
 #include <span>
 
 #include "common/must.h"
@@ -57,19 +58,34 @@ struct SharedState {
   static constexpr size_t kMaxMessages = 8192;
   using Message = std::array<char, 200>;
 
+  struct Slot {
+    Outcome outcome;  // With times by Now().
+    std::atomic<bool> finished = false;
+  };
+
   SharedState(const Workload& workload, size_t worker_count)
-      : ops(workload.ops.size()), outcomes(ops.size()), finished(ops.size()), workers(worker_count) {
+      : ops(workload.ops.size()), workers(worker_count), slots_(ops.size()), places_(ops.size()) {
     std::ranges::copy(workload.ops, ops.begin());
+    std::vector<OpId> next(workload.clients + 1);
+    for (const Op& op : ops) ++next[op.client + 1];
+    std::partial_sum(next.begin(), next.end(), next.begin());
+    for (OpId id = 0; id < ops.size(); ++id) places_[id] = next[ops[id].client]++;
   }
+
+  Slot& slot(OpId id) { return slots_[places_[id]]; }
 
   Control& control() { return controls[0]; }
 
   SharedArray<Control> controls{1};
-  SharedArray<Op> ops;            // The driver may change the timed ones until Phase::kTimed.
-  SharedArray<Outcome> outcomes;  // With times by Now().
-  SharedArray<std::atomic<bool>> finished;
+  SharedArray<Op> ops;  // The driver may change the timed ones until Phase::kTimed.
   SharedArray<WorkerState> workers;
   SharedArray<Message> messages{kMaxMessages};
+
+ private:
+  // Those of a client lie together. In the order of the operations, every worker would take a fault on every
+  // page, on the library's threads.
+  SharedArray<Slot> slots_;
+  std::vector<OpId> places_;
 };
 
 }  // namespace rangewell::bench

@@ -116,7 +116,7 @@ void Worker::DispatchAll() {
   for (size_t i = 0; i < ids_.size(); ++i) {
     AwaitTurn(ids_[i]);
     Await([&] { return prepared_ > i; }, 0.0001);
-    shared_.outcomes[ids_[i]].start = Now();
+    shared_.slot(ids_[i]).outcome.start = Now();
     Issue(calls_[i]);
   }
 }
@@ -132,13 +132,13 @@ void Worker::AwaitTurn(OpId id) const {
   const Schedule::Gate gate = job_.schedule.gates[id];
   Await([&] {
     return id < control_.set_up_limit && control_.finished >= gate.finished &&
-           (gate.same_key == kNoOp || shared_.finished[gate.same_key]);
+           (gate.same_key == kNoOp || shared_.slot(gate.same_key).finished);
   });
 }
 
 void Worker::Issue(Call* call) {
   const Op& op = shared_.ops[call->id];
-  Outcome* outcome = &shared_.outcomes[call->id];
+  Outcome* outcome = &shared_.slot(call->id).outcome;
   Client& client = *clients_.at(op.client);
   const std::string& key = job_.workload.keys[op.key];
   const auto timeout = std::chrono::duration_cast<Duration>(
@@ -167,7 +167,7 @@ void Worker::Issue(Call* call) {
 }
 
 void Worker::Returned(Call* call, const Status& status) {
-  shared_.outcomes[call->id].end = Now();
+  shared_.slot(call->id).outcome.end = Now();
   call->status = status;
   const std::lock_guard lock(mutex_);
   returned_.push_back(call);
@@ -190,7 +190,7 @@ void Worker::CheckAll() {
 
 void Worker::Check(Call* call) {
   const Op& op = shared_.ops[call->id];
-  Outcome& outcome = shared_.outcomes[call->id];
+  Outcome& outcome = shared_.slot(call->id).outcome;
   if (op.set_up() && call->status.code() == Code::kBusy && outcome.end < outcome.start + op.deadline) {
     SleepFor(0.002);  // The set-up goes as fast as it can, so being refused is its own doing.
     return Issue(call);
@@ -199,7 +199,7 @@ void Worker::Check(Call* call) {
   if (!outcome.ok() && outcome.code != Code::kMiss) outcome.message = MessageNumber(call->status.message());
   if (op.kind == Kind::kRead && outcome.ok()) outcome.source = SourceOf(op, call->buffer);
   buffers_.Give(call->buffer);
-  shared_.finished[call->id] = true;
+  shared_.slot(call->id).finished = true;
   ++control_.finished;
   delete call;
 }
