@@ -13,12 +13,15 @@ namespace {
 namespace asio = boost::asio;
 using Clock = std::chrono::steady_clock;
 
+// Each of these three is the least. When the whole cluster is slow they grow with it, or probes and abandoned
+// transactions would add to its load just when it has none to spare.
 constexpr Duration kSlowCall = 100ms;
 constexpr Duration kProbeTimeout = 500ms;
 // How far the current member may lag behind another before it is left. Leaving costs the outcomes of its
 // transactions in flight, so losing a race is not enough.
 constexpr Duration kGrace = 100ms;
 constexpr Duration kRetryPause = 25ms;
+constexpr Duration kLongestUsualWait = 500ms;
 
 }  // namespace
 
@@ -37,8 +40,10 @@ asio::awaitable<std::optional<Reply>> Cluster::Call(Request request, Deadline de
   asio::co_spawn(context_, ProbeWhileSlow(under_way), asio::detached);
   while (Clock::now() < deadline) {
     Member& member = current_->member;
+    const Deadline sent = Clock::now();
     Exchange exchange = co_await member.Call(request, deadline);
     if (exchange.reply) {
+      Answered(sent);
       if (std::exchange(failing_, false)) spdlog::info("etcd answers again, at {}", member.name());
       term_ = exchange.reply->term;
       co_return std::move(exchange.reply);
@@ -53,9 +58,17 @@ asio::awaitable<std::optional<Reply>> Cluster::Call(Request request, Deadline de
   co_return std::nullopt;
 }
 
+void Cluster::Answered(Deadline sent) {
+  // One call that sat out an election says little.
+  const Duration wait = std::min({Duration(Clock::now() - sent), AtLeast(kSlowCall), kLongestUsualWait});
+  usual_wait_ += (wait - usual_wait_) / 4;
+}
+
+Duration Cluster::AtLeast(Duration least) const { return std::max(least, 3 * usual_wait_); }
+
 asio::awaitable<void> Cluster::ProbeWhileSlow(std::weak_ptr<void> call) {
   while (true) {
-    co_await Sleep(kSlowCall);
+    co_await Sleep(AtLeast(kSlowCall));
     if (call.expired()) break;
     ProbeAll();
   }
@@ -70,14 +83,15 @@ void Cluster::ProbeAll() {
 asio::awaitable<void> Cluster::Probe(Candidate& candidate) {
   const Request probe = ProbeRequest();
   const Deadline sent = Clock::now();
-  const Exchange exchange = co_await candidate.member.Call(probe, sent + kProbeTimeout);
+  const Exchange exchange = co_await candidate.member.Call(probe, sent + AtLeast(kProbeTimeout));
   if (exchange.reply) candidate.answered_probe_of = sent;
-  co_await Sleep(exchange.reply ? kGrace : kRetryPause);
+  const Duration grace = AtLeast(kGrace);
+  co_await Sleep(exchange.reply ? grace : kRetryPause);
   candidate.probing = false;
   if (!exchange.reply) co_return;
 
   // Probes go out in rounds, so one sent shortly before this one is as good as this one.
-  const bool current_is_silent = current_->answered_probe_of + 2 * kGrace < sent;
+  const bool current_is_silent = current_->answered_probe_of + 2 * grace < sent;
   const bool new_leader = term_ != 0 && exchange.reply->term > term_;
   if (current_is_silent || new_leader) current_->member.HangUp();
   if (current_is_silent) current_ = &candidate;

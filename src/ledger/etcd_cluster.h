@@ -29,6 +29,8 @@ class Cluster {
     Deadline answered_probe_of{};  // When the last probe that it answered was sent.
   };
 
+  void Answered(Deadline sent);
+  Duration AtLeast(Duration least) const;
   void ProbeAll();
   boost::asio::awaitable<void> Probe(Candidate& candidate);
   boost::asio::awaitable<void> ProbeWhileSlow(std::weak_ptr<void> call);
@@ -37,6 +39,7 @@ class Cluster {
   std::deque<Candidate> candidates_;
   Candidate* current_;
   uint64_t term_ = 0;
+  Duration usual_wait_{};
   bool failing_ = false;
 };
 

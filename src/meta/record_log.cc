@@ -8,7 +8,10 @@ namespace rangewell::meta {
 namespace {
 
 constexpr size_t kMaxQueuedWrites = 16384;
-constexpr Duration kWriteTimeout = 1s;
+// A group that is sent again doubles the work of a ledger that was only slow, so the timeout follows its
+// pace.
+constexpr Duration kLeastWriteTimeout = 1s;
+constexpr Duration kMostWriteTimeout = 4s;
 constexpr Duration kRetryAfter = 50ms;
 
 // A transaction costs etcd about as much as a hundred records in it. So under concurrent writers the whole
@@ -62,6 +65,10 @@ void RecordLog::ScheduleGroup() {
   write_timer_->Set(std::max(now, group_started_ + gap), [this] { StartGroup(); });
 }
 
+Duration RecordLog::Timeout() const {
+  return std::clamp(4 * usual_wait_, kLeastWriteTimeout, kMostWriteTimeout);
+}
+
 void RecordLog::StartGroup() {
   group_started_ = loop_.Now();
   std::set<std::string_view> keys;
@@ -80,7 +87,7 @@ void RecordLog::SendGroup() {
   for (size_t i = 0; i < group_size_; ++i) {
     if (writes_[i].cell) group.writes.push_back(*writes_[i].cell);
   }
-  ledger_.Apply(std::move(group), kWriteTimeout, lifetime_.Guard([this](ledger::Commit commit) {
+  ledger_.Apply(std::move(group), Timeout(), lifetime_.Guard([this](ledger::Commit commit) {
     if (commit.outcome == ledger::Outcome::kCommitted) return GroupLanded();
     if (commit.outcome == ledger::Outcome::kRefused) return FindOut();
     write_timer_->Set(loop_.Now() + kRetryAfter, [this] { SendGroup(); });
@@ -89,18 +96,18 @@ void RecordLog::SendGroup() {
 
 // Either an earlier copy of the group landed, or this member has been expelled.
 void RecordLog::FindOut() {
-  ledger_.Read(
-      keys::Only(count_key_), kWriteTimeout, lifetime_.Guard([this](std::optional<ledger::Page> page) {
-        if (!page) return write_timer_->Set(loop_.Now() + kRetryAfter, [this] { FindOut(); });
-        if (!page->cells.empty() && page->cells.front().value == std::to_string(groups_landed_ + 1)) {
-          return GroupLanded();
-        }
-        std::exchange(on_expelled_, nullptr)();
-      }));
+  ledger_.Read(keys::Only(count_key_), Timeout(), lifetime_.Guard([this](std::optional<ledger::Page> page) {
+    if (!page) return write_timer_->Set(loop_.Now() + kRetryAfter, [this] { FindOut(); });
+    if (!page->cells.empty() && page->cells.front().value == std::to_string(groups_landed_ + 1)) {
+      return GroupLanded();
+    }
+    std::exchange(on_expelled_, nullptr)();
+  }));
 }
 
 void RecordLog::GroupLanded() {
   ++groups_landed_;
+  usual_wait_ += (std::min(loop_.Now() - group_started_, Timeout()) - usual_wait_) / 4;
   std::vector<io::Callback> callbacks;
   for (; group_size_ > 0; --group_size_) {
     awaited_ -= writes_.front().awaited ? 1 : 0;

@@ -42,6 +42,7 @@ class RecordLog {
 
   void Enqueue(Write write);
   void ScheduleGroup();
+  Duration Timeout() const;
   void StartGroup();
   void SendGroup();
   void FindOut();
@@ -60,6 +61,7 @@ class RecordLog {
   size_t awaited_ = 0;  // Of `writes_`.
   int member_count_ = 1;
   Time group_started_ = kLongAgo;
+  Duration usual_wait_{};  // Of a group.
   Time writers_overlapped_ = kLongAgo;
   std::unique_ptr<io::Timer> write_timer_;
   Lifetime lifetime_;
