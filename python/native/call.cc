@@ -96,6 +96,11 @@ std::vector<std::pair<size_t, uint64_t>> Call::TakeProgress() {
 nb::object Call::result() {
   Wait();
   nb::object value = mailbox_->outcome_();
+  if (PyExceptionInstance_Check(value.ptr())) {
+    // Without throwing, which takes longer than making a call: a flood of failures would be reported late.
+    PyErr_SetObject(value.type().ptr(), value.ptr());
+    return {};
+  }
   return value.is_none() ? result_ : value;
 }
 

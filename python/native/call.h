@@ -35,7 +35,7 @@ class Bell {
 // Holds no Python object, so either side may be the last to let go of it.
 class Mailbox {
  public:
-  // Runs later, with the GIL, and returns the call's result or raises its failure.
+  // Runs later, with the GIL, and returns the call's result or the exception that it failed with.
   using Outcome = std::function<nb::object()>;
 
   void Progress(size_t object, uint64_t bytes);

@@ -11,7 +11,10 @@ namespace {
 
 uint64_t forks = 0;  // Written only in a new child, which has one thread.
 
-nb::object ErrorClass(const char* name) { return nb::module_::import_("rangewell._errors").attr(name); }
+nb::object ErrorClass(const char* name) {
+  static const nb::handle errors = nb::module_::import_("rangewell._errors").release();
+  return errors.attr(name);
+}
 
 }  // namespace
 

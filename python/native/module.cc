@@ -16,12 +16,12 @@ namespace rangewell::python {
 namespace {
 
 nb::object ToPython(const Status& status) {
-  if (!status.ok()) Raise(status);
+  if (!status.ok()) return ToException(status);
   return nb::none();
 }
 
 nb::object ToPython(const Result<bool>& result) {
-  if (!result.ok()) Raise(result.status());
+  if (!result.ok()) return ToException(result.status());
   return nb::bool_(*result);
 }
 
