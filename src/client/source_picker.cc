@@ -1,6 +1,6 @@
 #include "client/source_picker.h"
 
-#include <cmath>
+#include <tuple>
 
 namespace rangewell::client {
 namespace {
@@ -25,17 +25,22 @@ Duration PatienceAfter(Duration usual_silence) {
 const Source& SourcePicker::Pick(io::Loop& loop, std::span<const Source* const> sources, uint64_t bytes) {
   Time now = loop.Now();
   std::lock_guard lock(mutex_);
-  auto cost = [&](const Source* source) {
+  const Source* best = nullptr;
+  std::tuple<bool, bool, bool, uint64_t> least;
+  double weight_of_equals = 0;
+  for (const Source* source : sources) {
     const Node& node = nodes_[source->address];
-    // The least of exponential draws falls to each in proportion to its weight.
-    const double draw = -std::log(static_cast<double>(loop.Random() % kDraws + 1) / kDraws) / source->weight;
-    return std::tuple(now < node.avoid_until, !source->nearby, !source->assigned, node.bytes_in_flight, draw);
-  };
-  const Source* best = sources.front();
-  auto least = cost(best);
-  for (const Source* source : sources.subspan(1)) {
-    if (auto its = cost(source); its < least) std::tie(best, least) = std::pair(source, its);
+    const std::tuple cost(now < node.avoid_until, !source->nearby, !source->assigned, node.bytes_in_flight);
+    if (best == nullptr || cost < least) {
+      std::tie(best, least, weight_of_equals) = std::tuple(source, cost, source->weight);
+    } else if (cost == least) {
+      // Each of the equals ends up chosen in proportion to its weight.
+      weight_of_equals += source->weight;
+      if (static_cast<double>(loop.Random() % kDraws) * weight_of_equals < source->weight * kDraws)
+        best = source;
+    }
   }
+  ++requests_;
   Node& chosen = nodes_[best->address];
   chosen.bytes_in_flight += bytes;
   if (chosen.requests++ == 0) chosen.silent_since = now;
@@ -44,6 +49,7 @@ const Source& SourcePicker::Pick(io::Loop& loop, std::span<const Source* const> 
 }
 
 bool SourcePicker::Jammed(const std::string& address, Time now) {
+  if (requests_.load(std::memory_order_relaxed) < kMostRequestsToSilentNode) return false;
   std::lock_guard lock(mutex_);
   const Node& node = nodes_[address];
   return node.requests >= kMostRequestsToSilentNode && now - node.last_asked < kProbeInterval &&
@@ -65,6 +71,7 @@ void SourcePicker::Finished(const std::string& address, uint64_t bytes, const tr
   Node& node = nodes_[address];
   node.bytes_in_flight -= bytes;
   --node.requests;
+  --requests_;
   if (result.header) node.silent_since = now;
   if (result.outcome == Outcome::kBusy) overloaded_until_ = now + kOverloadedFor;
   if (result.outcome == Outcome::kSilent && !result.waited_on_relay()) retries_.Spend();

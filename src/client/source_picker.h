@@ -47,6 +47,7 @@ class SourcePicker {
 
   transfer::LinkGauge inbound_;
   std::atomic<Time> overloaded_until_ = kLongAgo;
+  std::atomic<int> requests_ = 0;  // To all nodes. With few, none can be jammed.
   std::mutex mutex_;
   std::unordered_map<std::string, Node> nodes_;
   Duration usual_silence_{};
