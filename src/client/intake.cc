@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kShort = 2ms;
 // Longer reads are held back by their senders (see SendWindow), and so take no more of the queue than this.
-constexpr Duration kMostCost = Intake::kInFlight / 3;
+constexpr Duration kMostCost = Intake::kInFlight / 2;
 
 // Each read needs a connection, whatever its size, so a line lets in at most this many.
 constexpr Duration kLeastCost = Intake::kInFlight / 1024;

@@ -19,7 +19,7 @@ class Intake {
 
  public:
   // How much of the link's time may be asked for at once.
-  static constexpr Duration kInFlight = 30ms;
+  static constexpr Duration kInFlight = 20ms;
 
   // A place in a line, and then a share of the link, for as long as it exists.
   class Turn {

@@ -23,7 +23,11 @@ constexpr Duration kDivertFrom = 1ms;
 constexpr uint64_t kRepeatBytesPerTurn = 1 * kMiB;
 constexpr uint64_t kProgressStripe = 512 * kKiB;
 
+// Long enough to find two holders silent, or a flood would be let in before they count as jammed.
+constexpr Duration kLongestTurn = 90ms;
 constexpr int kMostPatienceDoublings = 6;
+constexpr Duration kLeastJamPause = 200ms;
+constexpr Duration kMostJamPause = 1s;
 
 }  // namespace
 
@@ -145,7 +149,7 @@ void ObjectReader::TurnCame() {
 
 // A read that takes much longer than the link explains is waiting for something else, and lets others by.
 void ObjectReader::HoldTurn() {
-  turn_timer_->Set(loop_.Now() + 3 * Intake::kInFlight, [this] { turn_.reset(); });
+  turn_timer_->Set(loop_.Now() + kLongestTurn, [this] { turn_.reset(); });
 }
 
 void ObjectReader::Advance() {
@@ -288,12 +292,21 @@ void ObjectReader::SpreadAnswered(PlacementPtr placement) {
   Advance();
 }
 
+Duration ObjectReader::PauseBefore(const SourceFailures::Retry& retry) {
+  if (!retry.after_jam) return retry.at_once ? 0s : backoff_.Next(loop_);
+  // There are thousands of such reads, and if each looked often, their thread would be late for their
+  // deadlines.
+  const Time now = loop_.Now();
+  const Duration longest =
+      std::clamp(std::min(now - terms_.began, (terms_.deadline - now) / 2), kLeastJamPause, kMostJamPause);
+  return longest - Duration(loop_.Random() % (longest.count() / 4));
+}
+
 void ObjectReader::OutOfSources() {
   if ((resolving_ && !carrying_on_) || timer_->pending()) return;
   Result<SourceFailures::Retry> retry = failures_.StartOver(*placement_);
   if (!retry.ok()) return Stop(retry.status());
-  Duration pause = retry->at_once ? 0s : backoff_.Next(loop_);
-  timer_->Set(loop_.Now() + pause, [this, silent = retry->after_silence] {
+  timer_->Set(loop_.Now() + PauseBefore(*retry), [this, silent = retry->after_silence] {
     carrying_on_ = silent && terms_.accept_expired;
     if (!resolving_) context_.resolver.Resolve({LookupRequest(true)});
     if (carrying_on_) Advance();

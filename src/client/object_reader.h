@@ -54,6 +54,7 @@ class ObjectReader {
   bool StartFetch(size_t index);
   void Fetched(size_t index, const transfer::FetchResult& result);
   void NoteFailure(Slice& slice, const transfer::FetchResult& result);
+  Duration PauseBefore(const SourceFailures::Retry& retry);
   void OutOfSources();
   void Spread(wire::Spread::Reason reason);
   void SpreadAnswered(PlacementPtr placement);

@@ -51,8 +51,9 @@ Result<SourceFailures::Retry> SourceFailures::StartOver(const Placement& placeme
   }
   std::erase_if(by_node_,
                 [silent](const auto& failure) { return silent || failure.second != FetchResult::kCorrupt; });
-  return Retry{.at_once = !std::exchange(jammed_, false) && (silent || refreshes_ == 1),
-               .after_silence = silent};
+  return Retry{.at_once = silent || refreshes_ == 1,
+               .after_silence = silent,
+               .after_jam = std::exchange(jammed_, false)};
 }
 
 }  // namespace rangewell::client

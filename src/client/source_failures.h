@@ -16,6 +16,7 @@ class SourceFailures {
   struct Retry {
     bool at_once = false;
     bool after_silence = false;  // The same placement may yet do.
+    bool after_jam = false;
   };
 
   void Note(const std::string& node, const transfer::FetchResult& result);
@@ -34,7 +35,7 @@ class SourceFailures {
   std::string last_error_;
   int refreshes_ = 0;
   bool were_all_corrupt_ = false;
-  bool jammed_ = false;  // No time was spent waiting for that node, so starting over at once would spin.
+  bool jammed_ = false;
 };
 
 }  // namespace rangewell::client
