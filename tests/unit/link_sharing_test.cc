@@ -58,7 +58,7 @@ TEST(Intake, LongReadsTakeTurnsInOrderAndShortOnesPassThem) {
   std::vector<int> came;
   std::deque<std::optional<client::Intake::Turn>> turns(6);
   for (int i = 0; i < 6; ++i) {
-    turns[i].emplace(intake, 10ms, loop, [&came, i] { came.push_back(i); });
+    turns[i].emplace(intake, client::Intake::kInFlight / 3, loop, [&came, i] { came.push_back(i); });
     EXPECT_EQ(turns[i]->came_at_once(), i < 3);
   }
   EXPECT_TRUE(client::Intake::Turn(intake, 100us, loop, [] {}).came_at_once());
