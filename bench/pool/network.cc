@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <fstream>
 #include <future>
 
@@ -39,10 +40,13 @@ Network::Network(size_t hosts, size_t capped_hosts, double link_mbit)
   {
     const NetworkNamespace::Visit visit(&switch_);
     std::ofstream("/proc/sys/net/ipv4/ip_forward") << 1;
+    // Each host gets a table of connections to itself, as a real one has. Kernels before 6.1 share one.
+    std::ofstream("/proc/sys/net/ipv4/tcp_child_ehash_entries")
+        << std::bit_ceil(std::clamp<size_t>(8 * hosts, 1024, 16384));
+    for (auto& host : hosts_) host = std::make_unique<NetworkNamespace>();
   }
   std::string ports = fmt::format("address add {}/32 dev lo\n", kGateway);
   for (size_t i = 0; i < hosts; ++i) {
-    hosts_[i] = std::make_unique<NetworkNamespace>();
     const std::string port = fmt::format("port{}", i);
     ports += fmt::format("link add {0} {1} type veth peer name eth0 {1} netns {2}\n", port, DeviceSettings(i),
                          hosts_[i]->path());
