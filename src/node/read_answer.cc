@@ -39,6 +39,7 @@ ReadAnswer::ReadAnswer(wire::ReadHeader header, Pin object, std::vector<Extent> 
       walk_(object_->parts(), extents_),
       residue_maker_(*object_),
       lend_(ChooseToLend(*object_, extents_)) {
+  buffers_.Reserve(std::min(3 * extents_.size() + 1, io::Stream::kMaxBuffers));
   buffers_.Add(&header_, sizeof header_);
   Gather();
 }

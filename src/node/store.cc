@@ -7,7 +7,7 @@ namespace {
 
 // Keys, manifests and tables live outside the arena. They have an allowance of their own, past which
 // objects are evicted even if pages are free.
-size_t MaxOverhead(uint64_t capacity) { return capacity / 50 + 32 * kMiB; }
+size_t MaxOverhead(uint64_t capacity) { return capacity / 32 + 32 * kMiB; }
 constexpr size_t kOverheadPerReplica = 320;  // Its places in the containers, and the allocator's headers.
 constexpr size_t kMostUsedReported = 4;
 

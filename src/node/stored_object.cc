@@ -3,12 +3,20 @@
 #include "base/crc.h"
 
 namespace rangewell::node {
+namespace {
+
+// An extent's residue costs reading about one mark's worth of bytes. A small object has short extents, which
+// would otherwise cost more beside them than in them.
+int MarkShift(uint64_t size) { return size < (1 << 20) ? 8 : 10; }
+
+}  // namespace
 
 StoredObject::StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber> pages, uint64_t size)
     : arena_(std::move(arena)),
       pages_(std::move(pages)),
       parts_(size),
-      marks_(std::make_unique_for_overwrite<uint32_t[]>(size / kMarkBytes + 1)) {}
+      mark_shift_(MarkShift(size)),
+      marks_(std::make_unique_for_overwrite<uint32_t[]>((size >> mark_shift_) + 1)) {}
 
 StoredObject::StoredObject(const std::shared_ptr<Arena>& arena, uint64_t size)
     : StoredObject(arena, std::vector(arena->PagesFor(size), kHole), size) {}
@@ -41,7 +49,8 @@ bool StoredObject::ChooseToLend(uint64_t bytes) {
 }
 
 size_t StoredObject::Overhead(uint64_t size, size_t page_count) {
-  return sizeof(StoredObject) + size / kMarkBytes * sizeof(uint32_t) + page_count * sizeof(PageNumber);
+  return sizeof(StoredObject) + (size >> MarkShift(size)) * sizeof(uint32_t) +
+         page_count * sizeof(PageNumber);
 }
 
 uint32_t StoredObject::Extend(uint32_t state, uint64_t begin, uint64_t end) const {
@@ -51,31 +60,31 @@ uint32_t StoredObject::Extend(uint32_t state, uint64_t begin, uint64_t end) cons
 
 uint32_t StoredObject::Mark(size_t part) {
   uint32_t state = crc::kStart;
-  for (uint64_t offset = parts_.Begin(part), end = parts_.End(part); offset < end; offset += kMarkBytes) {
-    state = marks_[offset / kMarkBytes] = Extend(state, offset, std::min(end, offset + kMarkBytes));
+  for (uint64_t offset = parts_.Begin(part), end = parts_.End(part); offset < end; offset += mark_bytes()) {
+    state = marks_[offset >> mark_shift_] = Extend(state, offset, std::min(end, offset + mark_bytes()));
   }
   return ~state;
 }
 
 bool StoredObject::Intact(size_t part) const {
   uint32_t state = crc::kStart;
-  for (uint64_t offset = parts_.Begin(part), end = parts_.End(part); offset < end; offset += kMarkBytes) {
-    state = Extend(state, offset, std::min(end, offset + kMarkBytes));
-    if (state != marks_[offset / kMarkBytes]) return false;
+  for (uint64_t offset = parts_.Begin(part), end = parts_.End(part); offset < end; offset += mark_bytes()) {
+    state = Extend(state, offset, std::min(end, offset + mark_bytes()));
+    if (state != marks_[offset >> mark_shift_]) return false;
   }
   return ~state == manifest_->checksum(part);
 }
 
 uint32_t StoredObject::Fold(uint32_t state, uint64_t begin, uint64_t end) const {
-  uint64_t first = (begin + kMarkBytes - 1) / kMarkBytes * kMarkBytes;
-  uint64_t last = end / kMarkBytes * kMarkBytes;
+  uint64_t first = MarkAfter(begin);
+  uint64_t last = MarkBefore(end);
   if (first >= last) return Extend(state, begin, end);
 
   // The marks at `first` and `last` differ by just what the bytes between them add.
-  uint32_t mark_at_first = first % parts_.part_size() == 0 ? crc::kStart : marks_[first / kMarkBytes - 1];
+  uint32_t mark_at_first = first % parts_.part_size() == 0 ? crc::kStart : marks_[(first >> mark_shift_) - 1];
   state = Extend(state, begin, first);
-  state =
-      crc::Skip(state ^ mark_at_first, static_cast<uint32_t>(last - first)) ^ marks_[last / kMarkBytes - 1];
+  state = crc::Skip(state ^ mark_at_first, static_cast<uint32_t>(last - first)) ^
+          marks_[(last >> mark_shift_) - 1];
   return Extend(state, last, end);
 }
 
@@ -87,10 +96,10 @@ void StoredObject::PrefetchEdges(const Extent& extent) const {
       asm volatile("");  // g++ deletes a loop that only prefetches.
     }
   };
-  uint64_t next_mark = (extent.end() + kMarkBytes - 1) / kMarkBytes;
-  ForEachBuffer(extent.offset / kMarkBytes * kMarkBytes, extent.offset, prefetch);
-  ForEachBuffer(extent.end(), std::min(size(), next_mark * kMarkBytes), prefetch);
-  __builtin_prefetch(&marks_[next_mark - 1]);
+  uint64_t next_mark = MarkAfter(extent.end());
+  ForEachBuffer(MarkBefore(extent.offset), extent.offset, prefetch);
+  ForEachBuffer(extent.end(), std::min(size(), next_mark), prefetch);
+  __builtin_prefetch(&marks_[(next_mark >> mark_shift_) - 1]);
 }
 
 uint32_t ResidueMaker::Add(const Span& span) {

@@ -67,15 +67,18 @@ class StoredObject {
   static size_t Overhead(uint64_t size, size_t page_count);
 
  private:
-  static constexpr size_t kMarkBytes = 1024;
   static constexpr PageNumber kHole = UINT32_MAX;
 
+  uint64_t mark_bytes() const { return uint64_t{1} << mark_shift_; }
+  uint64_t MarkBefore(uint64_t offset) const { return offset >> mark_shift_ << mark_shift_; }
+  uint64_t MarkAfter(uint64_t offset) const { return MarkBefore(offset + mark_bytes() - 1); }
   uint32_t Extend(uint32_t state, uint64_t begin, uint64_t end) const;
 
   std::shared_ptr<Arena> arena_;
   std::vector<PageNumber> pages_;
   Parts parts_;
-  // For every kMarkBytes, the CRC state from the start of their part to their end.
+  // For every run of 2^mark_shift_ bytes, the CRC state from the start of its part to its end.
+  int mark_shift_;
   std::unique_ptr<uint32_t[]> marks_;
   Manifest::Ptr manifest_;
   std::atomic<uint64_t> bytes_copied_ = 0;
