@@ -42,7 +42,7 @@ class SourcePicker {
     int failures = 0;  // Since it last answered.
     int requests = 0;
     Time silent_since;  // While it has requests.
-    Time last_asked;
+    Time last_asked = kLongAgo;
   };
 
   transfer::LinkGauge inbound_;

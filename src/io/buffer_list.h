@@ -13,6 +13,8 @@ namespace rangewell::io {
 // The buffers of one gathered write or scattered read, which may take several calls to get through.
 class BufferList {
  public:
+  void Reserve(size_t count) { buffers_.reserve(count); }
+
   // Joins the buffer to the last one if they touch.
   void Add(const void* data, size_t length) {
     if (length == 0) return;

@@ -79,6 +79,7 @@ Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(Fetc
   Ask(pool_.Take(request_.node));
   WatchForSilence();
   batch_.reserve(kUsualSpans);
+  buffers_.Reserve(2 * kUsualSpans);
   buffers_.Add(&header_, sizeof header_);
   ExpectMore();
 }

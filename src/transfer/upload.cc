@@ -52,13 +52,13 @@ void Upload::Announce() {
 void Upload::Send() {
   io::Stream& stream = *connection_->stream;
   if (!std::exchange(announced_, true)) Announce();
-  wire::Progress progress = connection_->writer.Flush(stream);
-  if (progress == wire::Progress::kDone && sent() < request_.size) {
+  wire::Progress progress = wire::Progress::kDone;
+  if (sent() < request_.size) {
     size_t room = window_ ? window_->Room() : SIZE_MAX;
     if (room == 0) return;  // The next receipt brings it back here.
     if (buffers_.empty()) QueueMore();
     Time now = loop_.Now();
-    io::Moved moved = stream.Write(buffers_.next(room));
+    io::Moved moved = connection_->writer.FlushBefore(stream, buffers_.next(room));
     if (moved.closed) return;
     if (window_) window_->Sent(moved.bytes, now);
     if (moved.bytes > 0) {
@@ -71,10 +71,12 @@ void Upload::Send() {
       progress = wire::Progress::kWait;
     }
   }
-  if (progress == wire::Progress::kDone && !std::exchange(sealed_, true)) {
-    wire::Message seal;
-    seal.mutable_seal()->set_manifest(request_.manifest->Finish()->bytes());
-    connection_->writer.Add(seal);
+  if (progress == wire::Progress::kDone) {
+    if (!std::exchange(sealed_, true)) {
+      wire::Message seal;
+      seal.mutable_seal()->set_manifest(request_.manifest->Finish()->bytes());
+      connection_->writer.Add(seal);
+    }
     progress = connection_->writer.Flush(stream);
   }
   if (progress == wire::Progress::kWait) stream.WhenWritable(lifetime_.Guard([this] { Send(); }));

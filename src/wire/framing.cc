@@ -1,5 +1,7 @@
 #include "wire/framing.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -70,6 +72,18 @@ void FrameWriter::Add(const Message& message) {
   if (end_ > buffer_.size()) buffer_.resize(end_);
   std::memcpy(&buffer_[begin], &length, sizeof length);
   message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(buffer_.data() + begin + sizeof length));
+}
+
+io::Moved FrameWriter::FlushBefore(io::Stream& stream, std::span<const iovec> raw) {
+  if (queued() == 0) return stream.Write(raw);
+  absl::InlinedVector<iovec, 8> all{{&buffer_[sent_], queued()}};
+  raw = raw.first(std::min(raw.size(), io::Stream::kMaxBuffers - 1));
+  all.insert(all.end(), raw.begin(), raw.end());
+  io::Moved moved = stream.Write(all);
+  const size_t of_frames = std::min(moved.bytes, queued());
+  sent_ += of_frames;
+  moved.bytes -= of_frames;
+  return moved;
 }
 
 Progress FrameWriter::Flush(io::Stream& stream) {

@@ -39,6 +39,9 @@ class FrameWriter {
  public:
   void Add(const Message& message);
   Progress Flush(io::Stream& stream);
+  // Sends what is queued and then the raw bytes that follow it, in one write if the stream takes them. The
+  // result counts only the latter.
+  io::Moved FlushBefore(io::Stream& stream, std::span<const iovec> raw);
   size_t queued() const { return end_ - sent_; }
 
  private:
