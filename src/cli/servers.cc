@@ -93,7 +93,9 @@ Status RunMeta(const MetaOptions& options) {
 
   io::LoopThreads threads(1, "meta");
   io::Loop& loop = *threads.loops().front();
-  auto ledger = ledger::Open(loop, options.ledger, ledger_keys->credentials());
+  // The etcd member that takes a call has twice the work of the others, so the servers spread over them.
+  auto ledger =
+      ledger::Open(loop, options.ledger, ledger_keys->credentials(), /*first_member=*/loop.Random());
   if (!ledger.ok()) return ledger.status();
   auto server = meta::Server::Start(loop, **ledger, config);
   if (!server.ok()) return server.status();

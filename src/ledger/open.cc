@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
+#include <algorithm>
+
 #include "ledger/backend.h"
 #include "ledger/etcd.h"
 #include "ledger/sqlite.h"
@@ -10,11 +12,15 @@
 namespace rangewell::ledger {
 namespace {
 
-Result<std::unique_ptr<Backend>> OpenBackend(const std::string& address, access::CredentialsPtr credentials) {
+Result<std::unique_ptr<Backend>> OpenBackend(const std::string& address, access::CredentialsPtr credentials,
+                                             uint64_t first_member) {
   absl::string_view rest = address;
   if (absl::ConsumePrefix(&rest, "sqlite:") && !rest.empty()) return OpenSqlite(std::string(rest));
-  if (absl::ConsumePrefix(&rest, "etcd:"))
-    return OpenEtcd({.members = absl::StrSplit(rest, ','), .credentials = std::move(credentials)});
+  if (absl::ConsumePrefix(&rest, "etcd:")) {
+    std::vector<std::string> members = absl::StrSplit(rest, ',');
+    std::ranges::rotate(members, members.begin() + static_cast<ptrdiff_t>(first_member % members.size()));
+    return OpenEtcd({.members = std::move(members), .credentials = std::move(credentials)});
+  }
   return Status(Code::kInvalid,
                 "'" + address + "' is not a ledger; write sqlite:PATH or etcd:HOST:PORT,HOST:PORT,...");
 }
@@ -22,8 +28,8 @@ Result<std::unique_ptr<Backend>> OpenBackend(const std::string& address, access:
 }  // namespace
 
 Result<std::unique_ptr<Ledger>> Open(io::Loop& loop, const std::string& address,
-                                     access::CredentialsPtr credentials) {
-  auto backend = OpenBackend(address, std::move(credentials));
+                                     access::CredentialsPtr credentials, uint64_t first_member) {
+  auto backend = OpenBackend(address, std::move(credentials), first_member);
   if (!backend.ok()) return backend.status();
   return BindToLoop(loop, std::move(*backend));
 }
