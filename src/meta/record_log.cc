@@ -20,6 +20,12 @@ constexpr Duration kTimePerGroup = 3ms;
 constexpr Duration kConcurrencyRememberedFor = 250ms;
 constexpr Duration kLeisure = 100ms;
 
+// Beats queue in the ledger behind every member's group. So when it is overloaded, groups shrink until they
+// land within this time, and puts that would wait for more than a few groups are refused.
+constexpr Duration kSlowGroup = 400ms;
+constexpr size_t kLeastGroupLimit = 32;
+constexpr size_t kMostAwaitedGroups = 8;
+
 }  // namespace
 
 RecordLog::RecordLog(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, uint64_t member,
@@ -32,7 +38,10 @@ RecordLog::RecordLog(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, u
       on_expelled_(std::move(on_expelled)),
       write_timer_(loop.NewTimer()) {}
 
-bool RecordLog::full() const { return writes_.size() >= kMaxQueuedWrites; }
+bool RecordLog::full() const {
+  const bool overloaded = usual_wait_ > kSlowGroup || group_limit_ == kLeastGroupLimit;
+  return writes_.size() >= kMaxQueuedWrites || (overloaded && awaited_ >= kMostAwaitedGroups * group_limit_);
+}
 
 void RecordLog::Put(uint32_t shard, const std::string& key, wire::Record record, io::Callback landed) {
   record.set_pool_id(pool_id_);
@@ -61,7 +70,7 @@ void RecordLog::ScheduleGroup() {
   Duration gap = awaited_ == 0 ? kLeisure : 0s;
   if (awaited_ > 0 && now - writers_overlapped_ < kConcurrencyRememberedFor)
     gap = kTimePerGroup * member_count_;
-  if (writes_.size() >= ledger::kMaxCells / 2) gap = 0s;
+  if (writes_.size() >= group_limit_) gap = 0s;
   write_timer_->Set(std::max(now, group_started_ + gap), [this] { StartGroup(); });
 }
 
@@ -72,7 +81,7 @@ Duration RecordLog::Timeout() const {
 void RecordLog::StartGroup() {
   group_started_ = loop_.Now();
   std::set<std::string_view> keys;
-  while (group_size_ < writes_.size() && keys.size() + 1 < ledger::kMaxCells) {
+  while (group_size_ < writes_.size() && keys.size() + 1 < group_limit_) {
     const auto& cell = writes_[group_size_].cell;
     if (cell && !keys.insert(cell->key).second) break;
     ++group_size_;
@@ -105,9 +114,15 @@ void RecordLog::FindOut() {
   }));
 }
 
+void RecordLog::Learn(Duration group_took) {
+  usual_wait_ += (std::min(group_took, Timeout()) - usual_wait_) / 4;
+  group_limit_ = group_took > kSlowGroup ? group_limit_ * 2 / 3 : group_limit_ + kLeastGroupLimit / 2;
+  group_limit_ = std::clamp(group_limit_, kLeastGroupLimit, ledger::kMaxWrites);
+}
+
 void RecordLog::GroupLanded() {
   ++groups_landed_;
-  usual_wait_ += (std::min(loop_.Now() - group_started_, Timeout()) - usual_wait_) / 4;
+  Learn(loop_.Now() - group_started_);
   std::vector<io::Callback> callbacks;
   for (; group_size_ > 0; --group_size_) {
     awaited_ -= writes_.front().awaited ? 1 : 0;

@@ -46,6 +46,7 @@ class RecordLog {
   void StartGroup();
   void SendGroup();
   void FindOut();
+  void Learn(Duration group_took);
   void GroupLanded();
 
   io::Loop& loop_;
@@ -57,6 +58,7 @@ class RecordLog {
 
   std::deque<Write> writes_;
   size_t group_size_ = 0;  // The first this many writes are on their way.
+  size_t group_limit_ = ledger::kMaxWrites;
   uint64_t groups_landed_ = 0;
   size_t awaited_ = 0;  // Of `writes_`.
   int member_count_ = 1;
