@@ -13,12 +13,6 @@ namespace {
 
 using nlohmann::json;
 
-// etcd takes this many operations in a transaction. One of them may be a transaction itself, with as many as
-// its parent's longest list leaves over.
-constexpr size_t kMaxOperations = 128;
-constexpr size_t kMaxNested = kMaxOperations - kMaxGuards;
-static_assert(kMaxWrites <= kMaxNested * kMaxGuards);
-
 // etcd has no empty key, and none of ours is this one.
 const std::string kLowestKey(1, '\0');
 
@@ -57,13 +51,7 @@ Request TransactionRequest(const Transaction& transaction) {
   json compare = json::array();
   json success = json::array();
   for (const Cell& guard : transaction.guards) compare.push_back(Comparison(guard));
-  for (size_t i = 0; i < transaction.writes.size(); ++i) {
-    if (transaction.writes.size() <= kMaxOperations) {
-      success.push_back(Operation(transaction.writes[i]));
-    } else {
-      success[i / kMaxNested]["request_txn"]["success"].push_back(Operation(transaction.writes[i]));
-    }
-  }
+  for (const Cell& write : transaction.writes) success.push_back(Operation(write));
   // A member answers a transaction without operations from its own copy, however stale that is.
   if (success.empty()) success.push_back({{"request_range", ReadOfNothing()}});
   return {"/v3/kv/txn", json{{"compare", std::move(compare)}, {"success", std::move(success)}}.dump()};

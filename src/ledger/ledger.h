@@ -18,9 +18,8 @@ struct Cell {
   std::optional<std::string> value;
 };
 
-// What one transaction may have, within etcd's default limits.
-inline constexpr size_t kMaxGuards = 64;
-inline constexpr size_t kMaxWrites = 512;
+// etcd refuses more guards or more writes than this in one transaction.
+inline constexpr size_t kMaxCells = 128;
 
 struct Transaction {
   std::vector<Cell> guards;

@@ -70,7 +70,7 @@ void RecordLog::ScheduleGroup() {
   Duration gap = awaited_ == 0 ? kLeisure : 0s;
   if (awaited_ > 0 && now - writers_overlapped_ < kConcurrencyRememberedFor)
     gap = kTimePerGroup * member_count_;
-  if (writes_.size() >= group_limit_) gap = 0s;
+  if (writes_.size() >= group_limit_ / 2) gap = 0s;
   write_timer_->Set(std::max(now, group_started_ + gap), [this] { StartGroup(); });
 }
 
@@ -117,7 +117,7 @@ void RecordLog::FindOut() {
 void RecordLog::Learn(Duration group_took) {
   usual_wait_ += (std::min(group_took, Timeout()) - usual_wait_) / 4;
   group_limit_ = group_took > kSlowGroup ? group_limit_ * 2 / 3 : group_limit_ + kLeastGroupLimit / 2;
-  group_limit_ = std::clamp(group_limit_, kLeastGroupLimit, ledger::kMaxWrites);
+  group_limit_ = std::clamp(group_limit_, kLeastGroupLimit, ledger::kMaxCells);
 }
 
 void RecordLog::GroupLanded() {

@@ -58,7 +58,7 @@ class RecordLog {
 
   std::deque<Write> writes_;
   size_t group_size_ = 0;  // The first this many writes are on their way.
-  size_t group_limit_ = ledger::kMaxWrites;
+  size_t group_limit_ = ledger::kMaxCells;
   uint64_t groups_landed_ = 0;
   size_t awaited_ = 0;  // Of `writes_`.
   int member_count_ = 1;

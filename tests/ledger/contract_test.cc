@@ -51,38 +51,27 @@ TEST_P(LedgerContract, RevisionRisesWithChangesOnly) {
 
 TEST_P(LedgerContract, ScansAnyBytesInOrderAndInPages) {
   Transaction full;
-  for (size_t i = 0; i < kMaxWrites; ++i) {
-    const std::string key = "k\0"s + static_cast<char>(i / 256) + static_cast<char>(i % 256);
-    if (i < kMaxGuards) full.guards.push_back({key, kAbsent});
+  for (size_t i = 0; i < kMaxCells; ++i) {
+    const std::string key = "k\0"s + static_cast<char>(2 * i);
+    full.guards.push_back({key, kAbsent});
     full.writes.push_back({key, "\0\xff\""s + key});
   }
   ASSERT_EQ(ledger_.Apply(full).outcome, Outcome::kCommitted);
   ASSERT_EQ(ledger_.Apply({{}, {{"j", "before"}, {"l", "after"}}}).outcome, Outcome::kCommitted);
 
   size_t seen = 0;
-  for (Scan scan{"k", "l", 32}; seen < kMaxWrites;) {
+  for (Scan scan{"k", "l", 32}; seen < kMaxCells;) {
     const Page page = ledger_.Read(scan).value();
     ASSERT_EQ(page.cells.size(), 32u);
     for (const Cell& cell : page.cells) {
       EXPECT_EQ(cell.key, full.writes[seen].key);
       EXPECT_EQ(cell.value, full.writes[seen++].value);
     }
-    EXPECT_EQ(page.more, seen < kMaxWrites);
+    EXPECT_EQ(page.more, seen < kMaxCells);
     scan.begin = page.cells.back().key + '\0';
   }
   EXPECT_EQ(ledger_.Read({"", "k"})->cells.size(), 1u);
   for (const std::string& end : {""s, "\0"s, "j"s}) EXPECT_TRUE(ledger_.Read({"j", end})->cells.empty());
-}
-
-TEST_P(LedgerContract, TheLargestTransactionIsAllOrNothing) {
-  Transaction large{.guards = {{"gate", "open"}}};
-  for (size_t i = 0; i < kMaxWrites; ++i)
-    large.writes.push_back({"k" + std::to_string(i) + std::string(1200, '.'), std::string(100, 'v')});
-  EXPECT_EQ(ledger_.Apply(large).outcome, Outcome::kRefused);
-  EXPECT_TRUE(ledger_.Read({"k", "l"})->cells.empty());
-  const uint64_t before = ledger_.Apply({{}, {{"gate", "open"}}}).revision;
-  EXPECT_EQ(ledger_.Apply(large).revision, before + 1);
-  EXPECT_EQ(ledger_.Read({"k", "l"})->cells.size(), kMaxWrites);
 }
 
 TEST_P(LedgerContract, RivalsNeverBothWinASwap) {

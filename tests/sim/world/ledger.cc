@@ -13,7 +13,7 @@ void RequireWellFormed(const ledger::Transaction& transaction) {
       throw std::logic_error("a transaction writes an empty value, or one key twice");
     }
   }
-  if (keys.size() > ledger::kMaxWrites || transaction.guards.size() > ledger::kMaxGuards) {
+  if (std::max(keys.size(), transaction.guards.size()) > ledger::kMaxCells) {
     throw std::logic_error("a transaction has too many cells");
   }
 }
