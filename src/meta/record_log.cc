@@ -20,11 +20,10 @@ constexpr Duration kTimePerGroup = 3ms;
 constexpr Duration kConcurrencyRememberedFor = 250ms;
 constexpr Duration kLeisure = 100ms;
 
-// Beats queue in the ledger behind every member's group. So when it is overloaded, groups shrink until they
-// land within this time, and puts that would wait for more than a few groups are refused.
-constexpr Duration kSlowGroup = 400ms;
+// Beats queue in the ledger behind every member's group. So when it is overloaded, groups shrink until they land
+// well within the time that a beat has.
+constexpr Duration kSlowGroup = 700ms;
 constexpr size_t kLeastGroupLimit = 32;
-constexpr size_t kMostAwaitedGroups = 8;
 
 }  // namespace
 
@@ -38,10 +37,7 @@ RecordLog::RecordLog(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, u
       on_expelled_(std::move(on_expelled)),
       write_timer_(loop.NewTimer()) {}
 
-bool RecordLog::full() const {
-  const bool overloaded = usual_wait_ > kSlowGroup || group_limit_ == kLeastGroupLimit;
-  return writes_.size() >= kMaxQueuedWrites || (overloaded && awaited_ >= kMostAwaitedGroups * group_limit_);
-}
+bool RecordLog::full() const { return writes_.size() >= kMaxQueuedWrites; }
 
 void RecordLog::Put(uint32_t shard, const std::string& key, wire::Record record, io::Callback landed) {
   record.set_pool_id(pool_id_);
