@@ -20,8 +20,8 @@ constexpr Duration kTimePerGroup = 3ms;
 constexpr Duration kConcurrencyRememberedFor = 250ms;
 constexpr Duration kLeisure = 100ms;
 
-// Beats queue in the ledger behind every member's group. So when it is overloaded, groups shrink until they land
-// well within the time that a beat has.
+// Beats queue in the ledger behind every member's group. So when it is overloaded, groups shrink until they
+// land well within the time that a beat has.
 constexpr Duration kSlowGroup = 700ms;
 constexpr size_t kLeastGroupLimit = 32;
 

@@ -11,6 +11,9 @@ namespace rangewell::node {
 namespace {
 
 constexpr Duration kRedialAfter = 200ms;
+// For a server that the others no longer name. They say so at once if it joins again.
+constexpr Duration kUnnamedAfter = 2 * kPulseInterval;
+constexpr Duration kRedialUnnamedAfter = 2s;
 // Nodes learn of a new secret together, and a put fails if it loses touch with all its holders at once.
 constexpr Duration kScatterRenewalsOver = 500ms;
 constexpr Duration kForgetMetaAfter = 60s;
@@ -43,6 +46,7 @@ void OwnerLinks::AddLink(const std::string& address) {
   if (links_.size() >= kMaxLinks) return;
   Link& link = links_[address];
   link.last_named = loop_.Now();
+  if (std::exchange(link.resting, false)) link.redial->Set(loop_.Now(), [this, &link] { Dial(link); });
   if (link.redial) return;
   link.address = address;
   link.redial = loop_.NewTimer();
@@ -55,6 +59,7 @@ std::string OwnerLinks::Claims() const {
 }
 
 void OwnerLinks::Dial(Link& link) {
+  link.resting = false;
   link.claims = Claims();
   link.channel = std::make_unique<wire::Channel>(
       loop_, wire::Dial(loop_, config_.credentials, link.address),
@@ -84,7 +89,9 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
     links_.erase(links_.find(link.address));
     return;
   }
-  link.redial->Set(loop_.Now() + kRedialAfter, [this, &link] { Dial(link); });
+  link.resting = others_answer && loop_.Now() - link.last_named > kUnnamedAfter;
+  link.redial->Set(loop_.Now() + (link.resting ? kRedialUnnamedAfter : kRedialAfter),
+                   [this, &link] { Dial(link); });
 }
 
 void OwnerLinks::Pulse() {

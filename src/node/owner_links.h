@@ -29,7 +29,8 @@ class OwnerLinks {
     std::string address;
     std::unique_ptr<wire::Channel> channel;  // Null while waiting to dial again.
     std::unique_ptr<io::Timer> redial;
-    Time last_named;  // When a meta server last listed this one.
+    Time last_named;       // When a meta server last listed this one.
+    bool resting = false;  // It is waiting longer than usual to dial again.
     bool answered = false;
     std::string claims;     // Those that it was dialed with.
     std::string last_fate;  // Why it closed last time.
