@@ -28,7 +28,7 @@ Workload Plan(const Options& options, const Tuning& tuning) {
                .largest = kBulkBytes,
                .prefix = 1,
                .reads_per_s = transfers_per_s / (1 - pool.replicas / hosts),
-               .puts_per_s = transfers_per_s / pool.replicas / (1 - 1 / hosts),
+               .puts_per_s = transfers_per_s / (pool.replicas - 1),
                .read_deadline = 10,
                .from = BulkFrom(workload),
                .readable_after = 5};
