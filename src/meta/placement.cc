@@ -24,6 +24,9 @@ constexpr double kMostAhead = 0.1;
 // A node that has been away, or is new, is not owed all that the others were given meanwhile.
 constexpr double kMostBehind = 2 * kMostAhead;
 
+// A node makes one repair at a time. Sending them all to the emptiest would make the last one wait for long.
+constexpr double kCostPerRepair = 0.25;
+
 class Chooser {
  public:
   Chooser(io::Loop& loop, Roster& roster, int meta_servers, Vacancies vacancies)
@@ -57,7 +60,8 @@ class Chooser {
   double Cost(const NodeInfo& node) const {
     auto bytes = static_cast<double>(node.pulse.used() + node.assigned + vacancies_.size);
     bool overdue = now_ - node.channel->last_heard() > kPulseInterval * 3 / 2;
-    return std::min(bytes / static_cast<double>(node.pulse.memory()), kFull) + (overdue ? 1 : 0);
+    return std::min(bytes / static_cast<double>(node.pulse.memory()), kFull) + (overdue ? 1 : 0) +
+           (vacancies_.writer_host.empty() ? kCostPerRepair * node.repairs : 0);
   }
 
   NodeInfo* Draw() {

@@ -15,7 +15,7 @@ struct Vacancies {
   uint64_t size = 0;
   size_t count = 0;
   std::vector<NodeInfo*> beside;  // The nodes that have the object already.
-  std::string writer_host;        // If a client will send the bytes.
+  std::string writer_host;        // Empty for a repair.
   std::function<bool(const NodeInfo&)> allowed;
 };
 

@@ -91,6 +91,16 @@ TEST_F(Placement, ANodeThatJoinsLateIsNotOwedThePast) {
   EXPECT_LT(MostOverMean(), 1.1);
 }
 
+TEST_F(Placement, RepairsDoNotQueueUpAtAnEmptyNode) {
+  AddNodes(15, kMemory, kMemory);
+  AddNodes(1, kMemory, 0);
+  for (int i = 0; i < 16 * 100; ++i)
+    ++ChooseNodes(loop_, roster_, 1, {.size = 1, .count = 1, .allowed = [](auto&) { return true; }})
+          .at(0)
+          ->repairs;
+  EXPECT_LT(roster_[15].repairs, 120);
+}
+
 TEST_F(Placement, TheOneNodeThatSuitsIsFound) {
   AddNodes(1000, kMemory, 0);
   const auto chosen =
