@@ -25,15 +25,12 @@ Duration PatienceAfter(Duration usual_silence) {
 const Source& SourcePicker::Pick(io::Loop& loop, std::span<const Source* const> sources, uint64_t bytes) {
   Time now = loop.Now();
   std::lock_guard lock(mutex_);
-  // Between equal holders, one that needs no new connection is better. New relays must get their share.
-  const bool relayed = std::ranges::any_of(sources, &Source::relay);
   const Source* best = nullptr;
-  std::tuple<bool, bool, bool, uint64_t, bool> least;
+  std::tuple<bool, bool, bool, uint64_t> least;
   double weight_of_equals = 0;
   for (const Source* source : sources) {
     const Node& node = nodes_[source->address];
-    const std::tuple cost(now < node.avoid_until, !source->nearby, !source->assigned, node.bytes_in_flight,
-                          !relayed && now - node.last_asked > transfer::ConnectionPool::kMaxIdleTime);
+    const std::tuple cost(now < node.avoid_until, !source->nearby, !source->assigned, node.bytes_in_flight);
     if (best == nullptr || cost < least) {
       std::tie(best, least, weight_of_equals) = std::tuple(source, cost, source->weight);
     } else if (cost == least) {

@@ -3,6 +3,11 @@
 #include "wire/dial.h"
 
 namespace rangewell::transfer {
+namespace {
+
+constexpr Duration kMaxIdleTime = 60s;
+
+}  // namespace
 
 std::unique_ptr<Connection> ConnectionPool::Take(const std::string& node) {
   auto found = by_node_.find(node);

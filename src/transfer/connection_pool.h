@@ -28,8 +28,6 @@ struct Connection {
 // Belongs to one loop.
 class ConnectionPool {
  public:
-  static constexpr Duration kMaxIdleTime = 60s;
-
   ConnectionPool(io::Loop& loop, access::CredentialsPtr credentials, size_t max_idle)
       : loop_(loop), credentials_(std::move(credentials)), max_idle_(max_idle), timer_(loop.NewTimer()) {}
 
