@@ -8,6 +8,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [metadata-and-data.md](metadata-and-data.md) | A read names a version, never an address |
 | [partial-parts.md](partial-parts.md) | Checking ranges without reading more than was asked for |
 | [sharing-links.md](sharing-links.md) | Halving the p99: puts give way, reads split, and take turns |
+| [placement.md](placement.md) | One replica stays with the writer, and what else the p99 was worth |
 | [crowds.md](crowds.md) | Balancing, whole copies or relays |
 | [how-many-relays.md](how-many-relays.md) | Why large pools were slower, and a model of 600 hosts |
 | [event-loop.md](event-loop.md) | From Asio to epoll |
@@ -17,6 +18,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | Storing | |
 | --- | --- |
 | [ledger.md](ledger.md) | etcd and SQLite behind two calls |
+| [slow-ledger.md](slow-ledger.md) | When etcd is slow, and not dead |
 | [ownership.md](ownership.md) | One map, beats, and guarded group commits |
 | [replica-writes.md](replica-writes.md) | Sending to each replica against a chain |
 | [eviction.md](eviction.md) | LRU, SIEVE and S3-FIFO |
@@ -36,7 +38,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [capped-links.md](capped-links.md) | Hundreds of hosts on one machine |
 | [scaling.md](scaling.md) | Two costs that grew with the number of meta servers |
 | [fleet.md](fleet.md) | Two loops in which a shortage of processors fed itself |
-| [separate-machines.md](separate-machines.md) | Two attempts, on 12 to 176 machines |
+| [separate-machines.md](separate-machines.md) | Three attempts, on 12 to 192 machines |
 
 | Using and running it | |
 | --- | --- |

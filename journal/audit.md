@@ -279,3 +279,13 @@ Each change was checked by someone who had not made it.
 | `AReadGoesBackToASlowHolder...` | **It was not wrong.** Reads stuck at one node got the client's others refused, and we lengthened its timeouts | Refused. The system was fixed, and the timeouts put back |
 
 Reviews of the fixes found four more defects, all mended. The worst was that a read whose only remaining source was jammed never went back to the others.
+
+## F11 and the flood, explained
+
+Added by the developers. Both guesses above were wrong.
+
+**F11.** The two failed reads had one thing in common that we had overlooked: both accepted expired placements. Such a read never looked its key up again after a silence, in case the meta servers were away. Its old placement named a node that
+had since restarted empty, and the paused one, and it went round those two until its deadline. The busy machine had nothing to do with it. A story reproduced it on all eight seeds. The read now asks, and carries on without waiting for the answer (`c9f7799`).
+
+**The flood** was late with the garbage collector off as well, by up to 153 ms. We first blamed jammed reads for looking again too often, and made them look less (`b621484`); three runs in six were still over 50 ms. Then we noticed that reporting a
+failure to Python went through a C++ exception and an import, so that timeouts may have come faster than they could be delivered. Without those, the worst of nine runs was 11 ms (`61e5e0e`).

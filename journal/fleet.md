@@ -87,3 +87,22 @@ and did not remove it. The mistake was to tune on short runs, and to make the lo
 The long runs are already bad in their *first* second, where a short run has 25 ms, and then improve until the kill. So the cause is not the length itself. Two
 guesses, neither tested: the generator holds a workload four times as large, and the same seed makes other objects hot. Past the limit the puts give way first, which
 may be a third loop. [docs/scaling.md](../docs/scaling.md#the-whole-fleet-on-32-cores) has the figures.
+
+## Why the long runs differed
+
+They did not. The next full run of the same program, on the same Intel machine, met every target: p99 30 ms, 0.006% failed, none late. It left 4 of the 32 cores idle. Short runs of one program then used from 25.6 to 27.6 cores within
+minutes of each other. So the machine's speed varies by as much as the slack that we had, and both guesses above were wrong. Past the limit there *was* a third loop, [in how we treated a slow etcd](slow-ledger.md).
+
+What else was tried, each once, with that much noise:
+
+| | Cores, against 27.2 | |
+| --- | --- | --- |
+| Link-time optimisation | 26.6 | Not kept: it slows every build |
+| A short time slice for our threads (`sched_setattr`) | 27.4, against 27.6 | Not kept. `overload`'s refusals took 27 ms with it and 33 without |
+| Of two equal holders, prefer one already connected to (`20ccf67`, removed in `3918142`) | | A client kept to one holder for good. A test of damage caught it |
+| Letting a caller's thread send the request, to spare a waking | | Not built: the callbacks of other calls could run inside it |
+
+Kept, though too small to measure singly: finer marks for [residues](partial-parts.md) in objects under 1 MiB, a write's header sent with its first bytes, and slower dialling of a meta server that has left.
+
+Two changes were to the benchmark, and so flatter the comparison with earlier commits. It recorded outcomes in one shared array in order of time, so 60 processes each took a fault on every page, on the library's threads: faults
+fell from 40,000 a second to 15,000 (`a95e4a9`). And its hosts shared the kernel's table of 720,000 connections, where a real host has its own (`d33b275`).

@@ -257,3 +257,48 @@ never cut  35  41  35  36  35  37  36  35  33  33  31  31  31  31  34  33  32  3
 Those misses began 13 s after the cut, just as the first attempt's did, and here they ended within a second of the links' return.
 That fits the explanation that the first attempt's links had stayed dead. It does not prove it: the build and the size differ, and
 that run remains a failure.
+
+## The third attempt: 192 machines
+
+Commit `70be171`, by the same method. This time the machines could be had. To afford them, each host had **one** core, and the three servers' machines four, so the figures cannot be compared with the second attempt's. The idle round trip was 1.5 ms.
+The median host was 33-45% busy. The checker passed all 16 runs without faults.
+
+| Hosts | Reads/s each | p99, ms (failed) | Between machines | Mbit/s sent by a host |
+| --- | --- | --- | --- | --- |
+| 12 | 130, 145, **160**, 168, 175 | 39\*, 42\*, **42\***, 50.2, 49 and 56\* | 0.58-0.64 | 39-55 |
+| 48 | 105, 115, **125**, 130, 145 | 35, 41 and 55\*, **44**, 51 and 65\*, 76\* (2) | 0.73-0.78 | 38-55 |
+| 192 | 83, **105**, 115, 125 | 35, **47** (2), 52, 58 (5) | 0.81-0.82 | 42-51 |
+
+\* Seven pools shared the servers' machines, which were then 80% busy. Three of those workloads were run again with fewer pools, and came out 7 to 15 ms lower.
+
+The fall is 34% from 12 hosts to 192. At those limits a host sends 47, 46 and 42 Mbit/s, so a tenth is lost in how full a link can be, and the rest is the small pool's advantage of finding more on its own host.
+
+### Faults: the checker failed on one late put
+
+At 83 reads a second each: a machine is destroyed at 20 s, 19 are cut off from 30.4 to 50.8 s, and the machine with a meta server and etcd's leader loses power at 70 s. It was run once. The p99 of each second, in ms:
+
+```
+second     10  11  12  13  14  15  16  17  18  19  20  21  22  23  24  25  26  27  28  29
+all hosts  30  37  32  34  31  38  35  42  33  38  37  40  37  41  32  37  37  39  32  37
+never cut  30  36  32  34  31  38  35  41  33  39  37  39  37  41  32  37  38  38  32  38
+
+second     30  31  32  33  34  35  36  37  38  39  40  41  42  43  44  45  46  47  48  49
+all hosts 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250 250
+never cut  57  67  59  56  46  71  56  63  49  42  38  44  34  35  30  34  30  41  31  33
+
+second     50  51  52  53  54  55  56  57  58  59  60  61  62  63  64  65  66  67  68  69
+all hosts 250 250 108  37  33  33  31  33  31  33  32  32  31  32  31  36  31  33  33  34
+never cut  33  56  42  35  31  33  31  33  30  33  32  33  31  33  30  36  31  34  33  34
+
+second     70  71  72  73  74  75  76  77  78  79  80  81  82  83  84  85  86  87  88  89
+all hosts  95 250 250  52  38  38  36  46  33  35  33  34  62  39  34  35  33  41  34  36
+never cut 137 250 250  52  38  38  36  48  33  35  33  34  61  39  34  34  32  41  33  36
+```
+
+No byte was wrong in 1,374,510 reads, and `kept` held in all 420 cases. But **one call of 1,562,882 ended 51.8 ms past its deadline**, where 50 are allowed. It was a put on a machine that was cut off, whose 10 s ran out
+just as the links came back. For 70 ms that client returned nothing, its generator started nothing, and a separate process sent no echoes.
+
+We looked for work of Rangewell's that could have held the one core, and found none. The generators on those 19 machines stalled by 26 ms at the median at the heal, against 0.7 on the others. They also stalled by 17 ms at the *cut*, when Rangewell has nothing to
+catch up on, which points to the work of changing their network. That is an explanation, and the run remains a failure. We did not run it again. Ending long calls a little early would have hidden this one, and we did not do that either.
+
+The power loss cost 549 reads, where 96 hosts had lost about 70. None was of an object acknowledged in the record. Most asked for keys whose puts had failed during the cut, and nobody may say "miss" until the takeover.

@@ -112,3 +112,26 @@ One setting did change. A source now sends a reader elsewhere from 6 ms of delay
 
 With a round trip of 2.5 ms, a window of 1.2 round trips instead of 2 lowered the p99 from 46 to 41 ms. By our arithmetic a gauge fed by such a window sinks
 to a third of an idle link's rate, so we left it.
+
+## Ordering at both ends, and what the tail is made of
+
+After [puts left half their bytes at home](placement.md), we built the ordering in the model after all, as trials that were not committed. A reader, a holder or both kept a clock of when
+their link would be free, and began each transfer a little before then.
+
+| 60 hosts: p99 in ms | Kestrel's load | With prefixes of 1-100%: p99 | and of reads up to 4 KiB |
+| --- | --- | --- | --- |
+| As it was | 18.9 | 34.4 | 16 |
+| At the holder, 1 ms ahead | 18.7 | 34.5 | 17 |
+| At the reader, 1 ms ahead | 19.6 | 36.0 | 26 |
+| At the reader, 5 ms ahead | 18.1 | 34.5 | 23 |
+| At both, 3.5 and 1 ms ahead | 18.2 | 34.5 | 24 |
+| At the reader, 6 ms ahead, with short reads exempt | 18.0 | 33.5 | 13 |
+| **No clock: ask for 20 ms of the link at a time, not 30** | **18.3** | **33.8** | **15** |
+| The same with 16 ms | 18.3 | 33.3 | 13 |
+
+So our guess about the holder was wrong: ordering there adds nothing. The clock gains 5% at best, and would throttle a client whose gauge reads low. The plain limit gains 2-3% in all six settings
+tried, and needs no new code. 16 ms was 5% *worse* at 125 reads a second. The first version of the change also shortened a turn from 90 to 60 ms, which let a flood in before its holders counted as jammed. A
+story caught that, and the 90 ms is now a constant of its own.
+
+We then listed the slowest 1% of reads on 120 hosts. For 80% of them, other reads *by the same host* were moving over 150 KB at the same time, which is 12 ms of its link. Reads with no such company
+had a p99 of 11.5 ms. Crowds and filling relays were 3% and 4% of the tail. What is left is bursts on the reader's own link, and only fewer bytes on it would help.
