@@ -90,15 +90,15 @@ may be a third loop. [docs/scaling.md](../docs/scaling.md#the-whole-fleet-on-32-
 
 ## Why the long runs differed
 
-They did not. The next full run of the same program, on the same Intel machine, met every target: p99 30 ms, 0.006% failed, none late. It left 4 of the 32 cores idle. Short runs of one program then used from 25.6 to 27.6 cores within
-minutes of each other. So the machine's speed varies by as much as the slack that we had, and both guesses above were wrong. Past the limit there *was* a third loop, [in how we treated a slow etcd](slow-ledger.md).
+They did not. The next full run of the same program, on the same Intel machine, met every target: p99 30 ms, 0.006% failed, none late. It left 4 of the 32 cores idle. Confined to 22 cores, one program gave 190 and then 365 ms
+within three minutes. So the machine's speed seems to vary by as much as the slack that we had, and neither guess above is needed. Past the limit there *was* a third loop, [in how we treated a slow etcd](slow-ledger.md).
 
 What else was tried, each once, with that much noise:
 
 | | Cores, against 27.2 | |
 | --- | --- | --- |
 | Link-time optimisation | 26.6 | Not kept: it slows every build |
-| A short time slice for our threads (`sched_setattr`) | 27.4, against 27.6 | Not kept. `overload`'s refusals took 27 ms with it and 33 without |
+| A short time slice for our threads (`sched_setattr`) | 27.4 | Not kept. `overload`'s refusals took 27 ms with it and 33 without |
 | Of two equal holders, prefer one already connected to (`20ccf67`, removed in `3918142`) | | A client kept to one holder for good. A test of damage caught it |
 | Letting a caller's thread send the request, to spare a waking | | Not built: the callbacks of other calls could run inside it |
 

@@ -2,8 +2,8 @@
 
 ## The problem
 
-With too few processors, `fleet`'s puts did not slow down but collapsed: a median of 8 to 10 s, and two thirds failing, while reads took 40 ms. Confining it to 22 cores reproduced that, and the meta
-servers' logs had 314 cancelled calls to etcd in 20 s, with no member down.
+With too few processors, `fleet`'s puts did not slow down but collapsed: a median of 8 to 10 s, and two thirds failing, while the median read took 40 ms. Confining it to 22 cores reproduced that, and the meta
+servers' logs had over 300 cancelled calls to etcd in 20 s, with no member down.
 
 [Our client of etcd](ledger.md) was built for one member failing. When a call takes 100 ms it probes them all, and hangs up on its own if another answers 200 ms sooner. When all are slow, that is 32 lanes probing three
 members, and transactions abandoned and sent again. A group of records that took over a second was sent again too. So a slow etcd was given more work. A slow disk would do the same in a real pool.

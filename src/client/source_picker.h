@@ -19,7 +19,7 @@ class SourcePicker {
   const Source& Pick(io::Loop& loop, std::span<const Source* const> sources, uint64_t bytes);
   // Whether so many requests are waiting for a node that does not answer that one more would be in vain. Now
   // and then it says no all the same, so that the node's return is noticed.
-  bool Jammed(const std::string& node, Time now);
+  bool Jammed(const std::string& address, Time now);
   // The requests to nodes that have answered none for a while.
   uint64_t CountStuck(Time now);
   void Finished(const std::string& address, uint64_t bytes, const transfer::FetchResult& result, Time now);

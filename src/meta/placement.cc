@@ -73,7 +73,9 @@ class Chooser {
     NodeInfo* drawn = nullptr;
     uint64_t total = 0;
     for (NodeInfo& node : nodes) {
-      if (Suits(node) && loop_.Random() % (total += node.pulse.memory()) < node.pulse.memory()) drawn = &node;
+      if (!Suits(node)) continue;
+      total += node.pulse.memory();
+      if (loop_.Random() % total < node.pulse.memory()) drawn = &node;
     }
     return drawn;
   }
