@@ -166,4 +166,31 @@ TEST_P(Story, ARepairFinishesUnheardAndThenItsSourceDies) {
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
+TEST_P(Story, NodesSeldomDialAServerThatHasLeftButAreBackAsSoonAsItJoins) {
+  Begin();
+  Program& node = sim->nodes().back();  // No client shares its host.
+  Program& gone = sim->metas()[1];
+  const size_t connections = sim->network().OpenConnections(node.id());
+  sim->Kill(gone);
+  Until([&] { return sim->Map().members_size() == 1; });
+  sim->RunFor(5s);
+
+  std::map<std::string, int> dials;
+  const auto dials_of_node = [&] { return dials[node.address.substr(0, node.address.rfind(':'))]; };
+  {
+    const auto counter = sim->network().Listen(*Client(0).process, gone.address, 1,
+                                               [&](size_t, auto stream) { ++dials[stream->peer_host()]; });
+    ASSERT_TRUE(counter.ok());
+    sim->RunFor(10s);
+    EXPECT_LE(dials_of_node(), 6);
+    // So that the node's next dial is as far off as can be.
+    Until([&, before = dials_of_node()] { return dials_of_node() > before; });
+    sim->RunFor(10ms);
+  }
+
+  sim->Start(gone);
+  Until([&] { return sim->Map().members_size() == 2; });
+  EXPECT_TRUE(sim->RunUntil([&] { return sim->network().OpenConnections(node.id()) >= connections; }, 500ms));
+}
+
 }  // namespace rangewell::sim
