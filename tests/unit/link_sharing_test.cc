@@ -71,6 +71,18 @@ TEST(Intake, LongReadsTakeTurnsInOrderAndShortOnesPassThem) {
   EXPECT_EQ(came, (std::vector{4, 5}));
 }
 
+TEST(Intake, ReadsMayFillTheLimitExactly) {
+  ManualLoop loop;
+  client::Intake intake;
+  std::deque<std::optional<client::Intake::Turn>> turns(6);
+  for (int i = 0; i < 6; ++i) {
+    turns[i].emplace(intake, client::Intake::kInFlight / 4, loop, [] {});
+    EXPECT_EQ(turns[i]->came_at_once(), i < 4);
+  }
+  turns[0].reset();
+  EXPECT_EQ(loop.posted.size(), 1u);
+}
+
 class OutflowTest : public testing::Test {
  protected:
   // Each takes 10 ms, and they come `every` so long.
