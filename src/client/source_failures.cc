@@ -1,6 +1,7 @@
 #include "client/source_failures.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace rangewell::client {
@@ -24,7 +25,7 @@ void SourceFailures::Note(const std::string& node, const FetchResult& result) {
 
 void SourceFailures::NoteJammed(const std::string& node) {
   Note(node, {.outcome = FetchResult::kSilent});
-  jammed_ = true;
+  ++jammed_;
 }
 
 bool SourceFailures::Any(FetchResult::Outcome how) const {
@@ -49,11 +50,14 @@ Result<SourceFailures::Retry> SourceFailures::StartOver(const Placement& placeme
   if (!silent && refreshes_++ == kMostRefreshes) {
     return Status(Code::kUnavailable, "none of its holders can be read (" + last_error_ + ")");
   }
+  // A node that was waited for, and is not jammed, may answer the next time, so another's jam is not sat out.
+  const int jammed = std::exchange(jammed_, 0);
+  const bool waited = std::ranges::count(by_node_ | std::views::values, FetchResult::kSilent) > jammed;
   std::erase_if(by_node_,
                 [silent](const auto& failure) { return silent || failure.second != FetchResult::kCorrupt; });
-  return Retry{.at_once = silent || refreshes_ == 1,
+  return Retry{.at_once = jammed == 0 && (silent || refreshes_ == 1),
                .after_silence = silent,
-               .after_jam = std::exchange(jammed_, false)};
+               .after_jam = jammed > 0 && !waited};
 }
 
 }  // namespace rangewell::client

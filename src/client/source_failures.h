@@ -22,7 +22,10 @@ class SourceFailures {
   void Note(const std::string& node, const transfer::FetchResult& result);
   void NoteJammed(const std::string& node);  // It counts as silent without being asked.
   bool RulesOut(const std::string& node) const { return by_node_.contains(node); }
-  void Clear() { by_node_.clear(); }
+  void Clear() {
+    by_node_.clear();
+    jammed_ = 0;
+  }
 
   // For when all of its sources are ruled out. Lets in those that may be tried again, or says why the read
   // fails.
@@ -35,7 +38,7 @@ class SourceFailures {
   std::string last_error_;
   int refreshes_ = 0;
   bool were_all_corrupt_ = false;
-  bool jammed_ = false;
+  int jammed_ = 0;  // How many of `by_node_` were not even asked.
 };
 
 }  // namespace rangewell::client

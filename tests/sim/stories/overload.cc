@@ -77,6 +77,29 @@ TEST_P(Story, AReadGoesBackToASlowHolderWhileTheOtherIsJammed) {
   sim->Resume(jammed);
 }
 
+TEST_P(Story, AReadDoesNotSitOutTheJamOfOneHolderWhileTheOtherIsOnlySlow) {
+  Begin({.nodes = 2});
+  Put("k");
+  Put("flooded", /*replicas=*/1);
+  Read("k");
+  Read("flooded");
+  Program& jammed = *Holders("flooded")[0];
+  Program& slow = sim->nodes()[&jammed == &sim->nodes()[0] ? 1 : 0];
+  sim->Pause(jammed);
+  for (uint64_t i = 0; i < 600; ++i) sim->Read(0, {{"flooded", {{i, 8}}}}, 30s);
+  sim->RunFor(4s);
+
+  sim->Pause(slow);
+  std::vector<const Call*> reads;
+  for (uint64_t i = 0; i < 40; ++i) reads.push_back(&sim->Read(0, {{"k", {{i, 8}}}}, 30s));
+  sim->RunFor(600ms);  // A little longer than the most patience.
+  sim->Resume(slow);
+  sim->RunFor(1s);
+  const auto prompt = [](const Call* read) { return read->ok() && read->end - read->start < 650ms; };
+  EXPECT_GE(std::ranges::count_if(reads, prompt), 35);  // A few may go to the jammed one, as probes.
+  sim->Resume(jammed);
+}
+
 TEST_P(Story, AReadThatAcceptsAnExpiredPlacementStillFindsTheRepairedReplica) {
   Begin();
   Put("k");
