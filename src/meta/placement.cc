@@ -86,8 +86,12 @@ class Chooser {
       node = Draw();
       if (node == nullptr) return nullptr;
     }
-    const double most_given = std::ranges::max(drawn, {}, &NodeInfo::given)->given;
-    for (NodeInfo* node : drawn) node->given = std::max(node->given, most_given - kMostBehind);
+    // By the middle one. One that is far ahead would pull all the rest up, and a busy writer would seem
+    // behind.
+    std::array<double, kDraws> given{};
+    std::ranges::transform(drawn, given.begin(), &NodeInfo::given);
+    std::ranges::sort(given);
+    for (NodeInfo* node : drawn) node->given = std::max(node->given, given[kDraws / 2] - kMostBehind);
     return std::ranges::min(drawn, {},
                             [&](const NodeInfo* node) { return std::pair(Cost(*node), node->given); });
   }

@@ -76,6 +76,12 @@ TEST_F(Placement, HostsThatDoAllTheWritingAreGivenNoMoreThanTheOthers) {
   }
 }
 
+TEST_F(Placement, ALoneWriterOfHugeObjectsIsNotGivenManyTimesItsShare) {
+  AddNodes(100, 25 * kObjectBytes, 25 * kObjectBytes);
+  Put(10'000, 1);
+  EXPECT_LT(MostOverMean(), 2);
+}
+
 TEST_F(Placement, FullNodesAreGivenBytesInProportionToTheirMemory) {
   AddNodes(50, kMemory, kMemory);
   AddNodes(50, 8 * kMemory, 8 * kMemory);
