@@ -14,6 +14,10 @@ namespace {
 
 namespace asio = boost::asio;
 
+// However slow etcd has been, beats must leave a frozen member while their server is still confirmed.
+constexpr Duration kLongestUrgentWait = 200ms;
+constexpr Duration kLongestBulkWait = 500ms;
+
 const std::string kCompactionMark = "rangewell/compacted";
 
 std::optional<etcd::Address> ParseAddress(const std::string& text) {
@@ -28,7 +32,7 @@ std::optional<etcd::Address> ParseAddress(const std::string& text) {
 class Etcd final : public Backend {
  public:
   Etcd(const std::vector<etcd::Address>& members, Duration compaction_period)
-      : urgent_(members), bulk_(members) {
+      : urgent_(members, kLongestUrgentWait), bulk_(members, kLongestBulkWait) {
     asio::co_spawn(bulk_.worker.context(), CompactEvery(compaction_period), asio::detached);
   }
 
@@ -49,7 +53,8 @@ class Etcd final : public Backend {
 
  private:
   struct Lane {
-    explicit Lane(const std::vector<etcd::Address>& members) : cluster(worker.context(), members) {}
+    Lane(const std::vector<etcd::Address>& members, Duration longest_usual_wait)
+        : cluster(worker.context(), members, longest_usual_wait) {}
     ~Lane() { worker.Stop(); }
 
     void Call(etcd::Request request, Deadline deadline,

@@ -21,7 +21,6 @@ constexpr Duration kProbeTimeout = 500ms;
 // transactions in flight, so losing a race is not enough.
 constexpr Duration kGrace = 100ms;
 constexpr Duration kRetryPause = 25ms;
-constexpr Duration kLongestUsualWait = 500ms;
 
 }  // namespace
 
@@ -30,7 +29,9 @@ asio::awaitable<void> Sleep(Duration duration) {
   co_await timer.async_wait(asio::use_awaitable);
 }
 
-Cluster::Cluster(asio::io_context& context, const std::vector<Address>& addresses) : context_(context) {
+Cluster::Cluster(asio::io_context& context, const std::vector<Address>& addresses,
+                 Duration longest_usual_wait)
+    : context_(context), longest_usual_wait_(longest_usual_wait) {
   for (const Address& address : addresses) candidates_.push_back({Member(address)});
   current_ = &candidates_.front();
 }
@@ -60,7 +61,7 @@ asio::awaitable<std::optional<Reply>> Cluster::Call(Request request, Deadline de
 
 void Cluster::Answered(Deadline sent) {
   // One call that sat out an election says little.
-  const Duration wait = std::min({Duration(Clock::now() - sent), AtLeast(kSlowCall), kLongestUsualWait});
+  const Duration wait = std::min({Duration(Clock::now() - sent), AtLeast(kSlowCall), longest_usual_wait_});
   usual_wait_ += (wait - usual_wait_) / 4;
 }
 

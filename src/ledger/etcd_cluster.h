@@ -17,7 +17,9 @@ namespace rangewell::ledger::etcd {
 
 class Cluster {
  public:
-  Cluster(boost::asio::io_context& context, const std::vector<Address>& addresses);
+  // A silent member is left after about five times the usual wait, or five times `longest_usual_wait`.
+  Cluster(boost::asio::io_context& context, const std::vector<Address>& addresses,
+          Duration longest_usual_wait);
 
   // Never sends a request twice unless it is repeatable.
   boost::asio::awaitable<std::optional<Reply>> Call(Request request, Deadline deadline);
@@ -36,6 +38,7 @@ class Cluster {
   boost::asio::awaitable<void> ProbeWhileSlow(std::weak_ptr<void> call);
 
   boost::asio::io_context& context_;
+  const Duration longest_usual_wait_;
   std::deque<Candidate> candidates_;
   Candidate* current_;
   uint64_t term_ = 0;
