@@ -17,6 +17,9 @@ using Response = http::response<http::string_body>;
 
 constexpr size_t kMaxIdleConnections = 16;
 constexpr size_t kMaxReplyBytes = 256 << 20;
+// A connection's first call takes up to three round trips. If it were closed at the deadline, then a member
+// that is merely far would never be reached again. The caller does not wait for this.
+constexpr Duration kFirstCallMayOverrun = 2s;
 
 // An idle connection has something to read only if the member closed it. Finding that out by sending a
 // transaction would leave the outcome unknown.
@@ -54,7 +57,7 @@ asio::awaitable<Exchange> Member::Call(const Request& request, Deadline deadline
   bool reusable = false;
   try {
     connection->expires_at(deadline);
-    if (!connection->socket().is_open()) co_await Connect(*connection);
+    if (!connection->socket().is_open()) co_await Connect(*connection, deadline + kFirstCallMayOverrun);
     exchange.sent = true;
     Response response;
     if (connection->tls) {
@@ -77,11 +80,12 @@ asio::awaitable<Exchange> Member::Call(const Request& request, Deadline deadline
   co_return exchange;
 }
 
-asio::awaitable<void> Member::Connect(Connection& connection) {
+asio::awaitable<void> Member::Connect(Connection& connection, Deadline once_accepted) {
   tcp::resolver resolver(connection.get_executor());
   const auto endpoints = co_await resolver.async_resolve(address_.host, address_.port, asio::use_awaitable);
   co_await connection.async_connect(endpoints, asio::use_awaitable);
   connection.socket().set_option(tcp::no_delay(true));
+  connection.expires_at(once_accepted);
   const io::TlsContext::Ptr tls = access::KeysOf(address_.credentials)->tls;
   if (!tls) co_return;
   connection.tls.emplace(connection, SSL_new(tls->native()));

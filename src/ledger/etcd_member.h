@@ -44,7 +44,7 @@ class Member {
     std::optional<boost::asio::ssl::stream<boost::beast::tcp_stream&>> tls;
   };
 
-  boost::asio::awaitable<void> Connect(Connection& connection);
+  boost::asio::awaitable<void> Connect(Connection& connection, Deadline once_accepted);
 
   Address address_;
   std::list<Connection> idle_;
