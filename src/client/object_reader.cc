@@ -180,6 +180,15 @@ void ObjectReader::Advance() {
   std::exchange(terms_.done, nullptr)(Status());
 }
 
+// It doubles with each silence, but not so far that no time would be left for another source.
+Duration ObjectReader::Patience(const Slice& slice) {
+  const Time now = loop_.Now();
+  const Duration first = context_.sources.Patience(now);
+  const Duration doubled = first * (1 << std::min(slice.silences, kMostPatienceDoublings));
+  if (placement_->sources.size() == 1) return doubled;
+  return std::clamp((terms_.deadline - now) / 2, first, doubled);
+}
+
 bool ObjectReader::StartFetch(size_t index) {
   absl::InlinedVector<const Source*, 8> sources;
   for (const Source& source : placement_->sources) {
@@ -215,8 +224,7 @@ bool ObjectReader::StartFetch(size_t index) {
                                  .manifest = placement_->manifest,
                                  .pieces = slice.pieces,
                                  .deadline = terms_.deadline,
-                                 .patience = context_.sources.Patience(loop_.Now()) *
-                                             (1 << std::min(slice.silences, kMostPatienceDoublings)),
+                                 .patience = Patience(slice),
                                  .insist = insist_ || source.assigned,
                                  .most_delay = may_divert ? kMostDelay : 0s};
   // The reader is not destroyed while a fetch runs, and what the fetch posts arrives in order.
@@ -258,8 +266,12 @@ void ObjectReader::NoteFailure(Slice& slice, const FetchResult& result) {
   if (slice.diverted || result.outcome == FetchResult::kCrowded) return;
   // Asking again shows whether it is alive. If so it sees to its own sources, given time.
   if (result.waited_on_relay() && terms_.deadline - loop_.Now() > loop_.Now() - terms_.began) return;
+  if (result.outcome == FetchResult::kSilent) {
+    ++slice.silences;
+    // One that is answering others may be the best there is, so it is left to the picker.
+    if (!result.header && !context_.sources.Mute(slice.node)) return;
+  }
   failures_.Note(slice.node, result);
-  if (result.outcome == FetchResult::kSilent) ++slice.silences;
   if (result.outcome == FetchResult::kCorrupt) {
     context_.tallies.Add(&Counters::failed_checks);
     home_.Tell(slice.node, wire::RecheckMessage(placement_->version, result.failed_part));

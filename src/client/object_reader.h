@@ -51,6 +51,7 @@ class ObjectReader {
   void TakeTurn(Duration link_time);
   void TurnCame();
   void HoldTurn();
+  Duration Patience(const Slice& slice);
   bool StartFetch(size_t index);
   void Fetched(size_t index, const transfer::FetchResult& result);
   void NoteFailure(Slice& slice, const transfer::FetchResult& result);

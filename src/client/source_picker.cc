@@ -26,11 +26,13 @@ const Source& SourcePicker::Pick(io::Loop& loop, std::span<const Source* const> 
   Time now = loop.Now();
   std::lock_guard lock(mutex_);
   const Source* best = nullptr;
-  std::tuple<bool, bool, bool, uint64_t> least;
+  std::tuple<bool, bool, bool, bool, uint64_t> least;
   double weight_of_equals = 0;
   for (const Source* source : sources) {
     const Node& node = nodes_[source->address];
-    const std::tuple cost(now < node.avoid_until, !source->nearby, !source->assigned, node.bytes_in_flight);
+    const bool avoided = now < node.avoid_until;
+    const std::tuple cost(avoided, avoided && node.mute, !source->nearby, !source->assigned,
+                          node.bytes_in_flight);
     if (best == nullptr || cost < least) {
       std::tie(best, least, weight_of_equals) = std::tuple(source, cost, source->weight);
     } else if (cost == least) {
@@ -56,6 +58,11 @@ bool SourcePicker::Jammed(const std::string& address, Time now) {
          (node.failures > 0 || now - node.silent_since > kStuckAfter);
 }
 
+bool SourcePicker::Mute(const std::string& address) {
+  std::lock_guard lock(mutex_);
+  return nodes_[address].mute;
+}
+
 uint64_t SourcePicker::CountStuck(Time now) {
   std::lock_guard lock(mutex_);
   uint64_t stuck = 0;
@@ -72,7 +79,12 @@ void SourcePicker::Finished(const std::string& address, uint64_t bytes, const tr
   node.bytes_in_flight -= bytes;
   --node.requests;
   --requests_;
-  if (result.header) node.silent_since = now;
+  if (result.header) {
+    node.silent_since = node.last_answered = now;
+    node.mute = false;
+  } else if (result.outcome != Outcome::kCancelled && node.last_answered <= now - result.longest_silence) {
+    node.mute = true;
+  }
   if (result.outcome == Outcome::kBusy) overloaded_until_ = now + kOverloadedFor;
   if (result.outcome == Outcome::kSilent && !result.waited_on_relay()) retries_.Spend();
   if (result.outcome == Outcome::kDone) {

@@ -20,6 +20,8 @@ class SourcePicker {
   // Whether so many requests are waiting for a node that does not answer that one more would be in vain. Now
   // and then it says no all the same, so that the node's return is noticed.
   bool Jammed(const std::string& address, Time now);
+  // Whether the node has answered nobody since before a request gave up on it. Otherwise it is only slow.
+  bool Mute(const std::string& address);
   // The requests to nodes that have answered none for a while.
   uint64_t CountStuck(Time now);
   void Finished(const std::string& address, uint64_t bytes, const transfer::FetchResult& result, Time now);
@@ -42,6 +44,8 @@ class SourcePicker {
     int failures = 0;  // Since it last answered.
     int requests = 0;
     Time silent_since;  // While it has requests.
+    Time last_answered = kLongAgo;
+    bool mute = false;  // It answered nobody while a request waited in vain, nor has since.
     Time last_asked = kLongAgo;
   };
 

@@ -29,6 +29,7 @@ std::unique_ptr<Connection> ConnectionPool::TakeNew(const std::string& node) {
   CloseIdle(node);
   auto connection = std::make_unique<Connection>();
   connection->node = node;
+  connection->dialed = loop_.Now();
   connection->stream = wire::Dial(loop_, credentials_, node);
   return connection;
 }

@@ -22,6 +22,7 @@ struct Connection {
   std::unique_ptr<io::Stream> stream;
   wire::FrameReader reader{};
   wire::FrameWriter writer;
+  Time dialed;
   bool reused = false;  // If so it may have gone stale while idle, and a failure says little about the node.
 };
 

@@ -15,6 +15,8 @@ constexpr size_t kBytesPerTurn = 1 * kMiB;
 // If a node's machine lost power, all idle connections to it are dead, and each would cost a longer wait than
 // the last. A shorter silence than this may be mere load, which new connections would add to.
 constexpr Duration kDeadConnectionAfter = 200ms;
+// After a cut, a new connection gets through sooner than one that TCP has been retrying for longer than this.
+constexpr Duration kLongestHandshake = 1s;
 constexpr Duration kPatienceWithRelay = 200ms;
 
 std::vector<Extent> ExtentsOf(std::span<const Piece> pieces) {
@@ -199,12 +201,16 @@ void Fetch::WatchForSilence() {
     if (alive.expired()) return;
     if (loop_.Now() - last_heard_ < request_.patience) return WatchForSilence();
     result_.longest_silence = request_.patience;
-    if (connection_->reused && result_.bytes_received == 0 && request_.patience >= kDeadConnectionAfter) {
+    const bool dead =
+        connection_->stream->opening() ? !HandshakeMayFinish() : request_.patience >= kDeadConnectionAfter;
+    if (connection_->reused && result_.bytes_received == 0 && dead) {
       pool_.CloseIdle(request_.node);
     }
     Finish(FetchResult::kSilent);
   });
 }
+
+bool Fetch::HandshakeMayFinish() const { return loop_.Now() - connection_->dialed < kLongestHandshake; }
 
 void Fetch::Finish(FetchResult::Outcome outcome) {
   lifetime_.Renew();
@@ -217,7 +223,9 @@ void Fetch::Finish(FetchResult::Outcome outcome) {
   bool refused = outcome == FetchResult::kLacks || outcome == FetchResult::kBusy ||
                  outcome == FetchResult::kCrowded || outcome == FetchResult::kLoaded;
   // A handshake is left to finish, or reads that cannot wait for one would start them for ever.
-  bool unasked = outcome == FetchResult::kCancelled && connection_->stream->opening();
+  bool unasked =
+      connection_->stream->opening() &&
+      (outcome == FetchResult::kCancelled || (outcome == FetchResult::kSilent && HandshakeMayFinish()));
   if (unasked) connection_->writer = {};
   if ((outcome == FetchResult::kDone || (refused && unchecked_bytes_ == 0) || unasked) &&
       connection_->writer.Flush(*connection_->stream) == wire::Progress::kDone) {

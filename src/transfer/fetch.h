@@ -91,6 +91,7 @@ class Fetch {
   bool AbsorbHeader();
   void Broke();
   void WatchForSilence();
+  bool HandshakeMayFinish() const;
   void Finish(FetchResult::Outcome outcome);
 
   ConnectionPool& pool_;

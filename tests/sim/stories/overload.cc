@@ -129,6 +129,19 @@ TEST_P(Story, AReadThatAcceptsAnExpiredPlacementWaitsForItsHolderWhileNoMetaServ
   EXPECT_CODE(sim->Await(read), kOk);
 }
 
+TEST_P(Story, ABurstOfReadsKeepsToTheHolderThatIsOnlySlowToShakeHands) {
+  Begin({.nodes = 4, .clients = 5, .tokens = true});
+  Put("k");
+  Read("k", 4);
+  const std::vector<Program*> holders = Holders("k");
+  sim->Pause(*holders[0]);
+  Slow(Client(4).id(), holders[1]->id(), 40ms);
+  std::vector<const Call*> reads;
+  for (uint64_t i = 0; i < 200; ++i) reads.push_back(&sim->Read(4, {{"k", {{i, 8}}}}, 1s));
+  for (const Call* read : reads) EXPECT_CODE(sim->Await(*read), kOk);
+  sim->Resume(*holders[0]);
+}
+
 TEST_P(Story, AReadLeavesAPausedHolderEvenWithNoRetriesToSpare) {
   Begin({.nodes = 2});
   Put("k");
