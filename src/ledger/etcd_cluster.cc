@@ -16,7 +16,7 @@ using Clock = std::chrono::steady_clock;
 // Each of these three is the least. When the whole cluster is slow they grow with it, or probes and abandoned
 // transactions would add to its load just when it has none to spare.
 constexpr Duration kSlowCall = 100ms;
-constexpr Duration kProbeTimeout = 500ms;
+constexpr Duration kProbeTimeout = 1s;
 // How far the current member may lag behind another before it is left. Leaving costs the outcomes of its
 // transactions in flight, so losing a race is not enough.
 constexpr Duration kGrace = 100ms;
@@ -85,7 +85,10 @@ asio::awaitable<void> Cluster::Probe(Candidate& candidate) {
   const Request probe = ProbeRequest();
   const Deadline sent = Clock::now();
   const Exchange exchange = co_await candidate.member.Call(probe, sent + AtLeast(kProbeTimeout));
-  if (exchange.reply) candidate.answered_probe_of = sent;
+  if (exchange.reply) {
+    candidate.answered_probe_of = sent;
+    Answered(sent);
+  }
   const Duration grace = AtLeast(kGrace);
   co_await Sleep(exchange.reply ? grace : kRetryPause);
   candidate.probing = false;
