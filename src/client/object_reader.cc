@@ -183,7 +183,7 @@ void ObjectReader::Advance() {
 // It doubles with each silence, but not so far that no time would be left for another source.
 Duration ObjectReader::Patience(const Slice& slice) {
   const Time now = loop_.Now();
-  const Duration first = context_.sources.Patience(now);
+  const Duration first = context_.sources.Patience(slice.node, placement_->sources, now);
   const Duration doubled = first * (1 << std::min(slice.silences, kMostPatienceDoublings));
   if (placement_->sources.size() == 1) return doubled;
   return std::clamp((terms_.deadline - now) / 2, first, doubled);

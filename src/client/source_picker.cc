@@ -10,6 +10,7 @@ constexpr Duration kMostPatience = 500ms;
 constexpr Duration kAvoidFirstFor = 250ms;
 constexpr Duration kOverloadedFor = 500ms;
 constexpr int kMostDoublings = 5;
+constexpr int kFailuresOfTheDead = 8;  // In a row.
 // Each has a connection, and closing thousands as their deadlines come would make the rest late.
 constexpr int kMostRequestsToSilentNode = 256;
 constexpr Duration kStuckAfter = 100ms;
@@ -82,6 +83,8 @@ void SourcePicker::Finished(const std::string& address, uint64_t bytes, const tr
   if (result.header) {
     node.silent_since = node.last_answered = now;
     node.mute = false;
+  } else if (result.shook_hands) {
+    node.mute = false;
   } else if (result.outcome != Outcome::kCancelled && node.last_answered <= now - result.longest_silence) {
     node.mute = true;
   }
@@ -101,9 +104,14 @@ void SourcePicker::Finished(const std::string& address, uint64_t bytes, const tr
   }
 }
 
-Duration SourcePicker::Patience(Time now) {
+Duration SourcePicker::Patience(const std::string& address, std::span<const Source> sources, Time now) {
   std::lock_guard lock(mutex_);
-  if (!retries_.Allows(now)) return kMostPatience;
+  auto dead = [&](const std::string& which) {
+    const Node& node = nodes_[which];
+    return node.mute && node.failures >= kFailuresOfTheDead;
+  };
+  if (!retries_.Allows(now) && (!dead(address) || std::ranges::all_of(sources, dead, &Source::address)))
+    return kMostPatience;
   return PatienceAfter(usual_silence_);
 }
 

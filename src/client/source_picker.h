@@ -28,8 +28,8 @@ class SourcePicker {
 
   // How long a node may be silent before another is asked. It follows the silences that have been usual,
   // so that a pool that is slow all over is not asked for everything twice. With the retry budget spent,
-  // it is longer than a short read's deadline.
-  Duration Patience(Time now);
+  // it is longer than a short read's deadline, unless the node seems dead and another of `sources` does not.
+  Duration Patience(const std::string& address, std::span<const Source> sources, Time now);
 
   // How long these bytes take to arrive over this host's link when it is idle.
   Duration LinkTime(uint64_t bytes) const { return inbound_.TimeFor(bytes); }

@@ -79,6 +79,9 @@ class Stream {
   // Whether a handshake is still going on, in which case Write has taken nothing yet.
   virtual bool opening() const { return false; }
 
+  // How long the handshake has waited for this thread in all. That is no silence of the peer's.
+  virtual Duration held_up() const { return {}; }
+
   // Bytes that only the two ends of an encrypted stream know, once a byte has been moved. Otherwise nothing.
   virtual std::string binding() const { return {}; }
 };

@@ -21,12 +21,6 @@ constexpr std::string_view kWrongProtocolAlert{"\x15\x03\x03\x00\x02\x02\x46", 7
 // Connections borrow this while they have records to send, so that idle ones hold no buffer.
 thread_local std::string spare_records;
 
-// A step of a handshake can take milliseconds. A gap after each keeps a hundred new connections from holding
-// up the thread's deadlines, and its transfers, until all of them are done. The gap begins only when the
-// callbacks that were waiting have run, or a long run of those could each take a step.
-constexpr Duration kHandshakeGap = 200us;
-thread_local Time next_handshake_step = kLongAgo;
-
 }  // namespace
 
 BIO_METHOD* TlsStream::Transport() {
@@ -53,7 +47,9 @@ BIO_METHOD* TlsStream::Transport() {
 
 TlsStream::TlsStream(Loop& loop, std::unique_ptr<Stream> inner, const TlsContext& context,
                      const std::optional<std::string>& host)
-    : OpeningStream(loop, std::move(inner)), session_(SSL_new(context.native()), SSL_free) {
+    : OpeningStream(loop, std::move(inner)),
+      session_(SSL_new(context.native()), SSL_free),
+      turn_(loop, [this] { Open(); }) {
   BIO* bio = BIO_new(Transport());
   RW_CHECK(session_ != nullptr && bio != nullptr);
   BIO_set_data(bio, this);
@@ -64,18 +60,10 @@ TlsStream::TlsStream(Loop& loop, std::unique_ptr<Stream> inner, const TlsContext
 }
 
 OpeningStream::Need TlsStream::Shake() {
-  const Time began = loop().Now();
-  if (began < next_handshake_step) {
-    if (!resume_) resume_ = loop().NewTimer();
-    resume_->Set(std::min(next_handshake_step, began + kHandshakeGap), [this] { Open(); });
-    return Need::kTime;
-  }
+  if (!turn_.Take()) return Need::kTime;
   ERR_clear_error();
   const int result = SSL_do_handshake(session_.get());
-  if (loop().Now() - began > kHandshakeGap) {
-    next_handshake_step = kNever;
-    loop().Post([&loop = loop()] { next_handshake_step = loop.Now() + kHandshakeGap; });
-  }
+  turn_.Stepped();
   if (result != 1 && SSL_get_error(session_.get(), result) != SSL_ERROR_WANT_READ) return FailFromOpenSsl();
   shaken_ = result == 1;
   if (!Flush()) return Need::kRoom;

@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "io/handshake_turn.h"
 #include "io/opening_stream.h"
 #include "io/tls_context.h"
 
@@ -19,6 +20,7 @@ class TlsStream final : public OpeningStream {
   Moved Read(std::span<const iovec> into) override;
   Moved Write(std::span<const iovec> from) override;
   std::string binding() const override;
+  Duration held_up() const override { return turn_.waited(); }
 
  private:
   Need Shake() override;
@@ -30,7 +32,7 @@ class TlsStream final : public OpeningStream {
   static BIO_METHOD* Transport();
 
   std::unique_ptr<SSL, void (*)(SSL*)> session_;
-  std::unique_ptr<Timer> resume_;
+  HandshakeTurn turn_;
   bool shaken_ = false;
   bool starved_ = false;  // What OpenSSL holds, if anything, is less than a record.
 

@@ -1,13 +1,107 @@
 #include "transfer/connection_pool.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "wire/dial.h"
 
 namespace rangewell::transfer {
 namespace {
 
 constexpr Duration kMaxIdleTime = 60s;
+constexpr size_t kMostHandshakes = 4;  // With one node.
 
 }  // namespace
+
+Connection::Connection(ConnectionPool& pool, std::string node)
+    : node(std::move(node)),
+      dialed(pool.loop_.Now()),
+      stream(wire::Dial(pool.loop_, pool.credentials_, this->node)),
+      pool_(pool) {
+  ++pool_.lines_[this->node].handshakes;
+}
+
+Connection::~Connection() {
+  stream->DiscardOnClose();
+  if (!opening_) return;
+  auto line = pool_.lines_.find(node);
+  --line->second.handshakes;
+  pool_.LineChanged(line);
+}
+
+void Connection::CheckOpened() {
+  if (!opening_ || stream->opening()) return;
+  opening_ = false;
+  auto line = pool_.lines_.find(node);
+  --line->second.handshakes;
+  line->second.last_heard = pool_.loop_.Now();
+  pool_.LineChanged(line);
+}
+
+Duration Connection::NewlyHeldUp() {
+  const Duration before = std::exchange(held_up_, stream->held_up());
+  return held_up_ - before;
+}
+
+ConnectionPool::Wait::Wait(ConnectionPool& pool, std::string node, Got got)
+    : pool_(pool), node_(std::move(node)), got_(std::move(got)) {
+  std::list<Wait*>& waiting = pool_.lines_[node_].waiting;
+  place_ = waiting.insert(waiting.end(), this);
+}
+
+ConnectionPool::Wait::~Wait() {
+  if (!got_) return;
+  auto line = pool_.lines_.find(node_);
+  line->second.waiting.erase(place_);
+  pool_.LineChanged(line);
+}
+
+Time ConnectionPool::Wait::last_heard() const {
+  auto line = pool_.lines_.find(node_);
+  return line != pool_.lines_.end() ? line->second.last_heard : kLongAgo;
+}
+
+ConnectionPool::ConnectionPool(io::Loop& loop, access::CredentialsPtr credentials, size_t max_idle)
+    : loop_(loop),
+      credentials_(std::move(credentials)),
+      max_idle_(max_idle),
+      serve_timer_(loop.NewTimer()),
+      timer_(loop.NewTimer()) {}
+
+bool ConnectionPool::HasIdle(const std::string& node) const {
+  auto found = by_node_.find(node);
+  return found != by_node_.end() && !found->second.empty();
+}
+
+bool ConnectionPool::MustWait(const std::string& node) const {
+  auto line = lines_.find(node);
+  if (line == lines_.end()) return false;
+  return !line->second.waiting.empty() || (line->second.handshakes >= kMostHandshakes && !HasIdle(node));
+}
+
+void ConnectionPool::LineChanged(Lines::iterator line) {
+  if (!line->second.waiting.empty()) {
+    if (!serve_timer_->pending()) serve_timer_->Set(loop_.Now(), [this] { ServeWaiting(); });
+  } else if (line->second.handshakes == 0) {
+    lines_.erase(line);
+  }
+}
+
+void ConnectionPool::ServeWaiting() {
+  auto can_serve = [this](const Lines::value_type& entry) {
+    const auto& [node, line] = entry;
+    return !line.waiting.empty() && (line.handshakes < kMostHandshakes || HasIdle(node));
+  };
+  // One at a time, since being served may change any line.
+  auto line = std::ranges::find_if(lines_, can_serve);
+  if (line == lines_.end()) return;
+  serve_timer_->Set(loop_.Now(), [this] { ServeWaiting(); });
+  Wait& first = *line->second.waiting.front();
+  line->second.waiting.pop_front();
+  std::unique_ptr<Connection> connection = Take(first.node_);
+  LineChanged(line);
+  std::exchange(first.got_, nullptr)(std::move(connection));
+}
 
 std::unique_ptr<Connection> ConnectionPool::Take(const std::string& node) {
   auto found = by_node_.find(node);
@@ -16,6 +110,7 @@ std::unique_ptr<Connection> ConnectionPool::Take(const std::string& node) {
   found->second.pop_back();
   auto connection = std::move(idle->connection);
   idle_.erase(idle);
+  connection->NewlyHeldUp();
   return connection;
 }
 
@@ -27,15 +122,16 @@ void ConnectionPool::CloseIdle(const std::string& node) {
 
 std::unique_ptr<Connection> ConnectionPool::TakeNew(const std::string& node) {
   CloseIdle(node);
-  auto connection = std::make_unique<Connection>();
-  connection->node = node;
-  connection->dialed = loop_.Now();
-  connection->stream = wire::Dial(loop_, credentials_, node);
-  return connection;
+  return std::make_unique<Connection>(*this, node);
 }
 
 void ConnectionPool::GiveBack(std::unique_ptr<Connection> connection) {
   connection->reused = true;
+  connection->CheckOpened();
+  if (auto line = lines_.find(connection->node); line != lines_.end()) {
+    if (!connection->stream->opening()) line->second.last_heard = loop_.Now();
+    LineChanged(line);
+  }
   auto& of_node = by_node_[connection->node];
   of_node.push_back(idle_.insert(idle_.end(), {std::move(connection), loop_.Now()}));
   if (idle_.size() > max_idle_) CloseOldest();

@@ -2,7 +2,9 @@
 // and giving a transfer up is just closing its connection.
 #pragma once
 
+#include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <string>
 #include <unordered_map>
@@ -14,25 +16,67 @@
 
 namespace rangewell::transfer {
 
-// Resets the connection when destroyed, which tells the node at once to forget what was under way on it.
-struct Connection {
-  ~Connection() { stream->DiscardOnClose(); }
+class ConnectionPool;
 
-  std::string node;
+// Resets the connection when destroyed, which tells the node at once to forget what was under way on it.
+class Connection {
+ public:
+  Connection(ConnectionPool& pool, std::string node);
+  Connection(const Connection&) = delete;
+  ~Connection();
+
+  // Its user calls this whenever the handshake may have ended, so that another can begin.
+  void CheckOpened();
+  // What `stream->held_up()` has grown by since the last call.
+  Duration NewlyHeldUp();
+
+  const std::string node;
+  const Time dialed;
   std::unique_ptr<io::Stream> stream;
   wire::FrameReader reader{};
   wire::FrameWriter writer;
-  Time dialed;
   bool reused = false;  // If so it may have gone stale while idle, and a failure says little about the node.
+
+ private:
+  ConnectionPool& pool_;
+  bool opening_ = true;
+  Duration held_up_{};
 };
 
-// Belongs to one loop.
+// Belongs to one loop, and outlives its connections.
+//
+// A handshake costs as much as hundreds of small reads. So only a few are under way with a node at a time,
+// and in a burst the other transfers take whichever connection is free first.
 class ConnectionPool {
  public:
-  ConnectionPool(io::Loop& loop, access::CredentialsPtr credentials, size_t max_idle)
-      : loop_(loop), credentials_(std::move(credentials)), max_idle_(max_idle), timer_(loop.NewTimer()) {}
+  // A place in the line for a connection, for as long as it exists.
+  class Wait {
+   public:
+    using Got = std::function<void(std::unique_ptr<Connection>)>;
+
+    // `got` may destroy the Wait, and never runs in the constructor.
+    Wait(ConnectionPool& pool, std::string node, Got got);
+    Wait(const Wait&) = delete;
+    ~Wait();
+
+    // When the node last finished a handshake or a transfer, since its line formed.
+    Time last_heard() const;
+
+   private:
+    friend class ConnectionPool;
+
+    ConnectionPool& pool_;
+    const std::string node_;
+    Got got_;
+    std::list<Wait*>::iterator place_;
+  };
+
+  ConnectionPool(io::Loop& loop, access::CredentialsPtr credentials, size_t max_idle);
 
   io::Loop& loop() const { return loop_; }
+
+  // Whether a transfer to `node` should Wait, instead of calling Take.
+  bool MustWait(const std::string& node) const;
 
   // The most recently used idle connection to `node`, or a new one.
   std::unique_ptr<Connection> Take(const std::string& node);
@@ -45,17 +89,31 @@ class ConnectionPool {
   void GiveBack(std::unique_ptr<Connection> connection);
 
  private:
+  friend class Connection;
+
   struct Idle {
     std::unique_ptr<Connection> connection;
     Time since;
   };
+  // Exists while a node has handshakes under way, or transfers waiting.
+  struct Line {
+    size_t handshakes = 0;
+    std::list<Wait*> waiting;
+    Time last_heard = kLongAgo;
+  };
+  using Lines = std::map<std::string, Line>;
 
+  bool HasIdle(const std::string& node) const;
+  void LineChanged(Lines::iterator line);
+  void ServeWaiting();
   void CloseOldest();
   void CloseUnused();
 
   io::Loop& loop_;
   access::CredentialsPtr credentials_;
   size_t max_idle_;
+  Lines lines_;
+  std::unique_ptr<io::Timer> serve_timer_;
   std::list<Idle> idle_;  // Oldest first, here and in `by_node_`.
   std::unordered_map<std::string, std::vector<std::list<Idle>::iterator>> by_node_;
   std::unique_ptr<io::Timer> timer_;

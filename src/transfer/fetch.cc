@@ -78,7 +78,15 @@ Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(Fetc
       began_(loop_.Now()),
       last_heard_(began_),
       timer_(loop_.NewTimer()) {
-  Ask(pool_.Take(request_.node));
+  if (pool_.MustWait(request_.node)) {
+    wait_.emplace(pool_, request_.node, [this](std::unique_ptr<Connection> connection) {
+      Heard(wait_->last_heard());
+      if (!connection->stream->opening()) last_heard_ = loop_.Now();
+      Ask(std::move(connection));
+    });
+  } else {
+    Ask(pool_.Take(request_.node));
+  }
   WatchForSilence();
   batch_.reserve(kUsualSpans);
   buffers_.Reserve(2 * kUsualSpans);
@@ -88,6 +96,7 @@ Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(Fetc
 
 void Fetch::Ask(std::unique_ptr<Connection> connection) {
   connection_ = std::move(connection);
+  shaking_hands_ = false;
   wire::Message message;
   wire::Read& read = *message.mutable_read() = ReadOf(request_.version, request_.pieces);
   read.set_most_delay_us(wire::ToMicros(request_.most_delay));
@@ -106,6 +115,17 @@ void Fetch::SendAndWait() {
   } else {
     connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
   }
+  connection_->CheckOpened();
+  if (std::exchange(shaking_hands_, connection_->stream->opening()) && !shaking_hands_ &&
+      connection_->writer.queued() == 0)
+    Heard(loop_.Now());
+}
+
+// For signs of life that come before the answer.
+void Fetch::Heard(Time when) {
+  if (when <= last_heard_) return;
+  last_heard_ = when;
+  result_.shook_hands = true;
 }
 
 void Fetch::ExpectMore() {
@@ -195,27 +215,30 @@ void Fetch::Broke() {
 
 void Fetch::WatchForSilence() {
   timer_->Set(last_heard_ + request_.patience, [this] {
+    if (connection_) {
+      last_heard_ = std::min(last_heard_ + connection_->NewlyHeldUp(), loop_.Now());
+    } else {
+      Heard(wait_->last_heard());
+    }
     // The silence may be ours: this thread could have been too busy to look.
     auto alive = lifetime_.Watch();
-    if (connection_->writer.queued() == 0) Receive();
+    if (connection_ && connection_->writer.queued() == 0) Receive();
     if (alive.expired()) return;
     if (loop_.Now() - last_heard_ < request_.patience) return WatchForSilence();
     result_.longest_silence = request_.patience;
-    const bool dead =
-        connection_->stream->opening() ? !HandshakeMayFinish() : request_.patience >= kDeadConnectionAfter;
-    if (connection_->reused && result_.bytes_received == 0 && dead) {
-      pool_.CloseIdle(request_.node);
-    }
+    if (connection_ && ConnectionSeemsDead()) pool_.CloseIdle(request_.node);
     Finish(FetchResult::kSilent);
   });
 }
 
 bool Fetch::HandshakeMayFinish() const { return loop_.Now() - connection_->dialed < kLongestHandshake; }
 
-void Fetch::Finish(FetchResult::Outcome outcome) {
-  lifetime_.Renew();
-  timer_->Cancel();
-  result_.took = last_heard_ - began_;
+bool Fetch::ConnectionSeemsDead() const {
+  if (!connection_->reused || result_.bytes_received > 0) return false;
+  return connection_->stream->opening() ? !HandshakeMayFinish() : request_.patience >= kDeadConnectionAfter;
+}
+
+void Fetch::ReleaseConnection(FetchResult::Outcome outcome) {
   if (outcome == FetchResult::kDone && header_.wants_receipt()) {
     connection_->writer.Add(
         wire::ReceiptMessage(result_.bytes_received, connection_->stream->since_arrival(), /*last=*/true));
@@ -232,6 +255,14 @@ void Fetch::Finish(FetchResult::Outcome outcome) {
     pool_.GiveBack(std::move(connection_));
   }
   connection_.reset();
+}
+
+void Fetch::Finish(FetchResult::Outcome outcome) {
+  lifetime_.Renew();
+  timer_->Cancel();
+  wait_.reset();
+  result_.took = last_heard_ - began_;
+  if (connection_) ReleaseConnection(outcome);
   result_.outcome = outcome;
   std::exchange(done_, nullptr)(std::move(result_));
 }

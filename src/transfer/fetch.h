@@ -61,6 +61,7 @@ struct FetchResult {
   uint64_t bytes_received = 0;
   size_t failed_part = 0;
   std::optional<wire::ReadHeader> header;
+  bool shook_hands = false;  // Meanwhile the node finished a handshake, or let the line for connections move.
   Duration longest_silence{};
   Duration took{};
   std::string error;
@@ -89,9 +90,12 @@ class Fetch {
   void ExpectMore();
   bool Absorb(size_t bytes);
   bool AbsorbHeader();
+  void Heard(Time when);
   void Broke();
   void WatchForSilence();
   bool HandshakeMayFinish() const;
+  bool ConnectionSeemsDead() const;
+  void ReleaseConnection(FetchResult::Outcome outcome);
   void Finish(FetchResult::Outcome outcome);
 
   ConnectionPool& pool_;
@@ -99,7 +103,8 @@ class Fetch {
   FetchRequest request_;
   std::function<void(FetchResult)> done_;
   FetchResult result_;
-  std::unique_ptr<Connection> connection_;
+  std::optional<ConnectionPool::Wait> wait_;
+  std::unique_ptr<Connection> connection_;  // Null while it waits for one.
 
   SpanWalk<Piece> walk_;
   PartChecker checker_;
@@ -109,6 +114,7 @@ class Fetch {
   size_t checked_ = 0;           // How many of `batch_`.
   size_t unchecked_bytes_ = 0;   // Received, but not yet a whole span.
 
+  bool shaking_hands_ = false;
   uint64_t receipted_ = 0;
   const Time began_;
   Time last_heard_;

@@ -6,10 +6,16 @@ Inquiry::Inquiry(ConnectionPool& pool, const std::string& node, wire::Message qu
                  Done done)
     : pool_(pool), question_(std::move(question)), done_(std::move(done)), timer_(pool.loop().NewTimer()) {
   timer_->Set(pool.loop().Now() + timeout, [this] {
-    if (connection_->reused) pool_.CloseIdle(connection_->node);  // They may all have died while idle.
+    if (connection_ && connection_->reused)
+      pool_.CloseIdle(connection_->node);  // They may all have died while idle.
     Finish(nullptr);
   });
-  Ask(pool_.Take(node));
+  if (pool_.MustWait(node)) {
+    wait_.emplace(pool_, node,
+                  [this](std::unique_ptr<Connection> connection) { Ask(std::move(connection)); });
+  } else {
+    Ask(pool_.Take(node));
+  }
 }
 
 void Inquiry::Ask(std::unique_ptr<Connection> connection) {
@@ -24,6 +30,7 @@ void Inquiry::Send() {
   } else {
     connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
   }
+  connection_->CheckOpened();
 }
 
 void Inquiry::Receive() {
@@ -43,6 +50,7 @@ void Inquiry::Receive() {
 void Inquiry::Finish(wire::Verdict* verdict) {
   lifetime_.Renew();
   timer_->Cancel();
+  wait_.reset();
   connection_.reset();
   std::exchange(done_, nullptr)(verdict);
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "base/lifetime.h"
 #include "transfer/connection_pool.h"
@@ -24,7 +25,8 @@ class Inquiry {
   ConnectionPool& pool_;
   wire::Message question_;
   Done done_;
-  std::unique_ptr<Connection> connection_;
+  std::optional<ConnectionPool::Wait> wait_;
+  std::unique_ptr<Connection> connection_;  // Null while it waits for one.
   std::unique_ptr<io::Timer> timer_;
   Lifetime lifetime_;
 };

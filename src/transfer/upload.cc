@@ -18,7 +18,14 @@ Upload::Upload(ConnectionPool& pool, UploadRequest request, Done done)
       done_(std::move(done)),
       last_progress_(loop_.Now()),
       timer_(loop_.NewTimer()) {
-  Begin(pool_.Take(request_.node));
+  if (pool_.MustWait(request_.node)) {
+    wait_.emplace(pool_, request_.node, [this](std::unique_ptr<Connection> connection) {
+      last_progress_ = loop_.Now();
+      Begin(std::move(connection));
+    });
+  } else {
+    Begin(pool_.Take(request_.node));
+  }
   WatchForSilence();
 }
 
@@ -30,6 +37,7 @@ void Upload::Begin(std::unique_ptr<Connection> connection) {
   window_.reset();
   connection_->stream->WhenWritable(lifetime_.Guard([this] { Send(); }));
   connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+  connection_->CheckOpened();
 }
 
 void Upload::Announce() {
@@ -51,6 +59,7 @@ void Upload::Announce() {
 // A stream that failed is readable, so Receive deals with that.
 void Upload::Send() {
   io::Stream& stream = *connection_->stream;
+  connection_->CheckOpened();
   if (!std::exchange(announced_, true)) Announce();
   wire::Progress progress = wire::Progress::kDone;
   if (sent() < request_.size) {
@@ -133,10 +142,12 @@ void Upload::NoteDelivery() {
 
 void Upload::WatchForSilence() {
   timer_->Set(last_progress_ + request_.patience, [this] {
+    last_progress_ = connection_ ? std::min(last_progress_ + connection_->NewlyHeldUp(), loop_.Now())
+                                 : std::max(last_progress_, wait_->last_heard());
     auto silent = [this] { return loop_.Now() - last_progress_ >= request_.patience; };
     // The silence may be ours: this thread could have been too busy to look.
     auto alive = lifetime_.Watch();
-    if (silent()) Receive();
+    if (connection_ && silent()) Receive();
     if (alive.expired()) return;
     if (!silent()) return WatchForSilence();
     // If the node's machine lost power, its other idle connections are just as dead.
@@ -149,6 +160,7 @@ void Upload::Finish(wire::Answer answer, const std::string& reason) {
   lifetime_.Renew();
   timer_->Cancel();
   window_.reset();
+  wait_.reset();
   if (answer != wire::OK) connection_.reset();
   std::exchange(done_, nullptr)(answer, reason);
 }

@@ -55,7 +55,8 @@ class Upload {
   io::Loop& loop_;
   UploadRequest request_;
   Done done_;
-  std::unique_ptr<Connection> connection_;
+  std::optional<ConnectionPool::Wait> wait_;
+  std::unique_ptr<Connection> connection_;  // Null while it waits for one.
 
   io::BufferList buffers_;
   uint64_t queued_ = 0;     // How much of the object has been put in `buffers_`,

@@ -16,7 +16,7 @@ Duration PatienceAfter(int count, Duration silence) {
   const transfer::FetchResult result{
       .outcome = transfer::FetchResult::kDone, .header = wire::ReadHeader{}, .longest_silence = silence};
   for (int i = 0; i < count; ++i) picker.Finished(picker.Pick(loop, sources, 1).address, 1, result, loop.now);
-  return picker.Patience(loop.now);
+  return picker.Patience(source.address, {&source, 1}, loop.now);
 }
 
 TEST(Patience, FollowsAPoolThatIsSlowAllOver) { EXPECT_GT(PatienceAfter(50, 50ms), 150ms); }

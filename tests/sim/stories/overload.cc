@@ -142,6 +142,17 @@ TEST_P(Story, ABurstOfReadsKeepsToTheHolderThatIsOnlySlowToShakeHands) {
   sim->Resume(*holders[0]);
 }
 
+TEST_P(Story, BurstsOfSmallCallsShareAFewHandshakes) {
+  Begin({.nodes = 2, .clients = 3, .tokens = true});
+  Put("k");
+  Read("k", 2);
+  std::vector<const Call*> calls;
+  for (uint64_t i = 0; i < 500; ++i) calls.push_back(&sim->Read(2, {{"k", {{i, 8}}}}, 1s));
+  for (int i = 0; i < 20; ++i) calls.push_back(&sim->Put(2, "small" + std::to_string(i), 64));
+  for (const Call* call : calls) EXPECT_CODE(sim->Await(*call), kOk);
+  EXPECT_LT(sim->network().OpenConnections(Client(2).id()), 200u);
+}
+
 TEST_P(Story, AReadLeavesAPausedHolderEvenWithNoRetriesToSpare) {
   Begin({.nodes = 2});
   Put("k");
