@@ -1,16 +1,29 @@
 #pragma once
 
+#include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "io/loop.h"
+#include "io/timer_queue.h"
 
 namespace rangewell {
 
-// For classes that use nothing of a loop but its time and Post.
+// A loop without a network, whose time moves only when a test says so.
 class ManualLoop final : public io::Loop {
  public:
   Time now{1h};
   std::vector<io::Callback> posted;
+  std::function<std::unique_ptr<io::Stream>()> connect;
+
+  void RunFor(Duration duration) {
+    const Time end = now + duration;
+    for (RunUntilIdle(); timers_.next() <= end; RunUntilIdle()) {
+      now = std::max(now, timers_.next());
+      timers_.RunDue(now);
+    }
+    now = std::max(now, end);
+  }
 
   void RunUntilIdle() {
     while (!posted.empty()) {
@@ -21,12 +34,15 @@ class ManualLoop final : public io::Loop {
   Time Now() const override { return now; }
   void Post(io::Callback callback) override { posted.push_back(std::move(callback)); }
   uint64_t Random() override { return 0; }
-  std::unique_ptr<io::Timer> NewTimer() override { return nullptr; }
-  std::unique_ptr<io::Stream> Connect(const std::string&) override { return nullptr; }
+  std::unique_ptr<io::Timer> NewTimer() override { return timers_.NewTimer(); }
+  std::unique_ptr<io::Stream> Connect(const std::string&) override { return connect(); }
   Result<std::unique_ptr<io::Listener>> Listen(const std::string&, std::vector<Loop*>,
                                                AcceptCallback) override {
     return Status(Code::kInvalid, "not a network");
   }
+
+ private:
+  io::TimerQueue timers_;
 };
 
 }  // namespace rangewell
