@@ -20,7 +20,8 @@ Upload::Upload(ConnectionPool& pool, UploadRequest request, Done done)
       timer_(loop_.NewTimer()) {
   if (pool_.MustWait(request_.node)) {
     wait_.emplace(pool_, request_.node, [this](std::unique_ptr<Connection> connection) {
-      last_progress_ = loop_.Now();
+      last_progress_ =
+          connection->stream->opening() ? std::max(last_progress_, wait_->last_heard()) : loop_.Now();
       Begin(std::move(connection));
     });
   } else {

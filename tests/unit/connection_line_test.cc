@@ -1,0 +1,64 @@
+// How long transfers that wait in line for a connection bear with a node.
+#include <gtest/gtest.h>
+
+#include "manual_loop.h"
+#include "transfer/upload.h"
+
+namespace rangewell::transfer {
+namespace {
+
+constexpr Duration kPatience = 500ms;
+
+// Its handshake waits for the thread until `turn`, and then for a peer that never answers.
+class StuckStream final : public io::Stream {
+ public:
+  StuckStream(io::Loop& loop, Time turn) : loop_(loop), dialed_(loop.Now()), turn_(turn) {}
+
+  bool opening() const override { return true; }
+  Duration held_up() const override { return std::max<Duration>(std::min(loop_.Now(), turn_) - dialed_, 0s); }
+
+  io::Moved Read(std::span<const iovec>) override { return {}; }
+  io::Moved Write(std::span<const iovec>) override { return {}; }
+  void WhenReadable(io::Callback) override {}
+  void WhenWritable(io::Callback) override {}
+  void DiscardOnClose() override {}
+  std::string local_host() const override { return ""; }
+  std::string peer_host() const override { return ""; }
+  std::string error() const override { return ""; }
+
+ private:
+  io::Loop& loop_;
+  Time dialed_;
+  Time turn_;
+};
+
+class ConnectionLine : public testing::Test {
+ protected:
+  ConnectionLine() {
+    loop_.connect = [this] { return std::make_unique<StuckStream>(loop_, turn_); };
+  }
+  void StartUploads(int count) {
+    for (int i = 0; i < count; ++i) {
+      uploads_.emplace_back(pool_, UploadRequest{.node = "node:1", .patience = kPatience},
+                            [this](wire::Answer, const std::string&) { ++given_up_; });
+    }
+  }
+
+  ManualLoop loop_;
+  Time turn_ = loop_.now;
+  ConnectionPool pool_{loop_, nullptr, /*max_idle=*/8};
+  std::list<Upload> uploads_;
+  int given_up_ = 0;
+};
+
+TEST_F(ConnectionLine, AnUploadDoesNotBeginItsWaitForASilentNodeAnewWhenItsTurnComes) {
+  StartUploads(4);
+  loop_.RunFor(10ms);
+  ASSERT_TRUE(pool_.MustWait("node:1"));
+  StartUploads(4);
+  loop_.RunFor(kPatience);
+  EXPECT_EQ(given_up_, 8);
+}
+
+}  // namespace
+}  // namespace rangewell::transfer
