@@ -18,14 +18,14 @@ Connection::Connection(ConnectionPool& pool, std::string node)
       dialed(pool.loop_.Now()),
       stream(wire::Dial(pool.loop_, pool.credentials_, this->node)),
       pool_(pool) {
-  ++pool_.lines_[this->node].handshakes;
+  pool_.lines_[this->node].handshakes.push_back(this);
 }
 
 Connection::~Connection() {
   stream->DiscardOnClose();
   if (!opening_) return;
   auto line = pool_.lines_.find(node);
-  --line->second.handshakes;
+  std::erase(line->second.handshakes, this);
   pool_.LineChanged(line);
 }
 
@@ -33,7 +33,7 @@ void Connection::CheckOpened() {
   if (!opening_ || stream->opening()) return;
   opening_ = false;
   auto line = pool_.lines_.find(node);
-  --line->second.handshakes;
+  std::erase(line->second.handshakes, this);
   line->second.last_heard = pool_.loop_.Now();
   pool_.LineChanged(line);
 }
@@ -47,6 +47,7 @@ ConnectionPool::Wait::Wait(ConnectionPool& pool, std::string node, Got got)
     : pool_(pool), node_(std::move(node)), got_(std::move(got)) {
   std::list<Wait*>& waiting = pool_.lines_[node_].waiting;
   place_ = waiting.insert(waiting.end(), this);
+  NewlyHeldUp();
 }
 
 ConnectionPool::Wait::~Wait() {
@@ -59,6 +60,16 @@ ConnectionPool::Wait::~Wait() {
 Time ConnectionPool::Wait::last_heard() const {
   auto line = pool_.lines_.find(node_);
   return line != pool_.lines_.end() ? line->second.last_heard : kLongAgo;
+}
+
+Duration ConnectionPool::Wait::NewlyHeldUp() {
+  auto line = pool_.lines_.find(node_);
+  if (line == pool_.lines_.end() || line->second.handshakes.empty()) return 0s;
+  Duration least = Duration::max();
+  for (const Connection* opening : line->second.handshakes)
+    least = std::min(least, opening->stream->held_up());
+  const Duration before = std::exchange(held_up_, least);
+  return std::max<Duration>(held_up_ - before, 0s);
 }
 
 ConnectionPool::ConnectionPool(io::Loop& loop, access::CredentialsPtr credentials, size_t max_idle)
@@ -76,13 +87,14 @@ bool ConnectionPool::HasIdle(const std::string& node) const {
 bool ConnectionPool::MustWait(const std::string& node) const {
   auto line = lines_.find(node);
   if (line == lines_.end()) return false;
-  return !line->second.waiting.empty() || (line->second.handshakes >= kMostHandshakes && !HasIdle(node));
+  return !line->second.waiting.empty() ||
+         (line->second.handshakes.size() >= kMostHandshakes && !HasIdle(node));
 }
 
 void ConnectionPool::LineChanged(Lines::iterator line) {
   if (!line->second.waiting.empty()) {
     if (!serve_timer_->pending()) serve_timer_->Set(loop_.Now(), [this] { ServeWaiting(); });
-  } else if (line->second.handshakes == 0) {
+  } else if (line->second.handshakes.empty()) {
     lines_.erase(line);
   }
 }
@@ -90,7 +102,7 @@ void ConnectionPool::LineChanged(Lines::iterator line) {
 void ConnectionPool::ServeWaiting() {
   auto can_serve = [this](const Lines::value_type& entry) {
     const auto& [node, line] = entry;
-    return !line.waiting.empty() && (line.handshakes < kMostHandshakes || HasIdle(node));
+    return !line.waiting.empty() && (line.handshakes.size() < kMostHandshakes || HasIdle(node));
   };
   // One at a time, since being served may change any line.
   auto line = std::ranges::find_if(lines_, can_serve);

@@ -61,6 +61,8 @@ class ConnectionPool {
 
     // When the node last finished a handshake or a transfer, since its line formed.
     Time last_heard() const;
+    // How long, since the last call, all the handshakes that it is behind have waited for this thread.
+    Duration NewlyHeldUp();
 
    private:
     friend class ConnectionPool;
@@ -69,6 +71,7 @@ class ConnectionPool {
     const std::string node_;
     Got got_;
     std::list<Wait*>::iterator place_;
+    Duration held_up_{};
   };
 
   ConnectionPool(io::Loop& loop, access::CredentialsPtr credentials, size_t max_idle);
@@ -97,7 +100,7 @@ class ConnectionPool {
   };
   // Exists while a node has handshakes under way, or transfers waiting.
   struct Line {
-    size_t handshakes = 0;
+    std::vector<const Connection*> handshakes;
     std::list<Wait*> waiting;
     Time last_heard = kLongAgo;
   };

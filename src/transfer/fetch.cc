@@ -215,11 +215,9 @@ void Fetch::Broke() {
 
 void Fetch::WatchForSilence() {
   timer_->Set(last_heard_ + request_.patience, [this] {
-    if (connection_) {
-      last_heard_ = std::min(last_heard_ + connection_->NewlyHeldUp(), loop_.Now());
-    } else {
-      Heard(wait_->last_heard());
-    }
+    if (!connection_) Heard(wait_->last_heard());
+    const Duration held_up = connection_ ? connection_->NewlyHeldUp() : wait_->NewlyHeldUp();
+    last_heard_ = std::min(last_heard_ + held_up, loop_.Now());
     // The silence may be ours: this thread could have been too busy to look.
     auto alive = lifetime_.Watch();
     if (connection_ && connection_->writer.queued() == 0) Receive();

@@ -143,8 +143,9 @@ void Upload::NoteDelivery() {
 
 void Upload::WatchForSilence() {
   timer_->Set(last_progress_ + request_.patience, [this] {
-    last_progress_ = connection_ ? std::min(last_progress_ + connection_->NewlyHeldUp(), loop_.Now())
-                                 : std::max(last_progress_, wait_->last_heard());
+    const Duration held_up = connection_ ? connection_->NewlyHeldUp() : wait_->NewlyHeldUp();
+    last_progress_ = std::min(last_progress_ + held_up, loop_.Now());
+    if (!connection_) last_progress_ = std::max(last_progress_, wait_->last_heard());
     auto silent = [this] { return loop_.Now() - last_progress_ >= request_.patience; };
     // The silence may be ours: this thread could have been too busy to look.
     auto alive = lifetime_.Watch();

@@ -60,5 +60,14 @@ TEST_F(ConnectionLine, AnUploadDoesNotBeginItsWaitForASilentNodeAnewWhenItsTurnC
   EXPECT_EQ(given_up_, 8);
 }
 
+TEST_F(ConnectionLine, NobodyInItBlamesTheNodeWhileTheHandshakesWaitForTheThread) {
+  turn_ = loop_.now + 3 * kPatience;
+  StartUploads(10);
+  loop_.RunFor(3 * kPatience);
+  EXPECT_EQ(given_up_, 0);
+  loop_.RunFor(kPatience);
+  EXPECT_EQ(given_up_, 10);
+}
+
 }  // namespace
 }  // namespace rangewell::transfer
