@@ -39,7 +39,7 @@ HandshakeTurn::Queue& HandshakeTurn::queue() const { return begun_ ? line_->begu
 
 bool HandshakeTurn::Take() {
   if (!line_) {
-    thread_local std::weak_ptr<Line> of_thread;
+    static thread_local std::weak_ptr<Line> of_thread;
     line_ = of_thread.lock();
     if (!line_ || &line_->loop != &loop_) of_thread = line_ = std::make_shared<Line>(loop_);
   }
