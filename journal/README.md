@@ -13,6 +13,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [how-many-relays.md](how-many-relays.md) | Why large pools were slower, and a model of 600 hosts |
 | [event-loop.md](event-loop.md) | From Asio to epoll |
 | [sending.md](sending.md) | Copying against lending pages |
+| [handshakes.md](handshakes.md) | A burst shares a few connections, instead of opening thousands |
 | [overload.md](overload.md) | Refusing early |
 
 | Storing | |

@@ -289,3 +289,25 @@ had since restarted empty, and the paused one, and it went round those two until
 
 **The flood** was late with the garbage collector off as well, by up to 153 ms. We first blamed jammed reads for looking again too often, and made them look less (`b621484`); three runs in six were still over 50 ms. Then we noticed that reporting a
 failure to Python went through a C++ exception and an import, so that timeouts may have come faster than they could be delivered. Without those, the worst of nine runs was 11 ms (`61e5e0e`).
+
+## The sixth audit: bursts of new connections
+
+A new auditor, with the documents and the programs of `3918142`. It ran the old harness and added pools for placement, expired placements, a slow ledger and bursts. **No wrong, stale or lost data in 1,005,507 calls
+under 602 faults.** F11 did not return. It found three things that the previous build had too:
+
+| | What happened | What was done |
+| --- | --- | --- |
+| Reads | With TLS and one holder paused, 45 of 100 simultaneous reads timed out at 2 s | [Handshakes are shared](handshakes.md) |
+| Puts | With TLS and no fault, two thirds of 600 simultaneous puts on one thread timed out, up to 79 ms late | The same |
+| The ledger | At 0.5 s away it was taken for lost | [Mended](slow-ledger.md#a-ledger-that-is-far) up to about 1 s. Past that it is still so, and the guarantees now say it |
+
+Not fixed, and no promise broken: a put of three quarters of a node's memory, begun just after one that was abandoned, evicted from a full node while others were empty. Probably the abandoned put still counts against those for a second.
+
+The auditor replaced two checks of the old harness after they failed, and corrected five of its own new ones. A reviewer who had written none of them accepted all seven, but would not count one of them as a correction, since its failure was real (the puts above).
+
+| Check | Why it was wrong |
+| --- | --- |
+| The pool of huge requests | Its own two objects of 192 MiB did not fit a node, so one was evicted, as is allowed. Its nodes are larger now, and it forbids any eviction |
+| The flood's limit of 50 ms | The one late call began in a 183 ms pause of Python's garbage collector, which the guarantees exclude. The collector is now off, and the limit the same |
+
+One test of our own changed: `Intake.LongReadsTakeTurns...` spelled out the old limit of 30 ms. A reviewer found that our version had lost the exact boundary, and added a test for it.

@@ -33,6 +33,9 @@ Each meta server counts what it has given each node, in units of that node's mem
 Servers need not agree, since keys are spread by hash: if each is fair, so is the sum. A lead that is bounded means equal rates in the long run.
 `tests/unit/placement_test.cc` has even writers keep a replica over 95% of the time, and no node given 10% over the mean with one writer, a quarter of them, or nodes of two sizes.
 
+A reviewer broke the first version with few large objects: a node that was far ahead pulled up all that were drawn with it, and a lone writer got 4.3 times the mean. It now gets 1.4 times. With two failure domains of
+90 and 10 nodes, a lone writer in the large one still gets seven times its neighbours' share, which is about what each node of the small one must take.
+
 In the model the fair rule gives 18.9, 25.3, 24.9 and 34.4 ms, so fairness costs nothing there. A draw now tries nodes blindly, and makes a pass over all of them only if that fails.
 
 ## What it costs

@@ -22,3 +22,11 @@ The machine's speed drifted by more than any of these changes between one run an
 
 We thought that 127 records for each round trip was the ceiling, and it was not. Larger groups also work against ownership. Beats queue in etcd behind every server's group, so the more records are in flight,
 the later they are, and a server whose beats are late refuses everything. That is why groups now shrink.
+
+A reviewer then showed a price: after a spell in which etcd took 400 ms, leaving a frozen member took 2.0 s, which is longer than a server stays confirmed. For beats, the usual wait now counts only up to 200 ms. At that pace it took 1.1 s.
+
+## A ledger that is far
+
+[The audit](audit.md#the-sixth-audit-bursts-of-new-connections) put etcd half a second away, and puts failed until it came back. A new connection with TLS takes three round trips, a call has 1 s, and a call that timed out closed its
+connection. So once the connections were gone, none was ever made again. A connection's first call may now overrun, with nobody waiting for it. That was not enough: with no call succeeding, nothing was learned about the pace, and the
+probes went on taking the current member for silent. They now teach it too. Only the audit tests these two.
