@@ -9,6 +9,9 @@ namespace rangewell::client {
 namespace {
 
 constexpr Duration kCallTimeout = 1s;
+// A commit that is given up leaves its put in doubt. So it is waited for longer, while its owner shows that
+// it is alive and still the owner.
+constexpr Duration kCommitTimeout = 5s;
 constexpr Duration kSecondOpinionTimeout = 200ms;
 constexpr Duration kLeastTimeBetweenFetches = 50ms;
 
@@ -33,6 +36,43 @@ void Router::Call(wire::Caller& server, wire::Message& call, Duration timeout, w
   });
 }
 
+struct Router::Commit {
+  void Finish(wire::Message* answer) {
+    timer->Cancel();
+    if (done) std::exchange(done, nullptr)(answer);
+  }
+
+  std::string key;
+  wire::Caller& server;
+  wire::Caller::Done done;
+  std::unique_ptr<io::Timer> timer;
+};
+
+void Router::CallAboutKey(const std::string& key, wire::Caller& server, wire::Message& call,
+                          wire::Caller::Done done) {
+  if (!call.has_commit()) return Call(server, call, kCallTimeout, std::move(done));
+  auto commit = std::make_shared<Commit>(Commit{key, server, std::move(done), loop_.NewTimer()});
+  Call(server, call, kCommitTimeout, [commit](wire::Message* answer) { commit->Finish(answer); });
+  WatchOwner(commit);
+}
+
+void Router::WatchOwner(const std::shared_ptr<Commit>& commit) {
+  auto answered = [this, weak = std::weak_ptr(commit)](wire::Message* answer) {
+    const auto commit = weak.lock();
+    if (!commit || !commit->done) return;
+    if (answer != nullptr && answer->has_map() && !answer->unconfirmed()) {
+      Adopt(std::move(*answer->mutable_map()));
+      if (RouteFor(commit->key).owner == &commit->server) return WatchOwner(commit);
+    }
+    commit->Finish(nullptr);
+  };
+  commit->timer->Set(loop_.Now() + kCallTimeout / 2, [&server = commit->server, answered] {
+    wire::Message call;
+    call.mutable_get_map();
+    server.Call(call, kCallTimeout / 2, answered);
+  });
+}
+
 void Router::AskOwner(const std::string& key, wire::Message& call,
                       const std::function<void(wire::Verdict, bool)>& done) {
   auto unheard = [this, done](std::string reason) {
@@ -48,20 +88,20 @@ void Router::AskOwner(const std::string& key, wire::Message& call,
                      loop_.Now() - route.owner->silent_since() > 2 * kTakeoverWait && loop_.Random() % 2 == 0;
   wire::Caller* server = ask_standby ? route.standby : route.owner;
   if (server == nullptr) return unheard("no meta server is known to own the key");
-  Call(*server, call, kCallTimeout,
-       [this, key, server, owner = route.owner, unheard, done](wire::Message* answer) {
-         if (answer == nullptr) {
-           std::string reason = "the meta server " + server->address() + ": " + server->last_error();
-           return server->denied() ? done(wire::VerdictMessage(wire::DENIED, reason).verdict(), true)
-                                   : unheard(reason);
-         }
-         if (answer->verdict().answer() != wire::NO_LEDGER)
-           return done(std::move(*answer->mutable_verdict()), true);
-         CheckForNewOwner(key, owner, [done, verdict = answer->verdict()](bool moved) mutable {
-           if (moved) verdict.set_answer(wire::RETRY);
-           done(std::move(verdict), true);
-         });
-       });
+  CallAboutKey(key, *server, call,
+               [this, key, server, owner = route.owner, unheard, done](wire::Message* answer) {
+                 if (answer == nullptr) {
+                   std::string reason = "the meta server " + server->address() + ": " + server->last_error();
+                   return server->denied() ? done(wire::VerdictMessage(wire::DENIED, reason).verdict(), true)
+                                           : unheard(reason);
+                 }
+                 if (answer->verdict().answer() != wire::NO_LEDGER)
+                   return done(std::move(*answer->mutable_verdict()), true);
+                 CheckForNewOwner(key, owner, [done, verdict = answer->verdict()](bool moved) mutable {
+                   if (moved) verdict.set_answer(wire::RETRY);
+                   done(std::move(verdict), true);
+                 });
+               });
 }
 
 bool Router::MayFetchMap() {

@@ -44,6 +44,11 @@ class Router {
   const wire::PoolMap& map() const { return map_; }
 
  private:
+  struct Commit;
+
+  void CallAboutKey(const std::string& key, wire::Caller& server, wire::Message& call,
+                    wire::Caller::Done done);
+  void WatchOwner(const std::shared_ptr<Commit>& commit);
   std::vector<std::string> KnownServers() const;
   void FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done);
   bool MayFetchMap();

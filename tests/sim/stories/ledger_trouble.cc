@@ -12,6 +12,16 @@ TEST_P(Story, ACommitWhoseAnswerWasLost) {
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
+TEST_P(Story, APutWaitsForAnOwnerThatIsAliveAndItsLedgerSlow) {
+  Begin();
+  NextRecordWrite(kDropped);
+  const Call& put = sim->Put(0, "k", kSize, 30s);
+  Until([&] { return !sim->truth().Current().empty(); });
+  sim->RunFor(1ms);
+  Remove("k");  // Had it given up on the owner, it could no longer tell whether it was stored.
+  EXPECT_TRUE(sim->Await(put).yes);
+}
+
 TEST_P(Story, ACommitArrivesAgainAfterItsVersionWasRemoved) {
   Begin();
   NextRecordWrite(kLate, 5s);
