@@ -7,6 +7,7 @@ namespace {
 
 // Long enough for a retirement that has to wait out two takeovers.
 constexpr Duration kPatience = 30s;
+constexpr Duration kPublishing = 100ms;
 
 // Lets time pass until `complaint` has nothing to say.
 void Await(Simulation& simulation, const std::function<std::string()>& complaint) {
@@ -59,10 +60,20 @@ int AnyClient(Simulation& simulation) { return simulation.dice().Below(simulatio
 void ReadSurvivor(Simulation& simulation, const std::string& key) {
   const Tenure* survivor = Survivor(simulation.truth(), key);
   if (survivor == nullptr) return;
-  const Call& read = simulation.Await(
-      simulation.Read(AnyClient(simulation), {{key, {{0, survivor->put->data.size()}}}}, 5s));
-  if (!read.ok() && Survivor(simulation.truth(), key) == survivor) {
-    simulation.violations().Add("it has a sound replica and every fault is over, but {}", read.ToString());
+  auto read_it = [&] {
+    return &simulation.Await(
+        simulation.Read(AnyClient(simulation), {{key, {{0, survivor->put->data.size()}}}}, 5s));
+  };
+  const Call* read = read_it();
+  // A put that has only just timed out was never acknowledged, and its owner may still be publishing it.
+  const Call& put = *survivor->put;
+  if (read->status.code() == Code::kMiss && put.status.code() == Code::kTimeout &&
+      read->start < put.end + kPublishing) {
+    simulation.RunFor(kPublishing);
+    read = read_it();
+  }
+  if (!read->ok() && Survivor(simulation.truth(), key) == survivor) {
+    simulation.violations().Add("it has a sound replica and every fault is over, but {}", read->ToString());
   }
 }
 
