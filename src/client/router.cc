@@ -91,7 +91,9 @@ void Router::AskOwner(const std::string& key, wire::Message& call,
   CallAboutKey(key, *server, call,
                [this, key, server, owner = route.owner, unheard, done](wire::Message* answer) {
                  if (answer == nullptr) {
-                   std::string reason = "the meta server " + server->address() + ": " + server->last_error();
+                   const std::string& error = server->last_error();
+                   std::string reason = "the meta server " + server->address() + ": " +
+                                        (error.empty() ? "it may no longer own the key" : error);
                    return server->denied() ? done(wire::VerdictMessage(wire::DENIED, reason).verdict(), true)
                                            : unheard(reason);
                  }

@@ -26,6 +26,8 @@ void Caller::Call(Message& call, Duration timeout, Done done) {
 }
 
 void Caller::Answered(Message& answer) {
+  denied_ = false;
+  last_error_.clear();
   auto waiting = waiting_.extract(answer.id());
   silent_since_ = waiting_.empty() ? kNever : loop_.Now();
   if (waiting) waiting.mapped().done(&answer);
