@@ -311,3 +311,12 @@ The auditor replaced two checks of the old harness after they failed, and correc
 | The flood's limit of 50 ms | The one late call began in a 183 ms pause of Python's garbage collector, which the guarantees exclude. The collector is now off, and the limit the same |
 
 One test of our own changed: `Intake.LongReadsTakeTurns...` spelled out the old limit of 30 ms. A reviewer found that our version had lost the exact boundary, and added a test for it.
+
+### Repeated after the fixes
+
+Each time by a new auditor, with the harness unchanged. It still has the two replaced checks beside their replacements. None of these saw wrong, stale or lost data.
+
+| Build | Calls | Faults | Failed checks |
+| --- | --- | --- | --- |
+| `4aa706f` | 808,479 | 561 | The old flood, with the collector on: one call. Outside the checks, a few puts said "a server failed" when etcd was only 0.8 s away, which `55a53b9` addresses |
+| `55a53b9`, beside 20 cores of simulator | 804,743 | 527 | The old flood: 2,132 calls up to 84 ms late. Four refused puts took 1.3 to 2.3 s to say *busy*. The library's threads were waiting for a core most of that time |
