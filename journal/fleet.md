@@ -108,3 +108,5 @@ Two changes were to the benchmark, and so flatter the comparison with earlier co
 fell from 40,000 a second to 15,000 (`a95e4a9`). And its hosts shared the kernel's table of 720,000 connections, where a real host has its own (`d33b275`).
 
 On the AMD machines it still does not fit. Against `9caf441`, in turns, the byte hit rate rose from 0.40 to 0.87-0.97 on one of them (`70be171`), and from 0.21-0.25 to 0.47-0.60 on a slower one (`3918142`). The p99 stayed over 120 ms.
+
+On the Intel machine, three full runs of `eaf8f5d` gave 11.6, 14.6, 8.5 ms, on 25 cores.
