@@ -17,6 +17,12 @@ struct Extent {
   bool operator==(const Extent&) const = default;
 };
 
+inline uint64_t BytesIn(std::span<const Extent> extents) {
+  uint64_t bytes = 0;
+  for (const Extent& extent : extents) bytes += extent.length;
+  return bytes;
+}
+
 // Parts are 4 KiB in small objects and grow to 64 KiB, so that an object has about 2,000 checksums at most
 // until it is very large. Only the last part may be short.
 class Parts {

@@ -202,10 +202,11 @@ bool ObjectReader::StartFetch(size_t index) {
   if (sources.empty()) return false;
 
   Slice& slice = slices_[index];
-  if (slice.diverted && sources.size() > 1) {
-    auto loaded = std::ranges::remove(sources, slice.node, &Source::address);
-    sources.erase(loaded.begin(), loaded.end());
-  }
+  const auto loaded = [&](const Source* source) {
+    return std::ranges::count(slice.loaded, source->address) > 0;
+  };
+  const bool last_resort = std::ranges::all_of(sources, loaded);
+  if (!last_resort) sources.erase(std::ranges::remove_if(sources, loaded).begin(), sources.end());
   slice.bytes = 0;
   for (const Piece& piece : slice.pieces) slice.bytes += piece.length;
   const Source& source = context_.sources.Pick(loop_, sources, slice.bytes);
@@ -225,7 +226,7 @@ bool ObjectReader::StartFetch(size_t index) {
                                  .pieces = slice.pieces,
                                  .deadline = terms_.deadline,
                                  .patience = Patience(slice),
-                                 .insist = insist_ || source.assigned,
+                                 .insist = insist_ || last_resort || (source.assigned && !source.nearby),
                                  .most_delay = may_divert ? kMostDelay : 0s};
   // The reader is not destroyed while a fetch runs, and what the fetch posts arrives in order.
   if (terms_.on_progress) {
@@ -263,6 +264,7 @@ void ObjectReader::Fetched(size_t index, const FetchResult& result) {
 
 void ObjectReader::NoteFailure(Slice& slice, const FetchResult& result) {
   slice.diverted = result.outcome == FetchResult::kLoaded;
+  if (slice.diverted) slice.loaded.push_back(slice.node);
   if (slice.diverted || result.outcome == FetchResult::kCrowded) return;
   // Asking again shows whether it is alive. If so it sees to its own sources, given time.
   if (result.waited_on_relay() && terms_.deadline - loop_.Now() > loop_.Now() - terms_.began) return;

@@ -39,7 +39,8 @@ class ObjectReader {
     uint64_t bytes = 0;
     int attempts = 0;
     int silences = 0;
-    bool diverted = false;  // `node` said that it was loaded, which is tried only once.
+    std::vector<std::string> loaded{};  // Those that sent it elsewhere. They are left until last.
+    bool diverted = false;              // By the latest attempt.
   };
 
   Resolver::Request LookupRequest(bool fresh);

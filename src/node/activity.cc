@@ -29,7 +29,7 @@ void Activity::AddHot(const Version& version, uint64_t reads) {
   wire::NodePulse::Hot& hot = *pulse_.add_hot();
   hot.set_key(std::move(*key));
   wire::SetVersion(hot.mutable_version(), version);
-  hot.set_size(replica ? replica->size() : relay->object().size());
+  hot.set_size(replica ? replica->size() : relay->parts().object_size());
   hot.set_reads(reads);
 }
 

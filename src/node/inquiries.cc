@@ -19,11 +19,12 @@ wire::Message AnswerWithdraw(Store& store, const Version& version) {
 
 wire::Message AnswerRecheck(Store& store, Traffic& traffic, const wire::Recheck& recheck) {
   Version version = wire::VersionOf(recheck.version());
-  Pin object = store.Peek(version);
-  auto relay = object ? nullptr : store.relays().Peek(version);
-  if (relay) object = Pin(relay, &relay->object());
-  bool held = object && recheck.part() < object->parts().count() && (!relay || relay->ready(recheck.part()));
-  bool damaged = held && !object->Intact(recheck.part());
+  const size_t part = recheck.part();
+  const Pin replica = store.Peek(version);
+  const auto relay = replica ? nullptr : store.relays().Peek(version);
+  const auto excerpt = relay && part < relay->parts().count() ? relay->Arrived(part) : nullptr;
+  const bool damaged =
+      replica ? part < replica->parts().count() && !replica->Intact(part) : excerpt && !excerpt->Intact(part);
   ++traffic.corrupt_reads;
   if (damaged) {
     ++traffic.corrupt_copies;

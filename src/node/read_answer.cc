@@ -7,8 +7,8 @@ namespace {
 
 // After this much, the thread's other transfers get a turn.
 constexpr size_t kBytesPerTurn = 1 * kMiB;
-// One span adds at most 16 pages and a residue.
-constexpr size_t kBuffersPerTurn = io::Stream::kMaxBuffers - 17;
+// One span adds at most 17 pages and a residue.
+constexpr size_t kBuffersPerTurn = io::Stream::kMaxBuffers - 18;
 // Residues are made from cold memory, and would wait for each cache line in turn.
 constexpr size_t kPrefetchExtents = 4;
 
@@ -18,11 +18,10 @@ constexpr uint64_t kBytesPerWaking = 64 * kKiB;
 constexpr uint64_t kLeastBytesToLend = 128 * kKiB;
 constexpr uint64_t kLeastExtentToLend = 4 * kKiB;
 
-bool ChooseToLend(StoredObject& object, const std::vector<Extent>& extents) {
-  uint64_t bytes = 0;
-  for (const Extent& extent : extents) bytes += extent.length;
+bool ChooseToLend(SpanSource& source, const std::vector<Extent>& extents) {
+  const uint64_t bytes = BytesIn(extents);
   return bytes >= std::max(kLeastBytesToLend, extents.size() * kLeastExtentToLend) &&
-         object.ChooseToLend(bytes);
+         source.ChooseToLend(bytes);
 }
 
 }  // namespace
@@ -31,14 +30,13 @@ ReadAnswer::ReadAnswer(wire::ReadHeader header) : header_(header), walk_(Parts(0
   buffers_.Add(&header_, sizeof header_);
 }
 
-ReadAnswer::ReadAnswer(wire::ReadHeader header, Pin object, std::vector<Extent> extents, Relay* filling)
+ReadAnswer::ReadAnswer(wire::ReadHeader header, std::unique_ptr<SpanSource> source,
+                       std::vector<Extent> extents)
     : header_(header),
-      object_(std::move(object)),
-      filling_(filling),
+      source_(std::move(source)),
       extents_(std::move(extents)),
-      walk_(object_->parts(), extents_),
-      residue_maker_(*object_),
-      lend_(ChooseToLend(*object_, extents_)) {
+      walk_(source_->parts(), extents_),
+      lend_(ChooseToLend(*source_, extents_)) {
   buffers_.Reserve(std::min(3 * extents_.size() + 1, io::Stream::kMaxBuffers));
   buffers_.Add(&header_, sizeof header_);
   Gather();
@@ -46,15 +44,14 @@ ReadAnswer::ReadAnswer(wire::ReadHeader header, Pin object, std::vector<Extent> 
 
 void ReadAnswer::Gather() {
   residues_.clear();
-  while (!walk_.done() && buffers_.bytes() < kBytesPerTurn && buffers_.count() < kBuffersPerTurn) {
-    if (filling_ != nullptr && !filling_->ready(NextPart())) return;
+  const uint64_t residue_cost = source_->residue_cost();
+  while (!walk_.done() && buffers_.bytes() + residues_.size() * residue_cost < kBytesPerTurn &&
+         buffers_.count() < kBuffersPerTurn) {
+    if (header_.filling() && !source_->ready(NextPart())) return;
     Span span = walk_.Next();
-    if (span.offset == extents_[span.extent].offset && span.extent + kPrefetchExtents < extents_.size()) {
-      object_->PrefetchEdges(extents_[span.extent + kPrefetchExtents]);
-    }
-    object_->ForEachBuffer(span.offset, span.offset + span.length,
-                           [&](Buffer bytes) { buffers_.Add(bytes.data(), bytes.size()); });
-    uint32_t residue = residue_maker_->Add(span);
+    if (span.offset == extents_[span.extent].offset && span.extent + kPrefetchExtents < extents_.size())
+      source_->Expect(extents_[span.extent + kPrefetchExtents]);
+    uint32_t residue = source_->Add(span, buffers_);
     if (span.needs_residue) buffers_.Add(&residues_.emplace_back(residue), sizeof residue);
   }
 }
@@ -63,7 +60,7 @@ wire::Progress ReadAnswer::Send(io::Stream& stream, Time now) {
   size_t room = window_ ? window_->Room() : SIZE_MAX;
   if (room == 0) return wire::Progress::kWait;
   if (buffers_.empty()) Gather();
-  if (buffers_.empty()) return filling_->ended() ? wire::Progress::kFailed : wire::Progress::kWait;
+  if (buffers_.empty()) return source_->ended() ? wire::Progress::kFailed : wire::Progress::kWait;
   io::Moved moved = lend_ ? stream.Lend(buffers_.next(room)) : stream.Write(buffers_.next(room));
   if (moved.closed) return wire::Progress::kFailed;
   buffers_.Consume(moved.bytes);
@@ -79,14 +76,16 @@ bool ReadAnswer::Received(uint64_t bytes, Duration held, Time now) {
 void ReadAnswer::WhenSendable(io::Loop& loop, io::Stream& stream, io::Callback callback) {
   awaiting_receipt_ = window_ && window_->Room() == 0;
   if (awaiting_receipt_) return;
-  if (filling_ == nullptr || !buffers_.empty()) return stream.WhenWritable(std::move(callback));
+  if (!header_.filling() || !buffers_.empty()) return stream.WhenWritable(std::move(callback));
   // Across a link each part goes on at once, to keep the link busy. Within a host, several go together.
   SpanWalk ahead = walk_;
-  Span span = ahead.Next();
-  for (uint64_t bytes = span.length; !window_ && bytes < kBytesPerWaking && !ahead.done();
-       bytes += span.length)
-    span = ahead.Next();
-  filling_->WhenReady(span.part, loop, std::move(callback));
+  size_t part = NextPart();
+  for (uint64_t bytes = 0; !window_ && bytes < kBytesPerWaking && !ahead.done();) {
+    const Span span = ahead.Next();
+    bytes += span.length;
+    if (!source_->ready(span.part)) part = span.part;
+  }
+  source_->WhenReady(part, loop, std::move(callback));
 }
 
 }  // namespace rangewell::node

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "io/buffer_list.h"
-#include "node/relay.h"
+#include "node/span_source.h"
 #include "transfer/send_window.h"
 #include "wire/framing.h"
 #include "wire/read_format.h"
@@ -15,8 +15,8 @@ class ReadAnswer {
  public:
   // A refusal: just the header.
   explicit ReadAnswer(wire::ReadHeader header);
-  // If `filling` is set, `object` is its, and each part is sent once it has arrived.
-  ReadAnswer(wire::ReadHeader header, Pin object, std::vector<Extent> extents, Relay* filling);
+  // If the header says that the source is filling, each part is sent once it has arrived.
+  ReadAnswer(wire::ReadHeader header, std::unique_ptr<SpanSource> source, std::vector<Extent> extents);
   ReadAnswer(const ReadAnswer&) = delete;
 
   // Sends a turn's worth. kWait means: call WhenSendable.
@@ -30,20 +30,17 @@ class ReadAnswer {
   bool Received(uint64_t bytes, Duration held, Time now);
 
   bool sent() const { return buffers_.empty() && walk_.done(); }
-  bool from_filling_relay() const { return filling_ != nullptr; }
 
   const wire::ReadHeader& header() const { return header_; }
 
  private:
   void Gather();
-  size_t NextPart() const { return object_->parts().Containing(walk_.next_offset()); }
+  size_t NextPart() const { return source_->parts().Containing(walk_.next_offset()); }
 
   wire::ReadHeader header_;
-  Pin object_;
-  Relay* filling_ = nullptr;
+  std::unique_ptr<SpanSource> source_;
   std::vector<Extent> extents_;
   SpanWalk<Extent> walk_;
-  std::optional<ResidueMaker> residue_maker_;
   bool lend_ = false;
   std::optional<transfer::SendWindow> window_;
   bool awaiting_receipt_ = false;

@@ -1,78 +1,147 @@
 #include "node/relay.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "node/relay_shelf.h"
 
 namespace rangewell::node {
+namespace {
+
+// An excerpt's table lies outside the arena, and must stay small beside its bytes. So a part that is wanted
+// in crumbs is taken whole.
+constexpr uint64_t kLeastMeanRun = 128;
+// An excerpt is pulled by one request. It ends with the part in which it gets this many.
+constexpr size_t kRunsPerExcerpt = 4096;
+
+// Calls `visit` with each part that `extents` touch, and their bytes in it.
+template <typename F>
+void ForEachPart(std::span<const Extent> extents, const Parts& parts, F visit) {
+  absl::InlinedVector<Extent, 16> in_part;
+  for (SpanWalk<Extent> walk(parts, extents); !walk.done();) {
+    const Span span = walk.Next();
+    if (!in_part.empty() && in_part.back().end() == span.offset) {
+      in_part.back().length += span.length;
+    } else {
+      in_part.push_back({span.offset, span.length});
+    }
+    if (!span.ends_part) continue;
+    visit(span.part, std::span<const Extent>(in_part));
+    in_part.clear();
+  }
+}
+
+Extent WholeOf(size_t part, const Parts& parts) {
+  return {parts.Begin(part), parts.End(part) - parts.Begin(part)};
+}
+
+bool InCrumbs(std::span<const Extent> in_part) {
+  return in_part.size() > 2 && BytesIn(in_part) < kLeastMeanRun * in_part.size();
+}
+
+}  // namespace
+
+const Excerpt& Relay::Supply::ExcerptFor(size_t part) const {
+  return *std::prev(std::ranges::upper_bound(stretches, part, {}, &Stretch::first_part))->excerpt;
+}
+
+const std::shared_ptr<Excerpt>& Relay::Held::Covering(std::span<const Extent> extents) const {
+  const auto covered = [this](const Extent& extent) { return some->Covers(extent); };
+  return some && std::ranges::all_of(extents, covered) ? some : whole;
+}
 
 Relay::Relay(RelayShelf& shelf, Terms terms)
-    : shelf_(shelf),
-      terms_(std::move(terms)),
-      object_(shelf.arena(), terms_.manifest->size()),
-      states_(object_.parts().count()) {
-  object_.set_manifest(terms_.manifest);
+    : shelf_(shelf), terms_(std::move(terms)), held_(parts().count()) {}
+
+size_t Relay::PagesFor(std::span<const Extent> extents, const Parts& parts, const Arena& arena) {
+  uint64_t bytes = 0;
+  ForEachPart(extents, parts, [&](size_t part, std::span<const Extent> in_part) {
+    bytes += InCrumbs(in_part) ? WholeOf(part, parts).length : BytesIn(in_part);
+  });
+  return arena.PagesFor(bytes);
 }
 
-Relay::~Relay() { shelf_.Released(pages_); }
+std::optional<Relay::Supply> Relay::Want(std::span<const Extent> extents) {
+  std::lock_guard lock(mutex_);
+  while (true) {
+    Supply supply;
+    std::vector<Extent> missing;
+    ForEachPart(extents, parts(), [&](size_t part, std::span<const Extent> in_part) {
+      const std::shared_ptr<Excerpt>& excerpt = held_[part].Covering(in_part);
+      if (!excerpt) {
+        if (held_[part].some || InCrumbs(in_part)) return missing.push_back(WholeOf(part, parts()));
+        return void(missing.insert(missing.end(), in_part.begin(), in_part.end()));
+      }
+      if (supply.stretches.empty() || supply.stretches.back().excerpt != excerpt)
+        supply.stretches.push_back({part, excerpt});
+      if (!excerpt->ready(part))
+        supply.bytes_to_come +=
+            excerpt == held_[part].whole ? WholeOf(part, parts()).length : BytesIn(in_part);
+    });
+    if (ended_ && (!missing.empty() || supply.bytes_to_come > 0)) return std::nullopt;
+    if (missing.empty()) return supply;
+    if (!Order(missing)) return std::nullopt;
+  }
+}
 
-Relay::Supply Relay::Want(std::span<const Extent> extents) {
-  const Parts& parts = object_.parts();
-  std::vector<size_t> missing;
-  for (const Extent& extent : extents) {
-    for (size_t part = parts.Containing(extent.offset); part <= parts.Containing(extent.end() - 1); ++part) {
-      if (!ready(part) && (missing.empty() || missing.back() != part)) missing.push_back(part);
+bool Relay::Order(std::span<const Extent> missing) {
+  const auto part_of = [this](const Extent& run) { return parts().Containing(run.offset); };
+  std::vector<std::span<const Extent>> batches;
+  while (!missing.empty()) {
+    size_t count = std::min(missing.size(), kRunsPerExcerpt);
+    while (count < missing.size() && part_of(missing[count]) == part_of(missing[count - 1])) ++count;
+    batches.push_back(missing.first(count));
+    missing = missing.subspan(count);
+  }
+  const std::vector<std::shared_ptr<Excerpt>> excerpts = shelf_.Allocate(terms_.manifest, batches);
+  if (excerpts.empty()) return false;
+  for (size_t i = 0; i < batches.size(); ++i) {
+    for (const Extent& run : batches[i]) {
+      Held& held = held_[part_of(run)];
+      (run == WholeOf(part_of(run), parts()) ? held.whole : held.some) = excerpts[i];
     }
+    wanted_.push_back(excerpts[i]);
   }
-  if (missing.empty()) return Supply::kReady;
-
-  std::lock_guard lock(mutex_);
-  if (ended_) return Supply::kRefused;
-  std::erase_if(missing, [&](size_t part) { return states_[part] != kAbsent; });
-  if (missing.empty()) return Supply::kComing;
-  std::vector<size_t> holes = object_.HolesIn(missing);
-  std::vector<PageNumber> pages;
-  if (!shelf_.Allocate(holes.size(), pages)) return Supply::kRefused;
-  object_.FillHoles(holes, pages);
-  pages_ += pages.size();
-  for (size_t part : missing) states_[part] = kWanted;
   shelf_.Wanted(terms_.version);
-  return Supply::kComing;
+  return true;
 }
 
-void Relay::WhenReady(size_t part, io::Loop& loop, io::Callback callback) {
+std::shared_ptr<Excerpt> Relay::Arrived(size_t part) {
   std::lock_guard lock(mutex_);
-  waiters_.push_back({part, &loop, std::move(callback)});
-  WakeWaiters();
+  const std::shared_ptr<Excerpt>& excerpt = held_[part].some ? held_[part].some : held_[part].whole;
+  return excerpt && excerpt->ready(part) ? excerpt : nullptr;
 }
 
-std::vector<size_t> Relay::TakeWanted(size_t most) {
+void Relay::WhenReady(const Excerpt& excerpt, size_t part, io::Loop& loop, io::Callback callback) {
   std::lock_guard lock(mutex_);
-  std::vector<size_t> parts;
-  for (size_t part = 0; part < states_.size() && parts.size() < most; ++part) {
-    if (states_[part] != kWanted) continue;
-    states_[part] = kComing;
-    parts.push_back(part);
+  if (ended_ || excerpt.ready(part)) return loop.Post(std::move(callback));
+  waiters_.push_back({&excerpt, part, &loop, std::move(callback)});
+}
+
+std::shared_ptr<Excerpt> Relay::TakeWanted() {
+  std::lock_guard lock(mutex_);
+  if (wanted_.empty() || ended_) return nullptr;
+  std::shared_ptr<Excerpt> next = std::move(wanted_.front());
+  wanted_.pop_front();
+  return next;
+}
+
+void Relay::Verified(Excerpt& excerpt, uint64_t begin, uint64_t end) {
+  std::lock_guard lock(mutex_);
+  excerpt.Arrived(end);
+  for (size_t part = parts().Containing(begin); parts().Begin(part) < end; ++part) {
+    if (held_[part].whole.get() == &excerpt) held_[part].some.reset();
   }
-  return parts;
-}
-
-void Relay::SetReady(std::span<const size_t> parts) {
-  std::lock_guard lock(mutex_);
-  for (size_t part : parts) states_[part].store(kReady, std::memory_order_release);
-  WakeWaiters();
+  std::erase_if(waiters_, [&](Waiter& waiter) {
+    if (waiter.excerpt != &excerpt || !excerpt.ready(waiter.part)) return false;
+    waiter.loop->Post(std::move(waiter.callback));
+    return true;
+  });
 }
 
 void Relay::End() {
   std::lock_guard lock(mutex_);
   ended_ = true;
-  WakeWaiters();
-}
-
-void Relay::WakeWaiters() {
-  std::erase_if(waiters_, [&](Waiter& waiter) {
-    if (!ended_ && !ready(waiter.part)) return false;
-    waiter.loop->Post(std::move(waiter.callback));
-    return true;
-  });
+  for (Waiter& waiter : std::exchange(waiters_, {})) waiter.loop->Post(std::move(waiter.callback));
 }
 
 }  // namespace rangewell::node

@@ -1,20 +1,22 @@
-// A copy of just those parts of a hot object that are being read, which is served while it fills.
+// A copy of just those bytes of a hot object that are being read, which is served while it fills.
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "io/loop.h"
-#include "node/stored_object.h"
+#include "node/excerpt.h"
 
 namespace rangewell::node {
 
 class RelayShelf;
 
-// It holds whole parts, each checked on arrival, since a residue made from a piece would hide damage.
-// Readers say what they want, on any thread, and the RelayPuller brings it.
+// Readers say what they want, on any thread, and the RelayPuller brings it. Of each part it takes what the
+// first reader wants. If a later one wants more it takes the whole part, so none is pulled more than twice.
 class Relay {
  public:
   struct Terms {
@@ -26,46 +28,67 @@ class Relay {
     uint32_t depth = 0;
   };
 
+  // Where one read finds its bytes, which stay for as long as this does.
+  struct Supply {
+    struct Stretch {
+      size_t first_part;
+      std::shared_ptr<Excerpt> excerpt;
+    };
+
+    const Excerpt& ExcerptFor(size_t part) const;
+
+    std::vector<Stretch> stretches;
+    uint64_t bytes_to_come = 0;  // That have to be pulled before it is all there.
+  };
+
   Relay(RelayShelf& shelf, Terms terms);
-  ~Relay();
 
   const Terms& terms() const { return terms_; }
-  StoredObject& object() { return object_; }
+  const Parts& parts() const { return terms_.manifest->parts(); }
 
-  enum class Supply { kReady, kComing, kRefused };
-  // Has the parts that `extents` touch pulled, if they are not here and there is room for them.
-  Supply Want(std::span<const Extent> extents);
+  // Has whatever `extents` lack pulled. Gives nothing if there is no room for that.
+  std::optional<Supply> Want(std::span<const Extent> extents);
+  // How many pages wanting them takes in a new relay.
+  static size_t PagesFor(std::span<const Extent> extents, const Parts& parts, const Arena& arena);
 
-  bool ready(size_t part) const { return states_[part].load(std::memory_order_acquire) == kReady; }
+  // What has arrived of that part, or null.
+  std::shared_ptr<Excerpt> Arrived(size_t part);
   bool ended() const { return ended_; }
-  // Posts `callback` to `loop` once the part is ready or the relay has ended.
-  void WhenReady(size_t part, io::Loop& loop, io::Callback callback);
+  // Posts `callback` to `loop` once the excerpt has the part, or the relay has ended.
+  void WhenReady(const Excerpt& excerpt, size_t part, io::Loop& loop, io::Callback callback);
 
-  // For the puller: the next parts to bring, in order, and the news that some have been brought and marked.
-  std::vector<size_t> TakeWanted(size_t most);
-  void SetReady(std::span<const size_t> parts);
+  // For the puller: the next to fill or null, and the news that its bytes have been verified from `begin`
+  // to `end`.
+  std::shared_ptr<Excerpt> TakeWanted();
+  void Verified(Excerpt& excerpt, uint64_t begin, uint64_t end);
 
-  // No more parts will come.
+  // No more will come.
   void End();
 
  private:
-  enum State : uint8_t { kAbsent, kWanted, kComing, kReady };
+  // `some` is let go when `whole` has arrived.
+  struct Held {
+    std::shared_ptr<Excerpt> some;
+    std::shared_ptr<Excerpt> whole;
+
+    const std::shared_ptr<Excerpt>& Covering(std::span<const Extent> extents) const;
+  };
   struct Waiter {
+    const Excerpt* excerpt;  // Only compared, since whoever waits may be gone.
     size_t part;
     io::Loop* loop;
     io::Callback callback;
   };
 
-  void WakeWaiters();
+  bool Order(std::span<const Extent> missing);
 
   RelayShelf& shelf_;
   const Terms terms_;
-  StoredObject object_;
-  std::vector<std::atomic<State>> states_;
   std::atomic<bool> ended_ = false;
 
   std::mutex mutex_;
-  size_t pages_ = 0;
+  std::vector<Held> held_;  // By part.
+  std::deque<std::shared_ptr<Excerpt>> wanted_;
   std::vector<Waiter> waiters_;
 };
 

@@ -5,7 +5,6 @@
 namespace rangewell::node {
 namespace {
 
-constexpr size_t kPartsPerRequest = 4096;
 constexpr Duration kPatience = 300ms;  // Longer than TCP's first retransmission timeout.
 // If this node vanishes, the source keeps its copy pinned for this long. A slower pull takes more fetches.
 constexpr Duration kPullTimeout = 10s;
@@ -20,17 +19,6 @@ constexpr Duration kFirstEarlyPause = 4ms;
 constexpr Duration kHotDisplacesAfter = 3s;
 constexpr Duration kOftenDisplacesAfter = 8s;
 
-uint64_t BytesInPartsOf(std::span<const Extent> extents, const Parts& parts) {
-  uint64_t bytes = 0;
-  uint64_t counted_to = 0;
-  for (const Extent& extent : extents) {
-    const uint64_t begin = std::max(counted_to, parts.Begin(parts.Containing(extent.offset)));
-    counted_to = parts.End(parts.Containing(extent.end() - 1));
-    bytes += counted_to - begin;
-  }
-  return bytes;
-}
-
 }  // namespace
 
 RelayPuller::RelayPuller(transfer::ConnectionPool& connections, RelayShelf& shelf)
@@ -43,7 +31,7 @@ bool RelayPuller::Open(const wire::Order& order) {
   if (!extents) return false;
   if (order.reason() != wire::Spread::CROWDED) {
     const Duration idle = order.reason() == wire::Spread::HOT ? kHotDisplacesAfter : kOftenDisplacesAfter;
-    const size_t pages = shelf_.arena()->PagesFor(BytesInPartsOf(*extents, manifest->parts()));
+    const size_t pages = Relay::PagesFor(*extents, manifest->parts(), shelf_.arena());
     if (!shelf_.MakeRoomToStay(pages, loop_.Now() - idle)) return false;
   }
   Version version = wire::VersionOf(order.version());
@@ -55,7 +43,7 @@ bool RelayPuller::Open(const wire::Order& order) {
                            loop_.Now());
   if (!relay) return false;
   if (!cool_timer_->pending()) Cool();
-  if (relay->Want(*extents) != Relay::Supply::kRefused) return true;
+  if (relay->Want(*extents)) return true;
   Drop(version);
   return false;
 }
@@ -75,20 +63,13 @@ void RelayPuller::Pull(const Version& version) {
 }
 
 void RelayPuller::NextBatch(Job& job) {
-  job.parts = job.relay->TakeWanted(kPartsPerRequest);
-  job.parts_ready = 0;
-  if (job.parts.empty() || job.relay->ended()) {
+  job.excerpt = job.relay->TakeWanted();
+  if (!job.excerpt) {
     jobs_.erase(Version(job.relay->terms().version));
     return;
   }
-  const StoredObject& object = job.relay->object();
-  for (size_t part : job.parts) {
-    uint64_t offset = object.parts().Begin(part);
-    object.ForEachBuffer(offset, object.parts().End(part), [&](Buffer room) {
-      job.missing.push_back({offset, room.size(), room.data()});
-      offset += room.size();
-    });
-  }
+  job.missing = job.excerpt->Pieces();
+  job.verified_to = job.missing.front().offset;
   Fetch(job);
 }
 
@@ -101,27 +82,24 @@ void RelayPuller::Fetch(Job& job) {
   }
   job.fetch = std::make_unique<transfer::Fetch>(
       connections_,
-      transfer::FetchRequest{.node = terms.sources[job.source],
-                             .version = terms.version,
-                             .manifest = terms.manifest,
-                             .pieces = job.missing,
-                             .deadline = loop_.Now() + kPullTimeout,
-                             .patience = kPatience,
-                             .insist = true,
-                             .relay_depth = terms.depth,
-                             .background = true,
-                             .on_verified = [&job](uint64_t offset) { PassOn(job, offset); }},
+      transfer::FetchRequest{
+          .node = terms.sources[job.source],
+          .version = terms.version,
+          .manifest = terms.manifest,
+          .pieces = job.missing,
+          .deadline = loop_.Now() + kPullTimeout,
+          .patience = kPatience,
+          .insist = true,
+          .relay_depth = terms.depth,
+          .background = true,
+          .on_verified = [&job](uint64_t offset) { PassOn(job, offset); },
+          .on_residue = [&job](size_t part, uint32_t residue) { job.excerpt->SetResidue(part, residue); }},
       [this, &job](const transfer::FetchResult& result) { Fetched(job, result); });
 }
 
 void RelayPuller::PassOn(Job& job, uint64_t verified_to) {
-  StoredObject& object = job.relay->object();
-  size_t first = job.parts_ready;
-  while (job.parts_ready < job.parts.size() &&
-         object.parts().End(job.parts[job.parts_ready]) <= verified_to) {
-    object.Mark(job.parts[job.parts_ready++]);
-  }
-  job.relay->SetReady(std::span(job.parts).subspan(first, job.parts_ready - first));
+  if (verified_to <= job.verified_to) return;
+  job.relay->Verified(*job.excerpt, std::exchange(job.verified_to, verified_to), verified_to);
 }
 
 void RelayPuller::Fetched(Job& job, const transfer::FetchResult& result) {

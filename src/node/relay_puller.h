@@ -1,4 +1,4 @@
-// Opens relays, brings them the parts that their readers want, and lets them go when they have cooled.
+// Opens relays, brings them the bytes that their readers want, and lets them go when they have cooled.
 #pragma once
 
 #include <map>
@@ -22,8 +22,8 @@ class RelayPuller {
  private:
   struct Job {
     std::shared_ptr<Relay> relay;
-    std::vector<size_t> parts;
-    size_t parts_ready = 0;
+    std::shared_ptr<Excerpt> excerpt;
+    uint64_t verified_to = 0;
     std::vector<transfer::Piece> missing;
     size_t source = 0;
     int early_tries = 0;

@@ -83,7 +83,27 @@ bool RelayShelf::MakeRoomToStay(size_t count, Time idle_since) {
   return true;
 }
 
-bool RelayShelf::Allocate(size_t count, std::vector<PageNumber>& pages) {
+std::vector<std::shared_ptr<Excerpt>> RelayShelf::Allocate(const Manifest::Ptr& manifest,
+                                                           std::span<const std::span<const Extent>> batches) {
+  size_t count = 0;
+  for (std::span<const Extent> batch : batches) count += arena_->PagesFor(BytesIn(batch));
+  std::vector<PageNumber> pages;
+  if (!TakePages(count, pages)) return {};
+  const auto release = [this](Excerpt* excerpt) {
+    pages_ -= excerpt->page_count();
+    delete excerpt;
+  };
+  std::vector<std::shared_ptr<Excerpt>> excerpts;
+  std::span<const PageNumber> left = pages;
+  for (std::span<const Extent> batch : batches) {
+    const std::span<const PageNumber> own = left.first(arena_->PagesFor(BytesIn(batch)));
+    excerpts.emplace_back(new Excerpt(arena_, {own.begin(), own.end()}, manifest, batch), release);
+    left = left.subspan(own.size());
+  }
+  return excerpts;
+}
+
+bool RelayShelf::TakePages(size_t count, std::vector<PageNumber>& pages) {
   size_t most = arena_->page_count() / kMostOfMemory;
   if (count > std::min(most, pages_ + arena_->free_pages())) return false;
   while (pages_ + count > most || !arena_->Allocate(count, pages)) {

@@ -40,9 +40,10 @@ class RelayShelf {
   size_t reserve() const { return arena_->page_count() * 3 / 100; }
 
   // For relays.
-  const std::shared_ptr<Arena>& arena() const { return arena_; }
-  bool Allocate(size_t count, std::vector<PageNumber>& pages);
-  void Released(size_t count) { pages_ -= count; }
+  const Arena& arena() const { return *arena_; }
+  // An empty excerpt for each batch of extents, or none if there is no room for all.
+  std::vector<std::shared_ptr<Excerpt>> Allocate(const Manifest::Ptr& manifest,
+                                                 std::span<const std::span<const Extent>> batches);
   void Wanted(const Version& version) const { hooks_.wanted(version); }
 
  private:
@@ -52,6 +53,7 @@ class RelayShelf {
   };
 
   std::shared_ptr<Relay> Take(const Version& version, const Relay* only);
+  bool TakePages(size_t count, std::vector<PageNumber>& pages);
 
   const std::shared_ptr<Arena> arena_;
   const Hooks hooks_;

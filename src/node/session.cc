@@ -1,7 +1,5 @@
 #include "node/session.h"
 
-#include <numeric>
-
 #include "node/inquiries.h"
 #include "wire/fields.h"
 #include "wire/permissions.h"
@@ -104,16 +102,13 @@ void Session::StartRead(const wire::Read& read) {
   Time now = loop_.Now();
   CloseAt(now + wire::FromMicros(read.time_left_us()));
   Version version = wire::VersionOf(read.version());
-  Pin object = worker_.store().Use(version);
-  auto relay = object ? nullptr : worker_.store().relays().Use(version, now);
-  if (relay && (read.relay_depth() == 0 || read.relay_depth() > relay->terms().depth)) {
-    object = Pin(relay, &relay->object());
-  }
-  if (!object) return RefuseRead(wire::MISS);
-  auto extents = wire::DecodeExtents(read, object->size());
+  Pin replica = worker_.store().Use(version);
+  auto relay = replica ? nullptr : worker_.store().relays().Use(version, now);
+  if (relay && read.relay_depth() != 0 && read.relay_depth() <= relay->terms().depth) relay.reset();
+  if (!replica && !relay) return RefuseRead(wire::MISS);
+  auto extents = wire::DecodeExtents(read, replica ? replica->size() : relay->parts().object_size());
   if (!extents) return RefuseRead(wire::INVALID);
-  uint64_t bytes = std::accumulate(extents->begin(), extents->end(), uint64_t{0},
-                                   [](uint64_t sum, const Extent& e) { return sum + e.length; });
+  const uint64_t bytes = BytesIn(*extents);
 
   wire::ReadHeader header{.answer = wire::OK};
   if (remote()) {
@@ -125,20 +120,24 @@ void Session::StartRead(const wire::Read& read) {
     header.flags = wire::ReadHeader::kCrossesLink | (timed ? wire::ReadHeader::kWantsReceipt : 0) |
                    (outlook.hot ? wire::ReadHeader::kHot : 0) | (bulk ? wire::ReadHeader::kWindowed : 0);
   }
-  auto supply = relay ? relay->Want(*extents) : Relay::Supply::kReady;
-  if (supply == Relay::Supply::kRefused) return RefuseRead(wire::MISS);
-  bool filling = supply == Relay::Supply::kComing;
-  if (filling) {
-    // Its link is promised to the relays that it feeds.
-    if (remote() && !read.insist()) return RefuseRead(wire::CROWDED);
-    header.flags |= wire::ReadHeader::kFilling;
+  std::unique_ptr<SpanSource> source;
+  if (relay) {
+    std::optional<Relay::Supply> supply = relay->Want(*extents);
+    if (!supply) return RefuseRead(wire::MISS);
+    if (supply->bytes_to_come > 0) {
+      // A pull gives way to reads, so a reader that has another source is sooner served there.
+      if (!read.insist() && (remote() || supply->bytes_to_come > bytes / 4)) return RefuseRead(wire::LOADED);
+      header.flags |= wire::ReadHeader::kFilling;
+    }
+    source = SpanSource::Of(std::move(relay), std::move(*supply));
+    ++worker_.traffic().relay_reads;
+  } else {
+    source = SpanSource::Of(std::move(replica));
   }
   ++worker_.traffic().reads;
-  if (relay) ++worker_.traffic().relay_reads;
   began_ = now;
   worker_.traffic().bytes_read += bytes;
-  answer_ = std::make_unique<ReadAnswer>(header, std::move(object), std::move(*extents),
-                                         filling ? relay.get() : nullptr);
+  answer_ = std::make_unique<ReadAnswer>(header, std::move(source), std::move(*extents));
   if (header.windowed()) {
     answer_->UseWindow(worker_.outflow().gauge(), now, read.background() ? kCopyWeight : 1);
     AwaitMessage();
@@ -164,7 +163,7 @@ void Session::Received(const wire::Receipt& receipt) {
     return;
   }
   if (!answer_->sent()) return Close();
-  if (transfer_ && !answer_->from_filling_relay()) transfer_->Delivered(held_there);
+  if (transfer_ && !answer_->header().filling()) transfer_->Delivered(held_there);
   BecomeIdle();
 }
 

@@ -12,50 +12,14 @@ int MarkShift(uint64_t size) { return size < (1 << 20) ? 8 : 10; }
 }  // namespace
 
 StoredObject::StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber> pages, uint64_t size)
-    : arena_(std::move(arena)),
-      pages_(std::move(pages)),
+    : PagedBytes(std::move(arena), std::move(pages), size),
       parts_(size),
       mark_shift_(MarkShift(size)),
       marks_(std::make_unique_for_overwrite<uint32_t[]>((size >> mark_shift_) + 1)) {}
 
-StoredObject::StoredObject(const std::shared_ptr<Arena>& arena, uint64_t size)
-    : StoredObject(arena, std::vector(arena->PagesFor(size), kHole), size) {}
-
-StoredObject::~StoredObject() {
-  std::erase(pages_, kHole);
-  if (lent_) arena_->Renew(pages_);
-  arena_->Free(pages_);
-}
-
-std::vector<size_t> StoredObject::HolesIn(std::span<const size_t> parts) const {
-  std::vector<size_t> holes;
-  for (size_t part : parts) {
-    for (size_t place = parts_.Begin(part) >> arena_->page_shift();
-         place < arena_->PagesFor(parts_.End(part)); ++place) {
-      if (pages_[place] == kHole && (holes.empty() || holes.back() != place)) holes.push_back(place);
-    }
-  }
-  return holes;
-}
-
-void StoredObject::FillHoles(std::span<const size_t> holes, std::span<const PageNumber> pages) {
-  for (size_t i = 0; i < holes.size(); ++i) pages_[holes[i]] = pages[i];
-}
-
-// Renewing an object's pages costs about as much as copying them once, and most objects are hardly read.
-bool StoredObject::ChooseToLend(uint64_t bytes) {
-  if (!lent_ && arena_->can_renew() && bytes_copied_.fetch_add(bytes) >= size()) lent_ = true;
-  return lent_;
-}
-
 size_t StoredObject::Overhead(uint64_t size, size_t page_count) {
   return sizeof(StoredObject) + (size >> MarkShift(size)) * sizeof(uint32_t) +
          page_count * sizeof(PageNumber);
-}
-
-uint32_t StoredObject::Extend(uint32_t state, uint64_t begin, uint64_t end) const {
-  ForEachBuffer(begin, end, [&](Buffer bytes) { state = crc::Extend(state, bytes); });
-  return state;
 }
 
 uint32_t StoredObject::Mark(size_t part) {

@@ -1,48 +1,22 @@
 // The bytes of one version on one node, and the table from which residues are made.
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <vector>
 
 #include "base/manifest.h"
 #include "base/parts.h"
-#include "node/arena.h"
+#include "node/paged_bytes.h"
 
 namespace rangewell::node {
 
 // One thread fills a part and calls Mark on it. After that the part never changes, and any thread may read
 // it.
-class StoredObject {
+class StoredObject : public PagedBytes {
  public:
   StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber> pages, uint64_t size);
-  ~StoredObject();
-
-  // An object that has no memory yet, and is given it only for the parts that it will hold.
-  StoredObject(const std::shared_ptr<Arena>& arena, uint64_t size);
-  // The places, in order, at which sorted `parts` lack a page.
-  std::vector<size_t> HolesIn(std::span<const size_t> parts) const;
-  void FillHoles(std::span<const size_t> holes, std::span<const PageNumber> pages);
 
   const Parts& parts() const { return parts_; }
-  uint64_t size() const { return parts_.object_size(); }
-  size_t page_count() const { return pages_.size(); }
-
-  // The start of the bytes from `offset` to `end` that is contiguous in memory.
-  Buffer At(uint64_t offset, uint64_t end) const {
-    size_t within = offset & (arena_->page_size() - 1);
-    return {arena_->Address(pages_[offset >> arena_->page_shift()]) + within,
-            std::min<size_t>(end - offset, arena_->page_size() - within)};
-  }
-
-  template <typename F>
-  void ForEachBuffer(uint64_t offset, uint64_t end, F visit) const {
-    while (offset < end) {
-      Buffer buffer = At(offset, end);
-      visit(buffer);
-      offset += buffer.size();
-    }
-  }
 
   // Notes the running checksum through a part that has been filled, and returns the part's checksum.
   uint32_t Mark(size_t part);
@@ -56,10 +30,6 @@ class StoredObject {
   // Starts to bring into the cache what Fold will read on either side of `extent`.
   void PrefetchEdges(const Extent& extent) const;
 
-  // Whether a read of `bytes` should be sent by Stream::Lend. If ever one is, the object's pages are renewed
-  // before they are reused, so no reader has to be trusted to say when it is done with them.
-  bool ChooseToLend(uint64_t bytes);
-
   const Manifest::Ptr& manifest() const { return manifest_; }
   void set_manifest(Manifest::Ptr manifest) { manifest_ = std::move(manifest); }
 
@@ -67,22 +37,15 @@ class StoredObject {
   static size_t Overhead(uint64_t size, size_t page_count);
 
  private:
-  static constexpr PageNumber kHole = UINT32_MAX;
-
   uint64_t mark_bytes() const { return uint64_t{1} << mark_shift_; }
   uint64_t MarkBefore(uint64_t offset) const { return offset >> mark_shift_ << mark_shift_; }
   uint64_t MarkAfter(uint64_t offset) const { return MarkBefore(offset + mark_bytes() - 1); }
-  uint32_t Extend(uint32_t state, uint64_t begin, uint64_t end) const;
 
-  std::shared_ptr<Arena> arena_;
-  std::vector<PageNumber> pages_;
   Parts parts_;
   // For every run of 2^mark_shift_ bytes, the CRC state from the start of its part to its end.
   int mark_shift_;
   std::unique_ptr<uint32_t[]> marks_;
   Manifest::Ptr manifest_;
-  std::atomic<uint64_t> bytes_copied_ = 0;
-  std::atomic<bool> lent_ = false;
 };
 
 // While any Pin exists, the object's memory is not reused.

@@ -186,6 +186,7 @@ bool Fetch::Absorb(size_t bytes) {
       Finish(FetchResult::kCorrupt);
       return false;
     }
+    if (span.needs_residue && request_.on_residue) request_.on_residue(span.part, residue);
     if (span.ends_part) result_.verified_to = span.offset + span.length;
   }
   if (request_.on_verified && result_.verified_to != verified_before)

@@ -40,6 +40,8 @@ struct FetchRequest {
   bool background = false;
   // If set, is told whenever every piece's bytes before `offset` have been verified.
   std::function<void(uint64_t offset)> on_verified = {};
+  // If set, is given the residue of each partly read part that has passed its check.
+  std::function<void(size_t part, uint32_t residue)> on_residue = {};
 };
 
 struct FetchResult {

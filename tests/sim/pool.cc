@@ -38,6 +38,22 @@ access::CredentialsPtr CredentialsFor(Program::Role role) {
           : access::Keys::OfServer(secrets));
 }
 
+// Moves `offset` on to the next byte that has arrived at the relay. Null if there is none.
+std::byte* NextByteOf(node::Relay& relay, uint64_t& offset) {
+  const Parts& parts = relay.parts();
+  for (size_t part = parts.Containing(offset); part < parts.count(); ++part) {
+    const auto excerpt = relay.Arrived(part);
+    if (!excerpt) continue;
+    offset = std::max(offset, parts.Begin(part));
+    std::vector<transfer::Piece> pieces = excerpt->Pieces();
+    transfer::DropBefore(offset, pieces);
+    if (pieces.empty() || pieces.front().offset >= parts.End(part)) continue;
+    offset = pieces.front().offset;
+    return pieces.front().into;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 Pool::Pool(uint64_t seed, PoolShape shape)
@@ -184,18 +200,15 @@ void Pool::Found(bool replace, const std::function<void()>& done) {
 }
 
 bool Pool::Damage(Program& node, const Version& version, uint64_t offset) {
-  node::Pin object = node.running() ? node.node->store().Peek(version) : nullptr;
-  const auto relay = object ? nullptr : node.RelayOf(version);
-  if (relay) object = node::Pin(relay, &relay->object());
-  if (!object) return false;
-  offset %= object->size();
-  const Parts& parts = object->parts();
-  while (relay && offset < object->size() && !relay->ready(parts.Containing(offset)))
-    offset += parts.part_size();
-  if (offset >= object->size()) return false;
+  const node::Pin replica = node.running() ? node.node->store().Peek(version) : nullptr;
+  const auto relay = replica ? nullptr : node.RelayOf(version);
+  if (!replica && !relay) return false;
+  offset %= replica ? replica->size() : relay->parts().object_size();
+  std::byte* byte = replica ? replica->At(offset, offset + 1).data() : NextByteOf(*relay, offset);
+  if (byte == nullptr) return false;
   Tell(node.name + " has a bit flipped at " + std::to_string(offset) + " of " + version.ToString());
-  if (!relay) on_damage(node, version);
-  object->At(offset, offset + 1)[0] ^= std::byte{1} << dice().Below(8);
+  if (replica) on_damage(node, version);
+  *byte ^= std::byte{1} << dice().Below(8);
   return true;
 }
 

@@ -87,7 +87,7 @@ class Pool {
   void Found(
       bool replace, const std::function<void()>& done = [] {});
 
-  // Inverts one bit of a published replica in a node's memory, or of the next part that its relay has.
+  // Inverts one bit of a published replica in a node's memory, or of the next byte that its relay has.
   // Says whether there was one.
   bool Damage(Program& node, const Version& version, uint64_t offset);
 

@@ -65,7 +65,7 @@ class Lending : public testing::Test {
   Pin SendAndHangUp(SocketPair& sockets) {
     Pin object = Fill('a');
     object->ChooseToLend(kSize);
-    ReadAnswer({.answer = wire::OK}, object, {{0, kSize}}, nullptr).Send(*sockets.sender, Time());
+    ReadAnswer({.answer = wire::OK}, SpanSource::Of(object), {{0, kSize}}).Send(*sockets.sender, Time());
     sockets.sender.reset();
     return object;
   }

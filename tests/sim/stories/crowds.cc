@@ -23,7 +23,7 @@ void ExpectAllSucceed(Simulation& sim, const std::vector<const Call*>& reads) {
 Program* FirstRelay(Simulation& sim, const Version& version) {
   for (Program& node : sim.nodes()) {
     const auto relay = node.RelayOf(version);
-    if (relay && relay->terms().depth == 1 && relay->ready(0)) return &node;
+    if (relay && relay->terms().depth == 1 && relay->Arrived(0)) return &node;
   }
   return nullptr;
 }
