@@ -20,6 +20,8 @@ constexpr Duration kSplitFrom = 4ms;
 // short request, that costs more than it saves.
 constexpr Duration kMostDelay = 6ms;
 constexpr Duration kDivertFrom = 1ms;
+// Below this, a copy on the reader's host spares too little of its link to be worth arranging.
+constexpr Duration kKeepNearbyFrom = 2500us;
 constexpr uint64_t kRepeatBytesPerTurn = 1 * kMiB;
 constexpr uint64_t kProgressStripe = 512 * kKiB;
 
@@ -106,7 +108,9 @@ void ObjectReader::Begin(PlacementPtr placement) {
   if (!nearby && context_.sources.LinkTime(bytes) > kSplitFrom && !context_.sources.Overloaded(loop_.Now())) {
     ways_ = std::max(ways_, std::min<size_t>(2, sources.size()));
   }
-  if (!nearby && placement_->relay_count > 0 && !spread_asked_ &&
+  const bool worth_keeping =
+      placement_->relay_count > 0 || context_.sources.LinkTime(bytes) > kKeepNearbyFrom;
+  if (!nearby && worth_keeping && !spread_asked_ &&
       context_.resolver.cache().ReadOften(object_.key, terms_.began)) {
     Spread(wire::Spread::OFTEN);
   }

@@ -1,6 +1,6 @@
 #include "client/placement_cache.h"
 
-#include <cmath>
+#include <algorithm>
 #include <utility>
 
 #include "base/limits.h"
@@ -14,6 +14,7 @@ constexpr Duration kRenewAgainAfter = 500ms;
 // A relay costs up to a few reads to fill, and a share of its node's small reserve.
 constexpr double kOftenReads = 3;
 constexpr Duration kReadsFadeOver = 10s;
+constexpr Duration kDemandCountsFor = 50s;
 constexpr Duration kOftenAgainAfter = 5s;  // This host may have no node, or no room.
 
 }  // namespace
@@ -59,7 +60,6 @@ void PlacementCache::Store(const std::string& key, PlacementPtr placement, Time 
   Slot fresh{key, std::move(placement), renew_at};
   if (auto old = by_key_.find(key); old != by_key_.end()) {
     fresh.reads = old->second->reads;
-    fresh.last_read = old->second->last_read;
     fresh.called_often = old->second->called_often;
   }
   Erase(key);
@@ -74,9 +74,9 @@ bool PlacementCache::ReadOften(const std::string& key, Time now) {
   auto found = by_key_.find(key);
   if (found == by_key_.end()) return false;
   Slot& slot = *found->second;
-  slot.reads =
-      1 + slot.reads * std::exp(-Seconds(now - std::exchange(slot.last_read, now)) / Seconds(kReadsFadeOver));
-  if (slot.reads < kOftenReads || now < slot.called_often + kOftenAgainAfter) return false;
+  const double reads =
+      slot.reads.Add(now, kReadsFadeOver) + slot.placement->demand * Seconds(kDemandCountsFor);
+  if (reads < kOftenReads || now < slot.called_often + kOftenAgainAfter) return false;
   slot.called_often = now;
   return true;
 }

@@ -8,6 +8,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/fading_count.h"
 #include "base/manifest.h"
 #include "base/time.h"
 
@@ -28,6 +29,7 @@ struct Placement {
   std::vector<Source> sources;
   bool more_holders = false;  // May exist than are among the sources.
   uint32_t relay_count = 0;
+  float demand = 0;     // As in wire::Placement.
   Time expires;         // A read that starts before this may use it.
   bool latest = false;  // When it was granted. A standby cannot know that.
 
@@ -48,7 +50,8 @@ class PlacementCache {
   Found Use(const std::string& key, Time began, bool accept_expired);
   PlacementPtr Peek(const std::string& key);
   void Store(const std::string& key, PlacementPtr placement, Time renew_at);
-  // Notes a read. True if the key has been read often lately, but only once in a while.
+  // Notes a read. True if more are to be expected, going by this client's and the others', but only once in a
+  // while.
   bool ReadOften(const std::string& key, Time now);
   // Takes a source that has refused off the cached placement of that version, unless it is the last.
   void Strike(const std::string& key, const Version& version, const std::string& source);
@@ -59,8 +62,7 @@ class PlacementCache {
     std::string key;
     PlacementPtr placement;
     Time renew_at;
-    double reads = 0;  // Lately.
-    Time last_read = kLongAgo;
+    FadingCount reads{};
     Time called_often = kLongAgo;
 
     size_t bytes() const;

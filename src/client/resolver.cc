@@ -157,6 +157,7 @@ PlacementPtr Resolver::Keep(const std::string& key, const wire::Placement& answe
                                                          .manifest = std::move(manifest),
                                                          .more_holders = answer.more_holders(),
                                                          .relay_count = answer.relay_count(),
+                                                         .demand = answer.demand(),
                                                          .expires = asked + lease,
                                                          .latest = answer.latest()});
   const double relay_weight = std::max(1.0, 1.0 * answer.relay_count() / std::max(1, answer.relays_size()));

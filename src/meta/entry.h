@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <string>
 
+#include "base/fading_count.h"
 #include "base/manifest.h"
 #include "meta/roster.h"
 
@@ -53,6 +54,7 @@ struct Entry {
   Time lost_since = kNever;
   Time touched = kLongAgo;
   Time may_grow_at = kLongAgo;  // For the sake of heat alone: see Relays.
+  FadingCount lookups;
   Phase phase = kLive;
   uint8_t replicas = 0;          // As written.
   uint8_t wanted = 0;            // Less those that were evicted, which are not made good.

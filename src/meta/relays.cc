@@ -10,6 +10,9 @@ constexpr size_t kOthersOffered = 3;
 constexpr Duration kGrowOver = 500ms;
 constexpr size_t kMaxRelays = 4096;
 constexpr Duration kTouchInterval = 2s;
+constexpr Duration kLookupsFadeOver = 3s;
+// So many may be chance, or one reader that looks, reads and renews.
+constexpr double kStrayLookups = 2;
 
 }  // namespace
 
@@ -115,6 +118,12 @@ std::vector<const NodeInfo*> Relays::Offer(Entry& entry, const std::string& read
   }
   relays.resize(offered);
   return relays;
+}
+
+float Relays::NoteLookup(Entry& entry) {
+  const double lookups = entry.lookups.Add(services_.loop.Now(), kLookupsFadeOver) - kStrayLookups;
+  const auto hosts = static_cast<double>(std::max<size_t>(1, services_.roster.hosts()));
+  return static_cast<float>(std::max(0.0, lookups) / Seconds(kLookupsFadeOver) / hosts);
 }
 
 // Relays take the reads away from the holders, which would otherwise evict the hottest objects as unused.

@@ -19,6 +19,9 @@ class Relays {
   // The relays to name to a reader: any on its own host, and a few others.
   std::vector<const NodeInfo*> Offer(Entry& entry, const std::string& reader_host);
 
+  // Notes a lookup, and gives wire::Placement's `demand`. One reader sees too little to tell that in time.
+  float NoteLookup(Entry& entry);
+
  private:
   bool NeedsMore(Entry& entry, uint32_t known_relays);
   NodeInfo* ChooseNode(Entry& entry, const std::string& reader_host);

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kPatience = 300ms;  // Longer than TCP's first retransmission timeout.
 // If this node vanishes, the source keeps its copy pinned for this long. A slower pull takes more fetches.
 constexpr Duration kPullTimeout = 10s;
-constexpr Duration kCoolAfter = 15s;
+constexpr Duration kCoolAfter = 40s;
 
 // The parent's own order may still be on its way to it.
 constexpr int kMostEarlyTries = 4;
