@@ -55,6 +55,7 @@ class ObjectReader {
   Duration Patience(const Slice& slice);
   bool StartFetch(size_t index);
   void Fetched(size_t index, const transfer::FetchResult& result);
+  bool TurnedAwayNearby(const transfer::FetchResult& result);
   void NoteFailure(Slice& slice, const transfer::FetchResult& result);
   Duration PauseBefore(const SourceFailures::Retry& retry);
   void OutOfSources();

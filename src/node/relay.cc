@@ -52,15 +52,7 @@ const std::shared_ptr<Excerpt>& Relay::Held::Covering(std::span<const Extent> ex
 Relay::Relay(RelayShelf& shelf, Terms terms)
     : shelf_(shelf), terms_(std::move(terms)), held_(parts().count()) {}
 
-size_t Relay::PagesFor(std::span<const Extent> extents, const Parts& parts, const Arena& arena) {
-  uint64_t bytes = 0;
-  ForEachPart(extents, parts, [&](size_t part, std::span<const Extent> in_part) {
-    bytes += InCrumbs(in_part) ? WholeOf(part, parts).length : BytesIn(in_part);
-  });
-  return arena.PagesFor(bytes);
-}
-
-std::optional<Relay::Supply> Relay::Want(std::span<const Extent> extents) {
+std::optional<Relay::Supply> Relay::Want(std::span<const Extent> extents, Time displace_idle_since) {
   std::lock_guard lock(mutex_);
   while (true) {
     Supply supply;
@@ -79,11 +71,11 @@ std::optional<Relay::Supply> Relay::Want(std::span<const Extent> extents) {
     });
     if (ended_ && (!missing.empty() || supply.bytes_to_come > 0)) return std::nullopt;
     if (missing.empty()) return supply;
-    if (!Order(missing)) return std::nullopt;
+    if (!Order(missing, displace_idle_since)) return std::nullopt;
   }
 }
 
-bool Relay::Order(std::span<const Extent> missing) {
+bool Relay::Order(std::span<const Extent> missing, Time displace_idle_since) {
   const auto part_of = [this](const Extent& run) { return parts().Containing(run.offset); };
   std::vector<std::span<const Extent>> batches;
   while (!missing.empty()) {
@@ -92,7 +84,8 @@ bool Relay::Order(std::span<const Extent> missing) {
     batches.push_back(missing.first(count));
     missing = missing.subspan(count);
   }
-  const std::vector<std::shared_ptr<Excerpt>> excerpts = shelf_.Allocate(terms_.manifest, batches);
+  const std::vector<std::shared_ptr<Excerpt>> excerpts =
+      shelf_.Allocate(terms_.manifest, batches, displace_idle_since);
   if (excerpts.empty()) return false;
   for (size_t i = 0; i < batches.size(); ++i) {
     for (const Extent& run : batches[i]) {
@@ -109,6 +102,11 @@ std::shared_ptr<Excerpt> Relay::Arrived(size_t part) {
   std::lock_guard lock(mutex_);
   const std::shared_ptr<Excerpt>& excerpt = held_[part].some ? held_[part].some : held_[part].whole;
   return excerpt && excerpt->ready(part) ? excerpt : nullptr;
+}
+
+bool Relay::awaited() {
+  std::lock_guard lock(mutex_);
+  return !waiters_.empty();
 }
 
 void Relay::WhenReady(const Excerpt& excerpt, size_t part, io::Loop& loop, io::Callback callback) {

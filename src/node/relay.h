@@ -26,6 +26,7 @@ class Relay {
     std::vector<std::string> sources;  // The best first.
     // Its distance from the holders. It feeds only deeper relays, so none can wait on another in a circle.
     uint32_t depth = 0;
+    bool for_own_host = false;  // It was made only to spare that host's link, and nobody was waiting.
   };
 
   // Where one read finds its bytes, which stay for as long as this does.
@@ -46,13 +47,12 @@ class Relay {
   const Terms& terms() const { return terms_; }
   const Parts& parts() const { return terms_.manifest->parts(); }
 
-  // Has whatever `extents` lack pulled. Gives nothing if there is no room for that.
-  std::optional<Supply> Want(std::span<const Extent> extents);
-  // How many pages wanting them takes in a new relay.
-  static size_t PagesFor(std::span<const Extent> extents, const Parts& parts, const Arena& arena);
+  // Has whatever `extents` lack pulled. Gives nothing if there is no room for that: see RelayShelf::Allocate.
+  std::optional<Supply> Want(std::span<const Extent> extents, Time displace_idle_since);
 
   // What has arrived of that part, or null.
   std::shared_ptr<Excerpt> Arrived(size_t part);
+  bool awaited();
   bool ended() const { return ended_; }
   // Posts `callback` to `loop` once the excerpt has the part, or the relay has ended.
   void WhenReady(const Excerpt& excerpt, size_t part, io::Loop& loop, io::Callback callback);
@@ -80,7 +80,7 @@ class Relay {
     io::Callback callback;
   };
 
-  bool Order(std::span<const Extent> missing);
+  bool Order(std::span<const Extent> missing, Time displace_idle_since);
 
   RelayShelf& shelf_;
   const Terms terms_;

@@ -14,10 +14,13 @@ constexpr Duration kCoolAfter = 40s;
 constexpr int kMostEarlyTries = 4;
 constexpr Duration kFirstEarlyPause = 4ms;
 
-// A relay that nobody is waiting for displaces only one that has been idle this long. Otherwise, with more
-// hot objects than room, they would push each other out before any had paid for its filling.
+// One that relieves a hot holder does more good than one that spares a reader's link.
 constexpr Duration kHotDisplacesAfter = 3s;
-constexpr Duration kOftenDisplacesAfter = 8s;
+
+Time DisplacesIdleSince(wire::Spread::Reason reason, Time now) {
+  if (reason == wire::Spread::CROWDED) return kNever;
+  return now - (reason == wire::Spread::HOT ? kHotDisplacesAfter : RelayShelf::kIdleAfter);
+}
 
 }  // namespace
 
@@ -29,21 +32,17 @@ bool RelayPuller::Open(const wire::Order& order) {
   if (!manifest || order.sources().empty() || order.depth() == 0) return false;
   auto extents = wire::DecodeExtents(order.first_read(), manifest->size());
   if (!extents) return false;
-  if (order.reason() != wire::Spread::CROWDED) {
-    const Duration idle = order.reason() == wire::Spread::HOT ? kHotDisplacesAfter : kOftenDisplacesAfter;
-    const size_t pages = Relay::PagesFor(*extents, manifest->parts(), shelf_.arena());
-    if (!shelf_.MakeRoomToStay(pages, loop_.Now() - idle)) return false;
-  }
   Version version = wire::VersionOf(order.version());
   auto relay = shelf_.Open({order.key(),
                             version,
                             std::move(manifest),
                             {order.sources().begin(), order.sources().end()},
-                            order.depth()},
+                            order.depth(),
+                            order.reason() == wire::Spread::OFTEN},
                            loop_.Now());
   if (!relay) return false;
   if (!cool_timer_->pending()) Cool();
-  if (relay->Want(*extents)) return true;
+  if (relay->Want(*extents, DisplacesIdleSince(order.reason(), loop_.Now()))) return true;
   Drop(version);
   return false;
 }
@@ -92,6 +91,7 @@ void RelayPuller::Fetch(Job& job) {
           .insist = true,
           .relay_depth = terms.depth,
           .background = true,
+          .at_leisure = terms.for_own_host && !job.relay->awaited(),
           .on_verified = [&job](uint64_t offset) { PassOn(job, offset); },
           .on_residue = [&job](size_t part, uint32_t residue) { job.excerpt->SetResidue(part, residue); }},
       [this, &job](const transfer::FetchResult& result) { Fetched(job, result); });

@@ -84,9 +84,11 @@ bool RelayShelf::MakeRoomToStay(size_t count, Time idle_since) {
 }
 
 std::vector<std::shared_ptr<Excerpt>> RelayShelf::Allocate(const Manifest::Ptr& manifest,
-                                                           std::span<const std::span<const Extent>> batches) {
+                                                           std::span<const std::span<const Extent>> batches,
+                                                           Time displace_idle_since) {
   size_t count = 0;
   for (std::span<const Extent> batch : batches) count += arena_->PagesFor(BytesIn(batch));
+  if (displace_idle_since != kNever && !MakeRoomToStay(count, displace_idle_since)) return {};
   std::vector<PageNumber> pages;
   if (!TakePages(count, pages)) return {};
   const auto release = [this](Excerpt* excerpt) {

@@ -17,6 +17,10 @@ class RelayShelf {
     std::function<void(const Relay&)> lost;      // It went without its owner's asking.
   };
 
+  // A relay that nobody is waiting for displaces only one that has been idle this long. Otherwise, with more
+  // hot objects than room, they would push each other out before any had paid for its filling.
+  static constexpr Duration kIdleAfter = 8s;
+
   RelayShelf(std::shared_ptr<Arena> arena, Hooks hooks)
       : arena_(std::move(arena)), hooks_(std::move(hooks)) {}
 
@@ -40,10 +44,11 @@ class RelayShelf {
   size_t reserve() const { return arena_->page_count() * 3 / 100; }
 
   // For relays.
-  const Arena& arena() const { return *arena_; }
-  // An empty excerpt for each batch of extents, or none if there is no room for all.
+  // An empty excerpt for each batch of extents, or none if there is no room for all. Unless the time is
+  // kNever, the room must be such as MakeRoomToStay makes.
   std::vector<std::shared_ptr<Excerpt>> Allocate(const Manifest::Ptr& manifest,
-                                                 std::span<const std::span<const Extent>> batches);
+                                                 std::span<const std::span<const Extent>> batches,
+                                                 Time displace_idle_since);
   void Wanted(const Version& version) const { hooks_.wanted(version); }
 
  private:

@@ -122,8 +122,9 @@ void Session::StartRead(const wire::Read& read) {
   }
   std::unique_ptr<SpanSource> source;
   if (relay) {
-    std::optional<Relay::Supply> supply = relay->Want(*extents);
-    if (!supply) return RefuseRead(wire::MISS);
+    std::optional<Relay::Supply> supply =
+        relay->Want(*extents, read.insist() ? kNever : now - RelayShelf::kIdleAfter);
+    if (!supply) return RefuseRead(read.insist() ? wire::MISS : wire::LOADED);
     if (supply->bytes_to_come > 0) {
       // A pull gives way to reads, so a reader that has another source is sooner served there.
       if (!read.insist() && (remote() || supply->bytes_to_come > bytes / 4)) return RefuseRead(wire::LOADED);
@@ -139,7 +140,8 @@ void Session::StartRead(const wire::Read& read) {
   worker_.traffic().bytes_read += bytes;
   answer_ = std::make_unique<ReadAnswer>(header, std::move(source), std::move(*extents));
   if (header.windowed()) {
-    answer_->UseWindow(worker_.outflow().gauge(), now, read.background() ? kCopyWeight : 1);
+    answer_->UseWindow(worker_.outflow().gauge(), now,
+                       read.background() && !read.at_leisure() ? kCopyWeight : 1);
     AwaitMessage();
   }
   SendAnswer();

@@ -101,6 +101,7 @@ void Fetch::Ask(std::unique_ptr<Connection> connection) {
   wire::Read& read = *message.mutable_read() = ReadOf(request_.version, request_.pieces);
   read.set_most_delay_us(wire::ToMicros(request_.most_delay));
   read.set_background(request_.background);
+  read.set_at_leisure(request_.at_leisure);
   read.set_insist(request_.insist);
   read.set_relay_depth(request_.relay_depth);
   read.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));

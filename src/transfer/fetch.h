@@ -34,10 +34,11 @@ struct FetchRequest {
   std::span<const Piece> pieces;  // Sorted and disjoint. They outlive the Fetch.
   Time deadline;
   Duration patience;    // How long the node may send nothing before the Fetch gives up.
-  bool insist = false;  // These four are as in wire::Read.
+  bool insist = false;  // These five are as in wire::Read.
   uint32_t relay_depth = 0;
   Duration most_delay{};
   bool background = false;
+  bool at_leisure = false;
   // If set, is told whenever every piece's bytes before `offset` have been verified.
   std::function<void(uint64_t offset)> on_verified = {};
   // If set, is given the residue of each partly read part that has passed its check.

@@ -17,7 +17,8 @@ class FullShelf : public testing::Test {
     const uint64_t size = shelf_.reserve() * arena_->page_size();
     const auto manifest = Manifest::Make(size, std::vector<uint32_t>(Parts(size).count()), "");
     const Extent whole{0, size};
-    ASSERT_EQ(shelf_.Open({.manifest = manifest}, kLastUsed)->Want({&whole, 1}).value().bytes_to_come, size);
+    ASSERT_EQ(shelf_.Open({.manifest = manifest}, kLastUsed)->Want({&whole, 1}, kNever).value().bytes_to_come,
+              size);
   }
 
   std::shared_ptr<Arena> arena_ = std::move(*Arena::Reserve(16 * kMiB));
