@@ -25,16 +25,14 @@ struct Copy {
   NodeId node = 0;
   State state = kGone;
   bool drop_sent = false;
-  bool vacating = false;      // Its node is draining, and has been told to drop it.
-  bool for_own_host = false;  // Of a relay that is not offered to readers elsewhere.
-  uint16_t depth = 0;         // Of a relay, which is fed by `parent`.
+  bool vacating = false;  // Its node is draining, and has been told to drop it.
+  uint16_t depth = 0;     // Of a relay, which is fed by `parent`.
   NodeId parent = 0;
   // Once it is not named: until when a lease granted earlier, here or by the standby, may still name it.
   Time named_until = kLongAgo;
 
   // Whether placements name the node.
   bool named() const { return state == kHeld || state == kRelay; }
-  bool shared_relay() const { return state == kRelay && !for_own_host; }
   bool expected() const { return state == kHeld || state == kRepairing; }
 };
 
@@ -74,7 +72,6 @@ struct Entry {
     return copy != nullptr ? *copy : copies.emplace_back(Copy{node});
   }
 
-  size_t SharedRelays() const { return std::ranges::count_if(copies, &Copy::shared_relay); }
   size_t Count(Copy::State state) const {
     return std::ranges::count_if(copies, [&](const Copy& copy) { return copy.state == state; });
   }

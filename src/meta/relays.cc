@@ -44,7 +44,6 @@ void Relays::Spread(Entry& entry, const std::string& reader_host, const wire::Sp
   NodeId parent_node = parent->node;
   catalog_.Set(entry, node->id, Copy::kRelay);
   Copy& relay = *entry.CopyOn(node->id);
-  relay.for_own_host = spread.reason() == wire::Spread::OFTEN;
   relay.parent = parent_node;
   relay.depth = static_cast<uint16_t>(order.depth());
   ++services_.stats.relays;
@@ -61,8 +60,8 @@ void Relays::Spread(Entry& entry, const std::string& reader_host, const wire::Sp
 // each with a relay would put one on every host.
 bool Relays::NeedsMore(Entry& entry, uint32_t known_relays) {
   const Time now = services_.loop.Now();
-  const size_t sources = entry.SharedRelays() + entry.Count(Copy::kHeld);
-  const bool out_of_date = entry.SharedRelays() > 2 * (size_t{known_relays} + 1);
+  const size_t sources = entry.Count(Copy::kRelay) + entry.Count(Copy::kHeld);
+  const bool out_of_date = entry.Count(Copy::kRelay) > 2 * (size_t{known_relays} + 1);
   if (out_of_date || now < entry.may_grow_at) return false;
   entry.may_grow_at = now + kGrowOver / sources;
   return true;
@@ -106,11 +105,11 @@ const Copy* Relays::ChooseParent(const Entry& entry) const {
 std::vector<const NodeInfo*> Relays::Offer(Entry& entry, const std::string& reader_host) {
   std::vector<const NodeInfo*> relays;
   for (const Copy& copy : entry.copies) {
-    if (copy.state != Copy::kRelay) continue;
-    KeepHoldersWarm(entry);
     const NodeInfo& node = services_.roster[copy.node];
-    if (node.up() && (!copy.for_own_host || node.host == reader_host)) relays.push_back(&node);
+    if (copy.state == Copy::kRelay && node.up()) relays.push_back(&node);
   }
+  if (relays.empty()) return relays;
+  KeepHoldersWarm(entry);
   auto own = std::ranges::find_if(relays, [&](const NodeInfo* node) { return node->host == reader_host; });
   size_t offered = 0;
   if (own != relays.end()) std::swap(relays[offered++], *own);

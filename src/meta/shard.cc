@@ -86,7 +86,7 @@ void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::stri
   for (const NodeInfo* relay : relays_.Offer(entry, reader_host)) placement.add_relays(relay->address());
   const size_t unheard = entry.Count(Copy::kHeld) + entry.Count(Copy::kAway) - holders.size();
   placement.set_more_holders(holders.size() < entry.wanted && (unheard > 0 || entry.unknown_holders));
-  placement.set_relay_count(static_cast<uint32_t>(entry.SharedRelays()));
+  placement.set_relay_count(static_cast<uint32_t>(entry.Count(Copy::kRelay)));
   placement.set_demand(relays_.NoteLookup(entry));
   if (wire::VersionOf(wanted.known()) == entry.version) return;
   if (entry.manifest) return placement.set_manifest(entry.manifest->bytes());

@@ -26,7 +26,7 @@ class Relay {
     std::vector<std::string> sources;  // The best first.
     // Its distance from the holders. It feeds only deeper relays, so none can wait on another in a circle.
     uint32_t depth = 0;
-    bool for_own_host = false;  // It was made only to spare that host's link, and nobody was waiting.
+    bool at_leisure = false;  // It was made for reads still to come, so its pulls need not hurry.
   };
 
   // Where one read finds its bytes, which stay for as long as this does.

@@ -91,7 +91,7 @@ void RelayPuller::Fetch(Job& job) {
           .insist = true,
           .relay_depth = terms.depth,
           .background = true,
-          .at_leisure = terms.for_own_host && !job.relay->awaited(),
+          .at_leisure = terms.at_leisure && !job.relay->awaited(),
           .on_verified = [&job](uint64_t offset) { PassOn(job, offset); },
           .on_residue = [&job](size_t part, uint32_t residue) { job.excerpt->SetResidue(part, residue); }},
       [this, &job](const transfer::FetchResult& result) { Fetched(job, result); });
