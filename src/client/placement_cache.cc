@@ -14,7 +14,7 @@ constexpr Duration kRenewAgainAfter = 500ms;
 // A relay costs up to a few reads to fill, and a share of its node's small reserve.
 constexpr double kOftenReads = 3;
 constexpr Duration kReadsFadeOver = 10s;
-constexpr Duration kDemandCountsFor = 50s;
+constexpr Duration kDemandCountsFor = 20s;
 constexpr Duration kOftenAgainAfter = 5s;  // This host may have no node, or no room.
 
 }  // namespace
