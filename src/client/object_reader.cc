@@ -20,8 +20,7 @@ constexpr Duration kSplitFrom = 4ms;
 // short request, that costs more than it saves.
 constexpr Duration kMostDelay = 6ms;
 constexpr Duration kDivertFrom = 1ms;
-// Below this, a copy on the reader's host spares too little of its link to be worth arranging.
-constexpr Duration kKeepNearbyFrom = 2500us;
+constexpr Duration kLongReadFrom = 2500us;
 constexpr uint64_t kRepeatBytesPerTurn = 1 * kMiB;
 constexpr uint64_t kProgressStripe = 512 * kKiB;
 
@@ -108,15 +107,18 @@ void ObjectReader::Begin(PlacementPtr placement) {
   if (!nearby && context_.sources.LinkTime(bytes) > kSplitFrom && !context_.sources.Overloaded(loop_.Now())) {
     ways_ = std::max(ways_, std::min<size_t>(2, sources.size()));
   }
-  const bool worth_keeping =
-      placement_->relay_count > 0 || context_.sources.LinkTime(bytes) > kKeepNearbyFrom;
-  if (!nearby && worth_keeping && !spread_asked_ &&
-      context_.resolver.cache().ReadOften(object_.key, terms_.began)) {
-    Spread(wire::Spread::OFTEN);
-  }
+  if (!nearby && !spread_asked_ && WorthKeepingNearby(bytes)) Spread(wire::Spread::OFTEN);
   if (!turn_timer_) TakeTurn(nearby ? 0s : context_.sources.LinkTime(bytes));
   dealt_ = 0;
   Deal();
+}
+
+// A short read spares little of the link, so for that the object must be hot, and this client keep reading
+// it.
+bool ObjectReader::WorthKeepingNearby(uint64_t bytes) {
+  const bool long_read = context_.sources.LinkTime(bytes) > kLongReadFrom;
+  if (!long_read && placement_->relay_count == 0) return false;
+  return context_.resolver.cache().ReadOften(object_.key, terms_.began, long_read ? placement_->demand : 0);
 }
 
 // Millions of pieces are fetched a batch at a time, so that no turn of the loop is long.

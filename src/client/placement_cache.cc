@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kMaxBytes = 64 * kMiB;
 constexpr size_t kBytesPerSlot = 1024;  // More than it takes, so that tiny placements are limited in number.
 constexpr Duration kRenewAgainAfter = 500ms;
-// A relay costs up to a few reads to fill, and a share of its node's small reserve.
+// A relay costs a read to fill, and a share of its node's small reserve.
 constexpr double kOftenReads = 3;
 constexpr Duration kReadsFadeOver = 10s;
 constexpr Duration kDemandCountsFor = 20s;
@@ -69,13 +69,12 @@ void PlacementCache::Store(const std::string& key, PlacementPtr placement, Time 
   while (bytes_ > kMaxBytes) Erase(slots_.front().key);
 }
 
-bool PlacementCache::ReadOften(const std::string& key, Time now) {
+bool PlacementCache::ReadOften(const std::string& key, Time now, double demand) {
   std::lock_guard lock(mutex_);
   auto found = by_key_.find(key);
   if (found == by_key_.end()) return false;
   Slot& slot = *found->second;
-  const double reads =
-      slot.reads.Add(now, kReadsFadeOver) + slot.placement->demand * Seconds(kDemandCountsFor);
+  const double reads = slot.reads.Add(now, kReadsFadeOver) + demand * Seconds(kDemandCountsFor);
   if (reads < kOftenReads || now < slot.called_often + kOftenAgainAfter) return false;
   slot.called_often = now;
   return true;

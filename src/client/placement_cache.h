@@ -50,9 +50,9 @@ class PlacementCache {
   Found Use(const std::string& key, Time began, bool accept_expired);
   PlacementPtr Peek(const std::string& key);
   void Store(const std::string& key, PlacementPtr placement, Time renew_at);
-  // Notes a read. True if more are to be expected, going by this client's and the others', but only once in a
-  // while.
-  bool ReadOften(const std::string& key, Time now);
+  // Notes a read. True if more are to be expected, going by this client's reads and the whole pool's
+  // `demand`, but only once in a while.
+  bool ReadOften(const std::string& key, Time now, double demand);
   // Takes a source that has refused off the cached placement of that version, unless it is the last.
   void Strike(const std::string& key, const Version& version, const std::string& source);
   void Forget(const std::string& key);

@@ -12,7 +12,7 @@ Response Scrape(node::Node& node) {
   metrics.Gauge("capacity_bytes", "Memory for objects.", node.store().capacity());
   metrics.Gauge("used_bytes", "Memory in use, in whole pages.", store.used);
   metrics.Gauge("object_bytes", "The sizes of the replicas.", store.object_bytes);
-  metrics.Gauge("relay_bytes", "Memory that holds hot parts of other nodes' objects.", store.relay_bytes);
+  metrics.Gauge("relay_bytes", "Memory that holds the hot bytes of other nodes' objects.", store.relay_bytes);
   metrics.Gauge("replicas", "Replicas that can be read.", store.replicas);
   metrics.Gauge("incoming_replicas", "Replicas that are being written or copied here.", store.unpublished);
   metrics.Gauge("draining", "1 from the start of a drain until the node restarts.", store.draining);

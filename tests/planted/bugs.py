@@ -51,6 +51,16 @@ BUGS = [
         "",
     ),
     Bug(
+        "a relay's residue taken from the bytes that it holds",
+        "src/node/excerpt.cc",
+        "return state_ ^ residue_;",
+        """const size_t part = excerpt_.parts().Containing(part_end_ - 1);
+        PartReader all(excerpt_, part);
+        all.PassUnsent(part_end_);
+        return state_ ^ all.state_ ^ ~excerpt_.manifest_->checksum(part) ^
+               crc::Skip(crc::kStart, part_end_ - excerpt_.parts().Begin(part));""",
+    ),
+    Bug(
         "a residue taken from the sent bytes",
         "src/node/stored_object.cc",
         """state_ = object_.Fold(state_, std::max(position_, parts.Begin(span.part)), span.offset);

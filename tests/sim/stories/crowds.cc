@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -81,6 +83,39 @@ TEST_P(Story, AFrequentReaderOfAHotObjectGetsARelayOnlyOnItsOwnHost) {
       sim->nodes(), [&](Program& n) { return !n.Holds(version) && !n.RelayOf(version); });
   read_often(idle->place.host);
   EXPECT_NE(idle->RelayOf(version), nullptr);
+}
+
+// One read is 4 ms of a link, and every host makes one in turn, too far apart for a crowd.
+TEST_P(Story, WhatThePoolIsReadingIsKeptBesideAFirstTimeReader) {
+  Begin({.nodes = kHosts, .clients = kHosts, .network = {.link_bytes_per_second = 10'000'000}});
+  ASSERT_TRUE(sim->Await(sim->Put(0, "k", 200'000)).yes);
+  const Version version = Latest("k").version;
+  const auto read = [&](int host, uint64_t prefix) {
+    EXPECT_CODE(sim->Await(sim->Read(host, {{"k", {{0, prefix, 2'500, 80}}}})), kOk);
+    sim->RunFor(200ms);
+  };
+  for (int host = 0; host < kHosts; ++host) read(host, 500);
+  auto last_first = std::views::reverse(sim->nodes());
+  Program& node = *std::ranges::find_if(last_first, [&](Program& n) { return !n.Holds(version); });
+  ASSERT_NE(node.RelayOf(version), nullptr);
+  EXPECT_LT(node.node->stats().relay_bytes, 50'000u);
+
+  // A longer prefix is read elsewhere, while the relay fetches the rest and lets its first copy go.
+  const auto served = [&](uint64_t prefix) {
+    const auto& traffic = node.node->traffic();
+    const uint64_t reads = traffic.relay_reads;
+    const uint64_t refusals = traffic.refusals[wire::LOADED];
+    read(node.place.host, prefix);
+    return traffic.relay_reads > reads && traffic.refusals[wire::LOADED] == refusals;
+  };
+  EXPECT_TRUE(served(500));
+  EXPECT_TRUE(served(123));
+  EXPECT_FALSE(served(900));
+  EXPECT_TRUE(served(2'000));
+  EXPECT_LT(node.node->stats().relay_bytes, 210'000u);
+
+  EXPECT_TRUE(Remove("k").yes);
+  EXPECT_EQ(node.node->stats().relay_bytes, 0u);
 }
 
 TEST_P(Story, AReaderIsRefusedOnlyOnceByARelayThatHasGone) {
