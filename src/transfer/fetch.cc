@@ -69,24 +69,15 @@ void DropBefore(uint64_t offset, std::vector<Piece>& pieces) {
 }
 
 Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(FetchResult)> done)
-    : pool_(pool),
-      loop_(pool.loop()),
+    : loop_(pool.loop()),
       request_(std::move(request)),
       done_(std::move(done)),
+      contact_(pool, request_.node),
       walk_(request_.manifest->parts(), request_.pieces),
       checker_(*request_.manifest),
-      began_(loop_.Now()),
-      last_heard_(began_),
+      began_(contact_.last_heard()),
       timer_(loop_.NewTimer()) {
-  if (pool_.MustWait(request_.node)) {
-    wait_.emplace(pool_, request_.node, [this](std::unique_ptr<Connection> connection) {
-      Heard(wait_->last_heard());
-      if (!connection->stream->opening()) last_heard_ = loop_.Now();
-      Ask(std::move(connection));
-    });
-  } else {
-    Ask(pool_.Take(request_.node));
-  }
+  contact_.Open([this] { Ask(); });
   WatchForSilence();
   batch_.reserve(kUsualSpans);
   buffers_.Reserve(2 * kUsualSpans);
@@ -94,8 +85,7 @@ Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(Fetc
   ExpectMore();
 }
 
-void Fetch::Ask(std::unique_ptr<Connection> connection) {
-  connection_ = std::move(connection);
+void Fetch::Ask() {
   shaking_hands_ = false;
   wire::Message message;
   wire::Read& read = *message.mutable_read() = ReadOf(request_.version, request_.pieces);
@@ -105,28 +95,21 @@ void Fetch::Ask(std::unique_ptr<Connection> connection) {
   read.set_insist(request_.insist);
   read.set_relay_depth(request_.relay_depth);
   read.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));
-  connection_->writer.Add(message);
+  contact_->writer.Add(message);
   SendAndWait();
 }
 
 // A stream that failed is readable, so Receive deals with that.
 void Fetch::SendAndWait() {
-  if (connection_->writer.Flush(*connection_->stream) == wire::Progress::kWait) {
-    connection_->stream->WhenWritable(lifetime_.Guard([this] { SendAndWait(); }));
+  if (contact_->writer.Flush(*contact_->stream) == wire::Progress::kWait) {
+    contact_->stream->WhenWritable(lifetime_.Guard([this] { SendAndWait(); }));
   } else {
-    connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+    contact_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
   }
-  connection_->CheckOpened();
-  if (std::exchange(shaking_hands_, connection_->stream->opening()) && !shaking_hands_ &&
-      connection_->writer.queued() == 0)
-    Heard(loop_.Now());
-}
-
-// For signs of life that come before the answer.
-void Fetch::Heard(Time when) {
-  if (when <= last_heard_) return;
-  last_heard_ = when;
-  result_.shook_hands = true;
+  contact_->CheckOpened();
+  if (std::exchange(shaking_hands_, contact_->stream->opening()) && !shaking_hands_ &&
+      contact_->writer.queued() == 0)
+    contact_.ShookHands(loop_.Now());
 }
 
 void Fetch::ExpectMore() {
@@ -148,11 +131,10 @@ void Fetch::ExpectMore() {
 
 void Fetch::Receive() {
   for (size_t this_turn = 0; this_turn < kBytesPerTurn;) {
-    io::Moved moved = connection_->stream->Read(buffers_.next());
+    io::Moved moved = contact_->stream->Read(buffers_.next());
     if (moved.closed) return Broke();
     if (moved.bytes == 0) break;
-    Time now = loop_.Now();
-    result_.longest_silence = std::max(result_.longest_silence, now - std::exchange(last_heard_, now));
+    result_.longest_silence = std::max(result_.longest_silence, contact_.Heard(loop_.Now()));
     this_turn += moved.bytes;
     if (!Absorb(moved.bytes)) return;
     if (!buffers_.empty()) break;
@@ -161,8 +143,7 @@ void Fetch::Receive() {
   }
   if (result_.header && header_.windowed() && receipted_ != result_.bytes_received) {
     receipted_ = result_.bytes_received;
-    connection_->writer.Add(
-        wire::ReceiptMessage(receipted_, connection_->stream->since_arrival(), /*last=*/false));
+    contact_->writer.Add(wire::ReceiptMessage(receipted_, contact_->stream->since_arrival(), /*last=*/false));
   }
   SendAndWait();
 }
@@ -200,7 +181,7 @@ bool Fetch::AbsorbHeader() {
   result_.header = header_;
   if (header_.answer == wire::OK) {
     if (header_.filling())
-      request_.patience += std::min(kPatienceWithRelay, (request_.deadline - last_heard_) / 4);
+      request_.patience += std::min(kPatienceWithRelay, (request_.deadline - contact_.last_heard()) / 4);
     return true;
   }
   auto [outcome, error] = RefusalOf(header_.answer);
@@ -210,59 +191,56 @@ bool Fetch::AbsorbHeader() {
 }
 
 void Fetch::Broke() {
-  if (connection_->reused && result_.bytes_received == 0) return Ask(pool_.TakeNew(request_.node));
-  result_.error = connection_->stream->error();
-  Finish(connection_->stream->denied() ? FetchResult::kDenied : FetchResult::kBroken);
+  if (result_.bytes_received == 0 && contact_.Reopen()) return Ask();
+  result_.error = contact_->stream->error();
+  Finish(contact_->stream->denied() ? FetchResult::kDenied : FetchResult::kBroken);
 }
 
 void Fetch::WatchForSilence() {
-  timer_->Set(last_heard_ + request_.patience, [this] {
-    if (!connection_) Heard(wait_->last_heard());
-    const Duration held_up = connection_ ? connection_->NewlyHeldUp() : wait_->NewlyHeldUp();
-    last_heard_ = std::min(last_heard_ + held_up, loop_.Now());
+  timer_->Set(contact_.last_heard() + request_.patience, [this] {
+    contact_.CatchUp();
     // The silence may be ours: this thread could have been too busy to look.
     auto alive = lifetime_.Watch();
-    if (connection_ && connection_->writer.queued() == 0) Receive();
+    if (contact_.open() && contact_->writer.queued() == 0) Receive();
     if (alive.expired()) return;
-    if (loop_.Now() - last_heard_ < request_.patience) return WatchForSilence();
+    if (loop_.Now() - contact_.last_heard() < request_.patience) return WatchForSilence();
     result_.longest_silence = request_.patience;
-    if (connection_ && ConnectionSeemsDead()) pool_.CloseIdle(request_.node);
+    if (contact_.open() && ConnectionSeemsDead()) contact_.CloseIdle();
     Finish(FetchResult::kSilent);
   });
 }
 
-bool Fetch::HandshakeMayFinish() const { return loop_.Now() - connection_->dialed < kLongestHandshake; }
+bool Fetch::HandshakeMayFinish() const { return loop_.Now() - contact_->dialed < kLongestHandshake; }
 
 bool Fetch::ConnectionSeemsDead() const {
-  if (!connection_->reused || result_.bytes_received > 0) return false;
-  return connection_->stream->opening() ? !HandshakeMayFinish() : request_.patience >= kDeadConnectionAfter;
+  if (!contact_->reused || result_.bytes_received > 0) return false;
+  return contact_->stream->opening() ? !HandshakeMayFinish() : request_.patience >= kDeadConnectionAfter;
 }
 
 void Fetch::ReleaseConnection(FetchResult::Outcome outcome) {
   if (outcome == FetchResult::kDone && header_.wants_receipt()) {
-    connection_->writer.Add(
-        wire::ReceiptMessage(result_.bytes_received, connection_->stream->since_arrival(), /*last=*/true));
+    contact_->writer.Add(
+        wire::ReceiptMessage(result_.bytes_received, contact_->stream->since_arrival(), /*last=*/true));
   }
   bool refused = outcome == FetchResult::kLacks || outcome == FetchResult::kBusy ||
                  outcome == FetchResult::kCrowded || outcome == FetchResult::kLoaded;
   // A handshake is left to finish, or reads that cannot wait for one would start them for ever.
-  bool unasked =
-      connection_->stream->opening() &&
-      (outcome == FetchResult::kCancelled || (outcome == FetchResult::kSilent && HandshakeMayFinish()));
-  if (unasked) connection_->writer = {};
+  bool unasked = contact_->stream->opening() && (outcome == FetchResult::kCancelled ||
+                                                 (outcome == FetchResult::kSilent && HandshakeMayFinish()));
+  if (unasked) contact_->writer = {};
   if ((outcome == FetchResult::kDone || (refused && unchecked_bytes_ == 0) || unasked) &&
-      connection_->writer.Flush(*connection_->stream) == wire::Progress::kDone) {
-    pool_.GiveBack(std::move(connection_));
+      contact_->writer.Flush(*contact_->stream) == wire::Progress::kDone) {
+    contact_.GiveBack();
   }
-  connection_.reset();
 }
 
 void Fetch::Finish(FetchResult::Outcome outcome) {
   lifetime_.Renew();
   timer_->Cancel();
-  wait_.reset();
-  result_.took = last_heard_ - began_;
-  if (connection_) ReleaseConnection(outcome);
+  result_.took = contact_.last_heard() - began_;
+  result_.shook_hands = contact_.shook_hands();
+  if (contact_.open()) ReleaseConnection(outcome);
+  contact_.Close();
   result_.outcome = outcome;
   std::exchange(done_, nullptr)(std::move(result_));
 }

@@ -7,7 +7,7 @@
 #include "base/lifetime.h"
 #include "base/part_checker.h"
 #include "io/buffer_list.h"
-#include "transfer/connection_pool.h"
+#include "transfer/contact.h"
 #include "wire/read_format.h"
 
 namespace rangewell::transfer {
@@ -87,13 +87,12 @@ class Fetch {
     uint32_t residue = 0;
   };
 
-  void Ask(std::unique_ptr<Connection> connection);
+  void Ask();
   void SendAndWait();
   void Receive();
   void ExpectMore();
   bool Absorb(size_t bytes);
   bool AbsorbHeader();
-  void Heard(Time when);
   void Broke();
   void WatchForSilence();
   bool HandshakeMayFinish() const;
@@ -101,13 +100,11 @@ class Fetch {
   void ReleaseConnection(FetchResult::Outcome outcome);
   void Finish(FetchResult::Outcome outcome);
 
-  ConnectionPool& pool_;
   io::Loop& loop_;
   FetchRequest request_;
   std::function<void(FetchResult)> done_;
   FetchResult result_;
-  std::optional<ConnectionPool::Wait> wait_;
-  std::unique_ptr<Connection> connection_;  // Null while it waits for one.
+  Contact contact_;
 
   SpanWalk<Piece> walk_;
   PartChecker checker_;
@@ -120,7 +117,6 @@ class Fetch {
   bool shaking_hands_ = false;
   uint64_t receipted_ = 0;
   const Time began_;
-  Time last_heard_;
   std::unique_ptr<io::Timer> timer_;
   Lifetime lifetime_;
 };

@@ -4,45 +4,40 @@ namespace rangewell::transfer {
 
 Inquiry::Inquiry(ConnectionPool& pool, const std::string& node, wire::Message question, Duration timeout,
                  Done done)
-    : pool_(pool), question_(std::move(question)), done_(std::move(done)), timer_(pool.loop().NewTimer()) {
+    : question_(std::move(question)),
+      done_(std::move(done)),
+      contact_(pool, node),
+      timer_(pool.loop().NewTimer()) {
   timer_->Set(pool.loop().Now() + timeout, [this] {
-    if (connection_ && connection_->reused)
-      pool_.CloseIdle(connection_->node);  // They may all have died while idle.
+    if (contact_.open() && contact_->reused) contact_.CloseIdle();
     Finish(nullptr);
   });
-  if (pool_.MustWait(node)) {
-    wait_.emplace(pool_, node,
-                  [this](std::unique_ptr<Connection> connection) { Ask(std::move(connection)); });
-  } else {
-    Ask(pool_.Take(node));
-  }
+  contact_.Open([this] { Ask(); });
 }
 
-void Inquiry::Ask(std::unique_ptr<Connection> connection) {
-  connection_ = std::move(connection);
-  connection_->writer.Add(question_);
+void Inquiry::Ask() {
+  contact_->writer.Add(question_);
   Send();
 }
 
 void Inquiry::Send() {
-  if (connection_->writer.Flush(*connection_->stream) == wire::Progress::kWait) {
-    connection_->stream->WhenWritable(lifetime_.Guard([this] { Send(); }));
+  if (contact_->writer.Flush(*contact_->stream) == wire::Progress::kWait) {
+    contact_->stream->WhenWritable(lifetime_.Guard([this] { Send(); }));
   } else {
-    connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+    contact_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
   }
-  connection_->CheckOpened();
+  contact_->CheckOpened();
 }
 
 void Inquiry::Receive() {
   wire::Message answer;
-  switch (connection_->reader.Next(*connection_->stream, answer)) {
+  switch (contact_->reader.Next(*contact_->stream, answer)) {
     case wire::Progress::kWait:
       return Send();
     case wire::Progress::kFailed:
-      if (connection_->reused) return Ask(pool_.TakeNew(connection_->node));
-      return Finish(nullptr);
+      return contact_.Reopen() ? Ask() : Finish(nullptr);
     case wire::Progress::kDone:
-      pool_.GiveBack(std::move(connection_));
+      contact_.GiveBack();
       return Finish(answer.mutable_verdict());
   }
 }
@@ -50,8 +45,7 @@ void Inquiry::Receive() {
 void Inquiry::Finish(wire::Verdict* verdict) {
   lifetime_.Renew();
   timer_->Cancel();
-  wait_.reset();
-  connection_.reset();
+  contact_.Close();
   std::exchange(done_, nullptr)(verdict);
 }
 

@@ -2,10 +2,9 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 
 #include "base/lifetime.h"
-#include "transfer/connection_pool.h"
+#include "transfer/contact.h"
 
 namespace rangewell::transfer {
 
@@ -17,16 +16,14 @@ class Inquiry {
   Inquiry(ConnectionPool& pool, const std::string& node, wire::Message question, Duration timeout, Done done);
 
  private:
-  void Ask(std::unique_ptr<Connection> connection);
+  void Ask();
   void Send();
   void Receive();
   void Finish(wire::Verdict* verdict);
 
-  ConnectionPool& pool_;
   wire::Message question_;
   Done done_;
-  std::optional<ConnectionPool::Wait> wait_;
-  std::unique_ptr<Connection> connection_;  // Null while it waits for one.
+  Contact contact_;
   std::unique_ptr<io::Timer> timer_;
   Lifetime lifetime_;
 };

@@ -12,38 +12,28 @@ constexpr size_t kBatchBytes = 256 * kKiB;
 }  // namespace
 
 Upload::Upload(ConnectionPool& pool, UploadRequest request, Done done)
-    : pool_(pool),
-      loop_(pool.loop()),
+    : loop_(pool.loop()),
       request_(std::move(request)),
       done_(std::move(done)),
-      last_progress_(loop_.Now()),
+      contact_(pool, request_.node),
       timer_(loop_.NewTimer()) {
-  if (pool_.MustWait(request_.node)) {
-    wait_.emplace(pool_, request_.node, [this](std::unique_ptr<Connection> connection) {
-      last_progress_ =
-          connection->stream->opening() ? std::max(last_progress_, wait_->last_heard()) : loop_.Now();
-      Begin(std::move(connection));
-    });
-  } else {
-    Begin(pool_.Take(request_.node));
-  }
+  contact_.Open([this] { Begin(); });
   WatchForSilence();
 }
 
-void Upload::Begin(std::unique_ptr<Connection> connection) {
-  connection_ = std::move(connection);
+void Upload::Begin() {
   buffers_ = {};
   queued_ = next_buffer_ = next_offset_ = 0;
   sealed_ = announced_ = false;
   window_.reset();
-  connection_->stream->WhenWritable(lifetime_.Guard([this] { Send(); }));
-  connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
-  connection_->CheckOpened();
+  contact_->stream->WhenWritable(lifetime_.Guard([this] { Send(); }));
+  contact_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+  contact_->CheckOpened();
 }
 
 void Upload::Announce() {
   announced_at_ = loop_.Now();
-  crosses_link_ = connection_->stream->crosses_link();
+  crosses_link_ = contact_->stream->crosses_link();
   LinkGauge& gauge = *request_.gauge;
   if (crosses_link_ && (gauge.TimeFor(request_.size) > LinkGauge::kBrief || gauge.ProbeDue(announced_at_)))
     window_.emplace(gauge, announced_at_);
@@ -54,13 +44,13 @@ void Upload::Announce() {
   write.set_size(request_.size);
   write.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));
   write.set_windowed(window_.has_value());
-  connection_->writer.Add(message);
+  contact_->writer.Add(message);
 }
 
 // A stream that failed is readable, so Receive deals with that.
 void Upload::Send() {
-  io::Stream& stream = *connection_->stream;
-  connection_->CheckOpened();
+  io::Stream& stream = *contact_->stream;
+  contact_->CheckOpened();
   if (!std::exchange(announced_, true)) Announce();
   wire::Progress progress = wire::Progress::kDone;
   if (sent() < request_.size) {
@@ -68,12 +58,12 @@ void Upload::Send() {
     if (room == 0) return;  // The next receipt brings it back here.
     if (buffers_.empty()) QueueMore();
     Time now = loop_.Now();
-    io::Moved moved = connection_->writer.FlushBefore(stream, buffers_.next(room));
+    io::Moved moved = contact_->writer.FlushBefore(stream, buffers_.next(room));
     if (moved.closed) return;
     if (window_) window_->Sent(moved.bytes, now);
     if (moved.bytes > 0) {
       buffers_.Consume(moved.bytes);
-      last_progress_ = loop_.Now();
+      contact_.Heard(loop_.Now());
       if (request_.on_progress) request_.on_progress();
     }
     if (sent() < request_.size) {
@@ -85,9 +75,9 @@ void Upload::Send() {
     if (!std::exchange(sealed_, true)) {
       wire::Message seal;
       seal.mutable_seal()->set_manifest(request_.manifest->Finish()->bytes());
-      connection_->writer.Add(seal);
+      contact_->writer.Add(seal);
     }
-    progress = connection_->writer.Flush(stream);
+    progress = contact_->writer.Flush(stream);
   }
   if (progress == wire::Progress::kWait) stream.WhenWritable(lifetime_.Guard([this] { Send(); }));
 }
@@ -111,25 +101,24 @@ void Upload::QueueMore() {
 void Upload::Receive() {
   wire::Message message;
   while (true) {
-    switch (connection_->reader.Next(*connection_->stream, message)) {
+    switch (contact_->reader.Next(*contact_->stream, message)) {
       case wire::Progress::kWait:
         if (window_) Send();
-        return connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+        return contact_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
       case wire::Progress::kFailed:
-        if (connection_->reused) return Begin(pool_.TakeNew(request_.node));
-        return Finish(connection_->stream->denied() ? wire::DENIED : wire::UNAVAILABLE,
-                      connection_->stream->error());
+        if (contact_.Reopen()) return Begin();
+        return Finish(contact_->stream->denied() ? wire::DENIED : wire::UNAVAILABLE,
+                      contact_->stream->error());
       case wire::Progress::kDone:
         if (message.has_verdict() && message.verdict().answer() == wire::OK) NoteDelivery();
         if (message.has_verdict()) return Finish(message.verdict().answer(), message.verdict().reason());
-        last_progress_ = loop_.Now();
+        contact_.Heard(loop_.Now());
         if (window_)
-          window_->Received(
-              message.receipt().bytes(),
-              wire::FromMicros(message.receipt().held_us()) + connection_->stream->since_arrival(),
-              last_progress_);
-        if (connection_->reader.has_buffered()) continue;
-        connection_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+          window_->Received(message.receipt().bytes(),
+                            wire::FromMicros(message.receipt().held_us()) + contact_->stream->since_arrival(),
+                            contact_.last_heard());
+        if (contact_->reader.has_buffered()) continue;
+        contact_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
         if (window_) Send();
         return;
     }
@@ -142,18 +131,15 @@ void Upload::NoteDelivery() {
 }
 
 void Upload::WatchForSilence() {
-  timer_->Set(last_progress_ + request_.patience, [this] {
-    const Duration held_up = connection_ ? connection_->NewlyHeldUp() : wait_->NewlyHeldUp();
-    last_progress_ = std::min(last_progress_ + held_up, loop_.Now());
-    if (!connection_) last_progress_ = std::max(last_progress_, wait_->last_heard());
-    auto silent = [this] { return loop_.Now() - last_progress_ >= request_.patience; };
+  timer_->Set(contact_.last_heard() + request_.patience, [this] {
+    contact_.CatchUp();
+    auto silent = [this] { return loop_.Now() - contact_.last_heard() >= request_.patience; };
     // The silence may be ours: this thread could have been too busy to look.
     auto alive = lifetime_.Watch();
-    if (connection_ && silent()) Receive();
+    if (contact_.open() && silent()) Receive();
     if (alive.expired()) return;
     if (!silent()) return WatchForSilence();
-    // If the node's machine lost power, its other idle connections are just as dead.
-    pool_.CloseIdle(request_.node);
+    contact_.CloseIdle();
     Finish(wire::UNAVAILABLE, "it stopped answering");
   });
 }
@@ -162,13 +148,12 @@ void Upload::Finish(wire::Answer answer, const std::string& reason) {
   lifetime_.Renew();
   timer_->Cancel();
   window_.reset();
-  wait_.reset();
-  if (answer != wire::OK) connection_.reset();
+  if (answer != wire::OK) contact_.Close();
   std::exchange(done_, nullptr)(answer, reason);
 }
 
 void Upload::Release() {
-  if (connection_ && !done_) pool_.GiveBack(std::move(connection_));
+  if (contact_.open() && !done_) contact_.GiveBack();
 }
 
 }  // namespace rangewell::transfer

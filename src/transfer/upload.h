@@ -7,7 +7,7 @@
 #include "base/lifetime.h"
 #include "base/manifest.h"
 #include "io/buffer_list.h"
-#include "transfer/connection_pool.h"
+#include "transfer/contact.h"
 #include "transfer/send_window.h"
 
 namespace rangewell::transfer {
@@ -42,7 +42,7 @@ class Upload {
   uint64_t sent() const { return queued_ - buffers_.bytes(); }
 
  private:
-  void Begin(std::unique_ptr<Connection> connection);
+  void Begin();
   void Announce();
   void Send();
   void QueueMore();
@@ -51,12 +51,10 @@ class Upload {
   void WatchForSilence();
   void Finish(wire::Answer answer, const std::string& reason);
 
-  ConnectionPool& pool_;
   io::Loop& loop_;
   UploadRequest request_;
   Done done_;
-  std::optional<ConnectionPool::Wait> wait_;
-  std::unique_ptr<Connection> connection_;  // Null while it waits for one.
+  Contact contact_;
 
   io::BufferList buffers_;
   uint64_t queued_ = 0;     // How much of the object has been put in `buffers_`,
@@ -68,7 +66,6 @@ class Upload {
   bool crosses_link_ = false;
   std::optional<SendWindow> window_;  // Unless the node is on this host, or the upload is brief.
 
-  Time last_progress_;
   std::unique_ptr<io::Timer> timer_;
   Lifetime lifetime_;
 };
