@@ -27,8 +27,9 @@ void ChangeOperation::RetryOrFail(const wire::Verdict& verdict, io::Callback aga
       return Pause(verdict.reason(), std::move(again));
     case wire::NO_LEDGER:
 
-      return End(
-          {Code::kUnavailable, "the pool's ledger has lost its quorum, so nothing can be changed for now"});
+      return End({Code::kUnavailable,
+                  "the pool's ledger has lost its quorum or is too slow to reach, so nothing can be changed "
+                  "for now"});
     case wire::BUSY:
       return End({in_doubt() ? Code::kUnavailable : Code::kBusy, verdict.reason()});
     case wire::INVALID:

@@ -124,7 +124,8 @@ void Resolver::Answered(Entry& entry, wire::Placement& answer) {
   search.timer->Cancel();
   router_.CheckForNewOwner(entry.first, search.owner, [this, &entry](bool moved) {
     if (moved) return StartRound(entry);
-    Settle(entry, Status(Code::kUnavailable, "the pool's ledger has lost its quorum"));
+    Settle(entry,
+           Status(Code::kUnavailable, "the pool's ledger has lost its quorum or is too slow to reach"));
   });
 }
 
