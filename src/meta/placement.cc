@@ -64,6 +64,12 @@ class Chooser {
            (vacancies_.writer_host.empty() ? kCostPerRepair * node.repairs : 0);
   }
 
+  // Going by its own report. What it has been assigned since may never arrive.
+  bool MustEvict(const NodeInfo& node) const {
+    return static_cast<double>(node.pulse.used() + vacancies_.size) >=
+           kFull * static_cast<double>(node.pulse.memory());
+  }
+
   NodeInfo* Draw() {
     auto& nodes = roster_.nodes();
     for (int tries = 0; tries < kBlindTries && roster_.most_memory() > 0; ++tries) {
@@ -92,8 +98,9 @@ class Chooser {
     std::ranges::transform(drawn, given.begin(), &NodeInfo::given);
     std::ranges::sort(given);
     for (NodeInfo* node : drawn) node->given = std::max(node->given, given[kDraws / 2] - kMostBehind);
-    return std::ranges::min(drawn, {},
-                            [&](const NodeInfo* node) { return std::pair(Cost(*node), node->given); });
+    return std::ranges::min(drawn, {}, [&](const NodeInfo* node) {
+      return std::tuple(Cost(*node), MustEvict(*node), node->given);
+    });
   }
 
   NodeInfo* WritersNode() {

@@ -107,6 +107,18 @@ TEST_F(Placement, RepairsDoNotQueueUpAtAnEmptyNode) {
   EXPECT_LT(roster_[15].repairs, 120);
 }
 
+// The puts that were promised its room may have been given up.
+TEST_F(Placement, ANodeThatIsOnlyPromisedFullComesBeforeOneThatMustEvict) {
+  AddNodes(1, kMemory, kMemory);
+  AddNodes(1, kMemory, 0);
+  int to_the_empty = 0;
+  for (int i = 0; i < 1000; ++i) {
+    const Vacancies vacancies{.size = kMemory * 3 / 4, .count = 1, .allowed = [](auto&) { return true; }};
+    to_the_empty += ChooseNodes(loop_, roster_, 1, vacancies).at(0) == &roster_[1] ? 1 : 0;
+  }
+  EXPECT_GT(to_the_empty, 800);  // It is among the three drawn 7 times in 8.
+}
+
 TEST_F(Placement, TheOneNodeThatSuitsIsFound) {
   AddNodes(1000, kMemory, 0);
   const auto chosen =
