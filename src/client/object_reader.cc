@@ -103,7 +103,9 @@ void ObjectReader::Begin(PlacementPtr placement) {
   size_t most_ways = std::min(kMostWays, std::max(context_.lanes.size(), placement_->sources.size()));
   ways_ = std::clamp<size_t>(bytes / kLeastBytesPerWay, 1, most_ways);
   const std::vector<Source>& sources = placement_->sources;
-  bool nearby = std::ranges::any_of(sources, [](const Source& source) { return source.nearby; });
+  bool nearby = std::ranges::any_of(sources, [this](const Source& source) {
+    return source.nearby && !context_.sources.Avoided(source.address, loop_.Now());
+  });
   if (!nearby && context_.sources.LinkTime(bytes) > kSplitFrom && !context_.sources.Overloaded(loop_.Now())) {
     ways_ = std::max(ways_, std::min<size_t>(2, sources.size()));
   }

@@ -64,6 +64,11 @@ bool SourcePicker::Mute(const std::string& address) {
   return nodes_[address].mute;
 }
 
+bool SourcePicker::Avoided(const std::string& address, Time now) {
+  std::lock_guard lock(mutex_);
+  return now < nodes_[address].avoid_until;
+}
+
 uint64_t SourcePicker::CountStuck(Time now) {
   std::lock_guard lock(mutex_);
   uint64_t stuck = 0;

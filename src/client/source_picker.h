@@ -22,6 +22,8 @@ class SourcePicker {
   bool Jammed(const std::string& address, Time now);
   // Whether the node has answered nobody since before a request gave up on it. Otherwise it is only slow.
   bool Mute(const std::string& address);
+  // Whether the node has failed so lately that any other source comes first.
+  bool Avoided(const std::string& address, Time now);
   // The requests to nodes that have answered none for a while.
   uint64_t CountStuck(Time now);
   void Finished(const std::string& address, uint64_t bytes, const transfer::FetchResult& result, Time now);
