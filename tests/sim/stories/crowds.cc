@@ -118,6 +118,23 @@ TEST_P(Story, WhatThePoolIsReadingIsKeptBesideAFirstTimeReader) {
   EXPECT_EQ(node.node->stats().relay_bytes, 0u);
 }
 
+// Each read is large enough to be split, and the second on each host finds the relay there still filling.
+TEST_P(Story, LatecomersToACrowdAreServedByTheRelaysOnTheirOwnHosts) {
+  constexpr uint64_t kLarge = 4'200'000;
+  Begin({.nodes = kHosts, .clients = kHosts, .network = {.link_bytes_per_second = 10 * kLarge}});
+  ASSERT_TRUE(sim->Await(sim->Put(0, "k", kLarge)).yes);
+  std::vector<const Call*> reads;
+  for (int round = 0; round < 2; ++round) {
+    for (int host = 0; host < kHosts; ++host) reads.push_back(&sim->Read(host, {{"k", {{0, kLarge}}}}, 5s));
+    sim->RunFor(20ms);
+  }
+  ExpectAllSucceed(*sim, reads);
+  // Two reads on each holder's own host, a relay fed by each, and what got in before they were crowded.
+  uint64_t from_holders = 0;
+  for (const Program* holder : Holders("k")) from_holders += holder->node->traffic().bytes_read;
+  EXPECT_LE(from_holders, 8 * kLarge);
+}
+
 TEST_P(Story, AReaderIsRefusedOnlyOnceByARelayThatHasGone) {
   Begin(kSlowLinks);
   Put("k");
