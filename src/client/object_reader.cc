@@ -211,7 +211,8 @@ bool ObjectReader::StartFetch(size_t index) {
 
   Slice& slice = slices_[index];
   const auto loaded = [&](const Source* source) {
-    return std::ranges::count(slice.loaded, source->address) > 0;
+    // The source that a crowd was sent to is worth waiting for, though it is still filling.
+    return !(insist_ && source->assigned) && std::ranges::count(slice.loaded, source->address) > 0;
   };
   const bool last_resort = std::ranges::all_of(sources, loaded);
   if (!last_resort) sources.erase(std::ranges::remove_if(sources, loaded).begin(), sources.end());
