@@ -169,6 +169,21 @@ TEST_F(Relayed, KeepsServingWhatItHasWhileMoreComesAndAfterItIsReplaced) {
   EXPECT_EQ(shelf_.pages(), arena_->PagesFor(200'000));
 }
 
+// An excerpt that has not agreed to be lent would go back to the arena without being renewed.
+TEST_F(Relayed, LendsAReadOnlyIfEveryExcerptInItMayBeLent) {
+  if (!arena_->can_renew()) GTEST_SKIP() << "this system's pages are larger than the arena's";
+  for (const size_t much_read : {0, 1}) {
+    Store(2 * kMiB);
+    Pull({{0, kMiB}});
+    Pull({{kMiB, kMiB}});
+    const auto excerpt = relay_->Arrived(relay_->parts().Containing(much_read * kMiB));
+    excerpt->ChooseToLend(kMiB);
+    const auto both = SpanSource::Of(relay_, relay_->Want(Extents{{0, 2 * kMiB}}, kNever).value());
+    EXPECT_FALSE(both->ChooseToLend(2 * kMiB));
+    EXPECT_TRUE(both->ChooseToLend(2 * kMiB));
+  }
+}
+
 TEST_F(Relayed, DoesNotHideDamageToWhatItHolds) {
   Store(200'000);
   const Extents held = Strided(0, 500, 2'500, 80);
