@@ -138,6 +138,7 @@ void ObjectReader::Deal() {
 }
 
 void ObjectReader::TakeTurn(Duration link_time) {
+  turn_is_free_ = link_time == 0s;
   turn_timer_ = loop_.NewTimer();
   turn_.emplace(context_.intake, link_time, loop_, lifetime_.Guard([this] { TurnCame(); }));
   awaiting_turn_ = !turn_->came_at_once();
@@ -264,7 +265,6 @@ void ObjectReader::Fetched(size_t index, const FetchResult& result) {
   if (result.header && result.header->hot() && !spread_asked_) Spread(wire::Spread::HOT);
   if (result.outcome == FetchResult::kLacks)
     context_.resolver.cache().Strike(object_.key, placement_->version, slice.node);
-  if (TurnedAwayNearby(result)) return Advance();
   transfer::DropBefore(result.verified_to, slice.pieces);
   if (result.outcome != FetchResult::kDone && result.outcome != FetchResult::kCancelled)
     NoteFailure(slice, result);
@@ -272,24 +272,10 @@ void ObjectReader::Fetched(size_t index, const FetchResult& result) {
   Advance();
 }
 
-// The read was planned for a source that costs no link, so it is planned again for the others.
-bool ObjectReader::TurnedAwayNearby(const FetchResult& result) {
-  if (result.outcome != FetchResult::kLoaded && result.outcome != FetchResult::kLacks) return false;
-  const Slice& slice = slices_.front();
-  if (slices_.size() > 1 || slice.attempts > 1 || slice.pieces.size() < object_.plan.pieces().size() ||
-      next_placement_)
-    return false;
-  auto rest = std::make_shared<Placement>(*placement_);
-  const auto refused = [&](const Source& source) {
-    return source.relay && source.nearby && source.address == slice.node;
-  };
-  if (std::erase_if(rest->sources, refused) == 0) return false;
-  next_placement_ = std::move(rest);
-  turn_timer_.reset();
-  return true;
-}
-
 void ObjectReader::NoteFailure(Slice& slice, const FetchResult& result) {
+  // After a silence it keeps its turn, or giving that up would let more reads at the silent node.
+  if (turn_is_free_ && !ending_ && result.outcome != FetchResult::kSilent)
+    TakeTurn(context_.sources.LinkTime(object_.plan.fetched_bytes()));
   slice.diverted = result.outcome == FetchResult::kLoaded;
   if (slice.diverted) slice.loaded.push_back(slice.node);
   if (slice.diverted || result.outcome == FetchResult::kCrowded) return;

@@ -56,7 +56,6 @@ class ObjectReader {
   Duration Patience(const Slice& slice);
   bool StartFetch(size_t index);
   void Fetched(size_t index, const transfer::FetchResult& result);
-  bool TurnedAwayNearby(const transfer::FetchResult& result);
   void NoteFailure(Slice& slice, const transfer::FetchResult& result);
   Duration PauseBefore(const SourceFailures::Retry& retry);
   void OutOfSources();
@@ -85,6 +84,7 @@ class ObjectReader {
 
   std::optional<Intake::Turn> turn_;
   bool awaiting_turn_ = false;
+  bool turn_is_free_ = false;  // The read was expected to stay on this host.
   std::unique_ptr<io::Timer> turn_timer_;
 
   SourceFailures failures_;

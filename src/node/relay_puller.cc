@@ -32,6 +32,7 @@ bool RelayPuller::Open(const wire::Order& order) {
   if (!manifest || order.sources().empty() || order.depth() == 0) return false;
   auto extents = wire::DecodeExtents(order.first_read(), manifest->size());
   if (!extents) return false;
+  const Time idle_since = DisplacesIdleSince(order.reason(), loop_.Now());
   Version version = wire::VersionOf(order.version());
   auto relay = shelf_.Open({order.key(),
                             version,
@@ -39,10 +40,10 @@ bool RelayPuller::Open(const wire::Order& order) {
                             {order.sources().begin(), order.sources().end()},
                             order.depth(),
                             order.reason() == wire::Spread::OFTEN},
-                           loop_.Now());
+                           loop_.Now(), idle_since);
   if (!relay) return false;
   if (!cool_timer_->pending()) Cool();
-  if (relay->Want(*extents, DisplacesIdleSince(order.reason(), loop_.Now()))) return true;
+  if (relay->Want(*extents, idle_since)) return true;
   Drop(version);
   return false;
 }

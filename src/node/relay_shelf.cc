@@ -8,7 +8,7 @@ constexpr size_t kMostOfMemory = 4;  // A quarter, however much is free.
 
 }  // namespace
 
-std::shared_ptr<Relay> RelayShelf::Open(Relay::Terms terms, Time now) {
+std::shared_ptr<Relay> RelayShelf::Open(Relay::Terms terms, Time now, Time displace_idle_since) {
   do {
     std::lock_guard lock(mutex_);
     auto found = relays_.find(terms.version);
@@ -18,16 +18,13 @@ std::shared_ptr<Relay> RelayShelf::Open(Relay::Terms terms, Time now) {
       relays_[relay->terms().version] = {relay, now};
       return relay;
     }
-  } while (Shed());
+  } while (Shed(displace_idle_since));
   return nullptr;
 }
 
-std::shared_ptr<Relay> RelayShelf::Use(const Version& version, Time now) {
+void RelayShelf::NoteUse(const Version& version, Time now) {
   std::lock_guard lock(mutex_);
-  auto found = relays_.find(version);
-  if (found == relays_.end()) return nullptr;
-  found->second.last_used = now;
-  return found->second.relay;
+  if (auto found = relays_.find(version); found != relays_.end()) found->second.last_used = now;
 }
 
 std::shared_ptr<Relay> RelayShelf::Peek(const Version& version) {

@@ -25,10 +25,10 @@ class RelayShelf {
       : arena_(std::move(arena)), hooks_(std::move(hooks)) {}
 
   // Null if there is no room. If the version is relayed already, gives that relay.
-  std::shared_ptr<Relay> Open(Relay::Terms terms, Time now);
+  std::shared_ptr<Relay> Open(Relay::Terms terms, Time now, Time displace_idle_since);
 
-  // Null if there is none. Use counts as a use, and Peek does not.
-  std::shared_ptr<Relay> Use(const Version& version, Time now);
+  void NoteUse(const Version& version, Time now);
+  // Null if there is none.
   std::shared_ptr<Relay> Peek(const Version& version);
   std::vector<std::shared_ptr<Relay>> List();
 

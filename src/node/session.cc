@@ -103,7 +103,7 @@ void Session::StartRead(const wire::Read& read) {
   CloseAt(now + wire::FromMicros(read.time_left_us()));
   Version version = wire::VersionOf(read.version());
   Pin replica = worker_.store().Use(version);
-  auto relay = replica ? nullptr : worker_.store().relays().Use(version, now);
+  auto relay = replica ? nullptr : worker_.store().relays().Peek(version);
   if (relay && read.relay_depth() != 0 && read.relay_depth() <= relay->terms().depth) relay.reset();
   if (!replica && !relay) return RefuseRead(wire::MISS);
   auto extents = wire::DecodeExtents(read, replica ? replica->size() : relay->parts().object_size());
@@ -130,6 +130,7 @@ void Session::StartRead(const wire::Read& read) {
       if (!read.insist() && (remote() || supply->bytes_to_come > bytes / 4)) return RefuseRead(wire::LOADED);
       header.flags |= wire::ReadHeader::kFilling;
     }
+    worker_.store().relays().NoteUse(version, now);
     source = SpanSource::Of(std::move(relay), std::move(*supply));
     ++worker_.traffic().relay_reads;
   } else {

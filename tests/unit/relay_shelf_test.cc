@@ -17,7 +17,10 @@ class FullShelf : public testing::Test {
     const uint64_t size = shelf_.reserve() * arena_->page_size();
     const auto manifest = Manifest::Make(size, std::vector<uint32_t>(Parts(size).count()), "");
     const Extent whole{0, size};
-    ASSERT_EQ(shelf_.Open({.manifest = manifest}, kLastUsed)->Want({&whole, 1}, kNever).value().bytes_to_come,
+    ASSERT_EQ(shelf_.Open({.manifest = manifest}, kLastUsed, kNever)
+                  ->Want({&whole, 1}, kNever)
+                  .value()
+                  .bytes_to_come,
               size);
   }
 
@@ -34,6 +37,17 @@ TEST_F(FullShelf, KeepsARelayThatIsInUse) {
 TEST_F(FullShelf, GivesUpARelayThatIsIdle) {
   EXPECT_TRUE(shelf_.MakeRoomToStay(1, kLastUsed + 1s));
   EXPECT_TRUE(shelf_.List().empty());
+}
+
+TEST_F(FullShelf, KeepsThoseInUseWhenThereAreTooManyToCount) {
+  const auto open = [&](uint64_t number, Time idle_since) {
+    return shelf_.Open({.version = {number, 1}, .manifest = shelf_.Peek({})->terms().manifest},
+                       kLastUsed - 1ms, idle_since);
+  };
+  uint64_t number = 0;
+  while (number < 10'000 && open(number, kLastUsed - 1s)) ++number;
+  EXPECT_EQ(shelf_.List().size(), number + 1);
+  EXPECT_TRUE(open(number, kLastUsed));
 }
 
 TEST_F(FullShelf, GivesUpNothingOnceMemoryIsFree) {

@@ -41,7 +41,7 @@ class Relayed : public testing::Test {
 
   void Reopen() {
     shelf_.Drop({});
-    relay_ = shelf_.Open({.manifest = manifest_}, Time());
+    relay_ = shelf_.Open({.manifest = manifest_}, Time(), kNever);
   }
 
   // Gives the number of bytes pulled.

@@ -46,8 +46,9 @@ TEST_P(Story, ACrowdIsServedByRelaysWhichThenCool) {
   EXPECT_EQ(Holders("k").size(), 2u);
 }
 
-// The object takes a fifth of one link, which a handful of sources carry at their ease.
-TEST_P(Story, AWarmObjectGetsAFewRelaysAndNotOneOnEveryHost) {
+// The object takes a fifth of one link, which a handful of sources carry at their ease. The reads count as
+// short, since no link is taken for slower than 10 MB/s, so demand makes none.
+TEST_P(Story, HeatAloneMakesAFewRelaysAndNotOneOnEveryHost) {
   constexpr int kManyHosts = 60;
   Begin({.nodes = kManyHosts, .clients = kManyHosts, .network = kSlowLinks.network});
   Put("k");
@@ -133,6 +134,24 @@ TEST_P(Story, LatecomersToACrowdAreServedByTheRelaysOnTheirOwnHosts) {
   uint64_t from_holders = 0;
   for (const Program* holder : Holders("k")) from_holders += holder->node->traffic().bytes_read;
   EXPECT_LE(from_holders, 8 * kLarge);
+}
+
+// Twelve requests go to the dead node, and only the first few of them on to the other.
+TEST_P(Story, ReadsThatTheirOwnHostTurnsAwayTakeTurnsOnTheLink) {
+  Begin({.nodes = 4, .clients = 4, .network = kSlowLinks.network});
+  Put("k");
+  const auto read = [&](int host) { return &sim->Read(host, {{"k", {{0, kSize}}}}, 10s); };
+  Program& own = *Holders("k").front();
+  Program& other = *Holders("k").back();
+  ExpectAllSucceed(*sim, {read(own.place.host)});
+  sim->Kill(own);
+  const uint64_t before = Client(own.place.host).client->counters().requests;
+  std::vector<const Call*> reads;
+  for (int i = 0; i < 12; ++i) reads.push_back(read(own.place.host));
+  sim->RunFor(20ms);
+  EXPECT_GT(other.node->traffic().reads, 0u);
+  EXPECT_LE(Client(own.place.host).client->counters().requests - before, 12u + 4);
+  ExpectAllSucceed(*sim, reads);
 }
 
 TEST_P(Story, AReaderIsRefusedOnlyOnceByARelayThatHasGone) {
