@@ -103,9 +103,7 @@ void ObjectReader::Begin(PlacementPtr placement) {
   size_t most_ways = std::min(kMostWays, std::max(context_.lanes.size(), placement_->sources.size()));
   ways_ = std::clamp<size_t>(bytes / kLeastBytesPerWay, 1, most_ways);
   const std::vector<Source>& sources = placement_->sources;
-  bool nearby = std::ranges::any_of(sources, [this](const Source& source) {
-    return source.nearby && !context_.sources.Avoided(source.address, loop_.Now());
-  });
+  const bool nearby = HasSourceNearby();
   if (!nearby && context_.sources.LinkTime(bytes) > kSplitFrom && !context_.sources.Overloaded(loop_.Now())) {
     ways_ = std::max(ways_, std::min<size_t>(2, sources.size()));
   }
@@ -113,6 +111,13 @@ void ObjectReader::Begin(PlacementPtr placement) {
   if (!turn_timer_) TakeTurn(nearby ? 0s : context_.sources.LinkTime(bytes));
   dealt_ = 0;
   Deal();
+}
+
+bool ObjectReader::HasSourceNearby(std::string_view besides) const {
+  return std::ranges::any_of(placement_->sources, [&](const Source& source) {
+    return source.nearby && source.address != besides &&
+           !context_.sources.Avoided(source.address, loop_.Now());
+  });
 }
 
 // A short read spares little of the link, so for that the object must be hot, and this client keep reading
@@ -274,7 +279,7 @@ void ObjectReader::Fetched(size_t index, const FetchResult& result) {
 
 void ObjectReader::NoteFailure(Slice& slice, const FetchResult& result) {
   // After a silence it keeps its turn, or giving that up would let more reads at the silent node.
-  if (turn_is_free_ && !ending_ && result.outcome != FetchResult::kSilent)
+  if (turn_is_free_ && !ending_ && result.outcome != FetchResult::kSilent && !HasSourceNearby(slice.node))
     TakeTurn(context_.sources.LinkTime(object_.plan.fetched_bytes()));
   slice.diverted = result.outcome == FetchResult::kLoaded;
   if (slice.diverted) slice.loaded.push_back(slice.node);

@@ -48,6 +48,7 @@ class ObjectReader {
   Status Unsuitable(const Placement& placement) const;
   void Advance();
   void Begin(PlacementPtr placement);
+  bool HasSourceNearby(std::string_view besides = {}) const;
   bool WorthKeepingNearby(uint64_t bytes);
   void Deal();
   void TakeTurn(Duration link_time);
