@@ -9,6 +9,7 @@ constexpr Duration kPatience = 300ms;  // Longer than TCP's first retransmission
 // If this node vanishes, the source keeps its copy pinned for this long. A slower pull takes more fetches.
 constexpr Duration kPullTimeout = 10s;
 constexpr Duration kCoolAfter = 40s;
+constexpr Duration kCoolingInterval = 1s;
 
 // The parent's own order may still be on its way to it.
 constexpr int kMostEarlyTries = 4;
@@ -127,7 +128,7 @@ void RelayPuller::Fetched(Job& job, const transfer::FetchResult& result) {
 void RelayPuller::Cool() {
   while (shelf_.Shed(loop_.Now() - kCoolAfter)) {
   }
-  if (!shelf_.List().empty()) cool_timer_->Set(loop_.Now() + kCoolAfter / 4, [this] { Cool(); });
+  if (!shelf_.List().empty()) cool_timer_->Set(loop_.Now() + kCoolingInterval, [this] { Cool(); });
 }
 
 }  // namespace rangewell::node
