@@ -102,11 +102,8 @@ void ObjectReader::Begin(PlacementPtr placement) {
   if (bytes == 0) return;
   size_t most_ways = std::min(kMostWays, std::max(context_.lanes.size(), placement_->sources.size()));
   ways_ = std::clamp<size_t>(bytes / kLeastBytesPerWay, 1, most_ways);
-  const std::vector<Source>& sources = placement_->sources;
   const bool nearby = HasSourceNearby();
-  if (!nearby && context_.sources.LinkTime(bytes) > kSplitFrom && !context_.sources.Overloaded(loop_.Now())) {
-    ways_ = std::max(ways_, std::min<size_t>(2, sources.size()));
-  }
+  if (!nearby && WorthSplitting(bytes)) ways_ = std::max<size_t>(ways_, 2);
   if (!nearby && !spread_asked_ && WorthKeepingNearby(bytes)) Spread(wire::Spread::OFTEN);
   if (!turn_timer_) TakeTurn(nearby ? 0s : context_.sources.LinkTime(bytes));
   dealt_ = 0;
@@ -118,6 +115,11 @@ bool ObjectReader::HasSourceNearby(std::string_view besides) const {
     return source.nearby && source.address != besides &&
            !context_.sources.Avoided(source.address, loop_.Now());
   });
+}
+
+bool ObjectReader::WorthSplitting(uint64_t bytes) const {
+  return placement_->sources.size() > 1 && context_.sources.LinkTime(bytes) > kSplitFrom &&
+         !context_.sources.Overloaded(loop_.Now());
 }
 
 // A short read spares little of the link, so for that the object must be hot, and this client keep reading
@@ -271,16 +273,30 @@ void ObjectReader::Fetched(size_t index, const FetchResult& result) {
   if (result.outcome == FetchResult::kLacks)
     context_.resolver.cache().Strike(object_.key, placement_->version, slice.node);
   transfer::DropBefore(result.verified_to, slice.pieces);
-  if (result.outcome != FetchResult::kDone && result.outcome != FetchResult::kCancelled)
+  if (result.outcome != FetchResult::kDone && result.outcome != FetchResult::kCancelled) {
     NoteFailure(slice, result);
+    // After a silence it keeps its turn, since giving that up would let more reads at the silent node.
+    if (turn_is_free_ && !ending_ && result.outcome != FetchResult::kSilent && !HasSourceNearby(slice.node))
+      TurnToTheLink();
+  }
   if (terms_.on_progress) ReportProgress();
   Advance();
 }
 
+// The read was planned to stay on this host, and cannot.
+void ObjectReader::TurnToTheLink() {
+  const uint64_t bytes = object_.plan.fetched_bytes();
+  TakeTurn(context_.sources.LinkTime(bytes));
+  if (ways_ > 1 || terms_.on_progress || !WorthSplitting(bytes)) return;
+  const Slice whole = std::move(slices_.front());
+  if (!whole.diverted) context_.tallies.Add(&Counters::retries);
+  ways_ = 2;
+  slices_.clear();
+  for (std::vector<Piece>& half : Divide(whole.pieces, ways_, (whole.bytes + 1) / 2))
+    slices_.push_back({.pieces = std::move(half), .loaded = whole.loaded});
+}
+
 void ObjectReader::NoteFailure(Slice& slice, const FetchResult& result) {
-  // After a silence it keeps its turn, or giving that up would let more reads at the silent node.
-  if (turn_is_free_ && !ending_ && result.outcome != FetchResult::kSilent && !HasSourceNearby(slice.node))
-    TakeTurn(context_.sources.LinkTime(object_.plan.fetched_bytes()));
   slice.diverted = result.outcome == FetchResult::kLoaded;
   if (slice.diverted) slice.loaded.push_back(slice.node);
   if (slice.diverted || result.outcome == FetchResult::kCrowded) return;

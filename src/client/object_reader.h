@@ -49,6 +49,7 @@ class ObjectReader {
   void Advance();
   void Begin(PlacementPtr placement);
   bool HasSourceNearby(std::string_view besides = {}) const;
+  bool WorthSplitting(uint64_t bytes) const;
   bool WorthKeepingNearby(uint64_t bytes);
   void Deal();
   void TakeTurn(Duration link_time);
@@ -57,6 +58,7 @@ class ObjectReader {
   Duration Patience(const Slice& slice);
   bool StartFetch(size_t index);
   void Fetched(size_t index, const transfer::FetchResult& result);
+  void TurnToTheLink();
   void NoteFailure(Slice& slice, const transfer::FetchResult& result);
   Duration PauseBefore(const SourceFailures::Retry& retry);
   void OutOfSources();
