@@ -1,6 +1,7 @@
 #include "transfer/send_window.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/limits.h"
 
@@ -17,6 +18,8 @@ constexpr uint64_t kLeastWindow = 4 * kKiB;
 // look like a slow link, and get smaller windows, more receipts, and so less processor still.
 constexpr Duration kMostHeld = 10ms;
 
+constexpr int kSteepness = 4;
+
 constexpr Duration kProbeFor = 5ms;
 constexpr uint64_t kProbeGain = 2;
 constexpr uint64_t kLeastProbeWindow = 64 * kKiB;
@@ -29,12 +32,24 @@ SendWindow::SendWindow(LinkGauge& gauge, Time now, uint64_t weight) : gauge_(gau
   Resize(now);
 }
 
+// The further away the peers are, the larger a window must be to fill an idle link, and the more it would
+// take of a busy one. So that part of it goes when round trips take longer than its own queue, or its own
+// peer's distance, explains. A transfer that others wait for keeps it.
+double SendWindow::ShareKept(uint64_t whole, Duration slack) const {
+  if (weight_ > 1 || trip_ <= 0s) return 1;
+  const Duration explained = std::max(gauge_.TimeFor(whole), least_trip_ + slack);
+  return std::pow(std::min(1.0, Seconds(explained) / Seconds(trip_)), kSteepness);
+}
+
 void SendWindow::Resize(Time now) {
   if (gauge_.BeginProbe(now)) probing_until_ = now + kProbeFor;
-  size_ =
-      std::max(weight_ * kLeastWindow,
-               gauge_.BytesIn(std::max(held_, kQueued / std::clamp<int>(gauge_.windows, 1, kMostSharing))));
-  if (now < probing_until_) size_ = std::max(kLeastProbeWindow, kProbeGain * size_);
+  const Duration slack = std::max(held_, kQueued / std::clamp<int>(gauge_.windows, 1, kMostSharing));
+  const uint64_t whole = gauge_.BytesIn(slack);
+  const uint64_t for_distance = std::min(whole, gauge_.BytesIn(0s));
+  const auto given_up =
+      static_cast<uint64_t>(static_cast<double>(for_distance) * (1 - ShareKept(whole, slack)));
+  size_ = std::max(weight_ * kLeastWindow, whole - given_up);
+  if (now < probing_until_) size_ = std::max(kLeastProbeWindow, kProbeGain * std::max(size_, whole));
 }
 
 size_t SendWindow::Room() const {
@@ -53,7 +68,10 @@ void SendWindow::Received(uint64_t total, Duration held, Time now) {
   held_ += (std::min(held, kMostHeld) - held_) / 2;
   received_ = std::clamp(total, received_, sent_);
   for (; !unreceived_.empty() && unreceived_.front().begin < received_; unreceived_.pop_front()) {
-    gauge_.SawRoundTrip(now - unreceived_.front().sent);
+    const Duration trip = now - unreceived_.front().sent;
+    gauge_.SawRoundTrip(trip);
+    least_trip_ = std::min(least_trip_, trip);
+    trip_ += (trip - held - trip_) / 2;
   }
   if (timing_since_.sent != kNever && received_ > timing_since_.begin) {
     gauge_.Saw(received_ - timing_since_.begin, now - timing_since_.sent);

@@ -30,12 +30,15 @@ class SendWindow {
     Time sent;
   };
 
+  double ShareKept(uint64_t whole, Duration slack) const;
   void Resize(Time now);
 
   LinkGauge& gauge_;
   const uint64_t weight_;
   uint64_t size_ = 0;
   Duration held_{};  // Lately.
+  Duration trip_{};  // Lately, without that.
+  Duration least_trip_ = Duration::max();
   Time probing_until_ = kLongAgo;
   uint64_t sent_ = 0;
   uint64_t received_ = 0;

@@ -52,6 +52,33 @@ TEST(SendWindow, DoesNotTakeAQueueForDistance) {
   EXPECT_LE(LastWindow(gauge, now, 500ms, 12e6, 20ms), idle);
 }
 
+TEST(SendWindow, OnALongLinkGivesWayToAQueueAndThenComesBack) {
+  LinkGauge gauge;
+  Time now{1h};
+  LastWindow(gauge, now, 200ms, 12e6, 2ms);
+  SendWindow window(gauge, now);
+  uint64_t total = 0;
+  const auto after_trips_of = [&](Duration trip) {
+    for (int i = 0; i < 10; ++i) {
+      const size_t room = window.Room();
+      window.Sent(room, now);
+      window.Received(total += room, 0s, now += trip);
+    }
+    return window.Room();
+  };
+  const size_t idle = after_trips_of(4ms);
+  EXPECT_GT(idle, 20'000);
+  EXPECT_LT(after_trips_of(12ms), idle / 4);
+  EXPECT_GT(after_trips_of(4ms), idle * 3 / 4);
+}
+
+TEST(SendWindow, DoesNotTakeAFarPeerForAQueue) {
+  LinkGauge gauge;
+  Time now{1h};
+  const size_t near = LastWindow(gauge, now, 200ms, 12e6, 2ms);
+  EXPECT_GT(LastWindow(gauge, now, 200ms, 12e6, 20ms), near * 3 / 4);
+}
+
 TEST(Intake, LongReadsTakeTurnsInOrderAndShortOnesPassThem) {
   ManualLoop loop;
   client::Intake intake;
