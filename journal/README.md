@@ -11,6 +11,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [placement.md](placement.md) | One replica stays with the writer, and what else the p99 was worth |
 | [crowds.md](crowds.md) | Balancing, whole copies or relays |
 | [how-many-relays.md](how-many-relays.md) | Why large pools were slower, and a model of 600 hosts |
+| [copies-beside-readers.md](copies-beside-readers.md) | Relays of exact bytes, made for what the whole pool reads |
 | [event-loop.md](event-loop.md) | From Asio to epoll |
 | [sending.md](sending.md) | Copying against lending pages |
 | [handshakes.md](handshakes.md) | A burst shares a few connections, instead of opening thousands |

@@ -302,3 +302,14 @@ We looked for work of Rangewell's that could have held the one core, and found n
 catch up on, which points to the work of changing their network. That is an explanation, and the run remains a failure. We did not run it again. Ending long calls a little early would have hidden this one, and we did not do that either.
 
 The power loss cost 549 reads, where 96 hosts had lost about 70. None was of an object acknowledged in the record. Most asked for keys whose puts had failed during the cut, and nobody may say "miss" until the takeover.
+
+### What a heal costs Rangewell
+
+Later we measured that on one machine, with `fd47aae`. Of 192 nodes of 30 MB and 192 generators, one pair was put on one core behind a link of 100 Mbit/s, cut off for 20 s, and healed. We read the processor time of its processes every 2 ms.
+(Four earlier tries were void: in two the pool was not filled in time, and in two we read the wrong processes.)
+
+| | Before the cut | Its first second | The rest of it | The 200 ms after the heal | The 6 s after it |
+| --- | --- | --- | --- | --- | --- |
+| The most used in any 70 ms, in ms | 14.5 | 5.4 | 4.1 | 1.7 | 20.4 |
+
+So catching up is no 70 ms of work, and it does not begin at once. That supports the explanation above. It is one run, on another processor and without tunnels, and it does not make the failed run a pass.
