@@ -154,6 +154,28 @@ TEST_P(Story, ReadsThatTheirOwnHostTurnsAwayTakeTurnsOnTheLink) {
   ExpectAllSucceed(*sim, reads);
 }
 
+// The first of them find the node dead, and the rest begin while it is being avoided.
+TEST_P(Story, ReadsWithNoSourceOffTheirHostLeaveTheLinkToOthers) {
+  Begin({.nodes = 4, .clients = 4});
+  Put("here", 1);
+  Program& own = *Holders("here").front();
+  const int host = own.place.host;
+  std::string far = "far";
+  for (Put(far, 1); Holders(far).front() == &own; Put(far, 1)) far += "r";
+  const auto read = [&](const std::string& key, Duration timeout = 2s) {
+    return &sim->Read(host, {{key, {{0, kSize}}}}, timeout);
+  };
+  ExpectAllSucceed(*sim, {read("here")});
+  sim->Kill(own);
+  std::vector<const Call*> hopeless;
+  for (int round = 0; round < 2; ++round) {
+    for (int i = 0; i < 30; ++i) hopeless.push_back(read("here"));
+    sim->RunFor(10ms);
+  }
+  ExpectAllSucceed(*sim, {read(far, 1s)});
+  for (const Call* call : hopeless) EXPECT_CODE(sim->Await(*call), kUnavailable);
+}
+
 TEST_P(Story, AReaderIsRefusedOnlyOnceByARelayThatHasGone) {
   Begin(kSlowLinks);
   Put("k");
