@@ -102,7 +102,7 @@ void ObjectReader::Begin(PlacementPtr placement) {
   if (bytes == 0) return;
   size_t most_ways = std::min(kMostWays, std::max(context_.lanes.size(), placement_->sources.size()));
   ways_ = std::clamp<size_t>(bytes / kLeastBytesPerWay, 1, most_ways);
-  const bool nearby = HasSourceNearby();
+  const bool nearby = StaysOnHost();
   if (!nearby && WorthSplitting(bytes)) ways_ = std::max<size_t>(ways_, 2);
   if (!nearby && !spread_asked_ && WorthKeepingNearby(bytes)) Spread(wire::Spread::OFTEN);
   if (!turn_timer_) TakeTurn(nearby ? 0s : context_.sources.LinkTime(bytes));
@@ -110,7 +110,9 @@ void ObjectReader::Begin(PlacementPtr placement) {
   Deal();
 }
 
-bool ObjectReader::HasSourceNearby(std::string_view besides) const {
+// With no source elsewhere it stays whatever fails, and a turn on the link would only keep others waiting.
+bool ObjectReader::StaysOnHost(std::string_view besides) const {
+  if (std::ranges::all_of(placement_->sources, &Source::nearby)) return true;
   return std::ranges::any_of(placement_->sources, [&](const Source& source) {
     return source.nearby && source.address != besides &&
            !context_.sources.Avoided(source.address, loop_.Now());
@@ -276,7 +278,7 @@ void ObjectReader::Fetched(size_t index, const FetchResult& result) {
   if (result.outcome != FetchResult::kDone && result.outcome != FetchResult::kCancelled) {
     NoteFailure(slice, result);
     // After a silence it keeps its turn, since giving that up would let more reads at the silent node.
-    if (turn_is_free_ && !ending_ && result.outcome != FetchResult::kSilent && !HasSourceNearby(slice.node))
+    if (turn_is_free_ && !ending_ && result.outcome != FetchResult::kSilent && !StaysOnHost(slice.node))
       TurnToTheLink();
   }
   if (terms_.on_progress) ReportProgress();

@@ -48,7 +48,7 @@ class ObjectReader {
   Status Unsuitable(const Placement& placement) const;
   void Advance();
   void Begin(PlacementPtr placement);
-  bool HasSourceNearby(std::string_view besides = {}) const;
+  bool StaysOnHost(std::string_view besides = {}) const;
   bool WorthSplitting(uint64_t bytes) const;
   bool WorthKeepingNearby(uint64_t bytes);
   void Deal();
