@@ -223,6 +223,8 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
     case wire::Order::RELAY:
       return answer(!store_.draining() && relay_puller_.Open(order));
     case wire::Order::REPAIR:
+      // The owner now notes the repair instead, and a copy that no owner knows of must not exist.
+      relay_puller_.Drop(version);
       if (store_.draining()) return answer(false);
       return repairer_.Add({order.key(),
                             version,

@@ -214,6 +214,17 @@ TEST_P(Story, ARelayHoldsADamagedByte) {
   EXPECT_EQ(Holders("k").size(), 2u);
 }
 
+// An owner notes one copy for each node, so it would forget a relay that outlived the order.
+TEST_P(Story, ARepairTakesThePlaceOfARelay) {
+  Begin(kSlowLinks);
+  Put("k");
+  const Version version = Latest("k").version;
+  ExpectAllSucceed(*sim, StartCrowd(*sim));
+  sim->Kill(*Holders("k").front());
+  Until([&] { return Holders("k").size() == 2; });
+  for (Program* holder : Holders("k")) EXPECT_EQ(holder->RelayOf(version), nullptr);
+}
+
 TEST_P(Story, RemoveDuringACrowd) {
   Begin(kSlowLinks);
   Put("k");
