@@ -120,22 +120,9 @@ void Session::StartRead(const wire::Read& read) {
     header.flags = wire::ReadHeader::kCrossesLink | (timed ? wire::ReadHeader::kWantsReceipt : 0) |
                    (outlook.hot ? wire::ReadHeader::kHot : 0) | (bulk ? wire::ReadHeader::kWindowed : 0);
   }
-  std::unique_ptr<SpanSource> source;
-  if (relay) {
-    std::optional<Relay::Supply> supply =
-        relay->Want(*extents, read.insist() ? kNever : now - RelayShelf::kIdleAfter);
-    if (!supply) return RefuseRead(read.insist() ? wire::MISS : wire::LOADED);
-    if (supply->bytes_to_come > 0) {
-      // A pull gives way to reads, so a reader that has another source is sooner served there.
-      if (!read.insist() && (remote() || supply->bytes_to_come > bytes / 4)) return RefuseRead(wire::LOADED);
-      header.flags |= wire::ReadHeader::kFilling;
-    }
-    worker_.store().relays().NoteUse(version, now);
-    source = SpanSource::Of(std::move(relay), std::move(*supply));
-    ++worker_.traffic().relay_reads;
-  } else {
-    source = SpanSource::Of(std::move(replica));
-  }
+  std::unique_ptr<SpanSource> source =
+      relay ? SupplyFrom(std::move(relay), read, *extents, header) : SpanSource::Of(std::move(replica));
+  if (!source) return RefuseRead(read.insist() ? wire::MISS : wire::LOADED);
   ++worker_.traffic().reads;
   began_ = now;
   worker_.traffic().bytes_read += bytes;
@@ -146,6 +133,23 @@ void Session::StartRead(const wire::Read& read) {
     AwaitMessage();
   }
   SendAnswer();
+}
+
+// Null if the relay has no room for what it lacks, or the reader is sooner served elsewhere.
+std::unique_ptr<SpanSource> Session::SupplyFrom(std::shared_ptr<Relay> relay, const wire::Read& read,
+                                                std::span<const Extent> extents, wire::ReadHeader& header) {
+  const Time now = loop_.Now();
+  std::optional<Relay::Supply> supply =
+      relay->Want(extents, read.insist() ? kNever : now - RelayShelf::kIdleAfter);
+  if (!supply) return nullptr;
+  if (supply->bytes_to_come > 0) {
+    // A pull gives way to reads, so it is worth waiting only for the last of one, and only on this host.
+    if (!read.insist() && (remote() || supply->bytes_to_come > BytesIn(extents) / 4)) return nullptr;
+    header.flags |= wire::ReadHeader::kFilling;
+  }
+  worker_.store().relays().NoteUse(relay->terms().version, now);
+  ++worker_.traffic().relay_reads;
+  return SpanSource::Of(std::move(relay), std::move(*supply));
 }
 
 void Session::RefuseRead(wire::Answer answer) {

@@ -25,6 +25,8 @@ class Session {
   void Handle(wire::Message& message);
   void Deny(const wire::Message& message, const std::string& reason);
   void StartRead(const wire::Read& read);
+  std::unique_ptr<SpanSource> SupplyFrom(std::shared_ptr<Relay> relay, const wire::Read& read,
+                                         std::span<const Extent> extents, wire::ReadHeader& header);
   void RefuseRead(wire::Answer answer);
   void SendAnswer();
   void Received(const wire::Receipt& receipt);

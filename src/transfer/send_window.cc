@@ -34,7 +34,7 @@ SendWindow::SendWindow(LinkGauge& gauge, Time now, uint64_t weight) : gauge_(gau
 
 // The further away the peers are, the larger a window must be to fill an idle link, and the more it would
 // take of a busy one. So that part of it goes when round trips take longer than its own queue, or its own
-// peer's distance, explains. A transfer that others wait for keeps it.
+// peer's distance, explains. A weightier transfer keeps it.
 double SendWindow::ShareKept(uint64_t whole, Duration slack) const {
   if (weight_ > 1 || trip_ <= 0s) return 1;
   const Duration explained = std::max(gauge_.TimeFor(whole), least_trip_ + slack);
