@@ -323,3 +323,14 @@ Each time by a new auditor, with the harness unchanged. It still has the two rep
 | `eaf8f5d`, the last code, on a quiet machine | 829,624 | 562 | The old flood, with the collector on: one call. Its replacement passed |
 
 Left: a ledger behind a link of 200 kbit/s is at times said to have lost its quorum, which misleads.
+
+## Relays of exact bytes
+
+An auditor added two pools for [the new relays](copies-beside-readers.md), with capped links, flipped bits and replaced keys. On `d322909` it found no wrong answer, and one wrong time: an unread relay stayed up to 50 s and not 40. That was mended.
+
+It replaced one of its own checks after it failed. "Every remove is acknowledged within 25 s" had met takeovers so close together that their documented waits covered the whole time. Another auditor accepted the replacement, and the old check passed on the final code too.
+
+That auditor ran everything on `bd2c06d`, on a quiet machine: **no promise was broken in 861,036 calls under 585 faults.** The old flood check failed again, by one Python read that was 79 ms late, and its replacement passed.
+
+A put of three quarters of a node still evicted from a full node while others were empty, in 9 rounds of 14 (13 before `bd0a21c`). In one of them an acknowledged object lost both replicas, in a pool a third full. Eviction is allowed, but this is poor.
+What is left is probably the three draws by which a node is chosen.

@@ -87,11 +87,17 @@ as round trips lengthen.
 
 The second row is better here, but takes a distant peer for a queue, and would starve puts to it. This was measured only in the model: the kernel that we had cannot delay packets.
 
+## On real processes
+
+Three runs each, in turns with `fd47aae`: `kestrel`'s p99 fell from 17.9 to 16.8 ms, which is less than the model's 8%. At 1.8 times the rate it fell from 48-54 to 34-37 ms, and p99.9 from 91-106 to 53-56. Processor time did not change.
+`crowd`, once each, gave 3.0 and 2.9 with 6% fewer bytes moved; its bystanders' ratio went from 2.9 to 3.2.
+
 ## What went wrong
 
 - Counting demand for every hot object put a relay on most hosts even for tiny reads. A story caught it, and demand now counts only for reads of over 2.5 ms of link. For those, a relay on nearly every host is now intended.
 - A reviewer found that a latecomer to a crowd, once sent away by its own filling relay, never went back to it. Crowds of large reads took nearly twice as long.
 - A read that its own host refused went onto the link without waiting for a turn. The first fix also gave up the turn after a silence, which let a flood in, and a story caught that.
+- A second reviewer found that the same fix made reads wait for the link when all their sources were on their own host.
 - The audit found that unread relays stayed up to 50 s, where the documents said 40.
 
 ## What it costs

@@ -110,3 +110,8 @@ fell from 40,000 a second to 15,000 (`a95e4a9`). And its hosts shared the kernel
 On the AMD machines it still does not fit. Against `9caf441`, in turns, the byte hit rate rose from 0.40 to 0.87-0.97 on one of them (`70be171`), and from 0.21-0.25 to 0.47-0.60 on a slower one (`3918142`). The p99 stayed over 120 ms.
 
 On the Intel machine, three full runs of `eaf8f5d` gave 11.6, 14.6, 8.5 ms, on 25 cores.
+
+## The machine's speed varies by a third
+
+The next day, that Intel machine collapsed in three shortened runs, with the same code and with newer (p99 508, 448 and 374 ms). It needed 27 cores for 38,000 reads a second, where it had needed 25 for 50,000. The profile was as flat as before, with over half in the kernel and
+nothing of ours above 1%. Fifty minutes later four full runs met every target (12 to 18 ms). Short runs do open more connections for each read, so the machine may not be the whole difference.

@@ -147,3 +147,5 @@ Each change gives the seeds new meanings, so each run is a new search. Two of th
 | `2183ffc` | Passed, and so did `2e40e35` and `bfafdef`: 34.8 million calls, 670,029 faults, 79,139 takeovers |
 | `4aa706f` | **Seeds 16282 and 93104 failed**, through a change of that day. Lost answers had taught the ledger's writer a timeout of about 2 s, and a client gave up on a commit after 1 s. The object was stored and evicted before it asked again. A client now waits for an owner that shows that it is alive (`55a53b9`) |
 | `55a53b9` | **Seed 94897 failed, and the check was wrong.** It wanted an object readable 10 ms after its put had timed out, while the owner was still publishing it. Such a put now gets 100 ms, and must then be readable. A reviewer accepted that, and found a stale "denied" in `55a53b9`, since mended |
+| `e0daecc` | **Seed 83077 failed:** memory was still held long after every key was removed. The bug was old. An owner notes one copy for each node, so a repair ordered on a relay's node overwrote the note, and if it failed the relay was forgotten. Relays used to cool before the check looked. No lease could name it by then, so no answer was wrong. The node now drops the relay |
+| `bd2c06d` | Passed |
