@@ -320,9 +320,9 @@ Each time by a new auditor, with the harness unchanged. It still has the two rep
 | --- | --- | --- | --- |
 | `4aa706f` | 808,479 | 561 | The old flood, with the collector on: one call. Outside the checks, a few puts said "a server failed" when etcd was only 0.8 s away, which `55a53b9` addresses |
 | `55a53b9`, beside 20 cores of simulator | 804,743 | 527 | The old flood: 2,132 calls up to 84 ms late. Four refused puts took 1.3 to 2.3 s to say *busy*. The library's threads were waiting for a core most of that time |
-| `eaf8f5d`, the last code, on a quiet machine | 829,624 | 562 | The old flood, with the collector on: one call. Its replacement passed |
+| `eaf8f5d`, on a quiet machine | 829,624 | 562 | The old flood, with the collector on: one call. Its replacement passed |
 
-Left: a ledger behind a link of 200 kbit/s is at times said to have lost its quorum, which misleads.
+A ledger behind a link of 200 kbit/s was at times said to have lost its quorum, which misled. The message now names both causes.
 
 ## Relays of exact bytes
 

@@ -62,7 +62,7 @@ With Kestrel's real sizes a layer spans many parts, and this changes little. It 
 | Demand as 35 s; such copies fill as gently as puts; growth displaces only idle relays | 16.2 | 29.8 | 34.2 |
 | The same, but other hosts are not told of them (`a1dc154`, removed in `fc78e39`) | 16.2 | 29.8 | 34.4 |
 | Demand as 20 s | 16.4 | 29.4 | 33.6 |
-| **That, after two reviews' fixes** | **16.5** | **29.6** | **33.8** |
+| **That, after a review's fixes (`8e530b3`)** | **16.5** | **29.6** | **33.8** |
 
 We expected private copies to help, by sparing other hosts from asking relays that had gone. They did nothing. More eagerness helps while there is room, and hurts once the reserve is full.
 

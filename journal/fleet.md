@@ -113,5 +113,5 @@ On the Intel machine, three full runs of `eaf8f5d` gave 11.6, 14.6, 8.5 ms, on 2
 
 ## The machine's speed varies by a third
 
-The next day, that Intel machine collapsed in three shortened runs, with the same code and with newer (p99 508, 448 and 374 ms). It needed 27 cores for 38,000 reads a second, where it had needed 25 for 50,000. The profile was as flat as before, with over half in the kernel and
-nothing of ours above 1%. Fifty minutes later four full runs met every target (12 to 18 ms). Short runs do open more connections for each read, so the machine may not be the whole difference.
+Two hours later, that Intel machine collapsed in three shortened runs, with the same code and with newer (p99 508, 448 and 374 ms). It needed 27 cores for 38,000 reads a second, where it had needed 25 for 50,000. The profile was as flat as before, with over half in the kernel and
+no function of ours above 1%. Fifty minutes later four full runs met every target (12 to 18 ms). Short runs do open more connections for each read, so the machine may not be the whole difference.
