@@ -47,7 +47,7 @@ no promise broken.
 
 ## Other runs
 
-- 30 minutes with `--tokens --tls`, at 82b7427, **passed**: 1,241,890 calls, 9,021 survivors read back, nothing late. It passed again at 9a8fac4, on a machine of 8 cores, and at 4aa706f.
+- 30 minutes with `--tokens --tls`, at 82b7427, **passed**: 1,241,890 calls, 9,021 survivors read back, nothing late. It passed again at 9a8fac4, on a machine of 8 cores, at 4aa706f, and at bd2c06d.
 - Earlier, 30 minutes with `--tokens --tls`, at d890b6c, **did not pass**: 41 of 1,241,890 calls were late, and no other promise was broken. The late
   reads all fell in four seconds of the first minute, when an overload experiment took the same machine's load average to 120. It was not run again.
 - 9 minutes (`--seed 2`, before relays), confined to four cores: 6,478 calls were late, by up to 4.8 s, and no other

@@ -90,7 +90,7 @@ The second row is better here, but takes a distant peer for a queue, and would s
 ## On real processes
 
 Three runs each, in turns with `fd47aae`: `kestrel`'s p99 fell from 17.9 to 16.8 ms, which is less than the model's 8%. At 1.8 times the rate it fell from 48-54 to 34-37 ms, and p99.9 from 91-106 to 53-56. Processor time did not change.
-`crowd`, once each, gave 3.0 and 2.9 with 6% fewer bytes moved; its bystanders' ratio went from 2.9 to 3.2.
+`crowd`, once each, gave 3.0 and 2.9 with 6% fewer bytes moved; its bystanders' ratio went from 2.9 to 3.2. `storm` and `full` were no slower. A short `mixed` had a p99 of 6.6 ms before and 6.9 after.
 
 ## What went wrong
 
