@@ -85,7 +85,10 @@ as round trips lengthen.
 | Judged against the nearest peer's round trip | 41.6 (74) | 19.8 (34) | 35.7 (76) | 34.6 (74) |
 | **Against the transfer's own least, if that is longer** | **43.2 (68)** | **20.0 (34)** | **36.1 (74)** | **34.9 (74)** |
 
-The second row is better here, but takes a distant peer for a queue, and would starve puts to it. This was measured only in the model: the kernel that we had cannot delay packets.
+The second row is better here, but takes a distant peer for a queue, and would starve puts to it. This was measured only in the model: the kernel that we had cannot delay packets. The second row was not committed.
+
+It has a price that the model does not show. A window cannot tell jitter from a queue, and reads of over 30 ms have windows too. In a reviewer's scratch model of an idle link, the worst of 40 settings fell from 0.50 to 0.32
+of the link (1 Gbit/s, a round trip of 0.5 ms, up to 1 ms of jitter). With jitter of twice the round trip, the old window and the new both got only 3 to 15% of 10 Gbit/s.
 
 ## On real processes
 
