@@ -27,13 +27,20 @@ class InPlace(kv.Pages):
 
 
 class Staged:
-    """Layers on a device, or with gaps between their pages. Copies use a stream apart from the model's."""
+    """Layers on a device, or with gaps between their pages. Copies use a stream apart from the model's.
+
+    Make it on the thread that runs the model, since each thread has a current stream of its own.
+    """
 
     def __init__(self, layers: list[torch.Tensor], page_ids: list[int], *, loading: bool) -> None:
         self._layers = layers
         self._page_ids = page_ids
         self._loading = loading
         self._stream = torch.Stream(layers[0].device)
+        if not layers[0].is_cpu:
+            # Steps that the model has queued may not have run yet. Without this wait a save could copy pages
+            # before they are written, and a load could be overwritten by the pages' previous owner.
+            self._stream.wait_stream(torch.accelerator.current_stream(layers[0].device))
         self._arrivals: list[tuple[int, int, torch.Tensor]] = []
 
     def buffers(self, layout: kv.Layout, start: int, stop: int) -> list[rangewell.Buffers]:

@@ -10,7 +10,7 @@ import rangewell
 from rangewell import kv
 from rangewell.vllm.link import Link, seconds_until
 from rangewell.vllm.messages import Load, Save
-from rangewell.vllm.pages import state_of
+from rangewell.vllm.pages import InPlace, Staged, state_of
 from rangewell.vllm.settings import Settings
 
 _log = init_logger("vllm.rangewell")
@@ -30,11 +30,13 @@ class WorkerSide:
 
     def start_load(self, load: Load) -> None:
         deadline = time.monotonic() + self._settings.load_timeout
-        self._loads[load.request_id] = self._loaders.submit(self._load, load, deadline)
+        state = state_of(self._layers, load.page_ids, loading=True)  # Here, on the model's thread.
+        self._loads[load.request_id] = self._loaders.submit(self._load, load, state, deadline)
 
     def start_save(self, save: Save) -> None:
         deadline = time.monotonic() + self._settings.save_timeout
-        self._saves[save.request_id] = self._savers.submit(self._save, save, deadline)
+        state = state_of(self._layers, save.page_ids, loading=False)  # Here, on the model's thread.
+        self._saves[save.request_id] = self._savers.submit(self._save, save, state, deadline)
 
     def take_ended_loads(self) -> dict[str, list[int]]:
         """For each request whose load has ended, the pages that must be computed after all."""
@@ -53,8 +55,7 @@ class WorkerSide:
         self._link.close()
 
     @torch.inference_mode()  # vLLM makes its pages in this mode, and only code in it may write them.
-    def _load(self, load: Load, deadline: float) -> list[int]:
-        state = state_of(self._layers, load.page_ids, loading=True)
+    def _load(self, load: Load, state: InPlace | Staged, deadline: float) -> list[int]:
         match = load.matches[self.layout.rank]
         _log.info("Rangewell is loading tokens %d to %d for %s", load.start, load.stop, load.request_id)
         try:
@@ -70,8 +71,7 @@ class WorkerSide:
         return load.page_ids[good // size : load.stop // size]
 
     @torch.inference_mode()
-    def _save(self, save: Save, deadline: float) -> None:
-        state = state_of(self._layers, save.page_ids, loading=False)
+    def _save(self, save: Save, state: InPlace | Staged, deadline: float) -> None:
         try:
             cache = self._link.cache(self.layout, deadline)
             stored = cache.save(save.prompt, state, timeout=seconds_until(deadline))
