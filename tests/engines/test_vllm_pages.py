@@ -4,8 +4,8 @@ import pytest
 import torch
 
 from rangewell import kv
+from rangewell.kv.identity import digest_weights
 from rangewell.vllm import pages
-from rangewell.vllm.identity import digest_weights
 
 LAYERS, PAGES, HEADS, TOKENS, CHANNELS = 3, 8, 2, 4, 16
 LAYOUT = kv.Layout("model", "bfloat16", LAYERS, HEADS * CHANNELS * 2, TOKENS)

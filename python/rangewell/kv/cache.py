@@ -7,7 +7,9 @@ from collections.abc import Sequence
 import rangewell
 from rangewell.kv.layout import Layout
 from rangewell.kv.prompt import ID_BYTES, Prompt
+from rangewell.kv.sizing import ObjectSize
 from rangewell.kv.state import State
+from rangewell.kv.throttle import ThrottledLog
 from rangewell.kv.tree import Boundaries, Match, Piece, shared_blocks
 
 _log = logging.getLogger("rangewell.kv")
@@ -26,10 +28,11 @@ class PrefixCache:
     """
 
     def __init__(self, pool: rangewell.Pool, layout: Layout, *, max_object_bytes: int = 400 << 20) -> None:
-        """A save of more than `max_object_bytes` is split, so that no object takes much of a node."""
+        """A save is split into objects of at most `max_object_bytes`, or less if the nodes are small."""
         self.layout = layout
         self._pool = pool
-        self._object_blocks = max(1, min(max_object_bytes // layout.block_bytes, _MAX_OBJECT_BLOCKS))
+        self._object_size = ObjectSize(pool, max_object_bytes)
+        self._warnings = ThrottledLog(_log)
         self._boundaries = Boundaries(_MAX_REMEMBERED_BLOCKS)
 
     def match(self, prompt: Prompt, *, timeout: float = 1.0) -> Match:
@@ -39,7 +42,7 @@ class PrefixCache:
         try:
             self._follow(prompt, pieces, time.monotonic() + timeout)
         except rangewell.Error as error:
-            _log.warning("A match stopped after %d objects: %s", len(pieces), error)
+            self._warnings.warn("A match in Rangewell stopped early", error)
         return Match(self.layout, prompt, tuple(pieces))
 
     def load(
@@ -83,10 +86,9 @@ class PrefixCache:
         stored = fruitless = 0
         start = pieces[-1].stop if pieces else 0
         while start < len(prompt.ids):
-            stop = min(start + self._object_blocks, len(prompt.ids))
-            if self._put(prompt, state, start, stop, deadline):
-                stored += stop - start
-                start = stop
+            if blocks := self._put_next(prompt, state, start, deadline):
+                stored += blocks
+                start += blocks
                 continue
             # Another writer came first, and its object may leave this prompt at any block.
             found = len(pieces)
@@ -175,9 +177,25 @@ class PrefixCache:
         try:
             self._pool.read_many(reads, accept_expired=True, timeout=_left(deadline))
         except rangewell.Error as error:
-            _log.warning("A load from %d objects failed: %s", len(reads), error)
+            self._warnings.warn("A load from Rangewell failed", error)
             return False
         return True
+
+    def _put_next(self, prompt: Prompt, state: State, start: int, deadline: float) -> int:
+        """Stores as many blocks from `start` as suit one object. Returns how many, or 0 if its key exists."""
+        blocks = min(self._object_blocks(deadline), len(prompt.ids) - start)
+        try:
+            return blocks if self._put(prompt, state, start, start + blocks, deadline) else 0
+        except ValueError:
+            # The pool refuses an object that its nodes can't hold, and they may have been replaced.
+            self._object_size.refresh(_left(deadline))
+            if self._object_blocks(deadline) >= blocks:
+                raise
+            return self._put_next(prompt, state, start, deadline)
+
+    def _object_blocks(self, deadline: float) -> int:
+        fitting = self._object_size.limit(_left(deadline)) // self.layout.block_bytes
+        return max(1, min(fitting, _MAX_OBJECT_BLOCKS))
 
     def _put(self, prompt: Prompt, state: State, start: int, stop: int, deadline: float) -> bool:
         listed = b"".join(prompt.ids[start:stop])

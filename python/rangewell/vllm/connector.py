@@ -87,7 +87,7 @@ class RangewellConnector(KVConnectorBase_V1):
         cache = self._kv_cache_config
         pages = as_pages(kv_caches, cache.num_blocks)
         block_tokens = cache.kv_cache_groups[0].kv_cache_spec.block_size
-        layout = layout_of(self._vllm_config, self._settings.model_id, pages, block_tokens)
+        layout = layout_of(self._vllm_config, self._settings, pages, block_tokens)
         self._worker = WorkerSide(self._settings, layout, list(pages.values()))
 
     def get_handshake_metadata(self) -> Greeting:

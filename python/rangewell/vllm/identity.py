@@ -1,23 +1,59 @@
 """Works out the kv.Layout of a worker: all that its pages' bytes depend on, other than the request."""
 
-import hashlib
 import json
-import pathlib
+import os
 
 import torch
 import vllm
+import vllm.envs
 from vllm.config import VllmConfig
 from vllm.distributed import get_tensor_model_parallel_rank
+from vllm.logger import init_logger
 
 from rangewell import kv
+from rangewell.kv import identity
+from rangewell.vllm.settings import Settings
 
-_WEIGHT_SUFFIXES = {".safetensors", ".bin", ".pt", ".gguf"}
-_SAMPLES_PER_FILE = 256
-_SAMPLE_BYTES = 4096
+_log = init_logger("vllm.rangewell")
+
+# The settings that are no part of a model's identity, as patterns for the fields of each part of VllmConfig.
+# All others are, including those that vLLM has yet to invent. A setting belongs here only if it says where or
+# how fast the engine runs, or what it does with logits, or if its effect shows in another setting. How tokens
+# are batched changes the rounding, but it does that from one step to the next in a single engine too.
+_LEFT_OUT = {
+    "": """instance_id shutdown_timeout kv_transfer_config kv_events_config ec_events_config logging_config
+        observability_config profiler_config watchdog_config structured_outputs_config reasoning_config
+        watermark_config offload_config model_share_config *._name_or_path *.name_or_path""",
+    "model_config.": """model hf_config_path hf_overrides hf_token served_model_name tokenizer tokenizer_*
+        skip_tokenizer_init allowed_local_media_path allowed_media_domains max_logprobs logprobs_mode
+        logits_processors generation_config override_generation_config renderer_num_workers
+        enable_sleep_mode sleep_*""",
+    "model_config.multimodal_config.": "mm_processor_cache_* mm_shm_cache_* mm_tensor_ipc mm_ipc_*",
+    "cache_config.": """gpu_memory_utilization kv_cache_memory_bytes num_?pu_blocks* kv_cache_size_tokens
+        kv_cache_max_concurrency enable_prefix_caching prefix_cache_retention_interval kv_offloading_*
+        user_specified_block_size""",
+    "parallel_config.": """rank node_rank nnodes master_* data_parallel_rank* data_parallel_index
+        data_parallel_size_local data_parallel_master_* data_parallel_rpc_port data_parallel_backend
+        data_parallel_*_lb _data_parallel_master_port_list _coord_store_port _api_process_* ray_*
+        placement_group distributed_executor_backend *numa_bind* assigned_physical_gpu_ids *timeout_seconds
+        max_parallel_loading_workers""",
+    "scheduler_config.": """max_num_* encoder_cache_size long_prefill_token_threshold* enable_chunked_prefill
+        policy scheduler_reserve_full_isl watermark async_scheduling* stream_interval""",
+    "device_config.": "device",
+    "load_config.": "download_dir safetensors_* use_tqdm_on_load",
+    "lora_config.": "max_loras max_cpu_loras",
+    "compilation_config.": """*cache_dir debug_dump_path traced_files *compilation_time *abled_custom_ops
+        static_forward_context static_all_moe_layers *cudagraph* compile_sizes compile_ranges_endpoints""",
+    "environment.": """*_IP *_IPS *_HOST *_PORT *_PATH *_ROOT *_DIR *_CACHE *_KEY *TIMEOUT* VLLM_LOG*
+        VLLM_DEBUG_* *USAGE_* VLLM_DO_NOT_TRACK VLLM_SERVER_DEV_MODE VLLM_DP_RANK* VLLM_RAY_* VLLM_BUILD_*
+        VLLM_IMAGE_TAG VLLM_CPU_OMP_THREADS_BIND VLLM_CPU_KVCACHE_SPACE VLLM_CPU_NUM_OF_RESERVED_CPU
+        VLLM_WORKER_MULTIPROC_METHOD VLLM_ENABLE_V1_MULTIPROCESSING *_SHM_BUFFER_NAME LOCAL_RANK
+        *_VISIBLE_DEVICES S3_* *_COLOR""",
+}
 
 
 def layout_of(
-    config: VllmConfig, model_id: str, pages: dict[str, torch.Tensor], block_tokens: int
+    config: VllmConfig, settings: Settings, pages: dict[str, torch.Tensor], block_tokens: int
 ) -> kv.Layout:
     """`pages` has each layer's bytes, with one row for each page."""
     name, first = next(iter(pages.items()))
@@ -26,14 +62,13 @@ def layout_of(
         raise ValueError("Rangewell's connector needs every layer to keep the same number of bytes per token")
     attention = config.compilation_config.static_forward_context[name]
     packing = [
-        vllm.__version__,
         attention.get_attn_backend().__name__,
         getattr(attention, "isa", None),  # CPU kernels pack a page differently for each instruction set.
         list(first.shape[1:]),
         list(first[0, 0].stride()),
     ]
     return kv.Layout(
-        model=_model_of(config, model_id),
+        model=model_of(config, settings),
         dtype=f"{config.model_config.dtype}/{config.cache_config.cache_dtype}",
         layers=len(pages),
         bytes_per_token=page_bytes // block_tokens,
@@ -44,28 +79,20 @@ def layout_of(
     )
 
 
-def _model_of(config: VllmConfig, model_id: str) -> str:
-    model = config.model_config
-    folder = pathlib.Path(model.model)
-    # A folder's path is no name for its weights: it differs between hosts, and outlives a retraining.
-    weights = digest_weights(folder) if folder.is_dir() else [model.model, model.revision]
-    shape = {key: value for key, value in model.hf_config.to_dict().items() if key != "_name_or_path"}
-    dummy = config.load_config.load_format == "dummy"
-    described = json.dumps([model_id, weights, shape, model.quantization, dummy], sort_keys=True, default=str)
-    return hashlib.blake2b(described.encode(), digest_size=16).hexdigest()
-
-
-def digest_weights(folder: pathlib.Path) -> str:
-    """A digest of 1 MiB from all over each file. Reading whole files would add minutes to a start."""
-    digest = hashlib.blake2b()
-    files = sorted(path for path in folder.iterdir() if path.suffix in _WEIGHT_SUFFIXES)
-    if not files:
-        return str(folder.resolve())
-    for path in files:
-        size = path.stat().st_size
-        digest.update(f"{path.name}:{size}:".encode())
-        with path.open("rb") as file:
-            for offset in range(0, size, max(_SAMPLE_BYTES, size // _SAMPLES_PER_FILE)):
-                file.seek(offset)
-                digest.update(file.read(_SAMPLE_BYTES))
-    return digest.hexdigest()
+def model_of(config: VllmConfig, settings: Settings) -> str:
+    """A digest of the weights, vLLM's release, its configuration and its environment variables."""
+    everything = {
+        **vars(config),
+        "environment": {
+            name: os.environ[name] for name in vllm.envs.environment_variables & os.environ.keys()
+        },
+        "release": vllm.__version__,
+        "weights": identity.name_weights(config.model_config.model, config.model_config.revision),
+        "model_id": settings.model_id,
+    }
+    left_out = [part + field for part, fields in _LEFT_OUT.items() for field in fields.split()]
+    described = identity.flatten(everything, [*left_out, *settings.ignore_settings])
+    name = identity.digest(described)
+    _log.info("Rangewell shares state with engines whose identity is %s", name)
+    _log.debug("Rangewell made that identity from %s", json.dumps(described, indent=0, sort_keys=True))
+    return name

@@ -10,6 +10,7 @@ from vllm.v1.request import Request, RequestStatus
 
 import rangewell
 from rangewell import kv
+from rangewell.kv.throttle import ThrottledLog
 from rangewell.vllm.link import Link, seconds_until
 from rangewell.vllm.messages import Load, Save, Transfers
 from rangewell.vllm.settings import Settings
@@ -38,6 +39,7 @@ class SchedulerSide:
         self._loads = loads
         self._saves = saves
         self._link = Link(settings)
+        self._warnings = ThrottledLog(_log)
         self._threads = concurrent.futures.ThreadPoolExecutor(settings.threads, "rangewell-match")
         self._lookups: dict[str, _Lookup] = {}
         self._saving: set[str] = set()
@@ -117,8 +119,8 @@ class SchedulerSide:
                 )
                 if not matches[-1].blocks:
                     return []
-        except rangewell.Error as error:
-            _log.warning("Rangewell could not be asked about %s: %s", request_id, error)
+        except Exception as error:  # Whatever it was, the engine can compute the prompt.
+            self._warnings.warn("Rangewell could not match a prompt, so it will be computed", error)
             return []
         tokens, last = min(match.tokens for match in matches), matches[0].pieces[-1].key
         _log.info("Rangewell matched %d tokens, ending in %s, for %s", tokens, last, request_id)

@@ -2,6 +2,7 @@
 
 import dataclasses
 import os
+from collections.abc import Sequence
 
 from vllm.config import VllmConfig
 from vllm.v1.kv_cache_interface import FullAttentionSpec, KVCacheConfig
@@ -14,6 +15,7 @@ class Settings:
     pool: str = ""
     namespace: str = "default"
     model_id: str = ""
+    ignore_settings: Sequence[str] = ()
     match_timeout: float = 0.25
     load_timeout: float = 2.0
     save_timeout: float = 10.0
@@ -31,6 +33,8 @@ class Settings:
             raise ValueError(
                 'Name the meta servers as "pool" in kv_connector_extra_config, or in RANGEWELL_POOL'
             )
+        if isinstance(settings.ignore_settings, str):
+            raise ValueError('"ignore_settings" is a list of names, such as ["model_config.seed"]')
         return settings
 
 

@@ -1,19 +1,24 @@
 """The half that lives in each of vLLM's workers: it moves pages on threads, while the model goes on."""
 
 import concurrent.futures
+import functools
 import time
+from collections.abc import Callable
+from typing import TypeVar
 
 import torch
 from vllm.logger import init_logger
 
-import rangewell
 from rangewell import kv
+from rangewell.kv.throttle import ThrottledLog
 from rangewell.vllm.link import Link, seconds_until
 from rangewell.vllm.messages import Load, Save
 from rangewell.vllm.pages import InPlace, Staged, state_of
 from rangewell.vllm.settings import Settings
 
 _log = init_logger("vllm.rangewell")
+
+T = TypeVar("T")
 
 
 class WorkerSide:
@@ -22,6 +27,7 @@ class WorkerSide:
         self._settings = settings
         self._layers = layers
         self._link = Link(settings)
+        self._warnings = ThrottledLog(_log)
         # Separate threads, so that no load waits behind a save.
         self._loaders = concurrent.futures.ThreadPoolExecutor(settings.threads, "rangewell-load")
         self._savers = concurrent.futures.ThreadPoolExecutor(settings.threads, "rangewell-save")
@@ -30,13 +36,14 @@ class WorkerSide:
 
     def start_load(self, load: Load) -> None:
         deadline = time.monotonic() + self._settings.load_timeout
-        state = state_of(self._layers, load.page_ids, loading=True)  # Here, on the model's thread.
-        self._loads[load.request_id] = self._loaders.submit(self._load, load, state, deadline)
+        size = self.layout.block_tokens
+        all_pages = load.page_ids[load.start // size : load.stop // size]
+        work = functools.partial(self._load, load, deadline)
+        self._loads[load.request_id] = self._start(self._loaders, work, load, all_pages)
 
     def start_save(self, save: Save) -> None:
-        deadline = time.monotonic() + self._settings.save_timeout
-        state = state_of(self._layers, save.page_ids, loading=False)  # Here, on the model's thread.
-        self._saves[save.request_id] = self._savers.submit(self._save, save, state, deadline)
+        work = functools.partial(self._save, save, time.monotonic() + self._settings.save_timeout)
+        self._saves[save.request_id] = self._start(self._savers, work, save, None)
 
     def take_ended_loads(self) -> dict[str, list[int]]:
         """For each request whose load has ended, the pages that must be computed after all."""
@@ -54,28 +61,43 @@ class WorkerSide:
         self._savers.shutdown(cancel_futures=True)
         self._link.close()
 
-    @torch.inference_mode()  # vLLM makes its pages in this mode, and only code in it may write them.
-    def _load(self, load: Load, state: InPlace | Staged, deadline: float) -> list[int]:
-        match = load.matches[self.layout.rank]
+    def _start(
+        self,
+        threads: concurrent.futures.Executor,
+        work: Callable[[InPlace | Staged], T],
+        transfer: Load | Save,
+        otherwise: T,
+    ) -> concurrent.futures.Future[T]:
+        """The result is `otherwise` if `work` fails in any way: vLLM waits to hear that it has ended."""
+
+        @torch.inference_mode()  # vLLM makes its pages in this mode, and only code in it may write them.
+        def guarded(state: InPlace | Staged) -> T:
+            with self._warnings.guard("A load or save in Rangewell was given up"):
+                return work(state)
+            return otherwise
+
+        with self._warnings.guard("A load or save in Rangewell could not begin"):
+            # The state is made here, on the model's thread, to be ordered after the model's work.
+            state = state_of(self._layers, transfer.page_ids, loading=isinstance(transfer, Load))
+            return threads.submit(guarded, state)
+        failed: concurrent.futures.Future[T] = concurrent.futures.Future()
+        failed.set_result(otherwise)
+        return failed
+
+    def _load(self, load: Load, deadline: float, state: InPlace | Staged) -> list[int]:
         _log.info("Rangewell is loading tokens %d to %d for %s", load.start, load.stop, load.request_id)
-        try:
+        good = load.start
+        with self._warnings.guard("Rangewell could not load a prefix, so it will be computed"):
             cache = self._link.cache(self.layout, deadline)
+            match = load.matches[self.layout.rank]
             good = cache.load(match, state, start=load.start, stop=load.stop, timeout=seconds_until(deadline))
-        except rangewell.Error as error:
-            _log.warning("Rangewell could not be reached for a load: %s", error)
-            good = load.start
         size = self.layout.block_tokens
         state.finish_load(good // size, load.stop // size)
         wanted = load.stop - load.start
         _log.info("Rangewell loaded %d of %d tokens for %s", good - load.start, wanted, load.request_id)
         return load.page_ids[good // size : load.stop // size]
 
-    @torch.inference_mode()
-    def _save(self, save: Save, state: InPlace | Staged, deadline: float) -> None:
-        try:
-            cache = self._link.cache(self.layout, deadline)
-            stored = cache.save(save.prompt, state, timeout=seconds_until(deadline))
-        except rangewell.Error as error:
-            _log.warning("Rangewell did not save %s: %s", save.request_id, error)
-        else:
-            _log.info("Rangewell saved %d new tokens for %s", stored, save.request_id)
+    def _save(self, save: Save, deadline: float, state: InPlace | Staged) -> None:
+        cache = self._link.cache(self.layout, deadline)
+        stored = cache.save(save.prompt, state, timeout=seconds_until(deadline))
+        _log.info("Rangewell saved %d new tokens for %s", stored, save.request_id)

@@ -1,0 +1,82 @@
+"""Names a model and its settings, for `Layout.model`.
+
+State may be shared only between engines that would have computed the same thing. Engines have hundreds of
+settings and gain more with each release, so no list of those that matter can stay complete. We take every
+setting, and list the ones that are known not to matter. A gap in that list costs hits, never a wrong answer.
+"""
+
+import enum
+import fnmatch
+import hashlib
+import json
+import pathlib
+import re
+import types
+from collections.abc import Iterable, Iterator, Mapping, Set
+
+_WEIGHT_SUFFIXES = {".safetensors", ".bin", ".pt", ".pth", ".gguf", ".py"}  # A model may bring its own code.
+_SAMPLES_PER_FILE = 256
+_SAMPLE_BYTES = 4096
+
+
+def flatten(settings: object, leave_out: Iterable[str]) -> dict[str, str]:
+    """Every value in a tree of objects, mappings and lists, by its dotted name.
+
+    `leave_out` has shell patterns for the names to skip, each with all that lies below it.
+    """
+    skipped = re.compile("|".join(map(fnmatch.translate, ["?*.__*__", *leave_out])))
+
+    def walk(name: str, value: object, parents: frozenset[int]) -> Iterator[tuple[str, str]]:
+        if skipped.match(name) or id(value) in parents:
+            return
+        label, children = _take_apart(value)
+        yield name, label
+        for key, child in children:
+            yield from walk(f"{name}.{key}" if name else str(key), child, parents | {id(value)})
+
+    return dict(walk("", settings, frozenset()))
+
+
+def digest(settings: Mapping[str, str]) -> str:
+    return hashlib.blake2b(json.dumps(settings, sort_keys=True).encode(), digest_size=16).hexdigest()
+
+
+def name_weights(model: str, revision: str | None) -> str:
+    """A path is no name for weights: it differs between hosts, and outlives a retraining."""
+    path = pathlib.Path(model)
+    return digest_weights(path) if path.exists() else f"{model}@{revision}"
+
+
+def digest_weights(path: pathlib.Path) -> str:
+    """A digest of 1 MiB from all over each file. Reading whole files would add minutes to a start."""
+    files = [path] if path.is_file() else sorted(p for p in path.iterdir() if p.suffix in _WEIGHT_SUFFIXES)
+    if not files:
+        return str(path.resolve())
+    sampled = hashlib.blake2b(digest_size=16)
+    for each in files:
+        size = each.stat().st_size
+        sampled.update(f"{each.name}:{size}:".encode())
+        with each.open("rb") as file:
+            for offset in range(0, size, max(_SAMPLE_BYTES, size // _SAMPLES_PER_FILE)):
+                file.seek(offset)
+                sampled.update(file.read(_SAMPLE_BYTES))
+    return sampled.hexdigest()
+
+
+def _take_apart(value: object) -> tuple[str, Iterable[tuple[object, object]]]:
+    """What a value is, and its parts by name."""
+    if isinstance(value, str | int | float | enum.Enum | pathlib.PurePath):
+        return repr(value), ()
+    if isinstance(value, type | types.FunctionType):
+        return f"{value.__module__}.{value.__qualname__}", ()
+    if isinstance(value, Mapping):
+        return "mapping", value.items()
+    if isinstance(value, Set):  # Its order differs from one process to the next.
+        return "set", enumerate(sorted(value, key=repr))
+    if isinstance(value, list | tuple):
+        return "list", enumerate(value)
+    if hasattr(value, "tolist"):  # The repr of a long array leaves out its middle.
+        return repr(value.tolist()), ()
+    if getattr(value, "__dict__", None):
+        return type(value).__qualname__, vars(value).items()
+    return repr(value), ()  # If this holds an address, no two engines agree, which errs on the safe side.

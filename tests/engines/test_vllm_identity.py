@@ -1,0 +1,63 @@
+"""Which of vLLM's settings keep two engines from sharing state, on its real configuration."""
+
+import shutil
+
+import pytest
+from vllm import EngineArgs
+from vllm.model_executor.layers.quantization.fp8 import Fp8Config
+
+from rangewell.vllm.identity import model_of
+from rangewell.vllm.settings import Settings
+
+
+def config_of(model, **options):
+    return EngineArgs(str(model), skip_tokenizer_init=True, **options).create_engine_config()
+
+
+def identity(model, **options) -> str:
+    return model_of(config_of(model, **options), Settings())
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"max_model_len": 4096},  # Phi-3 and others choose their rotary scaling by it.
+        {"hf_overrides": {"rms_norm_eps": 0.1}},
+        {"kv_cache_dtype_skip_layers": ["0"]},
+        {"mamba_cache_dtype": "float32"},
+        {"model_impl": "transformers"},
+        {"enable_lora": True},
+        {"additional_config": {"anything": 1}},
+        {"compilation_config": {"custom_ops": ["+rotary_embedding"]}},
+    ],
+    ids=str,
+)
+def test_a_setting_that_can_change_the_state_changes_the_identity(llama, options):
+    assert identity(llama, **options) != identity(llama)
+
+
+def test_so_do_a_quantisations_options_new_settings_and_the_environment(llama, monkeypatch):
+    config = config_of(llama)
+    seen = [model_of(config, Settings())]
+    for scheme in ("static", "dynamic"):
+        config.quant_config = Fp8Config(True, activation_scheme=scheme)
+        seen.append(model_of(config, Settings()))
+    config.cache_config.added_next_year = True
+    seen.append(model_of(config, Settings()))
+    monkeypatch.setenv("VLLM_FLOAT32_MATMUL_PRECISION", "medium")
+    seen.append(model_of(config, Settings()))
+    assert len(set(seen)) == len(seen)
+
+
+def test_where_and_how_fast_an_engine_runs_does_not(llama, tmp_path, monkeypatch):
+    expected = identity(llama)
+    monkeypatch.setenv("VLLM_HOST_IP", "127.0.0.9")
+    monkeypatch.setenv("VLLM_SERVICE_PORT_HTTP", "80")  # Kubernetes sets such names for a service "vllm".
+    elsewhere = shutil.copytree(llama, tmp_path / "elsewhere")
+    sizes = {"gpu_memory_utilization": 0.5, "max_num_seqs": 7, "max_num_batched_tokens": 512}
+    assert identity(elsewhere, served_model_name="x", enable_prefix_caching=False, **sizes) == expected
+
+
+def test_a_user_can_leave_a_setting_out(llama):
+    settings = Settings(ignore_settings=["model_config.seed"])
+    assert model_of(config_of(llama, seed=1), settings) == model_of(config_of(llama, seed=2), settings)
