@@ -15,7 +15,7 @@ Sample Findings::SampleOf(OpId read) const {
   Sample sample{.at = op.t - workload().warm_up,
                 .wait = outcome.end == kForever ? op.deadline : outcome.end - op.t,
                 .deadline = op.deadline,
-                .bytes = op.bytes,
+                .bytes = workload().CallBytes(read),
                 .verdict = judgement_.verdicts[read],
                 .late = judgement_.late[read]};
   if (sample.verdict != Verdict::kWrong && sample.wait > op.deadline) sample.verdict = Verdict::kFailure;
@@ -26,7 +26,8 @@ std::vector<Sample> Findings::Samples(const std::function<bool(const Op&)>& chos
   std::vector<Sample> samples;
   for (OpId id = 0; id < workload().ops.size(); ++id) {
     const Op& op = workload().ops[id];
-    if (op.kind == Kind::kRead && op.t >= workload().warm_up && chosen(op)) samples.push_back(SampleOf(id));
+    if (op.kind == Kind::kRead && op.starts_call() && op.t >= workload().warm_up && chosen(op))
+      samples.push_back(SampleOf(id));
   }
   return samples;
 }
@@ -67,6 +68,7 @@ Report Findings::OtherCalls(Costs& costs) const {
   for (OpId id = 0; id < workload().ops.size(); ++id) {
     const Op& op = workload().ops[id];
     const Outcome& outcome = record_.outcomes[id];
+    if (!op.starts_call()) continue;
     set_up_failures += op.set_up() && !outcome.ok() && outcome.code != Code::kMiss;
     if (op.t < workload().warm_up) continue;
     if (outcome.start != kForever) lags.push_back(outcome.start - op.t);
@@ -96,6 +98,7 @@ Report Findings::FailureCauses() const {
   for (OpId id = 0; id < workload().ops.size(); ++id) {
     const Op& op = workload().ops[id];
     const Outcome& outcome = record_.outcomes[id];
+    if (!op.starts_call()) continue;
     const bool failed = op.kind == Kind::kRead && !op.set_up() ? SampleOf(id).verdict == Verdict::kFailure
                                                                : !outcome.ok() && outcome.code != Code::kMiss;
     if (!failed || (!op.set_up() && op.t < workload().warm_up)) continue;

@@ -16,7 +16,7 @@ class Findings {
   const Workload& workload() const { return record_.workload; }
   const Judgement& judgement() const { return judgement_; }
 
-  Sample SampleOf(OpId read) const;
+  Sample SampleOf(OpId read) const;  // For a read of several objects, give the first.
 
   // Of the reads due after the warm-up that `chosen` accepts.
   std::vector<Sample> Samples(const std::function<bool(const Op&)>& chosen) const;

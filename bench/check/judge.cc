@@ -8,6 +8,24 @@
 #include "workload/lines.h"
 
 namespace rangewell::bench {
+namespace {
+
+// Each object of the read has been judged by its own key's history. This leaves the verdict on the whole call
+// with its first operation. A miss does not say which object was absent, so one that may be is enough.
+void JudgeReadOfSeveral(const Record& record, OpId first, Judgement& judgement) {
+  const auto verdicts = std::span(judgement.verdicts).subspan(first, record.workload.ops[first].objects);
+  const auto any = [&](Verdict verdict) { return std::ranges::count(verdicts, verdict) > 0; };
+  Verdict whole = any(Verdict::kWrong) ? Verdict::kWrong : verdicts[0];
+  if (record.outcomes[first].code == Code::kMiss) {
+    const bool fair = judgement.Expect(any(Verdict::kMiss), Promise::kKept, first,
+                                       "missed, though every one of its objects had to be there still");
+    whole = fair ? Verdict::kMiss : Verdict::kFailure;
+  }
+  std::ranges::fill(verdicts, Verdict::kFailure);
+  verdicts[0] = whole;
+}
+
+}  // namespace
 
 bool Judgement::Expect(bool kept, Promise promise, OpId op, std::string_view otherwise) {
   ++cases[static_cast<size_t>(promise)];
@@ -26,6 +44,7 @@ Judgement Judge(const Record& record, Tolerances tolerances) {
     const Outcome& outcome = record.outcomes[id];
     if (outcome.start == kForever) continue;
     calls_by_key[workload.ops[id].key].push_back(id);
+    if (!workload.ops[id].starts_call()) continue;
     const double overrun = outcome.end - outcome.start - Allowance(workload.ops[id], outcome.start);
     judgement.late[id] =
         !judgement.Expect(overrun <= tolerances.late_after, Promise::kOnTime, id,
@@ -34,6 +53,9 @@ Judgement Judge(const Record& record, Tolerances tolerances) {
   const Outages outages(record);
   for (std::vector<OpId>& calls : calls_by_key) {
     KeyHistory(record, outages, tolerances.clock_skew, std::move(calls)).JudgeCalls(judgement);
+  }
+  for (OpId id = 0; id < workload.ops.size(); ++id) {
+    if (workload.ops[id].objects > 1) JudgeReadOfSeveral(record, id, judgement);
   }
   if (record.crashes.empty()) judgement.Expect(true, Promise::kServersLive, kNoOp, "");
   for (const std::string& crash : record.crashes)

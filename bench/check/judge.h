@@ -36,7 +36,7 @@ struct Violation {
 };
 
 struct Judgement {
-  std::vector<Verdict> verdicts;  // For each operation; only those of reads mean anything.
+  std::vector<Verdict> verdicts;  // For each operation; only those that start reads mean anything.
   std::vector<bool> late;
   std::vector<Violation> violations;
   std::array<uint64_t, kPromiseNames.size()> cases = {};  // How many times each promise was put to the test.

@@ -83,7 +83,7 @@ void KeyHistory::JudgeCalls(Judgement& judgement) const {
       JudgePresence(id, judgement);
       if (kind == Kind::kStat) JudgeHolders(id, judgement);
     }
-    if (IsSettled(id)) {
+    if (IsSettled(id) && op(id).starts_call()) {
       judgement.Expect(result.ok() || result.code == Code::kMiss, Promise::kRecovers, id,
                        "failed though all faults were long over");
     }
@@ -115,7 +115,9 @@ bool KeyHistory::JudgeAbsence(OpId call, Judgement& judgement) const {
   const Version* version = LastAcknowledged(put ? End(call) : Start(call));
   if (version == nullptr) return true;
   const bool read_later = !put && version->exists_after > End(call);
-  return judgement.Expect(MayBeGone(*version, call, read_later), Promise::kKept, call,
+  const bool fair = MayBeGone(*version, call, read_later);
+  if (op(call).objects != 1) return fair;  // Another object of the same read may be the absent one.
+  return judgement.Expect(fair, Promise::kKept, call,
                           put          ? "stored an object over one that had to be there still"
                           : read_later ? "missed an object that a later read found"
                                        : "missed an object that no remove, eviction or fault can have taken");

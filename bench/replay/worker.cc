@@ -27,8 +27,10 @@ double CpuSecondsOf(std::thread& thread) {
   return time.tv_sec + time.tv_nsec * 1e-9;
 }
 
-uint64_t LargestOp(const Workload& workload) {
-  return workload.ops.empty() ? 0 : std::ranges::max(workload.ops, {}, &Op::bytes).bytes;
+uint64_t LargestCall(const Workload& workload) {
+  uint64_t largest = 0;
+  for (OpId id = 0; id < workload.ops.size(); ++id) largest = std::max(largest, workload.CallBytes(id));
+  return largest;
 }
 
 }  // namespace
@@ -39,9 +41,10 @@ Worker::Worker(const Job& job, WorkerState& state, std::map<uint32_t, std::uniqu
       control_(job.shared.control()),
       state_(state),
       clients_(std::move(clients)),
-      buffers_(std::max(job.memory, LargestOp(job.workload))) {
+      buffers_(std::max(job.memory, LargestCall(job.workload))) {
   for (OpId id = 0; id < shared_.ops.size(); ++id) {
-    if (clients_.contains(job.workload.ops[id].client)) ids_.push_back(id);
+    const Op& op = job.workload.ops[id];
+    if (op.starts_call() && clients_.contains(op.client)) ids_.push_back(id);
   }
   calls_.resize(ids_.size());
 }
@@ -79,7 +82,7 @@ void Worker::PrepareAll() {
   for (const OpId id : ids_) {
     if (!job_.workload.ops[id].set_up()) Await([&] { return control_.phase >= Phase::kTimed; });
     const Op& op = shared_.ops[id];
-    Call* call = new Call{.id = id, .buffer = AwaitBuffer(op)};
+    Call* call = new Call{.id = id, .buffer = AwaitBuffer(op, job_.workload.CallBytes(id))};
     if (op.kind == Kind::kPut) Contents(job_.nonce, id).Fill(0, call->buffer);
     calls_[prepared_] = call;
     ++prepared_;
@@ -93,17 +96,17 @@ uint64_t Worker::PeakBufferBytes() const {
   uint64_t held = 0, peak = 0;
   auto oldest = std::ranges::partition_point(ids_, [&](OpId id) { return ops[id].set_up(); });
   for (const OpId id : std::span(oldest, ids_.end())) {
-    held += ops[id].bytes;
-    while (ops[*oldest].t < ops[id].t - 2 * kLookAhead) held -= ops[*oldest++].bytes;
+    held += job_.workload.CallBytes(id);
+    while (ops[*oldest].t < ops[id].t - 2 * kLookAhead) held -= job_.workload.CallBytes(*oldest++);
     peak = std::max(peak, held);
   }
   return peak;
 }
 
-Buffer Worker::AwaitBuffer(const Op& op) {
+Buffer Worker::AwaitBuffer(const Op& op, uint64_t bytes) {
   while (true) {
     if (op.t <= kLookAhead + std::max(0.0, Now() - control_.zero)) {
-      if (const auto buffer = buffers_.Take(op.bytes, op.set_up() ? kSetUpBufferBytes : UINT64_MAX))
+      if (const auto buffer = buffers_.Take(bytes, op.set_up() ? kSetUpBufferBytes : UINT64_MAX))
         return *buffer;
     }
     if (!op.set_up()) state_.primed = true;
@@ -129,11 +132,11 @@ void Worker::AwaitTurn(OpId id) const {
   if (const auto pace = job_.set_up_pace) {
     SleepUntil(pace->from + (pace->to - pace->from) * id / job_.schedule.gates.size());
   }
-  const Schedule::Gate gate = job_.schedule.gates[id];
-  Await([&] {
-    return id < control_.set_up_limit && control_.finished >= gate.finished &&
-           (gate.same_key == kNoOp || shared_.slot(gate.same_key).finished);
-  });
+  const auto gates = std::span(job_.schedule.gates).subspan(id, job_.workload.ops[id].objects);
+  Await([&] { return id < control_.set_up_limit && control_.finished >= gates[0].finished; });
+  for (const Schedule::Gate& gate : gates) {
+    if (gate.same_key < id) Await([&] { return shared_.slot(gate.same_key).finished.load(); });
+  }
 }
 
 void Worker::Issue(Call* call) {
@@ -158,12 +161,23 @@ void Worker::Issue(Call* call) {
         Returned(call, results[0].status());
       });
     case Kind::kRead:
-      const std::span<const Range> ranges = job_.workload.RangesOf(op);
-      std::vector<ObjectRead> objects;
-      objects.push_back({.key = key, .ranges = {ranges.begin(), ranges.end()}, .into = {call->buffer}});
-      return client.ReadAsync(std::move(objects), {.timeout = timeout},
+      return client.ReadAsync(ObjectReads(*call), {.timeout = timeout},
                               [this, call](const Status& status) { Returned(call, status); });
   }
+}
+
+// The objects of a read lie end to end in its buffer.
+std::vector<ObjectRead> Worker::ObjectReads(const Call& call) const {
+  std::vector<ObjectRead> objects;
+  uint64_t offset = 0;
+  for (const Op& op : shared_.ops.subspan(call.id, shared_.ops[call.id].objects)) {
+    const std::span<const Range> ranges = job_.workload.RangesOf(op);
+    objects.push_back({.key = job_.workload.keys[op.key],
+                       .ranges = {ranges.begin(), ranges.end()},
+                       .into = {call.buffer.subspan(offset, op.bytes)}});
+    offset += op.bytes;
+  }
+  return objects;
 }
 
 void Worker::Returned(Call* call, const Status& status) {
@@ -197,10 +211,18 @@ void Worker::Check(Call* call) {
   }
   outcome.code = call->status.code();
   if (!outcome.ok() && outcome.code != Code::kMiss) outcome.message = MessageNumber(call->status.message());
-  if (op.kind == Kind::kRead && outcome.ok()) outcome.source = SourceOf(op, call->buffer);
+  uint64_t offset = 0;
+  for (OpId id = call->id; id < call->id + op.objects; ++id) {
+    const Op& object = shared_.ops[id];
+    SharedState::Slot& slot = shared_.slot(id);
+    slot.outcome = outcome;
+    if (op.kind == Kind::kRead && outcome.ok())
+      slot.outcome.source = SourceOf(object, call->buffer.subspan(offset, object.bytes));
+    offset += object.bytes;
+    slot.finished = true;
+  }
   buffers_.Give(call->buffer);
-  shared_.slot(call->id).finished = true;
-  ++control_.finished;
+  control_.finished += op.objects;
   delete call;
 }
 

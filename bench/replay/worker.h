@@ -44,11 +44,12 @@ class Worker {
   };
 
   void PrepareAll();
-  Buffer AwaitBuffer(const Op& op);
+  Buffer AwaitBuffer(const Op& op, uint64_t bytes);
   uint64_t PeakBufferBytes() const;
   void DispatchAll();
   void AwaitTurn(OpId id) const;
   void Issue(Call* call);
+  std::vector<ObjectRead> ObjectReads(const Call& call) const;
   void Returned(Call* call, const Status& status);
   void CheckAll();
   void Check(Call* call);
@@ -61,7 +62,7 @@ class Worker {
   Control& control_;
   WorkerState& state_;
   const std::map<uint32_t, std::unique_ptr<Client>> clients_;
-  std::vector<OpId> ids_;     // Of this worker's operations.
+  std::vector<OpId> ids_;     // Of the operations that start this worker's calls.
   std::vector<Call*> calls_;  // One for each id, once prepared. Whoever checks a call deletes it.
   std::atomic<size_t> prepared_ = 0;
   BufferArena buffers_;

@@ -69,6 +69,16 @@ void ForEachLine(const std::filesystem::path& file, const std::function<void(con
   if (first) throw std::invalid_argument(file.string() + " is empty");
 }
 
+std::span<const Json> ObjectsOf(const Json& line) {
+  if (!Has(line, "objects")) return {&line, 1};
+  const Json& objects = line["objects"];
+  if (line.at("op") != "read" || Has(line, "key") || Has(line, "ranges") || !objects.is_array() ||
+      objects.empty()) {
+    throw std::invalid_argument("objects is a list of one or more, in place of a read's key and ranges");
+  }
+  return objects.get_ref<const Json::array_t&>();
+}
+
 void LineReader::ReadHeader(const Json& line) {
   if (line.contains("op")) throw std::invalid_argument("the first line must be the header");
   PoolShape& pool = workload_.pool;
@@ -84,26 +94,35 @@ void LineReader::ReadHeader(const Json& line) {
   workload_.end = NumberOr(line, "end", 0);
 }
 
-bool LineReader::ReadBody(const Json& line) {
+size_t LineReader::ReadBody(const Json& line) {
   const double t = NumberOr(line, "t", kSetUp);
   workload_.end = std::max(workload_.end, t);
-  if (line.at("op") == "fault") return ReadFault(line, t), false;
+  if (line.at("op") == "fault") return ReadFault(line, t), 0;
 
   const Kind kind = Named<Kind>(kKinds, line.at("op"));
   const uint32_t client = WholeOr(line, "client", 0, 0, kMaxClients - 1);
   workload_.clients = std::max(workload_.clients, client + 1);
-  const auto [entry, is_new] = keys_.try_emplace(line.at("key"), workload_.keys.size());
-  if (is_new) workload_.AddKey(entry->first), last_sizes_.push_back(0);
-  const uint32_t key = entry->second;
+  const std::span<const Json> objects = ObjectsOf(line);
+  const uint32_t key = ReadKey(objects[0]);
 
-  Op& op = kind == Kind::kRead ? workload_.Read(t, client, key, ReadRanges(line, key))
+  Op& op = kind == Kind::kRead ? workload_.Read(t, client, key, ReadRanges(objects[0], key))
                                : workload_.Add(t, kind, client, key);
   if (kind == Kind::kPut) op.bytes = last_sizes_[key] = Whole(line.at("size"), "size", 0, kMaxBytes);
   op.deadline = std::min(NumberOr(line, "deadline_ms", op.deadline * 1000) / 1000, 86400.0);
   op.replicas = WholeOr(line, "replicas", 0, 0, UINT8_MAX);
   if (Has(line, "label")) op.label = workload_.AddLabel(line["label"]);
-  set_up_ops_ += op.set_up();
-  return true;
+  for (const Json& object : objects.subspan(1)) {
+    const uint32_t next_key = ReadKey(object);
+    workload_.AlsoRead(next_key, ReadRanges(object, next_key));
+  }
+  if (t == kSetUp) set_up_ops_ += objects.size();
+  return objects.size();
+}
+
+uint32_t LineReader::ReadKey(const Json& line) {
+  const auto [entry, is_new] = keys_.try_emplace(line.at("key"), workload_.keys.size());
+  if (is_new) workload_.AddKey(entry->first), last_sizes_.push_back(0);
+  return entry->second;
 }
 
 std::vector<Range> LineReader::ReadRanges(const Json& line, uint32_t key) const {
@@ -170,14 +189,20 @@ nlohmann::ordered_json FaultLine(const Fault& fault) {
   return line;
 }
 
-std::string OpFields(const Workload& workload, const Op& op) {
+std::string CallFields(const Workload& workload, const Op& op) {
   std::string text = op.set_up() ? "" : fmt::format(R"("t":{:.6f},)", op.t);
   const auto out = std::back_inserter(text);
-  fmt::format_to(out, R"("client":{},"op":"{}","key":{},"deadline_ms":{})", op.client, ToString(op.kind),
-                 Json(workload.keys[op.key]).dump(), op.deadline * 1000);
-  if (op.kind == Kind::kPut) fmt::format_to(out, R"(,"size":{})", op.bytes);
+  fmt::format_to(out, R"("client":{},"op":"{}","deadline_ms":{})", op.client, ToString(op.kind),
+                 op.deadline * 1000);
   if (op.replicas != 0) fmt::format_to(out, R"(,"replicas":{})", op.replicas);
   if (op.label != 0) fmt::format_to(out, R"(,"label":{})", Json(workload.LabelOf(op)).dump());
+  return text;
+}
+
+std::string ObjectFields(const Workload& workload, const Op& op) {
+  std::string text = R"("key":)" + Json(workload.keys[op.key]).dump();
+  const auto out = std::back_inserter(text);
+  if (op.kind == Kind::kPut) fmt::format_to(out, R"(,"size":{})", op.bytes);
   if (op.kind != Kind::kRead) return text;
   text += R"(,"ranges":[)";
   for (const Range& r : workload.RangesOf(op)) {

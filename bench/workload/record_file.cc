@@ -38,10 +38,19 @@ std::string OutcomeFields(const Record& record, const Op& op, const Outcome& out
                    fmt::join(std::span(outcome.holders).first(outcome.holder_count), ","), outcome.owner);
   } else if (op.kind != Kind::kRead) {
     fmt::format_to(out, R"(,"changed":{})", outcome.changed);
-  } else if (outcome.source != kNoOp) {
-    fmt::format_to(out, R"(,"source":{})", outcome.source);
   }
   return text;
+}
+
+// The objects of a call, each with the put whose bytes it got.
+std::string ObjectsAndSources(const Record& record, OpId first) {
+  std::vector<std::string> objects;
+  for (OpId id = first; id < first + record.workload.ops[first].objects; ++id) {
+    objects.push_back(ObjectFields(record.workload, record.workload.ops[id]));
+    const OpId source = record.outcomes[id].source;
+    if (source != kNoOp) objects.back() += fmt::format(R"(,"source":{})", source);
+  }
+  return objects.size() == 1 ? objects[0] : fmt::format(R"("objects":[{{{}}}])", fmt::join(objects, "},{"));
 }
 
 class RecordReader {
@@ -103,21 +112,25 @@ class RecordReader {
   }
 
   void ReadBody(const Json& line) {
-    if (!lines_.ReadBody(line)) return;
-    const OpId id = line.at("id");
-    if (seen_.at(id)) throw std::invalid_argument("this operation was recorded twice");
-    seen_[id] = true;
-    ops_[id] = record_.workload.ops.back();
-    record_.workload.ops.pop_back();
+    const size_t count = lines_.ReadBody(line);
+    for (size_t i = 0; i < count; ++i) {
+      const OpId id = line.at("id").get<OpId>() + i;
+      if (seen_.at(id)) throw std::invalid_argument("this operation was recorded twice");
+      seen_[id] = true;
+      ops_[id] = record_.workload.ops[i];
+      ReadOutcome(line, record_.outcomes[id]);
+      record_.outcomes[id].source = ObjectsOf(line)[i].value("source", kNoOp);
+    }
+    record_.workload.ops.clear();
+  }
 
-    Outcome& outcome = record_.outcomes[id];
+  void ReadOutcome(const Json& line, Outcome& outcome) {
     outcome.start = line.value("start", kForever);
     outcome.end = line.value("end", kForever);
     const auto code = std::ranges::find(kCodes, line.value("code", "timeout"));
     if (code == kCodes.end()) throw std::invalid_argument("no call ends with this code");
     outcome.code = static_cast<Code>(code - kCodes.begin());
     outcome.changed = line.value("changed", false);
-    outcome.source = line.value("source", kNoOp);
     outcome.owner = line.value("owner", -1);
     for (const Json& holder : line.value("holders", Json()))
       outcome.holders.at(outcome.holder_count++) = holder;
@@ -154,8 +167,8 @@ void WriteRecord(const std::filesystem::path& file, const Record& record, Share 
   for (const Fault& fault : workload.faults) out << FaultLine(fault) << '\n';
   for (OpId id = 0; id < workload.ops.size(); ++id) {
     const Op& op = workload.ops[id];
-    if (!share.Has(op.client) || op.t == kLost) continue;
-    out << R"({"id":)" << id << ',' << OpFields(workload, op)
+    if (!share.Has(op.client) || op.t == kLost || !op.starts_call()) continue;
+    out << R"({"id":)" << id << ',' << CallFields(workload, op) << ',' << ObjectsAndSources(record, id)
         << OutcomeFields(record, op, record.outcomes[id]);
     if (op.kind == Kind::kRead && !verdicts.empty()) {
       out << R"(,"verdict":")" << kVerdicts[static_cast<size_t>(verdicts[id])] << '"';

@@ -1,6 +1,7 @@
 #include "workload/workload.h"
 
 #include <algorithm>
+#include <functional>
 #include <stdexcept>
 
 #include "common/contents.h"
@@ -39,12 +40,28 @@ Op& Workload::Read(double t, uint32_t client, uint32_t key, std::span<const Rang
   return op;
 }
 
+void Workload::AlsoRead(uint32_t key, std::span<const Range> wanted) {
+  Op& first = *std::find_if(ops.rbegin(), ops.rend(), std::mem_fn(&Op::starts_call));
+  ++first.objects;
+  const Op call = first;
+  Op& op = Read(call.t, call.client, key, wanted);
+  op.objects = 0;
+  op.deadline = call.deadline;
+  op.label = call.label;
+}
+
 void Workload::Sort() {
   std::ranges::stable_sort(ops, {}, &Op::t);
   std::ranges::stable_sort(faults, {}, &Fault::t);
 }
 
 OpId Workload::SetUpCount() const { return std::ranges::partition_point(ops, &Op::set_up) - ops.begin(); }
+
+uint64_t Workload::CallBytes(OpId first) const {
+  uint64_t bytes = 0;
+  for (const Op& op : std::span(ops).subspan(first, ops[first].objects)) bytes += op.bytes;
+  return bytes;
+}
 
 uint64_t Reach(std::span<const Range> ranges) {
   unsigned __int128 reach = 0;

@@ -22,7 +22,8 @@ enum class Kind : uint8_t { kPut, kRead, kRemove, kStat };
 using OpId = uint32_t;
 inline constexpr OpId kNoOp = std::numeric_limits<OpId>::max();
 
-// One call by one client. Plain data, since processes share it.
+// One call by one client on one key. A read of several objects is a run of operations, one for each object,
+// and the first stands for the whole call. Plain data, since processes share it.
 struct Op {
   double t = kSetUp;  // When it is due.
   Kind kind = Kind::kRead;
@@ -32,10 +33,12 @@ struct Op {
   double deadline = 0;
   uint64_t first_range = 0;  // In Workload::ranges.
   uint32_t range_count = 0;
+  uint32_t objects = 1;  // In the call that this operation starts, or 0 if it continues an earlier one.
   uint8_t replicas = 0;  // 0 means the pool's default.
   uint8_t label = 0;     // In Workload::labels.
 
   bool set_up() const { return t == kSetUp; }
+  bool starts_call() const { return objects > 0; }
 };
 
 enum class Action : uint8_t { kKill, kRestart, kPause, kResume, kCut, kHeal, kBackUp, kRestore, kReplace };
@@ -72,10 +75,15 @@ struct Workload {
   Op& Put(double t, uint32_t client, uint32_t key, uint64_t size);
   Op& Read(double t, uint32_t client, uint32_t key, std::span<const Range> wanted);
 
+  // Adds an object to the read that was added last, so that one call fetches them all. Adjust the read's
+  // deadline and label first, since the new operation copies them.
+  void AlsoRead(uint32_t key, std::span<const Range> wanted);
+
   // Puts operations and faults in order of time. Those due together keep the order they were added in.
   void Sort();
 
   OpId SetUpCount() const;
+  uint64_t CallBytes(OpId first) const;  // Of all the objects of the call that `first` starts.
   std::span<const Range> RangesOf(const Op& op) const {
     return {ranges.data() + op.first_range, op.range_count};
   }

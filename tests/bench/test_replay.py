@@ -96,9 +96,34 @@ def test_a_file_is_replayed_and_a_doctored_record_of_it_is_refused(tmp_path):
         assert [row["promise"] for row in report["promises"] if row["broken"]] == [promise]
 
 
+def test_a_read_of_several_objects_is_one_call_and_each_object_is_checked(tmp_path):
+    def several(*keys: str, **fields: object) -> dict:
+        objects = [{"key": key, "ranges": [[100 * i, 50, 1000, 8]]} for i, key in enumerate(keys)]
+        return {"op": "read", "objects": objects, "deadline_ms": 30_000} | fields
+
+    workload = [header(), put("a", 10_000), put("b", 20_000, client=1), several("a", "b", "a", client=2)]
+    workload += [several("b", "a", t=0, client=1), several("a", "never stored", "b", t=0)]
+    record = tmp_path / "record.jsonl"
+    report = finish(start("run", write(tmp_path / "workload.jsonl", workload), "--record", record, *PATIENT))
+    for checked in (report, finish(start("check", record, *PATIENT))):
+        assert [checked[field] for field in ("reads", "hits", "misses", "broken_promises")] == [2, 1, 1, 0]
+        assert checked["byte_hit_rate"] == 2 / 5
+        assert checked["set_up_failures"] == 0
+
+    for doctor, promise in [
+        (lambda line: line["objects"][1].update(source=1), "right_bytes"),
+        (lambda line: line.update(code="miss"), "kept"),
+    ]:
+        lines = load(record)
+        doctor(next(line for line in lines if line.get("verdict") == "hit" and "t" in line))
+        report = finish(start("check", write(tmp_path / "doctored.jsonl", lines), *PATIENT), status=1)
+        assert {row["promise"]: row["broken"] for row in report["promises"] if row["broken"]} == {promise: 1}
+
+
 @pytest.mark.parametrize(
     ("line", "complaint"),
     [
+        ({"op": "read", "objects": []}, "one or more"),
         (read("k", [[1, 2, 3]]), "a range is"),
         (put("k", -1), "size must be"),
         (fault(1, "kill", "node:3"), "from 0 to 2"),
