@@ -3,8 +3,10 @@
 #include <csignal>
 #include <cstdio>
 
+#include "closed/cold.h"
 #include "closed/comparison.h"
 #include "closed/floor_server.h"
+#include "closed/local.h"
 #include "closed/lookups.h"
 #include "closed/overload.h"
 #include "closed/write.h"
@@ -13,6 +15,7 @@
 #include "common/sandbox.h"
 #include "pool/pool.h"
 #include "replay_commands.h"
+#include "slice/slice.h"
 
 namespace rangewell::bench {
 namespace {
@@ -83,16 +86,34 @@ void AddClosedLoop(CLI::App& app, Commands& commands) {
   add("single", "As full, with one reader", Single);
   add("overload", "The reads of storm, at three times the rate that the pool can serve", Overload);
   add("write", "Two-replica puts into a full pool, against sending the bytes twice", Write);
+  add("cold", "As full, but each object is put into a full pool and read once", Cold);
+  add("local", "Reads and puts on the node's own host, with shared memory and without", Local);
   add("lookups", "Uncached, batched lookups from one meta server and from four", Lookups);
 
   CLI::App* floor = app.add_subcommand("floor-server")->group("");
+  floor->add_option("host");
   floor->add_option("port");
   floor->add_option("bytes");
   floor->add_option("threads");
   floor->callback([floor] {
-    ServeFloor((*floor)["port"]->as<uint16_t>(), (*floor)["bytes"]->as<uint64_t>(),
-               (*floor)["threads"]->as<int>());
+    ServeFloor((*floor)["host"]->as<std::string>(), (*floor)["port"]->as<uint16_t>(),
+               (*floor)["bytes"]->as<uint64_t>(), (*floor)["threads"]->as<int>());
   });
+}
+
+void AddSlice(Commands& commands) {
+  const auto slice = std::make_shared<SliceOptions>();
+  CLI::App* command =
+      commands.Add("slice", "12 hosts at real size: objects of 40-400 MB, 250 reads/s. Needs 80 GB",
+                   [=](const Options& options) { return Slice(options, *slice); });
+  command->add_option("--rate", slice->reads_per_s, "Reads a second in all (default 250); puts follow")
+      ->check(CLI::PositiveNumber);
+  command->add_option("--node-bytes", slice->node_bytes, "The memory of each node (default 5 GB, scaled)")
+      ->check(CLI::PositiveNumber);
+  command
+      ->add_option("--processes", slice->processes_per_host,
+                   "Client processes on each loaded host (default 8)")
+      ->check(CLI::PositiveNumber);
 }
 
 int Main(int argc, char** argv) {
@@ -100,6 +121,7 @@ int Main(int argc, char** argv) {
   app.require_subcommand(1);
   Commands commands(app);
   AddClosedLoop(app, commands);
+  AddSlice(commands);
   AddReplayCommands(std::bind_front(&Commands::Add, &commands));
 
   try {

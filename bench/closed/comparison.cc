@@ -16,20 +16,6 @@ namespace {
 
 constexpr double kRunSeconds = 10;
 
-std::unique_ptr<System> Start(const std::string& name, const Deployment& deployment,
-                              const SharedMemory& memory) {
-  if (name == "rangewell")
-    return std::make_unique<Rangewell>(deployment, Rangewell::RoomyNodeBytes(deployment));
-  if (name == "floor") return StartFloor(deployment);
-  if (name == "redis") return StartRedis(deployment);
-  if (name == "mooncake") return StartMooncake(deployment, memory);
-  if (name == "python") return StartFromPython(deployment, memory);
-  if (name == "whole") return StartWholeObjects(deployment);
-  if (name == "blocks") return StartObjectPerBlock(deployment);
-  throw std::invalid_argument("--against takes floor, redis, mooncake, python, whole and blocks, not " +
-                              name);
-}
-
 // A buffer for each reader, as many again while their answers are checked, and room to stage one object.
 uint64_t MemoryBytes(const Deployment& deployment, const Machine& machine, const Options& options) {
   const Shape& shape = deployment.shape;
@@ -44,13 +30,13 @@ struct Entrant {
   std::unique_ptr<Driver> driver;
   Run reported;
   Report runs = Report::array();
+  int tuned_for = 0;  // Readers.
 
   void Measure(int readers, double seconds, double deadline, bool report) {
     // Placements have expired and windows have shrunk while the others had their turns.
-    const Run warm_up = driver->ClosedLoop(readers, std::min(1.0, seconds / 2), deadline);
-    if (std::ranges::count(warm_up.samples, Verdict::kWrong, &Sample::verdict) > 0) {
-      throw std::runtime_error(name + " returned wrong bytes while warming up");
-    }
+    const auto warm_up = [&] { return driver->WarmUp(readers, std::min(1.0, seconds / 2), deadline); };
+    warm_up();
+    if (std::exchange(tuned_for, readers) != readers) system->Tune(warm_up);
     const Run run = driver->ClosedLoop(readers, seconds, deadline);
     const Report fields = Summarize(run.samples, run.costs);
     Report row = {{"readers", readers}};
@@ -67,6 +53,7 @@ struct Entrant {
     if (!system->counters()) fields["lookups_per_read"] = fields["requests_per_read"] = nullptr;
     fields["waiting_for_checks"] = Ratio(reported.buffer_wait_seconds, readers * reported.costs.seconds);
     fields["runs"] = runs;
+    fields.update(system->settings());
     return fields;
   }
 };
@@ -84,7 +71,7 @@ Report Compare(uint64_t layer_bytes, int usual_readers, const Options& options, 
   for (const std::string& name : names) {
     Progress(fmt::format("starting {} with {} objects", name, deployment.shape.objects));
     try {
-      Entrant entrant{name, Start(name, deployment, memory)};
+      Entrant entrant{name, StartSystem(name, deployment, memory)};
       entrant.driver =
           std::make_unique<Driver>(*entrant.system, deployment.shape, machine, memory.bytes(), options.seed);
       entrant.driver->Load();
@@ -107,12 +94,7 @@ Report Compare(uint64_t layer_bytes, int usual_readers, const Options& options, 
 
   Report report = entrants.front().Fields(loads.back());
   for (const Entrant& other : std::span(entrants).subspan(1)) {
-    Report fields = other.Fields(loads.back());
-    fields.erase("against");
-    for (const std::string field : {"reads_per_s", "p50_ms", "p99_ms", "cpu_s_per_gb"}) {
-      fields["rangewell_over_" + field] = Ratio(report[field], fields[field]);
-    }
-    against[other.name] = fields;
+    against[other.name] = BesideRangewell(report, other.Fields(loads.back()));
   }
   report["against"] = against;
   report["readers"] = loads.back();
@@ -123,6 +105,28 @@ Report Compare(uint64_t layer_bytes, int usual_readers, const Options& options, 
 }
 
 }  // namespace
+
+std::unique_ptr<System> StartSystem(const std::string& name, const Deployment& deployment,
+                                    const SharedMemory& memory) {
+  if (name == "rangewell")
+    return std::make_unique<Rangewell>(deployment, Rangewell::RoomyNodeBytes(deployment));
+  if (name == "floor") return StartFloor(deployment);
+  if (name == "redis") return StartRedis(deployment);
+  if (name == "mooncake") return StartMooncake(deployment, memory);
+  if (name == "python") return StartFromPython(deployment, memory);
+  if (name == "whole") return StartWholeObjects(deployment);
+  if (name == "blocks") return StartObjectPerBlock(deployment);
+  throw std::invalid_argument("--against takes floor, redis, mooncake, python, whole and blocks, not " +
+                              name);
+}
+
+Report BesideRangewell(const Report& rangewell, Report other) {
+  other.erase("against");
+  for (const std::string field : {"reads_per_s", "p50_ms", "p99_ms", "cpu_s_per_gb", "put_p50_ms"}) {
+    if (other.contains(field)) other["rangewell_over_" + field] = Ratio(rangewell[field], other[field]);
+  }
+  return other;
+}
 
 Deployment Deploy(uint64_t layer_bytes, int readers, const Machine& machine, const Options& options,
                   const ClosedOptions& closed) {

@@ -2,9 +2,11 @@
 // reads on the same cores.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "closed/machine.h"
+#include "closed/shared_memory.h"
 #include "closed/system.h"
 #include "common/options.h"
 #include "common/report.h"
@@ -24,6 +26,13 @@ Deployment Deploy(uint64_t layer_bytes, int readers, const Machine& machine, con
 inline constexpr uint64_t kLargeLayerBytes = 2 << 20;
 inline constexpr uint64_t kSmallLayerBytes = 32 << 10;
 inline constexpr int kStormReaders = 200;
+
+// `name` is "rangewell", or one that --against takes.
+std::unique_ptr<System> StartSystem(const std::string& name, const Deployment& deployment,
+                                    const SharedMemory& memory);
+
+// Another system's fields, with the ratios of Rangewell's to them.
+Report BesideRangewell(const Report& rangewell, Report other);
 
 Report Full(const Options& options, const ClosedOptions& closed);
 Report Storm(const Options& options, const ClosedOptions& closed);

@@ -1,4 +1,4 @@
-// Connections to servers on loopback, made when first needed and then reused.
+// Connections to servers, made when first needed and then reused.
 #pragma once
 
 #include <deque>
@@ -11,7 +11,11 @@ namespace rangewell::bench {
 
 class Connections {
  public:
-  void AddServer(uint16_t port) { servers_.emplace_back().port = port; }
+  void AddServer(uint16_t port, const std::string& host = kLoopback) {
+    Server& server = servers_.emplace_back();
+    server.port = port;
+    server.host = host;
+  }
   size_t servers() const { return servers_.size(); }
 
   // Lends `exchange` a connection that nobody else is using. One on which it fails is closed.
@@ -23,7 +27,7 @@ class Connections {
       socket = std::move(server.idle.back());
       server.idle.pop_back();
     }
-    if (socket.fd() < 0) socket = Socket::Connect(server.port);
+    if (socket.fd() < 0) socket = Socket::Connect(server.port, server.host);
     if (!exchange(socket)) return false;
     const std::lock_guard lock(server.mutex);
     server.idle.push_back(std::move(socket));
@@ -33,6 +37,7 @@ class Connections {
  private:
   struct Server {
     uint16_t port = 0;
+    std::string host;
     std::mutex mutex;
     std::vector<Socket> idle;
   };

@@ -163,6 +163,14 @@ void Driver::Load() {
   for (auto& loader : loaders) loader.get();
 }
 
+double Driver::WarmUp(int readers, double seconds, double deadline) {
+  const Run run = ClosedLoop(readers, seconds, deadline);
+  if (std::ranges::count(run.samples, Verdict::kWrong, &Sample::verdict) > 0) {
+    throw std::runtime_error("a system returned wrong bytes while warming up");
+  }
+  return run.samples.size() / run.costs.seconds;
+}
+
 Run Driver::ClosedLoop(int readers, double seconds, double deadline) {
   Measurement measurement(*this, readers, deadline);
   for (int i = 0; i < readers; ++i) measurement.Read(i, std::nullopt, measurement.start() + seconds);

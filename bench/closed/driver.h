@@ -26,6 +26,9 @@ class Driver {
 
   void Load();
 
+  // Returns reads a second. Throws if an answer was wrong.
+  double WarmUp(int readers, double seconds, double deadline);
+
   // Each reader starts its next read as soon as its last has ended.
   Run ClosedLoop(int readers, double seconds, double deadline);
 

@@ -1,6 +1,6 @@
 #include "closed/floor.h"
 
-#include "closed/floor_server.h"
+#include "closed/floor_client.h"
 #include "closed/socket_system.h"
 
 namespace rangewell::bench {
@@ -8,14 +8,14 @@ namespace {
 
 class Floor final : public SocketSystem {
  public:
-  Floor(const Deployment& deployment, int copies)
+  explicit Floor(const Deployment& deployment)
       : SocketSystem(deployment),
-        copies_(copies),
+        copies_(deployment.copies),
         slots_((shape_.objects + deployment.nodes - 1) / deployment.nodes) {
     for (int i = 0; i < deployment.nodes; ++i) {
       const uint16_t port = servers_.ReservePort();
-      servers_.Start({launch::ThisProgram(), "floor-server", std::to_string(port),
-                      std::to_string(copies * slots_ * shape_.object_bytes()),
+      servers_.Start({launch::ThisProgram(), "floor-server", kLoopback, std::to_string(port),
+                      std::to_string(copies_ * slots_ * shape_.object_bytes()),
                       std::to_string(deployment.node_threads)});
       connections_.AddServer(port);
     }
@@ -23,22 +23,28 @@ class Floor final : public SocketSystem {
 
   void Load(uint32_t object, ConstBuffer contents) override {
     for (int copy = 0; copy < copies_; ++copy) {
-      const FloorRequest request{FloorRequest::kWrite, Offset(object, copy), contents.size(), 0, 1};
       const bool stored = connections_.With(Server(object, copy), [&](const Socket& socket) {
-        char confirmation;
-        return socket.Send(&request, sizeof request) && socket.Send(contents.data(), contents.size()) &&
-               socket.Receive(&confirmation, 1);
+        return FloorWrite(socket, Offset(object, copy), contents, zero_copy_);
       });
       if (!stored) throw std::runtime_error("a server of the floor closed its connection");
     }
   }
 
+  void Tune(const std::function<double()>& speed) override {
+    zero_copy_ = ZeroCopyIsFaster([&](bool zero_copy) {
+      zero_copy_ = zero_copy;
+      return speed();
+    });
+  }
+
+  Report settings() const override { return {{"zero_copy", zero_copy_.load()}}; }
+
  private:
   bool Get(const Socket& socket, uint32_t object, Buffer into) override {
-    const FloorRequest request{FloorRequest::kRead, Offset(object, 0), shape_.prefix_bytes,
-                               shape_.layer_bytes, shape_.layers};
+    Range runs = shape_.prefixes();
+    runs.offset = Offset(object, 0);
     ++requests_;
-    return socket.Send(&request, sizeof request) && socket.Receive(into.data(), into.size());
+    return FloorRead(socket, runs, into, zero_copy_);
   }
 
   size_t Server(uint32_t object, int copy) const { return (object + copy) % connections_.servers(); }
@@ -48,12 +54,13 @@ class Floor final : public SocketSystem {
 
   const int copies_;
   const uint64_t slots_;  // On each server, for each copy.
+  std::atomic<bool> zero_copy_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<System> StartFloor(const Deployment& deployment, int copies) {
-  return std::make_unique<Floor>(deployment, copies);
+std::unique_ptr<System> StartFloor(const Deployment& deployment) {
+  return std::make_unique<Floor>(deployment);
 }
 
 }  // namespace rangewell::bench

@@ -7,8 +7,8 @@
 
 namespace rangewell::bench {
 
-// Load sends an object to `copies` servers, one after the other. An object whose number is past the shape's
-// takes the place of an earlier one.
-std::unique_ptr<System> StartFloor(const Deployment& deployment, int copies = 1);
+// Load sends an object to the servers of its copies, one after the other. Tune chooses between sending with a
+// copy and without.
+std::unique_ptr<System> StartFloor(const Deployment& deployment);
 
 }  // namespace rangewell::bench

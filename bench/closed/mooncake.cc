@@ -48,11 +48,12 @@ class Mooncake final : public System {
     }
 
     // Each process moves its bytes on one thread. Large ranges want as many as the nodes have threads, and
-    // small ones do better with fewer. Twice the room needed keeps the master from evicting.
+    // small ones do better with fewer. Room for one more copy keeps the master from evicting.
     const bool large = deployment.shape.prefix_bytes >= 64 << 10;
     const int count =
         deployment.nodes * (large ? deployment.node_threads : std::min(2, deployment.node_threads));
-    const uint64_t bytes = 2 * (deployment.shape.objects / count + 1) * deployment.shape.object_bytes();
+    const uint64_t bytes =
+        (deployment.copies + 1) * (deployment.shape.objects / count + 1) * deployment.shape.object_bytes();
     const nlohmann::json segment = {
         {"role", "mooncake-segment"}, {"address", address}, {"segment_bytes", bytes}};
     std::vector<std::filesystem::path> logs;

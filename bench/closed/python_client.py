@@ -63,13 +63,19 @@ class Mooncake:
         self.destinations = [[[i * self.prefix for i in range(layers)]]]
         self.sizes = [[[self.prefix] * layers]]
         self.segments = settings["segments"]
+        self.objects, self.copies = settings["objects"], settings["copies"]
 
     def load(self, key, offset):
         from mooncake.store import ReplicateConfig
 
         # An even spread, as the floor and Redis have. Left alone, it picks segments at random.
         config = ReplicateConfig()
-        config.preferred_segment = self.segments[int(key) % len(self.segments)]
+        config.replica_num = self.copies
+        places = range(int(key), int(key) + self.copies)
+        config.preferred_segments = [self.segments[place % len(self.segments)] for place in places]
+        # Its own eviction runs in the background, and puts fail while that lags. This spares it both.
+        if int(key) >= self.objects:
+            self.store.remove(str(int(key) - self.objects), True)
         return self.store.put_from(key, self.base + offset, self.object_bytes, config) == 0
 
     def read(self, key, offset):

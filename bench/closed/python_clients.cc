@@ -27,6 +27,8 @@ PythonClients::PythonClients(const Deployment& deployment, const SharedMemory& m
       threads_(deployment.readers) {
   const int processes = std::min(setup.processes, deployment.readers);
   setup.settings.update({{"memory", memory.path()},
+                         {"objects", deployment.shape.objects},
+                         {"copies", deployment.copies},
                          {"layers", deployment.shape.layers},
                          {"layer_bytes", deployment.shape.layer_bytes},
                          {"prefix_bytes", deployment.shape.prefix_bytes}});
@@ -47,11 +49,13 @@ PythonClients::PythonClients(const Deployment& deployment, const SharedMemory& m
 }
 
 void PythonClients::Load(uint32_t object, ConstBuffer contents) {
+  const bool in_place =
+      contents.data() >= memory_.data() && contents.data() < memory_.data() + memory_.size();
   const size_t reader = object % std::min(readers_.size(), memory_.size() / contents.size());
   const std::lock_guard lock(loading_[reader]);
   std::byte* staged = &memory_[reader * contents.size()];
-  std::ranges::copy(contents, staged);
-  if (!Order(reader, kLoad, object, staged))
+  if (!in_place) std::ranges::copy(contents, staged);
+  if (!Order(reader, kLoad, object, in_place ? contents.data() : staged))
     throw std::runtime_error("a put failed: " + launch::LogTail(processes_.log(reader % pids().size())));
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "closed/socket_system.h"
 
 namespace rangewell::bench {
@@ -13,7 +15,7 @@ std::string Argument(const std::string& text) { return fmt::format("${}\r\n{}\r\
 // into the reader's buffer, where a client library would copy them three times and charge that to Redis.
 class Redis final : public SocketSystem {
  public:
-  explicit Redis(const Deployment& deployment) : SocketSystem(deployment) {
+  explicit Redis(const Deployment& deployment) : SocketSystem(deployment), copies_(deployment.copies) {
     const auto program = launch::FindProgram("redis-server");
     if (!program) throw std::runtime_error("redis-server is not installed; run `make bench`");
     // A Redis server has one thread, so it takes several to match a node.
@@ -35,18 +37,27 @@ class Redis final : public SocketSystem {
 
   void Load(uint32_t object, ConstBuffer contents) override {
     const std::string command =
-        fmt::format("*3\r\n{}{}${}\r\n", Argument("SET"), Argument(std::to_string(object)), contents.size());
-    const bool stored = connections_.With(object % connections_.servers(), [&](const Socket& socket) {
-      std::string reply(5, ' ');
-      return socket.Send(command.data(), command.size()) && socket.Send(contents.data(), contents.size()) &&
-             socket.Send("\r\n", 2) && socket.Receive(reply.data(), reply.size()) && reply == "+OK\r\n";
-    });
-    if (!stored) throw std::runtime_error("Redis refused a SET");
+        fmt::format("*3\r\n{}{}${}\r\n", Argument("SET"), Key(object), contents.size());
+    for (int copy = 0; copy < copies_; ++copy) {
+      const bool stored =
+          connections_.With((object + copy) % connections_.servers(), [&](const Socket& socket) {
+            std::string reply(5, ' ');
+            return socket.Send(command.data(), command.size()) &&
+                   socket.Send(contents.data(), contents.size()) && socket.Send("\r\n", 2) &&
+                   socket.Receive(reply.data(), reply.size()) && reply == "+OK\r\n";
+          });
+      if (!stored) throw std::runtime_error("Redis refused a SET");
+    }
   }
 
  private:
+  // A new object overwrites an old one on the same server, which costs Redis less than evicting would.
+  std::string Key(uint32_t object) const {
+    return Argument(std::to_string(object % std::lcm(shape_.objects, connections_.servers())));
+  }
+
   bool Get(const Socket& socket, uint32_t object, Buffer into) override {
-    const std::string start = "*4\r\n" + Argument("GETRANGE") + Argument(std::to_string(object));
+    const std::string start = "*4\r\n" + Argument("GETRANGE") + Key(object);
     std::string commands;
     std::string framing(framing_.size(), ' ');
     std::vector<iovec> pieces = {{framing.data(), header_bytes_}};
@@ -60,6 +71,7 @@ class Redis final : public SocketSystem {
     return socket.Send(commands.data(), commands.size()) && socket.Receive(pieces) && framing == framing_;
   }
 
+  const int copies_;
   std::vector<std::string> bounds_;  // The last two arguments of each layer's command.
   std::string framing_;              // All that the replies hold besides the bytes asked for.
   size_t header_bytes_;

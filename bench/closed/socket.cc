@@ -1,5 +1,6 @@
 #include "closed/socket.h"
 
+#include <arpa/inet.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
@@ -27,14 +28,12 @@ Socket NewTcpSocket() {
   constexpr std::string_view kCubic = "cubic";
   setsockopt(socket.fd(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   setsockopt(socket.fd(), IPPROTO_TCP, TCP_CONGESTION, kCubic.data(), kCubic.size());
-  // Bytes that are copied long before they can leave have fallen out of the cache by then.
-  const int unsent_bytes = 128 << 10;
-  setsockopt(socket.fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_bytes, sizeof unsent_bytes);
+  socket.LimitUnsentBytes(true);
   return socket;
 }
 
-sockaddr_in Loopback(uint16_t port) {
-  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+sockaddr_in AddressOf(const std::string& host, uint16_t port) {
+  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {inet_addr(host.c_str())}};
 }
 
 template <typename Address>
@@ -55,8 +54,8 @@ Socket::~Socket() {
   if (fd_ >= 0) close(fd_);
 }
 
-Socket Socket::Connect(uint16_t port) {
-  const sockaddr_in address = Loopback(port);
+Socket Socket::Connect(uint16_t port, const std::string& host) {
+  const sockaddr_in address = AddressOf(host, port);
   const auto give_up = std::chrono::steady_clock::now() + std::chrono::seconds(kPatienceSeconds);
   while (true) {
     Socket socket = NewTcpSocket();
@@ -69,11 +68,11 @@ Socket Socket::Connect(uint16_t port) {
   }
 }
 
-Socket Socket::Listen(uint16_t port) {
+Socket Socket::Listen(uint16_t port, const std::string& host) {
   Socket socket = NewTcpSocket();
   const int on = 1;
   setsockopt(socket.fd(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  return Bind(std::move(socket), Loopback(port));
+  return Bind(std::move(socket), AddressOf(host, port));
 }
 
 Socket Socket::ListenAt(const std::string& path) {
@@ -94,6 +93,11 @@ void Socket::SetTimeout(int seconds) const {
   const timeval timeout{.tv_sec = seconds};
   setsockopt(fd_, SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
   setsockopt(fd_, SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof timeout);
+}
+
+void Socket::LimitUnsentBytes(bool limited) const {
+  const int bytes = limited ? 128 << 10 : 0;
+  setsockopt(fd_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &bytes, sizeof bytes);
 }
 
 bool Socket::Send(const void* data, size_t size) const {

@@ -10,6 +10,8 @@
 
 namespace rangewell::bench {
 
+inline constexpr char kLoopback[] = "127.0.0.1";
+
 class Socket {
  public:
   Socket() = default;
@@ -18,15 +20,19 @@ class Socket {
   Socket& operator=(Socket&& other) noexcept;
   ~Socket();
 
-  // TCP on loopback, with cubic and without Nagle's delay. Connect waits for a server that is starting.
+  // TCP over IPv4, with cubic and without Nagle's delay. Connect waits for a server that is starting.
   // These throw if they fail.
-  static Socket Connect(uint16_t port);
-  static Socket Listen(uint16_t port);
+  static Socket Connect(uint16_t port, const std::string& host = kLoopback);
+  static Socket Listen(uint16_t port, const std::string& host = kLoopback);
   static Socket ListenAt(const std::string& path);
   Socket Accept() const;
 
   // Calls that wait longer than this fail.
   void SetTimeout(int seconds) const;
+
+  // Bytes that are copied long before they can leave have fallen out of the cache by then, so a new socket
+  // queues only a few. For a sender that does not copy, that only means more calls.
+  void LimitUnsentBytes(bool limited) const;
 
   // These move all the bytes, or return false.
   bool Send(const void* data, size_t size) const;

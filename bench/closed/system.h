@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/report.h"
 #include "rangewell/status.h"
 #include "rangewell/types.h"
 
@@ -34,6 +35,9 @@ struct Deployment {
   int node_threads = 0;
   int readers = 0;
   std::chrono::duration<double> deadline{10};  // Of a read.
+  int replicas = 2;                            // Of Rangewell's.
+  int copies = 1;  // That the others store. Where puts are measured, they store as many as Rangewell.
+  bool on_nodes_host = false;  // Otherwise clients stand for hosts with no node, and share no memory.
 };
 
 // Constructors and Load throw std::runtime_error if the system can't be started or filled.
@@ -42,12 +46,18 @@ class System {
   using Done = std::function<void(Code)>;
   virtual ~System() = default;
 
-  // Stores an object. Several threads call this at once.
+  // Stores an object. Several threads call this at once. An object whose number is past the shape's may take
+  // the place of the one `shape.objects` before it.
   virtual void Load(uint32_t object, ConstBuffer contents) = 0;
 
   // Starts a read of the prefixes into the start of `into`. A reader has one read at a time, and may start
   // its next from inside `done`.
   virtual void Read(int reader, uint32_t object, Buffer into, Done done) = 0;
+
+  // A system that can work in several ways calls `speed` with each, and keeps the way for which it returns
+  // most. Its settings say which that was.
+  virtual void Tune(const std::function<double()>& /*speed*/) {}
+  virtual Report settings() const { return Report::object(); }
 
   // What a read leaves in `into`.
   virtual Range Delivered(const Shape& shape) const { return shape.prefixes(); }

@@ -49,6 +49,10 @@ std::optional<Buffer> BufferArena::Take(uint64_t bytes, uint64_t within) {
 void BufferArena::Give(Buffer buffer) {
   if (buffer.empty()) return;
   std::memset(buffer.data(), 0, buffer.size());
+  GiveUncleared(buffer);
+}
+
+void BufferArena::GiveUncleared(Buffer buffer) {
   const std::lock_guard lock(mutex_);
   const auto gap = free_.emplace(buffer.data() - memory_, Padded(buffer.size())).first;
   const auto join_next = [this](auto first) {

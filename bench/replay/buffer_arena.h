@@ -25,6 +25,8 @@ class BufferArena {
   // From the first `within` bytes, or else from the very start. Gives nothing if there is no such room.
   std::optional<Buffer> Take(uint64_t bytes, uint64_t within = UINT64_MAX);
   void Give(Buffer buffer);
+  // For a caller that spoils the old contents in a cheaper way of its own.
+  void GiveUncleared(Buffer buffer);
 
  private:
   const uint64_t capacity_;
