@@ -53,6 +53,11 @@ struct ReadOptions {
   // content.
   bool accept_expired = false;
 
+  // Fail as kUnavailable at once, instead of waiting for the pool to recover, when nobody can say yet whether
+  // the object exists: its meta server is being replaced and the standby does not know the key, all its
+  // holders are down, or it is being removed. This suits a caller that would rather compute than wait.
+  bool fail_fast = false;
+
   // Called, on a library thread, whenever more has arrived: the first `bytes` bytes that `object` (an index
   // into the read's objects) puts into its buffers are verified and final.
   std::function<void(size_t object, uint64_t bytes)> on_progress = {};
@@ -71,6 +76,7 @@ struct StatOptions {
   Duration timeout = std::chrono::seconds(5);
   bool cached = false;          // Answer from an unexpired cached placement, if there is one.
   bool accept_expired = false;  // As in ReadOptions.
+  bool fail_fast = false;       // As in ReadOptions.
 };
 
 struct ObjectInfo {

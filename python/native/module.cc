@@ -122,11 +122,12 @@ class Connection {
     });
   }
 
-  std::unique_ptr<Call> Read(nb::handle objects, bool accept_expired, bool progress, nb::handle timeout,
-                             bool large) {
+  std::unique_ptr<Call> Read(nb::handle objects, bool accept_expired, bool fail_fast, bool progress,
+                             nb::handle timeout, bool large) {
     return NewCall(timeout, large, [&](Call& call, Pace& pace) {
       std::vector<ObjectRead> reads = ToReads(objects, call, pace);
-      ReadOptions options{.timeout = pace.time_left(), .accept_expired = accept_expired};
+      ReadOptions options{
+          .timeout = pace.time_left(), .accept_expired = accept_expired, .fail_fast = fail_fast};
       Launch(call, pace, [&](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
         if (progress) options.on_progress = std::bind_front(&Mailbox::Progress, mailbox);
         client.ReadAsync(std::move(reads), std::move(options), DeliverTo<Status>(mailbox));
@@ -134,8 +135,8 @@ class Connection {
     });
   }
 
-  std::unique_ptr<Call> Stat(nb::handle keys, bool cached, bool accept_expired, nb::handle timeout,
-                             bool large) {
+  std::unique_ptr<Call> Stat(nb::handle keys, bool cached, bool accept_expired, bool fail_fast,
+                             nb::handle timeout, bool large) {
     if (nb::isinstance<nb::str>(keys)) RaiseInvalid("expected a list of keys, not one key");
     return NewCall(timeout, large, [&](Call& call, Pace& pace) {
       if (pace.WillIterate(keys) > kMaxKeysPerCall) RaiseTooMany("keys", kMaxKeysPerCall);
@@ -144,7 +145,7 @@ class Connection {
         if (names.size() == kMaxKeysPerCall) RaiseTooMany("keys", kMaxKeysPerCall);
         names.push_back(ToKey(key, pace));
       }
-      const StatOptions options{pace.time_left(), cached, accept_expired};
+      const StatOptions options{pace.time_left(), cached, accept_expired, fail_fast};
       Launch(call, pace, [&](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
         client.StatAsync(std::move(names), options, [mailbox](std::vector<Result<ObjectInfo>> results) {
           mailbox->Finish([answers = Answers(std::move(results))]() mutable { return answers.TakeSome(); });
@@ -239,8 +240,8 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
                     const std::string&, const std::string&>())
       .def("close", &Connection::Close)
       .def("put", &Connection::Put, any, any, any, any, flag, any, flag)
-      .def("read", &Connection::Read, any, flag, flag, any, flag)
-      .def("stat", &Connection::Stat, any, flag, flag, any, flag)
+      .def("read", &Connection::Read, any, flag, flag, flag, any, flag)
+      .def("stat", &Connection::Stat, any, flag, flag, flag, any, flag)
       .def("remove", &Connection::Remove, any, any)
       .def("drain", &Connection::Drain, nb::arg(), any, flag)
       .def("status_json", &Connection::StatusJson, any)

@@ -48,12 +48,19 @@ class Client:
         self,
         objects: Iterable[tuple[Key, Ranges, Buffers | None, str | None]],
         accept_expired: bool,
+        fail_fast: bool,
         progress: bool,
         timeout: float,
         large: bool,
     ) -> Call[list[Buffers]] | None: ...
     def stat(
-        self, keys: Iterable[Key], cached: bool, accept_expired: bool, timeout: float, large: bool
+        self,
+        keys: Iterable[Key],
+        cached: bool,
+        accept_expired: bool,
+        fail_fast: bool,
+        timeout: float,
+        large: bool,
     ) -> Call[tuple[list[ObjectInfo | Error], int]] | None:
         """Each `result()` gives the next few answers, and how many are left."""
     def remove(self, key: Key, timeout: float) -> Call[bool]: ...

@@ -107,6 +107,7 @@ def read(
     timeout: float = 5.0,
     version: str | None = None,
     accept_expired: bool = False,
+    fail_fast: bool = False,
     on_progress: Callable[[int], object] | None = None,
 ) -> Operation[Buffers]:
     """Returns the verified bytes of `ranges` in the order given, or of the whole object if it is None.
@@ -116,13 +117,19 @@ def read(
 
     With `version`, any other version is a `Miss`. With `accept_expired`, the read goes on while no meta
     server can be reached, and may then return a removed version: use it for keys that name their
-    content. `on_progress(n)` says that the first n bytes are verified and final.
+    content. With `fail_fast`, it raises `Unavailable` at once instead of waiting for the pool to recover,
+    when nobody can say yet whether the object exists: its meta server is being replaced, or its holders are
+    all down. `on_progress(n)` says that the first n bytes are verified and final.
     """
     if ranges is None:
-        return (yield from _read_whole(client, key, into, timeout, version, accept_expired, on_progress))
+        return (
+            yield from _read_whole(
+                client, key, into, timeout, version, accept_expired, fail_fast, on_progress
+            )
+        )
     return (
         yield from _read_ranges(
-            client, ObjectRead(key, ranges, into, version), timeout, accept_expired, on_progress
+            client, ObjectRead(key, ranges, into, version), timeout, accept_expired, fail_fast, on_progress
         )
     )
 
@@ -132,9 +139,10 @@ def _read_ranges(
     request: ObjectRead,
     timeout: float,
     accept_expired: bool,
+    fail_fast: bool,
     on_progress: Callable[[int], object] | None,
 ) -> Operation[Buffers]:
-    arguments = ([request], accept_expired, on_progress is not None)
+    arguments = ([request], accept_expired, fail_fast, on_progress is not None)
     call = client.read(*arguments, timeout, False) or (
         yield from _start_large(client.read, arguments, timeout)
     )
@@ -149,6 +157,7 @@ def _read_whole(
     timeout: float,
     version: str | None,
     accept_expired: bool,
+    fail_fast: bool,
     on_progress: Callable[[int], object] | None,
 ) -> Operation[Buffers]:
     """A size belongs to one version, so the read names it, and starts over if the key has another by then."""
@@ -164,19 +173,21 @@ def _read_whole(
     def left() -> float:
         return max(0.0, deadline - time.monotonic())
 
-    info = yield from stat(client, key, timeout, cached=True, accept_expired=accept_expired)
+    info = yield from stat(
+        client, key, timeout, cached=True, accept_expired=accept_expired, fail_fast=fail_fast
+    )
     if version is not None and version != info.version:
-        info = yield from stat(client, key, left(), accept_expired=accept_expired)
+        info = yield from stat(client, key, left(), accept_expired=accept_expired, fail_fast=fail_fast)
     while True:
         try:
             wanted = version or info.version
             report = announce if on_progress else None
             request = ObjectRead(key, [(0, info.size)], into, wanted)
-            return (yield from _read_ranges(client, request, left(), accept_expired, report))
+            return (yield from _read_ranges(client, request, left(), accept_expired, fail_fast, report))
         except Miss:
             if version is not None or announced:
                 raise
-            info = yield from stat(client, key, left(), accept_expired=accept_expired)
+            info = yield from stat(client, key, left(), accept_expired=accept_expired, fail_fast=fail_fast)
             if info.version == wanted:
                 raise
 
@@ -187,13 +198,14 @@ def read_many(
     *,
     timeout: float = 5.0,
     accept_expired: bool = False,
+    fail_fast: bool = False,
     on_progress: Callable[[int, int], object] | None = None,
 ) -> Operation[list[Buffers]]:
     """Reads from several objects at once, all or nothing, and returns each one's `into`.
 
     `on_progress(i, n)` says that the first n bytes of `objects[i].into` are verified and final.
     """
-    arguments = (objects, accept_expired, on_progress is not None)
+    arguments = (objects, accept_expired, fail_fast, on_progress is not None)
     call = client.read(*arguments, timeout, False) or (
         yield from _start_large(client.read, arguments, timeout)
     )
@@ -208,9 +220,15 @@ def stat(
     *,
     cached: bool = False,
     accept_expired: bool = False,
+    fail_fast: bool = False,
 ) -> Operation[ObjectInfo]:
-    """Describes an object, or raises `Miss`. With `cached`, an unexpired placement saves the lookup."""
-    (answer,) = yield from stat_each(client, [key], timeout, cached=cached, accept_expired=accept_expired)
+    """Describes an object, or raises `Miss`. With `cached`, an unexpired placement saves the lookup.
+
+    `accept_expired` and `fail_fast` are as for `read`.
+    """
+    (answer,) = yield from stat_each(
+        client, [key], timeout, cached=cached, accept_expired=accept_expired, fail_fast=fail_fast
+    )
     if isinstance(answer, Exception):
         raise answer
     return answer
@@ -223,9 +241,12 @@ def stat_many(
     *,
     cached: bool = False,
     accept_expired: bool = False,
+    fail_fast: bool = False,
 ) -> Operation[list[ObjectInfo | None]]:
     """Like `stat`, for up to 65,536 keys, with None for each miss. Any other failure is raised."""
-    answers = yield from stat_each(client, keys, timeout, cached=cached, accept_expired=accept_expired)
+    answers = yield from stat_each(
+        client, keys, timeout, cached=cached, accept_expired=accept_expired, fail_fast=fail_fast
+    )
     if not set(map(type, answers)) <= {ObjectInfo, Miss}:
         raise next(answer for answer in answers if type(answer) not in (ObjectInfo, Miss))  # type: ignore[misc]
     return [answer if type(answer) is ObjectInfo else None for answer in answers]
@@ -238,6 +259,7 @@ def stat_each(
     *,
     cached: bool = False,
     accept_expired: bool = False,
+    fail_fast: bool = False,
 ) -> Operation[list[ObjectInfo | Error]]:
     """Like `stat_many`, but a key's failure, a `Miss` too, is returned in its place.
 
@@ -245,7 +267,7 @@ def stat_each(
     """
     began = time.monotonic()
     try:
-        arguments = (keys, cached, accept_expired)
+        arguments = (keys, cached, accept_expired, fail_fast)
         call = client.stat(*arguments, timeout, False) or (
             yield from _start_large(client.stat, arguments, timeout)
         )

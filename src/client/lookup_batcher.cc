@@ -5,7 +5,6 @@
 namespace rangewell::client {
 namespace {
 
-constexpr Duration kTimeout = 500ms;
 constexpr Duration kShortestHedge = 20ms;
 constexpr Duration kLongestHedge = 150ms;
 

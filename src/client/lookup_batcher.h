@@ -10,6 +10,8 @@ namespace rangewell::client {
 
 class LookupBatcher {
  public:
+  static constexpr Duration kTimeout = 500ms;
+
   // Is given a placement that says RETRY if the server did not answer.
   using Done = std::function<void(wire::Placement&)>;
 

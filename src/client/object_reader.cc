@@ -58,7 +58,8 @@ Resolver::Request ObjectReader::LookupRequest(bool fresh) {
           terms_.deadline,
           fresh,
           &loop_,
-          lifetime_.Guard([this](Result<PlacementPtr> placement) { Resolved(std::move(placement)); })};
+          lifetime_.Guard([this](Result<PlacementPtr> placement) { Resolved(std::move(placement)); }),
+          terms_.fail_fast};
 }
 
 Status ObjectReader::Unsuitable(const Placement& placement) const {
@@ -77,6 +78,7 @@ void ObjectReader::Resolved(Result<PlacementPtr> placement) {
   if (ending_ || all_fetched_) return;
   if (carrying_on_ && placement.status().code() == Code::kUnavailable) return Advance();
   if (!placement.ok()) return Stop(placement.status());
+  if (terms_.fail_fast && (*placement)->holders_down) return Stop(HoldersDown());
   if (Status unsuitable = Unsuitable(**placement); !unsuitable.ok()) {
     // The answer may be older than the read, and about a version that has since been replaced.
     if (!fresh_) return context_.resolver.Resolve({LookupRequest(true)});
@@ -354,7 +356,7 @@ Duration ObjectReader::PauseBefore(const SourceFailures::Retry& retry) {
 
 void ObjectReader::OutOfSources() {
   if ((resolving_ && !carrying_on_) || timer_->pending()) return;
-  Result<SourceFailures::Retry> retry = failures_.StartOver(*placement_);
+  Result<SourceFailures::Retry> retry = failures_.StartOver(*placement_, terms_.fail_fast);
   if (!retry.ok()) return Stop(retry.status());
   timer_->Set(loop_.Now() + PauseBefore(*retry), [this, silent = retry->after_silence] {
     carrying_on_ = silent && terms_.accept_expired;

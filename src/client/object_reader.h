@@ -16,6 +16,7 @@ class ObjectReader {
     Time began;
     Time deadline;
     bool accept_expired = false;
+    bool fail_fast = false;
     std::function<void(uint64_t bytes)> on_progress;
     // Called once, after which nothing writes to the caller's memory. It may destroy the reader.
     std::function<void(Status)> done;

@@ -28,6 +28,7 @@ struct Placement {
   Manifest::Ptr manifest;
   std::vector<Source> sources;
   bool more_holders = false;  // May exist than are among the sources.
+  bool holders_down = false;  // As in wire::Placement.
   uint32_t relay_count = 0;
   float demand = 0;     // As in wire::Placement.
   Time expires;         // A read that starts before this may use it.

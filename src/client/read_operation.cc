@@ -32,6 +32,7 @@ void ReadOperation::StartMore() {
     ObjectReader::Terms terms{.began = ticket_.issued,
                               .deadline = ticket_.issued + options_.timeout,
                               .accept_expired = options_.accept_expired,
+                              .fail_fast = options_.fail_fast,
                               .done = [this, reader](const Status& status) { ObjectDone(reader, status); }};
     if (options_.on_progress)
       terms.on_progress = [this, index](uint64_t bytes) { options_.on_progress(index, bytes); };

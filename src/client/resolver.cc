@@ -51,11 +51,11 @@ void Resolver::Resolve(std::vector<Request> requests) {
 
 void Resolver::Join(Request request) {
   // It may have arrived while the request was on its way here.
-  if (PlacementPtr cached = request.fresh ? nullptr : Cached(request.key, request.began, false)) {
-    return Reply(request, cached);
-  }
-  auto [entry, added] = searches_.try_emplace(request.key);
+  PlacementPtr cached = request.fresh ? nullptr : Cached(request.key, request.began, false);
+  if (cached && !(request.fail_fast && cached->holders_down)) return Reply(request, cached);
+  auto [entry, added] = SearchesFor(request.fail_fast).try_emplace(request.key);
   Search& search = entry->second;
+  search.fail_fast = request.fail_fast;
   search.waiters.push_back({std::move(request), batcher_.flushes() != search.flushes_before});
   if (added) StartRound(*entry);
 }
@@ -81,7 +81,23 @@ void Resolver::StartRound(Entry& entry) {
   Ask(entry, *owner);
   // An owner that is already known to be silent gets no head start.
   Time hedge_at = std::min(search.asked, owner->silent_since()) + batcher_.HedgeDelay();
-  search.timer->Set(hedge_at, [this, &entry] { AskStandby(entry); });
+  search.timer->Set(hedge_at, [this, &entry] {
+    AskStandby(entry);
+    if (!entry.second.fail_fast) return;
+    entry.second.timer->Set(loop_.Now() + batcher_.HedgeDelay(),
+                            [this, &entry] { GiveUpIfAllSilent(entry); });
+  });
+}
+
+// Servers that have already let a lookup time out are still asked, in case they are back, but not waited for.
+void Resolver::GiveUpIfAllSilent(Entry& entry) {
+  const auto silent = [&](const wire::Caller* server) {
+    return server == nullptr || server->silent_since() <= loop_.Now() - LookupBatcher::kTimeout;
+  };
+  const auto [owner, standby] = router_.RouteFor(entry.first);
+  if (!silent(owner) || !silent(standby)) return;
+  router_.Refresh();
+  Settle(entry, Status(Code::kUnavailable, "its meta servers do not answer"));
 }
 
 void Resolver::Ask(Entry& entry, wire::Caller& server) {
@@ -90,10 +106,12 @@ void Resolver::Ask(Entry& entry, wire::Caller& server) {
   wanted.set_key(key);
   if (search.known) wire::SetVersion(wanted.mutable_known(), search.known->version);
   ++search.unanswered;
-  batcher_.Add(server, std::move(wanted), [this, key = key, round = search.round](wire::Placement& answer) {
-    auto found = searches_.find(key);
-    if (found != searches_.end() && found->second.round == round) Answered(*found, answer);
-  });
+  Searches& searches = SearchesFor(search.fail_fast);
+  batcher_.Add(server, std::move(wanted),
+               [this, &searches, key = key, round = search.round](wire::Placement& answer) {
+                 auto found = searches.find(key);
+                 if (found != searches.end() && found->second.round == round) Answered(*found, answer);
+               });
 }
 
 void Resolver::AskStandby(Entry& entry) {
@@ -117,10 +135,13 @@ void Resolver::Answered(Entry& entry, wire::Placement& answer) {
       break;
   }
   search.no_ledger |= answer.answer() == wire::NO_LEDGER;
+  // The standby is asked only once the owner is overdue, and all that an owner could add is "miss".
+  const bool probably_absent = search.fail_fast && answer.absent_from_mirror() && search.standby == nullptr;
   AskStandby(entry);
-  if (search.unanswered > 0) return;  // Any answer also says whether the map has changed.
+  if (search.unanswered > 0 && !probably_absent) return;  // Any answer also says whether the map has changed.
   router_.Refresh();
   if (!search.no_ledger) return RetryLater(entry, answer.reason());
+  search.round = 0;
   search.timer->Cancel();
   router_.CheckForNewOwner(entry.first, search.owner, [this, &entry](bool moved) {
     if (moved) return StartRound(entry);
@@ -138,6 +159,7 @@ void Resolver::Granted(Entry& entry, wire::Placement& answer) {
   Manifest::Ptr manifest = Manifest::ParseIfDigest(std::move(*answer.mutable_manifest()), answer.digest());
   if (search.known && search.known->version == version) manifest = search.known->manifest;
   if (manifest) return Settle(entry, Keep(entry.first, answer, std::move(manifest), search.asked));
+  if (search.fail_fast && answer.holders_down()) return Settle(entry, HoldersDown());
   const Duration timeout = kManifestTimeout * (1 << std::min(search.silences, kMostManifestDoublings));
   search.manifest_search = std::make_unique<transfer::ManifestSearch>(
       connections_, version, answer.digest(),
@@ -157,6 +179,7 @@ PlacementPtr Resolver::Keep(const std::string& key, const wire::Placement& answe
   auto placement = std::make_shared<Placement>(Placement{.version = wire::VersionOf(answer.version()),
                                                          .manifest = std::move(manifest),
                                                          .more_holders = answer.more_holders(),
+                                                         .holders_down = answer.holders_down(),
                                                          .relay_count = answer.relay_count(),
                                                          .demand = answer.demand(),
                                                          .expires = asked + lease,
@@ -219,6 +242,8 @@ void Resolver::Unavailable(Entry& entry, const std::string& reason) {
 void Resolver::RetryLater(Entry& entry, const std::string& reason) {
   Search& search = entry.second;
   search.round = 0;
+  // With an outdated map it may only have asked the wrong servers.
+  if (search.fail_fast && !router_.map_outdated()) return Settle(entry, Status(Code::kUnavailable, reason));
   Time when = loop_.Now() + search.backoff.Next(loop_);
   std::erase_if(search.waiters, [&](Waiter& waiter) {
     if (waiter.request.deadline > when) return false;
@@ -226,7 +251,7 @@ void Resolver::RetryLater(Entry& entry, const std::string& reason) {
     return true;
   });
   if (search.waiters.empty()) {
-    searches_.erase(searches_.find(entry.first));
+    Erase(entry);
   } else {
     search.timer->Set(when, [this, &entry] { StartRound(entry); });
   }
@@ -243,10 +268,15 @@ void Resolver::Settle(Entry& entry, const Result<PlacementPtr>& result) {
     return true;
   });
   if (search.waiters.empty()) {
-    searches_.erase(searches_.find(entry.first));
+    Erase(entry);
   } else {
     StartRound(entry);
   }
+}
+
+void Resolver::Erase(Entry& entry) {
+  Searches& searches = SearchesFor(entry.second.fail_fast);
+  searches.erase(searches.find(entry.first));
 }
 
 void Resolver::Reply(Request& request, Result<PlacementPtr> result) {

@@ -10,6 +10,9 @@
 
 namespace rangewell::client {
 
+// What a call that fails fast is told when the owner has lost touch with all of the object's holders.
+inline Status HoldersDown() { return {Code::kUnavailable, "every node that holds it is down"}; }
+
 // The public calls may be made on any loop. The work is done on the first.
 class Resolver {
  public:
@@ -20,6 +23,7 @@ class Resolver {
     bool fresh = false;  // It must not share the answer to a lookup that had already been sent.
     io::Loop* reply_on = nullptr;
     std::function<void(Result<PlacementPtr>)> done;  // Not called if the deadline passes first.
+    bool fail_fast = false;  // As in ReadOptions. The caller sees to a placement whose holders are down.
   };
 
   Resolver(transfer::ConnectionPool& connections, Router& router, Tallies& tallies);
@@ -41,7 +45,9 @@ class Resolver {
   };
 
   // Everyone who wants a key shares one search, which goes in rounds: the owner, and if need be the standby.
+  // Those who fail fast share another, so that they never wait out the pauses between its rounds.
   struct Search {
+    bool fail_fast = false;
     std::vector<Waiter> waiters;
     PlacementPtr known;
     uint64_t round = 0;
@@ -57,13 +63,16 @@ class Resolver {
     std::unique_ptr<io::Timer> timer;
     std::unique_ptr<transfer::ManifestSearch> manifest_search;
   };
-  using Entry = std::pair<const std::string, Search>;
+  using Searches = std::unordered_map<std::string, Search>;
+  using Entry = Searches::value_type;
 
+  Searches& SearchesFor(bool fail_fast) { return fail_fast ? fail_fast_searches_ : searches_; }
   void Join(Request request);
   void RenewGathered();
   void StartRound(Entry& entry);
   void Ask(Entry& entry, wire::Caller& server);
   void AskStandby(Entry& entry);
+  void GiveUpIfAllSilent(Entry& entry);
   void Answered(Entry& entry, wire::Placement& answer);
   PlacementPtr Keep(const std::string& key, const wire::Placement& answer, Manifest::Ptr manifest,
                     Time asked);
@@ -71,6 +80,7 @@ class Resolver {
   void Unavailable(Entry& entry, const std::string& reason);
   void RetryLater(Entry& entry, const std::string& reason);
   void Settle(Entry& entry, const Result<PlacementPtr>& result);
+  void Erase(Entry& entry);
   static void Reply(Request& request, Result<PlacementPtr> result);
 
   io::Loop& loop_;
@@ -79,7 +89,8 @@ class Resolver {
   Tallies& tallies_;
   PlacementCache cache_;
   LookupBatcher batcher_;
-  std::unordered_map<std::string, Search> searches_;
+  Searches searches_;
+  Searches fail_fast_searches_;
   std::map<std::pair<std::string, wire::Spread::Reason>, std::vector<std::function<void(PlacementPtr)>>>
       spreads_;
   uint64_t last_round_ = 0;

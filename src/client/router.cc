@@ -29,6 +29,7 @@ wire::Caller& Router::CallerFor(const std::string& address) {
 
 void Router::Call(wire::Caller& server, wire::Message& call, Duration timeout, wire::Caller::Done done) {
   server.Call(call, timeout, [this, &server, done = std::move(done)](wire::Message* answer) {
+    newer_map_exists_ |= answer != nullptr && wire::IsLaterVersion(answer->map_version(), map_);
     if (answer != nullptr && answer->map_version() != wire::Fingerprint(map_) && MayFetchMap()) {
       FetchMap(server, kCallTimeout, [](bool) {});
     }
@@ -180,6 +181,8 @@ void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void
   call.mutable_get_map();
   server.Call(call, timeout, [this, done = std::move(done)](wire::Message* answer) {
     bool answered = answer != nullptr && answer->has_map();
+    // Even if this fetch failed, since the server that had the newer map may be gone.
+    newer_map_exists_ = false;
     bool doubtful =
         answered && answer->unconfirmed() && !routes_.empty() && answer->map().pool_id() != map_.pool_id();
     if (answered && !doubtful) Adopt(std::move(*answer->mutable_map()));

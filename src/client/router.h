@@ -42,6 +42,8 @@ class Router {
 
   wire::Caller& CallerFor(const std::string& address);
   const wire::PoolMap& map() const { return map_; }
+  // Whether there is no map yet, or a server has shown that it has a newer one which is not here yet.
+  bool map_outdated() const { return routes_.empty() || newer_map_exists_; }
 
  private:
   struct Commit;
@@ -60,6 +62,7 @@ class Router {
   std::map<std::string, std::unique_ptr<wire::Caller>> callers_;
   wire::PoolMap map_;
   std::vector<Route> routes_;  // By shard.
+  bool newer_map_exists_ = false;
   Time last_fetch_ = kLongAgo;
   size_t next_server_ = 0;
   int unanswered_by_all_ = 0;

@@ -11,6 +11,7 @@ using transfer::FetchResult;
 
 // After every holder has failed, the placement is looked up again this many times (about 130 ms in all).
 constexpr int kMostRefreshes = 7;
+constexpr int kMostRefreshesToFailFast = 2;
 
 }  // namespace
 
@@ -32,7 +33,7 @@ bool SourceFailures::Any(FetchResult::Outcome how) const {
   return std::ranges::any_of(by_node_, [&](const auto& failure) { return failure.second == how; });
 }
 
-Result<SourceFailures::Retry> SourceFailures::StartOver(const Placement& placement) {
+Result<SourceFailures::Retry> SourceFailures::StartOver(const Placement& placement, bool fail_fast) {
   if (Any(FetchResult::kDenied))
     return Status(Code::kDenied, "a holder denied the read (" + last_error_ + ")");
   if (Any(FetchResult::kBusy)) return Status(Code::kBusy, "its holders are too busy to answer in time");
@@ -47,7 +48,7 @@ Result<SourceFailures::Retry> SourceFailures::StartOver(const Placement& placeme
   // A node that was silent may only be slow, so it is tried again, with more patience, until the deadline.
   // Meanwhile a damaged replica may be rebuilt on the same node, so those are tried again too.
   bool silent = Any(FetchResult::kSilent);
-  if (!silent && refreshes_++ == kMostRefreshes) {
+  if (!silent && refreshes_++ == (fail_fast ? kMostRefreshesToFailFast : kMostRefreshes)) {
     return Status(Code::kUnavailable, "none of its holders can be read (" + last_error_ + ")");
   }
   // A node that was waited for, and is not jammed, may answer the next time, so another's jam is not sat out.

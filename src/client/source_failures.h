@@ -29,7 +29,7 @@ class SourceFailures {
 
   // For when all of its sources are ruled out. Lets in those that may be tried again, or says why the read
   // fails.
-  Result<Retry> StartOver(const Placement& placement);
+  Result<Retry> StartOver(const Placement& placement, bool fail_fast);
 
  private:
   bool Any(transfer::FetchResult::Outcome how) const;

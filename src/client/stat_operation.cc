@@ -59,6 +59,7 @@ void StatOperation::TakeAnswers() {
 }
 
 Result<ObjectInfo> StatOperation::Describe(const std::string& key, const Placement& placement) {
+  if (options_.fail_fast && placement.holders_down) return HoldersDown();
   std::string_view attributes = placement.manifest->attributes();
   if (attribute_bytes_ + attributes.size() > kMaxAttributeBytesPerStat) {
     return Status(Code::kInvalid, fmt::format("a stat returns at most {} MiB of attributes: split it",
@@ -85,7 +86,7 @@ void StatOperation::Begin(std::string_view key, std::vector<Resolver::Request>& 
   }
   if (options_.cached || options_.accept_expired) {
     PlacementPtr cached = context_.resolver.Cached(*qualified, began_, options_.accept_expired);
-    if (cached) {
+    if (cached && !(options_.fail_fast && cached->holders_down)) {
       answers_.emplace_back(index, std::move(cached));
       return;
     }
@@ -94,7 +95,8 @@ void StatOperation::Begin(std::string_view key, std::vector<Resolver::Request>& 
                      lifetime_.Guard([this, index](Result<PlacementPtr> found) {
                        answers_.emplace_back(index, std::move(found));
                        TakeTurnSoon();
-                     })});
+                     }),
+                     options_.fail_fast});
 }
 
 void StatOperation::End(Status status) {

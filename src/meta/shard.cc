@@ -83,6 +83,7 @@ void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::stri
   placement.set_digest(entry.digest);
   auto holders = catalog_.Holders(entry);
   for (const NodeInfo* holder : holders) placement.add_holders(holder->address());
+  placement.set_holders_down(!holders.front()->up());
   for (const NodeInfo* relay : relays_.Offer(entry, reader_host)) placement.add_relays(relay->address());
   const size_t unheard = entry.Count(Copy::kHeld) + entry.Count(Copy::kAway) - holders.size();
   placement.set_more_holders(holders.size() < entry.wanted && (unheard > 0 || entry.unknown_holders));

@@ -110,11 +110,14 @@ bool Standby::Lookup(uint32_t shard, const std::string& key, wire::Placement& pl
 }
 
 bool Standby::Grant(const Mirror& mirror, const std::string& key, wire::Placement& placement) const {
-  auto found = mirror.entries.find(key);
-  if (found == mirror.entries.end()) return false;
-  const wire::Changes::Change* entry = &found->second;
   Duration lease = mirror.good_until - loop_.Now();
   if (lease <= 0s) return false;
+  auto found = mirror.entries.find(key);
+  if (found == mirror.entries.end()) {
+    placement.set_absent_from_mirror(true);
+    return false;
+  }
+  const wire::Changes::Change* entry = &found->second;
   placement.Clear();
   placement.set_answer(wire::OK);
   placement.set_lease_us(wire::ToMicros(lease));

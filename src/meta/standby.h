@@ -27,7 +27,7 @@ class Standby {
   using Entries = std::unordered_map<std::string, wire::Changes::Change>;
   void KeepHandedOver(uint32_t shard, Entries entries, Time good_until);
 
-  // False, and `placement` is untouched, if it has nothing to offer.
+  // False if it has nothing to offer. `placement` then keeps its answer, and may gain `absent_from_mirror`.
   bool Lookup(uint32_t shard, const std::string& key, wire::Placement& placement) const;
 
   std::optional<uint8_t> ReplicasWanted(uint32_t shard, const std::string& key, const Version& version) const;

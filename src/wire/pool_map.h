@@ -25,4 +25,9 @@ const Member* StandbyOf(const PoolMap& map, uint32_t shard);
 // Differs for any two maps that a client could confuse.
 inline uint64_t Fingerprint(const PoolMap& map) { return map.pool_id() + map.version(); }
 
+// Whether `fingerprint` is that of a later map of the same pool. Pool ids are random, and so far apart.
+inline bool IsLaterVersion(uint64_t fingerprint, const PoolMap& map) {
+  return fingerprint - Fingerprint(map) - 1 < UINT32_MAX;
+}
+
 }  // namespace rangewell::wire

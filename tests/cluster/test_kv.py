@@ -5,6 +5,7 @@ import dataclasses
 import hashlib
 import random
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -246,6 +247,16 @@ def test_known_objects_still_match_and_load_without_meta_servers(start_pool):
         cluster.kill(*cluster.names("meta"))
         found = cache.match(kv.Prompt.from_tokens(blocks(1, 2, 3), BLOCK), timeout=0.2)
         assert load(cache, blocks(1, 2, 3), found) == 2 * BLOCK
+
+
+def test_a_match_does_not_wait_for_meta_servers_to_come_back(start_pool):
+    cluster = start_pool(nodes=2)
+    with cluster.connect() as pool:
+        cache = kv.PrefixCache(pool, LAYOUT)
+        cluster.kill(*cluster.names("meta"))
+        began = time.monotonic()
+        assert cache.match(kv.Prompt.from_tokens(blocks(1), BLOCK), timeout=2 * PATIENCE).blocks == 0
+        assert time.monotonic() - began < PATIENCE
 
 
 def test_without_a_pool_a_match_is_empty_a_load_is_short_and_a_save_raises(start_pool):

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import socket
+import time
 
 import pytest
 
@@ -59,6 +60,25 @@ def test_killing_every_meta_server_loses_nothing(start_pool, ledger):
         await_miss(pool, "removed")
         assert pool.stat("noted", timeout=PATIENCE).attributes == b"a note"
         assert pool.put("k0", b"other", timeout=PATIENCE) is False
+
+
+def test_calls_that_fail_fast_do_not_wait_for_a_meta_server(start_pool):
+    cluster = start_pool(metas=1)
+    with cluster.connect() as pool:
+        cluster.pause("meta:0")
+        options = {"fail_fast": True, "timeout": 2 * PATIENCE}
+        began = time.monotonic()
+        for call in [
+            lambda: pool.stat("k", **options),
+            lambda: pool.stat_many(["k", "l"], **options),
+            lambda: pool.read("k", **options),
+            lambda: pool.read("k", [(0, 1)], **options),
+            lambda: pool.read_many([rangewell.ObjectRead("k", [(0, 1)], bytearray(1))], **options),
+        ]:
+            with pytest.raises(rangewell.Unavailable):
+                call()
+        assert time.monotonic() - began < PATIENCE
+        cluster.resume("meta:0")
 
 
 def test_a_paused_node_keeps_its_objects_across_a_failover(start_pool, ledger):

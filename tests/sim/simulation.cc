@@ -97,7 +97,8 @@ Call& Simulation::Read(int client, std::vector<Call::Piece> pieces, Duration tim
       piece.memory = Lend(read, bytes);
       objects.push_back({piece.key, piece.ranges, piece.memory->buffers(), piece.version});
     }
-    ReadOptions options{.timeout = read.timeout, .accept_expired = read.accept_expired};
+    ReadOptions options{
+        .timeout = read.timeout, .accept_expired = read.accept_expired, .fail_fast = read.fail_fast};
     if (dice().Percent(30)) {
       options.on_progress = [this, &read](size_t object, uint64_t bytes) {
         if (read.ended()) return violations_.Add("progress after the end of {}", read.ToString());
@@ -115,10 +116,11 @@ Call& Simulation::Read(int client, std::vector<Call::Piece> pieces, Duration tim
 Call& Simulation::Stat(int client, const std::string& key, Duration timeout) {
   return Begin({.kind = Call::Kind::kStat, .client = client, .key = key, .timeout = timeout},
                [this](Call& stat, client::Engine& engine) {
-                 engine.StatAsync({stat.key}, {.timeout = stat.timeout}, [this, &stat](auto results) {
-                   if (results[0].ok()) stat.info = *results[0];
-                   End(stat, results[0].status());
-                 });
+                 engine.StatAsync({stat.key}, {.timeout = stat.timeout, .fail_fast = stat.fail_fast},
+                                  [this, &stat](auto results) {
+                                    if (results[0].ok()) stat.info = *results[0];
+                                    End(stat, results[0].status());
+                                  });
                });
 }
 

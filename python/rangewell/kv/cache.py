@@ -36,11 +36,14 @@ class PrefixCache:
         self._boundaries = Boundaries(_MAX_REMEMBERED_BLOCKS)
 
     def match(self, prompt: Prompt, *, timeout: float = 1.0) -> Match:
-        """Finds the prefix that the pool holds, with one lookup for each object and one for the miss."""
+        """Finds the prefix that the pool holds, with one lookup for each object and one for the miss.
+
+        It does not wait for a server that has failed, since computing the rest is quicker.
+        """
         self._check(prompt, self.layout)
         pieces: list[Piece] = []
         try:
-            self._follow(prompt, pieces, time.monotonic() + timeout)
+            self._follow(prompt, pieces, time.monotonic() + timeout, fail_fast=True)
         except rangewell.Error as error:
             self._warnings.warn("A match in Rangewell stopped early", error)
         return Match(self.layout, prompt, tuple(pieces))
@@ -109,7 +112,9 @@ class PrefixCache:
                 f"the prompt's blocks have {prompt.block_tokens} tokens, not {layout.block_tokens}"
             )
 
-    def _follow(self, prompt: Prompt, pieces: list[Piece], deadline: float, start: int = 0) -> None:
+    def _follow(
+        self, prompt: Prompt, pieces: list[Piece], deadline: float, start: int = 0, *, fail_fast: bool = False
+    ) -> None:
         """Appends the objects that hold the prompt from block `start` on."""
         ids = prompt.ids
         answers: dict[int, rangewell.ObjectInfo | rangewell.Error] = {}
@@ -117,7 +122,7 @@ class PrefixCache:
             if start not in answers:
                 ask = [at for at in self._boundaries.guess(ids, start) if at not in answers]
                 keys = [self.layout.key(ids[at]) for at in ask]
-                answers.update(zip(ask, self._look_up(keys, deadline), strict=True))
+                answers.update(zip(ask, self._look_up(keys, deadline, fail_fast), strict=True))
             info = answers[start]
             if isinstance(info, rangewell.Error) and _is_failure(info):
                 raise info
@@ -130,13 +135,17 @@ class PrefixCache:
             pieces.append(Piece(self.layout.key(ids[start]), info.version, blocks, start, stop))
             start = stop
 
-    def _look_up(self, keys: list[str], deadline: float) -> list[rangewell.ObjectInfo | rangewell.Error]:
+    def _look_up(
+        self, keys: list[str], deadline: float, fail_fast: bool
+    ) -> list[rangewell.ObjectInfo | rangewell.Error]:
         # Not from the client's cache, which hears nothing of evictions: a save would skip what has gone.
-        answers = self._pool.stat_each(keys, timeout=_left(deadline))
+        answers = self._pool.stat_each(keys, fail_fast=fail_fast, timeout=_left(deadline))
         failed = [index for index, answer in enumerate(answers) if _is_failure(answer)]
         if failed:
             # Keys name their content, so any old placement will do while no meta server answers.
-            known = self._pool.stat_each([keys[index] for index in failed], accept_expired=True, timeout=0)
+            known = self._pool.stat_each(
+                [keys[index] for index in failed], accept_expired=True, fail_fast=fail_fast, timeout=0
+            )
             for index, answer in zip(failed, known, strict=True):
                 if isinstance(answer, rangewell.ObjectInfo):
                     answers[index] = answer
@@ -175,7 +184,7 @@ class PrefixCache:
 
     def _try_read(self, reads: Sequence[rangewell.ObjectRead], deadline: float) -> bool:
         try:
-            self._pool.read_many(reads, accept_expired=True, timeout=_left(deadline))
+            self._pool.read_many(reads, accept_expired=True, fail_fast=True, timeout=_left(deadline))
         except rangewell.Error as error:
             self._warnings.warn("A load from Rangewell failed", error)
             return False
@@ -217,7 +226,7 @@ class PrefixCache:
             return
         reads = [rangewell.ObjectRead(each.key, [(0, 1)], bytearray(1), each.version) for each in pieces]
         try:
-            self._pool.read_many(reads, accept_expired=True, timeout=_TOUCH_TIMEOUT)
+            self._pool.read_many(reads, accept_expired=True, fail_fast=True, timeout=_TOUCH_TIMEOUT)
         except rangewell.Error as error:
             _log.debug("The objects before a save were not marked as used: %s", error)
 

@@ -35,6 +35,7 @@ struct Call {
   uint32_t replicas = 0;   // Put.
   std::vector<Piece> pieces;
   bool accept_expired = false;
+  bool fail_fast = false;  // Read and stat. It may be set until time passes.
 
   const Process* process = nullptr;
   Instant start = kForever;

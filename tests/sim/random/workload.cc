@@ -33,7 +33,7 @@ std::vector<Instant> Workload::Plan(int count, Duration span) {
         if (roll < put_percent) return Put(key);
         if (roll < put_percent + remove_percent) return Remove(key);
         if (roll < 92) return Read(key);
-        simulation_.Stat(Client(), key, Timeout(1s));
+        simulation_.Stat(Client(), key, Timeout(1s)).fail_fast = dice_.Percent(20);
       });
       when += dice_.Magnitude(20us, 100ms);
     }
@@ -68,7 +68,9 @@ void Workload::Remove(const std::string& key) {
 void Workload::Read(const std::string& key) {
   std::vector<Call::Piece> pieces = {PieceOf(key)};
   while (dice_.Percent(12)) pieces.push_back(PieceOf(dice_.Pick(least_sizes_).first));
-  simulation_.Read(Client(), std::move(pieces), Timeout(1s), /*accept_expired=*/dice_.Percent(5));
+  Call& read =
+      simulation_.Read(Client(), std::move(pieces), Timeout(1s), /*accept_expired=*/dice_.Percent(5));
+  read.fail_fast = dice_.Percent(20);
 }
 
 void Workload::Crowd() {
