@@ -38,6 +38,9 @@ class OpeningStream : public Stream {
   Need Fail(Status why = {});
   bool failed() const { return state_ == State::kFailed; }
 
+  // For a handshake that starts again on another connection. Only Shake may call it.
+  void ReplaceInner(std::unique_ptr<Stream> inner) { inner_ = std::move(inner); }
+
   Loop& loop() const { return loop_; }
   Stream& inner() const { return *inner_; }
 

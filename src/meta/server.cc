@@ -31,6 +31,7 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
   if (!listener.ok()) return listener.status();
   self.listener_ = std::move(*listener);
   if (self.config_.advertise.empty()) self.config_.advertise = self.listener_->address();
+  self.door_.emplace(loop, self.config_.credentials, wire::ServerIdentity{self.address(), loop.Now(), /*redirects=*/true}, [&self] { ++self.stats_.turned_away; });
   self.membership_.emplace(loop, ledger, self.address(), self.config_.shards, [&self] { self.FollowMap(); });
   self.shards_.emplace(loop, self.config_.credentials, ledger, *self.membership_, self.roster_, self.stats_,
                        self.config_.replicas);
@@ -50,7 +51,7 @@ void Server::Accept(std::unique_ptr<io::Stream> stream) {
   if (peers_.size() >= kMaxPeers) return;
   uint64_t peer = ++last_peer_;
   peers_[peer].host = stream->peer_host();
-  wire::Door::Entrant entrant = door_.Admit(std::move(stream));
+  wire::Door::Entrant entrant = door_->Admit(std::move(stream));
   peers_[peer].grant = entrant.grant;
   auto& channel = peers_[peer].channel = std::make_unique<wire::Channel>(
       loop_, std::move(entrant.stream), [this, peer](wire::Message& message) { Handle(peer, message); },

@@ -40,7 +40,6 @@ class Server {
   Server(io::Loop& loop, Config config)
       : loop_(loop),
         config_(std::move(config)),
-        door_(loop, config_.credentials, [this] { ++stats_.turned_away; }),
         roster_(loop) {}
 
   void FollowMap();
@@ -60,7 +59,7 @@ class Server {
   io::Loop& loop_;
   Config config_;
   Stats stats_;
-  wire::Door door_;
+  std::optional<wire::Door> door_;
   std::map<uint64_t, Peer> peers_;
   std::map<NodeId, uint64_t> node_peers_;
   uint64_t last_peer_ = 0;

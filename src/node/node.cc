@@ -21,12 +21,7 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
   if (!arena.ok()) return arena.status();
   io::Loop& first_loop = *loops.front();
   std::unique_ptr<Node> node(new Node(first_loop, std::move(*arena)));
-  for (io::Loop* loop : loops) {
-    node->workers_.push_back(
-        std::make_unique<Worker>(*loop, config.credentials, node->store_, node->traffic_, node->outflow_));
-  }
-
-  auto listener = first_loop.Listen(config.listen, std::move(loops),
+  auto listener = first_loop.Listen(config.listen, loops,
                                     [self = node.get()](size_t worker, std::unique_ptr<io::Stream> stream) {
                                       self->workers_[worker]->Serve(std::move(stream));
                                     });
@@ -36,6 +31,11 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
   if (config.advertise.empty()) config.advertise = node->listener_->address();
   if (config.domain.empty()) config.domain = HostOf(config.advertise);
   node->address_ = config.advertise;
+  const wire::ServerIdentity identity{config.advertise, first_loop.Now()};
+  for (io::Loop* loop : loops) {
+    node->workers_.push_back(
+        std::make_unique<Worker>(*loop, config.credentials, identity, node->store_, node->traffic_, node->outflow_));
+  }
   node->owner_links_ =
       std::make_unique<OwnerLinks>(first_loop, std::move(config), node->store_, node->traffic_);
   return node;

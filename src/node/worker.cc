@@ -9,13 +9,13 @@ constexpr size_t kMaxSessions = 65536;
 
 }  // namespace
 
-Worker::Worker(io::Loop& loop, access::CredentialsPtr credentials, Store& store, Traffic& traffic,
+Worker::Worker(io::Loop& loop, access::CredentialsPtr credentials, wire::ServerIdentity identity, Store& store, Traffic& traffic,
                Outflow& outflow)
     : loop_(loop),
       store_(store),
       traffic_(traffic),
       outflow_(outflow),
-      door_(loop, std::move(credentials), [&traffic] { ++traffic.turned_away; }),
+      door_(loop, std::move(credentials), std::move(identity), [&traffic] { ++traffic.turned_away; }),
       expiry_timer_(loop.NewTimer()) {}
 
 Worker::~Worker() = default;

@@ -16,7 +16,7 @@ class Session;
 
 class Worker {
  public:
-  Worker(io::Loop& loop, access::CredentialsPtr credentials, Store& store, Traffic& traffic,
+  Worker(io::Loop& loop, access::CredentialsPtr credentials, wire::ServerIdentity identity, Store& store, Traffic& traffic,
          Outflow& outflow);
   ~Worker();
 

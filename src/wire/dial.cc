@@ -2,6 +2,7 @@
 
 #include "base/ids.h"
 #include "io/tls_stream.h"
+#include "wire/fields.h"
 #include "wire/greeting.h"
 
 namespace rangewell::wire {
@@ -30,13 +31,22 @@ class AnonymousStream final : public GreetingStream {
   bool greeted_ = false;
 };
 
+std::unique_ptr<io::Stream> Connect(io::Loop& loop, const access::Keys& keys, const std::string& address) {
+  std::unique_ptr<io::Stream> stream = loop.Connect(address);
+  if (!keys.tls) return stream;
+  return std::make_unique<io::TlsStream>(loop, std::move(stream), *keys.tls, std::string(HostOf(address)));
+}
+
+// Gives its proof only to the server that owns the address which it dialed. Otherwise a stranger who listens
+// on a stopped server's port could pass the handshake on to a live server, and keep the connection.
+//
+// A load balancer or an address translator looks just like such a stranger. So a meta server that was reached
+// by another name, and has proved itself, is dialed again at the address that it advertises.
 class ProvingStream final : public GreetingStream {
  public:
-  ProvingStream(io::Loop& loop, std::unique_ptr<io::Stream> inner, const access::Token& token)
-      : GreetingStream(loop, std::move(inner)), key_(token.key) {
-    ours_.set_claims(token.claims);
-    ours_.set_nonce(NewNonce());
-    SayGreeting(ours_);
+  ProvingStream(io::Loop& loop, std::shared_ptr<const access::Keys> keys, std::string address)
+      : GreetingStream(loop, nullptr), keys_(std::move(keys)) {
+    DialAt(std::move(address));
   }
 
   io::Moved Read(std::span<const iovec> into) override {
@@ -44,27 +54,54 @@ class ProvingStream final : public GreetingStream {
   }
 
  private:
+  // Enough for one redirection, to a server that has only just started.
+  static constexpr int kMaxDials = 3;
+
+  void DialAt(std::string address) {
+    address_ = std::move(address);
+    dialed_at_ = loop().Now();
+    ++dials_;
+    ReplaceInner(Connect(loop(), *keys_, address_));
+    ours_.set_claims(keys_->token->claims);
+    ours_.set_challenge(NewNonce());
+    SayGreeting(ours_);
+  }
+
   Need Shake() override {
     if (!Flush()) return Need::kRoom;
     const std::optional<Hello> theirs = HearGreeting();
     if (!theirs) return Need::kInput;
     if (!theirs->refusal().empty()) return Fail({Code::kDenied, theirs->refusal()});
-    if (theirs->nonce().size() != kNonceBytes) {
+    if (theirs->challenge().empty()) {
       return Fail({Code::kDenied,
                    "the server has no secret, so it cannot prove that it is of the token's "
                    "pool: check the address, or connect without a token"});
     }
-    const Proofs proofs = MakeProofs(key_, inner().binding(), ours_, *theirs);
-    if (!access::SameMac(theirs->proof(), proofs.of_server)) {
+    const Proofs proofs = MakeProofs(keys_->token->key, inner().binding(), ours_, *theirs);
+    ServerChallenge server;
+    if (!access::SameMac(theirs->proof(), proofs.of_server) || !server.ParseFromString(theirs->challenge())) {
       return Fail({Code::kDenied,
                    "the server's proof does not match the token: the token has been altered, "
                    "or the server is an impostor"});
     }
-    Say(proofs.of_dialer);
-    return Need::kNothing;
+    // A stranger could also accept the connection, give the port back, and wait for its owner to restart.
+    const bool was_listening = server.listening_us() >= ToMicros(loop().Now() - dialed_at_);
+    if (server.address() == address_ && was_listening) {
+      Say(proofs.of_dialer);
+      return Need::kNothing;
+    }
+    if (dials_ == kMaxDials || (server.address() != address_ && !server.redirects())) {
+      return Fail({Code::kUnavailable, "the answer came from the server that advertises " + server.address() +
+                                           ": use that address, or look for an impostor at " + address_});
+    }
+    DialAt(server.address());
+    return Need::kRoom;
   }
 
-  std::string key_;
+  const std::shared_ptr<const access::Keys> keys_;
+  std::string address_;
+  Time dialed_at_;
+  int dials_ = 0;
   Hello ours_;
 };
 
@@ -72,14 +109,9 @@ class ProvingStream final : public GreetingStream {
 
 std::unique_ptr<io::Stream> Dial(io::Loop& loop, const access::CredentialsPtr& credentials,
                                  const std::string& address) {
-  const auto keys = access::KeysOf(credentials);
-  std::unique_ptr<io::Stream> stream = loop.Connect(address);
-  if (keys->tls) {
-    stream =
-        std::make_unique<io::TlsStream>(loop, std::move(stream), *keys->tls, std::string(HostOf(address)));
-  }
-  if (keys->token) return std::make_unique<ProvingStream>(loop, std::move(stream), *keys->token);
-  return std::make_unique<AnonymousStream>(loop, std::move(stream));
+  auto keys = access::KeysOf(credentials);
+  if (keys->token) return std::make_unique<ProvingStream>(loop, std::move(keys), address);
+  return std::make_unique<AnonymousStream>(loop, Connect(loop, *keys, address));
 }
 
 }  // namespace rangewell::wire

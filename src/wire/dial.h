@@ -9,7 +9,9 @@
 
 namespace rangewell::wire {
 
-// With a token, nothing that is written leaves before the server has proved that it has the pool's secret.
+// With a token, nothing that is written leaves before the server has proved that it has the pool's secret and
+// that `address` is its own. If `address` only leads to a meta server, as a load balancer's does, the stream
+// connects to that server directly.
 std::unique_ptr<io::Stream> Dial(io::Loop& loop, const access::CredentialsPtr& credentials,
                                  const std::string& address);
 

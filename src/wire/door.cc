@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "io/tls_stream.h"
+#include "wire/fields.h"
 #include "wire/greeting.h"
 
 namespace rangewell::wire {
@@ -71,15 +72,20 @@ class Door::CheckingStream final : public GreetingStream {
   }
 
   void Answer(const Hello& theirs, const access::Secrets& secrets) {
-    if (theirs.nonce().size() != kNonceBytes) {
+    if (theirs.challenge().size() != kNonceBytes) {
       return Refuse(
           "the pool needs a token, and none was given: set RANGEWELL_TOKEN_FILE or RANGEWELL_TOKEN "
           "(or for a server, --secret-file)");
     }
     auto expected = secrets.Expect(theirs.claims());
     if (!expected.ok()) return Refuse(expected.status().message());
+    ServerChallenge challenge;
+    challenge.set_nonce(NewNonce());
+    challenge.set_address(door_.identity_.address);
+    challenge.set_listening_us(ToMicros(loop().Now() - door_.identity_.listening_since));
+    challenge.set_redirects(door_.identity_.redirects);
     Hello ours;
-    ours.set_nonce(NewNonce());
+    ours.set_challenge(challenge.SerializeAsString());
     Proofs proofs = MakeProofs(expected->key, inner().binding(), theirs, ours);
     ours.set_proof(proofs.of_server);
     SayGreeting(ours);

@@ -9,6 +9,14 @@
 
 namespace rangewell::wire {
 
+// What a server tells a dialer about itself, so that the dialer can see whether it reached whom it meant to.
+struct ServerIdentity {
+  std::string address;   // The one that it advertises.
+  Time listening_since;  // No earlier than when it got its port.
+  // Set by meta servers, which are found through any name. Nodes are dialed only by the advertised address.
+  bool redirects = false;
+};
+
 // Belongs to one loop, and outlives the streams that it makes. A peer that has not finished its greeting is a
 // stranger. It gets a few seconds and a few kilobytes, and is the first to go when there are many.
 class Door {
@@ -17,8 +25,8 @@ class Door {
   static constexpr size_t kMaxStrangers = 1024;
 
   // `on_refusal` is called for each peer that is turned away.
-  Door(io::Loop& loop, access::CredentialsPtr credentials, io::Callback on_refusal)
-      : loop_(loop), credentials_(std::move(credentials)), on_refusal_(std::move(on_refusal)) {}
+  Door(io::Loop& loop, access::CredentialsPtr credentials, ServerIdentity identity, io::Callback on_refusal)
+      : loop_(loop), credentials_(std::move(credentials)), identity_(std::move(identity)), on_refusal_(std::move(on_refusal)) {}
 
   struct Entrant {
     // Gives no byte until the peer has proved its token, and closes if that is later revoked.
@@ -34,6 +42,7 @@ class Door {
 
   io::Loop& loop_;
   const access::CredentialsPtr credentials_;
+  const ServerIdentity identity_;
   const io::Callback on_refusal_;
   std::list<CheckingStream*> strangers_;  // Oldest first.
   Time complained_ = kLongAgo;

@@ -38,7 +38,7 @@ Status Check(const Greeting& theirs) {
 
 Proofs MakeProofs(std::string_view key, std::string_view binding, const Hello& dialer, const Hello& server) {
   const std::string opening =
-      fmt::format("/{}/{}{}{}", kProtocolVersion, dialer.nonce(), server.nonce(), binding);
+      fmt::format("/{}/{}{}{}", kProtocolVersion, binding, dialer.challenge(), server.challenge());
   return {access::Mac(key, "server" + opening), access::Mac(key, "dialer" + opening)};
 }
 

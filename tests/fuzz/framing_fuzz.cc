@@ -30,11 +30,11 @@ std::string Echo(wire::Door& door, std::string_view bytes, size_t step) {
 void Fuzz(Input input) {
   static const google::protobuf::LogSilencer silencer;
   static io::LoopThreads idle(1, "fuzz");
-  static wire::Door open(*idle.loops().front(), nullptr, [] {});
+  static wire::Door open(*idle.loops().front(), nullptr, {}, [] {});
   static wire::Door locked(*idle.loops().front(),
                            std::make_shared<access::Credentials>(
                                access::Keys::OfServer(*access::Secrets::Parse(std::string(32, 's')))),
-                           [] {});
+                           {}, [] {});
   spdlog::set_level(spdlog::level::off);
   const size_t step = 1 + input.UpTo(255);
   const std::string_view bytes = input.Rest();
