@@ -16,6 +16,8 @@ inline constexpr size_t kMaxKeyBytes = 1024;
 inline constexpr size_t kMaxNamespaceBytes = 128;
 inline constexpr size_t kMaxAttributeBytes = 256 * kKiB;
 inline constexpr uint64_t kMaxObjectBytes = 64 * kGiB;
+// An object's size, a checksum for each part of 64 KiB, and its attributes.
+inline constexpr size_t kMaxManifestBytes = 8 + 4 * (kMaxObjectBytes / (64 * kKiB)) + kMaxAttributeBytes;
 inline constexpr uint32_t kMaxReplicas = 16;
 inline constexpr uint32_t kMaxShards = 4096;
 inline constexpr size_t kMaxAddressBytes = 300;
@@ -28,6 +30,7 @@ inline constexpr size_t kMaxAttributeBytesPerStat = 128 * kMiB;
 
 inline constexpr size_t kMaxExtentsPerRequest = size_t{1} << 16;
 inline constexpr size_t kMaxKeysPerLookup = 256;
+inline constexpr size_t kMaxItemsPerReport = 4096;  // From a node to a meta server.
 inline constexpr size_t kMaxFrameBytes = 16 * kMiB;
 
 // No server holds anything for a call longer than this, whatever the call's deadline.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <future>
@@ -66,6 +67,7 @@ Status RunNode(const NodeOptions& options) {
   const auto process = Prepare(config.listen, config.advertise, options.server);
   if (!process.ok()) return process.status();
   config.credentials = process->keys.credentials();
+  config.max_connections = sysconf(_SC_OPEN_MAX);
 
   const int thread_count = options.threads > 0 ? options.threads : DefaultNodeThreads(config.memory);
   io::LoopThreads threads(thread_count, "node");
@@ -87,6 +89,7 @@ Status RunMeta(const MetaOptions& options) {
   const auto process = Prepare(config.listen, config.advertise, options.server);
   if (!process.ok()) return process.status();
   config.credentials = process->keys.credentials();
+  config.max_connections = sysconf(_SC_OPEN_MAX);
   const auto ledger_keys = access::KeyWatcher::Start(
       {.tls = options.ledger_tls.empty() ? options.server.tls : options.ledger_tls});
   if (!ledger_keys.ok()) return ledger_keys.status();

@@ -4,12 +4,11 @@
 
 #include "base/ids.h"
 #include "wire/fields.h"
-#include "wire/permissions.h"
 
 namespace rangewell::meta {
 namespace {
 
-constexpr size_t kMaxPeers = 65536;
+constexpr size_t kMaxPeers = wire::ConnectionBudgets::kMaxConnections;
 constexpr Duration kMaxIdleTime = 120s;
 constexpr Duration kListDownNodesFor = 10min;
 // Manifests beyond this are left out of an answer, and the client gets them from the holders.
@@ -31,7 +30,10 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
   if (!listener.ok()) return listener.status();
   self.listener_ = std::move(*listener);
   if (self.config_.advertise.empty()) self.config_.advertise = self.listener_->address();
-  self.door_.emplace(loop, self.config_.credentials, wire::ServerIdentity{self.address(), loop.Now(), /*redirects=*/true}, [&self] { ++self.stats_.turned_away; });
+  self.door_.emplace(loop, self.config_.credentials,
+                     wire::ServerIdentity{self.address(), loop.Now(), /*redirects=*/true},
+                     wire::ConnectionBudgets(std::min(self.config_.max_connections, kMaxPeers)),
+                     [&self] { ++self.stats_.turned_away; });
   self.membership_.emplace(loop, ledger, self.address(), self.config_.shards, [&self] { self.FollowMap(); });
   self.shards_.emplace(loop, self.config_.credentials, ledger, *self.membership_, self.roster_, self.stats_,
                        self.config_.replicas);
@@ -51,10 +53,8 @@ void Server::Accept(std::unique_ptr<io::Stream> stream) {
   if (peers_.size() >= kMaxPeers) return;
   uint64_t peer = ++last_peer_;
   peers_[peer].host = stream->peer_host();
-  wire::Door::Entrant entrant = door_->Admit(std::move(stream));
-  peers_[peer].grant = entrant.grant;
   auto& channel = peers_[peer].channel = std::make_unique<wire::Channel>(
-      loop_, std::move(entrant.stream), [this, peer](wire::Message& message) { Handle(peer, message); },
+      loop_, door_->Admit(std::move(stream)), [this, peer](wire::Request& request) { Handle(peer, request); },
       [this, peer](const std::string& why) { Close(peer, why); });
   channel->LimitSilence(kMaxIdleTime);
 }
@@ -78,18 +78,21 @@ void Server::Send(uint64_t peer, uint64_t call, wire::Message message) {
   found->second.channel->Send(message);
 }
 
-void Server::Handle(uint64_t peer, wire::Message& message) {
+void Server::Handle(uint64_t peer, wire::Request& request) {
+  wire::Message& message = request.message;
   auto respond = [this, peer, call = message.id()](wire::Message answer) {
     Send(peer, call, std::move(answer));
   };
-  if (Status allowed = wire::Authorize(*peers_.at(peer).grant, message); !allowed.ok()) {
-    ++stats_.denials;
-    return respond(wire::VerdictMessage(wire::DENIED, allowed.message()));
+  if (request.refused()) {
+    // A node's stream must have no gaps, so it starts again with an inventory.
+    if (peers_.at(peer).node != nullptr) return Close(peer, request.reason);
+    stats_.denials += request.refusal == wire::DENIED ? 1 : 0;
+    return respond(wire::VerdictMessage(request.refusal, request.reason));
   }
   wire::Message answer;
   switch (message.body_case()) {
     case wire::Message::kLookup:
-      return respond(Lookup(message.lookup(), peers_.at(peer).host));
+      return respond(Lookup(message.lookup(), peers_.at(peer).host, peers_.at(peer).channel.get()));
     case wire::Message::kSpread:
       return Spread(message.spread(), peers_.at(peer).host, respond);
     case wire::Message::kPlace:
@@ -111,20 +114,20 @@ void Server::Handle(uint64_t peer, wire::Message& message) {
       return HandlePulse(peer, *message.mutable_node_pulse());
     default:
       if (NodeInfo* node = peers_.at(peer).node) return HandleReport(*node, message);
-      return Close(peer, "it sent a message that is not for a meta server");
+      return respond(
+          wire::VerdictMessage(wire::INVALID, "this is a meta server, and that message is for a node"));
   }
 }
 
-wire::Message Server::Lookup(const wire::Lookup& lookup, const std::string& reader_host) {
-  if (lookup.keys_size() > static_cast<int>(kMaxKeysPerLookup)) {
-    return wire::VerdictMessage(wire::INVALID, "too many keys in one lookup");
-  }
+// The manifests in the answer are charged to `reader`. Without one, the answer has none.
+wire::Message Server::Lookup(const wire::Lookup& lookup, const std::string& reader_host,
+                             wire::Channel* reader) {
   wire::Message answer;
   wire::Placements& placements = *answer.mutable_placements();
   size_t manifest_bytes = 0;
   for (const wire::Lookup::Key& wanted : lookup.keys()) {
     wire::Placement& placement = *placements.add_placements();
-    shards_->Lookup(wanted, reader_host, placement);
+    shards_->Lookup(wanted, reader_host, /*with_manifest=*/reader != nullptr, placement);
     for (const auto* sources : {&placement.holders(), &placement.relays()}) {
       for (const std::string& source : *sources) {
         const NodeInfo* node = roster_.Find(source);
@@ -133,7 +136,12 @@ wire::Message Server::Lookup(const wire::Lookup& lookup, const std::string& read
     }
     ++stats_.lookup_answers[placement.answer()];
     manifest_bytes += placement.manifest().size();
-    if (manifest_bytes > kMaxManifestBytesPerAnswer) placement.clear_manifest();
+    if (reader == nullptr || manifest_bytes <= wire::kLargeFrameBytes) continue;
+    if (manifest_bytes > kMaxManifestBytesPerAnswer ||
+        !reader->ReserveForAnswer(placement.manifest().size())) {
+      placement.clear_manifest();
+      reader = nullptr;
+    }
   }
   return answer;
 }
@@ -141,9 +149,9 @@ wire::Message Server::Lookup(const wire::Lookup& lookup, const std::string& read
 void Server::Spread(const wire::Spread& spread, const std::string& reader_host, const Respond& respond) {
   wire::Lookup lookup;
   lookup.add_keys()->set_key(spread.key());
-  *lookup.mutable_keys(0)->mutable_known() = spread.read().version();
+  wire::SetVersion(lookup.mutable_keys(0)->mutable_known(), wire::VersionOf(spread.read().version()));
   auto answer = [this, lookup, reader_host, respond](const NodeInfo* assigned) {
-    wire::Message message = Lookup(lookup, reader_host);
+    wire::Message message = Lookup(lookup, reader_host, nullptr);
     wire::Placement& placement = *message.mutable_placements()->mutable_placements(0);
     if (assigned != nullptr &&
         wire::VersionOf(placement.version()) == wire::VersionOf(lookup.keys(0).known())) {
@@ -185,7 +193,8 @@ wire::Message Server::Drain(const wire::Drain& drain) {
   const NodeInfo* node = roster_.Find(drain.node());
   if (node == nullptr || !node->up()) return wire::VerdictMessage(wire::UNAVAILABLE, "the node is not up");
   wire::Message order;
-  *order.mutable_drain() = drain;
+  order.mutable_drain()->set_node(node->address());
+  order.mutable_drain()->set_cancel(drain.cancel());
   node->channel->Send(order);
   return wire::VerdictMessage(wire::OK);
 }

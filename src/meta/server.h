@@ -33,27 +33,23 @@ class Server {
   struct Peer {
     std::unique_ptr<wire::Channel> channel;
     std::string host;
-    const access::Grant* grant = nullptr;
     NodeInfo* node = nullptr;  // If this is a node's stream.
   };
 
-  Server(io::Loop& loop, Config config)
-      : loop_(loop),
-        config_(std::move(config)),
-        roster_(loop) {}
+  Server(io::Loop& loop, Config config) : loop_(loop), config_(std::move(config)), roster_(loop) {}
 
   void FollowMap();
   void Accept(std::unique_ptr<io::Stream> stream);
   void Close(uint64_t peer, const std::string& why);
   void Send(uint64_t peer, uint64_t call, wire::Message message);
-  void Handle(uint64_t peer, wire::Message& message);
+  void Handle(uint64_t peer, wire::Request& request);
   void HandleChange(wire::Message& message, const std::string& writer_host, const Respond& respond);
   Respond Measured(const wire::Message& change, Respond respond);
   wire::Message Drain(const wire::Drain& drain);
   void HandlePulse(uint64_t peer, wire::NodePulse& pulse);
   void SendPulse(uint64_t peer);
   void HandleReport(NodeInfo& node, wire::Message& message);
-  wire::Message Lookup(const wire::Lookup& lookup, const std::string& reader_host);
+  wire::Message Lookup(const wire::Lookup& lookup, const std::string& reader_host, wire::Channel* reader);
   void Spread(const wire::Spread& spread, const std::string& reader_host, const Respond& respond);
 
   io::Loop& loop_;

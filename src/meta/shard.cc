@@ -43,13 +43,14 @@ bool Shard::HeardFromAllNodes() const {
          });
 }
 
-void Shard::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_host,
+void Shard::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_host, bool with_manifest,
                    wire::Placement& placement) {
   if (!loaded_) return Refuse(placement, wire::RETRY, "its shard is being rebuilt");
   Entry* entry = catalog_.Find(wanted.key());
   bool acknowledged = entry != nullptr && entry->phase >= Entry::kLive;
   auto standing = acknowledged ? catalog_.StandingOf(*entry) : Catalog::Standing::kLost;
-  if (standing == Catalog::Standing::kReadable) return Grant(*entry, wanted, reader_host, placement);
+  if (standing == Catalog::Standing::kReadable)
+    return Grant(*entry, wanted, reader_host, with_manifest, placement);
   if (!services_.membership.confirmed()) return Refuse(placement, wire::RETRY, "its owner is not confirmed");
   if (standing == Catalog::Standing::kLost) {
     return Refuse(placement, wire::MISS,
@@ -72,7 +73,7 @@ bool Shard::Retiring(const std::string& key) {
 }
 
 void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::string& reader_host,
-                  wire::Placement& placement) {
+                  bool with_manifest, wire::Placement& placement) {
   // A successor waits a lease from its takeover, which cannot come before this server's confirmation ends.
   Duration lease = std::min(kLease, services_.membership.confirmed_until() + kLease - services_.loop.Now());
   if (lease <= 0s) return Refuse(placement, wire::RETRY, "its owner is not confirmed");
@@ -89,7 +90,7 @@ void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::stri
   placement.set_more_holders(holders.size() < entry.wanted && (unheard > 0 || entry.unknown_holders));
   placement.set_relay_count(static_cast<uint32_t>(entry.Count(Copy::kRelay)));
   placement.set_demand(relays_.NoteLookup(entry));
-  if (wire::VersionOf(wanted.known()) == entry.version) return;
+  if (!with_manifest || wire::VersionOf(wanted.known()) == entry.version) return;
   if (entry.manifest) return placement.set_manifest(entry.manifest->bytes());
   AskForManifest(entry, holders[services_.loop.Random() % holders.size()]->id);
 }

@@ -23,7 +23,8 @@ class Shard {
   bool HeardFromAllNodes() const;
 
   // Answers RETRY if it cannot say, in which case a mirror of the shard may be able to.
-  void Lookup(const wire::Lookup::Key& wanted, const std::string& reader_host, wire::Placement& placement);
+  void Lookup(const wire::Lookup::Key& wanted, const std::string& reader_host, bool with_manifest,
+              wire::Placement& placement);
 
   // Calls `done` with the source that the reader should use, if there is one.
   void Spread(const wire::Spread& spread, const std::string& reader_host,
@@ -56,7 +57,7 @@ class Shard {
  private:
   void Load(const RecordLoader::Records& records, const Standby& standby);
   void Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::string& reader_host,
-             wire::Placement& placement);
+             bool with_manifest, wire::Placement& placement);
   void AskForManifest(Entry& entry, NodeId holder);
 
   Services& services_;

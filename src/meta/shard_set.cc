@@ -114,12 +114,12 @@ Shard* ShardSet::ForKey(const std::string& key) const {
   return slots_.empty() ? nullptr : Find(ShardOf(StableHash(key), slots_.size()));
 }
 
-void ShardSet::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_host,
+void ShardSet::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_host, bool with_manifest,
                       wire::Placement& placement) {
   ++stats_.lookups;
   uint32_t index = slots_.empty() ? 0 : ShardOf(StableHash(wanted.key()), slots_.size());
   if (Shard* shard = Find(index)) {
-    shard->Lookup(wanted, reader_host, placement);
+    shard->Lookup(wanted, reader_host, with_manifest, placement);
   } else {
     placement.set_reason("its shard's owner does not answer");
   }

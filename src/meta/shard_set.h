@@ -27,7 +27,8 @@ class ShardSet {
   }
 
   // From the shard if this server owns it, and from its mirror if that is all there is.
-  void Lookup(const wire::Lookup::Key& wanted, const std::string& reader_host, wire::Placement& placement);
+  void Lookup(const wire::Lookup::Key& wanted, const std::string& reader_host, bool with_manifest,
+              wire::Placement& placement);
 
   void NodeUp();
   void NodeDown(NodeId node);

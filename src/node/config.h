@@ -14,6 +14,7 @@ struct Config {
   std::vector<std::string> metas;  // Any one that answers is enough to find the rest.
   std::string domain;              // No two replicas share one. Empty means the advertised host.
   uint64_t memory = 0;
+  size_t max_connections = SIZE_MAX;  // If the process has too few descriptors for the usual limit.
   access::CredentialsPtr credentials = nullptr;
 };
 

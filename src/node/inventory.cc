@@ -3,11 +3,6 @@
 #include "wire/fields.h"
 
 namespace rangewell::node {
-namespace {
-
-constexpr int kItemsPerMessage = 4096;
-
-}  // namespace
 
 void SendInventories(Store& store, size_t shard_count, const std::map<uint32_t, uint64_t>& epochs,
                      wire::Channel& owner) {
@@ -26,7 +21,7 @@ void SendInventories(Store& store, size_t shard_count, const std::map<uint32_t, 
     item.set_key(holding.key);
     wire::SetVersion(item.mutable_version(), holding.version);
     item.set_state(holding.stage == Stage::kPublished ? wire::Inventory::PUBLISHED : wire::Inventory::SEALED);
-    if (inventory.items_size() == kItemsPerMessage) {
+    if (inventory.items_size() == kMaxItemsPerReport) {
       inventory.set_more(true);
       owner.Send(message);
       inventory.clear_items();

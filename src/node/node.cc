@@ -32,9 +32,11 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
   if (config.domain.empty()) config.domain = HostOf(config.advertise);
   node->address_ = config.advertise;
   const wire::ServerIdentity identity{config.advertise, first_loop.Now()};
+  const wire::ConnectionBudgets budgets(
+      std::min(config.max_connections, loops.size() * wire::ConnectionBudgets::kMaxConnections));
   for (io::Loop* loop : loops) {
-    node->workers_.push_back(
-        std::make_unique<Worker>(*loop, config.credentials, identity, node->store_, node->traffic_, node->outflow_));
+    node->workers_.push_back(std::make_unique<Worker>(*loop, config.credentials, identity, budgets,
+                                                      node->store_, node->traffic_, node->outflow_));
   }
   node->owner_links_ =
       std::make_unique<OwnerLinks>(first_loop, std::move(config), node->store_, node->traffic_);

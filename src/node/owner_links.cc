@@ -19,7 +19,6 @@ constexpr Duration kScatterRenewalsOver = 500ms;
 constexpr Duration kForgetMetaAfter = 60s;
 constexpr size_t kMaxLinks = 1024;
 constexpr size_t kMaxIdleConnections = 16;
-constexpr int kLossesPerMessage = 4096;
 
 // A new pool serves nothing until every server of the old one has been unconfirmed for longer than this.
 // So an Attach that is known to be younger cannot be a leftover, and may make the node drop everything.
@@ -260,7 +259,7 @@ void OwnerLinks::ReportLosses() {
     wire::SetVersion(item.mutable_version(), loss.version);
     item.set_evicted(loss.evicted);
     item.set_relay(loss.relay);
-    if (report.losses().losses_size() == kLossesPerMessage) link->channel->Send(std::exchange(report, {}));
+    if (report.losses().losses_size() == kMaxItemsPerReport) link->channel->Send(std::exchange(report, {}));
   }
   for (const auto& [address, report] : reports) links_.at(address).channel->Send(report);
 }

@@ -2,7 +2,6 @@
 
 #include "node/inquiries.h"
 #include "wire/fields.h"
-#include "wire/permissions.h"
 
 namespace rangewell::node {
 namespace {
@@ -40,7 +39,7 @@ Session::Session(Worker& worker, uint64_t id, wire::Door::Entrant entrant)
       loop_(worker.loop()),
       id_(id),
       stream_(std::move(entrant.stream)),
-      grant_(*entrant.grant),
+      peer_(*entrant.principal),
       deadline_(loop_.NewTimer()) {
   CloseAt(loop_.Now() + kFirstRequestWithin);
   AwaitMessage();
@@ -59,14 +58,14 @@ void Session::AwaitMessage() {
 }
 
 void Session::ReceiveMessage() {
-  wire::Message message;
-  switch (reader_.Next(*stream_, message)) {
+  wire::Request request;
+  switch (reader_.Next(*stream_, peer_, request)) {
     case wire::Progress::kWait:
       return stream_->WhenReadable([this] { ReceiveMessage(); });
     case wire::Progress::kFailed:
       return Close();
     case wire::Progress::kDone:
-      return Handle(message);
+      return request.refused() ? RefuseRequest(request) : Handle(request.message);
   }
 }
 
@@ -74,8 +73,6 @@ void Session::Handle(wire::Message& message) {
   if (write_) return message.has_seal() ? Seal(*message.mutable_seal()) : Close();
   if (answer_) return message.has_receipt() ? Received(message.receipt()) : Close();
   written_.reset();
-  if (Status allowed = wire::Authorize(grant_, message); !allowed.ok())
-    return Deny(message, allowed.message());
   switch (message.body_case()) {
     case wire::Message::kRead:
       return StartRead(message.read());
@@ -93,9 +90,10 @@ void Session::Handle(wire::Message& message) {
   }
 }
 
-void Session::Deny(const wire::Message& message, const std::string& reason) {
-  if (message.has_read()) return RefuseRead(wire::DENIED);
-  Refuse(wire::DENIED, reason);
+void Session::RefuseRequest(const wire::Request& request) {
+  if (answer_) return Close();
+  if (request.type == wire::Message::kRead && !write_) return RefuseRead(request.refusal);
+  Refuse(request.refusal, request.reason);
 }
 
 void Session::StartRead(const wire::Read& read) {
@@ -249,6 +247,7 @@ void Session::Seal(wire::Seal& seal) {
 
 // The writer is already sending. Closing now would reset the connection before it could read the reason.
 void Session::Refuse(wire::Answer answer, std::string reason) {
+  if (std::exchange(write_, nullptr)) worker_.store().Withdraw(written_version_, written_);
   ++worker_.traffic().refusals[answer];
   writer_.Add(wire::VerdictMessage(answer, std::move(reason)));
   SendWhileReading();

@@ -23,7 +23,7 @@ class Session {
   void AwaitMessage();
   void ReceiveMessage();
   void Handle(wire::Message& message);
-  void Deny(const wire::Message& message, const std::string& reason);
+  void RefuseRequest(const wire::Request& request);
   void StartRead(const wire::Read& read);
   std::unique_ptr<SpanSource> SupplyFrom(std::shared_ptr<Relay> relay, const wire::Read& read,
                                          std::span<const Extent> extents, wire::ReadHeader& header);
@@ -49,7 +49,7 @@ class Session {
   io::Loop& loop_;
   const uint64_t id_;
   std::unique_ptr<io::Stream> stream_;
-  const access::Grant& grant_;
+  const wire::Principal& peer_;
   wire::FrameReader reader_;
   wire::FrameWriter writer_;
   std::unique_ptr<io::Timer> deadline_;

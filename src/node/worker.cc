@@ -3,25 +3,21 @@
 #include "node/session.h"
 
 namespace rangewell::node {
-namespace {
 
-constexpr size_t kMaxSessions = 65536;
-
-}  // namespace
-
-Worker::Worker(io::Loop& loop, access::CredentialsPtr credentials, wire::ServerIdentity identity, Store& store, Traffic& traffic,
-               Outflow& outflow)
+Worker::Worker(io::Loop& loop, access::CredentialsPtr credentials, wire::ServerIdentity identity,
+               wire::ConnectionBudgets budgets, Store& store, Traffic& traffic, Outflow& outflow)
     : loop_(loop),
       store_(store),
       traffic_(traffic),
       outflow_(outflow),
-      door_(loop, std::move(credentials), std::move(identity), [&traffic] { ++traffic.turned_away; }),
+      door_(loop, std::move(credentials), std::move(identity), std::move(budgets),
+            [&traffic] { ++traffic.turned_away; }),
       expiry_timer_(loop.NewTimer()) {}
 
 Worker::~Worker() = default;
 
 void Worker::Serve(std::unique_ptr<io::Stream> stream) {
-  if (sessions_.size() >= kMaxSessions) return;
+  if (sessions_.size() >= wire::ConnectionBudgets::kMaxConnections) return;
   uint64_t id = ++last_session_;
   sessions_[id] = std::make_unique<Session>(*this, id, door_.Admit(std::move(stream)));
 }

@@ -16,8 +16,8 @@ class Session;
 
 class Worker {
  public:
-  Worker(io::Loop& loop, access::CredentialsPtr credentials, wire::ServerIdentity identity, Store& store, Traffic& traffic,
-         Outflow& outflow);
+  Worker(io::Loop& loop, access::CredentialsPtr credentials, wire::ServerIdentity identity,
+         wire::ConnectionBudgets budgets, Store& store, Traffic& traffic, Outflow& outflow);
   ~Worker();
 
   void Serve(std::unique_ptr<io::Stream> stream);

@@ -1,8 +1,9 @@
 set(generated ${PROJECT_BINARY_DIR}/generated)
 file(MAKE_DIRECTORY ${generated})
 add_custom_command(
-  OUTPUT ${generated}/wire/messages.pb.cc ${generated}/wire/messages.pb.h
-  COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated} wire/messages.proto
+  OUTPUT ${generated}/wire/messages.pb.cc ${generated}/wire/messages.pb.h ${generated}/wire/messages.desc
+  COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated}
+          --descriptor_set_out ${generated}/wire/messages.desc wire/messages.proto
   DEPENDS messages.proto)
 
 rangewell_library(wire rangewell_access protobuf::libprotobuf-lite)

@@ -6,7 +6,6 @@ namespace rangewell::wire {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = 128 * kMiB;
-constexpr size_t kReadAhead = 64 * kKiB;
 constexpr int kMessagesPerTurn = 64;
 
 }  // namespace
@@ -14,13 +13,24 @@ constexpr int kMessagesPerTurn = 64;
 Channel::Channel(io::Loop& loop, std::unique_ptr<io::Stream> stream, OnMessage on_message, OnClosed on_closed)
     : loop_(loop),
       stream_(std::move(stream)),
-      on_message_(std::move(on_message)),
+      on_request_([on_message = std::move(on_message)](Request& request) { on_message(request.message); }),
       on_closed_(std::move(on_closed)),
-      reader_(kReadAhead),
+      reader_(kLargeFrameBytes),
       last_heard_(loop.Now()),
       flush_timer_(loop.NewTimer()),
       silence_timer_(loop.NewTimer()) {
   stream_->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+}
+
+Channel::Channel(io::Loop& loop, Door::Entrant entrant, OnRequest on_request, OnClosed on_closed)
+    : Channel(loop, std::move(entrant.stream), nullptr, std::move(on_closed)) {
+  peer_ = entrant.principal;
+  on_request_ = std::move(on_request);
+}
+
+bool Channel::ReserveForAnswer(size_t bytes) {
+  if (answers_.amount() == 0) answers_ = peer_->Buffers();
+  return answers_.Grow(bytes);
 }
 
 void Channel::Send(const Message& message) {
@@ -37,6 +47,9 @@ void Channel::Flush() {
   switch (writer_.Flush(*stream_)) {
     case Progress::kDone:
       flushing_ = false;
+      if (answers_.amount() > 0) writer_.FreeBuffer();
+      answers_.Release();
+      if (std::exchange(paused_, false)) loop_.Post(lifetime_.Guard([this] { Receive(); }));
       return;
     case Progress::kWait:
       return stream_->WhenWritable(lifetime_.Guard([this] { Flush(); }));
@@ -47,17 +60,21 @@ void Channel::Flush() {
 
 void Channel::Receive() {
   auto alive = lifetime_.Watch();
-  OnMessage on_message = on_message_;  // It may destroy the channel.
-  Message message;
+  OnRequest on_request = on_request_;  // It may destroy the channel.
+  Request request;
   for (int handled = 0; handled < kMessagesPerTurn; ++handled) {
-    Progress progress = reader_.Next(*stream_, message);
+    paused_ = peer_ != nullptr && !peer_->grant.Allows(access::Right::kServer) &&
+              writer_.queued() > kLargeFrameBytes;
+    if (paused_) return;
+    Progress progress =
+        peer_ != nullptr ? reader_.Next(*stream_, *peer_, request) : reader_.Next(*stream_, request.message);
     if (progress == Progress::kFailed) {
       std::string error = stream_->error();
       return Close(error.empty() ? "the peer sent a malformed message" : error);
     }
     if (progress == Progress::kDone) {
       last_heard_ = loop_.Now();
-      on_message(message);
+      on_request(request);
       if (alive.expired()) return;
     }
     if (progress == Progress::kWait || !reader_.has_buffered()) {

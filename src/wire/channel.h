@@ -6,6 +6,7 @@
 
 #include "base/lifetime.h"
 #include "io/loop.h"
+#include "wire/door.h"
 #include "wire/framing.h"
 
 namespace rangewell::wire {
@@ -15,11 +16,20 @@ class Channel {
  public:
   using OnMessage = std::function<void(Message&)>;
   using OnClosed = std::function<void(const std::string& why)>;
+  using OnRequest = std::function<void(Request&)>;
 
+  // The end that dialed.
   Channel(io::Loop& loop, std::unique_ptr<io::Stream> stream, OnMessage on_message, OnClosed on_closed);
+
+  // The end that accepted. It reads no further request from a client that is behind with reading its answers.
+  Channel(io::Loop& loop, Door::Entrant entrant, OnRequest on_request, OnClosed on_closed);
 
   // Messages sent in one turn of the loop leave together.
   void Send(const Message& message);
+
+  // At the end that accepted: charges the peer for the large part of an answer that is about to be sent,
+  // until that has left. False if its tenant has no more to spend.
+  [[nodiscard]] bool ReserveForAnswer(size_t bytes);
 
   // For just before destroying it: hands the stream what it will take of the messages that have not left.
   void FlushLast() { writer_.Flush(*stream_); }
@@ -28,6 +38,7 @@ class Channel {
   void LimitSilence(Duration limit);
 
   Time last_heard() const { return last_heard_; }
+  size_t queued_bytes() const { return writer_.queued(); }
   const io::Stream& stream() const { return *stream_; }
 
  private:
@@ -38,11 +49,14 @@ class Channel {
 
   io::Loop& loop_;
   std::unique_ptr<io::Stream> stream_;
-  OnMessage on_message_;
+  const Principal* peer_ = nullptr;  // Part of `stream_`. Null at the end that dialed.
+  OnRequest on_request_;
   OnClosed on_closed_;
   FrameReader reader_;
   FrameWriter writer_;
+  Budget::Reservation answers_;
   bool flushing_ = false;
+  bool paused_ = false;  // Until the answers have left.
   Time last_heard_;
   Duration silence_limit_{};
   std::unique_ptr<io::Timer> flush_timer_;

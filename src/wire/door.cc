@@ -32,12 +32,12 @@ class Door::CheckingStream final : public GreetingStream {
     return Open() ? inner().Read(into) : io::Moved{.closed = failed()};
   }
 
-  const access::Grant& grant() const { return grant_; }
+  const Principal& principal() const { return principal_; }
 
   void TurnAway(Status why) {
     LeaveStrangers();
     if (failed()) return;
-    grant_ = {};
+    principal_.grant = {};
     Fail(std::move(why));
     door_.NoteRefusal(*this);
   }
@@ -94,7 +94,16 @@ class Door::CheckingStream final : public GreetingStream {
   }
 
   Need Admit(access::Grant grant) {
-    grant_ = std::move(grant);
+    if (!grant.Allows(access::Right::kServer)) {
+      principal_.tenant = std::hash<std::string>()(claims_);
+      principal_.buffers = &door_.budgets_.buffers;
+      connection_ = {door_.budgets_.connections, principal_.tenant};
+    }
+    if (!connection_.Grow(1)) {
+      TurnAway({Code::kBusy, "its token has its share of this server's connections already"});
+      return Need::kNothing;
+    }
+    principal_.grant = std::move(grant);
     challenge_.reset();
     LeaveStrangers();
     return Need::kNothing;
@@ -132,7 +141,8 @@ class Door::CheckingStream final : public GreetingStream {
   std::optional<Challenge> challenge_;
   std::string claims_;
   uint64_t generation_ = 0;  // Of the keys against which the claims were last checked again.
-  access::Grant grant_;
+  Principal principal_;
+  Budget::Reservation connection_;
 };
 
 Door::Entrant Door::Admit(std::unique_ptr<io::Stream> stream) {
@@ -143,8 +153,8 @@ Door::Entrant Door::Admit(std::unique_ptr<io::Stream> stream) {
     stream = std::make_unique<io::TlsStream>(loop_, std::move(stream), *keys->tls, std::nullopt);
   }
   auto checking = std::make_unique<CheckingStream>(*this, std::move(stream));
-  const access::Grant* grant = &checking->grant();
-  return {std::move(checking), grant};
+  const Principal* principal = &checking->principal();
+  return {std::move(checking), principal};
 }
 
 void Door::NoteRefusal(const io::Stream& stream) {

@@ -5,7 +5,9 @@
 #include <memory>
 
 #include "access/credentials.h"
+#include "base/limits.h"
 #include "io/loop.h"
+#include "wire/requests.h"
 
 namespace rangewell::wire {
 
@@ -17,6 +19,16 @@ struct ServerIdentity {
   bool redirects = false;
 };
 
+// What the tokens that use one server share. Copies of it refer to the same budgets.
+struct ConnectionBudgets {
+  static constexpr size_t kMaxConnections = size_t{1} << 16;  // For each of its loops.
+
+  explicit ConnectionBudgets(size_t max_connections = kMaxConnections) : connections(max_connections) {}
+
+  Budget connections;
+  Budget buffers{64 * kMiB};
+};
+
 // Belongs to one loop, and outlives the streams that it makes. A peer that has not finished its greeting is a
 // stranger. It gets a few seconds and a few kilobytes, and is the first to go when there are many.
 class Door {
@@ -25,13 +37,18 @@ class Door {
   static constexpr size_t kMaxStrangers = 1024;
 
   // `on_refusal` is called for each peer that is turned away.
-  Door(io::Loop& loop, access::CredentialsPtr credentials, ServerIdentity identity, io::Callback on_refusal)
-      : loop_(loop), credentials_(std::move(credentials)), identity_(std::move(identity)), on_refusal_(std::move(on_refusal)) {}
+  Door(io::Loop& loop, access::CredentialsPtr credentials, ServerIdentity identity, ConnectionBudgets budgets,
+       io::Callback on_refusal)
+      : loop_(loop),
+        credentials_(std::move(credentials)),
+        identity_(std::move(identity)),
+        budgets_(std::move(budgets)),
+        on_refusal_(std::move(on_refusal)) {}
 
   struct Entrant {
     // Gives no byte until the peer has proved its token, and closes if that is later revoked.
     std::unique_ptr<io::Stream> stream;
-    const access::Grant* grant;  // Part of the stream. It allows nothing until then.
+    const Principal* principal;  // Part of the stream. Its grant allows nothing until then.
   };
   Entrant Admit(std::unique_ptr<io::Stream> stream);
 
@@ -43,6 +60,7 @@ class Door {
   io::Loop& loop_;
   const access::CredentialsPtr credentials_;
   const ServerIdentity identity_;
+  const ConnectionBudgets budgets_;
   const io::Callback on_refusal_;
   std::list<CheckingStream*> strangers_;  // Oldest first.
   Time complained_ = kLongAgo;

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "base/limits.h"
@@ -21,27 +22,81 @@ bool WorthKeeping(size_t buffer_bytes, size_t last_used_bytes) {
 }  // namespace
 
 Progress FrameReader::Next(io::Stream& stream, Message& message) {
-  while (true) {
+  uint32_t length = 0;
+  Progress progress = ReadLength(stream, length);
+  if (progress == Progress::kDone) progress = Fill(stream, sizeof length + length);
+  if (progress != Progress::kDone) return progress;
+  const bool parsed = message.ParseFromArray(Buffered(length).data(), static_cast<int>(length));
+  Consume(length);
+  return parsed ? Progress::kDone : Progress::kFailed;
+}
+
+Progress FrameReader::Next(io::Stream& stream, const Principal& sender, Request& request) {
+  if (!refused_) {
     uint32_t length = 0;
-    if (end_ - begin_ >= sizeof length) {
-      std::memcpy(&length, &buffer_[begin_], sizeof length);
-      if (length > kMaxFrameBytes) return Progress::kFailed;
-      if (end_ - begin_ >= sizeof length + length) {
-        bool parsed = message.ParseFromArray(&buffer_[begin_ + sizeof length], static_cast<int>(length));
-        begin_ += sizeof length + length;
-        if (!has_buffered() && !WorthKeeping(buffer_.size(), length)) {
-          std::string().swap(buffer_);
-          begin_ = end_ = 0;
-        }
-        return parsed ? Progress::kDone : Progress::kFailed;
-      }
+    Progress progress = ReadLength(stream, length);
+    const size_t head_bytes = std::min<size_t>(length, kFrameHeadBytes);
+    if (progress == Progress::kDone) progress = Fill(stream, sizeof length + head_bytes);
+    if (progress != Progress::kDone) return progress;
+
+    CheckHead(Buffered(head_bytes), length, sender.grant, request);
+    if (!request.refused() && length > kLargeFrameBytes && reservation_.amount() == 0) {
+      reservation_ = sender.Buffers();
+      if (!reservation_.Grow(length))
+        request.Refuse(BUSY, "too many large requests with this token are under way");
     }
-    MakeRoom(sizeof length + length);
+    if (!request.refused()) {
+      if (progress = Fill(stream, sizeof length + length); progress != Progress::kDone) return progress;
+      CheckAndParse(Buffered(length), sender.grant, request);
+      Consume(length);
+      return Progress::kDone;
+    }
+    to_skip_ = sizeof length + length;
+    refused_ = std::make_unique<Request>(std::move(request));
+  }
+  const Progress progress = Skip(stream);
+  if (progress == Progress::kDone) request = std::move(*std::exchange(refused_, nullptr));
+  return progress;
+}
+
+// Reads until so many bytes are buffered.
+Progress FrameReader::Fill(io::Stream& stream, size_t bytes) {
+  while (end_ - begin_ < bytes) {
+    MakeRoom(bytes);
     iovec room{&buffer_[end_], buffer_.size() - end_};
     io::Moved moved = stream.Read({&room, 1});
     if (moved.bytes == 0) return moved.closed ? Progress::kFailed : Progress::kWait;
     end_ += moved.bytes;
   }
+  return Progress::kDone;
+}
+
+Progress FrameReader::ReadLength(io::Stream& stream, uint32_t& length) {
+  if (Progress progress = Fill(stream, sizeof length); progress != Progress::kDone) return progress;
+  std::memcpy(&length, &buffer_[begin_], sizeof length);
+  return length <= kMaxFrameBytes ? Progress::kDone : Progress::kFailed;
+}
+
+// Takes one bite from the stream at a time, so that the thread's other connections get their turns.
+Progress FrameReader::Skip(io::Stream& stream) {
+  std::array<char, kLargeFrameBytes> scratch;
+  const size_t buffered = std::min(to_skip_, end_ - begin_);
+  begin_ += buffered;
+  to_skip_ -= buffered;
+  if (to_skip_ == 0) return Progress::kDone;
+  const iovec room{scratch.data(), std::min(to_skip_, scratch.size())};
+  const io::Moved moved = stream.Read({&room, 1});
+  to_skip_ -= moved.bytes;
+  return moved.closed ? Progress::kFailed : to_skip_ == 0 ? Progress::kDone : Progress::kWait;
+}
+
+void FrameReader::Consume(uint32_t length) {
+  begin_ += sizeof length + length;
+  if (!has_buffered() && (reservation_.amount() > 0 || !WorthKeeping(buffer_.size(), length))) {
+    std::string().swap(buffer_);
+    begin_ = end_ = 0;
+  }
+  reservation_.Release();
 }
 
 // Grows only as bytes arrive, so that announcing a long frame costs the sender as much as it costs us.
@@ -49,9 +104,9 @@ void FrameReader::MakeRoom(size_t frame_bytes) {
   bool was_full = end_ == buffer_.size();
   if (begin_ > 0) std::memmove(buffer_.data(), buffer_.data() + begin_, end_ - begin_);
   end_ -= std::exchange(begin_, 0);
-  if (was_full && buffer_.size() < std::max(frame_bytes, read_ahead_)) {
-    buffer_.resize(std::max(kSmallBuffer, 2 * buffer_.size()));
-  }
+  const size_t wanted = std::max({frame_bytes, read_ahead_, kSmallBuffer});
+  if (was_full && buffer_.size() < wanted)
+    buffer_.resize(std::clamp(2 * buffer_.size(), kSmallBuffer, wanted));
 }
 
 io::Moved FrameReader::ReadRaw(io::Stream& stream, std::span<const iovec> into) {

@@ -1,10 +1,12 @@
 // Messages on a stream: each is a 4-byte length and that many bytes of protobuf.
 #pragma once
 
+#include <memory>
 #include <string>
 
+#include "base/limits.h"
 #include "io/loop.h"
-#include "wire/messages.pb.h"
+#include "wire/requests.h"
 
 namespace rangewell::wire {
 
@@ -14,12 +16,20 @@ enum class Progress {
   kFailed,  // The stream closed or sent nonsense, and is of no further use.
 };
 
+// A frame above this is charged to its tenant while a server holds it. Any connection may have one below.
+inline constexpr size_t kLargeFrameBytes = 64 * kKiB;
+
 class FrameReader {
  public:
   // The buffer grows to `read_ahead` if the stream keeps filling it, and further only for a longer frame.
   explicit FrameReader(size_t read_ahead = 0) : read_ahead_(read_ahead) {}
 
+  // For a dialer, which trusts the server whose proof it has checked.
   Progress Next(io::Stream& stream, Message& message);
+
+  // For a server, which trusts nobody: see requests.h. A frame that is refused is passed over without being
+  // buffered, so the frames after it can still be read.
+  Progress Next(io::Stream& stream, const Principal& sender, Request& request);
 
   // For the raw bytes that follow some messages, of which Next may have read the first.
   io::Moved ReadRaw(io::Stream& stream, std::span<const iovec> into);
@@ -27,12 +37,21 @@ class FrameReader {
   bool has_buffered() const { return begin_ != end_; }
 
  private:
+  Progress Fill(io::Stream& stream, size_t bytes);
+  Progress ReadLength(io::Stream& stream, uint32_t& length);
+  Progress Skip(io::Stream& stream);
   void MakeRoom(size_t frame_bytes);
+  std::string_view Buffered(size_t length) const { return {&buffer_[begin_ + sizeof(uint32_t)], length}; }
+  void Consume(uint32_t length);
 
   size_t read_ahead_;
   std::string buffer_;
   size_t begin_ = 0;
   size_t end_ = 0;
+  // Of the request that is arriving:
+  size_t to_skip_ = 0;
+  std::unique_ptr<Request> refused_;  // Until the rest of it has been skipped.
+  Budget::Reservation reservation_;
 };
 
 class FrameWriter {
@@ -42,6 +61,7 @@ class FrameWriter {
   // Sends what is queued and then the raw bytes that follow it, in one write if the stream takes them. The
   // result counts only the latter.
   io::Moved FlushBefore(io::Stream& stream, std::span<const iovec> raw);
+  void FreeBuffer() { std::string().swap(buffer_); }  // Only while nothing is queued.
   size_t queued() const { return end_ - sent_; }
 
  private:

@@ -6,9 +6,9 @@
 //   server:  a nonce, its own address, and its proof        (or why it refuses)
 //   dialer:  its proof, with the first message
 //
-// Both proofs need the token's key, which never crosses the wire. They name both ends: the key is made from the
-// dialer's claims, and the server's address is part of what is signed. The dialer is in dial.h, and the server
-// in door.h. This file has what they share.
+// Both proofs need the token's key, which never crosses the wire. They name both ends: the key is made from
+// the dialer's claims, and the server's address is part of what is signed. The dialer is in dial.h, and the
+// server in door.h. This file has what they share.
 #pragma once
 
 #include <string>

@@ -2,60 +2,159 @@
 
 #include <algorithm>
 
+#include "base/limits.h"
 #include "wire/fields.h"
 
 namespace rangewell::wire {
 namespace {
 
+using access::Grant;
 using access::Right;
 
-constexpr const char* kReading = "read in that namespace";
-constexpr const char* kWriting = "write in that namespace";
+// --- Limits
 
-Status Require(bool allowed, const char* deed) {
-  if (allowed) return {};
-  return {Code::kDenied, std::string("the token does not allow its holder to ") + deed};
+constexpr FieldLimit Key(int number) { return Bytes(number, kMaxNamespaceBytes + 1 + kMaxKeyBytes); }
+constexpr FieldLimit Address(int number) { return Bytes(number, kMaxAddressBytes); }
+constexpr FieldLimit Text(int number) { return Bytes(number, 4 * kKiB); }
+constexpr FieldLimit ManifestBytes(int number) { return Bytes(number, kMaxManifestBytes); }
+
+// Three numbers below kMaxObjectBytes, of 6 bytes each, and a count.
+constexpr size_t kMaxBytesPerPattern = 21;
+constexpr size_t kMaxNodesAvoided = 1024;
+
+constexpr FieldLimit kRead[] = {
+    Nested(Read::kVersionFieldNumber),
+    Bytes(Read::kPatternsFieldNumber, kMaxExtentsPerRequest* kMaxBytesPerPattern)};
+constexpr FieldLimit kWrite[] = {Key(Write::kKeyFieldNumber), Nested(Write::kVersionFieldNumber)};
+constexpr FieldLimit kSeal[] = {ManifestBytes(Seal::kManifestFieldNumber)};
+constexpr FieldLimit kRecheck[] = {Nested(Recheck::kVersionFieldNumber)};
+constexpr FieldLimit kWithdraw[] = {Key(Withdraw::kKeyFieldNumber), Nested(Withdraw::kVersionFieldNumber)};
+
+constexpr FieldLimit kLookupKey[] = {Key(Lookup::Key::kKeyFieldNumber),
+                                     Nested(Lookup::Key::kKnownFieldNumber)};
+constexpr FieldLimit kLookup[] = {Repeated(kMaxKeysPerLookup, Nested(Lookup::kKeysFieldNumber, kLookupKey))};
+constexpr FieldLimit kSpread[] = {Key(Spread::kKeyFieldNumber), Nested(Spread::kReadFieldNumber, kRead)};
+constexpr FieldLimit kPlace[] = {Key(Place::kKeyFieldNumber),
+                                 Repeated(kMaxReplicas, Address(Place::kKeepFieldNumber)),
+                                 Repeated(kMaxNodesAvoided, Address(Place::kAvoidFieldNumber))};
+constexpr FieldLimit kCommit[] = {Key(Commit::kKeyFieldNumber), Nested(Commit::kVersionFieldNumber),
+                                  ManifestBytes(Commit::kManifestFieldNumber),
+                                  Repeated(kMaxReplicas, Address(Commit::kHoldersFieldNumber))};
+constexpr FieldLimit kRemove[] = {Key(Remove::kKeyFieldNumber), Nested(Remove::kVersionFieldNumber)};
+constexpr FieldLimit kDrain[] = {Address(Drain::kNodeFieldNumber)};
+
+constexpr FieldLimit kHot[] = {Key(NodePulse::Hot::kKeyFieldNumber),
+                               Nested(NodePulse::Hot::kVersionFieldNumber)};
+constexpr FieldLimit kNodePulse[] = {Address(NodePulse::kAddressFieldNumber),
+                                     Text(NodePulse::kDomainFieldNumber),
+                                     Address(NodePulse::kDialedFieldNumber),
+                                     Repeated(kMaxItemsPerReport, Nested(NodePulse::kHotFieldNumber, kHot))};
+constexpr FieldLimit kItem[] = {Key(Inventory::Item::kKeyFieldNumber),
+                                Nested(Inventory::Item::kVersionFieldNumber)};
+// The last message of an inventory also lists the node's relays.
+constexpr FieldLimit kInventory[] = {
+    Repeated(2 * kMaxItemsPerReport, Nested(Inventory::kItemsFieldNumber, kItem))};
+constexpr FieldLimit kLoss[] = {Key(Losses::Loss::kKeyFieldNumber),
+                                Nested(Losses::Loss::kVersionFieldNumber)};
+constexpr FieldLimit kLosses[] = {Repeated(kMaxItemsPerReport, Nested(Losses::kLossesFieldNumber, kLoss))};
+constexpr FieldLimit kVerdict[] = {Text(Verdict::kReasonFieldNumber), Nested(Verdict::kVersionFieldNumber),
+                                   Repeated(kMaxReplicas, Address(Verdict::kNodesFieldNumber)),
+                                   ManifestBytes(Verdict::kManifestFieldNumber)};
+constexpr FieldLimit kSync[] = {Bytes(Sync::kShardsFieldNumber, size_t{2} * kMaxShards)};
+
+// --- Scopes
+
+bool MayRead(const Grant& grant, const VersionId& version) { return grant.AllowsReading(VersionOf(version)); }
+bool MayRead(const Grant& grant, const std::string& key) { return grant.Allows(Right::kRead, key); }
+bool MayWrite(const Grant& grant, const std::string& key) { return grant.Allows(Right::kWrite, key); }
+bool MayCreate(const Grant& grant, const auto& object) {
+  return grant.AllowsCreating(object.key(), VersionOf(object.version()));
 }
+
+// For a message that names no key or version, or that needs a right which is not bound to namespaces.
+bool Unscoped(const Grant&, const Message&) { return true; }
 
 }  // namespace
 
-Status Authorize(const access::Grant& grant, const Message& message) {
-  const auto readable = [&](const auto& keyed) { return grant.Allows(Right::kRead, keyed.key()); };
-  const auto writable = [&](const auto& keyed) { return grant.Allows(Right::kWrite, keyed.key()); };
-  const auto creatable = [&](const auto& object) {
-    return grant.AllowsCreating(object.key(), VersionOf(object.version()));
-  };
-  const auto visible = [&](const VersionId& version) { return grant.AllowsReading(VersionOf(version)); };
+// Each use is a rule of its own. `in_scope` is an expression in `grant` and `message`.
+#define RW_RULE(right, fields, in_scope)                                                              \
+  {                                                                                                   \
+    static constexpr Rule kRule(right, fields,                                                        \
+                                [](const Grant& grant, const Message& message) { return in_scope; }); \
+    return &kRule;                                                                                    \
+  }
 
-  switch (message.body_case()) {
+// The switch has no default, so that the compiler asks for a rule for each new type.
+#pragma GCC diagnostic error "-Wswitch"
+
+const Rule* RuleFor(Message::BodyCase type) {
+  switch (type) {
     case Message::kRead:
-      return Require(visible(message.read().version()), kReading);
+      RW_RULE(Right::kRead, kRead, MayRead(grant, message.read().version()))
     case Message::kGetManifest:
-      return Require(visible(message.get_manifest()), kReading);
+      RW_RULE(Right::kRead, {}, MayRead(grant, message.get_manifest()))
     case Message::kRecheck:
-      return Require(visible(message.recheck().version()), kReading);
+      RW_RULE(Right::kRead, kRecheck, MayRead(grant, message.recheck().version()))
     case Message::kLookup:
-      return Require(std::ranges::all_of(message.lookup().keys(), readable), kReading);
+      RW_RULE(Right::kRead, kLookup, std::ranges::all_of(message.lookup().keys(), [&](auto& one) {
+                return MayRead(grant, one.key());
+              }))
     case Message::kSpread:
-      return Require(readable(message.spread()), kReading);
-    case Message::kWrite:
-      return Require(creatable(message.write()), kWriting);
-    case Message::kWithdraw:
-      return Require(creatable(message.withdraw()), kWriting);
-    case Message::kCommit:
-      return Require(creatable(message.commit()), kWriting);
-    case Message::kPlace:
-      return Require(writable(message.place()), kWriting);
-    case Message::kRemove:
-      return Require(writable(message.remove()), kWriting);
-    case Message::kDrain:
-      return Require(grant.Allows(Right::kAdmin), "drain a node");
+      RW_RULE(Right::kRead, kSpread, MayRead(grant, message.spread().key()))
+    case Message::kReceipt:
     case Message::kGetMap:
     case Message::kDescribe:
-      return Require(grant.Allows(Right::kRead), "see the pool");
-    default:  // So that a new message is closed to clients until it is listed above.
-      return Require(grant.Allows(Right::kServer), "act as a node or a meta server");
+      RW_RULE(Right::kRead, {}, Unscoped(grant, message))
+
+    case Message::kWrite:
+      RW_RULE(Right::kWrite, kWrite, MayCreate(grant, message.write()))
+    case Message::kSeal:
+      RW_RULE(Right::kWrite, kSeal, Unscoped(grant, message))
+    case Message::kWithdraw:
+      RW_RULE(Right::kWrite, kWithdraw, MayCreate(grant, message.withdraw()))
+    case Message::kPlace:
+      RW_RULE(Right::kWrite, kPlace, MayWrite(grant, message.place().key()))
+    case Message::kCommit:
+      RW_RULE(Right::kWrite, kCommit, MayCreate(grant, message.commit()))
+    case Message::kRemove:
+      RW_RULE(Right::kWrite, kRemove, MayWrite(grant, message.remove().key()))
+
+    case Message::kDrain:
+      RW_RULE(Right::kAdmin, kDrain, Unscoped(grant, message))
+
+    case Message::kNodePulse:
+      RW_RULE(Right::kServer, kNodePulse, Unscoped(grant, message))
+    case Message::kInventory:
+      RW_RULE(Right::kServer, kInventory, Unscoped(grant, message))
+    case Message::kLosses:
+      RW_RULE(Right::kServer, kLosses, Unscoped(grant, message))
+    case Message::kVerdict:
+      RW_RULE(Right::kServer, kVerdict, Unscoped(grant, message))
+    case Message::kSync:
+      RW_RULE(Right::kServer, kSync, Unscoped(grant, message))
+
+    // These go only from a server to a dialer, which has checked the server's proof.
+    case Message::kPlacements:
+    case Message::kMap:
+    case Message::kDescription:
+    case Message::kMetaPulse:
+    case Message::kAttach:
+    case Message::kOrder:
+    case Message::kChanges:
+    case Message::BODY_NOT_SET:
+      break;
   }
+  return nullptr;
+}
+
+Status Denial(Message::BodyCase type) {
+  const Rule* rule = RuleFor(type);
+  const Right right = rule != nullptr ? rule->right : Right::kServer;
+  return {Code::kDenied, std::string("the token does not allow its holder to ") +
+                             (right == Right::kRead    ? "read in that namespace"
+                              : right == Right::kWrite ? "write in that namespace"
+                              : right == Right::kAdmin ? "drain a node"
+                                                       : "act as a node or a meta server")};
 }
 
 }  // namespace rangewell::wire

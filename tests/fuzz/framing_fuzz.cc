@@ -6,6 +6,7 @@
 #include "io/loop_threads.h"
 #include "tape.h"
 #include "wire/door.h"
+#include "wire/fields.h"
 #include "wire/framing.h"
 
 namespace rangewell::fuzz {
@@ -14,12 +15,14 @@ namespace {
 // Decodes messages until that fails, and returns them encoded again.
 std::string Echo(wire::Door& door, std::string_view bytes, size_t step) {
   std::string echo;
-  const auto stream = door.Admit(std::make_unique<Tape>(bytes, step, echo)).stream;
+  const auto [stream, sender] = door.Admit(std::make_unique<Tape>(bytes, step, echo));
   wire::FrameReader reader;
   wire::FrameWriter writer;
-  wire::Message message;
-  for (wire::Progress progress; (progress = reader.Next(*stream, message)) != wire::Progress::kFailed;) {
-    if (progress == wire::Progress::kDone) writer.Add(message);
+  wire::Request request;
+  for (wire::Progress progress;
+       (progress = reader.Next(*stream, *sender, request)) != wire::Progress::kFailed;) {
+    if (progress != wire::Progress::kDone) continue;
+    writer.Add(request.refused() ? wire::VerdictMessage(request.refusal) : request.message);
   }
   writer.Flush(*stream);
   return echo;
@@ -30,11 +33,11 @@ std::string Echo(wire::Door& door, std::string_view bytes, size_t step) {
 void Fuzz(Input input) {
   static const google::protobuf::LogSilencer silencer;
   static io::LoopThreads idle(1, "fuzz");
-  static wire::Door open(*idle.loops().front(), nullptr, {}, [] {});
+  static wire::Door open(*idle.loops().front(), nullptr, {}, wire::ConnectionBudgets(), [] {});
   static wire::Door locked(*idle.loops().front(),
                            std::make_shared<access::Credentials>(
                                access::Keys::OfServer(*access::Secrets::Parse(std::string(32, 's')))),
-                           {}, [] {});
+                           {}, wire::ConnectionBudgets(), [] {});
   spdlog::set_level(spdlog::level::off);
   const size_t step = 1 + input.UpTo(255);
   const std::string_view bytes = input.Rest();
@@ -45,7 +48,7 @@ void Fuzz(Input input) {
   char byte;
   const iovec room{&byte, 1};
   for (io::Moved moved; !moved.closed; moved = entrant.stream->Read({&room, 1})) RW_CHECK(moved.bytes == 0);
-  RW_CHECK(!entrant.grant->Allows(access::Right::kRead));
+  RW_CHECK(!entrant.principal->grant.Allows(access::Right::kRead));
 }
 
 }  // namespace rangewell::fuzz

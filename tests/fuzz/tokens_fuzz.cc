@@ -16,7 +16,7 @@ void Fuzz(Input input) {
   static const access::Secrets secrets = *access::Secrets::Parse(std::string(64, 'a'));
   static const auto credentials = std::make_shared<access::Credentials>(access::Keys::OfServer(secrets));
   static io::LoopThreads idle(1, "fuzz");
-  static wire::Door door(*idle.loops().front(), credentials, {}, [] {});
+  static wire::Door door(*idle.loops().front(), credentials, {}, wire::ConnectionBudgets(), [] {});
 
   // Claims are public, so a stranger may well know these. '$' stands for them.
   std::string text(input.Rest());

@@ -1,0 +1,79 @@
+// Every field that a server can be sent has a limit, and the limits are applied before anything is parsed.
+#include "wire/permissions.h"
+
+#include <google/protobuf/descriptor.pb.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "wire/requests.h"
+
+namespace rangewell::wire {
+namespace {
+
+using google::protobuf::Descriptor;
+using google::protobuf::FieldDescriptor;
+
+void ExpectLimits(const Descriptor& type, FieldLimits limits) {
+  for (int i = 0; i < type.field_count(); ++i) {
+    const FieldDescriptor& field = *type.field(i);
+    const Descriptor* nested = field.message_type();
+    if (!field.is_repeated() && nested == nullptr && field.cpp_type() != FieldDescriptor::CPPTYPE_STRING)
+      continue;
+    const auto limit = std::ranges::find(limits, field.number(), &FieldLimit::number);
+    ASSERT_NE(limit, limits.end()) << field.full_name() << " needs a limit in src/wire/permissions.cc";
+    ASSERT_EQ(limit->is_message, nested != nullptr) << field.full_name() << ": use Nested for messages only";
+    if (nested != nullptr) ExpectLimits(*nested, limit->fields);
+  }
+}
+
+TEST(Permissions, EveryFieldOfEveryRequestHasALimit) {
+  std::ifstream file(RANGEWELL_MESSAGE_DESCRIPTORS);
+  google::protobuf::FileDescriptorSet files;
+  ASSERT_TRUE(files.ParseFromIstream(&file));
+  google::protobuf::DescriptorPool pool;
+  const auto& types =
+      *pool.BuildFile(files.file(0))->FindMessageTypeByName("Message")->FindOneofByName("body");
+  for (int i = 0; i < types.field_count(); ++i) {
+    const Rule* rule = RuleFor(static_cast<Message::BodyCase>(types.field(i)->number()));
+    if (rule != nullptr) ExpectLimits(*types.field(i)->message_type(), rule->fields);
+  }
+}
+
+Answer Check(const std::string& frame) {
+  const access::Grant grant(access::Right::kRead, {"a"});
+  Request request;
+  CheckHead(frame.substr(0, kFrameHeadBytes), frame.size(), grant, request);
+  if (!request.refused()) CheckAndParse(frame, grant, request);
+  EXPECT_EQ(request.message.id(), 7);
+  return request.refusal;
+}
+
+Message LookupOf(int count, const std::string& key) {
+  Message message;
+  message.set_id(7);
+  while (count-- > 0) message.mutable_lookup()->add_keys()->set_key(key);
+  return message;
+}
+
+TEST(Permissions, CountsAndLengthsAreLimited) {
+  EXPECT_EQ(Check(LookupOf(256, "a/k").SerializeAsString()), OK);
+  EXPECT_EQ(Check(LookupOf(257, "a/k").SerializeAsString()), INVALID);
+  EXPECT_EQ(Check(LookupOf(1, "a/" + std::string(2000, 'k')).SerializeAsString()), INVALID);
+  EXPECT_EQ(Check(LookupOf(1, "b/k").SerializeAsString()), DENIED);
+}
+
+TEST(Permissions, ASecondBodyCannotRideBehindAnAllowedOne) {
+  Message drain;
+  drain.mutable_drain();
+  EXPECT_EQ(Check(LookupOf(1, "a/k").SerializeAsString() + drain.SerializeAsString()), INVALID);
+}
+
+TEST(Permissions, PaddingIsRefusedAtAnyDepth) {
+  Message message = LookupOf(1, "a/k");
+  ASSERT_TRUE(message.mutable_lookup()->mutable_keys(0)->mutable_known()->ParseFromString("\x7a\x01x"));
+  EXPECT_EQ(Check(message.SerializeAsString()), INVALID);
+}
+
+}  // namespace
+}  // namespace rangewell::wire
