@@ -5,6 +5,7 @@
 #include "scenarios/churn.h"
 #include "scenarios/scenario.h"
 #include "workload/lines.h"
+#include "workload/replica_logs.h"
 
 namespace rangewell::bench {
 namespace {
@@ -17,6 +18,7 @@ constexpr std::array kScenarios = {&kKestrel, &kCrowd, &kFailover, &kMixed, &kFl
 struct Arguments {
   fs::path file;
   std::vector<fs::path> records;
+  std::vector<fs::path> replica_logs;
   fs::path record_to;
   Tuning tuning;
   ReplayOptions replay;
@@ -83,6 +85,7 @@ void AddFaultsFrom(const fs::path& file, Workload& workload) {
 Report CheckRecords(const Arguments& arguments) {
   Record record = ReadRecord(arguments.records, arguments.some_lost);
   if (!arguments.file.empty()) AddFaultsFrom(arguments.file, record.workload);
+  if (!arguments.replica_logs.empty()) AddReplicaLogs(arguments.replica_logs, record);
   const auto found =
       std::ranges::find_if(kScenarios, [&](auto* s) { return s->name == record.workload.scenario; });
   return Conclude(std::move(record), found == kScenarios.end() ? nullptr : *found, arguments);
@@ -170,6 +173,9 @@ void AddReplayCommands(const AddCommand& add) {
   command->add_option("records", arguments.records, "Files made by --record")->required();
   command->add_option("--faults", arguments.file,
                       "Faults inflicted on a running pool, as lines of a workload");
+  command->add_option("--replica-logs", arguments.replica_logs,
+                      "The --replica-log of each node of a running pool, in order. Without them, any "
+                      "eviction excuses any miss");
   command->add_flag("--some-lost", arguments.some_lost,
                     "Do without the shares that were lost with their machines");
   command->add_option("--skew-ms", arguments.skew_ms, "How far a load generator's clock may be off");

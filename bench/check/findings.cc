@@ -54,6 +54,7 @@ Report Findings::Summary() const {
 
   constexpr size_t kExamples = 5;
   std::map<Promise, size_t> shown;
+  report["replica_logs"] = record_.replica_events.has_value();
   report["broken_promises"] = judgement_.violations.size();
   report["violations"] = Report::array();
   for (const Violation& violation : judgement_.violations) {

@@ -51,8 +51,16 @@ Judgement Judge(const Record& record, Tolerances tolerances) {
                           overrun == kForever ? "never returned" : "returned past its deadline");
   }
   const Outages outages(record);
-  for (std::vector<OpId>& calls : calls_by_key) {
-    KeyHistory(record, outages, tolerances.clock_skew, std::move(calls)).JudgeCalls(judgement);
+  std::vector<std::vector<const ReplicaEvent*>> events_by_key(workload.keys.size());
+  if (record.replica_events) {
+    for (const ReplicaEvent& event : *record.replica_events) events_by_key[event.key].push_back(&event);
+  }
+  for (size_t key = 0; key < calls_by_key.size(); ++key) {
+    if (calls_by_key[key].empty()) continue;
+    const ReplicaHistory replicas(events_by_key[key], outages);
+    KeyHistory(record, outages, record.replica_events ? &replicas : nullptr, tolerances.clock_skew,
+               std::move(calls_by_key[key]))
+        .JudgeCalls(judgement);
   }
   for (OpId id = 0; id < workload.ops.size(); ++id) {
     if (workload.ops[id].objects > 1) JudgeReadOfSeveral(record, id, judgement);

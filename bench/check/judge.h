@@ -1,4 +1,5 @@
-// Holds a record against the pool's promises. It sees only what clients sent and got, and the faults.
+// Holds a record against the pool's promises. It sees what clients sent and got, the faults, and the
+// nodes' logs of their replicas.
 #pragma once
 
 #include <array>

@@ -1,5 +1,7 @@
 #include "check/key_history.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -7,6 +9,9 @@
 
 namespace rangewell::bench {
 namespace {
+
+// The replica logs have Unix times, and calls are timed by another clock. This allows for converting them.
+constexpr double kLogError = 0.001;
 
 // These answers promise that nothing was changed.
 bool Refused(const Outcome& outcome) {
@@ -20,9 +25,13 @@ bool TellsPutsApart(std::span<const Range> ranges) {
 
 }  // namespace
 
-KeyHistory::KeyHistory(const Record& record, const Outages& outages, double clock_skew,
-                       std::vector<OpId> calls)
-    : record_(record), outages_(outages), clock_skew_(clock_skew), calls_(std::move(calls)) {
+KeyHistory::KeyHistory(const Record& record, const Outages& outages, const ReplicaHistory* replicas,
+                       double clock_skew, std::vector<OpId> calls)
+    : record_(record),
+      outages_(outages),
+      replicas_(replicas),
+      clock_skew_(clock_skew),
+      calls_(std::move(calls)) {
   std::ranges::sort(calls_, {}, [this](OpId id) { return Start(id); });
   for (const OpId id : calls_) {
     const Outcome& result = outcome(id);
@@ -69,6 +78,7 @@ void KeyHistory::FindRetirements() {
 }
 
 void KeyHistory::JudgeCalls(Judgement& judgement) const {
+  if (replicas_ != nullptr) JudgeReplicas(judgement);
   for (const OpId id : calls_) {
     const Outcome& result = outcome(id);
     const Kind kind = op(id).kind;
@@ -137,11 +147,40 @@ void KeyHistory::JudgeHolders(OpId stat, Judgement& judgement) const {
   const Version* version = LastAcknowledged(Start(stat));
   if (version == nullptr || outcome(stat).holder_count == 0 || MayBeRemoved(*version, stat)) return;
   const Interval life = {Start(version->put), End(stat)};
-  if (outages_.EvictingDuring(life) || (!IsSettled(stat) && outages_.AnyDuring({life.from - kCalm, life.to})))
-    return;
-  judgement.Expect(
-      outcome(stat).holder_count >= std::min<size_t>(Replicas(version->put), outcome(stat).holders.size()),
-      Promise::kReplicated, stat, "found too few replicas");
+  if (!IsSettled(stat) && outages_.AnyDuring({life.from - kCalm, life.to})) return;
+  size_t evicted = 0;
+  if (replicas_ == nullptr) {
+    if (outages_.EvictingDuring(life)) return;
+  } else {
+    // The stat may describe a newer version, whose put was not yet acknowledged.
+    for (const bench::Replicas* replicas :
+         replicas_->PublishedDuring({life.from - kLogError, life.to + kLogError}))
+      evicted = std::max(evicted, CountEvictions(*replicas, life.to + kLogError));
+  }
+  judgement.Expect(outcome(stat).holder_count + evicted >=
+                       std::min<size_t>(Replicas(version->put), outcome(stat).holders.size()),
+                   Promise::kReplicated, stat, "found too few replicas");
+}
+
+// These hold whether or not any call looked for the object afterwards.
+void KeyHistory::JudgeReplicas(Judgement& judgement) const {
+  for (const Version* version : acknowledged_) {
+    const auto complete = [&](const bench::Replicas* replicas) {
+      return CountNodes(*replicas, End(version->put) + kLogError) >= Replicas(version->put);
+    };
+    judgement.Expect(std::ranges::any_of(ReplicasOf(*version), complete), Promise::kReplicated, version->put,
+                     "was acknowledged before enough nodes had logged a replica");
+  }
+  for (const auto& [replica, lawful] : replicas_->Sheds()) {
+    judgement.Expect(lawful, Promise::kKept, kNoOp,
+                     lawful ? ""
+                            : fmt::format("node:{} shed the last replica of {} at {:.3f} s", replica.node,
+                                          record_.workload.keys[op(calls_.front()).key], replica.held.to));
+  }
+}
+
+std::vector<const Replicas*> KeyHistory::ReplicasOf(const Version& version) const {
+  return replicas_->PublishedDuring({Start(version.put) - kLogError, End(version.put) + kLogError});
 }
 
 const KeyHistory::Version* KeyHistory::Find(OpId put) const {
@@ -182,7 +221,6 @@ bool KeyHistory::MayBeRemoved(const Version& version, OpId call) const {
 bool KeyHistory::MayBeGone(const Version& version, OpId call, bool read_later) const {
   if (MayBeRemoved(version, call)) return true;
   const Interval life = {std::min(Start(version.put), Start(call)), End(call)};
-  if (!read_later && outages_.EvictingDuring(life)) return true;
 
   // While its holders were silent, another put may have replaced it.
   const auto begun =
@@ -191,11 +229,26 @@ bool KeyHistory::MayBeGone(const Version& version, OpId call, bool read_later) c
   const auto stat =
       std::ranges::find_if(stats_ | std::views::reverse, [&](OpId id) { return End(id) < Start(call); });
   const bool has_stat = stat.base() != stats_.begin() && Start(*stat) > End(version.put) && !contested;
-  return outages_.MayHaveLost({.span = life,
-                               .replicas = Replicas(version.put),
-                               .silent_since = contested ? life.from : Start(call),
-                               .read_later = read_later,
-                               .stat = has_stat ? &outcome(*stat) : nullptr});
+  Outages::Question question = {.span = life,
+                                .replicas = Replicas(version.put),
+                                .silent_since = contested ? life.from : Start(call),
+                                .read_later = read_later,
+                                .stat = has_stat ? &outcome(*stat) : nullptr};
+  if (replicas_ == nullptr) {
+    question.evicted = outages_.EvictingDuring(life);
+    return MayHaveLost(question);
+  }
+  Outages::Question in_logs = question;
+  in_logs.span.to += kLogError;
+  return std::ranges::any_of(ReplicasOf(version), [&](const bench::Replicas* replicas) {
+    question.evicted = CountEvictions(*replicas, in_logs.span.to) > 0;
+    return MayHaveLost(question) && replicas_->AccountsFor(*replicas, in_logs);
+  });
+}
+
+// What is known without looking at single replicas. An object that was evicted does not come back.
+bool KeyHistory::MayHaveLost(const Outages::Question& question) const {
+  return (question.evicted && !question.read_later) || outages_.MayHaveLost(question);
 }
 
 uint32_t KeyHistory::Replicas(OpId put) const {

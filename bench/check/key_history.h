@@ -10,13 +10,15 @@
 
 #include "check/judge.h"
 #include "check/outages.h"
+#include "check/replica_history.h"
 
 namespace rangewell::bench {
 
 class KeyHistory {
  public:
-  // `calls` are all that were made on the key.
-  KeyHistory(const Record& record, const Outages& outages, double clock_skew, std::vector<OpId> calls);
+  // `calls` are all that were made on the key. `replicas` is null if the nodes kept no logs.
+  KeyHistory(const Record& record, const Outages& outages, const ReplicaHistory* replicas, double clock_skew,
+             std::vector<OpId> calls);
 
   void JudgeCalls(Judgement& judgement) const;
 
@@ -35,6 +37,7 @@ class KeyHistory {
   bool JudgeAbsence(OpId call, Judgement& judgement) const;
   void JudgePresence(OpId call, Judgement& judgement) const;
   void JudgeHolders(OpId stat, Judgement& judgement) const;
+  void JudgeReplicas(Judgement& judgement) const;
 
   const Version* Find(OpId put) const;
   const Version* LastAcknowledged(double before) const;
@@ -42,6 +45,8 @@ class KeyHistory {
   bool HasTwinThatMayReturn(OpId read) const;
   bool MayBeRemoved(const Version& version, OpId call) const;
   bool MayBeGone(const Version& version, OpId call, bool read_later) const;
+  bool MayHaveLost(const Outages::Question& question) const;
+  std::vector<const bench::Replicas*> ReplicasOf(const Version& version) const;
   bool IsSettled(OpId call) const { return record_.workload.LabelOf(op(call)) == kSettled; }
   uint32_t Replicas(OpId put) const;
 
@@ -52,6 +57,7 @@ class KeyHistory {
 
   const Record& record_;
   const Outages& outages_;
+  const ReplicaHistory* const replicas_;
   const double clock_skew_;
   std::vector<OpId> calls_;  // By start, like the next three.
   std::vector<Version> versions_;

@@ -15,6 +15,7 @@ constexpr double kLongSilence = 10 - 1 - kRejoin;
 constexpr double kFinalSilence = 590;
 // A node that is away can still be listed as a holder for about this long.
 constexpr double kStaleListing = 15;
+constexpr double kDying = 0.1;  // A kill is timed before it takes effect.
 
 }  // namespace
 
@@ -45,8 +46,7 @@ Outages::Outages(const Record& record) : evicting_(record.evicting) {
 }
 
 bool Outages::MayHaveLost(const Question& question) const {
-  const auto& [span, replicas, silent_since, needs_silence, stat] = question;
-  constexpr double kDying = 0.1;  // A kill is timed before it takes effect.
+  const auto& [span, replicas, silent_since, needs_silence, stat, evicted] = question;
   std::set<uint32_t> gone, disturbed;
   bool silence = false;
   for (const Outage& outage : outages_) {
@@ -56,21 +56,47 @@ bool Outages::MayHaveLost(const Question& question) const {
             {stat != nullptr ? std::max(span.from, stat->start - kStaleListing) : span.from, span.to}))
       continue;
     disturbed.insert(outage.target.index);
-    const double length = std::min(outage.span.to, span.to) - outage.span.from;
     const bool killed =
         outage.killed && (away.from == kSetUp ? span.from < 0 : away.from + kDying >= span.from);
-    const bool silent =
-        !outage.killed && (length >= kFinalSilence || (length >= kLongSilence && away.to >= silent_since));
+    const bool silent = IsLongSilence(outage, span.to, silent_since);
     if (killed || silent) gone.insert(outage.target.index);
     silence |= silent;
   }
   if (needs_silence && !silence) return false;
-  if (EvictingDuring(span)) return !gone.empty();
+  if (evicted) return !gone.empty();
   // A holder that was never disturbed has kept its replica. Any other may have been replaced by a repair.
   for (size_t i = 0; stat != nullptr && i < stat->holder_count; ++i) {
     if (!disturbed.contains(stat->holders[i])) return false;
   }
   return gone.size() >= replicas;
+}
+
+bool Outages::IsLongSilence(const Outage& outage, double now, double silent_since) {
+  const double length = std::min(outage.span.to, now) - outage.span.from;
+  return !outage.killed &&
+         (length >= kFinalSilence || (length >= kLongSilence && outage.span.to + kRejoin >= silent_since));
+}
+
+double Outages::KilledAfter(uint32_t node, double t) const {
+  for (const Outage& outage : outages_) {
+    if (outage.target != Target{Role::kNode, node} || !outage.killed) continue;
+    if (outage.span.from == kSetUp ? t < 0 : outage.span.from + kDying >= t)
+      return std::max(outage.span.from, t);
+  }
+  return kForever;
+}
+
+bool Outages::LongSilent(uint32_t node, Interval span, double silent_since) const {
+  return std::ranges::any_of(outages_, [&](const Outage& outage) {
+    return outage.target == Target{Role::kNode, node} && outage.span.to + kRejoin >= span.from &&
+           IsLongSilence(outage, span.to, silent_since);
+  });
+}
+
+bool Outages::SilentDuring(uint32_t node, Interval span) const {
+  return std::ranges::any_of(outages_, [&](const Outage& outage) {
+    return outage.target == Target{Role::kNode, node} && !outage.killed && outage.span.Overlaps(span);
+  });
 }
 
 bool Outages::AnyDuring(Interval span) const {

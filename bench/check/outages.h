@@ -19,8 +19,15 @@ class Outages {
     double silent_since = 0;
     bool read_later = false;  // Then it was not lost for good, so a holder must have been merely silent.
     const Outcome* stat = nullptr;  // The last that named the object's holders, if any did.
+    bool evicted = false;           // Some of its replicas may have been evicted.
   };
   bool MayHaveLost(const Question& question) const;
+
+  // When the node was first killed after `t`, or kForever. A kill in the set-up has no time, so it gives `t`.
+  double KilledAfter(uint32_t node, double t) const;
+  // Whether, within `span`, the node was silent for long enough to be given up, as Question has it.
+  bool LongSilent(uint32_t node, Interval span, double silent_since) const;
+  bool SilentDuring(uint32_t node, Interval span) const;
 
   bool AnyDuring(Interval span) const;
   bool EvictingDuring(Interval span) const;
@@ -31,6 +38,8 @@ class Outages {
     Interval span;
     bool killed = false;  // Otherwise silent: paused or cut off.
   };
+
+  static bool IsLongSilence(const Outage& outage, double now, double silent_since);
 
   std::vector<Outage> outages_;
   std::vector<Interval> evicting_;

@@ -14,6 +14,15 @@ inline double UnixNow() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
+// Tries again if the thread was held up between looking at the two clocks.
+inline double UnixTimeOf(double time) {
+  constexpr double kMostError = 1e-4;
+  while (true) {
+    const double before = Now(), unix_now = UnixNow();
+    if (Now() - before < kMostError) return unix_now + (time - before);
+  }
+}
+
 inline void SleepFor(double seconds) { std::this_thread::sleep_for(std::chrono::duration<double>(seconds)); }
 
 inline void SleepUntil(double time) { SleepFor(time - Now()); }

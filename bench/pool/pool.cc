@@ -31,6 +31,8 @@ std::string RangewellProgram() {
   throw std::runtime_error("the rangewell program is neither beside this one nor in PATH; run `make`");
 }
 
+fs::path ReplicaLogOf(fs::path log) { return log.replace_extension("replicas"); }
+
 }  // namespace
 
 Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape) {
@@ -65,6 +67,7 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
     } else {
       add({"--pool", address_, "--memory", std::to_string(shape.node_bytes)});
       add({"--domain", ToString(server.target)});
+      if (shape.replica_logs) add({"--replica-log", ReplicaLogOf(server.log)});
       if (shape.node_threads > 0) add({"--threads", std::to_string(shape.node_threads)});
     }
   }
@@ -231,8 +234,17 @@ std::vector<std::string> Pool::Crashes() {
   return crashes_;
 }
 
+std::vector<fs::path> Pool::ReplicaLogs() const {
+  std::vector<fs::path> logs;
+  for (uint32_t i = 0; shape_.replica_logs && i < shape_.nodes; ++i)
+    logs.push_back(ReplicaLogOf(servers_[i].log));
+  return logs;
+}
+
 void Pool::CopyLogs(const fs::path& folder) const {
   fs::create_directories(folder);
+  for (const fs::path& log : ReplicaLogs())
+    fs::copy_file(log, folder / log.filename(), fs::copy_options::overwrite_existing);
   for (const Server& server : servers_) {
     fs::copy_file(server.log, folder / server.log.filename(), fs::copy_options::overwrite_existing);
   }

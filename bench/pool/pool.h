@@ -66,6 +66,8 @@ class Pool {
   // Servers that ended though nobody killed them, each with the end of its log.
   std::vector<std::string> Crashes();
 
+  std::vector<std::filesystem::path> ReplicaLogs() const;  // By node.
+
   void CopyLogs(const std::filesystem::path& folder) const;
 
  private:

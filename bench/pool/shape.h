@@ -13,6 +13,7 @@ struct PoolShape {
   uint32_t metas = 2;
   uint32_t etcds = 0;         // With none, the ledger is a SQLite file.
   uint32_t node_threads = 0;  // 0 leaves the node's default.
+  bool replica_logs = false;  // Nodes log what they store and evict, for the checker.
   bool hosts = false;         // A network namespace for each server. Otherwise all are on loopback.
   double link_mbit = 0;       // Caps the links of the nodes' hosts; 0 is no cap. Needs `hosts`.
 };

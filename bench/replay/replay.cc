@@ -16,6 +16,7 @@
 #include "replay/monitor.h"
 #include "replay/worker.h"
 #include "workload/lines.h"
+#include "workload/replica_logs.h"
 
 namespace rangewell::bench {
 namespace {
@@ -56,7 +57,7 @@ class Driver {
         schedule_(workload_, running_.share),
         shared_(workload_, clients_.size()) {
     record_.nonce = running_.start_at ? static_cast<uint64_t>(*running_.start_at * 1000) : NewNonce();
-    client_options_.name_space = fmt::format("bench-{}", record_.nonce);
+    client_options_.name_space = NamespaceOfRun(record_.nonce);
     if (running_.start_at) agreed_zero_ = Now() + *running_.start_at - UnixNow();
     if (options.running) faults_.clear();
   }
@@ -70,6 +71,7 @@ class Driver {
     SetUp();
     RunTimed();
     if (monitor) monitor->Finish(control_.zero, record_);
+    if (pool_) AddReplicaLogs(pool_->ReplicaLogs(), record_);
     if (pool_) record_.crashes = pool_->Crashes();
     if (pool_ && !options_.logs.empty()) pool_->CopyLogs(options_.logs);
     CollectOutcomes();
@@ -79,6 +81,7 @@ class Driver {
  private:
   void StartPool() {
     PoolShape& shape = record_.workload.pool;
+    shape.replica_logs = true;
     shape.hosts = EnterNewNetwork() && !options_.loopback;
     if (!shape.hosts &&
         (shape.link_mbit > 0 || std::ranges::count(faults_, Action::kCut, &Fault::action) > 0)) {
@@ -191,6 +194,7 @@ class Driver {
 
   void RunTimed() {
     control_.zero = agreed_zero_.value_or(Now() + 0.05);
+    record_.zero = UnixTimeOf(control_.zero);
     Progress(
         fmt::format("running for {:.1f} s, of which {:.1f} s are warm-up", workload_.end, workload_.warm_up));
     const auto pass_time = [&](double until) {

@@ -1,8 +1,8 @@
 // Load of every kind under faults of every kind, for the judge to hold against the promises.
 //
 // It runs in rounds. Faults come in a round's first part. The pool then gets time to settle, and the round
-// ends with calls that must all work. Only every fourth round writes enough to evict, since eviction excuses
-// a miss: in the others an object must be there unless its holders were hit.
+// ends with calls that must all work. Only every fourth round writes enough to evict, so in the others an
+// object must be there unless its holders were hit.
 #include <fmt/format.h>
 
 #include <algorithm>

@@ -7,6 +7,7 @@
 #include "check/findings.h"
 #include "common/clock.h"
 #include "common/contents.h"
+#include "common/must.h"
 #include "common/sandbox.h"
 #include "common/usage.h"
 #include "pool/pool.h"
@@ -14,6 +15,7 @@
 #include "scenarios/prefix_cache.h"
 #include "scenarios/traffic.h"
 #include "workload/lines.h"
+#include "workload/replica_logs.h"
 
 namespace rangewell::bench {
 namespace {
@@ -123,8 +125,11 @@ Report Churn(const Options& options, const std::filesystem::path& trace, std::op
   for (const Request& request : requests) ideal.Serve(request);
 
   EnterNewNetwork();
-  Pool pool(shape);
-  const std::unique_ptr<Client> client = pool.AwaitServing();
+  shape.replica_logs = true;
+  Pool pool(shape, NamespaceOfRun(record.nonce));
+  pool.AwaitServing();
+  const std::unique_ptr<Client> client =
+      Must(Client::Connect(pool.address(), {.name_space = NamespaceOfRun(record.nonce), .threads = 1}));
   Progress(fmt::format("{} requests on {} nodes of {} MB", requests.size(), shape.nodes,
                        shape.node_bytes / 1'000'000));
   Monitor monitor(*client, 1);
@@ -146,6 +151,8 @@ Report Churn(const Options& options, const std::filesystem::path& trace, std::op
   costs.lookups = client->counters().lookups;
   costs.requests = client->counters().requests;
   monitor.Finish(store.zero(), record);
+  record.zero = UnixTimeOf(store.zero());
+  AddReplicaLogs(pool.ReplicaLogs(), record);
   record.crashes = pool.Crashes();
 
   Report report = Findings(std::move(record)).Summary();

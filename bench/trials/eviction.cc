@@ -5,11 +5,13 @@
 //
 // A policy is ORDER,YOUNG,READS,CHAIN,PLACE,BONUS:
 //   ORDER  lru, or s3fifo with a probation of a tenth (s3) or of two thirds (s3long).
-//   YOUNG  A spare is shed once it has gone unused while its node took in this share of its memory. 9 is never.
+//   YOUNG  A spare is shed once it has gone unused while its node took in this share of its memory. 9 is
+//   never.
 //          If negative, that is the least, and it grows to cover all reads while none is of an old object.
 //   READS  An object is passed over while it has been idle for less time than about this many of its last
 //          reads spanned. 0 is never.
-//   CHAIN  -1: nothing. 0: a save marks the objects before it as used, the first last. Above that, each is also
+//   CHAIN  -1: nothing. 0: a save marks the objects before it as used, the first last. Above that, each is
+//   also
 //          moved ahead by this share of a node's memory times the logarithm of the objects that follow it.
 //   PLACE  The lasting copy goes to the node that has kept least (0), or whose next victim is oldest (1).
 //          The writer's own node is forgiven a tenth. With 2 and 3 it is forgiven nothing.
@@ -186,13 +188,15 @@ class Model {
       Refresh(r);
     }
     if (lru()) {
-      for (size_t left = node.queue.size(); left > 0 && BeingRead(*node.queue.begin()->second->object); --left)
+      for (size_t left = node.queue.size(); left > 0 && BeingRead(*node.queue.begin()->second->object);
+           --left)
         Move(*node.queue.begin()->second, Stamp(node), false);
       return *node.queue.begin()->second;
     }
     const double share = policy_.order[2] == 'l' ? 2.0 / 3 : 0.1;
     while (true) {
-      const bool probation = !node.queue.empty() && (node.probation >= share * capacity_ || node.proven.empty());
+      const bool probation =
+          !node.queue.empty() && (node.probation >= share * capacity_ || node.proven.empty());
       Replica& r = *(probation ? node.queue : node.proven).begin()->second;
       if (r.lives-- == 0) return r;
       Move(r, Stamp(node), true);
@@ -237,10 +241,12 @@ int main(int argc, char** argv) {
   }
   for (int i = 2; i < argc; ++i) {
     Policy policy;
-    std::sscanf(argv[i], "%15[^,],%lf,%lf,%lf,%d,%lf", policy.order, &policy.young, &policy.reads, &policy.chain, &policy.place, &policy.bonus);
+    std::sscanf(argv[i], "%15[^,],%lf,%lf,%lf,%d,%lf", policy.order, &policy.young, &policy.reads,
+                &policy.chain, &policy.place, &policy.bonus);
     std::vector<std::future<std::pair<double, double>>> runs;
     for (double share : shares)
-      runs.push_back(std::async([&, share] { return Model(policy, share * trace.distinct_blocks).Run(trace); }));
+      runs.push_back(
+          std::async([&, share] { return Model(policy, share * trace.distinct_blocks).Run(trace); }));
     fmt::print("\n{:22}", argv[i]);
     for (auto& run : runs) {
       const auto [hits, exposed] = run.get();

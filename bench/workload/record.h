@@ -41,13 +41,28 @@ struct PoolSample {
   uint64_t relaying = 0;  // Nodes that hold relay copies.
 };
 
+// A line of a node's replica log.
+struct ReplicaEvent {
+  enum Kind : uint8_t { kPublished, kShed, kEvicted, kDamaged, kDropped };
+
+  double t = 0;
+  Kind kind = kPublished;
+  uint32_t node = 0;
+  uint32_t key = 0;  // In Workload::keys.
+  Version version;
+};
+
 struct Record {
   Workload workload;  // Its faults are those that were carried out, at the times they were.
   uint64_t nonce = 0;
+  double zero = 0;                // When the workload's clock started, in Unix time.
   std::vector<Outcome> outcomes;  // One for each operation.
   std::vector<std::string> messages = {""};
 
-  std::vector<Interval> evicting;  // When nodes may have evicted, going by their own counts.
+  // Each node's are in order. Without them the checker has only `evicting`, which says when nodes may have
+  // evicted anything at all, going by their own counts.
+  std::optional<std::vector<ReplicaEvent>> replica_events;
+  std::vector<Interval> evicting;
   std::vector<PoolSample> pool_samples;
   std::vector<std::string> crashes;
 

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "workload/lines.h"
+#include "workload/replica_logs.h"
 
 namespace rangewell::bench {
 
@@ -69,11 +70,21 @@ class RecordReader {
       StandInForLost();
     }
     record_.workload.ops = std::move(ops_);
+    AddReplicaEvents();
     std::ranges::stable_sort(record_.workload.faults, {}, &Fault::t);
     return std::move(record_);
   }
 
  private:
+  void AddReplicaEvents() {
+    std::unordered_map<std::string_view, uint32_t> keys;
+    for (const std::string& key : record_.workload.keys) keys.emplace(key, keys.size());
+    for (auto& [key, event] : replica_events_) {
+      event.key = keys.at(key);
+      record_.replica_events.value().push_back(event);
+    }
+  }
+
   void StandInForLost() {
     for (OpId id = 0; id < ops_.size(); ++id) {
       if (!seen_[id]) ops_[id] = {.t = kLost, .kind = Kind::kStat};
@@ -92,6 +103,8 @@ class RecordReader {
       lines_.ReadHeader(line);
       record_.workload.scenario = line.value("scenario", "");
       record_.nonce = line["nonce"];
+      record_.zero = line.value("zero", 0.0);
+      if (line.value("replica_logs", false)) record_.replica_events.emplace();
       record_.usage = line.value("usage", Json::object());
       const size_t count = line.at("ops");
       ops_.resize(count), seen_.resize(count), record_.outcomes.resize(count);
@@ -112,6 +125,10 @@ class RecordReader {
   }
 
   void ReadBody(const Json& line) {
+    if (line.contains("event")) {
+      replica_events_.emplace_back(line.at("key"), ReadReplicaEvent(line, line.at("at"), line.at("node")));
+      return;
+    }
     const size_t count = lines_.ReadBody(line);
     for (size_t i = 0; i < count; ++i) {
       const OpId id = line.at("id").get<OpId>() + i;
@@ -145,6 +162,7 @@ class RecordReader {
   LineReader lines_{record_.workload};
   std::vector<Op> ops_;
   std::vector<bool> seen_;
+  std::vector<std::pair<std::string, ReplicaEvent>> replica_events_;  // Each with its key.
   std::unordered_map<std::string, uint16_t> messages_;
 };
 
@@ -156,6 +174,8 @@ void WriteRecord(const std::filesystem::path& file, const Record& record, Share 
   Report header = HeaderLine(workload);
   header.update({{"scenario", workload.scenario},
                  {"nonce", record.nonce},
+                 {"zero", record.zero},
+                 {"replica_logs", record.replica_events.has_value()},
                  {"ops", workload.ops.size()},
                  {"costs", Json(record.costs)},
                  {"usage", record.usage},
@@ -174,6 +194,9 @@ void WriteRecord(const std::filesystem::path& file, const Record& record, Share 
       out << R"(,"verdict":")" << kVerdicts[static_cast<size_t>(verdicts[id])] << '"';
     }
     out << "}\n";
+  }
+  if (record.replica_events) {
+    for (const ReplicaEvent& event : *record.replica_events) out << ReplicaEventLine(workload, event) << '\n';
   }
   if (!out.flush()) throw std::runtime_error("cannot write " + file.string());
 }

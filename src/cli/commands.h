@@ -42,6 +42,7 @@ struct NodeOptions {
   node::Config config = {.listen = "127.0.0.1:7410"};
   ServerOptions server;
   int threads = 0;  // 0 picks a number.
+  std::string replica_log;
 };
 Status RunNode(const NodeOptions& options);
 

@@ -199,6 +199,8 @@ class CommandLine {
         ->default_str("to suit the cores and memory");
     node->add_option("--domain", node_.config.domain,
                      "Failure domain: no two replicas share one (default: the host)");
+    node->add_option("--replica-log", node_.replica_log,
+                     "Append a line to this file for each replica that is stored, evicted or dropped");
 
     CLI::App* meta = Add(group, "meta", "Run a meta server", [this] { return RunMeta(meta_); });
     AddAddresses(meta, meta_.config.listen, meta_.config.advertise, meta_.server);

@@ -16,6 +16,7 @@
 #include "launch/process.h"
 #include "ledger/open.h"
 #include "meta/server.h"
+#include "monitor/replica_log.h"
 #include "monitor/sites.h"
 #include "node/node.h"
 
@@ -68,6 +69,11 @@ Status RunNode(const NodeOptions& options) {
   if (!process.ok()) return process.status();
   config.credentials = process->keys.credentials();
   config.max_connections = sysconf(_SC_OPEN_MAX);
+  if (!options.replica_log.empty()) {
+    auto log = monitor::OpenReplicaLog(options.replica_log);
+    if (!log.ok()) return log.status();
+    config.observer = std::move(*log);
+  }
 
   const int thread_count = options.threads > 0 ? options.threads : DefaultNodeThreads(config.memory);
   io::LoopThreads threads(thread_count, "node");

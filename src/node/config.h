@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "access/credentials.h"
+#include "node/replica_event.h"
 
 namespace rangewell::node {
 
@@ -16,6 +17,7 @@ struct Config {
   uint64_t memory = 0;
   size_t max_connections = SIZE_MAX;  // If the process has too few descriptors for the usual limit.
   access::CredentialsPtr credentials = nullptr;
+  ReplicaObserver observer = {};
 };
 
 }  // namespace rangewell::node

@@ -5,13 +5,14 @@
 
 namespace rangewell::node {
 
-Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena)
-    : store_(
-          std::move(arena),
-          [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportLosses(); }); },
-          [this, &first_loop](const Version& version) {
-            first_loop.Post([this, version] { owner_links_->relay_puller().Pull(version); });
-          }),
+Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, ReplicaObserver observer)
+    : store_(std::move(arena),
+             {.on_loss = [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportLosses(); }); },
+              .on_wanted =
+                  [this, &first_loop](const Version& version) {
+                    first_loop.Post([this, version] { owner_links_->relay_puller().Pull(version); });
+                  },
+              .observer = std::move(observer)}),
       outflow_(first_loop) {}
 
 Node::~Node() = default;
@@ -20,7 +21,7 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
   auto arena = Arena::Reserve(config.memory);
   if (!arena.ok()) return arena.status();
   io::Loop& first_loop = *loops.front();
-  std::unique_ptr<Node> node(new Node(first_loop, std::move(*arena)));
+  std::unique_ptr<Node> node(new Node(first_loop, std::move(*arena), config.observer));
   auto listener = first_loop.Listen(config.listen, loops,
                                     [self = node.get()](size_t worker, std::unique_ptr<io::Stream> stream) {
                                       self->workers_[worker]->Serve(std::move(stream));

@@ -30,7 +30,7 @@ class Node {
   Store& store() { return store_; }
 
  private:
-  Node(io::Loop& first_loop, std::shared_ptr<Arena> arena);
+  Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, ReplicaObserver observer);
 
   std::string address_;
   Store store_;

@@ -13,14 +13,13 @@ constexpr size_t kMostUsedReported = 4;
 
 }  // namespace
 
-Store::Store(std::shared_ptr<Arena> arena, std::function<void()> on_loss,
-             std::function<void(const Version&)> on_wanted)
+Store::Store(std::shared_ptr<Arena> arena, Hooks hooks)
     : arena_(std::move(arena)),
-      on_loss_(std::move(on_loss)),
+      hooks_(std::move(hooks)),
       max_overhead_(MaxOverhead(capacity())),
       order_(arena_->page_count()),
       relays_(arena_,
-              {.wanted = std::move(on_wanted), .lost = [this](const Relay& relay) {
+              {.wanted = hooks_.on_wanted, .lost = [this](const Relay& relay) {
                  std::lock_guard lock(mutex_);
                  NoteLoss({.key = relay.terms().key, .version = relay.terms().version, .relay = true});
                }}) {}
@@ -76,7 +75,7 @@ bool Store::EvictOne() {
   auto replica = replicas_.find(*chosen);
   ++stats_.evictions;
   eviction_ages_.Add(last_tick_ - replica->second.last_used);
-  victim = Lose(replica, /*evicted=*/true);
+  victim = Lose(replica, ReplicaEvent::kEvicted);
   return true;
 }
 
@@ -102,6 +101,7 @@ bool Store::Publish(const Version& version) {
     replica.last_used = last_tick_;
     published_pages_ += replica.object->page_count();
     stats_.object_bytes += replica.object->size();
+    Observe(ReplicaEvent::kPublished, replica);
   }
   return true;
 }
@@ -128,9 +128,14 @@ Pin Store::Peek(const Version& version) {
   return replica != nullptr ? replica->object : nullptr;
 }
 
-Pin Store::Unlist(Replicas::iterator found) {
+void Store::Observe(ReplicaEvent::Kind kind, const Replica& replica) const {
+  if (hooks_.observer) hooks_.observer({kind, replica.holding.key, replica.holding.version});
+}
+
+Pin Store::Unlist(Replicas::iterator found, ReplicaEvent::Kind why) {
   Replica& replica = found->second;
   if (replica.holding.stage == Stage::kPublished) {
+    Observe(why, replica);
     order_.Remove(replica.place);
     published_pages_ -= replica.object->page_count();
     stats_.object_bytes -= replica.object->size();
@@ -142,13 +147,13 @@ Pin Store::Unlist(Replicas::iterator found) {
 }
 
 void Store::NoteLoss(Loss loss) {
-  if (losses_.empty()) on_loss_();
+  if (losses_.empty()) hooks_.on_loss();
   losses_.push_back(std::move(loss));
 }
 
-Pin Store::Lose(Replicas::iterator replica, bool evicted) {
-  NoteLoss({replica->second.holding.key, replica->first, evicted});
-  return Unlist(replica);
+Pin Store::Lose(Replicas::iterator replica, ReplicaEvent::Kind why) {
+  NoteLoss({replica->second.holding.key, replica->first, /*evicted=*/why != ReplicaEvent::kDamaged});
+  return Unlist(replica, why);
 }
 
 void Store::Drop(const Version& version) {
@@ -179,7 +184,7 @@ void Store::ReportDamage(const Version& version) {
   std::lock_guard lock(mutex_);
   if (FindPublished(version) == nullptr) return;
   ++stats_.damaged;
-  Lose(replicas_.find(version), /*evicted=*/false);
+  Lose(replicas_.find(version), ReplicaEvent::kDamaged);
 }
 
 void Store::Clear() {

@@ -12,6 +12,7 @@
 #include "node/eviction_order.h"
 #include "node/heavy_hitters.h"
 #include "node/relay_shelf.h"
+#include "node/replica_event.h"
 #include "node/stored_object.h"
 
 namespace rangewell::node {
@@ -51,10 +52,13 @@ struct StoreStats {
 // Safe to use from any thread.
 class Store {
  public:
-  // `on_loss` says that TakeLosses has something new, and `on_wanted` that a relay has parts to be pulled.
-  // They are called on any thread.
-  Store(std::shared_ptr<Arena> arena, std::function<void()> on_loss,
-        std::function<void(const Version&)> on_wanted);
+  // These are called on any thread.
+  struct Hooks {
+    std::function<void()> on_loss;                  // TakeLosses has something new.
+    std::function<void(const Version&)> on_wanted;  // A relay has parts to be pulled.
+    ReplicaObserver observer = {};
+  };
+  Store(std::shared_ptr<Arena> arena, Hooks hooks);
 
   RelayShelf& relays() { return relays_; }
 
@@ -104,12 +108,13 @@ class Store {
   bool MakeRoom(size_t page_count, std::vector<PageNumber>& pages);
   bool EvictOne();
   void NoteLoss(Loss loss);
-  Pin Unlist(Replicas::iterator found);
-  Pin Lose(Replicas::iterator replica, bool evicted);
+  void Observe(ReplicaEvent::Kind kind, const Replica& replica) const;
+  Pin Unlist(Replicas::iterator found, ReplicaEvent::Kind why = ReplicaEvent::kDropped);
+  Pin Lose(Replicas::iterator replica, ReplicaEvent::Kind why);
   Replica* FindPublished(const Version& version);
 
   const std::shared_ptr<Arena> arena_;
-  const std::function<void()> on_loss_;
+  const Hooks hooks_;
   const size_t max_overhead_;
 
   // Held while making room, so that one writer does not take what another has just freed. Readers never

@@ -44,6 +44,16 @@ class JudgeTest : public testing::Test {
   void Node(double t, Action action, uint32_t node) {
     record_.workload.faults.push_back({t, action, {Role::kNode, node}});
   }
+  void Log(double t, ReplicaEvent::Kind kind, uint32_t node, uint64_t version = 1) {
+    if (!record_.replica_events) record_.replica_events.emplace();
+    record_.replica_events->push_back({.t = t, .kind = kind, .node = node, .version = {.low = version}});
+  }
+  // On a pool that evicts all the time, with replicas on nodes 0 and 1.
+  OpId LoggedPut(double t, uint64_t version = 1) {
+    record_.evicting = {{0, 100}};
+    for (const uint32_t node : {0, 1}) Log(t + 0.005, ReplicaEvent::kPublished, node, version);
+    return Put(t);
+  }
   OpId Settled(OpId id) {
     record_.workload.ops[id].label = record_.workload.AddLabel(kSettled);
     return id;
@@ -181,6 +191,69 @@ TEST_F(JudgeTest, SilentHoldersExcuseAMissOnlyAfterALeaseAndUntilTheyReturn) {
   EXPECT_EQ(VerdictOn(Miss(3)), Verdict::kFailure);
   EXPECT_EQ(VerdictOn(Miss(12)), Verdict::kMiss);
   EXPECT_EQ(VerdictOn(Miss(40)), Verdict::kFailure);
+}
+
+TEST_F(JudgeTest, WithLogsAMissNeedsEveryReplicaToHaveBeenEvicted) {
+  LoggedPut(0);
+  const OpId early = Miss(3), late = Miss(5);
+  EXPECT_EQ(VerdictOn(late), Verdict::kFailure);
+  Log(1, ReplicaEvent::kShed, 0);
+  EXPECT_EQ(VerdictOn(late), Verdict::kFailure);
+  Log(4, ReplicaEvent::kEvicted, 1);
+  EXPECT_EQ(VerdictOn(late), Verdict::kMiss);
+  EXPECT_EQ(VerdictOn(early), Verdict::kFailure);
+}
+
+TEST_F(JudgeTest, AReplicaThatWasDroppedForNoReasonIsALoss) {
+  LoggedPut(0), Log(1, ReplicaEvent::kShed, 0), Log(2, ReplicaEvent::kDropped, 1);
+  EXPECT_EQ(VerdictOn(Miss(3)), Verdict::kFailure);
+}
+
+TEST_F(JudgeTest, AKillAccountsOnlyForTheReplicasThatItsNodeHad) {
+  Node(0, Action::kRestart, 1);
+  LoggedPut(1), Log(2, ReplicaEvent::kShed, 0), Node(3, Action::kKill, 2);
+  const OpId miss = Miss(30);
+  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  Node(4, Action::kKill, 1);
+  EXPECT_EQ(VerdictOn(miss), Verdict::kMiss);
+  Log(3, ReplicaEvent::kPublished, 3);  // A repair.
+  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+}
+
+TEST_F(JudgeTest, TheSilenceOfTheLastHolderExcusesAMissUntilItReturns) {
+  LoggedPut(0), Log(1, ReplicaEvent::kShed, 0), Node(2, Action::kPause, 1), Node(20, Action::kResume, 1);
+  EXPECT_EQ(VerdictOn(Miss(3)), Verdict::kFailure);
+  EXPECT_EQ(VerdictOn(Miss(15)), Verdict::kMiss);
+  EXPECT_EQ(VerdictOn(Miss(40)), Verdict::kFailure);
+}
+
+TEST_F(JudgeTest, TheEvictionOfOneVersionDoesNotExcuseTheLossOfTheNext) {
+  LoggedPut(0), Log(1, ReplicaEvent::kEvicted, 0), Log(1, ReplicaEvent::kEvicted, 1), LoggedPut(2, 2);
+  EXPECT_THAT(Broken(), IsEmpty());
+  EXPECT_EQ(VerdictOn(Miss(3)), Verdict::kFailure);
+}
+
+TEST_F(JudgeTest, TwoNodesMayNotBothShedAnObject) {
+  LoggedPut(0), Log(1, ReplicaEvent::kShed, 0);
+  EXPECT_THAT(Broken(), IsEmpty());
+  Log(1.001, ReplicaEvent::kShed, 1);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
+}
+
+TEST_F(JudgeTest, ASpareMayBeShedOnlyUntilItCanHaveHeardThatItIsTheLast) {
+  LoggedPut(0), Node(1, Action::kKill, 0), Log(1.1, ReplicaEvent::kShed, 1);
+  EXPECT_THAT(Broken(), IsEmpty());
+  record_.replica_events->back().t = 20;
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
+}
+
+TEST_F(JudgeTest, WithLogsReplicasAreCountedWhileThePoolEvicts) {
+  LoggedPut(0), Stat(1, {0});
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kReplicated));
+  Log(0.5, ReplicaEvent::kShed, 1);
+  EXPECT_THAT(Broken(), IsEmpty());
+  (*record_.replica_events)[1].t = 0.4;  // After the put was acknowledged.
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kReplicated));
 }
 
 TEST_F(JudgeTest, AnAcknowledgementNeedsEveryReplica) {

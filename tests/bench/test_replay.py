@@ -120,6 +120,26 @@ def test_a_read_of_several_objects_is_one_call_and_each_object_is_checked(tmp_pa
         assert {row["promise"]: row["broken"] for row in report["promises"] if row["broken"]} == {promise: 1}
 
 
+def test_on_a_pool_that_evicts_each_miss_is_held_against_the_nodes_logs(tmp_path):
+    keys = [f"k{i}" for i in range(60)]
+    workload = [header(node_bytes=4 << 20)]
+    workload += [put(key, 400_000, t=i / 100, client=i % 3) for i, key in enumerate(keys)]
+    workload += [read(key, [[0, 100]], t=1.5) for key in keys]
+    record = tmp_path / "record.jsonl"
+    report = finish(start("run", write(tmp_path / "workload.jsonl", workload), "--record", record, *PATIENT))
+    assert report["replica_logs"]
+    assert report["misses"] > 0
+
+    lines = load(record)
+    missed = next(line["key"] for line in lines if line.get("verdict") == "miss")
+    ends = [line for line in lines if line.get("key") == missed and line.get("event") in ("shed", "evicted")]
+    lost = [line for line in lines if line is not ends[0]]
+    shed_twice = [line | {"event": "shed"} if line in ends else line for line in lines]
+    for doctored, complaint in [(lost, "missed an object"), (shed_twice, "shed the last replica")]:
+        report = finish(start("check", write(tmp_path / "doctored.jsonl", doctored), *PATIENT), status=1)
+        assert [complaint in violation for violation in report["violations"]] == [True]
+
+
 @pytest.mark.parametrize(
     ("line", "complaint"),
     [

@@ -1,0 +1,89 @@
+#include "check/replica_history.h"
+
+#include <algorithm>
+#include <set>
+
+namespace rangewell::bench {
+namespace {
+
+// The longest that a spare may go on being one after the replica that it relies on has gone. The news passes
+// through a meta server, and each of its two streams is given up after 3 s of silence.
+constexpr double kSpareHearsWithin = 7;
+
+}  // namespace
+
+ReplicaHistory::ReplicaHistory(std::span<const ReplicaEvent* const> events, const Outages& outages)
+    : outages_(outages) {
+  for (const ReplicaEvent* event : events) {
+    Replicas& replicas = versions_[event->version];
+    if (event->kind == ReplicaEvent::kPublished) {
+      replicas.push_back({.node = event->node, .held = {event->t, kForever}});
+      continue;
+    }
+    const auto last = std::ranges::find(replicas.rbegin(), replicas.rend(), event->node, &Replica::node);
+    if (last == replicas.rend() || last->fate) continue;
+    last->held.to = event->t;
+    last->fate = event->kind;
+  }
+}
+
+std::vector<const Replicas*> ReplicaHistory::PublishedDuring(Interval span) const {
+  std::vector<const Replicas*> found;
+  for (const auto& [version, replicas] : versions_) {
+    double first = kForever;
+    for (const Replica& replica : replicas) first = std::min(first, replica.held.from);
+    if (span.Contains(first)) found.push_back(&replicas);
+  }
+  return found;
+}
+
+bool ReplicaHistory::AccountsFor(const Replicas& replicas, const Outages::Question& question) const {
+  const double now = question.span.to;
+  return std::ranges::all_of(replicas, [&](const Replica& replica) {
+    if (replica.held.from > now || replica.EvictedBy(now)) return true;
+    // A node that was given up for lost is told to drop its replica when it returns, if the pool has lost
+    // the other replicas meanwhile.
+    const Interval held = {replica.held.from, std::min(replica.held.to, now)};
+    const double silent_since = replica.fate == ReplicaEvent::kDropped
+                                    ? std::min(question.silent_since, held.to)
+                                    : question.silent_since;
+    return outages_.KilledAfter(replica.node, held.from) <= held.to ||
+           outages_.LongSilent(replica.node, held, silent_since);
+  });
+}
+
+std::vector<ReplicaHistory::Shed> ReplicaHistory::Sheds() const {
+  std::vector<Shed> sheds;
+  for (const auto& [version, replicas] : versions_) {
+    for (const Replica& replica : replicas) {
+      if (replica.fate != ReplicaEvent::kShed) continue;
+      const auto stood_behind = [&](const Replica& other) { return StoodBehind(other, replica); };
+      sheds.push_back({replica, std::ranges::any_of(replicas, stood_behind)});
+    }
+  }
+  return sheds;
+}
+
+bool ReplicaHistory::StoodBehind(const Replica& keeper, const Replica& shed) const {
+  const double when = shed.held.to;
+  if (keeper.node == shed.node || keeper.held.from > when) return false;
+  const double gone = std::min(keeper.held.to, outages_.KilledAfter(keeper.node, keeper.held.from));
+  if (gone > when) return true;
+  if (keeper.fate == ReplicaEvent::kShed) return false;
+  return when - gone <= kSpareHearsWithin ||
+         outages_.SilentDuring(shed.node, {when - kSpareHearsWithin, when});
+}
+
+size_t CountNodes(const Replicas& replicas, double by) {
+  std::set<uint32_t> nodes;
+  for (const Replica& replica : replicas) {
+    if (replica.held.from <= by) nodes.insert(replica.node);
+  }
+  return nodes.size();
+}
+
+size_t CountEvictions(const Replicas& replicas, double by) {
+  return std::ranges::count_if(replicas, [&](const Replica& replica) { return replica.EvictedBy(by); });
+}
+
+}  // namespace rangewell::bench

@@ -1,0 +1,44 @@
+#include "monitor/replica_log.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <nlohmann/json.hpp>
+
+#include "io/descriptor.h"
+
+namespace rangewell::monitor {
+namespace {
+
+// In the order of ReplicaEvent::Kind.
+constexpr std::array kEventNames = {"published", "shed", "evicted", "damaged", "dropped"};
+
+std::string LineFor(const node::ReplicaEvent& event) {
+  const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
+  // A key need not be UTF-8.
+  const std::string key =
+      nlohmann::json(event.key).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  return fmt::format(R"({{"time":{:.6f},"event":"{}","key":{},"version":"{}"}}{})", now.count(),
+                     kEventNames.at(event.kind), key, event.version.ToString(), '\n');
+}
+
+}  // namespace
+
+Result<node::ReplicaObserver> OpenReplicaLog(const std::string& path) {
+  // Only its owner may read it, since it has the keys of every namespace.
+  const auto file =
+      std::make_shared<io::Descriptor>(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  if (!*file) {
+    return Status(Code::kInvalid, fmt::format("cannot open the replica log {}: {}. Choose another path", path,
+                                              std::generic_category().message(errno)));
+  }
+  return node::ReplicaObserver([file, path, warned = false](const node::ReplicaEvent& event) mutable {
+    const std::string line = LineFor(event);
+    if (write(file->number(), line.data(), line.size()) != std::ssize(line) && !std::exchange(warned, true))
+      spdlog::error("the replica log {} is missing lines. Check that its disk has room", path);
+  });
+}
+
+}  // namespace rangewell::monitor

@@ -1,0 +1,29 @@
+// What a node can report about each of its replicas: when it became readable, and when and why it went.
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "rangewell/types.h"
+
+namespace rangewell::node {
+
+struct ReplicaEvent {
+  enum Kind {
+    kPublished,
+    kShed,     // It was a spare, and went to make room.
+    kEvicted,  // It was not a spare, and went to make room.
+    kDamaged,
+    kDropped,  // A meta server said so: the object was removed or replaced, or the node is being drained.
+  };
+
+  Kind kind;
+  std::string_view key;
+  Version version;
+};
+
+// Called on any thread, one call at a time, and before any other process can see the change. It must not
+// call the node.
+using ReplicaObserver = std::function<void(const ReplicaEvent&)>;
+
+}  // namespace rangewell::node
