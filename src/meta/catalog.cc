@@ -106,6 +106,12 @@ void Catalog::Order(NodeId node, wire::Order order, OnVerdict on_verdict) {
   services_.roster.Send(services_.roster[node], std::move(order), lifetime_.Guard(std::move(answered)));
 }
 
+void Catalog::Order(NodeId node, wire::Order::Kind kind, const Entry& entry, OnVerdict on_verdict) {
+  wire::Order order = OrderFor(kind, entry.key, entry.version);
+  order.set_digest(entry.digest);
+  Order(node, std::move(order), std::move(on_verdict));
+}
+
 size_t CountDomains(const std::vector<NodeInfo*>& nodes) {
   size_t domains = 0;
   for (auto node = nodes.begin(); node != nodes.end(); ++node) {

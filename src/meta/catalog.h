@@ -53,9 +53,7 @@ class Catalog {
   // `on_verdict` is given the entry, if it still has that version, and the verdict, if one came.
   using OnVerdict = std::function<void(Entry*, wire::Verdict*)>;
   void Order(NodeId node, wire::Order order, OnVerdict on_verdict);
-  void Order(NodeId node, wire::Order::Kind kind, const Entry& entry, OnVerdict on_verdict) {
-    Order(node, OrderFor(kind, entry.key, entry.version), std::move(on_verdict));
-  }
+  void Order(NodeId node, wire::Order::Kind kind, const Entry& entry, OnVerdict on_verdict);
   static wire::Order OrderFor(wire::Order::Kind kind, const std::string& key, const Version& version);
 
  private:

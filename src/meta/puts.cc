@@ -174,6 +174,8 @@ void Puts::Publish(Entry& entry, NodeId node, std::function<void(bool)> done) {
     }
     done(counts);
   };
+  // The node refuses unless the replica was written for this key and manifest. A commit is only the writer's
+  // word.
   catalog_.Order(node, wire::Order::PUBLISH, entry, std::move(answered));
 }
 

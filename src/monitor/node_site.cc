@@ -33,6 +33,9 @@ Response Scrape(node::Node& node) {
   metrics.Counter("overdue_transfers_total", "Reads and writes cut off at their deadline.", traffic.overdue);
 
   metrics.Counter("evictions_total", "Replicas evicted to make room.", store.evictions);
+  metrics.Counter("preemptions_total",
+                  "Objects taken from transfers, since their namespace held over its share.",
+                  store.preemptions);
   metrics.Durations("eviction_age_seconds", "How long evicted replicas had gone unused, to within a second.",
                     node.store().eviction_ages(), 1s, 48h);
 

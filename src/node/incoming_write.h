@@ -1,18 +1,25 @@
 // Receives the bytes of one new replica into the arena, and checksums them as they come.
+//
+// Taking memory evicts other objects, so a write gets its pages step by step, and must fill each before the
+// next.
 #pragma once
 
 #include "io/buffer_list.h"
-#include "node/stored_object.h"
+#include "node/store.h"
 #include "wire/framing.h"
 
 namespace rangewell::node {
 
 class IncomingWrite {
  public:
-  explicit IncomingWrite(Pin object) : object_(std::move(object)) {}
+  // `object` is from Store::Begin.
+  IncomingWrite(Store& store, const Version& version, Pin object)
+      : store_(store), version_(version), object_(std::move(object)) {}
 
   // Receives a turn's worth. kWait means: call again when the stream is readable.
   wire::Progress Receive(wire::FrameReader& reader, io::Stream& stream);
+  // Whether Receive failed for lack of memory. Otherwise the stream closed.
+  bool out_of_room() const { return out_of_room_; }
 
   uint64_t received() const { return received_; }
   bool complete() const { return received_ == object_->size(); }
@@ -20,7 +27,14 @@ class IncomingWrite {
   const StoredObject& object() const { return *object_; }
 
  private:
+  wire::Progress Start(wire::FrameReader& reader, io::Stream& stream);
+  bool TakePages();
+  void Arrived(size_t bytes);
+
+  Store& store_;
+  const Version version_;
   Pin object_;
+  bool out_of_room_ = false;
   io::BufferList buffers_;
   uint64_t received_ = 0;
   std::vector<uint32_t> checksums_;

@@ -213,10 +213,10 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
     case wire::Order::DROP:
       repairer_.Cancel([&](const Repairer::Job& job) { return job.version == version; });
       relay_puller_.Drop(version);
-      store_.Drop(version);
+      store_.Drop(order.key(), version);
       return answer(true);
     case wire::Order::PUBLISH:
-      return answer(store_.Publish(version));
+      return answer(store_.Publish(order.key(), version, order.digest()));
     case wire::Order::TOUCH:
       return answer(store_.Use(version) != nullptr);
     case wire::Order::RELAY:

@@ -20,6 +20,14 @@ class PagedBytes {
   uint64_t size() const { return size_; }
   size_t page_count() const { return pages_.size(); }
 
+  // A write gets its pages as its bytes arrive. Only the thread that fills the bytes may call these.
+  uint64_t bytes_with_pages() const {
+    return std::min(size_, uint64_t{pages_.size()} << arena_->page_shift());
+  }
+  void AddPages(std::span<const PageNumber> pages) {
+    pages_.insert(pages_.end(), pages.begin(), pages.end());
+  }
+
   // The start of the bytes from `offset` to `end` that is contiguous in memory.
   Buffer At(uint64_t offset, uint64_t end) const {
     size_t within = offset & (arena_->page_size() - 1);
@@ -45,7 +53,7 @@ class PagedBytes {
 
  private:
   const std::shared_ptr<Arena> arena_;
-  const std::vector<PageNumber> pages_;
+  std::vector<PageNumber> pages_;
   const uint64_t size_;
   std::atomic<uint64_t> bytes_copied_ = 0;
   std::atomic<bool> lent_ = false;

@@ -47,9 +47,9 @@ void Repairer::StartNext() {
 
 void Repairer::Allocate(Manifest::Ptr manifest) {
   const Job& job = jobs_.front();
-  if (store_.Publish(job.version)) return Finish(true);  // It was here all along.
+  if (store_.Publish(job.key, job.version, job.digest)) return Finish(true);  // It was here all along.
   if (manifest) copy_->object = store_.Begin(job.key, job.version, manifest->size());
-  if (!copy_->object) return Finish(false);
+  if (!copy_->object || !store_.Grow(job.version, *copy_->object, manifest->size())) return Finish(false);
   copy_->manifest = std::move(manifest);
   uint64_t offset = 0;
   copy_->object->ForEachBuffer(0, copy_->object->size(), [&](Buffer page) {
@@ -62,7 +62,8 @@ void Repairer::Allocate(Manifest::Ptr manifest) {
 void Repairer::FetchFromNextSource() {
   const Job& job = jobs_.front();
   if (copy_->missing.empty()) {
-    return Finish(store_.Seal(job.version, *copy_->object, copy_->manifest) && store_.Publish(job.version));
+    return Finish(store_.Seal(job.version, *copy_->object, copy_->manifest) &&
+                  store_.Publish(job.key, job.version, job.digest));
   }
   if (copy_->next_source == job.sources.size()) return Finish(false);
   copy_->fetch = std::make_unique<transfer::Fetch>(

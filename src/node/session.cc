@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kFirstRequestWithin = 10s;
 constexpr Duration kMaxIdleTime = 120s;  // Longer than clients keep a connection idle.
 constexpr Duration kReceiptInterval = 50ms;
+constexpr char kNoRoom[] = "its memory is taken by transfers under way";
 
 // With this much of one version still to send, a further reader is better off at a relay.
 constexpr Duration kCrowdedFrom = 25ms;
@@ -118,6 +119,7 @@ void Session::StartRead(const wire::Read& read) {
     header.flags = wire::ReadHeader::kCrossesLink | (timed ? wire::ReadHeader::kWantsReceipt : 0) |
                    (outlook.hot ? wire::ReadHeader::kHot : 0) | (bulk ? wire::ReadHeader::kWindowed : 0);
   }
+  sending_ = replica.get();
   std::unique_ptr<SpanSource> source =
       relay ? SupplyFrom(std::move(relay), read, *extents, header) : SpanSource::Of(std::move(replica));
   if (!source) return RefuseRead(read.insist() ? wire::MISS : wire::LOADED);
@@ -201,10 +203,10 @@ void Session::StartWrite(const wire::Write& write) {
   written_version_ = wire::VersionOf(write.version());
   if (store.draining()) return Refuse(wire::BUSY, "it is being drained");
   Pin object = store.Begin(write.key(), written_version_, write.size());
-  if (!object) return Refuse(wire::BUSY, "its memory is taken by transfers under way");
+  if (!object) return Refuse(wire::BUSY, kNoRoom);
   written_ = object;
   worker_.WithdrawAt(deadline, written_version_, written_);
-  write_ = std::make_unique<IncomingWrite>(std::move(object));
+  write_ = std::make_unique<IncomingWrite>(store, written_version_, std::move(object));
   // Even a writer with no window needs signs of life, since its kernel may take the bytes long before we do.
   receipt_interval_ = write.windowed() ? 0s : kReceiptInterval;
   last_receipt_ = began_ = loop_.Now();
@@ -214,7 +216,8 @@ void Session::StartWrite(const wire::Write& write) {
 void Session::ReceiveWrite() {
   uint64_t before = write_->received();
   wire::Progress progress = write_->Receive(reader_, *stream_);
-  if (progress == wire::Progress::kFailed) return Close();
+  if (progress == wire::Progress::kFailed)
+    return write_->out_of_room() ? Refuse(wire::BUSY, kNoRoom) : Close();
   if (progress == wire::Progress::kDone) return AwaitMessage();
   if (write_->received() != before && loop_.Now() - last_receipt_ >= receipt_interval_) {
     last_receipt_ = loop_.Now();
@@ -281,6 +284,7 @@ void Session::FinishReply() {
 void Session::EndAnswer() {
   if (answer_ && answer_->header().answer == wire::OK) worker_.traffic().read_waits.Add(loop_.Now() - began_);
   answer_.reset();
+  sending_ = nullptr;
 }
 
 void Session::BecomeIdle() {
@@ -297,6 +301,13 @@ void Session::CloseAt(Time deadline) {
     stream_->DiscardOnClose();
     Close();
   });
+}
+
+void Session::CloseIfPreempted() {
+  const StoredObject* held = write_ ? &write_->object() : sending_;
+  if (held == nullptr || !held->preempted()) return;
+  stream_->DiscardOnClose();
+  Close();
 }
 
 void Session::Close() {

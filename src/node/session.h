@@ -17,6 +17,7 @@ class Session {
   ~Session();
 
   uint64_t id() const { return id_; }
+  void CloseIfPreempted();
 
  private:
   // Each of these ends by waiting for the stream, or by closing the session.
@@ -57,6 +58,7 @@ class Session {
   std::optional<bool> remote_;
 
   std::unique_ptr<ReadAnswer> answer_;
+  const StoredObject* sending_ = nullptr;  // Pinned by `answer_`, if that is from a replica.
   std::optional<Outflow::Transfer> transfer_;
   std::unique_ptr<IncomingWrite> write_;
   Time began_;  // Of the read or write.

@@ -30,11 +30,7 @@ bool Store::MakeRoom(size_t page_count, std::vector<PageNumber>& pages) {
     std::lock_guard lock(mutex_);
     return overhead_ < max_overhead_;
   };
-  auto could_fit = [&] {
-    std::lock_guard lock(mutex_);
-    return arena_->free_pages() + relays_.pages() + published_pages_ >= page_count;
-  };
-  if (!could_fit()) return false;
+  if (!CouldFit(page_count)) return false;
   while (!has_allowance()) {
     if (!EvictOne()) return false;
   }
@@ -51,18 +47,93 @@ bool Store::MakeRoom(size_t page_count, std::vector<PageNumber>& pages) {
 }
 
 Pin Store::Begin(const std::string& key, const Version& version, uint64_t size) {
-  size_t page_count = arena_->PagesFor(size);
-  std::vector<PageNumber> pages;
-  if (!MakeRoom(page_count, pages)) return nullptr;
-  auto object = std::make_shared<StoredObject>(arena_, std::move(pages), size);
-  size_t overhead = kOverheadPerReplica + key.size() + StoredObject::Overhead(size, page_count);
+  const size_t page_count = arena_->PagesFor(size);
+  if (!CouldFit(page_count)) Preempt(version, page_count);
+  if (!CouldFit(page_count)) return nullptr;
+  auto object = std::make_shared<StoredObject>(arena_, std::vector<PageNumber>(), size);
   std::lock_guard lock(mutex_);
-  if (draining_ ||
-      !replicas_.try_emplace(version, Replica{{key, StableHash(key), version}, object, overhead}).second) {
-    return nullptr;
+  // Writes that could not all finish would starve each other halfway. But only a writer's own namespace is
+  // counted, since the sizes that others have announced may be lies.
+  if (const auto own = unpublished_.find(MarkOf(version)); own != unpublished_.end()) {
+    if (own->second.pages + page_count > arena_->page_count() || own->second.overhead > max_overhead_ / 2)
+      return nullptr;
   }
-  overhead_ += overhead;
+  if (draining_ || !replicas_.try_emplace(version, Replica{{key, StableHash(key), version}, object}).second)
+    return nullptr;
+  Unpublished& own = unpublished_[MarkOf(version)];
+  ++own.replicas;
+  own.pages += page_count;
+  ++unpublished_count_;
   return object;
+}
+
+bool Store::Grow(const Version& version, StoredObject& object, uint64_t bytes) {
+  const size_t page_count = arena_->PagesFor(bytes) - object.page_count();
+  std::vector<PageNumber> pages;
+  if (!MakeRoom(page_count, pages)) {
+    Preempt(version, arena_->PagesFor(object.size()) - object.page_count());
+    if (!MakeRoom(page_count, pages)) return false;
+  }
+  object.AddPages(pages);
+  std::lock_guard lock(mutex_);
+  auto found = replicas_.find(version);
+  if (found == replicas_.end() || found->second.object.get() != &object) return false;
+  found->second.pages = object.page_count();
+  SetOverhead(found->second, kOverheadPerReplica + found->second.holding.key.size() + object.Overhead());
+  return true;
+}
+
+bool Store::CouldFit(size_t page_count) const {
+  std::lock_guard lock(mutex_);
+  return arena_->free_pages() + relays_.pages() + published_pages_ >= page_count;
+}
+
+// Sealed replicas give their memory up at once. The rest do when their connections have been closed, which is
+// in time for the writer's next attempt.
+void Store::Preempt(const Version& wanted_for, size_t page_count) {
+  std::vector<Pin> objects;  // Freed after the lock is released.
+  std::lock_guard lock(mutex_);
+  const auto own = unpublished_.find(MarkOf(wanted_for));
+  if (std::max(page_count, own != unpublished_.end() ? own->second.pages : 0) > arena_->page_count() / 2)
+    return;
+  std::vector<Hold> holds;
+  for (const auto& [hold, lingering] : lingering_) {
+    if (Pin object = lingering.lock(); object && !object->preempted()) {
+      holds.push_back(hold);
+      objects.push_back(std::move(object));
+    }
+  }
+  for (const auto& [version, replica] : replicas_) {
+    if (replica.holding.stage == Stage::kPublished && replica.object.use_count() == 1) continue;
+    holds.push_back({version, replica.pages});
+    objects.push_back(replica.object);
+  }
+  const std::vector<size_t> chosen = ChooseToPreempt(holds, {wanted_for, page_count});
+  for (size_t i : chosen) {
+    objects[i]->Preempt();
+    ++stats_.preemptions;
+    const auto listed = replicas_.find(holds[i].version);
+    if (listed == replicas_.end() || listed->second.object != objects[i]) continue;
+    const bool published = listed->second.holding.stage == Stage::kPublished;
+    stats_.evictions += published ? 1 : 0;
+    published ? Lose(listed, ReplicaEvent::kEvicted) : Unlist(listed);
+  }
+  if (!chosen.empty()) hooks_.on_preempted();
+}
+
+// The replica is not published.
+void Store::SetOverhead(Replica& replica, size_t overhead) {
+  const size_t growth = overhead - std::exchange(replica.overhead, overhead);
+  overhead_ += growth;
+  unpublished_.at(MarkOf(replica.holding.version)).overhead += growth;
+}
+
+void Store::EndUnpublished(const Replica& replica) {
+  const auto own = unpublished_.find(MarkOf(replica.holding.version));
+  own->second.pages -= arena_->PagesFor(replica.object->size());
+  own->second.overhead -= replica.overhead;
+  if (--own->second.replicas == 0) unpublished_.erase(own);
+  --unpublished_count_;
 }
 
 bool Store::EvictOne() {
@@ -80,23 +151,26 @@ bool Store::EvictOne() {
 }
 
 bool Store::Seal(const Version& version, const StoredObject& object, Manifest::Ptr manifest) {
+  std::string digest = manifest->Digest();
   std::lock_guard lock(mutex_);
   auto found = replicas_.find(version);
   if (found == replicas_.end() || found->second.object.get() != &object) return false;
   Replica& replica = found->second;
-  replica.overhead += manifest->bytes().size();
-  overhead_ += manifest->bytes().size();
+  SetOverhead(replica, replica.overhead + manifest->bytes().size());
+  replica.digest = std::move(digest);
   replica.object->set_manifest(std::move(manifest));
   replica.holding.stage = Stage::kSealed;
   return true;
 }
 
-bool Store::Publish(const Version& version) {
+bool Store::Publish(const std::string& key, const Version& version, std::string_view digest) {
   std::lock_guard lock(mutex_);
   auto found = replicas_.find(version);
   if (found == replicas_.end() || found->second.holding.stage == Stage::kFilling) return false;
   Replica& replica = found->second;
+  if (replica.holding.key != key || replica.digest != digest) return false;
   if (std::exchange(replica.holding.stage, Stage::kPublished) == Stage::kSealed) {
+    EndUnpublished(replica);
     replica.place = order_.Add(version, replica.object->page_count());
     replica.last_used = last_tick_;
     published_pages_ += replica.object->page_count();
@@ -139,6 +213,14 @@ Pin Store::Unlist(Replicas::iterator found, ReplicaEvent::Kind why) {
     order_.Remove(replica.place);
     published_pages_ -= replica.object->page_count();
     stats_.object_bytes -= replica.object->size();
+  } else {
+    EndUnpublished(replica);
+  }
+  if (replica.object.use_count() > 1)
+    lingering_.emplace_back(Hold{found->first, replica.pages}, replica.object);
+  if (lingering_.size() > sweep_lingering_at_) {
+    std::erase_if(lingering_, [](const auto& entry) { return entry.second.expired(); });
+    sweep_lingering_at_ = 2 * lingering_.size();
   }
   overhead_ -= replica.overhead;
   Pin object = std::move(replica.object);
@@ -156,10 +238,11 @@ Pin Store::Lose(Replicas::iterator replica, ReplicaEvent::Kind why) {
   return Unlist(replica, why);
 }
 
-void Store::Drop(const Version& version) {
+void Store::Drop(const std::string& key, const Version& version) {
   Pin dropped;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
-  if (auto found = replicas_.find(version); found != replicas_.end()) dropped = Unlist(found);
+  if (auto found = replicas_.find(version); found != replicas_.end() && found->second.holding.key == key)
+    dropped = Unlist(found);
 }
 
 void Store::Withdraw(const Version& version, const std::weak_ptr<StoredObject>& object) {
@@ -202,6 +285,13 @@ std::vector<HeavyHitters::Count> Store::Tick(Time now) {
   std::lock_guard lock(mutex_);
   last_tick_ = now;
   return most_used_.Take(kMostUsedReported);
+}
+
+bool Store::IsUnpublished(const Version& version, const std::weak_ptr<StoredObject>& object) const {
+  std::lock_guard lock(mutex_);
+  auto found = replicas_.find(version);
+  return found != replicas_.end() && found->second.holding.stage != Stage::kPublished &&
+         found->second.object == object.lock();
 }
 
 std::optional<std::string> Store::KeyOf(const Version& version) const {

@@ -1,6 +1,7 @@
 // What a node holds: its replicas, in each stage of their lives.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <string>
@@ -11,6 +12,7 @@
 #include "base/ids.h"
 #include "node/eviction_order.h"
 #include "node/heavy_hitters.h"
+#include "node/preemption.h"
 #include "node/relay_shelf.h"
 #include "node/replica_event.h"
 #include "node/stored_object.h"
@@ -44,6 +46,7 @@ struct StoreStats {
   uint64_t replicas = 0;  // Those published.
   uint64_t unpublished = 0;
   uint64_t evictions = 0;
+  uint64_t preemptions = 0;
   uint64_t damaged = 0;
   uint64_t relay_bytes = 0;
   bool draining = false;
@@ -56,26 +59,33 @@ class Store {
   struct Hooks {
     std::function<void()> on_loss;                  // TakeLosses has something new.
     std::function<void(const Version&)> on_wanted;  // A relay has parts to be pulled.
+    std::function<void()> on_preempted = [] {};  // Some objects are now preempted().
     ReplicaObserver observer = {};
   };
   Store(std::shared_ptr<Arena> arena, Hooks hooks);
 
   RelayShelf& relays() { return relays_; }
 
-  // Makes room, and lists the version as filling. Null if it is listed already, or too much is pinned or
-  // unpublished for room to be made.
+  // Lists the version as filling. `size` is only the writer's word, so nothing is taken or evicted for it.
+  // Null if the version is listed already, or too much is pinned or unpublished for it to fit.
   Pin Begin(const std::string& key, const Version& version, uint64_t size);
+
+  // Makes room for the first `bytes` of a filling object, and gives it the pages. False if there is no room.
+  bool Grow(const Version& version, StoredObject& object, uint64_t bytes);
+  // How much a write may take before it has sent anything like it. All such advances together stay small.
+  uint64_t advance() const { return capacity() / 256 / (1 + unpublished_count_); }
 
   // Each is false, and does nothing, if the version has been taken off the list.
   bool Seal(const Version& version, const StoredObject& object, Manifest::Ptr manifest);
-  bool Publish(const Version& version);
+  // Or if the replica was written for another key or manifest than those that the ledger names.
+  bool Publish(const std::string& key, const Version& version, std::string_view digest);
 
   // A published replica, or null. Use counts as a use of it, and Peek does not.
   Pin Use(const Version& version);
   Pin Peek(const Version& version);
 
   // These take a version off the list. Its memory is free once the last Pin has gone.
-  void Drop(const Version& version);
+  void Drop(const std::string& key, const Version& version);
   void Withdraw(const Version& version, const std::weak_ptr<StoredObject>& object);  // Unless published.
   bool WithdrawSealed(const Version& version);  // False if it is in any other stage, or not listed.
   void ReportDamage(const Version& version);
@@ -88,6 +98,7 @@ class Store {
   // Moves on the coarse clock by which uses are timed, and gives the versions used most since the last tick.
   std::vector<HeavyHitters::Count> Tick(Time now);
   const Histogram& eviction_ages() const { return eviction_ages_; }
+  bool IsUnpublished(const Version& version, const std::weak_ptr<StoredObject>& object) const;
   std::optional<std::string> KeyOf(const Version& version) const;
 
   std::vector<Loss> TakeLosses();
@@ -100,11 +111,24 @@ class Store {
     Holding holding;
     Pin object;
     size_t overhead = 0;
+    size_t pages = 0;                 // Those that it has so far.
+    std::string digest = {};          // Of its manifest, once sealed.
     EvictionOrder::Place place = {};  // If published.
     Time last_used = {};
   };
   using Replicas = std::unordered_map<Version, Replica, VersionHash>;
 
+  // What one namespace's unpublished replicas come to, at their announced sizes.
+  struct Unpublished {
+    size_t replicas = 0;
+    size_t pages = 0;
+    size_t overhead = 0;
+  };
+
+  bool CouldFit(size_t page_count) const;
+  void Preempt(const Version& wanted_for, size_t page_count);
+  void SetOverhead(Replica& replica, size_t overhead);
+  void EndUnpublished(const Replica& replica);
   bool MakeRoom(size_t page_count, std::vector<PageNumber>& pages);
   bool EvictOne();
   void NoteLoss(Loss loss);
@@ -126,6 +150,11 @@ class Store {
   EvictionOrder order_;
   size_t published_pages_ = 0;
   size_t overhead_ = 0;
+  std::unordered_map<uint64_t, Unpublished> unpublished_;  // By the mark of the namespace.
+  std::atomic<size_t> unpublished_count_ = 0;
+  // Objects that were still pinned when they were taken off the list.
+  std::deque<std::pair<Hold, std::weak_ptr<StoredObject>>> lingering_;
+  size_t sweep_lingering_at_ = 0;
   std::vector<Loss> losses_;
   StoreStats stats_;
   std::atomic<bool> draining_ = false;  // Changed under `mutex_`.

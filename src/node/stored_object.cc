@@ -17,9 +17,9 @@ StoredObject::StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber>
       mark_shift_(MarkShift(size)),
       marks_(std::make_unique_for_overwrite<uint32_t[]>((size >> mark_shift_) + 1)) {}
 
-size_t StoredObject::Overhead(uint64_t size, size_t page_count) {
-  return sizeof(StoredObject) + (size >> MarkShift(size)) * sizeof(uint32_t) +
-         page_count * sizeof(PageNumber);
+size_t StoredObject::Overhead() const {
+  return sizeof(StoredObject) + (bytes_with_pages() >> mark_shift_) * sizeof(uint32_t) +
+         page_count() * sizeof(PageNumber);
 }
 
 uint32_t StoredObject::Mark(size_t part) {

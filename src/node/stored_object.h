@@ -33,8 +33,12 @@ class StoredObject : public PagedBytes {
   const Manifest::Ptr& manifest() const { return manifest_; }
   void set_manifest(Manifest::Ptr manifest) { manifest_ = std::move(manifest); }
 
-  // The memory that an object of this size takes outside the arena, not counting its manifest.
-  static size_t Overhead(uint64_t size, size_t page_count);
+  // Set when its memory is wanted for another namespace. Whoever has a Pin should then give it up.
+  bool preempted() const { return preempted_; }
+  void Preempt() { preempted_ = true; }
+
+  // The memory that it takes outside the arena so far, not counting its manifest.
+  size_t Overhead() const;
 
  private:
   uint64_t mark_bytes() const { return uint64_t{1} << mark_shift_; }
@@ -46,6 +50,7 @@ class StoredObject : public PagedBytes {
   int mark_shift_;
   std::unique_ptr<uint32_t[]> marks_;
   Manifest::Ptr manifest_;
+  std::atomic<bool> preempted_ = false;
 };
 
 // While any Pin exists, the object's memory is not reused.

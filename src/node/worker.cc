@@ -24,7 +24,18 @@ void Worker::Serve(std::unique_ptr<io::Stream> stream) {
 
 void Worker::Close(Session& session) { sessions_.erase(session.id()); }
 
+void Worker::ClosePreempted() {
+  for (auto next = sessions_.begin(); next != sessions_.end();) (next++)->second->CloseIfPreempted();
+}
+
 void Worker::WithdrawAt(Time deadline, const Version& version, std::weak_ptr<StoredObject> object) {
+  // Writers choose the deadlines, so writes that are over must not be remembered until then.
+  if (expiries_.size() > sweep_expiries_at_) {
+    std::erase_if(expiries_, [&](const auto& entry) {
+      return !store_.IsUnpublished(entry.second.first, entry.second.second);
+    });
+    sweep_expiries_at_ = 2 * expiries_.size();
+  }
   auto added = expiries_.emplace(deadline, std::pair(version, std::move(object)));
   if (added == expiries_.begin()) expiry_timer_->Set(deadline, [this] { WithdrawExpired(); });
 }

@@ -22,6 +22,9 @@ class Worker {
 
   void Serve(std::unique_ptr<io::Stream> stream);
 
+  // Closes the connections that hold an object whose memory is wanted for another namespace.
+  void ClosePreempted();
+
   // For sessions.
   void Close(Session& session);
   void WithdrawAt(Time deadline, const Version& version, std::weak_ptr<StoredObject> object);
@@ -41,6 +44,7 @@ class Worker {
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;
   uint64_t last_session_ = 0;
   std::multimap<Time, std::pair<Version, std::weak_ptr<StoredObject>>> expiries_;
+  size_t sweep_expiries_at_ = 0;
   std::unique_ptr<io::Timer> expiry_timer_;
 };
 

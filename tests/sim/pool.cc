@@ -21,9 +21,10 @@ std::vector<io::Loop*> LoopsOf(Program& program) {
 
 // The first object of an empty store is at the start of its memory.
 ConstBuffer FindArena(node::Store& store) {
-  const std::byte* start = store.Begin("", {}, 1)->At(0, 1).data();
-  store.Drop({});
-  return {start, store.capacity()};
+  const node::Pin first = store.Begin("", {}, 1);
+  store.Grow({}, *first, 1);
+  store.Drop("", {});
+  return {first->At(0, 1).data(), store.capacity()};
 }
 
 uint32_t ShardOfKey(const wire::PoolMap& map, const std::string& key) {
