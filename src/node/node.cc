@@ -12,9 +12,11 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, ReplicaObserver o
                   [this, &first_loop](const Version& version) {
                     first_loop.Post([this, version] { owner_links_->relay_puller().Pull(version); });
                   },
-              .on_preempted = [this] {
- for (const auto& worker : workers_) worker->loop().Post([&worker] { worker->ClosePreempted(); });
- },
+              .on_preempted =
+                  [this] {
+                    for (const auto& worker : workers_)
+                      worker->loop().Post([&worker] { worker->ClosePreempted(); });
+                  },
               .observer = std::move(observer)}),
       outflow_(first_loop) {}
 

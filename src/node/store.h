@@ -59,7 +59,7 @@ class Store {
   struct Hooks {
     std::function<void()> on_loss;                  // TakeLosses has something new.
     std::function<void(const Version&)> on_wanted;  // A relay has parts to be pulled.
-    std::function<void()> on_preempted = [] {};  // Some objects are now preempted().
+    std::function<void()> on_preempted = [] {};     // Some objects are now preempted().
     ReplicaObserver observer = {};
   };
   Store(std::shared_ptr<Arena> arena, Hooks hooks);

@@ -197,7 +197,8 @@ bool Truth::CouldSpare(const Tenure& tenure, const Program& dropper) {
   const size_t holders = HoldersOf(tenure).size();
   if (!dropper.drain_asked) return holders >= tenure.replicas;
   const size_t lost = std::ranges::count_if(pool_.nodes(), [&](const Program& node) {
-    return &node != &dropper && last_loss_[node.id()] >= *dropper.drain_asked;
+    const bool found_damaged = tenure.damaged_holders.contains(&node) && !node.Holds(tenure.version);
+    return &node != &dropper && (found_damaged || last_loss_[node.id()] >= *dropper.drain_asked);
   });
   return holders + lost >= (evictions() > 0 ? 1 : tenure.replicas);
 }
@@ -215,6 +216,10 @@ void Truth::Review(Tenure& tenure) {
                !CouldSpare(tenure, node)) {
       violations_.Add("{} dropped its replica of {} for no reason", node.name, tenure.key);
     }
+  }
+  tenure.damaged_holders.clear();
+  for (const Program* holder : HoldersOf(tenure)) {
+    if (tenure.damaged_on.contains(holder->process)) tenure.damaged_holders.insert(holder);
   }
   if (!first && !one_stayed) Excuse(tenure);
 }
