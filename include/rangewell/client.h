@@ -48,6 +48,13 @@ class Client {
   void PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOptions options,
                 Done<Result<bool>> done);
 
+  // Stores many objects side by side, so that they are committed together. Each gets the outcome that Put
+  // would give it, in order: the call is not atomic. Of a repeated key, the first wins. If any key or size is
+  // malformed, all are kInvalid and nothing is changed.
+  std::vector<Result<bool>> PutMany(std::vector<ObjectPut> objects, PutManyOptions options = {});
+  void PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options,
+                    Done<std::vector<Result<bool>>> done);
+
   // A read succeeds whole or fails whole. After a failure the buffers' contents are undefined.
   Status Read(std::string_view key, std::vector<Range> ranges, Buffer into, ReadOptions options = {});
   Status Read(std::vector<ObjectRead> objects, ReadOptions options = {});

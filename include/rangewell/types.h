@@ -72,6 +72,18 @@ struct PutOptions {
   std::function<void(uint64_t bytes)> on_progress = {};
 };
 
+// One object of a PutMany: the concatenation of `data`, and attributes as in PutOptions.
+struct ObjectPut {
+  std::string key;
+  std::vector<ConstBuffer> data;
+  std::string attributes = {};
+};
+
+struct PutManyOptions {
+  Duration timeout = std::chrono::seconds(30);  // For the whole call.
+  uint32_t replicas = 0;                        // 0 means the pool's default.
+};
+
 struct StatOptions {
   Duration timeout = std::chrono::seconds(5);
   bool cached = false;          // Answer from an unexpired cached placement, if there is one.

@@ -25,6 +25,25 @@ nb::object ToPython(const Result<bool>& result) {
   return nb::bool_(*result);
 }
 
+// Only a call that was invalid as a whole, and so changed nothing, raises.
+nb::object ToPython(const std::vector<Result<bool>>& results) {
+  const auto invalid = [](const Result<bool>& result) { return result.status().code() == Code::kInvalid; };
+  if (!results.empty() && std::ranges::all_of(results, invalid)) return ToException(results[0].status());
+  nb::list outcomes;
+  const Status* failure = nullptr;
+  nb::object exception;  // Keys that failed alike share it.
+  for (const Result<bool>& result : results) {
+    const Status& status = result.status();
+    if (!result.ok() &&
+        !(failure && status.code() == failure->code() && status.message() == failure->message())) {
+      failure = &status;
+      exception = ToException(status);
+    }
+    outcomes.append(result.ok() ? nb::bool_(*result) : exception);
+  }
+  return outcomes;
+}
+
 template <typename T>
 Client::Done<T> DeliverTo(std::shared_ptr<Mailbox> mailbox) {
   return [mailbox = std::move(mailbox)](T value) {
@@ -61,6 +80,24 @@ std::vector<ObjectRead> ToReads(nb::handle objects, Call& call, Pace& pace) {
   }
   call.set_result(destinations);
   return reads;
+}
+
+std::vector<ObjectPut> ToPuts(nb::handle items, Call& call, Pace& pace) {
+  if (pace.WillIterate(items) > kMaxKeysPerCall) RaiseTooMany("objects", kMaxKeysPerCall);
+  std::vector<ObjectPut> puts;
+  size_t buffers = 0;
+  for (const nb::handle item : items) {
+    if (!nb::isinstance<nb::tuple>(item) || nb::len(item) < 2 || nb::len(item) > 3) {
+      RaiseInvalid("expected (key, data) or (key, data, attributes), not " + TypeName(item));
+    }
+    if (puts.size() == kMaxKeysPerCall) RaiseTooMany("objects", kMaxKeysPerCall);
+    puts.push_back({ToKey(item[0], pace), call.loans().BorrowToRead(item[1], pace),
+                    nb::len(item) == 3 ? ToAttributes(item[2]) : ""});
+    pace.Step(puts.back().attributes.size() / kKiB);
+    buffers += puts.back().data.size();
+    if (buffers > kMaxBuffersPerCall) RaiseTooMany("pieces", kMaxBuffersPerCall);
+  }
+  return puts;
 }
 
 // Has `start` take in a call's arguments and start it. Returns null if they need a pace that is `large`.
@@ -118,6 +155,16 @@ class Connection {
       Launch(call, pace, [&](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
         if (progress) options.on_progress = [mailbox](uint64_t bytes) { mailbox->Progress(0, bytes); };
         client.PutAsync(name, std::move(buffers), std::move(options), DeliverTo<Result<bool>>(mailbox));
+      });
+    });
+  }
+
+  std::unique_ptr<Call> PutMany(nb::handle items, nb::handle replicas, nb::handle timeout, bool large) {
+    return NewCall(timeout, large, [&](Call& call, Pace& pace) {
+      std::vector<ObjectPut> puts = ToPuts(items, call, pace);
+      const PutManyOptions options{pace.time_left(), ToReplicas(replicas)};
+      Launch(call, pace, [&](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
+        client.PutManyAsync(std::move(puts), options, DeliverTo<std::vector<Result<bool>>>(mailbox));
       });
     });
   }
@@ -240,6 +287,7 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
                     const std::string&, const std::string&>())
       .def("close", &Connection::Close)
       .def("put", &Connection::Put, any, any, any, any, flag, any, flag)
+      .def("put_many", &Connection::PutMany, any, any, any, flag)
       .def("read", &Connection::Read, any, flag, flag, flag, any, flag)
       .def("stat", &Connection::Stat, any, flag, flag, flag, any, flag)
       .def("remove", &Connection::Remove, any, any)

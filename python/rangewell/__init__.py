@@ -6,7 +6,7 @@ Start with `connect`, or with `connect_async` under asyncio.
 from rangewell._async_pool import AsyncPool, connect_async
 from rangewell._errors import Busy, Corrupt, Denied, Error, Miss, Timeout, Unavailable
 from rangewell._pool import Pool, connect
-from rangewell._types import Buffers, Key, ObjectInfo, ObjectRead, Pieces, Ranges, Strided, strided
+from rangewell._types import Buffers, Key, ObjectInfo, ObjectPut, ObjectRead, Pieces, Ranges, Strided, strided
 
 __all__ = [
     "AsyncPool",
@@ -18,6 +18,7 @@ __all__ = [
     "Key",
     "Miss",
     "ObjectInfo",
+    "ObjectPut",
     "ObjectRead",
     "Pieces",
     "Pool",

@@ -68,6 +68,7 @@ class AsyncPool:
         await asyncio.to_thread(self._pool.close)
 
     put = _awaitable(_operations.put)
+    put_many = _awaitable(_operations.put_many)
     read = _awaitable(_operations.read)
     read_many = _awaitable(_operations.read_many)
     stat = _awaitable(_operations.stat)

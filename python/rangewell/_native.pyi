@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from typing import Generic, TypeVar
 
 from rangewell._errors import Error
-from rangewell._types import Buffers, Key, ObjectInfo, Ranges
+from rangewell._types import Buffers, Key, ObjectInfo, ObjectPut, Ranges
 
 _T_co = TypeVar("_T_co", covariant=True)
 
@@ -33,7 +33,7 @@ class Client:
         tls_ca_file: str,
     ) -> None: ...
     def close(self) -> None: ...
-    # These three return None, having consumed no iterator, if the arguments are large and `large` is not set.
+    # These four return None, having consumed no iterator, if the arguments are large and `large` is not set.
     def put(
         self,
         key: Key,
@@ -44,6 +44,9 @@ class Client:
         timeout: float,
         large: bool,
     ) -> Call[bool] | None: ...
+    def put_many(
+        self, items: Iterable[ObjectPut], replicas: int | None, timeout: float, large: bool
+    ) -> Call[list[bool | Exception]] | None: ...
     def read(
         self,
         objects: Iterable[tuple[Key, Ranges, Buffers | None, str | None]],

@@ -9,12 +9,12 @@ import contextlib
 import functools
 import inspect
 import time
-from collections.abc import Callable, Generator, Iterable, Sized
+from collections.abc import Callable, Generator, Iterable, Mapping, Sized
 from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeAlias, TypeVar, get_args
 
 from rangewell import _native
 from rangewell._errors import Error, Miss, Timeout
-from rangewell._types import Buffers, Key, ObjectInfo, ObjectRead, Ranges
+from rangewell._types import Buffers, Key, ObjectInfo, ObjectPut, ObjectRead, Ranges
 
 T = TypeVar("T")
 P = ParamSpec("P")
@@ -95,6 +95,33 @@ def put(
     arguments = (key, data, replicas, attributes, on_progress is not None)
     call = client.put(*arguments, timeout, False) or (yield from _start_large(client.put, arguments, timeout))
     yield Wait(call, True, _for_one_object(on_progress))
+    return call.result()
+
+
+def put_many(
+    client: _native.Client,
+    items: Mapping[Any, Buffers] | Iterable[ObjectPut],
+    timeout: float = 30.0,
+    *,
+    replicas: int | None = None,
+) -> Operation[list[bool | Exception]]:
+    """Stores up to 65,536 objects side by side, so that they are committed together.
+
+    `items` maps keys to data, or gives (key, data) or (key, data, attributes). The result has an outcome for
+    each, in order: True or False as from `put`, or the exception that `put` would have raised. So test it
+    with `is True`. The call is not atomic, and of a repeated key the first wins. A malformed item raises
+    ValueError before anything is stored.
+    """
+    arguments = (list(items.items()) if isinstance(items, Mapping) else items, replicas)
+    try:
+        call = client.put_many(*arguments, timeout, False) or (
+            yield from _start_large(client.put_many, arguments, timeout)
+        )
+    except Timeout as late:
+        if not isinstance(items, Sized):
+            raise  # There is no telling how many outcomes are owed.
+        return [late] * len(items)
+    yield Wait(call, True)
     return call.result()
 
 

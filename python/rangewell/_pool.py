@@ -104,6 +104,7 @@ class Pool:
         self._client.close()
 
     put = _blocking(_operations.put)
+    put_many = _blocking(_operations.put_many)
     read = _blocking(_operations.read)
     read_many = _blocking(_operations.read_many)
     stat = _blocking(_operations.stat)

@@ -45,6 +45,10 @@ class Pieces:
     ranges: Ranges
 
 
+ObjectPut: TypeAlias = tuple[Key, Buffers] | tuple[Key, Buffers, bytes]
+"""One object of `Pool.put_many`: its key, its data, and perhaps its attributes."""
+
+
 class ObjectRead(NamedTuple):
     """One object's share of `Pool.read_many`. The bytes of `ranges` fill `into`, both in the order given."""
 

@@ -124,6 +124,16 @@ void Client::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOp
   impl_->engine.PutAsync(key, std::move(data), std::move(options), std::move(done));
 }
 
+std::vector<Result<bool>> Client::PutMany(std::vector<ObjectPut> objects, PutManyOptions options) {
+  return Await<std::vector<Result<bool>>>(
+      [&](auto done) { PutManyAsync(std::move(objects), options, done); });
+}
+
+void Client::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options,
+                          Done<std::vector<Result<bool>>> done) {
+  impl_->engine.PutManyAsync(std::move(objects), options, std::move(done));
+}
+
 Status Client::Read(std::string_view key, std::vector<Range> ranges, Buffer into, ReadOptions options) {
   std::vector<ObjectRead> objects;
   objects.push_back({std::string(key), std::move(ranges), {into}});

@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "client/describe_operation.h"
 #include "client/drain_operation.h"
+#include "client/put_many_operation.h"
 #include "client/put_operation.h"
 #include "client/read_operation.h"
 #include "client/remove_operation.h"
@@ -28,6 +29,39 @@ class Rejection final : public Operation {
 
 // So that adding it to a time cannot overflow.
 Duration Bounded(Duration timeout) { return std::clamp<Duration>(timeout, 0s, 24h); }
+
+// Returns the object's size. It drops empty buffers, since a run of them would be stepped over in one turn of
+// a loop.
+Result<uint64_t> CheckObject(std::vector<ConstBuffer>& data, const std::string& attributes) {
+  if (data.size() > kMaxBuffersPerCall)
+    return Status(Code::kInvalid, fmt::format("a put has at most {} buffers: join some", kMaxBuffersPerCall));
+  std::erase_if(data, [](ConstBuffer buffer) { return buffer.empty(); });
+  uint64_t size = 0;
+  for (ConstBuffer buffer : data) size += buffer.size();
+  if (size > kMaxObjectBytes || attributes.size() > kMaxAttributeBytes) {
+    return Status(Code::kInvalid, fmt::format("an object has at most {} GiB, and {} KiB of attributes",
+                                              kMaxObjectBytes / kGiB, kMaxAttributeBytes / kKiB));
+  }
+  return size;
+}
+
+Result<std::vector<PutManyOperation::Item>> CheckObjects(const std::string& name_space,
+                                                         std::vector<ObjectPut> objects) {
+  if (objects.size() > kMaxKeysPerCall)
+    return Status(Code::kInvalid, fmt::format("a call has at most {} keys: split it", kMaxKeysPerCall));
+  std::vector<PutManyOperation::Item> items;
+  items.reserve(objects.size());
+  for (ObjectPut& object : objects) {
+    Result<std::string> qualified = QualifiedKey(name_space, object.key);
+    const Result<uint64_t> size =
+        qualified.ok() ? CheckObject(object.data, object.attributes) : qualified.status();
+    if (!size.ok())
+      return Status(Code::kInvalid, fmt::format("object {}: {}", items.size(), size.status().message()));
+    object.key = std::move(*qualified);
+    items.push_back({std::move(object), *size});
+  }
+  return items;
+}
 
 }  // namespace
 
@@ -60,24 +94,26 @@ void Engine::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOp
   Time began = Now();
   Result<std::string> qualified = QualifiedKey(name_space_, key);
   if (!qualified.ok()) return Reject(qualified.status(), std::move(done));
-  if (data.size() > kMaxBuffersPerCall) {
-    return Reject(
-        {Code::kInvalid, fmt::format("a put has at most {} buffers: join some", kMaxBuffersPerCall)},
-        std::move(done));
-  }
-  uint64_t size = 0;
-  std::erase_if(data, [&](ConstBuffer buffer) {
-    size += buffer.size();
-    return buffer.empty();  // A run of these would be stepped over in one turn of a loop.
-  });
-  if (size > kMaxObjectBytes || options.attributes.size() > kMaxAttributeBytes) {
-    return Reject({Code::kInvalid, fmt::format("an object has at most {} GiB, and {} KiB of attributes",
-                                               kMaxObjectBytes / kGiB, kMaxAttributeBytes / kKiB)},
-                  std::move(done));
-  }
+  const Result<uint64_t> size = CheckObject(data, options.attributes);
+  if (!size.ok()) return Reject(size.status(), std::move(done));
   options.timeout = Bounded(options.timeout);
   context_->IdlestLane().Launch(std::make_unique<PutOperation>(
-      *context_, std::move(*qualified), std::move(data), size, std::move(options), began, std::move(done)));
+      *context_, std::move(*qualified), std::move(data), *size, std::move(options), began, std::move(done)));
+}
+
+void Engine::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options,
+                          Done<std::vector<Result<bool>>> done) {
+  const Time began = Now();
+  const size_t count = objects.size();
+  auto items = CheckObjects(name_space_, std::move(objects));
+  if (!items.ok()) {
+    return Reject<Status>(items.status(), [count, done = std::move(done)](const Status& why) {
+      done(std::vector<Result<bool>>(count, why));
+    });
+  }
+  options.timeout = Bounded(options.timeout);
+  context_->lanes.front()->Launch(
+      std::make_unique<PutManyOperation>(*context_, std::move(*items), options, began, std::move(done)));
 }
 
 void Engine::ReadAsync(const std::vector<ObjectRead>& objects, ReadOptions options, Done<Status> done) {

@@ -27,6 +27,8 @@ class Engine {
 
   void PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOptions options,
                 Done<Result<bool>> done);
+  void PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options,
+                    Done<std::vector<Result<bool>>> done);
   void ReadAsync(const std::vector<ObjectRead>& objects, ReadOptions options, Done<Status> done);
   void StatAsync(std::vector<std::string> keys, StatOptions options,
                  Done<std::vector<Result<ObjectInfo>>> done);

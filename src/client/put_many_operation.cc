@@ -1,0 +1,69 @@
+#include "client/put_many_operation.h"
+
+#include "base/limits.h"
+#include "client/put_operation.h"
+
+namespace rangewell::client {
+namespace {
+
+// A running put holds a connection to each of its nodes, and memory there that can't be evicted. These limits
+// let a call of any length pass through a small pool. Two puts may always run, so that one sends while the
+// other commits.
+constexpr size_t kMostRunningPuts = 64;
+constexpr uint64_t kMostRunningBytes = 64 * kMiB;
+constexpr size_t kLeastRunningPuts = 2;
+
+}  // namespace
+
+PutManyOperation::PutManyOperation(Context& context, std::vector<Item> items, PutManyOptions options,
+                                   Time began, std::function<void(Outcomes)> done)
+    : context_(context),
+      items_(std::move(items)),
+      options_(options),
+      began_(began),
+      done_(std::move(done)),
+      outcomes_(items_.size()) {}
+
+// Every put has the call's deadline, so one of them ends by then and brings the call back here.
+void PutManyOperation::StartMore() {
+  const bool in_time = loop().Now() < began_ + options_.timeout;
+  while (in_time && next_ < items_.size() && HasRoomFor(items_[next_])) StartPut(next_++);
+  if (running_keys_.empty()) End({Code::kTimeout, "the call's time ran out before this put began"});
+}
+
+bool PutManyOperation::HasRoomFor(const Item& item) const {
+  // A repeated key waits, so that the first of them wins.
+  if (running_keys_.contains(item.object.key) || running_keys_.size() == kMostRunningPuts) return false;
+  return running_keys_.size() < kLeastRunningPuts || running_bytes_ + item.size <= kMostRunningBytes;
+}
+
+void PutManyOperation::StartPut(size_t index) {
+  auto& [object, size] = items_[index];
+  running_keys_.insert(object.key);
+  running_bytes_ += size;
+  auto ended = lifetime_.Guard([this, index](Result<bool> outcome) { PutEnded(index, std::move(outcome)); });
+  context_.IdlestLane().Launch(std::make_unique<PutOperation>(
+      context_, object.key, std::move(object.data), size,
+      PutOptions{.timeout = options_.timeout,
+                 .replicas = options_.replicas,
+                 .attributes = std::move(object.attributes)},
+      began_, [&home = loop(), ended](Result<bool> outcome) {
+        home.Post([ended, outcome = std::move(outcome)]() mutable { ended(std::move(outcome)); });
+      }));
+}
+
+void PutManyOperation::PutEnded(size_t index, Result<bool> outcome) {
+  outcomes_[index] = std::move(outcome);
+  running_keys_.erase(items_[index].object.key);
+  running_bytes_ -= items_[index].size;
+  StartMore();
+}
+
+void PutManyOperation::End(Status status) {
+  Outcomes outcomes;
+  outcomes.reserve(outcomes_.size());
+  for (auto& outcome : outcomes_) outcomes.push_back(outcome ? std::move(*outcome) : Result<bool>(status));
+  Finish(done_, std::move(outcomes));
+}
+
+}  // namespace rangewell::client
