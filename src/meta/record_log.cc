@@ -14,9 +14,11 @@ constexpr Duration kLeastWriteTimeout = 1s;
 constexpr Duration kMostWriteTimeout = 4s;
 constexpr Duration kRetryAfter = 50ms;
 
-// A transaction costs etcd about as much as a hundred records in it. So under concurrent writers the whole
-// pool keeps to one group in this time, unless the groups are full. A lone writer never waits.
-constexpr Duration kTimePerGroup = 3ms;
+// A transaction costs etcd about as much as a hundred records in it. So under concurrent writers a member
+// gathers records for as long as the other members' groups take, unless its group is full. A lone writer
+// never waits, and neither do the writers of a pool with one or two members. A ledger that is far away or
+// overloaded is not given more than this for each group.
+constexpr Duration kMostTimePerGroup = 3ms;
 constexpr Duration kConcurrencyRememberedFor = 250ms;
 constexpr Duration kLeisure = 100ms;
 
@@ -65,7 +67,7 @@ void RecordLog::ScheduleGroup() {
   Time now = loop_.Now();
   Duration gap = awaited_ == 0 ? kLeisure : 0s;
   if (awaited_ > 0 && now - writers_overlapped_ < kConcurrencyRememberedFor)
-    gap = kTimePerGroup * member_count_;
+    gap = std::min(usual_wait_, kMostTimePerGroup) * (member_count_ - 1);
   if (writes_.size() >= group_limit_ / 2) gap = 0s;
   write_timer_->Set(std::max(now, group_started_ + gap), [this] { StartGroup(); });
 }
