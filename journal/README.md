@@ -23,6 +23,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [slow-ledger.md](slow-ledger.md) | When etcd is slow, and not dead |
 | [ownership.md](ownership.md) | One map, beats, and guarded group commits |
 | [replica-writes.md](replica-writes.md) | Sending to each replica against a chain |
+| [small-puts.md](small-puts.md) | Why small puts waited for each other, and `put_many` |
 | [eviction.md](eviction.md) | LRU, SIEVE and S3-FIFO |
 
 | Proof | |
