@@ -19,6 +19,7 @@ Entry& Catalog::Add(const std::string& key, const wire::Record& record) {
   auto entry = std::make_unique<Entry>();
   entry->key = key;
   entry->version = wire::VersionOf(record.version());
+  entry->serial = ++last_serial_;
   entry->size = record.size();
   entry->digest = record.digest();
   entry->replicas = entry->wanted = static_cast<uint8_t>(record.replicas());
@@ -99,9 +100,11 @@ wire::Order Catalog::OrderFor(wire::Order::Kind kind, const std::string& key, co
 
 void Catalog::Order(NodeId node, wire::Order order, OnVerdict on_verdict) {
   RW_CHECK(attached(node));
-  auto answered = [this, key = order.key(), version = wire::VersionOf(order.version()),
+  const Entry* subject = Find(order.key(), wire::VersionOf(order.version()));
+  auto answered = [this, key = order.key(), serial = subject != nullptr ? subject->serial : 0,
                    on_verdict = std::move(on_verdict)](wire::Verdict* verdict) {
-    if (on_verdict) on_verdict(Find(key, version), verdict);
+    Entry* entry = Find(key);
+    if (on_verdict) on_verdict(entry != nullptr && entry->serial == serial ? entry : nullptr, verdict);
   };
   services_.roster.Send(services_.roster[node], std::move(order), lifetime_.Guard(std::move(answered)));
 }

@@ -50,7 +50,8 @@ class Catalog {
   bool ever_attached(NodeId node) const { return ever_attached_.contains(node); }
   void set_attached(NodeId node, bool attached);
 
-  // `on_verdict` is given the entry, if it still has that version, and the verdict, if one came.
+  // `on_verdict` is given the entry that the order was about, if it is still there, and the verdict, if one
+  // came.
   using OnVerdict = std::function<void(Entry*, wire::Verdict*)>;
   void Order(NodeId node, wire::Order order, OnVerdict on_verdict);
   void Order(NodeId node, wire::Order::Kind kind, const Entry& entry, OnVerdict on_verdict);
@@ -64,6 +65,7 @@ class Catalog {
   const uint32_t shard_;
   const Time taken_over_;
   std::unordered_map<std::string_view, std::unique_ptr<Entry>> entries_;
+  uint64_t last_serial_ = 0;
   std::vector<bool> attached_;
   std::set<NodeId> ever_attached_;
   Lifetime lifetime_;

@@ -46,6 +46,9 @@ struct Entry {
 
   std::string key;
   Version version;
+  // A writer chooses the version, and can choose one again. This is never the same for two entries of a
+  // shard.
+  uint64_t serial = 0;
   uint64_t size = 0;
   std::string digest;
   Manifest::Ptr manifest;  // Null after a takeover, until a holder has been asked for it.
