@@ -20,6 +20,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "A meta server cannot write to the ledger."}
 
+      - alert: RangewellRecordsStalled
+        expr: rangewell_meta_records_stalled == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The ledger takes no records from a meta server."}
+
       - alert: RangewellLedgerSlow
         expr: histogram_quantile(0.99, rate(rangewell_meta_ledger_wait_seconds_bucket[5m])) > 0.25
         for: 5m

@@ -54,6 +54,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'rangewell_meta_records_stalled{job="rangewell-ill"}', values: 1x90}
+      - {series: 'rangewell_meta_records_stalled{job="rangewell-well"}', values: 0x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellRecordsStalled
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: page}
+            exp_annotations: {summary: "The ledger takes no records from a meta server."}
+
+  - interval: 1m
+    input_series:
       - {series: 'rangewell_meta_members{job="rangewell-ill"}', values: 1x90}
       - {series: 'rangewell_meta_members{job="rangewell-well"}', values: 2x90}
     alert_rule_test:

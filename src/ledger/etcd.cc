@@ -39,7 +39,7 @@ class Etcd final : public Backend {
   void Apply(Transaction transaction, Deadline deadline, std::function<void(Commit)> done) override {
     Lane& lane = transaction.urgent ? urgent_ : bulk_;
     lane.Call(etcd::TransactionRequest(transaction), deadline, [done](std::optional<etcd::Reply> reply) {
-      if (!reply) return done({});
+      if (!reply || reply->too_large) return done({.too_large = reply.has_value()});
       done({reply->succeeded ? Outcome::kCommitted : Outcome::kRefused, reply->page.revision});
     });
   }

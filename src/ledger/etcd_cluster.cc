@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <array>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -21,6 +23,12 @@ constexpr Duration kProbeTimeout = 1s;
 // transactions in flight, so losing a race is not enough.
 constexpr Duration kGrace = 100ms;
 constexpr Duration kRetryPause = 25ms;
+
+// The words of etcd's --max-request-bytes, of its --max-txn-ops, and of gRPC's own limit.
+bool SaysTooLarge(const std::string& error) {
+  return std::ranges::any_of(std::array{"request is too large", "too many operations", "larger than max"},
+                             [&](const char* words) { return error.find(words) != std::string::npos; });
+}
 
 }  // namespace
 
@@ -51,6 +59,7 @@ asio::awaitable<std::optional<Reply>> Cluster::Call(Request request, Deadline de
     }
     // Someone else has compacted further, which is no fault of the member.
     if (exchange.error.find("has been compacted") != std::string::npos) break;
+    if (!request.repeatable && SaysTooLarge(exchange.error)) co_return Reply{.too_large = true};
     if (!std::exchange(failing_, true)) spdlog::warn("etcd at {}: {}", member.name(), exchange.error);
     ProbeAll();
     if (exchange.sent && !request.repeatable) break;

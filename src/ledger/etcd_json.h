@@ -25,6 +25,7 @@ Request ProbeRequest();  // Only a member that is in touch with a quorum answers
 struct Reply {
   uint64_t term = 0;  // Rises with every election.
   bool succeeded = false;
+  bool too_large = false;  // Of a transaction. Nothing else is then set.
   Page page;
 };
 

@@ -39,6 +39,8 @@ struct Commit {
   // Unless unknown: the ledger's revision after the transaction. It rises with every change, so a lower one
   // than was seen before the call began means that the ledger was wiped or restored.
   uint64_t revision = 0;
+  // With kUnknown: the ledger turned it down for its size, so sending it again will not help.
+  bool too_large = false;
 };
 
 struct Scan {

@@ -14,7 +14,7 @@ constexpr Duration kNodesKnownAfter = 1s;
 }  // namespace
 
 std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
-  if (services_.records.full())
+  if (services_.records.full(key))
     return wire::VerdictMessage(wire::BUSY, "the ledger is behind with its writes");
   Entry* entry = catalog_.Find(key);
   if (entry == nullptr) return std::nullopt;
@@ -100,7 +100,7 @@ wire::Message Puts::WhyTooFewNodes(const wire::Place& place, size_t replicas) {
 
 void Puts::Commit(wire::Commit& commit, const Respond& respond) {
   Manifest::Ptr manifest = Manifest::Parse(std::move(*commit.mutable_manifest()));
-  if (!manifest || commit.holders().empty() || commit.holders_size() > static_cast<int>(kMaxReplicas)) {
+  if (!manifest || commit.holders().empty()) {
     return respond(wire::VerdictMessage(wire::INVALID, "the commit is malformed"));
   }
   if (auto obstacle = ObstacleTo(commit.key())) return respond(std::move(*obstacle));
@@ -116,17 +116,23 @@ void Puts::Commit(wire::Commit& commit, const Respond& respond) {
   }
 
   wire::Record record;
-  *record.mutable_version() = commit.version();
+  wire::SetVersion(record.mutable_version(), wire::VersionOf(commit.version()));
   record.set_size(manifest->size());
   record.set_digest(manifest->Digest());
   record.set_replicas(static_cast<uint32_t>(holders.size()));
   Entry& entry = catalog_.Add(commit.key(), record);
   entry.phase = Entry::kCommitting;
   entry.manifest = std::move(manifest);
-  // Nothing can erase the entry until it is live.
+  // Nothing else can erase the entry until it is live.
   services_.records.Put(
       catalog_.shard(), entry.key, std::move(record),
-      lifetime_.Guard([this, &entry, holders, respond] { Committed(entry, holders, respond); }));
+      lifetime_.Guard([this, &entry, holders, respond] { Committed(entry, holders, respond); }),
+      lifetime_.Guard([this, &entry, respond] {
+        catalog_.Erase(entry);
+        respond(wire::VerdictMessage(
+            wire::INVALID,
+            "the key's record is too large for the ledger: use a shorter key, or raise the ledger's limit"));
+      }));
 }
 
 void Puts::Committed(Entry& entry, const std::vector<NodeId>& holders, const Respond& respond) {

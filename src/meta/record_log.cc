@@ -1,18 +1,23 @@
 #include "meta/record_log.h"
 
+#include <spdlog/spdlog.h>
+
 #include <set>
 
+#include "base/ids.h"
 #include "meta/ledger_keys.h"
 
 namespace rangewell::meta {
 namespace {
 
-constexpr size_t kMaxQueuedWrites = 16384;
+// One namespace may fill only as much of the queue as is left free, so alone it gets half.
+constexpr size_t kMaxQueuedWrites = 32768;
 // A group that is sent again doubles the work of a ledger that was only slow, so the timeout follows its
 // pace.
 constexpr Duration kLeastWriteTimeout = 1s;
 constexpr Duration kMostWriteTimeout = 4s;
 constexpr Duration kRetryAfter = 50ms;
+constexpr Duration kStalledAfter = 2 * kMostWriteTimeout;
 
 // A transaction costs etcd about as much as a hundred records in it. So under concurrent writers a member
 // gathers records for as long as the other members' groups take, unless its group is full. A lone writer
@@ -39,27 +44,47 @@ RecordLog::RecordLog(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, u
       on_expelled_(std::move(on_expelled)),
       write_timer_(loop.NewTimer()) {}
 
-bool RecordLog::full() const { return writes_.size() >= kMaxQueuedWrites; }
+bool RecordLog::full(const std::string& key) const {
+  const auto own = queued_by_namespace_.find(NamespaceOf(key));
+  return writes_.size() + (own != queued_by_namespace_.end() ? own->second : 0) >= kMaxQueuedWrites;
+}
 
-void RecordLog::Put(uint32_t shard, const std::string& key, wire::Record record, io::Callback landed) {
+bool RecordLog::stalled() const { return group_size_ > 0 && loop_.Now() - group_started_ > kStalledAfter; }
+
+void RecordLog::Put(uint32_t shard, const std::string& key, wire::Record record, io::Callback landed,
+                    io::Callback rejected) {
   record.set_pool_id(pool_id_);
-  Enqueue({ledger::Cell{keys::Records(shard) + key, record.SerializeAsString()}, std::move(landed)});
+  Enqueue(key, {.cell = ledger::Cell{keys::Records(shard) + key, record.SerializeAsString()},
+                .landed = std::move(landed),
+                .rejected = std::move(rejected)});
 }
 
 void RecordLog::Delete(uint32_t shard, const std::string& key, io::Callback landed) {
-  Enqueue({ledger::Cell{keys::Records(shard) + key}, std::move(landed)});
+  Enqueue(key, {ledger::Cell{keys::Records(shard) + key}, std::move(landed)});
 }
 
 void RecordLog::DeleteAtLeisure(uint32_t shard, const std::string& key, io::Callback landed) {
-  Enqueue({ledger::Cell{keys::Records(shard) + key}, std::move(landed), /*awaited=*/false});
+  Enqueue(key, {ledger::Cell{keys::Records(shard) + key}, std::move(landed), /*awaited=*/false});
 }
 
-void RecordLog::WhenWritten(io::Callback landed) { Enqueue({std::nullopt, std::move(landed)}); }
+void RecordLog::WhenWritten(io::Callback landed) { Enqueue("", {std::nullopt, std::move(landed)}); }
 
-void RecordLog::Enqueue(Write write) {
+void RecordLog::Enqueue(std::string_view key, Write write) {
+  write.name_space = NamespaceOf(key);
+  ++queued_by_namespace_[write.name_space];
   if (write.awaited && awaited_++ > 0) writers_overlapped_ = loop_.Now();
   writes_.push_back(std::move(write));
   if (group_size_ == 0) ScheduleGroup();
+}
+
+RecordLog::Write RecordLog::Dequeue() {
+  Write write = std::move(writes_.front());
+  writes_.pop_front();
+  --group_size_;
+  awaited_ -= write.awaited ? 1 : 0;
+  if (const auto own = queued_by_namespace_.find(write.name_space); --own->second == 0)
+    queued_by_namespace_.erase(own);
+  return write;
 }
 
 void RecordLog::ScheduleGroup() {
@@ -78,6 +103,7 @@ Duration RecordLog::Timeout() const {
 
 void RecordLog::StartGroup() {
   group_started_ = loop_.Now();
+  may_have_landed_ = false;
   std::set<std::string_view> keys;
   while (group_size_ < writes_.size() && keys.size() + 1 < group_limit_) {
     const auto& cell = writes_[group_size_].cell;
@@ -97,8 +123,34 @@ void RecordLog::SendGroup() {
   ledger_.Apply(std::move(group), Timeout(), lifetime_.Guard([this](ledger::Commit commit) {
     if (commit.outcome == ledger::Outcome::kCommitted) return GroupLanded();
     if (commit.outcome == ledger::Outcome::kRefused) return FindOut();
-    write_timer_->Set(loop_.Now() + kRetryAfter, [this] { SendGroup(); });
+    if (commit.too_large) return TooLarge();
+    may_have_landed_ = true;
+    Retry();
   }));
+}
+
+void RecordLog::Retry() {
+  if (stalled() && loop_.Now() - complained_ > kStalledAfter) {
+    complained_ = loop_.Now();
+    spdlog::error(
+        "the ledger has taken no record for {:.0f} s, so puts and removes fail. Check its health, and its "
+        "limits on the size of a transaction.",
+        Seconds(loop_.Now() - group_started_));
+  }
+  write_timer_->Set(loop_.Now() + kRetryAfter, [this] { SendGroup(); });
+}
+
+// Halves the group until it lands, or is down to the record at fault. Should a larger copy land after all, it
+// has written what the smaller one would, and the writes that were left out are simply made again.
+void RecordLog::TooLarge() {
+  if (group_size_ > 1) {
+    group_size_ /= 2;
+    return SendGroup();
+  }
+  if (may_have_landed_ || !writes_.front().rejected) return Retry();
+  const Write write = Dequeue();
+  ScheduleGroup();
+  write.rejected();
 }
 
 // Either an earlier copy of the group landed, or this member has been expelled.
@@ -122,11 +174,7 @@ void RecordLog::GroupLanded() {
   ++groups_landed_;
   Learn(loop_.Now() - group_started_);
   std::vector<io::Callback> callbacks;
-  for (; group_size_ > 0; --group_size_) {
-    awaited_ -= writes_.front().awaited ? 1 : 0;
-    callbacks.push_back(std::move(writes_.front().landed));
-    writes_.pop_front();
-  }
+  while (group_size_ > 0) callbacks.push_back(Dequeue().landed);
   ScheduleGroup();
   for (const io::Callback& landed : callbacks) landed();
 }

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "base/lifetime.h"
@@ -21,14 +22,19 @@ class RecordLog {
   RecordLog(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, uint64_t member,
             io::Callback on_expelled);
 
-  // These keep trying, so their callbacks mean success. Writes land in order.
-  void Put(uint32_t shard, const std::string& key, wire::Record record, io::Callback landed);
+  // These keep trying, so `landed` means success. Writes land in order. A record that the ledger will never
+  // take is given up, so that it holds up no other.
+  void Put(uint32_t shard, const std::string& key, wire::Record record, io::Callback landed,
+           io::Callback rejected = {});
   void Delete(uint32_t shard, const std::string& key, io::Callback landed);
   // For a deletion that nobody waits for, which can therefore wait for company.
   void DeleteAtLeisure(uint32_t shard, const std::string& key, io::Callback landed);
   void WhenWritten(io::Callback landed);
 
-  bool full() const;
+  // Whether the key's namespace has its share of the queue, so that it should begin no further change.
+  bool full(const std::string& key) const;
+  // Whether a group has been failing for longer than any election or overload explains.
+  bool stalled() const;
 
   // The members share the ledger, so the more there are, the less often each commits a group.
   void set_member_count(int count) { member_count_ = count; }
@@ -38,13 +44,18 @@ class RecordLog {
     std::optional<ledger::Cell> cell;
     io::Callback landed;
     bool awaited = true;
+    io::Callback rejected = {};
+    std::string name_space = {};
   };
 
-  void Enqueue(Write write);
+  void Enqueue(std::string_view key, Write write);
+  Write Dequeue();
   void ScheduleGroup();
   Duration Timeout() const;
   void StartGroup();
   void SendGroup();
+  void Retry();
+  void TooLarge();
   void FindOut();
   void Learn(Duration group_took);
   void GroupLanded();
@@ -57,7 +68,10 @@ class RecordLog {
   io::Callback on_expelled_;
 
   std::deque<Write> writes_;
-  size_t group_size_ = 0;  // The first this many writes are on their way.
+  size_t group_size_ = 0;         // The first this many writes are on their way.
+  bool may_have_landed_ = false;  // A copy of the group got no answer.
+  std::map<std::string, size_t, std::less<>> queued_by_namespace_;
+  Time complained_ = kLongAgo;
   size_t group_limit_ = ledger::kMaxCells;
   uint64_t groups_landed_ = 0;
   size_t awaited_ = 0;  // Of `writes_`.

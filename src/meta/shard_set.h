@@ -33,6 +33,7 @@ class ShardSet {
   void NodeUp();
   void NodeDown(NodeId node);
   Feed& feed() { return feed_; }
+  bool records_stalled() const { return records_ && records_->stalled(); }
 
  private:
   struct Slot {

@@ -48,6 +48,8 @@ Response Scrape(meta::Server& server) {
   Metrics metrics("meta");
   metrics.Gauge("confirmed", "1 while this server's beats are landing in the ledger.",
                 membership.confirmed());
+  metrics.Gauge("records_stalled", "1 while the ledger takes no records from this server.",
+                server.records_stalled());
   metrics.Gauge("members", "Meta servers in the pool.", membership.map().members_size());
   metrics.Gauge("pool_shards", "Shards in the pool.", membership.map().shards_size());
   metrics.Gauge("ownerless_shards", "Shards in the pool that have no owner.", shards.ownerless);
@@ -81,6 +83,7 @@ std::string WhyNotReady(meta::Server& server) {
   const meta::Membership& membership = server.membership();
   if (membership.leaving()) return "it is handing its shards over";
   if (!membership.confirmed()) return "it has not joined the pool, or cannot write to the ledger";
+  if (server.records_stalled()) return "the ledger takes none of its records, so puts and removes fail";
   const Ownership shards = OwnershipOf(membership);
   const bool whole = shards.owned >= shards.due && server.Describe().shards_served() == shards.owned;
   return whole ? "" : "it is still taking over its shards";
