@@ -1,6 +1,7 @@
 #include "meta/catalog.h"
 
 #include "base/check.h"
+#include "base/ids.h"
 #include "wire/fields.h"
 
 namespace rangewell::meta {
@@ -44,6 +45,15 @@ void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
   if (was_held) return;
   entry.lost_since = kNever;
   if (entry.Count(Copy::kHeld) >= entry.wanted) entry.unknown_holders = false;
+}
+
+// Nodes evict what they store, which bounds the manifests that are in proportion to a replica. Any other is
+// charged to its namespace: one whose replica no node has confirmed, or one that is mostly attributes.
+void Catalog::KeepManifest(Entry& entry, Manifest::Ptr manifest) {
+  const uint64_t backed = kKiB + (entry.Count(Copy::kHeld) > 0 ? entry.size / 256 : 0);
+  const uint64_t bytes = manifest ? manifest->bytes().size() : 0;
+  entry.manifest_charge = {services_.unbacked_manifests, MarkOf(entry.version)};
+  entry.manifest = bytes <= backed || entry.manifest_charge.Grow(bytes) ? std::move(manifest) : nullptr;
 }
 
 Catalog::Standing Catalog::StandingOf(const Entry& entry) const {

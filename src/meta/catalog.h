@@ -40,6 +40,9 @@ class Catalog {
   // Every change of a copy's state goes through here, which tells the standby and keeps `named_until`.
   void Set(Entry& entry, NodeId node, Copy::State state);
 
+  // Caches the manifest in the entry, if there is room. Without it, readers get the manifest from a holder.
+  void KeepManifest(Entry& entry, Manifest::Ptr manifest);
+
   Standing StandingOf(const Entry& entry) const;
 
   // The holders that are up, or if none is, those that a client might still reach.

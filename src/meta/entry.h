@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <string>
 
+#include "base/budget.h"
 #include "base/fading_count.h"
 #include "base/manifest.h"
 #include "meta/roster.h"
@@ -52,6 +53,7 @@ struct Entry {
   uint64_t size = 0;
   std::string digest;
   Manifest::Ptr manifest;  // Null after a takeover, until a holder has been asked for it.
+  Budget::Reservation manifest_charge;
   absl::InlinedVector<Copy, 2> copies;
   Time review_at = kNever;
   Time lost_since = kNever;

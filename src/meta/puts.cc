@@ -122,7 +122,7 @@ void Puts::Commit(wire::Commit& commit, const Respond& respond) {
   record.set_replicas(static_cast<uint32_t>(holders.size()));
   Entry& entry = catalog_.Add(commit.key(), record);
   entry.phase = Entry::kCommitting;
-  entry.manifest = std::move(manifest);
+  catalog_.KeepManifest(entry, std::move(manifest));
   // Nothing else can erase the entry until it is live.
   services_.records.Put(
       catalog_.shard(), entry.key, std::move(record),
@@ -147,6 +147,7 @@ void Puts::Committed(Entry& entry, const std::vector<NodeId>& holders, const Res
     tally->all_published &= published;
     if (--tally->waiting > 0) return;
     entry.phase = Entry::kLive;
+    catalog_.KeepManifest(entry, entry.manifest);
     // A node that fell silent may have published its replica. If the put goes on to be acknowledged, that
     // one can be the survivor.
     for (NodeId node : holders) {

@@ -1,5 +1,7 @@
 #include "meta/relays.h"
 
+#include "wire/read_format.h"
+
 namespace rangewell::meta {
 namespace {
 
@@ -9,6 +11,8 @@ constexpr size_t kOthersOffered = 3;
 // Heat alone adds sources at a pace that would double them in this time, if it did not quicken as they grow.
 constexpr Duration kGrowOver = 500ms;
 constexpr size_t kMaxRelays = 4096;
+// A relay begins with so many of the reader's extents, and pulls the rest when they are read.
+constexpr size_t kMaxFirstExtents = 4096;
 constexpr Duration kTouchInterval = 2s;
 constexpr Duration kLookupsFadeOver = 3s;
 // So many may be chance, or one reader that looks, reads and renews.
@@ -28,12 +32,15 @@ void Relays::Spread(Entry& entry, const std::string& reader_host, const wire::Sp
   NodeInfo* node = possible ? ChooseNode(entry, reader_host) : nullptr;
   if (node == nullptr) return done(nullptr);
   if (spread.reason() == wire::Spread::OFTEN && node->host != reader_host) return done(nullptr);
+  auto extents = wire::DecodeExtents(spread.read(), entry.size);
+  if (!extents || !wire::Spread::Reason_IsValid(spread.reason())) return done(nullptr);
 
   wire::Order order = Catalog::OrderFor(wire::Order::RELAY, entry.key, entry.version);
   order.set_manifest(entry.manifest->bytes());
   order.set_depth(parent->depth + 1);
   order.set_reason(spread.reason());
-  *order.mutable_first_read() = spread.read();
+  extents->resize(std::min(extents->size(), kMaxFirstExtents));
+  wire::EncodeExtents(*extents, *order.mutable_first_read());
   order.add_sources(services_.roster[parent->node].address());
   // If the parent fails, its own parent has just been relieved of it. The holders are the last resort.
   const Copy* grandparent = parent->state == Copy::kRelay ? entry.CopyOn(parent->parent) : nullptr;
@@ -72,7 +79,7 @@ NodeInfo* Relays::ChooseNode(Entry& entry, const std::string& reader_host) {
   std::vector<bool> taken(services_.roster.nodes().size());
   for (const Copy& copy : entry.copies) taken[copy.node] = copy.state != Copy::kGone;
   auto suits = [&](const NodeInfo& node) {
-    return !taken[node.id] && !node.draining() && catalog_.attached(node.id);
+    return !taken[node.id] && !node.draining() && catalog_.attached(node.id) && !node.backlogged();
   };
   for (NodeInfo* own : services_.roster.OnHost(reader_host)) {
     if (suits(*own)) return own;

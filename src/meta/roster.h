@@ -29,6 +29,9 @@ struct NodeInfo {
   std::map<uint64_t, OnVerdict> orders;
 
   bool up() const { return channel != nullptr; }
+  // Orders that readers cause, and can do without, are then not sent. Otherwise readers could fill the
+  // stream, in either direction, until the pulses in it were late.
+  bool backlogged() const { return orders.size() >= 128 || channel->queued_bytes() > kMiB; }
   bool draining() const { return pulse.draining(); }
   const std::string& address() const { return pulse.address(); }
 };

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "base/budget.h"
 #include "meta/feed.h"
 #include "meta/membership.h"
 #include "meta/record_loader.h"
@@ -21,6 +22,8 @@ struct Services {
   Feed& feed;
   Stats& stats;
   uint32_t default_replicas;
+  // For the manifests that no stored bytes pay for: see Catalog::KeepManifest.
+  Budget unbacked_manifests{64 * kMiB};
 };
 
 // Answers one call. It may be kept, and does nothing if the caller has gone.

@@ -108,13 +108,17 @@ void Shard::Spread(const wire::Spread& spread, const std::string& reader_host,
 
 // This client gets it from a holder itself. Later ones will not have to.
 void Shard::AskForManifest(Entry& entry, NodeId holder) {
-  if (!catalog_.attached(holder) || std::exchange(entry.manifest_asked, true)) return;
-  catalog_.Order(holder, wire::Order::SEND_MANIFEST, entry, [](Entry* asked, wire::Verdict* verdict) {
+  if (!catalog_.attached(holder) || services_.roster[holder].backlogged() ||
+      std::exchange(entry.manifest_asked, true))
+    return;
+  catalog_.Order(holder, wire::Order::SEND_MANIFEST, entry, [this](Entry* asked, wire::Verdict* verdict) {
     if (asked == nullptr) return;
     asked->manifest_asked = false;
     if (!Confirms(verdict)) return;
     auto manifest = Manifest::ParseIfDigest(std::move(*verdict->mutable_manifest()), asked->digest);
-    if (manifest) asked->manifest = std::move(manifest);
+    if (!manifest) return;
+    catalog_.KeepManifest(*asked, std::move(manifest));
+    asked->manifest_asked = !asked->manifest;  // If there was no room, each lookup would fetch it again.
   });
 }
 

@@ -150,7 +150,7 @@ Time Upkeep::Repair(Entry& entry) {
 Time Upkeep::TidyAway(Entry& entry) {
   Time now = services_.loop.Now();
   entry.lost_since = std::min(entry.lost_since, now);
-  entry.manifest = nullptr;
+  catalog_.KeepManifest(entry, nullptr);
   entry.manifest_asked = false;
   bool may_return = entry.unknown_holders || entry.Count(Copy::kAway) > 0;
   Time due = std::max(entry.lost_since + (may_return ? kKeepLostRecordFor : 0s),
