@@ -89,10 +89,10 @@ std::string WhyNotReady(meta::Server& server) {
   return whole ? "" : "it is still taking over its shards";
 }
 
-// A pool without a secret has no tokens, so its page never shows a key.
-access::Grant GrantOf(const Request& request, const access::CredentialsPtr& credentials) {
+std::optional<access::Grant> GrantOf(const Request& request, const access::CredentialsPtr& credentials) {
   constexpr std::string_view kScheme = "Bearer ";
-  if (!request.authorization.starts_with(kScheme) || !access::KeysOf(credentials)->secrets) return {};
+  if (!access::KeysOf(credentials)->secrets) return std::nullopt;
+  if (!request.authorization.starts_with(kScheme)) return access::Grant();
   auto grant = access::CheckToken(credentials, request.authorization.substr(kScheme.size()));
   return grant.ok() ? *grant : access::Grant();
 }

@@ -33,7 +33,7 @@ json Nodes(const wire::Description& description) {
   return nodes;
 }
 
-json HotObjects(const std::deque<meta::NodeInfo>& nodes, const access::Grant& visitor) {
+json HotObjects(const std::deque<meta::NodeInfo>& nodes, const std::optional<access::Grant>& visitor) {
   struct Heat {
     const wire::NodePulse::Hot* object = nullptr;
     uint64_t reads = 0;
@@ -43,6 +43,7 @@ json HotObjects(const std::deque<meta::NodeInfo>& nodes, const access::Grant& vi
   for (const meta::NodeInfo& node : nodes) {
     if (!node.up()) continue;
     for (const wire::NodePulse::Hot& object : node.pulse.hot()) {
+      if (visitor && !visitor->Allows(access::Right::kRead, object.key())) continue;
       Heat& heat = by_version[wire::VersionOf(object.version())];
       heat = {&object, heat.reads + object.reads(), heat.nodes + 1};
     }
@@ -54,12 +55,12 @@ json HotObjects(const std::deque<meta::NodeInfo>& nodes, const access::Grant& vi
 
   json objects = json::array();
   for (const auto& [object, reads, node_count] : hottest) {
-    objects.push_back(
-        {{"key", visitor.Allows(access::Right::kRead, object->key()) ? json(object->key()) : json()},
-         {"version", wire::VersionOf(object->version()).ToString().substr(0, 8)},
-         {"size", object->size()},
-         {"reads", reads},
-         {"nodes", node_count}});
+    objects.push_back({{"key", visitor ? json(object->key()) : json()},
+                       // Its random end. It begins with a hash of the namespace.
+                       {"version", wire::VersionOf(object->version()).ToString().substr(24)},
+                       {"size", object->size()},
+                       {"reads", reads},
+                       {"nodes", node_count}});
   }
   return objects;
 }
@@ -73,7 +74,7 @@ Response StatusPage() {
   return {.content_type = "text/html; charset=utf-8", .body = std::string(kPage)};
 }
 
-Response StatusReport(meta::Server& server, const access::Grant& visitor) {
+Response StatusReport(meta::Server& server, const std::optional<access::Grant>& visitor) {
   const wire::Description description = server.Describe();
   const wire::PoolMap& map = description.map();
   json report = {{"pool_id", fmt::format("{:016x}", map.pool_id())},

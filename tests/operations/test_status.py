@@ -72,15 +72,16 @@ def test_the_page_shows_a_key_only_for_a_token_that_may_read_it(start_pool, brow
     forged = token[:-1] + ("0" if token[-1] != "0" else "1")
     with reading(cluster, objects):
         for wrong in ["", "nonsense", forged, make_token(cluster, "admin", "other")]:
-            report = eventually(lambda wrong=wrong: hot_report(cluster, wrong))
-            assert "private" not in report
+            eventually(lambda: hot_report(cluster, token))
+            report = cluster.get("meta:0", "/status.json", Authorization=f"Bearer {wrong}")[1]
+            assert json.loads(report)["hot"] == [] and "private" not in report
         assert not any("private" in cluster.get(name, "/metrics")[1] for name in cluster.processes)
         with RawPeer(cluster.processes["meta:0"]["listen"]) as stranger:
             description = stranger.log_in(make_token(cluster, "read", "other")).call(DESCRIBE)[DESCRIPTION]
         assert b"node:0" in description and b"private" not in description
 
         text = visit(browser, cluster)
-        eventually(lambda: "version" in text("#hot"))
+        eventually(lambda: "Nothing that you may see" in text("#hot"))
         browser.find_element("id", "token").send_keys(token + "\n")
         eventually(lambda: "default/<b>private0" in text("#hot"))
 
