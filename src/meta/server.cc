@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMaxPeers = wire::ConnectionBudgets::kMaxConnections;
 constexpr Duration kMaxIdleTime = 120s;
 constexpr Duration kListDownNodesFor = 10min;
+constexpr int kReuseDescriptionPerWork = 20;
 // Manifests beyond this are left out of an answer, and the client gets them from the holders.
 constexpr size_t kMaxManifestBytesPerAnswer = kMaxFrameBytes / 2;
 
@@ -243,7 +244,18 @@ void Server::HandleReport(NodeInfo& node, wire::Message& message) {
   }
 }
 
+// It takes a pass over every entry, and anyone may ask for it. So it is reused for long enough to keep those
+// passes to a small share of the loop's time.
 wire::Description Server::Describe() {
+  if (const Time began = loop_.Now(); began >= description_good_until_) {
+    description_ = DescribeAfresh();
+    description_good_until_ =
+        began + std::min(kReuseDescriptionPerWork * (loop_.Now() - began), kPulseInterval);
+  }
+  return description_;
+}
+
+wire::Description Server::DescribeAfresh() {
   wire::Description description;
   *description.mutable_map() = membership_->map();
   description.set_default_replicas(config_.replicas);

@@ -40,6 +40,7 @@ class Server {
 
   Server(io::Loop& loop, Config config) : loop_(loop), config_(std::move(config)), roster_(loop) {}
 
+  wire::Description DescribeAfresh();
   void FollowMap();
   void Accept(std::unique_ptr<io::Stream> stream);
   void Close(uint64_t peer, const std::string& why);
@@ -62,6 +63,8 @@ class Server {
   std::map<NodeId, uint64_t> node_peers_;
   uint64_t last_peer_ = 0;
   std::vector<std::string> announced_members_;
+  wire::Description description_;
+  Time description_good_until_ = kLongAgo;
   Roster roster_;
   std::optional<Membership> membership_;
   std::optional<ShardSet> shards_;
