@@ -18,10 +18,11 @@ target_compile_definitions(bench_closed PRIVATE RANGEWELL_SOURCE_DIR="${PROJECT_
 bench_library(workload bench_pool)
 bench_library(check bench_workload)
 bench_library(replay bench_workload)
-bench_library(scenarios bench_check bench_replay)
+bench_library(idle bench_closed)
+bench_library(scenarios bench_check bench_idle bench_replay)
 bench_library(slice bench_closed bench_replay)
 
-add_executable(rangewell-bench main.cc replay_commands.cc)
+add_executable(rangewell-bench main.cc idle_commands.cc replay_commands.cc)
 target_link_libraries(rangewell-bench PRIVATE bench_closed bench_scenarios bench_slice CLI11::CLI11)
 add_dependencies(rangewell-bench rangewell_program)
 

@@ -13,6 +13,7 @@
 #include "common/options.h"
 #include "common/report.h"
 #include "common/sandbox.h"
+#include "idle_commands.h"
 #include "pool/pool.h"
 #include "replay_commands.h"
 #include "slice/slice.h"
@@ -123,6 +124,7 @@ int Main(int argc, char** argv) {
   AddClosedLoop(app, commands);
   AddSlice(commands);
   AddReplayCommands(std::bind_front(&Commands::Add, &commands));
+  AddIdleCommands(std::bind_front(&Commands::Add, &commands));
 
   try {
     app.parse(argc, argv);

@@ -12,7 +12,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array kScenarios = {&kKestrel, &kCrowd, &kFailover, &kMixed, &kFleet, &kChaos};
+constexpr std::array kScenarios = {&kKestrel, &kCrowd, &kFailover, &kMixed, &kFleet,
+                                   &kZones,   &kLimp,  &kStarved,  &kChaos};
 
 // Where the options of these commands land. Only one command runs.
 struct Arguments {
@@ -48,6 +49,7 @@ Report Conclude(Record record, const Scenario* scenario, const Arguments& argume
   const Workload& workload = findings.workload();
   Report report = {
       {"name", workload.name}, {"nodes", workload.pool.nodes}, {"link_mbit", workload.pool.link_mbit}};
+  report["clients"] = workload.clients;
   report.update(findings.Summary());
   if (scenario != nullptr) scenario->add_fields(findings, report);
   if (!arguments.records.empty() && !report.contains("passed")) AddVerdict(findings, report);
@@ -65,7 +67,9 @@ Report ReplayAndConclude(Workload workload, const Scenario* scenario, const Opti
   }
   if (!arguments.running.address.empty()) arguments.replay.running = arguments.running;
   if (scenario != nullptr && scenario->aim != nullptr) arguments.replay.aim = scenario->aim;
-  if (arguments.tuning.no_faults) workload.faults.clear();
+  if (scenario != nullptr && scenario->measure_idle != nullptr && !arguments.tuning.no_idle)
+    arguments.replay.measure_idle = scenario->measure_idle;
+  if (arguments.tuning.no_faults) workload.faults.clear(), workload.confinement.reset();
   Record record = Replay(std::move(workload), arguments.replay);
   if (share.count == 1) return Conclude(std::move(record), scenario, arguments);
   WriteRecord(arguments.record_to, record, share);
@@ -127,9 +131,18 @@ void AddTuningOptions(CLI::App& command, const Scenario& scenario, Tuning& tunin
                        "The size of the crowd; sets --hosts too, unless that is more");
     command.add_option("--rounds", tuning.rounds, "Crowds, which share --seconds (default 5)")
         ->check(CLI::Range(1, 1000));
+    command.add_option("--read-bytes", tuning.read_bytes, "What each reader takes (default 4MB)")
+        ->transform(CLI::AsSizeValue(true))
+        ->check(CLI::Range(uint64_t{1'000'000}, uint64_t{10'000'000'000}));
     return;
   }
   command.add_option("--warm-up", tuning.warm_up, "Seconds before measuring (default 5)");
+  if (&scenario == &kKestrel || &scenario == &kZones || &scenario == &kLimp) {
+    command.add_option("--clients-per-host", tuning.clients_per_host, "They share its load (default 1)")
+        ->check(CLI::Range(1, 64));
+  }
+  if (&scenario == &kZones)
+    command.add_flag("--no-idle", tuning.no_idle, "Leave out the idle reads and puts");
   if (&scenario == &kKestrel)
     command.add_flag("--all-prefixes", tuning.vary_prefix, "Read from 1% to 100%, 30% on average");
 }

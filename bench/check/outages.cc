@@ -16,13 +16,16 @@ constexpr double kFinalSilence = 590;
 // A node that is away can still be listed as a holder for about this long.
 constexpr double kStaleListing = 15;
 constexpr double kDying = 0.1;  // A kill is timed before it takes effect.
+// TCP all but stops at this percentage of lost packets, so such a node is as good as cut off.
+constexpr double kSilencingLoss = 50;
 
 }  // namespace
 
 Outages::Outages(const Record& record) : evicting_(record.evicting) {
   struct State {
-    bool paused = false, cut = false;
+    bool paused = false, cut = false, lossy = false;
     std::optional<size_t> silence, death;  // In outages_.
+    std::optional<size_t> sickness;        // In sicknesses_.
   };
   std::map<Target, State> states;
   const auto track = [this](std::optional<size_t>& open, bool away, const Fault& fault, bool killed) {
@@ -41,8 +44,17 @@ Outages::Outages(const Record& record) : evicting_(record.evicting) {
     if (restarts) track(state.death, false, fault, true);
     if (action == Action::kPause || action == Action::kResume) state.paused = action == Action::kPause;
     if (action == Action::kCut || action == Action::kHeal) state.cut = action == Action::kCut;
-    track(state.silence, state.paused || state.cut, fault, false);
+    if (action == Action::kLose || action == Action::kHeal) state.lossy = fault.amount >= kSilencingLoss;
+    track(state.silence, state.paused || state.cut || state.lossy, fault, false);
+    if (action == Action::kHeal && state.sickness)
+      sicknesses_[*std::exchange(state.sickness, {})].to = std::max(fault.t, 0.0);
+    if (fault.is_sickness() && !state.sickness) {
+      state.sickness = sicknesses_.size();
+      sicknesses_.push_back({fault.t, kForever});
+    }
   }
+  if (const auto& confinement = record.workload.confinement)
+    sicknesses_.push_back({confinement->from, confinement->to});
 }
 
 bool Outages::MayHaveLost(const Question& question) const {
@@ -100,7 +112,8 @@ bool Outages::SilentDuring(uint32_t node, Interval span) const {
 }
 
 bool Outages::AnyDuring(Interval span) const {
-  return std::ranges::any_of(outages_, [&](const Outage& outage) { return outage.span.Overlaps(span); });
+  return std::ranges::any_of(outages_, [&](const Outage& outage) { return outage.span.Overlaps(span); }) ||
+         std::ranges::any_of(sicknesses_, [&](Interval sickness) { return sickness.Overlaps(span); });
 }
 
 bool Outages::EvictingDuring(Interval span) const {

@@ -29,7 +29,7 @@ class Outages {
   bool LongSilent(uint32_t node, Interval span, double silent_since) const;
   bool SilentDuring(uint32_t node, Interval span) const;
 
-  bool AnyDuring(Interval span) const;
+  bool AnyDuring(Interval span) const;  // Sicknesses count too.
   bool EvictingDuring(Interval span) const;
 
  private:
@@ -42,6 +42,8 @@ class Outages {
   static bool IsLongSilence(const Outage& outage, double now, double silent_since);
 
   std::vector<Outage> outages_;
+  // A sick server may be left out of a listing for a moment. It is still there, so it excuses no miss.
+  std::vector<Interval> sicknesses_;
   std::vector<Interval> evicting_;
 };
 

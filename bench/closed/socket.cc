@@ -1,6 +1,6 @@
 #include "closed/socket.h"
 
-#include <arpa/inet.h>
+#include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
@@ -33,7 +33,13 @@ Socket NewTcpSocket() {
 }
 
 sockaddr_in AddressOf(const std::string& host, uint16_t port) {
-  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {inet_addr(host.c_str())}};
+  const addrinfo hints{.ai_family = AF_INET};
+  addrinfo* found = nullptr;
+  if (getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &found) != 0)
+    throw std::runtime_error("cannot find an IPv4 address for " + host);
+  const sockaddr_in address = *reinterpret_cast<const sockaddr_in*>(found->ai_addr);
+  freeaddrinfo(found);
+  return address;
 }
 
 template <typename Address>
@@ -62,7 +68,7 @@ Socket Socket::Connect(uint16_t port, const std::string& host) {
     socket.SetTimeout(kPatienceSeconds);
     if (connect(socket.fd(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0) return socket;
     if (errno != ECONNREFUSED || std::chrono::steady_clock::now() > give_up) {
-      Fail("connecting to port " + std::to_string(port));
+      Fail("connecting to " + host + ":" + std::to_string(port));
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }

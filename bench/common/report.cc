@@ -6,6 +6,7 @@
 #include <bit>
 #include <cmath>
 #include <map>
+#include <numeric>
 
 #include "common/clock.h"
 
@@ -78,6 +79,10 @@ double Waits::PercentileMs(double percent) const {
   if (sorted_.empty()) return 0;
   const auto rank = static_cast<size_t>(std::ceil(percent * sorted_.size() / 100 - 1e-9));
   return Ratio(1000 * sorted_[std::clamp<size_t>(rank, 1, sorted_.size()) - 1]);
+}
+
+double Waits::MeanMs() const {
+  return Ratio(1000 * std::reduce(sorted_.begin(), sorted_.end()), sorted_.size());
 }
 
 double Ratio(double numerator, double denominator) {

@@ -51,6 +51,7 @@ class Waits {
   explicit Waits(std::span<const Sample> samples);
 
   double PercentileMs(double percent) const;  // 0 if there are none.
+  double MeanMs() const;
 
  private:
   std::vector<double> sorted_;

@@ -4,10 +4,13 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <fstream>
 #include <future>
+#include <utility>
 
 #include "common/usage.h"
+#include "pool/processors.h"
 
 namespace rangewell::bench {
 namespace {
@@ -15,7 +18,9 @@ namespace {
 constexpr char kGateway[] = "10.200.255.254";
 // Every link has just two ends, so all devices can share one hardware address and nobody needs to ask.
 constexpr char kHardwareAddress[] = "02:00:00:00:00:01";
-constexpr int kQueueMs = 50;  // A link drops what would wait longer than this.
+constexpr int kQueueMs = 50;      // A link drops what would wait longer than this.
+constexpr int kLargeMtu = 65000;  // Like loopback's.
+constexpr size_t kHostsPerSubnet = 200;
 
 template <typename Work>
 void InParallel(size_t count, Work work) {
@@ -33,13 +38,46 @@ std::string Neighbour(const std::string& address, const std::string& device) {
   return fmt::format("neigh add {} lladdr {} dev {} nud permanent\n", address, kHardwareAddress, device);
 }
 
+std::string Port(size_t host) { return fmt::format("port{}", host); }
+
+// The inverse of Network::Address.
+size_t HostAt(uint32_t address) { return (address >> 8 & 255) * kHostsPerSubnet + (address & 255) - 1; }
+
+// 16 KB at 100 Mbit/s and as long a time at other speeds, but always room for two packets.
+int BurstBytes(double mbit) { return std::clamp<double>(160 * mbit, 3200, 1 << 20); }
+
+std::string DeviceSettings(double cap_mbit, int mtu) {
+  const std::string settings =
+      fmt::format("address {} numtxqueues 1 numrxqueues 1 mtu {}", kHardwareAddress, mtu);
+  if (cap_mbit == 0) return settings;
+  // tbf cuts a batch of segments that exceeds its burst into single packets, and then sets a timer for each.
+  return settings + fmt::format(" gso_max_size {}", std::clamp(BurstBytes(cap_mbit) / 2, 2048, 65536));
+}
+
+std::string SetRate(const std::string& device, double mbit) {
+  if (mbit == 0) return fmt::format("qdisc delete dev {} root\n", device);
+  return fmt::format("qdisc replace dev {} root tbf rate {:.0f}bit burst {} latency {}ms\n", device,
+                     mbit * 1e6, BurstBytes(mbit), kQueueMs);
+}
+
+// The kernel passes TCP segments around in batches, and a rule that drops one drops its whole batch.
+std::string SetBatchLimit(const std::string& device, int segments) {
+  return fmt::format("link set {} gso_max_segs {}\n", device, segments);
+}
+
 }  // namespace
 
-Network::Network(size_t hosts, size_t capped_hosts, double link_mbit)
-    : capped_hosts_(capped_hosts), link_mbit_(link_mbit), hosts_(hosts) {
+Network::Network(const std::vector<double>& caps_mbit, Zones zones, bool link_faults)
+    : hosts_(caps_mbit.size()) {
+  const size_t hosts = hosts_.size();
+  for (const double cap : caps_mbit) links_.push_back({.cap_mbit = cap});
+  const int mtu = link_faults || std::ranges::max(caps_mbit) > 0 ? 1500 : kLargeMtu;
   {
     const NetworkNamespace::Visit visit(&switch_);
     std::ofstream("/proc/sys/net/ipv4/ip_forward") << 1;
+    // A packet that returns from the delay line comes in by another device than the one its answer leaves by.
+    for (const std::string devices : {"all", "default"})
+      std::ofstream("/proc/sys/net/ipv4/conf/" + devices + "/rp_filter") << 0;
     // Each host gets a table of connections to itself, as a real one has. Kernels before 6.1 share one.
     std::ofstream("/proc/sys/net/ipv4/tcp_child_ehash_entries")
         << std::bit_ceil(std::clamp<size_t>(8 * hosts, 1024, 16384));
@@ -47,9 +85,9 @@ Network::Network(size_t hosts, size_t capped_hosts, double link_mbit)
   }
   std::string ports = fmt::format("address add {}/32 dev lo\n", kGateway);
   for (size_t i = 0; i < hosts; ++i) {
-    const std::string port = fmt::format("port{}", i);
-    ports += fmt::format("link add {0} {1} type veth peer name eth0 {1} netns {2}\n", port, DeviceSettings(i),
-                         hosts_[i]->path());
+    const std::string port = Port(i);
+    ports += fmt::format("link add {0} {1} type veth peer name eth0 {1} netns {2}\n", port,
+                         DeviceSettings(caps_mbit[i], mtu), hosts_[i]->path());
     ports += fmt::format("link set {0} up\nroute add {1}/32 dev {0}\n", port, Address(i));
     ports += Neighbour(Address(i), port);
   }
@@ -60,30 +98,83 @@ Network::Network(size_t hosts, size_t capped_hosts, double link_mbit)
                                      "route add default via {} dev eth0 onlink\n{}",
                                      Address(i), kGateway, Neighbour(kGateway, "eth0")));
   });
+  if (zones.delayed()) RouteThroughDelayLine(zones);
 }
 
-std::string Network::Address(size_t host) { return fmt::format("10.200.{}.{}", host / 200, host % 200 + 1); }
+std::string Network::Address(size_t host) {
+  return fmt::format("10.200.{}.{}", host / kHostsPerSubnet, host % kHostsPerSubnet + 1);
+}
 
-// 16 KB at 100 Mbit/s and as long a time at other speeds, but always room for two packets.
-int Network::BurstBytes() const { return std::clamp<double>(160 * link_mbit_, 3200, 1 << 20); }
+// Distances hold from the start, unlike caps: a client that had once seen a shorter round trip would
+// remember.
+void Network::RouteThroughDelayLine(Zones zones) {
+  const size_t devices = std::clamp<size_t>(AllowedCores().size() / 4, 1, hosts_.size());
+  {
+    const NetworkNamespace::Visit visit(&switch_);
+    delay_line_.emplace(devices, [zones](uint32_t source, uint32_t destination) {
+      const size_t from = HostAt(source), to = HostAt(destination);
+      const double one_way = zones.RttMs(from, to) / 2000;
+      return DelayLine::Path{one_way, one_way * zones.jitter, zones.Of(from) != zones.Of(to)};
+    });
+  }
+  // What comes in from a host is routed by its zone's table. What comes back from the delay line, or is not
+  // in that table, is routed by the main one.
+  constexpr uint32_t kFirstTable = 1000;
+  std::string script;
+  for (size_t i = 0; i < devices; ++i)
+    script += fmt::format("link set {} mtu {} txqueuelen 10000 up\n", DelayLine::DeviceName(i), kLargeMtu);
+  for (size_t host = 0; host < hosts_.size(); ++host) {
+    script += fmt::format("rule add iif {} table {} priority 1\n", Port(host), kFirstTable + zones.Of(host));
+    for (uint32_t zone = 0; zone < zones.count; ++zone) {
+      if (zones.RttMs(zone, host) == 0) continue;
+      script += fmt::format("route add {}/32 dev {} table {}\n", Address(host),
+                            DelayLine::DeviceName(host % devices), kFirstTable + zone);
+    }
+  }
+  switch_.RunScript("ip", "-batch", script);
+}
 
-std::string Network::DeviceSettings(size_t host) const {
-  const std::string settings = fmt::format("address {} numtxqueues 1 numrxqueues 1", kHardwareAddress);
-  if (capped_hosts_ == 0) return settings + " mtu 65000";  // Like loopback.
-  if (host >= capped_hosts_) return settings + " mtu 1500";
-  // tbf cuts a batch of segments that exceeds its burst into single packets, and then sets a timer for each.
-  return settings + fmt::format(" mtu 1500 gso_max_size {}", std::clamp(BurstBytes() / 2, 2048, 65536));
+double Network::RateMbit(size_t host) const {
+  const Link& link = links_[host];
+  return link.throttle_mbit > 0 ? link.throttle_mbit : capped_ ? link.cap_mbit : 0;
 }
 
 void Network::CapLinks() {
-  const auto cap = [this](const std::string& device) {
-    return fmt::format("qdisc add dev {} root tbf rate {:.0f}bit burst {} latency {}ms\n", device,
-                       link_mbit_ * 1e6, BurstBytes(), kQueueMs);
-  };
+  capped_ = true;
   std::string ports;
-  for (size_t i = 0; i < capped_hosts_; ++i) ports += cap(fmt::format("port{}", i));
+  for (size_t i = 0; i < hosts_.size(); ++i) {
+    if (RateMbit(i) > 0) ports += SetRate(Port(i), RateMbit(i));
+  }
   if (!ports.empty()) switch_.RunScript("tc", "-batch", ports);
-  InParallel(capped_hosts_, [&](size_t i) { hosts_[i]->RunScript("tc", "-batch", cap("eth0")); });
+  InParallel(hosts_.size(), [&](size_t i) {
+    if (RateMbit(i) > 0) hosts_[i]->RunScript("tc", "-batch", SetRate("eth0", RateMbit(i)));
+  });
+}
+
+void Network::AtBothEnds(size_t host, const std::string& program,
+                         const std::function<std::string(const std::string&)>& script) const {
+  const char* option = program == "nft" ? "-f" : "-batch";
+  switch_.RunScript(program, option, script(Port(host)));
+  hosts_[host]->RunScript(program, option, script("eth0"));
+}
+
+void Network::Throttle(size_t host, double mbit) {
+  links_[host].throttle_mbit = mbit;
+  AtBothEnds(host, "tc", [&](const std::string& device) { return SetRate(device, mbit); });
+}
+
+void Network::Lose(size_t host, double percent) {
+  // Packets are dropped as they arrive, since TCP is told of a drop on its own host and sends again at once.
+  static constexpr char kRules[] = R"(
+    add table ip lose_{0}
+    flush table ip lose_{0}
+    add chain ip lose_{0} in {{ type filter hook prerouting priority 0; }}
+    add rule ip lose_{0} in iif {0} numgen random mod 1000000 <= {1} drop
+  )";
+  links_[host].lossy = true;
+  AtBothEnds(host, "ip", [](const std::string& device) { return SetBatchLimit(device, 1); });
+  const int64_t highest = std::max<int64_t>(std::llround(percent * 10'000) - 1, 0);
+  AtBothEnds(host, "nft", [&](const std::string& device) { return fmt::format(kRules, device, highest); });
 }
 
 void Network::Cut(size_t host, gid_t group, uint16_t port) {
@@ -105,10 +196,21 @@ void Network::Cut(size_t host, gid_t group, uint16_t port) {
       }}
     }}
   )";
+  if (std::exchange(links_[host].cut, true)) return;
   hosts_[host]->RunScript("nft", "-f", fmt::format(kRules, group, port));
 }
 
-void Network::Heal(size_t host) { hosts_[host]->RunScript("nft", "-f", "flush ruleset\n"); }
+void Network::Heal(size_t host) {
+  Link& link = links_[host];
+  if (std::exchange(link.cut, false)) hosts_[host]->RunScript("nft", "-f", "delete table ip cut\n");
+  if (std::exchange(link.lossy, false)) {
+    AtBothEnds(host, "nft",
+               [](const std::string& device) { return "delete table ip lose_" + device + "\n"; });
+    AtBothEnds(host, "ip", [](const std::string& device) { return SetBatchLimit(device, UINT16_MAX); });
+  }
+  if (std::exchange(link.throttle_mbit, 0) > 0)
+    AtBothEnds(host, "tc", [&](const std::string& device) { return SetRate(device, RateMbit(host)); });
+}
 
 uint64_t Network::WireBytes() const {
   uint64_t total = 0;

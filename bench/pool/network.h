@@ -5,18 +5,23 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "pool/delay_line.h"
 #include "pool/network_namespace.h"
+#include "pool/shape.h"
 
 namespace rangewell::bench {
 
 class Network {
  public:
-  // The first `capped_hosts` of `hosts` will have their links capped at `link_mbit`, once CapLinks is called.
-  Network(size_t hosts, size_t capped_hosts, double link_mbit);
+  // `caps_mbit` has an entry for each host: what its link is capped at once CapLinks is called, or 0. With
+  // `link_faults`, Throttle and Lose may be used. Call it while this process has no other thread.
+  explicit Network(const std::vector<double>& caps_mbit, Zones zones = {}, bool link_faults = false);
 
   void CapLinks();
 
@@ -26,18 +31,33 @@ class Network {
   // Silently drops what is sent by or to a server: the process on `host` that runs in `group` and listens on
   // `port`. Others on the host keep their connections to other hosts.
   void Cut(size_t host, gid_t group, uint16_t port);
-  void Heal(size_t host);
+  // These two act on the host's link, in both directions, and so on everything that runs there.
+  void Throttle(size_t host, double mbit);
+  void Lose(size_t host, double percent);
+  void Heal(size_t host);  // Undoes all three.
 
   uint64_t WireBytes() const;  // Sent by all hosts, to others or to themselves.
+  uint64_t BytesBetweenZones() const { return delay_line_ ? delay_line_->BytesBetweenZones() : 0; }
 
  private:
-  int BurstBytes() const;
-  std::string DeviceSettings(size_t host) const;
+  struct Link {
+    double cap_mbit = 0;
+    double throttle_mbit = 0;
+    bool lossy = false;
+    bool cut = false;
+  };
 
-  size_t capped_hosts_;
-  double link_mbit_;
+  void RouteThroughDelayLine(Zones zones);
+  double RateMbit(size_t host) const;  // 0 if the link is not limited now.
+  // Runs ip, tc or nft at each end of the host's link, with the script for that end's device.
+  void AtBothEnds(size_t host, const std::string& program,
+                  const std::function<std::string(const std::string& device)>& script) const;
+
+  std::vector<Link> links_;
+  bool capped_ = false;
   NetworkNamespace switch_;
   std::vector<std::unique_ptr<NetworkNamespace>> hosts_;
+  std::optional<DelayLine> delay_line_;
 };
 
 }  // namespace rangewell::bench

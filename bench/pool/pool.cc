@@ -40,8 +40,10 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
   folder_ = ScratchFolder() / fmt::format("pool-{}", pools++);
   fs::create_directory(folder_);
   if (shape.hosts) {
-    network_.emplace(shape.nodes + shape.metas + shape.etcds + 1, shape.link_mbit > 0 ? shape.nodes : 0,
-                     shape.link_mbit);
+    std::vector<double> caps_mbit(shape.nodes, shape.link_mbit);
+    caps_mbit.resize(shape.nodes + shape.metas + shape.etcds + 1);  // The last is the benchmark's own.
+    caps_mbit.push_back(shape.link_mbit);                           // The guest host.
+    network_.emplace(caps_mbit, shape.zones, shape.link_faults);
   }
   for (const auto& [role, count] :
        {std::pair{Role::kNode, shape.nodes}, {Role::kMeta, shape.metas}, {Role::kEtcd, shape.etcds}}) {
@@ -66,7 +68,8 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
       add({"--ledger", ledger, "--replicas", std::to_string(shape.replicas)});
     } else {
       add({"--pool", address_, "--memory", std::to_string(shape.node_bytes)});
-      add({"--domain", ToString(server.target)});
+      add({"--domain", shape.zones.are_domains ? fmt::format("zone:{}", shape.zones.Of(server.target.index))
+                                               : ToString(server.target)});
       if (shape.replica_logs) add({"--replica-log", ReplicaLogOf(server.log)});
       if (shape.node_threads > 0) add({"--threads", std::to_string(shape.node_threads)});
     }
@@ -123,6 +126,14 @@ void Pool::Start(Server& server) {
   }
   const auto visit = VisitHost(IndexOf(server.target));
   server.process = Must(launch::Process::Start(argv, {.log = server.log}));
+  server.paused = false;
+  UpdateCpuLimit(server);
+}
+
+void Pool::UpdateCpuLimit(Server& server) {
+  server.cpu_limit.reset();
+  if (server.cores > 0 && server.process && !server.paused)
+    server.cpu_limit.emplace(server.process->pid(), server.cores);
 }
 
 std::unique_ptr<Client> Pool::AwaitServing() {
@@ -170,6 +181,7 @@ void Pool::Kill(Target target) {
   // Freeing a large arena takes a while, and the next fault may be due at the same moment.
   server.process->Signal(SIGKILL);
   server.dying = std::exchange(server.process, std::nullopt);
+  UpdateCpuLimit(server);
 }
 
 void Pool::Restart(Target target) {
@@ -180,21 +192,34 @@ void Pool::Restart(Target target) {
 }
 
 void Pool::Pause(Target target) {
-  if (auto& process = servers_[IndexOf(target)].process) process->Signal(SIGSTOP);
+  Server& server = servers_[IndexOf(target)];
+  server.paused = true;
+  UpdateCpuLimit(server);
+  if (server.process) server.process->Signal(SIGSTOP);
 }
 
 void Pool::Resume(Target target) {
-  if (auto& process = servers_[IndexOf(target)].process) process->Signal(SIGCONT);
+  Server& server = servers_[IndexOf(target)];
+  if (server.process) server.process->Signal(SIGCONT);
+  server.paused = false;
+  UpdateCpuLimit(server);
 }
 
-void Pool::Cut(Target target) {
+void Pool::Cut(Target target) { network_.value().Cut(IndexOf(target), kServerGroup, kServerPort); }
+
+void Pool::Throttle(Target target, double mbit) { network_.value().Throttle(IndexOf(target), mbit); }
+
+void Pool::Lose(Target target, double percent) { network_.value().Lose(IndexOf(target), percent); }
+
+void Pool::Starve(Target target, double cores) {
   Server& server = servers_[IndexOf(target)];
-  if (std::exchange(server.cut, true)) return;
-  network_.value().Cut(IndexOf(target), kServerGroup, kServerPort);
+  server.cores = cores;
+  UpdateCpuLimit(server);
 }
 
 void Pool::Heal(Target target) {
-  if (std::exchange(servers_[IndexOf(target)].cut, false)) network_->Heal(IndexOf(target));
+  if (network_) network_->Heal(IndexOf(target));
+  Starve(target, 0);
 }
 
 double Pool::CpuSeconds(std::optional<Role> role) const {
@@ -225,6 +250,7 @@ std::vector<uint64_t> Pool::ResidentBytes(Role role) const {
 void Pool::NoteIfCrashed(Server& server) {
   if (!server.process || server.process->Running()) return;
   server.process.reset();
+  UpdateCpuLimit(server);
   if (std::exchange(server.may_end, false)) return;
   crashes_.push_back(ToString(server.target) + " ended by itself:\n" + launch::LogTail(server.log));
 }

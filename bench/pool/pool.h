@@ -10,6 +10,7 @@
 #include "launch/ports.h"
 #include "launch/process.h"
 #include "pool/network.h"
+#include "pool/processors.h"
 #include "pool/shape.h"
 #include "rangewell/client.h"
 
@@ -38,6 +39,8 @@ class Pool {
   // Where the clients that share `node`'s host connect from.
   NetworkNamespace::Visit VisitHost(uint32_t node) const;
   NetworkNamespace::Visit VisitOwnHost() const { return VisitHost(servers_.size()); }  // An uncapped one.
+  // A host that has no server, and a link like those of the nodes.
+  uint32_t guest_host() const { return servers_.size() + 1; }
 
   // Links run at full speed until this is called, so that filling the pool is quick.
   void CapLinks();
@@ -48,7 +51,12 @@ class Pool {
   void Pause(Target target);
   void Resume(Target target);
   void Cut(Target target);
-  void Heal(Target target);
+
+  // These make a server sick. The first two act on its host's link, and so on the clients there too.
+  void Throttle(Target target, double mbit);
+  void Lose(Target target, double percent);
+  void Starve(Target target, double cores);
+  void Heal(Target target);  // Ends a cut and every sickness.
 
   // Copies an etcd member's data directory aside; restarts the member with that copy; and takes the member
   // out of its cluster and brings it back as a new one with no data.
@@ -60,6 +68,7 @@ class Pool {
   // Totals since the start. Those who were killed count too.
   double CpuSeconds(std::optional<Role> role = {}) const;
   uint64_t WireBytes() const;
+  uint64_t BytesBetweenZones() const { return network_ ? network_->BytesBetweenZones() : 0; }
   std::vector<pid_t> Pids(std::optional<Role> role = {}) const;  // Of the live servers.
   std::vector<uint64_t> ResidentBytes(Role role) const;          // Of each live server.
 
@@ -79,8 +88,10 @@ class Pool {
     std::optional<launch::Process> process;
     std::optional<launch::Process> dying;
     double earlier_cpu_seconds = 0;
-    bool cut = false;
-    bool may_end = false;  // etcd stops itself when it finds that it has lost part of its log.
+    bool paused = false;
+    double cores = 0;                   // If it is starved.
+    std::optional<CpuLimit> cpu_limit;  // Only while it is starved, alive and not paused.
+    bool may_end = false;               // etcd stops itself when it finds that it has lost part of its log.
   };
 
   size_t IndexOf(Target target) const;  // In servers_, and also the number of its host.
@@ -88,6 +99,7 @@ class Pool {
   void WriteKeys(const std::string& name_space);
   std::string PlanLedger();
   void Start(Server& server);
+  static void UpdateCpuLimit(Server& server);
   void NoteIfCrashed(Server& server);
   std::filesystem::path EtcdData(uint32_t member) const;
   std::optional<std::string> Etcdctl(uint32_t member, const launch::Argv& arguments);

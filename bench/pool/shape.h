@@ -6,6 +6,19 @@
 
 namespace rangewell::bench {
 
+// How far apart hosts are. Host h is in zone h mod `count`.
+struct Zones {
+  uint32_t count = 1;
+  double rtt_ms = 0;         // The round trip between zones,
+  double inside_rtt_ms = 0;  // and inside one.
+  double jitter = 0;         // A round trip takes longer by a random amount, up to this share of itself.
+  bool are_domains = false;  // Whether a node's failure domain is its zone. Otherwise it is its host.
+
+  uint32_t Of(size_t host) const { return host % count; }
+  double RttMs(size_t from, size_t to) const { return Of(from) == Of(to) ? inside_rtt_ms : rtt_ms; }
+  bool delayed() const { return inside_rtt_ms > 0 || (count > 1 && rtt_ms > 0); }
+};
+
 struct PoolShape {
   uint32_t nodes = 4;
   uint64_t node_bytes = 256 << 20;
@@ -16,6 +29,8 @@ struct PoolShape {
   bool replica_logs = false;  // Nodes log what they store and evict, for the checker.
   bool hosts = false;         // A network namespace for each server. Otherwise all are on loopback.
   double link_mbit = 0;       // Caps the links of the nodes' hosts; 0 is no cap. Needs `hosts`.
+  bool link_faults = false;   // Links will be throttled or lose packets. Needs `hosts`.
+  Zones zones = {};           // Delays need `hosts`.
 };
 
 enum class Role : uint8_t { kNode, kMeta, kEtcd };

@@ -24,8 +24,9 @@ Target ChooseTarget(const Fault& fault, std::span<const Fault> earlier, const Wo
   return fault.target;
 }
 
-void Inflict(Action action, Target target, Pool& pool) {
-  switch (action) {
+void Inflict(const Fault& fault, Pool& pool) {
+  const Target target = fault.target;
+  switch (fault.action) {
     case Action::kKill:
       return pool.Kill(target);
     case Action::kRestart:
@@ -38,6 +39,12 @@ void Inflict(Action action, Target target, Pool& pool) {
       return pool.Cut(target);
     case Action::kHeal:
       return pool.Heal(target);
+    case Action::kThrottle:
+      return pool.Throttle(target, fault.amount);
+    case Action::kLose:
+      return pool.Lose(target, fault.amount);
+    case Action::kStarve:
+      return pool.Starve(target, fault.amount);
     case Action::kBackUp:
       return pool.BackUpEtcd(target.index);
     case Action::kRestore:

@@ -9,6 +9,6 @@ namespace rangewell::bench {
 Target ChooseTarget(const Fault& fault, std::span<const Fault> earlier, const Workload& workload, Pool& pool,
                     Client& client);
 
-void Inflict(Action action, Target target, Pool& pool);
+void Inflict(const Fault& fault, Pool& pool);
 
 }  // namespace rangewell::bench

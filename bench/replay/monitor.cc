@@ -9,8 +9,11 @@ constexpr double kReportDelay = 1.5;  // Nodes send their counts to the meta ser
 
 }  // namespace
 
-Monitor::Monitor(Client& client, double interval)
-    : client_(client), last_answered_(Now()), thread_([this, interval](const std::stop_token& stop) {
+Monitor::Monitor(Client& client, double interval, std::map<std::string, uint32_t> watched)
+    : client_(client),
+      watched_(std::move(watched)),
+      last_answered_(Now()),
+      thread_([this, interval](const std::stop_token& stop) {
         for (; !stop.stop_requested(); SleepFor(interval)) Ask();
       }) {}
 
@@ -30,7 +33,11 @@ void Monitor::Ask() {
   }
   PoolSample& sample = samples_.emplace_back(PoolSample{.t = Now()});
   for (const MetaStatus& meta : status->metas) sample.under_replicated += meta.under_replicated;
-  for (const NodeStatus& node : status->nodes) sample.relaying += node.up && node.relay_bytes > 0;
+  for (const NodeStatus& node : status->nodes) {
+    sample.relaying += node.up && node.relay_bytes > 0;
+    if (node.up && watched_.contains(node.address))
+      sample.bytes_read[watched_.at(node.address)] = node.bytes_read;
+  }
 }
 
 void Monitor::Finish(double zero, Record& record) {

@@ -11,7 +11,8 @@ namespace rangewell::bench {
 // Asks a pool about itself now and then, to learn when it evicted and when it was short of replicas.
 class Monitor {
  public:
-  Monitor(Client& client, double interval);
+  // `watched` has the numbers, by address, of the nodes whose reads are to be noted as well.
+  Monitor(Client& client, double interval, std::map<std::string, uint32_t> watched = {});
 
   // Stops, and adds what was seen to the record, whose clock started at `zero`.
   void Finish(double zero, Record& record);
@@ -20,6 +21,7 @@ class Monitor {
   void Ask();
 
   Client& client_;
+  const std::map<std::string, uint32_t> watched_;
   double last_answered_;
   std::map<std::string, uint64_t> evictions_;  // By node.
   std::vector<Interval> evicting_;

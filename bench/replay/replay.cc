@@ -1,17 +1,19 @@
 #include "replay/replay.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <future>
 
 #include "common/clock.h"
 #include "common/contents.h"
 #include "common/sandbox.h"
 #include "common/usage.h"
+#include "pool/processors.h"
+#include "replay/confinement.h"
 #include "replay/faults.h"
 #include "replay/monitor.h"
 #include "replay/worker.h"
@@ -32,10 +34,7 @@ constexpr double kSetUpMarginToAim = 25;
 constexpr double kAimMargin = 12;
 constexpr std::array kRoles = {Role::kNode, Role::kMeta, Role::kEtcd};
 
-size_t Cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
+size_t Cores() { return AllowedCores().size(); }
 
 std::vector<std::vector<uint32_t>> ClientsByWorker(const Workload& workload, Share share) {
   const size_t most = std::clamp<size_t>(kMaxPairsPerWorker / workload.pool.nodes, 1, kMaxClientsPerWorker);
@@ -59,7 +58,7 @@ class Driver {
     record_.nonce = running_.start_at ? static_cast<uint64_t>(*running_.start_at * 1000) : NewNonce();
     client_options_.name_space = NamespaceOfRun(record_.nonce);
     if (running_.start_at) agreed_zero_ = Now() + *running_.start_at - UnixNow();
-    if (options.running) faults_.clear();
+    if (options.running) faults_.clear(), record_.workload.confinement.reset();
   }
 
   Record Run() {
@@ -67,7 +66,8 @@ class Driver {
     ForkWorkers();
     client_ = Connect(std::nullopt, 1);
     std::optional<Monitor> monitor;
-    if (running_.share.index == 0) monitor.emplace(*client_, workload_.pool.nodes <= 32 ? 0.25 : 1);
+    if (running_.share.index == 0)
+      monitor.emplace(*client_, workload_.pool.nodes <= 32 ? 0.25 : 1, SickNodes());
     SetUp();
     RunTimed();
     if (monitor) monitor->Finish(control_.zero, record_);
@@ -83,17 +83,29 @@ class Driver {
     PoolShape& shape = record_.workload.pool;
     shape.replica_logs = true;
     shape.hosts = EnterNewNetwork() && !options_.loopback;
+    const auto planned = [&](Action action) {
+      return std::ranges::count(faults_, action, &Fault::action) > 0;
+    };
+    shape.link_faults = planned(Action::kThrottle) || planned(Action::kLose);
     if (!shape.hosts &&
-        (shape.link_mbit > 0 || std::ranges::count(faults_, Action::kCut, &Fault::action) > 0)) {
+        (shape.link_mbit > 0 || shape.zones.delayed() || shape.link_faults || planned(Action::kCut))) {
       throw std::runtime_error(
-          "capped links and cuts need network namespaces: run as root (in a container, with CAP_SYS_ADMIN "
-          "and "
-          "CAP_NET_ADMIN), and without --loopback");
+          "capped links, delays and faults of the network need network namespaces: run as root (in a "
+          "container, with CAP_SYS_ADMIN and CAP_NET_ADMIN), and without --loopback");
     }
     Progress(fmt::format("starting {} nodes, {} meta servers and {} etcd members", shape.nodes, shape.metas,
                          shape.etcds));
     pool_.emplace(shape, client_options_.name_space);
     pool_->AwaitServing();
+  }
+
+  std::map<std::string, uint32_t> SickNodes() const {
+    std::map<std::string, uint32_t> numbers;
+    for (const Fault& fault : faults_) {
+      if (fault.is_sickness() && fault.target.role == Role::kNode)
+        numbers[pool_->AddressOf(fault.target)] = fault.target.index;
+    }
+    return numbers;
   }
 
   // On the host of a client's node, or else on the driver's own.
@@ -113,7 +125,7 @@ class Driver {
                     shared_,
                     record_.nonce,
                     memory / 4 / clients_.size(),
-                    std::clamp<size_t>(Cores() / 2 / clients_.size(), 1, 4)};
+                    std::clamp<size_t>(Cores() / 2 / clients_.size(), 1, WorkerState::kMaxCheckers)};
     if (agreed_zero_) {
       const double last = *agreed_zero_ - (options_.aim ? kSetUpMarginToAim : kSetUpMargin);
       job.set_up_pace = {last - running_.set_up_seconds, last};
@@ -183,6 +195,9 @@ class Driver {
     }
     AwaitOps(control_.set_up_limit = count);
     if (pool_) pool_->CapLinks();
+    if (pool_ && options_.measure_idle) {
+      record_.usage.update(options_.measure_idle(workload_, *pool_, client_options_));
+    }
     if (agreed_zero_) SleepUntil(*agreed_zero_ - (options_.aim ? kAimMargin : 3));
     if (options_.aim) options_.aim(workload_, *client_, shared_.ops.subspan(count));
     control_.phase = Phase::kTimed;
@@ -206,9 +221,14 @@ class Driver {
       }
       AwaitTime(until);
     };
+    std::future<Confinement> confined;
+    if (workload_.confinement)
+      confined =
+          std::async(std::launch::async, Confine, *workload_.confinement, control_.zero.load(), Threads());
     pass_time(workload_.warm_up);
     AddUsage(-1);
     pass_time(workload_.end);
+    if (confined.valid()) record_.workload.confinement = confined.get();
     AwaitOps(workload_.ops.size());
     control_.phase = Phase::kOver;
     // If everything was due at once, the time that counts is the time it took.
@@ -219,6 +239,17 @@ class Driver {
     for (const pid_t worker : workers_) waitpid(worker, nullptr, 0);
   }
 
+  PoolThreads Threads() const {
+    PoolThreads threads{.processes = pool_->Pids()};
+    std::ranges::copy(workers_, back_inserter(threads.processes));
+    for (const WorkerState& worker : shared_.workers) {
+      for (const pid_t thread : worker.own_threads) {
+        if (thread != 0) threads.spared.push_back(thread);
+      }
+    }
+    return threads;
+  }
+
   void AwaitTime(double t) {
     for (const double at = control_.zero + t; Now() < at; SleepFor(std::min(at - Now(), 0.2))) CheckWorkers();
   }
@@ -227,7 +258,7 @@ class Driver {
     fault.target = ChooseTarget(fault, workload_.faults, workload_, *pool_, *client_);
     fault.pick = Fault::Pick::kNamed;
     if (fault.t != kSetUp) fault.t = Now() - control_.zero;
-    Inflict(fault.action, fault.target, *pool_);
+    Inflict(fault, *pool_);
     Progress(fmt::format("{} {}", ToString(fault.action), ToString(fault.target)));
     record_.workload.faults.push_back(fault);
   }
@@ -236,6 +267,10 @@ class Driver {
     for (size_t i = 0; pool_ && i < kRoles.size(); ++i)
       cpu_by_role_[i] += sign * pool_->CpuSeconds(kRoles[i]);
     record_.costs.wire_bytes += sign * (pool_ ? pool_->WireBytes() : WireBytes());
+    if (pool_ && workload_.pool.zones.delayed()) {
+      record_.usage["bytes_between_zones"] =
+          record_.usage.value("bytes_between_zones", uint64_t{0}) + sign * pool_->BytesBetweenZones();
+    }
   }
 
   void NoteMemory() {

@@ -43,6 +43,10 @@ struct Control {
 };
 
 struct WorkerState {
+  static constexpr size_t kMaxCheckers = 4;
+
+  // The ids of the threads that are not the library's, followed by zeros. All are there once it is primed.
+  std::array<std::atomic<pid_t>, kMaxCheckers + 3> own_threads = {};
   std::atomic<bool> connected = false;
   std::atomic<bool> primed = false;  // Its first timed operations are ready to go.
   // Since the end of the warm-up. Set when the worker ends.

@@ -50,12 +50,21 @@ Worker::Worker(const Job& job, WorkerState& state, std::map<uint32_t, std::uniqu
 }
 
 void Worker::Run() {
-  own_threads_.emplace_back([this] {
-    PrepareAll();
-    while (true) pause();  // A thread's clock can be read only while it lives.
-  });
-  for (size_t i = 0; i < job_.checkers; ++i) own_threads_.emplace_back([this] { CheckAll(); });
-  std::thread([this] { DispatchAll(); }).detach();
+  state_.own_threads[0] = gettid();
+  size_t started = 1;
+  const auto start = [&](void (Worker::*body)()) {
+    std::atomic<pid_t>& id = state_.own_threads.at(started++);
+    std::thread thread([this, body, &id] {
+      id = gettid();
+      (this->*body)();
+      while (true) pause();  // A thread's clock can be read only while it lives.
+    });
+    Await([&] { return id != 0; });
+    return thread;
+  };
+  start(&Worker::DispatchAll).detach();
+  for (size_t i = 0; i < job_.checkers; ++i) own_threads_.push_back(start(&Worker::CheckAll));
+  own_threads_.push_back(start(&Worker::PrepareAll));
 
   Await([&] { return control_.zero != kForever; }, 0.01);
   SleepUntil(control_.zero + job_.workload.warm_up);

@@ -12,11 +12,10 @@
 namespace rangewell::bench {
 namespace {
 
-constexpr uint64_t kObjectBytes = 166'667 * kLayers;  // Of which 30% is 4 MB.
-constexpr uint64_t kSmallBytes = 160'000;             // Kestrel's mean.
+constexpr uint64_t kSmallBytes = 160'000;  // Kestrel's mean.
 constexpr uint32_t kSmallPerHost = 12;
-constexpr int kIdleReads = 5;
-constexpr double kBefore = 4;  // A round's crowd comes this long after its start.
+constexpr double kLongestCrowd = 8;  // In idle reads: twice the target.
+constexpr double kBefore = 4;        // A round's crowd comes this long after its start.
 constexpr double kBackgroundPerHost = 2;
 constexpr double kBystanderRate = 60;  // A ninth of each holder's link, at 100 Mbit/s.
 
@@ -31,16 +30,23 @@ void AddRead(Workload& workload, double t, uint32_t client, uint32_t key, uint64
 Workload Plan(const Options& options, Tuning const& given) {
   Tuning tuning = given;
   if (tuning.readers) tuning.hosts = std::max({tuning.hosts.value_or(0), *tuning.readers, 4u});
-  // The warm-up is when single reads are timed on the idle pool.
-  tuning.warm_up = kIdleReads;
+  const uint64_t object_bytes = std::llround(tuning.read_bytes / 0.3 / kLayers) * kLayers;
+  const double link_mbit = tuning.link_mbit.value_or(100);
+  const double idle_seconds = link_mbit > 0 ? tuning.read_bytes / Goodput(link_mbit) : 0;
+  // The warm-up is when single reads are timed on the idle pool, one after the other.
+  const double idle_gap = std::max(1.0, 1.25 * idle_seconds);
+  const int idle_reads = idle_gap > 1 ? 3 : 5;
+  tuning.warm_up = idle_reads * idle_gap;
   Workload workload =
       EmptyWorkload(options, tuning, {.nodes = 400, .node_bytes = 64 << 20, .metas = 4, .link_mbit = 100}, 8);
   const uint32_t hosts = workload.pool.nodes;
   if (!tuning.node_bytes && hosts < 32)
     workload.pool.node_bytes *= 4;  // Few nodes hold all the large objects.
+  if (!tuning.node_bytes) workload.pool.node_bytes = std::max(workload.pool.node_bytes, 3 * object_bytes);
+  const double shortest_round = kBefore + std::max(kBefore, kLongestCrowd * idle_seconds);
   const double measured = workload.end - workload.warm_up;
-  const uint32_t rounds = std::clamp<uint32_t>(measured / (2 * kBefore), 1, tuning.rounds);
-  const double round = std::max(measured / rounds, 2 * kBefore);
+  const uint32_t rounds = std::clamp<uint32_t>(measured / shortest_round, 1, tuning.rounds);
+  const double round = std::max(measured / rounds, shortest_round);
   workload.end = workload.warm_up + rounds * round;
   Random random(options.seed);
 
@@ -53,16 +59,16 @@ Workload Plan(const Options& options, Tuning const& given) {
   // These go last: stored first, they would turn the small objects away from their holders.
   const auto add_object = [&] {
     const uint32_t key = workload.AddKey(fmt::format("large-{}", workload.keys.size() - small));
-    workload.Put(kSetUp, AnyOf(random, hosts), key, kObjectBytes);
+    workload.Put(kSetUp, AnyOf(random, hosts), key, object_bytes);
     return key;
   };
-  for (int i = 0; i < kIdleReads; ++i)
-    AddRead(workload, i, AnyOf(random, hosts), add_object(), kObjectBytes, 5, "idle");
+  for (int i = 0; i < idle_reads; ++i)
+    AddRead(workload, i * idle_gap, AnyOf(random, hosts), add_object(), object_bytes, 5 * idle_gap, "idle");
   for (uint32_t i = 0; i < rounds; ++i) {
     const double from = workload.warm_up + i * round;
     const uint32_t key = add_object();
     for (uint32_t client = 0; client < tuning.readers.value_or(hosts); ++client) {
-      AddRead(workload, from + kBefore, client, key, kObjectBytes, round - kBefore, "crowd");
+      AddRead(workload, from + kBefore, client, key, object_bytes, round - kBefore, "crowd");
     }
     for (const double t : Arrivals(random, kBystanderRate, from, from + round)) {
       AddRead(workload, t, AnyOf(random, hosts), key, kSmallBytes, 2, "bystander");  // See Aim.

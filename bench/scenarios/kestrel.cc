@@ -10,18 +10,14 @@
 namespace rangewell::bench {
 namespace {
 
-constexpr double kReadsPerHost = 50'000.0 / 600;
-constexpr double kReadsPerPut = 20;
 constexpr double kAfterFault = 10;
 
 double Midway(const Workload& workload) { return (workload.warm_up + workload.end) / 2; }
 
 // Returns the key that is hottest midway.
 uint32_t AddPeakLoad(const Options& options, const Tuning& tuning, Workload& workload) {
-  Traffic traffic{.clients = workload.clients, .vary_prefix = tuning.vary_prefix};
-  traffic.reads_per_s = tuning.rate.value_or(kReadsPerHost * workload.pool.nodes);
-  traffic.puts_per_s = traffic.reads_per_s / kReadsPerPut;
-  traffic.FillPool(workload.pool);
+  Traffic traffic = PeakTraffic(workload, tuning.rate);
+  traffic.vary_prefix = tuning.vary_prefix;
   Random random(options.seed);
   return AddTraffic(traffic, random, workload, Midway(workload));
 }

@@ -9,8 +9,10 @@ Workload EmptyWorkload(const Options& options, const Tuning& tuning, PoolShape p
   pool.node_bytes = tuning.node_bytes.value_or(pool.node_bytes);
   pool.link_mbit = tuning.link_mbit.value_or(pool.link_mbit);
   const double warm_up = tuning.warm_up.value_or(5);
-  return {
-      .pool = pool, .clients = pool.nodes, .warm_up = warm_up, .end = warm_up + options.seconds.value_or(60)};
+  return {.pool = pool,
+          .clients = pool.nodes * tuning.clients_per_host,
+          .warm_up = warm_up,
+          .end = warm_up + options.seconds.value_or(60)};
 }
 
 }  // namespace rangewell::bench

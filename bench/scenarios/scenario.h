@@ -15,9 +15,12 @@ struct Tuning {
   std::optional<double> link_mbit;
   std::optional<uint64_t> node_bytes;
   std::optional<double> warm_up;
+  uint32_t clients_per_host = 1;
   bool no_faults = false;
+  bool no_idle = false;
   bool vary_prefix = false;
   std::optional<uint32_t> readers;
+  uint64_t read_bytes = 4'000'000;  // Of each reader in a crowd.
   uint32_t rounds = 5;
 };
 
@@ -26,12 +29,15 @@ struct Scenario {
   const char* summary;
   Workload (*plan)(const Options& options, const Tuning& tuning);
   void (*add_fields)(const Findings& findings, Report& report);
-  void (*aim)(const Workload& workload, Client& client, std::span<Op> timed) = nullptr;  // See ReplayOptions.
+  // For these two, see ReplayOptions.
+  void (*aim)(const Workload& workload, Client& client, std::span<Op> timed) = nullptr;
+  Report (*measure_idle)(const Workload& workload, Pool& pool, const ClientOptions& options) = nullptr;
 };
 
 extern const Scenario kKestrel, kFleet, kCrowd, kFailover, kMixed, kChaos;
+extern const Scenario kZones, kLimp, kStarved;
 
-// A workload with no operations yet: a pool on three etcd members with a client on each host, measured for
+// A workload with no operations yet: a pool on three etcd members with clients on each host, measured for
 // 60 s. The arguments are the scenario's own figures, which `options` and `tuning` override.
 Workload EmptyWorkload(const Options& options, const Tuning& tuning, PoolShape pool,
                        uint32_t least_hosts = 4);

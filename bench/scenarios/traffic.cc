@@ -50,6 +50,16 @@ void Traffic::FillPool(const PoolShape& pool) {
   read_bytes = capacity / 2;
 }
 
+Traffic PeakTraffic(const Workload& workload, std::optional<double> reads_per_s) {
+  constexpr double kReadsPerHost = 50'000.0 / 600;
+  constexpr double kReadsPerPut = 20;
+  Traffic traffic{.clients = workload.clients};
+  traffic.reads_per_s = reads_per_s.value_or(kReadsPerHost * workload.pool.nodes);
+  traffic.puts_per_s = traffic.reads_per_s / kReadsPerPut;
+  traffic.FillPool(workload.pool);
+  return traffic;
+}
+
 uint32_t AddTraffic(const Traffic& traffic, Random& random, Workload& workload, double watch) {
   const uint8_t label = workload.AddLabel(traffic.name);
   std::vector<Object> objects;
@@ -80,7 +90,7 @@ uint32_t AddTraffic(const Traffic& traffic, Random& random, Workload& workload, 
 
   auto zipf = Zipf(ranks);
   for (const double t : Arrivals(random, traffic.reads_per_s, traffic.from, workload.end)) {
-    const Object& object = object_at(t, zipf(random));
+    const Object& object = object_at(t, traffic.uniform_keys ? AnyOf(random, ranks) : zipf(random));
     const double share =
         traffic.vary_prefix ? 0.01 + 0.99 * std::pow(Fraction(random), 0.99 / 0.29 - 1) : traffic.prefix;
     const Range range = Prefix(object.size, share);

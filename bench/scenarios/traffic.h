@@ -30,7 +30,8 @@ struct Traffic {
   uint64_t smallest = 40'000;  // Sizes are log-uniform.
   uint64_t largest = 400'000;
   double prefix = 0.3;
-  bool vary_prefix = false;  // From 1% to 100%, with a mean of 30%.
+  bool vary_prefix = false;   // From 1% to 100%, with a mean of 30%.
+  bool uniform_keys = false;  // Otherwise they follow Zipf's law.
   double reads_per_s = 0;
   double puts_per_s = 0;
   double read_deadline = 0.25;
@@ -44,6 +45,9 @@ struct Traffic {
   double MeanSize() const;
   void FillPool(const PoolShape& pool);  // Sets the two above: a full pool, of which half is read.
 };
+
+// Kestrel's peak load for each host of the workload's pool, or `reads_per_s` in all, on a full pool.
+Traffic PeakTraffic(const Workload& workload, std::optional<double> reads_per_s);
 
 // Each rank of popularity has an object, until a new object replaces it as the oldest. So the hot set moves.
 // Returns the key that is hottest at time `watch`.

@@ -131,7 +131,7 @@ class FloorSystem final : public SliceSystem {
  private:
   const SlicePlan& plan_;
   const Places places_;
-  const Network network_{SlicePlan::kHosts, /*capped_hosts=*/0, /*link_mbit=*/0};
+  const Network network_{/*caps_mbit=*/std::vector<double>(SlicePlan::kHosts)};
   Servers servers_;
   SharedArray<std::atomic<bool>> zero_copy_{1};
 };

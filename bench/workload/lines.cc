@@ -14,8 +14,10 @@ using Json = nlohmann::json;
 
 constexpr std::array<std::string_view, 4> kKinds = {"put", "read", "remove", "stat"};
 constexpr std::array<std::string_view, 3> kRoles = {"node", "meta", "etcd"};
-constexpr std::array<std::string_view, 9> kActions = {"kill", "restart", "pause",   "resume", "cut",
-                                                      "heal", "back-up", "restore", "replace"};
+constexpr std::array<std::string_view, 12> kActions = {"kill",   "restart", "pause",    "resume",
+                                                       "cut",    "heal",    "throttle", "lose",
+                                                       "starve", "back-up", "restore",  "replace"};
+constexpr std::array<std::string_view, 2> kDomains = {"host", "zone"};
 constexpr uint64_t kMaxServers = 4096;
 constexpr uint64_t kMaxClients = 1 << 16;
 constexpr uint64_t kMaxBytes = uint64_t{1} << 40;
@@ -45,6 +47,37 @@ double NumberOr(const Json& line, const char* field, double otherwise) {
   if (!Has(line, field)) return otherwise;
   if (line[field].is_number() && line[field] >= 0) return line[field];
   throw std::invalid_argument(fmt::format("{} must be a number, 0 or more", field));
+}
+
+// The field that says how bad a sickness is.
+const char* AmountField(Action action) {
+  return action == Action::kThrottle ? "mbit" : action == Action::kLose ? "percent" : "cores";
+}
+
+double ReadAmount(const Json& line, Action action) {
+  const double amount = NumberOr(line, AmountField(action), 0);
+  if (amount > 0 && (action != Action::kLose || amount <= 100)) return amount;
+  throw std::invalid_argument(fmt::format("{} needs \"{}\", above 0{}", ToString(action), AmountField(action),
+                                          action == Action::kLose ? " and at most 100" : ""));
+}
+
+Zones ReadZones(const Json& header, const PoolShape& pool) {
+  const Zones zones{.count = static_cast<uint32_t>(WholeOr(header, "zones", 1, 1, kMaxServers)),
+                    .rtt_ms = NumberOr(header, "zone_rtt_ms", 0),
+                    .inside_rtt_ms = NumberOr(header, "inside_rtt_ms", 0),
+                    .jitter = NumberOr(header, "jitter", 0),
+                    .are_domains = Named<bool>(kDomains, header.value("failure_domain", "host"))};
+  if (zones.are_domains && zones.count < pool.replicas)
+    throw std::invalid_argument("with zones as failure domains, there must be a zone for each replica");
+  return zones;
+}
+
+Confinement ReadConfinement(const Json& fields) {
+  const Confinement confinement{NumberOr(fields, "from", 0), NumberOr(fields, "to", 0),
+                                NumberOr(fields, "share", 0), NumberOr(fields, "cores_before", 0),
+                                static_cast<uint32_t>(NumberOr(fields, "cores", 0))};
+  if (confinement.from > 0 && confinement.to > confinement.from && confinement.share > 0) return confinement;
+  throw std::invalid_argument("confine needs \"from\", a later \"to\" and \"share\", all above 0");
 }
 
 }  // namespace
@@ -89,9 +122,11 @@ void LineReader::ReadHeader(const Json& line) {
   pool.link_mbit = NumberOr(line, "link_mbit", 0);
   pool.metas = WholeOr(line, "metas", std::max(2u, pool.nodes / 30), 1, kMaxServers);
   pool.etcds = WholeOr(line, "etcds", 3, 0, 9);
+  pool.zones = ReadZones(line, pool);
   workload_.clients = WholeOr(line, "clients", 1, 1, kMaxClients);
   workload_.warm_up = NumberOr(line, "warm_up", 0);
   workload_.end = NumberOr(line, "end", 0);
+  if (Has(line, "confine")) workload_.confinement = ReadConfinement(line["confine"]);
 }
 
 size_t LineReader::ReadBody(const Json& line) {
@@ -158,6 +193,7 @@ void LineReader::ReadFault(const Json& line, double t) {
   if (fault.action >= Action::kBackUp && fault.target.role != Role::kEtcd) {
     throw std::invalid_argument("only an etcd member can be backed up, restored or replaced");
   }
+  if (fault.is_sickness()) fault.amount = ReadAmount(line, fault.action);
   if (fault.target.role == Role::kMeta) pool.metas = std::max(pool.metas, fault.target.index + 1);
   if (fault.target.role == Role::kEtcd) pool.etcds = std::max(pool.etcds, (fault.target.index + 1) | 1);
   workload_.faults.push_back(fault);
@@ -175,17 +211,34 @@ Workload ReadWorkload(const std::filesystem::path& file) {
 
 nlohmann::ordered_json HeaderLine(const Workload& workload) {
   const PoolShape& pool = workload.pool;
-  return {{"name", workload.name},         {"nodes", pool.nodes},
-          {"node_bytes", pool.node_bytes}, {"replicas", pool.replicas},
-          {"clients", workload.clients},   {"link_mbit", pool.link_mbit > 0 ? Json(pool.link_mbit) : Json()},
-          {"metas", pool.metas},           {"etcds", pool.etcds},
-          {"warm_up", workload.warm_up},   {"end", workload.end}};
+  nlohmann::ordered_json line = {
+      {"name", workload.name},         {"nodes", pool.nodes},
+      {"node_bytes", pool.node_bytes}, {"replicas", pool.replicas},
+      {"clients", workload.clients},   {"link_mbit", pool.link_mbit > 0 ? Json(pool.link_mbit) : Json()},
+      {"metas", pool.metas},           {"etcds", pool.etcds},
+      {"warm_up", workload.warm_up},   {"end", workload.end}};
+  if (pool.zones.count > 1 || pool.zones.delayed()) {
+    line.update({{"zones", pool.zones.count},
+                 {"zone_rtt_ms", pool.zones.rtt_ms},
+                 {"inside_rtt_ms", pool.zones.inside_rtt_ms},
+                 {"jitter", pool.zones.jitter},
+                 {"failure_domain", kDomains[pool.zones.are_domains]}});
+  }
+  if (const auto& c = workload.confinement) {
+    line["confine"] = {{"from", c->from},
+                       {"to", c->to},
+                       {"share", c->share},
+                       {"cores_before", c->cores_before},
+                       {"cores", c->cores}};
+  }
+  return line;
 }
 
 nlohmann::ordered_json FaultLine(const Fault& fault) {
   nlohmann::ordered_json line;
   if (fault.t >= 0) line["t"] = std::round(fault.t * 1e4) / 1e4;
   line.update({{"op", "fault"}, {"action", ToString(fault.action)}, {"target", ToString(fault.target)}});
+  if (fault.is_sickness()) line[AmountField(fault.action)] = fault.amount;
   return line;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 
 #include "common/report.h"
 #include "rangewell/status.h"
@@ -38,7 +39,8 @@ struct Interval {
 struct PoolSample {
   double t = 0;
   uint64_t under_replicated = 0;
-  uint64_t relaying = 0;  // Nodes that hold relay copies.
+  uint64_t relaying = 0;                         // Nodes that hold relay copies.
+  std::map<uint32_t, uint64_t> bytes_read = {};  // So far, from each node that the workload makes sick.
 };
 
 // A line of a node's replica log.

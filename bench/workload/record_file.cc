@@ -10,7 +10,7 @@
 namespace rangewell::bench {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, from, to)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolSample, t, under_replicated, relaying)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PoolSample, t, under_replicated, relaying, bytes_read)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, seconds, cpu_seconds, wire_bytes, lookups, requests)
 
 namespace {

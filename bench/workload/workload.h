@@ -41,7 +41,20 @@ struct Op {
   bool starts_call() const { return objects > 0; }
 };
 
-enum class Action : uint8_t { kKill, kRestart, kPause, kResume, kCut, kHeal, kBackUp, kRestore, kReplace };
+enum class Action : uint8_t {
+  kKill,
+  kRestart,
+  kPause,
+  kResume,
+  kCut,
+  kHeal,
+  kThrottle,
+  kLose,
+  kStarve,
+  kBackUp,
+  kRestore,
+  kReplace
+};
 
 struct Fault {
   double t = kSetUp;
@@ -51,6 +64,21 @@ struct Fault {
   enum class Pick : uint8_t { kNamed, kHolderOfKey, kEtcdLeader, kSameAsBefore } pick = Pick::kNamed;
   uint32_t key = 0;
   OpId after_ops = 0;  // In the set-up: how many of its operations come first.
+  double amount = 0;   // For a sickness: the Mbit/s left, the percentage of packets lost, or the cores left.
+
+  bool is_sickness() const {
+    return action == Action::kThrottle || action == Action::kLose || action == Action::kStarve;
+  }
+};
+
+// A time during which all servers and clients together have only a share of the cores that they were using.
+struct Confinement {
+  double from = 0;
+  double to = 0;
+  double share = 1;
+  // These two are found out when the time comes.
+  double cores_before = 0;
+  uint32_t cores = 0;
 };
 
 struct Workload {
@@ -66,6 +94,7 @@ struct Workload {
   std::vector<std::string> labels = {""};  // Sorts of operations that a scenario reports apart.
   std::vector<Op> ops;
   std::vector<Fault> faults;
+  std::optional<Confinement> confinement;
 
   uint32_t AddKey(std::string key);
   uint8_t AddLabel(const std::string& label);  // Or finds it.

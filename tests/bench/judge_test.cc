@@ -41,8 +41,9 @@ class JudgeTest : public testing::Test {
     std::ranges::copy(holders, outcome.holders.begin());
     return Ended(outcome);
   }
-  void Node(double t, Action action, uint32_t node) {
-    record_.workload.faults.push_back({t, action, {Role::kNode, node}});
+  void Node(double t, Action action, uint32_t node, double amount = 0) {
+    record_.workload.faults.push_back(
+        {.t = t, .action = action, .target = {Role::kNode, node}, .amount = amount});
   }
   void Log(double t, ReplicaEvent::Kind kind, uint32_t node, uint64_t version = 1) {
     if (!record_.replica_events) record_.replica_events.emplace();
@@ -253,6 +254,23 @@ TEST_F(JudgeTest, WithLogsReplicasAreCountedWhileThePoolEvicts) {
   Log(0.5, ReplicaEvent::kShed, 1);
   EXPECT_THAT(Broken(), IsEmpty());
   (*record_.replica_events)[1].t = 0.4;  // After the put was acknowledged.
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kReplicated));
+}
+
+TEST_F(JudgeTest, SickHoldersExcuseNoMissUnlessTheyLoseMostPackets) {
+  Put(0);
+  Node(1, Action::kThrottle, 0, 80), Node(1, Action::kStarve, 0, 0.05), Node(1, Action::kLose, 1, 2);
+  Node(20, Action::kLose, 0, 100), Node(20, Action::kLose, 1, 100);
+  Node(40, Action::kHeal, 0), Node(40, Action::kHeal, 1);
+  EXPECT_EQ(VerdictOn(Miss(19)), Verdict::kFailure);
+  EXPECT_EQ(VerdictOn(Miss(32)), Verdict::kMiss);
+  EXPECT_EQ(VerdictOn(Miss(60)), Verdict::kFailure);
+}
+
+TEST_F(JudgeTest, ASickHolderMayBeLeftOutOfAListingUntilThePoolHasSettled) {
+  Put(0), Node(1, Action::kStarve, 1, 0.05), Stat(5, {0}), Node(6, Action::kHeal, 1);
+  EXPECT_THAT(Broken(), IsEmpty());
+  Settled(Stat(30, {0}));
   EXPECT_THAT(Broken(), ElementsAre(Promise::kReplicated));
 }
 

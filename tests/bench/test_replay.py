@@ -1,6 +1,7 @@
 """rangewell-bench on real processes: workload files, capped links, shares, chaos, and the checker."""
 
 import json
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -60,8 +61,8 @@ def read(key: str, ranges: list[list[int]], **fields: object) -> dict:
     return {"op": "read", "key": key, "ranges": ranges, "deadline_ms": 30_000} | fields
 
 
-def fault(t: float, action: str, target: str) -> dict:
-    return {"t": t, "op": "fault", "action": action, "target": target}
+def fault(t: float, action: str, target: str, **fields: object) -> dict:
+    return {"t": t, "op": "fault", "action": action, "target": target} | fields
 
 
 def test_a_file_is_replayed_and_a_doctored_record_of_it_is_refused(tmp_path):
@@ -147,6 +148,8 @@ def test_on_a_pool_that_evicts_each_miss_is_held_against_the_nodes_logs(tmp_path
         (read("k", [[1, 2, 3]]), "a range is"),
         (put("k", -1), "size must be"),
         (fault(1, "kill", "node:3"), "from 0 to 2"),
+        (fault(1, "throttle", "node:0"), 'needs "mbit"'),
+        (fault(1, "lose", "node:0", percent=101), "at most 100"),
         (fault(1, "shake", "node:0"), "not one of kill"),
     ],
 )
@@ -188,6 +191,99 @@ def test_a_cut_hits_the_node_and_spares_the_clients_on_its_host(tmp_path):
         line["key"] for line in lines if line.get("verdict", "hit") != "hit" and line["t"] == 2
     } == on_node_0
     assert all(line["verdict"] == "hit" for line in lines if line.get("t") == 16)
+
+
+def replay(tmp_path: Path, workload: list[dict]) -> list[dict]:
+    """Returns the lines of the record, once the checker has passed it."""
+    record = tmp_path / "record.jsonl"
+    finish(start("run", write(tmp_path / "workload.jsonl", workload), "--record", record, *PATIENT))
+    finish(start("check", record, *PATIENT))
+    return load(record)
+
+
+@needs_namespaces
+def test_a_read_from_another_zone_takes_at_least_the_round_trip(tmp_path):
+    workload = [header(nodes=2, replicas=1, clients=2, zones=2, zone_rtt_ms=80, jitter=0.2)]
+    workload += [put("k", 300_000), {"op": "stat", "key": "k"}]
+    workload += [read("k", [[0, 300_000]], client=client) for client in range(2)]
+    workload += [read("k", [[0, 100]], t=i / 5, client=i % 2) for i in range(6)]
+    lines = replay(tmp_path, workload)
+
+    assert lines[0]["zone_rtt_ms"] == 80
+    [holder] = next(line["holders"] for line in lines if "holders" in line)
+    far = [line for line in lines if "t" in line and line["client"] != holder]
+    assert [line["verdict"] for line in far] == ["hit"] * 3
+    assert min(line["end"] - line["start"] for line in far) >= 0.080
+
+
+@needs_namespaces
+def test_zones_can_be_failure_domains(tmp_path):
+    workload = [header(nodes=4, zones=2, failure_domain="zone")]
+    for i in range(30):
+        workload += [put(f"k{i}", 1000, client=i % 3), {"op": "stat", "key": f"k{i}"}]
+    placements = [line["holders"] for line in replay(tmp_path, workload) if "holders" in line]
+    assert [sorted(node % 2 for node in holders) for holders in placements] == [[0, 1]] * 30
+
+
+@needs_namespaces
+@pytest.mark.parametrize(
+    "sickness",
+    [
+        {"action": "throttle", "mbit": 0.1},
+        {"action": "lose", "percent": 100},
+        {"action": "starve", "cores": 1e-9},
+    ],
+    ids=lambda sickness: sickness["action"],
+)
+def test_a_sick_node_fails_reads_until_it_is_healed(tmp_path, sickness):
+    # Each object has one replica, and is read from host 1.
+    workload = [header(nodes=2, replicas=1, clients=2)]
+    for i in range(8):
+        workload += [put(f"k{i}", 8_000_000, client=i % 2), {"op": "stat", "key": f"k{i}"}]
+        workload += [read(f"k{i}", [[0, 8_000_000]], t=0.5, client=1, deadline_ms=300)]
+        workload += [read(f"k{i}", [[0, 8_000_000]], t=3, client=1)]
+    workload += [{"op": "fault", "target": "node:0"} | sickness, fault(1.5, "heal", "node:0")]
+    lines = replay(tmp_path, workload)
+
+    assert any(sickness.items() <= line.items() for line in lines)
+    on_node_0 = {line["key"] for line in lines if line.get("holders") == [0]}
+    assert "failure" in {
+        line["verdict"] for line in lines if line.get("t") == 0.5 and line["key"] in on_node_0
+    }
+    assert {line["verdict"] for line in lines if line.get("t") == 3} == {"hit"}
+
+
+@needs_namespaces
+@pytest.mark.parametrize(
+    ("scenario", "fields"),
+    [
+        ("zones", ["idle_read_ratio", "idle_put_ratio", "cross_zone_ratio", "placements_seen"]),
+        ("limp", ["affected_p99_ratio", "put_p99_ratio"]),
+        ("starved", ["cores_before", "cores_confined"]),
+    ],
+)
+def test_a_shrunken_scenario_reports_its_fields(scenario, fields):
+    links = ("--link-mbit", 1000) if scenario == "zones" else ()
+    shrunken = ("--scale", 0.01, "--seconds", 6, "--warm-up", 1, "--node-bytes", "100MB", *links)
+    report = finish(start(scenario, *shrunken, *PATIENT))
+    assert report["wrong"] == 0
+    assert all(report[field] > 0 for field in fields), report
+
+
+def test_an_idle_pool_is_timed_beside_bare_tcp(start_pool):
+    pool = start_pool()
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    server = start("tcp-server", "127.0.0.1", "--tcp-port", port)
+    try:
+        sizes = ("--put-bytes", "2MB", "--read-bytes", "600KB", "--puts", 2)
+        report = finish(start("idle", "--pool", pool.address, "--tcp-port", port, *sizes))
+    finally:
+        server.terminate()
+        server.communicate()
+    assert sum(row["objects"] for row in report["idle"]) == 2
+    assert report["idle_failures"] == report["idle_wrong"] == 0
+    assert report["idle_read_ratio"] > 0
 
 
 def test_two_generators_load_a_running_pool_and_their_records_merge(start_pool, tmp_path):
