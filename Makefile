@@ -8,6 +8,7 @@ PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS)
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
 .PHONY: all demo bench test test-engines test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
+.PHONY: test-gpu bench-gpu gpu-deps
 .NOTPARALLEL:
 
 all: configure ## Build build/bin/rangewell, build/bin/rangewell-bench, and .venv with the Python package
@@ -32,6 +33,18 @@ test-engines: configure ## Test with real transformers and vLLM, which it instal
 	cmake --build build -j $(JOBS) --target src/cli/all python/all
 	@scripts/install-engines.sh
 	.venv-engines/bin/python -m pytest tests/engines
+
+test-gpu: gpu-deps ## Test loads and saves on an NVIDIA GPU, with torch and transformers from .venv-engines
+	.venv-engines/bin/python -m pytest tests/gpu
+
+bench-gpu: gpu-deps ## Measure loads, saves and their cost to decoding on an NVIDIA GPU, into bench/results/gpu.json
+	.venv-engines/bin/python bench/gpu/run.py
+
+gpu-deps:
+	@nvidia-smi -L 2>/dev/null | grep -q '^GPU' || { echo "This needs an NVIDIA GPU, and nvidia-smi finds none." >&2; exit 1; }
+	@$(MAKE) --no-print-directory configure
+	cmake --build build -j $(JOBS) --target src/cli/all python/all
+	@scripts/install-engines.sh
 
 test-sanitizers: test-asan test-asan-starved test-tsan ## Run the unit and cluster tests under ASan with UBSan, then TSan
 

@@ -41,7 +41,9 @@ def load_prefix(
 ) -> transformers.DynamicCache:
     # The last token is always computed, since its logits are needed.
     match = prefixes.match(kv.Prompt.from_tokens(tokens[:-1], BLOCK_TOKENS))
-    layers = torch.empty(prefixes.layout.layers, match.tokens, *token_shape(model), dtype=model.dtype)
+    layers = torch.empty(
+        prefixes.layout.layers, match.tokens, *token_shape(model), dtype=model.dtype, device=model.device
+    )
     loaded = prefixes.load(match, kv.Tensors(list(layers)))
     state = transformers.DynamicCache(config=model.config)
     if loaded:
@@ -65,7 +67,7 @@ def generate(
     state: transformers.DynamicCache | None,
     count: int,
 ) -> list[int]:
-    prompt = torch.tensor([tokens])
+    prompt = torch.tensor([tokens], device=model.device)
     out = model.generate(
         prompt,
         attention_mask=torch.ones_like(prompt),
@@ -84,9 +86,10 @@ def main() -> None:
     parser.add_argument("--pool", help="meta servers; without it nothing is loaded or saved")
     parser.add_argument("--namespace", default="default")
     parser.add_argument("--new-tokens", type=int, default=24)
+    parser.add_argument("--device", default="cpu", help='such as "cuda"')
     args = parser.parse_args()
     tokens = json.load(sys.stdin)
-    model = transformers.AutoModelForCausalLM.from_pretrained(args.model)
+    model = transformers.AutoModelForCausalLM.from_pretrained(args.model).to(args.device)
 
     if args.pool is None:
         print(json.dumps({"tokens": generate(model, tokens, None, args.new_tokens)}))

@@ -6,7 +6,7 @@ find_package(nlohmann_json REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS native/*.cc)
 nanobind_add_module(rangewell_python NOMINSIZE NB_SUPPRESS_WARNINGS ${sources})
-target_link_libraries(rangewell_python PRIVATE rangewell_client nlohmann_json::nlohmann_json)
+target_link_libraries(rangewell_python PRIVATE rangewell_device nlohmann_json::nlohmann_json)
 # The module lives in other people's processes, which may hold other builds of the same libraries.
 target_link_options(rangewell_python PRIVATE LINKER:--exclude-libs,ALL)
 install(TARGETS rangewell_python LIBRARY DESTINATION rangewell COMPONENT python EXCLUDE_FROM_ALL)

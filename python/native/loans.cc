@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+
 #include "arguments.h"
 #include "base/limits.h"
 
@@ -30,6 +32,15 @@ void AppendPieces(Buffer whole, const std::vector<Range>& ranges, std::vector<Sp
   }
 }
 
+// The Client checks this of host memory, but a pipeline gives it only its own.
+template <typename T, typename Overlap>
+void CheckDisjoint(std::vector<T> items, Overlap overlap) {
+  std::ranges::sort(items);
+  if (std::ranges::adjacent_find(items, overlap) != items.end()) {
+    RaiseInvalid("the destination's buffers overlap each other");
+  }
+}
+
 }  // namespace
 
 Loans::~Loans() {
@@ -41,7 +52,59 @@ std::vector<ConstBuffer> Loans::BorrowToRead(nb::handle buffers, Pace& pace) {
 }
 
 std::vector<Buffer> Loans::BorrowToWrite(nb::handle buffers, Pace& pace) {
-  return Borrow<Buffer>(buffers, pace);
+  std::vector<Buffer> borrowed = Borrow<Buffer>(buffers, pace);
+  if (gpu_tensor_.is_valid()) {
+    std::vector<std::pair<std::byte*, std::byte*>> extents;
+    for (const Buffer buffer : borrowed) {
+      if (!buffer.empty()) extents.emplace_back(buffer.data(), buffer.data() + buffer.size());
+    }
+    CheckDisjoint(std::move(extents),
+                  [](const auto& first, const auto& next) { return next.first < first.second; });
+  }
+  return borrowed;
+}
+
+std::optional<Fence> Loans::TakeFence() {
+  if (fence_ && !(views_.empty() && tensors_.empty())) {
+    RaiseInvalid("a call cannot mix the pages of a kv.PagedMemory on a GPU with other buffers");
+  }
+  if (!gpu_tensor_.is_valid()) return std::move(fence_);
+  return nb::cast<Fence>(nb::module_::import_("rangewell._device").attr("fence_for")(gpu_tensor_, *device_));
+}
+
+void Loans::RaiseUnlessDevicesAreAccepted() const {
+  if (!accepts_devices_) RaiseInvalid("this call takes only CPU memory: for a GPU's, use put or read");
+}
+
+void Loans::NoteDevice(int device) {
+  if (device != kHost) RaiseUnlessDevicesAreAccepted();
+  if (device_.value_or(device) != device) {
+    RaiseInvalid("the buffers of one call must all be in CPU memory, or all on one GPU");
+  }
+  device_ = device;
+}
+
+template <typename Span>
+void Loans::BorrowPages(nb::handle pages, std::vector<Span>& into, Pace& pace) {
+  const auto& list = nb::cast<const PageList&>(pages);
+  const auto event_of = [](const std::optional<Fence>& fence) {
+    return fence ? fence->event.get() : nullptr;
+  };
+  if (!page_lists_.empty() && event_of(list.fence) != event_of(fence_)) {
+    RaiseInvalid("the pages of one call must come from one call of kv.PagedMemory.pages");
+  }
+  if (list.fence) RaiseUnlessDevicesAreAccepted();
+  NoteDevice(list.table->device());
+  page_lists_.push_back(nb::borrow(pages));
+  fence_ = list.fence;
+  if (std::is_same_v<Span, Buffer>) CheckDisjoint(list.pages, std::equal_to());
+  for (size_t layer = 0; layer < list.table->layer_count(); ++layer) {
+    pace.Step(1 + list.pages.size());
+    list.table->Walk(layer, list.pages, [&](Buffer run) {
+      if (into.size() == kMaxBuffersPerCall) RaiseTooMany("pieces", kMaxBuffersPerCall);
+      Append<Span>(into, run, kMaxBuffersPerCall);
+    });
+  }
 }
 
 template <typename Span>
@@ -56,6 +119,8 @@ std::vector<Span> Loans::Borrow(nb::handle buffers, Pace& pace) {
     if (buffer.type().is(Classes::Get().pieces)) {
       const Buffer whole = BorrowOne(buffer.attr("buffer"), kToWrite);
       AppendPieces(whole, ToRanges(buffer.attr("ranges"), pace), borrowed, pace);
+    } else if (nb::isinstance<PageList>(buffer)) {
+      BorrowPages(buffer, borrowed, pace);
     } else {
       borrowed.push_back(BorrowOne(buffer, kToWrite));
     }
@@ -73,11 +138,12 @@ Buffer Loans::BorrowOne(nb::handle buffer, bool to_write) {
   if (!nb::hasattr(buffer, "__dlpack__")) {
     RaiseInvalid("expected bytes, an array or a tensor, or a list of them, not " + TypeName(buffer));
   }
-  return to_write ? BorrowTensor<nb::ndarray<nb::c_contig, nb::device::cpu>>(buffer)
-                  : BorrowTensor<nb::ndarray<nb::ro, nb::c_contig, nb::device::cpu>>(buffer);
+  return to_write ? BorrowTensor<nb::ndarray<nb::c_contig>>(buffer)
+                  : BorrowTensor<nb::ndarray<nb::ro, nb::c_contig>>(buffer);
 }
 
 Buffer Loans::BorrowView(nb::handle buffer, bool to_write) {
+  NoteDevice(kHost);
   // No format is asked for, so that element types that the protocol cannot name (bfloat16) pass too.
   Py_buffer& view = views_.emplace_back();
   if (PyObject_GetBuffer(buffer.ptr(), &view, PyBUF_STRIDES) != 0) {
@@ -98,10 +164,11 @@ template <typename Array>
 Buffer Loans::BorrowTensor(nb::handle tensor) {
   Array array;
   if (!nb::try_cast(tensor, array, /*convert=*/false)) {
-    RaiseInvalid("this " + TypeName(tensor) + " must be contiguous and in CPU memory" +
-                 (Array::ReadOnly ? "" : ", and writable"));
+    RaiseInvalid("this " + TypeName(tensor) + " must be contiguous" +
+                 (Array::ReadOnly ? "" : " and writable"));
   }
-  tensors_.emplace_back(array);
+  NoteDevice(DeviceOf(tensors_.emplace_back(array)));
+  if (*device_ != kHost) gpu_tensor_ = nb::borrow(tensor);
   return {const_cast<std::byte*>(static_cast<const std::byte*>(array.data())), array.nbytes()};
 }
 

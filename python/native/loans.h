@@ -6,6 +6,7 @@
 #include <deque>
 #include <vector>
 
+#include "device_memory.h"
 #include "interpreter.h"
 #include "pace.h"
 #include "rangewell/types.h"
@@ -24,9 +25,22 @@ class Loans {
   std::vector<ConstBuffer> BorrowToRead(nb::handle buffers, Pace& pace);
   std::vector<Buffer> BorrowToWrite(nb::handle buffers, Pace& pace);
 
+  // Memory that the Client cannot reach is refused, unless the call first promises to use TakeFence.
+  void AcceptDevices() { accepts_devices_ = true; }
+
+  // Raises ValueError if the call already has memory on another device.
+  void NoteDevice(int device);
+
+  // Call this once everything is borrowed. If there is a fence, the buffers are on its pipeline's device, and
+  // must not be given to the Client. This may run Python code.
+  std::optional<Fence> TakeFence();
+
  private:
   template <typename Span>
   std::vector<Span> Borrow(nb::handle buffers, Pace& pace);
+  template <typename Span>
+  void BorrowPages(nb::handle pages, std::vector<Span>& into, Pace& pace);
+  void RaiseUnlessDevicesAreAccepted() const;
   Buffer BorrowOne(nb::handle buffer, bool to_write);
   Buffer BorrowView(nb::handle buffer, bool to_write);
   template <typename Array>
@@ -34,6 +48,12 @@ class Loans {
 
   std::deque<Py_buffer> views_;  // A deque, since a view may point into itself.
   std::vector<nb::ndarray<nb::ro>> tensors_;
+  std::vector<nb::object> page_lists_;
+
+  bool accepts_devices_ = false;
+  std::optional<int> device_;  // Of everything that has been borrowed.
+  nb::object gpu_tensor_;      // One of those on a GPU, which tells whose stream to wait for.
+  std::optional<Fence> fence_;
 };
 
 // A `bytes` of the ranges' total size, not initialised, and its memory.

@@ -15,6 +15,10 @@
 namespace rangewell::python {
 namespace {
 
+// What a put's progress is about. rangewell/_operations.py has the same numbers.
+constexpr size_t kBytesSent = 0;
+constexpr size_t kCopied = 1;
+
 nb::object ToPython(const Status& status) {
   if (!status.ok()) return ToException(status);
   return nb::none();
@@ -44,6 +48,12 @@ nb::object ToPython(const std::vector<Result<bool>>& results) {
   return outcomes;
 }
 
+nb::object ToPython(const device::ReadOutcome& outcome) {
+  nb::object result = ToPython(outcome.status);
+  if (!outcome.status.ok()) result.attr("complete_objects") = outcome.complete_objects;
+  return result;
+}
+
 template <typename T>
 Client::Done<T> DeliverTo(std::shared_ptr<Mailbox> mailbox) {
   return [mailbox = std::move(mailbox)](T value) {
@@ -68,6 +78,7 @@ std::vector<ObjectRead> ToReads(nb::handle objects, Call& call, Pace& pace) {
     if (ranges > kMaxRangesPerRead) RaiseTooMany("ranges", kMaxRangesPerRead);
     if (const nb::object into = object[2]; into.is_none()) {
       const auto [bytes, memory] = NewBytesFor(read.ranges, pace);
+      call.loans().NoteDevice(kHost);
       read.into = {memory};
       destinations.append(bytes);
     } else {
@@ -150,12 +161,21 @@ class Connection {
                             bool progress, nb::handle timeout, bool large) {
     return NewCall(timeout, large, [&](Call& call, Pace& pace) {
       const std::string name = ToKey(key);
+      call.loans().AcceptDevices();
       std::vector<ConstBuffer> buffers = call.loans().BorrowToRead(data, pace);
       PutOptions options{pace.time_left(), ToReplicas(replicas), ToAttributes(attributes)};
-      Launch(call, pace, [&](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
-        if (progress) options.on_progress = [mailbox](uint64_t bytes) { mailbox->Progress(0, bytes); };
-        client.PutAsync(name, std::move(buffers), std::move(options), DeliverTo<Result<bool>>(mailbox));
-      });
+      const std::optional<Fence> fence = call.loans().TakeFence();
+      options.timeout = pace.time_left();
+      Launch(call, pace,
+             [&, shared = std::weak_ptr(client_)](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
+               if (progress) options.on_progress = std::bind_front(&Mailbox::Progress, mailbox, kBytesSent);
+               auto done = DeliverTo<Result<bool>>(mailbox);
+               if (!fence)
+                 return client.PutAsync(name, std::move(buffers), std::move(options), std::move(done));
+               fence->pipeline->PutAsync(
+                   shared, fence->event, name, buffers, std::move(options),
+                   [mailbox] { mailbox->Progress(kCopied, 0); }, std::move(done));
+             });
     });
   }
 
@@ -172,13 +192,19 @@ class Connection {
   std::unique_ptr<Call> Read(nb::handle objects, bool accept_expired, bool fail_fast, bool progress,
                              nb::handle timeout, bool large) {
     return NewCall(timeout, large, [&](Call& call, Pace& pace) {
+      call.loans().AcceptDevices();
       std::vector<ObjectRead> reads = ToReads(objects, call, pace);
+      const std::optional<Fence> fence = call.loans().TakeFence();
       ReadOptions options{
           .timeout = pace.time_left(), .accept_expired = accept_expired, .fail_fast = fail_fast};
-      Launch(call, pace, [&](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
-        if (progress) options.on_progress = std::bind_front(&Mailbox::Progress, mailbox);
-        client.ReadAsync(std::move(reads), std::move(options), DeliverTo<Status>(mailbox));
-      });
+      Launch(call, pace,
+             [&, shared = std::weak_ptr(client_)](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
+               if (progress) options.on_progress = std::bind_front(&Mailbox::Progress, mailbox);
+               if (!fence)
+                 return client.ReadAsync(std::move(reads), std::move(options), DeliverTo<Status>(mailbox));
+               fence->pipeline->ReadAsync(shared, fence->event, std::move(reads), std::move(options),
+                                          DeliverTo<device::ReadOutcome>(mailbox));
+             });
     });
   }
 
@@ -264,6 +290,7 @@ struct BellHandle {
 NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
   nb::set_leak_warnings(false);  // A daemon thread may well hold a connection when the interpreter exits.
   Classes::Get();
+  BindDeviceMemory(module);
 
   nb::class_<BellHandle>(module, "Bell")
       .def(nb::init<>())

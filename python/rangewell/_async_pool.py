@@ -9,7 +9,7 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Concatenate
 
-from rangewell import _native, _operations
+from rangewell import _device, _native, _operations
 from rangewell._operations import LargeStart, Operation, P, Start, T, Wait
 from rangewell._pool import Pool, connect
 
@@ -147,7 +147,7 @@ async def _finish(wait: Wait) -> None:
 
 async def _start_aside(start: LargeStart) -> None:
     thread = ThreadPoolExecutor(1)  # In the loop's own executor it might wait past its deadline.
-    started = asyncio.wrap_future(thread.submit(start.run))
+    started = asyncio.wrap_future(thread.submit(_device.with_current_streams(start.run)))
     thread.shutdown(wait=False)
     try:
         await asyncio.shield(started)

@@ -4,6 +4,9 @@
 class Error(Exception):
     """The base of every failure of a pool."""
 
+    complete_objects: int = 0
+    """So many objects of a failed `read_many`, from the first on, are known to be complete all the same."""
+
 
 class Miss(Error):
     """The pool does not hold the object, or not the version asked for. Recompute it."""

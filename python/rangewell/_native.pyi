@@ -21,6 +21,43 @@ class Call(Generic[_T_co]):
     def take_progress(self) -> list[tuple[int, int]]: ...
     def result(self) -> _T_co: ...
 
+class Fence:
+    """A point in a stream, which copies through a pipeline wait for."""
+    def signal(self) -> None:
+        """Lets them go ahead, if the fence follows no stream."""
+
+class Pipeline:
+    """src/device/pipeline.h, for a GPU or (as device -1) for host memory. It lasts as long as the process."""
+    def __init__(
+        self,
+        device: int,
+        chunk_bytes: int | None = None,
+        read_slots: int | None = None,
+        put_slots: int | None = None,
+    ) -> None: ...
+    @property
+    def device(self) -> int: ...
+    def fence(self, stream: int | None) -> Fence:
+        """After the work now queued on a CUDA stream, or, with None, after `Fence.signal`."""
+    def counters(self) -> dict[str, int]: ...
+
+class PageTable:
+    """Where the pages of these layers lie. Each layer's first dimension is the page."""
+    def __init__(self, layers: list[Buffers]) -> None: ...
+    @property
+    def device(self) -> int: ...
+    @property
+    def layers(self) -> int: ...
+    @property
+    def page_bytes(self) -> int: ...
+    @property
+    def packing(self) -> str: ...
+
+class PageList:
+    """`Buffers`: these pages of each layer in turn. With a fence, they go through its pipeline."""
+    def __init__(self, table: PageTable, pages: list[int], fence: Fence | None, /) -> None: ...
+    def zero(self) -> None: ...
+
 class Client:
     def __init__(
         self,

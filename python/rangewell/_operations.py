@@ -22,6 +22,9 @@ P = ParamSpec("P")
 _HAND_BACK_FOR = 0.01
 """A stat that ends at its deadline still has this many seconds to turn its answers into Python objects."""
 
+_COPIED = 1
+"""In a put's progress, this stands in place of an object's index when the data has left the GPU."""
+
 
 class Wait(NamedTuple):
     call: "_native.Call[Any]"
@@ -86,15 +89,25 @@ def put(
     replicas: int | None = None,
     attributes: bytes = b"",
     on_progress: Callable[[int], object] | None = None,
+    on_copied: Callable[[], object] | None = None,
 ) -> Operation[bool]:
     """Stores `data`, or the concatenation of a list of buffers, without copying it first.
 
     True means that every replica is complete. False means that the key exists, and nothing changed.
     `replicas` defaults to the pool's count. `attributes` (up to 256 KiB) comes back from `stat`.
+
+    Data on a GPU is first copied to the host. If that succeeds, `on_copied()` says that it may be changed.
     """
+
+    def report(what: int, count: int) -> None:
+        if what == _COPIED and on_copied is not None:
+            on_copied()
+        elif what != _COPIED and on_progress is not None:
+            on_progress(count)
+
     arguments = (key, data, replicas, attributes, on_progress is not None)
     call = client.put(*arguments, timeout, False) or (yield from _start_large(client.put, arguments, timeout))
-    yield Wait(call, True, _for_one_object(on_progress))
+    yield Wait(call, True, report if on_progress or on_copied else None)
     return call.result()
 
 

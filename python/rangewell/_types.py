@@ -7,8 +7,11 @@ from typing import Any, NamedTuple, TypeAlias
 Key: TypeAlias = str | bytes
 
 Buffers: TypeAlias = Any
-"""Contiguous CPU memory that offers the buffer protocol or DLPack (bytes, a NumPy array, a tensor), or
-`Pieces` of such memory, or a list of either. Before Python 3.12 no type can say so."""
+"""Contiguous memory that offers the buffer protocol or DLPack (bytes, a NumPy array, a tensor), or `Pieces`
+of such memory, or a list of either. Before Python 3.12 no type can say so.
+
+The memory of one call is all in the host, or, except in `put_many`, all on one NVIDIA GPU. There the call
+comes after the work queued on the current stream, and its copies have finished when it returns."""
 
 
 @dataclass(frozen=True, slots=True)

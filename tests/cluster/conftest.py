@@ -1,5 +1,6 @@
 import pytest
 
+from devices import Host
 from local_pool import PATIENCE, contents
 
 
@@ -14,3 +15,8 @@ def stored(pool) -> bytes:
     data = contents(1_000_003, "k")
     assert pool.put("k", data, timeout=PATIENCE)
     return data
+
+
+@pytest.fixture(scope="session")
+def device() -> Host:
+    return Host()

@@ -1,8 +1,9 @@
-"""The connector's two ways to its pages. A GPU takes the staged one, which gaps between pages force here."""
+"""The connector's pages, with and without gaps between them, in place and through a GPU's pipeline."""
 
 import pytest
 import torch
 
+from devices import Host
 from rangewell import kv
 from rangewell.kv.identity import digest_weights
 from rangewell.vllm import pages
@@ -19,21 +20,21 @@ def make_layers(interleaved: bool) -> list[torch.Tensor]:
     return list(pages.as_pages(caches, PAGES).values())
 
 
-@pytest.mark.parametrize("staged_save", [False, True])
-@pytest.mark.parametrize("staged_load", [False, True])
-def test_a_load_fills_its_own_pages_and_no_others(pool, staged_save, staged_load):
+@pytest.mark.parametrize("gaps_in_source", [False, True])
+@pytest.mark.parametrize("gaps_in_target", [False, True])
+@pytest.mark.parametrize("streamed", [False, True])
+def test_a_load_fills_its_own_pages_and_no_others(pool, gaps_in_source, gaps_in_target, streamed):
+    memory = Host().memory if streamed else kv.PagedMemory
     cache = kv.PrefixCache(pool, LAYOUT, max_object_bytes=2 * LAYOUT.block_bytes)
     prompt = kv.Prompt.from_hashes(range(4), TOKENS)
-    source, target = make_layers(staged_save), make_layers(staged_load)
-    cache.save(prompt, pages.state_of(source, [5, 1, 2, 7], loading=False))
+    source, target = make_layers(gaps_in_source), make_layers(gaps_in_target)
+    cache.save(prompt, memory(source).pages([5, 1, 2, 7]))
 
     expected = [layer.clone() for layer in target]
     for layer, origin in zip(expected, source, strict=True):
         layer[[0, 6, 4]] = origin[[1, 2, 7]]
-    state = pages.state_of(target, [3, 0, 6, 4], loading=True)
-    assert isinstance(state, pages.Staged) == staged_load
+    state = memory(target).pages([3, 0, 6, 4])
     assert cache.load(cache.match(prompt), state, start=TOKENS) == 4 * TOKENS
-    state.finish_load(4, 4)
     assert all(map(torch.equal, target, expected))
 
 

@@ -11,8 +11,21 @@ This package needs neither torch nor numpy, and takes the arrays of both.
 
 from rangewell.kv.cache import PrefixCache
 from rangewell.kv.layout import Layout
+from rangewell.kv.paged import PagedMemory
+from rangewell.kv.policy import LoadPolicy
 from rangewell.kv.prompt import Prompt
 from rangewell.kv.state import Pages, State, Tensors
 from rangewell.kv.tree import Match, Piece
 
-__all__ = ["Layout", "Match", "Pages", "Piece", "PrefixCache", "Prompt", "State", "Tensors"]
+__all__ = [
+    "Layout",
+    "LoadPolicy",
+    "Match",
+    "PagedMemory",
+    "Pages",
+    "Piece",
+    "PrefixCache",
+    "Prompt",
+    "State",
+    "Tensors",
+]

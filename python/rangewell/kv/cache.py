@@ -2,13 +2,16 @@
 
 import logging
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import rangewell
 from rangewell.kv.layout import Layout
+from rangewell.kv.paged import PagedState
+from rangewell.kv.policy import LoadPolicy
+from rangewell.kv.progress import LayerProgress
 from rangewell.kv.prompt import ID_BYTES, Prompt
 from rangewell.kv.sizing import ObjectSize
-from rangewell.kv.state import State
+from rangewell.kv.state import Lent, State
 from rangewell.kv.throttle import ThrottledLog
 from rangewell.kv.tree import Boundaries, Match, Piece, shared_blocks
 
@@ -18,6 +21,7 @@ _MAX_OBJECT_BLOCKS = 256 * 1024 // ID_BYTES  # As many ids as an object's attrib
 _MAX_REMEMBERED_BLOCKS = 1 << 20
 _MAX_FRUITLESS_PUTS = 3
 _TOUCH_TIMEOUT = 0.25
+_BASE_LOAD_TIMEOUT = 5.0
 
 
 class PrefixCache:
@@ -49,32 +53,74 @@ class PrefixCache:
         return Match(self.layout, prompt, tuple(pieces))
 
     def load(
-        self, match: Match, into: State, *, start: int = 0, stop: int | None = None, timeout: float = 5.0
+        self,
+        match: Match,
+        into: State,
+        *,
+        start: int = 0,
+        stop: int | None = None,
+        timeout: float | None = None,
+        on_layer: Callable[[int], object] | None = None,
     ) -> int:
         """Loads the matched tokens from `start` to `stop`, which are multiples of the block size.
 
         Returns the token at which good state ends, between `start` and `stop`. From there to `stop`, the
-        contents of `into` are undefined.
+        contents of `into` are undefined, though a `PagedMemory` is left with no unverified byte. The default
+        `timeout` grows with the size of the load.
+
+        `on_layer(i)` is called in order, on this thread, when layer i of all those tokens has landed. If the
+        load then comes up short, the remaining layers are never announced.
         """
         self._check(match.prompt, match.layout)
         size = self.layout.block_tokens
         stop = match.tokens if stop is None else stop
         if start % size or stop % size or not 0 <= start <= stop <= match.tokens:
             raise ValueError(f"tokens {start} to {stop} are not whole blocks of the {match.tokens} matched")
-        reads, starts = [], []
+        if timeout is None:
+            timeout = LoadPolicy(self.layout.block_bytes // size, _BASE_LOAD_TIMEOUT).timeout(stop - start)
+        reads, starts, layer_bytes = [], [], []
         for piece in match.pieces:
             first, end = max(piece.start, start // size), min(piece.stop, stop // size)
             if first < end:
                 reads.append(self._read_of(piece, first, end, into))
                 starts.append(first * size)
-        done = self._read_in_order(reads, time.monotonic() + timeout)
-        return stop if done == len(reads) else starts[done]
+                layer_bytes.append((end - first) * self.layout.page_bytes)
+        layers = LayerProgress(layer_bytes, on_layer) if on_layer else None
+        good = start
+        try:
+            done = self._read_in_order(reads, time.monotonic() + timeout, layers)
+            good = stop if done == len(reads) else starts[done]
+        finally:
+            if good < stop and isinstance(into, PagedState):
+                into.scrub(good // size, stop // size)
+        if layers is not None and good == stop:
+            layers.announce(self.layout.layers)
+        return good
 
-    def save(self, prompt: Prompt, state: State, *, match: Match | None = None, timeout: float = 30.0) -> int:
+    def save(
+        self,
+        prompt: Prompt,
+        state: State,
+        *,
+        match: Match | None = None,
+        timeout: float = 30.0,
+        on_copied: Callable[[], object] | None = None,
+    ) -> int:
         """Stores the blocks that the pool lacks, and returns how many tokens that was.
 
         Passing a recent `match` of this prompt, or of its beginning, saves looking those objects up again.
+
+        `on_copied()` is called once, even if the save fails, as soon as `state` may be changed. On a GPU that
+        is when the last object has been copied to the host, before it is sent. If another writer then turns
+        out to have that object's key, the blocks that it lacks are left for a later save.
         """
+        lent = Lent(state, on_copied)
+        try:
+            return self._save(prompt, lent, match, timeout)
+        finally:
+            lent.give_back()
+
+    def _save(self, prompt: Prompt, state: Lent, match: Match | None, timeout: float) -> int:
         self._check(prompt, self.layout)
         deadline = time.monotonic() + timeout
         if match is None:
@@ -88,7 +134,7 @@ class PrefixCache:
 
         stored = fruitless = 0
         start = pieces[-1].stop if pieces else 0
-        while start < len(prompt.ids):
+        while start < len(prompt.ids) and not state.given_back:
             if blocks := self._put_next(prompt, state, start, deadline):
                 stored += blocks
                 start += blocks
@@ -101,6 +147,7 @@ class PrefixCache:
             elif (fruitless := fruitless + 1) == _MAX_FRUITLESS_PUTS:
                 key = self.layout.key(prompt.ids[start])
                 raise rangewell.Unavailable(f"{key} exists but holds no attention state: remove it")
+        state.give_back()
         self._touch(pieces)
         return stored * self.layout.block_tokens
 
@@ -170,27 +217,32 @@ class PrefixCache:
         # The version is named because the key may by now hold another continuation.
         return rangewell.ObjectRead(piece.key, ranges, into.buffers(self.layout, first, end), piece.version)
 
-    def _read_in_order(self, reads: Sequence[rangewell.ObjectRead], deadline: float) -> int:
+    def _read_in_order(
+        self, reads: Sequence[rangewell.ObjectRead], deadline: float, layers: LayerProgress | None
+    ) -> int:
         """Returns how many of `reads`, counted from the first, are complete."""
-        if not reads or self._try_read(reads, deadline):
-            return len(reads)
-        if len(reads) == 1:
-            return 0
-        # A read fails whole and doesn't say for which object. Those before that one are still worth having.
-        for done, read in enumerate(reads):
-            if time.monotonic() >= deadline or not self._try_read([read], deadline):
-                return done
-        return len(reads)
+        done = self._try_read(reads, deadline, layers) if reads else 0
+        # Reading again would write over layers that the engine has been told it may use.
+        if len(reads) == 1 or (layers is not None and layers.announced):
+            return done
+        # A failed read may not say which object it failed for. Those before that one are still worth having.
+        while done < len(reads) and time.monotonic() < deadline and self._try_read([reads[done]], deadline):
+            done += 1
+        return done
 
-    def _try_read(self, reads: Sequence[rangewell.ObjectRead], deadline: float) -> bool:
+    def _try_read(
+        self, reads: Sequence[rangewell.ObjectRead], deadline: float, layers: LayerProgress | None = None
+    ) -> int:
         try:
-            self._pool.read_many(reads, accept_expired=True, fail_fast=True, timeout=_left(deadline))
+            self._pool.read_many(
+                reads, accept_expired=True, fail_fast=True, timeout=_left(deadline), on_progress=layers
+            )
         except rangewell.Error as error:
             self._warnings.warn("A load from Rangewell failed", error)
-            return False
-        return True
+            return error.complete_objects
+        return len(reads)
 
-    def _put_next(self, prompt: Prompt, state: State, start: int, deadline: float) -> int:
+    def _put_next(self, prompt: Prompt, state: Lent, start: int, deadline: float) -> int:
         """Stores as many blocks from `start` as suit one object. Returns how many, or 0 if its key exists."""
         blocks = min(self._object_blocks(deadline), len(prompt.ids) - start)
         try:
@@ -206,11 +258,15 @@ class PrefixCache:
         fitting = self._object_size.limit(_left(deadline)) // self.layout.block_bytes
         return max(1, min(fitting, _MAX_OBJECT_BLOCKS))
 
-    def _put(self, prompt: Prompt, state: State, start: int, stop: int, deadline: float) -> bool:
+    def _put(self, prompt: Prompt, state: Lent, start: int, stop: int, deadline: float) -> bool:
         listed = b"".join(prompt.ids[start:stop])
         data = state.buffers(self.layout, start, stop)
         stored = self._pool.put(
-            self.layout.key(prompt.ids[start]), data, attributes=listed, timeout=_left(deadline)
+            self.layout.key(prompt.ids[start]),
+            data,
+            attributes=listed,
+            timeout=_left(deadline),
+            on_copied=state.give_back if stop == len(prompt.ids) else None,
         )
         if stored:
             self._boundaries.remember(listed)

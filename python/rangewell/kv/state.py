@@ -1,7 +1,7 @@
 """Where a prompt's attention state lies in the caller's memory."""
 
 import dataclasses
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Protocol
 
 import rangewell
@@ -16,7 +16,7 @@ class State(Protocol):
 
 @dataclasses.dataclass(frozen=True)
 class Tensors:
-    """One contiguous array in host memory for each layer, which begins with the prompt's first token."""
+    """One contiguous array for each layer, which begins with the prompt's first token."""
 
     layers: Sequence[rangewell.Buffers]
 
@@ -38,6 +38,26 @@ class Pages:
             raise ValueError(f"{stop} blocks need {stop} page ids, but there are {len(self.page_ids)}")
         size = layout.page_bytes
         return _in_each(self.layers, layout, [(page * size, size) for page in self.page_ids[start:stop]])
+
+
+class Lent:
+    """State that a save has borrowed. Once it is given back the engine may change it, so it can't be read."""
+
+    def __init__(self, state: State, on_given_back: Callable[[], object] | None) -> None:
+        self._state = state
+        self._on_given_back = on_given_back
+        self.given_back = False
+
+    def buffers(self, layout: Layout, start: int, stop: int) -> list[rangewell.Buffers]:
+        if self.given_back:
+            raise rangewell.Unavailable("the pool refused state whose pages the engine has taken back since")
+        return self._state.buffers(layout, start, stop)
+
+    def give_back(self) -> None:
+        """Does nothing unless someone is waiting for it, so that the state stays readable for a retry."""
+        if self._on_given_back is not None and not self.given_back:
+            self.given_back = True
+            self._on_given_back()
 
 
 def _in_each(

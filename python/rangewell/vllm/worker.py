@@ -13,7 +13,6 @@ from rangewell import kv
 from rangewell.kv.throttle import ThrottledLog
 from rangewell.vllm.link import Link, seconds_until
 from rangewell.vllm.messages import Load, Save
-from rangewell.vllm.pages import InPlace, Staged, state_of
 from rangewell.vllm.settings import Settings
 
 _log = init_logger("vllm.rangewell")
@@ -25,7 +24,7 @@ class WorkerSide:
     def __init__(self, settings: Settings, layout: kv.Layout, layers: list[torch.Tensor]) -> None:
         self.layout = layout
         self._settings = settings
-        self._layers = layers
+        self._memory = kv.PagedMemory(layers)
         self._link = Link(settings)
         self._warnings = ThrottledLog(_log)
         # Separate threads, so that no load waits behind a save.
@@ -64,27 +63,26 @@ class WorkerSide:
     def _start(
         self,
         threads: concurrent.futures.Executor,
-        work: Callable[[InPlace | Staged], T],
+        work: Callable[[kv.State], T],
         transfer: Load | Save,
         otherwise: T,
     ) -> concurrent.futures.Future[T]:
         """The result is `otherwise` if `work` fails in any way: vLLM waits to hear that it has ended."""
 
-        @torch.inference_mode()  # vLLM makes its pages in this mode, and only code in it may write them.
-        def guarded(state: InPlace | Staged) -> T:
+        def guarded(state: kv.State) -> T:
             with self._warnings.guard("A load or save in Rangewell was given up"):
                 return work(state)
             return otherwise
 
         with self._warnings.guard("A load or save in Rangewell could not begin"):
             # The state is made here, on the model's thread, to be ordered after the model's work.
-            state = state_of(self._layers, transfer.page_ids, loading=isinstance(transfer, Load))
+            state = self._memory.pages(transfer.page_ids)
             return threads.submit(guarded, state)
         failed: concurrent.futures.Future[T] = concurrent.futures.Future()
         failed.set_result(otherwise)
         return failed
 
-    def _load(self, load: Load, deadline: float, state: InPlace | Staged) -> list[int]:
+    def _load(self, load: Load, deadline: float, state: kv.State) -> list[int]:
         _log.info("Rangewell is loading tokens %d to %d for %s", load.start, load.stop, load.request_id)
         good = load.start
         with self._warnings.guard("Rangewell could not load a prefix, so it will be computed"):
@@ -92,12 +90,11 @@ class WorkerSide:
             match = load.matches[self.layout.rank]
             good = cache.load(match, state, start=load.start, stop=load.stop, timeout=seconds_until(deadline))
         size = self.layout.block_tokens
-        state.finish_load(good // size, load.stop // size)
         wanted = load.stop - load.start
         _log.info("Rangewell loaded %d of %d tokens for %s", good - load.start, wanted, load.request_id)
         return load.page_ids[good // size : load.stop // size]
 
-    def _save(self, save: Save, deadline: float, state: InPlace | Staged) -> None:
+    def _save(self, save: Save, deadline: float, state: kv.State) -> None:
         cache = self._link.cache(self.layout, deadline)
         stored = cache.save(save.prompt, state, timeout=seconds_until(deadline))
         _log.info("Rangewell saved %d new tokens for %s", stored, save.request_id)

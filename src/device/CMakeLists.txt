@@ -1,0 +1,1 @@
+rangewell_library(device rangewell_client ${CMAKE_DL_LIBS})

@@ -1,0 +1,143 @@
+#include "device/streamed_read.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace rangewell::device {
+
+StreamedRead::StreamedRead(Path& path, Terms terms, std::vector<ObjectRead> objects, ReadOptions options,
+                           Client::Done<ReadOutcome> done)
+    : Transfer(path, std::move(terms)), options_(std::move(options)), done_(std::move(done)) {
+  for (ObjectRead& read : objects) {
+    const Result<uint64_t> size = TotalLength(read.ranges);
+    if (!size.ok()) {
+      Fail(size.status());
+    } else if (const uint64_t room = TotalSize(read.into); room < *size) {
+      Fail({Code::kInvalid,
+            fmt::format("the ranges come to {} bytes, but the destination holds {}", *size, room)});
+    }
+    if (!failure().ok()) return;
+    objects_.push_back({std::move(read.key), read.version, *size, RangeCursor(std::move(read.ranges)),
+                        BufferCursor(std::move(read.into))});
+    for (size_t number = 0; number < ChunkCount(objects_.back()); ++number) {
+      chunks_.push_back({objects_.size() - 1, number});
+    }
+  }
+  if (!options_.on_progress) return;
+  std::ranges::stable_sort(chunks_, {}, [this](const Chunk& chunk) {
+    return static_cast<double>(chunk.number) / static_cast<double>(objects_[chunk.object].size + 1);
+  });
+}
+
+// A read of no bytes still has a chunk, which finds out whether the object exists.
+size_t StreamedRead::ChunkCount(const Object& object) const {
+  return std::max<size_t>(1, (object.size + terms().chunk_bytes - 1) / terms().chunk_bytes);
+}
+
+bool StreamedRead::Advance(bool may_take_slots) {
+  if (versions_ == Versions::kUnknown && failure().ok()) FindVersions();
+  while (!verified_.empty() && (may_copy() || !wanted(*verified_.front()))) {
+    Chunk& chunk = *verified_.front();
+    verified_.pop_front();
+    wanted(chunk) ? CopyToDevice(chunk) : Retire(chunk);
+  }
+  // One read never has the whole ring, so that another gets on while it waits for a node or for the model.
+  const size_t window = (path().ring().slots() + 1) / 2;
+  while (versions_ == Versions::kKnown && failure().ok() && next_ < chunks_.size() && in_window_ < window) {
+    if (wanted(chunks_[next_])) {
+      if (!may_take_slots || path().ring().free_slots() == 0) return false;
+      Request(chunks_[next_]);
+    }
+    ++next_;
+  }
+  return true;
+}
+
+// Every chunk must name the same version, or a key that is written again meanwhile would give a mixture.
+void StreamedRead::FindVersions() {
+  std::vector<size_t> unnamed;
+  std::vector<std::string> keys;
+  for (size_t index = 0; index < objects_.size(); ++index) {
+    if (objects_[index].version) continue;
+    unnamed.push_back(index);
+    keys.push_back(objects_[index].key);
+  }
+  versions_ = keys.empty() ? Versions::kKnown : Versions::kAsked;
+  const std::shared_ptr<Client> client = keys.empty() ? nullptr : LockClient();
+  if (!client) return;
+  using Answers = std::vector<Result<ObjectInfo>>;
+  const StatOptions options{
+      .timeout = time_left(), .accept_expired = options_.accept_expired, .fail_fast = options_.fail_fast};
+  client->StatAsync(std::move(keys), options, Expect<Answers>([this, unnamed](const Answers& answers) {
+                      for (size_t i = 0; i < answers.size(); ++i) {
+                        if (answers[i].ok()) {
+                          objects_[unnamed[i]].version = answers[i]->version;
+                        } else {
+                          ObjectFailed(unnamed[i], answers[i].status());
+                        }
+                      }
+                      versions_ = Versions::kKnown;
+                    }));
+}
+
+void StreamedRead::Request(Chunk& chunk) {
+  const std::shared_ptr<Client> client = LockClient();
+  if (!client) return;
+  Object& object = objects_[chunk.object];
+  chunk.size = std::min<uint64_t>(terms().chunk_bytes, object.size - chunk.number * terms().chunk_bytes);
+  chunk.into = object.into.Next(chunk.size);
+  chunk.slot = path().ring().Take();
+  ++in_window_;
+  ReadOptions options = options_;
+  options.timeout = time_left();
+  options.on_progress = nullptr;
+  client->ReadAsync(
+      {{object.key, object.ranges.Next(chunk.size), {{chunk.slot, chunk.size}}, object.version}},
+      std::move(options), Expect<Status>([this, &chunk](Status status) {
+        if (status.ok()) return verified_.push_back(&chunk);
+        ObjectFailed(chunk.object, std::move(status));
+        Retire(chunk);
+      }));
+}
+
+void StreamedRead::CopyToDevice(Chunk& chunk) {
+  const ConstBuffer slot(chunk.slot, chunk.size);
+  Copy(Pair({&slot, 1}, chunk.into), [this, &chunk](bool copied) {
+    if (copied) Landed(chunk);
+    Retire(chunk);
+  });
+}
+
+void StreamedRead::Landed(const Chunk& chunk) {
+  terms().copied->from_ring += chunk.size;
+  Object& object = objects_[chunk.object];
+  object.landed_early.insert(chunk.number);
+  if (chunk.number != object.chunks_landed) return;
+  while (object.landed_early.erase(object.chunks_landed) != 0) ++object.chunks_landed;
+  if (!options_.on_progress) return;
+  options_.on_progress(chunk.object,
+                       std::min<uint64_t>(object.size, object.chunks_landed * terms().chunk_bytes));
+}
+
+void StreamedRead::Retire(Chunk& chunk) {
+  path().ring().GiveBack(chunk.slot);
+  chunk.into = std::vector<Buffer>();
+  --in_window_;
+}
+
+void StreamedRead::ObjectFailed(size_t object, Status why) {
+  if (object >= first_failed_) return;
+  first_failed_ = object;
+  object_failure_ = std::move(why);
+}
+
+void StreamedRead::End() {
+  for (Chunk* chunk : verified_) Retire(*chunk);
+  const auto incomplete = std::ranges::find_if(
+      objects_, [this](const Object& object) { return object.chunks_landed < ChunkCount(object); });
+  done_({object_failure_.ok() ? failure() : object_failure_,
+         static_cast<size_t>(incomplete - objects_.begin())});
+}
+
+}  // namespace rangewell::device

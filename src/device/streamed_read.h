@@ -1,0 +1,75 @@
+// A read into a device's memory. It is cut into chunks. Each is an ordinary read into a slot of the ring,
+// which verifies it, and only then is it copied to the device, while the next chunks arrive. So the device
+// never holds an unverified byte, even after a failure.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "device/cursors.h"
+#include "device/transfer.h"
+
+namespace rangewell::device {
+
+struct ReadOutcome {
+  Status status;
+  size_t complete_objects = 0;  // After a failure, so many objects from the first on have landed whole.
+};
+
+class StreamedRead final : public Transfer {
+ public:
+  // The buffers of `objects` are on the device. With `options.on_progress` the objects advance together, so
+  // that the first layer of all of them lands first. Without it they go one after another, so that a timeout
+  // leaves as many as possible complete.
+  StreamedRead(Path& path, Terms terms, std::vector<ObjectRead> objects, ReadOptions options,
+               Client::Done<ReadOutcome> done);
+
+  bool Advance(bool may_take_slots) override;
+  void End() override;
+
+ private:
+  struct Object {
+    std::string key;
+    std::optional<Version> version;
+    uint64_t size;
+    RangeCursor ranges;
+    BufferCursor into;
+    size_t chunks_landed = 0;  // From the first on, with no gap.
+    std::set<size_t> landed_early = {};
+  };
+
+  struct Chunk {
+    size_t object;
+    size_t number;  // Within the object.
+    uint64_t size = 0;
+    std::vector<Buffer> into = {};
+    std::byte* slot = nullptr;
+  };
+
+  bool has_work() const override { return next_ < chunks_.size() || in_window_ > 0; }
+  bool wanted(const Chunk& chunk) const { return failure().ok() && chunk.object < first_failed_; }
+  size_t ChunkCount(const Object& object) const;
+
+  void FindVersions();
+  void Request(Chunk& chunk);
+  void CopyToDevice(Chunk& chunk);
+  void Landed(const Chunk& chunk);
+  void Retire(Chunk& chunk);
+  void ObjectFailed(size_t object, Status why);
+
+  const ReadOptions options_;
+  const Client::Done<ReadOutcome> done_;
+  std::vector<Object> objects_;
+  std::vector<Chunk> chunks_;  // In the order in which they are requested.
+
+  enum class Versions { kUnknown, kAsked, kKnown } versions_ = Versions::kUnknown;
+  size_t next_ = 0;
+  size_t in_window_ = 0;         // Chunks that have been requested, and have not yet landed or been dropped.
+  std::deque<Chunk*> verified_;  // Those of them that wait for the application's event.
+
+  // The objects before one that fails are still read, since a prefix of a prompt is worth having.
+  size_t first_failed_ = SIZE_MAX;
+  Status object_failure_;
+};
+
+}  // namespace rangewell::device
