@@ -26,8 +26,11 @@ class Credentials {
 
   void Replace(Keys keys) {
     std::lock_guard lock(mutex_);
+    const bool revokes =
+        keys_ && keys_->secrets && keys.secrets && keys.secrets->RevokesTokensOf(*keys_->secrets);
     keys_ = std::make_shared<const Keys>(std::move(keys));
     ++generation_;
+    if (revokes) ++revocations_;
   }
 
   std::shared_ptr<const Keys> keys() const {
@@ -37,11 +40,14 @@ class Credentials {
 
   // Changes when the keys do, and is cheap enough to look at for every request.
   uint64_t generation() const { return generation_; }
+  // How often new keys have refused tokens that the old ones accepted. It rises after generation() has.
+  uint64_t revocations() const { return revocations_; }
 
  private:
   mutable std::mutex mutex_;
   std::shared_ptr<const Keys> keys_;
   std::atomic<uint64_t> generation_ = 0;
+  std::atomic<uint64_t> revocations_ = 0;
 };
 
 // Null stands for no keys at all.

@@ -67,4 +67,11 @@ Result<Secrets::Expected> Secrets::Expect(std::string_view text) const {
   return Expected{Mac(secret->text, text), Grant(claims->right, claims->name_spaces)};
 }
 
+bool Secrets::RevokesTokensOf(const Secrets& earlier) const {
+  const auto kept = [&](const Secret& secret) {
+    return std::ranges::count(secrets_, secret.text, &Secret::text) > 0;
+  };
+  return !std::ranges::includes(earlier.revoked_, revoked_) || !std::ranges::all_of(earlier.secrets_, kept);
+}
+
 }  // namespace rangewell::access

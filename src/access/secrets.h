@@ -27,6 +27,9 @@ class Secrets {
   };
   Result<Expected> Expect(std::string_view text) const;
 
+  // Whether there may be a token that `earlier` accepts and these do not.
+  bool RevokesTokensOf(const Secrets& earlier) const;
+
  private:
   struct Secret {
     std::string id;

@@ -50,7 +50,8 @@ class Stream {
   virtual Moved Write(std::span<const iovec> from) = 0;
 
   // As Write, except that buffers over kMaxCopiedBytes may be sent by reference. The kernel may then read
-  // their pages at any later time, even after the stream is gone, so those must never be written again.
+  // their pages at any later time, even after the stream is gone, so the peer may see whatever is written
+  // there next.
   static constexpr size_t kMaxCopiedBytes = 64;
   virtual Moved Lend(std::span<const iovec> from) { return Write(from); }
 

@@ -36,6 +36,8 @@ Response Scrape(node::Node& node) {
   metrics.Counter("preemptions_total",
                   "Objects taken from transfers, since their namespace held over its share.",
                   store.preemptions);
+  metrics.Counter("compacted_bytes_total",
+                  "Bytes moved so that memory could pass from one namespace to another.", store.moved_bytes);
   metrics.Durations("eviction_age_seconds", "How long evicted replicas had gone unused, to within a second.",
                     node.store().eviction_ages(), 1s, 48h);
 

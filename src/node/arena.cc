@@ -1,18 +1,38 @@
 #include "node/arena.h"
 
 #include <fmt/format.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
+#include <map>
+#include <set>
 
-#include "base/check.h"
+#include "base/ids.h"
 #include "base/limits.h"
 
 namespace rangewell::node {
+namespace {
 
-Result<std::unique_ptr<Arena>> Arena::Reserve(uint64_t bytes) {
+// Each namespace that has slabs of its own leaves about half of one unused. So there are this many slabs for
+// each, and further namespaces get slabs that are shown to nobody.
+constexpr size_t kSlabsPerAudience = 8;
+constexpr size_t kLeastAudiences = 2;
+
+// A slab costs a descriptor, and a mapping in each client, so they are large. But where namespaces must be
+// kept apart, memory passes between them a slab at a time.
+size_t SlabBytes(size_t arena_bytes, size_t page_bytes, bool keeps_apart) {
+  const size_t large = std::max(256 * kMiB, std::bit_floor(arena_bytes / 1024));
+  if (!keeps_apart) return large;
+  const size_t small = std::min(io::kHugePageBytes, std::bit_floor(arena_bytes / 16));
+  return std::max({std::clamp(std::bit_floor(arena_bytes / 256), small, large), page_bytes,
+                   static_cast<size_t>(getpagesize())});
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Arena>> Arena::Reserve(uint64_t bytes, access::CredentialsPtr credentials) {
   // Small pages waste less on small objects, and large ones need smaller tables: 4 KiB in an arena below
   // 1 GiB, up to 64 KiB from 8 GiB.
   int page_shift = std::clamp(static_cast<int>(std::bit_width(bytes >> 18)), 12, 16);
@@ -20,52 +40,167 @@ Result<std::unique_ptr<Arena>> Arena::Reserve(uint64_t bytes) {
   if (page_count == 0 || page_count > UINT32_MAX / 2) {
     return Status(Code::kInvalid, fmt::format("a node cannot have {} bytes of memory: try 256MiB", bytes));
   }
-  size_t length = page_count << page_shift;
-  void* base =
-      mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (base == MAP_FAILED) {
+  std::optional<io::MappedRange> memory = io::MappedRange::Reserve(page_count << page_shift);
+  if (!memory) {
     return Status(Code::kInvalid, fmt::format("cannot reserve {} bytes: give the node less memory", bytes));
   }
-  madvise(base, length, MADV_HUGEPAGE);  // Far fewer faults while it first fills.
-  madvise(base, length, MADV_DONTDUMP);  // Users' data does not belong in a core file.
-  return std::unique_ptr<Arena>(new Arena(static_cast<std::byte*>(base), page_shift, page_count));
+  if (!access::KeysOf(credentials)->secrets) credentials = nullptr;
+  return std::unique_ptr<Arena>(new Arena(std::move(*memory), page_shift, std::move(credentials)));
 }
 
-Arena::~Arena() { munmap(base_, page_count_ << page_shift_); }
-
-bool Arena::Allocate(size_t count, std::vector<PageNumber>& pages) {
-  {
-    std::lock_guard lock(mutex_);
-    if (count > freed_.size() + page_count_ - never_used_from_) return false;
-    size_t reused = std::min(count, freed_.size());
-    pages.reserve(count);
-    pages.assign(freed_.end() - static_cast<ptrdiff_t>(reused), freed_.end());
-    freed_.resize(freed_.size() - reused);
-    while (pages.size() < count) pages.push_back(static_cast<PageNumber>(never_used_from_++));
+Arena::Arena(io::MappedRange memory, int page_shift, access::CredentialsPtr credentials)
+    : memory_(std::move(memory)),
+      page_shift_(page_shift),
+      credentials_(std::move(credentials)),
+      pages_per_slab_(SlabBytes(memory_.bytes().size(), page_size(), credentials_ != nullptr) >> page_shift),
+      filled_(memory_.bytes().size() / io::kHugePageBytes + 1),
+      free_pages_(page_count()) {
+  for (size_t first = 0; first < page_count(); first += pages_per_slab_) {
+    Slab& slab = slabs_.emplace_back();
+    slab.size = std::min(pages_per_slab_, page_count() - first);
+    slab.free.resize(slab.size, true);
   }
-  std::ranges::sort(pages);
+}
+
+Arena::Audience Arena::AudienceFor(const Version& version) const {
+  if (!credentials_) return {.mark = 0};
+  const Audience own{MarkOf(version), credentials_->revocations()};
+  if (std::ranges::any_of(slabs_, [&](const Slab& slab) { return slab.used > 0 && slab.audience == own; }))
+    return own;
+  std::set<uint64_t> others;
+  for (const Slab& slab : slabs_) {
+    if (slab.used > 0 && slab.audience.mark != Audience::kNobody &&
+        slab.audience.revocations == own.revocations)
+      others.insert(slab.audience.mark);
+  }
+  return others.size() < std::max(kLeastAudiences, slabs_.size() / kSlabsPerAudience) ? own : Audience();
+}
+
+bool Arena::Allocate(const Version& version, size_t count, std::vector<PageNumber>& pages) {
+  std::vector<io::Descriptor>
+      replaced;  // Closing these frees memory, so it waits until the lock is released.
+  std::lock_guard lock(mutex_);
+  const Audience audience = AudienceFor(version);
+  size_t room = 0;
+  for (const Slab& slab : slabs_) {
+    if (slab.Serves(audience) || slab.used == 0) room += slab.size - slab.used;
+  }
+  if (room < count) return false;
+
+  if (pages.empty()) pages.reserve(count);
+  for (size_t index = 0; index < slabs_.size() && count > 0; ++index) {
+    if (slabs_[index].Serves(audience)) count -= Take(index, count, pages);
+  }
+  // Slabs that have never been used go first, since another audience may want its empty ones again.
+  for (const bool has_memory : {false, true}) {
+    for (size_t index = 0; index < slabs_.size() && count > 0; ++index) {
+      if (slabs_[index].used > 0 || slabs_[index].has_memory != has_memory) continue;
+      replaced.push_back(Renew(index, audience));
+      count -= Take(index, count, pages);
+    }
+  }
   return true;
+}
+
+size_t Arena::Take(size_t index, size_t most, std::vector<PageNumber>& pages) {
+  Slab& slab = slabs_[index];
+  const size_t count = std::min(most, slab.size - slab.used);
+  for (size_t taken = 0, page = 0; taken < count; ++taken) {
+    page = taken == 0 ? slab.free.find_first() : slab.free.find_next(page);
+    slab.free.reset(page);
+    pages.push_back(static_cast<PageNumber>(index * pages_per_slab_ + page));
+  }
+  slab.used += count;
+  free_pages_ -= count;
+  return count;
+}
+
+Buffer Arena::BytesOf(size_t slab) const {
+  return memory_.bytes().subspan(slab * pages_per_slab_ << page_shift_, slabs_[slab].size << page_shift_);
+}
+
+// Gives an empty slab new memory. Its earlier audience keeps the old, and so sees nothing of what follows.
+io::Descriptor Arena::Renew(size_t index, const Audience& audience) {
+  Slab& slab = slabs_[index];
+  const Buffer bytes = BytesOf(index);
+  io::Descriptor old = std::move(slab.descriptor);
+  if (audience.mark == Audience::kNobody) {
+    io::PlacePrivateMemory(bytes);
+  } else {
+    slab.descriptor = io::PlaceSharedMemory(bytes, "rangewell-slab", io::MappedRange::Access::kRead);
+  }
+  slab.has_memory = true;
+  slab.audience = audience;
+  const size_t first_huge_page = (bytes.data() - memory_.bytes().data()) / io::kHugePageBytes;
+  for (size_t i = 0; i < bytes.size() / io::kHugePageBytes; ++i) filled_[first_huge_page + i] = false;
+  return old;
 }
 
 void Arena::Free(std::span<const PageNumber> pages) {
   std::lock_guard lock(mutex_);
-  freed_.insert(freed_.end(), pages.begin(), pages.end());
-}
-
-void Arena::Renew(std::span<const PageNumber> pages) {
-  while (!pages.empty()) {
-    size_t run = 1;
-    while (run < pages.size() && pages[run] == pages[0] + run) ++run;
-    RW_CHECK(madvise(Address(pages[0]), run << page_shift_, MADV_DONTNEED) == 0);
-    pages = pages.subspan(run);
+  for (const PageNumber page : pages) {
+    Slab& slab = slabs_[SlabOf(page)];
+    slab.free.set(page % pages_per_slab_);
+    --slab.used;
   }
+  free_pages_ += pages.size();
 }
 
-bool Arena::can_renew() const { return page_size() % static_cast<size_t>(getpagesize()) == 0; }
+// Doing this as pages are filled, and not when they are allocated, spreads its cost over a large write.
+void Arena::NoteFilled(PageNumber page) {
+  const size_t index = (size_t{page} << page_shift_) / io::kHugePageBytes;
+  if (filled_[index].load(std::memory_order_relaxed) || filled_[index].exchange(true)) return;
+  const size_t end = (index + 1) * io::kHugePageBytes;
+  if (end <= memory_.bytes().size() && pages_per_slab_ * page_size() >= io::kHugePageBytes)
+    io::UseHugePages(memory_.bytes().first(end).last(io::kHugePageBytes));
+}
 
-size_t Arena::free_pages() const {
+// An old object may be shown to a later audience of its namespace, but a new one never to an earlier. Moving
+// pages into an empty slab would gain nothing.
+bool Arena::Slab::MayTakePagesOf(const Slab& other) const {
+  return this != &other && used > 0 && audience.mark == other.audience.mark &&
+         audience.revocations >= other.audience.revocations;
+}
+
+std::vector<Arena::Occupancy> Arena::SlabsToVacate(const Version& version) const {
   std::lock_guard lock(mutex_);
-  return freed_.size() + page_count_ - never_used_from_;
+  const Audience audience = AudienceFor(version);
+  std::map<uint64_t, std::vector<const Slab*>> with_room;  // By mark.
+  for (const Slab& slab : slabs_) {
+    if (slab.used < slab.size) with_room[slab.audience.mark].push_back(&slab);
+  }
+  std::vector<Occupancy> found;
+  for (size_t index = 0; index < slabs_.size(); ++index) {
+    const Slab& slab = slabs_[index];
+    if (slab.used == 0 || slab.Serves(audience)) continue;
+    size_t room = 0;
+    for (const Slab* other : with_room[slab.audience.mark]) {
+      if (other->MayTakePagesOf(slab)) room += other->size - other->used;
+      if (room >= slab.used) break;
+    }
+    if (room >= slab.used) found.push_back({index, slab.used});
+  }
+  std::ranges::stable_sort(found, {}, &Occupancy::used_pages);
+  return found;
+}
+
+std::optional<PageNumber> Arena::Move(PageNumber page) {
+  std::vector<PageNumber> copy;
+  {
+    std::lock_guard lock(mutex_);
+    for (size_t index = 0; index < slabs_.size() && copy.empty(); ++index) {
+      if (slabs_[index].MayTakePagesOf(slabs_[SlabOf(page)])) Take(index, 1, copy);
+    }
+  }
+  if (copy.empty()) return std::nullopt;
+  std::memcpy(Address(copy.front()), Address(page), page_size());
+  Free({&page, 1});
+  return copy.front();
+}
+
+bool Arena::IsEmpty(size_t slab) const {
+  std::lock_guard lock(mutex_);
+  return slabs_[slab].used == 0;
 }
 
 }  // namespace rangewell::node

@@ -1,13 +1,23 @@
 // A node's memory, in pages of one size, so that objects of any sizes mix without fragmenting it.
+//
+// A reader can go on seeing a page long after its read: it may have mapped the page, or left it unread in a
+// socket. Neither can be taken back. So pages are grouped in slabs, and a slab holds objects for only one
+// audience, all of whom may read all of it. A slab passes to another audience only when it is empty, and gets
+// new memory then. journal/shared-memory.md has the reasons.
 #pragma once
 
+#include <atomic>
+#include <boost/dynamic_bitset.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "access/credentials.h"
+#include "io/shared_memory.h"
 #include "rangewell/status.h"
 
 namespace rangewell::node {
@@ -17,37 +27,83 @@ using PageNumber = uint32_t;
 // Safe to use from any thread.
 class Arena {
  public:
-  // Reserves address space only. The kernel supplies memory as pages are first filled.
-  static Result<std::unique_ptr<Arena>> Reserve(uint64_t bytes);
-  ~Arena();
+  // Reserves address space only. The kernel supplies memory as pages are first filled. Unless `credentials`
+  // have a secret, everybody may read everything, and there is just one audience.
+  static Result<std::unique_ptr<Arena>> Reserve(uint64_t bytes, access::CredentialsPtr credentials = nullptr);
 
-  // Takes all `count` pages, in ascending order so that neighbours can be sent as one buffer, or none.
-  bool Allocate(size_t count, std::vector<PageNumber>& pages);
+  // Appends all `count` pages for an object of that version, or none. They are adjacent where they can be.
+  // It can fail though enough pages are free, if those lie in other audiences' slabs: see SlabsToVacate.
+  bool Allocate(const Version& version, size_t count, std::vector<PageNumber>& pages);
   void Free(std::span<const PageNumber> pages);
 
-  // Gives the memory behind `pages` up to the kernel, which supplies other memory when they are next filled.
-  // Whatever still refers to the old memory, such as a socket that it was lent to, sees it unchanged.
-  void Renew(std::span<const PageNumber> pages);
-  bool can_renew() const;
+  // Says that an allocated page has been written to, so that the memory around it can become a huge page.
+  void NoteFilled(PageNumber page);
 
-  std::byte* Address(PageNumber page) const { return base_ + (size_t{page} << page_shift_); }
+  // Whether a reader of the object in this allocated page may be left able to see the page.
+  bool MayExpose(PageNumber page) const { return slabs_[SlabOf(page)].audience.mark != Audience::kNobody; }
+
+  // The slabs that are of no use to `version` as they are, and whose pages would fit in other slabs. The
+  // emptiest comes first.
+  struct Occupancy {
+    size_t slab;
+    size_t used_pages;
+  };
+  std::vector<Occupancy> SlabsToVacate(const Version& version) const;
+  // Copies a page that nobody is using to another slab, frees it, and gives the copy. Nothing if none has
+  // room.
+  std::optional<PageNumber> Move(PageNumber page);
+  bool IsEmpty(size_t slab) const;
+
+  std::byte* Address(PageNumber page) const { return memory_.bytes().data() + (size_t{page} << page_shift_); }
   size_t PagesFor(uint64_t bytes) const { return (bytes + page_size() - 1) >> page_shift_; }
+  size_t SlabOf(PageNumber page) const { return page / pages_per_slab_; }
   int page_shift() const { return page_shift_; }
   size_t page_size() const { return size_t{1} << page_shift_; }
-  size_t page_count() const { return page_count_; }
-  size_t free_pages() const;
+  size_t page_count() const { return memory_.bytes().size() >> page_shift_; }
+  size_t slab_count() const { return slabs_.size(); }
+  size_t free_pages() const { return free_pages_; }
 
  private:
-  Arena(std::byte* base, int page_shift, size_t page_count)
-      : base_(base), page_shift_(page_shift), page_count_(page_count) {}
+  // The holders of tokens for one namespace, between one revocation and the next.
+  struct Audience {
+    // For slabs that no reader is ever shown, and that may therefore mix namespaces.
+    static constexpr uint64_t kNobody = UINT64_MAX;
 
-  std::byte* const base_;
+    uint64_t mark = kNobody;   // The namespace's, as versions have it.
+    uint64_t revocations = 0;  // How many there had been.
+
+    bool operator==(const Audience&) const = default;
+  };
+
+  // While a slab has a page allocated, only `free` and `used` change.
+  struct Slab {
+    size_t size = 0;  // In pages. The last slab may be short.
+    size_t used = 0;
+    bool has_memory = false;
+    Audience audience;
+    io::Descriptor descriptor;  // None if its memory is private.
+    boost::dynamic_bitset<> free;
+
+    bool Serves(const Audience& wanted) const { return has_memory && audience == wanted; }
+    bool MayTakePagesOf(const Slab& other) const;
+  };
+
+  Arena(io::MappedRange memory, int page_shift, access::CredentialsPtr credentials);
+
+  Audience AudienceFor(const Version& version) const;
+  Buffer BytesOf(size_t slab) const;
+  io::Descriptor Renew(size_t slab, const Audience& audience);
+  size_t Take(size_t slab, size_t most, std::vector<PageNumber>& pages);
+
+  const io::MappedRange memory_;
   const int page_shift_;
-  const size_t page_count_;
+  const access::CredentialsPtr credentials_;  // Null if they have no secret.
+  const size_t pages_per_slab_;
+  std::vector<std::atomic<bool>> filled_;  // For each huge page, whether NoteFilled has seen it.
 
   mutable std::mutex mutex_;
-  std::vector<PageNumber> freed_;
-  size_t never_used_from_ = 0;
+  std::vector<Slab> slabs_;
+  std::atomic<size_t> free_pages_;
 };
 
 }  // namespace rangewell::node

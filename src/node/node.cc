@@ -23,7 +23,7 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, ReplicaObserver o
 Node::~Node() = default;
 
 Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config config) {
-  auto arena = Arena::Reserve(config.memory);
+  auto arena = Arena::Reserve(config.memory, config.credentials);
   if (!arena.ok()) return arena.status();
   io::Loop& first_loop = *loops.front();
   std::unique_ptr<Node> node(new Node(first_loop, std::move(*arena), config.observer));

@@ -19,6 +19,7 @@ class PagedBytes {
 
   uint64_t size() const { return size_; }
   size_t page_count() const { return pages_.size(); }
+  std::span<const PageNumber> pages() const { return pages_; }
 
   // A write gets its pages as its bytes arrive. Only the thread that fills the bytes may call these.
   uint64_t bytes_with_pages() const {
@@ -47,16 +48,21 @@ class PagedBytes {
   // Carries a CRC state over the bytes from `begin` to `end`.
   uint32_t Extend(uint32_t state, uint64_t begin, uint64_t end) const;
 
-  // Whether a read of `bytes` should be sent by Stream::Lend. If ever one is, the pages are renewed before
-  // they are reused, so no reader has to be trusted to say when it is done with them.
-  bool ChooseToLend(uint64_t bytes);
+  // Whether its bytes may be sent by Stream::Lend, after which the reader may see whatever the pages hold
+  // next.
+  bool MayLend() const;
+
+  // Moves one of its pages to another slab, if one has room. Nobody else may be using any of its bytes.
+  bool MovePage(size_t index);
+
+ protected:
+  void NoteFilled(uint64_t offset) { arena_->NoteFilled(pages_[offset >> arena_->page_shift()]); }
 
  private:
   const std::shared_ptr<Arena> arena_;
   std::vector<PageNumber> pages_;
   const uint64_t size_;
-  std::atomic<uint64_t> bytes_copied_ = 0;
-  std::atomic<bool> lent_ = false;
+  mutable std::atomic<bool> known_lendable_ = false;
 };
 
 }  // namespace rangewell::node

@@ -18,13 +18,11 @@ constexpr uint64_t kBytesPerWaking = 64 * kKiB;
 constexpr uint64_t kLeastBytesToLend = 128 * kKiB;
 constexpr uint64_t kLeastExtentToLend = 4 * kKiB;
 
-bool ChooseToLend(SpanSource& source, const std::vector<Extent>& extents) {
-  const uint64_t bytes = BytesIn(extents);
-  return bytes >= std::max(kLeastBytesToLend, extents.size() * kLeastExtentToLend) &&
-         source.ChooseToLend(bytes);
-}
-
 }  // namespace
+
+bool WorthLending(std::span<const Extent> extents) {
+  return BytesIn(extents) >= std::max(kLeastBytesToLend, extents.size() * kLeastExtentToLend);
+}
 
 ReadAnswer::ReadAnswer(wire::ReadHeader header) : header_(header), walk_(Parts(0), extents_) {
   buffers_.Add(&header_, sizeof header_);
@@ -35,8 +33,7 @@ ReadAnswer::ReadAnswer(wire::ReadHeader header, std::unique_ptr<SpanSource> sour
     : header_(header),
       source_(std::move(source)),
       extents_(std::move(extents)),
-      walk_(source_->parts(), extents_),
-      lend_(ChooseToLend(*source_, extents_)) {
+      walk_(source_->parts(), extents_) {
   buffers_.Reserve(std::min(3 * extents_.size() + 1, io::Stream::kMaxBuffers));
   buffers_.Add(&header_, sizeof header_);
   Gather();
@@ -61,7 +58,7 @@ wire::Progress ReadAnswer::Send(io::Stream& stream, Time now) {
   if (room == 0) return wire::Progress::kWait;
   if (buffers_.empty()) Gather();
   if (buffers_.empty()) return source_->ended() ? wire::Progress::kFailed : wire::Progress::kWait;
-  io::Moved moved = lend_ ? stream.Lend(buffers_.next(room)) : stream.Write(buffers_.next(room));
+  io::Moved moved = header_.lent() ? stream.Lend(buffers_.next(room)) : stream.Write(buffers_.next(room));
   if (moved.closed) return wire::Progress::kFailed;
   buffers_.Consume(moved.bytes);
   if (window_) window_->Sent(moved.bytes, now);

@@ -11,6 +11,9 @@
 
 namespace rangewell::node {
 
+// Whether sending these by Stream::Lend would cost less than copying them.
+bool WorthLending(std::span<const Extent> extents);
+
 class ReadAnswer {
  public:
   // A refusal: just the header.
@@ -41,7 +44,6 @@ class ReadAnswer {
   std::unique_ptr<SpanSource> source_;
   std::vector<Extent> extents_;
   SpanWalk<Extent> walk_;
-  bool lend_ = false;
   std::optional<transfer::SendWindow> window_;
   bool awaiting_receipt_ = false;
   io::BufferList buffers_;

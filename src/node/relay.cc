@@ -85,7 +85,7 @@ bool Relay::Order(std::span<const Extent> missing, Time displace_idle_since) {
     missing = missing.subspan(count);
   }
   const std::vector<std::shared_ptr<Excerpt>> excerpts =
-      shelf_.Allocate(terms_.manifest, batches, displace_idle_since);
+      shelf_.Allocate(terms_, batches, displace_idle_since);
   if (excerpts.empty()) return false;
   for (size_t i = 0; i < batches.size(); ++i) {
     for (const Extent& run : batches[i]) {

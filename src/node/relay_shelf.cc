@@ -80,14 +80,14 @@ bool RelayShelf::MakeRoomToStay(size_t count, Time idle_since) {
   return true;
 }
 
-std::vector<std::shared_ptr<Excerpt>> RelayShelf::Allocate(const Manifest::Ptr& manifest,
+std::vector<std::shared_ptr<Excerpt>> RelayShelf::Allocate(const Relay::Terms& terms,
                                                            std::span<const std::span<const Extent>> batches,
                                                            Time displace_idle_since) {
   size_t count = 0;
   for (std::span<const Extent> batch : batches) count += arena_->PagesFor(BytesIn(batch));
   if (displace_idle_since != kNever && !MakeRoomToStay(count, displace_idle_since)) return {};
   std::vector<PageNumber> pages;
-  if (!TakePages(count, pages)) return {};
+  if (!TakePages(terms.version, count, pages)) return {};
   const auto release = [this](Excerpt* excerpt) {
     pages_ -= excerpt->page_count();
     delete excerpt;
@@ -96,16 +96,17 @@ std::vector<std::shared_ptr<Excerpt>> RelayShelf::Allocate(const Manifest::Ptr& 
   std::span<const PageNumber> left = pages;
   for (std::span<const Extent> batch : batches) {
     const std::span<const PageNumber> own = left.first(arena_->PagesFor(BytesIn(batch)));
-    excerpts.emplace_back(new Excerpt(arena_, {own.begin(), own.end()}, manifest, batch), release);
+    excerpts.emplace_back(new Excerpt(arena_, {own.begin(), own.end()}, terms.manifest, batch), release);
     left = left.subspan(own.size());
   }
   return excerpts;
 }
 
-bool RelayShelf::TakePages(size_t count, std::vector<PageNumber>& pages) {
+bool RelayShelf::TakePages(const Version& version, size_t count, std::vector<PageNumber>& pages) {
   size_t most = arena_->page_count() / kMostOfMemory;
   if (count > std::min(most, pages_ + arena_->free_pages())) return false;
-  while (pages_ + count > most || !arena_->Allocate(count, pages)) {
+  while (pages_ + count > most || !arena_->Allocate(version, count, pages)) {
+    if (pages_ + count <= most && hooks_.compact(version)) continue;
     if (!Shed()) return false;
   }
   pages_ += count;

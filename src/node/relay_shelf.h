@@ -15,6 +15,8 @@ class RelayShelf {
   struct Hooks {
     std::function<void(const Version&)> wanted;  // The relay has parts to be pulled.
     std::function<void(const Relay&)> lost;      // It went without its owner's asking.
+    // Tries to put free pages within that version's reach, and says whether it did.
+    std::function<bool(const Version&)> compact = [](const Version&) { return false; };
   };
 
   // A relay that nobody is waiting for displaces only one that has been idle this long. Otherwise, with more
@@ -46,7 +48,7 @@ class RelayShelf {
   // For relays.
   // An empty excerpt for each batch of extents, or none if there is no room for all. Unless the time is
   // kNever, the room must be such as MakeRoomToStay makes.
-  std::vector<std::shared_ptr<Excerpt>> Allocate(const Manifest::Ptr& manifest,
+  std::vector<std::shared_ptr<Excerpt>> Allocate(const Relay::Terms& terms,
                                                  std::span<const std::span<const Extent>> batches,
                                                  Time displace_idle_since);
   void Wanted(const Version& version) const { hooks_.wanted(version); }
@@ -58,7 +60,7 @@ class RelayShelf {
   };
 
   std::shared_ptr<Relay> Take(const Version& version, const Relay* only);
-  bool TakePages(size_t count, std::vector<PageNumber>& pages);
+  bool TakePages(const Version& version, size_t count, std::vector<PageNumber>& pages);
 
   const std::shared_ptr<Arena> arena_;
   const Hooks hooks_;

@@ -115,14 +115,18 @@ void Session::StartRead(const wire::Read& read) {
     if (auto refusal = ReasonToRefuse(read, outlook)) return RefuseRead(*refusal);
     bool bulk = worker_.outflow().gauge().TimeFor(bytes) >
                 (read.background() ? transfer::LinkGauge::kBrief : kBulkFrom);
-    bool timed = bulk || !transfer_->SpareReceipt();
-    header.flags = wire::ReadHeader::kCrossesLink | (timed ? wire::ReadHeader::kWantsReceipt : 0) |
-                   (outlook.hot ? wire::ReadHeader::kHot : 0) | (bulk ? wire::ReadHeader::kWindowed : 0);
+    header.flags = wire::ReadHeader::kCrossesLink | (outlook.hot ? wire::ReadHeader::kHot : 0) |
+                   (bulk ? wire::ReadHeader::kWindowed : 0);
   }
   sending_ = replica.get();
   std::unique_ptr<SpanSource> source =
       relay ? SupplyFrom(std::move(relay), read, *extents, header) : SpanSource::Of(std::move(replica));
   if (!source) return RefuseRead(read.insist() ? wire::MISS : wire::LOADED);
+  // A relay that is still filling may fail midway, and would then let go of pages that its reader is using.
+  if (WorthLending(*extents) && !header.filling() && source->MayLend())
+    header.flags |= wire::ReadHeader::kLent;
+  if (header.lent() || header.windowed() || (transfer_ && !transfer_->SpareReceipt()))
+    header.flags |= wire::ReadHeader::kWantsReceipt;
   ++worker_.traffic().reads;
   began_ = now;
   worker_.traffic().bytes_read += bytes;

@@ -8,7 +8,7 @@ class ReplicaSource final : public SpanSource {
   explicit ReplicaSource(Pin replica) : replica_(std::move(replica)), residues_(*replica_) {}
 
   const Parts& parts() const override { return replica_->parts(); }
-  bool ChooseToLend(uint64_t bytes) override { return replica_->ChooseToLend(bytes); }
+  bool MayLend() const override { return replica_->MayLend(); }
   void Expect(const Extent& extent) const override { replica_->PrefetchEdges(extent); }
 
   uint32_t Add(const Span& span, io::BufferList& buffers) override {
@@ -32,11 +32,9 @@ class RelaySource final : public SpanSource {
   bool ready(size_t part) const override { return supply_.ExcerptFor(part).ready(part); }
   bool ended() const override { return relay_->ended(); }
 
-  bool ChooseToLend(uint64_t bytes) override {
-    bool all = true;
-    for (const auto& stretch : supply_.stretches)
-      all &= stretch.excerpt->ChooseToLend(bytes / supply_.stretches.size());
-    return all;
+  bool MayLend() const override {
+    return std::ranges::all_of(supply_.stretches,
+                               [](const auto& stretch) { return stretch.excerpt->MayLend(); });
   }
 
   uint32_t Add(const Span& span, io::BufferList& buffers) override {

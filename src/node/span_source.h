@@ -15,7 +15,7 @@ class SpanSource {
 
   virtual const Parts& parts() const = 0;
   // As PagedBytes has it.
-  virtual bool ChooseToLend(uint64_t bytes) = 0;
+  virtual bool MayLend() const = 0;
   // A hint that these bytes will soon be added.
   virtual void Expect(const Extent&) const {}
   // For a span whose part is ready. The result is its residue, if it needs one.

@@ -19,12 +19,15 @@ Store::Store(std::shared_ptr<Arena> arena, Hooks hooks)
       max_overhead_(MaxOverhead(capacity())),
       order_(arena_->page_count()),
       relays_(arena_,
-              {.wanted = hooks_.on_wanted, .lost = [this](const Relay& relay) {
-                 std::lock_guard lock(mutex_);
-                 NoteLoss({.key = relay.terms().key, .version = relay.terms().version, .relay = true});
-               }}) {}
+              {.wanted = hooks_.on_wanted,
+               .lost =
+                   [this](const Relay& relay) {
+                     std::lock_guard lock(mutex_);
+                     NoteLoss({.key = relay.terms().key, .version = relay.terms().version, .relay = true});
+                   },
+               .compact = [this](const Version& version) { return Compact(version); }}) {}
 
-bool Store::MakeRoom(size_t page_count, std::vector<PageNumber>& pages) {
+bool Store::MakeRoom(const Version& version, size_t page_count, std::vector<PageNumber>& pages) {
   std::lock_guard making_room(room_mutex_);
   auto has_allowance = [&] {
     std::lock_guard lock(mutex_);
@@ -40,8 +43,8 @@ bool Store::MakeRoom(size_t page_count, std::vector<PageNumber>& pages) {
     bool shed = relays_.pages() > reserve && relays_.Shed();
     if (!shed && !EvictOne()) break;
   }
-  while (!arena_->Allocate(page_count, pages)) {
-    if (!relays_.Shed() && !EvictOne()) return false;
+  while (!arena_->Allocate(version, page_count, pages)) {
+    if (!Compact(version) && !relays_.Shed() && !EvictOne()) return false;
   }
   return true;
 }
@@ -70,9 +73,9 @@ Pin Store::Begin(const std::string& key, const Version& version, uint64_t size) 
 bool Store::Grow(const Version& version, StoredObject& object, uint64_t bytes) {
   const size_t page_count = arena_->PagesFor(bytes) - object.page_count();
   std::vector<PageNumber> pages;
-  if (!MakeRoom(page_count, pages)) {
+  if (!MakeRoom(version, page_count, pages)) {
     Preempt(version, arena_->PagesFor(object.size()) - object.page_count());
-    if (!MakeRoom(page_count, pages)) return false;
+    if (!MakeRoom(version, page_count, pages)) return false;
   }
   object.AddPages(pages);
   std::lock_guard lock(mutex_);

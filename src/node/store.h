@@ -48,6 +48,7 @@ struct StoreStats {
   uint64_t evictions = 0;
   uint64_t preemptions = 0;
   uint64_t damaged = 0;
+  uint64_t moved_bytes = 0;  // To pass memory from one namespace to another.
   uint64_t relay_bytes = 0;
   bool draining = false;
 };
@@ -129,7 +130,10 @@ class Store {
   void Preempt(const Version& wanted_for, size_t page_count);
   void SetOverhead(Replica& replica, size_t overhead);
   void EndUnpublished(const Replica& replica);
-  bool MakeRoom(size_t page_count, std::vector<PageNumber>& pages);
+  bool MakeRoom(const Version& version, size_t page_count, std::vector<PageNumber>& pages);
+  // Tries to empty a slab for that version's use, and says whether it did. See store_compaction.cc.
+  bool Compact(const Version& version);
+  void MoveOut(const Version& version, size_t slab);
   bool EvictOne();
   void NoteLoss(Loss loss);
   void Observe(ReplicaEvent::Kind kind, const Replica& replica) const;

@@ -23,6 +23,7 @@ size_t StoredObject::Overhead() const {
 }
 
 uint32_t StoredObject::Mark(size_t part) {
+  NoteFilled(parts_.Begin(part));
   uint32_t state = crc::kStart;
   for (uint64_t offset = parts_.Begin(part), end = parts_.End(part); offset < end; offset += mark_bytes()) {
     state = marks_[offset >> mark_shift_] = Extend(state, offset, std::min(end, offset + mark_bytes()));

@@ -28,8 +28,19 @@ class Door::CheckingStream final : public GreetingStream {
   ~CheckingStream() override { LeaveStrangers(); }
 
   io::Moved Read(std::span<const iovec> into) override {
-    if (Open() && door_.credentials_ && door_.credentials_->generation() != generation_) CheckClaimsAgain();
+    CheckClaimsAgain();
     return Open() ? inner().Read(into) : io::Moved{.closed = failed()};
+  }
+
+  // A request may have been read long before it is answered, and an answer can show its reader pages that
+  // take new objects afterwards.
+  io::Moved Write(std::span<const iovec> from) override {
+    CheckClaimsAgain();
+    return GreetingStream::Write(from);
+  }
+  io::Moved Lend(std::span<const iovec> from) override {
+    CheckClaimsAgain();
+    return GreetingStream::Lend(from);
   }
 
   const Principal& principal() const { return principal_; }
@@ -110,6 +121,7 @@ class Door::CheckingStream final : public GreetingStream {
   }
 
   void CheckClaimsAgain() {
+    if (!Open() || !door_.credentials_ || door_.credentials_->generation() == generation_) return;
     generation_ = door_.credentials_->generation();
     const auto keys = door_.credentials_->keys();
     if (!keys->secrets) return;

@@ -23,6 +23,9 @@ struct ReadHeader {
   static constexpr uint8_t kFilling = 8;
   // The reader is on another host, so the time that the answer takes says something about its link.
   static constexpr uint8_t kCrossesLink = 16;
+  // The body refers to the node's own pages, which it may reuse once it has the last receipt or the read's
+  // deadline has passed. So the reader must not accept bytes that it takes after either.
+  static constexpr uint8_t kLent = 32;
 
   uint8_t answer = RETRY;
   uint8_t flags = 0;
@@ -31,6 +34,7 @@ struct ReadHeader {
   bool windowed() const { return (flags & kWindowed) != 0; }
   bool filling() const { return (flags & kFilling) != 0; }
   bool crosses_link() const { return (flags & kCrossesLink) != 0; }
+  bool lent() const { return (flags & kLent) != 0; }
   bool hot() const { return (flags & kHot) != 0; }
 };
 static_assert(sizeof(ReadHeader) == 2);

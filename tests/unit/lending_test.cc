@@ -5,10 +5,12 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <cstring>
 
+#include "base/ids.h"
 #include "base/limits.h"
 #include "io/page_lender.h"
 #include "io/tcp_stream.h"
 #include "node/read_answer.h"
+#include "server_keys.h"
 
 namespace rangewell::node {
 namespace {
@@ -52,28 +54,35 @@ class Lending : public testing::Test {
   }
 
   // It takes the whole arena, so each object lies where the last one did.
-  Pin Fill(char letter) {
+  Pin Fill(char letter, std::string_view key) {
     std::vector<PageNumber> pages;
-    EXPECT_TRUE(arena_->Allocate(arena_->page_count(), pages));
+    EXPECT_TRUE(arena_->Allocate(NewVersion(key, {}), arena_->page_count(), pages));
     auto object = std::make_shared<StoredObject>(arena_, std::move(pages), kSize);
     object->ForEachBuffer(0, kSize, [&](Buffer room) { std::memset(room.data(), letter, room.size()); });
     for (size_t part = 0; part < object->parts().count(); ++part) object->Mark(part);
     return object;
   }
 
-  // Sends the start of a much-read object to a reader that is not reading.
+  // Sends the start of an object to a reader that is not reading.
   Pin SendAndHangUp(SocketPair& sockets) {
-    Pin object = Fill('a');
-    object->ChooseToLend(kSize);
-    ReadAnswer({.answer = wire::OK}, SpanSource::Of(object), {{0, kSize}}).Send(*sockets.sender, Time());
+    Pin object = Fill('a', "ours/first");
+    ReadAnswer({.answer = wire::OK, .flags = wire::ReadHeader::kLent}, SpanSource::Of(object), {{0, kSize}})
+        .Send(*sockets.sender, Time());
     sockets.sender.reset();
     return object;
   }
 
-  std::shared_ptr<Arena> arena_ = std::move(*Arena::Reserve(kSize));
+  void ExpectOnlyTheFirstObject(SocketPair& sockets) {
+    std::string body = sockets.ReadToEnd().substr(sizeof(wire::ReadHeader));
+    ASSERT_GT(body.size(), 4 * kKiB);
+    EXPECT_EQ(static_cast<size_t>(std::ranges::count(body, 'a')), body.size());
+  }
+
+  std::shared_ptr<access::Credentials> credentials_ = std::make_shared<access::Credentials>(ServerKeys());
+  std::shared_ptr<Arena> arena_ = std::move(*Arena::Reserve(kSize, credentials_));
 };
 
-// Without this, the next test would pass just as well if nothing were lent.
+// Without this, the next tests would pass just as well if nothing were lent.
 TEST_F(Lending, PagesAreSentByReference) {
   SocketPair sockets;
   Pin object = SendAndHangUp(sockets);
@@ -81,13 +90,19 @@ TEST_F(Lending, PagesAreSentByReference) {
   EXPECT_EQ(sockets.ReadToEnd().back(), 'b');
 }
 
-TEST_F(Lending, ALateReaderNeverGetsTheNextObject) {
+TEST_F(Lending, ALateReaderNeverGetsAnotherNamespacesObject) {
   SocketPair sockets;
   SendAndHangUp(sockets);
-  Pin next = Fill('b');
-  std::string body = sockets.ReadToEnd().substr(sizeof(wire::ReadHeader));
-  ASSERT_GT(body.size(), 4 * kKiB);
-  EXPECT_EQ(static_cast<size_t>(std::ranges::count(body, 'a')), body.size());
+  Pin next = Fill('b', "theirs/next");
+  ExpectOnlyTheFirstObject(sockets);
+}
+
+TEST_F(Lending, ALateReaderNeverGetsWhatWasWrittenAfterARevocation) {
+  SocketPair sockets;
+  SendAndHangUp(sockets);
+  credentials_->Replace(ServerKeys("revoke reader"));
+  Pin next = Fill('b', "ours/next");
+  ExpectOnlyTheFirstObject(sockets);
 }
 
 TEST_F(Lending, SmallBuffersAreNotChangedByLaterSends) {

@@ -29,7 +29,7 @@ class Relayed : public testing::Test {
     const ConstBuffer whole = data_;
     manifest_ = ManifestBuilder({&whole, 1}, size, "").Finish();
     std::vector<PageNumber> pages;
-    ASSERT_TRUE(arena_->Allocate(arena_->PagesFor(size), pages));
+    ASSERT_TRUE(arena_->Allocate({}, arena_->PagesFor(size), pages));
     replica_ = std::make_shared<StoredObject>(arena_, std::move(pages), size);
     const std::byte* next = data_.data();
     replica_->ForEachBuffer(0, size, [&](Buffer room) {
@@ -167,21 +167,6 @@ TEST_F(Relayed, KeepsServingWhatItHasWhileMoreComesAndAfterItIsReplaced) {
   EXPECT_EQ(shelf_.pages(), arena_->PagesFor(40'000) + arena_->PagesFor(200'000));
   EXPECT_TRUE(Passes(SpanSource::Of(relay_, std::move(earlier)), shorter));
   EXPECT_EQ(shelf_.pages(), arena_->PagesFor(200'000));
-}
-
-// An excerpt that has not agreed to be lent would go back to the arena without being renewed.
-TEST_F(Relayed, LendsAReadOnlyIfEveryExcerptInItMayBeLent) {
-  if (!arena_->can_renew()) GTEST_SKIP() << "this system's pages are larger than the arena's";
-  for (const size_t much_read : {0, 1}) {
-    Store(2 * kMiB);
-    Pull({{0, kMiB}});
-    Pull({{kMiB, kMiB}});
-    const auto excerpt = relay_->Arrived(relay_->parts().Containing(much_read * kMiB));
-    excerpt->ChooseToLend(kMiB);
-    const auto both = SpanSource::Of(relay_, relay_->Want(Extents{{0, 2 * kMiB}}, kNever).value());
-    EXPECT_FALSE(both->ChooseToLend(2 * kMiB));
-    EXPECT_TRUE(both->ChooseToLend(2 * kMiB));
-  }
 }
 
 TEST_F(Relayed, DoesNotHideDamageToWhatItHolds) {

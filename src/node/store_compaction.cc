@@ -1,0 +1,62 @@
+// How a Store passes memory from one namespace to another: it moves pages until a slab of the arena is empty.
+// Evicting until one happened to be empty would cost far more objects than the room that it made.
+#include "base/limits.h"
+#include "node/store.h"
+
+namespace rangewell::node {
+namespace {
+
+constexpr size_t kBytesMovedPerLock = 256 * kKiB;  // Readers wait for the store's lock meanwhile.
+
+// For a Pin that is copied only under a lock which the caller holds. Taking and dropping a copy orders what
+// follows after whatever the last user of another copy did, which use_count alone does not.
+bool IsOnlyPin(const Pin& pin) {
+  const Pin copy = pin;
+  return copy.use_count() == 2;
+}
+
+}  // namespace
+
+bool Store::Compact(const Version& version) {
+  const std::vector<Arena::Occupancy> candidates = arena_->SlabsToVacate(version);
+  if (candidates.empty()) return false;
+
+  std::vector<size_t> movable_pages(arena_->slab_count());
+  std::vector<std::vector<Version>> occupants(arena_->slab_count());
+  {
+    std::lock_guard lock(mutex_);
+    for (const auto& [listed, replica] : replicas_) {
+      if (!IsOnlyPin(replica.object)) continue;
+      for (const PageNumber page : replica.object->pages()) {
+        const size_t slab = arena_->SlabOf(page);
+        ++movable_pages[slab];
+        if (occupants[slab].empty() || occupants[slab].back() != listed) occupants[slab].push_back(listed);
+      }
+    }
+  }
+  const auto chosen = std::ranges::find_if(candidates, [&](const Arena::Occupancy& candidate) {
+    return movable_pages[candidate.slab] == candidate.used_pages;
+  });
+  if (chosen == candidates.end()) return false;
+  for (const Version& occupant : occupants[chosen->slab]) MoveOut(occupant, chosen->slab);
+  return arena_->IsEmpty(chosen->slab);
+}
+
+// It gives up if the replica comes into use meanwhile.
+void Store::MoveOut(const Version& version, size_t slab) {
+  for (size_t next = 0;;) {
+    std::lock_guard lock(mutex_);
+    const auto found = replicas_.find(version);
+    if (found == replicas_.end() || !IsOnlyPin(found->second.object)) return;
+    StoredObject& object = *found->second.object;
+    for (size_t moved = 0; moved < kBytesMovedPerLock; ++next) {
+      if (next >= object.pages().size()) return;
+      if (arena_->SlabOf(object.pages()[next]) != slab) continue;
+      if (!object.MovePage(next)) return;
+      moved += arena_->page_size();
+      stats_.moved_bytes += arena_->page_size();
+    }
+  }
+}
+
+}  // namespace rangewell::node

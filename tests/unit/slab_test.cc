@@ -1,0 +1,139 @@
+// Keeping namespaces in slabs of their own must cost neither objects nor much room.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <cstring>
+#include <map>
+#include <random>
+#include <set>
+
+#include "base/limits.h"
+#include "node/store.h"
+#include "server_keys.h"
+
+namespace rangewell::node {
+namespace {
+
+class Slabs : public testing::Test {
+ protected:
+  static constexpr uint64_t kMemory = 32 * kMiB;  // Sixteen slabs.
+  static constexpr uint64_t kSize = 100 * kKiB;
+
+  Version Put(const std::string& name_space, uint64_t size = kSize) {
+    const std::string key = name_space + "/key";
+    const Version version = NewVersion(key, {0, ++puts_});
+    const Pin object = store_.Begin(key, version, size);
+    if (!object || !store_.Grow(version, *object, size)) {
+      ADD_FAILURE() << "no room for " << key;
+      return version;
+    }
+    object->ForEachBuffer(0, size,
+                          [&](Buffer room) { std::memset(room.data(), FillOf(version), room.size()); });
+    std::vector<uint32_t> checksums;
+    for (size_t part = 0; part < object->parts().count(); ++part) checksums.push_back(object->Mark(part));
+    const Manifest::Ptr manifest = Manifest::Make(size, checksums, "");
+    EXPECT_TRUE(store_.Seal(version, *object, manifest) && store_.Publish(key, version, manifest->Digest()));
+    return version;
+  }
+
+  static int FillOf(const Version& version) { return static_cast<int>(version.low % 255 + 1); }
+
+  std::vector<std::pair<Holding, Pin>> Held() {
+    std::vector<std::pair<Holding, Pin>> held;
+    for (const Holding& holding : store_.List([](uint64_t) { return true; }))
+      held.emplace_back(holding, store_.Peek(holding.version));
+    return held;
+  }
+
+  void ExpectIntactAndApart() {
+    std::map<size_t, std::string> key_in_slab;
+    for (const auto& [holding, object] : Held()) {
+      for (size_t part = 0; part < object->parts().count(); ++part) ASSERT_TRUE(object->Intact(part));
+      for (const PageNumber page : object->pages()) {
+        if (!arena_->MayExpose(page)) continue;
+        ASSERT_EQ(key_in_slab.try_emplace(arena_->SlabOf(page), holding.key).first->second, holding.key);
+      }
+    }
+  }
+
+  // Fills the node, and leaves every other object, so that each slab is half used.
+  std::vector<Version> FillAndThin(const std::string& name_space) {
+    std::vector<Version> all, kept;
+    while (all.size() < kMemory / kSize * 95 / 100) all.push_back(Put(name_space));
+    for (size_t i = 0; i < all.size(); ++i)
+      i % 2 == 0 ? kept.push_back(all[i]) : store_.Drop(name_space + "/key", all[i]);
+    return kept;
+  }
+
+  std::shared_ptr<access::Credentials> credentials_ = std::make_shared<access::Credentials>(ServerKeys());
+  std::shared_ptr<Arena> arena_ = std::move(*Arena::Reserve(kMemory, credentials_));
+  Store store_{arena_, {[] {}, [](const Version&) {}}};
+  uint64_t puts_ = 0;
+};
+
+TEST_F(Slabs, FreePagesPassToAnotherNamespaceWithoutAnEviction) {
+  FillAndThin("first");
+  Put("second", kMemory * 4 / 10);
+  EXPECT_EQ(store_.stats().evictions, 0U);
+  EXPECT_GT(store_.stats().moved_bytes, 0U);
+  ExpectIntactAndApart();
+}
+
+TEST_F(Slabs, PinnedPagesAreNotMoved) {
+  const Pin pinned = store_.Peek(FillAndThin("first").back());
+  const std::vector<PageNumber> before(pinned->pages().begin(), pinned->pages().end());
+  Put("second", kMemory * 4 / 10);
+  EXPECT_TRUE(std::ranges::equal(pinned->pages(), before));
+  ExpectIntactAndApart();
+}
+
+TEST_F(Slabs, ASlabHoldsNothingOfItsLastNamespace) {
+  store_.Drop("first/key", Put("first", kMemory));
+  const Version version = NewVersion("second/key", {});
+  const Pin next = store_.Begin("second/key", version, kMemory);
+  ASSERT_TRUE(store_.Grow(version, *next, kMemory));
+  next->ForEachBuffer(0, kMemory, [](Buffer bytes) {
+    ASSERT_EQ(static_cast<size_t>(std::ranges::count(bytes, std::byte{0})), bytes.size());
+  });
+}
+
+TEST_F(Slabs, AfterARevocationNewObjectsGoInNewSlabsAndOldOnesStay) {
+  const std::vector<Version> old = FillAndThin("first");
+  credentials_->Replace(ServerKeys("revoke someone"));
+  const Pin fresh = store_.Peek(Put("first", kMemory * 4 / 10));
+  std::set<size_t> its_slabs;
+  for (const PageNumber page : fresh->pages()) its_slabs.insert(arena_->SlabOf(page));
+  for (const Version& version : old) {
+    const Pin object = store_.Peek(version);
+    ASSERT_TRUE(object);
+    for (const PageNumber page : object->pages()) ASSERT_FALSE(its_slabs.contains(arena_->SlabOf(page)));
+  }
+}
+
+TEST_F(Slabs, AddingASecretRevokesNothingAndDroppingOneDoes) {
+  credentials_->Replace(ServerKeys(std::string(32, 't')));
+  EXPECT_EQ(credentials_->revocations(), 0U);
+  credentials_->Replace(ServerKeys());
+  EXPECT_EQ(credentials_->revocations(), 1U);
+}
+
+TEST_F(Slabs, NamespacesBeyondTheLimitAreStoredButNeverLent) {
+  for (int i = 0; i < 100; ++i) Put(fmt::format("tenant{}", i));
+  EXPECT_EQ(store_.stats().evictions, 0U);
+  const auto held = Held();
+  EXPECT_EQ(std::ranges::count_if(held, [](const auto& entry) { return entry.second->MayLend(); }), 2);
+  ExpectIntactAndApart();
+}
+
+TEST_F(Slabs, NamespacesThatChurnTogetherKeepTheNodeFull) {
+  std::mt19937 random(1);
+  for (int i = 0; i < 1500; ++i) {
+    Put(fmt::format("tenant{}", random() % 4), 1 + random() % (2 * kSize));
+    if (i % 500 == 499) credentials_->Replace(ServerKeys(fmt::format("revoke token{}", i)));
+  }
+  EXPECT_GT(store_.stats().object_bytes, kMemory * 3 / 4);
+  ExpectIntactAndApart();
+}
+
+}  // namespace
+}  // namespace rangewell::node
