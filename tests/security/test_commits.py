@@ -1,0 +1,122 @@
+"""A commit is only the writer's word."""
+
+import struct
+
+import pytest
+
+import rangewell
+from cluster.raw_peer import OK, field, fields, frame, version_id
+from local_pool import PATIENCE, TRANSIENT, eventually
+from security.attacker import (
+    COMMIT,
+    EMPTY_MANIFEST,
+    INVALID,
+    MIB,
+    REMOVE,
+    VERDICT,
+    Attacker,
+    assert_serves,
+    commit,
+    hear,
+    naming,
+    new_version,
+    peak_mib,
+)
+
+
+def restart_etcd(cluster, flag: str) -> None:
+    members = cluster.names("etcd")
+    cluster.kill(*members)
+    for name in members:
+        cluster.processes[name]["argv"].append(flag)
+    cluster.restart(*members)
+
+
+def test_a_padded_commit_does_not_reach_the_ledger(start_pool):
+    cluster = start_pool(secure=True, metas=1, ledger="etcd")
+    assert_serves(cluster)
+    padded = field(1, "evil/k") + field(2, version_id(new_version()) + field(99, bytes(2 * MIB)))
+    with Attacker(cluster) as attacker:
+        meta = attacker.dial(attacker.metas[0])
+        meta.send(frame(field(COMMIT, padded + field(3, EMPTY_MANIFEST) + field(4, attacker.nodes[0]))))
+        assert fields(hear(meta)[VERDICT])[1] == INVALID
+    assert_serves(cluster)
+
+
+def test_a_record_that_the_ledger_rejects_fails_only_its_own_put(start_pool):
+    cluster = start_pool(metas=1, ledger="etcd")
+    restart_etcd(cluster, "--max-request-bytes=1000")
+    with cluster.connect() as client:
+        eventually(lambda: client.put("first", b"x") or True, despite=TRANSIENT)
+        with pytest.raises(ValueError, match="too large for the ledger"):
+            client.put("k" * 1024, b"x", timeout=PATIENCE)
+        # Together these are too large as well, but each fits.
+        assert client.put_many({f"{i:0200}": b"x" for i in range(40)}, timeout=PATIENCE) == [True] * 40
+    assert_serves(cluster)
+
+
+def test_a_server_whose_beats_land_but_whose_records_do_not_says_so(start_pool):
+    cluster = start_pool(metas=1, ledger="etcd")
+
+    def remove() -> None:
+        with pytest.raises(TRANSIENT):
+            client.remove("k", timeout=0.5)
+
+    with cluster.connect() as client:
+        client.put("k", b"x", timeout=PATIENCE)
+        restart_etcd(cluster, "--max-txn-ops=1")  # A beat has one guard, and a group of records has two.
+        eventually(lambda: remove() or "none of its records" in cluster.get("meta:0", "/readyz")[1])
+        assert cluster.get("meta:0", "/readyz")[0] == 503
+        assert "rangewell_meta_records_stalled 1" in cluster.get("meta:0", "/metrics")[1]
+        restart_etcd(cluster, "--max-txn-ops=128")
+        cluster.await_page("meta:0", "/readyz")
+        assert eventually(lambda: client.put("new", b"x"), despite=TRANSIENT)
+
+
+def test_a_version_is_committed_again_while_its_drop_is_unanswered(start_pool):
+    cluster = start_pool(secure=True, metas=1)
+    assert_serves(cluster)
+    with Attacker(cluster) as attacker:
+        holder, lacking, _ = attacker.nodes
+        meta = attacker.dial(attacker.metas[0])
+        cluster.pause("node:2")
+        for key in map(str, range(12)):
+            version = new_version()
+            attacker.seal_empty(holder, key, version)
+            # The missing replica is repaired, perhaps on the paused node, which is then told to drop it.
+            meta.verdict(COMMIT, commit(key, version, EMPTY_MANIFEST, holder, lacking))
+            assert meta.verdict(REMOVE, naming(key, version)) == OK
+            attacker.seal_empty(holder, key, version)
+            assert meta.verdict(COMMIT, commit(key, version, EMPTY_MANIFEST, holder)) == OK
+        cluster.resume("node:2")
+        cluster.await_ready()
+        assert_serves(cluster)
+        assert cluster.alive("meta:0")
+
+
+def test_a_replica_backs_only_the_key_and_manifest_that_it_was_written_with(start_pool):
+    cluster = start_pool(secure=True, metas=1)
+    assert_serves(cluster)
+    huge = struct.pack("<Q", 64 << 30) + bytes(4 * MIB)
+    with Attacker(cluster) as attacker, cluster.connect("evil") as client:
+        node, meta, version = attacker.nodes[0], attacker.dial(attacker.metas[0]), new_version()
+        attacker.seal_empty(node, "real", version)
+        assert meta.verdict(COMMIT, commit("other", version, EMPTY_MANIFEST, node)) != OK
+        assert meta.verdict(COMMIT, commit("real", version, huge, node)) != OK
+        for i in range(40):
+            meta.send(frame(field(COMMIT, commit(f"k{i}", version, huge, node))))
+        assert OK not in {fields(hear(meta)[VERDICT]).get(1) for _ in range(40)}
+        for key in ["other", "real", "k7"]:
+            with pytest.raises(rangewell.Miss):
+                eventually(lambda key=key: client.stat(key), despite=TRANSIENT)
+        assert peak_mib(cluster, "meta:0") < 100
+
+
+def test_attributes_without_bytes_do_not_fill_a_meta_server(start_pool):
+    cluster = start_pool(secure=True, metas=1, nodes=6, replicas=1)
+    attributes = bytes(256 << 10)
+    with cluster.connect("evil") as client:
+        for i in range(500):
+            client.put(str(i), b"", attributes=attributes, timeout=PATIENCE)
+        assert client.stat("499", timeout=PATIENCE).attributes == attributes
+    assert peak_mib(cluster, "meta:0") < 100

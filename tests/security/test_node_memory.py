@@ -1,0 +1,63 @@
+"""A tenant gets a node's memory only for bytes that it sends, and cannot keep it from others by stalling."""
+
+import pytest
+
+from cluster.raw_peer import OK, field, frame, version_id
+from local_pool import PATIENCE, TRANSIENT, contents, eventually
+from security.attacker import MIB, READ, TEN_MINUTES_US, Attacker, new_version, write_header
+
+MEMORY = 32 * MIB
+
+
+@pytest.fixture
+def cluster(start_pool):
+    return start_pool(secure=True, metas=1, nodes=1, replicas=1, memory=MEMORY)
+
+
+def metric(cluster, name: str) -> float:
+    lines = cluster.get("node:0", "/metrics")[1].splitlines()
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(f"rangewell_node_{name}"))
+
+
+def assert_victim_gets_room(cluster) -> None:
+    data = contents(4 * MIB, "victim")
+    with cluster.connect("victim") as victim:
+        eventually(lambda: victim.put("new", data) or True, despite=TRANSIENT)
+        assert victim.read("new", timeout=PATIENCE) == data
+
+
+@pytest.mark.parametrize(("size", "count"), [(MEMORY, 1), (MEMORY // 128, 128)])
+@pytest.mark.parametrize("sent", [0, 1])
+def test_a_header_evicts_nothing(cluster, size, count, sent):
+    keys = [f"k{i}" for i in range(20)]
+    with cluster.connect("victim") as victim, Attacker(cluster) as attacker:
+        for key in keys:
+            victim.put(key, bytes(MIB), timeout=PATIENCE)
+        for _ in range(count):
+            attacker.dial(attacker.nodes[0]).send(write_header("x", new_version(), size) + bytes(sent))
+        eventually(lambda: metric(cluster, "incoming_replicas") == count)
+        assert None not in victim.stat_many(keys, timeout=PATIENCE)
+        assert victim.put("new", b"x", timeout=PATIENCE)
+        assert sent or metric(cluster, "used_bytes") < 21 * MIB
+
+
+def test_a_writer_that_stalls_before_its_last_byte(cluster):
+    with Attacker(cluster) as attacker:
+        attacker.dial(attacker.nodes[0]).send(write_header("x", new_version(), MEMORY) + bytes(MEMORY - 1))
+        eventually(lambda: metric(cluster, "used_bytes") == MEMORY)
+        assert_victim_gets_room(cluster)
+
+
+@pytest.mark.parametrize("removed", [False, True])
+def test_a_reader_that_stalls(cluster, removed):
+    size = MEMORY - 2 * MIB
+    with cluster.connect("evil") as writer, Attacker(cluster, "read") as attacker:
+        writer.put("k", bytes(size), timeout=PATIENCE)
+        version = version_id(writer.stat("k", timeout=PATIENCE).version)
+        whole = field(2, bytes([0]) + field(1, size)[1:] + bytes([0, 1]))
+        reader = attacker.dial(attacker.nodes[0])
+        reader.send(frame(field(READ, field(1, version) + whole + field(3, TEN_MINUTES_US))))
+        assert reader.receive(1)[0] == OK
+        if removed:
+            assert writer.remove("k", timeout=PATIENCE)
+        assert_victim_gets_room(cluster)
