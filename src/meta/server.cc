@@ -55,7 +55,8 @@ void Server::Accept(std::unique_ptr<io::Stream> stream) {
   uint64_t peer = ++last_peer_;
   peers_[peer].host = stream->peer_host();
   auto& channel = peers_[peer].channel = std::make_unique<wire::Channel>(
-      loop_, door_->Admit(std::move(stream)), [this, peer](wire::Request& request) { Handle(peer, request); },
+      loop_, door_->Admit(std::move(stream)), clients_,
+      [this, peer](wire::Request& request) { Handle(peer, request); },
       [this, peer](const std::string& why) { Close(peer, why); });
   channel->LimitSilence(kMaxIdleTime);
 }

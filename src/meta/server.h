@@ -59,6 +59,7 @@ class Server {
   Config config_;
   Stats stats_;
   std::optional<wire::Door> door_;
+  wire::FairQueue clients_{loop_};
   std::map<uint64_t, Peer> peers_;
   std::map<NodeId, uint64_t> node_peers_;
   uint64_t last_peer_ = 0;

@@ -39,7 +39,8 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
   node->address_ = config.advertise;
   const wire::ServerIdentity identity{config.advertise, first_loop.Now()};
   const wire::ConnectionBudgets budgets(
-      std::min(config.max_connections, loops.size() * wire::ConnectionBudgets::kMaxConnections));
+      std::min(config.max_connections, loops.size() * wire::ConnectionBudgets::kMaxConnections),
+      /*buffer_bytes=*/config.memory / 128);
   for (io::Loop* loop : loops) {
     node->workers_.push_back(std::make_unique<Worker>(*loop, config.credentials, identity, budgets,
                                                       node->store_, node->traffic_, node->outflow_));

@@ -107,6 +107,7 @@ void Session::StartRead(const wire::Read& read) {
   if (!replica && !relay) return RefuseRead(wire::MISS);
   auto extents = wire::DecodeExtents(read, replica ? replica->size() : relay->parts().object_size());
   if (!extents) return RefuseRead(wire::INVALID);
+  if (!Charge(extents->capacity() * sizeof(Extent))) return RefuseRead(wire::BUSY);
   const uint64_t bytes = BytesIn(*extents);
 
   wire::ReadHeader header{.answer = wire::OK};
@@ -268,7 +269,16 @@ void Session::DiscardInput() {
   stream_->WhenReadable([this] { DiscardInput(); });
 }
 
+// A peer that stops reading makes the node keep this memory until the deadline.
+bool Session::Charge(size_t bytes) {
+  if (bytes <= wire::kLargeFrameBytes) return true;
+  charge_ = peer_.Buffers();
+  return charge_.Grow(bytes);
+}
+
 void Session::Reply(const wire::Message& message) {
+  if (!Charge(message.ByteSizeLong()))
+    return Reply(wire::VerdictMessage(wire::BUSY, "too many large answers for this token are under way"));
   writer_.Add(message);
   FinishReply();
 }
@@ -294,6 +304,8 @@ void Session::EndAnswer() {
 void Session::BecomeIdle() {
   EndAnswer();
   transfer_.reset();
+  if (charge_.amount() > 0) writer_.FreeBuffer();
+  charge_.Release();
   CloseAt(loop_.Now() + kMaxIdleTime);
   AwaitMessage();
 }

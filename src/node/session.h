@@ -40,6 +40,7 @@ class Session {
   void FinishReply();
   void Close();
 
+  bool Charge(size_t bytes);
   void SendWhileReading();
   void CloseAt(Time deadline);
   void EndAnswer();
@@ -53,6 +54,7 @@ class Session {
   const wire::Principal& peer_;
   wire::FrameReader reader_;
   wire::FrameWriter writer_;
+  Budget::Reservation charge_;  // For what the answer under way keeps outside the arena, if that is much.
   std::unique_ptr<io::Timer> deadline_;
 
   std::optional<bool> remote_;

@@ -22,9 +22,11 @@ Channel::Channel(io::Loop& loop, std::unique_ptr<io::Stream> stream, OnMessage o
   stream_->WhenReadable(lifetime_.Guard([this] { Receive(); }));
 }
 
-Channel::Channel(io::Loop& loop, Door::Entrant entrant, OnRequest on_request, OnClosed on_closed)
+Channel::Channel(io::Loop& loop, Door::Entrant entrant, FairQueue& clients, OnRequest on_request,
+                 OnClosed on_closed)
     : Channel(loop, std::move(entrant.stream), nullptr, std::move(on_closed)) {
   peer_ = entrant.principal;
+  clients_ = &clients;
   on_request_ = std::move(on_request);
 }
 
@@ -59,12 +61,16 @@ void Channel::Flush() {
 }
 
 void Channel::Receive() {
+  if (!from_client()) return ReceiveNow();
+  clients_->Run(peer_->tenant, lifetime_.Guard([this] { ReceiveNow(); }));
+}
+
+void Channel::ReceiveNow() {
   auto alive = lifetime_.Watch();
   OnRequest on_request = on_request_;  // It may destroy the channel.
   Request request;
   for (int handled = 0; handled < kMessagesPerTurn; ++handled) {
-    paused_ = peer_ != nullptr && !peer_->grant.Allows(access::Right::kServer) &&
-              writer_.queued() > kLargeFrameBytes;
+    paused_ = from_client() && writer_.queued() > kLargeFrameBytes;
     if (paused_) return;
     Progress progress =
         peer_ != nullptr ? reader_.Next(*stream_, *peer_, request) : reader_.Next(*stream_, request.message);
@@ -93,7 +99,7 @@ void Channel::CheckSilence() {
   auto silent = [this] { return loop_.Now() - last_heard_ >= silence_limit_; };
   // The silence may be ours: this thread could have been too busy to look.
   auto alive = lifetime_.Watch();
-  if (silent()) Receive();
+  if (silent()) ReceiveNow();
   if (alive.expired()) return;
   if (silent()) return Close("the peer has been silent");
   LimitSilence(silence_limit_);

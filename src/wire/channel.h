@@ -7,6 +7,7 @@
 #include "base/lifetime.h"
 #include "io/loop.h"
 #include "wire/door.h"
+#include "wire/fair_queue.h"
 #include "wire/framing.h"
 
 namespace rangewell::wire {
@@ -22,7 +23,9 @@ class Channel {
   Channel(io::Loop& loop, std::unique_ptr<io::Stream> stream, OnMessage on_message, OnClosed on_closed);
 
   // The end that accepted. It reads no further request from a client that is behind with reading its answers.
-  Channel(io::Loop& loop, Door::Entrant entrant, OnRequest on_request, OnClosed on_closed);
+  // A client's requests wait their turn in `clients`, which outlives the channel. Those of servers never do.
+  Channel(io::Loop& loop, Door::Entrant entrant, FairQueue& clients, OnRequest on_request,
+          OnClosed on_closed);
 
   // Messages sent in one turn of the loop leave together.
   void Send(const Message& message);
@@ -42,7 +45,9 @@ class Channel {
   const io::Stream& stream() const { return *stream_; }
 
  private:
+  bool from_client() const { return peer_ != nullptr && peer_->buffers != nullptr; }
   void Receive();
+  void ReceiveNow();
   void Flush();
   void CheckSilence();
   void Close(const std::string& why);
@@ -50,6 +55,7 @@ class Channel {
   io::Loop& loop_;
   std::unique_ptr<io::Stream> stream_;
   const Principal* peer_ = nullptr;  // Part of `stream_`. Null at the end that dialed.
+  FairQueue* clients_ = nullptr;
   OnRequest on_request_;
   OnClosed on_closed_;
   FrameReader reader_;

@@ -22,11 +22,13 @@ struct ServerIdentity {
 // What the tokens that use one server share. Copies of it refer to the same budgets.
 struct ConnectionBudgets {
   static constexpr size_t kMaxConnections = size_t{1} << 16;  // For each of its loops.
+  static constexpr size_t kLeastBufferBytes = 64 * kMiB;
 
-  explicit ConnectionBudgets(size_t max_connections = kMaxConnections) : connections(max_connections) {}
+  explicit ConnectionBudgets(size_t max_connections = kMaxConnections, size_t buffer_bytes = 0)
+      : connections(max_connections), buffers(std::max(buffer_bytes, kLeastBufferBytes)) {}
 
   Budget connections;
-  Budget buffers{64 * kMiB};
+  Budget buffers;  // For large requests and answers.
 };
 
 // Belongs to one loop, and outlives the streams that it makes. A peer that has not finished its greeting is a

@@ -129,6 +129,12 @@ void FrameWriter::Add(const Message& message) {
   message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(buffer_.data() + begin + sizeof length));
 }
 
+void FrameWriter::FreeBuffer() {
+  if (queued() > 0) return;
+  std::string().swap(buffer_);
+  sent_ = end_ = 0;
+}
+
 io::Moved FrameWriter::FlushBefore(io::Stream& stream, std::span<const iovec> raw) {
   if (queued() == 0) return stream.Write(raw);
   absl::InlinedVector<iovec, 8> all{{&buffer_[sent_], queued()}};

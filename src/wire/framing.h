@@ -61,7 +61,7 @@ class FrameWriter {
   // Sends what is queued and then the raw bytes that follow it, in one write if the stream takes them. The
   // result counts only the latter.
   io::Moved FlushBefore(io::Stream& stream, std::span<const iovec> raw);
-  void FreeBuffer() { std::string().swap(buffer_); }  // Only while nothing is queued.
+  void FreeBuffer();  // Does nothing while bytes are queued.
   size_t queued() const { return end_ - sent_; }
 
  private:

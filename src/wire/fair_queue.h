@@ -1,0 +1,40 @@
+// Shares one loop's time among tenants, however many connections each has.
+//
+// A loop serves every ready connection before it looks at its timers. Without this, a tenant with thousands
+// of busy connections would delay the other tenants' calls, and the server's own heartbeats, by seconds.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "io/loop.h"
+
+namespace rangewell::wire {
+
+class FairQueue {
+ public:
+  // How long one tenant's work may run before the loop gets to everything else.
+  static constexpr Duration kSlice = 1ms;
+
+  explicit FairQueue(io::Loop& loop) : loop_(loop), next_round_(loop.NewTimer()) {}
+
+  // Runs `work` inside this call if the tenant has time left, and otherwise in a later round, in order. A
+  // tenant that is alone is therefore never held back while the loop has nothing else to do.
+  void Run(uint64_t tenant, io::Callback work);
+
+ private:
+  struct Tenant {
+    Duration used{};
+    std::deque<io::Callback> waiting;
+  };
+
+  void RunTimed(Tenant& tenant, const io::Callback& work);
+  void StartRound();
+
+  io::Loop& loop_;
+  std::map<uint64_t, Tenant> tenants_;  // Those that have worked since the last round began.
+  std::unique_ptr<io::Timer> next_round_;
+};
+
+}  // namespace rangewell::wire
