@@ -18,7 +18,14 @@ spec:
           args: [init, --timeout=300]
           env:
             - {name: RANGEWELL_LEDGER, valueFrom: {configMapKeyRef: {name: rangewell, key: ledger}}}
+            - {name: RANGEWELL_TLS_CA, value: /etc/rangewell/ca.pem}
+            - {name: RANGEWELL_TLS_CERT, value: /etc/rangewell/cert.pem}
+            - {name: RANGEWELL_TLS_KEY, value: /etc/rangewell/key.pem}
           securityContext:
             allowPrivilegeEscalation: false
             capabilities: {drop: [ALL]}
             readOnlyRootFilesystem: true
+          volumeMounts:
+            - {name: secret, mountPath: /etc/rangewell, readOnly: true}
+      volumes:
+        - {name: secret, secret: {secretName: rangewell}}

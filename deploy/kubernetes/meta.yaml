@@ -37,6 +37,9 @@ spec:
       # Kubernetes would otherwise set variables that begin with RANGEWELL_.
       enableServiceLinks: false
       securityContext: {runAsNonRoot: true, seccompProfile: {type: RuntimeDefault}}
+      # So that its address is known in advance, and a certificate can name it.
+      hostNetwork: true
+      dnsPolicy: ClusterFirstWithHostNet
       terminationGracePeriodSeconds: 15
       topologySpreadConstraints:
         - maxSkew: 1
@@ -51,6 +54,9 @@ spec:
           env:
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
             - {name: RANGEWELL_LEDGER, valueFrom: {configMapKeyRef: {name: rangewell, key: ledger}}}
+            - {name: RANGEWELL_TLS_CA, value: /etc/rangewell/ca.pem}
+            - {name: RANGEWELL_TLS_CERT, value: /etc/rangewell/cert.pem}
+            - {name: RANGEWELL_TLS_KEY, value: /etc/rangewell/key.pem}
           ports:
             - {name: pool, containerPort: 7400}
             - {name: http, containerPort: 7500}

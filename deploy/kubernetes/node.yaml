@@ -29,6 +29,9 @@ spec:
             - {name: RANGEWELL_HTTP, value: "$(HOST_IP):7510"}
             - {name: RANGEWELL_POOL, valueFrom: {configMapKeyRef: {name: rangewell, key: pool}}}
             - {name: RANGEWELL_MEMORY, valueFrom: {configMapKeyRef: {name: rangewell, key: memory}}}
+            - {name: RANGEWELL_TLS_CA, value: /etc/rangewell/ca.pem}
+            - {name: RANGEWELL_TLS_CERT, value: /etc/rangewell/cert.pem}
+            - {name: RANGEWELL_TLS_KEY, value: /etc/rangewell/key.pem}
           ports:
             - {name: pool, containerPort: 7410}
             - {name: http, containerPort: 7510}

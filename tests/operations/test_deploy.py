@@ -34,6 +34,7 @@ class Host:
         self.ledger = f"sqlite:{folder}/ledger.db"
         self.processes: list[subprocess.Popen] = []
         output_of("secret", "-o", folder / "secret")
+        output_of("certs", folder, "127.0.0.1")
 
     def localise(self, text: str) -> str:
         return text.replace("/etc/rangewell", str(self.folder)).replace(
@@ -43,6 +44,7 @@ class Host:
     def start(self, command: list[str], variables: dict[str, str]) -> subprocess.Popen:
         path = {"PATH": f"{PROGRAM.parent}:{NATIVE_ENVIRONMENT['PATH']}"}
         command = ["setpriv", "--pdeathsig=KILL", *map(self.localise, command)]
+        variables = {name: self.localise(value) for name, value in variables.items()}
         self.processes.append(subprocess.Popen(command, env=NATIVE_ENVIRONMENT | path | variables))
         return self.processes[-1]
 
@@ -56,7 +58,12 @@ class Host:
             "-o",
             self.folder / "token",
         )
-        return rangewell.connect(address, token_file=self.folder / "token", timeout=PATIENCE)
+        keys = {"token_file": self.folder / "token", "tls_ca_file": self.folder / "ca.pem"}
+        pool = eventually(lambda: rangewell.connect(address, timeout=PATIENCE, **keys), despite=TRANSIENT)
+        for name, file in keys.items():  # Neither is enough alone.
+            with pytest.raises(rangewell.Denied):
+                rangewell.connect(address, timeout=PATIENCE, **{name: file})
+        return pool
 
 
 @pytest.fixture
