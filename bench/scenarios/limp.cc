@@ -66,8 +66,7 @@ void AddSurvey(Random& random, Workload& workload) {
   for (const Op& op : workload.ops) read[op.key] = read[op.key] || op.kind == Kind::kRead;
   for (OpId id = 0, count = workload.ops.size(); id < count; ++id) {
     const Op op = workload.ops[id];
-    if (op.kind == Kind::kPut && (read[op.key] || !op.set_up() || workload.LabelOf(op) == kLongLabel) &&
-        op.t + kStatAfter < workload.end)
+    if (op.kind == Kind::kPut && (read[op.key] || !op.set_up() || workload.LabelOf(op) == kLongLabel))
       workload.Add(op.t + kStatAfter, Kind::kStat, AnyHealthyHost(random, workload), op.key);
   }
 }
