@@ -1,6 +1,7 @@
 #include "client/source_picker.h"
 
 #include <tuple>
+#include <utility>
 
 namespace rangewell::client {
 namespace {
@@ -52,11 +53,16 @@ const Source& SourcePicker::Pick(io::Loop& loop, std::span<const Source* const> 
 }
 
 bool SourcePicker::Jammed(const std::string& address, Time now) {
-  if (requests_.load(std::memory_order_relaxed) < kMostRequestsToSilentNode) return false;
+  if (requests_.load(std::memory_order_relaxed) < kMostRequestsToSilentNode && jammed_nodes_ == 0)
+    return false;
   std::lock_guard lock(mutex_);
-  const Node& node = nodes_[address];
-  return node.requests >= kMostRequestsToSilentNode && now - node.last_asked < kProbeInterval &&
-         (node.failures > 0 || now - node.silent_since > kStuckAfter);
+  Node& node = nodes_[address];
+  if (!node.jammed && node.requests >= kMostRequestsToSilentNode &&
+      (node.failures > 0 || now - node.silent_since > kStuckAfter)) {
+    node.jammed = true;
+    ++jammed_nodes_;
+  }
+  return node.jammed && now - node.last_asked < kProbeInterval;
 }
 
 bool SourcePicker::Mute(const std::string& address) {
@@ -85,6 +91,8 @@ void SourcePicker::Finished(const std::string& address, uint64_t bytes, const tr
   node.bytes_in_flight -= bytes;
   --node.requests;
   --requests_;
+  // A request that only timed out does not end a jam, or each would be replaced by another as hopeless.
+  if ((result.header || node.requests == 0) && std::exchange(node.jammed, false)) --jammed_nodes_;
   if (result.header) {
     node.silent_since = node.last_answered = now;
     node.mute = false;

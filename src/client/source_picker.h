@@ -48,12 +48,14 @@ class SourcePicker {
     Time silent_since;  // While it has requests.
     Time last_answered = kLongAgo;
     bool mute = false;  // It answered nobody while a request waited in vain, nor has since.
+    bool jammed = false;
     Time last_asked = kLongAgo;
   };
 
   transfer::LinkGauge inbound_;
   std::atomic<Time> overloaded_until_ = kLongAgo;
   std::atomic<int> requests_ = 0;  // To all nodes. With few, none can be jammed.
+  std::atomic<int> jammed_nodes_ = 0;
   std::mutex mutex_;
   std::unordered_map<std::string, Node> nodes_;
   Duration usual_silence_{};
