@@ -29,9 +29,12 @@ wire::Caller& Router::CallerFor(const std::string& address) {
 
 void Router::Call(wire::Caller& server, wire::Message& call, Duration timeout, wire::Caller::Done done) {
   server.Call(call, timeout, [this, &server, done = std::move(done)](wire::Message* answer) {
-    newer_map_exists_ |= answer != nullptr && wire::IsLaterVersion(answer->map_version(), map_);
-    if (answer != nullptr && answer->map_version() != wire::Fingerprint(map_) && MayFetchMap()) {
-      FetchMap(server, kCallTimeout, [](bool) {});
+    if (answer != nullptr && answer->map_version() != wire::Fingerprint(map_)) {
+      // A later map is fetched at once, since calls may be going to a server that has handed their shard
+      // over.
+      const bool news =
+          wire::IsLaterVersion(answer->map_version(), map_) && !std::exchange(newer_map_exists_, true);
+      if (news || MayFetchMap()) FetchMap(server, kCallTimeout, [](bool) {});
     }
     done(answer);
   });

@@ -21,6 +21,7 @@ void Feed::Sync(uint64_t stream, const wire::Sync& sync, std::function<void(wire
   }
   subscriber.acknowledged = subscriber.sent;
   subscriber.member = sync.member();
+  subscriber.nodes = sync.nodes();
   subscriber.lagging = false;
   Release(subscriber, subscriber.acknowledged);
   Subscribe(subscriber, sync);
@@ -106,11 +107,15 @@ void Feed::Release(Subscriber& subscriber, uint64_t up_to) {
   });
 }
 
-bool Feed::Mirrored(uint32_t shard, uint64_t member) const {
+void Feed::AnswerNow() {
+  for (auto& [stream, subscriber] : subscribers_) AnswerBy(subscriber, loop_.Now());
+}
+
+bool Feed::ReadyToInherit(uint32_t shard, uint64_t member, size_t nodes) const {
   return std::ranges::any_of(subscribers_, [&](const auto& entry) {
     auto found = entry.second.shards.find(shard);
-    return entry.second.member == member && found != entry.second.shards.end() &&
-           entry.second.acknowledged >= found->second;
+    return entry.second.member == member && entry.second.nodes >= nodes &&
+           found != entry.second.shards.end() && entry.second.acknowledged >= found->second;
   });
 }
 

@@ -34,13 +34,19 @@ class Feed {
   // Calls `done` when the standby has the changes so far, or soon in any case: its silence stops nothing.
   void WhenMirrored(uint32_t shard, io::Callback done);
 
-  // Whether that member has acknowledged a whole copy of the shard.
-  bool Mirrored(uint32_t shard, uint64_t member) const;
+  // Answers the calls that are being held. An answer shows the version of the map, so this is how an heir
+  // learns at once that a shard has become its own.
+  void AnswerNow();
+
+  // Whether that member has acknowledged a whole copy of the shard, and has at least so many nodes to serve
+  // it with.
+  bool ReadyToInherit(uint32_t shard, uint64_t member, size_t nodes) const;
 
  private:
   // Changes are numbered in the order in which they were queued.
   struct Subscriber {
     uint64_t member = 0;
+    uint32_t nodes = 0;
     std::map<uint32_t, uint64_t> shards;  // Each with the number of the last change of its first copy.
     std::vector<uint32_t> restarted;
     std::deque<std::pair<uint32_t, std::string>> queue;

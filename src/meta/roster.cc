@@ -1,5 +1,7 @@
 #include "meta/roster.h"
 
+#include <algorithm>
+
 #include "base/limits.h"
 
 namespace rangewell::meta {
@@ -10,6 +12,8 @@ constexpr size_t kMaxNodes = 65536;
 }  // namespace
 
 bool Roster::young() const { return loop_.Now() < started_ + kSilenceLimit + kPulseInterval; }
+
+size_t Roster::CountUp() const { return std::ranges::count_if(nodes_, &NodeInfo::up); }
 
 NodeInfo* Roster::Find(const std::string& address) {
   auto found = by_address_.find(address);

@@ -54,6 +54,7 @@ class Roster {
   std::deque<NodeInfo>& nodes() { return nodes_; }
 
   const std::vector<NodeInfo*>& OnHost(const std::string& host) const;
+  size_t CountUp() const;
   size_t hosts() const { return by_host_.size(); }
   uint64_t most_memory() const { return most_memory_; }  // That any node has had.
 

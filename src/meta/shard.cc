@@ -122,7 +122,14 @@ void Shard::AskForManifest(Entry& entry, NodeId holder) {
   });
 }
 
-void Shard::Remove(const wire::Remove& remove, const Respond& respond) {
+Respond Shard::Counted(Respond respond) const {
+  return [token = unanswered_, respond = std::move(respond)](wire::Message answer) {
+    respond(std::move(answer));
+  };
+}
+
+void Shard::Remove(const wire::Remove& remove, const Respond& uncounted) {
+  const Respond respond = Counted(uncounted);
   Entry* entry = catalog_.Find(remove.key());
   if (entry != nullptr && entry->phase < Entry::kLive) {
     return respond(wire::VerdictMessage(wire::RETRY, "the key is being written"));

@@ -30,11 +30,17 @@ class Shard {
   void Spread(const wire::Spread& spread, const std::string& reader_host,
               std::function<void(const NodeInfo*)> done);
 
-  // These three are called only while the shard is loaded and the owner confirmed.
+  // A shard that is closing takes no new change, so that those under way can be answered before it is handed
+  // over.
+  bool closing() const { return closing_; }
+  void set_closing(bool closing) { closing_ = closing; }
+  bool changes_under_way() const { return unanswered_.use_count() > 1; }
+
+  // These three are called only while the shard is loaded and not closing, and the owner is confirmed.
   wire::Message Place(const wire::Place& place, const std::string& writer_host) {
     return puts_.Place(place, writer_host);
   }
-  void Commit(wire::Commit& commit, const Respond& respond) { puts_.Commit(commit, respond); }
+  void Commit(wire::Commit& commit, const Respond& respond) { puts_.Commit(commit, Counted(respond)); }
   void Remove(const wire::Remove& remove, const Respond& respond);
 
   void TakeInventory(NodeId node, const wire::Inventory& inventory) {
@@ -58,11 +64,14 @@ class Shard {
   void Load(const RecordLoader::Records& records, const Standby& standby);
   void Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::string& reader_host,
              bool with_manifest, wire::Placement& placement);
+  Respond Counted(Respond respond) const;
   void AskForManifest(Entry& entry, NodeId holder);
 
   Services& services_;
   const uint64_t epoch_;
   bool loaded_ = false;
+  bool closing_ = false;
+  std::shared_ptr<void> unanswered_ = std::make_shared<char>();  // Each change under way holds a copy.
   Catalog catalog_;
   Retirements retirements_{catalog_};
   Upkeep upkeep_{catalog_, retirements_};

@@ -12,9 +12,12 @@ namespace {
 // loaded waits this long for those that are still loading.
 constexpr Duration kGatherLoadsFor = 1s;
 
-// An heir with a mirror answers lookups while it takes over, so a handover waits for that, but not for long.
-constexpr Duration kLongestWaitForMirror = 2s;
-constexpr Duration kHandoverCheckInterval = 20ms;
+// An heir that has a mirror answers lookups while it takes over, and one that the nodes have reached can take
+// puts straight afterwards. So a handover waits for both, but not for long.
+constexpr Duration kLongestWaitForHeir = 2s;
+// A change that is cut off leaves its client waiting and in doubt. But one may be waiting for a silent node.
+constexpr Duration kLongestWaitForChanges = 250ms;
+constexpr Duration kHandoverCheckInterval = 5ms;
 
 }  // namespace
 
@@ -34,7 +37,7 @@ ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::L
                    .describe = [this](uint32_t index, const auto& key,
                                       auto& change) { Find(index)->Describe(key, change); },
                    .confirmed = [this] { return membership_.confirmed(); }}),
-      standby_(loop, std::move(credentials), membership),
+      standby_(loop, std::move(credentials), membership, [this] { return roster_.CountUp(); }),
       attach_timer_(loop.NewTimer()),
       handover_timer_(loop.NewTimer()) {}
 
@@ -50,6 +53,7 @@ void ShardSet::FollowMap() {
     services_ = std::make_unique<Services>(
         Services{loop_, membership_, roster_, *records_, *loader_, feed_, stats_, default_replicas_});
   }
+  if (std::exchange(followed_map_, wire::Fingerprint(map)) != wire::Fingerprint(map)) feed_.AnswerNow();
   records_->set_member_count(map.members_size());
   int started = 0;
   for (uint32_t index = 0; index < slots_.size(); ++index) {
@@ -76,26 +80,41 @@ void ShardSet::End(uint32_t index) {
 }
 
 void ShardSet::HandOverUnwanted() {
-  Time now = loop_.Now();
+  const size_t nodes = roster_.CountUp();
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
     if (!slot.shard) continue;
     const wire::Member* heir = wire::PreferredFor(membership_.map(), index);
     if (heir != nullptr && heir->id() == member_) {
-      slot.unwanted_since = kNever;
+      slot.unwanted_since = slot.closing_since = kNever;
+      slot.shard->set_closing(false);
       continue;
     }
-    slot.unwanted_since = std::min(slot.unwanted_since, now);
-    bool heir_ready = heir == nullptr || slot.shard->objects() == 0 ||
-                      (slot.shard->HeardFromAllNodes() && feed_.Mirrored(index, heir->id()));
-    if (!heir_ready && now < slot.unwanted_since + kLongestWaitForMirror) {
-      handover_timer_->Set(now + kHandoverCheckInterval, [this] { HandOverUnwanted(); });
+    if (!ReadyForHandover(index, heir, nodes)) {
+      handover_timer_->Set(loop_.Now() + kHandoverCheckInterval, [this] { HandOverUnwanted(); });
       continue;
     }
     KeepForLookups(index);
     End(index);
     records_->WhenWritten([this, index, epoch = slot.last_epoch] { membership_.Release(index, epoch); });
   }
+}
+
+// The shard serves as usual until its heir is ready, and then closes and finishes what it has begun.
+bool ShardSet::ReadyForHandover(uint32_t index, const wire::Member* heir, size_t nodes) {
+  Slot& slot = slots_[index];
+  Shard& shard = *slot.shard;
+  const Time now = loop_.Now();
+  if (!shard.closing()) {
+    slot.unwanted_since = std::min(slot.unwanted_since, now);
+    const bool never_served = shard.objects() == 0 && (!shard.loaded() || nodes == 0);
+    const bool heir_ready = heir == nullptr || never_served ||
+                            (shard.HeardFromAllNodes() && feed_.ReadyToInherit(index, heir->id(), nodes));
+    if (!heir_ready && now < slot.unwanted_since + kLongestWaitForHeir) return false;
+    shard.set_closing(true);
+    slot.closing_since = now;
+  }
+  return !shard.changes_under_way() || now >= slot.closing_since + kLongestWaitForChanges;
 }
 
 void ShardSet::KeepForLookups(uint32_t index) {

@@ -40,11 +40,13 @@ class ShardSet {
     std::unique_ptr<Shard> shard;
     uint64_t last_epoch = 0;  // A shard is never started twice at one epoch: its release may yet land.
     Time unwanted_since = kNever;
+    Time closing_since = kNever;
     std::vector<bool> attach_sent;  // By node.
   };
 
   void End(uint32_t index);
   void HandOverUnwanted();
+  bool ReadyForHandover(uint32_t index, const wire::Member* heir, size_t nodes);
   void KeepForLookups(uint32_t index);
   void AttachWhenLoaded();
   void AttachSoon(Duration delay);
@@ -66,6 +68,7 @@ class ShardSet {
   std::unique_ptr<Services> services_;
 
   std::vector<Slot> slots_;
+  uint64_t followed_map_ = 0;  // Its fingerprint.
   std::unique_ptr<io::Timer> attach_timer_;
   std::unique_ptr<io::Timer> handover_timer_;
 };

@@ -54,6 +54,7 @@ void Standby::Ask(uint64_t owner) {
   wire::Message call;
   wire::Sync& sync = *call.mutable_sync();
   sync.set_member(membership_.id());
+  sync.set_nodes(static_cast<uint32_t>(count_nodes_()));
   for (uint32_t shard = 0; shard < mirrors_.size(); ++shard) {
     if (mirrors_[shard].owner == owner) sync.add_shards(shard);
   }
@@ -63,6 +64,7 @@ void Standby::Ask(uint64_t owner) {
         if (answer == nullptr || !answer->has_changes()) {
           // The changes in a lost answer are not sent again, so start over on a new stream.
           link.caller->HangUp("it did not answer a sync");
+          membership_.PollNow();  // It may have handed its shards over and gone.
           return link.retry->Set(loop_.Now() + kRetryAfter, [this, owner] { Ask(owner); });
         }
         Apply(owner, *answer->mutable_changes(), asked);

@@ -14,10 +14,13 @@ namespace rangewell::meta {
 // counted from when it last asked a confirmed owner for changes and got them all.
 class Standby {
  public:
-  Standby(io::Loop& loop, access::CredentialsPtr credentials, Membership& membership)
+  // `count_nodes` says how many nodes this server could attach to a shard at once.
+  Standby(io::Loop& loop, access::CredentialsPtr credentials, Membership& membership,
+          std::function<size_t()> count_nodes)
       : loop_(loop),
         credentials_(std::move(credentials)),
         membership_(membership),
+        count_nodes_(std::move(count_nodes)),
         tidy_timer_(loop.NewTimer()) {}
 
   void FollowMap();
@@ -53,6 +56,7 @@ class Standby {
   io::Loop& loop_;
   access::CredentialsPtr credentials_;
   Membership& membership_;
+  std::function<size_t()> count_nodes_;
   uint64_t pool_id_ = 0;
   std::vector<Mirror> mirrors_;
   std::map<uint32_t, Mirror> handed_over_;
