@@ -44,6 +44,8 @@ void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
   if (entry.phase >= Entry::kLive) services_.feed.Changed(shard_, entry.key, urgent);
   if (was_held) return;
   entry.lost_since = kNever;
+  // Every other replica may have been evicted while this holder was away. A drain must still move this one.
+  entry.wanted = std::max<uint8_t>(entry.wanted, 1);
   if (entry.Count(Copy::kHeld) >= entry.wanted) entry.unknown_holders = false;
 }
 

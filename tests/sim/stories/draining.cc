@@ -42,6 +42,24 @@ TEST_P(Story, ADrainKeepsAReplicaUntilItsCopyIsComplete) {
   EXPECT_CODE(Read("k"), kOk);
 }
 
+TEST_P(Story, ADrainMovesAReplicaThatOutlivedAllThatWereMadeInItsPlace) {
+  Begin({.nodes = 3, .node_memory = 1 << 20});
+  Put("k");
+  Program& away = *Holders("k")[0];
+  CutFromMetas(away);
+  sim->RunFor(15s);  // Its replica is made again, and the owner stops counting on it.
+  for (int i = 0; i < 100 && Holders("k").size() > 1; ++i) {
+    Put(std::to_string(i));
+    Read(std::to_string(i));
+  }
+  ASSERT_EQ(Holders("k").size(), 1u);
+  Heal();
+  sim->RunFor(3s);
+  sim->Drain(1, away, 30s, [](const Status&) {});
+  Until([&] { return !away.Holds(Latest("k").version); });
+  EXPECT_CODE(Read("k"), kOk);
+}
+
 TEST_P(Story, ADrainDoesNotCountOnAHolderThatHasJustLostPower) {
   Begin();
   Put("k");
