@@ -267,7 +267,7 @@ wire::Description Server::DescribeAfresh() {
   bool any_draining = std::ranges::any_of(roster_.nodes(), &NodeInfo::draining);
   std::map<NodeId, uint64_t> stranded;
   shards_->ForEach([&](Shard& shard) {
-    bool served = membership_->confirmed() && shard.HeardFromAllNodes();
+    bool served = membership_->confirmed() && !records_stalled() && shard.HeardFromAllNodes();
     description.set_shards_served(description.shards_served() + (served ? 1 : 0));
     description.set_objects(description.objects() + shard.objects());
     description.set_under_replicated(description.under_replicated() + shard.CountUnderReplicated());
