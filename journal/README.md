@@ -16,12 +16,14 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [sending.md](sending.md) | Copying against lending pages |
 | [handshakes.md](handshakes.md) | A burst shares a few connections, instead of opening thousands |
 | [overload.md](overload.md) | Refusing early |
+| [failing-fast.md](failing-fast.md) | Not waiting for a takeover, and why `failover` still has a failed read |
 
 | Storing | |
 | --- | --- |
 | [ledger.md](ledger.md) | etcd and SQLite behind two calls |
 | [slow-ledger.md](slow-ledger.md) | When etcd is slow, and not dead |
 | [ownership.md](ownership.md) | One map, beats, and guarded group commits |
+| [handovers.md](handovers.md) | Restarting a meta server without stalling puts |
 | [replica-writes.md](replica-writes.md) | Sending to each replica against a chain |
 | [small-puts.md](small-puts.md) | Why small puts waited for each other, and `put_many` |
 | [eviction.md](eviction.md) | LRU, SIEVE and S3-FIFO |
