@@ -21,6 +21,9 @@
 
 namespace rangewell::io {
 
+struct TlsKeys;
+enum class TlsDirection;
+
 using Callback = std::function<void()>;
 
 class Timer {
@@ -85,6 +88,9 @@ class Stream {
 
   // Bytes that only the two ends of an encrypted stream know, once a byte has been moved. Otherwise nothing.
   virtual std::string binding() const { return {}; }
+
+  // Asks a bare connection to make, or to open, TLS's records itself from now on. True if it will.
+  virtual bool OffloadTls(const TlsKeys& /*keys*/, TlsDirection /*direction*/) { return false; }
 };
 
 class Listener {

@@ -6,7 +6,9 @@
 #include <cstring>
 #include <system_error>
 
+#include "io/kernel_tls.h"
 #include "io/page_lender.h"
+#include "io/tls_records.h"
 
 namespace rangewell::io {
 namespace {
@@ -71,11 +73,15 @@ Moved TcpStream::Read(std::span<const iovec> into) {
   message.msg_control = notes.data();
   message.msg_controllen = notes.size();
   const Moved moved = Outcome(recvmsg(socket_.number(), &message, 0), socket_.input);
-  if (moved.bytes > 0) TakeNotes(message);
-  return moved;
+  const std::optional<uint8_t> record = moved.bytes > 0 ? TakeNotes(message) : std::nullopt;
+  if (!record || record == kTlsDataRecord) return moved;
+  if (record == kTlsHandshakeRecord) return {};  // Skipped, as TlsRecordReader would.
+  Fail("the peer ended its TLS session");
+  return {.closed = true};
 }
 
-void TcpStream::TakeNotes(msghdr& received) {
+std::optional<uint8_t> TcpStream::TakeNotes(msghdr& received) {
+  std::optional<uint8_t> record_type;
   arrival_.reset();
   for (cmsghdr* note = CMSG_FIRSTHDR(&received); note != nullptr; note = CMSG_NXTHDR(&received, note)) {
     // Knowing that nothing is left saves a call that would only say "not now".
@@ -85,7 +91,9 @@ void TcpStream::TakeNotes(msghdr& received) {
       const auto stamp = ValueOf<timespec>(note);
       arrival_.emplace(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec));
     }
+    if (const auto type = TlsRecordTypeIn(*note)) record_type = type;
   }
+  return record_type;
 }
 
 Duration TcpStream::since_arrival() const {
@@ -123,6 +131,10 @@ void TcpStream::Fail(std::string why) {
   error_ = std::move(why);
   socket_.input.End();
   socket_.output.End();
+}
+
+bool TcpStream::OffloadTls(const TlsKeys& keys, TlsDirection direction) {
+  return usable() && EnableKernelTls(socket_.number(), keys, direction);
 }
 
 void TcpStream::DiscardOnClose() {

@@ -6,12 +6,26 @@
 #include <openssl/x509v3.h>
 
 #include "base/check.h"
-#include "base/limits.h"
 
 namespace rangewell::io {
 namespace {
 
-constexpr size_t kReadAheadBytes = 64 * kKiB;
+int SecretsIndex() {
+  static const int index = SSL_get_ex_new_index(0, nullptr, nullptr, nullptr, nullptr);
+  return index;
+}
+
+// OpenSSL gives out a session's secrets only as lines for a log: a label, the client's nonce, and the secret.
+void NoteSecret(const SSL* session, const char* text) {
+  auto* secrets = static_cast<TrafficSecrets*>(SSL_get_ex_data(session, SecretsIndex()));
+  const std::string_view line = text;
+  const bool of_client = line.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+  if (secrets == nullptr || (!of_client && !line.starts_with("SERVER_TRAFFIC_SECRET_0 "))) return;
+  TrafficSecrets::Secret& secret = of_client ? secrets->of_client : secrets->of_server;
+  const char* digits = &line[line.rfind(' ') + 1];
+  if (OPENSSL_hexstr2buf_ex(secret.bytes.data(), secret.bytes.size(), &secret.size, digits, '\0') != 1)
+    secret.size = 0;
+}
 
 Status Unusable(std::string_view what, const std::string& path) {
   return {Code::kInvalid, fmt::format("cannot use '{}' as the TLS {}: {}", path, what, TakeOpenSslError())};
@@ -34,9 +48,8 @@ TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context,
                            "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
-  SSL_CTX_set_num_tickets(context, 0);  // Connections are kept, not resumed.
-  SSL_CTX_set_read_ahead(context, 1);
-  SSL_CTX_set_default_read_buffer_len(context, kReadAheadBytes);
+  SSL_CTX_set_num_tickets(context, 0);  // Connections are kept, not resumed. So records begin at number 0.
+  SSL_CTX_set_keylog_callback(context, NoteSecret);
   // Most of a process's connections are idle at any moment. The chain is sent just as the file has it.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   // An encrypted key fails, instead of asking for its password on a terminal that nobody watches.
@@ -70,6 +83,12 @@ void ExpectHost(SSL* session, const std::string& host) {
   if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) == 1) return;
   SSL_set1_host(session, host.c_str());
   SSL_set_tlsext_host_name(session, host.c_str());
+}
+
+TrafficSecrets::Secret::~Secret() { OPENSSL_cleanse(bytes.data(), bytes.size()); }
+
+void CollectSecrets(SSL* session, TrafficSecrets& secrets) {
+  RW_CHECK(SSL_set_ex_data(session, SecretsIndex(), &secrets) == 1);
 }
 
 std::string TakeOpenSslError() {

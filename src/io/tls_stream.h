@@ -1,4 +1,5 @@
-// TLS 1.3 over another stream. OpenSSL does the cryptography, and never sees a socket.
+// TLS 1.3 over another stream. OpenSSL does the handshake, and never sees a socket. Its keys then go to the
+// kernel if that can make records (io/kernel_tls.h), and otherwise to io/tls_records.h.
 #pragma once
 
 #include <openssl/bio.h>
@@ -8,6 +9,7 @@
 #include "io/handshake_turn.h"
 #include "io/opening_stream.h"
 #include "io/tls_context.h"
+#include "io/tls_records.h"
 
 namespace rangewell::io {
 
@@ -19,7 +21,8 @@ class TlsStream final : public OpeningStream {
 
   Moved Read(std::span<const iovec> into) override;
   Moved Write(std::span<const iovec> from) override;
-  std::string binding() const override;
+  Moved Lend(std::span<const iovec> from) override;
+  std::string binding() const override { return binding_; }
   Duration held_up() const override { return turn_.waited(); }
 
  private:
@@ -27,19 +30,23 @@ class TlsStream final : public OpeningStream {
   bool HoldsInput() const override;
 
   Need FailFromOpenSsl();
-  size_t Encrypt(std::span<const iovec> from);
+  Need TakeOverFromOpenSsl();
   bool Flush();
   static BIO_METHOD* Transport();
 
-  std::unique_ptr<SSL, void (*)(SSL*)> session_;
+  // What lasts only as long as the handshake.
+  struct Handshake {
+    TrafficSecrets secrets;
+    std::unique_ptr<SSL, void (*)(SSL*)> session{nullptr, nullptr};
+    std::string unsent;
+  };
+  std::unique_ptr<Handshake> handshake_ = std::make_unique<Handshake>();
   HandshakeTurn turn_;
-  bool shaken_ = false;
-  bool starved_ = false;  // What OpenSSL holds, if anything, is less than a record.
 
-  // Write reports bytes only once their records have left, so nothing has to be sent in the background.
-  std::string records_;
-  size_t records_sent_ = 0;
-  size_t unreported_ = 0;  // How many of the user's bytes they stand for.
+  std::string binding_;
+  // Each is empty if the kernel does its work.
+  std::optional<TlsRecordWriter> record_writer_;
+  std::optional<TlsRecordReader> record_reader_;
 };
 
 }  // namespace rangewell::io

@@ -32,7 +32,7 @@ class ChoppyStream final : public Stream {
     WakeReader(out_);
     return {count};
   }
-  // Only when there are bytes in the pipe, so a reader that waits for what OpenSSL holds waits for ever.
+  // Only when there are bytes in the pipe, so a reader that waits for what TLS holds waits for ever.
   void WhenReadable(Callback callback) override {
     in_.reader = std::move(callback);
     WakeReader(in_);
