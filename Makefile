@@ -3,6 +3,8 @@
 JOBS ?= $(shell scripts/jobs.sh)
 # A pool under test is a dozen processes, so fewer tests run at once than compilers do.
 TEST_JOBS ?= $(shell echo $$(( $(JOBS) > 16 ? 8 : $(JOBS) > 4 ? $(JOBS) / 2 : 2 )))
+# A test of an engine runs two or three of them, in about 5 GB.
+ENGINE_JOBS ?= $(shell echo $$(( $(JOBS) > 5 ? $(JOBS) / 3 : 1 )))
 VENV_PYTHON := .venv/bin/python
 PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS)
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
@@ -29,10 +31,10 @@ test: test-deps configure ## Run the C++ tests, then the tests on pools of real 
 	ctest --preset release -j $(TEST_JOBS)
 	$(PYTEST)
 
-test-engines: configure ## Test with real transformers and vLLM, which it installs in .venv-engines (6 GB)
+test-engines: configure ## Test with real engines, which it installs in .venv-engines (8 GB)
 	cmake --build build -j $(JOBS) --target src/cli/all python/all
 	@scripts/install-engines.sh
-	.venv-engines/bin/python -m pytest tests/engines
+	.venv-engines/bin/python -m pytest -n $(ENGINE_JOBS) --dist loadgroup tests/engines
 
 test-gpu: gpu-deps ## Test loads and saves on an NVIDIA GPU, with torch and transformers from .venv-engines
 	.venv-engines/bin/python -m pytest tests/gpu

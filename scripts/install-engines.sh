@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
-# Makes .venv-engines: torch, transformers and vLLM for the CPU, beside the Python package in build/.
+# Makes .venv-engines: torch, transformers and the engines, to run on the CPU, beside the Python package in build/.
 # With --lock, first works out scripts/deps/engines.lock again from engines.in.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 venv=.venv-engines
 lock=scripts/deps/engines.lock
+newest_vllm=0.36.0
 # By itself uv trusts only the authorities built into it, and so fails behind a proxy that apt and pip accept.
 uv=("$venv/bin/uv" --tls-ca-store system)
 
@@ -25,4 +26,23 @@ if ! cmp -s "$lock" "$venv/installed.lock"; then
     --no-deps -r "$lock"
   cp "$lock" "$venv/installed.lock"
 fi
-echo "$PWD/build/python" > "$("$venv/bin/python" -c 'import site; print(site.getsitepackages()[0])')/rangewell.pth"
+site=$("$venv/bin/python" -c 'import site; print(site.getsitepackages()[0])')
+
+# The newest vLLM has no build for the CPU. It gets a folder of its own, with links to the kernels of the
+# release that has one. tests/engines/on_cpu/ supplies the rest.
+newest=$venv/vllm-newest
+if [ ! -e "$newest/$newest_vllm" ]; then
+  echo "Installing into $newest: vllm==$newest_vllm"
+  rm -rf "$newest"
+  UV_HTTP_TIMEOUT=300 "${uv[@]}" pip install --quiet --python "$venv/bin/python" --compile-bytecode \
+    --no-deps --target "$newest" "vllm==$newest_vllm"
+  ln -s "$site"/vllm/_C*.so "$newest/vllm/"
+  touch "$newest/$newest_vllm"
+fi
+
+# What `pip install .` would give the engines, without compiling the client again: its path and entry points.
+echo "$PWD/build/python" > "$site/rangewell.pth"
+mkdir -p "$site/rangewell.dist-info"
+printf 'Metadata-Version: 2.1\nName: rangewell\nVersion: 0\n' > "$site/rangewell.dist-info/METADATA"
+sed -n '/^\[project.entry-points/,/^$/{s/project.entry-points.//;s/"//g;p}' pyproject.toml \
+  > "$site/rangewell.dist-info/entry_points.txt"

@@ -1,6 +1,8 @@
+import functools
 import os
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -16,3 +18,16 @@ def llama(tmp_path_factory) -> Path:
     folder = tmp_path_factory.mktemp("llama")
     subprocess.run([sys.executable, ROOT / "examples/seeded_llama.py", folder], check=True)
     return folder
+
+
+@pytest.fixture(scope="session")
+def model(tmp_path_factory) -> Callable[[str], Path]:
+    """Gives the folder of a kind of model in models.py."""
+
+    @functools.cache
+    def write(kind: str) -> Path:
+        folder = tmp_path_factory.mktemp(kind)
+        subprocess.run([sys.executable, ROOT / "tests/engines/models.py", kind, folder], check=True)
+        return folder
+
+    return write

@@ -3,84 +3,30 @@
 `first` computes each prompt from nothing, so its tokens are those of an engine with no cache.
 """
 
-import contextlib
-import dataclasses
 from collections.abc import Iterator
 
 import pytest
 
-import rangewell
-from engines.support import damage, random_tokens
-from engines.vllm_server import Completion, VllmServer
-from local_pool import LocalPool, eventually
+from engines.support import damage, in_one_process, random_tokens
+from engines.vllm_server import CPU_RELEASE, NEWEST_RELEASE
+from engines.vllm_site import Site, one_test_at, start_site
+from local_pool import eventually
 
 pytestmark = pytest.mark.timeout(900)  # The first test waits for the engines to start.
 
 
-@dataclasses.dataclass
-class Site:
-    cluster: LocalPool
-    pool: rangewell.Pool
-    first: VllmServer
-    second: VllmServer
-    split: VllmServer  # Two tensor-parallel ranks, and no prefix cache of its own.
-
-    def fill(self, prompt: list[int]) -> list[int]:
-        completion = self.first.submit(prompt)
-        assert completion.saved() == [len(prompt) // 128 * 128]
-        assert completion.loaded() == []
-        return completion.tokens
-
-    @contextlib.contextmanager
-    def matched(self, prompt: list[int]) -> Iterator[tuple[Completion, str]]:
-        """Holds a request to `second` between match and load. Gives it, and the last key that it matched."""
-        self.second.post("/pause?mode=keep&clear_cache=false")
-        try:
-            completion = self.second.submit(prompt)
-            yield completion, completion.wait_for(r"matched \d+ tokens, ending in (\S+),")[0]
-        finally:
-            self.second.post("/resume")
-
-    def holders(self, key: str) -> list[str]:
-        return [self.cluster.name_at(address) for address in self.pool.stat(key).holders]
-
-    def heal(self) -> None:
-        names = list(self.cluster.processes)
-        self.cluster.restart(*(name for name in names if not self.cluster.alive(name)))
-        self.cluster.resume(*names)
-
-        def whole() -> bool:
-            status = self.pool.status()
-            return status["serving"] and all(each["up"] for each in status["nodes"] + status["metas"])
-
-        eventually(whole, despite=(rangewell.Error,))
-
-
-@pytest.fixture(scope="module")
-def running_site(llama, tmp_path_factory) -> Iterator[Site]:
-    folder = tmp_path_factory.mktemp("vllm")
-    with contextlib.ExitStack() as stack:
-        cluster = LocalPool(folder / "pool", nodes=3, metas=1, replicas=2)
-        stack.callback(cluster.stop)
-        pool = stack.enter_context(cluster.connect())
-        settings = {"pool": cluster.address, "match_timeout": 5, "load_timeout": 8, "save_timeout": 20}
-
-        def start(name: str, *options: str) -> VllmServer:
-            server = VllmServer(llama, folder / f"{name}.log", settings, *options)
-            stack.callback(server.stop)
-            return server
-
-        cluster.kill("meta:0")  # Engines must start without the pool.
-        servers = start("first"), start("second"), start("split", "-tp=2", "--no-enable-prefix-caching")
-        for server in servers:
-            server.wait_until_ready()
-        yield Site(cluster, pool, *servers)
+@pytest.fixture(scope="module", params=[in_one_process(CPU_RELEASE), in_one_process(NEWEST_RELEASE)])
+def running_site(request, llama, tmp_path_factory) -> Iterator[Site]:
+    (release,) = request.param
+    split = ["-tp=2", "--no-enable-prefix-caching"]
+    with start_site(release, llama, tmp_path_factory.mktemp("vllm"), [], [], split) as site:
+        yield site
 
 
 @pytest.fixture
-def site(running_site) -> Site:
-    running_site.heal()
-    return running_site
+def site(running_site) -> Iterator[Site]:
+    with one_test_at(running_site) as site:
+        yield site
 
 
 def test_a_second_engine_hits_the_prefix_of_the_first_and_gives_the_same_tokens(site):

@@ -2,31 +2,34 @@
 
 import torch
 from vllm import SamplingParams
+from vllm.v1.core.block_pool import BlockPool
 from vllm.v1.request import Request
 
 from local_pool import eventually
 from rangewell import kv
 from rangewell.vllm.messages import Load, Save
+from rangewell.vllm.metrics import Recorder
 from rangewell.vllm.scheduler import SchedulerSide
 from rangewell.vllm.settings import Settings
 from rangewell.vllm.worker import WorkerSide
 
-LAYOUT = kv.Layout("model", "uint8", layers=2, bytes_per_token=4, block_tokens=16)
-PROMPT = kv.Prompt.from_hashes(range(2), 16)
+GROUP = kv.Group(kv.Layout("model", "uint8", layers=2, bytes_per_token=4, block_tokens=16), 16)
 MALFORMED = Settings(pool="no:such:address")  # Connecting raises ValueError.
 
 
 def test_loads_and_saves_end_and_give_their_pages_back():
-    worker = WorkerSide(MALFORMED, LAYOUT, [torch.zeros(8, 64, dtype=torch.uint8) for _ in range(2)])
-    worker.start_save(Save("saved", PROMPT, [1, 2]))
-    worker.start_load(Load("loaded", [kv.Match(LAYOUT, PROMPT, ())], [3, 4], 0, 32))
+    layers = [torch.zeros(8, 64, dtype=torch.uint8) for _ in range(2)]
+    worker = WorkerSide(MALFORMED, 0, {GROUP: kv.PagedMemory(layers)}, Recorder())
+    load = Load("loaded", kv.Hit(32), [[3, 4]], 0, 1.0)
+    worker.start_save(Save("saved", kv.Prompt.from_hashes(range(2), 16), [[1, 2]], [32], [0]))
+    worker.start_load(load)
     assert eventually(worker.take_ended_saves) == {"saved"}
-    assert eventually(worker.take_ended_loads) == {"loaded": [3, 4]}
+    assert eventually(worker.take_ended_loads) == [(load, 0)]
     worker.close()
 
 
 def test_a_match_ends_as_a_miss():
-    scheduler = SchedulerSide(MALFORMED, [LAYOUT], loads=True, saves=True)
+    scheduler = SchedulerSide(MALFORMED, [(GROUP,)], BlockPool(8, True, 16), Recorder())
     request = Request("matched", list(range(40)), SamplingParams(), None)
     request.block_hashes = [b"a", b"b"]
     scheduler.start_match(request)

@@ -1,28 +1,77 @@
-"""Mistakes in the configuration stop the engine at its start, and say what to do."""
+"""What the connector can't do stops the engine at its start, and says what to do."""
+
+import dataclasses
 
 import pytest
+import torch
+import vllm
 from vllm import EngineArgs
-from vllm.config import KVTransferConfig
+from vllm.config import KVTransferConfig, set_current_vllm_config
+from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
-from vllm.v1.kv_cache_interface import KVCacheConfig
+from vllm.v1 import kv_cache_interface as specs
 
-from rangewell.vllm import RangewellConnector
+SHAPE = {"block_size": 128, "num_kv_heads": 2, "head_size": 64, "dtype": torch.float32}
+FULL = specs.FullAttentionSpec(**SHAPE)
+
+
+def config_of(model, transfer=None, **options):
+    ours = {"kv_connector": "RangewellConnector", "kv_connector_extra_config": {"pool": "a:1"}}
+    transfer = KVTransferConfig(kv_role="kv_both", **ours | (transfer or {}))
+    return EngineArgs(
+        str(model), skip_tokenizer_init=True, kv_transfer_config=transfer, **options
+    ).create_engine_config()
+
+
+def start(config, spec=FULL):
+    cache = specs.KVCacheConfig(8, [], [specs.KVCacheGroupSpec(["layer"], spec)])
+    with set_current_vllm_config(config):
+        return KVConnectorFactory.create_connector(config, KVConnectorRole.SCHEDULER, cache)
 
 
 @pytest.mark.parametrize(
-    ("transfer", "advice"),
+    ("settings", "advice"),
     [
-        ({"kv_connector_extra_config": {"pool": "a:1", "load_timeot": 1}}, "unknown keys.*load_timeot"),
-        ({"kv_connector_extra_config": {}}, "RANGEWELL_POOL"),
-        ({"kv_connector_extra_config": {"pool": "a:1"}}, "kv_load_failure_policy"),
+        ({"pool": "a:1", "load_timeot": 1}, "unknown keys.*load_timeot"),
+        ({"pool": "a:1", "load_timeout": "1s"}, "load_timeout.*like 2.0"),
+        ({}, "RANGEWELL_POOL"),
     ],
 )
-def test_a_bad_configuration_is_refused(llama, monkeypatch, transfer, advice):
+def test_a_bad_setting_is_refused(llama, monkeypatch, settings, advice):
     monkeypatch.delenv("RANGEWELL_POOL", raising=False)
-    names = {"kv_connector": "RangewellConnector", "kv_connector_module_path": "rangewell.vllm"}
-    transfer = KVTransferConfig(**names, kv_role="kv_both", **transfer)
-    config = EngineArgs(
-        str(llama), skip_tokenizer_init=True, kv_transfer_config=transfer
-    ).create_engine_config()
     with pytest.raises(ValueError, match=advice):
-        RangewellConnector(config, KVConnectorRole.SCHEDULER, KVCacheConfig(0, [], []))
+        start(config_of(llama, {"kv_connector_extra_config": settings}))
+
+
+@pytest.mark.parametrize(
+    ("options", "spec", "feature"),
+    [
+        ({"pipeline_parallel_size": 2}, FULL, "pipeline parallelism"),
+        ({}, specs.ChunkedLocalAttentionSpec(**SHAPE, attention_chunk_size=256), "ChunkedLocalAttention"),
+        ({"enable_prefix_caching": False}, specs.MambaSpec(128, ((4,),), (torch.float32,)), "prefix-caching"),
+    ],
+)
+def test_what_is_unsupported_is_refused_in_our_words(llama, options, spec, feature):
+    with pytest.raises(ValueError, match=f"Rangewell's connector does not support .*{feature}"):
+        start(config_of(llama, **options), spec)
+
+
+def test_an_eviction_fails_no_request_whether_the_connector_is_alone_or_one_of_several(llama):
+    alone = config_of(llama, {"kv_connector_module_path": "rangewell.vllm"})
+    start(alone)
+    assert alone.kv_transfer_config.kv_load_failure_policy == "recompute"
+
+    ours = dataclasses.asdict(config_of(llama).kv_transfer_config)
+    del ours["engine_id"]
+    several = {"kv_connector": "MultiConnector", "kv_connector_extra_config": {"connectors": [ours]}}
+    with pytest.raises(ValueError, match="kv_load_failure_policy"):
+        start(config_of(llama, several))
+
+
+def test_an_unknown_release_is_named_and_disturbs_only_engines_that_ask_for_the_connector(llama, monkeypatch):
+    monkeypatch.setattr(vllm, "__version__", "0.99.1")
+    EngineArgs(str(llama), skip_tokenizer_init=True).create_engine_config()
+    with pytest.raises(Exception, match=r"knows vLLM 0\.32 and 0\.36, but this is 0\.99\.1"):
+        config_of(llama)
+    monkeypatch.setenv("RANGEWELL_UNTESTED_ENGINE", "1")
+    start(config_of(llama))

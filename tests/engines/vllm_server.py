@@ -21,15 +21,27 @@ _START_PATIENCE = 5  # Times PATIENCE: vLLM imports a great deal, once in each o
 _SERVE = "vllm.entrypoints.openai.api_server"
 _request_numbers = itertools.count()
 
+CPU_RELEASE, NEWEST_RELEASE = "0.32", "0.36"
+
+
+def environment_for(release: str, folder: Path) -> dict[str, str]:
+    """The variables that make `import vllm` give that release. It may write in `folder`."""
+    if release == CPU_RELEASE:
+        return {}
+    plugin = folder / "on_cpu.dist-info"
+    plugin.mkdir()
+    (plugin / "METADATA").write_text("Metadata-Version: 2.1\nName: on-cpu\nVersion: 0\n")
+    (plugin / "entry_points.txt").write_text("[vllm.general_plugins]\non_cpu = vllm_newest:patch\n")
+    path = [Path(sys.prefix, "vllm-newest"), Path(__file__).with_name("on_cpu"), folder]
+    return {"PYTHONPATH": os.pathsep.join(map(str, path)), "VLLM_TARGET_DEVICE": "cpu"}
+
 
 class VllmServer:
-    def __init__(self, model: Path, log: Path, settings: dict, *options: str) -> None:
+    def __init__(self, release: str, model: Path, log: Path, settings: dict, *options: str) -> None:
         """Returns at once, so that several can start together. Call `wait_until_ready` next."""
         transfer = {
             "kv_connector": "RangewellConnector",
-            "kv_connector_module_path": "rangewell.vllm",
             "kv_role": "kv_both",
-            "kv_load_failure_policy": "recompute",
             "kv_connector_extra_config": settings,
         }
         self._log = log
@@ -46,6 +58,7 @@ class VllmServer:
             "VLLM_SERVER_DEV_MODE": "1",
             "VLLM_CPU_OMP_THREADS_BIND": "nobind",
             "VLLM_HOST_IP": "127.0.0.1",
+            **environment_for(release, Path(self._folder.name)),
         }
         with log.open("wb") as output:
             self._process = subprocess.Popen(
@@ -94,10 +107,16 @@ class VllmServer:
             self, name, self._threads.submit(self.post, "/v1/completions", prompt=prompt, **body)
         )
 
+    def metric(self, name: str) -> float:
+        return float(re.search(rf"^vllm:{name}{{\S* (\S+)", self._http.get("/metrics").text, re.M)[1])
+
     def pool_hits(self) -> int:
         """vLLM's own count of the tokens that it took from a connector."""
-        text = self._http.get("/metrics").text
-        return int(float(re.search(r"^vllm:external_prefix_cache_hits_total\S* (\S+)", text, re.M)[1]))
+        return int(self.metric("external_prefix_cache_hits_total"))
+
+    def empty_own_cache(self) -> None:
+        """vLLM refuses while any page is in use, so this also shows that none has leaked."""
+        eventually(lambda: self.post("/reset_prefix_cache").json()["success"])
 
 
 class Completion:
@@ -109,6 +128,10 @@ class Completion:
     @property
     def tokens(self) -> list[int]:
         return self._response.result().json()["choices"][0]["token_ids"]
+
+    def abort(self) -> None:
+        self._server.post("/abort_requests", request_ids=[f"cmpl-{self._name}-0"])
+        assert self.tokens == []
 
     def logged(self, pattern: str) -> list[str]:
         """Once the request has ended, everything about its match and load is in the log."""

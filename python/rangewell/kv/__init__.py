@@ -10,6 +10,7 @@ This package needs neither torch nor numpy, and takes the arrays of both.
 """
 
 from rangewell.kv.cache import PrefixCache
+from rangewell.kv.hybrid import Group, Hit, HybridCache
 from rangewell.kv.layout import Layout
 from rangewell.kv.paged import PagedMemory
 from rangewell.kv.policy import LoadPolicy
@@ -18,6 +19,9 @@ from rangewell.kv.state import Pages, State, Tensors
 from rangewell.kv.tree import Match, Piece
 
 __all__ = [
+    "Group",
+    "Hit",
+    "HybridCache",
     "Layout",
     "LoadPolicy",
     "Match",

@@ -39,18 +39,20 @@ class PrefixCache:
         self._warnings = ThrottledLog(_log)
         self._boundaries = Boundaries(_MAX_REMEMBERED_BLOCKS)
 
-    def match(self, prompt: Prompt, *, timeout: float = 1.0) -> Match:
+    def match(self, prompt: Prompt, *, start: int = 0, timeout: float = 1.0) -> Match:
         """Finds the prefix that the pool holds, with one lookup for each object and one for the miss.
 
-        It does not wait for a server that has failed, since computing the rest is quicker.
+        It does not wait for a server that has failed, since computing the rest is quicker. With `start`,
+        it looks for an object that begins at that token, and a save with this match stores nothing earlier.
         """
         self._check(prompt, self.layout)
         pieces: list[Piece] = []
+        first = start // self.layout.block_tokens
         try:
-            self._follow(prompt, pieces, time.monotonic() + timeout, fail_fast=True)
+            self._follow(prompt, pieces, time.monotonic() + timeout, first, fail_fast=True)
         except rangewell.Error as error:
             self._warnings.warn("A match in Rangewell stopped early", error)
-        return Match(self.layout, prompt, tuple(pieces))
+        return Match(self.layout, prompt, tuple(pieces), first)
 
     def load(
         self,
@@ -74,7 +76,7 @@ class PrefixCache:
         self._check(match.prompt, match.layout)
         size = self.layout.block_tokens
         stop = match.tokens if stop is None else stop
-        if start % size or stop % size or not 0 <= start <= stop <= match.tokens:
+        if start % size or stop % size or not match.first_block * size <= start <= stop <= match.tokens:
             raise ValueError(f"tokens {start} to {stop} are not whole blocks of the {match.tokens} matched")
         if timeout is None:
             timeout = LoadPolicy(self.layout.block_bytes // size, _BASE_LOAD_TIMEOUT).timeout(stop - start)
@@ -133,7 +135,7 @@ class PrefixCache:
             pieces = list(match.pieces)
 
         stored = fruitless = 0
-        start = pieces[-1].stop if pieces else 0
+        start = pieces[-1].stop if pieces else match.first_block if match else 0
         while start < len(prompt.ids) and not state.given_back:
             if blocks := self._put_next(prompt, state, start, deadline):
                 stored += blocks

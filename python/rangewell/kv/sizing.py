@@ -4,9 +4,8 @@ import rangewell
 
 # An object that nearly filled a node would evict all else there, and could not be written beside another.
 _OBJECTS_IN_A_NODE = 8
-_STATUS_TIMEOUT = (
-    1.0  # The status waits this long for a silent meta server, so it must not get a whole save's time.
-)
+# The status waits for a silent meta server, so it must not get a whole save's time.
+_STATUS_TIMEOUT = 1.0
 
 
 class ObjectSize:

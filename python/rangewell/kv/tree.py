@@ -31,10 +31,11 @@ class Match:
     layout: Layout
     prompt: Prompt
     pieces: tuple[Piece, ...]
+    first_block: int = 0  # The match says nothing of the blocks before this one.
 
     @property
     def blocks(self) -> int:
-        return self.pieces[-1].stop if self.pieces else 0
+        return self.pieces[-1].stop if self.pieces else self.first_block
 
     @property
     def tokens(self) -> int:

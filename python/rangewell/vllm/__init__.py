@@ -1,5 +1,23 @@
-"""The vLLM connector. vLLM imports it by `kv_connector_module_path`; docs/engines.md has the settings."""
+"""The vLLM connector. docs/engines.md has the settings.
 
-from rangewell.vllm.connector import RangewellConnector
+Every vLLM beside this package imports it, whether or not it uses Rangewell. So nothing that could fail is
+imported until the connector is asked for.
+"""
 
-__all__ = ["RangewellConnector"]
+
+def register() -> None:
+    """The entry point that lets `kv_connector` name the connector without a module path."""
+    from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
+
+    KVConnectorFactory.register_connector("RangewellConnector", __name__, "RangewellConnector")
+
+
+def __getattr__(name: str) -> type:
+    if name != "RangewellConnector":
+        raise AttributeError(name)
+    from rangewell.vllm import releases
+
+    releases.refuse_unknown()
+    from rangewell.vllm.connector import RangewellConnector
+
+    return RangewellConnector

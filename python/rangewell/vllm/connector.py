@@ -4,26 +4,32 @@ from typing import Any
 
 import torch
 from vllm.config import VllmConfig
+from vllm.distributed import get_tensor_model_parallel_rank
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorBase_V1,
     KVConnectorRole,
     KVConnectorTransferResults,
+    SupportsHMA,
 )
+from vllm.v1.core.block_pool import BlockPool
 from vllm.v1.core.kv_cache_manager import KVCacheBlocks
 from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.outputs import KVConnectorOutput
 from vllm.v1.request import Request
 
-from rangewell.vllm.identity import layout_of
+from rangewell import kv
+from rangewell.kv.hybrid import resumes_anywhere
+from rangewell.vllm import metrics, releases
+from rangewell.vllm.identity import group_of, model_of
 from rangewell.vllm.messages import Greeting, Transfers
 from rangewell.vllm.pages import as_pages
 from rangewell.vllm.scheduler import SchedulerSide
-from rangewell.vllm.settings import Settings, refuse_unsupported
+from rangewell.vllm.settings import Settings, recompute_failed_loads, refuse_unsupported
 from rangewell.vllm.worker import WorkerSide
 
 
-class RangewellConnector(KVConnectorBase_V1):
+class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
     """vLLM makes one of these in its scheduler and one in each worker, and each uses only its own half."""
 
     _scheduler: SchedulerSide
@@ -33,8 +39,12 @@ class RangewellConnector(KVConnectorBase_V1):
         self, vllm_config: VllmConfig, role: KVConnectorRole, kv_cache_config: KVCacheConfig
     ) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
-        self._settings = Settings.of(vllm_config)
-        refuse_unsupported(vllm_config, kv_cache_config)
+        given = self._kv_transfer_config.kv_connector_extra_config
+        self._settings = Settings.parse(given, "kv_connector_extra_config")
+        self._groups = releases.cache_groups(kv_cache_config)
+        refuse_unsupported(vllm_config, self._groups)
+        recompute_failed_loads(vllm_config)
+        self._recorder = metrics.Recorder()
         self._failed_pages: set[int] = set()
 
     @property
@@ -46,17 +56,32 @@ class RangewellConnector(KVConnectorBase_V1):
             if half is not None:
                 half.close()
 
+    def get_kv_connector_stats(self) -> metrics.Stats | None:
+        return self._recorder.take()
+
+    @classmethod
+    def build_kv_connector_stats(cls, data: dict[str, Any] | None = None) -> metrics.Stats:
+        return metrics.Stats().aggregate(metrics.Stats(data or {}))  # A copy, since the log adds to it.
+
+    @classmethod
+    def build_prom_metrics(
+        cls, vllm_config: VllmConfig, metric_types: Any, labelnames: Any, per_engine_labelvalues: Any
+    ) -> metrics.Exporter:
+        return metrics.Exporter(vllm_config, metric_types, labelnames, per_engine_labelvalues)
+
     # In the scheduler.
 
+    def bind_gpu_block_pool(self, gpu_block_pool: BlockPool) -> None:
+        self._blocks = gpu_block_pool
+        releases.keep_block_size(self._vllm_config)
+
     def set_xfer_handshake_metadata(self, metadata: dict[int, Greeting]) -> None:
-        role = self._kv_transfer_config
-        layouts = [metadata[rank].layout for rank in range(len(metadata))]
-        self._scheduler = SchedulerSide(
-            self._settings, layouts, loads=role.is_kv_consumer, saves=role.is_kv_producer
-        )
+        ranks = [metadata[rank].groups for rank in range(len(metadata))]
+        self._scheduler = SchedulerSide(self._settings, ranks, self._blocks, self._recorder)
 
     def on_new_request(self, request: Request) -> None:
-        self._scheduler.start_match(request)
+        if self._kv_transfer_config.is_kv_consumer:
+            self._scheduler.start_match(request)
 
     def get_num_new_matched_tokens(
         self, request: Request, num_computed_tokens: int
@@ -67,15 +92,20 @@ class RangewellConnector(KVConnectorBase_V1):
     def update_state_after_alloc(
         self, request: Request, blocks: KVCacheBlocks, num_external_tokens: int
     ) -> None:
-        self._scheduler.start_load(request, blocks.get_block_ids()[0], num_external_tokens)
+        self._scheduler.start_load(request, blocks.get_block_ids(), num_external_tokens)
 
-    def request_finished(self, request: Request, block_ids: list[int]) -> tuple[bool, None]:
-        return self._scheduler.start_save(request, block_ids), None
+    def request_finished_all_groups(
+        self, request: Request, block_ids: tuple[list[int], ...]
+    ) -> tuple[bool, None]:
+        self._scheduler.forget(request)
+        saves = self._kv_transfer_config.is_kv_producer
+        return saves and self._scheduler.start_save(request, block_ids), None
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Transfers:
         return self._scheduler.take_transfers()
 
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
+        self._scheduler.loads_ended(connector_output.finished_recving or ())
         self._scheduler.saves_ended(connector_output.finished_sending or ())
 
     def reset_cache(self) -> bool:
@@ -84,14 +114,18 @@ class RangewellConnector(KVConnectorBase_V1):
     # In each worker.
 
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
-        cache = self._kv_cache_config
-        pages = as_pages(kv_caches, cache.num_blocks)
-        block_tokens = cache.kv_cache_groups[0].kv_cache_spec.block_size
-        layout = layout_of(self._vllm_config, self._settings, pages, block_tokens)
-        self._worker = WorkerSide(self._settings, layout, list(pages.values()))
+        config, cache = self._vllm_config, self._kv_cache_config
+        model = model_of(config, self._settings)
+        groups = {}
+        for group in self._groups:
+            pages = as_pages({name: kv_caches[name] for name in group.layer_names}, cache.num_blocks)
+            groups[group_of(config, model, group, pages, cache.kv_tp_replicas)] = kv.PagedMemory(
+                list(pages.values())
+            )
+        self._worker = WorkerSide(self._settings, get_tensor_model_parallel_rank(), groups, self._recorder)
 
     def get_handshake_metadata(self) -> Greeting:
-        return Greeting(self._worker.layout)
+        return Greeting(self._worker.groups)
 
     def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
         for load in self._get_connector_metadata().loads:
@@ -103,11 +137,15 @@ class RangewellConnector(KVConnectorBase_V1):
             self._worker.start_save(save)
 
     def get_transfer_results(self, finished_req_ids: set[str]) -> KVConnectorTransferResults:
-        loads = self._worker.take_ended_loads()
-        self._failed_pages.update(*loads.values())
-        return KVConnectorTransferResults(
-            finished_sending=self._worker.take_ended_saves(), finished_recving=set(loads)
-        )
+        results = KVConnectorTransferResults(finished_sending=self._worker.take_ended_saves())
+        for load, good in self._worker.take_ended_loads():
+            results.finished_recving.add(load.request_id)
+            if resumes_anywhere(self._worker.groups):
+                size = self._worker.groups[0].block_tokens
+                self._failed_pages.update(load.page_ids[0][good // size : load.hit.tokens // size])
+            elif good < load.hit.tokens:
+                results.failed_recving.add(load.request_id)
+        return results
 
     def get_block_ids_with_load_errors(self) -> set[int]:
         failed, self._failed_pages = self._failed_pages, set()

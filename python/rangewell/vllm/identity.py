@@ -1,4 +1,4 @@
-"""Works out the kv.Layout of a worker: all that its pages' bytes depend on, other than the request."""
+"""Describes a worker's cache groups, with all that their pages' bytes depend on, other than the request."""
 
 import json
 import os
@@ -12,7 +12,8 @@ from vllm.logger import init_logger
 
 from rangewell import kv
 from rangewell.kv import identity
-from rangewell.vllm.settings import Settings
+from rangewell.vllm.releases import CacheGroup
+from rangewell.vllm.settings import RECURRENT, WINDOW, Settings
 
 _log = init_logger("vllm.rangewell")
 
@@ -52,31 +53,37 @@ _LEFT_OUT = {
 }
 
 
-def layout_of(
-    config: VllmConfig, settings: Settings, pages: dict[str, torch.Tensor], block_tokens: int
-) -> kv.Layout:
-    """`pages` has each layer's bytes, with one row for each page."""
+def group_of(
+    config: VllmConfig, model: str, group: CacheGroup, pages: dict[str, torch.Tensor], replicas: int
+) -> kv.Group:
+    """`pages` has each layer's bytes, with one row for each page. So many ranks hold `replicas` of them."""
     name, first = next(iter(pages.items()))
-    page_bytes = first[0].numel()
-    if page_bytes % block_tokens or any(layer.shape != first.shape for layer in pages.values()):
-        raise ValueError("Rangewell's connector needs every layer to keep the same number of bytes per token")
-    attention = config.compilation_config.static_forward_context[name]
+    states = 1 if group.manager == RECURRENT else group.block_tokens
+    if first[0].numel() % states or any(layer.shape != first.shape for layer in pages.values()):
+        raise ValueError(
+            "Rangewell's connector does not support layers of one kind whose state differs in size, "
+            "as with sparse attention's indexers: leave the connector out"
+        )
+    layer = config.compilation_config.static_forward_context[name]
     packing = [
-        attention.get_attn_backend().__name__,
-        getattr(attention, "isa", None),  # CPU kernels pack a page differently for each instruction set.
+        list(pages),
+        layer.get_attn_backend().__name__,
+        getattr(layer, "isa", None),  # CPU kernels pack a page differently for each instruction set.
         list(first.shape[1:]),
         list(first[0, 0].stride()),
     ]
-    return kv.Layout(
-        model=model_of(config, settings),
+    layout = kv.Layout(
+        model=model,
         dtype=f"{config.model_config.dtype}/{config.cache_config.cache_dtype}",
         layers=len(pages),
-        bytes_per_token=page_bytes // block_tokens,
-        block_tokens=block_tokens,
-        rank=get_tensor_model_parallel_rank(),
-        ranks=config.parallel_config.tensor_parallel_size,
+        bytes_per_token=first[0].numel() // states,
+        block_tokens=states,
+        rank=get_tensor_model_parallel_rank() // replicas,
+        ranks=config.parallel_config.tensor_parallel_size // replicas,
         packing=json.dumps(packing),
     )
+    reach = group.window - 1 if group.manager == WINDOW else 1 if group.manager == RECURRENT else None
+    return kv.Group(layout, group.block_tokens, reach)
 
 
 def model_of(config: VllmConfig, settings: Settings) -> str:

@@ -14,23 +14,25 @@ from rangewell import kv
 class Greeting(KVConnectorHandshakeMetadata):
     """From each worker at the start, since only a worker knows how its kernels pack a page."""
 
-    layout: kv.Layout
+    groups: tuple[kv.Group, ...]
 
 
 @dataclasses.dataclass
 class Load:
     request_id: str
-    matches: list[kv.Match]  # One for each rank.
-    page_ids: list[int]
-    start: int  # In tokens.
-    stop: int
+    hit: kv.Hit  # For all ranks.
+    page_ids: list[list[int]]  # For each group, the page of each block.
+    start: int  # The tokens that the engine holds itself.
+    timeout: float
 
 
 @dataclasses.dataclass
 class Save:
     request_id: str
     prompt: kv.Prompt
-    page_ids: list[int]
+    page_ids: list[list[int]]
+    checkpoints: list[int]
+    ranks: list[int]  # Of several ranks with the same state, only one stores it.
 
 
 @dataclasses.dataclass

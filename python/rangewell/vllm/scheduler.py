@@ -2,17 +2,22 @@
 
 import concurrent.futures
 import dataclasses
+import math
+import random
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from vllm.logger import init_logger
+from vllm.v1.core.block_pool import BlockPool
 from vllm.v1.request import Request, RequestStatus
 
-import rangewell
 from rangewell import kv
+from rangewell.kv.link import Link
 from rangewell.kv.throttle import ThrottledLog
-from rangewell.vllm.link import Link, seconds_until
+from rangewell.vllm.checkpoints import Checkpoints
+from rangewell.vllm.costs import Costs
 from rangewell.vllm.messages import Load, Save, Transfers
+from rangewell.vllm.metrics import Recorder
 from rangewell.vllm.settings import Settings
 
 _log = init_logger("vllm.rangewell")
@@ -22,36 +27,49 @@ _log = init_logger("vllm.rangewell")
 _BRIEF_WAIT = 0.002
 
 _COMPLETED = (RequestStatus.FINISHED_STOPPED, RequestStatus.FINISHED_LENGTH_CAPPED)
+_MATCH_FAILED = "Rangewell could not match a prompt, so it will be computed"
 
 
 @dataclasses.dataclass
 class _Lookup:
     began: float
-    matches: concurrent.futures.Future[list[kv.Match]]
+    hit: concurrent.futures.Future[kv.Hit]
     local_tokens: int = 0  # What the engine held itself, when it last asked.
 
 
 class SchedulerSide:
-    def __init__(self, settings: Settings, layouts: list[kv.Layout], *, loads: bool, saves: bool) -> None:
+    def __init__(
+        self, settings: Settings, ranks: Sequence[tuple[kv.Group, ...]], blocks: BlockPool, recorder: Recorder
+    ) -> None:
+        """`ranks` has the groups of each tensor-parallel rank."""
         self._settings = settings
-        self._layouts = layouts
-        self._block_tokens = layouts[0].block_tokens
-        self._loads = loads
-        self._saves = saves
-        self._link = Link(settings)
+        self._recorder = recorder
+        self._hash_tokens = blocks.hash_block_size
+        self._block_tokens = math.gcd(*(group.block_tokens for group in ranks[0]))
+        # With MLA, or fewer heads than ranks, several ranks hold the same state.
+        self._ranks_by_state: dict[tuple[kv.Group, ...], list[int]] = {}
+        for rank, groups in enumerate(ranks):
+            self._ranks_by_state.setdefault(groups, []).append(rank)
+        all_groups = [group for groups in self._ranks_by_state for group in groups]
+        self._link = Link(settings, lambda pool: kv.HybridCache(pool, all_groups))
+        self._checkpoints = Checkpoints(blocks, ranks[0])
+        token_bytes = sum(group.layout.block_bytes // group.block_tokens for group in ranks[0])
+        self._policy = kv.LoadPolicy(token_bytes, settings.load_timeout)
+        self._costs = Costs(self._policy)
         self._warnings = ThrottledLog(_log)
         self._threads = concurrent.futures.ThreadPoolExecutor(settings.threads, "rangewell-match")
+        self._random = random.Random()  # vLLM seeds the global one.
         self._lookups: dict[str, _Lookup] = {}
-        self._saving: set[str] = set()
         self._next = Transfers()
 
     def start_match(self, request: Request) -> None:
-        # The last token is always computed, since its logits are needed.
-        prompt = self._prompt_of(request, request.num_tokens - 1)
-        if self._loads and prompt.ids:
-            began = time.monotonic()
-            matches = self._threads.submit(self._match, request.request_id, prompt, began)
-            self._lookups[request.request_id] = _Lookup(began, matches)
+        with self._warnings.guard(_MATCH_FAILED):
+            # The last token is always computed, since its logits are needed.
+            prompt = self._prompt_of(request, request.num_tokens - 1)
+            if prompt.ids:
+                began = time.monotonic()
+                hit = self._threads.submit(self._match, request.request_id, prompt, began)
+                self._lookups[request.request_id] = _Lookup(began, hit)
 
     def tokens_to_load(self, request: Request, local_tokens: int) -> int | None:
         """None while the match is under way."""
@@ -60,41 +78,59 @@ class SchedulerSide:
             return 0
         waited = time.monotonic() - lookup.began
         try:
-            matches = lookup.matches.result(timeout=max(_BRIEF_WAIT - waited, 0))
+            hit = lookup.hit.result(timeout=max(_BRIEF_WAIT - waited, 0))
         except concurrent.futures.TimeoutError:
             return None
+        if hit.shared_tokens > max(hit.tokens, local_tokens, request.shared_prefix_boundary):
+            # Two prompts have parted here, so more will. This has vLLM keep a checkpoint for us to save.
+            request.shared_prefix_boundary = hit.shared_tokens
         lookup.local_tokens = local_tokens
-        return max(min((match.tokens for match in matches), default=0) - local_tokens, 0)
+        tokens = max(hit.tokens - local_tokens, 0)
+        return tokens if self._settings.always_load or self._policy.worth_loading(tokens) else 0
 
-    def start_load(self, request: Request, page_ids: list[int], tokens: int) -> None:
+    def start_load(self, request: Request, page_ids: Sequence[list[int]], tokens: int) -> None:
         # Forgetting the match gives a request one load. vLLM asks again after a failed one, and offering the
         # same match would keep it from ever computing.
         lookup = self._lookups.pop(request.request_id, None)
-        if lookup is not None and tokens:
-            start = lookup.local_tokens
-            load = Load(request.request_id, lookup.matches.result(), page_ids, start, start + tokens)
-            self._next.loads.append(load)
+        if lookup is None:
+            return
+        start = lookup.local_tokens
+        if not tokens:
+            self._costs.prefill_began(request, request.num_tokens - start)
+            return
+        self._costs.load_began(request, tokens)
+        hit = dataclasses.replace(lookup.hit.result(), tokens=start + tokens)
+        timeout = self._policy.timeout(tokens)
+        self._next.loads.append(Load(request.request_id, hit, list(page_ids), start, timeout))
 
-    def start_save(self, request: Request, page_ids: list[int]) -> bool:
-        """Returns whether the finished request's pages must be kept until the workers have saved them."""
+    def forget(self, request: Request) -> None:
         self._lookups.pop(request.request_id, None)
-        # An aborted request's pages may be in mid-load. And a slow pool must not hold all the engine's pages.
-        if not self._saves or request.status not in _COMPLETED:
+
+    def start_save(self, request: Request, tables: Sequence[list[int]]) -> bool:
+        """Returns whether the finished request's pages must be kept until the workers have saved them."""
+        if request.status not in _COMPLETED:  # An aborted request's pages may be in mid-load.
             return False
-        if len(self._saving) >= self._settings.max_pending_saves:
-            return False
-        computed = min(request.num_computed_tokens - request.num_in_flight_tokens, request.num_tokens - 1)
-        prompt = self._prompt_of(request, computed)
-        if not prompt.ids:
-            return False
-        self._saving.add(request.request_id)
-        self._next.saves.append(Save(request.request_id, prompt, page_ids[: len(prompt.ids)]))
-        return True
+        with self._warnings.guard("Rangewell could not begin a save"):
+            # A slow pool must not hold all the engine's pages.
+            if len(self._checkpoints) < self._settings.max_pending_saves:
+                prompt = self._prompt_of(request, request.num_tokens - 1)
+                ranks = [self._random.choice(equals) for equals in self._ranks_by_state.values()]
+                checkpoints, page_ids = self._checkpoints.hold(request, tables)
+                if checkpoints:
+                    self._next.saves.append(Save(request.request_id, prompt, page_ids, checkpoints, ranks))
+                return bool(checkpoints)
+        self._recorder.record(failed_saves=1)
+        return False
+
+    def loads_ended(self, request_ids: Iterable[str]) -> None:
+        self._costs.loads_ended(request_ids)
 
     def saves_ended(self, request_ids: Iterable[str]) -> None:
-        self._saving.difference_update(request_ids)
+        for request_id in request_ids:
+            self._checkpoints.release(request_id)
 
     def take_transfers(self) -> Transfers:
+        self._costs.note_first_tokens()
         transfers, self._next = self._next, Transfers()
         return transfers
 
@@ -104,24 +140,18 @@ class SchedulerSide:
 
     def _prompt_of(self, request: Request, tokens: int) -> kv.Prompt:
         # vLLM's hashes already cover the LoRA adapter, the tenant's cache_salt, images and embeddings.
-        hashes = request.block_hashes[: max(tokens, 0) // self._block_tokens]
+        step = self._block_tokens // self._hash_tokens
+        hashes = request.block_hashes[step - 1 : max(tokens, 0) // self._hash_tokens : step]
         return kv.Prompt.from_hashes(hashes, self._block_tokens)
 
-    def _match(self, request_id: str, prompt: kv.Prompt, began: float) -> list[kv.Match]:
+    def _match(self, request_id: str, prompt: kv.Prompt, began: float) -> kv.Hit:
         deadline = began + self._settings.match_timeout
-        matches = []
-        try:
-            for layout in self._layouts:
-                if time.monotonic() >= deadline:
-                    raise rangewell.Timeout("match_timeout passed")
-                matches.append(
-                    self._link.cache(layout, deadline).match(prompt, timeout=seconds_until(deadline))
-                )
-                if not matches[-1].blocks:
-                    return []
-        except Exception as error:  # Whatever it was, the engine can compute the prompt.
-            self._warnings.warn("Rangewell could not match a prompt, so it will be computed", error)
-            return []
-        tokens, last = min(match.tokens for match in matches), matches[0].pieces[-1].key
-        _log.info("Rangewell matched %d tokens, ending in %s, for %s", tokens, last, request_id)
-        return matches
+        hit = kv.Hit()
+        with self._warnings.guard(_MATCH_FAILED):
+            hit = self._link.get(deadline).match(prompt, timeout=deadline - time.monotonic())
+            self._recorder.record(lookups=self._link.take_lookups(), matched_tokens=hit.tokens)
+            if hit.tokens:
+                last = list(hit.matches.values())[-1].pieces[-1].key
+                _log.info("Rangewell matched %d tokens, ending in %s, for %s", hit.tokens, last, request_id)
+        self._recorder.record(match_seconds=time.monotonic() - began)
+        return hit

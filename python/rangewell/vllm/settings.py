@@ -1,61 +1,57 @@
 """The connector's settings, and the engine configurations that it refuses."""
 
 import dataclasses
-import os
-from collections.abc import Sequence
 
-from vllm.config import VllmConfig
-from vllm.v1.kv_cache_interface import FullAttentionSpec, KVCacheConfig
+from vllm.config import VllmConfig, get_current_vllm_config_or_none
+from vllm.model_executor.layers.attention.prefill_prefix_lm_attention import PrefillPrefixLMAttention
+
+from rangewell.kv import settings
+from rangewell.vllm.releases import CacheGroup
+
+FULL, WINDOW, RECURRENT = "FullAttentionManager", "SlidingWindowManager", "MambaManager"
 
 
 @dataclasses.dataclass(frozen=True)
-class Settings:
-    """The keys of `kv_connector_extra_config`. Times are in seconds."""
+class Settings(settings.Settings):
+    """The keys of `kv_connector_extra_config`."""
 
-    pool: str = ""
-    namespace: str = "default"
-    model_id: str = ""
-    ignore_settings: Sequence[str] = ()
-    match_timeout: float = 0.25
-    load_timeout: float = 2.0
-    save_timeout: float = 10.0
+    ignore_settings: list[str] = dataclasses.field(default_factory=list)
+    always_load: bool = False
     max_pending_saves: int = 16
     threads: int = 4
 
-    @classmethod
-    def of(cls, config: VllmConfig) -> "Settings":
-        given = config.kv_transfer_config.kv_connector_extra_config
-        known = [field.name for field in dataclasses.fields(cls)]
-        if unknown := sorted(set(given) - set(known)):
-            raise ValueError(f"kv_connector_extra_config has unknown keys {unknown}: Rangewell's are {known}")
-        settings = cls(**{"pool": os.environ.get("RANGEWELL_POOL", ""), **given})
-        if not settings.pool:
-            raise ValueError(
-                'Name the meta servers as "pool" in kv_connector_extra_config, or in RANGEWELL_POOL'
-            )
-        if isinstance(settings.ignore_settings, str):
-            raise ValueError('"ignore_settings" is a list of names, such as ["model_config.seed"]')
-        return settings
+
+def recompute_failed_loads(config: VllmConfig) -> None:
+    """By default vLLM fails a request whose load fails, but in a cache that is an ordinary eviction."""
+    config.kv_transfer_config.kv_load_failure_policy = "recompute"
+    # A connector that is one of several is given a copy of the configuration, which the scheduler ignores.
+    engine = get_current_vllm_config_or_none() or config
+    if engine.kv_transfer_config.kv_load_failure_policy != "recompute":
+        raise ValueError('Rangewell needs "kv_load_failure_policy": "recompute" in --kv-transfer-config')
 
 
-def refuse_unsupported(config: VllmConfig, cache: KVCacheConfig) -> None:
+def refuse_unsupported(config: VllmConfig, groups: list[CacheGroup]) -> None:
     """Stops an engine at its start, if it could later fail requests or share state that it should not."""
-    if config.kv_transfer_config.kv_load_failure_policy != "recompute":
-        raise ValueError(
-            'Add "kv_load_failure_policy": "recompute" to --kv-transfer-config. '
-            "Without it, an object evicted between its match and its load would fail the request."
-        )
     parallel = config.parallel_config
-    specs = [group.kv_cache_spec for group in cache.kv_cache_groups]
+    context_ranks = parallel.decode_context_parallel_size * parallel.prefill_context_parallel_size
+    layers = config.compilation_config.static_forward_context.values()
+    kinds = {group.manager for group in groups}
+    unknown = sorted(kinds - {FULL, WINDOW, RECURRENT})
     features = {
         "pipeline parallelism": parallel.pipeline_parallel_size > 1,
-        "context parallelism": parallel.decode_context_parallel_size * parallel.prefill_context_parallel_size
-        > 1,
+        "context parallelism": context_ranks > 1,
         "speculative decoding": config.speculative_config is not None,
-        "models whose layers don't all keep causal attention state of one shape for every token": (
-            len(specs) != 1 or not isinstance(specs[0], FullAttentionSpec) or specs[0].non_causal
-        ),
+        "a model that keeps no state between tokens": not groups,
+        "attention that is not causal": config.attention_config.use_non_causal
+        or any(isinstance(layer, PrefillPrefixLMAttention) for layer in layers),
+        f"the state that this model keeps with vLLM's {' and '.join(unknown)}": bool(unknown),
+        "state that vLLM can't restore from a prefix": not all(group.shareable for group in groups),
+        # The states between blocks are kept nowhere but in vLLM's own cache.
+        "recurrent layers without --enable-prefix-caching": RECURRENT in kinds
+        and not config.cache_config.enable_prefix_caching,
     }
     for feature, used in features.items():
         if used:
-            raise ValueError(f"Rangewell's connector does not support {feature}: run this engine without it")
+            raise ValueError(
+                f"Rangewell's connector does not support {feature}: change that, or leave the connector out"
+            )

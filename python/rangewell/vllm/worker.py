@@ -2,99 +2,111 @@
 
 import concurrent.futures
 import functools
+import queue
 import time
-from collections.abc import Callable
-from typing import TypeVar
+from collections.abc import Sequence
 
-import torch
 from vllm.logger import init_logger
 
 from rangewell import kv
+from rangewell.kv.link import Link, seconds_until
 from rangewell.kv.throttle import ThrottledLog
-from rangewell.vllm.link import Link, seconds_until
 from rangewell.vllm.messages import Load, Save
+from rangewell.vllm.metrics import Recorder
 from rangewell.vllm.settings import Settings
 
 _log = init_logger("vllm.rangewell")
 
-T = TypeVar("T")
+_LOAD_FAILED = "Rangewell could not load a prefix, so it will be computed"
+_SAVE_FAILED = "Rangewell did not save a request"
 
 
 class WorkerSide:
-    def __init__(self, settings: Settings, layout: kv.Layout, layers: list[torch.Tensor]) -> None:
-        self.layout = layout
+    """Every load and save that is started is reported once as ended, whatever fails: vLLM waits for that."""
+
+    def __init__(
+        self,
+        settings: Settings,
+        rank: int,
+        groups: dict[kv.Group, kv.PagedMemory],
+        recorder: Recorder,
+    ) -> None:
+        self.groups = tuple(groups)
+        self._memories = list(groups.values())
         self._settings = settings
-        self._memory = kv.PagedMemory(layers)
-        self._link = Link(settings)
+        self._rank = rank
+        self._recorder = recorder
+        self._link = Link(settings, lambda pool: kv.HybridCache(pool, self.groups))
         self._warnings = ThrottledLog(_log)
         # Separate threads, so that no load waits behind a save.
         self._loaders = concurrent.futures.ThreadPoolExecutor(settings.threads, "rangewell-load")
         self._savers = concurrent.futures.ThreadPoolExecutor(settings.threads, "rangewell-save")
-        self._loads: dict[str, concurrent.futures.Future[list[int]]] = {}
-        self._saves: dict[str, concurrent.futures.Future[None]] = {}
+        self._ended_loads: queue.SimpleQueue[tuple[Load, int]] = queue.SimpleQueue()
+        self._ended_saves: queue.SimpleQueue[str] = queue.SimpleQueue()
 
     def start_load(self, load: Load) -> None:
-        deadline = time.monotonic() + self._settings.load_timeout
-        size = self.layout.block_tokens
-        all_pages = load.page_ids[load.start // size : load.stop // size]
-        work = functools.partial(self._load, load, deadline)
-        self._loads[load.request_id] = self._start(self._loaders, work, load, all_pages)
+        with self._warnings.guard(_LOAD_FAILED):
+            self._loaders.submit(self._load, load, self._states(load.page_ids), time.monotonic())
+            return
+        self._end_load(load, load.start)
 
     def start_save(self, save: Save) -> None:
-        work = functools.partial(self._save, save, time.monotonic() + self._settings.save_timeout)
-        self._saves[save.request_id] = self._start(self._savers, work, save, None)
+        if self._rank in save.ranks:
+            with self._warnings.guard(_SAVE_FAILED):
+                self._savers.submit(self._save, save, self._states(save.page_ids), time.monotonic())
+                return
+        self._ended_saves.put(save.request_id)
 
-    def take_ended_loads(self) -> dict[str, list[int]]:
-        """For each request whose load has ended, the pages that must be computed after all."""
-        ended = [request_id for request_id, load in self._loads.items() if load.done()]
-        return {request_id: self._loads.pop(request_id).result() for request_id in ended}
+    def take_ended_loads(self) -> list[tuple[Load, int]]:
+        """Each comes with the token at which its request can be resumed."""
+        return [self._ended_loads.get() for _ in range(self._ended_loads.qsize())]
 
     def take_ended_saves(self) -> set[str]:
-        ended = {request_id for request_id, save in self._saves.items() if save.done()}
-        for request_id in ended:
-            self._saves.pop(request_id).result()
-        return ended
+        return {self._ended_saves.get() for _ in range(self._ended_saves.qsize())}
 
     def close(self) -> None:
         self._loaders.shutdown(cancel_futures=True)
         self._savers.shutdown(cancel_futures=True)
         self._link.close()
 
-    def _start(
-        self,
-        threads: concurrent.futures.Executor,
-        work: Callable[[kv.State], T],
-        transfer: Load | Save,
-        otherwise: T,
-    ) -> concurrent.futures.Future[T]:
-        """The result is `otherwise` if `work` fails in any way: vLLM waits to hear that it has ended."""
+    def _states(self, page_ids: list[list[int]]) -> list[kv.State]:
+        """Call this on the model's thread, so that copies are ordered after the model's work."""
+        return [memory.pages(ids) for memory, ids in zip(self._memories, page_ids, strict=True)]
 
-        def guarded(state: kv.State) -> T:
-            with self._warnings.guard("A load or save in Rangewell was given up"):
-                return work(state)
-            return otherwise
+    def _load(self, load: Load, states: Sequence[kv.State], began: float) -> None:
+        start, stop = load.start, load.hit.tokens
+        _log.info("Rangewell is loading tokens %d to %d for %s", start, stop, load.request_id)
+        deadline = began + load.timeout
+        good = start
+        with self._warnings.guard(_LOAD_FAILED):
+            good = self._link.get(deadline).load(
+                load.hit, states, start=start, timeout=seconds_until(deadline)
+            )
+        size = sum(len(group.blocks_needed(good, start)) * group.layout.block_bytes for group in self.groups)
+        self._recorder.record(loaded_bytes=size, load_seconds=time.monotonic() - began)
+        _log.info("Rangewell loaded %d of %d tokens for %s", good - start, stop - start, load.request_id)
+        self._end_load(load, good)
 
-        with self._warnings.guard("A load or save in Rangewell could not begin"):
-            # The state is made here, on the model's thread, to be ordered after the model's work.
-            state = self._memory.pages(transfer.page_ids)
-            return threads.submit(guarded, state)
-        failed: concurrent.futures.Future[T] = concurrent.futures.Future()
-        failed.set_result(otherwise)
-        return failed
+    def _end_load(self, load: Load, good: int) -> None:
+        self._recorder.record(failed_loads=int(good < load.hit.tokens))
+        self._ended_loads.put((load, good))
 
-    def _load(self, load: Load, deadline: float, state: kv.State) -> list[int]:
-        _log.info("Rangewell is loading tokens %d to %d for %s", load.start, load.stop, load.request_id)
-        good = load.start
-        with self._warnings.guard("Rangewell could not load a prefix, so it will be computed"):
-            cache = self._link.cache(self.layout, deadline)
-            match = load.matches[self.layout.rank]
-            good = cache.load(match, state, start=load.start, stop=load.stop, timeout=seconds_until(deadline))
-        size = self.layout.block_tokens
-        wanted = load.stop - load.start
-        _log.info("Rangewell loaded %d of %d tokens for %s", good - load.start, wanted, load.request_id)
-        return load.page_ids[good // size : load.stop // size]
-
-    def _save(self, save: Save, deadline: float, state: kv.State) -> None:
-        cache = self._link.cache(self.layout, deadline)
-        stored = cache.save(save.prompt, state, timeout=seconds_until(deadline))
-        _log.info("Rangewell saved %d new tokens for %s", stored, save.request_id)
+    def _save(self, save: Save, states: Sequence[kv.State], began: float) -> None:
+        deadline = began + self._settings.save_timeout
+        release_pages = functools.cache(lambda: self._ended_saves.put(save.request_id))  # Only once.
+        size = None
+        with self._warnings.guard(_SAVE_FAILED):
+            stored = self._link.get(deadline).save(
+                save.prompt,
+                states,
+                save.checkpoints,
+                timeout=seconds_until(deadline),
+                on_copied=release_pages,
+            )
+            size = sum(blocks * g.layout.block_bytes for blocks, g in zip(stored, self.groups, strict=True))
+            tokens = max(blocks * g.block_tokens for blocks, g in zip(stored, self.groups, strict=True))
+            _log.info("Rangewell saved %d new tokens for %s (%d bytes)", tokens, save.request_id, size)
+        self._recorder.record(
+            saved_bytes=size or 0, failed_saves=int(size is None), save_seconds=time.monotonic() - began
+        )
+        release_pages()

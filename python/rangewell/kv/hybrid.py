@@ -1,0 +1,198 @@
+"""Match, load and save for a model whose layers form several groups, each with its own kind of state.
+
+To resume a prompt at some token, a layer with full attention needs the state of every earlier block. One
+with a sliding window needs only the last few blocks, and a recurrent one (Mamba, linear attention) only the
+state that the last block left. Engines discard the rest as they go, so those two kinds can be saved only at
+a few tokens, which we call checkpoints. A hit is a token at which every group has what it needs.
+
+Each group has a PrefixCache. A window's chains of objects begin where a checkpoint's window begins, and
+where windows overlap the later one continues the earlier one's chain. To learn where to look, a match first
+follows the index: one more chain, with a byte for each block, whose objects end at the checkpoints.
+"""
+
+import dataclasses
+import math
+import time
+from collections.abc import Callable, Sequence
+
+import rangewell
+from rangewell.kv.cache import PrefixCache
+from rangewell.kv.layout import Layout
+from rangewell.kv.link import seconds_until
+from rangewell.kv.prompt import Prompt
+from rangewell.kv.state import State, Tensors
+from rangewell.kv.tree import Match
+
+# These bound the lookups that a match spends on a prompt whose windows have been evicted.
+_MAX_CHECKPOINTS_TRIED = 4
+_MAX_CHAINS_TRIED = 6
+
+
+@dataclasses.dataclass(frozen=True)
+class Group:
+    """Layers that keep the same kind of state. No two groups may have equal layouts.
+
+    A recurrent group has one state for a whole block, so its layout counts a block as a single token.
+    """
+
+    layout: Layout
+    block_tokens: int
+    reach: int | None = None
+    """How many earlier tokens' state a token needs: None for all, a window less one, or 1 if recurrent."""
+
+    def blocks_needed(self, tokens: int, held: int = 0) -> range:
+        """The blocks needed to resume after so many tokens, by an engine that can resume after `held`."""
+        first = held if self.reach is None else max(tokens - self.reach, held)
+        return range(first // self.block_tokens, tokens // self.block_tokens)
+
+
+@dataclasses.dataclass(frozen=True)
+class Hit:
+    """It can be pickled for another process."""
+
+    tokens: int = 0
+    shared_tokens: int = 0
+    """How far an earlier request shared this prompt. If that is past `tokens`, save a checkpoint there."""
+    matches: dict[Layout, Match] = dataclasses.field(default_factory=dict)
+
+
+def alignment_of(groups: Sequence[Group]) -> int:
+    """Hits and checkpoints are multiples of this many tokens."""
+    return math.lcm(*(group.block_tokens for group in groups))
+
+
+def resumes_anywhere(groups: Sequence[Group]) -> bool:
+    """Whether the beginning of a load is of use without its end."""
+    return len(groups) == 1 and groups[0].reach is None
+
+
+class HybridCache:
+    """Thread-safe, and fails as a PrefixCache does. A prompt's blocks must divide those of every group.
+
+    To match for all tensor-parallel ranks at once, give it the groups of them all.
+    """
+
+    def __init__(self, pool: rangewell.Pool, groups: Sequence[Group]) -> None:
+        self._groups = groups
+        self._full = [group for group in groups if group.reach is None]
+        self._windows = [group for group in groups if group.reach is not None]
+        self._index = Group(Layout(groups[0].layout.model, "checkpoints", 1, 1, 1), alignment_of(groups))
+        self._caches = {group: PrefixCache(pool, group.layout) for group in (*groups, self._index)}
+
+    def match(self, prompt: Prompt, *, timeout: float = 1.0) -> Hit:
+        deadline = time.monotonic() + timeout
+        shared = prompt.tokens
+        checkpoints: list[int] = []
+        if self._windows:
+            checkpoints = self._checkpoints(prompt, deadline)
+            shared = max(checkpoints, default=0)
+        matches = {}
+        for group in self._full:
+            matches[group.layout] = self._match(group, prompt, 0, shared, deadline)
+            shared = matches[group.layout].blocks * group.block_tokens
+        shared -= shared % self._index.block_tokens
+
+        candidates = [shared, *(tokens for tokens in reversed(checkpoints) if tokens < shared)]
+        for tokens in filter(None, candidates[:_MAX_CHECKPOINTS_TRIED]):
+            for group in self._windows:
+                matches[group.layout] = self._match_window(group, prompt, tokens, checkpoints, deadline)
+                if matches[group.layout].blocks < group.blocks_needed(tokens).stop:
+                    break
+            else:
+                return Hit(tokens, shared, matches)
+        return Hit(0, shared)
+
+    def load(self, hit: Hit, states: Sequence[State], *, start: int = 0, timeout: float = 5.0) -> int:
+        """Loads what each group needs to resume at the hit, less the blocks before token `start`.
+
+        Returns the token at which the prompt can be resumed, between `start` and `hit.tokens`.
+        """
+        deadline = time.monotonic() + timeout
+        good = hit.tokens
+        for group, state in zip(self._groups, states, strict=True):
+            blocks, size = group.blocks_needed(hit.tokens, start), group.layout.block_tokens
+            loaded = self._caches[group].load(
+                hit.matches[group.layout],
+                state,
+                start=blocks.start * size,
+                stop=blocks.stop * size,
+                timeout=seconds_until(deadline),
+            )
+            good = loaded // size * group.block_tokens
+            if good < hit.tokens and not resumes_anywhere(self._groups):
+                return start
+        return good
+
+    def save(
+        self,
+        prompt: Prompt,
+        states: Sequence[State],
+        checkpoints: Sequence[int],
+        *,
+        timeout: float = 30.0,
+        on_copied: Callable[[], object] | None = None,
+    ) -> list[int]:
+        """Stores what the pool lacks to resume at each checkpoint. Returns the new blocks of each group.
+
+        `checkpoints` are tokens, in rising order. Only the blocks that they need are read from `states`.
+        `on_copied()` says that those may be changed. A save that fails may end without calling it.
+        """
+        deadline = time.monotonic() + timeout
+        known = sorted({*self._checkpoints(prompt, deadline), *checkpoints}) if self._windows else []
+        stored = dict.fromkeys(self._groups, 0)
+        for group, state in zip(self._groups, states, strict=True):
+            for tokens in checkpoints[-1:] if group.reach is None else checkpoints:
+                last = (group, tokens) == (self._groups[-1], checkpoints[-1])
+                match = (
+                    None
+                    if group.reach is None
+                    else self._match_window(group, prompt, tokens, known, deadline)
+                )
+                stored[group] += self._caches[group].save(
+                    _prompt_for(group, prompt, tokens),
+                    state,
+                    match=match,
+                    timeout=deadline - time.monotonic(),
+                    on_copied=on_copied if last else None,
+                )
+        for tokens in checkpoints if self._windows else ():
+            marks = _prompt_for(self._index, prompt, tokens)
+            self._caches[self._index].save(
+                marks, Tensors([bytes(marks.tokens)]), timeout=deadline - time.monotonic()
+            )
+        return [tokens // group.layout.block_tokens for group, tokens in stored.items()]
+
+    def _checkpoints(self, prompt: Prompt, deadline: float) -> list[int]:
+        """Where earlier requests left checkpoints or parted from this prompt, in rising order."""
+        match = self._match(self._index, prompt, 0, prompt.tokens, deadline)
+        return [piece.stop * self._index.block_tokens for piece in match.pieces]
+
+    def _match_window(
+        self, group: Group, prompt: Prompt, tokens: int, checkpoints: list[int], deadline: float
+    ) -> Match:
+        """The chain that holds the first block of the window before `tokens`, or an empty one from there."""
+        needed = group.blocks_needed(tokens)
+        # An object begins where a checkpoint's window does, or continues from a checkpoint.
+        windows = [group.blocks_needed(each) for each in (tokens, *checkpoints)]
+        starts = {edge for window in windows for edge in (window.start, window.stop)}
+        nearby = [start for start in starts if needed.start - len(needed) < start <= needed.start]
+        for start in sorted(nearby, reverse=True)[:_MAX_CHAINS_TRIED]:
+            match = self._match(group, prompt, start, tokens, deadline)
+            if match.blocks > needed.start:
+                return match
+        return Match(group.layout, _prompt_for(group, prompt, tokens), (), needed.start)
+
+    def _match(self, group: Group, prompt: Prompt, first_block: int, tokens: int, deadline: float) -> Match:
+        return self._caches[group].match(
+            _prompt_for(group, prompt, tokens),
+            start=first_block * group.layout.block_tokens,
+            timeout=deadline - time.monotonic(),
+        )
+
+
+def _prompt_for(group: Group, prompt: Prompt, tokens: int) -> Prompt:
+    """The first `tokens` in the group's blocks. Ids are chained, so a block's last id stands for it all."""
+    step, rest = divmod(group.block_tokens, prompt.block_tokens)
+    if rest:
+        raise ValueError(f"the prompt's blocks of {prompt.block_tokens} don't divide {group.block_tokens}")
+    return Prompt(prompt.ids[step - 1 : tokens // prompt.block_tokens : step], group.layout.block_tokens)

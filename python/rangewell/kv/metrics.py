@@ -1,0 +1,16 @@
+"""The figures that every connector reports, each through its engine's own metrics."""
+
+COUNTERS = {
+    "lookups": "Keys looked up in Rangewell.",
+    "matched_tokens": "Tokens that matches found in Rangewell.",
+    "loaded_bytes": "Bytes loaded from Rangewell.",
+    "saved_bytes": "New bytes saved in Rangewell.",
+    "failed_loads": "Loads from Rangewell that came up short.",
+    "failed_saves": "Saves to Rangewell that failed or were dropped.",
+}
+HISTOGRAMS = {
+    "match_seconds": "How long it took to learn what Rangewell holds.",
+    "load_seconds": "How long a load from Rangewell took.",
+    "save_seconds": "How long a save to Rangewell took.",
+}
+BUCKETS = [0.0005 * 2**power for power in range(16)]

@@ -1,0 +1,45 @@
+"""The settings that every engine's connector takes, from wherever its engine lets a user write them."""
+
+import dataclasses
+import os
+from collections.abc import Mapping, Sequence
+from typing import Any, TypeVar
+
+S = TypeVar("S", bound="Settings")
+
+
+@dataclasses.dataclass(frozen=True)
+class Settings:
+    """A connector adds its own by subclassing. Times are in seconds. docs/engines.md explains each."""
+
+    pool: str = ""
+    namespace: str = "default"
+    model_id: str = ""
+    match_timeout: float = 0.25
+    load_timeout: float = 2.0
+    save_timeout: float = 10.0
+
+    @classmethod
+    def parse(cls: type[S], given: Mapping[str, Any], where: str) -> S:
+        """Raises ValueError for a mistake, which should stop an engine at its start. `where` is for that."""
+        defaults = dataclasses.asdict(cls())
+        if unknown := sorted(given.keys() - defaults.keys()):
+            raise ValueError(f"{where} has unknown keys {unknown}: Rangewell's are {list(defaults)}")
+        for name, value in given.items():
+            kind = type(defaults[name])
+            if not isinstance(value, int | float if kind is float else kind):
+                raise ValueError(f'"{name}" in {where} must be like {defaults[name]!r}, not {value!r}')
+        settings = cls(**{"pool": os.environ.get("RANGEWELL_POOL", ""), **given})
+        if not settings.pool:
+            raise ValueError(f'Name the meta servers as "pool" in {where}, or in RANGEWELL_POOL')
+        return settings
+
+
+def refuse_unknown_release(engine: str, version: str, known: Sequence[str]) -> None:
+    """`known` has releases such as "0.36", each of which stands for its patches too."""
+    if ".".join(version.split(".")[:2]) not in known and os.environ.get("RANGEWELL_UNTESTED_ENGINE") != "1":
+        raise RuntimeError(
+            f"Rangewell's connector knows {engine} {' and '.join(known)}, but this is {version}. Install a "
+            "release that it knows, or a newer Rangewell. To try it anyway, set RANGEWELL_UNTESTED_ENGINE=1 "
+            "and check the answers: engines change their interfaces with most releases."
+        )

@@ -1,0 +1,74 @@
+"""The connector's figures, on their way from the scheduler and the workers to vLLM's /metrics and its log."""
+
+import collections
+import threading
+from typing import Any
+
+from vllm.distributed.kv_transfer.kv_connector.v1.metrics import KVConnectorPromMetrics, KVConnectorStats
+
+from rangewell.kv.metrics import BUCKETS, COUNTERS, HISTOGRAMS
+
+
+class Stats(KVConnectorStats):
+    """`data` has a list of observations for each counter and histogram."""
+
+    def reset(self) -> None:
+        self.data = {}
+
+    def is_empty(self) -> bool:
+        return not self.data
+
+    def aggregate(self, other: KVConnectorStats) -> "Stats":
+        for name, values in other.data.items():
+            self.data.setdefault(name, []).extend(values)
+        return self
+
+    def reduce(self) -> dict[str, int | float]:
+        totals = {name: sum(self.data[name]) for name in COUNTERS if name in self.data}
+        longest = {f"max_{name}": round(max(self.data[name]), 4) for name in HISTOGRAMS if name in self.data}
+        return totals | longest
+
+
+class Recorder:
+    """Collects observations from any thread, until vLLM takes them with its next step."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._data: dict[str, list[float]] = collections.defaultdict(list)
+
+    def record(self, **observations: float) -> None:
+        with self._lock:
+            for name, value in observations.items():
+                self._data[name].append(value)
+
+    def take(self) -> Stats | None:
+        with self._lock:
+            data = dict(self._data)
+            self._data.clear()
+        return Stats(data) if data else None
+
+
+class Exporter(KVConnectorPromMetrics):
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self._metrics = {}
+        for name, meaning in COUNTERS.items():
+            self._metrics[name] = self._counter_cls(
+                name=f"vllm:rangewell_{name}", documentation=meaning, labelnames=self._labelnames
+            )
+        for name, meaning in HISTOGRAMS.items():
+            self._metrics[name] = self._histogram_cls(
+                name=f"vllm:rangewell_{name}",
+                documentation=meaning,
+                labelnames=self._labelnames,
+                buckets=BUCKETS,
+            )
+        for labels in self.per_engine_labelvalues.values():
+            for metric in self._metrics.values():
+                metric.labels(*labels)  # Shows a zero until something happens.
+
+    def observe(self, transfer_stats_data: dict[str, Any], engine_idx: int = 0) -> None:
+        for name, values in transfer_stats_data.items():
+            metric = self._metrics[name].labels(*self.per_engine_labelvalues[engine_idx])
+            for value in values:
+                (metric.inc if name in COUNTERS else metric.observe)(value)
