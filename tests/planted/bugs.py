@@ -147,6 +147,30 @@ BUGS = [
         "if (!doubt_ || wire::VersionOf(verdict.version()) != doubt_->version) { return Conclude(false);",
     ),
     Bug(
+        "a hostile tenant's bug: an answer about an old entry is given to a new one of the same version",
+        "src/meta/catalog.cc",
+        "entry != nullptr && entry->serial == serial ? entry : nullptr",
+        "serial != 0 ? entry : nullptr",
+    ),
+    Bug(
+        "a hostile tenant's bug: a replica backs any key",
+        "src/node/store.cc",
+        "replica.holding.key != key || replica.digest != digest",
+        "key.empty() && digest.empty()",
+    ),
+    Bug(
+        "a hostile tenant's bug: a write gets all the memory that it announces",
+        "src/node/incoming_write.cc",
+        "store_.advance()",
+        "object_->size()",
+    ),
+    Bug(
+        "a hostile tenant's bug: namespaces are not checked",
+        "src/wire/requests.cc",
+        "|| !rule.in_scope(grant, request.message)",
+        "",
+    ),
+    Bug(
         "a repair that is forgotten when its stream closes",
         "src/meta/upkeep.cc",
         "if (verdict == nullptr) return;",

@@ -31,12 +31,11 @@ uint32_t ShardOfKey(const wire::PoolMap& map, const std::string& key) {
   return ShardOf(StableHash(*QualifiedKey(kNamespace, key)), map.shards_size());
 }
 
+access::Secrets PoolSecrets() { return *access::Secrets::Parse(std::string(32, 's')); }
+
 access::CredentialsPtr CredentialsFor(Program::Role role) {
-  const access::Secrets secrets = *access::Secrets::Parse(std::string(32, 's'));
-  return std::make_shared<access::Credentials>(
-      role == Program::Role::kClient
-          ? access::Keys{.token = *secrets.Issue("sim", access::Right::kAdmin, {kNamespace})}
-          : access::Keys::OfServer(secrets));
+  if (role == Program::Role::kClient) return Pool::CredentialsOfTenant(kNamespace, access::Right::kAdmin);
+  return std::make_shared<access::Credentials>(access::Keys::OfServer(PoolSecrets()));
 }
 
 // Moves `offset` on to the next byte that has arrived at the relay. Null if there is none.
@@ -85,7 +84,7 @@ Pool::Pool(uint64_t seed, PoolShape shape)
 Pool::~Pool() {
   on_kill = [](Program&) {};
   narrating_ = false;
-  for (auto* group : {&clients_, &nodes_, &metas_, &operators_}) {
+  for (auto* group : {&tenants_, &clients_, &nodes_, &metas_, &operators_}) {
     for (Program& program : *group) Kill(program, /*lose_power=*/true);
   }
 }
@@ -187,6 +186,19 @@ void Pool::Leave(Program& meta) {
       });
     });
   });
+}
+
+access::CredentialsPtr Pool::CredentialsOfTenant(const std::string& name_space, access::Right right) {
+  return std::make_shared<access::Credentials>(
+      access::Keys{.token = *PoolSecrets().Issue(name_space, right, {name_space})});
+}
+
+Program& Pool::StartTenant(const std::string& name_space, const access::CredentialsPtr& credentials) {
+  Add(tenants_, Program::Role::kClient, "tenant", LedgerHost(shape_) - 1, 0);
+  Program& tenant = tenants_.back();
+  Boot(tenant, 1);
+  tenant.client = std::make_unique<client::Engine>(LoopsOf(tenant), meta_addresses_, name_space, credentials);
+  return tenant;
 }
 
 void Pool::Found(bool replace, const std::function<void()>& done) {

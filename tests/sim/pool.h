@@ -83,6 +83,10 @@ class Pool {
   void Resume(Program& program);
   void Leave(Program& meta);  // Hands its shards over, and then exits.
 
+  // Starts a client of another namespace, on a host of its own, which no fault strikes.
+  Program& StartTenant(const std::string& name_space, const access::CredentialsPtr& credentials);
+  static access::CredentialsPtr CredentialsOfTenant(const std::string& name_space, access::Right right);
+
   // What an operator does with an empty ledger, or (`replace`) with one restored from a backup.
   void Found(
       bool replace, const std::function<void()>& done = [] {});
@@ -120,6 +124,7 @@ class Pool {
   std::deque<Program> metas_;
   std::deque<Program> clients_;
   std::deque<Program> operators_;
+  std::deque<Program> tenants_;
   std::vector<std::string> meta_addresses_;
   bool narrating_ = false;
 };

@@ -2,6 +2,7 @@
 
 #include "check/recovery.h"
 #include "random/faults.h"
+#include "random/hostile_tenant.h"
 #include "random/workload.h"
 
 namespace rangewell::sim {
@@ -9,6 +10,7 @@ namespace {
 
 // Leases allow for clocks whose rates differ by a tenth.
 constexpr int64_t kMostDriftPpm = 40'000;
+constexpr int kHostileBursts = 20;
 
 PoolShape RandomShape(Dice& dice, Theme theme) {
   PoolShape shape;
@@ -71,6 +73,9 @@ RunResult RunSeed(uint64_t seed, bool narrate) {
   Scheduler& scheduler = simulation.scheduler();
   Workload workload(simulation, theme);
   Faults faults(simulation);
+  std::optional<HostileTenant> hostile;
+  if (simulation.shape().tokens && shape_dice.Percent(75))
+    hostile.emplace(simulation, [&](uint64_t most) { return shape_dice.Between(0, most); });
   try {
     simulation.AwaitServing();
     const Duration span = dice.Between(8s, 40s);
@@ -90,9 +95,16 @@ RunResult RunSeed(uint64_t seed, bool narrate) {
       scheduler.At(when, [&] { faults.Strike(); });
       moments.insert(moments.end(), {when, when + dice.Between(0s, 3s), when + dice.Between(1900ms, 2600ms)});
     }
+    // A hostile tenant acts in bursts, which often meet the honest one's changes and the faults.
+    for (int bursts = hostile ? kHostileBursts : 0; bursts > 0; --bursts) {
+      const Instant when = shape_dice.Pick(moments);
+      for (int i = 0; i < 20; ++i)
+        scheduler.At(when + shape_dice.Between(0s, 900ms), [&] { hostile->Act(); });
+    }
     simulation.RunFor(std::max(span, *std::ranges::max_element(moments) - start) + 1s);
     simulation.RunUntil([&] { return faults.over(); });
     simulation.AwaitCalls();
+    if (hostile) hostile->Leave();
     CheckRecovery(simulation, workload.least_sizes());
   } catch (const std::exception& error) {
     simulation.violations().Add("{}", error.what());

@@ -1,0 +1,48 @@
+#include <malloc.h>
+
+#include "random/hostile_tenant.h"
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+size_t HeapBytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
+
+}  // namespace
+
+// With no faults to excuse anything, the honest tenant must lose nothing and be refused nothing.
+TEST_P(Story, AHostileTenantWorksBesideAnHonestOne) {
+  Begin({.tokens = true});
+  Put("kept");
+  HostileTenant hostile(*sim, [&](uint64_t most) { return sim->dice().Between(0, most); });
+  const size_t heap_before = HeapBytes();
+  for (int round = 0; round < 20; ++round) {
+    // Orders to a node that is slow to answer overtake each other.
+    Program& slow = sim->dice().Pick(sim->nodes());
+    sim->Pause(slow);
+    for (int i = 0; i < 200; ++i) {
+      hostile.Act();
+      sim->RunFor(2ms);
+    }
+    sim->Resume(slow);
+    const std::string key = "k" + std::to_string(round);
+    EXPECT_TRUE(Put(key).yes);
+    EXPECT_CODE(Read(key, 1), kOk);
+    EXPECT_CODE(Read("kept", 1), kOk);
+    EXPECT_TRUE(Remove(key).yes);
+  }
+  EXPECT_EQ(sim->truth().evictions(), 0);
+  EXPECT_LT(HeapBytes(), heap_before + 32 * kMiB);
+
+  // Every key that it has left is backed by a replica of that key.
+  sim->RunFor(kLeaseWait + 5s);
+  for (const std::string& key : hostile.Records()) {
+    EXPECT_TRUE(std::ranges::any_of(sim->nodes(), [&](Program& node) {
+      return std::ranges::count(node.node->store().List([](uint64_t) { return true; }), "evil/" + key,
+                                &node::Holding::key) > 0;
+    })) << key;
+  }
+  hostile.Leave();
+}
+
+}  // namespace rangewell::sim
