@@ -27,7 +27,7 @@ class Server {
   const Stats& stats() const { return stats_; }
   const Membership& membership() const { return *membership_; }
   const std::deque<NodeInfo>& nodes() { return roster_.nodes(); }
-  // The ledger takes no records from this server, even if it takes its beats.
+  // The ledger takes no records from this server, although it takes its beats.
   bool records_stalled() const { return shards_->records_stalled(); }
   wire::Description Describe();
 

@@ -48,7 +48,7 @@ Response Scrape(meta::Server& server) {
   Metrics metrics("meta");
   metrics.Gauge("confirmed", "1 while this server's beats are landing in the ledger.",
                 membership.confirmed());
-  metrics.Gauge("records_stalled", "1 while the ledger takes no records from this server.",
+  metrics.Gauge("records_stalled", "1 while the ledger takes this server's beats but not its records.",
                 server.records_stalled());
   metrics.Gauge("members", "Meta servers in the pool.", membership.map().members_size());
   metrics.Gauge("pool_shards", "Shards in the pool.", membership.map().shards_size());

@@ -120,4 +120,16 @@ TEST_P(Story, AShardIsHandedOnWhileAnEarlierPoolsRecordsAreBeingRead) {
   sim->RunFor(10s);
 }
 
+TEST_P(Story, APutJustAfterALongOutageWaitsForTheRecordThatItCaught) {
+  Begin({.metas = 1});
+  const Call& caught = sim->Put(1, "caught", kSize, 1s);
+  Until([&] { return !sim->truth().TenuresOf("caught").empty(); });
+  Cut(0);  // The ledger.
+  sim->Await(caught);
+  sim->RunFor(11s + GetParam() * 250ms);
+  Heal();
+  Until([&] { return sim->metas()[0].meta->membership().confirmed(); });
+  EXPECT_TRUE(Put("k").yes);
+}
+
 }  // namespace rangewell::sim
