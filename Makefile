@@ -26,10 +26,11 @@ bench: all ## Install Redis and Mooncake, and compare Rangewell with them (about
 	  build/bin/rangewell-bench $$scenario --against floor,redis,mooncake $(BENCH_FLAGS) || exit; \
 	done
 
-test: test-deps configure ## Run the C++ tests, then the tests on pools of real processes
+test: test-deps configure ## Run the C++ tests, then those on pools of real processes, with shared memory and without
 	cmake --build build -j $(JOBS)
 	ctest --preset release -j $(TEST_JOBS)
 	$(PYTEST)
+	RANGEWELL_SHARED_MEMORY=0 $(PYTEST) tests/cluster --ignore tests/cluster/test_shared_memory.py
 
 test-engines: configure ## Test with real engines, which it installs in .venv-engines (8 GB)
 	cmake --build build -j $(JOBS) --target src/cli/all python/all

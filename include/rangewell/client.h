@@ -17,6 +17,7 @@
 
 #include "rangewell/status.h"
 #include "rangewell/types.h"
+#include "rangewell/view.h"
 
 namespace rangewell {
 
@@ -31,6 +32,10 @@ struct ClientOptions {
   std::string token_file = {};
   // Turns TLS on: the certificates (PEM) of the authorities to trust. If empty, RANGEWELL_TLS_CA is used.
   std::string tls_ca_file = {};
+
+  // Bytes to and from a node on this host pass through shared memory where they can. Setting
+  // RANGEWELL_SHARED_MEMORY=0 has the same effect as false.
+  bool shared_memory = true;
 };
 
 class Client {
@@ -60,6 +65,16 @@ class Client {
   Status Read(std::vector<ObjectRead> objects, ReadOptions options = {});
   void ReadAsync(std::vector<ObjectRead> objects, ReadOptions options, Done<Status> done);
 
+  // Verifies ranges of an object where they lie, in the memory of this host's node, and keeps them there for
+  // as long as the View exists. The ranges ascend and do not overlap, and there are at most 65,536. One
+  // library thread checks a view, so open several at once for more speed.
+  //
+  // Read the object instead after kUnavailable, which comes at once if this host has no replica or shares no
+  // memory, and after kBusy. A client may have 1,024 views, of objects that fill a quarter of the node.
+  Result<View> OpenView(std::string_view key, const std::vector<Range>& ranges, ViewOptions options = {});
+  void OpenViewAsync(std::string_view key, const std::vector<Range>& ranges, ViewOptions options,
+                     Done<Result<View>> done);
+
   // Up to 1,024 keys are looked up in one round trip. Each gets its own result.
   Result<ObjectInfo> Stat(std::string_view key, StatOptions options = {});
   std::vector<Result<ObjectInfo>> StatMany(std::vector<std::string> keys, StatOptions options = {});
@@ -82,8 +97,8 @@ class Client {
 
  private:
   struct Impl;
-  explicit Client(std::unique_ptr<Impl> impl);
-  std::unique_ptr<Impl> impl_;
+  explicit Client(std::shared_ptr<Impl> impl);
+  std::shared_ptr<Impl> impl_;  // Shared with open views.
 };
 
 }  // namespace rangewell

@@ -125,6 +125,10 @@ struct Counters {
   uint64_t misses = 0;
   uint64_t busy = 0;
   uint64_t timeouts = 0;
+  uint64_t views = 0;  // That have been opened.
+  // How much of bytes_received and bytes_sent passed through shared memory. The rest went through sockets.
+  uint64_t shared_bytes_received = 0;
+  uint64_t shared_bytes_sent = 0;
 };
 
 struct NodeStatus {

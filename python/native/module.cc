@@ -11,6 +11,7 @@
 #include "base/limits.h"
 #include "call.h"
 #include "rangewell/client.h"
+#include "views.h"
 
 namespace rangewell::python {
 namespace {
@@ -227,6 +228,20 @@ class Connection {
     });
   }
 
+  std::unique_ptr<Call> OpenView(nb::handle key, nb::handle ranges, nb::handle version, bool accept_expired,
+                                 bool fail_fast, nb::handle timeout, bool large) {
+    return NewCall(timeout, large, [&](Call& call, Pace& pace) {
+      const std::string name = ToKey(key);
+      const std::vector<Range> wanted = ToRanges(ranges, pace);
+      const ViewOptions options{pace.time_left(), ToVersion(version), accept_expired, fail_fast};
+      Launch(call, pace, [&](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
+        client.OpenViewAsync(name, wanted, options, [mailbox](Result<View> view) {
+          mailbox->Finish([view = std::move(view)]() mutable { return TakeView(view); });
+        });
+      });
+    });
+  }
+
   std::unique_ptr<Call> Remove(nb::handle key, nb::handle timeout) {
     auto call = std::make_unique<Call>();
     const std::string name = ToKey(key);
@@ -290,6 +305,7 @@ struct BellHandle {
 NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
   nb::set_leak_warnings(false);  // A daemon thread may well hold a connection when the interpreter exits.
   Classes::Get();
+  DefineViews(module);
   BindDeviceMemory(module);
 
   nb::class_<BellHandle>(module, "Bell")
@@ -317,6 +333,7 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
       .def("put_many", &Connection::PutMany, any, any, any, flag)
       .def("read", &Connection::Read, any, flag, flag, flag, any, flag)
       .def("stat", &Connection::Stat, any, flag, flag, flag, any, flag)
+      .def("view", &Connection::OpenView, any, any, any, flag, flag, any, flag)
       .def("remove", &Connection::Remove, any, any)
       .def("drain", &Connection::Drain, nb::arg(), any, flag)
       .def("status_json", &Connection::StatusJson, any)

@@ -7,6 +7,7 @@ from rangewell._async_pool import AsyncPool, connect_async
 from rangewell._errors import Busy, Corrupt, Denied, Error, Miss, Timeout, Unavailable
 from rangewell._pool import Pool, connect
 from rangewell._types import Buffers, Key, ObjectInfo, ObjectPut, ObjectRead, Pieces, Ranges, Strided, strided
+from rangewell._view import Span, View
 
 __all__ = [
     "AsyncPool",
@@ -23,9 +24,11 @@ __all__ = [
     "Pieces",
     "Pool",
     "Ranges",
+    "Span",
     "Strided",
     "Timeout",
     "Unavailable",
+    "View",
     "connect",
     "connect_async",
     "strided",

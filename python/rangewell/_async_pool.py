@@ -71,6 +71,7 @@ class AsyncPool:
     put_many = _awaitable(_operations.put_many)
     read = _awaitable(_operations.read)
     read_many = _awaitable(_operations.read_many)
+    view = _awaitable(_operations.view)
     stat = _awaitable(_operations.stat)
     stat_many = _awaitable(_operations.stat_many)
     stat_each = _awaitable(_operations.stat_each)

@@ -15,6 +15,7 @@ from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeAlias, TypeVar, 
 from rangewell import _native
 from rangewell._errors import Error, Miss, Timeout
 from rangewell._types import Buffers, Key, ObjectInfo, ObjectPut, ObjectRead, Ranges
+from rangewell._view import View
 
 T = TypeVar("T")
 P = ParamSpec("P")
@@ -251,6 +252,30 @@ def read_many(
     )
     yield Wait(call, True, on_progress)
     return call.result()
+
+
+def view(
+    client: _native.Client,
+    key: Key,
+    ranges: Ranges,
+    *,
+    timeout: float = 5.0,
+    version: str | None = None,
+    accept_expired: bool = False,
+    fail_fast: bool = False,
+) -> Operation[View]:
+    """Verifies `ranges` where they lie, in the memory of this host's node, and holds them until released.
+
+    The ranges ascend and do not overlap. The options are as for `read`. Use `read` instead after
+    `Unavailable`, which comes at once if this host has no replica or shares no memory, and after `Busy`: a
+    client may have 1,024 views, of objects that fill a quarter of the node.
+    """
+    arguments = (key, ranges, version, accept_expired, fail_fast)
+    call = client.view(*arguments, timeout, False) or (
+        yield from _start_large(client.view, arguments, timeout)
+    )
+    yield Wait(call)
+    return View(call.result())
 
 
 def stat(

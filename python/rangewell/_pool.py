@@ -107,6 +107,7 @@ class Pool:
     put_many = _blocking(_operations.put_many)
     read = _blocking(_operations.read)
     read_many = _blocking(_operations.read_many)
+    view = _blocking(_operations.view)
     stat = _blocking(_operations.stat)
     stat_many = _blocking(_operations.stat_many)
     stat_each = _blocking(_operations.stat_each)

@@ -8,7 +8,8 @@
 namespace rangewell {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counters, reads, puts, lookups, renewals, requests, bytes_received,
-                                   bytes_sent, retries, failed_checks, misses, busy, timeouts)
+                                   bytes_sent, retries, failed_checks, misses, busy, timeouts, views,
+                                   shared_bytes_received, shared_bytes_sent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, domain, up, draining, memory, used, object_bytes,
                                    replicas, relay_bytes, evictions, bytes_read, bytes_written, read_rate,
                                    write_rate, incoming, stranded)

@@ -97,7 +97,8 @@ class CommandLine {
       }
     }
     // Only a warning: an orchestrator may add variables of its own with our prefix.
-    names.insert(names.end(), {"config", "secret", "secret-file", "pool", "token", "token-file"});
+    names.insert(names.end(),
+                 {"config", "secret", "secret-file", "pool", "shared-memory", "token", "token-file"});
     if (const auto unknown = VariablesOtherThan(names); !unknown.empty()) {
       spdlog::warn("`rangewell {}` has no setting for {}", command.get_name(), fmt::join(unknown, ", "));
     }
@@ -197,6 +198,8 @@ class CommandLine {
     node->add_option("--threads", node_.threads, "Threads that move bytes")
         ->check(CLI::Range(1, 256))
         ->default_str("to suit the cores and memory");
+    node->add_flag("--sockets-only", node_.config.sockets_only,
+                   "Share no memory with the clients on this host");
     node->add_option("--domain", node_.config.domain,
                      "Failure domain: no two replicas share one (default: the host)");
     node->add_option("--replica-log", node_.replica_log,

@@ -70,10 +70,11 @@ T Await(Start start) {
 }  // namespace
 
 struct Client::Impl {
-  Impl(int thread_count, std::vector<std::string> metas, std::string name_space, access::KeyWatcher watcher)
+  Impl(int thread_count, std::vector<std::string> metas, std::string name_space, access::KeyWatcher watcher,
+       bool shared_memory)
       : keys(std::move(watcher)),
         threads(thread_count, "client"),
-        engine(threads.loops(), std::move(metas), std::move(name_space), keys.credentials()) {
+        engine(threads.loops(), std::move(metas), std::move(name_space), keys.credentials(), shared_memory) {
     threads.Start();
   }
   ~Impl() { threads.Stop(); }
@@ -83,8 +84,13 @@ struct Client::Impl {
   client::Engine engine;
 };
 
-Client::Client(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
-Client::~Client() = default;
+Client::Client(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+// An open view keeps the rest, since closing its connection would let the node reuse its pages.
+Client::~Client() {
+  impl_->threads.Stop();
+  impl_->engine.EndCalls();
+}
 
 Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const ClientOptions& options) {
   auto metas = SplitAddresses(address);
@@ -98,8 +104,9 @@ Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const 
   try {
     auto keys = access::KeyWatcher::Start(KeySourcesOf(options));
     if (!keys.ok()) return keys.status();
-    impl = std::make_unique<Impl>(options.threads != 0 ? options.threads : DefaultThreads(),
-                                  std::move(*metas), options.name_space, std::move(*keys));
+    impl = std::make_unique<Impl>(
+        options.threads != 0 ? options.threads : DefaultThreads(), std::move(*metas), options.name_space,
+        std::move(*keys), options.shared_memory && access::FromEnvironment("RANGEWELL_SHARED_MEMORY") != "0");
   } catch (const std::exception& error) {
     return Status(Code::kUnavailable, std::string("cannot start the client's threads (") + error.what() +
                                           "): raise the limits on open files (ulimit -n) and threads");
@@ -147,6 +154,24 @@ Status Client::Read(std::vector<ObjectRead> objects, ReadOptions options) {
 // NOLINTNEXTLINE(performance-unnecessary-value-param): every call takes its arguments, needed or not.
 void Client::ReadAsync(std::vector<ObjectRead> objects, ReadOptions options, Done<Status> done) {
   impl_->engine.ReadAsync(objects, std::move(options), std::move(done));
+}
+
+Result<View> Client::OpenView(std::string_view key, const std::vector<Range>& ranges, ViewOptions options) {
+  return Await<Result<View>>([&](auto done) { OpenViewAsync(key, ranges, options, done); });
+}
+
+void Client::OpenViewAsync(std::string_view key, const std::vector<Range>& ranges, ViewOptions options,
+                           Done<Result<View>> done) {
+  struct Pin {
+    std::shared_ptr<Impl> client;
+    std::shared_ptr<void> in_client;  // Goes first.
+  };
+  impl_->engine.OpenViewAsync(key, ranges, options,
+                              [impl = impl_, done = std::move(done)](Result<View> view) {
+                                if (view.ok())
+                                  view->pin = std::make_shared<Pin>(Pin{impl, std::move(view->pin)});
+                                done(std::move(view));
+                              });
 }
 
 Result<ObjectInfo> Client::Stat(std::string_view key, StatOptions options) {

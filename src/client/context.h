@@ -8,6 +8,7 @@
 #include "client/admission.h"
 #include "client/intake.h"
 #include "client/lane.h"
+#include "client/open_views.h"
 #include "client/resolver.h"
 #include "client/router.h"
 #include "client/source_picker.h"
@@ -18,8 +19,11 @@ namespace rangewell::client {
 
 struct Context {
   Context(const std::vector<io::Loop*>& loops, std::vector<std::string> metas,
-          const access::CredentialsPtr& credentials)
-      : lanes(MakeLanes(loops, credentials)),
+          const access::CredentialsPtr& credentials, bool shared_memory)
+      : local_nodes(shared_memory ? std::make_unique<transfer::LocalNodes>(*loops.front(), credentials)
+                                  : nullptr),
+        lanes(MakeLanes(loops, credentials, local_nodes.get())),
+        views(loops.front()->Random()),
         router(*loops.front(), credentials, std::move(metas)),
         resolver(lanes.front()->connections(), router, tallies) {}
 
@@ -39,15 +43,18 @@ struct Context {
   transfer::LinkGauge outbound;
   Intake intake;
   SourcePicker sources;
+  std::unique_ptr<transfer::LocalNodes> local_nodes;  // Null if it shares no memory.
   std::vector<std::unique_ptr<Lane>> lanes;
+  OpenViews views;
   Router router;
   Resolver resolver;
 
  private:
   static std::vector<std::unique_ptr<Lane>> MakeLanes(const std::vector<io::Loop*>& loops,
-                                                      const access::CredentialsPtr& credentials) {
+                                                      const access::CredentialsPtr& credentials,
+                                                      transfer::LocalNodes* local_nodes) {
     std::vector<std::unique_ptr<Lane>> lanes;
-    for (io::Loop* loop : loops) lanes.push_back(std::make_unique<Lane>(*loop, credentials));
+    for (io::Loop* loop : loops) lanes.push_back(std::make_unique<Lane>(*loop, credentials, local_nodes));
     return lanes;
   }
 };

@@ -10,6 +10,7 @@
 #include "client/read_operation.h"
 #include "client/remove_operation.h"
 #include "client/stat_operation.h"
+#include "client/view_operation.h"
 
 namespace rangewell::client {
 namespace {
@@ -66,18 +67,27 @@ Result<std::vector<PutManyOperation::Item>> CheckObjects(const std::string& name
 }  // namespace
 
 Engine::Engine(const std::vector<io::Loop*>& loops, std::vector<std::string> metas, std::string name_space,
-               const access::CredentialsPtr& credentials)
+               const access::CredentialsPtr& credentials, bool shared_memory)
     : name_space_(std::move(name_space)),
-      context_(std::make_unique<Context>(loops, std::move(metas), credentials)) {}
+      context_(std::make_unique<Context>(loops, std::move(metas), credentials, shared_memory)) {}
 
-Engine::~Engine() {
+Engine::~Engine() { EndCalls(); }
+
+void Engine::EndCalls() {
   for (auto& lane : context_->lanes) lane->DropFetches();
   for (auto& lane : context_->lanes) lane->EndOperations();
 }
 
 Time Engine::Now() const { return context_->meta_loop().Now(); }
 
-Counters Engine::counters() const { return context_->tallies.Snapshot(); }
+Counters Engine::counters() const {
+  Counters counters = context_->tallies.Snapshot();
+  if (context_->local_nodes) {
+    counters.shared_bytes_received = context_->local_nodes->bytes_received;
+    counters.shared_bytes_sent = context_->local_nodes->bytes_sent;
+  }
+  return counters;
+}
 
 template <typename T>
 void Engine::Reject(Status why, Done<T> done) {
@@ -138,6 +148,18 @@ void Engine::ReadAsync(const std::vector<ObjectRead>& objects, ReadOptions optio
   }
   context_->IdlestLane().Launch(std::make_unique<ReadOperation>(
       *context_, std::move(*plans), std::move(options), *ticket, std::move(done)));
+}
+
+void Engine::OpenViewAsync(std::string_view key, const std::vector<Range>& ranges, ViewOptions options,
+                           Done<Result<View>> done) {
+  const Time began = Now();
+  Result<std::string> qualified = QualifiedKey(name_space_, key);
+  if (!qualified.ok()) return Reject(qualified.status(), std::move(done));
+  Result<std::vector<Extent>> extents = PlanView(ranges);
+  if (!extents.ok()) return Reject(extents.status(), std::move(done));
+  options.timeout = Bounded(options.timeout);
+  context_->IdlestLane().Launch(std::make_unique<ViewOperation>(
+      *context_, std::move(*qualified), std::move(*extents), options, began, std::move(done)));
 }
 
 void Engine::StatAsync(std::vector<std::string> keys, StatOptions options,

@@ -19,8 +19,12 @@ class Engine {
   using Done = Client::Done<T>;
 
   Engine(const std::vector<io::Loop*>& loops, std::vector<std::string> metas, std::string name_space,
-         const access::CredentialsPtr& credentials);
+         const access::CredentialsPtr& credentials, bool shared_memory = true);
   ~Engine();
+
+  // Ends the calls in flight, once the loops have stopped for good. Views stay open until it is destroyed,
+  // which must be after they are.
+  void EndCalls();
 
   // Succeeds as soon as one meta server has answered.
   void Reach(Duration timeout, Done<Status> done);
@@ -30,6 +34,8 @@ class Engine {
   void PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options,
                     Done<std::vector<Result<bool>>> done);
   void ReadAsync(const std::vector<ObjectRead>& objects, ReadOptions options, Done<Status> done);
+  void OpenViewAsync(std::string_view key, const std::vector<Range>& ranges, ViewOptions options,
+                     Done<Result<View>> done);
   void StatAsync(std::vector<std::string> keys, StatOptions options,
                  Done<std::vector<Result<ObjectInfo>>> done);
   void RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done);

@@ -17,8 +17,8 @@ void Operation::Destroy() {
   --lane_->load_;
 }
 
-Lane::Lane(io::Loop& loop, access::CredentialsPtr credentials)
-    : connections_(loop, std::move(credentials), kMaxIdleConnections) {}
+Lane::Lane(io::Loop& loop, access::CredentialsPtr credentials, transfer::LocalNodes* local_nodes)
+    : connections_(loop, std::move(credentials), kMaxIdleConnections, local_nodes) {}
 
 void Lane::Launch(std::unique_ptr<Operation> operation) {
   Operation& launched = *operation;

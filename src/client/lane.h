@@ -44,7 +44,7 @@ class Operation {
 
 class Lane {
  public:
-  Lane(io::Loop& loop, access::CredentialsPtr credentials);
+  Lane(io::Loop& loop, access::CredentialsPtr credentials, transfer::LocalNodes* local_nodes);
 
   io::Loop& loop() const { return connections_.loop(); }
   transfer::ConnectionPool& connections() { return connections_; }

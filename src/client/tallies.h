@@ -18,7 +18,7 @@ class Tallies {
     for (auto counter :
          {&Counters::reads, &Counters::puts, &Counters::lookups, &Counters::renewals, &Counters::requests,
           &Counters::bytes_received, &Counters::bytes_sent, &Counters::retries, &Counters::failed_checks,
-          &Counters::misses, &Counters::busy, &Counters::timeouts}) {
+          &Counters::misses, &Counters::busy, &Counters::timeouts, &Counters::views}) {
       copy.*counter = std::atomic_ref(counters_.*counter).load(std::memory_order_relaxed);
     }
     return copy;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <utility>
@@ -18,6 +19,9 @@ class Descriptor {
   ~Descriptor() {
     if (number_ >= 0) close(number_);
   }
+
+  // None if the process is out of descriptors.
+  Descriptor Duplicate() const { return Descriptor(fcntl(number_, F_DUPFD_CLOEXEC, 0)); }
 
   int number() const { return number_; }
   explicit operator bool() const { return number_ >= 0; }

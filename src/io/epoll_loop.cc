@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "io/tcp_listener.h"
 #include "io/tcp_stream.h"
+#include "io/unix_stream.h"
 
 namespace rangewell::io {
 namespace {
@@ -98,6 +99,16 @@ std::unique_ptr<Stream> EpollLoop::Connect(const std::string& address) {
 Result<std::unique_ptr<Listener>> EpollLoop::Listen(const std::string& address, std::vector<Loop*> workers,
                                                     AcceptCallback on_accept) {
   return ListenOnTcp(*this, address, std::move(workers), std::move(on_accept));
+}
+
+std::unique_ptr<Stream> EpollLoop::ConnectLocally(const std::string& address) {
+  return ConnectToUnixSocket(*this, address);
+}
+
+Result<std::unique_ptr<Listener>> EpollLoop::ListenLocally(const std::string& address,
+                                                           std::vector<Loop*> workers,
+                                                           AcceptCallback on_accept) {
+  return ListenOnUnixSocket(*this, address, std::move(workers), std::move(on_accept));
 }
 
 }  // namespace rangewell::io

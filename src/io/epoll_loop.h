@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <mutex>
+#include <set>
 
 #include "io/loop.h"
 #include "io/name_resolver.h"
@@ -20,6 +21,8 @@ class EpollLoop final : public Loop {
   void Stop();  // From any thread, and for good.
   Poller& poller() { return poller_; }
   NameResolver& names() { return names_; }
+  // Those that ConnectLocally reached, but whose host names turned out to be other hosts'.
+  std::set<std::string>& distant_addresses() { return distant_addresses_; }
 
   Time Now() const override;
   void Post(Callback callback) override;
@@ -28,6 +31,9 @@ class EpollLoop final : public Loop {
   std::unique_ptr<Stream> Connect(const std::string& address) override;
   Result<std::unique_ptr<Listener>> Listen(const std::string& address, std::vector<Loop*> workers,
                                            AcceptCallback on_accept) override;
+  std::unique_ptr<Stream> ConnectLocally(const std::string& address) override;
+  Result<std::unique_ptr<Listener>> ListenLocally(const std::string& address, std::vector<Loop*> workers,
+                                                  AcceptCallback on_accept) override;
 
  private:
   void Sleep();
@@ -37,6 +43,7 @@ class EpollLoop final : public Loop {
   Poller poller_;
   TimerQueue timers_;
   NameResolver names_{*this};
+  std::set<std::string> distant_addresses_;
   std::atomic<bool> stopped_ = false;
 
   std::mutex mutex_;

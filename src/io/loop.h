@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "io/descriptor.h"
 #include "rangewell/status.h"
 
 namespace rangewell::io {
@@ -41,7 +42,7 @@ struct Moved {
   bool closed = false;
 };
 
-// One end of a TCP connection. No call blocks. Destroying it closes the connection after what was written.
+// One end of a connection. No call blocks. Destroying it closes the connection after what was written.
 class Stream {
  public:
   virtual ~Stream() = default;
@@ -57,6 +58,16 @@ class Stream {
   // there next.
   static constexpr size_t kMaxCopiedBytes = 64;
   virtual Moved Lend(std::span<const iovec> from) { return Write(from); }
+
+  // Whether bulk bytes pass through shared memory, so that lending costs the same for any length.
+  virtual bool shares_memory() const { return false; }
+
+  // For connections within a host. The descriptors that a server attaches, kMaxAttached at most, leave with
+  // the next bytes that it writes. The dialer takes them in order once it has read those, and gets none for
+  // one that was lost.
+  static constexpr size_t kMaxAttached = 32;
+  virtual void Attach(Descriptor) {}
+  virtual Descriptor TakeAttached() { return Descriptor(); }
 
   // Runs `callback` once, as soon as a Read (or Write) is worth trying, which may be right away. Replaces
   // a callback that has not run yet.
@@ -86,7 +97,8 @@ class Stream {
   // How long the handshake has waited for this thread in all. That is no silence of the peer's.
   virtual Duration held_up() const { return {}; }
 
-  // Bytes that only the two ends of an encrypted stream know, once a byte has been moved. Otherwise nothing.
+  // Bytes that are the same at both ends, but not across a go-between, once a byte has been moved. Plain TCP
+  // has none.
   virtual std::string binding() const { return {}; }
 
   // Asks a bare connection to make, or to open, TLS's records itself from now on. True if it will.
@@ -117,6 +129,14 @@ class Loop {
   using AcceptCallback = std::function<void(size_t worker, std::unique_ptr<Stream>)>;
   virtual Result<std::unique_ptr<Listener>> Listen(const std::string& address, std::vector<Loop*> workers,
                                                    AcceptCallback on_accept) = 0;
+
+  // The same two for connections within this host. `address` is the one that the server advertises.
+  // Connecting gives null if no server here listens in this way.
+  virtual std::unique_ptr<Stream> ConnectLocally(const std::string& /*address*/) { return nullptr; }
+  virtual Result<std::unique_ptr<Listener>> ListenLocally(const std::string& /*address*/, std::vector<Loop*>,
+                                                          AcceptCallback) {
+    return Status(Code::kUnavailable, "this loop has no connections within a host");
+  }
 };
 
 }  // namespace rangewell::io

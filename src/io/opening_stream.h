@@ -13,6 +13,8 @@ class OpeningStream : public Stream {
   void WhenReadable(Callback callback) override;
   void WhenWritable(Callback callback) override;
   void DiscardOnClose() override { inner_->DiscardOnClose(); }
+  void Attach(Descriptor descriptor) override { inner_->Attach(std::move(descriptor)); }
+  Descriptor TakeAttached() override { return inner_->TakeAttached(); }
   std::string local_host() const override { return inner_->local_host(); }
   std::string peer_host() const override { return inner_->peer_host(); }
   Duration since_arrival() const override { return inner_->since_arrival(); }

@@ -35,6 +35,13 @@ bool Poller::Socket::Adopt(Descriptor descriptor) {
   return true;
 }
 
+void Poller::Socket::WatchOutput(bool watch) {
+  epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET, .data = {.ptr = this}};
+  if (watch) event.events |= EPOLLOUT;
+  epoll_ctl(poller_.epoll_.number(), EPOLL_CTL_MOD, descriptor_.number(), &event);
+  if (!watch) output.SetReady();
+}
+
 // Closing is not enough: if the process has forked, the child's copy keeps the socket registered.
 Poller::Socket::~Socket() {
   if (descriptor_) epoll_ctl(poller_.epoll_.number(), EPOLL_CTL_DEL, descriptor_.number(), nullptr);

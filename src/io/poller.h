@@ -43,6 +43,8 @@ class Poller {
 
     // Once. False, with errno set, if the kernel will not watch it.
     bool Adopt(Descriptor descriptor);
+    // While output is not watched, it counts as ready.
+    void WatchOutput(bool watch);
     int number() const { return descriptor_.number(); }
 
     Waiter input;

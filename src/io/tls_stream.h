@@ -22,7 +22,8 @@ class TlsStream final : public OpeningStream {
   Moved Read(std::span<const iovec> into) override;
   Moved Write(std::span<const iovec> from) override;
   Moved Lend(std::span<const iovec> from) override;
-  std::string binding() const override { return binding_; }
+  // The inner stream's counts too, since descriptors travel outside the encryption.
+  std::string binding() const override { return binding_ + inner().binding(); }
   Duration held_up() const override { return turn_.waited(); }
 
  private:

@@ -32,6 +32,12 @@ Response Scrape(node::Node& node) {
                   traffic.turned_away);
   metrics.Counter("overdue_transfers_total", "Reads and writes cut off at their deadline.", traffic.overdue);
 
+  const std::string shared = "Bytes that went to or came from clients on this host through shared memory.";
+  metrics.Counter("shared_memory_bytes_total", shared, node.sharing().bytes_lent, {{"direction", "read"}});
+  metrics.Counter("shared_memory_bytes_total", shared, node.sharing().bytes_from_rings,
+                  {{"direction", "write"}});
+  metrics.Gauge("views", "Views that clients on this host have open.", node.sharing().views);
+
   metrics.Counter("evictions_total", "Replicas evicted to make room.", store.evictions);
   metrics.Counter("preemptions_total",
                   "Objects taken from transfers, since their namespace held over its share.",

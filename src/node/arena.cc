@@ -94,7 +94,7 @@ bool Arena::Allocate(const Version& version, size_t count, std::vector<PageNumbe
   // Slabs that have never been used go first, since another audience may want its empty ones again.
   for (const bool has_memory : {false, true}) {
     for (size_t index = 0; index < slabs_.size() && count > 0; ++index) {
-      if (slabs_[index].used > 0 || slabs_[index].has_memory != has_memory) continue;
+      if (slabs_[index].used > 0 || (slabs_[index].serial != 0) != has_memory) continue;
       replaced.push_back(Renew(index, audience));
       count -= Take(index, count, pages);
     }
@@ -129,7 +129,7 @@ io::Descriptor Arena::Renew(size_t index, const Audience& audience) {
   } else {
     slab.descriptor = io::PlaceSharedMemory(bytes, "rangewell-slab", io::MappedRange::Access::kRead);
   }
-  slab.has_memory = true;
+  slab.serial = ++last_serial_;
   slab.audience = audience;
   const size_t first_huge_page = (bytes.data() - memory_.bytes().data()) / io::kHugePageBytes;
   for (size_t i = 0; i < bytes.size() / io::kHugePageBytes; ++i) filled_[first_huge_page + i] = false;
@@ -153,6 +153,29 @@ void Arena::NoteFilled(PageNumber page) {
   const size_t end = (index + 1) * io::kHugePageBytes;
   if (end <= memory_.bytes().size() && pages_per_slab_ * page_size() >= io::kHugePageBytes)
     io::UseHugePages(memory_.bytes().first(end).last(io::kHugePageBytes));
+}
+
+bool Arena::Slab::ReadableWith(const access::Grant& grant) const {
+  return descriptor && grant.AllowsReadingMark(audience.mark);
+}
+
+std::optional<Arena::SharedSlab> Arena::SharedSlabAt(const std::byte* address,
+                                                     const access::Grant& grant) const {
+  const size_t offset = reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(Address(0));
+  if (offset >= memory_.bytes().size()) return std::nullopt;
+  const size_t index = SlabOf(static_cast<PageNumber>(offset >> page_shift_));
+  const Slab& slab = slabs_[index];
+  if (!slab.ReadableWith(grant)) return std::nullopt;
+  return SharedSlab{index, slab.serial, BytesOf(index), &slab.descriptor};
+}
+
+std::vector<uint64_t> Arena::SlabsReadableWith(const access::Grant& grant) const {
+  std::lock_guard lock(mutex_);
+  std::vector<uint64_t> serials;
+  for (const Slab& slab : slabs_) {
+    if (slab.ReadableWith(grant)) serials.push_back(slab.serial);
+  }
+  return serials;
 }
 
 // An old object may be shown to a later audience of its namespace, but a new one never to an earlier. Moving

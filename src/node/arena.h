@@ -42,6 +42,17 @@ class Arena {
   // Whether a reader of the object in this allocated page may be left able to see the page.
   bool MayExpose(PageNumber page) const { return slabs_[SlabOf(page)].audience.mark != Audience::kNobody; }
 
+  // A slab as a client on this host may map it.
+  struct SharedSlab {
+    size_t index;
+    uint64_t serial;  // New whenever the slab gets new memory, and never 0.
+    ConstBuffer bytes;
+    const io::Descriptor* descriptor;
+  };
+  // For an address outside the arena, or in an allocated page. Nothing unless `grant` may map what is there.
+  std::optional<SharedSlab> SharedSlabAt(const std::byte* address, const access::Grant& grant) const;
+  std::vector<uint64_t> SlabsReadableWith(const access::Grant& grant) const;  // Their serial numbers.
+
   // The slabs that are of no use to `version` as they are, and whose pages would fit in other slabs. The
   // emptiest comes first.
   struct Occupancy {
@@ -79,12 +90,13 @@ class Arena {
   struct Slab {
     size_t size = 0;  // In pages. The last slab may be short.
     size_t used = 0;
-    bool has_memory = false;
+    uint64_t serial = 0;  // 0 until it has memory.
     Audience audience;
     io::Descriptor descriptor;  // None if its memory is private.
     boost::dynamic_bitset<> free;
 
-    bool Serves(const Audience& wanted) const { return has_memory && audience == wanted; }
+    bool Serves(const Audience& wanted) const { return serial != 0 && audience == wanted; }
+    bool ReadableWith(const access::Grant& grant) const;
     bool MayTakePagesOf(const Slab& other) const;
   };
 
@@ -103,6 +115,7 @@ class Arena {
 
   mutable std::mutex mutex_;
   std::vector<Slab> slabs_;
+  uint64_t last_serial_ = 0;
   std::atomic<size_t> free_pages_;
 };
 

@@ -15,6 +15,7 @@ struct Config {
   std::vector<std::string> metas;  // Any one that answers is enough to find the rest.
   std::string domain;              // No two replicas share one. Empty means the advertised host.
   uint64_t memory = 0;
+  bool sockets_only = false;          // It shares no memory with the clients on its host.
   size_t max_connections = SIZE_MAX;  // If the process has too few descriptors for the usual limit.
   access::CredentialsPtr credentials = nullptr;
   ReplicaObserver observer = {};

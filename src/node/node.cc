@@ -1,12 +1,15 @@
 #include "node/node.h"
 
+#include <spdlog/spdlog.h>
+
 #include "node/owner_links.h"
 #include "node/worker.h"
 
 namespace rangewell::node {
 
 Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, ReplicaObserver observer)
-    : store_(std::move(arena),
+    : sharing_(arena, first_loop.Random()),
+      store_(std::move(arena),
              {.on_loss = [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportLosses(); }); },
               .on_wanted =
                   [this, &first_loop](const Version& version) {
@@ -37,6 +40,19 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
   if (config.advertise.empty()) config.advertise = node->listener_->address();
   if (config.domain.empty()) config.domain = HostOf(config.advertise);
   node->address_ = config.advertise;
+  if (!config.sockets_only) {
+    auto local = first_loop.ListenLocally(
+        config.advertise, loops, [self = node.get()](size_t worker, std::unique_ptr<io::Stream> stream) {
+          self->workers_[worker]->ServeLocally(std::move(stream), self->sharing_);
+        });
+    if (local.ok()) {
+      node->local_listener_ = std::move(*local);
+    } else {
+      spdlog::error(
+          "{}. Clients on this host cannot share its memory; `ss -xlp` shows who else has that name.",
+          local.status().message());
+    }
+  }
   const wire::ServerIdentity identity{config.advertise, first_loop.Now()};
   const wire::ConnectionBudgets budgets(
       std::min(config.max_connections, loops.size() * wire::ConnectionBudgets::kMaxConnections),

@@ -7,6 +7,7 @@
 #include "io/loop.h"
 #include "node/config.h"
 #include "node/outflow.h"
+#include "node/sharing.h"
 #include "node/store.h"
 #include "node/traffic.h"
 #include "rangewell/status.h"
@@ -27,18 +28,21 @@ class Node {
   const std::string& address() const { return address_; }
   StoreStats stats() const { return store_.stats(); }
   const Traffic& traffic() const { return traffic_; }
+  const Sharing& sharing() const { return sharing_; }
   Store& store() { return store_; }
 
  private:
   Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, ReplicaObserver observer);
 
   std::string address_;
+  Sharing sharing_;
   Store store_;
   Traffic traffic_;
   Outflow outflow_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::unique_ptr<OwnerLinks> owner_links_;
   std::unique_ptr<io::Listener> listener_;
+  std::unique_ptr<io::Listener> local_listener_;
 };
 
 }  // namespace rangewell::node

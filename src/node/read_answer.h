@@ -12,7 +12,7 @@
 namespace rangewell::node {
 
 // Whether sending these by Stream::Lend would cost less than copying them.
-bool WorthLending(std::span<const Extent> extents);
+bool WorthLending(std::span<const Extent> extents, const io::Stream& stream);
 
 class ReadAnswer {
  public:

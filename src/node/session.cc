@@ -35,12 +35,13 @@ std::optional<wire::Answer> ReasonToRefuse(const wire::Read& read, const Outflow
 
 }  // namespace
 
-Session::Session(Worker& worker, uint64_t id, wire::Door::Entrant entrant)
+Session::Session(Worker& worker, uint64_t id, wire::Door::Entrant entrant, std::optional<Local> local)
     : worker_(worker),
       loop_(worker.loop()),
       id_(id),
       stream_(std::move(entrant.stream)),
       peer_(*entrant.principal),
+      local_(local),
       deadline_(loop_.NewTimer()) {
   CloseAt(loop_.Now() + kFirstRequestWithin);
   AwaitMessage();
@@ -64,7 +65,7 @@ void Session::ReceiveMessage() {
     case wire::Progress::kWait:
       return stream_->WhenReadable([this] { ReceiveMessage(); });
     case wire::Progress::kFailed:
-      return Close();
+      return view_ && stream_->denied() ? AwaitEndOfView() : Close();
     case wire::Progress::kDone:
       return request.refused() ? RefuseRequest(request) : Handle(request.message);
   }
@@ -85,6 +86,9 @@ void Session::Handle(wire::Message& message) {
       return Reply(AnswerWithdraw(worker_.store(), wire::VersionOf(message.withdraw().version())));
     case wire::Message::kRecheck:
       return Reply(AnswerRecheck(worker_.store(), worker_.traffic(), message.recheck()));
+    case wire::Message::kListSlabs:
+      return Reply(local_ ? local_->sharing->ListSlabs(peer_.grant)
+                          : wire::VerdictMessage(wire::UNAVAILABLE));
     default:
       return Reply(
           wire::VerdictMessage(wire::INVALID, "this is a node: a pool's address names meta servers"));
@@ -109,6 +113,9 @@ void Session::StartRead(const wire::Read& read) {
   if (!extents) return RefuseRead(wire::INVALID);
   if (!Charge(extents->capacity() * sizeof(Extent))) return RefuseRead(wire::BUSY);
   const uint64_t bytes = BytesIn(*extents);
+  if (read.viewer() != 0) {
+    if (auto refusal = OpenView(read.viewer(), replica.get())) return RefuseRead(*refusal);
+  }
 
   wire::ReadHeader header{.answer = wire::OK};
   if (remote()) {
@@ -124,7 +131,7 @@ void Session::StartRead(const wire::Read& read) {
       relay ? SupplyFrom(std::move(relay), read, *extents, header) : SpanSource::Of(std::move(replica));
   if (!source) return RefuseRead(read.insist() ? wire::MISS : wire::LOADED);
   // A relay that is still filling may fail midway, and would then let go of pages that its reader is using.
-  if (WorthLending(*extents) && !header.filling() && source->MayLend())
+  if ((view_ || WorthLending(*extents, *stream_)) && !header.filling() && source->MayLend())
     header.flags |= wire::ReadHeader::kLent;
   if (header.lent() || header.windowed() || (transfer_ && !transfer_->SpareReceipt()))
     header.flags |= wire::ReadHeader::kWantsReceipt;
@@ -157,9 +164,26 @@ std::unique_ptr<SpanSource> Session::SupplyFrom(std::shared_ptr<Relay> relay, co
   return SpanSource::Of(std::move(relay), std::move(*supply));
 }
 
+// Gives a reason if it cannot.
+std::optional<wire::Answer> Session::OpenView(uint64_t viewer, const StoredObject* replica) {
+  if (!local_ || replica == nullptr || !replica->MayLend()) return wire::UNAVAILABLE;
+  view_ = local_->sharing->AdmitView(peer_.tenant, viewer, *replica);
+  return view_ ? std::nullopt : std::optional(wire::BUSY);
+}
+
+// The token has been revoked, but a device may still be copying. A client with a view sends nothing until it
+// has finished.
+void Session::AwaitEndOfView() {
+  char byte = 0;
+  iovec buffer{&byte, 1};
+  const io::Moved moved = local_->socket->Read({&buffer, 1});
+  if (moved.bytes > 0 || moved.closed) return Close();
+  local_->socket->WhenReadable([this] { AwaitEndOfView(); });
+}
+
 void Session::RefuseRead(wire::Answer answer) {
   transfer_.reset();
-  if (answer == wire::BUSY) worker_.outflow().RefusedAsBusy(loop_.Now());
+  if (answer == wire::BUSY && remote()) worker_.outflow().RefusedAsBusy(loop_.Now());
   ++worker_.traffic().refusals[answer];
   answer_ = std::make_unique<ReadAnswer>(wire::ReadHeader{.answer = static_cast<uint8_t>(answer)});
   SendAnswer();
@@ -193,6 +217,7 @@ void Session::SendAnswer() {
     case wire::Progress::kFailed:
       return Close();
     case wire::Progress::kDone:
+      if (view_) deadline_->Cancel();
       if (answer_->header().windowed()) return;  // It is already waiting for receipts.
       return answer_->header().wants_receipt() ? AwaitMessage() : BecomeIdle();
   }
@@ -296,7 +321,9 @@ void Session::FinishReply() {
 
 // Answers that are given up count too, or the slowest reads would be missing from the waits.
 void Session::EndAnswer() {
-  if (answer_ && answer_->header().answer == wire::OK) worker_.traffic().read_waits.Add(loop_.Now() - began_);
+  if (answer_ && answer_->header().answer == wire::OK && !view_)
+    worker_.traffic().read_waits.Add(loop_.Now() - began_);
+  view_.reset();
   answer_.reset();
   sending_ = nullptr;
 }
@@ -321,7 +348,7 @@ void Session::CloseAt(Time deadline) {
 
 void Session::CloseIfPreempted() {
   const StoredObject* held = write_ ? &write_->object() : sending_;
-  if (held == nullptr || !held->preempted()) return;
+  if (held == nullptr || !held->preempted() || view_) return;
   stream_->DiscardOnClose();
   Close();
 }

@@ -13,7 +13,13 @@ namespace rangewell::node {
 
 class Session {
  public:
-  Session(Worker& worker, uint64_t id, wire::Door::Entrant entrant);
+  // What a connection that shares memory has besides.
+  struct Local {
+    Sharing* sharing;
+    io::Stream* socket;  // The bottom of the entrant's stream.
+  };
+
+  Session(Worker& worker, uint64_t id, wire::Door::Entrant entrant, std::optional<Local> local = {});
   ~Session();
 
   uint64_t id() const { return id_; }
@@ -28,6 +34,8 @@ class Session {
   void StartRead(const wire::Read& read);
   std::unique_ptr<SpanSource> SupplyFrom(std::shared_ptr<Relay> relay, const wire::Read& read,
                                          std::span<const Extent> extents, wire::ReadHeader& header);
+  std::optional<wire::Answer> OpenView(uint64_t viewer, const StoredObject* replica);
+  void AwaitEndOfView();
   void RefuseRead(wire::Answer answer);
   void SendAnswer();
   void Received(const wire::Receipt& receipt);
@@ -52,6 +60,7 @@ class Session {
   const uint64_t id_;
   std::unique_ptr<io::Stream> stream_;
   const wire::Principal& peer_;
+  const std::optional<Local> local_;
   wire::FrameReader reader_;
   wire::FrameWriter writer_;
   Budget::Reservation charge_;  // For what the answer under way keeps outside the arena, if that is much.
@@ -61,6 +70,7 @@ class Session {
 
   std::unique_ptr<ReadAnswer> answer_;
   const StoredObject* sending_ = nullptr;  // Pinned by `answer_`, if that is from a replica.
+  std::shared_ptr<void> view_;  // Set if `answer_` is for a view, and so must last until the client says.
   std::optional<Outflow::Transfer> transfer_;
   std::unique_ptr<IncomingWrite> write_;
   Time began_;  // Of the read or write.

@@ -1,6 +1,7 @@
 #include "node/worker.h"
 
 #include "node/session.h"
+#include "node/sharing_stream.h"
 
 namespace rangewell::node {
 
@@ -20,6 +21,16 @@ void Worker::Serve(std::unique_ptr<io::Stream> stream) {
   if (sessions_.size() >= wire::ConnectionBudgets::kMaxConnections) return;
   uint64_t id = ++last_session_;
   sessions_[id] = std::make_unique<Session>(*this, id, door_.Admit(std::move(stream)));
+}
+
+void Worker::ServeLocally(std::unique_ptr<io::Stream> socket, Sharing& sharing) {
+  if (sessions_.size() >= wire::ConnectionBudgets::kMaxConnections) return;
+  const Session::Local local{&sharing, socket.get()};
+  wire::Door::Entrant entrant = door_.Admit(std::move(socket));
+  entrant.stream =
+      std::make_unique<SharingStream>(loop_, std::move(entrant.stream), *entrant.principal, sharing);
+  uint64_t id = ++last_session_;
+  sessions_[id] = std::make_unique<Session>(*this, id, std::move(entrant), local);
 }
 
 void Worker::Close(Session& session) { sessions_.erase(session.id()); }

@@ -6,6 +6,7 @@
 
 #include "io/loop.h"
 #include "node/outflow.h"
+#include "node/sharing.h"
 #include "node/store.h"
 #include "node/traffic.h"
 #include "wire/door.h"
@@ -21,6 +22,8 @@ class Worker {
   ~Worker();
 
   void Serve(std::unique_ptr<io::Stream> stream);
+  // For a connection from this host, with which memory is shared.
+  void ServeLocally(std::unique_ptr<io::Stream> socket, Sharing& sharing);
 
   // Closes the connections that hold an object whose memory is wanted for another namespace.
   void ClosePreempted();

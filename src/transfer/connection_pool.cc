@@ -16,8 +16,9 @@ constexpr size_t kMostHandshakes = 4;  // With one node.
 Connection::Connection(ConnectionPool& pool, std::string node)
     : node(std::move(node)),
       dialed(pool.loop_.Now()),
-      stream(wire::Dial(pool.loop_, pool.credentials_, this->node)),
+      stream(pool.local_nodes_ != nullptr ? pool.local_nodes_->Dial(pool.loop_, this->node) : nullptr),
       pool_(pool) {
+  if (!stream) stream = wire::Dial(pool.loop_, pool.credentials_, this->node);
   pool_.lines_[this->node].handshakes.push_back(this);
 }
 
@@ -72,10 +73,12 @@ Duration ConnectionPool::Wait::NewlyHeldUp() {
   return std::max<Duration>(held_up_ - before, 0s);
 }
 
-ConnectionPool::ConnectionPool(io::Loop& loop, access::CredentialsPtr credentials, size_t max_idle)
+ConnectionPool::ConnectionPool(io::Loop& loop, access::CredentialsPtr credentials, size_t max_idle,
+                               LocalNodes* local_nodes)
     : loop_(loop),
       credentials_(std::move(credentials)),
       max_idle_(max_idle),
+      local_nodes_(local_nodes),
       serve_timer_(loop.NewTimer()),
       timer_(loop.NewTimer()) {}
 

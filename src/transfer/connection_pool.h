@@ -12,6 +12,7 @@
 
 #include "access/credentials.h"
 #include "io/loop.h"
+#include "transfer/local_nodes.h"
 #include "wire/framing.h"
 
 namespace rangewell::transfer {
@@ -74,7 +75,9 @@ class ConnectionPool {
     Duration held_up_{};
   };
 
-  ConnectionPool(io::Loop& loop, access::CredentialsPtr credentials, size_t max_idle);
+  // With `local_nodes`, connections to the nodes on this host share their memory.
+  ConnectionPool(io::Loop& loop, access::CredentialsPtr credentials, size_t max_idle,
+                 LocalNodes* local_nodes = nullptr);
 
   io::Loop& loop() const { return loop_; }
 
@@ -115,6 +118,7 @@ class ConnectionPool {
   io::Loop& loop_;
   access::CredentialsPtr credentials_;
   size_t max_idle_;
+  LocalNodes* local_nodes_;
   Lines lines_;
   std::unique_ptr<io::Timer> serve_timer_;
   std::list<Idle> idle_;  // Oldest first, here and in `by_node_`.

@@ -31,8 +31,8 @@ class AnonymousStream final : public GreetingStream {
   bool greeted_ = false;
 };
 
-std::unique_ptr<io::Stream> Connect(io::Loop& loop, const access::Keys& keys, const std::string& address) {
-  std::unique_ptr<io::Stream> stream = loop.Connect(address);
+std::unique_ptr<io::Stream> WithTls(io::Loop& loop, const access::Keys& keys, const std::string& address,
+                                    std::unique_ptr<io::Stream> stream) {
   if (!keys.tls) return stream;
   return std::make_unique<io::TlsStream>(loop, std::move(stream), *keys.tls, std::string(HostOf(address)));
 }
@@ -44,9 +44,10 @@ std::unique_ptr<io::Stream> Connect(io::Loop& loop, const access::Keys& keys, co
 // by another name, and has proved itself, is dialed again at the address that it advertises.
 class ProvingStream final : public GreetingStream {
  public:
-  ProvingStream(io::Loop& loop, std::shared_ptr<const access::Keys> keys, std::string address)
-      : GreetingStream(loop, nullptr), keys_(std::move(keys)) {
-    DialAt(std::move(address));
+  ProvingStream(io::Loop& loop, std::shared_ptr<const access::Keys> keys, std::string address,
+                std::unique_ptr<io::Stream> socket, bool local)
+      : GreetingStream(loop, nullptr), keys_(std::move(keys)), local_(local) {
+    Begin(std::move(address), std::move(socket));
   }
 
   io::Moved Read(std::span<const iovec> into) override {
@@ -57,11 +58,11 @@ class ProvingStream final : public GreetingStream {
   // Enough for one redirection, to a server that has only just started.
   static constexpr int kMaxDials = 3;
 
-  void DialAt(std::string address) {
+  void Begin(std::string address, std::unique_ptr<io::Stream> socket) {
     address_ = std::move(address);
     dialed_at_ = loop().Now();
     ++dials_;
-    ReplaceInner(Connect(loop(), *keys_, address_));
+    ReplaceInner(WithTls(loop(), *keys_, address_, std::move(socket)));
     ours_.set_claims(keys_->token->claims);
     ours_.set_challenge(NewNonce());
     SayGreeting(ours_);
@@ -94,24 +95,41 @@ class ProvingStream final : public GreetingStream {
       return Fail({Code::kUnavailable, "the answer came from the server that advertises " + server.address() +
                                            ": use that address, or look for an impostor at " + address_});
     }
-    DialAt(server.address());
+    std::unique_ptr<io::Stream> socket =
+        local_ ? loop().ConnectLocally(address_) : loop().Connect(server.address());
+    if (!socket) return Fail({Code::kUnavailable, "the server has stopped listening"});
+    Begin(local_ ? address_ : server.address(), std::move(socket));
     return Need::kRoom;
   }
 
   const std::shared_ptr<const access::Keys> keys_;
+  const bool local_;  // Whether it connects by ConnectLocally.
   std::string address_;
   Time dialed_at_;
   int dials_ = 0;
   Hello ours_;
 };
 
+std::unique_ptr<io::Stream> Greet(io::Loop& loop, const access::CredentialsPtr& credentials,
+                                  const std::string& address, std::unique_ptr<io::Stream> socket,
+                                  bool local) {
+  auto keys = access::KeysOf(credentials);
+  if (keys->token)
+    return std::make_unique<ProvingStream>(loop, std::move(keys), address, std::move(socket), local);
+  return std::make_unique<AnonymousStream>(loop, WithTls(loop, *keys, address, std::move(socket)));
+}
+
 }  // namespace
 
 std::unique_ptr<io::Stream> Dial(io::Loop& loop, const access::CredentialsPtr& credentials,
                                  const std::string& address) {
-  auto keys = access::KeysOf(credentials);
-  if (keys->token) return std::make_unique<ProvingStream>(loop, std::move(keys), address);
-  return std::make_unique<AnonymousStream>(loop, Connect(loop, *keys, address));
+  return Greet(loop, credentials, address, loop.Connect(address), /*local=*/false);
+}
+
+std::unique_ptr<io::Stream> DialLocally(io::Loop& loop, const access::CredentialsPtr& credentials,
+                                        const std::string& address) {
+  std::unique_ptr<io::Stream> socket = loop.ConnectLocally(address);
+  return socket ? Greet(loop, credentials, address, std::move(socket), /*local=*/true) : nullptr;
 }
 
 }  // namespace rangewell::wire

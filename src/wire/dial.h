@@ -15,4 +15,8 @@ namespace rangewell::wire {
 std::unique_ptr<io::Stream> Dial(io::Loop& loop, const access::CredentialsPtr& credentials,
                                  const std::string& address);
 
+// The same over a connection within this host. Null if no server here takes those for `address`.
+std::unique_ptr<io::Stream> DialLocally(io::Loop& loop, const access::CredentialsPtr& credentials,
+                                        const std::string& address);
+
 }  // namespace rangewell::wire

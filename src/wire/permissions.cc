@@ -102,6 +102,7 @@ const Rule* RuleFor(Message::BodyCase type) {
     case Message::kSpread:
       RW_RULE(Right::kRead, kSpread, MayRead(grant, message.spread().key()))
     case Message::kReceipt:
+    case Message::kListSlabs:
     case Message::kGetMap:
     case Message::kDescribe:
       RW_RULE(Right::kRead, {}, Unscoped(grant, message))
@@ -134,6 +135,7 @@ const Rule* RuleFor(Message::BodyCase type) {
       RW_RULE(Right::kServer, kSync, Unscoped(grant, message))
 
     // These go only from a server to a dialer, which has checked the server's proof.
+    case Message::kSlabs:
     case Message::kPlacements:
     case Message::kMap:
     case Message::kDescription:

@@ -143,8 +143,8 @@ void Pool::Start(Program& program) {
                                                      .credentials = credentials}));
       break;
     case Program::Role::kClient:
-      program.client =
-          std::make_unique<client::Engine>(LoopsOf(program), meta_addresses_, kNamespace, credentials);
+      program.client = std::make_unique<client::Engine>(LoopsOf(program), meta_addresses_, kNamespace,
+                                                        credentials, shape_.shared_memory);
       break;
   }
 }

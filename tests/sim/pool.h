@@ -29,6 +29,7 @@ struct PoolShape {
   int64_t drift_ppm = 0;  // Each clock is this fast, this slow, or in between.
   uint64_t most_events = Scheduler::kMostEvents;
   NetworkOptions network;
+  bool shared_memory = true;  // Between a client and the node on its host.
   bool tokens = false;  // Every connection opens with a challenge, and clients may use kNamespace alone.
 };
 

@@ -19,7 +19,8 @@ PoolShape ShapeOf(const bench::Workload& workload, Duration round_trip) {
           .shards = 256,
           .node_memory = workload.pool.node_bytes,
           .most_events = UINT64_MAX,
-          .network = {.latency = round_trip / 3, .socket_buffer = 4 << 20}};
+          .network = {.latency = round_trip / 3, .socket_buffer = 4 << 20},
+          .shared_memory = false};  // Its arenas are replaced: see ShareOneArena.
 }
 
 double PercentileMs(std::vector<double>& waits, double percent) {

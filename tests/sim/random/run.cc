@@ -39,6 +39,7 @@ PoolShape RandomShape(Dice& dice, Theme theme) {
     shape.network.link_bytes_per_second = 1'000'000'000;
     shape.network.socket_buffer = 512 << 10;
   }
+  shape.shared_memory = dice.Percent(70);
   shape.tokens = shape.shards % 3 == 0;
   return shape;
 }

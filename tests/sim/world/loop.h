@@ -23,6 +23,14 @@ class Loop final : public io::Loop {
   std::unique_ptr<io::Stream> Connect(const std::string& address) override;
   Result<std::unique_ptr<io::Listener>> Listen(const std::string& address, std::vector<io::Loop*> workers,
                                                AcceptCallback on_accept) override;
+  std::unique_ptr<io::Stream> ConnectLocally(const std::string& address) override {
+    return network_.ConnectLocally(process_, address);
+  }
+  Result<std::unique_ptr<io::Listener>> ListenLocally(const std::string& address,
+                                                      std::vector<io::Loop*> workers,
+                                                      AcceptCallback on_accept) override {
+    return Listen(Network::LocalName(address), std::move(workers), std::move(on_accept));
+  }
 
   // Destroys the callbacks that were posted and never ran. They may refer to any loop of the process.
   void DropPosted();

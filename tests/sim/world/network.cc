@@ -47,6 +47,14 @@ std::unique_ptr<io::Stream> Network::Connect(Process& process, const std::string
   return MakeStream(socket);
 }
 
+std::unique_ptr<io::Stream> Network::ConnectLocally(Process& process, const std::string& address) {
+  const auto port = ports_.find(LocalName(address));
+  if (port == ports_.end() || !port->second.on_accept ||
+      port->second.process->place().host != process.place().host)
+    return nullptr;
+  return Connect(process, port->first);
+}
+
 // The kernel accepts for a paused process too.
 void Network::Accept(const std::shared_ptr<Socket>& caller, Port& port) {
   Process& process = *port.process;

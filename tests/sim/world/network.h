@@ -42,6 +42,10 @@ class Network {
   Result<std::unique_ptr<io::Listener>> Listen(Process& process, const std::string& address, size_t workers,
                                                io::Loop::AcceptCallback on_accept);
 
+  // Connections within a host are like any other, faults included, but only that host can open them.
+  static std::string LocalName(const std::string& address) { return "@" + address; }
+  std::unique_ptr<io::Stream> ConnectLocally(Process& process, const std::string& address);
+
   // As in TCP, a cut loses nothing: what it held back arrives soon after it is removed.
   using ObstacleId = uint64_t;
   ObstacleId Add(Obstacle obstacle);

@@ -33,6 +33,14 @@ class Stream final : public io::Stream {
   io::Moved Write(std::span<const iovec> from) override { return socket_->Write(from); }
   void WhenReadable(io::Callback callback) override { Await(socket_->reader_, std::move(callback)); }
   void WhenWritable(io::Callback callback) override { Await(socket_->writer_, std::move(callback)); }
+  void Attach(io::Descriptor descriptor) override { socket_->attached_.push_back(std::move(descriptor)); }
+  io::Descriptor TakeAttached() override {
+    std::list<io::Descriptor>& arrived = socket_->attached_by_peer_;
+    if (arrived.empty()) return io::Descriptor();
+    io::Descriptor first = std::move(arrived.front());
+    arrived.pop_front();
+    return first;
+  }
   void DiscardOnClose() override { discard_ = true; }
   std::string local_host() const override { return Host(socket_->place()); }
   std::string peer_host() const override { return Host(socket_->peer_place_); }
@@ -99,6 +107,8 @@ io::Moved Socket::Write(std::span<const iovec> from) {
     if (network_.tap && length > 0) network_.tap(place(), buffer->iov_base, std::span(inbox).last(length));
     left -= length;
   }
+  for (io::Descriptor& descriptor : std::exchange(attached_, {}))
+    peer_->attached_by_peer_.push_back(std::move(descriptor));
   process_.scheduler().Trace(bytes);
   peer_->written_by_peer_ += bytes;
   if (network_.Shaped(place(), peer_place_)) {

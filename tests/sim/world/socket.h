@@ -1,6 +1,7 @@
 // One end of a simulated TCP connection: the kernel's part, which outlives the program's io::Stream.
 #pragma once
 
+#include <list>
 #include <memory>
 #include <span>
 #include <string>
@@ -62,6 +63,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   uint64_t read_ = 0;
   uint64_t arrived_ = 0;
   uint64_t written_by_peer_ = 0;
+  std::vector<io::Descriptor> attached_;  // To the next bytes that this end writes.
+  std::list<io::Descriptor> attached_by_peer_;
 
   // On a shaped link: how far this end has sent what it wrote, and how much more it may.
   uint64_t sent_ = 0;

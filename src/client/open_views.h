@@ -1,0 +1,47 @@
+// The views that a client has open. Each keeps a connection, which is what holds its pages at the node.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "transfer/view_fetch.h"
+
+namespace rangewell::client {
+
+// Safe to use from any thread. It is destroyed while the loops are not running, and after every pin.
+class OpenViews {
+ public:
+  static constexpr size_t kMaxViews = 1024;
+
+  explicit OpenViews(uint64_t random) : viewer_(random | 1) {}
+
+  // Names this client to the node, which limits how much each may hold.
+  uint64_t viewer() const { return viewer_; }
+
+  bool full() const {
+    std::lock_guard lock(mutex_);
+    return fetches_.size() >= kMaxViews;
+  }
+
+  // Keeps a fetch that has given its view. When the result goes, the fetch is released on `loop`, its own.
+  std::shared_ptr<void> Keep(io::Loop& loop, std::unique_ptr<transfer::ViewFetch> fetch) {
+    transfer::ViewFetch* kept = fetch.get();
+    std::lock_guard lock(mutex_);
+    fetches_[kept] = std::move(fetch);
+    return {kept, [this, &loop](transfer::ViewFetch* done) { loop.Post([this, done] { Release(done); }); }};
+  }
+
+ private:
+  void Release(transfer::ViewFetch* fetch) {
+    fetch->Release();
+    std::lock_guard lock(mutex_);
+    fetches_.erase(fetch);
+  }
+
+  const uint64_t viewer_;
+  mutable std::mutex mutex_;
+  std::map<transfer::ViewFetch*, std::unique_ptr<transfer::ViewFetch>> fetches_;
+};
+
+}  // namespace rangewell::client

@@ -1,0 +1,56 @@
+#include "transfer/mapped_slabs.h"
+
+namespace rangewell::transfer {
+
+class MappedSlabs::Slab final : public Mapping {
+ public:
+  explicit Slab(io::MappedRange range) : range_(std::move(range)) {}
+
+  ConstBuffer bytes() const override { return range_.bytes(); }
+  bool retired() const override { return retired_; }
+  void Retire() { retired_ = true; }
+
+ private:
+  const io::MappedRange range_;
+  std::atomic<bool> retired_ = false;
+};
+
+bool MappedSlabs::Add(uint64_t id, const io::Descriptor& memory) {
+  std::lock_guard lock(mutex_);
+  if (closed_) return false;
+  if (slabs_.contains(id)) return true;
+  std::optional<io::MappedRange> range = io::MappedRange::Map(memory, io::MappedRange::Access::kRead);
+  if (!range) return false;
+  slabs_[id] = std::make_shared<Slab>(std::move(*range));
+  if (on_first_) std::exchange(on_first_, nullptr)();
+  return true;
+}
+
+std::shared_ptr<const Mapping> MappedSlabs::Find(uint64_t id) const {
+  std::lock_guard lock(mutex_);
+  const auto found = slabs_.find(id);
+  return found != slabs_.end() ? found->second : nullptr;
+}
+
+std::vector<uint64_t> MappedSlabs::Ids() const {
+  std::lock_guard lock(mutex_);
+  std::vector<uint64_t> ids;
+  for (const auto& [id, slab] : slabs_) ids.push_back(id);
+  return ids;
+}
+
+void MappedSlabs::Retire(uint64_t id) {
+  std::shared_ptr<Slab> slab;  // Unmapped after the lock is released.
+  std::lock_guard lock(mutex_);
+  auto entry = slabs_.extract(id);
+  if (!entry) return;
+  slab = std::move(entry.mapped());
+  slab->Retire();
+}
+
+void MappedSlabs::Close() {
+  closed_ = true;
+  for (const uint64_t id : Ids()) Retire(id);
+}
+
+}  // namespace rangewell::transfer

@@ -1,0 +1,244 @@
+"""Reads, puts and views through the memory of a node on this host, and what faults do to them."""
+
+import contextlib
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+import rangewell
+from local_pool import PATIENCE, LocalPool, contents, eventually, run_python, start_python, thread_states
+
+MIB = 1 << 20
+RANGES = rangewell.strided(1000, 30_000, 100_000, 40)
+
+# Reads "k" again and again, and ends with the first answer that is not its first contents.
+READER = """
+import sys, rangewell
+with rangewell.connect(sys.argv[1], threads=1, timeout=60) as pool:
+    info = pool.stat("k", 60)
+    first = pool.read("k", timeout=60)
+    into = bytearray(info.size)
+    print("reading", flush=True)
+    while True:
+        try:
+            pool.read("k", [(0, info.size)], into=into, timeout=float(sys.argv[2]), version=info.version)
+        except rangewell.Timeout:
+            continue
+        except rangewell.Error as error:
+            print(type(error).__name__, pool.counters()["failed_checks"])
+            break
+        assert into == first
+"""
+
+
+@pytest.fixture(autouse=True)
+def sharing(monkeypatch):
+    monkeypatch.delenv("RANGEWELL_SHARED_MEMORY", raising=False)
+
+
+@pytest.fixture
+def cluster(start_pool) -> LocalPool:
+    return start_pool(nodes=1, replicas=1)
+
+
+def metric(cluster: LocalPool, name: str) -> float:
+    lines = cluster.get("node:0", "/metrics")[1].splitlines()
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(f"rangewell_node_{name}"))
+
+
+def used(cluster: LocalPool) -> float:
+    return metric(cluster, "used_bytes")
+
+
+def mapped_slabs() -> set[str]:
+    """The inodes of those that this process maps."""
+    lines = Path("/proc/self/maps").read_text().splitlines()
+    return {line.split()[4] for line in lines if "rangewell-slab" in line}
+
+
+def prefixes(data: bytes) -> bytes:
+    return b"".join(data[1000 + i * 100_000 :][:30_000] for i in range(40))
+
+
+def churn(client: rangewell.Pool) -> None:
+    """Removes "k", writes it again, and then writes more than the node holds."""
+    assert client.remove("k", PATIENCE)
+    for key in ["k", *map(str, range(10))]:
+        assert client.put(key, contents(8 * MIB, key + "again"), PATIENCE)
+
+
+@contextlib.contextmanager
+def reader_stopped_in_mid_read(cluster: LocalPool, timeout: float):
+    def stop_it() -> bool:
+        reader.send_signal(signal.SIGCONT)
+        reads = metric(cluster, "read_wait_seconds_count")
+        eventually(lambda: metric(cluster, "read_wait_seconds_count") > reads)
+        reader.send_signal(signal.SIGSTOP)
+        eventually(lambda: thread_states(reader.pid) == {"T"})
+        cluster.get("node:0", "/healthz")  # Each of the node's threads has had a turn since.
+        return metric(cluster, "reads_total") > metric(cluster, "read_wait_seconds_count")
+
+    with start_python(READER, cluster.address, timeout) as reader:
+        try:
+            assert reader.stdout.readline() == "reading\n"
+            eventually(stop_it)
+            assert metric(cluster, 'shared_memory_bytes_total{direction="read"}') > 0
+            yield reader
+        finally:
+            reader.kill()
+
+
+def ending_of(reader) -> str:
+    reader.send_signal(signal.SIGCONT)
+    output = reader.communicate(timeout=PATIENCE)[0]
+    assert reader.returncode == 0
+    return output.strip()
+
+
+@pytest.mark.parametrize("security", [{}, {"secure": True}, {"secure": True, "tls": True}], ids=str)
+def test_bytes_pass_through_shared_memory_unless_it_is_turned_off(start_pool, security, monkeypatch):
+    cluster, data = start_pool(nodes=1, replicas=1, **security), contents(5 * MIB, 1)
+    for setting in "1", "0":
+        monkeypatch.setenv("RANGEWELL_SHARED_MEMORY", setting)
+        with cluster.connect() as client:
+            assert client.put(setting, data, PATIENCE)
+            assert client.read(setting, RANGES, timeout=PATIENCE) == prefixes(data)
+            counters = client.counters()
+        if setting == "1":
+            assert counters["shared_bytes_received"] >= len(prefixes(data))
+            assert counters["shared_bytes_sent"] >= len(data) * 0.99
+        else:
+            assert counters["shared_bytes_received"] == counters["shared_bytes_sent"] == 0
+
+
+@pytest.mark.parametrize("change", ["--sockets-only", "--advertise=localhost:PORT"])
+def test_a_node_may_refuse_to_share_and_may_have_a_host_name(cluster, change):
+    cluster.kill("node:0")
+    node = cluster.processes["node:0"]
+    node["argv"].append(change.replace("PORT", node["listen"].split(":")[1]))
+    cluster.restart("node:0")
+    with cluster.connect() as client:
+        data = contents(MIB, 2)
+        eventually(lambda: client.put("k", data, PATIENCE), despite=(rangewell.Unavailable,))
+        assert client.read("k", timeout=PATIENCE) == data
+        assert (client.counters()["shared_bytes_received"] > 0) == (change != "--sockets-only")
+
+
+def test_a_client_that_may_not_map_the_memory_uses_sockets(start_pool):
+    if "LD_PRELOAD" in os.environ:
+        pytest.skip("a sanitizer needs the address space")
+    cluster = start_pool(nodes=1, replicas=1, memory="256MiB")
+    code = """
+import re, resource, sys, rangewell
+with rangewell.connect(sys.argv[1], threads=1, timeout=60) as pool:
+    pool.put("k", b"x" * 1_000_000, 60)
+    size = int(re.search(r"VmSize:\\s*(\\d+)", open("/proc/self/status").read())[1]) << 10
+    resource.setrlimit(resource.RLIMIT_AS, (size + (200 << 20), resource.RLIM_INFINITY))
+    print(pool.read("k", timeout=60) == b"x" * 1_000_000, pool.counters()["shared_bytes_received"])
+"""
+    assert run_python(code, cluster.address) == "True 0\n"
+
+
+def test_a_paused_reader_keeps_its_pages_through_a_rewrite_and_evictions(cluster):
+    with cluster.connect() as client:
+        client.put("k", contents(24 * MIB, 3), PATIENCE)
+        with reader_stopped_in_mid_read(cluster, 4 * PATIENCE) as reader:
+            churn(client)
+            assert ending_of(reader) == "Miss 0"
+
+
+def test_a_reader_that_is_paused_past_its_deadline_loses_its_pages_and_takes_nothing_from_them(cluster):
+    with cluster.connect() as client:
+        client.put("k", contents(24 * MIB, 4), PATIENCE)
+        with reader_stopped_in_mid_read(cluster, 1.0) as reader:
+            client.remove("k", PATIENCE)
+            eventually(lambda: used(cluster) == 0)
+            client.put("k", contents(60 * MIB, 5), PATIENCE)
+            assert ending_of(reader).startswith("Miss")
+
+
+def test_a_reader_that_is_killed_frees_its_pages(cluster):
+    with cluster.connect() as client:
+        client.put("k", contents(24 * MIB, 6), PATIENCE)
+        with reader_stopped_in_mid_read(cluster, 4 * PATIENCE):
+            client.remove("k", PATIENCE)
+            assert used(cluster) >= 24 * MIB
+        eventually(lambda: used(cluster) == 0)
+
+
+def test_a_node_restarts_in_mid_read_and_clients_let_its_old_memory_go(cluster):
+    others = mapped_slabs()
+    with cluster.connect() as client:
+        client.put("k", contents(24 * MIB, 7), PATIENCE)
+        client.read("k", RANGES, timeout=PATIENCE)
+        old = mapped_slabs() - others
+        assert old
+        with reader_stopped_in_mid_read(cluster, 4 * PATIENCE) as reader:
+            cluster.kill("node:0")
+            eventually(lambda: not mapped_slabs() & old)
+            cluster.restart("node:0")
+            cluster.await_ready()
+            client.put("next", data := contents(24 * MIB, 8), PATIENCE)
+            assert ending_of(reader) in ("Miss 0", "Unavailable 0")
+        shared = client.counters()["shared_bytes_received"]
+        assert client.read("next", RANGES, timeout=PATIENCE) == prefixes(data)
+        assert client.counters()["shared_bytes_received"] > shared
+
+
+def test_a_view_outlasts_its_object_its_client_and_its_node(cluster):
+    data = contents(8 * MIB, 9)
+    with cluster.connect() as writer:
+        writer.put("k", data, PATIENCE)
+        with cluster.connect() as client:
+            view = client.view("k", RANGES, timeout=PATIENCE)
+            assert view.version == client.stat("k", PATIENCE).version
+        churn(writer)
+    assert metric(cluster, "views") == 1
+    cluster.kill("node:0")
+    assert b"".join(view.buffers()) == prefixes(data)
+    assert all(buffer.readonly for buffer in view.buffers())
+    for span in view.spans():
+        assert 0 <= span.address - span.mapping.address <= span.mapping.size - span.length
+    view.release()
+    with pytest.raises(ValueError, match="released"):
+        view.spans()
+
+
+def test_a_view_frees_its_pages_when_released_or_when_its_process_dies(cluster):
+    code = """
+import sys, time, rangewell
+view = rangewell.connect(sys.argv[1], timeout=60).view("k", [(0, 1)], timeout=60)
+print("open", flush=True)
+time.sleep(600)
+"""
+    with cluster.connect() as client:
+        client.put("k", contents(8 * MIB, 10), PATIENCE)
+        with client.view("k", RANGES, timeout=PATIENCE), start_python(code, cluster.address) as other:
+            try:
+                assert other.stdout.readline() == "open\n"
+                client.remove("k", PATIENCE)
+            finally:
+                other.kill()
+            eventually(lambda: metric(cluster, "views") == 1)
+            assert used(cluster) >= 8 * MIB
+        eventually(lambda: used(cluster) == 0)
+
+
+def test_a_view_is_refused_with_a_reason(cluster, monkeypatch):
+    with cluster.connect() as client:
+        for key in "ab":
+            client.put(key, contents(10 * MIB, key), PATIENCE)
+        with client.view("a", RANGES, timeout=PATIENCE), pytest.raises(rangewell.Busy, match="release"):
+            client.view("b", RANGES, timeout=PATIENCE)
+        with pytest.raises(rangewell.Miss):
+            client.view("absent", RANGES, timeout=PATIENCE)
+        with pytest.raises(rangewell.Miss):
+            client.view("a", RANGES, timeout=PATIENCE, version="0" * 32)
+        for ranges in [], [(10, 10), (15, 10)], [(10 * MIB, 1)], [(2**63, 2**63)]:
+            with pytest.raises(ValueError):
+                client.view("a", ranges, timeout=PATIENCE)
+    monkeypatch.setenv("RANGEWELL_SHARED_MEMORY", "0")
+    with cluster.connect() as client, pytest.raises(rangewell.Unavailable, match="read the object"):
+        client.view("a", RANGES, timeout=PATIENCE)
