@@ -39,8 +39,8 @@ void HostileTenant::Act() {
   }
 }
 
-// It may stop halfway, name a holder that it never wrote to, commit another object than it wrote, or never
-// commit.
+// It may announce a huge object, stop halfway, name a holder that it never wrote to, commit another object
+// than it wrote, or never commit.
 void HostileTenant::Put() {
   const HostileMessages::Object object = messages_.OwnObject();
   std::vector<std::string> holders;
@@ -49,7 +49,9 @@ void HostileTenant::Put() {
     const uint64_t fate = choose_(7);
     if (fate >= 6) continue;
     Connection& connection = Dial(holders.back());
-    Send(connection, messages_.Write(object), fate == 5 ? object.size / 2 : object.size);
+    wire::Message write = messages_.Write(object);
+    if (fate == 5 && choose_(1)) write.mutable_write()->set_size(simulation_.shape().node_memory / 16 * 15);
+    Send(connection, write, fate == 5 ? object.size / 2 : object.size);
     if (fate != 5) Send(connection, HostileMessages::Seal(object));
   }
   if (choose_(7) == 7) return;

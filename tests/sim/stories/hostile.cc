@@ -12,8 +12,9 @@ size_t HeapBytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 
 // With no faults to excuse anything, the honest tenant must lose nothing and be refused nothing.
 TEST_P(Story, AHostileTenantWorksBesideAnHonestOne) {
-  Begin({.tokens = true});
-  Put("kept");
+  // The nodes have room for all that is really sent, but not for what is announced.
+  Begin({.node_memory = 8 * kMiB, .tokens = true});
+  for (int i = 0; i < 20; ++i) Put("kept" + std::to_string(i));
   HostileTenant hostile(*sim, [&](uint64_t most) { return sim->dice().Between(0, most); });
   const size_t heap_before = HeapBytes();
   for (int round = 0; round < 20; ++round) {
@@ -28,7 +29,7 @@ TEST_P(Story, AHostileTenantWorksBesideAnHonestOne) {
     const std::string key = "k" + std::to_string(round);
     EXPECT_TRUE(Put(key).yes);
     EXPECT_CODE(Read(key, 1), kOk);
-    EXPECT_CODE(Read("kept", 1), kOk);
+    EXPECT_CODE(Read("kept" + std::to_string(round), 1), kOk);
     EXPECT_TRUE(Remove(key).yes);
   }
   EXPECT_EQ(sim->truth().evictions(), 0);
