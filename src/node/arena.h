@@ -71,6 +71,8 @@ class Arena {
   int page_shift() const { return page_shift_; }
   size_t page_size() const { return size_t{1} << page_shift_; }
   size_t page_count() const { return memory_.bytes().size() >> page_shift_; }
+  // How many pages one that is in use can keep from another namespace.
+  size_t pages_blocked_by_one() const { return credentials_ ? pages_per_slab_ : 1; }
   size_t slab_count() const { return slabs_.size(); }
   size_t free_pages() const { return free_pages_; }
 

@@ -111,6 +111,9 @@ void Store::Preempt(const Version& wanted_for, size_t page_count) {
     holds.push_back({version, replica.pages});
     objects.push_back(replica.object);
   }
+  for (Hold& hold : holds) {
+    if (hold.pages > 0) hold.pages = std::max(hold.pages, arena_->pages_blocked_by_one());
+  }
   const std::vector<size_t> chosen = ChooseToPreempt(holds, {wanted_for, page_count});
   for (size_t i : chosen) {
     objects[i]->Preempt();

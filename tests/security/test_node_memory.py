@@ -61,3 +61,12 @@ def test_a_reader_that_stalls(cluster, removed):
         if removed:
             assert writer.remove("k", timeout=PATIENCE)
         assert_victim_gets_room(cluster)
+
+
+def test_a_stalled_page_in_every_slab(cluster):
+    """Namespaces never share a slab, so a few pages can be in the way of the whole node."""
+    with cluster.connect("evil") as writer, Attacker(cluster) as attacker:
+        for i in range(MEMORY // MIB - 1):
+            attacker.dial(attacker.nodes[0]).send(write_header("x", new_version(), 2) + b"x")
+            writer.put(f"filler{i}", bytes(MIB), timeout=PATIENCE)
+        assert_victim_gets_room(cluster)
