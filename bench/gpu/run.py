@@ -81,7 +81,7 @@ def main() -> None:
     first_tokens = {}
     with running_pool(args.program, memory) as pools:
         # A node's memory is slow the first time that it is written, and the first time that a GPU reads it.
-        transfers.measure(engine, *pools.values(), max(lengths), rounds=2)
+        warm_up = transfers.measure(engine, *pools.values(), max(lengths), rounds=3)
         decoder = decode.Decoder(model)
         for tokens in lengths:
             by_length[tokens] = transfers.measure(engine, *pools.values(), tokens, args.rounds)
@@ -97,7 +97,9 @@ def main() -> None:
     print(json.dumps(summary))
     if not args.rehearse:
         machine = {"gpu": torch.cuda.get_device_name(), "cores": os.cpu_count(), "torch": torch.__version__}
-        report = summary | machine | {"by_tokens": by_length, "first_token_ms": first_tokens}
+        report = (
+            summary | machine | {"by_tokens": by_length, "first_token_ms": first_tokens, "warm_up": warm_up}
+        )
         args.output.write_text(json.dumps(report, indent=1) + "\n")
 
 

@@ -9,7 +9,7 @@ from collections.abc import Callable
 import torch
 
 import rangewell
-from rangewell import kv
+from rangewell import _device, kv
 
 BLOCK_TOKENS = 16
 PATIENCE = 60.0
@@ -48,7 +48,9 @@ class Engine:
         self.layout = kv.Layout("benchmark", "uint8", layers, 4096, BLOCK_TOKENS)
         blocks = most_tokens // BLOCK_TOKENS
         self.pages = torch.empty(layers, 2 * blocks, self.layout.page_bytes, dtype=torch.uint8, device=device)
-        self.memory = kv.PagedMemory(list(self.pages))
+        # Pages in host memory would otherwise be read in place.
+        pipeline = _device.pipeline_of(_device.HOST) if device == "cpu" else None
+        self.memory = kv.PagedMemory(list(self.pages), pipeline=pipeline)
         self._pinned = torch.empty(
             blocks * self.layout.block_bytes, dtype=torch.uint8, pin_memory=device != "cpu"
         )

@@ -58,6 +58,7 @@ struct PipelineHandle {
     nb::dict counters;
     counters["pinned_bytes"] = pipeline->pinned_bytes();
     counters["bytes_from_ring"] = pipeline->copied().from_ring.load();
+    counters["bytes_from_node"] = pipeline->copied().from_node.load();
     counters["bytes_to_host"] = pipeline->copied().to_host.load();
     return counters;
   }

@@ -1,6 +1,8 @@
 // An NVIDIA GPU as a Device.
 #include <algorithm>
 #include <cstdlib>
+#include <map>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -114,12 +116,13 @@ class CudaStream final : public Stream {
     error_ = kSuccess;
     for (const Piece& piece : pieces) {
       if (method_ == "batch") {
-        AddRun(piece.host, piece.device, piece.size);
+        AddRun(piece);
         continue;
       }
       for (size_t at = 0; at < piece.size; at += kBytesPerBlock) {
         if (list_length_ == kMaxListLength) Flush();
-        Add({piece.host + at, piece.device + at, std::min(piece.size - at, kBytesPerBlock)});
+        Add({piece.host + at, piece.device + at, std::min(piece.size - at, kBytesPerBlock),
+             piece.host_buffer});
       }
     }
     Flush();
@@ -139,15 +142,16 @@ class CudaStream final : public Stream {
                                                           ? KernelCopy{piece.device, buffered, piece.size}
                                                           : KernelCopy{buffered, piece.device, piece.size};
     buffered_ += piece.size;
-    if (method_ != "kernel") AddRun(piece.host, buffered, piece.size);
+    if (method_ != "kernel") AddRun({piece.host, buffered, piece.size, piece.host_buffer});
   }
 
-  void AddRun(std::byte* host, std::byte* device, size_t size) {
-    if (!runs_.empty() && runs_.back().host + runs_.back().size == host &&
-        runs_.back().device + runs_.back().size == device) {
-      runs_.back().size += size;
+  void AddRun(const Piece& run) {
+    Piece* const last = runs_.empty() ? nullptr : &runs_.back();
+    if (last != nullptr && last->host_buffer == run.host_buffer && last->host + last->size == run.host &&
+        last->device + last->size == run.device) {
+      last->size += run.size;
     } else {
-      runs_.push_back({host, device, size});
+      runs_.push_back(run);
     }
   }
 
@@ -216,6 +220,17 @@ class CudaStream final : public Stream {
   Error error_ = kSuccess;   // The first of the current call.
 };
 
+// The driver registers memory once for all the GPUs of a process, so the pipelines of several share a count.
+struct Registrations {
+  static Registrations& Get() {
+    static auto* const registrations = new Registrations;
+    return *registrations;
+  }
+
+  std::mutex mutex;
+  std::map<const std::byte*, int> counts;
+};
+
 class CudaDevice final : public Device {
  public:
   explicit CudaDevice(const Gpu& gpu) : gpu_(gpu) {}
@@ -235,11 +250,21 @@ class CudaDevice final : public Device {
   Status Register(ConstBuffer memory, bool read_only) override {
     const Entered entered(gpu_);
     const unsigned flags = cuda::kHostPortable | cuda::kHostDeviceMap | (read_only ? cuda::kHostReadOnly : 0);
-    return gpu_.driver->Check(gpu_.driver->register_host(memory.data(), memory.size(), flags), "pin memory");
+    auto& [mutex, counts] = Registrations::Get();
+    const std::lock_guard lock(mutex);
+    const Error error = counts.contains(memory.data())
+                            ? kSuccess
+                            : gpu_.driver->register_host(memory.data(), memory.size(), flags);
+    if (error == kSuccess) ++counts[memory.data()];
+    return gpu_.driver->Check(error, "pin memory");
   }
 
   void Unregister(ConstBuffer memory) override {
     const Entered entered(gpu_);
+    auto& [mutex, counts] = Registrations::Get();
+    const std::lock_guard lock(mutex);
+    if (--counts[memory.data()] > 0) return;
+    counts.erase(memory.data());
     gpu_.driver->unregister_host(memory.data());
   }
 

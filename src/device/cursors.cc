@@ -78,7 +78,8 @@ std::vector<Piece> Pair(std::span<const ConstBuffer> host, std::span<const Buffe
       while (host_rest.empty()) host_rest = *next_host++;
       const size_t size = std::min(rest.size(), host_rest.size());
       // Memory that is read-only is only ever a source.
-      pieces.push_back({const_cast<std::byte*>(host_rest.data()), rest.data(), size});
+      pieces.push_back({const_cast<std::byte*>(host_rest.data()), rest.data(), size,
+                        static_cast<size_t>(next_host - host.begin())});
       host_rest = host_rest.subspan(size);
       rest = rest.subspan(size);
     }

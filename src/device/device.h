@@ -19,6 +19,9 @@ struct Piece {
   std::byte* host;
   std::byte* device;
   size_t size;
+  // Neighbouring pieces may be copied as one only if this is equal. Host memory that is adjacent may have
+  // been registered in two parts, and no copy can span those.
+  size_t host_buffer = 0;
 };
 
 // A point in a stream of the application's. It is done once all the work queued before it has run.
@@ -48,7 +51,9 @@ class Device {
   // `stream` is the application's handle: for CUDA a CUstream, of which 0 is the default one.
   virtual Result<std::shared_ptr<Event>> RecordEvent(uintptr_t stream) = 0;
 
-  // Pins host memory, so that the device can reach it at the speed of the bus. This is slow.
+  // Pins host memory, so that the device can reach it at the speed of the bus. This is slow. The same memory
+  // may
+  // be registered several times, and is then unregistered as often.
   virtual Status Register(ConstBuffer memory, bool read_only) = 0;
   virtual void Unregister(ConstBuffer memory) = 0;
 };

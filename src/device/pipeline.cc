@@ -21,7 +21,7 @@ Result<Pipeline*> Pipeline::Start(std::unique_ptr<Device> device, Sizes sizes) {
   if (!puts.ok()) return puts.status();
   pipeline->reads_ = std::move(*reads);
   pipeline->puts_ = std::move(*puts);
-  pipeline->thread_.Start();
+  pipeline->threads_.Start();
   return pipeline.release();
 }
 
@@ -41,7 +41,7 @@ void Pipeline::ReadAsync(std::weak_ptr<Client> client, std::shared_ptr<Event> af
                          std::vector<ObjectRead> objects, ReadOptions options,
                          Client::Done<ReadOutcome> done) {
   Transfer::Terms terms = TermsFor(std::move(client), std::move(after), options.timeout);
-  Launch(*reads_, std::make_unique<StreamedRead>(*reads_, std::move(terms), std::move(objects),
+  Launch(*reads_, std::make_unique<StreamedRead>(*reads_, std::move(terms), node_memory_, std::move(objects),
                                                  std::move(options), std::move(done)));
 }
 

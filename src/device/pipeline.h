@@ -42,8 +42,9 @@ class Pipeline {
   const std::unique_ptr<Device> device_;
   const Sizes sizes_;
   CopiedBytes copied_;
-  io::LoopThreads thread_{1, "device"};
-  io::Loop& loop_ = *thread_.loops().front();
+  io::LoopThreads threads_{2, "device"};
+  io::Loop& loop_ = *threads_.loops()[0];
+  NodeMemory node_memory_{*device_, loop_, *threads_.loops()[1]};
   std::unique_ptr<Path> reads_;
   std::unique_ptr<Path> puts_;
 };

@@ -5,10 +5,20 @@
 #include <algorithm>
 
 namespace rangewell::device {
+namespace {
 
-StreamedRead::StreamedRead(Path& path, Terms terms, std::vector<ObjectRead> objects, ReadOptions options,
-                           Client::Done<ReadOutcome> done)
-    : Transfer(path, std::move(terms)), options_(std::move(options)), done_(std::move(done)) {
+// A view takes a few milliseconds and crosses no link. It cannot turn to another replica as a read does, so a
+// node that has stalled gets only this long.
+constexpr Duration kViewTimeout = 100ms;
+
+}  // namespace
+
+StreamedRead::StreamedRead(Path& path, Terms terms, NodeMemory& node_memory, std::vector<ObjectRead> objects,
+                           ReadOptions options, Client::Done<ReadOutcome> done)
+    : Transfer(path, std::move(terms)),
+      node_memory_(node_memory),
+      options_(std::move(options)),
+      done_(std::move(done)) {
   for (ObjectRead& read : objects) {
     const Result<uint64_t> size = TotalLength(read.ranges);
     if (!size.ok()) {
@@ -86,31 +96,59 @@ void StreamedRead::Request(Chunk& chunk) {
   if (!client) return;
   Object& object = objects_[chunk.object];
   chunk.size = std::min<uint64_t>(terms().chunk_bytes, object.size - chunk.number * terms().chunk_bytes);
+  chunk.ranges = object.ranges.Next(chunk.size);
   chunk.into = object.into.Next(chunk.size);
   chunk.slot = path().ring().Take();
   ++in_window_;
+  // A view passes over empty ranges, where a read checks that they lie within the object.
+  const bool viewable = std::ranges::all_of(chunk.ranges, &Range::length);
+  object.try_views&& viewable&& node_memory_.worth_trying() ? OpenView(*client, chunk) : ReadIntoSlot(chunk);
+}
+
+// Whatever a view fails for, a read can recover from it or has the last word on it.
+void StreamedRead::OpenView(Client& client, Chunk& chunk) {
+  Object& object = objects_[chunk.object];
+  const ViewOptions options{std::min(time_left(), kViewTimeout), object.version, options_.accept_expired,
+                            options_.fail_fast};
+  auto opened = Expect<Result<View>>([this, &chunk, &object](Result<View> view) {
+    if (view.ok()) {
+      for (const View::Span& span : view->spans) chunk.source.push_back(span.bytes);
+      chunk.view = node_memory_.Use(std::move(*view));
+    }
+    if (chunk.view) return verified_.push_back(&chunk);
+    object.try_views = false;
+    ReadIntoSlot(chunk);
+  });
+  client.OpenViewAsync(object.key, chunk.ranges, options, std::move(opened));
+}
+
+void StreamedRead::ReadIntoSlot(Chunk& chunk) {
+  const std::shared_ptr<Client> client = wanted(chunk) ? LockClient() : nullptr;
+  if (!client) return Retire(chunk);
+  const Object& object = objects_[chunk.object];
+  const Buffer slot(chunk.slot, chunk.size);
+  chunk.source = {slot};
   ReadOptions options = options_;
   options.timeout = time_left();
   options.on_progress = nullptr;
-  client->ReadAsync(
-      {{object.key, object.ranges.Next(chunk.size), {{chunk.slot, chunk.size}}, object.version}},
-      std::move(options), Expect<Status>([this, &chunk](Status status) {
-        if (status.ok()) return verified_.push_back(&chunk);
-        ObjectFailed(chunk.object, std::move(status));
-        Retire(chunk);
-      }));
+  auto read = Expect<Status>([this, &chunk](Status status) {
+    if (status.ok()) return verified_.push_back(&chunk);
+    ObjectFailed(chunk.object, std::move(status));
+    Retire(chunk);
+  });
+  client->ReadAsync({{object.key, std::move(chunk.ranges), {slot}, object.version}}, std::move(options),
+                    std::move(read));
 }
 
 void StreamedRead::CopyToDevice(Chunk& chunk) {
-  const ConstBuffer slot(chunk.slot, chunk.size);
-  Copy(Pair({&slot, 1}, chunk.into), [this, &chunk](bool copied) {
+  Copy(Pair(chunk.source, chunk.into), [this, &chunk](bool copied) {
     if (copied) Landed(chunk);
     Retire(chunk);
   });
 }
 
 void StreamedRead::Landed(const Chunk& chunk) {
-  terms().copied->from_ring += chunk.size;
+  (chunk.view ? terms().copied->from_node : terms().copied->from_ring) += chunk.size;
   Object& object = objects_[chunk.object];
   object.landed_early.insert(chunk.number);
   if (chunk.number != object.chunks_landed) return;
@@ -122,7 +160,7 @@ void StreamedRead::Landed(const Chunk& chunk) {
 
 void StreamedRead::Retire(Chunk& chunk) {
   path().ring().GiveBack(chunk.slot);
-  chunk.into = std::vector<Buffer>();
+  chunk = {chunk.object, chunk.number};  // This releases its view.
   --in_window_;
 }
 

@@ -1,12 +1,15 @@
 // A read into a device's memory. It is cut into chunks. Each is an ordinary read into a slot of the ring,
 // which verifies it, and only then is it copied to the device, while the next chunks arrive. So the device
 // never holds an unverified byte, even after a failure.
+//
+// If this host's node has the object, a chunk is verified where it lies, as a view, and copied from there.
 #pragma once
 
 #include <deque>
 #include <set>
 
 #include "device/cursors.h"
+#include "device/node_memory.h"
 #include "device/transfer.h"
 
 namespace rangewell::device {
@@ -21,8 +24,8 @@ class StreamedRead final : public Transfer {
   // The buffers of `objects` are on the device. With `options.on_progress` the objects advance together, so
   // that the first layer of all of them lands first. Without it they go one after another, so that a timeout
   // leaves as many as possible complete.
-  StreamedRead(Path& path, Terms terms, std::vector<ObjectRead> objects, ReadOptions options,
-               Client::Done<ReadOutcome> done);
+  StreamedRead(Path& path, Terms terms, NodeMemory& node_memory, std::vector<ObjectRead> objects,
+               ReadOptions options, Client::Done<ReadOutcome> done);
 
   bool Advance(bool may_take_slots) override;
   void End() override;
@@ -34,6 +37,7 @@ class StreamedRead final : public Transfer {
     uint64_t size;
     RangeCursor ranges;
     BufferCursor into;
+    bool try_views = true;     // Until one has failed.
     size_t chunks_landed = 0;  // From the first on, with no gap.
     std::set<size_t> landed_early = {};
   };
@@ -42,8 +46,11 @@ class StreamedRead final : public Transfer {
     size_t object;
     size_t number;  // Within the object.
     uint64_t size = 0;
+    std::vector<Range> ranges = {};
     std::vector<Buffer> into = {};
-    std::byte* slot = nullptr;
+    std::byte* slot = nullptr;  // Taken even for a view, so that a chunk can always fall back on the ring.
+    std::vector<ConstBuffer> source = {};  // The verified bytes: in the slot, or under `view`.
+    std::shared_ptr<void> view = {};
   };
 
   bool has_work() const override { return next_ < chunks_.size() || in_window_ > 0; }
@@ -52,11 +59,14 @@ class StreamedRead final : public Transfer {
 
   void FindVersions();
   void Request(Chunk& chunk);
+  void OpenView(Client& client, Chunk& chunk);
+  void ReadIntoSlot(Chunk& chunk);
   void CopyToDevice(Chunk& chunk);
   void Landed(const Chunk& chunk);
   void Retire(Chunk& chunk);
   void ObjectFailed(size_t object, Status why);
 
+  NodeMemory& node_memory_;
   const ReadOptions options_;
   const Client::Done<ReadOutcome> done_;
   std::vector<Object> objects_;

@@ -19,6 +19,7 @@ class Transfer;
 // Totals of bytes that have been copied. Any thread may read them.
 struct CopiedBytes {
   std::atomic<uint64_t> from_ring = 0;
+  std::atomic<uint64_t> from_node = 0;
   std::atomic<uint64_t> to_host = 0;
 };
 

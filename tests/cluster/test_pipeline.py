@@ -2,8 +2,10 @@
 
 import asyncio
 import concurrent.futures
+import os
 import random
 import signal
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -11,7 +13,7 @@ import pytest
 import rangewell
 from cluster.test_damage import DATA, SPOT, flip_a_bit
 from devices import CHUNK_BYTES, PUT_SLOTS, READ_SLOTS
-from local_pool import PATIENCE, contents, eventually
+from local_pool import PATIENCE, TRANSIENT, contents, eventually
 from rangewell import kv
 
 LAYERS, PAGES, BLOCK, PAGE_BYTES = 6, 64, 4, 8192
@@ -351,7 +353,7 @@ def test_a_read_never_mixes_two_versions(shared_pool, namespace, pool, device):
         with device.late_write(tensor, source) as still_late:
             into = device.pages(memory, [0]).buffers(layout, 0, 1)
             read = threads.submit(pool.read, "k", [(0, len(first))], into=into, timeout=PATIENCE)
-            eventually(lambda: pool.counters()["reads"] or not still_late())
+            eventually(lambda: pool.counters()["bytes_received"] or not still_late())
             pool.remove("k", PATIENCE)
             pool.put("k", second, PATIENCE)
         if not isinstance(read.exception(), rangewell.Miss):
@@ -377,6 +379,95 @@ def test_pages_may_lie_in_any_order_of_dimensions(pool, device, order):
     expected = np.zeros_like(logical)
     expected[:, [1, 2, 7]] = logical[:, [8, 0, 3]]
     assert np.array_equal(device.fetch(target).transpose(back), expected)
+
+
+def load_until_direct(device, cache: kv.PrefixCache, saved: np.ndarray) -> None:
+    """The first loads go through the ring, while the node's memory is being registered."""
+    match, ids = cache.match(PROMPT, timeout=PATIENCE), scattered("load")
+
+    def load_is_direct() -> bool:
+        tensor = device.tensor(random_pages("before"))
+        memory = device.memory(tensor)
+        before = memory.counters()["bytes_from_node"]
+        assert cache.load(match, device.pages(memory, ids), timeout=PATIENCE) == PROMPT.tokens
+        assert np.array_equal(device.fetch(tensor)[:, ids], saved)
+        return memory.counters()["bytes_from_node"] - before == saved.size
+
+    eventually(load_is_direct)
+
+
+def test_without_shared_memory_a_load_goes_through_the_ring(shared_pool, namespace, device, monkeypatch):
+    monkeypatch.setenv("RANGEWELL_SHARED_MEMORY", "0")
+    with shared_pool.connect(namespace) as pool:
+        cache, tensor, ids = cache_on(pool), device.tensor(random_pages("before")), scattered("load")
+        saved, memory = save_from_host(cache), device.memory(tensor)
+        match, before = cache.match(PROMPT, timeout=PATIENCE), memory.counters()["bytes_from_ring"]
+        for _ in range(3):
+            assert cache.load(match, device.pages(memory, ids), timeout=PATIENCE) == PROMPT.tokens
+        assert memory.counters()["bytes_from_ring"] - before == 3 * saved.size
+        assert np.array_equal(device.fetch(tensor)[:, ids], saved)
+
+
+@pytest.mark.parametrize("fate", ["rewritten", "restarted"])
+def test_a_nodes_pages_are_not_reused_under_a_copy_that_is_still_to_come(
+    start_pool, device, monkeypatch, fate
+):
+    monkeypatch.delenv("RANGEWELL_SHARED_MEMORY", raising=False)
+    cluster = start_pool(nodes=1, replicas=1, memory="16MiB")
+    with cluster.connect() as pool, concurrent.futures.ThreadPoolExecutor() as threads:
+        cache = cache_on(pool)
+        saved = save_from_host(cache)
+        load_until_direct(device, cache, saved)
+        match, views = cache.match(PROMPT, timeout=PATIENCE), pool.counters()["views"]
+        tensor, source = device.tensor(np.zeros_like(saved)), device.tensor(np.zeros_like(saved))
+        memory = device.memory(tensor)
+        with device.late_write(tensor, source):
+            # Two blocks are three chunks, which is as many as a read has at once. All are verified now.
+            into = device.pages(memory, [0, 1])
+            load = threads.submit(cache.load, match, into, stop=2 * BLOCK, timeout=PATIENCE)
+            eventually(lambda: pool.counters()["views"] == views + 3)
+            if fate == "restarted":
+                cluster.kill("node:0")
+                cluster.restart("node:0")
+            else:
+                pool.remove(match.pieces[0].key, PATIENCE)
+            for number in range(40):
+                eventually(lambda key=f"k{number}": pool.put(key, DATA[:500_000]) or True, despite=TRANSIENT)
+        assert load.result() == 2 * BLOCK
+        assert np.array_equal(device.fetch(tensor)[:, :2], saved[:, :2])
+
+
+def test_a_load_turns_from_a_stalled_node_on_its_host_to_another(start_pool, device, monkeypatch):
+    monkeypatch.delenv("RANGEWELL_SHARED_MEMORY", raising=False)
+    cluster = start_pool(nodes=2)
+    with cluster.connect() as pool:
+        cache, ids = cache_on(pool), scattered("load")
+        saved = save_from_host(cache)
+        load_until_direct(device, cache, saved)
+        match = cache.match(PROMPT, timeout=PATIENCE)
+        for node in cluster.names("node"):
+            tensor = device.tensor(random_pages("before"))
+            cluster.pause(node)
+            assert (
+                cache.load(match, device.pages(device.memory(tensor), ids), timeout=PATIENCE) == PROMPT.tokens
+            )
+            assert np.array_equal(device.fetch(tensor)[:, ids], saved)
+            cluster.resume(node)
+
+
+def test_the_memory_of_a_node_that_has_gone_is_let_go(start_pool, device, monkeypatch):
+    def mapped_files() -> set[str]:
+        lines = Path("/proc", str(os.getpid()), "maps").read_text().splitlines()
+        return {line.split()[4] for line in lines if "/memfd:" in line and line.split()[1] == "r--s"}
+
+    monkeypatch.delenv("RANGEWELL_SHARED_MEMORY", raising=False)
+    cluster, others = start_pool(nodes=1, replicas=1), mapped_files()
+    with cluster.connect() as pool:
+        cache = cache_on(pool)
+        load_until_direct(device, cache, save_from_host(cache))
+        assert mapped_files() - others
+        cluster.kill("node:0")
+        eventually(lambda: not mapped_files() - others)
 
 
 def test_many_loads_and_saves_share_the_rings_without_mixing(pool, device):
