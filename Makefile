@@ -67,7 +67,7 @@ test-seeds: configure ## Run the simulator on SEEDS seeds (100,000 take about 40
 	cmake --build build -j $(JOBS) --target rangewell-sim
 	build/bin/rangewell-sim --seeds $(SEEDS) --jobs $(JOBS)
 
-test-planted: configure ## Plant bugs in a copy of the tree, one at a time, and show that the tests catch each
+test-planted: all ## Plant bugs in a copy of the tree, one at a time, and show that the tests catch each
 	$(VENV_PYTHON) tests/planted/plant.py --jobs $(JOBS)
 
 RUNS ?= 1000000

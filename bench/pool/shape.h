@@ -23,6 +23,7 @@ struct PoolShape {
   uint32_t nodes = 4;
   uint64_t node_bytes = 256 << 20;
   uint32_t replicas = 2;
+  bool shedding = true;
   uint32_t metas = 2;
   uint32_t etcds = 0;         // With none, the ledger is a SQLite file.
   uint32_t node_threads = 0;  // 0 leaves the node's default.

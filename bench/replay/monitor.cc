@@ -23,7 +23,8 @@ void Monitor::Ask() {
   if (!status.ok()) return;
   bool evicted = false;
   for (const NodeStatus& node : status->nodes) {
-    if (node.up) evicted |= std::exchange(evictions_[node.address], node.evictions) < node.evictions;
+    const uint64_t count = node.evictions + node.sheds;
+    if (node.up) evicted |= std::exchange(evictions_[node.address], count) < count;
   }
   const Interval since{std::exchange(last_answered_, asked) - kReportDelay, Now()};
   if (evicted && !evicting_.empty() && evicting_.back().Overlaps(since)) {

@@ -35,7 +35,7 @@ def etcd_metric(cluster, name: str) -> float:
 def step(cluster, client, writers, count: int, name: str, rate: int, seconds: int) -> None:
     def totals() -> dict[str, float]:
         return {f"{role}_cores": cpu_seconds(pids(cluster, role)) for role in ("etcd", "meta", "node")} | {
-            "evicted_replicas_per_s": total(client, "nodes", "evictions"),
+            "evicted_replicas_per_s": total(client, "nodes", "evictions") + total(client, "nodes", "sheds"),
             "transactions_per_s": etcd_metric(cluster, "etcd_server_proposals_committed_total"),
         }
 

@@ -86,6 +86,11 @@ class Client {
   Result<bool> Remove(std::string_view key, Duration timeout = std::chrono::seconds(15));
   void RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done);
 
+  // Counts up to 4,096 objects as just used, without reading them. They are taken to be a chain in which each
+  // is useless without those before it, so the earlier ones are kept longer. It returns at once, ignores
+  // absent keys, and may have no effect while a server is failing.
+  Status Touch(const std::vector<std::string>& chain);
+
   // Moves every replica off a node, named by its address. Once this succeeds the node can be stopped with no
   // loss. It takes nothing new until it restarts or the drain is cancelled, even if this call fails or times
   // out. A drain that would leave too few failure domains for a put is refused, as kUnavailable.

@@ -65,7 +65,9 @@ struct ReadOptions {
 
 struct PutOptions {
   Duration timeout = std::chrono::seconds(30);
-  uint32_t replicas = 0;        // 0 means the pool's default.
+  // 0 means the pool's default, of which a full pool may later shed all but one. A number that is given here
+  // is kept until the object is evicted.
+  uint32_t replicas = 0;
   std::string attributes = {};  // Stored with the object and returned by Stat. At most 256 KiB.
 
   // Called, on a library thread, with how many of the object's bytes have been sent to every replica.
@@ -94,7 +96,9 @@ struct StatOptions {
 struct ObjectInfo {
   uint64_t size = 0;
   Version version;
-  std::vector<std::string> holders;  // Addresses of the nodes that hold a replica.
+  // Addresses of the nodes that hold a replica. An older object may have just one, and then becomes a miss if
+  // that node dies.
+  std::vector<std::string> holders;
   std::string attributes;
   std::string owner;  // The meta server that answers for the key, as far as this client knows.
 };
@@ -142,6 +146,7 @@ struct NodeStatus {
   uint64_t replicas = 0;
   uint64_t relay_bytes = 0;
   uint64_t evictions = 0;
+  uint64_t sheds = 0;  // Spare replicas given up to make room. They are not counted as evictions.
   uint64_t bytes_read = 0;
   uint64_t bytes_written = 0;
   uint64_t read_rate = 0;  // Bytes in the last second.
@@ -156,6 +161,7 @@ struct MetaStatus {
   uint32_t shards = 0;  // Those it owns and is serving.
   uint64_t objects = 0;
   uint64_t under_replicated = 0;  // Objects that lost a replica to a failure and wait for a repair.
+  uint64_t single_copy = 0;       // Objects with one replica, which become misses if its node dies.
   uint64_t repairs = 0;
   uint64_t lookups = 0;
 };

@@ -251,6 +251,16 @@ class Connection {
     return call;
   }
 
+  void Touch(nb::handle keys) {
+    if (nb::isinstance<nb::str>(keys)) RaiseInvalid("expected a list of keys, not one key");
+    std::vector<std::string> chain;
+    for (const nb::handle key : keys) {
+      if (chain.size() == kMaxKeysPerTouch) RaiseTooMany("keys", kMaxKeysPerTouch);
+      chain.push_back(ToKey(key));
+    }
+    if (const Status status = Open()->Touch(chain); !status.ok()) RaiseInvalid(status.message());
+  }
+
   std::string StatusJson(nb::handle timeout) {
     const Duration limit = ToTimeout(timeout);
     std::shared_ptr<Client> client = Open();
@@ -335,6 +345,7 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
       .def("stat", &Connection::Stat, any, flag, flag, flag, any, flag)
       .def("view", &Connection::OpenView, any, any, any, flag, flag, any, flag)
       .def("remove", &Connection::Remove, any, any)
+      .def("touch", &Connection::Touch, any)
       .def("drain", &Connection::Drain, nb::arg(), any, flag)
       .def("status_json", &Connection::StatusJson, any)
       .def("counters_json", &Connection::CountersJson);

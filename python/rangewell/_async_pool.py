@@ -5,13 +5,14 @@ import contextlib
 import itertools
 import os
 import weakref
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Concatenate
 
 from rangewell import _device, _native, _operations
 from rangewell._operations import LargeStart, Operation, P, Start, T, Wait
 from rangewell._pool import Pool, connect
+from rangewell._types import Key
 
 
 async def connect_async(
@@ -76,6 +77,9 @@ class AsyncPool:
     stat_many = _awaitable(_operations.stat_many)
     stat_each = _awaitable(_operations.stat_each)
     remove = _awaitable(_operations.remove)
+
+    def touch(self, chain: Iterable[Key]) -> None:
+        self._pool.touch(chain)
 
     async def drain(self, node: str, timeout: float = 3600.0) -> None:
         await asyncio.to_thread(self._pool.drain, node, timeout)

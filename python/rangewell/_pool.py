@@ -4,13 +4,14 @@ import contextlib
 import json
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, Concatenate
 
 from rangewell import _native, _operations
 from rangewell._errors import Timeout, Unavailable
 from rangewell._operations import LargeStart, Operation, P, Start, T
+from rangewell._types import Key
 
 _DRAIN_STEP = 5.0
 """A drain is awaited this many seconds at a time, so that Ctrl-C gets through."""
@@ -112,6 +113,14 @@ class Pool:
     stat_many = _blocking(_operations.stat_many)
     stat_each = _blocking(_operations.stat_each)
     remove = _blocking(_operations.remove)
+
+    def touch(self, chain: Iterable[Key]) -> None:
+        """Counts up to 4,096 objects as just used, without reading them, and returns at once.
+
+        They are taken to be a chain in which each is useless without those before it, so the earlier ones are
+        kept longer. Absent keys are ignored, and it may have no effect while a server is failing.
+        """
+        self._client.touch(chain)
 
     def drain(self, node: str, timeout: float = 3600.0) -> None:
         """Moves every replica off the node at that address, so that it can be stopped with no loss.

@@ -11,9 +11,15 @@ namespace rangewell {
 // a count of that rate times `fade`.
 class FadingCount {
  public:
-  // Counts one more, and gives the count.
-  double Add(Time now, Duration fade) {
-    return count_ = 1 + count_ * std::exp(-Seconds(now - std::exchange(as_of_, now)) / Seconds(fade));
+  // Counts some more, and gives the count.
+  double Add(Time now, Duration fade, double times = 1) {
+    count_ = times + At(now, fade);
+    as_of_ = now;
+    return count_;
+  }
+
+  double At(Time now, Duration fade) const {
+    return count_ * std::exp(-Seconds(now - as_of_) / Seconds(fade));
   }
 
  private:

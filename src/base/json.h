@@ -11,10 +11,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counters, reads, puts, lookups, renewals, req
                                    bytes_sent, retries, failed_checks, misses, busy, timeouts, views,
                                    shared_bytes_received, shared_bytes_sent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, domain, up, draining, memory, used, object_bytes,
-                                   replicas, relay_bytes, evictions, bytes_read, bytes_written, read_rate,
-                                   write_rate, incoming, stranded)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetaStatus, address, up, shards, objects, under_replicated, repairs,
-                                   lookups)
+                                   replicas, relay_bytes, evictions, sheds, bytes_read, bytes_written,
+                                   read_rate, write_rate, incoming, stranded)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetaStatus, address, up, shards, objects, under_replicated, single_copy,
+                                   repairs, lookups)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolStatus, pool_id, shards, replicas, serving, metas, nodes)
 
 // Names come from other processes and need not be UTF-8.

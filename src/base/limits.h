@@ -29,6 +29,7 @@ inline constexpr size_t kMaxKeysPerCall = size_t{1} << 16;
 inline constexpr size_t kMaxAttributeBytesPerStat = 128 * kMiB;
 
 inline constexpr size_t kMaxExtentsPerRequest = size_t{1} << 16;
+inline constexpr size_t kMaxKeysPerTouch = 4096;
 inline constexpr size_t kMaxKeysPerLookup = 256;
 inline constexpr size_t kMaxItemsPerReport = 4096;  // From a node to a meta server.
 inline constexpr size_t kMaxFrameBytes = 16 * kMiB;

@@ -20,6 +20,7 @@ struct UpOptions {
   uint32_t metas = 2;
   uint64_t memory = uint64_t{256} << 20;
   uint32_t replicas = meta::Config{}.replicas;
+  bool shedding = meta::Config{}.shedding;
   std::string ledger = "sqlite";
   std::string dir;  // Empty means the default.
   bool detach = false;

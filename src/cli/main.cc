@@ -117,6 +117,7 @@ class CommandLine {
     up->add_option("--metas", up_.metas, "How many meta servers share the keys")->check(kCount);
     AddMemory(up, up_.memory)->default_str("256MiB");
     up->add_option("--replicas", up_.replicas, "Copies of each object, unless a put says")->check(kCount);
+    AddShedding(up, up_.shedding);
     up->add_option("--ledger", up_.ledger, "A SQLite file, or three etcd members")
         ->check(CLI::IsMember({"sqlite", "etcd"}));
     up->add_option("--dir", up_.dir, dir_help + ". Without it, other commands find the pool by themselves");
@@ -211,6 +212,7 @@ class CommandLine {
     AddTls(meta, "--ledger-tls", meta_.ledger_tls, " for etcd, if not the server's own");
     meta->add_option("--replicas", meta_.config.replicas, "Copies of each object, unless a put says")
         ->check(kCount);
+    AddShedding(meta, meta_.config.shedding);
 
     CLI::App* init = Add(group, "init", "Found a pool in an empty ledger", [this] { return Init(init_); });
     AddLedger(init, init_.ledger, init_.shards);
@@ -259,6 +261,14 @@ class CommandLine {
     command->add_option(prefix + "-ca", files.authority, "TLS: the authorities to trust" + purpose);
     command->add_option(prefix + "-cert", files.certificate, "TLS: the certificate to show" + purpose);
     command->add_option(prefix + "-key", files.key, "TLS: that certificate's key");
+  }
+
+  static void AddShedding(CLI::App* command, bool& shedding) {
+    command
+        ->add_option("--shedding", shedding,
+                     "Whether full nodes give up the extra copies of older objects before any last copy")
+        ->type_name("on|off")
+        ->default_str("on");
   }
 
   static CLI::Option* AddMemory(CLI::App* command, uint64_t& memory) {

@@ -139,12 +139,15 @@ Status Stat(const PoolOptions& pool, const std::string& key, bool json) {
     fmt::print("{}\n", JsonText({{"size", info->size},
                                  {"version", info->version.ToString()},
                                  {"holders", info->holders},
+                                 {"copies", info->holders.size()},
                                  {"owner", info->owner},
                                  {"attribute_bytes", info->attributes.size()}}));
     return {};
   }
   fmt::print("size        {} ({})\nversion     {}\nholders     {}\n", info->size, FormatSize(info->size),
              info->version.ToString(), fmt::join(info->holders, " "));
+  fmt::print("copies      {}{}\n", info->holders.size(),
+             info->holders.size() == 1 ? ": it becomes a miss if that node dies" : "");
   if (!info->attributes.empty()) fmt::print("attributes  {}\n", FormatSize(info->attributes.size()));
   return {};
 }

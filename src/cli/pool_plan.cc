@@ -73,6 +73,7 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, cons
   for (Member& meta : *metas) {
     meta.argv = {program,   "meta",     "--listen",  meta.listen,  "--http",
                  meta.http, "--ledger", plan.ledger, "--replicas", std::to_string(options.replicas)};
+    if (!options.shedding) meta.argv.insert(meta.argv.end(), {"--shedding", "off"});
     std::ranges::copy(keys.ServerFlags(), std::back_inserter(meta.argv));
     address += (address.empty() ? "" : ",") + meta.listen;
   }

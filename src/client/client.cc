@@ -196,6 +196,8 @@ void Client::RemoveAsync(std::string_view key, Duration timeout, Done<Result<boo
   impl_->engine.RemoveAsync(key, timeout, std::move(done));
 }
 
+Status Client::Touch(const std::vector<std::string>& chain) { return impl_->engine.Touch(chain); }
+
 Status Client::Drain(std::string_view node, DrainOptions options) {
   return Await<Status>(
       [&](auto done) { impl_->engine.DrainAsync(node, /*cancel=*/false, std::move(options), done); });

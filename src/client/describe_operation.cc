@@ -21,6 +21,7 @@ NodeStatus StatusOf(const wire::Description::Node& node) {
           .replicas = pulse.replicas(),
           .relay_bytes = pulse.relay_bytes(),
           .evictions = pulse.evictions(),
+          .sheds = pulse.sheds(),
           .bytes_read = pulse.bytes_read(),
           .bytes_written = pulse.bytes_written(),
           .read_rate = pulse.read_rate(),
@@ -73,6 +74,7 @@ PoolStatus DescribeOperation::Combine() const {
     meta.shards = description->shards_served();
     meta.objects = description->objects();
     meta.under_replicated = description->under_replicated();
+    meta.single_copy = description->single_copy();
     meta.repairs = description->repairs();
     meta.lookups = description->lookups();
     status.replicas = description->default_replicas();

@@ -11,6 +11,7 @@
 #include "client/remove_operation.h"
 #include "client/stat_operation.h"
 #include "client/view_operation.h"
+#include "client/touch.h"
 
 namespace rangewell::client {
 namespace {
@@ -174,6 +175,21 @@ void Engine::RemoveAsync(std::string_view key, Duration timeout, Done<Result<boo
   if (!qualified.ok()) return Reject(qualified.status(), std::move(done));
   context_->lanes.front()->Launch(std::make_unique<RemoveOperation>(
       *context_, std::move(*qualified), Now() + Bounded(timeout), std::move(done)));
+}
+
+Status Engine::Touch(const std::vector<std::string>& chain) {
+  if (chain.size() > kMaxKeysPerTouch)
+    return {Code::kInvalid,
+            fmt::format("a touch has at most {} keys: give the first ones", kMaxKeysPerTouch)};
+  std::vector<std::string> keys;
+  for (const std::string& key : chain) {
+    Result<std::string> qualified = QualifiedKey(name_space_, key);
+    if (!qualified.ok()) return qualified.status();
+    keys.push_back(std::move(*qualified));
+  }
+  context_->meta_loop().Post(
+      [this, keys = std::move(keys)]() mutable { SendTouches(context_->router, std::move(keys)); });
+  return {};
 }
 
 void Engine::DrainAsync(std::string_view node, bool cancel, DrainOptions options, Done<Status> done) {

@@ -39,6 +39,7 @@ class Engine {
   void StatAsync(std::vector<std::string> keys, StatOptions options,
                  Done<std::vector<Result<ObjectInfo>>> done);
   void RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done);
+  Status Touch(const std::vector<std::string>& chain);
   void DrainAsync(std::string_view node, bool cancel, DrainOptions options, Done<Status> done);
   void DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done);
   Counters counters() const;

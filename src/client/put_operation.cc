@@ -117,6 +117,7 @@ void PutOperation::Commit() {
   commit.set_key(key_);
   wire::SetVersion(commit.mutable_version(), version_);
   commit.set_manifest(manifest_.Finish()->bytes());
+  commit.set_exact_replicas(options_.replicas != 0);
   for (const Replica& replica : replicas_) commit.add_holders(replica.upload->node());
   AskOwner(std::move(call), [this](const wire::Verdict& verdict, bool heard) { Committed(verdict, heard); });
 }

@@ -24,6 +24,7 @@ Entry& Catalog::Add(const std::string& key, const wire::Record& record) {
   entry->size = record.size();
   entry->digest = record.digest();
   entry->replicas = entry->wanted = static_cast<uint8_t>(record.replicas());
+  entry->may_shed = record.may_shed();
   auto [place, added] = entries_.try_emplace(entry->key, std::move(entry));
   RW_CHECK(added);
   return *place->second;
@@ -38,6 +39,7 @@ void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
   bool was_held = std::exchange(copy.state, state) == Copy::kHeld;
   if (state != Copy::kRelay) copy.depth = 0;
   if (was_held == (state == Copy::kHeld)) return;
+  copy.role = Copy::kKeeps;
   // The standby hears of a new entry when it goes live. If it names a holder too many, a reader tries the
   // other.
   bool urgent = !was_held || entry.phase == Entry::kRetiring;

@@ -7,17 +7,19 @@ constexpr Duration kRetryAfter = 500ms;
 
 }  // namespace
 
-// Empty until enough replicas are complete on nodes that stay.
+// Empty until enough replicas are complete on nodes that stay, and not all of those are spares.
 std::vector<NodeId> Departures::ReadyToLeave(const Entry& entry) const {
   std::vector<NodeInfo*> staying;
   std::vector<NodeId> leaving;
+  bool one_keeps = false;
   for (const Copy& copy : entry.copies) {
     if (copy.state != Copy::kHeld || copy.vacating || !catalog_.attached(copy.node)) continue;
     NodeInfo& node = services_.roster[copy.node];
     node.draining() ? leaving.push_back(node.id) : staying.push_back(&node);
+    one_keeps |= !node.draining() && copy.role == Copy::kKeeps;
   }
   bool safe = entry.phase == Entry::kLive && services_.membership.confirmed() &&
-              CountDomains(staying) >= entry.wanted;
+              CountDomains(staying) >= entry.wanted && one_keeps;
   return safe ? leaving : std::vector<NodeId>();
 }
 

@@ -23,8 +23,17 @@ struct Copy {
     kGone,
   };
 
+  // Whether a replica that is held may be shed. See Spares.
+  enum Role : uint8_t {
+    kKeeps,  // Its node has confirmed that it is no spare.
+    kSpare,
+    kAskedToKeep,
+    kUnheard,  // It was asked, and did not confirm.
+  };
+
   NodeId node = 0;
   State state = kGone;
+  Role role = kKeeps;
   bool drop_sent = false;
   bool vacating = false;  // Its node is draining, and has been told to drop it.
   uint16_t depth = 0;     // Of a relay, which is fed by `parent`.
@@ -57,12 +66,12 @@ struct Entry {
   absl::InlinedVector<Copy, 2> copies;
   Time review_at = kNever;
   Time lost_since = kNever;
-  Time touched = kLongAgo;
   Time may_grow_at = kLongAgo;  // For the sake of heat alone: see Relays.
   FadingCount lookups;
   Phase phase = kLive;
   uint8_t replicas = 0;          // As written.
   uint8_t wanted = 0;            // Less those that were evicted, which are not made good.
+  bool may_shed = false;         // Its put left the number of replicas to the pool.
   bool inherited = false;        // Earlier owners may have granted leases on it.
   bool unknown_holders = false;  // Inherited, and its holders have not all turned up.
   bool manifest_asked = false;

@@ -45,6 +45,7 @@ void NodeReports::TakeItem(NodeId node, const wire::Inventory::Item& item) {
     entry->CopyOn(node)->depth = static_cast<uint16_t>(item.relay_depth());
   } else if (named) {
     catalog_.Set(*entry, node, Copy::kHeld);
+    entry->CopyOn(node)->role = Copy::kKeeps;  // A node forgets its spares before it sends an inventory.
     if (entry->review_at > catalog_.services().loop.Now() + kPulseInterval) upkeep_.Review(*entry);
   } else {
     catalog_.Order(node, Catalog::OrderFor(wire::Order::DROP, item.key(), version), {});

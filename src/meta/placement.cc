@@ -24,6 +24,10 @@ constexpr double kMostAhead = 0.1;
 // A node that has been away, or is new, is not owed all that the others were given meanwhile.
 constexpr double kMostBehind = 2 * kMostAhead;
 
+// The pool has ample room if this share of its memory is on nodes that need not evict. They then take all the
+// writes, which is still no more than kDraws times their share.
+constexpr double kAmpleRoom = 1.0 / kDraws;
+
 // A node makes one repair at a time. Sending them all to the emptiest would make the last one wait for long.
 constexpr double kCostPerRepair = 0.25;
 
@@ -39,7 +43,9 @@ class Chooser {
   NodeInfo* Next() {
     NodeInfo* best = BestOfDraws();
     if (best == nullptr) return nullptr;
+    if (MustEvict(*best) && PoolHasAmpleRoom()) best = BestWithRoom(best);
     NodeInfo* own = best->host != vacancies_.writer_host ? WritersNode() : nullptr;
+    if (own != nullptr && MustEvict(*own) && !MustEvict(*best) && PoolHasAmpleRoom()) own = nullptr;
     if (own != nullptr && Cost(*own) <= Cost(*best) + kMostFuller && own->given <= best->given + kMostAhead)
       best = own;
     best->assigned += vacancies_.size;
@@ -52,7 +58,7 @@ class Chooser {
  private:
   bool Suits(const NodeInfo& node) const {
     auto same_domain = [&](const NodeInfo* taken) { return taken->pulse.domain() == node.pulse.domain(); };
-    return CanTake(node, vacancies_.size) && vacancies_.allowed(node) &&
+    return !(needs_room_ && MustEvict(node)) && CanTake(node, vacancies_.size) && vacancies_.allowed(node) &&
            std::ranges::none_of(vacancies_.beside, same_domain);
   }
 
@@ -68,6 +74,23 @@ class Chooser {
   bool MustEvict(const NodeInfo& node) const {
     return static_cast<double>(node.pulse.used() + vacancies_.size) >=
            kFull * static_cast<double>(node.pulse.memory());
+  }
+
+  bool PoolHasAmpleRoom() const {
+    double all = 0, with_room = 0;
+    for (const NodeInfo& node : roster_.nodes()) {
+      if (!CanTake(node, vacancies_.size)) continue;
+      all += static_cast<double>(node.pulse.memory());
+      with_room += MustEvict(node) ? 0 : static_cast<double>(node.pulse.memory());
+    }
+    return with_room >= kAmpleRoom * all;
+  }
+
+  NodeInfo* BestWithRoom(NodeInfo* otherwise) {
+    needs_room_ = true;
+    NodeInfo* best = BestOfDraws();
+    needs_room_ = false;
+    return best != nullptr && Cost(*best) <= Cost(*otherwise) ? best : otherwise;
   }
 
   NodeInfo* Draw() {
@@ -116,6 +139,7 @@ class Chooser {
   const Time now_;
   const int meta_servers_;
   Vacancies vacancies_;
+  bool needs_room_ = false;  // While it is set, no node that must evict suits.
 };
 
 }  // namespace

@@ -98,7 +98,7 @@ wire::Message Puts::WhyTooFewNodes(const wire::Place& place, size_t replicas) {
                               fmt::format("fewer than {} nodes can take a replica now", replicas));
 }
 
-void Puts::Commit(wire::Commit& commit, const Respond& respond) {
+void Puts::Commit(wire::Commit& commit, const std::string& writer_host, const Respond& respond) {
   Manifest::Ptr manifest = Manifest::Parse(std::move(*commit.mutable_manifest()));
   if (!manifest || commit.holders().empty()) {
     return respond(wire::VerdictMessage(wire::INVALID, "the commit is malformed"));
@@ -120,13 +120,15 @@ void Puts::Commit(wire::Commit& commit, const Respond& respond) {
   record.set_size(manifest->size());
   record.set_digest(manifest->Digest());
   record.set_replicas(static_cast<uint32_t>(holders.size()));
+  record.set_may_shed(!commit.exact_replicas());
   Entry& entry = catalog_.Add(commit.key(), record);
   entry.phase = Entry::kCommitting;
   catalog_.KeepManifest(entry, std::move(manifest));
   // Nothing else can erase the entry until it is live.
   services_.records.Put(
       catalog_.shard(), entry.key, std::move(record),
-      lifetime_.Guard([this, &entry, holders, respond] { Committed(entry, holders, respond); }),
+      lifetime_.Guard(
+          [this, &entry, holders, writer_host, respond] { Committed(entry, holders, writer_host, respond); }),
       lifetime_.Guard([this, &entry, respond] {
         catalog_.Erase(entry);
         respond(wire::VerdictMessage(
@@ -135,14 +137,15 @@ void Puts::Commit(wire::Commit& commit, const Respond& respond) {
       }));
 }
 
-void Puts::Committed(Entry& entry, const std::vector<NodeId>& holders, const Respond& respond) {
+void Puts::Committed(Entry& entry, const std::vector<NodeId>& holders, const std::string& writer_host,
+                     const Respond& respond) {
   ++services_.stats.commits;
   entry.phase = Entry::kPublishing;
   struct Tally {
     size_t waiting;
     bool all_published = true;
   };
-  auto count = [this, &entry, holders, respond,
+  auto count = [this, &entry, holders, writer_host, respond,
                 tally = std::make_shared<Tally>(Tally{holders.size()})](bool published) {
     tally->all_published &= published;
     if (--tally->waiting > 0) return;
@@ -155,6 +158,7 @@ void Puts::Committed(Entry& entry, const std::vector<NodeId>& holders, const Res
       if (unheard && entry.Count(Copy::kHeld) > 0) catalog_.Set(entry, node, Copy::kRepairing);
     }
     services_.feed.Changed(catalog_.shard(), entry.key, /*urgent=*/true);
+    if (tally->all_published) upkeep_.spares().Published(entry, writer_host);
     upkeep_.Review(entry);
     if (!tally->all_published)
       return respond(wire::VerdictMessage(wire::UNAVAILABLE, "a node lost its replica"));

@@ -14,7 +14,7 @@ class Puts {
       : catalog_(catalog), retirements_(retirements), upkeep_(upkeep), services_(catalog.services()) {}
 
   wire::Message Place(const wire::Place& place, const std::string& writer_host);
-  void Commit(wire::Commit& commit, const Respond& respond);
+  void Commit(wire::Commit& commit, const std::string& writer_host, const Respond& respond);
 
   // Publishes a sealed replica that the ledger names, and counts it if that works.
   void Publish(Entry& entry, NodeId node, std::function<void(bool published)> done);
@@ -22,7 +22,8 @@ class Puts {
  private:
   std::optional<wire::Message> ObstacleTo(const std::string& key);
   wire::Message WhyTooFewNodes(const wire::Place& place, size_t replicas);
-  void Committed(Entry& entry, const std::vector<NodeId>& holders, const Respond& respond);
+  void Committed(Entry& entry, const std::vector<NodeId>& holders, const std::string& writer_host,
+                 const Respond& respond);
 
   Catalog& catalog_;
   Retirements& retirements_;

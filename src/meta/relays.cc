@@ -13,7 +13,6 @@ constexpr Duration kGrowOver = 500ms;
 constexpr size_t kMaxRelays = 4096;
 // A relay begins with so many of the reader's extents, and pulls the rest when they are read.
 constexpr size_t kMaxFirstExtents = 4096;
-constexpr Duration kTouchInterval = 2s;
 constexpr Duration kLookupsFadeOver = 3s;
 // So many may be chance, or one reader that looks, reads and renews.
 constexpr double kStrayLookups = 2;
@@ -116,7 +115,6 @@ std::vector<const NodeInfo*> Relays::Offer(Entry& entry, const std::string& read
     if (copy.state == Copy::kRelay && node.up()) relays.push_back(&node);
   }
   if (relays.empty()) return relays;
-  KeepHoldersWarm(entry);
   auto own = std::ranges::find_if(relays, [&](const NodeInfo* node) { return node->host == reader_host; });
   size_t offered = 0;
   if (own != relays.end()) std::swap(relays[offered++], *own);
@@ -131,17 +129,6 @@ float Relays::NoteLookup(Entry& entry) {
   const double lookups = entry.lookups.Add(services_.loop.Now(), kLookupsFadeOver) - kStrayLookups;
   const auto hosts = static_cast<double>(std::max<size_t>(1, services_.roster.hosts()));
   return static_cast<float>(std::max(0.0, lookups) / Seconds(kLookupsFadeOver) / hosts);
-}
-
-// Relays take the reads away from the holders, which would otherwise evict the hottest objects as unused.
-void Relays::KeepHoldersWarm(Entry& entry) {
-  Time now = services_.loop.Now();
-  if (now - entry.touched < kTouchInterval) return;
-  entry.touched = now;
-  for (const Copy& copy : entry.copies) {
-    if (copy.state != Copy::kHeld || !catalog_.attached(copy.node)) continue;
-    catalog_.Order(copy.node, Catalog::OrderFor(wire::Order::TOUCH, entry.key, entry.version), {});
-  }
 }
 
 }  // namespace rangewell::meta

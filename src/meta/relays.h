@@ -26,7 +26,6 @@ class Relays {
   bool NeedsMore(Entry& entry, uint32_t known_relays);
   NodeInfo* ChooseNode(Entry& entry, const std::string& reader_host);
   const Copy* ChooseParent(const Entry& entry) const;
-  void KeepHoldersWarm(Entry& entry);
 
   Catalog& catalog_;
   Services& services_;

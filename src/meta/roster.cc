@@ -54,6 +54,7 @@ void Roster::Disconnected(NodeInfo& node) {
   if (by_host_[node.host].empty()) by_host_.erase(node.host);
   node.channel = nullptr;
   node.down_since = loop_.Now();
+  node.pending_uses = {};
   for (auto& [id, on_verdict] : std::exchange(node.orders, {})) on_verdict(nullptr);
 }
 
@@ -77,6 +78,7 @@ void Roster::Answered(NodeInfo& node, uint64_t order, wire::Verdict& verdict) {
     node.assigned -= std::min(node.assigned, verdict.node_used() - node.pulse.used());
   }
   node.pulse.set_used(verdict.node_used());
+  node.spare_bytes = verdict.node_spare();
   if (auto waiting = node.orders.extract(order)) waiting.mapped()(&verdict);
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "meta/pending_uses.h"
 #include "wire/channel.h"
 
 namespace rangewell::meta {
@@ -25,8 +26,11 @@ struct NodeInfo {
   uint64_t assigned = 0;  // Bytes placed on it that its reports don't show yet.
   double given =
       0;            // All that has been placed on it, in units of its memory. Only differences mean anything.
-  int repairs = 0;  // Ordered and not finished.
+  double kept = 0;  // The same, without the spares.
+  uint64_t spare_bytes = 0;  // As of its last verdict.
+  int repairs = 0;           // Ordered and not finished.
   std::map<uint64_t, OnVerdict> orders;
+  PendingUses pending_uses;
 
   bool up() const { return channel != nullptr; }
   // Orders that readers cause, and can do without, are then not sent. Otherwise readers could fill the

@@ -37,7 +37,7 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
                      [&self] { ++self.stats_.turned_away; });
   self.membership_.emplace(loop, ledger, self.address(), self.config_.shards, [&self] { self.FollowMap(); });
   self.shards_.emplace(loop, self.config_.credentials, ledger, *self.membership_, self.roster_, self.stats_,
-                       self.config_.replicas);
+                       self.config_.replicas, self.config_.shedding);
   return server;
 }
 
@@ -101,6 +101,11 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
     case wire::Message::kCommit:
     case wire::Message::kRemove:
       return HandleChange(message, peers_.at(peer).host, Measured(message, respond));
+    case wire::Message::kTouch:
+      for (const wire::Touch::Key& touched : message.touch().keys()) {
+        if (Shard* shard = shards_->ForKey(touched.key())) shard->Touch(touched);
+      }
+      return respond(wire::VerdictMessage(wire::OK));
     case wire::Message::kDrain:
       return respond(Drain(message.drain()));
     case wire::Message::kGetMap:
@@ -178,7 +183,7 @@ void Server::HandleChange(wire::Message& message, const std::string& writer_host
   if (shard->closing())
     return respond(wire::VerdictMessage(wire::RETRY, "the key's shard is being handed over"));
   if (message.has_place()) return respond(shard->Place(message.place(), writer_host));
-  if (message.has_commit()) return shard->Commit(*message.mutable_commit(), respond);
+  if (message.has_commit()) return shard->Commit(*message.mutable_commit(), writer_host, respond);
   shard->Remove(message.remove(), respond);
 }
 
@@ -245,6 +250,10 @@ void Server::HandleReport(NodeInfo& node, wire::Message& message) {
   for (const wire::Losses::Loss& loss : message.losses().losses()) {
     if (Shard* shard = shards_->ForKey(loss.key())) shard->TakeLoss(node.id, loss);
   }
+  for (const wire::Uses::Use& use : message.uses().uses()) {
+    if (Shard* shard = shards_->ForKey(use.key())) shard->TakeUse(node.id, use);
+  }
+  if (message.has_uses()) node.pending_uses.SendTo(*node.channel);
 }
 
 // It takes a pass over every entry, and anyone may ask for it. So it is reused for long enough to keep those
@@ -271,6 +280,7 @@ wire::Description Server::DescribeAfresh() {
     description.set_shards_served(description.shards_served() + (served ? 1 : 0));
     description.set_objects(description.objects() + shard.objects());
     description.set_under_replicated(description.under_replicated() + shard.CountUnderReplicated());
+    description.set_single_copy(description.single_copy() + shard.CountSingleCopies());
     if (any_draining) shard.CountStranded(stranded);
   });
   for (const NodeInfo& node : roster_.nodes()) {

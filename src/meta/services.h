@@ -22,6 +22,7 @@ struct Services {
   Feed& feed;
   Stats& stats;
   uint32_t default_replicas;
+  bool shedding;
   // For the manifests that no stored bytes pay for: see Catalog::KeepManifest.
   Budget unbacked_manifests{64 * kMiB};
 };

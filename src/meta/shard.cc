@@ -150,6 +150,23 @@ void Shard::Remove(const wire::Remove& remove, const Respond& uncounted) {
   respond(std::move(found));
 }
 
+void Shard::TakeUse(NodeId node, const wire::Uses::Use& use) {
+  const Entry* entry = catalog_.Find(use.key(), wire::VersionOf(use.version()));
+  if (entry == nullptr) return;
+  for (NodeInfo* holder : catalog_.Holders(*entry)) {
+    if (holder->id != node && holder->up())
+      holder->pending_uses.Add(entry->version, use.reads(), std::nullopt);
+  }
+}
+
+void Shard::Touch(const wire::Touch::Key& touched) {
+  const Entry* entry = catalog_.Find(touched.key());
+  if (entry == nullptr) return;
+  for (NodeInfo* holder : catalog_.Holders(*entry)) {
+    if (holder->up()) holder->pending_uses.Add(entry->version, 0, touched.followers());
+  }
+}
+
 std::vector<std::string> Shard::Keys() {
   std::vector<std::string> keys;
   catalog_.ForEach([&](const Entry& entry) { keys.push_back(entry.key); });
@@ -171,6 +188,12 @@ void Shard::Describe(const std::string& key, wire::Changes::Change& change) {
 size_t Shard::CountUnderReplicated() {
   size_t count = 0;
   catalog_.ForEach([&](const Entry& entry) { count += upkeep_.UnderReplicated(entry) ? 1 : 0; });
+  return count;
+}
+
+size_t Shard::CountSingleCopies() {
+  size_t count = 0;
+  catalog_.ForEach([&](const Entry& entry) { count += entry.Count(Copy::kHeld) == 1 ? 1 : 0; });
   return count;
 }
 

@@ -40,7 +40,9 @@ class Shard {
   wire::Message Place(const wire::Place& place, const std::string& writer_host) {
     return puts_.Place(place, writer_host);
   }
-  void Commit(wire::Commit& commit, const Respond& respond) { puts_.Commit(commit, Counted(respond)); }
+  void Commit(wire::Commit& commit, const std::string& writer_host, const Respond& respond) {
+    puts_.Commit(commit, writer_host, Counted(respond));
+  }
   void Remove(const wire::Remove& remove, const Respond& respond);
 
   void TakeInventory(NodeId node, const wire::Inventory& inventory) {
@@ -50,6 +52,10 @@ class Shard {
   void NodeDown(NodeId node) { reports_.NodeDown(node); }
   void ReviewCopiesOn(NodeId node) { reports_.ReviewCopiesOn(node); }
 
+  // These pass a use on to the holders that have not seen it.
+  void TakeUse(NodeId node, const wire::Uses::Use& use);
+  void Touch(const wire::Touch::Key& touched);
+
   // For the standby's feed.
   std::vector<std::string> Keys();
   void Describe(const std::string& key, wire::Changes::Change& change);
@@ -58,6 +64,7 @@ class Shard {
 
   size_t objects() const { return catalog_.size(); }
   size_t CountUnderReplicated();
+  size_t CountSingleCopies();
   void CountStranded(std::map<NodeId, uint64_t>& by_node);
 
  private:

@@ -22,13 +22,15 @@ constexpr Duration kHandoverCheckInterval = 5ms;
 }  // namespace
 
 ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::Ledger& ledger,
-                   Membership& membership, Roster& roster, Stats& stats, uint32_t default_replicas)
+                   Membership& membership, Roster& roster, Stats& stats, uint32_t default_replicas,
+                   bool shedding)
     : loop_(loop),
       ledger_(ledger),
       membership_(membership),
       roster_(roster),
       stats_(stats),
       default_replicas_(default_replicas),
+      shedding_(shedding),
       feed_(loop, {.keys = [this](uint32_t index) -> std::optional<std::vector<std::string>> {
                      Shard* shard = Find(index);
                      if (shard == nullptr || !shard->loaded()) return std::nullopt;
@@ -50,8 +52,8 @@ void ShardSet::FollowMap() {
     records_ = std::make_unique<RecordLog>(loop_, ledger_, map.pool_id(), member_,
                                            [this] { membership_.StartOver(); });
     loader_ = std::make_unique<RecordLoader>(loop_, ledger_, map.pool_id());
-    services_ = std::make_unique<Services>(
-        Services{loop_, membership_, roster_, *records_, *loader_, feed_, stats_, default_replicas_});
+    services_ = std::make_unique<Services>(Services{loop_, membership_, roster_, *records_, *loader_, feed_,
+                                                    stats_, default_replicas_, shedding_});
   }
   if (std::exchange(followed_map_, wire::Fingerprint(map)) != wire::Fingerprint(map)) feed_.AnswerNow();
   records_->set_member_count(map.members_size());

@@ -11,7 +11,7 @@ namespace rangewell::meta {
 class ShardSet {
  public:
   ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::Ledger& ledger, Membership& membership,
-           Roster& roster, Stats& stats, uint32_t default_replicas);
+           Roster& roster, Stats& stats, uint32_t default_replicas, bool shedding);
 
   void FollowMap();
 
@@ -61,6 +61,7 @@ class ShardSet {
   Roster& roster_;
   Stats& stats_;
   const uint32_t default_replicas_;
+  const bool shedding_;
   Feed feed_;
   Standby standby_;
 

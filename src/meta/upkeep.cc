@@ -34,6 +34,7 @@ Upkeep::Upkeep(Catalog& catalog, Retirements& retirements)
       retirements_(retirements),
       services_(catalog.services()),
       departures_(catalog, [this](Entry& entry, Time when) { Review(entry, when); }),
+      spares_(catalog, [this](Entry& entry) { Review(entry); }),
       timer_(services_.loop.NewTimer()) {}
 
 void Upkeep::Review(Entry& entry, Time when) {
@@ -57,7 +58,7 @@ void Upkeep::ReviewDue() {
     Time next = NoteAbsences(*entry);
     switch (catalog_.StandingOf(*entry)) {
       case Catalog::Standing::kReadable:
-        next = std::min(next, Repair(*entry));
+        next = std::min({next, spares_.Review(*entry), Repair(*entry)});
         break;
       case Catalog::Standing::kUnknown:
         next = std::min(next, std::max(catalog_.taken_over() + kLease, now + kGrace));

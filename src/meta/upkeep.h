@@ -1,5 +1,5 @@
-// What an owner does unasked: it repairs replicas lost to failures, moves those of draining nodes, and tidies
-// away versions that are lost.
+// What an owner does unasked: it repairs replicas lost to failures, moves those of draining nodes, keeps the
+// spares safe, and tidies away versions that are lost.
 #pragma once
 
 #include <set>
@@ -7,6 +7,7 @@
 #include "meta/catalog.h"
 #include "meta/departures.h"
 #include "meta/retirements.h"
+#include "meta/spares.h"
 
 namespace rangewell::meta {
 
@@ -23,6 +24,8 @@ class Upkeep {
   // Whether it needs another replica before one can leave a draining node, and no node could take that.
   bool Stranded(const Entry& entry) const;
 
+  Spares& spares() { return spares_; }
+
  private:
   void ReviewDue();
   Time NoteAbsences(Entry& entry);
@@ -34,6 +37,7 @@ class Upkeep {
   Retirements& retirements_;
   Services& services_;
   Departures departures_;
+  Spares spares_;
   std::set<std::pair<Time, std::string>> agenda_;
   std::unique_ptr<io::Timer> timer_;
 };

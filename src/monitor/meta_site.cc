@@ -61,6 +61,8 @@ Response Scrape(meta::Server& server) {
   metrics.Gauge("objects", "Objects in this server's shards.", description.objects());
   metrics.Gauge("under_replicated_objects", "Objects that lost a replica to a failure and await a repair.",
                 description.under_replicated());
+  metrics.Gauge("single_copy_objects", "Objects with one replica, which become misses if its node dies.",
+                description.single_copy());
   metrics.ByAnswer("lookups_total", "Keys looked up.", stats.lookup_answers,
                    {wire::OK, wire::MISS, wire::RETRY, wire::UNAVAILABLE, wire::NO_LEDGER});
   metrics.ByAnswer("refusals_total", "Steps of puts and removes that were refused.", stats.change_answers,

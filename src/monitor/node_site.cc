@@ -13,6 +13,8 @@ Response Scrape(node::Node& node) {
   metrics.Gauge("used_bytes", "Memory in use, in whole pages.", store.used);
   metrics.Gauge("object_bytes", "The sizes of the replicas.", store.object_bytes);
   metrics.Gauge("relay_bytes", "Memory that holds the hot bytes of other nodes' objects.", store.relay_bytes);
+  metrics.Gauge("spare_bytes", "The sizes of the replicas that may be shed, since another node keeps one.",
+                store.spare_bytes);
   metrics.Gauge("replicas", "Replicas that can be read.", store.replicas);
   metrics.Gauge("incoming_replicas", "Replicas that are being written or copied here.", store.unpublished);
   metrics.Gauge("draining", "1 from the start of a drain until the node restarts.", store.draining);
@@ -38,13 +40,15 @@ Response Scrape(node::Node& node) {
                   {{"direction", "write"}});
   metrics.Gauge("views", "Views that clients on this host have open.", node.sharing().views);
 
-  metrics.Counter("evictions_total", "Replicas evicted to make room.", store.evictions);
+  metrics.Counter("evictions_total", "Replicas evicted to make room, not counting spares.", store.evictions);
   metrics.Counter("preemptions_total",
                   "Objects taken from transfers, since their namespace held over its share.",
                   store.preemptions);
   metrics.Counter("compacted_bytes_total",
                   "Bytes moved so that memory could pass from one namespace to another.", store.moved_bytes);
-  metrics.Durations("eviction_age_seconds", "How long evicted replicas had gone unused, to within a second.",
+  metrics.Counter("sheds_total", "Spare replicas given up to make room, which may leave one copy.",
+                  store.sheds);
+  metrics.Durations("eviction_age_seconds", "How long evicted replicas had gone unused.",
                     node.store().eviction_ages(), 1s, 48h);
 
   const std::string checks =

@@ -7,9 +7,7 @@
 namespace rangewell::node {
 
 Activity::Activity(Store& store, const Traffic& traffic, Time now)
-    : store_(store), traffic_(traffic), since_(now) {
-  store_.Tick(now);
-}
+    : store_(store), traffic_(traffic), since_(now) {}
 
 void Activity::Tick(Time now) {
   const double seconds = Seconds(now - std::exchange(since_, now));
@@ -18,7 +16,7 @@ void Activity::Tick(Time now) {
   pulse_.Clear();
   pulse_.set_read_rate(rate(growth(bytes_read_, traffic_.bytes_read)));
   pulse_.set_write_rate(rate(growth(bytes_written_, traffic_.bytes_written)));
-  for (const auto& [version, reads] : store_.Tick(now)) AddHot(version, rate(reads));
+  for (const auto& [version, reads] : store_.TakeMostUsed()) AddHot(version, rate(reads));
 }
 
 void Activity::AddHot(const Version& version, uint64_t reads) {

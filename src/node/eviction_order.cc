@@ -1,61 +1,123 @@
 #include "node/eviction_order.h"
 
 #include <algorithm>
+#include <cmath>
+#include <vector>
 
 namespace rangewell::node {
 namespace {
 
-constexpr int kMostUses = 3;  // Each buys one more trip through the queue of the proven.
+// These are shares of the node's memory, and are compared with how much has been written to it.
+constexpr double kLeastYouth = 0.1;
+constexpr double kPeriod = 0.25;
+// Nodes evict at slightly different ages, so a parent needs a lead to outlive children on other nodes. The
+// lead grows by this much whenever the number of its followers doubles.
+constexpr double kLeadPerDoubling = 0.1;
+constexpr uint32_t kMostFollowers = 255;
 
-// The usual share is a tenth, which suits a cache that is filled by misses. Here an object is written before
-// anyone has asked for it, and its first read may be a long time coming.
-size_t ProbationShare(size_t capacity_pages) { return capacity_pages * 2 / 3; }
+// A steady two reads a second are enough.
+constexpr Duration kReadsFadeOver = 2s;
+constexpr double kBeingReadFrom = 4;
+
+uint64_t ShareOf(uint64_t whole, double share) {
+  return static_cast<uint64_t>(static_cast<double>(whole) * share);
+}
 
 }  // namespace
 
-EvictionOrder::EvictionOrder(size_t capacity_pages) : probation_share_(ProbationShare(capacity_pages)) {}
-
-EvictionOrder::Place EvictionOrder::Add(const Version& version, size_t pages) {
-  probation_pages_ += pages;
-  return probation_.insert(probation_.end(), {version, pages});
-}
-
-void EvictionOrder::Use(Place place) { place->uses = std::min(place->uses + 1, kMostUses); }
-
-void EvictionOrder::Remove(Place place) {
-  if (place->on_probation) probation_pages_ -= place->pages;
-  (place->on_probation ? probation_ : proven_).erase(place);
-}
-
-std::optional<Version> EvictionOrder::Choose(const IsPinned& pinned) {
-  if (auto victim = ChooseFromProbation(pinned, probation_share_)) return victim;
-  if (auto victim = ChooseFromProven(pinned)) return victim;
-  // There are no proven replicas, or all are pinned. Whatever is not pinned must then be found.
-  if (auto victim = ChooseFromProbation(pinned, 0)) return victim;
-  return ChooseFromProven(pinned);
-}
-
-std::optional<Version> EvictionOrder::ChooseFromProbation(const IsPinned& pinned, size_t down_to_pages) {
-  while (!probation_.empty() && probation_pages_ >= down_to_pages) {
-    Entry& oldest = probation_.front();
-    if (oldest.uses == 0 && !pinned(oldest.version)) return oldest.version;
-    // It keeps its other uses. When a node first fills, many are promoted and one of them must go at once.
-    oldest.uses = std::max(oldest.uses - 1, 0);
-    oldest.on_probation = false;
-    probation_pages_ -= oldest.pages;
-    proven_.splice(proven_.end(), probation_, probation_.begin());
+void EvictionOrder::Add(Entry& entry, const Version& version, size_t pages, Time now) {
+  written_ += std::max<size_t>(pages, 1);
+  if (written_ - period_began_ > ShareOf(capacity_, kPeriod)) {
+    period_began_ = written_;
+    oldest_read_before_ = std::exchange(oldest_read_, 0);
   }
-  return std::nullopt;
+  entry.version_ = version;
+  entry.used_at_ = written_;
+  entry.last_used_ = now;
+  entry.among_all_ = all_.emplace(written_, &entry);
 }
 
-std::optional<Version> EvictionOrder::ChooseFromProven(const IsPinned& pinned) {
-  for (size_t steps = (kMostUses + 1) * proven_.size(); steps > 0; --steps) {
-    Entry& oldest = proven_.front();
-    if (oldest.uses == 0 && !pinned(oldest.version)) return oldest.version;
-    oldest.uses = std::max(oldest.uses - 1, 0);
-    proven_.splice(proven_.end(), proven_, proven_.begin());
+void EvictionOrder::Remove(Entry& entry) {
+  SetSpare(entry, false);
+  all_.erase(entry.among_all_);
+}
+
+void EvictionOrder::Read(Entry& entry, uint32_t reads, Time now) {
+  oldest_read_ = std::max(oldest_read_, written_ - entry.used_at_);
+  entry.reads_.Add(now, kReadsFadeOver, reads);
+  entry.last_used_ = now;
+  Requeue(entry);
+  RequeueSpare(entry);
+}
+
+void EvictionOrder::Touch(Entry& entry, uint32_t followers, Time now) {
+  const double doublings = std::log2(1 + std::min(followers, kMostFollowers));
+  entry.lead_ = std::max(entry.lead_, ShareOf(capacity_, kLeadPerDoubling * doublings));
+  entry.last_used_ = now;
+  Requeue(entry);
+}
+
+void EvictionOrder::SetSpare(Entry& entry, bool spare) {
+  if (spare == entry.spare()) return;
+  if (spare) {
+    entry.among_spares_ = spares_.emplace(entry.used_at_, &entry);
+  } else {
+    spares_.erase(*std::exchange(entry.among_spares_, std::nullopt));
   }
-  return std::nullopt;
+}
+
+void EvictionOrder::Requeue(Entry& entry) {
+  auto place = all_.extract(entry.among_all_);
+  place.key() = written_ + entry.lead_;
+  entry.among_all_ = all_.insert(std::move(place));
+}
+
+void EvictionOrder::RequeueSpare(Entry& entry) {
+  entry.used_at_ = written_;
+  if (!entry.spare()) return;
+  auto place = spares_.extract(*entry.among_spares_);
+  place.key() = written_;
+  entry.among_spares_ = spares_.insert(spares_.end(), std::move(place));
+}
+
+std::optional<Version> EvictionOrder::Choose(const IsPinned& pinned, Time now) {
+  Entry* victim = ChooseSpare(pinned, now);
+  if (victim == nullptr) victim = ChooseLeastRecent(pinned, now);
+  return victim != nullptr ? std::optional(victim->version_) : std::nullopt;
+}
+
+// Shedding a spare makes room for an older object, and risks the reads of a younger one. If the oldest third
+// of what the node holds is never read, that is a bad trade, so spares stay for as long as reads still come.
+uint64_t EvictionOrder::YouthOfSpares() const {
+  const uint64_t least = ShareOf(capacity_, kLeastYouth);
+  const uint64_t oldest_read = std::max(oldest_read_, oldest_read_before_);
+  const uint64_t oldest_held = written_ - std::min(written_, all_.begin()->first);
+  return oldest_read > oldest_held * 2 / 3 ? least : std::max(least, oldest_read + oldest_read / 10);
+}
+
+// Here and below, a replica that is passed over goes to the back, so that it is not looked at for every page.
+EvictionOrder::Entry* EvictionOrder::ChooseSpare(const IsPinned& pinned, Time now) {
+  while (!spares_.empty() && written_ - spares_.begin()->first > YouthOfSpares()) {
+    Entry& entry = *spares_.begin()->second;
+    if (entry.reads_.At(now, kReadsFadeOver) < kBeingReadFrom && !pinned(entry.version_)) return &entry;
+    RequeueSpare(entry);
+  }
+  return nullptr;
+}
+
+EvictionOrder::Entry* EvictionOrder::ChooseLeastRecent(const IsPinned& pinned, Time now) {
+  Entry* coldest =
+      nullptr;  // Readers must not be able to keep writers out, so it goes if all are being read.
+  double fewest_reads = INFINITY;
+  std::vector<Entry*> passed_over;
+  for (const auto& [rank, entry] : all_) {
+    const double reads = pinned(entry->version_) ? INFINITY : entry->reads_.At(now, kReadsFadeOver);
+    if (reads < fewest_reads) coldest = entry, fewest_reads = reads;
+    if (reads < kBeingReadFrom) break;
+    passed_over.push_back(entry);
+  }
+  for (Entry* entry : passed_over) Requeue(*entry);
+  return coldest;
 }
 
 }  // namespace rangewell::node

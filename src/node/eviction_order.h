@@ -1,50 +1,79 @@
-// The order in which a node gives up its replicas: S3-FIFO (Yang et al., 2023) with a long probation.
-// journal/eviction.md compares it with LRU and SIEVE.
+// The order in which a node gives up its replicas when it needs room. journal/eviction.md has the trials.
+//
+// Spare replicas go first, unless they are young. After them goes the least recently used replica, with two
+// amendments: an object that others continue is kept a little longer than they are, and an object that is
+// being read several times a second is passed over, however fast writes turn the node over.
+//
+// Ages are measured in pages written to the node, not in seconds, so that they suit any rate of writing.
 #pragma once
 
 #include <functional>
-#include <list>
+#include <map>
 #include <optional>
 
+#include "base/fading_count.h"
 #include "rangewell/types.h"
 
 namespace rangewell::node {
 
-// A new replica waits in a queue of probation, and goes when it reaches the end unless it was read meanwhile.
-// Those that were read share the rest of the memory, where a flood of writes that nobody reads cannot push
-// them out.
 class EvictionOrder {
- private:
-  struct Entry {
-    Version version;
-    size_t pages = 0;
-    int uses = 0;
-    bool on_probation = true;
-  };
-
  public:
-  using Place = std::list<Entry>::iterator;
+  // A replica's place in the order. Its owner must not move it between Add and Remove.
+  class Entry {
+   public:
+    bool spare() const { return among_spares_.has_value(); }
+    Time last_used() const { return last_used_; }
+
+   private:
+    friend class EvictionOrder;
+    using Queue = std::multimap<uint64_t, Entry*>;
+
+    Version version_;
+    uint64_t used_at_ = 0;  // By `written_`.
+    uint64_t lead_ = 0;     // How much longer it is kept for the sake of the objects that continue it.
+    Time last_used_ = {};
+    FadingCount reads_;
+    Queue::iterator among_all_;
+    std::optional<Queue::iterator> among_spares_;
+  };
   using IsPinned = std::function<bool(const Version&)>;
 
-  explicit EvictionOrder(size_t capacity_pages);
+  explicit EvictionOrder(size_t capacity_pages) : capacity_(capacity_pages) {}
 
-  Place Add(const Version& version, size_t pages);
-  void Use(Place place);
-  void Remove(Place place);
+  void Add(Entry& entry, const Version& version, size_t pages, Time now);
+  void Remove(Entry& entry);
+
+  // The object has been read this many times, here or at another copy.
+  void Read(Entry& entry, uint32_t reads, Time now);
+  // The object is useless without those before it in a chain, and `followers` come after it. This also counts
+  // as a use, though not one that makes a spare young again.
+  void Touch(Entry& entry, uint32_t followers, Time now);
+  void SetSpare(Entry& entry, bool spare);
 
   // The next to go, which the caller removes. Nothing if all are pinned.
-  std::optional<Version> Choose(const IsPinned& pinned);
+  std::optional<Version> Choose(const IsPinned& pinned, Time now);
 
-  size_t size() const { return probation_.size() + proven_.size(); }
+  size_t size() const { return all_.size(); }
+  uint64_t written() const { return written_; }
 
  private:
-  std::optional<Version> ChooseFromProbation(const IsPinned& pinned, size_t down_to_pages);
-  std::optional<Version> ChooseFromProven(const IsPinned& pinned);
+  using Queue = Entry::Queue;
 
-  const size_t probation_share_;
-  std::list<Entry> probation_;  // Oldest first, in both.
-  std::list<Entry> proven_;
-  size_t probation_pages_ = 0;
+  uint64_t YouthOfSpares() const;
+  Entry* ChooseSpare(const IsPinned& pinned, Time now);
+  Entry* ChooseLeastRecent(const IsPinned& pinned, Time now);
+  void Requeue(Entry& entry);
+  void RequeueSpare(Entry& entry);
+
+  const uint64_t capacity_;
+  uint64_t written_ = 0;  // Pages, since the start.
+  Queue all_;             // The next to go comes first, in both.
+  Queue spares_;
+
+  // The greatest age at which a replica was read, in this period and in the one before.
+  uint64_t oldest_read_ = 0;
+  uint64_t oldest_read_before_ = 0;
+  uint64_t period_began_ = 0;
 };
 
 }  // namespace rangewell::node

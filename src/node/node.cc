@@ -20,7 +20,9 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, ReplicaObserver o
                     for (const auto& worker : workers_)
                       worker->loop().Post([&worker] { worker->ClosePreempted(); });
                   },
-              .observer = std::move(observer)}),
+              .observer = std::move(observer),
+              .on_turnover = [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportUses(); }); },
+              .now = [&first_loop] { return first_loop.Now(); }}),
       outflow_(first_loop) {}
 
 Node::~Node() = default;

@@ -78,6 +78,9 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
   link.channel.reset();
   // Nobody would hear of these finishing, and a copy that no owner knows of must not exist.
   repairer_.Cancel([&](const Repairer::Job& job) { return LinkFor(job.key) == &link; });
+  if (std::ranges::count(shards_, &link, &Attachment::link) > 0)
+    store_.KeepSpares(
+        [&](uint64_t key_hash) { return shards_[ShardOf(key_hash, shards_.size())].link == &link; });
   for (Attachment& shard : shards_) {
     if (shard.link == &link) shard.link = nullptr;
   }
@@ -95,6 +98,7 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
 
 void OwnerLinks::Pulse() {
   activity_.Tick(loop_.Now());
+  ReportUses();
   for (auto& [address, link] : links_) {
     if (!link.channel) continue;
     SendPulse(link);
@@ -129,6 +133,7 @@ void OwnerLinks::SendPulse(Link& link) {
   pulse.set_draining(stats.draining);
   pulse.set_relay_bytes(stats.relay_bytes);
   pulse.set_evictions(stats.evictions);
+  pulse.set_sheds(stats.sheds);
   pulse.set_bytes_read(traffic_.bytes_read);
   pulse.set_bytes_written(traffic_.bytes_written);
   pulse.set_clock_ns(loop_.Now().time_since_epoch().count());
@@ -144,6 +149,7 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
   ReportLosses();
   if (message.has_meta_pulse()) HandlePulse(message.meta_pulse());
   if (message.has_attach()) HandleAttach(link, message.attach());
+  if (message.has_uses()) HandleUses(message.uses());
   if (message.has_drain()) HandleDrain(message.drain());
   if (message.has_order()) HandleOrder(link, message.id(), message.order());
 }
@@ -151,6 +157,13 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
 void OwnerLinks::HandlePulse(const wire::MetaPulse& pulse) {
   if (pulse.pool_id() == pool_id_) revision_ = std::max(revision_, pulse.revision());
   for (const std::string& address : pulse.metas()) AddLink(address);
+}
+
+void OwnerLinks::HandleUses(const wire::Uses& uses) {
+  for (const wire::Uses::Use& use : uses.uses()) {
+    store_.NoteUseElsewhere(wire::VersionOf(use.version()), use.reads(),
+                            use.touched() ? std::optional(use.followers()) : std::nullopt);
+  }
 }
 
 // The owners see it in the pulse, and move the replicas. Relays are not worth moving.
@@ -184,6 +197,7 @@ void OwnerLinks::HandleAttach(Link& link, const wire::Attach& attach) {
   repairer_.Cancel([&](const Repairer::Job& job) {
     return attached.contains(ShardOf(StableHash(job.key), shards_.size()));
   });
+  store_.KeepSpares([&](uint64_t key_hash) { return attached.contains(ShardOf(key_hash, shards_.size())); });
   CountUnattached();
   SendInventories(store_, shards_.size(), attached, *link.channel);
 }
@@ -217,8 +231,10 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
       return answer(true);
     case wire::Order::PUBLISH:
       return answer(store_.Publish(order.key(), version, order.digest()));
-    case wire::Order::TOUCH:
-      return answer(store_.Use(version) != nullptr);
+    case wire::Order::SPARE:
+      return answer(store_.SetSpare(version, true));
+    case wire::Order::KEEP:
+      return answer(store_.SetSpare(version, false));
     case wire::Order::RELAY:
       return answer(!store_.draining() && relay_puller_.Open(order));
     case wire::Order::REPAIR:
@@ -243,7 +259,9 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
 
 void OwnerLinks::Answer(Link& link, uint64_t id, wire::Message verdict) {
   verdict.set_id(id);
-  verdict.mutable_verdict()->set_node_used(store_.stats().used);
+  const StoreStats stats = store_.stats();
+  verdict.mutable_verdict()->set_node_used(stats.used);
+  verdict.mutable_verdict()->set_node_spare(stats.spare_bytes);
   if (link.channel) link.channel->Send(verdict);
 }
 
@@ -260,6 +278,24 @@ void OwnerLinks::ReportLosses() {
     item.set_evicted(loss.evicted);
     item.set_relay(loss.relay);
     if (report.losses().losses_size() == kMaxItemsPerReport) link->channel->Send(std::exchange(report, {}));
+  }
+  for (const auto& [address, report] : reports) links_.at(address).channel->Send(report);
+}
+
+void OwnerLinks::ReportUses() {
+  std::map<std::string, wire::Message> reports;
+  for (const Attachment& shard : shards_) {
+    if (shard.link != nullptr) reports[shard.link->address].mutable_uses();
+  }
+  for (Usage& usage : store_.TakeUsage()) {
+    Link* link = LinkFor(usage.key);
+    if (link == nullptr) continue;
+    wire::Message& report = reports[link->address];
+    if (report.uses().uses_size() == kMaxItemsPerReport) link->channel->Send(std::exchange(report, {}));
+    wire::Uses::Use& use = *report.mutable_uses()->add_uses();
+    use.set_key(std::move(usage.key));
+    wire::SetVersion(use.mutable_version(), usage.version);
+    use.set_reads(usage.reads);
   }
   for (const auto& [address, report] : reports) links_.at(address).channel->Send(report);
 }

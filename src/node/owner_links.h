@@ -1,4 +1,4 @@
-// A node's side of its streams to the meta servers: pulses, inventories, orders and losses.
+// A node's side of its streams to the meta servers: pulses, inventories, orders, uses and losses.
 #pragma once
 
 #include <map>
@@ -16,12 +16,17 @@ namespace rangewell::node {
 
 // Each shard is attached to at most one stream: the one on which its newest owner last asked for it. Only
 // that stream's orders for the shard are obeyed, and it hears of every change after its inventory.
+//
+// A replica is a spare only for as long as the attachment under which it was made one. Without that stream
+// the node could not be told that the other replica has gone, and a new owner may rely on this one.
 class OwnerLinks {
  public:
   // `config` has its address and domain filled in.
   OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& traffic);
 
   void ReportLosses();
+  // Each server answers with the uses of this node's objects that it has heard of from elsewhere.
+  void ReportUses();
   RelayPuller& relay_puller() { return relay_puller_; }
 
  private:
@@ -50,6 +55,7 @@ class OwnerLinks {
 
   void Handle(Link& link, wire::Message& message);
   void HandlePulse(const wire::MetaPulse& pulse);
+  void HandleUses(const wire::Uses& uses);
   void HandleDrain(const wire::Drain& drain);
   void CountUnattached();
   void HandleAttach(Link& link, const wire::Attach& attach);

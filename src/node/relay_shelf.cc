@@ -24,7 +24,19 @@ std::shared_ptr<Relay> RelayShelf::Open(Relay::Terms terms, Time now, Time displ
 
 void RelayShelf::NoteUse(const Version& version, Time now) {
   std::lock_guard lock(mutex_);
-  if (auto found = relays_.find(version); found != relays_.end()) found->second.last_used = now;
+  auto found = relays_.find(version);
+  if (found == relays_.end()) return;
+  found->second.last_used = now;
+  ++found->second.reads;
+}
+
+std::vector<std::pair<std::shared_ptr<Relay>, uint32_t>> RelayShelf::TakeReads() {
+  std::lock_guard lock(mutex_);
+  std::vector<std::pair<std::shared_ptr<Relay>, uint32_t>> reads;
+  for (auto& [version, shelved] : relays_) {
+    if (shelved.reads > 0) reads.emplace_back(shelved.relay, std::exchange(shelved.reads, 0));
+  }
+  return reads;
 }
 
 std::shared_ptr<Relay> RelayShelf::Peek(const Version& version) {

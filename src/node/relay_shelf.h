@@ -30,6 +30,8 @@ class RelayShelf {
   std::shared_ptr<Relay> Open(Relay::Terms terms, Time now, Time displace_idle_since);
 
   void NoteUse(const Version& version, Time now);
+  // The relays that have been read since the last call, and how often.
+  std::vector<std::pair<std::shared_ptr<Relay>, uint32_t>> TakeReads();
   // Null if there is none.
   std::shared_ptr<Relay> Peek(const Version& version);
   std::vector<std::shared_ptr<Relay>> List();
@@ -57,6 +59,7 @@ class RelayShelf {
   struct Shelved {
     std::shared_ptr<Relay> relay;
     Time last_used;
+    uint32_t reads = 0;
   };
 
   std::shared_ptr<Relay> Take(const Version& version, const Relay* only);

@@ -105,7 +105,9 @@ void Session::StartRead(const wire::Read& read) {
   Time now = loop_.Now();
   CloseAt(now + wire::FromMicros(read.time_left_us()));
   Version version = wire::VersionOf(read.version());
-  Pin replica = worker_.store().Use(version);
+  // A repair copies an object whether or not anybody wants it.
+  const bool repair = read.background() && read.relay_depth() == 0;
+  Pin replica = repair ? worker_.store().Peek(version) : worker_.store().Use(version);
   auto relay = replica ? nullptr : worker_.store().relays().Peek(version);
   if (relay && read.relay_depth() != 0 && read.relay_depth() <= relay->terms().depth) relay.reset();
   if (!replica && !relay) return RefuseRead(wire::MISS);

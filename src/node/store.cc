@@ -8,8 +8,11 @@ namespace {
 // Keys, manifests and tables live outside the arena. They have an allowance of their own, past which
 // objects are evicted even if pages are free.
 size_t MaxOverhead(uint64_t capacity) { return capacity / 32 + 32 * kMiB; }
-constexpr size_t kOverheadPerReplica = 320;  // Its places in the containers, and the allocator's headers.
+constexpr size_t kOverheadPerReplica = 448;  // Its places in the containers, and the allocator's headers.
 constexpr size_t kMostUsedReported = 4;
+// Uses are exchanged at least this often while the node turns over once. A report and its delivery then take
+// less time than a spare stays young.
+constexpr size_t kReportsPerTurnover = 32;
 
 }  // namespace
 
@@ -146,13 +149,15 @@ bool Store::EvictOne() {
   Pin victim;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   // Evicting what is being sent would free nothing.
-  auto chosen =
-      order_.Choose([&](const Version& version) { return replicas_.at(version).object.use_count() > 1; });
+  const Time now = hooks_.now();
+  auto chosen = order_.Choose(
+      [&](const Version& version) { return replicas_.at(version).object.use_count() > 1; }, now);
   if (!chosen) return false;
   auto replica = replicas_.find(*chosen);
-  ++stats_.evictions;
-  eviction_ages_.Add(last_tick_ - replica->second.last_used);
-  victim = Lose(replica, ReplicaEvent::kEvicted);
+  const bool spare = replica->second.place.spare();
+  ++(spare ? stats_.sheds : stats_.evictions);
+  if (!spare) eviction_ages_.Add(now - replica->second.place.last_used());
+  victim = Lose(replica, spare ? ReplicaEvent::kShed : ReplicaEvent::kEvicted);
   return true;
 }
 
@@ -177,8 +182,11 @@ bool Store::Publish(const std::string& key, const Version& version, std::string_
   if (replica.holding.key != key || replica.digest != digest) return false;
   if (std::exchange(replica.holding.stage, Stage::kPublished) == Stage::kSealed) {
     EndUnpublished(replica);
-    replica.place = order_.Add(version, replica.object->page_count());
-    replica.last_used = last_tick_;
+    order_.Add(replica.place, version, replica.object->page_count(), hooks_.now());
+    if (order_.written() - written_at_report_ > arena_->page_count() / kReportsPerTurnover) {
+      written_at_report_ = order_.written();
+      hooks_.on_turnover();
+    }
     published_pages_ += replica.object->page_count();
     stats_.object_bytes += replica.object->size();
     Observe(ReplicaEvent::kPublished, replica);
@@ -197,9 +205,57 @@ Pin Store::Use(const Version& version) {
   most_used_.Add(version);  // Even if it is not here, since a relay may have it.
   Replica* replica = FindPublished(version);
   if (replica == nullptr) return nullptr;
-  replica->last_used = last_tick_;
-  order_.Use(replica->place);
+  order_.Read(replica->place, 1, hooks_.now());
+  if (replica->unreported_reads++ == 0) unreported_.push_back(version);
   return replica->object;
+}
+
+std::vector<Usage> Store::TakeUsage() {
+  std::vector<Usage> usage;
+  for (const auto& [relay, reads] : relays_.TakeReads())
+    usage.push_back({relay->terms().key, relay->terms().version, reads});
+  std::lock_guard lock(mutex_);
+  written_at_report_ = order_.written();
+  for (const Version& version : std::exchange(unreported_, {})) {
+    Replica* replica = FindPublished(version);
+    if (replica != nullptr)
+      usage.push_back({replica->holding.key, version, std::exchange(replica->unreported_reads, 0)});
+  }
+  return usage;
+}
+
+void Store::NoteUseElsewhere(const Version& version, uint32_t reads, std::optional<uint32_t> followers) {
+  std::lock_guard lock(mutex_);
+  Replica* replica = FindPublished(version);
+  if (replica == nullptr) return;
+  if (reads > 0) order_.Read(replica->place, reads, hooks_.now());
+  if (followers) order_.Touch(replica->place, *followers, hooks_.now());
+}
+
+bool Store::SetSpare(const Version& version, bool spare) {
+  std::lock_guard lock(mutex_);
+  Replica* replica = FindPublished(version);
+  if (replica != nullptr) SetSpare(*replica, spare);
+  return replica != nullptr;
+}
+
+void Store::SetSpare(Replica& replica, bool spare) {
+  if (replica.place.spare()) stats_.spare_bytes -= replica.object->size();
+  order_.SetSpare(replica.place, spare);
+  if (spare) stats_.spare_bytes += replica.object->size();
+}
+
+bool Store::IsSpare(const Version& version) const {
+  std::lock_guard lock(mutex_);
+  const auto found = replicas_.find(version);
+  return found != replicas_.end() && found->second.place.spare();
+}
+
+void Store::KeepSpares(const std::function<bool(uint64_t)>& chosen) {
+  std::lock_guard lock(mutex_);
+  for (auto& [version, replica] : replicas_) {
+    if (replica.place.spare() && chosen(replica.holding.key_hash)) SetSpare(replica, false);
+  }
 }
 
 Pin Store::Peek(const Version& version) {
@@ -216,6 +272,7 @@ Pin Store::Unlist(Replicas::iterator found, ReplicaEvent::Kind why) {
   Replica& replica = found->second;
   if (replica.holding.stage == Stage::kPublished) {
     Observe(why, replica);
+    SetSpare(replica, false);
     order_.Remove(replica.place);
     published_pages_ -= replica.object->page_count();
     stats_.object_bytes -= replica.object->size();
@@ -287,9 +344,8 @@ void Store::SetDraining(bool draining) {
   draining_ = draining;
 }
 
-std::vector<HeavyHitters::Count> Store::Tick(Time now) {
+std::vector<HeavyHitters::Count> Store::TakeMostUsed() {
   std::lock_guard lock(mutex_);
-  last_tick_ = now;
   return most_used_.Take(kMostUsedReported);
 }
 

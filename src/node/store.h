@@ -33,6 +33,13 @@ struct Loss {
   bool relay = false;
 };
 
+// How often a replica or a relay was read since the last report.
+struct Usage {
+  std::string key;
+  Version version;
+  uint32_t reads = 0;
+};
+
 struct Holding {
   std::string key;
   uint64_t key_hash = 0;
@@ -45,7 +52,9 @@ struct StoreStats {
   uint64_t object_bytes = 0;
   uint64_t replicas = 0;  // Those published.
   uint64_t unpublished = 0;
-  uint64_t evictions = 0;
+  uint64_t spare_bytes = 0;
+  uint64_t sheds = 0;      // Spares given up to make room,
+  uint64_t evictions = 0;  // and other replicas.
   uint64_t preemptions = 0;
   uint64_t damaged = 0;
   uint64_t moved_bytes = 0;  // To pass memory from one namespace to another.
@@ -62,6 +71,8 @@ class Store {
     std::function<void(const Version&)> on_wanted;  // A relay has parts to be pulled.
     std::function<void()> on_preempted = [] {};     // Some objects are now preempted().
     ReplicaObserver observer = {};
+    std::function<void()> on_turnover = [] {};  // So much has been written that it is time to exchange uses.
+    std::function<Time()> now = [] { return Time(); };
   };
   Store(std::shared_ptr<Arena> arena, Hooks hooks);
 
@@ -85,6 +96,16 @@ class Store {
   Pin Use(const Version& version);
   Pin Peek(const Version& version);
 
+  // Use at any copy counts for the object. So a node reports its own with TakeUsage, and is told of the rest.
+  std::vector<Usage> TakeUsage();
+  void NoteUseElsewhere(const Version& version, uint32_t reads, std::optional<uint32_t> followers);
+
+  // A spare is a replica that may be shed before all others, because another node keeps its own. False if the
+  // version is not published here.
+  bool SetSpare(const Version& version, bool spare);
+  bool IsSpare(const Version& version) const;
+  void KeepSpares(const std::function<bool(uint64_t key_hash)>& chosen);
+
   // These take a version off the list. Its memory is free once the last Pin has gone.
   void Drop(const std::string& key, const Version& version);
   void Withdraw(const Version& version, const std::weak_ptr<StoredObject>& object);  // Unless published.
@@ -96,8 +117,8 @@ class Store {
   void SetDraining(bool draining);
   bool draining() const { return draining_; }
 
-  // Moves on the coarse clock by which uses are timed, and gives the versions used most since the last tick.
-  std::vector<HeavyHitters::Count> Tick(Time now);
+  // The versions used most since the last call.
+  std::vector<HeavyHitters::Count> TakeMostUsed();
   const Histogram& eviction_ages() const { return eviction_ages_; }
   bool IsUnpublished(const Version& version, const std::weak_ptr<StoredObject>& object) const;
   std::optional<std::string> KeyOf(const Version& version) const;
@@ -114,8 +135,8 @@ class Store {
     size_t overhead = 0;
     size_t pages = 0;                 // Those that it has so far.
     std::string digest = {};          // Of its manifest, once sealed.
-    EvictionOrder::Place place = {};  // If published.
-    Time last_used = {};
+    EvictionOrder::Entry place = {};  // If published.
+    uint32_t unreported_reads = 0;
   };
   using Replicas = std::unordered_map<Version, Replica, VersionHash>;
 
@@ -139,6 +160,7 @@ class Store {
   void Observe(ReplicaEvent::Kind kind, const Replica& replica) const;
   Pin Unlist(Replicas::iterator found, ReplicaEvent::Kind why = ReplicaEvent::kDropped);
   Pin Lose(Replicas::iterator replica, ReplicaEvent::Kind why);
+  void SetSpare(Replica& replica, bool spare);
   Replica* FindPublished(const Version& version);
 
   const std::shared_ptr<Arena> arena_;
@@ -162,7 +184,8 @@ class Store {
   std::vector<Loss> losses_;
   StoreStats stats_;
   std::atomic<bool> draining_ = false;  // Changed under `mutex_`.
-  Time last_tick_;
+  std::vector<Version> unreported_;     // Those with unreported reads.
+  uint64_t written_at_report_ = 0;
   HeavyHitters most_used_;
   Histogram eviction_ages_;
 

@@ -41,6 +41,8 @@ constexpr FieldLimit kCommit[] = {Key(Commit::kKeyFieldNumber), Nested(Commit::k
                                   ManifestBytes(Commit::kManifestFieldNumber),
                                   Repeated(kMaxReplicas, Address(Commit::kHoldersFieldNumber))};
 constexpr FieldLimit kRemove[] = {Key(Remove::kKeyFieldNumber), Nested(Remove::kVersionFieldNumber)};
+constexpr FieldLimit kTouchKey[] = {Key(Touch::Key::kKeyFieldNumber)};
+constexpr FieldLimit kTouch[] = {Repeated(kMaxKeysPerLookup, Nested(Touch::kKeysFieldNumber, kTouchKey))};
 constexpr FieldLimit kDrain[] = {Address(Drain::kNodeFieldNumber)};
 
 constexpr FieldLimit kHot[] = {Key(NodePulse::Hot::kKeyFieldNumber),
@@ -57,6 +59,8 @@ constexpr FieldLimit kInventory[] = {
 constexpr FieldLimit kLoss[] = {Key(Losses::Loss::kKeyFieldNumber),
                                 Nested(Losses::Loss::kVersionFieldNumber)};
 constexpr FieldLimit kLosses[] = {Repeated(kMaxItemsPerReport, Nested(Losses::kLossesFieldNumber, kLoss))};
+constexpr FieldLimit kUse[] = {Key(Uses::Use::kKeyFieldNumber), Nested(Uses::Use::kVersionFieldNumber)};
+constexpr FieldLimit kUses[] = {Repeated(kMaxItemsPerReport, Nested(Uses::kUsesFieldNumber, kUse))};
 constexpr FieldLimit kVerdict[] = {Text(Verdict::kReasonFieldNumber), Nested(Verdict::kVersionFieldNumber),
                                    Repeated(kMaxReplicas, Address(Verdict::kNodesFieldNumber)),
                                    ManifestBytes(Verdict::kManifestFieldNumber)};
@@ -99,6 +103,10 @@ const Rule* RuleFor(Message::BodyCase type) {
       RW_RULE(Right::kRead, kLookup, std::ranges::all_of(message.lookup().keys(), [&](auto& one) {
                 return MayRead(grant, one.key());
               }))
+    case Message::kTouch:
+      RW_RULE(Right::kRead, kTouch, std::ranges::all_of(message.touch().keys(), [&](auto& one) {
+                return MayRead(grant, one.key());
+              }))
     case Message::kSpread:
       RW_RULE(Right::kRead, kSpread, MayRead(grant, message.spread().key()))
     case Message::kReceipt:
@@ -129,6 +137,8 @@ const Rule* RuleFor(Message::BodyCase type) {
       RW_RULE(Right::kServer, kInventory, Unscoped(grant, message))
     case Message::kLosses:
       RW_RULE(Right::kServer, kLosses, Unscoped(grant, message))
+    case Message::kUses:
+      RW_RULE(Right::kServer, kUses, Unscoped(grant, message))
     case Message::kVerdict:
       RW_RULE(Right::kServer, kVerdict, Unscoped(grant, message))
     case Message::kSync:

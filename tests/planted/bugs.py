@@ -10,6 +10,22 @@ class Bug(NamedTuple):
     wrong: str
 
 
+DOUBLE_SHED = Bug(
+    "a double shed: the keeper is made a spare too",
+    "src/meta/spares.cc",
+    "copy.role = Copy::kSpare;",
+    "copy.role = Copy::kSpare; catalog_.Order(keeper.node, wire::Order::SPARE, entry, {});",
+)
+LOST_OBJECT = Bug(
+    "a lost object: once a spare is shed, the owner has the last copy dropped",
+    "src/meta/node_reports.cc",
+    "if (loss.evicted() && entry->Count(Copy::kHeld) <= entry->wanted) --entry->wanted;",
+    """if (loss.evicted() && entry->phase == Entry::kLive) return retirements_.Retire(*entry);""",
+)
+
+# The benchmarks' checker must catch these too, on real processes.
+FOR_THE_CHECKER = [DOUBLE_SHED, LOST_OBJECT]
+
 BUGS = [
     Bug(
         "an early acknowledgement, before the replicas are published",
@@ -175,5 +191,31 @@ BUGS = [
         "src/meta/upkeep.cc",
         "if (verdict == nullptr) return;",
         "",
+    ),
+    DOUBLE_SHED,
+    LOST_OBJECT,
+    Bug(
+        "a spare that stays one when its keeper is gone",
+        "src/meta/spares.cc",
+        "OrderToKeep(entry, copy, /*then_spare_the_rest=*/false);",
+        "continue;",
+    ),
+    Bug(
+        "a spare made without asking the keeper",
+        "src/meta/spares.cc",
+        """OrderToKeep(entry, ChooseKeeper(entry, ""), /*then_spare_the_rest=*/true);""",
+        """SpareAllBut(entry, ChooseKeeper(entry, ""));""",
+    ),
+    Bug(
+        "a spare that a node brings along to a new owner",
+        "src/node/owner_links.cc",
+        "return attached.contains(ShardOf(key_hash, shards_.size()));",
+        "return key_hash == 0;",
+    ),
+    Bug(
+        "a spare of a put that named its number of replicas",
+        "src/meta/puts.cc",
+        "record.set_may_shed(!commit.exact_replicas());",
+        "record.set_may_shed(true);",
     ),
 ]

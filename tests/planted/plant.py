@@ -1,16 +1,19 @@
 """Shows that the tests can fail: plants each of bugs.py in a copy of the tree, and runs the simulator.
+Some are also put to the benchmarks' checker, on a real pool that evicts.
 
 The copy is in build-planted/, so nothing of a planted bug reaches the sources or the programs.
 """
 
 import argparse
 import functools
+import json
 import re
+import shutil
 import subprocess
 import sys
 from pathlib import Path
 
-from bugs import BUGS, Bug
+from bugs import BUGS, FOR_THE_CHECKER, Bug
 
 ROOT = Path(__file__).resolve().parents[2]
 TREE = ROOT / "build-planted" / "tree"
@@ -62,7 +65,7 @@ def build(bug: Bug | None, jobs: int) -> None:
     copy_tree(bug)
     for step in (
         ("-S", TREE, "-B", BUILD, "-G", "Ninja", "-DRANGEWELL_BENCH=OFF", "-DCMAKE_CXX_FLAGS_RELEASE=-O1"),
-        ("--build", BUILD, "-j", jobs, "--target", "rangewell-sim", "sim_stories"),
+        ("--build", BUILD, "-j", jobs, "--target", "rangewell-sim", "sim_stories", "rangewell_program"),
     ):
         result = run("cmake", *step)
         if result.returncode != 0:
@@ -84,6 +87,20 @@ def failures(jobs: int) -> list[str]:
     return found
 
 
+def checker_complaints() -> list[str]:
+    """Overfills a small pool, and reads everything back."""
+    keys = [f"k{i}" for i in range(150)]
+    lines: list[dict[str, object]] = [{"nodes": 3, "node_bytes": 8 << 20, "etcds": 0}]
+    lines += [{"t": i / 100, "op": "put", "key": key, "size": 200_000} for i, key in enumerate(keys)]
+    lines += [{"t": 2, "op": "read", "key": key, "ranges": [[0, 100]]} for key in keys]
+    workload = BUILD / "overfill.jsonl"
+    workload.write_text("".join(json.dumps(line) + "\n" for line in lines))
+    # It starts the program that lies beside it.
+    bench = shutil.copy(ROOT / "build/bin/rangewell-bench", BUILD / "bin")
+    report = json.loads(run(bench, "run", workload, "--late-ms", 5000, "--json").stdout.splitlines()[-1])
+    return [f"checker, {report['broken_promises']} in all: {text}" for text in report["violations"][:1]]
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--jobs", type=int, default=2)
@@ -94,12 +111,15 @@ def main() -> int:
         planted(bug)
 
     build(None, arguments.jobs)
-    if found := failures(arguments.jobs):
+    if found := failures(arguments.jobs) + checker_complaints():
         sys.exit(f"the tests fail with no bug planted: {found}")
     missed = 0
     for bug in bugs:
         build(bug, arguments.jobs)
         found = failures(arguments.jobs)
+        if found and bug in FOR_THE_CHECKER:
+            complaints = checker_complaints()
+            found = complaints and found + complaints
         missed += not found
         print(f"{'caught' if found else 'MISSED'}: {bug.name}", *found, sep="\n    ", flush=True)
     print(f"{len(bugs) - missed} passed, {missed} failed")

@@ -83,6 +83,7 @@ Pool::Pool(uint64_t seed, PoolShape shape)
 
 Pool::~Pool() {
   on_kill = [](Program&) {};
+  on_replica = [](Program&, const node::ReplicaEvent&) {};
   narrating_ = false;
   for (auto* group : {&tenants_, &clients_, &nodes_, &metas_, &operators_}) {
     for (Program& program : *group) Kill(program, /*lose_power=*/true);
@@ -127,11 +128,14 @@ void Pool::Start(Program& program) {
   const auto credentials = shape_.tokens ? CredentialsFor(program.role) : nullptr;
   switch (program.role) {
     case Program::Role::kNode:
-      program.node = std::move(*node::Node::Start(LoopsOf(program), {.listen = program.address,
-                                                                     .metas = meta_addresses_,
-                                                                     .domain = program.domain,
-                                                                     .memory = shape_.node_memory,
-                                                                     .credentials = credentials}));
+      program.node = std::move(*node::Node::Start(
+          LoopsOf(program),
+          {.listen = program.address,
+           .metas = meta_addresses_,
+           .domain = program.domain,
+           .memory = shape_.node_memory,
+           .credentials = credentials,
+           .observer = [this, &program](const auto& event) { on_replica(program, event); }}));
       program.arena = FindArena(program.node->store());
       break;
     case Program::Role::kMeta:
@@ -139,6 +143,7 @@ void Pool::Start(Program& program) {
       program.meta = std::move(*meta::Server::Start(*program.loops[0], *program.ledger,
                                                     {.listen = program.address,
                                                      .replicas = shape_.replicas,
+                                                     .shedding = shape_.shedding,
                                                      .shards = shape_.shards,
                                                      .credentials = credentials}));
       break;

@@ -24,6 +24,7 @@ struct PoolShape {
   int domains = 0;      // 0 gives each node its own.
   int loops = 1;        // The most that a node or a client has.
   uint32_t replicas = 2;
+  bool shedding = true;
   uint32_t shards = 4;
   uint64_t node_memory = 64 << 20;
   int64_t drift_ppm = 0;  // Each clock is this fast, this slow, or in between.
@@ -104,6 +105,9 @@ class Pool {
   // Called just before a program is killed, and with each replica that is damaged.
   std::function<void(Program&)> on_kill = [](Program&) {};
   std::function<void(Program&, const Version&)> on_damage = [](Program&, const Version&) {};
+  // Called under the node's lock, so it must not look inside that node.
+  std::function<void(Program&, const node::ReplicaEvent&)> on_replica = [](Program&,
+                                                                           const node::ReplicaEvent&) {};
 
   // From now on, prints what is told, and the programs' logs. It changes nothing about the run.
   void Narrate();

@@ -8,46 +8,56 @@
 namespace rangewell::node {
 namespace {
 
-constexpr uint64_t kCapacity = 90;
+constexpr uint64_t kCapacity = 100;
 
 // A node of kCapacity pages, whose objects take a page each and are numbered as they are written.
 class EvictionOrderTest : public testing::Test {
  protected:
-  void Write(uint64_t count) {
+  // With `spares`, every other object is one.
+  void Write(uint64_t count, bool spares = false) {
     for (; count > 0; --count, ++written_) {
       ASSERT_TRUE(held_.size() < kCapacity || Evict());
-      held_[written_] = order_.Add({.low = written_}, 1);
+      order_.Add(held_[written_], {.low = written_}, 1, now_);
+      order_.SetSpare(held_[written_], spares && written_ % 2 == 1);
     }
   }
 
   bool Read(uint64_t object) {
     if (!held_.contains(object)) return false;
-    order_.Use(held_[object]);
+    order_.Read(held_[object], 1, now_);
     return true;
   }
 
   bool Evict() {
-    auto victim = order_.Choose([&](const Version& version) { return pinned_.contains(version.low); });
-    if (victim) order_.Remove(held_.extract(victim->low).mapped());
-    return victim.has_value();
+    auto victim = order_.Choose([&](const Version& version) { return pinned_.contains(version.low); }, now_);
+    if (!victim) return false;
+    order_.Remove(held_.at(victim->low));
+    held_.erase(victim->low);
+    return true;
   }
 
   EvictionOrder order_{kCapacity};
-  std::map<uint64_t, EvictionOrder::Place> held_;
+  std::map<uint64_t, EvictionOrder::Entry> held_;
   std::set<uint64_t> pinned_;
   uint64_t written_ = 0;
+  Time now_ = {};
 };
 
-TEST_F(EvictionOrderTest, WhatWasReadOutlivesAFloodOfUnreadWrites) {
+TEST_F(EvictionOrderTest, WhatIsBeingReadOutlivesAnyFloodOfWritesUntilItsReadsStop) {
   Write(10);
-  Read(3);
-  Write(10 * kCapacity);
-  EXPECT_TRUE(Read(3));
-  EXPECT_FALSE(Read(4));
+  for (int i = 0; i < 10; ++i, now_ += 100ms) Read(3);
+  for (int i = 0; i < 10; ++i, now_ += 100ms) {
+    Write(10 * kCapacity);
+    Read(written_ - 1);
+    ASSERT_TRUE(Read(3));
+  }
+  now_ += 60s;
+  Write(kCapacity + 1);
+  EXPECT_FALSE(Read(3));
 }
 
 TEST_F(EvictionOrderTest, AFirstReadMayComeLateHoweverMuchElseIsRead) {
-  constexpr uint64_t kDelay = kCapacity * 6 / 10;
+  constexpr uint64_t kDelay = kCapacity * 45 / 100;
   Write(kDelay);
   while (written_ < 10 * kCapacity) {
     ASSERT_TRUE(Read(written_ - kDelay)) << written_;
@@ -66,13 +76,49 @@ TEST_F(EvictionOrderTest, WhatIsStillReadOutlivesWhatWasOnlyOnce) {
 }
 
 TEST_F(EvictionOrderTest, GivesUpEverythingButWhatIsPinned) {
-  Write(kCapacity);
+  Write(kCapacity, /*spares=*/true);
   for (uint64_t read = 0; read < 5 * kCapacity; ++read) Read(read % kCapacity);
   pinned_ = {0, kCapacity - 1};
   while (Evict()) {
   }
   EXPECT_EQ(order_.size(), 2);
   EXPECT_TRUE(Read(0) && Read(kCapacity - 1));
+}
+
+TEST_F(EvictionOrderTest, OldSparesGoFirstButNotYoungOnesOrThoseBeingRead) {
+  Write(2, /*spares=*/true);
+  for (int i = 0; i < 10; ++i) Read(1);
+  Write(kCapacity * 17 / 10, /*spares=*/true);
+  for (uint64_t object = 0; object < written_; object += 2) EXPECT_TRUE(held_.contains(object)) << object;
+  EXPECT_FALSE(held_.contains(3));
+  EXPECT_TRUE(held_.contains(1));
+  Write(kCapacity, /*spares=*/true);
+  EXPECT_TRUE(held_.contains(written_ - 5));
+}
+
+TEST_F(EvictionOrderTest, SparesStayWhileTheirObjectsAreReadAndOlderOnesAreNot) {
+  constexpr uint64_t kDelay = kCapacity * 4 / 10;
+  Write(kDelay, /*spares=*/true);
+  for (; written_ < 10 * kCapacity; Write(1, /*spares=*/true)) {
+    if (written_ % 10 == 1) {
+      ASSERT_TRUE(Read(written_ - kDelay)) << written_;
+    }
+  }
+  for (; written_ < 11 * kCapacity; Write(1, /*spares=*/true)) {
+    if (written_ % 10 == 0) Read(held_.lower_bound(written_ - kCapacity * 12 / 10)->first);
+  }
+  EXPECT_FALSE(held_.contains(written_ - kDelay + 1));
+}
+
+TEST_F(EvictionOrderTest, AChainGoesFromItsEnd) {
+  constexpr uint32_t kLength = 8;
+  Write(kLength);
+  for (uint32_t i = 0; i < kLength; ++i) order_.Touch(held_[i], kLength - 1 - i, now_);
+  for (uint32_t i = 0; i < kLength; ++i) Read(i);
+  for (; held_.contains(0); Write(1)) {
+    for (uint32_t i = 1; i < kLength; ++i) ASSERT_TRUE(held_.contains(i - 1) || !held_.contains(i));
+  }
+  EXPECT_GE(held_.begin()->first, kLength);
 }
 
 }  // namespace

@@ -119,6 +119,21 @@ TEST_F(Placement, ANodeThatIsOnlyPromisedFullComesBeforeOneThatMustEvict) {
   EXPECT_GT(to_the_empty, 800);  // It is among the three drawn 7 times in 8.
 }
 
+TEST_F(Placement, NoPutEvictsWhileThePoolHasAmpleRoom) {
+  AddNodes(12, kMemory, kMemory);
+  AddNodes(8, kMemory, kMemory * 92 / 100);
+  Put(100, 20);
+  EXPECT_EQ(std::reduce(given_.begin(), given_.begin() + 12), 0);
+}
+
+TEST_F(Placement, OneEmptyNodeDoesNotDrawAllTheWrites) {
+  AddNodes(19, kMemory, kMemory);
+  AddNodes(1, kMemory, 0);
+  Put(2'000, 20);
+  EXPECT_GT(MostOverMean(), 2);
+  EXPECT_LT(MostOverMean(), 3.3);
+}
+
 TEST_F(Placement, TheOneNodeThatSuitsIsFound) {
   AddNodes(1000, kMemory, 0);
   const auto chosen =

@@ -19,10 +19,10 @@ void Await(Simulation& simulation, const std::function<std::string()>& complaint
   }
 }
 
-// Loss by eviction is not repaired, so this can be asked only of a run without any.
 std::string MissingReplicas(Truth& truth) {
-  if (truth.evictions() > 0) return "";
   for (const Tenure* tenure : truth.Current()) {
+    if (truth.replicas().OnlySparesLeft(tenure->version)) return tenure->key + " has only spares";
+    if (truth.replicas().Evicted(tenure->version)) continue;  // Loss by eviction is not repaired.
     std::set<std::string> domains;
     for (const Program* holder : truth.HoldersOf(*tenure)) domains.insert(holder->domain);
     if (!domains.empty() && domains.size() < tenure->replicas) {

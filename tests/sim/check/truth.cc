@@ -17,9 +17,13 @@ std::string DigestOf(const Call& put) {
 
 }  // namespace
 
-Truth::Truth(Pool& pool, Violations& violations) : pool_(pool), violations_(violations), absences_(pool) {
+Truth::Truth(Pool& pool, Violations& violations)
+    : pool_(pool), violations_(violations), absences_(pool), replicas_(violations) {
   pool.ledger().on_commit = [this](Place from, const auto& transaction) { Committed(from, transaction); };
   pool.on_kill = [this](Program& program) { Killed(program); };
+  pool.on_replica = [this](Program& node, const node::ReplicaEvent& event) {
+    replicas_.Observe(node, event);
+  };
   pool.on_damage = [this](Program& node, const Version& version) {
     last_loss_[node.id()] = pool_.now();
     for (auto& [name, key] : keys_) {
@@ -156,6 +160,7 @@ void Truth::RecordChanged(Place from, const std::string& name, const std::option
   }
   if (!committed_.insert(version).second) violations_.Add("a version of {} was committed twice", name);
   pool_.Tell(fmt::format("the ledger names {} for {}", version.ToString(), put->second->ToString()));
+  replicas_.Committed(version, pool_.shape().shedding && put->second->replicas == 0);
   for (Tenure& older : key.tenures) older.readable_until = std::min(older.readable_until, now);
   key.tenures.push_back({.key = name,
                          .version = version,
@@ -173,6 +178,7 @@ void Truth::Killed(Program& program) {
   Refresh();
   last_loss_[program.id()] = pool_.now();
   evictions_seen_[program.id()] = 0;
+  replicas_.Killed(program);
   for (auto& [name, key] : keys_) {
     Tenure* tenure = key.current();
     if (tenure && tenure->keepers.erase(&program) > 0 && tenure->keepers.empty()) Excuse(*tenure);
@@ -182,12 +188,15 @@ void Truth::Killed(Program& program) {
 void Truth::Refresh() {
   absences_.Observe();
   for (Program& node : pool_.nodes()) {
-    const uint64_t evictions = node.node ? node.node->stats().evictions : 0;
+    const uint64_t evictions = node.node ? node.node->stats().evictions + node.node->stats().sheds : 0;
     if (std::exchange(evictions_seen_[node.id()], evictions) != evictions)
       last_loss_[node.id()] = pool_.now();
   }
   for (auto& [name, key] : keys_) {
-    if (Tenure* tenure = key.current()) Review(*tenure);
+    Tenure* tenure = key.current();
+    if (tenure == nullptr) continue;
+    Review(*tenure);
+    replicas_.CheckSpares(name, tenure->version);
   }
 }
 
@@ -200,7 +209,7 @@ bool Truth::CouldSpare(const Tenure& tenure, const Program& dropper) {
     const bool found_damaged = tenure.damaged_holders.contains(&node) && !node.Holds(tenure.version);
     return &node != &dropper && (found_damaged || last_loss_[node.id()] >= *dropper.drain_asked);
   });
-  return holders + lost >= (evictions() > 0 ? 1 : tenure.replicas);
+  return holders + lost >= (replicas_.Evicted(tenure.version) ? 1 : tenure.replicas);
 }
 
 void Truth::Review(Tenure& tenure) {
@@ -212,7 +221,7 @@ void Truth::Review(Tenure& tenure) {
     const bool reliable = !absences_.LongAwaySince(node, now) && !tenure.damaged_on.contains(node.process);
     if (reliable && node.Holds(tenure.version)) {
       one_stayed |= !tenure.keepers.insert(&node).second;
-    } else if (tenure.keepers.erase(&node) > 0 && reliable && last_loss_[node.id()] != now &&
+    } else if (tenure.keepers.erase(&node) > 0 && reliable && !replicas_.GaveUp(node, tenure.version) &&
                !CouldSpare(tenure, node)) {
       violations_.Add("{} dropped its replica of {} for no reason", node.name, tenure.key);
     }
@@ -244,6 +253,7 @@ void Truth::Totals::Add(const Program& program) {
   if (program.meta) relays += program.meta->stats().relays;
   if (!program.node) return;
   evictions += program.node->stats().evictions;
+  sheds += program.node->stats().sheds;
   repairs += program.node->traffic().repairs;
 }
 

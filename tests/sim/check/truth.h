@@ -8,6 +8,7 @@
 
 #include "check/absences.h"
 #include "check/call.h"
+#include "check/replica_watch.h"
 #include "check/violations.h"
 #include "pool.h"
 
@@ -50,11 +51,13 @@ class Truth {
 
   const std::deque<Tenure>& TenuresOf(const std::string& key) { return keys_[key].tenures; }
   Absences& absences() { return absences_; }
+  ReplicaWatch& replicas() { return replicas_; }
   std::vector<const Tenure*> Current();
   std::vector<Program*> HoldersOf(const Tenure& tenure);
 
   // Totals over all runs of all programs.
   uint64_t evictions() const { return gone_.evictions + Living().evictions; }
+  uint64_t sheds() const { return gone_.sheds + Living().sheds; }
   uint64_t repairs() const { return gone_.repairs + Living().repairs; }
   uint64_t relays() const { return gone_.relays + Living().relays; }
   uint64_t takeovers() const { return takeovers_; }
@@ -70,6 +73,7 @@ class Truth {
   };
   struct Totals {
     uint64_t evictions = 0;
+    uint64_t sheds = 0;
     uint64_t repairs = 0;
     uint64_t relays = 0;
     void Add(const Program& program);
@@ -88,6 +92,7 @@ class Truth {
   Pool& pool_;
   Violations& violations_;
   Absences absences_;
+  ReplicaWatch replicas_;
   std::map<std::string, Key> keys_;
   std::map<std::string, const Call*> puts_by_digest_;
   std::set<Version> committed_;

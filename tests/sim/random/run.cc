@@ -40,6 +40,7 @@ PoolShape RandomShape(Dice& dice, Theme theme) {
     shape.network.socket_buffer = 512 << 10;
   }
   shape.shared_memory = dice.Percent(70);
+  shape.shedding = shape.shards % 7 != 0;
   shape.tokens = shape.shards % 3 == 0;
   return shape;
 }
@@ -55,6 +56,7 @@ std::map<std::string, uint64_t> Count(Simulation& simulation, const Faults& faul
                                             {"repairs", truth.repairs()},
                                             {"relays", truth.relays()},
                                             {"retirements", truth.retirements()},
+                                            {"sheds", truth.sheds()},
                                             {"evictions", truth.evictions()}};
   for (const Call& call : simulation.calls()) {
     if (call.ended()) ++counts[fmt::format("{}: {}", call.verb(), ToString(call.status.code()))];

@@ -1,0 +1,31 @@
+// The uses of one node's objects that happened elsewhere, and that the node has not yet been told of.
+//
+// Reads skip the meta servers, and a holder sees neither those at relays nor those at other holders. So nodes
+// report their reads in batches, and each report is answered with what is gathered here. A node that turns
+// over quickly reports often, and so hears often.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "wire/channel.h"
+
+namespace rangewell::meta {
+
+class PendingUses {
+ public:
+  // `followers` is set for a touch. Past a limit, uses of further versions are dropped.
+  void Add(const Version& version, uint32_t reads, std::optional<uint32_t> followers);
+
+  // Sends nothing if there are none.
+  void SendTo(wire::Channel& node);
+
+ private:
+  struct Use {
+    uint32_t reads = 0;
+    std::optional<uint32_t> followers;
+  };
+  std::map<Version, Use> uses_;
+};
+
+}  // namespace rangewell::meta

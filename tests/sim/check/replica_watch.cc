@@ -1,0 +1,43 @@
+#include "check/replica_watch.h"
+
+namespace rangewell::sim {
+
+void ReplicaWatch::Observe(Program& node, const node::ReplicaEvent& event) {
+  using Event = node::ReplicaEvent;
+  Replicas& replicas = versions_[event.version];
+  if (event.kind == Event::kPublished) {
+    replicas.holders[node.id()] = &node;
+    return;
+  }
+  replicas.holders.erase(node.id());
+  if (event.kind != Event::kDropped) replicas.given_up_by.insert(node.id());
+  replicas.evicted |= event.kind == Event::kEvicted || event.kind == Event::kShed;
+  replicas.lost_one |= event.kind != Event::kShed;
+  if (event.kind != Event::kShed) return;
+  if (!replicas.may_have_spares)
+    violations_.Add("{} shed {}, which may have no spares", node.name, event.key);
+  if (replicas.holders.empty() && !replicas.lost_one)
+    violations_.Add("{} shed {}, as every other holder had", node.name, event.key);
+}
+
+void ReplicaWatch::Killed(Program& node) {
+  for (auto& [version, replicas] : versions_) replicas.lost_one |= replicas.holders.erase(node.id()) > 0;
+}
+
+bool ReplicaWatch::OnlySparesLeft(const Version& version) {
+  const auto& holders = versions_[version].holders;
+  return !holders.empty() && std::ranges::all_of(holders, [&](const auto& holder) {
+    return holder.second->node->store().IsSpare(version);
+  });
+}
+
+void ReplicaWatch::CheckSpares(const std::string& key, const Version& version) {
+  const Replicas& replicas = versions_[version];
+  if (!replicas.lost_one && OnlySparesLeft(version)) violations_.Add("every replica of {} is a spare", key);
+  for (const auto& [id, holder] : replicas.holders) {
+    if (!replicas.may_have_spares && holder->node->store().IsSpare(version))
+      violations_.Add("{} has a spare of {}, which may have none", holder->name, key);
+  }
+}
+
+}  // namespace rangewell::sim

@@ -1,0 +1,142 @@
+// Spare replicas, and what a full pool keeps.
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+constexpr uint64_t kObjectsPerNode = 20;
+constexpr uint64_t kSmallNode = kObjectsPerNode * 200 * 1024;
+
+bool IsSpare(Program* node, const Tenure& tenure) { return node->node->store().IsSpare(tenure.version); }
+
+struct Pair {
+  Program* keeper;
+  Program* spare;
+};
+
+// Of an object that has two replicas.
+Pair AwaitSpare(Simulation& sim, const Tenure& tenure) {
+  std::vector<Program*> holders;
+  EXPECT_TRUE(sim.RunUntil([&] {
+    holders = sim.truth().HoldersOf(tenure);
+    return holders.size() == 2 && IsSpare(holders[0], tenure) != IsSpare(holders[1], tenure);
+  }));
+  return IsSpare(holders.at(0), tenure) ? Pair{holders.at(1), holders[0]} : Pair{holders[0], holders.at(1)};
+}
+
+// So that no repair makes the spare a spare again.
+const PoolShape kTwoNodes = {.nodes = 2};
+
+}  // namespace
+
+TEST_P(Story, AFullPoolShedsSparesBeforeAnyLastCopy) {
+  Begin({.node_memory = kSmallNode});
+  Put("exact", /*replicas=*/2);
+  constexpr int kObjects = 4 * kObjectsPerNode * 7 / 10;  // With two replicas each, half would be enough.
+  for (int i = 0; i < kObjects; ++i) Put(std::to_string(i));
+  EXPECT_EQ(sim->truth().evictions(), 0);
+  EXPECT_EQ(Holders("0").size(), 1);
+  EXPECT_EQ(Holders(std::to_string(kObjects - 1)).size(), 2);
+  EXPECT_EQ(Holders("exact").size(), 2);
+}
+
+TEST_P(Story, APoolWithSheddingOffMakesNoSpares) {
+  Begin({.shedding = false, .node_memory = kSmallNode});
+  for (uint64_t i = 0; i < 3 * kObjectsPerNode; ++i) Put(std::to_string(i));
+  EXPECT_GT(sim->truth().evictions(), 0);
+  EXPECT_EQ(sim->truth().sheds(), 0);
+}
+
+TEST_P(Story, ASpareStopsBeingOneWhenItsKeeperDies) {
+  Begin(kTwoNodes);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  sim->Kill(*keeper);
+  sim->RunFor(50ms);
+  EXPECT_FALSE(IsSpare(spare, Latest("k")));
+}
+
+TEST_P(Story, ASpareStopsBeingOneWhenItsKeeperDrains) {
+  Begin();
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  for (Program& node : sim->nodes()) {
+    if (&node != keeper && &node != spare) Cut(node, *keeper), Cut(node, *spare);
+  }
+  sim->Drain(1, *keeper, 30s, [](const Status&) {});
+  sim->RunFor(1s);
+  EXPECT_FALSE(IsSpare(spare, Latest("k")));
+}
+
+TEST_P(Story, ASpareThatCannotHearItsOwnerStopsBeingOne) {
+  Begin(kTwoNodes);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  CutFromMetas(*spare);
+  sim->RunFor(4s);
+  EXPECT_FALSE(IsSpare(spare, Latest("k")));
+}
+
+TEST_P(Story, ANewOwnerFindsNoSparesFromTheOldOne) {
+  Begin(kTwoNodes);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  // The old owner keeps its stream to the spare, but can neither keep its shards nor tell of the death.
+  Program& old = Owner("k");
+  Cut(old.id(), sim->ledger().place().id);
+  Until([&] { return &Owner("k") != &old; });
+  sim->Kill(*keeper);
+  sim->RunFor(2s);
+  EXPECT_FALSE(IsSpare(spare, Latest("k")));
+}
+
+TEST_P(Story, NoSpareIsMadeOnTheWordOfANodeThatHasJustLostPower) {
+  Begin(kTwoNodes);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  CutFromMetas(*spare);
+  sim->RunFor(4s);
+  Heal();
+  sim->Kill(*keeper, /*lose_power=*/true);
+  EXPECT_FALSE(sim->RunUntil([&, spare = spare] { return IsSpare(spare, Latest("k")); }, 8s));
+}
+
+TEST_P(Story, ReadsAtOneReplicaKeepTheOther) {
+  Begin({.clients = 4, .node_memory = kSmallNode});
+  Put("k");
+  const int reader = Holders("k")[0]->place.host;  // It reads only from the node on its own host.
+  for (uint64_t i = 0; i < 10 * kObjectsPerNode; ++i) {
+    if (i % 2 == 0) EXPECT_CODE(Read("k", reader), kOk);
+    Put(std::to_string(i));
+  }
+  EXPECT_EQ(Holders("k").size(), 2);
+}
+
+TEST_P(Story, ReadsAtRelaysKeepTheOnlyReplicaThoughThePoolTurnsOverBetweenReports) {
+  Begin({.nodes = 3,
+         .clients = 3,
+         .node_memory = kSmallNode,
+         .network = {.link_bytes_per_second = 20'000'000}});
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  const int reader = (holder.place.host + 1) % 3;
+  Program& relay = sim->nodes()[reader];
+  const auto read = [&] { return &sim->Read(reader, {{"k", {{0, 40'000}}}}); };
+  while (!relay.RelayOf(Latest("k").version) && sim->now() < 20s) sim->Await(*read());
+  ASSERT_TRUE(relay.RelayOf(Latest("k").version));
+  // Long enough for the holder to forget the reads that it served itself.
+  for (const Instant end = sim->now() + 20s; sim->now() < end; sim->RunFor(100ms)) read();
+  for (uint64_t i = 0; i < 5 * kObjectsPerNode; ++i) Put(std::to_string(i));
+  EXPECT_TRUE(holder.Holds(Latest("k").version));
+}
+
+TEST_P(Story, AParentOutlivesItsChildren) {
+  Begin({.node_memory = kSmallNode});
+  const std::vector<std::string> chain = {"a", "b", "c", "d", "e", "f", "g", "h"};
+  for (const std::string& key : chain) Put(key);
+  ASSERT_TRUE(Client(0).client->Touch(chain).ok());
+  for (int i = 0; !Holders("h").empty(); ++i) Put(std::to_string(i));
+  EXPECT_FALSE(Holders("a").empty());
+}
+
+}  // namespace rangewell::sim
