@@ -69,7 +69,8 @@ Pool::Pool(uint64_t seed, PoolShape shape)
     Add(nodes_, Program::Role::kNode, "node", i, 7410);
     nodes_.back().domain = "rack" + std::to_string(shape.domains ? i % shape.domains : i);
   }
-  for (int i = 0; i < shape.clients; ++i) Add(clients_, Program::Role::kClient, "client", i, 0);
+  for (int i = 0; i < shape.clients; ++i) 
+    Add(clients_, Program::Role::kClient, "client", i / shape.clients_per_host, 0);
 
   spdlog::set_level(spdlog::level::off);
   bool founded = false;
@@ -178,6 +179,15 @@ void Pool::Resume(Program& program) {
   Tell(program.name + " resumes");
   program.resumed_at = now();
   program.process->Resume();
+}
+
+void Pool::Starve(Program& program, Instant until) {
+  if (now() >= until) return;
+  Pause(program);
+  scheduler_.After(std::min<Duration>(95ms, until - now()), [this, &program, until] {
+    Resume(program);
+    scheduler_.After(5ms, [this, &program, until] { Starve(program, until); });
+  });
 }
 
 void Pool::Leave(Program& meta) {

@@ -20,7 +20,8 @@ struct PoolShape {
   int nodes = 4;
   int metas = 2;
   int spare_metas = 0;  // Not started with the rest.
-  int clients = 2;      // Client i is on the host of node i, if there is one.
+  int clients = 2;  // Client i is on the host of node i / clients_per_host, if there is one.
+  int clients_per_host = 1;
   int domains = 0;      // 0 gives each node its own.
   int loops = 1;        // The most that a node or a client has.
   uint32_t replicas = 2;
@@ -83,6 +84,8 @@ class Pool {
   void Kill(Program& program, bool lose_power = false);
   void Pause(Program& program);
   void Resume(Program& program);
+  // Until `until`, lets it run for only a twentieth of each 100 ms, as a limit on its processor time would.
+  void Starve(Program& program, Instant until);
   void Leave(Program& meta);  // Hands its shards over, and then exits.
 
   // Starts a client of another namespace, on a host of its own, which no fault strikes.

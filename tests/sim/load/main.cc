@@ -1,5 +1,5 @@
 // rangewell-model: Kestrel's load on the real roles, in virtual time, with links that queue. It shows what
-// happens on more hosts than any one machine can carry. Processors are free in it, and no packet is lost.
+// happens on more hosts than any one machine can carry. Processors are free in it.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -11,33 +11,60 @@ int main(int argc, char** argv) {
   using namespace rangewell;  // NOLINT(google-build-using-namespace)
   bench::Workload workload{.pool = {.nodes = 120, .node_bytes = 200'000'000, .link_mbit = 100}, .warm_up = 5};
   bench::Traffic traffic;
+  bench::Traffic bulk{.name = "bulk", .largest = 3'000'000, .prefix = 1, .read_deadline = 2};
+  sim::Conditions conditions;
   double reads_per_host = 50'000.0 / 600;
+  double reads_per_put = 20;
   double seconds = 20;
-  double round_trip_ms = 0.1;
-  uint64_t seed = 1;
+  uint64_t scale = 1;
   CLI::App app("Kestrel's 1:1000 load on a simulated pool. Prints one line of JSON.");
   app.option_defaults()->always_capture_default();
   app.add_option("--hosts", workload.pool.nodes)->check(CLI::Range(2, 10'000));
+  app.add_option("--clients-per-host", conditions.clients_per_host);
   app.add_option("--node-bytes", workload.pool.node_bytes);
-  app.add_option("--reads-per-host", reads_per_host, "Each second. There is a put for every 20");
-  app.add_option("--round-trip-ms", round_trip_ms);
+  app.add_option("--link-mbit", workload.pool.link_mbit);
+  app.add_option("--scale", scale, "Multiplies the sizes of the ordinary objects");
+  app.add_option("--reads-per-host", reads_per_host, "Each second");
+  app.add_option("--reads-per-put", reads_per_put);
+  app.add_flag("--vary-prefix", traffic.vary_prefix, "From 1% to 100%, instead of 30%");
+  app.add_flag("--uniform-keys", traffic.uniform_keys);
+  app.add_option("--bulk-bytes", bulk.largest, "Of further objects, which are read whole");
+  app.add_option("--bulk-reads", bulk.reads_per_s, "Each second, in the whole pool");
+  app.add_option("--bulk-puts", bulk.puts_per_s, "Each second, in the whole pool");
+  app.add_option("--bulk-deadline", bulk.read_deadline);
+  app.add_option("--round-trip-ms", conditions.round_trip_ms);
+  app.add_option("--zones", conditions.zones);
+  app.add_option("--zone-rtt-ms", conditions.zone_round_trip_ms);
+  app.add_option("--jitter", conditions.jitter, "As a share of each packet's latency");
+  app.add_option("--sick", conditions.sickness, "What befalls the first node after the warm-up")
+      ->check(CLI::IsMember({"nothing", "throttle", "lose", "starve", "pause"}));
   app.add_option("--warm-up", workload.warm_up);
   app.add_option("--seconds", seconds);
-  app.add_option("--seed", seed);
-  app.add_flag("--vary-prefix", traffic.vary_prefix, "From 1% to 100%, instead of 30%");
+  app.add_option("--seed", conditions.seed);
   CLI11_PARSE(app, argc, argv);
 
-  workload.clients = traffic.clients = workload.pool.nodes;
+  workload.clients = traffic.clients = bulk.clients = workload.pool.nodes * conditions.clients_per_host;
   workload.pool.metas = std::max(2U, workload.pool.nodes / 36);
   workload.end = workload.warm_up + seconds;
+  traffic.smallest *= scale;
+  traffic.largest *= scale;
   traffic.reads_per_s = reads_per_host * workload.pool.nodes;
-  traffic.puts_per_s = traffic.reads_per_s / 20;
+  traffic.puts_per_s = traffic.reads_per_s / reads_per_put;
   traffic.FillPool(workload.pool);
-  bench::Random random(seed);
+  bench::Random random(conditions.seed);
+  if (bulk.reads_per_s + bulk.puts_per_s > 0) {
+    bulk.smallest = bulk.largest;
+    bulk.uniform_keys = true;
+    bulk.readable_after = 5;
+    bulk.read_bytes = traffic.read_bytes / 4;
+    traffic.stored_bytes -= bulk.read_bytes;
+    traffic.read_bytes -= bulk.read_bytes;
+  }
   bench::AddTraffic(traffic, random, workload);
+  if (bulk.read_bytes > 0) bench::AddTraffic(bulk, random, workload);
   workload.Sort();
 
-  sim::Player player(workload, FromSeconds(round_trip_ms / 1000), seed);
+  sim::Player player(workload, conditions);
   fmt::print("{}\n", player.Play().dump());
   std::fflush(stdout);
   _exit(0);  // Taking the pool apart would only take time.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/ids.h"
 #include "io/descriptor.h"
 
 namespace rangewell::sim {
@@ -12,14 +13,21 @@ namespace {
 
 constexpr size_t kSetUpPutsInFlight = 512;
 
-PoolShape ShapeOf(const bench::Workload& workload, Duration round_trip) {
+PoolShape ShapeOf(const bench::Workload& workload, const Conditions& conditions) {
+  const Duration round_trip = FromSeconds(conditions.round_trip_ms / 1000);
   return {.nodes = static_cast<int>(workload.pool.nodes),
           .metas = static_cast<int>(workload.pool.metas),
           .clients = static_cast<int>(workload.clients),
+          .clients_per_host = conditions.clients_per_host,
+          .domains = conditions.zones > 1 ? conditions.zones : 0,
           .shards = 256,
           .node_memory = workload.pool.node_bytes,
           .most_events = UINT64_MAX,
-          .network = {.latency = round_trip / 3, .socket_buffer = 4 << 20},
+          .network = {.latency = round_trip / 3,
+                      .socket_buffer = 4 << 20,
+                      .zones = conditions.zones,
+                      .zone_latency = (FromSeconds(conditions.zone_round_trip_ms / 1000) - round_trip) / 2,
+                      .jitter = conditions.jitter},
           .shared_memory = false};  // Its arenas are replaced: see ShareOneArena.
 }
 
@@ -32,9 +40,10 @@ double PercentileMs(std::vector<double>& waits, double percent) {
 
 }  // namespace
 
-Player::Player(const bench::Workload& workload, Duration round_trip, uint64_t seed)
+Player::Player(const bench::Workload& workload, Conditions conditions)
     : workload_(workload),
-      pool_(seed, ShapeOf(workload, round_trip)),
+      conditions_(std::move(conditions)),
+      pool_(conditions_.seed, ShapeOf(workload, conditions_)),
       zeros_(std::ranges::max(workload.ops, {}, &bench::Op::bytes).bytes) {}
 
 void Player::ShareOneArena() {
@@ -57,6 +66,22 @@ void Player::SetUp() {
   pool_.network().ShapeLinks(workload_.pool.nodes, static_cast<uint64_t>(workload_.pool.link_mbit * 1e6 / 8));
 }
 
+void Player::Sicken() {
+  Program& node = pool_.nodes().front();
+  const std::string& sickness = conditions_.sickness;
+  if (sickness == "throttle") pool_.network().SetSickness(node.place.host, {.slowdown = 20});
+  if (sickness == "lose") pool_.network().SetSickness(node.place.host, {.loss_percent = 2});
+  if (sickness == "starve") pool_.Starve(node, pool_.now() + 1h);
+  if (sickness == "pause") pool_.Pause(node);
+  if (!sickness.empty()) WatchSickNode();
+}
+
+void Player::WatchSickNode() {
+  for (const auto& holding : pool_.nodes().front().node->store().List([](uint64_t) { return true; }))
+    keys_on_sick_node_.insert(holding.key);
+  pool_.scheduler().After(1s, [this] { WatchSickNode(); });
+}
+
 void Player::Issue(const bench::Op& op) {
   client::Engine& client = *pool_.clients()[op.client].client;
   const std::string& key = workload_.keys[op.key];
@@ -66,13 +91,18 @@ void Player::Issue(const bench::Op& op) {
   auto ended = [this, &op, began = pool_.now()](const Status& status) {
     --in_flight_;
     const bool fair_miss = status.code() == Code::kMiss;
-    if (op.t < workload_.warm_up || fair_miss) return;
+    const bool on_sick_host = !conditions_.sickness.empty() && pool_.clients()[op.client].place.host == 0;
+    if (op.t < workload_.warm_up || fair_miss || on_sick_host) return;
     failures_ += status.ok() ? 0 : 1;
     const bool read = op.kind == bench::Kind::kRead;
     useful_bytes_ += read && status.ok() ? op.bytes : 0;
     const double wait = status.ok() ? Seconds(pool_.now() - began) : op.deadline;
-    (read ? read_waits_ : put_waits_).push_back(wait);
-    if (read) waits_by_size_[std::bit_ceil(op.bytes)].push_back(wait);
+    const std::string sort = std::string(workload_.LabelOf(op) == "bulk" ? "bulk_" : "") + (read ? "read" : "put");
+    if (read && keys_on_sick_node_.contains(*QualifiedKey(kNamespace, workload_.keys[op.key])))
+      other_waits_["affected_" + sort].push_back(wait);
+    if (sort != "read") return other_waits_[sort].push_back(wait);
+    read_waits_.push_back(wait);
+    waits_by_size_[std::bit_ceil(op.bytes)].push_back(wait);
   };
   if (op.kind == bench::Kind::kPut) {
     return client.PutAsync(key, {buffer}, {.timeout = timeout},
@@ -91,6 +121,7 @@ Player::Counts Player::Count() {
     add("lookups", counters.lookups);
     add("requests", counters.requests);
     add("retries", counters.retries);
+    add("busy", counters.busy);
   }
   for (const Program& program : pool_.nodes()) {
     const node::Traffic& traffic = program.node->traffic();
@@ -110,7 +141,10 @@ bench::Report Player::Play() {
   std::optional<Counts> before;
   for (const bench::Op& op : std::span(workload_.ops).subspan(workload_.SetUpCount())) {
     pool_.scheduler().RunFor(zero + FromSeconds(op.t) - pool_.now());
-    if (!before && op.t >= workload_.warm_up) before = Count();
+    if (!before && op.t >= workload_.warm_up) {
+      before = Count();
+      Sicken();
+    }
     Issue(op);
   }
   pool_.scheduler().RunUntil([this] { return in_flight_ == 0; }, 60s);
@@ -120,8 +154,11 @@ bench::Report Player::Play() {
                           {"failures", failures_},
                           {"p50_ms", PercentileMs(read_waits_, 50)},
                           {"p99_ms", PercentileMs(read_waits_, 99)},
-                          {"p999_ms", PercentileMs(read_waits_, 99.9)},
-                          {"put_p50_ms", PercentileMs(put_waits_, 50)}};
+                          {"p999_ms", PercentileMs(read_waits_, 99.9)}};
+  for (auto& [sort, waits] : other_waits_) {
+    report[sort + "_p50_ms"] = PercentileMs(waits, 50);
+    report[sort + "_p99_ms"] = PercentileMs(waits, 99);
+  }
   for (auto& [bytes, waits] : waits_by_size_)
     report["p99_ms_up_to_kib"][std::to_string(bytes >> 10)] = PercentileMs(waits, 99);
   for (const auto& [name, count] : Count()) {

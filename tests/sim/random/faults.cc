@@ -18,6 +18,8 @@ Faults::Faults(Simulation& simulation)
                                            {&Faults::CutNodeFromMetas, 40},
                                            {&Faults::CutMetaFromServers, 35},
                                            {&Faults::Delay, 30},
+{&Faults::SickenLink, 25},
+{&Faults::StarveNode, 15},
                                            {&Faults::CutAroundKey, 40},
                                            {&Faults::ResetConnections, 25},
                                            {&Faults::DamageReplica, 25},
@@ -120,6 +122,23 @@ void Faults::Delay() {
   const Program* to = dice_.Percent(50) ? &Server() : nullptr;
   const Duration length = Length();
   Obstruct(from, to, length, dice_.Magnitude(1ms, 4s));
+}
+
+void Faults::SickenLink() {
+  const Program& node = dice_.Pick(simulation_.nodes());
+  const Sickness sickness = dice_.Percent(50) ? Sickness{.slowdown = dice_.Between(2, 20)}
+                                              : Sickness{.loss_percent = dice_.Between(1, 10)};
+  const Duration length = Length();
+  simulation_.Tell(fmt::format("the link of {} is {} times slower and loses {}% for {}", node.name,
+                               sickness.slowdown, sickness.loss_percent, ToString(length)));
+  simulation_.network().SetSickness(node.place.host, sickness);
+  Later(length, [this, &node] { simulation_.network().SetSickness(node.place.host, {}); });
+}
+
+void Faults::StarveNode() {
+  const Duration length = Length();
+  simulation_.Starve(dice_.Pick(simulation_.nodes()), simulation_.now() + length);
+  Later(length, [] {});
 }
 
 // Clients can still read from it, but it hears of no drop.

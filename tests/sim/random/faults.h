@@ -32,6 +32,8 @@ class Faults {
   void CutMetaFromServers();
   void CutAroundKey();
   void Delay();
+  void SickenLink();
+  void StarveNode();
   void ResetConnections();
   void DamageReplica();
   void DamageTransfers();

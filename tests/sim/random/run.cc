@@ -30,6 +30,11 @@ PoolShape RandomShape(Dice& dice, Theme theme) {
                    .link_bytes_per_second = dice.Magnitude(2'000'000, 10'000'000'000),
                    .socket_buffer = dice.Magnitude(4 << 10, 256 << 10),
                    .short_percent = dice.Percent(50) ? dice.Between(1, 30) : 0};
+  if (dice.Percent(40)) {
+    shape.network.zones = dice.Between(2, 3);
+    shape.network.zone_latency = dice.Magnitude(200us, 8ms);
+    shape.network.jitter = static_cast<double>(dice.Below(200)) / 100;
+  }
   if (theme == Theme::kCrowds) {
     shape.network.link_bytes_per_second = dice.Magnitude(500'000, 4'000'000);
     shape.node_memory *= 2;

@@ -1,6 +1,7 @@
 #include "world/network.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "world/socket.h"
 
@@ -105,6 +106,33 @@ Duration Network::ExtraDelay(int from, int to) {
   return delay;
 }
 
+Sickness Network::SicknessOf(int host) const {
+  const auto found = sicknesses_.find(host);
+  return found != sicknesses_.end() ? found->second : Sickness();
+}
+
+bool Network::Loses(Place from, Place to, size_t bytes) {
+  const uint64_t percent = SicknessOf(from.host).loss_percent + SicknessOf(to.host).loss_percent;
+  if (percent == 0 || from.host == to.host) return false;
+  const double packets = std::ceil(static_cast<double>(bytes) / kPacketBytes);
+  const double intact = std::pow(1 - static_cast<double>(percent) / 100, packets);
+  return static_cast<double>(scheduler_.dice().Below(1'000'000)) >= intact * 1e6;
+}
+
+Duration Network::Latency(Place from, Place to) const {
+  const bool same_zone = from.host % options_.zones == to.host % options_.zones;
+  return options_.latency * 3 / 2 + (same_zone ? 0s : options_.zone_latency);
+}
+
+// Jitter keeps the packets between two hosts in order, as a real path does.
+Instant Network::Propagate(Place from, Place to, Instant sent) {
+  const Duration latency = Latency(from, to);
+  if (options_.jitter == 0 || from.host == to.host) return sent + latency;
+  const Duration jitter = scheduler_.dice().Between(0ns, FromSeconds(Seconds(latency) * options_.jitter));
+  Instant& last = last_arrivals_[{from.host, to.host}];
+  return last = std::max(last, sent + latency + jitter);
+}
+
 size_t Network::OpenConnections(int place) const {
   return std::ranges::count_if(sockets_, [&](const auto& entry) {
     const auto socket = entry.lock();
@@ -123,10 +151,15 @@ void Network::ResetConnections(int place, uint64_t percent) {
 Instant Network::Send(Place from, Place to, size_t bytes, Scheduler::Event arrive) {
   if (Shaped(from, to)) return SendShaped(from, to, bytes, std::move(arrive));
   Instant sent = scheduler_.now();
-  if (from.host != to.host) sent = uplinks_[from.host].Carry(sent, bytes, options_.link_bytes_per_second, 0s);
-  const Duration delay = scheduler_.dice().Between(options_.latency, 2 * options_.latency);
+  if (from.host != to.host) {
+    const uint64_t rate = options_.link_bytes_per_second / SicknessOf(from.host).slowdown;
+    sent = uplinks_[from.host].Carry(sent, bytes, rate, 0s);
+  }
+  const Duration scatter = scheduler_.dice().Between(0ns, options_.latency) - options_.latency / 2;
+  const Duration resending =
+      Loses(from, to, bytes) ? scheduler_.dice().Magnitude(1ms, kLongestRetransmission) : 0s;
   scheduler_.At(
-      sent + delay + ExtraDelay(from.id, to.id),
+      Propagate(from, to, sent) + scatter + resending + ExtraDelay(from.id, to.id),
       [this, from, to, arrive = std::move(arrive)]() mutable { Arrive(from, to, std::move(arrive)); });
   return sent;
 }
@@ -144,13 +177,14 @@ uint64_t Network::ShapedBytes() const {
 
 Instant Network::Carry(Place place, Link Duplex::*direction, size_t bytes) {
   if (place.host >= std::ssize(shaped_)) return scheduler_.now();
-  return (shaped_[place.host].*direction).Carry(scheduler_.now(), bytes, shaped_rate_, kBurst);
+  const uint64_t rate = shaped_rate_ / SicknessOf(place.host).slowdown;
+  return (shaped_[place.host].*direction).Carry(scheduler_.now(), bytes, rate, kBurst);
 }
 
 Instant Network::SendShaped(Place from, Place to, size_t bytes, Scheduler::Event arrive) {
   bytes += kHeaderBytes * std::max<size_t>(1, (bytes + kPacketBytes - 1) / kPacketBytes);
   const Instant sent = Carry(from, &Duplex::out, bytes);
-  scheduler_.At(sent + options_.latency * 3 / 2, [this, to, bytes, arrive = std::move(arrive)]() mutable {
+  scheduler_.At(Propagate(from, to, sent), [this, to, bytes, arrive = std::move(arrive)]() mutable {
     scheduler_.At(Carry(to, &Duplex::in, bytes), std::move(arrive));
   });
   return sent;

@@ -22,6 +22,15 @@ struct NetworkOptions {
   uint64_t link_bytes_per_second = 1'000'000'000;  // What one host can send.
   size_t socket_buffer = 64 << 10;                 // Bytes written and not yet read, each way.
   uint64_t short_percent = 0;                      // Reads and writes that move less than they could.
+  int zones = 1;                                   // Host h is in zone h mod zones.
+  Duration zone_latency{};                         // Added one way, between hosts in different zones.
+  double jitter = 0;  // Between hosts, each segment is later by up to this share of its latency.
+};
+
+// What is wrong with the link of a host that is sick, but alive.
+struct Sickness {
+  uint64_t slowdown = 1;      // The link carries this many times fewer bytes.
+  uint64_t loss_percent = 0;  // Of the packets, each way.
 };
 
 // Trouble on the way from one place to another. kAnywhere matches every place.
@@ -52,6 +61,12 @@ class Network {
   void Remove(ObstacleId id);
   bool IsCut(int from, int to) const;
   bool IsObstructed(int from, int to) const;
+
+  // A default Sickness heals the host.
+  void SetSickness(int host, Sickness sickness) { sicknesses_[host] = sickness; }
+  // Draws whether a segment of `bytes` loses a packet on its way.
+  bool Loses(Place from, Place to, size_t bytes);
+  Duration Latency(Place from, Place to) const;
 
   size_t OpenConnections(int place) const;
 
@@ -91,6 +106,8 @@ class Network {
 
   Instant SendShaped(Place from, Place to, size_t bytes, Scheduler::Event arrive);
   Instant Carry(Place place, Link Duplex::*direction, size_t bytes);
+  Sickness SicknessOf(int host) const;
+  Instant Propagate(Place from, Place to, Instant sent);
   Duration ExtraDelay(int from, int to);
   void Arrive(Place from, Place to, Scheduler::Event arrive);
   void Accept(const std::shared_ptr<Socket>& caller, Port& port);
@@ -102,6 +119,8 @@ class Network {
   ObstacleId next_obstacle_ = 0;
   std::vector<Held> held_;
   std::map<int, Link> uplinks_;
+  std::map<int, Sickness> sicknesses_;
+  std::map<std::pair<int, int>, Instant> last_arrivals_;  // By the hosts at the two ends.
   std::vector<Duplex> shaped_;
   uint64_t shaped_rate_ = 0;
   std::vector<std::weak_ptr<Socket>> sockets_;

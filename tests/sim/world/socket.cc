@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kSegmentBytes = 5 * kPacketBytes;
 constexpr size_t kFirstWindow = 10 * kPacketBytes;
 constexpr Duration kForgetWindowAfter = 200ms;
+constexpr Duration kLeastRetransmissionTimeout = 200ms;
+constexpr Duration kLeastProbeDelay = 2ms;
 constexpr int kMostSegmentsInHost = 2;
 constexpr size_t kLargestIdleInbox = 1024;
 
@@ -123,21 +125,20 @@ io::Moved Socket::Write(std::span<const iovec> from) {
 
 void Socket::SendSegments() {
   Scheduler& scheduler = process_.scheduler();
-  if (sent_ == acknowledged_ && scheduler.now() - last_sent_ > kForgetWindowAfter) window_ = kFirstWindow;
+  if (sent_ == acknowledged_ && scheduler.now() - last_sent_ > kForgetWindowAfter) {
+    window_ = kFirstWindow;
+    lossy_ = false;
+  }
   while (peer_ && sent_ < peer_->written_by_peer_ && sent_ - acknowledged_ < window_ &&
          segments_in_host_ < kMostSegmentsInHost) {
     const size_t bytes = std::min(kSegmentBytes, peer_->written_by_peer_ - sent_);
-    auto arrive = [self = shared_from_this(), peer = peer_, up_to = sent_ += bytes, bytes] {
-      peer->Receive(up_to, false);
-      if (bytes <= kPacketBytes) {  // Its acknowledgement will ride on the answer.
-        self->acknowledged_ = up_to;
-        return self->SendSegments();
-      }
-      self->network_.Send(self->peer_place_, self->place(), 0, [self, up_to, bytes] {
-        self->acknowledged_ = std::max(self->acknowledged_, up_to);
-        self->window_ += bytes;
-        self->SendSegments();
-      });
+    sent_ += bytes;
+    const Duration repair = network_.Loses(place(), peer_place_, bytes) ? NoteLoss() : 0s;
+    auto arrive = [self = shared_from_this(), peer = peer_, up_to = sent_, bytes, repair] {
+      Scheduler& clock = self->process_.scheduler();
+      self->repaired_at_ = std::max(self->repaired_at_, clock.now() + repair);
+      if (self->repaired_at_ == clock.now()) return self->Deliver(*peer, up_to, bytes);
+      clock.At(self->repaired_at_, [=] { self->Deliver(*peer, up_to, bytes); });
     };
     last_sent_ = network_.Send(place(), peer_place_, bytes, std::move(arrive));
     if (last_sent_ == scheduler.now()) continue;
@@ -147,6 +148,29 @@ void Socket::SendSegments() {
       self->SendSegments();
     });
   }
+}
+
+// Later packets show a loss within a round trip. A loss at the tail needs a probe, and that of a lone packet a
+// timeout.
+Duration Socket::NoteLoss() {
+  window_ = std::max(window_ * 7 / 10, 2 * kPacketBytes);
+  lossy_ = true;
+  const Duration round_trip = 2 * network_.Latency(place(), peer_place_);
+  if (sent_ < peer_->written_by_peer_) return round_trip;
+  return sent_ - acknowledged_ > kPacketBytes ? 3 * round_trip + kLeastProbeDelay : kLeastRetransmissionTimeout;
+}
+
+void Socket::Deliver(Socket& peer, uint64_t up_to, size_t bytes) {
+  peer.Receive(up_to, false);
+  if (bytes <= kPacketBytes) {  // Its acknowledgement will ride on the answer.
+    acknowledged_ = std::max(acknowledged_, up_to);
+    return SendSegments();
+  }
+  network_.Send(peer_place_, place(), 0, [self = shared_from_this(), up_to, bytes] {
+    self->acknowledged_ = std::max(self->acknowledged_, up_to);
+    self->window_ += self->lossy_ ? bytes * kPacketBytes / self->window_ : bytes;
+    self->SendSegments();
+  });
 }
 
 void Socket::Receive(uint64_t up_to, bool last) {

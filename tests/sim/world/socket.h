@@ -39,6 +39,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void Close(bool discard);
 
   void SendSegments();
+  Duration NoteLoss();  // Gives how long the repair takes.
+  void Deliver(Socket& peer, uint64_t up_to, size_t bytes);
   void Receive(uint64_t up_to, bool last);
   void SendReset();
   size_t Shorten(size_t bytes);
@@ -70,6 +72,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   uint64_t sent_ = 0;
   uint64_t acknowledged_ = 0;
   uint64_t window_ = 0;
+  bool lossy_ = false;      // Slow start is over.
+  Instant repaired_at_{};  // Until then, what arrives waits behind a lost packet.
   int segments_in_host_ = 0;
   Instant last_sent_ = -kForever;
 
