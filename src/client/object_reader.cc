@@ -270,10 +270,7 @@ void ObjectReader::Fetched(size_t index, const FetchResult& result) {
   --running_;
   context_.tallies.Add(&Counters::bytes_received, result.bytes_received);
   // So that the first put need not learn the round trip behind a queue.
-  if (result.header && result.header->crosses_link()) {
-    context_.outbound.SawRoundTrip(result.took);
-    if (result.round_trip) context_.outbound.SawRoundTrip(slice.node, *result.round_trip);
-  }
+  if (result.header && result.header->crosses_link()) context_.outbound.SawRoundTrip(result.took);
   context_.sources.Finished(slice.node, slice.bytes, result, loop_.Now());
   if (result.outcome == FetchResult::kCrowded && !spreading_ && !insist_) Spread(wire::Spread::CROWDED);
   if (result.header && result.header->hot() && !spread_asked_) Spread(wire::Spread::HOT);

@@ -24,37 +24,17 @@ Duration PatienceAfter(Duration usual_silence) {
 
 }  // namespace
 
-// Distances count in whole milliseconds, so that noise in them does not send all reads to one of two equals.
-Duration SourcePicker::ExpectedFinish(const std::string& address, Node& node, uint64_t bytes, Time now) {
-  const Duration distance = std::chrono::floor<std::chrono::milliseconds>(inbound_.RoundTrip(address));
-  return distance + FromSeconds(Seconds(inbound_.TimeFor(node.bytes_in_flight + bytes)) *
-                                node.pace.Slowdown(pace_of_all_, now));
-}
-
-void SourcePicker::NotePace(const std::string& address, Node& node, const transfer::FetchResult& result,
-                            Time now) {
-  if (result.header && (!result.header->crosses_link() || result.header->filling())) return;
-  if (result.header && result.round_trip) inbound_.SawRoundTrip(address, *result.round_trip);
-  // A transfer in a window gives way on purpose, so only one that fell silent says anything about its node.
-  const bool silent = result.outcome == transfer::FetchResult::kSilent;
-  if (!silent && (result.outcome != transfer::FetchResult::kDone || result.header->windowed())) return;
-  const Duration took = result.took + (silent ? result.longest_silence : 0s);
-  const Duration expected = inbound_.RoundTrip(address) + inbound_.TimeFor(result.bytes_received);
-  node.pace.Add(took, expected, now);
-  pace_of_all_.Add(took, expected, now);
-}
-
 const Source& SourcePicker::Pick(io::Loop& loop, std::span<const Source* const> sources, uint64_t bytes) {
   Time now = loop.Now();
   std::lock_guard lock(mutex_);
   const Source* best = nullptr;
-  std::tuple<bool, bool, bool, bool, Duration> least;
+  std::tuple<bool, bool, bool, bool, uint64_t> least;
   double weight_of_equals = 0;
   for (const Source* source : sources) {
-    Node& node = nodes_[source->address];
+    const Node& node = nodes_[source->address];
     const bool avoided = now < node.avoid_until;
     const std::tuple cost(avoided, avoided && node.mute, !source->nearby, !source->assigned,
-                          ExpectedFinish(source->address, node, bytes, now));
+                          node.bytes_in_flight);
     if (best == nullptr || cost < least) {
       std::tie(best, least, weight_of_equals) = std::tuple(source, cost, source->weight);
     } else if (cost == least) {
@@ -113,7 +93,6 @@ void SourcePicker::Finished(const std::string& address, uint64_t bytes, const tr
   --requests_;
   // A request that only timed out does not end a jam, or each would be replaced by another as hopeless.
   if ((result.header || node.requests == 0) && std::exchange(node.jammed, false)) --jammed_nodes_;
-  NotePace(address, node, result, now);
   if (result.header) {
     node.silent_since = node.last_answered = now;
     node.mute = false;
@@ -146,7 +125,7 @@ Duration SourcePicker::Patience(const std::string& address, std::span<const Sour
   };
   if (!retries_.Allows(now) && (!dead(address) || std::ranges::all_of(sources, dead, &Source::address)))
     return kMostPatience;
-  return std::max(PatienceAfter(usual_silence_), PatienceAfter(inbound_.RoundTrip(address)));
+  return PatienceAfter(usual_silence_);
 }
 
 }  // namespace rangewell::client

@@ -6,7 +6,6 @@
 #include <string>
 #include <unordered_map>
 
-#include "client/peer_pace.h"
 #include "client/placement_cache.h"
 #include "client/retry_budget.h"
 #include "transfer/fetch.h"
@@ -51,11 +50,7 @@ class SourcePicker {
     bool mute = false;  // It answered nobody while a request waited in vain, nor has since.
     bool jammed = false;
     Time last_asked = kLongAgo;
-    PeerPace pace;
   };
-
-  Duration ExpectedFinish(const std::string& address, Node& node, uint64_t bytes, Time now);
-  void NotePace(const std::string& address, Node& node, const transfer::FetchResult& result, Time now);
 
   transfer::LinkGauge inbound_;
   std::atomic<Time> overloaded_until_ = kLongAgo;
@@ -63,7 +58,6 @@ class SourcePicker {
   std::atomic<int> jammed_nodes_ = 0;
   std::mutex mutex_;
   std::unordered_map<std::string, Node> nodes_;
-  PeerPace pace_of_all_;
   Duration usual_silence_{};
   RetryBudget retries_;
 };

@@ -27,8 +27,8 @@ class ReadAnswer {
   void WhenSendable(io::Loop& loop, io::Stream& stream, io::Callback callback);
 
   // For an answer whose header says that it is windowed. Received is true if it was waiting for that.
-  void UseWindow(transfer::LinkGauge& gauge, std::string peer, Time now, uint64_t weight) {
-    window_.emplace(gauge, std::move(peer), now, weight);
+  void UseWindow(transfer::LinkGauge& gauge, Time now, uint64_t weight) {
+    window_.emplace(gauge, now, weight);
   }
   bool Received(uint64_t bytes, Duration held, Time now);
 

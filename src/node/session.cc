@@ -142,7 +142,7 @@ void Session::StartRead(const wire::Read& read) {
   worker_.traffic().bytes_read += bytes;
   answer_ = std::make_unique<ReadAnswer>(header, std::move(source), std::move(*extents));
   if (header.windowed()) {
-    answer_->UseWindow(worker_.outflow().gauge(), stream_->peer_host(), now,
+    answer_->UseWindow(worker_.outflow().gauge(), now,
                        read.background() && !read.at_leisure() ? kCopyWeight : 1);
     AwaitMessage();
   }

@@ -87,7 +87,6 @@ Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(Fetc
 
 void Fetch::Ask() {
   shaking_hands_ = false;
-  asked_ = contact_->stream->opening() ? std::nullopt : std::optional(loop_.Now());
   wire::Message message;
   wire::Read& read = *message.mutable_read() = ReadOf(request_.version, request_.pieces);
   read.set_most_delay_us(wire::ToMicros(request_.most_delay));
@@ -184,7 +183,6 @@ bool Fetch::Absorb(size_t bytes) {
 bool Fetch::AbsorbHeader() {
   unchecked_bytes_ -= sizeof header_;
   result_.header = header_;
-  if (asked_) result_.round_trip = contact_.last_heard() - *asked_;
   if (header_.answer == wire::OK) {
     if (header_.filling())
       request_.patience += std::min(kPatienceWithRelay, (request_.deadline - contact_.last_heard()) / 4);

@@ -67,7 +67,6 @@ struct FetchResult {
   bool shook_hands = false;  // Meanwhile the node finished a handshake, or let the line for connections move.
   Duration longest_silence{};
   Duration took{};
-  std::optional<Duration> round_trip;  // From the request to the first byte, if no handshake came between.
   std::string error;
 
   bool waited_on_relay() const { return outcome == kSilent && header && header->filling(); }
@@ -116,7 +115,6 @@ class Fetch {
   size_t unchecked_bytes_ = 0;   // Received, but not yet a whole span.
 
   bool shaking_hands_ = false;
-  std::optional<Time> asked_;  // On a connection that was open.
   uint64_t receipted_ = 0;
   const Time began_;
   std::unique_ptr<io::Timer> timer_;

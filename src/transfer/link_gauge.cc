@@ -17,17 +17,9 @@ Duration LinkGauge::TimeFor(uint64_t bytes) const {
   return FromSeconds(static_cast<double>(bytes) / rate_);
 }
 
-uint64_t LinkGauge::BytesIn(const std::string& peer, Duration more) const {
-  const Duration round_trip = RoundTrip(peer);
+uint64_t LinkGauge::BytesIn(Duration more) const {
   std::lock_guard lock(mutex_);
-  return static_cast<uint64_t>(rate_ * Seconds(2 * round_trip + more));
-}
-
-Duration LinkGauge::RoundTrip(const std::string& peer) const {
-  std::lock_guard lock(mutex_);
-  const auto found = peers_.find(peer);
-  return found != peers_.end() && found->second.samples == kEnoughSamples ? found->second.round_trip
-                                                                          : round_trip_;
+  return static_cast<uint64_t>(rate_ * Seconds(2 * round_trip_ + more));
 }
 
 void LinkGauge::Saw(uint64_t bytes, Duration time) {
@@ -35,15 +27,6 @@ void LinkGauge::Saw(uint64_t bytes, Duration time) {
   std::lock_guard lock(mutex_);
   rate_ = std::max(rate_, rate);
   rate_since_probe_ = std::max(rate_since_probe_, rate);
-}
-
-void LinkGauge::SawRoundTrip(const std::string& peer, Duration time) {
-  SawRoundTrip(time);
-  std::lock_guard lock(mutex_);
-  if (peers_.size() == kMaxPeers) peers_.clear();
-  Peer& known = peers_[peer];
-  known.round_trip = std::min(known.round_trip, time);
-  known.samples = std::min(known.samples + 1, kEnoughSamples);
 }
 
 void LinkGauge::SawRoundTrip(Duration time) {

@@ -27,8 +27,7 @@ constexpr Duration kLongestTiming = 50ms;
 
 }  // namespace
 
-SendWindow::SendWindow(LinkGauge& gauge, std::string peer, Time now, uint64_t weight)
-    : gauge_(gauge), peer_(std::move(peer)), weight_(weight) {
+SendWindow::SendWindow(LinkGauge& gauge, Time now, uint64_t weight) : gauge_(gauge), weight_(weight) {
   ++gauge_.windows;
   Resize(now);
 }
@@ -45,8 +44,8 @@ double SendWindow::ShareKept(uint64_t whole, Duration slack) const {
 void SendWindow::Resize(Time now) {
   if (gauge_.BeginProbe(now)) probing_until_ = now + kProbeFor;
   const Duration slack = std::max(held_, kQueued / std::clamp<int>(gauge_.windows, 1, kMostSharing));
-  const uint64_t whole = gauge_.BytesIn(peer_, slack);
-  const uint64_t for_distance = std::min(whole, gauge_.BytesIn(peer_, 0s));
+  const uint64_t whole = gauge_.BytesIn(slack);
+  const uint64_t for_distance = std::min(whole, gauge_.BytesIn(0s));
   const auto given_up =
       static_cast<uint64_t>(static_cast<double>(for_distance) * (1 - ShareKept(whole, slack)));
   size_ = std::max(weight_ * kLeastWindow, whole - given_up);
@@ -70,7 +69,7 @@ void SendWindow::Received(uint64_t total, Duration held, Time now) {
   received_ = std::clamp(total, received_, sent_);
   for (; !unreceived_.empty() && unreceived_.front().begin < received_; unreceived_.pop_front()) {
     const Duration trip = now - unreceived_.front().sent;
-    gauge_.SawRoundTrip(peer_, trip);
+    gauge_.SawRoundTrip(trip);
     least_trip_ = std::min(least_trip_, trip);
     trip_ += (trip - held - trip_) / 2;
   }

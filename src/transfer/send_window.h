@@ -14,7 +14,7 @@ namespace rangewell::transfer {
 class SendWindow {
  public:
   // On a slow link, where all windows are at their least, transfers share it in proportion to their weights.
-  SendWindow(LinkGauge& gauge, std::string peer, Time now, uint64_t weight = 1);
+  SendWindow(LinkGauge& gauge, Time now, uint64_t weight = 1);
   SendWindow(const SendWindow&) = delete;
   ~SendWindow() { --gauge_.windows; }
 
@@ -34,7 +34,6 @@ class SendWindow {
   void Resize(Time now);
 
   LinkGauge& gauge_;
-  const std::string peer_;
   const uint64_t weight_;
   uint64_t size_ = 0;
   Duration held_{};  // Lately.

@@ -36,7 +36,7 @@ void Upload::Announce() {
   crosses_link_ = contact_->stream->crosses_link();
   LinkGauge& gauge = *request_.gauge;
   if (crosses_link_ && (gauge.TimeFor(request_.size) > LinkGauge::kBrief || gauge.ProbeDue(announced_at_)))
-    window_.emplace(gauge, request_.node, announced_at_);
+    window_.emplace(gauge, announced_at_);
   wire::Message message;
   wire::Write& write = *message.mutable_write();
   write.set_key(request_.key);

@@ -17,8 +17,8 @@ using transfer::SendWindow;
 
 // Sends a window at a time for `duration` over an otherwise idle link, and gives the size of the last.
 size_t LastWindow(LinkGauge& gauge, Time& now, Duration duration, double rate, Duration round_trip,
-                  Duration held = 0s, const std::string& peer = "peer") {
-  SendWindow window(gauge, peer, now);
+                  Duration held = 0s) {
+  SendWindow window(gauge, now);
   uint64_t total = 0;
   size_t room = 0;
   for (Time end = now + duration; now < end;) {
@@ -56,7 +56,7 @@ TEST(SendWindow, OnALongLinkGivesWayToAQueueAndThenComesBack) {
   LinkGauge gauge;
   Time now{1h};
   LastWindow(gauge, now, 200ms, 12e6, 2ms);
-  SendWindow window(gauge, "peer", now);
+  SendWindow window(gauge, now);
   uint64_t total = 0;
   const auto after_trips_of = [&](Duration trip) {
     for (int i = 0; i < 10; ++i) {
@@ -70,14 +70,6 @@ TEST(SendWindow, OnALongLinkGivesWayToAQueueAndThenComesBack) {
   EXPECT_GT(idle, 20'000);
   EXPECT_LT(after_trips_of(12ms), idle / 4);
   EXPECT_GT(after_trips_of(4ms), idle * 3 / 4);
-}
-
-TEST(SendWindow, SuitsEachPeersOwnDistance) {
-  LinkGauge gauge;
-  Time now{1h};
-  const size_t near = LastWindow(gauge, now, 200ms, 12e6, 200us, 0s, "near");
-  EXPECT_GT(LastWindow(gauge, now, 200ms, 12e6, 8ms, 0s, "far"), 12e6 * 0.008);
-  EXPECT_LT(LastWindow(gauge, now, 200ms, 12e6, 200us, 0s, "near"), 2 * near);
 }
 
 TEST(SendWindow, DoesNotTakeAFarPeerForAQueue) {
