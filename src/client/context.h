@@ -6,21 +6,20 @@
 #include <vector>
 
 #include "client/admission.h"
-#include "client/intake.h"
 #include "client/lane.h"
 #include "client/open_views.h"
 #include "client/resolver.h"
 #include "client/router.h"
-#include "client/source_picker.h"
 #include "client/tallies.h"
-#include "transfer/link_gauge.h"
+#include "transfer/dispatcher.h"
 
 namespace rangewell::client {
 
 struct Context {
   Context(const std::vector<io::Loop*>& loops, std::vector<std::string> metas,
           const access::CredentialsPtr& credentials, bool shared_memory)
-      : local_nodes(shared_memory ? std::make_unique<transfer::LocalNodes>(*loops.front(), credentials)
+      : dispatcher(loops.front()->Random()),
+        local_nodes(shared_memory ? std::make_unique<transfer::LocalNodes>(*loops.front(), credentials)
                                   : nullptr),
         lanes(MakeLanes(loops, credentials, local_nodes.get())),
         views(loops.front()->Random()),
@@ -39,10 +38,8 @@ struct Context {
   io::Loop& meta_loop() const { return lanes.front()->loop(); }
 
   Tallies tallies;
-  Admission admission{[this](Time now) { return sources.CountStuck(now); }};
-  transfer::LinkGauge outbound;
-  Intake intake;
-  SourcePicker sources;
+  Admission admission;
+  transfer::Dispatcher dispatcher;
   std::unique_ptr<transfer::LocalNodes> local_nodes;  // Null if it shares no memory.
   std::vector<std::unique_ptr<Lane>> lanes;
   OpenViews views;

@@ -10,8 +10,8 @@
 #include "client/read_operation.h"
 #include "client/remove_operation.h"
 #include "client/stat_operation.h"
-#include "client/view_operation.h"
 #include "client/touch.h"
+#include "client/view_operation.h"
 
 namespace rangewell::client {
 namespace {

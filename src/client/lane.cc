@@ -5,8 +5,6 @@ namespace {
 
 constexpr size_t kMaxIdleConnections = 768;
 constexpr int kMaxLoad = 16384;
-constexpr size_t kMaxInquiries = 64;
-constexpr Duration kInquiryTimeout = 1s;
 
 }  // namespace
 
@@ -23,7 +21,7 @@ Lane::Lane(io::Loop& loop, access::CredentialsPtr credentials, transfer::LocalNo
 void Lane::Launch(std::unique_ptr<Operation> operation) {
   Operation& launched = *operation;
   launched.lane_ = this;
-  launched.id_ = NewId();
+  launched.id_ = ++last_id_;
   bool room = ++load_ <= kMaxLoad;
   {
     std::lock_guard lock(mutex_);
@@ -33,37 +31,25 @@ void Lane::Launch(std::unique_ptr<Operation> operation) {
   loop().Post([&launched] { launched.End({Code::kBusy, "this client has too many calls in flight"}); });
 }
 
-void Lane::FetchFor(Lane& home, uint64_t id, transfer::FetchRequest request, FetchDone done) {
-  if (&home == this) return StartFetch(id, std::move(request), std::move(done));
+uint64_t Lane::StartFetch(transfer::FetchRequest request, io::Loop& home,
+                          std::function<void(transfer::FetchResult)> done) {
+  const uint64_t id = ++last_id_;
   ++load_;
-  loop().Post([this, &home, id, request = std::move(request), done = std::move(done)] {
-    StartFetch(id, request, [this, &home, done](transfer::FetchResult result) {
-      --load_;
-      home.loop().Post([done, result = std::move(result)] { done(result); });
-    });
+  auto finished = [this, id, &home, done = std::move(done)](transfer::FetchResult result) {
+    fetches_.erase(id);
+    --load_;
+    home.Post([done, result = std::move(result)] { done(result); });
+  };
+  loop().Post([this, id, request = std::move(request), finished = std::move(finished)]() mutable {
+    fetches_[id] = std::make_unique<transfer::Fetch>(connections_, std::move(request), std::move(finished));
   });
-}
-
-void Lane::StartFetch(uint64_t id, transfer::FetchRequest request, FetchDone done) {
-  fetches_[id] = std::make_unique<transfer::Fetch>(
-      connections_, std::move(request), [this, id, done = std::move(done)](transfer::FetchResult result) {
-        fetches_.erase(id);
-        done(std::move(result));
-      });
+  return id;
 }
 
 void Lane::CancelFetch(uint64_t id) {
   loop().Post([this, id] {
     if (auto found = fetches_.find(id); found != fetches_.end()) found->second->Cancel();
   });
-}
-
-void Lane::Tell(const std::string& node, wire::Message message) {
-  if (inquiries_.size() >= kMaxInquiries) return;
-  uint64_t id = NewId();
-  inquiries_[id] =
-      std::make_unique<transfer::Inquiry>(connections_, node, std::move(message), kInquiryTimeout,
-                                          [this, id](wire::Verdict*) { inquiries_.erase(id); });
 }
 
 void Lane::EndOperations() {

@@ -7,8 +7,7 @@
 #include <mutex>
 
 #include "rangewell/status.h"
-#include "transfer/fetch.h"
-#include "transfer/inquiry.h"
+#include "transfer/download.h"
 
 namespace rangewell::client {
 
@@ -42,7 +41,7 @@ class Operation {
   uint64_t id_ = 0;
 };
 
-class Lane {
+class Lane final : public transfer::FetchThread {
  public:
   Lane(io::Loop& loop, access::CredentialsPtr credentials, transfer::LocalNodes* local_nodes);
 
@@ -51,18 +50,11 @@ class Lane {
 
   // These may be used from any thread.
   void Launch(std::unique_ptr<Operation> operation);
-  uint64_t NewId() { return ++last_id_; }
   // Its operations, and the transfers that it runs for other lanes'.
   int load() const { return load_; }
-
-  // Runs a fetch on this lane for an operation of `home`, which may be another. It is called on `home`, and
-  // so is `done`: exactly once, when the fetch has stopped writing, even if it is cancelled.
-  using FetchDone = std::function<void(transfer::FetchResult)>;
-  void FetchFor(Lane& home, uint64_t id, transfer::FetchRequest request, FetchDone done);
-  void CancelFetch(uint64_t id);
-
-  // Sends a message whose answer nobody waits for.
-  void Tell(const std::string& node, wire::Message message);
+  uint64_t StartFetch(transfer::FetchRequest request, io::Loop& home,
+                      std::function<void(transfer::FetchResult)> done) override;
+  void CancelFetch(uint64_t id) override;
 
   // For shutting down, with the loops stopped. The first is done on every lane before the second on any.
   void DropFetches() { fetches_.clear(); }
@@ -71,13 +63,10 @@ class Lane {
  private:
   friend class Operation;
 
-  void StartFetch(uint64_t id, transfer::FetchRequest request, FetchDone done);
-
   transfer::ConnectionPool connections_;
   std::atomic<uint64_t> last_id_ = 0;
   std::atomic<int> load_ = 0;
   std::map<uint64_t, std::unique_ptr<transfer::Fetch>> fetches_;
-  std::map<uint64_t, std::unique_ptr<transfer::Inquiry>> inquiries_;
   std::mutex mutex_;
   std::map<uint64_t, std::unique_ptr<Operation>> operations_;
 };

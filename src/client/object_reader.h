@@ -1,4 +1,6 @@
-// Reads the ranges of one object: resolve, pull each slice from a holder, and recover when one fails.
+// Reads the ranges of one object. It finds out where the object is, offers those nodes to a Download, and
+// looks the object up again when they fail. Which node is asked for which bytes, and when, is the scheduler's
+// business.
 #pragma once
 
 #include <optional>
@@ -6,11 +8,12 @@
 #include "client/context.h"
 #include "client/plan.h"
 #include "client/source_failures.h"
+#include "transfer/download.h"
 
 namespace rangewell::client {
 
-// Lives on its read's lane. The slices of a large read are fetched on other lanes too.
-class ObjectReader {
+// Lives on its read's lane.
+class ObjectReader final : transfer::Download::Observer {
  public:
   struct Terms {
     Time began;
@@ -31,42 +34,31 @@ class ObjectReader {
   const Plan& plan() const { return object_.plan; }
 
  private:
-  struct Slice {
-    std::vector<Piece> pieces;  // Not yet verified. Untouched while a fetch runs.
-    uint64_t verified_to = 0;
-    Lane* lane = nullptr;  // Set while a fetch runs. Only one at a time may write to a slice's memory.
-    uint64_t fetch = 0;
-    std::string node;
-    uint64_t bytes = 0;
-    int attempts = 0;
-    int silences = 0;
-    std::vector<std::string> loaded{};  // Those that sent it elsewhere. They are left until last.
-    bool diverted = false;              // By the latest attempt.
-  };
-
   Resolver::Request LookupRequest(bool fresh);
+  void LookUpAgainAfter(Duration pause);
   void Resolved(Result<PlacementPtr> placement);
   Status Unsuitable(const Placement& placement) const;
-  void Advance();
-  void Begin(PlacementPtr placement);
-  bool StaysOnHost(std::string_view besides = {}) const;
-  bool WorthSplitting(uint64_t bytes) const;
-  bool WorthKeepingNearby(uint64_t bytes);
-  void Deal();
-  void TakeTurn(Duration link_time);
-  void TurnCame();
-  void HoldTurn();
-  Duration Patience(const Slice& slice);
-  bool StartFetch(size_t index);
-  void Fetched(size_t index, const transfer::FetchResult& result);
-  void TurnToTheLink();
-  void NoteFailure(Slice& slice, const transfer::FetchResult& result);
-  Duration PauseBefore(const SourceFailures::Retry& retry);
-  void OutOfSources();
+  void Begin();
+  void OfferSources();
+  void Deliver();
+
+  bool WorthKeepingNearby();
   void Spread(wire::Spread::Reason reason);
   void SpreadAnswered(PlacementPtr placement);
-  void ReportProgress();
-  void CancelFetches();
+
+  void OnFetched(const std::string& node, const transfer::FetchResult& result) override;
+  void OnOutOfSources() override;
+  void OnEnd(transfer::Download::Ending ending) override;
+  void OnStalled() override;
+  void OnVerified(uint64_t offset) override;
+  transfer::FetchThread* SpareThread() override;
+
+  // How far the read has got in asking the owner for relief from a crowd.
+  enum class Relief {
+    kNotNeeded,
+    kAwaited,  // Meanwhile it asks no node.
+    kSettled,  // It now insists on being served wherever it asks.
+  };
 
   Context& context_;
   Lane& home_;
@@ -75,28 +67,17 @@ class ObjectReader {
   Terms terms_;
 
   PlacementPtr placement_;
-  PlacementPtr next_placement_;  // Of another version. It is begun when the fetches have stopped.
-  bool fresh_ = false;           // The latest lookup was sent after the read began.
   bool resolving_ = false;
-  bool carrying_on_ = false;  // With the sources that it has, since the meta servers may be away.
-  std::vector<Slice> slices_;
-  size_t dealt_ = 0;  // How many of the plan's pieces have been in slices.
-  size_t ways_ = 1;
-  size_t running_ = 0;
-  uint64_t announced_ = 0;
-  bool all_fetched_ = false;  // From then on, the answer to a lookup changes nothing.
-
-  std::optional<Intake::Turn> turn_;
-  bool awaiting_turn_ = false;
-  bool turn_is_free_ = false;  // The read was expected to stay on this host.
-  std::unique_ptr<io::Timer> turn_timer_;
-
+  bool fresh_ = false;  // The latest lookup was sent after the read began.
+  // Of `placement_`'s version, unless it has been stopped because that changed.
+  std::optional<transfer::Download> download_;
   SourceFailures failures_;
+  uint64_t announced_ = 0;
+  std::optional<Status> ending_;  // OK once all has been fetched. From then on a lookup changes nothing.
+
   bool spread_asked_ = false;
-  bool spreading_ = false;
-  bool insist_ = false;  // Spreading has been tried, so the read now takes its turn wherever it can.
+  Relief relief_ = Relief::kNotNeeded;
   Backoff backoff_;
-  std::optional<Status> ending_;
   std::unique_ptr<io::Timer> timer_;
   std::unique_ptr<io::Timer> spread_timer_;
   Lifetime lifetime_;

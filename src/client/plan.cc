@@ -228,28 +228,4 @@ Result<std::vector<ObjectPlan>> PlanRead(std::string_view name_space, const std:
   return plans;
 }
 
-std::vector<std::vector<Piece>> Divide(std::span<const Piece> pieces, size_t ways, uint64_t stripe) {
-  std::vector<std::vector<Piece>> slices;
-  if (ways == 1 && pieces.size() <= kMaxExtentsPerRequest) {
-    slices.emplace_back(pieces.begin(), pieces.end());
-    return slices;
-  }
-  std::vector<size_t> filling(ways, SIZE_MAX);  // For each way, its latest slice.
-  uint64_t dealt = 0;
-  for (Piece piece : pieces) {
-    while (piece.length > 0) {
-      size_t& slice = filling[dealt / stripe % ways];
-      if (slice == SIZE_MAX || slices[slice].size() == kMaxExtentsPerRequest) {
-        slice = slices.size();
-        slices.emplace_back().reserve(std::min(pieces.size() / ways + 2, kMaxExtentsPerRequest));
-      }
-      uint64_t length = std::min(piece.length, stripe - dealt % stripe);
-      slices[slice].push_back({piece.offset, length, piece.into});
-      piece = {piece.offset + length, piece.length - length, piece.into + length};
-      dealt += length;
-    }
-  }
-  return slices;
-}
-
 }  // namespace rangewell::client

@@ -5,7 +5,8 @@
 
 #include "client/cutoff.h"
 #include "rangewell/status.h"
-#include "transfer/fetch.h"
+#include "rangewell/types.h"
+#include "transfer/piece.h"
 
 namespace rangewell::client {
 
@@ -61,10 +62,5 @@ struct ObjectPlan {
 // Also refuses bad keys, a read that is over the limits as a whole, and buffers that overlap.
 Result<std::vector<ObjectPlan>> PlanRead(std::string_view name_space, const std::vector<ObjectRead>& objects,
                                          Cutoff& cutoff);
-
-// Divides sorted pieces into slices that can be fetched side by side, each with one request. There are
-// `ways` of them, or more if a request could not name so many pieces. The bytes are dealt out `stripe` at a
-// time, so a small stripe has the slices advance through the object together.
-std::vector<std::vector<Piece>> Divide(std::span<const Piece> pieces, size_t ways, uint64_t stripe);
 
 }  // namespace rangewell::client

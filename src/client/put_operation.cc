@@ -6,8 +6,8 @@
 namespace rangewell::client {
 namespace {
 
-constexpr Duration kFirstPatience = 500ms;  // Longer than TCP's first retransmission timeout.
-constexpr int kMostPatienceDoublings = 4;
+constexpr Duration kFirstIdleTimeout = 500ms;  // Longer than TCP's first retransmission timeout.
+constexpr int kMostIdleDoublings = 4;
 // When there is no other node to turn to, those that failed are tried this many times more.
 constexpr int kMostSecondChances = 5;
 // Each node that refuses costs two round trips, so trying them all would make "busy" slow in a large or
@@ -15,6 +15,8 @@ constexpr int kMostSecondChances = 5;
 // taken so long.
 constexpr size_t kSpareRefusals = 2;
 constexpr Duration kSeekRoomFor = 50ms;
+constexpr size_t kMostSlowAvoided = 16;
+constexpr int kMostReplacements = 2;
 constexpr Duration kWithdrawalTimeout = 2s;
 constexpr Duration kLongestWaitForRepair = 8s;
 
@@ -41,12 +43,41 @@ void PutOperation::Place() {
   place.set_key(key_);
   place.set_size(size_);
   place.set_replicas(replicas_.empty() ? options_.replicas : static_cast<uint32_t>(replica_count_));
-  for (const Replica& replica : replicas_) place.add_keep(replica.upload->node());
   for (const std::string& node : failed_nodes_) place.add_avoid(node);
-  AskOwner(std::move(call), [this, kept = replicas_.size()](const wire::Verdict& verdict, bool) {
-    if (verdict.answer() == wire::OK) replica_count_ = kept + verdict.nodes_size();
-    Placed(verdict);
+  std::vector<std::string> replaced;
+  for (const Replica& replica : replicas_) {
+    const std::string& node = replica.upload->node();
+    replica.overdue && !replica.sealed ? replaced.push_back(node) : place.add_keep(node);
+  }
+  std::vector<std::string> slow = replaced;
+  if (choosy_)
+    std::ranges::copy(context_.dispatcher.DistrustedPeers(kMostSlowAvoided, loop().Now()),
+                      std::back_inserter(slow));
+  for (const std::string& node : slow) place.add_avoid(node);
+  const size_t kept = place.keep_size();
+  AskOwner(std::move(call),
+           [this, kept, replaced, avoided_slow = !slow.empty()](const wire::Verdict& verdict, bool) {
+             if (verdict.answer() == wire::OK) {
+               replica_count_ = kept + verdict.nodes_size();
+               return Replace(replaced, verdict);
+             }
+             if (!avoided_slow || verdict.answer() == wire::EXISTS) return Placed(verdict);
+             // A slow node is better than none, and better than waiting for an owner that is away.
+             choosy_ = placing_ = false;
+             for (Replica& replica : replicas_) replica.overdue = false;
+             replicas_.empty() ? Place() : Proceed();
+           });
+}
+
+void PutOperation::Replace(const std::vector<std::string>& overdue, const wire::Verdict& verdict) {
+  std::erase_if(replicas_, [&](const Replica& replica) {
+    if (std::ranges::count(overdue, replica.upload->node()) == 0) return false;
+    if (!replica.sealed) context_.tallies.Add(&Counters::bytes_sent, replica.upload->sent());
+    // A second node that is slow shows that the trouble is more likely at this end.
+    choosy_ = ++replacements_ < kMostReplacements;
+    return true;
   });
+  Placed(verdict);
 }
 
 void PutOperation::Placed(const wire::Verdict& verdict) {
@@ -72,13 +103,16 @@ void PutOperation::StartUpload(const std::string& node) {
       .data = data_,
       .size = size_,
       .manifest = &manifest_,
-      .gauge = &context_.outbound,
       .deadline = deadline_,
-      .patience = kFirstPatience * (1 << std::min(silences_, kMostPatienceDoublings))};
+      .idle_timeout = kFirstIdleTimeout * (1 << std::min(silences_, kMostIdleDoublings))};
   if (options_.on_progress) request.on_progress = [this] { ReportProgress(); };
   auto replica = replicas_.emplace(replicas_.end());
+  request.on_overdue = [this, replica] {
+    replica->overdue = choosy_;
+    Proceed();
+  };
   replica->upload = std::make_unique<transfer::Upload>(
-      lane().connections(), std::move(request),
+      lane().connections(), context_.dispatcher, std::move(request),
       [this, replica](wire::Answer answer, const std::string& reason) { Uploaded(replica, answer, reason); });
 }
 
@@ -107,7 +141,8 @@ bool PutOperation::SoughtRoomEnough() {
 
 void PutOperation::Proceed() {
   if (placing_) return;
-  if (replicas_.size() < replica_count_) return Place();
+  const auto overdue = [](const Replica& replica) { return replica.overdue && !replica.sealed; };
+  if (replicas_.size() < replica_count_ || std::ranges::any_of(replicas_, overdue)) return Place();
   if (std::ranges::all_of(replicas_, [](const Replica& replica) { return replica.sealed; })) Commit();
 }
 

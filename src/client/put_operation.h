@@ -21,6 +21,7 @@ class PutOperation final : public ChangeOperation {
   struct Replica {
     std::unique_ptr<transfer::Upload> upload;
     bool sealed = false;
+    bool overdue = false;  // It goes on only until another node has been found.
   };
 
   // An attempt whose commit may or may not have happened.
@@ -42,6 +43,7 @@ class PutOperation final : public ChangeOperation {
   void Begin() override;
   bool in_doubt() const override { return may_have_record_; }
   void Place();
+  void Replace(const std::vector<std::string>& overdue, const wire::Verdict& verdict);
   void Placed(const wire::Verdict& verdict);
   void StartUpload(const std::string& node);
   void Uploaded(std::list<Replica>::iterator replica, wire::Answer answer, const std::string& reason);
@@ -62,12 +64,14 @@ class PutOperation final : public ChangeOperation {
   size_t replica_count_ = 0;  // Known once the owner has chosen nodes.
   std::list<Replica> replicas_;
   bool placing_ = false;
+  bool choosy_ = true;  // It avoids nodes that are slow, until that leaves too few.
   uint64_t reported_ = 0;
 
   std::vector<std::string> failed_nodes_;
   wire::Verdict last_failure_;
   int second_chances_ = 0;
   int silences_ = 0;
+  int replacements_ = 0;
   size_t refusals_ = 0;
   Time first_refused_ = kNever;
   std::optional<Doubt> doubt_;

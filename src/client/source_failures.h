@@ -3,7 +3,6 @@
 
 #include <map>
 #include <string>
-#include <vector>
 
 #include "client/placement_cache.h"
 #include "rangewell/status.h"
@@ -13,23 +12,20 @@ namespace rangewell::client {
 
 class SourceFailures {
  public:
-  struct Retry {
-    bool at_once = false;
-    bool after_silence = false;  // The same placement may yet do.
-    bool after_jam = false;
-  };
-
   void Note(const std::string& node, const transfer::FetchResult& result);
-  void NoteJammed(const std::string& node);  // It counts as silent without being asked.
   bool RulesOut(const std::string& node) const { return by_node_.contains(node); }
-  void Clear() {
-    by_node_.clear();
-    jammed_ = 0;
-  }
+  void Clear() { by_node_.clear(); }
 
-  // For when all of its sources are ruled out. Lets in those that may be tried again, or says why the read
-  // fails.
-  Result<Retry> StartOver(const Placement& placement, bool fail_fast);
+  // Lets in the sources that only sent the read elsewhere, and says whether there were any.
+  bool ForgetRedirections();
+  // Lets in every source that may have recovered, for a read that is waiting at a silent one. Meanwhile a
+  // damaged replica may even have been rebuilt on the same node.
+  void ForgetAllButDenials();
+
+  // For when all of its sources are ruled out. Lets in those that may be tried again after a new lookup, or
+  // says why the read fails.
+  Status StartOver(const Placement& placement, bool fail_fast);
+  int refreshes() const { return refreshes_; }
 
  private:
   bool Any(transfer::FetchResult::Outcome how) const;
@@ -38,7 +34,6 @@ class SourceFailures {
   std::string last_error_;
   int refreshes_ = 0;
   bool were_all_corrupt_ = false;
-  int jammed_ = 0;  // How many of `by_node_` were not even asked.
 };
 
 }  // namespace rangewell::client

@@ -119,7 +119,7 @@ void ViewOperation::Fetched(const std::string& node, Result<View> view) {
   failure_ = view.status();
   if (failure_.code() == Code::kCorrupt) {
     context_.tallies.Add(&Counters::failed_checks);
-    lane().Tell(node, wire::RecheckMessage(placement_->version, fetch_->failed_part()));
+    lane().connections().Tell(node, wire::RecheckMessage(placement_->version, fetch_->failed_part()));
     failure_ = {Code::kUnavailable, failure_.message() + ": read the object instead"};
   }
   AskNextHolder();

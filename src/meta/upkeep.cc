@@ -113,7 +113,6 @@ Time Upkeep::Repair(Entry& entry) {
     for (const NodeInfo* holder : catalog_.Holders(entry)) {
       if (!holder->up() || holder->draining() != draining) continue;
       order.add_sources(holder->address());
-      order.set_for_drain(draining);
     }
   }
   // With no source, the return of a holder brings the entry back here.

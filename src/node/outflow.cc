@@ -2,6 +2,9 @@
 
 #include <cmath>
 
+#include "base/limits.h"
+#include "wire/fields.h"
+
 namespace rangewell::node {
 namespace {
 
@@ -10,21 +13,24 @@ constexpr double kLeastTransfersMeasured = 8;
 // A transfer whose reader has stopped takes none of the link, and must not make the node look busy.
 constexpr Duration kStalledAfter = 250ms;
 constexpr Duration kOverloadedFor = 20ms;
+// With this much of one version still to send, a further reader is better off at a relay.
+constexpr Duration kCrowdedFrom = 20ms;
+// What is owed for one version is paid off at this share of the link, since other objects need the rest.
+constexpr double kMostShareOfLink = 0.25;
 constexpr Duration kHeatFadesOver = 1s;
 constexpr double kHotShareOfLink = 0.06;
 constexpr double kLeastHotReads = 5;  // One large read is not heat.
 constexpr size_t kMaxVersionsTracked = 16384;
 // A receipt wakes the node once more, which doubles its cost for a small read. Brief transfers that take no
 // more than one part in kLinkPerSpared of the link make no queue worth knowing of.
+constexpr Duration kBrief = 3ms;
 constexpr int kLinkPerSpared = 5;
+// A smaller piece of a larger read is one that gives way to others, so its time is mostly theirs.
+constexpr uint64_t kLeastChunkToTime = 20 * kKiB;
+
+uint64_t ReaderOf(const wire::Read& read) { return read.read_id() >> 32; }
 
 }  // namespace
-
-void Outflow::Heat::FadeTo(Time now) {
-  double kept = std::exp(-Seconds(now - std::exchange(as_of, now)) / Seconds(kHeatFadesOver));
-  seconds *= kept;
-  reads *= kept;
-}
 
 Time Outflow::Advance() {
   Time now = clock_.Now();
@@ -32,79 +38,104 @@ Time Outflow::Advance() {
   return advanced_ = now;
 }
 
-Outflow::Outlook Outflow::Survey(const Version& version, double bytes, Time now) {
-  double seconds_per_byte = recent_seconds_ / recent_bytes_;
+Outflow::Demand& Outflow::DemandFor(const Version& version, Time now) {
+  if (now - swept_ > 2 * kHeatFadesOver) {
+    swept_ = now;
+    std::erase_if(demands_, [&](const auto& entry) { return now - entry.second.as_of > 2 * kHeatFadesOver; });
+  }
+  if (demands_.size() >= kMaxVersionsTracked && !demands_.contains(version))
+    return untracked_ = {.as_of = now};
+  Demand& demand = demands_.try_emplace(version, Demand{.as_of = now}).first->second;
+  const double passed = Seconds(now - std::exchange(demand.as_of, now));
+  const double kept = std::exp(-passed / Seconds(kHeatFadesOver));
+  demand.bytes_owed = std::max(0.0, demand.bytes_owed - kMostShareOfLink * passed / seconds_per_byte());
+  demand.owed_to_latest = std::min(demand.owed_to_latest, demand.bytes_owed);
+  demand.bytes *= kept;
+  demand.reads *= kept;
+  return demand;
+}
+
+// How much longer `bytes` will take for sharing the link with what is in flight.
+Duration Outflow::DelayFor(double bytes, Time now) const {
   double delay = 0;
-  double same = 0;
   for (const Flow& flow : flows_) {
     if (now - flow.last_sent.load(std::memory_order_relaxed) > kStalledAfter) continue;
-    double left = std::max(0.0, flow.bytes * seconds_per_byte - (share_ - flow.share_at_start));
-    delay += std::min(left, bytes * seconds_per_byte);
-    same += flow.version == version ? left : 0;
+    const double left = std::max(0.0, flow.bytes * seconds_per_byte() - (share_ - flow.share_at_start));
+    delay += std::min(left, bytes * seconds_per_byte());
   }
-  Outlook outlook{.delay = FromSeconds(delay),
-                  .measured = recent_bytes_ >= kLeastTransfersMeasured * bytes,
-                  .overloaded = now - refused_.load(std::memory_order_relaxed) < kOverloadedFor,
-                  .same_version = FromSeconds(same)};
-  if (auto found = heat_.find(version); found != heat_.end()) {
-    Heat& heat = found->second;
-    heat.FadeTo(now);
-    outlook.hot = heat.reads >= kLeastHotReads && heat.seconds >= kHotShareOfLink * Seconds(kHeatFadesOver);
-  }
-  return outlook;
+  return FromSeconds(delay);
+}
+
+wire::Answer Outflow::ReasonToRefuse(const wire::Read& read, double bytes, const Demand& demand, Time now) {
+  if (read.copy()) return wire::OK;
+  const double owed_to_others =
+      demand.bytes_owed - (ReaderOf(read) == demand.latest_reader ? demand.owed_to_latest : 0);
+  if (!read.insist() && owed_to_others * seconds_per_byte() > Seconds(kCrowdedFrom)) return wire::CROWDED;
+  // Reads that come after it will delay it about as much again. While refusals keep coming, the readers'
+  // links are probably full as well, and only a short queue here leaves time for theirs.
+  const int margin = now - refused_ < kOverloadedFor ? 10 : 2;
+  const bool measured = recent_bytes_ >= kLeastTransfersMeasured * bytes;
+  if (!measured || margin * DelayFor(bytes, now) <= wire::FromMicros(read.time_left_us())) return wire::OK;
+  refused_ = now;
+  return wire::BUSY;
+}
+
+bool Outflow::SpareReceipt(double bytes, Time now) {
+  const Time until = std::max(now, spared_until_) + kLinkPerSpared * FromSeconds(bytes * seconds_per_byte());
+  if (until - now > kLinkPerSpared * kBrief || spared_in_a_row_ == kMostSparedInARow) return false;
+  spared_until_ = until;
+  ++spared_in_a_row_;
+  return true;
 }
 
 void Outflow::Learn(const Flow& flow, Duration held, Time now) {
   // The reader's clock may have been set meanwhile, so it is believed only so far.
   const Duration whole = std::max<Duration>(now - flow.began, 1ns);
   const Duration on_link = std::max(whole - held, whole / 16);
-  gauge_.SawRoundTrip(now - flow.began);  // So that the first window need not learn it behind a queue.
-  gauge_.Saw(static_cast<uint64_t>(flow.bytes), on_link);
   recent_bytes_ = recent_bytes_ * kKeptPerTransfer + flow.bytes;
   recent_seconds_ =
       recent_seconds_ * kKeptPerTransfer + (share_ - flow.share_at_start) * Seconds(on_link) / Seconds(whole);
   spared_in_a_row_ = 0;
-  Warm(flow, now);
 }
 
-void Outflow::Warm(const Flow& flow, Time now) {
-  if (now - swept_ > 2 * kHeatFadesOver) {
-    swept_ = now;
-    std::erase_if(heat_, [&](const auto& entry) { return now - entry.second.as_of > 2 * kHeatFadesOver; });
+// Looking at the link and admitting a read are one step, or several threads could admit a crowd together.
+Outflow::Transfer::Transfer(Outflow& outflow, const wire::Read& read, uint64_t bytes) : outflow_(outflow) {
+  const std::lock_guard lock(outflow_.mutex_);
+  const Time now = outflow_.Advance();
+  const auto size = static_cast<double>(bytes);
+  Demand& demand = outflow_.DemandFor(wire::VersionOf(read.version()), now);
+  const bool admitted = outflow_.reads_.Contains(read.read_id());
+  if (!admitted) answer_ = outflow_.ReasonToRefuse(read, size, demand, now);
+  if (answer_ == wire::OK && read.most_delay_us() != 0 &&
+      outflow_.DelayFor(size, now) > wire::FromMicros(read.most_delay_us()))
+    answer_ = wire::QUEUED;
+  if (answer_ == wire::OK && !admitted) {
+    outflow_.reads_.Add(read.read_id());
+    const bool same_reader = std::exchange(demand.latest_reader, ReaderOf(read)) == ReaderOf(read);
+    const uint64_t offset = read.patterns().empty() ? 0 : read.patterns(0);
+    const bool further_on = std::exchange(demand.latest_offset, offset) < offset;
+    if (!same_reader) demand.owed_to_latest = 0;
+    if (!same_reader || !further_on) demand.reads += 1;
+    const double owed = std::max(size, static_cast<double>(std::min(read.read_bytes(), kMaxObjectBytes)));
+    demand.bytes_owed += owed;
+    demand.owed_to_latest += owed;
   }
-  if (heat_.size() >= kMaxVersionsTracked && !heat_.contains(flow.version)) return;
-  Heat& heat = heat_.try_emplace(flow.version, Heat{.as_of = now}).first->second;
-  heat.FadeTo(now);
-  heat.seconds += flow.bytes * recent_seconds_ / recent_bytes_;
-  heat.reads += 1;
-}
-
-Outflow::Transfer::Transfer(Outflow& outflow, const Version& version, uint64_t bytes) : outflow_(outflow) {
-  std::lock_guard lock(outflow_.mutex_);
-  outlook_ = outflow_.Survey(version, static_cast<double>(bytes), outflow_.Advance());
+  if (answer_ == wire::OK) {
+    hot_ = demand.reads > kLeastHotReads &&
+           demand.bytes * outflow_.seconds_per_byte() >= kHotShareOfLink * Seconds(kHeatFadesOver);
+    demand.bytes += size;
+    wants_receipt_ =
+        bytes >= std::min(read.read_bytes(), kLeastChunkToTime) && !outflow_.SpareReceipt(size, now);
+  }
   flow_ = outflow_.flows_.emplace(outflow_.flows_.end());
-  flow_->version = version;
-  flow_->bytes = static_cast<double>(bytes);
+  flow_->bytes = size;
   flow_->share_at_start = outflow_.share_;
-  flow_->last_sent = flow_->began = outflow_.advanced_;
-}
-
-bool Outflow::Transfer::SpareReceipt() {
-  std::lock_guard lock(outflow_.mutex_);
-  Time now = outflow_.advanced_;
-  Time until = std::max(now, outflow_.spared_until_) +
-               kLinkPerSpared * outflow_.gauge_.TimeFor(static_cast<uint64_t>(flow_->bytes));
-  bool brief = until - now <= kLinkPerSpared * transfer::LinkGauge::kBrief;
-  if (!brief || outflow_.spared_in_a_row_ == kMostSparedInARow) return false;
-  outflow_.spared_until_ = until;
-  ++outflow_.spared_in_a_row_;
-  outflow_.Warm(*flow_, now);
-  return true;
+  flow_->last_sent = flow_->began = now;
 }
 
 Outflow::Transfer::~Transfer() {
-  std::lock_guard lock(outflow_.mutex_);
-  Time now = outflow_.Advance();
+  const std::lock_guard lock(outflow_.mutex_);
+  const Time now = outflow_.Advance();
   if (held_) outflow_.Learn(*flow_, *held_, now);
   outflow_.flows_.erase(flow_);
 }

@@ -1,4 +1,5 @@
-// What a node is sending to other hosts: how long that will take, and which versions it is spent on.
+// Tracks what a node is sending to other hosts, and decides from that whether to admit another read: a read
+// is turned away if a crowd already wants its object, or if the link cannot deliver it in time.
 #pragma once
 
 #include <atomic>
@@ -9,17 +10,17 @@
 
 #include "base/ids.h"
 #include "io/loop.h"
-#include "transfer/link_gauge.h"
+#include "node/recent_reads.h"
+#include "wire/messages.pb.h"
 
 namespace rangewell::node {
 
-// Nobody tells a node how fast its link is, and a write returns long before its bytes have left. So each
-// transfer is timed until the reader's receipt, and those that overlap are charged equal shares of the time.
-// Safe to use from any thread.
+// Nobody tells a node how fast its link is, and a write returns long before its bytes have left. So transfers
+// are timed until the reader's receipt, and those that overlap are charged equal shares of the time. Safe to
+// use from any thread.
 class Outflow {
  private:
   struct Flow {
-    Version version;
     double bytes;
     double share_at_start;
     Time began;
@@ -27,65 +28,68 @@ class Outflow {
   };
 
  public:
-  // What a new transfer finds.
-  struct Outlook {
-    Duration delay{};         // How much longer it will take, sharing the link with what is in flight.
-    bool measured = false;    // The delay rests on transfers like these, not on a guess.
-    bool overloaded = false;  // A read has just been refused as busy.
-    Duration same_version{};  // The time that the link already owes to its version.
-    bool hot = false;         // That version has lately taken more of the link than one object should.
-  };
-
-  // Counts as in flight for as long as it exists.
+  // The answer to one request. It counts as in flight for as long as it exists.
   class Transfer {
    public:
-    Transfer(Outflow& outflow, const Version& version, uint64_t bytes);
+    // `bytes` is the size of this request alone.
+    Transfer(Outflow& outflow, const wire::Read& read, uint64_t bytes);
     Transfer(const Transfer&) = delete;
     ~Transfer();
 
-    const Outlook& outlook() const { return outlook_; }
+    // OK, QUEUED, CROWDED or BUSY. The last two are never said to a read that has been admitted before.
+    wire::Answer answer() const { return answer_; }
+    // The version has lately taken more of the link than one object should.
+    bool hot() const { return hot_; }
+    // Whether its time is needed to keep the link's rate known.
+    bool wants_receipt() const { return wants_receipt_; }
 
     void Sent(Time now) { flow_->last_sent.store(now, std::memory_order_relaxed); }
-
-    // Whether it is too brief, on a link too quiet, to be worth a receipt. If so it is counted without one.
-    bool SpareReceipt();
-
     // The reader has it all, so its time says something, less the `held` for which the reader was busy.
     void Delivered(Duration held) { held_ = held; }
 
    private:
     Outflow& outflow_;
-    Outlook outlook_;
+    wire::Answer answer_ = wire::OK;
+    bool hot_ = false;
+    bool wants_receipt_ = false;
     std::list<Flow>::iterator flow_;
     std::optional<Duration> held_;
   };
 
   explicit Outflow(const io::Loop& clock) : clock_(clock) {}
 
-  void RefusedAsBusy(Time now) { refused_.store(now, std::memory_order_relaxed); }
-  transfer::LinkGauge& gauge() { return gauge_; }
+  // Reads from the node's own host need no admission, and are added by their sessions.
+  RecentReads& reads() { return reads_; }
 
  private:
   static constexpr int kMostSparedInARow = 15;  // So that the rate stays known.
 
-  // Sums that fade with time.
-  struct Heat {
-    double seconds = 0;
+  // What is wanted of one version.
+  struct Demand {
+    // To the reads that have been admitted, and to those of the latest reader alone. Both drain with time.
+    double bytes_owed = 0;
+    double owed_to_latest = 0;
+    uint64_t latest_reader = 0;
+    uint64_t latest_offset = 0;
+    // These two are sums that fade with time. Calls by which one reader works through the object count as one
+    // read.
+    double bytes = 0;
     double reads = 0;
     Time as_of;
-
-    void FadeTo(Time now);
   };
 
+  double seconds_per_byte() const { return recent_seconds_ / recent_bytes_; }
   Time Advance();
-  Outlook Survey(const Version& version, double bytes, Time now);
+  Demand& DemandFor(const Version& version, Time now);
+  wire::Answer ReasonToRefuse(const wire::Read& read, double bytes, const Demand& demand, Time now);
+  Duration DelayFor(double bytes, Time now) const;
+  bool SpareReceipt(double bytes, Time now);
   void Learn(const Flow& flow, Duration held, Time now);
-  void Warm(const Flow& flow, Time now);
 
   const io::Loop& clock_;
-  transfer::LinkGauge gauge_;
-  std::atomic<Time> refused_ = kLongAgo;
+  RecentReads reads_;
   std::mutex mutex_;
+  Time refused_ = kLongAgo;
   std::list<Flow> flows_;
   double share_ = 0;  // The seconds of link that a transfer would have had, if it had always been in flight.
   Time advanced_;
@@ -94,7 +98,8 @@ class Outflow {
   double recent_seconds_ = 0.001;
   Time spared_until_ = kLongAgo;  // A leaky bucket of the transfers that went without receipts.
   int spared_in_a_row_ = kMostSparedInARow;
-  std::unordered_map<Version, Heat, VersionHash> heat_;
+  std::unordered_map<Version, Demand, VersionHash> demands_;
+  Demand untracked_;  // Stands in when the table is full.
   Time swept_;
 };
 

@@ -35,8 +35,9 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
       activity_(store, traffic, loop.Now()),
       pulse_timer_(loop.NewTimer()),
       connections_(loop, config_.credentials, kMaxIdleConnections),
-      repairer_(connections_, store),
-      relay_puller_(connections_, store.relays()) {
+      dispatcher_(loop.Random()),
+      repairer_(connections_, dispatcher_, store),
+      relay_puller_(connections_, dispatcher_, store.relays()) {
   for (const std::string& address : config_.metas) AddLink(address);
   pulse_timer_->Set(loop_.Now() + kPulseInterval, [this] { Pulse(); });
 }
@@ -245,7 +246,6 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
                             version,
                             order.digest(),
                             {order.sources().begin(), order.sources().end()},
-                            order.for_drain(),
                             [this, answer](bool published) {
                               traffic_.repairs += published ? 1 : 0;
                               answer(published);

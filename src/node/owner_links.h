@@ -77,6 +77,7 @@ class OwnerLinks {
   std::vector<Attachment> shards_;
 
   transfer::ConnectionPool connections_;
+  transfer::Dispatcher dispatcher_;
   Repairer repairer_;
   RelayPuller relay_puller_;
 };

@@ -58,31 +58,22 @@ void ReadAnswer::Gather() {
   }
 }
 
-wire::Progress ReadAnswer::Send(io::Stream& stream, Time now) {
-  size_t room = window_ ? window_->Room() : SIZE_MAX;
-  if (room == 0) return wire::Progress::kWait;
+wire::Progress ReadAnswer::Send(io::Stream& stream) {
   if (buffers_.empty()) Gather();
   if (buffers_.empty()) return source_->ended() ? wire::Progress::kFailed : wire::Progress::kWait;
-  io::Moved moved = header_.lent() ? stream.Lend(buffers_.next(room)) : stream.Write(buffers_.next(room));
+  io::Moved moved = header_.lent() ? stream.Lend(buffers_.next()) : stream.Write(buffers_.next());
   if (moved.closed) return wire::Progress::kFailed;
   buffers_.Consume(moved.bytes);
-  if (window_) window_->Sent(moved.bytes, now);
   return sent() ? wire::Progress::kDone : wire::Progress::kWait;
 }
 
-bool ReadAnswer::Received(uint64_t bytes, Duration held, Time now) {
-  if (window_) window_->Received(bytes, held, now);
-  return std::exchange(awaiting_receipt_, false);
-}
-
 void ReadAnswer::WhenSendable(io::Loop& loop, io::Stream& stream, io::Callback callback) {
-  awaiting_receipt_ = window_ && window_->Room() == 0;
-  if (awaiting_receipt_) return;
   if (!header_.filling() || !buffers_.empty()) return stream.WhenWritable(std::move(callback));
   // Across a link each part goes on at once, to keep the link busy. Within a host, several go together.
+  const uint64_t together = stream.crosses_link() ? 0 : kBytesPerWaking;
   SpanWalk ahead = walk_;
   size_t part = NextPart();
-  for (uint64_t bytes = 0; !window_ && bytes < kBytesPerWaking && !ahead.done();) {
+  for (uint64_t bytes = 0; bytes < together && !ahead.done();) {
     const Span span = ahead.Next();
     bytes += span.length;
     if (!source_->ready(span.part)) part = span.part;

@@ -5,7 +5,6 @@
 
 #include "io/buffer_list.h"
 #include "node/span_source.h"
-#include "transfer/send_window.h"
 #include "wire/framing.h"
 #include "wire/read_format.h"
 
@@ -23,14 +22,8 @@ class ReadAnswer {
   ReadAnswer(const ReadAnswer&) = delete;
 
   // Sends a turn's worth. kWait means: call WhenSendable.
-  wire::Progress Send(io::Stream& stream, Time now);
+  wire::Progress Send(io::Stream& stream);
   void WhenSendable(io::Loop& loop, io::Stream& stream, io::Callback callback);
-
-  // For an answer whose header says that it is windowed. Received is true if it was waiting for that.
-  void UseWindow(transfer::LinkGauge& gauge, Time now, uint64_t weight) {
-    window_.emplace(gauge, now, weight);
-  }
-  bool Received(uint64_t bytes, Duration held, Time now);
 
   bool sent() const { return buffers_.empty() && walk_.done(); }
 
@@ -44,8 +37,6 @@ class ReadAnswer {
   std::unique_ptr<SpanSource> source_;
   std::vector<Extent> extents_;
   SpanWalk<Extent> walk_;
-  std::optional<transfer::SendWindow> window_;
-  bool awaiting_receipt_ = false;
   io::BufferList buffers_;
   std::deque<uint32_t> residues_;  // Those in `buffers_`.
 };

@@ -5,15 +5,8 @@
 namespace rangewell::node {
 namespace {
 
-constexpr Duration kPatience = 300ms;  // Longer than TCP's first retransmission timeout.
-// If this node vanishes, the source keeps its copy pinned for this long. A slower pull takes more fetches.
-constexpr Duration kPullTimeout = 10s;
 constexpr Duration kCoolAfter = 40s;
 constexpr Duration kCoolingInterval = 1s;
-
-// The parent's own order may still be on its way to it.
-constexpr int kMostEarlyTries = 4;
-constexpr Duration kFirstEarlyPause = 4ms;
 
 // One that relieves a hot holder does more good than one that spares a reader's link.
 constexpr Duration kHotDisplacesAfter = 3s;
@@ -25,8 +18,13 @@ Time DisplacesIdleSince(wire::Spread::Reason reason, Time now) {
 
 }  // namespace
 
-RelayPuller::RelayPuller(transfer::ConnectionPool& connections, RelayShelf& shelf)
-    : connections_(connections), loop_(connections.loop()), shelf_(shelf), cool_timer_(loop_.NewTimer()) {}
+RelayPuller::RelayPuller(transfer::ConnectionPool& connections, transfer::Dispatcher& dispatcher,
+                         RelayShelf& shelf)
+    : connections_(connections),
+      dispatcher_(dispatcher),
+      loop_(connections.loop()),
+      shelf_(shelf),
+      cool_timer_(loop_.NewTimer()) {}
 
 bool RelayPuller::Open(const wire::Order& order) {
   Manifest::Ptr manifest = Manifest::Parse(order.manifest());
@@ -50,79 +48,24 @@ bool RelayPuller::Open(const wire::Order& order) {
 }
 
 void RelayPuller::Drop(const Version& version) {
-  jobs_.erase(version);
+  fills_.erase(version);
   shelf_.Drop(version);
 }
 
 void RelayPuller::Pull(const Version& version) {
   auto relay = shelf_.Peek(version);
   if (!relay) return;
-  Job& job = jobs_[version];
-  if (job.relay == relay) return;  // It looks for more when it has finished this batch.
-  job = {.relay = std::move(relay), .pause = loop_.NewTimer()};
-  NextBatch(job);
-}
-
-void RelayPuller::NextBatch(Job& job) {
-  job.excerpt = job.relay->TakeWanted();
-  if (!job.excerpt) {
-    jobs_.erase(Version(job.relay->terms().version));
+  // A fill that is under way looks for more when it has finished.
+  if (const auto running = fills_.find(version);
+      running != fills_.end() && &running->second->relay() == relay.get())
     return;
-  }
-  job.missing = job.excerpt->Pieces();
-  job.verified_to = job.missing.front().offset;
-  Fetch(job);
-}
-
-void RelayPuller::Fetch(Job& job) {
-  const Relay::Terms& terms = job.relay->terms();
-  if (job.source == terms.sources.size()) {
-    shelf_.Lose(*job.relay);
-    jobs_.erase(Version(terms.version));
-    return;
-  }
-  job.fetch = std::make_unique<transfer::Fetch>(
-      connections_,
-      transfer::FetchRequest{
-          .node = terms.sources[job.source],
-          .version = terms.version,
-          .manifest = terms.manifest,
-          .pieces = job.missing,
-          .deadline = loop_.Now() + kPullTimeout,
-          .patience = kPatience,
-          .insist = true,
-          .relay_depth = terms.depth,
-          .background = true,
-          .at_leisure = terms.at_leisure && !job.relay->awaited(),
-          .on_verified = [&job](uint64_t offset) { PassOn(job, offset); },
-          .on_residue = [&job](size_t part, uint32_t residue) { job.excerpt->SetResidue(part, residue); }},
-      [this, &job](const transfer::FetchResult& result) { Fetched(job, result); });
-}
-
-void RelayPuller::PassOn(Job& job, uint64_t verified_to) {
-  if (verified_to <= job.verified_to) return;
-  job.relay->Verified(*job.excerpt, std::exchange(job.verified_to, verified_to), verified_to);
-}
-
-void RelayPuller::Fetched(Job& job, const transfer::FetchResult& result) {
-  job.fetch.reset();
-  PassOn(job, result.verified_to);
-  transfer::DropBefore(result.verified_to, job.missing);
-  if (job.missing.empty()) return NextBatch(job);
-  // Only the relay just below a stalled one should turn elsewhere. Asking again shows if that is this one.
-  if (result.waited_on_relay()) return Fetch(job);
-  if (result.outcome == transfer::FetchResult::kBroken && result.verified_to > 0) return Fetch(job);
-  if (result.outcome == transfer::FetchResult::kLacks && job.source == 0 &&
-      job.early_tries < kMostEarlyTries) {
-    return job.pause->Set(loop_.Now() + kFirstEarlyPause * (1 << job.early_tries++),
-                          [this, &job] { Fetch(job); });
-  }
-  const Relay::Terms& terms = job.relay->terms();
-  const std::string& failed = terms.sources[job.source++];
-  if (result.outcome != transfer::FetchResult::kCorrupt) return Fetch(job);
-  job.recheck = std::make_unique<transfer::Inquiry>(connections_, failed,
-                                                    wire::RecheckMessage(terms.version, result.failed_part),
-                                                    kPatience, [this, &job](wire::Verdict*) { Fetch(job); });
+  std::shared_ptr<Excerpt> wanted = relay->TakeWanted();
+  if (!wanted) return;
+  fills_[version] = std::make_unique<RelayFill>(connections_, dispatcher_, relay, std::move(wanted),
+                                                [this, relay](bool filled) {
+                                                  if (!filled) shelf_.Lose(*relay);
+                                                  fills_.erase(relay->terms().version);
+                                                });
 }
 
 void RelayPuller::Cool() {

@@ -3,16 +3,15 @@
 
 #include <map>
 
+#include "node/relay_fill.h"
 #include "node/relay_shelf.h"
-#include "transfer/fetch.h"
-#include "transfer/inquiry.h"
 
 namespace rangewell::node {
 
 // Lives on the node's first loop.
 class RelayPuller {
  public:
-  RelayPuller(transfer::ConnectionPool& connections, RelayShelf& shelf);
+  RelayPuller(transfer::ConnectionPool& connections, transfer::Dispatcher& dispatcher, RelayShelf& shelf);
 
   // Carries out an order to relay. False if it is malformed or there is no room.
   bool Open(const wire::Order& order);
@@ -20,28 +19,13 @@ class RelayPuller {
   void Drop(const Version& version);
 
  private:
-  struct Job {
-    std::shared_ptr<Relay> relay;
-    std::shared_ptr<Excerpt> excerpt;
-    uint64_t verified_to = 0;
-    std::vector<transfer::Piece> missing;
-    size_t source = 0;
-    int early_tries = 0;
-    std::unique_ptr<transfer::Fetch> fetch;
-    std::unique_ptr<transfer::Inquiry> recheck;
-    std::unique_ptr<io::Timer> pause;
-  };
-
-  void NextBatch(Job& job);
-  void Fetch(Job& job);
-  void Fetched(Job& job, const transfer::FetchResult& result);
-  static void PassOn(Job& job, uint64_t verified_to);
   void Cool();
 
   transfer::ConnectionPool& connections_;
+  transfer::Dispatcher& dispatcher_;
   io::Loop& loop_;
   RelayShelf& shelf_;
-  std::map<Version, Job> jobs_;
+  std::map<Version, std::unique_ptr<RelayFill>> fills_;
   std::unique_ptr<io::Timer> cool_timer_;
 };
 

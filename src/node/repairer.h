@@ -5,25 +5,23 @@
 #include <functional>
 
 #include "node/store.h"
-#include "transfer/fetch.h"
+#include "transfer/download.h"
 #include "transfer/manifest_search.h"
 
 namespace rangewell::node {
 
-// It copies one object at a time. Across a link a copy gives way to reads by itself (see SendWindow). Within
-// a host it does not, so there it rests in between.
-class Repairer {
+// It copies one object at a time, at a priority that gives way to reads.
+class Repairer final : transfer::Download::Observer {
  public:
   struct Job {
     std::string key;
     Version version;
     std::string digest;
     std::vector<std::string> sources;
-    bool for_drain = false;  // An operator is waiting, so there is no rest after it.
     std::function<void(bool published)> done;
   };
 
-  Repairer(transfer::ConnectionPool& connections, Store& store);
+  Repairer(transfer::ConnectionPool& connections, transfer::Dispatcher& dispatcher, Store& store);
 
   void Add(Job job);
 
@@ -35,28 +33,26 @@ class Repairer {
     std::unique_ptr<transfer::ManifestSearch> search;
     Manifest::Ptr manifest;
     Pin object;
-    std::vector<transfer::Piece> missing;
+    std::vector<transfer::Piece> pieces;
     size_t marked_parts = 0;
-    size_t next_source = 0;
-    bool gave_way = false;
-    std::unique_ptr<transfer::Fetch> fetch;
-    std::unique_ptr<transfer::Inquiry> recheck;
+    std::optional<transfer::Download> download;
   };
 
   void StartNext();
   void Allocate(Manifest::Ptr manifest);
-  void FetchFromNextSource();
-  void Fetched(const transfer::FetchResult& result);
-  void MarkUpTo(uint64_t offset);
   void Finish(bool published);
 
+  void OnFetched(const std::string&, const transfer::FetchResult&) override {}
+  void OnOutOfSources() override { copy_->download->Stop(); }
+  void OnVerified(uint64_t offset) override;
+  void OnEnd(transfer::Download::Ending ending) override;
+
   transfer::ConnectionPool& connections_;
-  io::Loop& loop_;
+  transfer::Dispatcher& dispatcher_;
   Store& store_;
   std::deque<Job> jobs_;
   std::unique_ptr<Copy> copy_;  // Of the first job.
-  Time started_;
-  std::unique_ptr<io::Timer> rest_;
+  std::unique_ptr<io::Timer> next_timer_;
 };
 
 }  // namespace rangewell::node

@@ -11,28 +11,6 @@ constexpr Duration kMaxIdleTime = 120s;  // Longer than clients keep a connectio
 constexpr Duration kReceiptInterval = 50ms;
 constexpr char kNoRoom[] = "its memory is taken by transfers under way";
 
-// With this much of one version still to send, a further reader is better off at a relay.
-constexpr Duration kCrowdedFrom = 25ms;
-
-// A read that takes longer than this on an idle link gives way to shorter ones.
-constexpr Duration kBulkFrom = 30ms;
-// A copy to another node gives way less: a branch of a crowd may be waiting for it, or an object may be down
-// to its last replica.
-constexpr uint64_t kCopyWeight = 4;
-
-std::optional<wire::Answer> ReasonToRefuse(const wire::Read& read, const Outflow::Outlook& outlook) {
-  if (read.background()) return std::nullopt;
-  if (!read.insist() && outlook.same_version > kCrowdedFrom) return wire::CROWDED;
-  // Reads that come after it will delay it about as much again. While refusals keep coming, the readers'
-  // links are probably full as well, and only a short queue here leaves time for theirs.
-  if (outlook.measured &&
-      (outlook.overloaded ? 10 : 2) * outlook.delay > wire::FromMicros(read.time_left_us()))
-    return wire::BUSY;
-  if (read.most_delay_us() != 0 && outlook.delay > wire::FromMicros(read.most_delay_us()))
-    return wire::LOADED;
-  return std::nullopt;
-}
-
 }  // namespace
 
 Session::Session(Worker& worker, uint64_t id, wire::Door::Entrant entrant, std::optional<Local> local)
@@ -104,10 +82,14 @@ void Session::RefuseRequest(const wire::Request& request) {
 void Session::StartRead(const wire::Read& read) {
   Time now = loop_.Now();
   CloseAt(now + wire::FromMicros(read.time_left_us()));
+  // The reader has already given up on a request that waited this long for a processor.
+  if (stream_->since_arrival() >= wire::FromMicros(read.time_left_us())) return RefuseRead(wire::BUSY);
   Version version = wire::VersionOf(read.version());
-  // A repair copies an object whether or not anybody wants it.
-  const bool repair = read.background() && read.relay_depth() == 0;
-  Pin replica = repair ? worker_.store().Peek(version) : worker_.store().Use(version);
+  // A read is one use of its object, however many requests it makes. A repair is none, since it copies an
+  // object whether or not anybody wants it.
+  RecentReads& recent_reads = worker_.outflow().reads();
+  const bool is_use = !recent_reads.Contains(read.read_id()) && !(read.copy() && read.relay_depth() == 0);
+  Pin replica = is_use ? worker_.store().Use(version) : worker_.store().Peek(version);
   auto relay = replica ? nullptr : worker_.store().relays().Peek(version);
   if (relay && read.relay_depth() != 0 && read.relay_depth() <= relay->terms().depth) relay.reset();
   if (!replica && !relay) return RefuseRead(wire::MISS);
@@ -121,12 +103,11 @@ void Session::StartRead(const wire::Read& read) {
 
   wire::ReadHeader header{.answer = wire::OK};
   if (remote()) {
-    const Outflow::Outlook& outlook = transfer_.emplace(worker_.outflow(), version, bytes).outlook();
-    if (auto refusal = ReasonToRefuse(read, outlook)) return RefuseRead(*refusal);
-    bool bulk = worker_.outflow().gauge().TimeFor(bytes) >
-                (read.background() ? transfer::LinkGauge::kBrief : kBulkFrom);
-    header.flags = wire::ReadHeader::kCrossesLink | (outlook.hot ? wire::ReadHeader::kHot : 0) |
-                   (bulk ? wire::ReadHeader::kWindowed : 0);
+    transfer_.emplace(worker_.outflow(), read, bytes);
+    if (transfer_->answer() != wire::OK) return RefuseRead(transfer_->answer());
+    if (transfer_->hot()) header.flags |= wire::ReadHeader::kHot;
+  } else {
+    recent_reads.Add(read.read_id());
   }
   sending_ = replica.get();
   std::unique_ptr<SpanSource> source =
@@ -135,17 +116,12 @@ void Session::StartRead(const wire::Read& read) {
   // A relay that is still filling may fail midway, and would then let go of pages that its reader is using.
   if ((view_ || WorthLending(*extents, *stream_)) && !header.filling() && source->MayLend())
     header.flags |= wire::ReadHeader::kLent;
-  if (header.lent() || header.windowed() || (transfer_ && !transfer_->SpareReceipt()))
+  if (header.lent() || (transfer_ && transfer_->wants_receipt()))
     header.flags |= wire::ReadHeader::kWantsReceipt;
   ++worker_.traffic().reads;
   began_ = now;
   worker_.traffic().bytes_read += bytes;
   answer_ = std::make_unique<ReadAnswer>(header, std::move(source), std::move(*extents));
-  if (header.windowed()) {
-    answer_->UseWindow(worker_.outflow().gauge(), now,
-                       read.background() && !read.at_leisure() ? kCopyWeight : 1);
-    AwaitMessage();
-  }
   SendAnswer();
 }
 
@@ -185,23 +161,14 @@ void Session::AwaitEndOfView() {
 
 void Session::RefuseRead(wire::Answer answer) {
   transfer_.reset();
-  if (answer == wire::BUSY && remote()) worker_.outflow().RefusedAsBusy(loop_.Now());
   ++worker_.traffic().refusals[answer];
   answer_ = std::make_unique<ReadAnswer>(wire::ReadHeader{.answer = static_cast<uint8_t>(answer)});
   SendAnswer();
 }
 
 void Session::Received(const wire::Receipt& receipt) {
-  Duration held_there = wire::FromMicros(receipt.held_us());
-  Duration held = held_there + stream_->since_arrival();
-  bool may_send = answer_->Received(receipt.bytes(), held, loop_.Now());
-  if (!receipt.last()) {
-    AwaitMessage();
-    if (may_send) SendAnswer();
-    return;
-  }
   if (!answer_->sent()) return Close();
-  if (transfer_ && !answer_->header().filling()) transfer_->Delivered(held_there);
+  if (transfer_ && !answer_->header().filling()) transfer_->Delivered(wire::FromMicros(receipt.held_us()));
   BecomeIdle();
 }
 
@@ -213,14 +180,13 @@ bool Session::remote() {
 
 void Session::SendAnswer() {
   if (transfer_) transfer_->Sent(loop_.Now());
-  switch (answer_->Send(*stream_, loop_.Now())) {
+  switch (answer_->Send(*stream_)) {
     case wire::Progress::kWait:
       return answer_->WhenSendable(loop_, *stream_, lifetime_.Guard([this] { SendAnswer(); }));
     case wire::Progress::kFailed:
       return Close();
     case wire::Progress::kDone:
       if (view_) deadline_->Cancel();
-      if (answer_->header().windowed()) return;  // It is already waiting for receipts.
       return answer_->header().wants_receipt() ? AwaitMessage() : BecomeIdle();
   }
 }
@@ -241,6 +207,7 @@ void Session::StartWrite(const wire::Write& write) {
   write_ = std::make_unique<IncomingWrite>(store, written_version_, std::move(object));
   // Even a writer with no window needs signs of life, since its kernel may take the bytes long before we do.
   receipt_interval_ = write.windowed() ? 0s : kReceiptInterval;
+  timed_write_ = write.timed();
   last_receipt_ = began_ = loop_.Now();
   ReceiveWrite();
 }
@@ -253,7 +220,7 @@ void Session::ReceiveWrite() {
   if (progress == wire::Progress::kDone) return AwaitMessage();
   if (write_->received() != before && loop_.Now() - last_receipt_ >= receipt_interval_) {
     last_receipt_ = loop_.Now();
-    writer_.Add(wire::ReceiptMessage(write_->received(), stream_->since_arrival(), /*last=*/false));
+    writer_.Add(wire::ReceiptMessage(write_->received(), stream_->since_arrival()));
     SendWhileReading();
   }
   stream_->WhenReadable([this] { ReceiveWrite(); });
@@ -266,6 +233,7 @@ void Session::SendWhileReading() {
 
 void Session::Seal(wire::Seal& seal) {
   auto write = std::move(write_);
+  if (timed_write_) writer_.Add(wire::ReceiptMessage(write->received(), stream_->since_arrival()));
   Manifest::Ptr manifest = Manifest::Parse(std::move(*seal.mutable_manifest()));
   if (!manifest || !write->Matches(*manifest)) {
     ++worker_.traffic().corrupt_writes;

@@ -76,6 +76,7 @@ class Session {
   Time began_;  // Of the read or write.
   Duration receipt_interval_{};
   Time last_receipt_;
+  bool timed_write_ = false;
   // The latest write, which is withdrawn if the writer goes away before it is published.
   Version written_version_;
   std::weak_ptr<StoredObject> written_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "transfer/inquiry.h"
 #include "wire/dial.h"
 
 namespace rangewell::transfer {
@@ -10,6 +11,8 @@ namespace {
 
 constexpr Duration kMaxIdleTime = 60s;
 constexpr size_t kMostHandshakes = 4;  // With one node.
+constexpr size_t kMaxTold = 64;
+constexpr Duration kTellTimeout = 1s;
 
 }  // namespace
 
@@ -81,6 +84,15 @@ ConnectionPool::ConnectionPool(io::Loop& loop, access::CredentialsPtr credential
       local_nodes_(local_nodes),
       serve_timer_(loop.NewTimer()),
       timer_(loop.NewTimer()) {}
+
+ConnectionPool::~ConnectionPool() = default;
+
+void ConnectionPool::Tell(const std::string& node, wire::Message message) {
+  if (told_.size() >= kMaxTold) return;
+  const auto place = told_.emplace(told_.end());
+  *place = std::make_unique<Inquiry>(*this, node, std::move(message), kTellTimeout,
+                                     [this, place](wire::Verdict*) { told_.erase(place); });
+}
 
 bool ConnectionPool::HasIdle(const std::string& node) const {
   auto found = by_node_.find(node);

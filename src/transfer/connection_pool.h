@@ -18,6 +18,7 @@
 namespace rangewell::transfer {
 
 class ConnectionPool;
+class Inquiry;
 
 // Resets the connection when destroyed, which tells the node at once to forget what was under way on it.
 class Connection {
@@ -78,8 +79,12 @@ class ConnectionPool {
   // With `local_nodes`, connections to the nodes on this host share their memory.
   ConnectionPool(io::Loop& loop, access::CredentialsPtr credentials, size_t max_idle,
                  LocalNodes* local_nodes = nullptr);
+  ~ConnectionPool();
 
   io::Loop& loop() const { return loop_; }
+
+  // Sends a message whose answer nobody waits for, unless very many are under way.
+  void Tell(const std::string& node, wire::Message message);
 
   // Whether a transfer to `node` should Wait, instead of calling Take.
   bool MustWait(const std::string& node) const;
@@ -124,6 +129,7 @@ class ConnectionPool {
   std::list<Idle> idle_;  // Oldest first, here and in `by_node_`.
   std::unordered_map<std::string, std::vector<std::list<Idle>::iterator>> by_node_;
   std::unique_ptr<io::Timer> timer_;
+  std::list<std::unique_ptr<Inquiry>> told_;  // Last, since they hold connections.
 };
 
 }  // namespace rangewell::transfer

@@ -26,8 +26,7 @@ class Contact {
   bool open() const { return connection_ != nullptr; }
   Connection* operator->() const { return connection_.get(); }
 
-  // Gives the length of the silence that this ends.
-  Duration Heard(Time now) { return now - std::exchange(last_heard_, now); }
+  void Heard(Time now) { last_heard_ = now; }
   // For signs of life that come before the answer.
   void ShookHands(Time when);
   bool shook_hands() const { return shook_hands_; }

@@ -12,12 +12,12 @@ constexpr size_t kBatchSpans = io::Stream::kMaxBuffers / 2 - 1;
 constexpr size_t kUsualSpans = 128;
 // After this much, the loop's other transfers get a turn.
 constexpr size_t kBytesPerTurn = 1 * kMiB;
-// If a node's machine lost power, all idle connections to it are dead, and each would cost a longer wait than
-// the last. A shorter silence than this may be mere load, which new connections would add to.
+// If a node's machine lost power, all idle connections to it are dead, and each would cost another wait. A
+// shorter silence than this may be mere load, which new connections would add to.
 constexpr Duration kDeadConnectionAfter = 200ms;
 // After a cut, a new connection gets through sooner than one that TCP has been retrying for longer than this.
 constexpr Duration kLongestHandshake = 1s;
-constexpr Duration kPatienceWithRelay = 200ms;
+constexpr Duration kTimerPrecision = 1ms;
 
 std::vector<Extent> ExtentsOf(std::span<const Piece> pieces) {
   std::vector<Extent> extents;
@@ -36,6 +36,8 @@ std::pair<FetchResult::Outcome, const char*> RefusalOf(uint8_t answer) {
   switch (answer) {
     case wire::LOADED:
       return {FetchResult::kLoaded, ""};
+    case wire::QUEUED:
+      return {FetchResult::kQueued, ""};
     case wire::CROWDED:
       return {FetchResult::kCrowded, ""};
     case wire::MISS:
@@ -58,16 +60,6 @@ wire::Read ReadOf(const Version& version, std::span<const Piece> pieces) {
   return read;
 }
 
-void DropBefore(uint64_t offset, std::vector<Piece>& pieces) {
-  auto first =
-      std::ranges::partition_point(pieces, [offset](const Piece& piece) { return piece.end() <= offset; });
-  pieces.erase(pieces.begin(), first);
-  if (!pieces.empty() && pieces.front().offset < offset) {
-    Piece& piece = pieces.front();
-    piece = {offset, piece.end() - offset, piece.into + (offset - piece.offset)};
-  }
-}
-
 Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(FetchResult)> done)
     : loop_(pool.loop()),
       request_(std::move(request)),
@@ -78,7 +70,7 @@ Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(Fetc
       began_(contact_.last_heard()),
       timer_(loop_.NewTimer()) {
   contact_.Open([this] { Ask(); });
-  WatchForSilence();
+  CheckAt(request_.check_at);
   batch_.reserve(kUsualSpans);
   buffers_.Reserve(2 * kUsualSpans);
   buffers_.Add(&header_, sizeof header_);
@@ -86,12 +78,13 @@ Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(Fetc
 }
 
 void Fetch::Ask() {
-  shaking_hands_ = false;
+  shaking_hands_ = asked_ = false;
   wire::Message message;
   wire::Read& read = *message.mutable_read() = ReadOf(request_.version, request_.pieces);
+  read.set_read_id(request_.read_id);
+  read.set_read_bytes(request_.read_bytes);
   read.set_most_delay_us(wire::ToMicros(request_.most_delay));
-  read.set_background(request_.background);
-  read.set_at_leisure(request_.at_leisure);
+  read.set_copy(request_.copy);
   read.set_insist(request_.insist);
   read.set_relay_depth(request_.relay_depth);
   read.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));
@@ -104,6 +97,7 @@ void Fetch::SendAndWait() {
   if (contact_->writer.Flush(*contact_->stream) == wire::Progress::kWait) {
     contact_->stream->WhenWritable(lifetime_.Guard([this] { SendAndWait(); }));
   } else {
+    if (!std::exchange(asked_, true)) result_.timing.sent = loop_.Now();
     contact_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
   }
   contact_->CheckOpened();
@@ -130,20 +124,24 @@ void Fetch::ExpectMore() {
 }
 
 void Fetch::Receive() {
+  Reply& timing = result_.timing;
+  if (timing.bytes == 0) {
+    timing.first_byte = loop_.Now();
+    opening_took_ = contact_.last_heard() - began_;
+  }
   for (size_t this_turn = 0; this_turn < kBytesPerTurn;) {
     io::Moved moved = contact_->stream->Read(buffers_.next());
     if (moved.closed) return Broke();
     if (moved.bytes == 0) break;
-    result_.longest_silence = std::max(result_.longest_silence, contact_.Heard(loop_.Now()));
+    timing.last_byte = loop_.Now();
+    timing.last_held = contact_->stream->since_arrival();
+    if (timing.bytes == 0) timing.first_held = timing.last_held - (timing.last_byte - timing.first_byte);
+    contact_.Heard(timing.last_byte);
     this_turn += moved.bytes;
     if (!Absorb(moved.bytes)) return;
     if (!buffers_.empty()) break;
     if (walk_.done()) return Finish(FetchResult::kDone);
     ExpectMore();
-  }
-  if (result_.header && header_.windowed() && receipted_ != result_.bytes_received) {
-    receipted_ = result_.bytes_received;
-    contact_->writer.Add(wire::ReceiptMessage(receipted_, contact_->stream->since_arrival(), /*last=*/false));
   }
   SendAndWait();
 }
@@ -151,7 +149,7 @@ void Fetch::Receive() {
 // False if the Fetch has finished.
 bool Fetch::Absorb(size_t bytes) {
   buffers_.Consume(bytes);
-  result_.bytes_received += bytes;
+  result_.timing.bytes += bytes;
   unchecked_bytes_ += bytes;
   if (!result_.header) {
     if (unchecked_bytes_ < sizeof header_) return true;
@@ -183,11 +181,7 @@ bool Fetch::Absorb(size_t bytes) {
 bool Fetch::AbsorbHeader() {
   unchecked_bytes_ -= sizeof header_;
   result_.header = header_;
-  if (header_.answer == wire::OK) {
-    if (header_.filling())
-      request_.patience += std::min(kPatienceWithRelay, (request_.deadline - contact_.last_heard()) / 4);
-    return true;
-  }
+  if (header_.answer == wire::OK) return true;
   auto [outcome, error] = RefusalOf(header_.answer);
   result_.error = error;
   Finish(outcome);
@@ -195,42 +189,51 @@ bool Fetch::AbsorbHeader() {
 }
 
 void Fetch::Broke() {
-  if (result_.bytes_received == 0 && contact_.Reopen()) return Ask();
+  if (result_.timing.bytes == 0 && contact_.Reopen()) return Ask();
   result_.error = contact_->stream->error();
   Finish(contact_->stream->denied() ? FetchResult::kDenied : FetchResult::kBroken);
 }
 
-void Fetch::WatchForSilence() {
-  timer_->Set(contact_.last_heard() + request_.patience, [this] {
-    contact_.CatchUp();
-    // The silence may be ours: this thread could have been too busy to look.
-    auto alive = lifetime_.Watch();
-    if (contact_.open() && contact_->writer.queued() == 0) Receive();
-    if (alive.expired()) return;
-    if (loop_.Now() - contact_.last_heard() < request_.patience) return WatchForSilence();
-    result_.longest_silence = request_.patience;
-    if (contact_.open() && ConnectionSeemsDead()) contact_.CloseIdle();
-    Finish(FetchResult::kSilent);
-  });
+void Fetch::CheckAt(Time when) {
+  if (when < kNever) timer_->Set(when, [this, when] { Check(when); });
+}
+
+void Fetch::Check(Time due) {
+  // The delay may be ours: this thread could have been too busy to look.
+  held_up_ += std::max<Duration>(0s, loop_.Now() - due - kTimerPrecision);
+  contact_.CatchUp();
+  const auto alive = lifetime_.Watch();
+  if (contact_.open() && contact_->writer.queued() == 0) Receive();
+  if (alive.expired()) return;
+  if (result_.timing.bytes == 0) opening_took_ = contact_.last_heard() - began_;
+  const Ruling ruling = request_.on_late({.bytes = result_.timing.bytes,
+                                          .last_byte = contact_.last_heard(),
+                                          .excused = opening_took_ + held_up_,
+                                          .answered = result_.timing.bytes > 0 || contact_.shook_hands(),
+                                          .filling = result_.header && header_.filling()});
+  if (!ruling.abort) return CheckAt(ruling.check_at);
+  if (contact_.open() && ConnectionSeemsDead()) contact_.CloseIdle();
+  Finish(FetchResult::kOverdue);
 }
 
 bool Fetch::HandshakeMayFinish() const { return loop_.Now() - contact_->dialed < kLongestHandshake; }
 
 bool Fetch::ConnectionSeemsDead() const {
-  if (!contact_->reused || result_.bytes_received > 0) return false;
-  return contact_->stream->opening() ? !HandshakeMayFinish() : request_.patience >= kDeadConnectionAfter;
+  if (!contact_->reused || result_.timing.bytes > 0) return false;
+  return contact_->stream->opening() ? !HandshakeMayFinish()
+                                     : loop_.Now() - contact_.last_heard() >= kDeadConnectionAfter;
 }
 
 void Fetch::ReleaseConnection(FetchResult::Outcome outcome) {
   if (outcome == FetchResult::kDone && header_.wants_receipt()) {
-    contact_->writer.Add(
-        wire::ReceiptMessage(result_.bytes_received, contact_->stream->since_arrival(), /*last=*/true));
+    contact_->writer.Add(wire::ReceiptMessage(result_.timing.bytes, contact_->stream->since_arrival()));
   }
   bool refused = outcome == FetchResult::kLacks || outcome == FetchResult::kBusy ||
-                 outcome == FetchResult::kCrowded || outcome == FetchResult::kLoaded;
+                 outcome == FetchResult::kCrowded || outcome == FetchResult::kLoaded ||
+                 outcome == FetchResult::kQueued;
   // A handshake is left to finish, or reads that cannot wait for one would start them for ever.
   bool unasked = contact_->stream->opening() && (outcome == FetchResult::kCancelled ||
-                                                 (outcome == FetchResult::kSilent && HandshakeMayFinish()));
+                                                 (outcome == FetchResult::kOverdue && HandshakeMayFinish()));
   if (unasked) contact_->writer = {};
   if ((outcome == FetchResult::kDone || (refused && unchecked_bytes_ == 0) || unasked) &&
       contact_->writer.Flush(*contact_->stream) == wire::Progress::kDone) {
@@ -241,8 +244,6 @@ void Fetch::ReleaseConnection(FetchResult::Outcome outcome) {
 void Fetch::Finish(FetchResult::Outcome outcome) {
   lifetime_.Renew();
   timer_->Cancel();
-  result_.took = contact_.last_heard() - began_;
-  result_.shook_hands = contact_.shook_hands();
   if (contact_.open()) ReleaseConnection(outcome);
   contact_.Close();
   result_.outcome = outcome;

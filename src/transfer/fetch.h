@@ -8,21 +8,10 @@
 #include "base/part_checker.h"
 #include "io/buffer_list.h"
 #include "transfer/contact.h"
+#include "transfer/job.h"
 #include "wire/read_format.h"
 
 namespace rangewell::transfer {
-
-// A run of an object's bytes, and where it goes.
-struct Piece {
-  uint64_t offset = 0;
-  uint64_t length = 0;
-  std::byte* into = nullptr;
-
-  uint64_t end() const { return offset + length; }
-};
-
-// Removes from sorted `pieces` whatever lies before `offset`.
-void DropBefore(uint64_t offset, std::vector<Piece>& pieces);
 
 // The request for sorted `pieces` of a version.
 wire::Read ReadOf(const Version& version, std::span<const Piece> pieces);
@@ -31,14 +20,17 @@ struct FetchRequest {
   std::string node;
   Version version;
   Manifest::Ptr manifest;
-  std::span<const Piece> pieces;  // Sorted and disjoint. They outlive the Fetch.
+  std::vector<Piece> pieces;  // Sorted and disjoint.
   Time deadline;
-  Duration patience;    // How long the node may send nothing before the Fetch gives up.
-  bool insist = false;  // These five are as in wire::Read.
-  uint32_t relay_depth = 0;
+  uint64_t read_id = 0;  // These six are as in wire::Read.
+  uint64_t read_bytes = 0;
   Duration most_delay{};
-  bool background = false;
-  bool at_leisure = false;
+  bool insist = false;
+  bool copy = false;
+  uint32_t relay_depth = 0;
+  // If the Fetch has not ended at this time, it asks `on_late` whether to go on, and when to ask again.
+  Time check_at = kNever;
+  std::function<Ruling(const Progress&)> on_late = {};
   // If set, is told whenever every piece's bytes before `offset` have been verified.
   std::function<void(uint64_t offset)> on_verified = {};
   // If set, is given the residue of each partly read part that has passed its check.
@@ -52,24 +44,25 @@ struct FetchResult {
     kBusy,
     kCrowded,
     kLoaded,
+    kQueued,
     kDenied,
-    kBroken,  // No connection, or it closed.
-    kSilent,
+    kBroken,   // No connection, or it closed.
+    kOverdue,  // `on_late` aborted it.
     kCorrupt,  // A part failed its check.
     kCancelled,
   };
 
   Outcome outcome = kCancelled;
   uint64_t verified_to = 0;  // Whatever the outcome, the pieces' bytes before this offset are good.
-  uint64_t bytes_received = 0;
   size_t failed_part = 0;
   std::optional<wire::ReadHeader> header;
-  bool shook_hands = false;  // Meanwhile the node finished a handshake, or let the line for connections move.
-  Duration longest_silence{};
-  Duration took{};
+  Reply timing;  // Its bytes and times are set.
   std::string error;
 
-  bool waited_on_relay() const { return outcome == kSilent && header && header->filling(); }
+  // Whether asking the same node again would be in vain, at least for now.
+  bool rules_out_node() const {
+    return outcome != kDone && outcome != kQueued && outcome != kOverdue && outcome != kCancelled;
+  }
 };
 
 // Writes to the pieces only until it calls `done` or is destroyed. `done` may destroy it; `on_verified`
@@ -94,7 +87,8 @@ class Fetch {
   bool Absorb(size_t bytes);
   bool AbsorbHeader();
   void Broke();
-  void WatchForSilence();
+  void CheckAt(Time when);
+  void Check(Time due);
   bool HandshakeMayFinish() const;
   bool ConnectionSeemsDead() const;
   void ReleaseConnection(FetchResult::Outcome outcome);
@@ -115,8 +109,10 @@ class Fetch {
   size_t unchecked_bytes_ = 0;   // Received, but not yet a whole span.
 
   bool shaking_hands_ = false;
-  uint64_t receipted_ = 0;
+  bool asked_ = false;  // The whole request has been written.
   const Time began_;
+  Duration opening_took_{};  // Until the first byte, the time in which the connection was getting ready.
+  Duration held_up_{};       // By which this thread has been late to look.
   std::unique_ptr<io::Timer> timer_;
   Lifetime lifetime_;
 };

@@ -8,14 +8,18 @@ namespace {
 
 // Checksummed and then sent while still in the processor's cache. Other transfers get a turn in between.
 constexpr size_t kBatchBytes = 256 * kKiB;
+constexpr uint64_t kAlignment = 1 * kKiB;
 
 }  // namespace
 
-Upload::Upload(ConnectionPool& pool, UploadRequest request, Done done)
+Upload::Upload(ConnectionPool& pool, Dispatcher& dispatcher, UploadRequest request, Done done)
     : loop_(pool.loop()),
+      dispatcher_(dispatcher),
       request_(std::move(request)),
       done_(std::move(done)),
       contact_(pool, request_.node),
+      whole_{0, request_.size},
+      check_timer_(loop_.NewTimer()),
       timer_(loop_.NewTimer()) {
   contact_.Open([this] { Begin(); });
   WatchForSilence();
@@ -23,28 +27,58 @@ Upload::Upload(ConnectionPool& pool, UploadRequest request, Done done)
 
 void Upload::Begin() {
   buffers_ = {};
-  queued_ = next_buffer_ = next_offset_ = 0;
+  queued_ = next_buffer_ = next_offset_ = granted_ = acknowledged_ = 0;
   sealed_ = announced_ = false;
-  window_.reset();
+  lifetime_.Renew();
+  job_.reset();
+  chunks_.clear();
+  check_timer_->Cancel();
+  WatchForSilence();
   contact_->stream->WhenWritable(lifetime_.Guard([this] { Send(); }));
   contact_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
   contact_->CheckOpened();
 }
 
 void Upload::Announce() {
-  announced_at_ = loop_.Now();
-  crosses_link_ = contact_->stream->crosses_link();
-  LinkGauge& gauge = *request_.gauge;
-  if (crosses_link_ && (gauge.TimeFor(request_.size) > LinkGauge::kBrief || gauge.ProbeDue(announced_at_)))
-    window_.emplace(gauge, announced_at_);
+  if (request_.size > 0 && contact_->stream->crosses_link()) {
+    const JobSpec spec{.pieces = {&whole_, 1},
+                       .bytes = request_.size,
+                       .alignment = kAlignment,
+                       .upload = true,
+                       .priority = Priority::kLowest,
+                       .deadline = request_.deadline};
+    job_.emplace(dispatcher_, spec, loop_, lifetime_.Guard([this](Dispatcher::Orders orders) {
+      Obey(std::move(orders));
+      Send();
+    }));
+    const Source node{request_.node};
+    Obey(job_->SetSources({&node, 1}));
+  } else {
+    granted_ = request_.size;
+  }
   wire::Message message;
   wire::Write& write = *message.mutable_write();
   write.set_key(request_.key);
   wire::SetVersion(write.mutable_version(), request_.version);
   write.set_size(request_.size);
   write.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));
-  write.set_windowed(window_.has_value());
+  write.set_windowed(granted_ < request_.size);
+  write.set_timed(job_.has_value());
   contact_->writer.Add(message);
+}
+
+// Grants for one job come in the order of their offsets, but one that was posted may be overtaken.
+void Upload::Obey(Dispatcher::Orders orders) {
+  for (Grant& grant : orders.grants) {
+    const auto begins = [](const Unacknowledged& chunk) { return chunk.grant.chunk.begin; };
+    const auto place = std::ranges::upper_bound(chunks_, grant.chunk.begin, {}, begins);
+    chunks_.insert(place, {std::move(grant)});
+  }
+  for (const Unacknowledged& chunk : chunks_) {
+    if (chunk.grant.chunk.begin == granted_) granted_ = chunk.grant.chunk.end;
+  }
+  if (!chunks_.empty() && !check_timer_->pending() && request_.on_overdue)
+    CheckAt(chunks_.front().grant.check_at);
 }
 
 // A stream that failed is readable, so Receive deals with that.
@@ -54,16 +88,19 @@ void Upload::Send() {
   if (!std::exchange(announced_, true)) Announce();
   wire::Progress progress = wire::Progress::kDone;
   if (sent() < request_.size) {
-    size_t room = window_ ? window_->Room() : SIZE_MAX;
-    if (room == 0) return;  // The next receipt brings it back here.
+    const size_t room = granted_ - sent();
+    if (room == 0) return;  // The next grant brings it back here.
     if (buffers_.empty()) QueueMore();
-    Time now = loop_.Now();
     io::Moved moved = contact_->writer.FlushBefore(stream, buffers_.next(room));
     if (moved.closed) return;
-    if (window_) window_->Sent(moved.bytes, now);
     if (moved.bytes > 0) {
       buffers_.Consume(moved.bytes);
       contact_.Heard(loop_.Now());
+      // A chunk is timed from its last byte, so that this thread's copying does not pass for a queue.
+      for (Unacknowledged& chunk : chunks_) {
+        if (chunk.grant.chunk.end <= sent() && !std::exchange(chunk.sent, true))
+          chunk.timing.sent = loop_.Now();
+      }
       if (request_.on_progress) request_.on_progress();
     }
     if (sent() < request_.size) {
@@ -103,37 +140,61 @@ void Upload::Receive() {
   while (true) {
     switch (contact_->reader.Next(*contact_->stream, message)) {
       case wire::Progress::kWait:
-        if (window_) Send();
+        if (announced_ && !sealed_) Send();
         return contact_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
       case wire::Progress::kFailed:
         if (contact_.Reopen()) return Begin();
         return Finish(contact_->stream->denied() ? wire::DENIED : wire::UNAVAILABLE,
                       contact_->stream->error());
       case wire::Progress::kDone:
-        if (message.has_verdict() && message.verdict().answer() == wire::OK) NoteDelivery();
         if (message.has_verdict()) return Finish(message.verdict().answer(), message.verdict().reason());
-        contact_.Heard(loop_.Now());
-        if (window_)
-          window_->Received(message.receipt().bytes(),
-                            wire::FromMicros(message.receipt().held_us()) + contact_->stream->since_arrival(),
-                            contact_.last_heard());
+        Acknowledged(message.receipt());
         if (contact_->reader.has_buffered()) continue;
         contact_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
-        if (window_) Send();
+        if (announced_ && !sealed_) Send();
         return;
     }
   }
 }
 
-void Upload::NoteDelivery() {
-  if (window_) return window_->Received(request_.size, 0s, loop_.Now());
-  if (crosses_link_) request_.gauge->Saw(request_.size, loop_.Now() - announced_at_);
+void Upload::Acknowledged(const wire::Receipt& receipt) {
+  const Time now = loop_.Now();
+  contact_.Heard(now);
+  acknowledged_ = std::clamp(receipt.bytes(), acknowledged_, sent());
+  while (!chunks_.empty() && chunks_.front().grant.chunk.end <= acknowledged_) {
+    auto [grant, reply, sent] = std::move(chunks_.front());
+    chunks_.pop_front();
+    reply.outcome = Reply::kDelivered;
+    reply.bytes = grant.chunk.bytes;
+    reply.first_byte = reply.last_byte = now;
+    reply.first_held = reply.last_held =
+        wire::FromMicros(receipt.held_us()) + contact_->stream->since_arrival();
+    Obey(job_->OnReply(grant.id, reply));
+  }
+}
+
+void Upload::CheckAt(Time when) {
+  check_timer_->Set(when, [this, when] {
+    const Duration held_up = loop_.Now() - when;
+    const auto alive = lifetime_.Watch();
+    Receive();
+    if (alive.expired() || chunks_.empty()) return;
+    const Grant& oldest = chunks_.front().grant;
+    const Ruling ruling =
+        job_->OnTick(oldest.id, {.bytes = acknowledged_ - std::min(acknowledged_, oldest.chunk.begin),
+                                 .last_byte = contact_.last_heard(),
+                                 .excused = held_up,
+                                 .answered = acknowledged_ > oldest.chunk.begin});
+    if (!ruling.abort) return CheckAt(ruling.check_at);
+    check_timer_->Cancel();
+    std::exchange(request_.on_overdue, nullptr)();
+  });
 }
 
 void Upload::WatchForSilence() {
-  timer_->Set(contact_.last_heard() + request_.patience, [this] {
+  timer_->Set(contact_.last_heard() + request_.idle_timeout, [this] {
     contact_.CatchUp();
-    auto silent = [this] { return loop_.Now() - contact_.last_heard() >= request_.patience; };
+    auto silent = [this] { return loop_.Now() - contact_.last_heard() >= request_.idle_timeout; };
     // The silence may be ours: this thread could have been too busy to look.
     auto alive = lifetime_.Watch();
     if (contact_.open() && silent()) Receive();
@@ -147,7 +208,8 @@ void Upload::WatchForSilence() {
 void Upload::Finish(wire::Answer answer, const std::string& reason) {
   lifetime_.Renew();
   timer_->Cancel();
-  window_.reset();
+  check_timer_->Cancel();
+  job_.reset();
   if (answer != wire::OK) contact_.Close();
   std::exchange(done_, nullptr)(answer, reason);
 }

@@ -1,6 +1,7 @@
 // Sends one replica of a new object to one node, straight from the caller's buffers.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 
@@ -8,7 +9,7 @@
 #include "base/manifest.h"
 #include "io/buffer_list.h"
 #include "transfer/contact.h"
-#include "transfer/send_window.h"
+#include "transfer/dispatcher.h"
 
 namespace rangewell::transfer {
 
@@ -19,10 +20,12 @@ struct UploadRequest {
   std::span<const ConstBuffer> data;  // It and `manifest` outlive the Upload.
   uint64_t size = 0;
   ManifestBuilder* manifest = nullptr;
-  LinkGauge* gauge = nullptr;
   Time deadline;
-  Duration patience;  // How long the node may take nothing and say nothing.
+  Duration idle_timeout;  // How long the node may take nothing and say nothing.
   io::Callback on_progress = {};
+  // Is called at most once, if starting afresh with another node would probably be quicker. The Upload goes
+  // on.
+  io::Callback on_overdue = {};
 };
 
 // The node keeps the replica, unpublished, until the deadline or until the Upload's connection closes. So
@@ -33,7 +36,7 @@ class Upload {
   // `done` may destroy the Upload, and never runs in the constructor.
   using Done = std::function<void(wire::Answer answer, const std::string& reason)>;
 
-  Upload(ConnectionPool& pool, UploadRequest request, Done done);
+  Upload(ConnectionPool& pool, Dispatcher& dispatcher, UploadRequest request, Done done);
 
   // After an OK: leaves the replica to its deadline, since an owner may be about to publish it.
   void Release();
@@ -42,16 +45,26 @@ class Upload {
   uint64_t sent() const { return queued_ - buffers_.bytes(); }
 
  private:
+  // A chunk that the scheduler has granted, and the node has not yet acknowledged.
+  struct Unacknowledged {
+    Grant grant;
+    Reply timing{};
+    bool sent = false;
+  };
+
   void Begin();
   void Announce();
+  void Obey(Dispatcher::Orders orders);
   void Send();
   void QueueMore();
   void Receive();
-  void NoteDelivery();
+  void Acknowledged(const wire::Receipt& receipt);
+  void CheckAt(Time when);
   void WatchForSilence();
   void Finish(wire::Answer answer, const std::string& reason);
 
   io::Loop& loop_;
+  Dispatcher& dispatcher_;
   UploadRequest request_;
   Done done_;
   Contact contact_;
@@ -62,10 +75,14 @@ class Upload {
   size_t next_offset_ = 0;  // and this far into it.
   bool sealed_ = false;
   bool announced_ = false;
-  Time announced_at_;
-  bool crosses_link_ = false;
-  std::optional<SendWindow> window_;  // Unless the node is on this host, or the upload is brief.
 
+  const Piece whole_;
+  std::optional<Dispatcher::Job> job_;  // Unless the node is on this host, where there is no link to share.
+  std::deque<Unacknowledged> chunks_;
+  uint64_t granted_ = 0;  // The bytes before this offset may be sent.
+  uint64_t acknowledged_ = 0;
+
+  std::unique_ptr<io::Timer> check_timer_;
   std::unique_ptr<io::Timer> timer_;
   Lifetime lifetime_;
 };

@@ -146,7 +146,7 @@ void ViewFetch::Finish(Result<View> result) {
 }
 
 void ViewFetch::Release() {
-  contact_->writer.Add(wire::ReceiptMessage(checked_bytes_, 0s, /*last=*/true));
+  contact_->writer.Add(wire::ReceiptMessage(checked_bytes_, 0s));
   if (contact_->writer.Flush(*contact_->stream) == wire::Progress::kDone) contact_.GiveBack();
 }
 

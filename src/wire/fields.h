@@ -30,10 +30,9 @@ inline Message VerdictMessage(Answer answer, std::string reason = {}) {
   return message;
 }
 
-inline Message ReceiptMessage(uint64_t bytes, Duration held, bool last) {
+inline Message ReceiptMessage(uint64_t bytes, Duration held) {
   Message message;
   message.mutable_receipt()->set_bytes(bytes);
-  message.mutable_receipt()->set_last(last);
   message.mutable_receipt()->set_held_us(ToMicros(held));
   return message;
 }

@@ -16,14 +16,10 @@ struct ReadHeader {
   static constexpr uint8_t kWantsReceipt = 1;
   // The version takes much of the node's link, so the reader should ask its owner to spread it.
   static constexpr uint8_t kHot = 2;
-  // The node waits for receipts along the way too: see SendWindow.
-  static constexpr uint8_t kWindowed = 4;
   // The node is a relay that has yet to get some of the parts, so it may fall silent through no fault of its
   // own.
   static constexpr uint8_t kFilling = 8;
-  // The reader is on another host, so the time that the answer takes says something about its link.
-  static constexpr uint8_t kCrossesLink = 16;
-  // The body refers to the node's own pages, which it may reuse once it has the last receipt or the read's
+  // The body refers to the node's own pages, which it may reuse once it has the receipt or the read's
   // deadline has passed. So the reader must not accept bytes that it takes after either.
   static constexpr uint8_t kLent = 32;
 
@@ -31,9 +27,7 @@ struct ReadHeader {
   uint8_t flags = 0;
 
   bool wants_receipt() const { return (flags & kWantsReceipt) != 0; }
-  bool windowed() const { return (flags & kWindowed) != 0; }
   bool filling() const { return (flags & kFilling) != 0; }
-  bool crosses_link() const { return (flags & kCrossesLink) != 0; }
   bool lent() const { return (flags & kLent) != 0; }
   bool hot() const { return (flags & kHot) != 0; }
 };

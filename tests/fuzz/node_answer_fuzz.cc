@@ -53,11 +53,16 @@ void Fuzz(Input input) {
                                .manifest = manifest,
                                .pieces = pieces,
                                .deadline = loop.Now() + 1s,
-                               .patience = 10ms},
+                               .check_at = loop.Now() + 10ms,
+                               .on_late =
+                                   [&](const transfer::Progress& progress) {
+                                     const Time due = progress.last_byte + 10ms;
+                                     return transfer::Ruling{.abort = loop.Now() >= due, .check_at = due};
+                                   }},
                               [&](transfer::FetchResult ended) { result = std::move(ended); });
   RW_CHECK(scheduler.RunUntil([&] { return result.has_value(); }, 1s));
   process->Kill(/*lose_power=*/true);
-  RW_CHECK(!with_token || result->bytes_received == 0);  // This node cannot have proved itself.
+  RW_CHECK(!with_token || result->timing.bytes == 0);  // This node cannot have proved itself.
 
   for (const transfer::Piece& piece : pieces) {
     if (result->outcome == transfer::FetchResult::kDone) RW_CHECK(piece.end() <= result->verified_to);

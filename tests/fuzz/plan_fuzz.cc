@@ -1,6 +1,9 @@
 // The range planner against a model that copies one byte at a time.
+#include <algorithm>
+
 #include "client/plan.h"
 #include "fuzzing.h"
+#include "transfer/chunk_queue.h"
 
 namespace rangewell::fuzz {
 namespace {
@@ -38,8 +41,8 @@ Model Naively(const std::vector<Range>& ranges) {
 }  // namespace
 
 void Fuzz(Input input) {
-  const size_t ways = 1 + input.UpTo(3);
-  const uint64_t stripe = 1 + input.UpTo(99);
+  const size_t alignment = 1 + input.UpTo(15);
+  const uint64_t chunk_bytes = 1 + input.UpTo(99);
   std::vector<std::byte> memory(kMemory, kUnwritten);
   std::vector<Buffer> buffers;
   std::vector<std::byte*> places;  // Of the destination's bytes, in order.
@@ -70,10 +73,18 @@ void Fuzz(Input input) {
   RW_CHECK(plan->end() == model.end && plan->delivered_bytes() == model.total);
   if (plan->end() > kObjectSize) return;
 
-  // Each byte that is wanted is fetched exactly once, by a slice whose pieces are sorted.
+  // Each byte that is wanted is fetched exactly once, by a chunk whose pieces are sorted. Every other chunk
+  // fails halfway, and its rest is queued again.
   std::vector<std::byte*> fetched_into(kObjectSize);
   uint64_t fetched = 0;
-  for (const auto& slice : client::Divide(plan->pieces(), ways, stripe)) {
+  transfer::ChunkQueue queue(plan->pieces(), plan->fetched_bytes(), alignment);
+  for (bool fails = false; !queue.empty(); fails = !fails) {
+    const transfer::Chunk chunk = queue.Take(chunk_bytes);
+    RW_CHECK(chunk.bytes > 0);
+    const uint64_t good_to = fails ? (chunk.begin + chunk.end) / 2 : chunk.end;
+    const uint64_t queued = queue.bytes() + chunk.bytes + fetched;
+    queue.PutBack(chunk, good_to);
+    const auto slice = transfer::PiecesBetween(plan->pieces(), chunk.begin, good_to);
     uint64_t end = 0;
     for (const client::Piece& piece : slice) {
       RW_CHECK(piece.length > 0 && piece.offset >= std::exchange(end, piece.end()));
@@ -81,6 +92,7 @@ void Fuzz(Input input) {
         RW_CHECK(!std::exchange(fetched_into.at(piece.offset + i), piece.into + i));
       fetched += piece.length;
     }
+    RW_CHECK(queued == plan->fetched_bytes() && queue.bytes() + fetched == queued);
   }
   RW_CHECK(fetched == plan->fetched_bytes());
 

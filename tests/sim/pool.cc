@@ -45,9 +45,8 @@ std::byte* NextByteOf(node::Relay& relay, uint64_t& offset) {
     const auto excerpt = relay.Arrived(part);
     if (!excerpt) continue;
     offset = std::max(offset, parts.Begin(part));
-    std::vector<transfer::Piece> pieces = excerpt->Pieces();
-    transfer::DropBefore(offset, pieces);
-    if (pieces.empty() || pieces.front().offset >= parts.End(part)) continue;
+    const auto pieces = transfer::PiecesBetween(excerpt->Pieces(), offset, parts.End(part));
+    if (pieces.empty()) continue;
     offset = pieces.front().offset;
     return pieces.front().into;
   }
@@ -69,7 +68,7 @@ Pool::Pool(uint64_t seed, PoolShape shape)
     Add(nodes_, Program::Role::kNode, "node", i, 7410);
     nodes_.back().domain = "rack" + std::to_string(shape.domains ? i % shape.domains : i);
   }
-  for (int i = 0; i < shape.clients; ++i) 
+  for (int i = 0; i < shape.clients; ++i)
     Add(clients_, Program::Role::kClient, "client", i / shape.clients_per_host, 0);
 
   spdlog::set_level(spdlog::level::off);

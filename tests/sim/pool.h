@@ -20,10 +20,10 @@ struct PoolShape {
   int nodes = 4;
   int metas = 2;
   int spare_metas = 0;  // Not started with the rest.
-  int clients = 2;  // Client i is on the host of node i / clients_per_host, if there is one.
+  int clients = 2;      // Client i is on the host of node i / clients_per_host, if there is one.
   int clients_per_host = 1;
-  int domains = 0;      // 0 gives each node its own.
-  int loops = 1;        // The most that a node or a client has.
+  int domains = 0;  // 0 gives each node its own.
+  int loops = 1;    // The most that a node or a client has.
   uint32_t replicas = 2;
   bool shedding = true;
   uint32_t shards = 4;

@@ -5,7 +5,6 @@
 #include <deque>
 
 #include "base/limits.h"
-#include "client/retry_budget.h"
 
 namespace rangewell::client {
 namespace {
@@ -71,22 +70,25 @@ TEST(Admission, ALongQueueIsFineForPatientReadsAndForSmallOnes) {
 
 TEST(Admission, AFewStalledReadsRefuseNoOthers) {
   Queue queue;
-  queue.Offer(Admission::kAlwaysAdmitted - 1, 10s);
+  queue.Offer(31, 10s);
   EXPECT_TRUE(queue.admission.Admit(kMiB, 10ms, queue.now + 5s));
 }
 
-TEST(RetryBudget, RunsOutAndComesBackWithAnswersOrTime) {
+// Each read takes as long as there are reads in the whole pool, as when all hosts are short of processors.
+TEST(Admission, AClientWithFewReadsInFlightStillShedsItsShareOfAnOverload) {
+  Admission admission;
   Time now;
-  RetryBudget budget;
-  int retries = 0;
-  for (; retries < 1000 && budget.Allows(now); ++retries) budget.Spend();
-  EXPECT_GE(retries, 50);
-  EXPECT_LT(retries, 1000);
-  budget.Earn();
-  EXPECT_TRUE(budget.Allows(now));
-  for (int i = 0; i < 100'000; ++i) budget.Spend();
-  EXPECT_FALSE(budget.Allows(now));
-  EXPECT_TRUE(budget.Allows(now + 3s));
+  std::deque<Admission::Ticket> waiting;
+  Duration longest_wait{};
+  for (int ms = 0; ms < 10'000; ++ms, now += 1ms) {
+    if (auto ticket = ms % 12 == 0 ? admission.Admit(40 * kKiB, 250ms, now) : std::nullopt)
+      waiting.push_back(*ticket);
+    if (ms % 18 != 0 || waiting.empty()) continue;
+    if (ms > 2000) longest_wait = std::max(longest_wait, now - waiting.front().issued);
+    admission.Finished(waiting.front(), /*served=*/true, now);
+    waiting.pop_front();
+  }
+  EXPECT_LT(longest_wait, 60ms);
 }
 
 }  // namespace

@@ -39,7 +39,7 @@ class ConnectionLine : public testing::Test {
   }
   void StartUploads(int count) {
     for (int i = 0; i < count; ++i) {
-      uploads_.emplace_back(pool_, UploadRequest{.node = "node:1", .patience = kPatience},
+      uploads_.emplace_back(pool_, dispatcher_, UploadRequest{.node = "node:1", .idle_timeout = kPatience},
                             [this](wire::Answer, const std::string&) { ++given_up_; });
     }
   }
@@ -47,6 +47,7 @@ class ConnectionLine : public testing::Test {
   ManualLoop loop_;
   Time turn_ = loop_.now;
   ConnectionPool pool_{loop_, nullptr, /*max_idle=*/8};
+  Dispatcher dispatcher_{1};
   std::list<Upload> uploads_;
   int given_up_ = 0;
 };

@@ -67,7 +67,7 @@ class Lending : public testing::Test {
   Pin SendAndHangUp(SocketPair& sockets) {
     Pin object = Fill('a', "ours/first");
     ReadAnswer({.answer = wire::OK, .flags = wire::ReadHeader::kLent}, SpanSource::Of(object), {{0, kSize}})
-        .Send(*sockets.sender, Time());
+        .Send(*sockets.sender);
     sockets.sender.reset();
     return object;
   }

@@ -97,7 +97,8 @@ void Player::Issue(const bench::Op& op) {
     const bool read = op.kind == bench::Kind::kRead;
     useful_bytes_ += read && status.ok() ? op.bytes : 0;
     const double wait = status.ok() ? Seconds(pool_.now() - began) : op.deadline;
-    const std::string sort = std::string(workload_.LabelOf(op) == "bulk" ? "bulk_" : "") + (read ? "read" : "put");
+    const std::string sort =
+        std::string(workload_.LabelOf(op) == "bulk" ? "bulk_" : "") + (read ? "read" : "put");
     if (read && keys_on_sick_node_.contains(*QualifiedKey(kNamespace, workload_.keys[op.key])))
       other_waits_["affected_" + sort].push_back(wait);
     if (sort != "read") return other_waits_[sort].push_back(wait);

@@ -16,13 +16,18 @@ TEST_P(Story, NothingIsCalledCorruptWhileASoundHolderIsUnheard) {
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
+// A node pins an object for each request. The first read is one request, and overflows the socket's buffer,
+// so it must be served to its end. The second is several, and those that come after the remove rightly find
+// nothing.
 TEST_P(Story, EvictionUnderASlowReader) {
   Begin({.nodes = 1, .replicas = 1, .node_memory = kSize * 5 / 2, .network = {.socket_buffer = 16 << 10}});
   Put("k");
-  const Call& read = sim->Read(1, {{"k", {{0, kSize}}}}, 10s);
+  const Call& one_request = sim->Read(1, {{"k", {{0, 45'000}}}}, 10s);
+  const Call& several = sim->Read(1, {{"k", {{0, kSize}}}}, 10s);
   node::Node& node = *sim->nodes()[0].node;
-  Until([&] { return node.traffic().reads > 0; });
+  Until([&] { return node.traffic().reads > 1; });
   sim->Pause(Client(1));
+  ASSERT_FALSE(one_request.ended());
 
   for (int i = 0; i < 4; ++i) EXPECT_TRUE(Put("filler" + std::to_string(i)).yes);
   EXPECT_GT(node.stats().evictions, 0u);
@@ -31,7 +36,8 @@ TEST_P(Story, EvictionUnderASlowReader) {
   for (int i = 4; i < 8; ++i) EXPECT_TRUE(Put("filler" + std::to_string(i)).yes);
 
   sim->Resume(Client(1));
-  EXPECT_CODE(sim->Await(read), kOk);
+  EXPECT_CODE(sim->Await(one_request), kOk);
+  EXPECT_CODE(sim->Await(several), kMiss);
   EXPECT_EQ(Client(1).client->counters().failed_checks, 0u);
 }
 

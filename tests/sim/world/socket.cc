@@ -150,14 +150,15 @@ void Socket::SendSegments() {
   }
 }
 
-// Later packets show a loss within a round trip. A loss at the tail needs a probe, and that of a lone packet a
-// timeout.
+// Later packets show a loss within a round trip. A loss at the tail needs a probe, and that of a lone packet
+// a timeout.
 Duration Socket::NoteLoss() {
   window_ = std::max(window_ * 7 / 10, 2 * kPacketBytes);
   lossy_ = true;
   const Duration round_trip = 2 * network_.Latency(place(), peer_place_);
   if (sent_ < peer_->written_by_peer_) return round_trip;
-  return sent_ - acknowledged_ > kPacketBytes ? 3 * round_trip + kLeastProbeDelay : kLeastRetransmissionTimeout;
+  return sent_ - acknowledged_ > kPacketBytes ? 3 * round_trip + kLeastProbeDelay
+                                              : kLeastRetransmissionTimeout;
 }
 
 void Socket::Deliver(Socket& peer, uint64_t up_to, size_t bytes) {

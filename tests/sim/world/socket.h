@@ -72,7 +72,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   uint64_t sent_ = 0;
   uint64_t acknowledged_ = 0;
   uint64_t window_ = 0;
-  bool lossy_ = false;      // Slow start is over.
+  bool lossy_ = false;     // Slow start is over.
   Instant repaired_at_{};  // Until then, what arrives waits behind a lost packet.
   int segments_in_host_ = 0;
   Instant last_sent_ = -kForever;

@@ -1,0 +1,71 @@
+#include "transfer/delay_window.h"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <random>
+
+namespace rangewell::transfer {
+namespace {
+
+// One transfer on a path, where others may add to each trip.
+struct Path {
+  // Gives the share of the path's rate that the transfer got in the second half of `duration`.
+  double Run(
+      Duration duration, const std::function<Duration()>& added = [] { return 0s; }) {
+    double bytes = 0;
+    for (Duration passed{}; passed < duration;) {
+      const uint64_t chunk = window.size() / 3;
+      const Duration alone = std::max(round_trip + TimeFor(chunk), TimeFor(window.size()));
+      const Duration trip = alone + added();
+      passed += trip / 3;
+      if (passed > duration / 2) bytes += static_cast<double>(chunk);
+      window.Update(chunk, trip, round_trip, /*using_it=*/true);
+    }
+    return bytes / (rate * Seconds(duration) / 2);
+  }
+
+  Duration TimeFor(uint64_t bytes) const { return FromSeconds(static_cast<double>(bytes) / rate); }
+
+  double rate;
+  Duration round_trip;
+  DelayWindow window{250us, 2048};
+};
+
+TEST(DelayWindow, FillsAnIdlePathAndKeepsOnlyAShortQueue) {
+  for (const double rate : {12.5e6, 12.5e9}) {
+    for (const Duration round_trip : {Duration(50us), Duration(4ms)}) {
+      Path path{rate, round_trip};
+      EXPECT_GT(path.Run(1s), 0.9);
+      EXPECT_LT(path.TimeFor(path.window.size()), 2 * round_trip + 400us);
+    }
+  }
+}
+
+TEST(DelayWindow, GivesWayToAQueueAndThenComesBack) {
+  for (const Duration round_trip : {Duration(50us), Duration(2ms)}) {
+    Path path{1.25e9, round_trip};
+    path.Run(1s);
+    EXPECT_LT(path.Run(200ms, [] { return 6ms; }), 0.01);
+    EXPECT_GT(path.Run(200ms), 0.9);
+  }
+}
+
+TEST(DelayWindow, FollowsALinkThatIsCapped) {
+  Path path{12.5e9, 50us};
+  path.Run(1s);
+  path.rate = 12.5e6;
+  path.Run(2s);
+  EXPECT_LT(path.window.size(), 8000u);
+}
+
+TEST(DelayWindow, IsNotStarvedByJitterButNeverGetsUsedToAStandingQueue) {
+  std::mt19937 random(1);
+  Path jittery{1.25e9, 1ms};
+  EXPECT_GT(jittery.Run(6s, [&] { return 1ms + Duration(random() % 4'000'000); }), 0.2);
+  Path queued{1.25e9, 1ms};
+  EXPECT_LT(queued.Run(6s, [] { return 3ms; }), 0.01);
+}
+
+}  // namespace
+}  // namespace rangewell::transfer
