@@ -38,7 +38,9 @@ _KINDS = {
             "num_key_value_heads": 4,
             "n_routed_experts": 4,
             "first_k_dense_replace": 4,
+            "moe_layer_freq": 1,
             "q_lora_rank": None,
+            "rope_parameters": {"rope_type": "yarn", "factor": 4.0, "original_max_position_embeddings": 4096},
         },
     ),
     "qwen3-next": (

@@ -5,15 +5,12 @@ import dataclasses
 from collections.abc import Iterator
 from pathlib import Path
 
-import rangewell
+from engines.pool_site import SETTINGS, PoolSite, pool_that_is_down
 from engines.vllm_server import Completion, VllmServer
-from local_pool import LocalPool, eventually
 
 
 @dataclasses.dataclass
-class Site:
-    cluster: LocalPool
-    pool: rangewell.Pool
+class Site(PoolSite):
     first: VllmServer
     second: VllmServer
     split: VllmServer | None = None  # Two tensor-parallel ranks, and no prefix cache of its own.
@@ -34,31 +31,14 @@ class Site:
         finally:
             self.second.post("/resume")
 
-    def holders(self, key: str) -> list[str]:
-        return [self.cluster.name_at(address) for address in self.pool.stat(key).holders]
-
-    def heal(self) -> None:
-        names = list(self.cluster.processes)
-        self.cluster.restart(*(name for name in names if not self.cluster.alive(name)))
-        self.cluster.resume(*names)
-
-        def whole() -> bool:
-            status = self.pool.status()
-            return status["serving"] and all(each["up"] for each in status["nodes"] + status["metas"])
-
-        eventually(whole, despite=(rangewell.Error,))
-
 
 @contextlib.contextmanager
 def start_site(release: str, model: Path, folder: Path, *engines: list[str]) -> Iterator[Site]:
     """Each of `engines` is the options of one: first, second and perhaps split."""
     with contextlib.ExitStack() as stack:
-        cluster = LocalPool(folder / "pool", nodes=3, metas=1, replicas=2)
-        stack.callback(cluster.stop)
-        pool = stack.enter_context(cluster.connect())
-        settings = {"pool": cluster.address, "match_timeout": 5, "load_timeout": 8, "save_timeout": 20}
-        settings["always_load"] = True  # These models can compute a prefix faster than it loads.
-        cluster.kill("meta:0")  # Engines must start without the pool.
+        cluster, pool = stack.enter_context(pool_that_is_down(folder))
+        # These models can compute a prefix faster than it loads.
+        settings = {"pool": cluster.address, "always_load": True, **SETTINGS}
         servers = []
         for index, options in enumerate(engines):
             servers.append(VllmServer(release, model, folder / f"engine-{index}.log", settings, *options))

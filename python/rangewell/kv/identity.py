@@ -9,6 +9,7 @@ import enum
 import fnmatch
 import hashlib
 import json
+import logging
 import pathlib
 import re
 import types
@@ -17,6 +18,18 @@ from collections.abc import Iterable, Iterator, Mapping, Set
 _WEIGHT_SUFFIXES = {".safetensors", ".bin", ".pt", ".pth", ".gguf", ".py"}  # A model may bring its own code.
 _SAMPLES_PER_FILE = 256
 _SAMPLE_BYTES = 4096
+
+
+def name_model(
+    settings: object, left_out: Mapping[str, str], ignored: Iterable[str], log: logging.Logger
+) -> str:
+    """`left_out` has, for each part of the settings, patterns for its fields. `ignored` has the user's."""
+    patterns = [part + field for part, fields in left_out.items() for field in fields.split()]
+    described = flatten(settings, [*patterns, *ignored])
+    name = digest(described)
+    log.info("Rangewell shares state with engines whose identity is %s", name)
+    log.debug("Rangewell made that identity from %s", json.dumps(described, indent=0, sort_keys=True))
+    return name
 
 
 def flatten(settings: object, leave_out: Iterable[str]) -> dict[str, str]:

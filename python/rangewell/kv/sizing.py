@@ -1,5 +1,7 @@
 """How large the objects of a save may be, so that they fit the pool that they go to."""
 
+import contextlib
+
 import rangewell
 
 # An object that nearly filled a node would evict all else there, and could not be written beside another.
@@ -19,7 +21,8 @@ class ObjectSize:
     def limit(self, timeout: float) -> int:
         """In bytes."""
         if not self._smallest_node:
-            self.refresh(timeout)
+            with contextlib.suppress(rangewell.Busy):  # As when a whole fleet starts. Most saves fit anyway.
+                self.refresh(timeout)
         return min(self._most_bytes, self._smallest_node // _OBJECTS_IN_A_NODE or self._most_bytes)
 
     def refresh(self, timeout: float) -> None:

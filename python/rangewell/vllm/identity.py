@@ -97,9 +97,4 @@ def model_of(config: VllmConfig, settings: Settings) -> str:
         "weights": identity.name_weights(config.model_config.model, config.model_config.revision),
         "model_id": settings.model_id,
     }
-    left_out = [part + field for part, fields in _LEFT_OUT.items() for field in fields.split()]
-    described = identity.flatten(everything, [*left_out, *settings.ignore_settings])
-    name = identity.digest(described)
-    _log.info("Rangewell shares state with engines whose identity is %s", name)
-    _log.debug("Rangewell made that identity from %s", json.dumps(described, indent=0, sort_keys=True))
-    return name
+    return identity.name_model(everything, _LEFT_OUT, settings.ignore_settings, _log)

@@ -1,0 +1,44 @@
+"""The back end's figures in SGLang's /metrics, which gathers those of all its processes."""
+
+from sglang.srt.observability.metrics_collector import StorageMetrics
+
+from rangewell.kv.metrics import BUCKETS, COUNTERS, HISTOGRAMS
+
+
+class Metrics:
+    def __init__(self, enabled: bool, labels: dict[str, int]) -> None:
+        self._enabled = enabled
+        self._transfers = StorageMetrics()
+        self._observers = {}
+        if not enabled:
+            return
+        # Imported late, as SGLang does: it must first have chosen the folder through which processes report.
+        from prometheus_client import Counter, Histogram
+
+        for name, meaning in COUNTERS.items():
+            counter = Counter(f"sglang:rangewell_{name}", meaning, labels, registry=None)
+            self._observers[name] = counter.labels(**labels).inc
+        for name, meaning in HISTOGRAMS.items():
+            histogram = Histogram(f"sglang:rangewell_{name}", meaning, labels, registry=None, buckets=BUCKETS)
+            self._observers[name] = histogram.labels(**labels).observe
+
+    def record(self, **observations: float) -> None:
+        for name, value in observations.items() if self._enabled else ():
+            self._observers[name](value)
+
+    def record_load(self, pages: int, size: int, seconds: float, failed: bool) -> None:
+        self.record(loaded_bytes=size, load_seconds=seconds, failed_loads=failed)
+        if self._enabled and pages:
+            self._transfers.prefetch_pgs.append(pages)
+            self._transfers.prefetch_bandwidth.append(size / 2**30 / seconds)
+
+    def record_save(self, pages: int, size: int, seconds: float, failed: bool) -> None:
+        self.record(saved_bytes=size, save_seconds=seconds, failed_saves=failed)
+        if self._enabled and pages:
+            self._transfers.backup_pgs.append(pages)
+            self._transfers.backup_bandwidth.append(size / 2**30 / seconds)
+
+    def take_transfers(self) -> StorageMetrics:
+        """For the histograms that SGLang keeps of any back end."""
+        taken, self._transfers = self._transfers, StorageMetrics()
+        return taken

@@ -1,0 +1,79 @@
+"""An engine's server process, driven over HTTP and watched through its log."""
+
+import concurrent.futures
+import contextlib
+import os
+import re
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import httpx
+
+from local_pool import PATIENCE, eventually
+
+_START_PATIENCE = 5  # Times PATIENCE: an engine imports a great deal, once in each of its processes.
+
+
+def with_plugin(folder: Path, group: str, module: str) -> list[Path]:
+    """The PYTHONPATH under which an engine finds a module of on_cpu/ among its entry points."""
+    plugin = folder / "on_cpu.dist-info"
+    plugin.mkdir()
+    (plugin / "METADATA").write_text("Metadata-Version: 2.1\nName: on-cpu\nVersion: 0\n")
+    (plugin / "entry_points.txt").write_text(f"[{group}]\non_cpu = {module}:patch\n")
+    return [Path(__file__).with_name("on_cpu"), folder]
+
+
+class Server:
+    def __init__(
+        self, arguments: list[object], environment: dict[str, str], log: Path, http: httpx.Client, ready: str
+    ) -> None:
+        """Runs Python. Returns at once, so that several can start together: call `wait_until_ready` next."""
+        self._log = log
+        self._http = http
+        self._ready = ready
+        with log.open("wb") as output:
+            self._process = subprocess.Popen(
+                ["setpriv", "--pdeathsig=TERM", sys.executable, *map(str, arguments)],
+                env=os.environ | environment,
+                stdout=output,
+                stderr=output,
+                start_new_session=True,
+            )
+        self._threads = concurrent.futures.ThreadPoolExecutor(32)
+
+    def wait_until_ready(self) -> None:
+        def ready() -> bool:
+            if self._process.poll() is not None:
+                raise RuntimeError(f"The server ended:\n{self.log[-6000:]}")
+            return self._http.get(self._ready).is_success
+
+        for _ in range(_START_PATIENCE):
+            with contextlib.suppress(httpx.TransportError):
+                eventually(ready, despite=(httpx.TransportError,))
+                return
+        raise TimeoutError(f"The server did not start:\n{self.log[-6000:]}")
+
+    def stop(self) -> None:
+        self._process.terminate()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self._process.wait(PATIENCE)
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self._process.pid, signal.SIGKILL)
+        self._process.wait()
+        self._threads.shutdown()
+
+    @property
+    def log(self) -> str:
+        return self._log.read_text(errors="replace")
+
+    def post(self, path: str, **body) -> httpx.Response:
+        response = self._http.post(path, json=body)
+        assert response.is_success, f"{response.text}\n{self.log[-6000:]}"
+        return response
+
+    def metric(self, name: str) -> float:
+        """The sum over its labels."""
+        text = self._http.get("/metrics", follow_redirects=True).text
+        return sum(map(float, re.findall(rf"^\w+[:_]{name}(?:{{.*}})? (\S+)", text, re.M)))

@@ -1,0 +1,86 @@
+"""A real SGLang server with Rangewell as its storage back end."""
+
+import concurrent.futures
+import contextlib
+import json
+import os
+import re
+from collections.abc import Iterator
+from pathlib import Path
+
+import httpx
+
+from engines.server import Server, with_plugin
+from local_pool import PATIENCE, eventually, free_address
+
+PAGE = 16
+
+
+class SglangServer(Server):
+    def __init__(self, model: Path, folder: Path, settings: dict, *options: str) -> None:
+        folder.mkdir()
+        backend = {
+            "backend_name": "rangewell",
+            "module_path": "rangewell.sglang",
+            "class_name": "RangewellStorage",
+            "hicache_storage_pass_prefix_keys": True,
+        }
+        address = free_address()
+        command = [
+            *("-m", "sglang.launch_server", "--model-path", model, "--port", address.split(":")[1]),
+            *("--device=cpu", "--dtype=float32", "--skip-tokenizer-init", "--attention-backend=torch_native"),
+            *("--max-total-tokens=8192", "--disable-overlap-schedule", "--skip-server-warmup"),
+            *(f"--page-size={PAGE}", "--enable-hierarchical-cache", "--enable-metrics"),
+            *("--hicache-storage-prefetch-policy=wait_complete", "--hicache-storage-backend=dynamic"),
+            *("--hicache-storage-backend-extra-config", json.dumps(backend | settings), *options),
+        ]
+        self._hold = folder / "hold"
+        environment = {
+            "PYTHONPATH": os.pathsep.join(map(str, with_plugin(folder, "sglang.srt.plugins", "sglang_host"))),
+            "HOLD_LOADS": str(self._hold),
+        }
+        http = httpx.Client(base_url=f"http://{address}", timeout=PATIENCE, trust_env=False)
+        super().__init__(command, environment, folder / "log", http, ready="/model_info")
+
+    def submit(self, prompt: list[int], **fields) -> "Generation":
+        body = {"input_ids": prompt, "sampling_params": {"temperature": 0, "max_new_tokens": 15}, **fields}
+        return Generation(self, len(self.log), self._threads.submit(self.post, "/generate", **body))
+
+    @contextlib.contextmanager
+    def loads_held(self) -> Iterator[None]:
+        self._hold.touch()
+        try:
+            yield
+        finally:
+            self._hold.unlink()
+
+    def empty_own_cache(self) -> None:
+        """SGLang refuses while a load or save is under way, and ends itself if a page has leaked."""
+        eventually(lambda: self._http.post("/flush_cache").is_success)
+
+
+class Generation:
+    """SGLang doesn't tell a back end which request it works for, so send a server one at a time."""
+
+    def __init__(self, server: SglangServer, log_start: int, response: concurrent.futures.Future) -> None:
+        self._server = server
+        self._log_start = log_start
+        self._response = response
+
+    @property
+    def tokens(self) -> list[int]:
+        return self._response.result().json().get("output_ids", [])
+
+    @property
+    def loaded(self) -> int:
+        """SGLang's own count of the tokens that came from storage."""
+        return (self._response.result().json()["meta_info"]["cached_tokens_details"] or {}).get("storage", 0)
+
+    def logged(self, pattern: str) -> list[str]:
+        return re.findall(f"Rangewell {pattern}", self._server.log[self._log_start :])
+
+    def wait_for(self, pattern: str) -> list[str]:
+        return eventually(lambda: self.logged(pattern))
+
+    def wait_until_saved(self, tokens: int) -> None:
+        eventually(lambda: sum(map(int, self.logged(r"saved (\d+)"))) == tokens)
