@@ -9,7 +9,7 @@ VENV_PYTHON := .venv/bin/python
 PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS)
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
-.PHONY: all demo bench test test-engines test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
+.PHONY: all demo bench bench-lmcache test test-engines test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
 .PHONY: test-gpu bench-gpu gpu-deps
 .NOTPARALLEL:
 
@@ -25,6 +25,11 @@ bench: all ## Install Redis and Mooncake, and compare Rangewell with them (about
 	for scenario in full storm single; do \
 	  build/bin/rangewell-bench $$scenario --against floor,redis,mooncake $(BENCH_FLAGS) || exit; \
 	done
+
+bench-lmcache: all ## Compare Rangewell with Redis and Mooncake on LMCache's own benchmark (about 2 minutes)
+	@scripts/install-peers.sh
+	@scripts/install-engines.sh
+	@.venv-engines/bin/python bench/engines/lmcache_stores.py $(BENCH_FLAGS)
 
 test: test-deps configure ## Run the C++ tests, then those on pools of real processes, with shared memory and without
 	cmake --build build -j $(JOBS)

@@ -1,0 +1,182 @@
+"""A plug-in for LMCache's second level of storage. docs/engines.md has the settings.
+
+LMCache names each chunk of a prompt by itself, and a chunk is tens of megabytes, so each is simply an object.
+It submits batches without waiting, and collects their outcomes when our file descriptor becomes readable.
+"""
+
+import collections
+import concurrent.futures
+import contextlib
+import dataclasses
+import itertools
+import os
+import time
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from lmcache.logging import init_logger
+from opentelemetry import metrics
+
+import rangewell
+from rangewell.kv import settings
+from rangewell.kv.link import Link, seconds_until
+from rangewell.kv.metrics import BUCKETS, COUNTERS, HISTOGRAMS
+from rangewell.kv.throttle import ThrottledLog
+
+_log = init_logger("lmcache.rangewell")
+
+# A batch's time limit grows as if it moved this many bytes a second.
+_SLOWEST_RATE = 100e6
+
+Completion = tuple[int, bool, str, list[bool]]
+"""The batch's number, whether it succeeded, why not, and each key's outcome."""
+
+
+@dataclasses.dataclass(frozen=True)
+class Settings(settings.Settings):
+    threads: int = 4
+
+
+class RangewellConnector:
+    """No method waits for the pool, and every batch completes exactly once, whatever fails."""
+
+    def __init__(self, **given: Any) -> None:
+        self._settings = Settings.parse(given, "adapter_params")
+        self._prefix = f"lmcache/{self._settings.model_id}/"
+        self._link = Link(self._settings, lambda pool: pool)
+        self._warnings = ThrottledLog(_log)
+        self._numbers = itertools.count()
+        self._completions: collections.deque[Completion] = collections.deque()
+        self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+        # Separate threads, so that no lookup waits behind a load, and no load behind a save.
+        self._threads = {
+            kind: concurrent.futures.ThreadPoolExecutor(self._settings.threads, f"rangewell-{kind}")
+            for kind in ("match", "load", "save")
+        }
+        # LMCache counts hits itself, and only it knows how many tokens a chunk has.
+        meter = metrics.get_meter("rangewell")
+        self._observers = {
+            name: meter.create_counter(f"lmcache_mp.rangewell_{name}", description=meaning).add
+            for name, meaning in COUNTERS.items()
+        } | {
+            name: meter.create_histogram(
+                f"lmcache_mp.rangewell_{name}",
+                description=meaning,
+                explicit_bucket_boundaries_advisory=BUCKETS,
+            ).record
+            for name, meaning in HISTOGRAMS.items()
+        }
+
+    def event_fd(self) -> int:
+        return self._bell
+
+    def submit_batch_exists(self, keys: list[str]) -> int:
+        return self._submit("match", self._exists, keys, [], self._settings.match_timeout)
+
+    def submit_batch_get(self, keys: list[str], buffers: list[memoryview]) -> int:
+        return self._submit("load", self._get, keys, buffers, self._settings.load_timeout)
+
+    def submit_batch_set(self, keys: list[str], buffers: list[memoryview]) -> int:
+        return self._submit("save", self._set, keys, buffers, self._settings.save_timeout)
+
+    def submit_batch_delete(self, keys: list[str]) -> int:
+        return self._submit("save", self._delete, keys, [], self._settings.save_timeout)
+
+    def drain_completions(self) -> list[Completion]:
+        with contextlib.suppress(BlockingIOError):
+            os.eventfd_read(self._bell)
+        return [self._completions.popleft() for _ in range(len(self._completions))]
+
+    def close(self) -> None:
+        for threads in self._threads.values():
+            threads.shutdown(cancel_futures=True)
+        self._link.close()
+        os.close(self._bell)
+
+    def _submit(
+        self,
+        kind: str,
+        work: Callable[..., list[bool]],
+        keys: list[str],
+        buffers: Sequence[memoryview],
+        timeout: float,
+    ) -> int:
+        number, began = next(self._numbers), time.monotonic()
+
+        def run() -> None:
+            outcomes, error = [False] * len(keys), ""
+            try:
+                deadline = began + timeout + sum(buffer.nbytes for buffer in buffers) / _SLOWEST_RATE
+                names = [self._prefix + key for key in keys]
+                outcomes = work(self._link.get(deadline), names, buffers, deadline)
+            except Exception as failure:  # Whatever it was, LMCache can go on without us.
+                self._warnings.warn(f"A {kind} in Rangewell failed", failure)
+                error = str(failure) or type(failure).__name__
+            # A lookup that finds only some keys has succeeded. A save is trusted only as a whole.
+            succeeded = not error and (kind == "match" or all(outcomes))
+            self._completions.append((number, succeeded, error, outcomes))
+            os.eventfd_write(self._bell, 1)
+            self._observers[f"{kind}_seconds"](time.monotonic() - began)
+            if kind == "match":
+                self._observers["lookups"](len(keys))
+            elif not succeeded:
+                self._observers[f"failed_{kind}s"](1)
+
+        self._threads[kind].submit(run)
+        return number
+
+    def _exists(self, pool: rangewell.Pool, keys: list[str], _: object, deadline: float) -> list[bool]:
+        answers = pool.stat_each(keys, seconds_until(deadline), fail_fast=True)
+        self._warn_of(answers, "A match in Rangewell failed")
+        return [isinstance(answer, rangewell.ObjectInfo) for answer in answers]
+
+    def _get(
+        self, pool: rangewell.Pool, keys: list[str], buffers: list[memoryview], deadline: float
+    ) -> list[bool]:
+        # LMCache has just looked these up. A chunk of another size is another model's, so it misses.
+        infos = pool.stat_each(
+            keys, seconds_until(deadline), cached=True, accept_expired=True, fail_fast=True
+        )
+        self._warn_of(infos, "A load in Rangewell failed")
+        reads = {
+            index: rangewell.ObjectRead(key, [(0, info.size)], buffer, info.version)
+            for index, (key, info, buffer) in enumerate(zip(keys, infos, buffers, strict=True))
+            if isinstance(info, rangewell.ObjectInfo) and info.size == buffer.nbytes
+        }
+
+        def read(indexes: list[int]) -> list[int]:
+            """A read fails whole, so each half of a failed one is tried by itself."""
+            try:
+                chosen = [reads[index] for index in indexes]
+                pool.read_many(chosen, accept_expired=True, fail_fast=True, timeout=seconds_until(deadline))
+            except rangewell.Error as error:
+                self._warnings.warn("A load in Rangewell failed", error)
+                half = len(indexes) // 2
+                return (
+                    read(indexes[:half]) + read(indexes[half:])
+                    if half and time.monotonic() < deadline
+                    else []
+                )
+            return indexes
+
+        loaded = set(read(list(reads)) if reads else ())
+        self._observers["loaded_bytes"](sum(buffers[index].nbytes for index in loaded))
+        return [index in loaded for index in range(len(keys))]
+
+    def _set(
+        self, pool: rangewell.Pool, keys: list[str], buffers: list[memoryview], deadline: float
+    ) -> list[bool]:
+        outcomes = pool.put_many(list(zip(keys, buffers, strict=True)), seconds_until(deadline))
+        self._warn_of(outcomes, "A save in Rangewell failed")
+        _log.debug("Rangewell was given %s", keys)
+        stored = (buffer for buffer, outcome in zip(buffers, outcomes, strict=True) if outcome is True)
+        self._observers["saved_bytes"](sum(buffer.nbytes for buffer in stored))
+        return [isinstance(outcome, bool) for outcome in outcomes]  # Keys name their content: either will do.
+
+    def _delete(self, pool: rangewell.Pool, keys: list[str], _: object, deadline: float) -> list[bool]:
+        return [pool.remove(key, seconds_until(deadline)) for key in keys]
+
+    def _warn_of(self, outcomes: Sequence[object], subject: str) -> None:
+        for outcome in outcomes:
+            if isinstance(outcome, Exception) and not isinstance(outcome, rangewell.Miss):
+                return self._warnings.warn(subject, outcome)

@@ -1,0 +1,191 @@
+"""The plug-in behind LMCache's own adapter, and in a real LMCache server behind real vLLM."""
+
+import contextlib
+import json
+import re
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import httpx
+import pytest
+import torch
+from lmcache.cli.commands.bench.l2_adapter_bench.data import make_memory_objects, make_object_keys
+from lmcache.v1.distributed.l2_adapters import create_l2_adapter
+from lmcache.v1.distributed.l2_adapters.native_plugin_l2_adapter import NativePluginL2AdapterConfig
+
+from engines.pool_site import SETTINGS, PoolSite, pool_that_is_down
+from engines.server import Server
+from engines.support import damage, random_tokens
+from engines.vllm_server import CPU_RELEASE, VllmServer
+from local_pool import PATIENCE, contents, eventually, free_address
+
+SIZE = 100_000
+
+
+def adapter_for(address: str, **settings) -> dict:
+    names = {"type": "native_plugin", "module_path": "rangewell.lmcache", "class_name": "RangewellConnector"}
+    return {**names, "adapter_params": {"pool": address, **SETTINGS, **settings}}
+
+
+class Client:
+    """Waits for each of the adapter's calls. Chunk i has the key i, and bytes that depend on i."""
+
+    def __init__(self, address: str, **settings) -> None:
+        self.adapter = create_l2_adapter(
+            NativePluginL2AdapterConfig.from_dict(adapter_for(address, **settings))
+        )
+
+    def store(self, chunks: range) -> bool:
+        memory = torch.frombuffer(bytearray(b"".join(contents(SIZE, i) for i in chunks)), dtype=torch.uint8)
+        objects = make_memory_objects(memory.clone(), len(chunks), SIZE, 0)
+        for index, each in enumerate(objects):
+            each.raw_data.copy_(memory[index * SIZE :][:SIZE])
+        task = self.adapter.submit_store_task(make_object_keys(len(chunks), key_offset=chunks.start), objects)
+        return eventually(self.adapter.pop_completed_store_tasks)[task].is_successful()
+
+    def look_up(self, count: int) -> list[int]:
+        task = self.adapter.submit_lookup_and_lock_task(make_object_keys(count), {})
+        return self._found(self.adapter.query_lookup_and_lock_result, task, count)
+
+    def start_load(self, count: int, size: int = SIZE):
+        """Returns a function that waits for the load, checks its bytes, and says which chunks it has."""
+        objects = make_memory_objects(torch.zeros(count * size, dtype=torch.uint8), count, size, 0)
+        task = self.adapter.submit_load_task(make_object_keys(count), objects)
+
+        def finish() -> list[int]:
+            loaded = self._found(self.adapter.query_load_result, task, count)
+            assert all(bytes(objects[index].byte_array) == contents(SIZE, index) for index in loaded)
+            return loaded
+
+        return finish
+
+    def _found(self, query, task: int, count: int) -> list[int]:
+        (bitmap,) = eventually(lambda: [result for result in [query(task)] if result is not None])
+        return [index for index in range(count) if bitmap.test(index)]
+
+
+@pytest.fixture
+def site(tmp_path) -> Iterator[PoolSite]:
+    with pool_that_is_down(tmp_path) as (cluster, pool):
+        yield PoolSite(cluster, pool)
+
+
+@pytest.fixture
+def client(site) -> Iterator[Client]:
+    with contextlib.closing((made := Client(site.cluster.address)).adapter):
+        yield made
+
+
+def test_it_starts_while_the_pool_is_down_and_then_keeps_each_chunk(site, client):
+    assert not client.store(range(4))
+    assert client.look_up(4) == []
+    site.heal()
+    assert client.store(range(2, 6))
+    assert client.store(range(4))  # Some are there already.
+    assert client.look_up(8) == client.start_load(8)() == [0, 1, 2, 3, 4, 5]
+
+
+def test_a_chunk_of_another_size_or_another_model_id_is_a_miss(site, client):
+    site.heal()
+    assert client.store(range(2))
+    assert client.start_load(2, SIZE // 2)() == client.start_load(2, SIZE * 2)() == []
+    with contextlib.closing((other := Client(site.cluster.address, model_id="retrained")).adapter):
+        assert other.look_up(2) == []
+
+
+def test_chunks_lost_after_the_lookup_miss_and_the_others_load(site, client):
+    site.heal()
+    assert client.store(range(9))
+    assert client.look_up(9) == list(range(9))
+    with contextlib.closing(Client(site.cluster.address).adapter) as other:
+        other.delete(make_object_keys(2, key_offset=3))
+    assert client.start_load(9)() == [0, 1, 2, 5, 6, 7, 8]
+
+
+def test_a_load_outlives_a_holder_and_ends_while_the_whole_pool_is_paused(site, client):
+    site.heal()
+    assert client.store(range(9))
+    nodes = site.cluster.names("node")
+    site.cluster.pause(*nodes)
+    finish = client.start_load(9)
+    site.cluster.kill(nodes[0])
+    site.cluster.resume(*nodes[1:])
+    assert finish() == list(range(9))
+
+    site.cluster.pause("meta:0", *nodes[1:])
+    assert client.start_load(9)() == []
+    site.heal()
+    assert client.start_load(9)() == list(range(9))
+
+
+def test_lmcaches_own_benchmark_runs_and_verifies(site):
+    site.heal()
+    adapter = json.dumps(adapter_for(site.cluster.address))
+    options = ["--no-skip-verify", "--lookup-max-hit-rate=1", "--format=json", "--l2-adapter", adapter]
+    command = [sys.executable, "-m", "lmcache.cli.main", "bench", "l2", *options]
+    assert subprocess.check_output(command, text=True).count('"total_success": 32') == 3
+
+
+@contextlib.contextmanager
+def engine_with_lmcache(model: Path, folder: Path, address: str) -> Iterator[tuple[VllmServer, Server]]:
+    folder.mkdir()
+    port, http = free_address().split(":")[1], free_address()
+    command = [
+        *("-m", "lmcache.cli.main", "server", "--host=127.0.0.1", "--port", port),
+        *("--http-host=127.0.0.1", "--http-port", http.split(":")[1], "--supported-transfer-mode=auto"),
+        *("--l1-size-gb=0.25", "--no-l1-use-lazy", "--eviction-policy=LRU"),
+        *("--l2-adapter", json.dumps(adapter_for(address))),
+    ]
+    client = httpx.Client(base_url=f"http://{http}", timeout=PATIENCE, trust_env=False)
+    with contextlib.ExitStack() as stack:
+        lmcache = Server(
+            command, {"LMCACHE_LOG_LEVEL": "DEBUG"}, folder / "lmcache.log", client, ready="/healthcheck"
+        )
+        stack.callback(lmcache.stop)
+        connector = {
+            "kv_connector": "LMCacheMPConnector",
+            "kv_load_failure_policy": "recompute",
+            "kv_connector_extra_config": {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": int(port)},
+        }
+        vllm = VllmServer(CPU_RELEASE, model, folder / "vllm.log", {}, connector=connector)
+        stack.callback(vllm.stop)
+        yield vllm, lmcache
+
+
+@pytest.mark.timeout(900)
+def test_a_second_engine_hits_through_its_own_lmcache_and_damaged_state_would_show(site, llama, tmp_path):
+    with (
+        engine_with_lmcache(llama, tmp_path / "first", site.cluster.address) as (first, first_cache),
+        engine_with_lmcache(llama, tmp_path / "second", site.cluster.address) as (second, second_cache),
+    ):
+        for server in (first_cache, second_cache, first, second):
+            server.wait_until_ready()
+        site.heal()
+        chunk_bytes = 256 * 4 * 1024  # Tokens, layers, and a token's bytes in a layer.
+
+        def fill(seed: str) -> tuple[list[int], list[int]]:
+            prompt, before = random_tokens(seed, 600), first_cache.metric("rangewell_saved_bytes_total")
+            tokens = first.submit(prompt).tokens
+            eventually(lambda: first_cache.metric("rangewell_saved_bytes_total") == before + 2 * chunk_bytes)
+            return prompt, tokens
+
+        prompt, expected = fill("hit")
+        assert second.submit(prompt).tokens == expected
+        eventually(lambda: second.pool_hits() == 512)
+        assert second_cache.metric("rangewell_loaded_bytes_total") == 2 * chunk_bytes
+        assert second_cache.metric("rangewell_load_seconds_sum") > 0
+
+        prompt, expected = fill("paused")
+        site.cluster.pause(*site.cluster.names("node"))
+        assert second.submit(prompt).tokens == expected
+        assert second_cache.metric("rangewell_failed_loads_total") > 0
+        site.heal()
+
+        earlier = len(first_cache.log)
+        prompt, expected = fill("control")
+        for key in re.findall(r"'(lmcache/[^']+)'", first_cache.log[earlier:]):
+            damage(site.pool, key)
+        assert second.submit(prompt).tokens != expected
+        second.empty_own_cache()
