@@ -49,6 +49,9 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | --- | --- |
 | [python-binding.md](python-binding.md), [local-pools.md](local-pools.md) | The Python package, and `rangewell up` |
 | [engines-prefix-layer.md](engines-prefix-layer.md), [engines-vllm-connector.md](engines-vllm-connector.md) | From tokens to ranges |
+| [engines-identity.md](engines-identity.md) | A model's identity takes every setting, and saves fit the pool |
+| [engines-cache-groups.md](engines-cache-groups.md) | Sliding windows and recurrent layers, kept at checkpoints; running vLLM's newest release |
+| [engines-sglang-lmcache.md](engines-sglang-lmcache.md) | Coarse objects behind SGLang's pages, and LMCache against Redis and Mooncake |
 | [access.md](access.md), [drain.md](drain.md) | Tokens and TLS, and emptying a node |
 | [hostile-peers.md](hostile-peers.md) | Eight holes, and the classes that they belonged to |
 | [new-user.md](new-user.md) | Every documented command, on a bare Debian |

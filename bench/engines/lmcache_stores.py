@@ -25,6 +25,7 @@ from pathlib import Path
 
 # These take seconds to import, so each run is a fork of this process.
 import lmcache.cli.main
+import redis
 import torch
 from lmcache.cli.commands.bench.l2_adapter_bench.data import (
     make_memory_objects,
@@ -36,6 +37,7 @@ from lmcache.v1.distributed.l2_adapters.config import parse_args_to_l2_adapters_
 
 ROOT = Path(__file__).resolve().parents[2]
 KEYS = 32
+RUN_LIMIT = 30  # Seconds. A run takes about two.
 MEMORY = 1 << 30
 # As in bench/closed/mooncake.cc.
 MOONCAKE = {"MC_TCP_BIND_ADDRESS": "127.0.0.1", "MC_TCP_ENABLE_CONNECTION_POOL": "1"}
@@ -74,7 +76,6 @@ def start_redis(servers: contextlib.ExitStack, folder: Path) -> tuple[dict, dict
     """Like the others, returns LMCache's adapter for it, and the environment that its client needs."""
     port = free_port()
     command = ["redis-server", "--bind", "127.0.0.1", "--port", port, "--save", "", "--dir", folder]
-    command += ["--maxmemory", MEMORY, "--maxmemory-policy", "allkeys-lru"]
     servers.enter_context(running(folder / "redis.log", "Ready to accept", *command))
     return {"type": "resp", "host": "127.0.0.1", "port": port}, {}
 
@@ -125,6 +126,13 @@ def fill(adapter: dict, kib: int) -> None:
             store.submit_store_task(make_object_keys(KEYS, model_name="filler", key_offset=first), chunks)
             while not store.pop_completed_store_tasks():
                 wait_eventfd(store.get_store_event_fd())
+    if adapter["type"] == "resp":
+        # Only these may be evicted. Redis's LRU is approximate, and LMCache's adapter for it hangs on a miss.
+        server = redis.Redis(port=adapter["port"], host=adapter["host"], protocol=2)
+        for key in server.scan_iter(count=10000):
+            server.expire(key, 3600)
+        server.config_set("maxmemory-policy", "volatile-lru")
+        server.config_set("maxmemory", server.info()["used_memory"])
     if master := adapter.get("adapter_params", {}).get("master"):
         import mooncake_plugin
 
@@ -134,8 +142,9 @@ def fill(adapter: dict, kib: int) -> None:
 def in_child(work: Callable[[], None], environment: dict, log: Path) -> None:
     process = multiprocessing.get_context("fork").Process(target=as_child, args=(work, environment, log))
     process.start()
-    process.join()
-    if process.exitcode:
+    process.join(RUN_LIMIT)
+    process.kill()
+    if process.exitcode != 0:
         sys.exit(log.read_text()[-3000:])
 
 
