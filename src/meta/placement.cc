@@ -23,6 +23,8 @@ constexpr double kMostFuller = 0.05;
 constexpr double kMostAhead = 0.1;
 // A node that has been away, or is new, is not owed all that the others were given meanwhile.
 constexpr double kMostBehind = 2 * kMostAhead;
+// Sizes are only the writers' word, so one that lies must not be able to keep writes from a node for good.
+constexpr double kMostCredited = 1;
 
 // The pool has ample room if this share of its memory is on nodes that need not evict. They then take all the
 // writes, which is still no more than kDraws times their share.
@@ -120,7 +122,9 @@ class Chooser {
     std::array<double, kDraws> given{};
     std::ranges::transform(drawn, given.begin(), &NodeInfo::given);
     std::ranges::sort(given);
-    for (NodeInfo* node : drawn) node->given = std::max(node->given, given[kDraws / 2] - kMostBehind);
+    for (NodeInfo* node : drawn)
+      node->given =
+          std::clamp(node->given, given[kDraws / 2] - kMostBehind, given[kDraws / 2] + kMostCredited);
     return std::ranges::min(drawn, {}, [&](const NodeInfo* node) {
       return std::tuple(Cost(*node), MustEvict(*node), node->given);
     });
