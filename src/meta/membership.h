@@ -31,7 +31,6 @@ class Membership {
   // While confirmed, no other server can have taken the shards that the map gives to this one.
   bool confirmed() const { return loop_.Now() < confirmed_until_; }
   Time confirmed_until() const { return confirmed_until_; }
-  Time confirmed_since() const { return confirmed_since_; }  // When its last gap ended.
 
   // True once the ledger has been away for longer than an election takes.
   bool ledger_lost() const;
@@ -83,7 +82,6 @@ class Membership {
   uint64_t beats_ = 0;
   Histogram beat_waits_;
   Time confirmed_until_ = kLongAgo;
-  Time confirmed_since_ = kNever;
   std::map<uint32_t, uint64_t> released_;  // Shard to epoch.
   bool leaving_ = false;
   io::Callback on_left_;

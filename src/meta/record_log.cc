@@ -49,9 +49,7 @@ bool RecordLog::full(const std::string& key) const {
   return writes_.size() + (own != queued_by_namespace_.end() ? own->second : 0) >= kMaxQueuedWrites;
 }
 
-bool RecordLog::stalled(Time since) const {
-  return group_size_ > 0 && loop_.Now() - std::max(group_started_, since) > kStalledAfter;
-}
+bool RecordLog::stalled() const { return group_size_ > 0 && loop_.Now() - group_started_ > kStalledAfter; }
 
 void RecordLog::Put(uint32_t shard, const std::string& key, wire::Record record, io::Callback landed,
                     io::Callback rejected) {

@@ -33,9 +33,8 @@ class RecordLog {
 
   // Whether the key's namespace has its share of the queue, so that it should begin no further change.
   bool full(const std::string& key) const;
-  // Whether a group has been failing for longer than any election or overload explains, counting only the
-  // time after `since`.
-  bool stalled(Time since = kLongAgo) const;
+  // Whether a group has been failing for longer than any election or overload explains.
+  bool stalled() const;
 
   // The members share the ledger, so the more there are, the less often each commits a group.
   void set_member_count(int count) { member_count_ = count; }

@@ -175,7 +175,10 @@ void Server::HandleChange(wire::Message& message, const std::string& writer_host
                            : message.has_commit() ? message.commit().key()
                                                   : message.remove().key();
   if (!IsQualifiedKey(key)) return respond(wire::VerdictMessage(wire::INVALID, "the key is malformed"));
-  if (membership_->ledger_lost() || records_stalled()) return respond(wire::VerdictMessage(wire::NO_LEDGER));
+  if (membership_->ledger_lost()) return respond(wire::VerdictMessage(wire::NO_LEDGER));
+  // Not a final answer: the trouble may be over, with the last attempt still waiting out its timeout.
+  if (records_stalled())
+    return respond(wire::VerdictMessage(wire::RETRY, "the ledger takes no records from the key's owner"));
   Shard* shard = shards_->ForKey(key);
   if (shard == nullptr || !shard->loaded() || !membership_->confirmed()) {
     return respond(wire::VerdictMessage(wire::RETRY, "the key's shard has no confirmed owner"));

@@ -33,10 +33,7 @@ class ShardSet {
   void NodeUp();
   void NodeDown(NodeId node);
   Feed& feed() { return feed_; }
-  // An outage of the whole ledger does not count: a record is still on its way for a moment after one.
-  bool records_stalled() const {
-    return membership_.confirmed() && records_ && records_->stalled(membership_.confirmed_since());
-  }
+  bool records_stalled() const { return membership_.confirmed() && records_ && records_->stalled(); }
 
  private:
   struct Slot {
