@@ -114,6 +114,8 @@ class Driver {
     options.threads = threads;
     options.connect_timeout = std::chrono::seconds(30);
     if (!pool_) return Must(Client::Connect(running_.address, options));
+    // On loopback every node would seem to be on the client's own host.
+    options.shared_memory = record_.workload.pool.hosts;
     const auto visit = client ? pool_->VisitHost(*client % workload_.pool.nodes) : pool_->VisitOwnHost();
     return Must(Client::Connect(pool_->address(), options));
   }
