@@ -218,4 +218,71 @@ BUGS = [
         "record.set_may_shed(!commit.exact_replicas());",
         "record.set_may_shed(true);",
     ),
+    Bug(
+        "shared memory: pages are let go without waiting for the reader's receipt",
+        "src/node/session.cc",
+        "if (header.lent() || header.windowed() ||",
+        "if (header.windowed() ||",
+    ),
+    Bug(
+        "shared memory: a reader takes bytes from lent pages after its deadline",
+        "src/transfer/fetch.cc",
+        "header_.lent() && loop_.Now() >= request_.deadline",
+        "false",
+    ),
+    Bug(
+        "shared memory: a view ends at the deadline for opening it",
+        "src/node/session.cc",
+        "if (view_) deadline_->Cancel();",
+        "",
+    ),
+    Bug(
+        "shared memory: a view is not checked",
+        "src/transfer/view_fetch.cc",
+        "if (checker_.Check(span_, nullptr, std::exchange(residue_, 0))) return true;",
+        "if (checker_.Check(span_, nullptr, std::exchange(residue_, 0)) || true) return true;",
+    ),
+    Bug(
+        "shared memory: a client may view as much as it likes",
+        "src/node/sharing.cc",
+        "!viewed.of_client.Grow(object.page_count()) || !viewed.of_tenant.Grow(object.page_count())",
+        "false",
+    ),
+    Bug(
+        "shared memory: a client keeps a dead node's memory mapped",
+        "src/transfer/local_nodes.cc",
+        "forgotten.mapped()->Close();",
+        "new auto(forgotten.mapped());",
+    ),
+    Bug(
+        "shared memory: a client can write the arena",
+        "src/io/shared_memory.cc",
+        "seals |= F_SEAL_FUTURE_WRITE;",
+        "seals |= 0;",
+    ),
+    Bug(
+        "shared memory: a slab passes to another namespace with its old memory",
+        "src/node/arena.cc",
+        "io::Descriptor old = std::move(slab.descriptor);",
+        """if (slab.serial != 0) return slab.audience = audience, io::Descriptor();
+        io::Descriptor old = std::move(slab.descriptor);""",
+    ),
+    Bug(
+        "shared memory: slabs take new objects after a revocation",
+        "src/node/arena.cc",
+        "own{MarkOf(version), credentials_->revocations()}",
+        "own{MarkOf(version), 0}",
+    ),
+    Bug(
+        "shared memory: pages are moved into another namespace's slab",
+        "src/node/arena.cc",
+        "used > 0 && audience.mark == other.audience.mark &&",
+        "used > 0 &&",
+    ),
+    Bug(
+        "shared memory: pinned pages are moved",
+        "src/node/store_compaction.cc",
+        "return copy.use_count() == 2;",
+        "return true;",
+    ),
 ]

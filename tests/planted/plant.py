@@ -1,5 +1,6 @@
 """Shows that the tests can fail: plants each of bugs.py in a copy of the tree, and runs the simulator.
 Some are also put to the benchmarks' checker, on a real pool that evicts.
+The simulator's clients are honest about memory, so it also runs the unit tests of what a client can see.
 
 The copy is in build-planted/, so nothing of a planted bug reaches the sources or the programs.
 """
@@ -18,6 +19,7 @@ from bugs import BUGS, FOR_THE_CHECKER, Bug
 ROOT = Path(__file__).resolve().parents[2]
 TREE = ROOT / "build-planted" / "tree"
 BUILD = ROOT / "build-planted" / "build"
+TARGETS = ("rangewell-sim", "sim_stories", "unit_tests", "rangewell_program")
 SEEDS = 500  # As many as `make test` runs.
 
 
@@ -30,7 +32,7 @@ def write_if_changed(path: Path, contents: bytes) -> None:
 @functools.cache
 def sources() -> dict[Path, bytes]:
     """Read once, so that editing the tree meanwhile changes nothing."""
-    folders = [ROOT / name for name in ("cmake", "include", "src", "tests/sim")]
+    folders = [ROOT / name for name in ("cmake", "include", "src", "tests/sim", "tests/unit")]
     paths = [path for folder in folders for path in folder.rglob("*") if path.is_file()]
     paths += [ROOT / "CMakeLists.txt", ROOT / "tests/CMakeLists.txt"]
     return {TREE / path.relative_to(ROOT): path.read_bytes() for path in paths}
@@ -65,7 +67,7 @@ def build(bug: Bug | None, jobs: int) -> None:
     copy_tree(bug)
     for step in (
         ("-S", TREE, "-B", BUILD, "-G", "Ninja", "-DRANGEWELL_BENCH=OFF", "-DCMAKE_CXX_FLAGS_RELEASE=-O1"),
-        ("--build", BUILD, "-j", jobs, "--target", "rangewell-sim", "sim_stories", "rangewell_program"),
+        ("--build", BUILD, "-j", jobs, "--target", *TARGETS),
     ):
         result = run("cmake", *step)
         if result.returncode != 0:
@@ -73,8 +75,12 @@ def build(bug: Bug | None, jobs: int) -> None:
 
 
 def failures(jobs: int) -> list[str]:
-    """What the simulator's share of `make test` has to say about the build."""
+    """What those tests have to say about the build."""
     found = []
+    units = run(BUILD / "bin/unit_tests", "--gtest_brief=1", "--gtest_filter=*Slabs.*:Lending.*")
+    if units.returncode != 0:
+        names = sorted(set(re.findall(r"FAILED  \] (\w+\.\w+)", units.stdout)))
+        found.append(f"unit tests: {', '.join(names[:2]) or 'a crash'}")
     stories = run(BUILD / "bin/sim_stories", "--gtest_brief=1")
     if stories.returncode != 0:
         names = sorted(set(re.findall(r"FAILED  \] Story\.(\w+)", stories.stdout)))
