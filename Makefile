@@ -56,11 +56,12 @@ gpu-deps:
 
 test-sanitizers: test-asan test-asan-starved test-tsan ## Run the unit and cluster tests under ASan with UBSan, then TSan
 
+# One of them runs the cluster tests over sockets. tests/cluster/test_shared_memory.py shares memory in both.
 test-asan test-tsan: test-%: test-deps
 	cmake --preset $* --log-level=WARNING
 	cmake --build build-$* -j $(JOBS)
 	scripts/sanitized.sh $* ctest --preset $* -j $(TEST_JOBS)
-	scripts/sanitized.sh $* $(PYTEST) tests/cluster
+	RANGEWELL_SHARED_MEMORY=$(if $(filter asan,$*),0,1) scripts/sanitized.sh $* $(PYTEST) tests/cluster
 
 test-asan-starved: test-deps
 	cmake --preset asan-starved --log-level=WARNING

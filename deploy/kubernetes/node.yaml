@@ -15,7 +15,8 @@ spec:
       enableServiceLinks: false
       securityContext: {runAsNonRoot: true, seccompProfile: {type: RuntimeDefault}}
       nodeSelector: {rangewell/node: "true"}
-      # A client finds its own host's node by having the same IP address, so engines should use this too.
+      # A client finds its own host's node by having the same IP address, and shares its memory by being in the
+      # same network namespace. So engines should use this too.
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
       terminationGracePeriodSeconds: 630

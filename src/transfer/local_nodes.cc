@@ -9,7 +9,8 @@
 namespace rangewell::transfer {
 namespace {
 
-constexpr Duration kListEvery = 1s;
+// What the node writes in this time is about how far slabs that it has given up can take it past its memory.
+constexpr Duration kListEvery = 250ms;
 constexpr Duration kRetryMappingAfter = 30s;
 
 }  // namespace

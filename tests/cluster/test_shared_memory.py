@@ -141,6 +141,18 @@ with rangewell.connect(sys.argv[1], threads=1, timeout=60) as pool:
     assert run_python(code, cluster.address) == "True 0\n"
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can become another user")
+def test_a_client_may_be_another_user(cluster):
+    code = """
+import os, sys, rangewell
+os.setuid(65534)
+with rangewell.connect(sys.argv[1], timeout=60) as pool:
+    pool.put("k", b"x" * 1_000_000, 60)
+    print(pool.read("k", timeout=60) == b"x" * 1_000_000, pool.counters()["shared_bytes_received"])
+"""
+    assert run_python(code, cluster.address) == "True 1000000\n"
+
+
 def test_a_paused_reader_keeps_its_pages_through_a_rewrite_and_evictions(cluster):
     with cluster.connect() as client:
         client.put("k", contents(24 * MIB, 3), PATIENCE)

@@ -74,7 +74,8 @@ def host(tmp_path):
         process.wait()
 
 
-def test_the_systemd_units_start_a_pool(host):
+def test_the_systemd_units_start_a_pool(host, monkeypatch):
+    monkeypatch.delenv("RANGEWELL_SHARED_MEMORY", raising=False)
     meta = free_address()
     output_of("init", "--ledger", host.ledger)
     # The environment outranks the settings files.
@@ -93,6 +94,9 @@ def test_the_systemd_units_start_a_pool(host):
         eventually(lambda: pool.status()["nodes"])
         eventually(lambda: pool.put("k", b"data", replicas=1), despite=TRANSIENT)
         assert pool.read("k", timeout=PATIENCE) == b"data"
+        pool.put("large", bytes(1 << 20), PATIENCE, replicas=1)
+        assert pool.read("large", timeout=PATIENCE) == bytes(1 << 20)
+        assert pool.counters()["shared_bytes_received"] > 0
 
 
 def test_the_dockerfile_passes_its_linter():
