@@ -23,6 +23,7 @@ Costs CostsSoFar(const System& system) {
   Costs costs{.seconds = Now(), .wire_bytes = WireBytes(devices)};
   for (const pid_t pid : system.processes()) costs.cpu_seconds += CpuSeconds(pid);
   if (const auto counters = system.counters()) {
+    costs.wire_bytes += SharedBytes(*counters);
     costs.lookups = counters->lookups;
     costs.requests = counters->requests;
   }

@@ -118,6 +118,8 @@ std::vector<pid_t> Rangewell::processes() const {
 std::optional<Counters> Rangewell::counters() const {
   Counters total;
   for (const auto& client : clients_) {
+    total.shared_bytes_received += client->counters().shared_bytes_received;
+    total.shared_bytes_sent += client->counters().shared_bytes_sent;
     total.lookups += client->counters().lookups;
     total.requests += client->counters().requests;
   }

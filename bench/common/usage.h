@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <fstream>
 
+#include "rangewell/types.h"
+
 namespace rangewell::bench {
 
 // User plus kernel time of all the threads of a process, or 0 if it is gone. Pid 0 is this process.
@@ -23,5 +25,10 @@ uint64_t WireBytes();
 // The same from a file that is kept open, for a run that may use up its descriptors.
 std::ifstream OpenWireCounters();
 uint64_t WireBytes(std::istream& devices);
+
+// What a client has moved through shared memory, where the kernel does not count it.
+inline uint64_t SharedBytes(const Counters& counters) {
+  return counters.shared_bytes_received + counters.shared_bytes_sent;
+}
 
 }  // namespace rangewell::bench

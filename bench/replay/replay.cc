@@ -86,6 +86,11 @@ class Driver {
     const auto planned = [&](Action action) {
       return std::ranges::count(faults_, action, &Fault::action) > 0;
     };
+    for (const Fault& fault : faults_) {
+      if (fault.action == Action::kCut && fault.target.role == Role::kNode &&
+          !workload_.cuts_spare_shared_memory)
+        shape.sockets_only.push_back(fault.target.index);
+    }
     shape.link_faults = planned(Action::kThrottle) || planned(Action::kLose);
     if (!shape.hosts &&
         (shape.link_mbit > 0 || shape.zones.delayed() || shape.link_faults || planned(Action::kCut))) {
@@ -299,6 +304,7 @@ class Driver {
     uint64_t retries = 0, resident_bytes = 0;
     for (const WorkerState& worker : shared_.workers) {
       costs.cpu_seconds += worker.cpu_seconds - worker.own_cpu_seconds;
+      costs.wire_bytes += worker.shared_bytes;
       costs.lookups += worker.lookups;
       costs.requests += worker.requests;
       own_cpu_seconds += worker.own_cpu_seconds;

@@ -56,6 +56,7 @@ struct WorkerState {
   uint64_t lookups = 0;
   uint64_t requests = 0;
   uint64_t retries = 0;
+  uint64_t shared_bytes = 0;
 };
 
 struct SharedState {

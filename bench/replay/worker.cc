@@ -82,6 +82,7 @@ void Worker::AddUsage(int sign) {
     const Counters counters = client->counters();
     state_.lookups += sign * counters.lookups;
     state_.requests += sign * counters.requests;
+    state_.shared_bytes += sign * SharedBytes(counters);
     state_.retries += sign * counters.retries;
   }
 }

@@ -128,8 +128,8 @@ Report Churn(const Options& options, const std::filesystem::path& trace, std::op
   shape.replica_logs = true;
   Pool pool(shape, NamespaceOfRun(record.nonce));
   pool.AwaitServing();
-  const std::unique_ptr<Client> client =
-      Must(Client::Connect(pool.address(), {.name_space = NamespaceOfRun(record.nonce), .threads = 1}));
+  const std::unique_ptr<Client> client = Must(Client::Connect(
+      pool.address(), {.name_space = NamespaceOfRun(record.nonce), .threads = 1, .shared_memory = false}));
   Progress(fmt::format("{} requests on {} nodes of {} MB", requests.size(), shape.nodes,
                        shape.node_bytes / 1'000'000));
   Monitor monitor(*client, 1);

@@ -43,6 +43,7 @@ class ClientProcess {
     const Counters after = client_.counters();
     totals_.lookups += after.lookups - before.lookups;
     totals_.requests += after.requests - before.requests;
+    totals_.shared_bytes += SharedBytes(after) - SharedBytes(before);
     totals_.retries += after.retries - before.retries;
     while (true) pause();
   }

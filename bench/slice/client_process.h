@@ -29,6 +29,7 @@ struct SliceState {
     std::atomic<uint64_t> lookups = 0;
     std::atomic<uint64_t> requests = 0;
     std::atomic<uint64_t> retries = 0;
+    std::atomic<uint64_t> shared_bytes = 0;
   };
 
   explicit SliceState(const SlicePlan& plan) : outcomes(plan.calls.size()) {}

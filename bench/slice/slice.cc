@@ -103,7 +103,7 @@ class Turn {
   Report Fields() const {
     Costs costs{.seconds = plan_.end - plan_.warm_up,
                 .cpu_seconds = servers_cpu_seconds_ + clients_cpu_seconds_ - own_cpu_seconds_,
-                .wire_bytes = wire_bytes_,
+                .wire_bytes = wire_bytes_ + totals_.shared_bytes,
                 .lookups = totals_.lookups,
                 .requests = totals_.requests};
     std::vector<Sample> reads, puts;

@@ -94,6 +94,9 @@ struct Workload {
   std::vector<std::string> labels = {""};  // Sorts of operations that a scenario reports apart.
   std::vector<Op> ops;
   std::vector<Fault> faults;
+  // A cut is meant to hide a node from its own host's clients too, but stops only packets. So unless this is
+  // set, the nodes that will be cut share no memory.
+  bool cuts_spare_shared_memory = false;
   std::optional<Confinement> confinement;
 
   uint32_t AddKey(std::string key);
