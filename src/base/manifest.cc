@@ -40,7 +40,12 @@ ManifestBuilder::ManifestBuilder(std::span<const ConstBuffer> data, uint64_t siz
     : data_(data), parts_(size), attributes_(std::move(attributes)), state_(crc::kStart) {}
 
 void ManifestBuilder::AdvanceTo(uint64_t offset) {
-  while (position_ < offset) {
+  // What was skipped earlier is caught up with a little at a time, so that no call takes long.
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) Checksum(std::min(offset, position_ + 2 * kMiB));
+}
+
+void ManifestBuilder::Checksum(uint64_t end) {
+  while (position_ < end) {
     uint64_t part_end = parts_.End(checksums_.size());
     size_t length = std::min<uint64_t>(data_.front().size() - taken_, part_end - position_);
     state_ = crc::Extend(state_, data_.front().subspan(taken_, length));
@@ -58,8 +63,9 @@ void ManifestBuilder::AdvanceTo(uint64_t offset) {
 }
 
 const Manifest::Ptr& ManifestBuilder::Finish() {
+  const std::lock_guard lock(mutex_);
   if (!manifest_) {
-    AdvanceTo(parts_.object_size());
+    Checksum(parts_.object_size());
     manifest_ = Manifest::Make(parts_.object_size(), checksums_, attributes_);
   }
   return manifest_;

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstring>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -48,16 +49,20 @@ class Manifest {
 };
 
 // Computes the checksums of an object that is given in pieces, a stretch at a time, so that a writer can
-// checksum bytes just before it sends them and fetch them from memory only once.
+// checksum bytes just before it sends them and fetch them from memory only once. Several threads may use it.
 class ManifestBuilder {
  public:
   // `data` outlives the builder.
   ManifestBuilder(std::span<const ConstBuffer> data, uint64_t size, std::string attributes);
 
+  // Does nothing if another thread is at it, so threads that send the same bytes share the work.
   void AdvanceTo(uint64_t offset);
   const Manifest::Ptr& Finish();
 
  private:
+  void Checksum(uint64_t end);
+
+  std::mutex mutex_;
   std::span<const ConstBuffer> data_;  // What is not yet checksummed, but for `taken_` bytes of the first.
   size_t taken_ = 0;
   Parts parts_;

@@ -1,6 +1,7 @@
 #include "client/put_operation.h"
 
 #include "base/ids.h"
+#include "base/limits.h"
 #include "wire/fields.h"
 
 namespace rangewell::client {
@@ -17,6 +18,8 @@ constexpr size_t kSpareRefusals = 2;
 constexpr Duration kSeekRoomFor = 50ms;
 constexpr size_t kMostSlowAvoided = 16;
 constexpr int kMostReplacements = 2;
+// Sending this much takes a thread many times as long as waking another does.
+constexpr uint64_t kWorthAnotherThread = 2 * kMiB;
 constexpr Duration kWithdrawalTimeout = 2s;
 constexpr Duration kLongestWaitForRepair = 8s;
 
@@ -95,6 +98,12 @@ void PutOperation::Placed(const wire::Verdict& verdict) {
   Proceed();
 }
 
+Lane& PutOperation::LaneForUpload() const {
+  if (replicas_.size() == 1 || size_ < kWorthAnotherThread) return lane();
+  Lane& idlest = context_.IdlestLane();
+  return idlest.load() == 0 ? idlest : lane();
+}
+
 void PutOperation::StartUpload(const std::string& node) {
   transfer::UploadRequest request{
       .node = node,
@@ -111,8 +120,8 @@ void PutOperation::StartUpload(const std::string& node) {
     replica->overdue = choosy_;
     Proceed();
   };
-  replica->upload = std::make_unique<transfer::Upload>(
-      lane().connections(), context_.dispatcher, std::move(request),
+  replica->upload = std::make_unique<ReplicaUpload>(
+      lane(), LaneForUpload(), context_.dispatcher, std::move(request),
       [this, replica](wire::Answer answer, const std::string& reason) { Uploaded(replica, answer, reason); });
 }
 

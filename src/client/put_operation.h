@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "client/change_operation.h"
+#include "client/replica_upload.h"
 #include "transfer/inquiry.h"
-#include "transfer/upload.h"
 
 namespace rangewell::client {
 
@@ -19,7 +19,7 @@ class PutOperation final : public ChangeOperation {
 
  private:
   struct Replica {
-    std::unique_ptr<transfer::Upload> upload;
+    std::unique_ptr<ReplicaUpload> upload;
     bool sealed = false;
     bool overdue = false;  // It goes on only until another node has been found.
   };
@@ -45,6 +45,7 @@ class PutOperation final : public ChangeOperation {
   void Place();
   void Replace(const std::vector<std::string>& overdue, const wire::Verdict& verdict);
   void Placed(const wire::Verdict& verdict);
+  Lane& LaneForUpload() const;
   void StartUpload(const std::string& node);
   void Uploaded(std::list<Replica>::iterator replica, wire::Answer answer, const std::string& reason);
   bool SoughtRoomEnough();  // Counts a refusal.

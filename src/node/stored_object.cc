@@ -1,13 +1,15 @@
 #include "node/stored_object.h"
 
 #include "base/crc.h"
+#include "base/limits.h"
 
 namespace rangewell::node {
 namespace {
 
 // An extent's residue costs reading about one mark's worth of bytes. A small object has short extents, which
 // would otherwise cost more beside them than in them.
-int MarkShift(uint64_t size) { return size < (1 << 20) ? 8 : 10; }
+// In a large one, fewer marks make a write cheaper, since each takes a call to checksum its bytes.
+int MarkShift(uint64_t size) { return size < 1 * kMiB ? 8 : size < 16 * kMiB ? 10 : 12; }
 
 }  // namespace
 

@@ -7,6 +7,7 @@
 
 #include "base/lifetime.h"
 #include "base/manifest.h"
+#include "base/revocable.h"
 #include "io/buffer_list.h"
 #include "transfer/contact.h"
 #include "transfer/dispatcher.h"
@@ -20,6 +21,8 @@ struct UploadRequest {
   std::span<const ConstBuffer> data;  // It and `manifest` outlive the Upload.
   uint64_t size = 0;
   ManifestBuilder* manifest = nullptr;
+  // If set, `data` and `manifest` belong to another thread, and last only until it revokes this.
+  Revocable* data_access = nullptr;
   Time deadline;
   Duration idle_timeout;  // How long the node may take nothing and say nothing.
   io::Callback on_progress = {};

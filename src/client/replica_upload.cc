@@ -1,0 +1,85 @@
+#include "client/replica_upload.h"
+
+namespace rangewell::client {
+
+struct ReplicaUpload::Shared {
+  Revocable data_access;
+  std::atomic<uint64_t> sent = 0;
+  Helper* helper = nullptr;  // Used only on the helper's lane. Null once it has ended.
+};
+
+// Runs the upload on the other lane, and keeps it and its connection until it is told to end.
+class ReplicaUpload::Helper final : public Operation {
+ public:
+  Helper(std::shared_ptr<Shared> shared, transfer::Dispatcher& dispatcher, transfer::UploadRequest request,
+         transfer::Upload::Done done)
+      : shared_(std::move(shared)), dispatcher_(dispatcher), request_(std::move(request)), done_(std::move(done)) {
+    shared_->helper = this;
+  }
+
+  void Start() override {
+    request_.data_access = &shared_->data_access;
+    request_.on_progress = [this, tell = std::move(request_.on_progress)] {
+      shared_->sent = upload_->sent();
+      if (tell) tell();
+    };
+    upload_.emplace(lane().connections(), dispatcher_, std::move(request_),
+                    [this](wire::Answer answer, const std::string& reason) {
+                      std::exchange(done_, nullptr)(answer, reason);
+                    });
+  }
+
+  void End(Status why) override {
+    shared_->helper = nullptr;
+    auto tell = [done = std::move(done_)](const Status& status) {
+      if (done && !status.ok()) done(wire::BUSY, status.message());
+    };
+    Finish(tell, std::move(why));
+  }
+
+  void Release() { upload_->Release(); }
+
+ private:
+  const std::shared_ptr<Shared> shared_;
+  transfer::Dispatcher& dispatcher_;
+  transfer::UploadRequest request_;
+  transfer::Upload::Done done_;
+  std::optional<transfer::Upload> upload_;
+};
+
+ReplicaUpload::ReplicaUpload(Lane& home, Lane& lane, transfer::Dispatcher& dispatcher,
+                             transfer::UploadRequest request, transfer::Upload::Done done)
+    : node_(request.node), lane_(lane) {
+  if (&lane == &home) {
+    upload_ = std::make_unique<transfer::Upload>(lane.connections(), dispatcher, std::move(request), std::move(done));
+    return;
+  }
+  const auto at_home = [this, &loop = home.loop()](auto callback) {
+    return [&loop, guarded = lifetime_.Guard(std::move(callback))](auto... arguments) {
+      loop.Post([guarded, arguments...]() mutable { guarded(arguments...); });
+    };
+  };
+  if (request.on_progress) request.on_progress = at_home(std::move(request.on_progress));
+  if (request.on_overdue) request.on_overdue = at_home(std::move(request.on_overdue));
+  shared_ = std::make_shared<Shared>();
+  lane.Launch(std::make_unique<Helper>(shared_, dispatcher, std::move(request), at_home(std::move(done))));
+}
+
+ReplicaUpload::~ReplicaUpload() {
+  if (!shared_) return;
+  shared_->data_access.Revoke();
+  lane_.loop().Post([shared = shared_] {
+    if (shared->helper != nullptr) shared->helper->End({});
+  });
+}
+
+void ReplicaUpload::Release() {
+  if (upload_) return upload_->Release();
+  lane_.loop().Post([shared = shared_] {
+    if (shared->helper != nullptr) shared->helper->Release();
+  });
+}
+
+uint64_t ReplicaUpload::sent() const { return upload_ ? upload_->sent() : shared_->sent.load(); }
+
+}  // namespace rangewell::client
