@@ -74,6 +74,10 @@ class Stream {
   virtual void WhenReadable(Callback callback) = 0;
   virtual void WhenWritable(Callback callback) = 0;
 
+  // A hint that the peer will send this many more bytes without waiting for an answer, so WhenReadable need
+  // not wake its thread for fewer. It holds until it is replaced; 1 is the usual.
+  virtual void WakeOnlyFor(size_t /*bytes*/) {}
+
   // Makes the destructor reset the connection, discarding whatever has not been delivered.
   virtual void DiscardOnClose() = 0;
 

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <climits>
 #include <cstring>
 #include <system_error>
 
@@ -135,6 +136,12 @@ void TcpStream::Fail(std::string why) {
 
 bool TcpStream::OffloadTls(const TlsKeys& keys, TlsDirection direction) {
   return usable() && EnableKernelTls(socket_.number(), keys, direction);
+}
+
+void TcpStream::WakeOnlyFor(size_t bytes) {
+  const int mark = static_cast<int>(std::clamp<size_t>(bytes, 1, INT_MAX));
+  if (usable() && std::exchange(low_water_mark_, mark) != mark)
+    setsockopt(socket_.number(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
 }
 
 void TcpStream::DiscardOnClose() {

@@ -19,6 +19,7 @@ class TcpStream final : public Stream {
   Moved Lend(std::span<const iovec> from) override;
   void WhenReadable(Callback callback) override { socket_.input.When(std::move(callback)); }
   void WhenWritable(Callback callback) override { socket_.output.When(std::move(callback)); }
+  void WakeOnlyFor(size_t bytes) override;
   void DiscardOnClose() override;
   std::string local_host() const override;
   std::string peer_host() const override;
@@ -38,6 +39,7 @@ class TcpStream final : public Stream {
   Poller::Socket socket_;  // Has no descriptor while a name is being resolved.
   std::string error_;      // Set once the stream has closed.
   std::optional<std::chrono::system_clock::time_point> arrival_;  // The kernel stamps packets by this clock.
+  int low_water_mark_ = 1;
   Lifetime lifetime_;
 };
 

@@ -44,6 +44,8 @@ class TlsRecordReader {
 
   // Whether a Read would get somewhere even if the stream had nothing.
   bool holds_input() const;
+  // At least as many as the user's bytes that it has taken from the stream and not yet delivered.
+  size_t held_bytes() const { return ciphertext_.size() + plaintext_.size() - plaintext_from_; }
   // Why a Read said "closed", unless it was the stream that closed.
   const std::string& error() const { return error_; }
 

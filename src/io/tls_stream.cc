@@ -132,6 +132,11 @@ Moved TlsStream::Read(std::span<const iovec> into) {
 
 bool TlsStream::HoldsInput() const { return record_reader_ && record_reader_->holds_input(); }
 
+// The kernel's records are left to wake their reader one by one, since it does not say how much it holds.
+void TlsStream::WakeOnlyFor(size_t bytes) {
+  if (record_reader_) inner().WakeOnlyFor(bytes - std::min(bytes - 1, record_reader_->held_bytes()));
+}
+
 Moved TlsStream::Write(std::span<const iovec> from) {
   if (!Open()) return {.closed = failed()};
   return record_writer_ ? record_writer_->Write(inner(), from) : inner().Write(from);

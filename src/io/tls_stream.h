@@ -22,6 +22,7 @@ class TlsStream final : public OpeningStream {
   Moved Read(std::span<const iovec> into) override;
   Moved Write(std::span<const iovec> from) override;
   Moved Lend(std::span<const iovec> from) override;
+  void WakeOnlyFor(size_t bytes) override;
   // The inner stream's counts too, since descriptors travel outside the encryption.
   std::string binding() const override { return binding_ + inner().binding(); }
   Duration held_up() const override { return turn_.waited(); }

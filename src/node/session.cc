@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kFirstRequestWithin = 10s;
 constexpr Duration kMaxIdleTime = 120s;  // Longer than clients keep a connection idle.
 constexpr Duration kReceiptInterval = 50ms;
+constexpr uint64_t kLargestPacket = 64 * kKiB;  // As the kernel joins them.
 constexpr char kNoRoom[] = "its memory is taken by transfers under way";
 
 }  // namespace
@@ -208,6 +209,7 @@ void Session::StartWrite(const wire::Write& write) {
   // Even a writer with no window needs signs of life, since its kernel may take the bytes long before we do.
   receipt_interval_ = write.windowed() ? 0s : kReceiptInterval;
   timed_write_ = write.timed();
+  write_step_ = std::clamp<uint64_t>(write.step(), 1, kMaxWriteStep);
   last_receipt_ = began_ = loop_.Now();
   ReceiveWrite();
 }
@@ -215,15 +217,23 @@ void Session::StartWrite(const wire::Write& write) {
 void Session::ReceiveWrite() {
   uint64_t before = write_->received();
   wire::Progress progress = write_->Receive(reader_, *stream_);
+  stream_->WakeOnlyFor(progress == wire::Progress::kWait ? BytesToNextStep() : 1);
   if (progress == wire::Progress::kFailed)
     return write_->out_of_room() ? Refuse(wire::BUSY, kNoRoom) : Close();
   if (progress == wire::Progress::kDone) return AwaitMessage();
-  if (write_->received() != before && loop_.Now() - last_receipt_ >= receipt_interval_) {
+  if (write_->received() / write_step_ != before / write_step_ && loop_.Now() - last_receipt_ >= receipt_interval_) {
     last_receipt_ = loop_.Now();
     writer_.Add(wire::ReceiptMessage(write_->received(), stream_->since_arrival()));
     SendWhileReading();
   }
   stream_->WhenReadable([this] { ReceiveWrite(); });
+}
+
+// What the writer will surely send before it waits for a receipt.
+size_t Session::BytesToNextStep() const {
+  if (write_step_ <= kLargestPacket) return 1;  // Asking for more would spare no waking.
+  const uint64_t received = write_->received();
+  return std::min(write_step_ - received % write_step_, write_->object().size() - received);
 }
 
 // A stream that failed is readable, so whoever is reading it deals with that.

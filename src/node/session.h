@@ -41,6 +41,7 @@ class Session {
   void Received(const wire::Receipt& receipt);
   void StartWrite(const wire::Write& write);
   void ReceiveWrite();
+  size_t BytesToNextStep() const;
   void Seal(wire::Seal& seal);
   void Refuse(wire::Answer answer, std::string reason);
   void DiscardInput();
@@ -74,6 +75,7 @@ class Session {
   std::optional<Outflow::Transfer> transfer_;
   std::unique_ptr<IncomingWrite> write_;
   Time began_;  // Of the read or write.
+  uint64_t write_step_ = 1;  // As in wire::Write.
   Duration receipt_interval_{};
   Time last_receipt_;
   bool timed_write_ = false;

@@ -64,6 +64,11 @@ Duration Dispatcher::LinkTime(uint64_t bytes) {
   return scheduler_.LinkTime(bytes);
 }
 
+uint64_t Dispatcher::UploadedIn(Duration time) {
+  const std::lock_guard lock(mutex_);
+  return scheduler_.UploadedIn(time);
+}
+
 std::vector<std::string> Dispatcher::DistrustedPeers(size_t most, Time now) {
   const std::lock_guard lock(mutex_);
   return scheduler_.peers().Distrusted(most, now);

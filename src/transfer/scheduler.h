@@ -50,6 +50,8 @@ class Scheduler {
   const PeerTable& peers() const { return peers_; }
   // How long these bytes take to arrive over the host's link.
   Duration LinkTime(uint64_t bytes) const { return link_.capacity().TimeFor(bytes); }
+  // How many bytes this process uploads in `time`, while it is uploading.
+  uint64_t UploadedIn(Duration time) const { return departures_.BytesIn(time); }
 
  private:
   // The way in to this process: the host's link, or its memory for a node on the same host.

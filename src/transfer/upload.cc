@@ -1,5 +1,7 @@
 #include "transfer/upload.h"
 
+#include <bit>
+
 #include "base/limits.h"
 #include "wire/fields.h"
 
@@ -7,8 +9,11 @@ namespace rangewell::transfer {
 namespace {
 
 // Checksummed and then sent while still in the processor's cache. Other transfers get a turn in between.
-constexpr size_t kBatchBytes = 256 * kKiB;
-constexpr uint64_t kAlignment = 1 * kKiB;
+constexpr size_t kBatchBytes = 512 * kKiB;
+// Chunks end on multiples of a step that takes about this long to send. On a fast link the node then wakes, and
+// sends a receipt, once for each step instead of for each packet.
+constexpr Duration kStepTime = 200us;
+constexpr uint64_t kLeastStep = 1 * kKiB;
 
 }  // namespace
 
@@ -40,10 +45,11 @@ void Upload::Begin() {
 }
 
 void Upload::Announce() {
+  const uint64_t step = std::clamp(std::bit_floor(dispatcher_.UploadedIn(kStepTime)), kLeastStep, kMaxWriteStep);
   if (request_.size > 0 && contact_->stream->crosses_link()) {
     const JobSpec spec{.pieces = {&whole_, 1},
                        .bytes = request_.size,
-                       .alignment = kAlignment,
+                       .alignment = step,
                        .upload = true,
                        .priority = Priority::kLowest,
                        .deadline = request_.deadline};
@@ -64,6 +70,7 @@ void Upload::Announce() {
   write.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));
   write.set_windowed(granted_ < request_.size);
   write.set_timed(job_.has_value());
+  if (job_) write.set_step(static_cast<uint32_t>(step));
   contact_->writer.Add(message);
 }
 

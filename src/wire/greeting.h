@@ -34,6 +34,7 @@ class GreetingStream : public io::OpeningStream {
   io::Moved Lend(std::span<const iovec> from) override {
     return Open() && all_said() ? inner().Lend(from) : Write(from);
   }
+  void WakeOnlyFor(size_t bytes) override { inner().WakeOnlyFor(bytes); }
 
  protected:
   using OpeningStream::OpeningStream;

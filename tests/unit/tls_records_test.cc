@@ -8,6 +8,7 @@
 #include <csignal>
 #include <future>
 #include <random>
+#include <thread>
 
 #include "io/buffer_list.h"
 #include "io/descriptor.h"
@@ -84,12 +85,16 @@ class TlsAgainstOpenSsl : public testing::TestWithParam<const char*> {
     return {records, static_cast<size_t>(size)};
   }
 
+  void SendRaw(std::string_view bytes) { send(socket_.number(), bytes.data(), bytes.size(), MSG_NOSIGNAL); }
   void SendRawAndHangUp(std::string_view bytes) {
-    send(socket_.number(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    SendRaw(bytes);
     shutdown(socket_.number(), SHUT_WR);
   }
 
   std::unique_ptr<SSL, void (*)(SSL*)> peer_{nullptr, SSL_free};
+  // If set, the stream reads just this much, and after its first bytes asks to be woken only for all the rest.
+  std::optional<size_t> promised_;
+  std::atomic<bool> asked_for_the_rest_ = false;
 
  private:
   void Send() {
@@ -108,7 +113,11 @@ class TlsAgainstOpenSsl : public testing::TestWithParam<const char*> {
         {{room.data(), first}, {&room[first], 1}, {&room[first + 1], room.size() - first - 1}}};
     const Moved moved = stream_->Read(into);
     received_.append(room, 0, moved.bytes);
-    if (moved.closed) return ended_.set_value(received_);
+    if (moved.closed || received_.size() == promised_) return ended_.set_value(received_);
+    if (promised_ && !received_.empty()) {
+      stream_->WakeOnlyFor(*promised_ - received_.size());
+      asked_for_the_rest_ = true;
+    }
     stream_->WhenReadable([this] { Receive(); });
   }
 
@@ -134,6 +143,18 @@ TEST_P(TlsAgainstOpenSsl, CarriesBothWaysPastTicketsAndPadding) {
   for (size_t at = 2'000'000, length = 1; at < down.size(); at += length, length += 97)
     PeerWrites(std::string_view(down).substr(at, length));
   SSL_shutdown(peer_.get());
+  EXPECT_TRUE(received.get() == down);
+}
+
+TEST_P(TlsAgainstOpenSsl, WakesForPromisedBytesOfWhichItAlreadyHoldsSome) {
+  const std::string down = RandomBytes(40'000, 5);
+  promised_ = down.size();
+  auto received = Connect("x");
+  PeerReads(1);
+  const std::string records = PeerEncrypts(down);
+  SendRaw(records.substr(0, 30'000));
+  while (!asked_for_the_rest_) std::this_thread::yield();
+  SendRaw(records.substr(30'000));
   EXPECT_TRUE(received.get() == down);
 }
 
