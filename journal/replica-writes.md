@@ -78,3 +78,26 @@ It might be curable, but the gain in puts would not pay for the rest:
 
 A chain is worth another look for writers that host no node and have a slower link than the pool's, or for more than two
 replicas. Neither was measured.
+
+## Again at real size
+
+The figures above are for objects a thousand times too small, where a put waits for links. At real size on fast links it
+waits for a processor, and a chain spares the writer half of its copying. So the same chain was put back on `1b230a6` (by
+reverting `2e60d81`), with the send window turned off for both sides so that it could not decide the result.
+`slice --node-bytes 2000000000 --seconds 4`, seeds 1 to 3, alternately (`bench/results/slice-chain-trial.jsonl`):
+
+| | To each replica | Chain |
+| --- | --- | --- |
+| Put p50, ms | 128, 114, 84 | 140, 116, 125 |
+| CPU-s/GB, reads included | 0.64, 0.61, 0.64 | 0.57, 0.59, 0.65 |
+| Cores in clients | 4.3, 3.4, 4.4 | 3.4, 2.7, 3.7 |
+| Cores in servers | 5.2, 4.2, 5.0 | 4.9, 4.6, 5.9 |
+| Read p99, ms | 26, 26, 27 | 20, 24, 32 |
+
+The runs are short, with about 50 puts each, and one on the left had a miss. They show no gain in a put's wait, and at most
+a tenth of the processor time. The chain only moves the second send to the first node, whose one thread must then receive,
+check and send every byte. Giving each replica a thread of the writer's halves the wait with none of a chain's troubles
+([real-size.md](real-size.md)), so **the choice stands.**
+
+Not tried: a chain that forwards without a copy, which the writer may not do. It could save one copy of every put, about 3%
+of `slice`'s processor time by the profile.
