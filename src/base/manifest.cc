@@ -41,7 +41,8 @@ ManifestBuilder::ManifestBuilder(std::span<const ConstBuffer> data, uint64_t siz
 
 void ManifestBuilder::AdvanceTo(uint64_t offset) {
   // What was skipped earlier is caught up with a little at a time, so that no call takes long.
-  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) Checksum(std::min(offset, position_ + 2 * kMiB));
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock)
+    Checksum(std::min(offset, position_ + 2 * kMiB));
 }
 
 void ManifestBuilder::Checksum(uint64_t end) {

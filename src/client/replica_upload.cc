@@ -13,7 +13,10 @@ class ReplicaUpload::Helper final : public Operation {
  public:
   Helper(std::shared_ptr<Shared> shared, transfer::Dispatcher& dispatcher, transfer::UploadRequest request,
          transfer::Upload::Done done)
-      : shared_(std::move(shared)), dispatcher_(dispatcher), request_(std::move(request)), done_(std::move(done)) {
+      : shared_(std::move(shared)),
+        dispatcher_(dispatcher),
+        request_(std::move(request)),
+        done_(std::move(done)) {
     shared_->helper = this;
   }
 
@@ -51,7 +54,8 @@ ReplicaUpload::ReplicaUpload(Lane& home, Lane& lane, transfer::Dispatcher& dispa
                              transfer::UploadRequest request, transfer::Upload::Done done)
     : node_(request.node), lane_(lane) {
   if (&lane == &home) {
-    upload_ = std::make_unique<transfer::Upload>(lane.connections(), dispatcher, std::move(request), std::move(done));
+    upload_ = std::make_unique<transfer::Upload>(lane.connections(), dispatcher, std::move(request),
+                                                 std::move(done));
     return;
   }
   const auto at_home = [this, &loop = home.loop()](auto callback) {

@@ -81,7 +81,9 @@ Result<TlsContext::Ptr> TlsContext::Load(const TlsFiles& files) {
 void ExpectHost(SSL* session, const std::string& host) {
   SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
   if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) == 1) return;
-  SSL_set1_host(session, host.c_str());
+  // With no name to compare, OpenSSL would accept any certificate of the authority's.
+  if (host.empty() || SSL_set1_host(session, host.c_str()) != 1)
+    return SSL_set_verify(session, SSL_VERIFY_PEER, [](int, X509_STORE_CTX*) { return 0; });
   SSL_set_tlsext_host_name(session, host.c_str());
 }
 

@@ -32,7 +32,10 @@ BIO_METHOD* TlsStream::Transport() {
     });
     BIO_meth_set_read_ex(method, [](BIO* bio, char* bytes, size_t length, size_t* read) {
       iovec room{bytes, length};
-      const Moved moved = static_cast<TlsStream*>(BIO_get_data(bio))->inner().Read({&room, 1});
+      auto& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+      Moved moved = stream.inner().Read({&room, 1});
+      if (auto& limit = stream.handshake_->hello_limit; limit && !limit->Allows({bytes, moved.bytes}))
+        moved = {.closed = true};
       BIO_clear_retry_flags(bio);
       if (moved.bytes == 0 && !moved.closed) BIO_set_retry_read(bio);
       *read = moved.bytes;
@@ -56,8 +59,13 @@ TlsStream::TlsStream(Loop& loop, std::unique_ptr<Stream> inner, const TlsContext
   SSL_set_bio(session, bio, bio);
   SSL_set_read_ahead(session, 0);  // What follows the handshake must stay in the inner stream.
   CollectSecrets(session, handshake_->secrets);
-  if (host) ExpectHost(session, *host);
-  host ? SSL_set_connect_state(session) : SSL_set_accept_state(session);
+  if (host) {
+    ExpectHost(session, *host);
+    SSL_set_connect_state(session);
+  } else {
+    handshake_->hello_limit.emplace();
+    SSL_set_accept_state(session);
+  }
 }
 
 OpeningStream::Need TlsStream::Shake() {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "io/handshake_turn.h"
+#include "io/hello_limit.h"
 #include "io/opening_stream.h"
 #include "io/tls_context.h"
 #include "io/tls_records.h"
@@ -41,6 +42,7 @@ class TlsStream final : public OpeningStream {
     TrafficSecrets secrets;
     std::unique_ptr<SSL, void (*)(SSL*)> session{nullptr, nullptr};
     std::string unsent;
+    std::optional<HelloLimit> hello_limit;  // At a server.
   };
   std::unique_ptr<Handshake> handshake_ = std::make_unique<Handshake>();
   HandshakeTurn turn_;

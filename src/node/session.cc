@@ -221,7 +221,8 @@ void Session::ReceiveWrite() {
   if (progress == wire::Progress::kFailed)
     return write_->out_of_room() ? Refuse(wire::BUSY, kNoRoom) : Close();
   if (progress == wire::Progress::kDone) return AwaitMessage();
-  if (write_->received() / write_step_ != before / write_step_ && loop_.Now() - last_receipt_ >= receipt_interval_) {
+  if (write_->received() / write_step_ != before / write_step_ &&
+      loop_.Now() - last_receipt_ >= receipt_interval_) {
     last_receipt_ = loop_.Now();
     writer_.Add(wire::ReceiptMessage(write_->received(), stream_->since_arrival()));
     SendWhileReading();

@@ -74,7 +74,7 @@ class Session {
   std::shared_ptr<void> view_;  // Set if `answer_` is for a view, and so must last until the client says.
   std::optional<Outflow::Transfer> transfer_;
   std::unique_ptr<IncomingWrite> write_;
-  Time began_;  // Of the read or write.
+  Time began_;               // Of the read or write.
   uint64_t write_step_ = 1;  // As in wire::Write.
   Duration receipt_interval_{};
   Time last_receipt_;

@@ -10,8 +10,8 @@ namespace {
 
 // Checksummed and then sent while still in the processor's cache. Other transfers get a turn in between.
 constexpr size_t kBatchBytes = 512 * kKiB;
-// Chunks end on multiples of a step that takes about this long to send. On a fast link the node then wakes, and
-// sends a receipt, once for each step instead of for each packet.
+// Chunks end on multiples of a step that takes about this long to send. On a fast link the node then wakes,
+// and sends a receipt, once for each step instead of for each packet.
 constexpr Duration kStepTime = 200us;
 constexpr uint64_t kLeastStep = 1 * kKiB;
 
@@ -45,7 +45,8 @@ void Upload::Begin() {
 }
 
 void Upload::Announce() {
-  const uint64_t step = std::clamp(std::bit_floor(dispatcher_.UploadedIn(kStepTime)), kLeastStep, kMaxWriteStep);
+  const uint64_t step =
+      std::clamp(std::bit_floor(dispatcher_.UploadedIn(kStepTime)), kLeastStep, kMaxWriteStep);
   if (request_.size > 0 && contact_->stream->crosses_link()) {
     const JobSpec spec{.pieces = {&whole_, 1},
                        .bytes = request_.size,

@@ -1,5 +1,6 @@
 """A pool whose every connection is encrypted."""
 
+import select
 import ssl
 import urllib.request
 
@@ -60,6 +61,18 @@ def test_only_tls_1_3(cluster):
         context.maximum_version = ssl.TLSVersion.TLSv1_2
         with pytest.raises(ssl.SSLError, match="PROTOCOL_VERSION"):
             context.wrap_socket(connect_to(address), server_hostname="localhost")
+
+
+@pytest.mark.parametrize("cut", [4, 1], ids=["whole", "split"])
+def test_a_hello_that_announces_too_much_is_not_waited_for(cluster, cut):
+    header = b"\x01\x02\x00\x00"  # A ClientHello of 128 KiB, which OpenSSL would make room for.
+    records = [b"\x16\x03\x01\x00" + bytes([cut]) + header[at : at + cut] for at in range(0, 4, cut)]
+    address = cluster.processes["meta:0"]["listen"]
+    with connect_to(address) as patient, connect_to(address) as greedy:
+        patient.sendall(b"\x16\x03\x01\x00\x04\x01\x00\x02\x00")
+        greedy.sendall(b"".join(records))
+        # Strangers are closed after 5 s in any case, but then the one who came first goes first.
+        assert select.select([patient, greedy], [], [], PATIENCE)[0] == [greedy]
 
 
 def test_tls_does_not_stand_in_for_a_token(cluster):

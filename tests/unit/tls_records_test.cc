@@ -92,7 +92,8 @@ class TlsAgainstOpenSsl : public testing::TestWithParam<const char*> {
   }
 
   std::unique_ptr<SSL, void (*)(SSL*)> peer_{nullptr, SSL_free};
-  // If set, the stream reads just this much, and after its first bytes asks to be woken only for all the rest.
+  // If set, the stream reads just this much, and after its first bytes asks to be woken only for all the
+  // rest.
   std::optional<size_t> promised_;
   std::atomic<bool> asked_for_the_rest_ = false;
 

@@ -122,5 +122,21 @@ TEST(TlsStream, CarriesBothWaysHoweverBytesAreCutUp) {
   }
 }
 
+TEST(TlsStream, AcceptsNoCertificateForAnEmptyHost) {
+  std::string folder = testing::TempDir() + "/tls-XXXXXX";
+  ASSERT_NE(mkdtemp(folder.data()), nullptr);
+  const auto context = TlsContext::Load(*launch::WriteCertificates(folder, {"server"}));
+  std::filesystem::remove_all(folder);
+  std::mt19937 random;
+  ManualLoop loop;
+  Pipe up, down;
+  TlsStream client(loop, std::make_unique<ChoppyStream>(loop, random, down, up), **context, "");
+  TlsStream server(loop, std::make_unique<ChoppyStream>(loop, random, up, down), **context, std::nullopt);
+  client.WhenWritable([] {});
+  server.WhenReadable([] {});
+  loop.RunUntilIdle();
+  EXPECT_TRUE(client.denied());
+}
+
 }  // namespace
 }  // namespace rangewell::io
