@@ -8,6 +8,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [metadata-and-data.md](metadata-and-data.md) | A read names a version, never an address |
 | [partial-parts.md](partial-parts.md) | Checking ranges without reading more than was asked for |
 | [sharing-links.md](sharing-links.md) | Halving the p99: puts give way, reads split, and take turns |
+| [estimates-for-each-peer.md](estimates-for-each-peer.md) | The cheap alternative to a new scheduler, and what it left unsolved |
 | [placement.md](placement.md) | One replica stays with the writer, and what else the p99 was worth |
 | [crowds.md](crowds.md) | Balancing, whole copies or relays |
 | [how-many-relays.md](how-many-relays.md) | Why large pools were slower, and a model of 600 hosts |
@@ -42,6 +43,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [baseline.md](baseline.md) | What later versions are compared with |
 | [peers.md](peers.md) | The floor, Redis and Mooncake |
 | [capped-links.md](capped-links.md) | Hundreds of hosts on one machine |
+| [distance-and-sickness.md](distance-and-sickness.md) | Delay, loss and scarce processors, without `netem` |
 | [scaling.md](scaling.md) | Two costs that grew with the number of meta servers |
 | [fleet.md](fleet.md) | Two loops in which a shortage of processors fed itself |
 | [separate-machines.md](separate-machines.md) | Three attempts, on 12 to 192 machines |
