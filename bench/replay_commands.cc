@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "scenarios/chat.h"
 #include "scenarios/churn.h"
 #include "scenarios/scenario.h"
 #include "workload/lines.h"
@@ -22,6 +23,7 @@ struct Arguments {
   std::vector<fs::path> replica_logs;
   fs::path record_to;
   Tuning tuning;
+  ChatOptions chat;
   ReplayOptions replay;
   RunningPool running;
   std::string share = "0/1";
@@ -117,12 +119,37 @@ void AddReplayOptions(CLI::App& command, Arguments& arguments) {
       ->needs(pool);
 }
 
-void AddTuningOptions(CLI::App& command, const Scenario& scenario, Tuning& tuning) {
+void AddPoolOptions(CLI::App& command, Tuning& tuning) {
   command.add_option("--hosts", tuning.hosts, "Nodes, each on a host with clients")
       ->check(CLI::Range(3, 4096));
   command.add_option("--link-mbit", tuning.link_mbit, "The cap on each host's link; 0 for none");
   command.add_option("--node-bytes", tuning.node_bytes, "Each node's memory")
       ->transform(CLI::AsSizeValue(true));
+  command.add_flag("--no-shedding", tuning.no_shedding, "Have the pool keep all replicas until it evicts");
+}
+
+void AddChatCommand(const AddCommand& add, Arguments& arguments) {
+  CLI::App* command = add("chat", "Chat traffic that matches, reads and saves prefixes, with kills",
+                          [&](const Options& options) {
+                            return Chat(options, arguments.tuning, arguments.chat, arguments.tolerances());
+                          });
+  ChatOptions& chat = arguments.chat;
+  command
+      ->add_option("--trace", chat.trace, "JSON Lines, each with a request's \"timestamp\" and \"hash_ids\"")
+      ->required();
+  command->add_flag("--routed", chat.routed, "Send each request to the host that holds most of it");
+  command->add_option("--memory-share", chat.memory_share, "Memory over distinct bytes (default 0.08)")
+      ->check(CLI::Range(0.001, 10.0));
+  command->add_option("--link-share", chat.link_share, "Sets the pace: how full the links are (default 0.4)")
+      ->check(CLI::Range(0.001, 1.0));
+  command->add_flag("--no-faults", arguments.tuning.no_faults, "Leave the kills out");
+  command->add_option("--late-ms", arguments.late_ms,
+                      "How far past its deadline a call is late (default 50)");
+  AddPoolOptions(*command, arguments.tuning);
+}
+
+void AddTuningOptions(CLI::App& command, const Scenario& scenario, Tuning& tuning) {
+  AddPoolOptions(command, tuning);
   if (&scenario == &kChaos) return;
   command.add_option("--rate", tuning.rate, "Reads a second in all; puts keep their proportion")
       ->check(CLI::PositiveNumber);
@@ -179,6 +206,8 @@ void AddReplayCommands(const AddCommand& add) {
   requests->add_flag("--zipf")->description("Whole prompts from a fixed set, drawn by Zipf's law");
   command->add_option("--hosts", arguments.tuning.hosts, "Nodes to divide the memory among (default 4)")
       ->check(CLI::Range(2, 4096));
+
+  AddChatCommand(add, arguments);
 
   command = add("check", "Hold a saved record, or all the shares of one, against the promises",
                 [](const Options&) { return CheckRecords(arguments); });

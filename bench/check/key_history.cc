@@ -122,7 +122,9 @@ Verdict KeyHistory::JudgeHit(OpId read, Judgement& judgement) const {
 bool KeyHistory::JudgeAbsence(OpId call, Judgement& judgement) const {
   // Of two puts that both stored, each found the other absent or came first; the later to end is blamed.
   const bool put = op(call).kind == Kind::kPut;
-  const Version* version = LastAcknowledged(put ? End(call) : Start(call));
+  const OpId named = outcome(call).named;
+  if (named != kNoOp && !(outcome(named).ok() && End(named) < Start(call))) return true;
+  const Version* version = named != kNoOp ? Find(named) : LastAcknowledged(put ? End(call) : Start(call));
   if (version == nullptr) return true;
   const bool read_later = !put && version->exists_after > End(call);
   const bool fair = MayBeGone(*version, call, read_later);

@@ -6,6 +6,7 @@ Workload EmptyWorkload(const Options& options, const Tuning& tuning, PoolShape p
   pool.nodes = tuning.hosts.value_or(options.Scaled(pool.nodes, least_hosts));
   pool.metas = options.Scaled(pool.metas, 2);
   pool.etcds = 3;
+  pool.shedding = !tuning.no_shedding;
   pool.node_bytes = tuning.node_bytes.value_or(pool.node_bytes);
   pool.link_mbit = tuning.link_mbit.value_or(pool.link_mbit);
   const double warm_up = tuning.warm_up.value_or(5);

@@ -17,6 +17,7 @@ struct Tuning {
   std::optional<double> warm_up;
   uint32_t clients_per_host = 1;
   bool no_faults = false;
+  bool no_shedding = false;
   bool no_idle = false;
   bool vary_prefix = false;
   std::optional<uint32_t> readers;

@@ -18,6 +18,7 @@ struct Outcome {
   bool changed = false;  // A put stored its object, or a remove found one.
   uint16_t message = 0;  // In Record::messages.
   OpId source = kNoOp;   // The put whose bytes a read got.
+  OpId named = kNoOp;    // The put whose version a read asked for, if it named one. Only `chat` does.
 
   // What a stat said: the indexes of nodes, and of the meta server that owns the key.
   uint8_t holder_count = 0;

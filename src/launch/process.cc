@@ -22,7 +22,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Runs between fork and exec in a program with threads, so it may only make system calls.
+// Runs between vfork and exec, in its parent's memory, so it may only make system calls.
 [[noreturn]] void BecomeChild(char* const* argv, int log, pid_t parent, bool die_with_parent) {
   setsid();
   if (die_with_parent && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent)) _exit(127);
@@ -73,7 +73,8 @@ Result<Process> Process::Start(const Argv& argv, const Options& options) {
   const int log = open(options.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
   if (log < 0) return failure("write " + options.log.string());
   const pid_t parent = getpid();
-  const pid_t pid = fork();
+  // A fork would stall the other threads of a large process, such as a benchmark's clients, for up to 100 ms.
+  const pid_t pid = vfork();  // NOLINT(clang-analyzer-security.insecureAPI.vfork)
   if (pid == 0) BecomeChild(arguments.data(), log, parent, options.die_with_parent);
   Result<Process> result = pid < 0 ? Result<Process>(failure("start " + argv[0])) : Process(pid);
   close(log);

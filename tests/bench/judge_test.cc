@@ -234,6 +234,16 @@ TEST_F(JudgeTest, TheEvictionOfOneVersionDoesNotExcuseTheLossOfTheNext) {
   EXPECT_EQ(VerdictOn(Miss(3)), Verdict::kFailure);
 }
 
+TEST_F(JudgeTest, AReadThatNamesAVersionIsJudgedByThatVersion) {
+  const OpId old = LoggedPut(0);
+  Log(1, ReplicaEvent::kEvicted, 0), Log(1, ReplicaEvent::kEvicted, 1);
+  const OpId live = LoggedPut(2, 2), miss = Miss(3);
+  record_.outcomes[miss].named = old;
+  EXPECT_EQ(VerdictOn(miss), Verdict::kMiss);
+  record_.outcomes[miss].named = live;
+  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+}
+
 TEST_F(JudgeTest, TwoNodesMayNotBothShedAnObject) {
   LoggedPut(0), Log(1, ReplicaEvent::kShed, 0);
   EXPECT_THAT(Broken(), IsEmpty());

@@ -1,5 +1,6 @@
 """rangewell.kv on a real pool. A block's state is a function of its whole prefix, so wrong state shows."""
 
+import collections
 import concurrent.futures
 import dataclasses
 import hashlib
@@ -211,6 +212,53 @@ def test_a_foreign_object_under_a_key_is_no_match_and_stops_a_save(pool, cache):
     assert match(cache, blocks(1)).blocks == 0
     with pytest.raises(rangewell.Unavailable, match="remove it"):
         save(cache, blocks(1))
+
+
+def test_a_long_chat_that_is_new_to_this_process_takes_few_round_trips(pool, cache, monkeypatch):
+    for turn in range(1, 101):
+        save(cache, blocks(*range(2 * turn)))
+    batches = record_lookups(pool, monkeypatch)
+    assert match(kv.PrefixCache(pool, LAYOUT), blocks(*range(210))).blocks == 200
+    assert len(batches) <= 16 + 3
+    assert sum(batches) <= 210
+
+
+def test_a_save_reads_nothing_and_a_load_finds_a_hole_in_few_calls(pool, cache):
+    before = pool.counters()
+    for turn in range(1, 65):
+        save(cache, blocks(*range(turn)))
+    assert pool.counters()["requests"] == before["requests"]
+    found = match(cache, blocks(*range(64)))
+    pool.remove(found.pieces[50].key, timeout=PATIENCE)
+    assert load(cache, blocks(*range(64)), found) == 50 * BLOCK
+    assert pool.counters()["reads"] - before["reads"] <= 13
+
+
+def test_locate_counts_the_tokens_on_each_host_from_metadata_alone(pool, cache):
+    for count in (2, 5, 9):
+        save(cache, blocks(*range(count)))
+    prompt = kv.Prompt.from_tokens(blocks(*range(7), 99), BLOCK)
+    expected = collections.Counter()
+    for start, count in [(0, 2), (2, 3), (5, 2)]:
+        for holder in pool.stat(LAYOUT.key(prompt.ids[start]), timeout=PATIENCE).holders:
+            expected[holder] += count * BLOCK
+    before = pool.counters()["requests"]
+    assert cache.locate(prompt, by_node=True, timeout=PATIENCE) == expected
+    assert cache.locate(prompt, timeout=PATIENCE) == {"127.0.0.1": 7 * BLOCK}
+    assert cache.locate(kv.Prompt.from_tokens(blocks(99), BLOCK), timeout=PATIENCE) == {}
+    assert pool.counters()["requests"] == before
+
+
+def test_a_full_pool_evicts_a_chat_from_its_end(start_pool):
+    with start_pool(nodes=3, memory="16MiB").connect() as pool:
+        cache = kv.PrefixCache(pool, LAYOUT)
+        for turn in range(1, 33):
+            save(cache, blocks(*range(turn)))
+        keys = [piece.key for piece in match(cache, blocks(*range(32))).pieces]
+        fillers = 0
+        while pool.stat_many(keys[-1:], timeout=PATIENCE) != [None]:
+            pool.put(f"filler{(fillers := fillers + 1)}", bytes(200_000), timeout=PATIENCE)
+        assert match(cache, blocks(*range(32))).blocks >= 8
 
 
 def test_a_chat_of_many_objects_is_looked_up_in_one_batch(pool, cache, monkeypatch):

@@ -1,5 +1,6 @@
 """Match, load and save, as calls on a pool."""
 
+import collections
 import logging
 import time
 from collections.abc import Callable, Sequence
@@ -13,14 +14,14 @@ from rangewell.kv.prompt import ID_BYTES, Prompt
 from rangewell.kv.sizing import ObjectSize
 from rangewell.kv.state import Lent, State
 from rangewell.kv.throttle import ThrottledLog
-from rangewell.kv.tree import Boundaries, Match, Piece, shared_blocks
+from rangewell.kv.tree import Boundaries, LookAhead, Match, Piece, host_of, shared_blocks
 
 _log = logging.getLogger("rangewell.kv")
 
 _MAX_OBJECT_BLOCKS = 256 * 1024 // ID_BYTES  # As many ids as an object's attributes hold.
 _MAX_REMEMBERED_BLOCKS = 1 << 20
 _MAX_FRUITLESS_PUTS = 3
-_TOUCH_TIMEOUT = 0.25
+_MAX_TOUCHED = 4096
 _BASE_LOAD_TIMEOUT = 5.0
 
 
@@ -40,7 +41,7 @@ class PrefixCache:
         self._boundaries = Boundaries(_MAX_REMEMBERED_BLOCKS)
 
     def match(self, prompt: Prompt, *, start: int = 0, timeout: float = 1.0) -> Match:
-        """Finds the prefix that the pool holds, with one lookup for each object and one for the miss.
+        """Finds the prefix that the pool holds, in one round trip if its objects have been seen before.
 
         It does not wait for a server that has failed, since computing the rest is quicker. With `start`,
         it looks for an object that begins at that token, and a save with this match stores nothing earlier.
@@ -53,6 +54,18 @@ class PrefixCache:
         except rangewell.Error as error:
             self._warnings.warn("A match in Rangewell stopped early", error)
         return Match(self.layout, prompt, tuple(pieces), first)
+
+    def locate(self, prompt: Prompt, *, by_node: bool = False, timeout: float = 1.0) -> dict[str, int]:
+        """For each host that holds some of the prefix that `match` would find, how many of its tokens.
+
+        It reads metadata alone, and counts as no use, so a router can ask before it chooses a host. A host
+        is named by the address of its nodes without the port. With `by_node`, the keys are whole addresses.
+        """
+        tokens: collections.Counter[str] = collections.Counter()
+        for piece in self.match(prompt, timeout=timeout).pieces:
+            for place in set(piece.holders if by_node else map(host_of, piece.holders)):
+                tokens[place] += (piece.stop - piece.start) * self.layout.block_tokens
+        return dict(tokens.most_common())
 
     def load(
         self,
@@ -135,9 +148,11 @@ class PrefixCache:
             pieces = list(match.pieces)
 
         stored = fruitless = 0
+        chain = [piece.key for piece in pieces]
         start = pieces[-1].stop if pieces else match.first_block if match else 0
         while start < len(prompt.ids) and not state.given_back:
             if blocks := self._put_next(prompt, state, start, deadline):
+                chain.append(self.layout.key(prompt.ids[start]))
                 stored += blocks
                 start += blocks
                 continue
@@ -145,12 +160,15 @@ class PrefixCache:
             found = len(pieces)
             self._follow(prompt, pieces, deadline, start)
             if len(pieces) > found:
+                chain += [piece.key for piece in pieces[found:]]
                 start = pieces[-1].stop
             elif (fruitless := fruitless + 1) == _MAX_FRUITLESS_PUTS:
                 key = self.layout.key(prompt.ids[start])
                 raise rangewell.Unavailable(f"{key} exists but holds no attention state: remove it")
         state.give_back()
-        self._touch(pieces)
+        # Losing an object strands all that follow it, and an engine that has a popular prefix in its own
+        # memory never reads it.
+        self._pool.touch(chain[:_MAX_TOUCHED])
         return stored * self.layout.block_tokens
 
     def _check(self, prompt: Prompt, layout: Layout) -> None:
@@ -167,9 +185,12 @@ class PrefixCache:
         """Appends the objects that hold the prompt from block `start` on."""
         ids = prompt.ids
         answers: dict[int, rangewell.ObjectInfo | rangewell.Error] = {}
+        ahead = LookAhead()
         while start < len(ids):
             if start not in answers:
-                ask = [at for at in self._boundaries.guess(ids, start) if at not in answers]
+                guesses = self._boundaries.guess(ids, start)
+                guesses += range(guesses[-1] + 1, len(ids))[: ahead.blocks()]
+                ask = [at for at in guesses if at not in answers]
                 keys = [self.layout.key(ids[at]) for at in ask]
                 answers.update(zip(ask, self._look_up(keys, deadline, fail_fast), strict=True))
             info = answers[start]
@@ -178,10 +199,13 @@ class PrefixCache:
             if isinstance(info, rangewell.Error) or not self._begins_with(info, ids[start]):
                 self._boundaries.forget(ids[start])
                 return
-            self._boundaries.remember(info.attributes)
             stop = start + shared_blocks(ids, start, info.attributes)
+            if self._boundaries.remember(info.attributes):
+                ahead.found_unseen(stop - start)
             blocks = len(info.attributes) // ID_BYTES
-            pieces.append(Piece(self.layout.key(ids[start]), info.version, blocks, start, stop))
+            pieces.append(
+                Piece(self.layout.key(ids[start]), info.version, blocks, start, stop, tuple(info.holders))
+            )
             start = stop
 
     def _look_up(
@@ -228,8 +252,14 @@ class PrefixCache:
         if len(reads) == 1 or (layers is not None and layers.announced):
             return done
         # A failed read may not say which object it failed for. Those before that one are still worth having.
-        while done < len(reads) and time.monotonic() < deadline and self._try_read([reads[done]], deadline):
-            done += 1
+        # Halving finds it in a few calls, however many objects there are.
+        count = (len(reads) - done + 1) // 2
+        while count and done < len(reads) and time.monotonic() < deadline:
+            tried = reads[done : done + count]
+            complete = self._try_read(tried, deadline)
+            done += complete
+            if complete < len(tried):
+                count = len(tried) // 2
         return done
 
     def _try_read(
@@ -273,20 +303,6 @@ class PrefixCache:
         if stored:
             self._boundaries.remember(listed)
         return stored
-
-    def _touch(self, pieces: Sequence[Piece]) -> None:
-        """Reads one byte of each object, so that it is evicted after the objects that continue it.
-
-        Nodes evict what has gone longest without a read or a put. An engine that holds a popular prefix in
-        its own memory never reads it, and once the pool drops it nothing that follows can be found.
-        """
-        if not pieces:
-            return
-        reads = [rangewell.ObjectRead(each.key, [(0, 1)], bytearray(1), each.version) for each in pieces]
-        try:
-            self._pool.read_many(reads, accept_expired=True, fail_fast=True, timeout=_TOUCH_TIMEOUT)
-        except rangewell.Error as error:
-            _log.debug("The objects before a save were not marked as used: %s", error)
 
 
 def _is_failure(answer: rangewell.ObjectInfo | rangewell.Error) -> bool:

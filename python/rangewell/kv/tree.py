@@ -22,6 +22,7 @@ class Piece:
     object_blocks: int
     start: int
     stop: int
+    holders: tuple[str, ...] = dataclasses.field(default=(), compare=False)  # The nodes' addresses.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -55,6 +56,36 @@ def shared_blocks(ids: Sequence[bytes], start: int, listed: bytes) -> int:
     return low
 
 
+class LookAhead:
+    """How many further blocks to ask for blindly, in a chain whose objects this process has not seen.
+
+    Each object tells where the next begins, so following a chain takes a round trip for each. Where objects
+    are short, it is quicker to ask whether one begins at every block, in windows that grow.
+    """
+
+    _AFTER_OBJECTS = 16  # Shorter chains are followed exactly, with no lookup wasted.
+    _GROWTH = 4
+    _MOST = 1024  # As many keys as one round trip takes.
+    _LONGEST_MEAN = 32  # Asking for more keys than this costs about as much as a round trip.
+
+    def __init__(self) -> None:
+        self._objects = self._blocks = 0
+
+    def found_unseen(self, blocks: int) -> None:
+        self._objects += 1
+        self._blocks += blocks
+
+    def blocks(self) -> int:
+        if self._objects < self._AFTER_OBJECTS or self._blocks > self._LONGEST_MEAN * self._objects:
+            return 0
+        return min(self._GROWTH * self._blocks, self._MOST)
+
+
+def host_of(address: str) -> str:
+    """Gives "10.0.0.1" for "10.0.0.1:7410", and "::1" for "[::1]:7410"."""
+    return address.rpartition(":")[0].strip("[]")
+
+
 class Boundaries:
     """The id lists of objects seen lately, to guess which keys a match will need and ask for all at once.
 
@@ -78,13 +109,16 @@ class Boundaries:
                 start += shared_blocks(ids, start, listed)
         return starts
 
-    def remember(self, listed: bytes) -> None:
+    def remember(self, listed: bytes) -> bool:
+        """Returns whether the object is news."""
         first = listed[:ID_BYTES]
         with self._lock:
+            news = self._lists.get(first) != listed
             self._room += len(self._lists.pop(first, b"")) - len(listed)
             self._lists[first] = listed
             while self._room < 0:
                 self._room += len(self._lists.popitem(last=False)[1])
+        return news
 
     def forget(self, first: bytes) -> None:
         with self._lock:

@@ -1,0 +1,35 @@
+"""`rangewell-bench chat` on a small trace that is made here."""
+
+import json
+import subprocess
+
+import pytest
+
+from local_pool import BUILD
+
+CHATS, TURNS, FIRST_BLOCKS, BLOCKS_PER_TURN = 30, 6, 25, 3
+
+
+@pytest.mark.parametrize("routed", [False, True])
+def test_later_turns_hit_and_every_answer_is_checked(tmp_path, routed):
+    trace = tmp_path / "trace.jsonl"
+    requests = [
+        {
+            "timestamp": 1000 * (chat + 3 * turn),
+            "hash_ids": [1000 * chat + block for block in range(FIRST_BLOCKS + BLOCKS_PER_TURN * turn)],
+        }
+        for chat in range(CHATS)
+        for turn in range(TURNS)
+    ]
+    trace.write_text("".join(json.dumps(request) + "\n" for request in requests))
+    command = [BUILD / "bin" / "rangewell-bench", "chat", "--trace", trace, "--json", "--late-ms", "5000"]
+    command += ["--hosts", "4", "--link-mbit", "0", "--node-bytes", "4MB", "--memory-share", "0.6"]
+    command += ["--seconds", "5", *(["--routed", "--no-faults"] if routed else [])]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+    report = json.loads(result.stdout.splitlines()[-1])
+    assert report["reads"] == CHATS * TURNS
+    assert (report["wrong"], report["violations"]) == (0, [])
+    assert 0 < report["byte_hit_rate"] <= 1 - 40 / 195  # What is left is seen for the first time.
+    assert report["objects_per_hit"] > 1
+    assert len(report["faults"]) == (0 if routed else 4)
