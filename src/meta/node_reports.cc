@@ -1,6 +1,6 @@
 #include "meta/node_reports.h"
 
-#include <unordered_set>
+#include <unordered_map>
 
 #include "base/ids.h"
 #include "wire/fields.h"
@@ -16,14 +16,16 @@ void NodeReports::TakeInventory(NodeId node, const wire::Inventory& inventory) {
   catalog_.set_attached(node, true);
 
   if (returned) {
-    std::unordered_set<Version, VersionHash> present;
+    std::unordered_map<Version, std::string_view, VersionHash> present;
     for (const auto& item : items) {
-      if (item.state() != wire::Inventory::RELAY) present.insert(wire::VersionOf(item.version()));
+      if (item.state() != wire::Inventory::RELAY)
+        present.emplace(wire::VersionOf(item.version()), item.key());
     }
     catalog_.ForEach([&](Entry& entry) {
       Copy* copy = entry.CopyOn(node);
       if (copy == nullptr || copy->state == Copy::kGone) return;
-      if (!present.contains(entry.version)) catalog_.Set(entry, node, Copy::kGone);
+      const auto found = present.find(entry.version);
+      if (found == present.end() || found->second != entry.key) catalog_.Set(entry, node, Copy::kGone);
       upkeep_.Review(entry);
     });
   }

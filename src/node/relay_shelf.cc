@@ -12,7 +12,12 @@ std::shared_ptr<Relay> RelayShelf::Open(Relay::Terms terms, Time now, Time displ
   do {
     std::lock_guard lock(mutex_);
     auto found = relays_.find(terms.version);
-    if (found != relays_.end()) return found->second.relay;
+    if (found != relays_.end()) {
+      // A writer chooses its versions, and may have given this one to another object as well.
+      const Relay::Terms& held = found->second.relay->terms();
+      const bool same = held.key == terms.key && held.manifest->bytes() == terms.manifest->bytes();
+      return same ? found->second.relay : nullptr;
+    }
     if (relays_.size() < kMaxRelays) {
       auto relay = std::make_shared<Relay>(*this, std::move(terms));
       relays_[relay->terms().version] = {relay, now};

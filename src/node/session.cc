@@ -221,7 +221,8 @@ void Session::ReceiveWrite() {
   if (progress == wire::Progress::kFailed)
     return write_->out_of_room() ? Refuse(wire::BUSY, kNoRoom) : Close();
   if (progress == wire::Progress::kDone) return AwaitMessage();
-  if (write_->received() / write_step_ != before / write_step_ &&
+  // A writer that reads no receipts gets no more of them.
+  if (write_->received() / write_step_ != before / write_step_ && writer_.queued() < 4 * kKiB &&
       loop_.Now() - last_receipt_ >= receipt_interval_) {
     last_receipt_ = loop_.Now();
     writer_.Add(wire::ReceiptMessage(write_->received(), stream_->since_arrival()));
@@ -252,7 +253,8 @@ void Session::Seal(wire::Seal& seal) {
     return Reply(wire::VerdictMessage(wire::CORRUPT, "the bytes it received do not match their checksums"));
   }
   if (!worker_.store().Seal(written_version_, write->object(), std::move(manifest))) {
-    return Reply(wire::VerdictMessage(wire::UNAVAILABLE, "it dropped the replica before it was complete"));
+    worker_.store().Withdraw(written_version_, written_);
+    return Reply(wire::VerdictMessage(wire::BUSY, "it had no room to keep the replica until its commit"));
   }
   worker_.traffic().bytes_written += write->object().size();
   worker_.traffic().write_waits.Add(loop_.Now() - began_);

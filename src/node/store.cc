@@ -32,12 +32,8 @@ Store::Store(std::shared_ptr<Arena> arena, Hooks hooks)
 
 bool Store::MakeRoom(const Version& version, size_t page_count, std::vector<PageNumber>& pages) {
   std::lock_guard making_room(room_mutex_);
-  auto has_allowance = [&] {
-    std::lock_guard lock(mutex_);
-    return overhead_ < max_overhead_;
-  };
   if (!CouldFit(page_count)) return false;
-  while (!has_allowance()) {
+  while (!HasAllowance()) {
     if (!EvictOne()) return false;
   }
   // The relays' reserve is kept if it can be, but is no reason to refuse an object.
@@ -61,8 +57,7 @@ Pin Store::Begin(const std::string& key, const Version& version, uint64_t size) 
   // Writes that could not all finish would starve each other halfway. But only a writer's own namespace is
   // counted, since the sizes that others have announced may be lies.
   if (const auto own = unpublished_.find(MarkOf(version)); own != unpublished_.end()) {
-    if (own->second.pages + page_count > arena_->page_count() || own->second.overhead > max_overhead_ / 2)
-      return nullptr;
+    if (own->second.pages + page_count > arena_->page_count()) return nullptr;
   }
   if (draining_ || !replicas_.try_emplace(version, Replica{{key, StableHash(key), version}, object}).second)
     return nullptr;
@@ -85,8 +80,21 @@ bool Store::Grow(const Version& version, StoredObject& object, uint64_t bytes) {
   auto found = replicas_.find(version);
   if (found == replicas_.end() || found->second.object.get() != &object) return false;
   found->second.pages = object.page_count();
-  SetOverhead(found->second, kOverheadPerReplica + found->second.holding.key.size() + object.Overhead());
-  return true;
+  return SetOverhead(found->second,
+                     kOverheadPerReplica + found->second.holding.key.size() + object.Overhead());
+}
+
+bool Store::HasAllowance() {
+  std::lock_guard lock(mutex_);
+  if (overhead_ + lingering_overhead_ >= max_overhead_) SweepLingering();
+  return overhead_ + lingering_overhead_ < max_overhead_;
+}
+
+void Store::SweepLingering() {
+  std::erase_if(lingering_, [](const Lingering& entry) { return entry.object.expired(); });
+  lingering_overhead_ = 0;
+  for (const Lingering& entry : lingering_) lingering_overhead_ += entry.overhead;
+  sweep_lingering_at_ = 2 * lingering_.size();
 }
 
 bool Store::CouldFit(size_t page_count) const {
@@ -103,7 +111,7 @@ void Store::Preempt(const Version& wanted_for, size_t page_count) {
   if (std::max(page_count, own != unpublished_.end() ? own->second.pages : 0) > arena_->page_count() / 2)
     return;
   std::vector<Hold> holds;
-  for (const auto& [hold, lingering] : lingering_) {
+  for (const auto& [hold, lingering, overhead] : lingering_) {
     if (Pin object = lingering.lock(); object && !object->preempted()) {
       holds.push_back(hold);
       objects.push_back(std::move(object));
@@ -111,12 +119,12 @@ void Store::Preempt(const Version& wanted_for, size_t page_count) {
   }
   for (const auto& [version, replica] : replicas_) {
     if (replica.holding.stage == Stage::kPublished && replica.object.use_count() == 1) continue;
+    if (replica.overhead == 0) continue;  // It is only a header so far.
     holds.push_back({version, replica.pages});
     objects.push_back(replica.object);
   }
-  for (Hold& hold : holds) {
-    if (hold.pages > 0) hold.pages = std::max(hold.pages, arena_->pages_blocked_by_one());
-  }
+  // Even an empty object counts, since its attributes take memory.
+  for (Hold& hold : holds) hold.pages = std::max(hold.pages, arena_->pages_blocked_by_one());
   const std::vector<size_t> chosen = ChooseToPreempt(holds, {wanted_for, page_count});
   for (size_t i : chosen) {
     objects[i]->Preempt();
@@ -130,17 +138,24 @@ void Store::Preempt(const Version& wanted_for, size_t page_count) {
   if (!chosen.empty()) hooks_.on_preempted();
 }
 
-// The replica is not published.
-void Store::SetOverhead(Replica& replica, size_t overhead) {
-  const size_t growth = overhead - std::exchange(replica.overhead, overhead);
+// The replica is not published, so this memory cannot be evicted. A namespace may therefore have only as much
+// of it as is left to the others.
+bool Store::SetOverhead(Replica& replica, size_t overhead) {
+  const size_t growth = overhead - replica.overhead;
+  size_t& own = unpublished_.at(MarkOf(replica.holding.version)).overhead;
+  if (own + unpublished_overhead_ + 2 * growth > max_overhead_) return false;
+  replica.overhead = overhead;
   overhead_ += growth;
-  unpublished_.at(MarkOf(replica.holding.version)).overhead += growth;
+  unpublished_overhead_ += growth;
+  own += growth;
+  return true;
 }
 
 void Store::EndUnpublished(const Replica& replica) {
   const auto own = unpublished_.find(MarkOf(replica.holding.version));
   own->second.pages -= arena_->PagesFor(replica.object->size());
   own->second.overhead -= replica.overhead;
+  unpublished_overhead_ -= replica.overhead;
   if (--own->second.replicas == 0) unpublished_.erase(own);
   --unpublished_count_;
 }
@@ -167,7 +182,7 @@ bool Store::Seal(const Version& version, const StoredObject& object, Manifest::P
   auto found = replicas_.find(version);
   if (found == replicas_.end() || found->second.object.get() != &object) return false;
   Replica& replica = found->second;
-  SetOverhead(replica, replica.overhead + manifest->bytes().size());
+  if (!SetOverhead(replica, replica.overhead + manifest->bytes().size())) return false;
   replica.digest = std::move(digest);
   replica.object->set_manifest(std::move(manifest));
   replica.holding.stage = Stage::kSealed;
@@ -279,12 +294,11 @@ Pin Store::Unlist(Replicas::iterator found, ReplicaEvent::Kind why) {
   } else {
     EndUnpublished(replica);
   }
-  if (replica.object.use_count() > 1)
-    lingering_.emplace_back(Hold{found->first, replica.pages}, replica.object);
-  if (lingering_.size() > sweep_lingering_at_) {
-    std::erase_if(lingering_, [](const auto& entry) { return entry.second.expired(); });
-    sweep_lingering_at_ = 2 * lingering_.size();
+  if (replica.object.use_count() > 1 && replica.overhead > 0) {
+    lingering_.push_back({{found->first, replica.pages}, replica.object, replica.overhead});
+    lingering_overhead_ += replica.overhead;
   }
+  if (lingering_.size() > sweep_lingering_at_) SweepLingering();
   overhead_ -= replica.overhead;
   Pin object = std::move(replica.object);
   replicas_.erase(found);

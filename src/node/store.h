@@ -88,6 +88,7 @@ class Store {
   uint64_t advance() const { return capacity() / 256 / (1 + unpublished_count_); }
 
   // Each is false, and does nothing, if the version has been taken off the list.
+  // Or if the manifest would take its namespace over its share of the memory outside the arena.
   bool Seal(const Version& version, const StoredObject& object, Manifest::Ptr manifest);
   // Or if the replica was written for another key or manifest than those that the ledger names.
   bool Publish(const std::string& key, const Version& version, std::string_view digest);
@@ -147,9 +148,18 @@ class Store {
     size_t overhead = 0;
   };
 
+  // An object that was still pinned when it was taken off the list.
+  struct Lingering {
+    Hold hold;
+    std::weak_ptr<StoredObject> object;
+    size_t overhead = 0;
+  };
+
   bool CouldFit(size_t page_count) const;
   void Preempt(const Version& wanted_for, size_t page_count);
-  void SetOverhead(Replica& replica, size_t overhead);
+  bool HasAllowance();
+  void SweepLingering();
+  bool SetOverhead(Replica& replica, size_t overhead);
   void EndUnpublished(const Replica& replica);
   bool MakeRoom(const Version& version, size_t page_count, std::vector<PageNumber>& pages);
   // Tries to empty a slab for that version's use, and says whether it did. See store_compaction.cc.
@@ -178,8 +188,9 @@ class Store {
   size_t overhead_ = 0;
   std::unordered_map<uint64_t, Unpublished> unpublished_;  // By the mark of the namespace.
   std::atomic<size_t> unpublished_count_ = 0;
-  // Objects that were still pinned when they were taken off the list.
-  std::deque<std::pair<Hold, std::weak_ptr<StoredObject>>> lingering_;
+  size_t unpublished_overhead_ = 0;
+  std::deque<Lingering> lingering_;
+  size_t lingering_overhead_ = 0;
   size_t sweep_lingering_at_ = 0;
   std::vector<Loss> losses_;
   StoreStats stats_;

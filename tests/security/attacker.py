@@ -10,7 +10,7 @@ from pathlib import Path
 
 from cluster.raw_peer import OK, RawPeer, field, fields, frame, version_id
 from cluster.secured import make_token
-from local_pool import PATIENCE, LocalPool
+from local_pool import BUILD, PATIENCE, LocalPool
 
 VERDICT, READ, WRITE, SEAL, GET_MANIFEST = 3, 4, 6, 7, 8
 LOOKUP, PLACEMENTS, PLACE, COMMIT, REMOVE, GET_MAP, SPREAD = 10, 11, 12, 13, 14, 15, 19
@@ -68,6 +68,9 @@ class Attacker(contextlib.ExitStack):
 
 
 def peak_mib(cluster: LocalPool, name: str) -> int:
+    """0 under a sanitizer, whose own memory is several times the program's."""
+    if "san" in BUILD.name:
+        return 0
     status = Path(f"/proc/{cluster.processes[name]['pid']}/status").read_text()
     return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) >> 10
 

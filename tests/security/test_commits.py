@@ -13,6 +13,8 @@ from security.attacker import (
     INVALID,
     MIB,
     REMOVE,
+    SEAL,
+    SPREAD,
     VERDICT,
     Attacker,
     assert_serves,
@@ -21,6 +23,7 @@ from security.attacker import (
     naming,
     new_version,
     peak_mib,
+    write_header,
 )
 
 
@@ -120,3 +123,27 @@ def test_attributes_without_bytes_do_not_fill_a_meta_server(start_pool):
             client.put(str(i), b"", attributes=attributes, timeout=PATIENCE)
         assert client.stat("499", timeout=PATIENCE).attributes == attributes
     assert peak_mib(cluster, "meta:0") < 100
+
+
+def test_two_objects_with_one_version_do_not_share_a_relay(start_pool):
+    cluster = start_pool(secure=True, metas=1)
+    assert_serves(cluster)
+    version, sizes = new_version(), {"small": 4096, "large": 7 * MIB}
+    zeros = struct.pack("<I", 0x98F94189)  # The CRC32C of a part of 4,096 zeros.
+    with Attacker(cluster) as attacker:
+        meta = attacker.dial(attacker.metas[0], source="127.0.0.2")  # A host that has no copy.
+        for node, (key, size) in zip(attacker.nodes, sizes.items(), strict=False):
+            manifest = struct.pack("<Q", size) + zeros * (size // 4096)
+            writer = attacker.dial(node)
+            writer.send(
+                write_header(key, version, size) + bytes(size) + frame(field(SEAL, field(1, manifest)))
+            )
+            while VERDICT not in hear(writer):  # Receipts may come first.
+                pass
+            assert meta.verdict(COMMIT, commit(key, version, manifest, node)) == OK
+        for key, size in sizes.items():
+            whole = field(2, bytes([0]) + field(1, size)[1:] + bytes([0, 1]))
+            for _ in range(2):
+                meta.call(SPREAD, field(1, f"evil/{key}") + field(2, field(1, version_id(version)) + whole))
+    assert all(map(cluster.alive, cluster.processes))
+    assert_serves(cluster)

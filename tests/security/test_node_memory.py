@@ -4,7 +4,17 @@ import pytest
 
 from cluster.raw_peer import OK, field, frame, version_id
 from local_pool import PATIENCE, TRANSIENT, contents, eventually
-from security.attacker import MIB, READ, TEN_MINUTES_US, Attacker, new_version, write_header
+from security.attacker import (
+    EMPTY_MANIFEST,
+    MIB,
+    READ,
+    SEAL,
+    TEN_MINUTES_US,
+    Attacker,
+    new_version,
+    peak_mib,
+    write_header,
+)
 
 MEMORY = 32 * MIB
 
@@ -70,3 +80,18 @@ def test_a_stalled_page_in_every_slab(cluster):
             attacker.dial(attacker.nodes[0]).send(write_header("x", new_version(), 2) + b"x")
             writer.put(f"filler{i}", bytes(MIB), timeout=PATIENCE)
         assert_victim_gets_room(cluster)
+
+
+def test_attributes_that_await_a_commit(cluster):
+    """They lie outside the arena, in an allowance of their own."""
+    with cluster.connect("victim") as victim, Attacker(cluster) as attacker:
+        victim.put("old", b"x", timeout=PATIENCE)
+        writers = [attacker.dial(attacker.nodes[0]) for _ in range(400)]
+        for writer in writers:
+            writer.send(write_header("x", new_version(), 0))
+        eventually(lambda: metric(cluster, "incoming_replicas") == len(writers))
+        for writer in writers:
+            writer.call(SEAL, field(1, EMPTY_MANIFEST + bytes(256 << 10)))
+        assert victim.put("new", b"x", timeout=PATIENCE)
+        assert victim.read("old", timeout=PATIENCE) == b"x"
+        assert peak_mib(cluster, "node:0") < 100

@@ -14,16 +14,18 @@ namespace {
 using google::protobuf::Descriptor;
 using google::protobuf::FieldDescriptor;
 
-void ExpectLimits(const Descriptor& type, FieldLimits limits) {
+void ExpectLimits(const Descriptor& type, FieldLimits limits, bool from_client) {
   for (int i = 0; i < type.field_count(); ++i) {
     const FieldDescriptor& field = *type.field(i);
     const Descriptor* nested = field.message_type();
     if (!field.is_repeated() && nested == nullptr && field.cpp_type() != FieldDescriptor::CPPTYPE_STRING)
       continue;
+    EXPECT_FALSE(from_client && field.type() == FieldDescriptor::TYPE_STRING)
+        << field.full_name() << " must be bytes, or a client can fill the log with bad UTF-8";
     const auto limit = std::ranges::find(limits, field.number(), &FieldLimit::number);
     ASSERT_NE(limit, limits.end()) << field.full_name() << " needs a limit in src/wire/permissions.cc";
     ASSERT_EQ(limit->is_message, nested != nullptr) << field.full_name() << ": use Nested for messages only";
-    if (nested != nullptr) ExpectLimits(*nested, limit->fields);
+    if (nested != nullptr) ExpectLimits(*nested, limit->fields, from_client);
   }
 }
 
@@ -36,7 +38,8 @@ TEST(Permissions, EveryFieldOfEveryRequestHasALimit) {
       *pool.BuildFile(files.file(0))->FindMessageTypeByName("Message")->FindOneofByName("body");
   for (int i = 0; i < types.field_count(); ++i) {
     const Rule* rule = RuleFor(static_cast<Message::BodyCase>(types.field(i)->number()));
-    if (rule != nullptr) ExpectLimits(*types.field(i)->message_type(), rule->fields);
+    if (rule != nullptr)
+      ExpectLimits(*types.field(i)->message_type(), rule->fields, rule->right < access::Right::kServer);
   }
 }
 
