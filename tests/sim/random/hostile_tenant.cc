@@ -141,6 +141,9 @@ void HostileTenant::Leave() {
       Send(connection, message);
     }
   }
+  simulation_.RunUntil([this] {
+    return std::ranges::all_of(connections_, [](const auto& made) { return !made || made->unsent.empty(); });
+  });
   for (const std::string& key : Records()) self_.client->RemoveAsync(key, 60s, [](const Result<bool>&) {});
   if (!simulation_.RunUntil([this] { return Records().empty(); }))
     simulation_.violations().Add("{} of the hostile tenant's keys cannot be removed", Records().size());
