@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <set>
 
 #include "base/ids.h"
@@ -46,7 +47,7 @@ RecordLog::RecordLog(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, u
 
 bool RecordLog::full(const std::string& key) const {
   const auto own = queued_by_namespace_.find(NamespaceOf(key));
-  return writes_.size() + (own != queued_by_namespace_.end() ? own->second : 0) >= kMaxQueuedWrites;
+  return writes_.size() + (own != queued_by_namespace_.end() ? own->second.writes : 0) >= kMaxQueuedWrites;
 }
 
 bool RecordLog::stalled() const { return group_size_ > 0 && loop_.Now() - group_started_ > kStalledAfter; }
@@ -69,11 +70,19 @@ void RecordLog::DeleteAtLeisure(uint32_t shard, const std::string& key, io::Call
 
 void RecordLog::WhenWritten(io::Callback landed) { Enqueue("", {std::nullopt, std::move(landed)}); }
 
+// Namespaces take turns, so that one's backlog does not delay another's writes.
 void RecordLog::Enqueue(std::string_view key, Write write) {
   write.name_space = NamespaceOf(key);
-  ++queued_by_namespace_[write.name_space];
+  Queued& own = queued_by_namespace_[write.name_space];
+  ++own.writes;
+  if (!writes_.empty()) {
+    const Write& ahead = write.cell ? writes_[std::max<size_t>(group_size_, 1) - 1] : writes_.back();
+    own.last_turn = std::max(own.last_turn, ahead.turn);
+  }
+  write.turn = ++own.last_turn;
   if (write.awaited && awaited_++ > 0) writers_overlapped_ = loop_.Now();
-  writes_.push_back(std::move(write));
+  const auto place = std::ranges::upper_bound(writes_, write.turn, {}, &Write::turn);
+  writes_.insert(place, std::move(write));
   if (group_size_ == 0) ScheduleGroup();
 }
 
@@ -82,7 +91,7 @@ RecordLog::Write RecordLog::Dequeue() {
   writes_.pop_front();
   --group_size_;
   awaited_ -= write.awaited ? 1 : 0;
-  if (const auto own = queued_by_namespace_.find(write.name_space); --own->second == 0)
+  if (const auto own = queued_by_namespace_.find(write.name_space); --own->second.writes == 0)
     queued_by_namespace_.erase(own);
   return write;
 }

@@ -22,14 +22,14 @@ class RecordLog {
   RecordLog(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, uint64_t member,
             io::Callback on_expelled);
 
-  // These keep trying, so `landed` means success. Writes land in order. A record that the ledger will never
-  // take is given up, so that it holds up no other.
+  // These keep trying, so `landed` means success. A namespace's writes land in order. A record that the
+  // ledger will never take is given up, so that it holds up no other.
   void Put(uint32_t shard, const std::string& key, wire::Record record, io::Callback landed,
            io::Callback rejected = {});
   void Delete(uint32_t shard, const std::string& key, io::Callback landed);
   // For a deletion that nobody waits for, which can therefore wait for company.
   void DeleteAtLeisure(uint32_t shard, const std::string& key, io::Callback landed);
-  void WhenWritten(io::Callback landed);
+  void WhenWritten(io::Callback landed);  // After every write that is queued now.
 
   // Whether the key's namespace has its share of the queue, so that it should begin no further change.
   bool full(const std::string& key) const;
@@ -46,6 +46,11 @@ class RecordLog {
     bool awaited = true;
     io::Callback rejected = {};
     std::string name_space = {};
+    uint64_t turn = 0;  // The queue is sorted by it.
+  };
+  struct Queued {
+    size_t writes = 0;
+    uint64_t last_turn = 0;
   };
 
   void Enqueue(std::string_view key, Write write);
@@ -70,7 +75,7 @@ class RecordLog {
   std::deque<Write> writes_;
   size_t group_size_ = 0;         // The first this many writes are on their way.
   bool may_have_landed_ = false;  // A copy of the group got no answer.
-  std::map<std::string, size_t, std::less<>> queued_by_namespace_;
+  std::map<std::string, Queued, std::less<>> queued_by_namespace_;
   Time complained_ = kLongAgo;
   size_t group_limit_ = ledger::kMaxCells;
   uint64_t groups_landed_ = 0;

@@ -58,7 +58,7 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
   const wire::ServerIdentity identity{config.advertise, first_loop.Now()};
   const wire::ConnectionBudgets budgets(
       std::min(config.max_connections, loops.size() * wire::ConnectionBudgets::kMaxConnections),
-      /*buffer_bytes=*/config.memory / 128);
+      /*buffer_bytes=*/config.memory / 128, loops.size());
   for (io::Loop* loop : loops) {
     node->workers_.push_back(std::make_unique<Worker>(*loop, config.credentials, identity, budgets,
                                                       node->store_, node->traffic_, node->outflow_));

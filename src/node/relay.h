@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/budget.h"
 #include "io/loop.h"
 #include "node/excerpt.h"
 
@@ -27,6 +28,7 @@ class Relay {
     // Its distance from the holders. It feeds only deeper relays, so none can wait on another in a circle.
     uint32_t depth = 0;
     bool at_leisure = false;  // It was made for reads still to come, so its pulls need not hurry.
+    Budget::Reservation attributes_charge = {};  // Set by the shelf.
   };
 
   // Where one read finds its bytes, which stay for as long as this does.

@@ -1,5 +1,7 @@
 #include "node/relay_shelf.h"
 
+#include "base/ids.h"
+
 namespace rangewell::node {
 namespace {
 
@@ -19,6 +21,8 @@ std::shared_ptr<Relay> RelayShelf::Open(Relay::Terms terms, Time now, Time displ
       return same ? found->second.relay : nullptr;
     }
     if (relays_.size() < kMaxRelays) {
+      terms.attributes_charge = {attributes_, MarkOf(terms.version)};
+      if (!terms.attributes_charge.Grow(terms.manifest->attributes().size())) return nullptr;
       auto relay = std::make_shared<Relay>(*this, std::move(terms));
       relays_[relay->terms().version] = {relay, now};
       return relay;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "base/limits.h"
 #include "node/relay.h"
 
 namespace rangewell::node {
@@ -67,6 +68,8 @@ class RelayShelf {
 
   const std::shared_ptr<Arena> arena_;
   const Hooks hooks_;
+  // They lie outside the arena, and unlike checksums are not in proportion to an object's bytes.
+  const Budget attributes_{16 * kMiB};
   std::atomic<size_t> pages_ = 0;
   std::mutex mutex_;
   std::map<Version, Shelved> relays_;

@@ -69,7 +69,8 @@ void Channel::ReceiveNow() {
   auto alive = lifetime_.Watch();
   OnRequest on_request = on_request_;  // It may destroy the channel.
   Request request;
-  for (int handled = 0; handled < kMessagesPerTurn; ++handled) {
+  const Time turn_ends = from_client() ? loop_.Now() + FairQueue::kSlice : kNever;
+  for (int handled = 0; handled < kMessagesPerTurn && last_heard_ < turn_ends; ++handled) {
     paused_ = from_client() && writer_.queued() > kLargeFrameBytes;
     if (paused_) return;
     Progress progress =

@@ -158,7 +158,7 @@ class Door::CheckingStream final : public GreetingStream {
 };
 
 Door::Entrant Door::Admit(std::unique_ptr<io::Stream> stream) {
-  if (strangers_.size() >= kMaxStrangers) {
+  if (strangers_.size() >= budgets_.max_strangers) {
     strangers_.front()->TurnAway({Code::kUnavailable, "too many peers have not finished their greetings"});
   }
   if (const auto keys = access::KeysOf(credentials_); keys->tls) {

@@ -22,11 +22,16 @@ struct ServerIdentity {
 // What the tokens that use one server share. Copies of it refer to the same budgets.
 struct ConnectionBudgets {
   static constexpr size_t kMaxConnections = size_t{1} << 16;  // For each of its loops.
+  static constexpr size_t kMaxStrangers = 1024;               // Likewise.
   static constexpr size_t kLeastBufferBytes = 64 * kMiB;
 
-  explicit ConnectionBudgets(size_t max_connections = kMaxConnections, size_t buffer_bytes = 0)
-      : connections(max_connections), buffers(std::max(buffer_bytes, kLeastBufferBytes)) {}
+  explicit ConnectionBudgets(size_t max_connections = kMaxConnections, size_t buffer_bytes = 0,
+                             size_t loops = 1)
+      : max_strangers(std::clamp<size_t>(max_connections / 4 / loops, 1, kMaxStrangers)),
+        connections(max_connections),
+        buffers(std::max(buffer_bytes, kLeastBufferBytes)) {}
 
+  size_t max_strangers;  // Fewer if descriptors are short, so that strangers cannot use them all.
   Budget connections;
   Budget buffers;  // For large requests and answers.
 };
@@ -36,7 +41,6 @@ struct ConnectionBudgets {
 class Door {
  public:
   static constexpr Duration kGreetWithin = 5s;
-  static constexpr size_t kMaxStrangers = 1024;
 
   // `on_refusal` is called for each peer that is turned away.
   Door(io::Loop& loop, access::CredentialsPtr credentials, ServerIdentity identity, ConnectionBudgets budgets,

@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 from cluster.raw_peer import DENIED, OK, field, fields, frame, version_id
-from cluster.secured import logs
+from cluster.secured import connect_to, logs
 from local_pool import PATIENCE
 from security.attacker import (
     COMMIT,
@@ -108,12 +108,26 @@ def test_a_padded_request_is_not_passed_on_to_nodes(start_pool, padding):
         assert "rangewell_meta_relays_total 1" in cluster.get("meta:0", "/metrics")[1]
 
 
-def test_one_token_cannot_take_every_connection(start_pool):
+@pytest.fixture
+def short_of_files(start_pool):
     cluster = start_pool(secure=True, metas=1)
     cluster.terminate("meta:0")
     cluster.processes["meta:0"]["argv"][:0] = ["prlimit", "--nofile=200"]
     cluster.restart("meta:0")
     cluster.await_ready()
+    return cluster
+
+
+def test_strangers_make_way_before_they_have_every_descriptor(short_of_files):
+    with contextlib.ExitStack() as strangers:
+        for _ in range(100):
+            strangers.enter_context(connect_to(short_of_files.address))
+        assert_serves(short_of_files)
+        assert "too many peers" in logs(short_of_files)["meta:0"]
+
+
+def test_one_token_cannot_take_every_connection(short_of_files):
+    cluster = short_of_files
     with Attacker(cluster, "read") as attacker:
         admitted = 0
         with contextlib.suppress(ConnectionError):

@@ -46,4 +46,21 @@ TEST_P(Story, AHostileTenantWorksBesideAnHonestOne) {
   hostile.Leave();
 }
 
+TEST_P(Story, APutDoesNotWaitBehindAnotherNamespacesRecords) {
+  Begin({.metas = 1, .tokens = true});
+  sim->ledger().fate = [](const ledger::Transaction& transaction) {
+    return LedgerService::Fate{.delay = transaction.urgent ? 0ms : 200ms};
+  };
+  client::Engine& other =
+      *sim->StartTenant("other", Pool::CredentialsOfTenant("other", access::Right::kWrite)).client;
+  auto ended = std::make_shared<int>(0);
+  for (int i = 0; i < 1000; ++i)
+    other.PutAsync(std::to_string(i), {}, {.timeout = 30s}, [ended](const auto&) { ++*ended; });
+  sim->RunFor(100ms);
+  EXPECT_TRUE(Put("k").yes);
+  EXPECT_LT(*ended, 500);
+  Until([&] { return *ended == 1000; });
+  for (int i = 0; i < 1000; ++i) other.RemoveAsync(std::to_string(i), 30s, [](const auto&) {});
+}
+
 }  // namespace rangewell::sim
