@@ -1,6 +1,5 @@
 // An NVIDIA GPU as a Device.
 #include <algorithm>
-#include <cstdlib>
 #include <map>
 #include <mutex>
 #include <string>
@@ -115,10 +114,6 @@ class CudaStream final : public Stream {
     const Entered entered(gpu_);
     error_ = kSuccess;
     for (const Piece& piece : pieces) {
-      if (method_ == "batch") {
-        AddRun(piece);
-        continue;
-      }
       for (size_t at = 0; at < piece.size; at += kBytesPerBlock) {
         if (list_length_ == kMaxListLength) Flush();
         Add({piece.host + at, piece.device + at, std::min(piece.size - at, kBytesPerBlock),
@@ -136,13 +131,12 @@ class CudaStream final : public Stream {
 
   void Add(const Piece& piece) {
     RW_CHECK(buffered_ + piece.size <= max_bytes_);
-    std::byte* const buffered =
-        method_ == "kernel" ? piece.host : static_cast<std::byte*>(buffer_) + buffered_;
+    std::byte* const buffered = static_cast<std::byte*>(buffer_) + buffered_;
     static_cast<KernelCopy*>(list_)[list_length_++] = to_device_
                                                           ? KernelCopy{piece.device, buffered, piece.size}
                                                           : KernelCopy{buffered, piece.device, piece.size};
     buffered_ += piece.size;
-    if (method_ != "kernel") AddRun({piece.host, buffered, piece.size, piece.host_buffer});
+    AddRun({piece.host, buffered, piece.size, piece.host_buffer});
   }
 
   void AddRun(const Piece& run) {
@@ -171,19 +165,6 @@ class CudaStream final : public Stream {
   }
 
   void CrossBus() {
-    if (runs_.size() > 1 && driver_.copy_batch != nullptr && method_ != "singly") {
-      std::vector<void*> to, from;
-      std::vector<size_t> sizes;
-      for (const Piece& run : runs_) {
-        to.push_back(to_device_ ? run.device : run.host);
-        from.push_back(to_device_ ? run.host : run.device);
-        sizes.push_back(run.size);
-      }
-      cuda::CopyAttributes attributes;
-      size_t first = 0;
-      return Note(driver_.copy_batch(to.data(), from.data(), sizes.data(), sizes.size(), &attributes, &first,
-                                     1, stream_));
-    }
     for (const Piece& run : runs_) {
       Note(to_device_ ? driver_.copy_to_device(run.device, run.host, run.size, stream_)
                       : driver_.copy_to_host(run.host, run.device, run.size, stream_));
@@ -196,17 +177,13 @@ class CudaStream final : public Stream {
     if (error_ != kSuccess) return;  // The list or the buffer still holds what an earlier copy left there.
     auto count = static_cast<uint32_t>(list_length_);
     void* arguments[] = {&list_on_device_, &count};
-    const bool over_bus = method_ == "kernel";
-    Note(driver_.launch(gpu_.kernel, over_bus ? 4 : count, 1, 1, over_bus ? 1024 : kThreadsPerBlock, 1, 1, 0,
-                        stream_, arguments, nullptr));
+    Note(driver_.launch(gpu_.kernel, count, 1, 1, kThreadsPerBlock, 1, 1, 0, stream_, arguments, nullptr));
   }
 
   const Gpu gpu_;
   const Driver& driver_;
   const bool to_device_;
   const size_t max_bytes_;
-  // For the trial in journal/into-the-gpu.md.
-  const std::string method_ = std::getenv("RANGEWELL_GPU_COPY") ? std::getenv("RANGEWELL_GPU_COPY") : "";
 
   Handle stream_ = nullptr;
   Handle finished_ = nullptr;

@@ -20,8 +20,6 @@ Result<Driver> Load() {
     if (function == nullptr) missing = name;
   };
   Driver driver{};
-  find(driver.copy_batch, "cuMemcpyBatchAsync_v2");
-  missing = nullptr;
   find(driver.init, "cuInit");
   find(driver.error_string, "cuGetErrorString");
   find(driver.get_device, "cuDeviceGet");

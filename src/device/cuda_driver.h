@@ -24,12 +24,6 @@ inline constexpr unsigned kHostDeviceMap = 0x2;
 inline constexpr unsigned kHostReadOnly = 0x8;
 inline constexpr int kCaptureModeRelaxed = 2;
 
-struct CopyAttributes {
-  int source_access_order = 1;  // In the order of the stream.
-  int location_hints[4] = {};
-  unsigned flags = 1;  // Prefer to overlap with computing.
-};
-
 // Addresses on the device are written as pointers, which have the size of CUdeviceptr.
 struct Driver {
   // Fails if the machine has no driver or no GPU.
@@ -62,9 +56,6 @@ struct Driver {
   Error (*unregister_host)(const void* address);
   Error (*copy_to_device)(void* to, const void* from, size_t size, Handle stream);
   Error (*copy_to_host)(void* to, const void* from, size_t size, Handle stream);
-  Error (*copy_batch)(void** to, void** from, size_t* sizes, size_t count, CopyAttributes* attributes,
-                      size_t* attribute_starts, size_t attribute_count,
-                      Handle stream);  // Null before CUDA 13.
   Error (*load_module)(Handle* module, const void* image);
   Error (*get_function)(Handle* function, Handle module, const char* name);
   Error (*launch)(Handle function, unsigned grid_x, unsigned grid_y, unsigned grid_z, unsigned block_x,
