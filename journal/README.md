@@ -55,6 +55,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [engines-identity.md](engines-identity.md) | A model's identity takes every setting, and saves fit the pool |
 | [engines-cache-groups.md](engines-cache-groups.md) | Sliding windows and recurrent layers, kept at checkpoints; running vLLM's newest release |
 | [engines-sglang-lmcache.md](engines-sglang-lmcache.md) | Coarse objects behind SGLang's pages, and LMCache against Redis and Mooncake |
+| [into-the-gpu.md](into-the-gpu.md) | Streaming to and from a GPU, and what is still untried there |
 | [access.md](access.md), [drain.md](drain.md) | Tokens and TLS, and emptying a node |
 | [hostile-peers.md](hostile-peers.md) | Eight holes, and the classes that they belonged to |
 | [new-user.md](new-user.md) | Every documented command, on a bare Debian |
