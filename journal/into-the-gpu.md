@@ -71,7 +71,7 @@ rounds on new data, in alternating order. To repeat it: `.venv-engines/bin/pytho
 | A save through the ring | 5.0 (3.5-6.2) | 4.9 (4.0-6.0) |
 | The same save from host memory | 4.9 (3.9-7.0) | 4.8 (3.7-5.4) |
 | Their ratio (the worst round) | **0.88** (0.87) | 1.03 (0.94) |
-| Pages are free after this share of a save (median) | 15% | 93% |
+| Pages are free after this share of a save (median) | 15% | 94% |
 
 Two ratios are under the GPU's target of 0.9. The save's is the copy before the put, which ran at 34 GB/s. The load's was not traced: the
 extra copy and the limit of 13 chunks at once are both suspects. The last row shows the weak point of saving one object at a time.

@@ -13,6 +13,7 @@ from rangewell import _device, kv
 
 BLOCK_TOKENS = 16
 PATIENCE = 60.0
+WARMING_LOADS = 8  # At most. If the driver refuses the node's memory, every load goes through the ring.
 
 _prompt_numbers = itertools.count()
 
@@ -116,7 +117,16 @@ def one_round(
         target = torch.empty_like(saved)
         return seconds_of(lambda: target.copy_(host, non_blocking=True))
 
-    loads = {"bus": bus, "local": lambda: load(near), "remote": lambda: load(far), "host_load": host_load}
+    def local_load() -> float:
+        """The first load from a slab of the node registers it, which an engine does only once in its life."""
+        for _ in range(WARMING_LOADS):
+            through_ring = engine.memory.counters()["bytes_from_ring"]
+            seconds.setdefault("local_first", load(near))
+            if engine.memory.counters()["bytes_from_ring"] == through_ring:
+                break
+        return load(near)
+
+    loads = {"bus": bus, "local": local_load, "remote": lambda: load(far), "host_load": host_load}
     for name in list(loads)[:: -1 if reverse else 1]:
         seconds[name] = loads[name]()
     remove(local, near, prompt)

@@ -116,7 +116,8 @@ void StreamedRead::OpenView(Client& client, Chunk& chunk) {
       chunk.view = node_memory_.Use(std::move(*view));
     }
     if (chunk.view) return verified_.push_back(&chunk);
-    object.try_views = false;
+    // If the memory is only not registered yet, later chunks go on asking, so that all of it soon is.
+    if (!view.ok()) object.try_views = false;
     ReadIntoSlot(chunk);
   });
   client.OpenViewAsync(object.key, chunk.ranges, options, std::move(opened));
