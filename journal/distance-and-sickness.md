@@ -52,3 +52,14 @@ more than half of its share.
 
 On 32 AMD cores, `fleet` at `1b230a6` takes 29 of them and fails before anything is confined, so the full `starved` measures nothing there.
 Look at `by_phase`, and use `--scale 0.5` if the first phase is not healthy.
+
+At half size the first phase is healthy. These are single runs of `rangewell-bench starved --scale 0.5 --seconds 24` on a quiet machine
+(`bench/results/starved-half-*.json`):
+
+| | Cores in use, and given | `goodput_share` | `late` | `recovery_s` |
+| --- | --- | --- | --- | --- |
+| `1b230a6` | 11.9, 8 | 0.88 | 10,797 | 0.25 |
+| `06588ef`, the first version of the scheduler | 14.0, 10 | 0.83 | 1,345 | 0.25 |
+
+One thing may count against the system here. This kernel shares processors out by session, and a process of up to 20 clients is one session,
+with the weight of a single node. The clients' threads may therefore bear most of the shortage. We did not test that, and left it as `fleet` has it.
