@@ -27,6 +27,10 @@ _log = init_logger("lmcache.rangewell")
 
 # A batch's time limit grows as if it moved this many bytes a second.
 _SLOWEST_RATE = 100e6
+# The client runs a read on one of its threads, so a batch is loaded as several reads at once. Each is
+# large enough to be worth waking a thread for.
+_MOST_READS = 8
+_LEAST_READ_BYTES = 2 << 20
 
 Completion = tuple[int, bool, str, list[bool]]
 """The batch's number, whether it succeeded, why not, and each key's outcome."""
@@ -53,6 +57,9 @@ class RangewellConnector:
             kind: concurrent.futures.ThreadPoolExecutor(self._settings.threads, f"rangewell-{kind}")
             for kind in ("match", "load", "save")
         }
+        self._readers = concurrent.futures.ThreadPoolExecutor(
+            _MOST_READS * self._settings.threads, "rangewell-read"
+        )
         # LMCache counts hits itself, and only it knows how many tokens a chunk has.
         meter = metrics.get_meter("rangewell")
         self._observers = {
@@ -90,6 +97,7 @@ class RangewellConnector:
     def close(self) -> None:
         for threads in self._threads.values():
             threads.shutdown(cancel_futures=True)
+        self._readers.shutdown()
         self._link.close()
         os.close(self._bell)
 
@@ -159,7 +167,15 @@ class RangewellConnector:
                 )
             return indexes
 
-        loaded = set(read(list(reads)) if reads else ())
+        count = min(
+            sum(buffer.nbytes for buffer in buffers) // _LEAST_READ_BYTES or 1, _MOST_READS, len(reads)
+        )
+        started: list[concurrent.futures.Future[list[int]]] = []
+        try:
+            started.extend(self._readers.submit(read, list(reads)[first::count]) for first in range(count))
+        finally:
+            concurrent.futures.wait(started)  # LMCache reuses the buffers once the batch has completed.
+        loaded = {index for each in started for index in each.result()}
         self._observers["loaded_bytes"](sum(buffers[index].nbytes for index in loaded))
         return [index in loaded for index in range(len(keys))]
 

@@ -21,7 +21,7 @@ from engines.support import damage, random_tokens
 from engines.vllm_server import CPU_RELEASE, VllmServer
 from local_pool import PATIENCE, contents, eventually, free_address
 
-SIZE = 100_000
+SIZE = 1_000_000  # A batch of these is loaded as several reads.
 
 
 def adapter_for(address: str, **settings) -> dict:
