@@ -32,7 +32,7 @@ _LEFT_OUT = {
     "model_config.multimodal_config.": "mm_processor_cache_* mm_shm_cache_* mm_tensor_ipc mm_ipc_*",
     "cache_config.": """gpu_memory_utilization kv_cache_memory_bytes num_?pu_blocks* kv_cache_size_tokens
         kv_cache_max_concurrency enable_prefix_caching prefix_cache_retention_interval kv_offloading_*
-        user_specified_block_size""",
+        user_specified_block_size *extensible_kv_cache*""",
     "parallel_config.": """rank node_rank nnodes master_* data_parallel_rank* data_parallel_index
         data_parallel_size_local data_parallel_master_* data_parallel_rpc_port data_parallel_backend
         data_parallel_*_lb _data_parallel_master_port_list _coord_store_port _api_process_* ray_*
