@@ -26,7 +26,7 @@ bench: all ## Install Redis and Mooncake, and compare Rangewell with them (about
 	  build/bin/rangewell-bench $$scenario --against floor,redis,mooncake $(BENCH_FLAGS) || exit; \
 	done
 
-bench-lmcache: all ## Compare Rangewell with Redis and Mooncake on LMCache's own benchmark (about 2 minutes)
+bench-lmcache: all ## Compare Rangewell with Redis and Mooncake on LMCache's own benchmark (about 4 minutes)
 	@scripts/install-peers.sh
 	@scripts/install-engines.sh
 	@.venv-engines/bin/python bench/engines/lmcache_stores.py $(BENCH_FLAGS)
