@@ -28,12 +28,15 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [handovers.md](handovers.md) | Restarting a meta server without stalling puts |
 | [replica-writes.md](replica-writes.md) | Sending to each replica against a chain |
 | [small-puts.md](small-puts.md) | Why small puts waited for each other, and `put_many` |
-| [eviction.md](eviction.md) | LRU, SIEVE and S3-FIFO |
+| [eviction.md](eviction.md) | LRU, SIEVE and S3-FIFO, before there was shedding |
+| [what-to-keep.md](what-to-keep.md) | Back to LRU, with chains kept whole and use counted at every copy |
+| [shedding.md](shedding.md) | Spare replicas go first: the hits that it buys, and what a dead node then takes |
 
 | Proof | |
 | --- | --- |
 | [simulator.md](simulator.md) | The simulator, the bugs that it found, and the planted ones |
 | [chaos.md](chaos.md) | Real processes under faults |
+| [exact-checker.md](exact-checker.md) | Telling an eviction from a loss |
 | [audit.md](audit.md) | An audit made without the source |
 | [reading-as-a-maintainer.md](reading-as-a-maintainer.md) | What a fresh reader split up, and what clang-tidy is good for |
 | [fuzzing.md](fuzzing.md) | Decoders and the planner |

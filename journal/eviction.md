@@ -1,5 +1,7 @@
 # What a full node evicts
 
+*This choice was later undone: see [what-to-keep.md](what-to-keep.md).*
+
 A miss costs a GPU recomputation, and real traffic writes much that is never read again. Reads skip the meta servers, so
 each node chooses alone, from the reads that it served. It began with LRU. The code is `src/node/eviction_order.cc`.
 

@@ -90,6 +90,30 @@ TEST_P(Story, ANewOwnerFindsNoSparesFromTheOldOne) {
   EXPECT_FALSE(IsSpare(spare, Latest("k")));
 }
 
+TEST_P(Story, ASpareStopsBeingOneUnderANewOwnerThatCannotHearItsKeeper) {
+  Begin(kTwoNodes);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  Program& old = Owner("k");
+  Cut(*keeper, Standby("k"));
+  Cut(old.id(), sim->ledger().place().id);
+  Until([&] { return &Owner("k") != &old; });
+  sim->RunFor(2s);
+  EXPECT_FALSE(IsSpare(spare, Latest("k")));
+}
+
+// The node that has kept less is the owner's first choice as the keeper, and here that is the dead one.
+TEST_P(Story, AKeeperThatReturnsIsNotMadeTheSpareOfANodeThatHasJustLostPower) {
+  Begin(kTwoNodes);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  CutFromMetas(*keeper);
+  sim->RunFor(4s);
+  Heal();
+  sim->Kill(*spare, /*lose_power=*/true);
+  EXPECT_FALSE(sim->RunUntil([&, keeper = keeper] { return IsSpare(keeper, Latest("k")); }, 8s));
+}
+
 TEST_P(Story, NoSpareIsMadeOnTheWordOfANodeThatHasJustLostPower) {
   Begin(kTwoNodes);
   Put("k");

@@ -1,0 +1,39 @@
+# Telling an eviction from a loss
+
+**The problem.** The benchmarks' checker excused every miss while any node was evicting. `kestrel`, `failover` and `fleet` run on full pools,
+so they could not have shown a lost object, and shedding was about to add new ways to lose one.
+
+**The choice.** Each node logs when a replica appears and why it goes (`--replica-log`). A miss is excused only if every replica of that version
+was evicted, or was on a node that was killed or silent for a lease. A shed must have another replica behind it, whether or not anybody misses.
+
+**The figure.** Two bugs were planted in a real pool of three nodes that took 150 puts and then read them back. With the keeper made a spare too, the
+checker found 74 broken promises, and with the last copy dropped after a shed, 90. With no bug it found none. The pool was evicting
+throughout, so the old rule would have excused every one of those misses.
+
+```sh
+make && .venv/bin/python tests/planted/plant.py spare "lost object"
+```
+
+- **Why a file.** Evidence that passed through the meta servers would be lost in the very faults that are being tested, and would come from the
+  code under test. A line is written before the change can be seen, so a killed node leaves a complete log.
+- **Appearances are logged too,** since a repair makes a replica that no client hears of. That also gives a new check: a put's replicas must all
+  be logged before its acknowledgement.
+- **An ordered drop excuses nothing.** A remove is judged from the clients' own record. The one exception is a node that returns from a long silence.
+- **The old rules still apply as well,** with "this version was evicted" in place of "some node was evicting". Without logs, as on a running pool whose
+  operator gave none, only they do, and the report says `"replica_logs": false`.
+- **A false alarm.** In its first runs `chat` had 9 "lost" objects. Its reads name a version, and the checker judged them by the key's newest
+  one, which another request had stored meanwhile. A read now records the version that it named.
+
+The simulator sees the same events. It used to excuse any drop by a node that had just evicted anything, and to skip its check of repairs
+in any run with an eviction. Both now go by the version. Few of its runs fill a node, so it also checks which replicas are *marked* as spares.
+
+Of six bugs planted for it, two were missed at first: a spare made without asking the keeper, and a spare brought along to a new owner. The
+stories meant for them let the owner put things right by chance. Each now has a story that catches it.
+
+## The review
+
+Someone who had not written the checker ran the old and the new on the same 100,000 random records. Without logs they agreed exactly. With logs the
+new one found every old violation and 64,438 more, provided that the nodes' counts also showed the logged evictions. They noted these limits:
+
+- A log is trusted. An eviction is lawful even on a node with room, and is not compared with the node's counters.
+- If two versions of a key first appear during one put, the eviction of either excuses a miss.
