@@ -18,6 +18,7 @@ from local_pool import eventually
 pytestmark = pytest.mark.timeout(900)  # The first test waits for the engines to start.
 
 SITES = [(kind, layout) for kind in ("llama", "deepseek") for layout in ("page_first", "layer_first")]
+SITES += [("llama", "page_first_direct")]
 
 
 @dataclasses.dataclass
