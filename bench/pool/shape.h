@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <string>
-#include <vector>
 
 namespace rangewell::bench {
 
@@ -33,7 +32,7 @@ struct PoolShape {
   double link_mbit = 0;       // Caps the links of the nodes' hosts; 0 is no cap. Needs `hosts`.
   bool link_faults = false;   // Links will be throttled or lose packets. Needs `hosts`.
   Zones zones = {};           // Delays need `hosts`.
-  std::vector<uint32_t> sockets_only = {};  // Nodes that share no memory.
+  bool sockets_only = false;  // Nodes share no memory.
 };
 
 enum class Role : uint8_t { kNode, kMeta, kEtcd };

@@ -86,11 +86,7 @@ class Driver {
     const auto planned = [&](Action action) {
       return std::ranges::count(faults_, action, &Fault::action) > 0;
     };
-    for (const Fault& fault : faults_) {
-      if (fault.action == Action::kCut && fault.target.role == Role::kNode &&
-          !workload_.cuts_spare_shared_memory)
-        shape.sockets_only.push_back(fault.target.index);
-    }
+    shape.sockets_only = planned(Action::kCut) && !workload_.cuts_spare_shared_memory;
     shape.link_faults = planned(Action::kThrottle) || planned(Action::kLose);
     if (!shape.hosts &&
         (shape.link_mbit > 0 || shape.zones.delayed() || shape.link_faults || planned(Action::kCut))) {

@@ -95,7 +95,7 @@ struct Workload {
   std::vector<Op> ops;
   std::vector<Fault> faults;
   // A cut is meant to hide a node from its own host's clients too, but stops only packets. So unless this is
-  // set, the nodes that will be cut share no memory.
+  // set, a workload that has cuts shares no memory.
   bool cuts_spare_shared_memory = false;
   std::optional<Confinement> confinement;
 
