@@ -1,4 +1,4 @@
-"""What it costs a full node to keep namespaces in slabs of their own: the same puts, from 1, 4 and 64 of them."""
+"""What keeping namespaces in slabs of their own costs a full node: the same puts, from 1, 4 and 64."""
 
 import numpy as np
 from harness import cpu_seconds, pids, report, running_pool

@@ -65,7 +65,7 @@ class Stream {
   // For connections within a host. The descriptors that a server attaches, kMaxAttached at most, leave with
   // the next bytes that it writes. The dialer takes them in order once it has read those, and gets none for
   // one that was lost.
-  static constexpr size_t kMaxAttached = 32;
+  static constexpr size_t kMaxAttached = 8;
   virtual void Attach(Descriptor) {}
   virtual Descriptor TakeAttached() { return Descriptor(); }
 

@@ -101,8 +101,10 @@ class UnixStream final : public Stream {
 
   Moved Write(std::span<const iovec> from) override {
     if (!usable()) return {.closed = !error_.empty()};
+    if (lost_descriptors_) attached_.clear();
     ssize_t sent = Send(from);
     if (sent < 0 && errno == ETOOMANYREFS) {  // Peers have left too many unread. This one must do without.
+      lost_descriptors_ = true;
       attached_.clear();
       sent = Send(from);
     }
@@ -169,9 +171,10 @@ class UnixStream final : public Stream {
       for (size_t at = 0; CMSG_LEN(at + sizeof(int)) <= note->cmsg_len; at += sizeof(int)) {
         int number = -1;
         std::memcpy(&number, CMSG_DATA(note) + at, sizeof number);
-        arrived_.emplace_back(number);
+        if (Descriptor arrived(number); !lost_descriptors_) arrived_.push_back(std::move(arrived));
       }
     }
+    if ((message.msg_flags & MSG_CTRUNC) != 0 && end_ == End::kDialer) lost_descriptors_ = true;
     if (arrived_.size() > kMaxUntaken) Fail("the peer sent too many file descriptors");
   }
 
@@ -195,6 +198,7 @@ class UnixStream final : public Stream {
   const std::string host_;
   const End end_;
   bool watching_output_ = false;
+  bool lost_descriptors_ = false;  // Then no more pass, since they would be taken for the lost ones.
   std::vector<Descriptor> attached_;
   std::deque<Descriptor> arrived_;
   std::string error_;  // Set once the stream has closed.

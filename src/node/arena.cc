@@ -221,6 +221,18 @@ std::optional<PageNumber> Arena::Move(PageNumber page) {
   return copy.front();
 }
 
+size_t Arena::RoomAfterFreeing(const Version& version, std::span<const size_t> pages_by_slab) const {
+  std::lock_guard lock(mutex_);
+  const Audience audience = AudienceFor(version);
+  size_t room = 0;
+  for (size_t index = 0; index < slabs_.size(); ++index) {
+    const Slab& slab = slabs_[index];
+    const size_t staying = slab.used - std::min(slab.used, pages_by_slab[index]);
+    if (staying == 0 || slab.Serves(audience)) room += slab.size - staying;
+  }
+  return room;
+}
+
 bool Arena::IsEmpty(size_t slab) const {
   std::lock_guard lock(mutex_);
   return slabs_[slab].used == 0;

@@ -63,6 +63,8 @@ class Arena {
   // Copies a page that nobody is using to another slab, frees it, and gives the copy. Nothing if none has
   // room.
   std::optional<PageNumber> Move(PageNumber page);
+  // How many pages `version` could have, if so many more of each slab's were free.
+  size_t RoomAfterFreeing(const Version& version, std::span<const size_t> pages_by_slab) const;
   bool IsEmpty(size_t slab) const;
 
   std::byte* Address(PageNumber page) const { return memory_.bytes().data() + (size_t{page} << page_shift_); }
@@ -73,6 +75,7 @@ class Arena {
   size_t page_count() const { return memory_.bytes().size() >> page_shift_; }
   // How many pages one that is in use can keep from another namespace.
   size_t pages_blocked_by_one() const { return credentials_ ? pages_per_slab_ : 1; }
+  bool keeps_namespaces_apart() const { return credentials_ != nullptr; }
   size_t slab_count() const { return slabs_.size(); }
   size_t free_pages() const { return free_pages_; }
 

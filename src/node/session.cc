@@ -10,6 +10,9 @@ constexpr Duration kFirstRequestWithin = 10s;
 constexpr Duration kMaxIdleTime = 120s;  // Longer than clients keep a connection idle.
 constexpr Duration kReceiptInterval = 50ms;
 constexpr uint64_t kLargestPacket = 64 * kKiB;  // As the kernel joins them.
+// A receipt that travels alone costs about as much as sending 100 KB, which matters only beside a short
+// answer.
+constexpr uint64_t kPromptReceiptFrom = 1 * kMiB;
 constexpr char kNoRoom[] = "its memory is taken by transfers under way";
 
 }  // namespace
@@ -119,6 +122,8 @@ void Session::StartRead(const wire::Read& read) {
     header.flags |= wire::ReadHeader::kLent;
   if (header.lent() || (transfer_ && transfer_->wants_receipt()))
     header.flags |= wire::ReadHeader::kWantsReceipt;
+  if (header.lent() && !transfer_ && !view_ && bytes < kPromptReceiptFrom)
+    header.flags |= wire::ReadHeader::kReceiptMayWait;
   ++worker_.traffic().reads;
   began_ = now;
   worker_.traffic().bytes_read += bytes;
@@ -188,6 +193,7 @@ void Session::SendAnswer() {
       return Close();
     case wire::Progress::kDone:
       if (view_) deadline_->Cancel();
+      if (view_ || answer_->header().receipt_may_wait()) CountWait();
       return answer_->header().wants_receipt() ? AwaitMessage() : BecomeIdle();
   }
 }
@@ -302,10 +308,13 @@ void Session::FinishReply() {
   }
 }
 
+void Session::CountWait() {
+  if (began_ != kNever) worker_.traffic().read_waits.Add(loop_.Now() - std::exchange(began_, kNever));
+}
+
 // Answers that are given up count too, or the slowest reads would be missing from the waits.
 void Session::EndAnswer() {
-  if (answer_ && answer_->header().answer == wire::OK && !view_)
-    worker_.traffic().read_waits.Add(loop_.Now() - began_);
+  if (answer_ && answer_->header().answer == wire::OK) CountWait();
   view_.reset();
   answer_.reset();
   sending_ = nullptr;

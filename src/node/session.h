@@ -52,6 +52,7 @@ class Session {
   bool Charge(size_t bytes);
   void SendWhileReading();
   void CloseAt(Time deadline);
+  void CountWait();  // Once for each read.
   void EndAnswer();
   void BecomeIdle();
   bool remote();

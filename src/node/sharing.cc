@@ -26,24 +26,48 @@ wire::Message Sharing::ListSlabs(const access::Grant& grant) const {
 }
 
 std::shared_ptr<void> Sharing::AdmitView(uint64_t tenant, uint64_t client, const StoredObject& object) {
+  const Viewer viewer{tenant, client};
   std::lock_guard lock(mutex_);
-  const auto [entry, first] = viewed_.try_emplace({tenant, client, &object});
-  Viewed& viewed = entry->second;
-  if (first) {
-    viewed.of_client = {viewed_by_clients_, Scramble(tenant) ^ client};
-    viewed.of_tenant = {viewed_by_tenants_, tenant};
-    if (!viewed.of_client.Grow(object.page_count()) || !viewed.of_tenant.Grow(object.page_count())) {
-      viewed_.erase(entry);
-      return nullptr;
-    }
-  }
-  ++viewed.views;
+  Charge& charge = objects_[{viewer, &object}];
   ++views;
-  return {&viewed, [this, entry = entry](void*) {
+  if (charge.users++ == 0 && !(arena_->keeps_namespaces_apart() ? PayForSlabs(viewer, object, charge)
+                                                                : Pay(viewer, object.page_count(), charge))) {
+    EndView(viewer, &object);
+    return nullptr;
+  }
+  return {&charge, [this, viewer, viewed = &object](void*) {
             std::lock_guard lock(mutex_);
-            --views;
-            if (--entry->second.views == 0) viewed_.erase(entry);
+            EndView(viewer, viewed);
           }};
+}
+
+bool Sharing::Pay(Viewer viewer, size_t pages, Charge& charge) const {
+  charge.of_client = {viewed_by_clients_, Scramble(viewer.first) ^ viewer.second};
+  charge.of_tenant = {viewed_by_tenants_, viewer.first};
+  return charge.of_client.Grow(pages) && charge.of_tenant.Grow(pages);
+}
+
+bool Sharing::PayForSlabs(Viewer viewer, const StoredObject& object, Charge& charge) {
+  std::vector<bool> seen(arena_->slab_count());
+  for (const PageNumber page : object.pages()) {
+    const size_t slab = arena_->SlabOf(page);
+    if (seen[slab]) continue;
+    seen[slab] = true;
+    charge.slabs.push_back(slab);
+    Charge& for_slab = slabs_[{viewer, slab}];
+    if (for_slab.users++ == 0 && !Pay(viewer, arena_->pages_blocked_by_one(), for_slab)) return false;
+  }
+  return true;
+}
+
+void Sharing::EndView(Viewer viewer, const StoredObject* object) {
+  --views;
+  const auto entry = objects_.find({viewer, object});
+  if (--entry->second.users > 0) return;
+  for (const size_t slab : entry->second.slabs) {
+    if (--slabs_[{viewer, slab}].users == 0) slabs_.erase({viewer, slab});
+  }
+  objects_.erase(entry);
 }
 
 }  // namespace rangewell::node

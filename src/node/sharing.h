@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <tuple>
 
 #include "base/budget.h"
 #include "node/stored_object.h"
@@ -27,9 +26,10 @@ class Sharing {
   // Counts the rings through which clients write.
   const Budget& rings() const { return rings_; }
 
-  // A view has no deadline, and keeps its whole object in memory. So the objects under one client's views may
-  // fill a quarter of the node, those under one token's a third, and all together less than half. The result
-  // is null beyond that, and otherwise counts the object for as long as it exists.
+  // A view has no deadline, and keeps its whole object in memory. Where namespaces are kept apart, it also
+  // keeps the object's slabs from every other. So what one client's views hold may come to a quarter of the
+  // node, one token's to a third, and all together to less than half. The result is null beyond that, and
+  // otherwise counts the view for as long as it exists.
   std::shared_ptr<void> AdmitView(uint64_t tenant, uint64_t client, const StoredObject& object);
 
   std::atomic<uint64_t> views = 0;
@@ -37,11 +37,19 @@ class Sharing {
   std::atomic<uint64_t> bytes_from_rings = 0;
 
  private:
-  struct Viewed {
-    size_t views = 0;
+  using Viewer = std::pair<uint64_t, uint64_t>;  // A tenant and a client.
+
+  // For an object or a slab. A viewer pays for each once, however many views it has there.
+  struct Charge {
+    size_t users = 0;
     Budget::Reservation of_client;
     Budget::Reservation of_tenant;
+    std::vector<size_t> slabs;  // Of an object, if those are what is paid for.
   };
+
+  bool Pay(Viewer viewer, size_t pages, Charge& charge) const;
+  bool PayForSlabs(Viewer viewer, const StoredObject& object, Charge& charge);
+  void EndView(Viewer viewer, const StoredObject* object);
 
   const std::shared_ptr<const Arena> arena_;
   const uint64_t run_;
@@ -50,7 +58,8 @@ class Sharing {
   const Budget viewed_by_tenants_;
 
   std::mutex mutex_;
-  std::map<std::tuple<uint64_t, uint64_t, const StoredObject*>, Viewed> viewed_;
+  std::map<std::pair<Viewer, const StoredObject*>, Charge> objects_;
+  std::map<std::pair<Viewer, size_t>, Charge> slabs_;
 };
 
 }  // namespace rangewell::node

@@ -42,10 +42,7 @@ bool Store::MakeRoom(const Version& version, size_t page_count, std::vector<Page
     bool shed = relays_.pages() > reserve && relays_.Shed();
     if (!shed && !EvictOne()) break;
   }
-  while (!arena_->Allocate(version, page_count, pages)) {
-    if (!Compact(version) && !relays_.Shed() && !EvictOne()) return false;
-  }
-  return true;
+  return AllocateOrCompact(version, page_count, pages);
 }
 
 Pin Store::Begin(const std::string& key, const Version& version, uint64_t size) {

@@ -164,6 +164,9 @@ class Store {
   bool MakeRoom(const Version& version, size_t page_count, std::vector<PageNumber>& pages);
   // Tries to empty a slab for that version's use, and says whether it did. See store_compaction.cc.
   bool Compact(const Version& version);
+  bool AllocateOrCompact(const Version& version, size_t page_count, std::vector<PageNumber>& pages);
+  struct Unpinned;
+  Unpinned FindUnpinned() const;
   void MoveOut(const Version& version, size_t slab);
   bool EvictOne();
   void NoteLoss(Loss loss);

@@ -17,28 +17,59 @@ bool IsOnlyPin(const Pin& pin) {
 
 }  // namespace
 
+// The replicas that nobody is using, for each slab.
+struct Store::Unpinned {
+  std::vector<size_t> pages;
+  std::vector<std::vector<Version>> versions;
+};
+
+Store::Unpinned Store::FindUnpinned() const {
+  Unpinned found;
+  found.pages.resize(arena_->slab_count());
+  found.versions.resize(arena_->slab_count());
+  std::lock_guard lock(mutex_);
+  for (const auto& [version, replica] : replicas_) {
+    if (!IsOnlyPin(replica.object)) continue;
+    for (const PageNumber page : replica.object->pages()) {
+      const size_t slab = arena_->SlabOf(page);
+      ++found.pages[slab];
+      if (found.versions[slab].empty() || found.versions[slab].back() != version)
+        found.versions[slab].push_back(version);
+    }
+  }
+  return found;
+}
+
+// Looking for a slab to empty walks every replica. So after a look that finds none, the next waits until
+// another slab's worth of pages is free.
+bool Store::AllocateOrCompact(const Version& version, size_t page_count, std::vector<PageNumber>& pages) {
+  size_t next_look_at = 0;
+  while (!arena_->Allocate(version, page_count, pages)) {
+    if (arena_->free_pages() >= next_look_at && !arena_->SlabsToVacate(version).empty()) {
+      if (Compact(version)) continue;
+      // One pinned page keeps a whole slab from another namespace, and then evicting the rest gains nothing.
+      if (arena_->RoomAfterFreeing(version, FindUnpinned().pages) < page_count) {
+        if (!relays_.Shed()) return false;
+        while (relays_.Shed()) {
+        }
+        continue;
+      }
+      next_look_at = arena_->free_pages() + arena_->pages_blocked_by_one();
+    }
+    if (!relays_.Shed() && !EvictOne()) return false;
+  }
+  return true;
+}
+
 bool Store::Compact(const Version& version) {
   const std::vector<Arena::Occupancy> candidates = arena_->SlabsToVacate(version);
   if (candidates.empty()) return false;
-
-  std::vector<size_t> movable_pages(arena_->slab_count());
-  std::vector<std::vector<Version>> occupants(arena_->slab_count());
-  {
-    std::lock_guard lock(mutex_);
-    for (const auto& [listed, replica] : replicas_) {
-      if (!IsOnlyPin(replica.object)) continue;
-      for (const PageNumber page : replica.object->pages()) {
-        const size_t slab = arena_->SlabOf(page);
-        ++movable_pages[slab];
-        if (occupants[slab].empty() || occupants[slab].back() != listed) occupants[slab].push_back(listed);
-      }
-    }
-  }
+  const Unpinned unpinned = FindUnpinned();
   const auto chosen = std::ranges::find_if(candidates, [&](const Arena::Occupancy& candidate) {
-    return movable_pages[candidate.slab] == candidate.used_pages;
+    return unpinned.pages[candidate.slab] == candidate.used_pages;
   });
   if (chosen == candidates.end()) return false;
-  for (const Version& occupant : occupants[chosen->slab]) MoveOut(occupant, chosen->slab);
+  for (const Version& occupant : unpinned.versions[chosen->slab]) MoveOut(occupant, chosen->slab);
   return arena_->IsEmpty(chosen->slab);
 }
 

@@ -10,6 +10,7 @@ namespace rangewell::transfer {
 namespace {
 
 constexpr Duration kMaxIdleTime = 60s;
+constexpr Duration kFlushIdleAfter = 10ms;
 constexpr size_t kMostHandshakes = 4;  // With one node.
 constexpr size_t kMaxTold = 64;
 constexpr Duration kTellTimeout = 1s;
@@ -83,6 +84,7 @@ ConnectionPool::ConnectionPool(io::Loop& loop, access::CredentialsPtr credential
       max_idle_(max_idle),
       local_nodes_(local_nodes),
       serve_timer_(loop.NewTimer()),
+      flush_timer_(loop.NewTimer()),
       timer_(loop.NewTimer()) {}
 
 ConnectionPool::~ConnectionPool() = default;
@@ -159,10 +161,19 @@ void ConnectionPool::GiveBack(std::unique_ptr<Connection> connection) {
     if (!connection->stream->opening()) line->second.last_heard = loop_.Now();
     LineChanged(line);
   }
+  if (connection->writer.queued() > 0 && !flush_timer_->pending())
+    flush_timer_->Set(loop_.Now() + kFlushIdleAfter, [this] { FlushIdle(); });
   auto& of_node = by_node_[connection->node];
   of_node.push_back(idle_.insert(idle_.end(), {std::move(connection), loop_.Now()}));
   if (idle_.size() > max_idle_) CloseOldest();
   if (!timer_->pending()) CloseUnused();
+}
+
+// What a full socket does not take leaves with the next request.
+void ConnectionPool::FlushIdle() {
+  for (Idle& idle : idle_) {
+    if (idle.connection->writer.queued() > 0) idle.connection->writer.Flush(*idle.connection->stream);
+  }
 }
 
 void ConnectionPool::CloseOldest() {

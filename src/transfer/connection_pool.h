@@ -96,7 +96,8 @@ class ConnectionPool {
   std::unique_ptr<Connection> TakeNew(const std::string& node);
   void CloseIdle(const std::string& node);
 
-  // For a connection with nothing under way on it. Callbacks left on its stream must be harmless.
+  // For a connection with nothing under way on it. Callbacks left on its stream must be harmless. What is
+  // queued in its writer leaves with the next request, or within a few milliseconds.
   void GiveBack(std::unique_ptr<Connection> connection);
 
  private:
@@ -117,6 +118,7 @@ class ConnectionPool {
   bool HasIdle(const std::string& node) const;
   void LineChanged(Lines::iterator line);
   void ServeWaiting();
+  void FlushIdle();
   void CloseOldest();
   void CloseUnused();
 
@@ -128,6 +130,7 @@ class ConnectionPool {
   std::unique_ptr<io::Timer> serve_timer_;
   std::list<Idle> idle_;  // Oldest first, here and in `by_node_`.
   std::unordered_map<std::string, std::vector<std::list<Idle>::iterator>> by_node_;
+  std::unique_ptr<io::Timer> flush_timer_;
   std::unique_ptr<io::Timer> timer_;
   std::list<std::unique_ptr<Inquiry>> told_;  // Last, since they hold connections.
 };

@@ -227,6 +227,7 @@ bool Fetch::ConnectionSeemsDead() const {
 void Fetch::ReleaseConnection(FetchResult::Outcome outcome) {
   if (outcome == FetchResult::kDone && header_.wants_receipt()) {
     contact_->writer.Add(wire::ReceiptMessage(result_.timing.bytes, contact_->stream->since_arrival()));
+    if (header_.receipt_may_wait()) return contact_.GiveBack();
   }
   bool refused = outcome == FetchResult::kLacks || outcome == FetchResult::kBusy ||
                  outcome == FetchResult::kCrowded || outcome == FetchResult::kLoaded ||

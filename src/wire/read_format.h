@@ -22,6 +22,8 @@ struct ReadHeader {
   // The body refers to the node's own pages, which it may reuse once it has the receipt or the read's
   // deadline has passed. So the reader must not accept bytes that it takes after either.
   static constexpr uint8_t kLent = 32;
+  // The node does not time the receipt, so it may leave with the reader's next request.
+  static constexpr uint8_t kReceiptMayWait = 64;
 
   uint8_t answer = RETRY;
   uint8_t flags = 0;
@@ -29,6 +31,7 @@ struct ReadHeader {
   bool wants_receipt() const { return (flags & kWantsReceipt) != 0; }
   bool filling() const { return (flags & kFilling) != 0; }
   bool lent() const { return (flags & kLent) != 0; }
+  bool receipt_may_wait() const { return (flags & kReceiptMayWait) != 0; }
   bool hot() const { return (flags & kHot) != 0; }
 };
 static_assert(sizeof(ReadHeader) == 2);

@@ -221,8 +221,8 @@ BUGS = [
     Bug(
         "shared memory: pages are let go without waiting for the reader's receipt",
         "src/node/session.cc",
-        "if (header.lent() || header.windowed() ||",
-        "if (header.windowed() ||",
+        "if (header.lent() || (transfer_",
+        "if ((transfer_",
     ),
     Bug(
         "shared memory: a reader takes bytes from lent pages after its deadline",
@@ -245,8 +245,8 @@ BUGS = [
     Bug(
         "shared memory: a client may view as much as it likes",
         "src/node/sharing.cc",
-        "!viewed.of_client.Grow(object.page_count()) || !viewed.of_tenant.Grow(object.page_count())",
-        "false",
+        "charge.of_client.Grow(pages) && charge.of_tenant.Grow(pages)",
+        "pages > 0",
     ),
     Bug(
         "shared memory: a client keeps a dead node's memory mapped",

@@ -159,6 +159,18 @@ def test_one_token_cannot_hold_more_than_a_third_of_the_node_in_views(cluster):
             client.view("k", [(0, MIB)], timeout=PATIENCE).release()
 
 
+def test_small_views_all_over_the_node_keep_no_other_namespace_out(cluster):
+    with cluster.connect("ours") as client, contextlib.ExitStack() as views:
+        for i in range(900):
+            client.put(str(i), bytes(64 << 10), PATIENCE)
+        for i in range(0, 900, 16):
+            with contextlib.suppress(rangewell.Busy):
+                views.enter_context(client.view(str(i), [(0, 100)], timeout=PATIENCE))
+        assert metric(cluster, "views") > 0
+        put(cluster, "theirs", "k", bytes(8 * MIB))
+        assert metric(cluster, "evictions_total") < 200
+
+
 def test_malformed_records_close_one_connection(cluster):
     version, want_ring = put(cluster, "ours", "k", contents(MIB, 6)), RECORD.pack(WANT_RING, 0, 0, 0)
     for records in [

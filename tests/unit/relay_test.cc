@@ -4,10 +4,12 @@
 
 #include <random>
 
+#include "base/ids.h"
 #include "base/limits.h"
 #include "base/part_checker.h"
 #include "node/relay_shelf.h"
 #include "node/span_source.h"
+#include "server_keys.h"
 
 namespace rangewell::node {
 namespace {
@@ -167,6 +169,25 @@ TEST_F(Relayed, KeepsServingWhatItHasWhileMoreComesAndAfterItIsReplaced) {
   EXPECT_EQ(shelf_.pages(), arena_->PagesFor(40'000) + arena_->PagesFor(200'000));
   EXPECT_TRUE(Passes(SpanSource::Of(relay_, std::move(earlier)), shorter));
   EXPECT_EQ(shelf_.pages(), arena_->PagesFor(200'000));
+}
+
+// Pages in a slab that mixes namespaces must never be left in a reader's sight.
+TEST_F(Relayed, LendsAReadOnlyIfEveryExcerptInItMayBeLent) {
+  Store(2 * kMiB);
+  const std::shared_ptr arena =
+      std::move(*Arena::Reserve(32 * kMiB, std::make_shared<access::Credentials>(ServerKeys())));
+  std::vector<std::shared_ptr<Excerpt>> excerpts;
+  for (const char* key : {"first/k", "second/k", "one-too-many/k"}) {
+    std::vector<PageNumber> pages;
+    ASSERT_TRUE(arena->Allocate(NewVersion(key, {}), 1, pages));
+    excerpts.push_back(std::make_shared<Excerpt>(arena, pages, manifest_, Extents{{0, 100}}));
+  }
+  const auto may_lend = [&](size_t one, size_t other) {
+    return SpanSource::Of(relay_, {{{0, excerpts[one]}, {1, excerpts[other]}}})->MayLend();
+  };
+  EXPECT_TRUE(may_lend(0, 1));
+  EXPECT_FALSE(may_lend(0, 2));
+  EXPECT_FALSE(may_lend(2, 0));
 }
 
 TEST_F(Relayed, DoesNotHideDamageToWhatItHolds) {

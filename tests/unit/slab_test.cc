@@ -87,6 +87,18 @@ TEST_F(Slabs, PinnedPagesAreNotMoved) {
   ExpectIntactAndApart();
 }
 
+TEST_F(Slabs, AWriteThatPinnedSlabsKeepOutEvictsHardlyAnything) {
+  std::vector<Pin> pins;
+  for (size_t i = 0; i < kMemory / kSize * 95 / 100; ++i) {
+    const Version version = Put("first");
+    if (i % 8 == 0) pins.push_back(store_.Peek(version));
+  }
+  const Version version = NewVersion("second/key", {});
+  const Pin next = store_.Begin("second/key", version, 4 * kMiB);
+  EXPECT_FALSE(store_.Grow(version, *next, 4 * kMiB));
+  EXPECT_GT(store_.stats().object_bytes, kMemory * 2 / 3);
+}
+
 TEST_F(Slabs, ASlabHoldsNothingOfItsLastNamespace) {
   store_.Drop("first/key", Put("first", kMemory));
   const Version version = NewVersion("second/key", {});
