@@ -15,7 +15,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [copies-beside-readers.md](copies-beside-readers.md) | Relays of exact bytes, made for what the whole pool reads |
 | [event-loop.md](event-loop.md) | From Asio to epoll |
 | [sending.md](sending.md) | Copying against lending pages |
-| [shared-memory.md](shared-memory.md) | The same host, a guard on reused pages that costs nothing, and the large node |
+| [shared-memory.md](shared-memory.md) | The same host, and a guard on reused pages that costs nothing |
 | [handshakes.md](handshakes.md) | A burst shares a few connections, instead of opening thousands |
 | [overload.md](overload.md) | Refusing early |
 | [failing-fast.md](failing-fast.md) | Not waiting for a takeover, and why `failover` still has a failed read |
