@@ -45,3 +45,14 @@ With 8 clients a host, `zones` ran for 30 s, `limp` for 45 and `kestrel` for 24.
 - `long_read_ratio` rests on 7 to 18 reads for each fault, so the differences in that row mean little.
 - The last two scenarios ran out of processors on this machine. `starved` used 29 cores, and a quarter to a third of its reads were already
   unserved before it was confined.
+
+## Beside the scheduler that replaced it
+
+`731a4dc` removed it again. These are single, shortened runs of the scheduler at `a60f196` on a quiet machine of the same kind, with one client a host
+(`bench/results/*-a60f196.json`). `zones` and `limp` ran side by side.
+
+| Command | Result |
+| --- | --- |
+| `zones --seconds 25` | `idle_read_ratio` 1.11, `idle_put_ratio` 1.14, p99 24.0 ms and no failures: about the same as the cheap way |
+| `limp --seconds 60` | `affected_p99_ratio` 1.53 (33 ms), `put_p99_ratio` 1.13 and no affected failures. `long_read_ratio` is **1.59**, from 9 reads while a node lost packets |
+| `kestrel --hosts 60 --rate 12000 --seconds 20` | p99 **52 ms**, with no failures. The other two were not run at this size |
