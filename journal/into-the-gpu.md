@@ -23,7 +23,7 @@ Three ways to reach scattered pages are written, at `039f656`. Their host code p
 | A kernel that reads host memory | Any layout on either side | It holds processors for as long as the bus is busy |
 
 The first was kept because it is what the design proposed, and uses only the driver's oldest calls. The other two did not lose:
-they were removed, in "Remove the batched copies and the kernel that reads host memory, which no GPU was found to try", so that no
+they were removed, in `bbfc88d`, so that no
 switch between untested paths would ship. Revert that commit and run `.venv-engines/bin/python bench/gpu/trial.py`. It takes the
 three in turns, and chunks of 2, 4 and 8 MiB, and gives each one's rate and its cost to decoding.
 
