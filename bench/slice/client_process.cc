@@ -45,6 +45,8 @@ class ClientProcess {
     totals_.requests += after.requests - before.requests;
     totals_.shared_bytes += SharedBytes(after) - SharedBytes(before);
     totals_.retries += after.retries - before.retries;
+    totals_.bytes_received += after.bytes_received - before.bytes_received;
+    totals_.shared_bytes_received += after.shared_bytes_received - before.shared_bytes_received;
     while (true) pause();
   }
 
