@@ -27,6 +27,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [ownership.md](ownership.md) | One map, beats, and guarded group commits |
 | [handovers.md](handovers.md) | Restarting a meta server without stalling puts |
 | [replica-writes.md](replica-writes.md) | Sending to each replica against a chain |
+| [real-size.md](real-size.md) | Large puts, and what a byte costs at real size |
+| [tls-records.md](tls-records.md) | TLS in the kernel, or without OpenSSL's copies |
 | [small-puts.md](small-puts.md) | Why small puts waited for each other, and `put_many` |
 | [eviction.md](eviction.md) | LRU, SIEVE and S3-FIFO, before there was shedding |
 | [what-to-keep.md](what-to-keep.md) | Back to LRU, with chains kept whole and use counted at every copy |

@@ -6,7 +6,11 @@ ways. Its AES-GCM does not use the processor's vector instructions, and ran at 3
 
 **The choice.** OpenSSL does only the handshake. Its keys then go to the kernel, if that has TLS. Otherwise our own 300 lines
 make TLS 1.3's records, straight from the sender's memory and into the receiver's, with AES-GCM from Intel's `ipsec-mb` or
-from OpenSSL. Nothing changes on the wire. FIGURES
+from OpenSSL. Nothing changes on the wire.
+
+On `slice --tokens --tls`, `1b230a6` took 1.85 CPU-s/GB, had a p99 of 250 ms, and failed 28 of 2,496 reads. With these records
+it took **1.04, had a p99 of 38 ms, and failed none.** Those are single runs, of 10 and 8 s, and not in turns. On a machine about
+half as fast it still runs out of processors, and fails a tenth of its reads ([real-size.md](real-size.md)).
 
 ## Options
 
@@ -41,5 +45,9 @@ come without the arrival stamps that tell a busy processor from a slow link, and
 The first measurement showed 1.39 CPU-s/GB and a p99 of 58 ms, far worse than the cipher's speed explained. A profile had the
 clients still in `libssl`: a test had failed to compile, the build had stopped, and the benchmark, which contains the
 client, was the old one. Only the nodes were new.
+
+A reviewer who attacked the code found that nine bytes from a stranger made OpenSSL hold 155 KiB, by announcing a large hello,
+and that an empty host name turned the check of names off. Both are closed (`io/hello_limit.h`). Their third finding stands:
+keys are never changed, however much a connection carries, which [SECURITY.md](../SECURITY.md) says.
 
 To repeat the measurement: `sudo build/bin/rangewell-bench slice --tokens --tls`.

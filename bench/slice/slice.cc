@@ -132,7 +132,8 @@ class Turn {
     fields["put_failures"] = std::ranges::count(puts, Verdict::kFailure, &Sample::verdict);
     fields["put_p50_ms"] = Waits(puts).PercentileMs(50);
     fields["put_p99_ms"] = Waits(puts).PercentileMs(99);
-    if (totals_.bytes_received > 0) fields["local_share"] = Ratio(totals_.shared_bytes_received, totals_.bytes_received);
+    if (totals_.bytes_received > 0)
+      fields["local_share"] = Ratio(totals_.shared_bytes_received, totals_.bytes_received);
     fields["retries"] = totals_.retries.load();
     fields["generator_lag_p99_ms"] = Waits(lags).PercentileMs(99);
     fields["client_cores"] = Ratio(clients_cpu_seconds_ - own_cpu_seconds_, costs.seconds);
