@@ -37,3 +37,9 @@ new one found every old violation and 64,438 more, provided that the nodes' coun
 
 - A log is trusted. An eviction is lawful even on a node with room, and is not compared with the node's counters.
 - If two versions of a key first appear during one put, the eviction of either excuses a miss.
+
+## Open
+
+In a run of `chat` that collapsed for lack of processors (the second in `bench/results/chat-5569bd7.jsonl`), two puts "stored an object over one that had to be there
+still". `chat` saves no record, so they were not traced. They took 2 and 4.5 s, and calls were seconds late. We suspect the checker: of two puts that overlap, it takes the one that ended
+later to have come later, though that one may have been stored and evicted first. The blanket excuse used to hide this. A starved node that was given up for lost would also explain it. So would a real loss.

@@ -46,6 +46,12 @@ shedding and lose reads whenever a node died. Two earlier forms of it compared a
 | Synthetic, routed | 1.38 | 0.88 | 1.30 | 0.39 | 2.94 | 5.7% |
 | Agents | 1.69 | 0.08 | 11.7 | 33.4 | 0.89 | 5.1% |
 
+With the new read path and three puts at a time, there is one quiet run (`bench/results/chat-5569bd7.jsonl`). It is of the agents' trace with `--node-bytes 24MB`, so it lasts
+96 s, and the kills and the longest prompts weigh nearly twice as much. `hit_vs_lru` was 1.58, and `p99_over_aim` 1.88 (2.30 and 1.31 after the kills), with no failure.
+
+**`chat --no-shedding` has no usable run yet,** so the model's first row above is the only figure for that side. The one pair of runs shared its machine with other work, at a load of 50 to 100 on 32
+cores. Both collapsed: a quarter to a third of the requests failed, and over 20,000 calls were late. `chat` needs about 13 cores, and nothing holds its saves back.
+
 The other scenarios, one run each on a busy machine (`bench/results/shedding-5569bd7.jsonl`):
 
 | | Shedding | Not |
