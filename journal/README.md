@@ -26,6 +26,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [slow-ledger.md](slow-ledger.md) | When etcd is slow, and not dead |
 | [ownership.md](ownership.md) | One map, beats, and guarded group commits |
 | [handovers.md](handovers.md) | Restarting a meta server without stalling puts |
+| [removing-after-a-takeover.md](removing-after-a-takeover.md) | From 11 s to milliseconds, by keeping in the ledger which nodes a lease can name |
 | [replica-writes.md](replica-writes.md) | Sending to each replica against a chain |
 | [real-size.md](real-size.md) | Large puts, and what a byte costs at real size |
 | [tls-records.md](tls-records.md) | TLS in the kernel, or without OpenSSL's copies |

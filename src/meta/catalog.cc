@@ -36,6 +36,8 @@ void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
   RW_CHECK(entry.phase != Entry::kRetiring || state == Copy::kGone);
   Copy& copy = entry.AddCopyOn(node);
   if (copy.named()) copy.named_until = services_.loop.Now() + kLeaseWait;
+  // An earlier owner may have named any node, even one that lost the version and is only now given it again.
+  copy.named_until = std::max(copy.named_until, InheritedLeasesEnd(entry));
   bool was_held = std::exchange(copy.state, state) == Copy::kHeld;
   if (state != Copy::kRelay) copy.depth = 0;
   if (was_held == (state == Copy::kHeld)) return;
@@ -101,7 +103,24 @@ std::vector<NodeInfo*> Catalog::Holders(const Entry& entry) const {
 void Catalog::set_attached(NodeId node, bool attached) {
   if (node >= attached_.size()) attached_.resize(node + 1);
   attached_[node] = attached;
-  if (attached) ever_attached_.insert(node);
+  if (!attached) return;
+  ever_attached_.insert(node);
+  if (unreported_) unreported_->erase(services_.roster[node].address_hash);
+}
+
+void Catalog::ExpectInventories(std::set<uint64_t> nodes) {
+  for (NodeId node : ever_attached_) nodes.erase(services_.roster[node].address_hash);
+  unreported_ = std::move(nodes);
+}
+
+Time Catalog::InheritedLeasesEnd(const Entry& entry) const {
+  return entry.inherited ? taken_over_ + kLeaseWait : kLongAgo;
+}
+
+// From its inventory on, a node obeys no earlier owner, so it gets no copy that this one does not know of.
+Time Catalog::UnknownCopiesNamedUntil(const Entry& entry) const {
+  const bool all_reported = unreported_ && unreported_->empty();
+  return all_reported ? kLongAgo : InheritedLeasesEnd(entry);
 }
 
 wire::Order Catalog::OrderFor(wire::Order::Kind kind, const std::string& key, const Version& version) {

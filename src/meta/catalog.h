@@ -1,6 +1,7 @@
 // One shard's entries, and the only code that changes which nodes its placements name.
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string_view>
 #include <unordered_map>
@@ -53,6 +54,12 @@ class Catalog {
   bool ever_attached(NodeId node) const { return ever_attached_.contains(node); }
   void set_attached(NodeId node, bool attached);
 
+  // Takes the hashes of all the nodes that a lease from an earlier owner could name.
+  void ExpectInventories(std::set<uint64_t> nodes);
+
+  // Until when a lease from an earlier owner could reach a copy that is not among the entry's `copies`.
+  Time UnknownCopiesNamedUntil(const Entry& entry) const;
+
   // `on_verdict` is given the entry that the order was about, if it is still there, and the verdict, if one
   // came.
   using OnVerdict = std::function<void(Entry*, wire::Verdict*)>;
@@ -63,6 +70,7 @@ class Catalog {
  private:
   bool HeardWithinALease(const NodeInfo& node) const;
   bool InventoryAwaited() const;
+  Time InheritedLeasesEnd(const Entry& entry) const;
 
   Services& services_;
   const uint32_t shard_;
@@ -71,6 +79,7 @@ class Catalog {
   uint64_t last_serial_ = 0;
   std::vector<bool> attached_;
   std::set<NodeId> ever_attached_;
+  std::optional<std::set<uint64_t>> unreported_;  // The expected nodes that have never been attached.
   Lifetime lifetime_;
 };
 

@@ -38,7 +38,8 @@ struct Copy {
   bool vacating = false;  // Its node is draining, and has been told to drop it.
   uint16_t depth = 0;     // Of a relay, which is fed by `parent`.
   NodeId parent = 0;
-  // Once it is not named: until when a lease granted earlier, here or by the standby, may still name it.
+  // Once it is not named: until when a lease granted earlier may still name it, whether by this owner,
+  // its standby or an earlier owner.
   Time named_until = kLongAgo;
 
   // Whether placements name the node.

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <cstdlib>
 #include <string>
 #include <string_view>
 
@@ -20,6 +21,13 @@ inline std::string Beat(uint64_t member) { return fmt::format("{}beat/{:016x}", 
 inline std::string Membership(uint64_t member) { return fmt::format("rangewell/member/{:016x}", member); }
 inline std::string WriteCount(uint64_t member) { return fmt::format("rangewell/writes/{:016x}", member); }
 inline const std::string kPresent = "present";
+
+// Each member's wire::Registry. It outlives the member by a lease.
+inline const std::string kRegistries = "rangewell/registry/";
+inline std::string Registry(uint64_t member) { return fmt::format("{}{:016x}", kRegistries, member); }
+inline uint64_t MemberOfRegistry(const std::string& key) {
+  return std::strtoull(key.c_str() + kRegistries.size(), nullptr, 16);
+}
 
 inline std::string Records(uint32_t shard) { return fmt::format("rangewell/records/{:04x}/", shard); }
 

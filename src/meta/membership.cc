@@ -25,6 +25,7 @@ Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, std::string addre
       on_change_(std::move(on_change)),
       id_(loop.Random() | 1),
       last_poll_(loop.Now()),
+      last_tick_(loop.Now()),
       timer_(loop.NewTimer()) {
   timer_->Set(loop_.Now(), [this] { Tick(); });
 }
@@ -33,7 +34,12 @@ bool Membership::ledger_lost() const {
   return !confirmed() && failed_polls_ >= 2 && loop_.Now() - last_poll_ > kLongestElection;
 }
 
+bool Membership::waking() const {
+  return loop_.Now() > last_tick_ + kConfirmedFor || last_poll_began_ < woke_at_;
+}
+
 void Membership::Tick() {
+  if (loop_.Now() > std::exchange(last_tick_, loop_.Now()) + kConfirmedFor) woke_at_ = loop_.Now();
   timer_->Set(loop_.Now() + kBeatInterval, [this] { Tick(); });
   if (joined_) Beat();
   if (!polling_) PollNow();
@@ -62,10 +68,12 @@ void Membership::PollNow() {
   if (poll_again_) return;
   ledger::Scan scan = keys::Under(keys::kWatched);
   scan.urgent = true;
-  auto polled = [this, expected = std::max(revision_, witnessed_)](std::optional<ledger::Page> page) {
+  auto polled = [this, began = loop_.Now(),
+                 expected = std::max(revision_, witnessed_)](std::optional<ledger::Page> page) {
     failed_polls_ = page ? 0 : failed_polls_ + 1;
     if (failed_polls_ == 4) spdlog::warn("the ledger does not answer: puts and removes fail until it does");
     if (page) Polled(*page, expected);
+    last_poll_began_ = began;
     polling_ = false;
     if (poll_again_ && page) PollNow();
   };

@@ -34,6 +34,8 @@ class Membership {
 
   // True once the ledger has been away for longer than an election takes.
   bool ledger_lost() const;
+  // True from when this server wakes from a long pause until it has asked the ledger what happened meanwhile.
+  bool waking() const;
   const Histogram& beat_waits() const { return beat_waits_; }
 
   // The shard is no longer served here and its writes have landed, so it may go to whoever should have it.
@@ -99,6 +101,9 @@ class Membership {
   bool poll_again_ = false;
   bool swapping_ = false;
   Time last_poll_;
+  Time last_tick_;
+  Time woke_at_ = kLongAgo;
+  Time last_poll_began_ = kLongAgo;  // Of those that have ended, with or without an answer.
   int failed_polls_ = 0;
   std::unique_ptr<io::Timer> timer_;
   Lifetime lifetime_;

@@ -30,12 +30,15 @@ void NodeReports::TakeInventory(NodeId node, const wire::Inventory& inventory) {
     });
   }
   for (const auto& item : items) TakeItem(node, item);
-  retirements_.NodeAttached();
+  retirements_.AdvanceAll();
 }
 
 void NodeReports::TakeItem(NodeId node, const wire::Inventory::Item& item) {
   Version version = wire::VersionOf(item.version());
   Entry* entry = catalog_.Find(item.key(), version);
+  // Whatever its state, a lease from an earlier owner may name this copy, so a retirement must wait for it.
+  if (entry != nullptr && entry->inherited && entry->CopyOn(node) == nullptr)
+    catalog_.Set(*entry, node, Copy::kGone);
   bool named = entry != nullptr && entry->phase != Entry::kRetiring;
   if (item.state() == wire::Inventory::SEALED) {
     // Its put may still be going on. If the ledger names it already, an owner died before publishing it.

@@ -68,6 +68,10 @@ void RecordLog::DeleteAtLeisure(uint32_t shard, const std::string& key, io::Call
   Enqueue(key, {ledger::Cell{keys::Records(shard) + key}, std::move(landed), /*awaited=*/false});
 }
 
+void RecordLog::Set(ledger::Cell cell, io::Callback landed) {
+  Enqueue("", {std::move(cell), std::move(landed)});
+}
+
 void RecordLog::WhenWritten(io::Callback landed) { Enqueue("", {std::nullopt, std::move(landed)}); }
 
 // Namespaces take turns, so that one's backlog does not delay another's writes.

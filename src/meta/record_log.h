@@ -29,7 +29,8 @@ class RecordLog {
   void Delete(uint32_t shard, const std::string& key, io::Callback landed);
   // For a deletion that nobody waits for, which can therefore wait for company.
   void DeleteAtLeisure(uint32_t shard, const std::string& key, io::Callback landed);
-  void WhenWritten(io::Callback landed);  // After every write that is queued now.
+  void Set(ledger::Cell cell, io::Callback landed);  // For a cell that is not a record.
+  void WhenWritten(io::Callback landed);             // After every write that is queued now.
 
   // Whether the key's namespace has its share of the queue, so that it should begin no further change.
   bool full(const std::string& key) const;

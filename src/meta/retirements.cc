@@ -1,7 +1,6 @@
 #include "meta/retirements.h"
 
 #include "base/check.h"
-#include "base/limits.h"
 
 namespace rangewell::meta {
 namespace {
@@ -10,10 +9,6 @@ namespace {
 constexpr size_t kMaxWaiting = 1024;
 
 }  // namespace
-
-Time Retirements::InheritedLeasesEnd(const Entry& entry) const {
-  return entry.inherited ? catalog_.taken_over() + kLeaseWait : kLongAgo;
-}
 
 void Retirements::Retire(Entry& entry, io::Callback done) {
   Retirement& retirement = retirements_[entry.key];
@@ -25,19 +20,20 @@ void Retirements::Retire(Entry& entry, io::Callback done) {
   entry.lost_since = lost ? catalog_.services().loop.Now() : kNever;
   entry.phase = Entry::kRetiring;
   for (const Copy& copy : entry.copies) catalog_.Set(entry, copy.node, Copy::kGone);
+  catalog_.services().standby.Forget(catalog_.shard(), entry.key);
   retirement.entry = &entry;
   retirement.timer = catalog_.services().loop.NewTimer();
   Advance(retirement);
 }
 
-void Retirements::NodeAttached() {
+void Retirements::AdvanceAll() {
   for (auto& [key, retirement] : retirements_) Advance(retirement);
 }
 
 void Retirements::Advance(Retirement& retirement) {
   if (retirement.deleting) return;
   Entry& entry = *retirement.entry;
-  Time safe_from = InheritedLeasesEnd(entry);
+  Time safe_from = catalog_.UnknownCopiesNamedUntil(entry);
   for (Copy& copy : entry.copies) {
     // Even to a node that reported an eviction: it may have been given the version again since.
     if (!copy.drop_sent && catalog_.attached(copy.node)) SendDrop(entry, copy);

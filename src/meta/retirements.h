@@ -16,11 +16,9 @@ class Retirements {
   // The entry is live, or already retiring. `done` is called once it is gone from the ledger and the catalog.
   void Retire(Entry& entry, io::Callback done = {});
 
-  // Sends the drops that could not be sent before.
-  void NodeAttached();
-
-  // When an entry stops being under the leases of earlier owners, whose holders are not known here.
-  Time InheritedLeasesEnd(const Entry& entry) const;
+  // For when more is known about the nodes. Sends the drops that could not be sent before, and deletes the
+  // records that need wait no longer.
+  void AdvanceAll();
 
  private:
   struct Retirement {

@@ -1,7 +1,6 @@
 #include "meta/roster.h"
 
-#include <algorithm>
-
+#include "base/ids.h"
 #include "base/limits.h"
 
 namespace rangewell::meta {
@@ -12,8 +11,6 @@ constexpr size_t kMaxNodes = 65536;
 }  // namespace
 
 bool Roster::young() const { return loop_.Now() < started_ + kSilenceLimit + kPulseInterval; }
-
-size_t Roster::CountUp() const { return std::ranges::count_if(nodes_, &NodeInfo::up); }
 
 NodeInfo* Roster::Find(const std::string& address) {
   auto found = by_address_.find(address);
@@ -27,6 +24,7 @@ NodeInfo* Roster::Enrol(const std::string& address) {
   NodeInfo& node = nodes_.emplace_back();
   node.id = by_address_[address] = static_cast<NodeId>(nodes_.size() - 1);
   node.pulse.set_address(address);
+  node.address_hash = StableHash(address);
   return &node;
 }
 

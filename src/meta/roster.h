@@ -19,6 +19,7 @@ struct NodeInfo {
   using OnVerdict = std::function<void(wire::Verdict*)>;
 
   NodeId id = 0;
+  uint64_t address_hash = 0;  // What the ledger knows it by, since ids differ from server to server.
   wire::NodePulse pulse;
   std::string host;  // Where its stream comes from. A client that comes from there too shares its link.
   wire::Channel* channel = nullptr;  // Null while the node is down.
@@ -58,7 +59,6 @@ class Roster {
   std::deque<NodeInfo>& nodes() { return nodes_; }
 
   const std::vector<NodeInfo*>& OnHost(const std::string& host) const;
-  size_t CountUp() const;
   size_t hosts() const { return by_host_.size(); }
   uint64_t most_memory() const { return most_memory_; }  // That any node has had.
 

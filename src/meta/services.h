@@ -8,7 +8,9 @@
 #include "meta/membership.h"
 #include "meta/record_loader.h"
 #include "meta/record_log.h"
+#include "meta/registry_reader.h"
 #include "meta/roster.h"
+#include "meta/standby.h"
 #include "meta/stats.h"
 
 namespace rangewell::meta {
@@ -19,7 +21,9 @@ struct Services {
   Roster& roster;
   RecordLog& records;
   RecordLoader& loader;
+  RegistryReader& registries;
   Feed& feed;
+  Standby& standby;
   Stats& stats;
   uint32_t default_replicas;
   bool shedding;

@@ -12,25 +12,28 @@ void Refuse(wire::Placement& placement, wire::Answer answer, const char* reason)
 
 }  // namespace
 
-Shard::Shard(Services& services, const Standby& standby, uint32_t index, uint64_t epoch,
-             io::Callback on_loaded)
+Shard::Shard(Services& services, uint32_t index, uint64_t epoch, io::Callback on_loaded)
     : services_(services), epoch_(epoch), catalog_(services, index) {
-  services_.loader.Load(
-      index, lifetime_.Watch(),
-      [this, &standby, on_loaded = std::move(on_loaded)](const RecordLoader::Records& records) {
-        Load(records, standby);
-        on_loaded();
-      });
+  services_.loader.Load(index, lifetime_.Watch(),
+                        [this, on_loaded = std::move(on_loaded)](const RecordLoader::Records& records) {
+                          Load(records);
+                          on_loaded();
+                        });
+  services_.registries.Read(lifetime_.Guard([this](const std::set<uint64_t>& nodes) {
+    catalog_.ExpectInventories(nodes);
+    retirements_.AdvanceAll();
+  }));
 }
 
-void Shard::Load(const RecordLoader::Records& records, const Standby& standby) {
+void Shard::Load(const RecordLoader::Records& records) {
   for (const std::string& key : records.leftovers)
     services_.records.DeleteAtLeisure(catalog_.shard(), key, [] {});
   for (const auto& [key, record] : records.current) {
     Entry& entry = catalog_.Add(key, record);
     entry.inherited = entry.unknown_holders = true;
     // Without this, replicas that were evicted would look lost to a failure, and be made again.
-    if (auto wanted = standby.ReplicasWanted(catalog_.shard(), key, entry.version)) entry.wanted = *wanted;
+    if (auto wanted = services_.standby.ReplicasWanted(catalog_.shard(), key, entry.version))
+      entry.wanted = *wanted;
     upkeep_.Review(entry, catalog_.taken_over() + kPulseInterval);
   }
   loaded_ = true;
@@ -74,7 +77,8 @@ bool Shard::Retiring(const std::string& key) {
 
 void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::string& reader_host,
                   bool with_manifest, wire::Placement& placement) {
-  // A successor waits a lease from its takeover, which cannot come before this server's confirmation ends.
+  // A successor allows for a lease from its takeover, which cannot come before this server's confirmation
+  // ends.
   Duration lease = std::min(kLease, services_.membership.confirmed_until() + kLease - services_.loop.Now());
   if (lease <= 0s) return Refuse(placement, wire::RETRY, "its owner is not confirmed");
   placement.set_answer(wire::OK);
@@ -183,6 +187,15 @@ void Shard::Describe(const std::string& key, wire::Changes::Change& change) {
   for (const Copy& copy : entry->copies) {
     if (copy.state == Copy::kHeld) change.add_holders(services_.roster[copy.node].address());
   }
+}
+
+void Shard::EraseNodesUnderLease(std::set<NodeId>& nodes) {
+  const Time now = services_.loop.Now();
+  catalog_.ForEach([&](const Entry& entry) {
+    for (const Copy& copy : entry.copies) {
+      if (copy.named() || now < copy.named_until) nodes.erase(copy.node);
+    }
+  });
 }
 
 size_t Shard::CountUnderReplicated() {

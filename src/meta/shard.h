@@ -8,7 +8,6 @@
 #include "meta/puts.h"
 #include "meta/relays.h"
 #include "meta/retirements.h"
-#include "meta/standby.h"
 #include "meta/upkeep.h"
 
 namespace rangewell::meta {
@@ -16,7 +15,7 @@ namespace rangewell::meta {
 class Shard {
  public:
   // Made once the takeover has landed. `on_loaded` says that it is ready for inventories.
-  Shard(Services& services, const Standby& standby, uint32_t index, uint64_t epoch, io::Callback on_loaded);
+  Shard(Services& services, uint32_t index, uint64_t epoch, io::Callback on_loaded);
 
   uint64_t epoch() const { return epoch_; }
   bool loaded() const { return loaded_; }
@@ -62,13 +61,16 @@ class Shard {
 
   bool Retiring(const std::string& key);
 
+  // Leaves in `nodes` only those that no unexpired lease on this shard can name.
+  void EraseNodesUnderLease(std::set<NodeId>& nodes);
+
   size_t objects() const { return catalog_.size(); }
   size_t CountUnderReplicated();
   size_t CountSingleCopies();
   void CountStranded(std::map<NodeId, uint64_t>& by_node);
 
  private:
-  void Load(const RecordLoader::Records& records, const Standby& standby);
+  void Load(const RecordLoader::Records& records);
   void Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::string& reader_host,
              bool with_manifest, wire::Placement& placement);
   Respond Counted(Respond respond) const;

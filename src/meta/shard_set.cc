@@ -19,6 +19,9 @@ constexpr Duration kLongestWaitForHeir = 2s;
 constexpr Duration kLongestWaitForChanges = 250ms;
 constexpr Duration kHandoverCheckInterval = 5ms;
 
+// Each check costs a pass over every entry, but only while a registered node has been down for a lease.
+constexpr Duration kUnregisterCheckInterval = 2s;
+
 }  // namespace
 
 ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::Ledger& ledger,
@@ -39,23 +42,33 @@ ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::L
                    .describe = [this](uint32_t index, const auto& key,
                                       auto& change) { Find(index)->Describe(key, change); },
                    .confirmed = [this] { return membership_.confirmed(); }}),
-      standby_(loop, std::move(credentials), membership, [this] { return roster_.CountUp(); }),
+      standby_(loop, std::move(credentials), membership, [this] { return registry_->CountUp(); }),
       attach_timer_(loop.NewTimer()),
-      handover_timer_(loop.NewTimer()) {}
+      handover_timer_(loop.NewTimer()),
+      unregister_timer_(loop.NewTimer()) {}
 
 void ShardSet::FollowMap() {
   const wire::PoolMap& map = membership_.map();
   if (member_ != membership_.id() || slots_.size() != static_cast<size_t>(map.shards_size())) {
     for (uint32_t index = 0; index < slots_.size(); ++index) End(index);
     slots_ = std::vector<Slot>(map.shards_size());
+    standby_.ForgetAll();
     member_ = membership_.id();
     records_ = std::make_unique<RecordLog>(loop_, ledger_, map.pool_id(), member_,
                                            [this] { membership_.StartOver(); });
     loader_ = std::make_unique<RecordLoader>(loop_, ledger_, map.pool_id());
-    services_ = std::make_unique<Services>(Services{loop_, membership_, roster_, *records_, *loader_, feed_,
-                                                    stats_, default_replicas_, shedding_});
+    registry_ = std::make_unique<NodeRegistry>(roster_, *records_, member_, [this] { AttachSoon(0s); });
+    registries_ = std::make_unique<RegistryReader>(loop_, ledger_, membership_, *records_);
+    services_ =
+        std::make_unique<Services>(Services{loop_, membership_, roster_, *records_, *loader_, *registries_,
+                                            feed_, standby_, stats_, default_replicas_, shedding_});
+    UnregisterDepartedNodes();
   }
-  if (std::exchange(followed_map_, wire::Fingerprint(map)) != wire::Fingerprint(map)) feed_.AnswerNow();
+  const bool joined = wire::FindMember(map, member_) != nullptr;
+  if (joined && std::exchange(followed_map_, wire::Fingerprint(map)) != wire::Fingerprint(map)) {
+    registries_->Read();  // A member may have left, and this leads to the deletion of its registry.
+    feed_.AnswerNow();
+  }
   records_->set_member_count(map.members_size());
   int started = 0;
   for (uint32_t index = 0; index < slots_.size(); ++index) {
@@ -64,8 +77,7 @@ void ShardSet::FollowMap() {
     if (assigned.owner() != member_ || assigned.epoch() == slot.last_epoch) continue;
     End(index);
     slot.last_epoch = assigned.epoch();
-    slot.shard = std::make_unique<Shard>(*services_, standby_, index, assigned.epoch(),
-                                         [this] { AttachWhenLoaded(); });
+    slot.shard = std::make_unique<Shard>(*services_, index, assigned.epoch(), [this] { AttachWhenLoaded(); });
     stats_.takeovers += assigned.epoch() > 1 ? 1 : 0;
     ++started;
   }
@@ -77,12 +89,13 @@ void ShardSet::FollowMap() {
 
 void ShardSet::End(uint32_t index) {
   Slot& slot = slots_[index];
+  if (slot.shard) last_shard_ended_ = loop_.Now();
   feed_.ShardEnded(index);
   slot = {.last_epoch = slot.last_epoch};
 }
 
 void ShardSet::HandOverUnwanted() {
-  const size_t nodes = roster_.CountUp();
+  const size_t nodes = registry_->CountUp();
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
     if (!slot.shard) continue;
@@ -138,6 +151,8 @@ Shard* ShardSet::ForKey(const std::string& key) const {
 void ShardSet::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_host, bool with_manifest,
                       wire::Placement& placement) {
   ++stats_.lookups;
+  // Its shards may have been taken over, and their objects removed. It will know in a moment.
+  if (membership_.waking()) return placement.set_reason("its meta server has just woken from a pause");
   uint32_t index = slots_.empty() ? 0 : ShardOf(StableHash(wanted.key()), slots_.size());
   if (Shard* shard = Find(index)) {
     shard->Lookup(wanted, reader_host, with_manifest, placement);
@@ -176,8 +191,9 @@ void ShardSet::AttachSoon(Duration delay) {
 // Only while confirmed, since an Attach can make a node change pools. FollowMap runs when that begins again.
 void ShardSet::Attach() {
   if (!membership_.confirmed()) return;
+  registry_->RegisterNodesThatAreUp();
   for (NodeInfo& node : roster_.nodes()) {
-    if (!node.up()) continue;
+    if (!node.up() || !registry_->Registered(node.id)) continue;
     wire::Message message;
     for (uint32_t index = 0; index < slots_.size(); ++index) {
       Slot& slot = slots_[index];
@@ -195,6 +211,20 @@ void ShardSet::Attach() {
     message.mutable_attach()->set_node_clock_ns(node.pulse.clock_ns());
     node.channel->Send(message);
   }
+}
+
+// A dead node that stayed in the registry would make removes wait after every takeover.
+void ShardSet::UnregisterDepartedNodes() {
+  const Time now = loop_.Now();
+  unregister_timer_->Set(now + kUnregisterCheckInterval, [this] { UnregisterDepartedNodes(); });
+  // What the leases on a shard name is forgotten when it is handed over.
+  if (now < last_shard_ended_ + kLeaseWait) return;
+  std::set<NodeId> departed;
+  for (NodeId node : registry_->registered()) {
+    if (!roster_[node].up() && now > roster_[node].down_since + kLease) departed.insert(node);
+  }
+  if (!departed.empty()) ForEach([&](Shard& shard) { shard.EraseNodesUnderLease(departed); });
+  registry_->Unregister(departed);
 }
 
 }  // namespace rangewell::meta

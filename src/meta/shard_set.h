@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "meta/node_registry.h"
 #include "meta/shard.h"
 
 namespace rangewell::meta {
@@ -51,6 +52,7 @@ class ShardSet {
   void AttachWhenLoaded();
   void AttachSoon(Duration delay);
   void Attach();
+  void UnregisterDepartedNodes();
 
   io::Loop& loop_;
   ledger::Ledger& ledger_;
@@ -62,16 +64,20 @@ class ShardSet {
   Feed feed_;
   Standby standby_;
 
-  // These four last for one membership.
+  // These last for one membership.
   uint64_t member_ = 0;
   std::unique_ptr<RecordLog> records_;
   std::unique_ptr<RecordLoader> loader_;
+  std::unique_ptr<NodeRegistry> registry_;
+  std::unique_ptr<RegistryReader> registries_;
   std::unique_ptr<Services> services_;
 
   std::vector<Slot> slots_;
+  Time last_shard_ended_ = kLongAgo;
   uint64_t followed_map_ = 0;  // Its fingerprint.
   std::unique_ptr<io::Timer> attach_timer_;
   std::unique_ptr<io::Timer> handover_timer_;
+  std::unique_ptr<io::Timer> unregister_timer_;
 };
 
 }  // namespace rangewell::meta

@@ -13,11 +13,7 @@ constexpr Duration kRetryAfter = 100ms;
 
 void Standby::FollowMap() {
   const wire::PoolMap& map = membership_.map();
-  if (std::exchange(pool_id_, map.pool_id()) != map.pool_id()) {
-    links_.clear();
-    handed_over_.clear();
-    mirrors_ = std::vector<Mirror>(map.shards_size());
-  }
+  if (std::exchange(pool_id_, map.pool_id()) != map.pool_id()) ForgetAll();
   std::set<uint64_t> owners;
   for (uint32_t shard = 0; shard < mirrors_.size(); ++shard) {
     const wire::Member* owner = wire::OwnerOf(map, shard);
@@ -48,6 +44,17 @@ void Standby::Tidy() {
 void Standby::KeepHandedOver(uint32_t shard, Entries entries, Time good_until) {
   handed_over_[shard] = {.entries = std::move(entries), .good_until = good_until};
   tidy_timer_->Set(loop_.Now() + kLease, [this] { Tidy(); });
+}
+
+void Standby::Forget(uint32_t shard, const std::string& key) {
+  mirrors_[shard].entries.erase(key);
+  if (auto kept = handed_over_.find(shard); kept != handed_over_.end()) kept->second.entries.erase(key);
+}
+
+void Standby::ForgetAll() {
+  links_.clear();
+  handed_over_.clear();
+  mirrors_ = std::vector<Mirror>(membership_.map().shards_size());
 }
 
 void Standby::Ask(uint64_t owner) {

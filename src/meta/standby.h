@@ -26,9 +26,15 @@ class Standby {
   void FollowMap();
 
   // Keeps what this server knew of a shard that it is handing over, for clients that cannot reach the new
-  // owner yet. That is safe until `good_until`, a lease from now at most, since the new owner waits a lease.
+  // owner yet. That is safe until `good_until`, a lease from now at most, since the new owner allows for such
+  // leases.
   using Entries = std::unordered_map<std::string, wire::Changes::Change>;
   void KeepHandedOver(uint32_t shard, Entries entries, Time good_until);
+
+  // A mirror can outlive the objects in it. No read of them can succeed, but a stat would still describe
+  // them. So a server forgets what it retires itself, and everything when it finds that it was expelled.
+  void Forget(uint32_t shard, const std::string& key);
+  void ForgetAll();
 
   // False if it has nothing to offer. `placement` then keeps its answer, and may gain `absent_from_mirror`.
   bool Lookup(uint32_t shard, const std::string& key, wire::Placement& placement) const;

@@ -154,7 +154,7 @@ Time Upkeep::TidyAway(Entry& entry) {
   entry.manifest_asked = false;
   bool may_return = entry.unknown_holders || entry.Count(Copy::kAway) > 0;
   Time due = std::max(entry.lost_since + (may_return ? kKeepLostRecordFor : 0s),
-                      retirements_.InheritedLeasesEnd(entry));
+                      catalog_.UnknownCopiesNamedUntil(entry));
   if (now < due) return due;
   if (!services_.membership.confirmed()) return now + kGrace;
   retirements_.Retire(entry);

@@ -18,7 +18,7 @@
 
 namespace rangewell::wire {
 
-inline constexpr uint16_t kProtocolVersion = 1;
+inline constexpr uint16_t kProtocolVersion = 2;
 
 struct Proofs {
   std::string of_server;

@@ -7,7 +7,7 @@ import struct
 
 from local_pool import PATIENCE
 
-PROTOCOL = 1
+PROTOCOL = 2
 OK, DENIED = 1, 9
 
 

@@ -104,8 +104,51 @@ BUGS = [
     Bug(
         "a remove that doesn't wait for an earlier owner's leases",
         "src/meta/retirements.cc",
-        "Time safe_from = InheritedLeasesEnd(entry);",
+        "Time safe_from = catalog_.UnknownCopiesNamedUntil(entry);",
         "Time safe_from = kLongAgo;",
+    ),
+    Bug(
+        "a new owner that expects only the nodes in its own registry",
+        "src/meta/registry_reader.cc",
+        "nodes.insert(registry.nodes().begin(), registry.nodes().end());",
+        """if (cell.key == keys::Registry(membership_.id()))
+        nodes.insert(registry.nodes().begin(), registry.nodes().end());""",
+    ),
+    Bug(
+        "a new owner that waits only for the copies that it has named itself",
+        "src/meta/catalog.cc",
+        "copy.named_until = std::max(copy.named_until, InheritedLeasesEnd(entry));",
+        "",
+    ),
+    Bug(
+        "a new owner that overlooks a copy reported during its retirement",
+        "src/meta/node_reports.cc",
+        "entry != nullptr && entry->inherited && entry->CopyOn(node) == nullptr",
+        "false",
+    ),
+    Bug(
+        "a node that is attached before it is in the registry",
+        "src/meta/shard_set.cc",
+        "if (!node.up() || !registry_->Registered(node.id)) continue;",
+        "if (!node.up()) continue;",
+    ),
+    Bug(
+        "a node that leaves the registry while a lease names it",
+        "src/meta/shard.cc",
+        "if (copy.named() || now < copy.named_until) nodes.erase(copy.node);",
+        "if (copy.named()) nodes.erase(copy.node); (void)now;",
+    ),
+    Bug(
+        "a node that leaves the registry while a lease on a shard that was handed over names it",
+        "src/meta/shard_set.cc",
+        "if (now < last_shard_ended_ + kLeaseWait) return;",
+        "",
+    ),
+    Bug(
+        "a registry that is deleted as soon as its server has gone",
+        "src/meta/registry_reader.cc",
+        "timer.Set(loop_.Now() + kLeaseWait,",
+        "timer.Set(loop_.Now(),",
     ),
     Bug(
         "a remove that doesn't wait for relays",

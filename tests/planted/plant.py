@@ -83,7 +83,7 @@ def failures(jobs: int) -> list[str]:
         found.append(f"unit tests: {', '.join(names[:2]) or 'a crash'}")
     stories = run(BUILD / "bin/sim_stories", "--gtest_brief=1")
     if stories.returncode != 0:
-        names = sorted(set(re.findall(r"FAILED  \] Story\.(\w+)", stories.stdout)))
+        names = sorted(set(re.findall(r"FAILED  \] \w+\.(\w+)", stories.stdout)))
         more = f" and {len(names) - 2} more" if len(names) > 2 else ""
         found.append(f"stories: {', '.join(names[:2]) or 'a crash'}{more}")
     seeds = run(BUILD / "bin/rangewell-sim", "--seeds", SEEDS, "--jobs", jobs, "--max-failures", SEEDS)

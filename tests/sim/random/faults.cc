@@ -21,6 +21,7 @@ Faults::Faults(Simulation& simulation)
                                            {&Faults::SickenLink, 25},
                                            {&Faults::StarveNode, 15},
                                            {&Faults::CutAroundKey, 40},
+                                           {&Faults::TakeOverAroundKey, 40},
                                            {&Faults::ResetConnections, 25},
                                            {&Faults::DamageReplica, 25},
                                            {&Faults::DamageTransfers, 15},
@@ -184,6 +185,37 @@ void Faults::CutAroundKey() {
   }
 }
 
+// A key is removed soon after its owner is replaced, while a reader has only the old owner's lease to go by,
+// and some nodes come and go as the other meta servers see it.
+void Faults::TakeOverAroundKey() {
+  const auto tenures = simulation_.truth().Current();
+  if (tenures.empty()) return CrashMeta();
+  const Tenure& tenure = *dice_.Pick(tenures);
+  Program* owner = simulation_.OwnerOf(tenure.key);
+  if (owner == nullptr) return CrashMeta();
+
+  const Duration length = dice_.Between(6s, 14s);
+  const int reader = dice_.Below(simulation_.clients().size());
+  for (Duration delay = 0s; delay < length; delay += dice_.Between(200ms, 1500ms)) {
+    Later(delay, [this, reader, &tenure] { simulation_.Read(reader, {{tenure.key, {{0, 1}}}}); });
+  }
+  for (Program* holder : simulation_.truth().HoldersOf(tenure)) {
+    if (dice_.Percent(20))
+      Later(dice_.Between(0s, 3s), [this, holder] { Crash(*holder, dice_.Magnitude(1ms, 2s)); });
+    if (dice_.Percent(60)) continue;
+    Later(dice_.Magnitude(1ms, 5s), [=, this] {
+      const Duration cut_for = Length();
+      for (const Program& meta : simulation_.metas()) Obstruct(*holder, &meta, cut_for);
+    });
+  }
+  Later(100ms, [=, this] {
+    for (const Program& meta : simulation_.metas()) Obstruct(simulation_.clients()[reader], &meta, length);
+    dice_.Percent(50) ? Crash(*owner, Length()) : Restart(*owner);
+  });
+  const int remover = (reader + 1) % simulation_.clients().size();
+  Later(dice_.Between(100ms, 5s), [this, remover, &tenure] { simulation_.Remove(remover, tenure.key); });
+}
+
 void Faults::ResetConnections() {
   const Program& program = dice_.Percent(25) ? dice_.Pick(simulation_.clients()) : Server();
   simulation_.Tell(program.name + " has connections reset");
@@ -229,7 +261,10 @@ void Faults::DrainNode() {
 
 void Faults::JoinOrLeave() {
   Program& meta = dice_.Pick(simulation_.metas());
-  if (!meta.running()) return simulation_.Start(meta);
+  meta.running() ? Restart(meta) : simulation_.Start(meta);
+}
+
+void Faults::Restart(Program& meta) {
   simulation_.Leave(meta);
   // As an init system does, if it has not left in time.
   Later(Length(), [this, &meta, process = meta.process] {

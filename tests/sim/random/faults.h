@@ -31,6 +31,7 @@ class Faults {
   void CutNodeFromMetas();
   void CutMetaFromServers();
   void CutAroundKey();
+  void TakeOverAroundKey();
   void Delay();
   void SickenLink();
   void StarveNode();
@@ -45,6 +46,7 @@ class Faults {
   void DrainNode();
 
   void Crash(Program& program, Duration length);
+  void Restart(Program& meta);  // Cleanly.
   void Pause(Program& program);
   void Obstruct(const Program& from, const Program* to, Duration length, Duration delay = kForever);
   void Later(Duration length, Scheduler::Event undo);

@@ -1,0 +1,197 @@
+// A new owner removes an object without waiting for its predecessors' leases, once every node that those
+// could name has reported to it. These stories hide a copy from it in each way that we know of.
+#include "meta/ledger_keys.h"
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+class Takeover : public Story {
+ protected:
+  // Client 1 gets a lease, and from then on can reach only the nodes.
+  void LeaseToClient1() {
+    EXPECT_CODE(Read("k", 1), kOk);
+    for (const Program& meta : sim->metas()) Cut(Client(1), meta);
+  }
+
+  // Returns when the ledger names another owner.
+  void KillOwner() {
+    ReplaceOwner([&](Program& owner) { sim->Kill(owner); });
+  }
+  void StopOwner() {
+    ReplaceOwner([&](Program& owner) { sim->Leave(owner); });
+  }
+
+  // Client 0 was not given a spare's address, so it has to learn it from a map.
+  void Join(Program& spare) {
+    sim->Start(spare);
+    sim->RunFor(500ms);
+    sim->Await(sim->Stat(0, "k"));
+    sim->RunFor(100ms);
+  }
+
+  void ExpectPromptRemove() {
+    const Call& remove = Remove("k");
+    EXPECT_TRUE(remove.yes);
+    EXPECT_LT(remove.end - remove.start, 1s);
+    EXPECT_FALSE(Read("k", 1).ok());
+  }
+
+  void ExpectSafeRemove() {
+    EXPECT_TRUE(Remove("k").yes);
+    // A few bytes, so that it cannot fail just because a link is slow.
+    EXPECT_FALSE(sim->Await(sim->Read(1, {{"k", {{0, 10}}}})).ok());
+  }
+
+  size_t Registries() {
+    return std::ranges::count_if(sim->ledger().contents().cells, [](const auto& cell) {
+      return cell.first.starts_with(meta::keys::kRegistries);
+    });
+  }
+
+ private:
+  void ReplaceOwner(const std::function<void(Program&)>& end) {
+    Program& owner = Owner("k");
+    end(owner);
+    Until([&] { return sim->OwnerOf("k") != &owner; });
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, Takeover, testing::Range(1, 9), testing::PrintToStringParamName());
+
+TEST_P(Takeover, RemoveIsPromptWithEveryNodeUp) {
+  Begin();
+  Put("k");
+  LeaseToClient1();
+  GetParam() % 2 == 0 ? KillOwner() : StopOwner();
+  ExpectPromptRemove();
+}
+
+TEST_P(Takeover, AServerThatWakesUpDescribesNothingThatWasRemovedMeanwhile) {
+  Begin();
+  Put("k");
+  EXPECT_CODE(sim->Await(sim->Stat(1, "k")), kOk);
+  Program& sleeper = GetParam() % 2 == 0 ? Owner("k") : Standby("k");
+  sim->Pause(sleeper);
+  Until([&] { return sim->Map().members_size() == 1; });
+  EXPECT_TRUE(Remove("k").yes);
+  sim->Resume(sleeper);
+  for (int i = 0; i < 500; ++i, sim->RunFor(2ms)) EXPECT_CODE(sim->Await(sim->Stat(1, "k")), kMiss);
+}
+
+TEST_P(Takeover, ANodeThatDiedLongAgoDelaysNoRemove) {
+  Begin({.metas = 3});
+  Put("k");
+  sim->Kill(Standby("k"));  // Its registry names the node too.
+  sim->Kill(*Holders("k")[0]);
+  sim->RunFor(30s);
+  EXPECT_EQ(Registries(), 2u);
+  LeaseToClient1();
+  KillOwner();
+  ExpectPromptRemove();
+}
+
+TEST_P(Takeover, RemoveWaitsForAHolderThatTheNewOwnerHasNeverHeardOf) {
+  Begin({.metas = 1, .spare_metas = 1, .drift_ppm = 40'000});
+  Put("k");
+  LeaseToClient1();
+  Cut(*Holders("k")[0], sim->metas()[1]);
+  Join(sim->metas()[1]);
+  sim->Kill(sim->metas()[0]);
+  ExpectSafeRemove();
+}
+
+TEST_P(Takeover, RemoveWaitsForAHolderThatOnlyTheOwnerBeforeLastKnew) {
+  Begin({.metas = 1, .spare_metas = 2});
+  Put("k", /*replicas=*/1);
+  LeaseToClient1();
+  for (int heir : {1, 2}) {
+    Cut(*Holders("k")[0], sim->metas()[heir]);
+    Join(sim->metas()[heir]);
+    sim->Leave(sim->metas()[heir - 1]);
+    Until([&] { return sim->Map().members_size() == 1; });
+  }
+  ExpectSafeRemove();
+}
+
+TEST_P(Takeover, RemoveWaitsForAHolderThatReportsLateAndThenFallsSilent) {
+  Begin({.network = {.latency = 3ms}});
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  Program& heir = Standby("k");
+  LeaseToClient1();
+  // The inventory is on its way when the remove begins, and the drop never arrives.
+  Slow(holder.id(), heir.id(), 1500ms);
+  KillOwner();
+  const Call& remove = sim->Remove(0, "k", 30s);
+  sim->RunFor(1s);
+  Slow(heir.id(), holder.id(), kForever);
+  EXPECT_TRUE(sim->Await(remove).ok());
+  EXPECT_FALSE(Read("k", 1).ok());
+}
+
+TEST_P(Takeover, RemoveWaitsForARepairOntoANodeThatAnOldLeaseNames) {
+  Begin({.nodes = 2, .network = {.link_bytes_per_second = 1'000'000}});
+  Put("k");
+  Program& restarted = *Holders("k")[0];
+  sim->Kill(Owner("k"));
+  LeaseToClient1();
+  sim->Kill(restarted);
+  sim->Start(restarted);
+  Until([&] { return restarted.node && restarted.node->stats().unpublished > 0; });
+  CutFromMetas(restarted);
+  Until([&] { return restarted.Holds(Latest("k").version); });
+  ExpectSafeRemove();
+}
+
+TEST_P(Takeover, ANodeGetsNoCopyUntilItIsRegistered) {
+  Begin({.nodes = 3});
+  Program& late = sim->nodes()[2];
+  sim->Kill(late);
+  Put("k");
+  sim->RunFor(30s);  // It leaves every registry.
+  sim->ledger().fate = [](const ledger::Transaction& transaction) {
+    return LedgerService::Fate{transaction.urgent ? LedgerService::Mishap::kNone
+                                                  : LedgerService::Mishap::kDropped};
+  };
+  Cut(late, Standby("k"));
+  sim->Start(late);
+  sim->Kill(sim->nodes()[0]);
+  sim->RunFor(3s);  // The late node is the only one that could take a repair.
+  LeaseToClient1();
+  KillOwner();
+  sim->ledger().fate = nullptr;
+  sim->Start(sim->nodes()[0]);
+  ExpectSafeRemove();
+}
+
+TEST_P(Takeover, ANodeStaysRegisteredWhileALeaseNamesIt) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  CutFromMetas(*Holders("k")[0]);
+  sim->RunFor(12s);  // It counts as down after 3 s, and is named for a lease more.
+  LeaseToClient1();
+  sim->RunFor(sim->dice().Between(2s, 7s));
+  KillOwner();
+  EXPECT_TRUE(Remove("k").ok());
+  EXPECT_FALSE(Read("k", 1).ok());
+}
+
+TEST_P(Takeover, ANodeStaysRegisteredWhileALeaseOnAShardThatWasHandedOverNamesIt) {
+  Begin({.shards = 1});
+  Program& second = Owner("k");
+  StopOwner();
+  Put("k", /*replicas=*/1);
+  CutFromMetas(*Holders("k")[0]);
+  sim->RunFor(11s);
+  LeaseToClient1();
+  sim->Start(second);
+  Until([&] { return sim->OwnerOf("k") == &second; });
+  sim->RunFor(4s);
+  StopOwner();
+  EXPECT_TRUE(Remove("k").ok());
+  EXPECT_FALSE(Read("k", 1).ok());
+}
+
+}  // namespace
+}  // namespace rangewell::sim
