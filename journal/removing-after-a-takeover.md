@@ -47,6 +47,11 @@ catch three of the bugs, and none catches the other five, so those rules rest on
 Runs of 60,000 and 30,000 seeds, with 82,000 takeovers and 1.9 million removes between them, had no stale read. Six of those seeds failed in another way: just after a
 ledger had stopped losing writes, a meta server still called its records stalled and refused a put.
 
+**The review.** Someone who did not write the change checked it after spares, shared memory and the scheduler had arrived, and found no way to read a removed version, by argument,
+in 30,000 more seeds, or in four new stories: a relay that the old owner ordered, a repair that it ordered, a node that forgets the new owner by restarting, and a view
+that pins the removed version. Safety now also rests on a node cancelling its repairs when it sends an inventory. None of the first ten stories noticed when that was left out,
+so it is now a ninth planted bug, which the story of the repair catches.
+
 ```
 make test-seeds SEEDS=60000 JOBS=8
 python3 tests/planted/plant.py "new owner" "earlier owner" registry

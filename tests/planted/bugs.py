@@ -127,6 +127,12 @@ BUGS = [
         "false",
     ),
     Bug(
+        "a repair for an earlier owner that goes on after the node's inventory",
+        "src/node/owner_links.cc",
+        "return attached.contains(ShardOf(StableHash(job.key), shards_.size()));",
+        "return job.key.empty();",
+    ),
+    Bug(
         "a node that is attached before it is in the registry",
         "src/meta/shard_set.cc",
         "if (!node.up() || !registry_->Registered(node.id)) continue;",

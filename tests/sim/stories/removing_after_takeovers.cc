@@ -193,5 +193,90 @@ TEST_P(Takeover, ANodeStaysRegisteredWhileALeaseOnAShardThatWasHandedOverNamesIt
   EXPECT_FALSE(Read("k", 1).ok());
 }
 
+TEST_P(Takeover, RemoveWaitsForARelayThatTheOldOwnerOrdered) {
+  constexpr int kHosts = 12;
+  Begin({.nodes = kHosts, .clients = kHosts, .network = {.link_bytes_per_second = 1'000'000}});
+  Put("k");
+  const auto crowd_hits = [&] {
+    std::vector<const Call*> reads;
+    for (int client = 1; client < kHosts; ++client)
+      reads.push_back(&sim->Read(client, {{"k", {{10, 10'000, 20'000, 10}}}}, 5s));
+    return std::ranges::count_if(reads, [&](const Call* read) { return sim->Await(*read).ok(); });
+  };
+  EXPECT_EQ(crowd_hits(), kHosts - 1);
+  for (int client = 1; client < kHosts; ++client) CutFromMetas(Client(client));
+  const Program& heir = Standby("k");
+  std::vector<const Program*> relays;
+  for (Program& node : sim->nodes()) {
+    if (node.RelayOf(Latest("k").version)) relays.push_back(&node);
+  }
+  ASSERT_FALSE(relays.empty());
+  StopOwner();
+  sim->RunFor(100ms);
+  // They have reported, so only the rule for known copies makes the remove wait.
+  for (const Program* relay : relays) Cut(*relay, heir);
+  EXPECT_TRUE(Remove("k").yes);
+  EXPECT_EQ(crowd_hits(), 0);
+}
+
+TEST_P(Takeover, ARepairThatTheOldOwnerOrderedDoesNotOutliveARemove) {
+  Begin({.nodes = 2, .shards = 1, .network = {.latency = 1ms}});
+  Program& second = Owner("k");
+  StopOwner();
+  EXPECT_TRUE(sim->Await(sim->Put(0, "k", 1000)).yes);  // So small that one answer carries all of it.
+  EXPECT_CODE(sim->Await(sim->Read(1, {{"k", {{0, 10}}}})), kOk);
+  CutFromMetas(Client(1));
+  Program& restarted = *Holders("k")[0];
+  Program& source = *Holders("k")[1];
+  sim->Kill(restarted);
+  sim->Start(restarted);
+  Until([&] { return restarted.node && restarted.node->stats().unpublished > 0; });
+  Slow(source.id(), restarted.id(), 950ms);  // The bytes arrive after the remove.
+  sim->Start(second);
+  Until([&] { return sim->OwnerOf("k") == &second; });
+  EXPECT_TRUE(Remove("k").yes);
+  sim->RunFor(1s);
+  EXPECT_FALSE(sim->Await(sim->Read(1, {{"k", {{0, 10}}}})).ok());
+}
+
+TEST_P(Takeover, ANodeThatForgetsTheNewOwnerByRestartingTakesNoCopyFromTheDeposedOne) {
+  Begin({.nodes = 2});
+  Put("k");
+  Program& restarted = *Holders("k")[0];
+  Program& deposed = Owner("k");
+  Program& heir = Standby("k");
+  LeaseToClient1();
+  Cut(deposed.id(), sim->ledger().place().id);
+  Until([&] { return sim->OwnerOf("k") != &deposed; });
+  sim->RunFor(300ms);
+  Cut(restarted, heir);
+  sim->Kill(restarted);
+  sim->Start(restarted);
+  sim->RunFor(2s);
+  EXPECT_TRUE(Holders("k").size() == 1 && Holders("k")[0] != &restarted);
+  ExpectSafeRemove();
+}
+
+TEST_P(Takeover, AViewThatPinsARemovedVersionDoesNotLetAnOldLeaseReachIt) {
+  Begin({.nodes = 1, .replicas = 1});  // Client 0 is on the node's host.
+  const auto open_view = [&] {
+    std::optional<Result<View>> view;
+    Client(0).client->OpenViewAsync("k", {{0, 100'000}}, {.timeout = 1s},
+                                    [&](Result<View> opened) { view = std::move(opened); });
+    Until([&] { return view.has_value(); });
+    return std::move(view).value();
+  };
+  Put("k");
+  const Result<View> held = open_view();
+  EXPECT_TRUE(held.ok());
+  CutFromMetas(Client(0));
+  KillOwner();
+  const Call& remove = sim->Await(sim->Remove(1, "k"));
+  EXPECT_TRUE(remove.yes);
+  EXPECT_LT(remove.end - remove.start, 1s);
+  EXPECT_FALSE(open_view().ok());
+  EXPECT_FALSE(Read("k", 0).ok());
+}
+
 }  // namespace
 }  // namespace rangewell::sim
