@@ -62,6 +62,7 @@ Report Overload(const Options& options, const ClosedOptions& closed) {
   const double best = BestRate(driver, options, seconds / 12);
   Progress(fmt::format("offering {:.0f} reads/s", kOverload * best));
   auto memory_rows = std::async(std::launch::async, NodeMemoryOverTime, std::cref(system.pool()), seconds);
+  system.RefuseAtOnce();
   const Run run = driver.OpenLoop(deployment.nodes, kOverload * best, seconds, kDeadline);
 
   std::vector<double> hit_waits;

@@ -105,8 +105,11 @@ void Rangewell::Read(int reader, uint32_t object, Buffer into, Done done) {
 }
 
 void Rangewell::Submit(int reader, std::vector<ObjectRead> objects, Done done) {
-  client(reader).ReadAsync(std::move(objects), {.timeout = duration_cast<Duration>(deployment_.deadline)},
-                           [done = std::move(done)](const Status& status) { done(status.code()); });
+  const ReadOptions options{.timeout = duration_cast<Duration>(deployment_.deadline)};
+  auto ended = [done = std::move(done)](const Status& status) { done(status.code()); };
+  if (!refuse_at_once_) return client(reader).ReadAsync(std::move(objects), options, std::move(ended));
+  if (const Status refusal = client(reader).TryReadAsync(objects, options, ended); !refusal.ok())
+    ended(refusal);
 }
 
 std::vector<pid_t> Rangewell::processes() const {

@@ -1,6 +1,7 @@
 // Rangewell as a system under test, used well and used badly.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "closed/shared_memory.h"
@@ -23,6 +24,10 @@ class Rangewell : public System {
   uint64_t PeakNodeBytes() const;  // The most that any node has had resident.
   const Pool& pool() const { return pool_; }
 
+  // From now on a read that is refused ends before Read returns. That suits only a caller that does not
+  // answer it with another read.
+  void RefuseAtOnce() { refuse_at_once_ = true; }
+
   // Enough to hold every replica without evicting.
   static uint64_t RoomyNodeBytes(const Deployment& deployment);
 
@@ -33,6 +38,7 @@ class Rangewell : public System {
   const Deployment deployment_;
 
  private:
+  std::atomic<bool> refuse_at_once_ = false;
   Pool pool_;
   std::vector<std::unique_ptr<Client>> clients_;
 };

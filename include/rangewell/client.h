@@ -64,6 +64,9 @@ class Client {
   Status Read(std::string_view key, std::vector<Range> ranges, Buffer into, ReadOptions options = {});
   Status Read(std::vector<ObjectRead> objects, ReadOptions options = {});
   void ReadAsync(std::vector<ObjectRead> objects, ReadOptions options, Done<Status> done);
+  // As ReadAsync, except that a read which is refused at once, as busy or invalid, returns that and never
+  // calls `done`. In an overload the library's threads wait for processors, so this tells the caller sooner.
+  Status TryReadAsync(const std::vector<ObjectRead>& objects, ReadOptions options, Done<Status> done);
 
   // Verifies ranges of an object where they lie, in the memory of this host's node, and keeps them there for
   // as long as the View exists. The ranges ascend and do not overlap, and there are at most 65,536. One

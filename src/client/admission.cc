@@ -8,13 +8,25 @@ namespace rangewell::client {
 namespace {
 
 constexpr uint64_t kCostOfAsking = 32 * kKiB;  // A request takes about as long as this many bytes do.
-// Waits scatter widely, so a read is refused if its expected wait is half its timeout. Once that has happened
-// the client is overloaded, and a much shorter queue serves more reads, each of them sooner.
+// Waits scatter widely, so a read is refused if its expected wait is half its timeout.
 constexpr double kTimeoutsPerWait = 2;
-constexpr double kTimeoutsPerWaitInOverload = 10;
 // The typical wait rises by at most this factor with each read, and falls by it.
 constexpr double kStepOfTypicalWait = 1.5;
 constexpr Duration kLeastTypicalWait = 100us;
+// When processors are short, every queue costs processor time and delays the timers that end calls at their
+// deadlines. So the client then refuses sooner. While it goes on refusing it keeps a very short queue, and
+// counts a smaller lag as a shortage, since its refusals are what keeps the lag down.
+struct Caution {
+  double timeouts_per_lag;
+  double timeouts_per_wait;
+};
+constexpr Caution kOnShortage{.timeouts_per_lag = 160, .timeouts_per_wait = 5};
+constexpr Caution kWhileRefusing{.timeouts_per_lag = 400, .timeouts_per_wait = 10};
+
+Duration StepTowards(Duration typical, Duration sample) {
+  const double from = Seconds(std::max(typical, kLeastTypicalWait));
+  return std::clamp(sample, FromSeconds(from / kStepOfTypicalWait), FromSeconds(from * kStepOfTypicalWait));
+}
 
 }  // namespace
 
@@ -33,9 +45,11 @@ Duration Admission::ExpectedWait(uint64_t cost) const {
 std::optional<Admission::Ticket> Admission::Admit(uint64_t bytes, Duration timeout, Time now) {
   const uint64_t cost = std::min(bytes, kMaxObjectBytes) + kCostOfAsking;
   const std::lock_guard lock(mutex_);
-  const bool overloaded = now < refused_ + timeout && timeout <= refused_timeout_;
+  const bool refusing = now < refused_ + timeout && timeout <= 2 * refused_timeout_;
+  const Caution& caution = refusing ? kWhileRefusing : kOnShortage;
+  const bool shortage = caution.timeouts_per_lag * Seconds(typical_lag_) > Seconds(timeout);
   const Duration longest_wait =
-      FromSeconds(Seconds(timeout) / (overloaded ? kTimeoutsPerWaitInOverload : kTimeoutsPerWait));
+      FromSeconds(Seconds(timeout) / (shortage ? caution.timeouts_per_wait : kTimeoutsPerWait));
   Advance(now);
   // The prediction is believed only if the reads that have just finished bear it out.
   if (reads_ >= kAlwaysAdmitted && typical_wait_ > longest_wait / 2 && ExpectedWait(cost) > longest_wait) {
@@ -48,6 +62,10 @@ std::optional<Admission::Ticket> Admission::Admit(uint64_t bytes, Duration timeo
   return Ticket{now, cost};
 }
 
+void Admission::Started(const Ticket& ticket, Time now) {
+  typical_lag_ = StepTowards(typical_lag_, now - ticket.issued);
+}
+
 void Admission::Finished(const Ticket& ticket, bool served, Time now) {
   const std::lock_guard lock(mutex_);
   Advance(now);
@@ -55,9 +73,7 @@ void Admission::Finished(const Ticket& ticket, bool served, Time now) {
   const double kept = 1 - 1 / (4 * static_cast<double>(reads_ + 1));
   recent_seconds_ *= kept;
   recent_costs_ = recent_costs_ * kept + (served ? static_cast<double>(ticket.cost) : 0);
-  const double typical = Seconds(std::max(typical_wait_, kLeastTypicalWait));
-  typical_wait_ = std::clamp(now - ticket.issued, FromSeconds(typical / kStepOfTypicalWait),
-                             FromSeconds(typical * kStepOfTypicalWait));
+  typical_wait_ = StepTowards(typical_wait_, now - ticket.issued);
   --reads_;
   costs_ -= ticket.cost;
 }

@@ -1,7 +1,9 @@
 // Refuses a read at once if, behind all that the client has taken on, it would probably miss its deadline.
-// Without this, every read of an overloaded client gets part of the way and then times out.
+// Without this, every read of an overloaded client gets part of the way and then times out. Puts are admitted
+// by the same rule.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <mutex>
 #include <optional>
@@ -24,6 +26,8 @@ class Admission {
 
   // Every ticket must be given to Finished.
   std::optional<Ticket> Admit(uint64_t bytes, Duration timeout, Time now);
+  // Tells it that a library thread has taken the read up.
+  void Started(const Ticket& ticket, Time now);
   void Finished(const Ticket& ticket, bool served, Time now);
 
  private:
@@ -35,7 +39,7 @@ class Admission {
   uint64_t costs_ = 0;
   Time advanced_ = kLongAgo;
   Time refused_ = kLongAgo;
-  Duration refused_timeout_{};  // A queue too long for that read says nothing of more patient ones.
+  Duration refused_timeout_{};  // A queue too long for that read says nothing of far more patient ones.
 
   // Fading sums: the time in which some read was in flight, and the costs of the reads served in it.
   double recent_seconds_ = 0;
@@ -43,6 +47,8 @@ class Admission {
   // Follows the median wait of the latest reads. A few reads that are stuck at a silent node, and are in
   // nobody's way, do not move it.
   Duration typical_wait_{};
+  // Likewise for the time until a thread takes a read up. An update that is lost in a race does no harm.
+  std::atomic<Duration> typical_lag_{};
 };
 
 }  // namespace rangewell::client

@@ -147,8 +147,16 @@ Status Client::Read(std::string_view key, std::vector<Range> ranges, Buffer into
   return Read(std::move(objects), std::move(options));
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): every call takes its arguments, needed or not.
 Status Client::Read(std::vector<ObjectRead> objects, ReadOptions options) {
-  return Await<Status>([&](auto done) { ReadAsync(std::move(objects), std::move(options), done); });
+  return Await<Status>([&](auto done) {
+    if (Status refusal = TryReadAsync(objects, std::move(options), done); !refusal.ok())
+      done(std::move(refusal));
+  });
+}
+
+Status Client::TryReadAsync(const std::vector<ObjectRead>& objects, ReadOptions options, Done<Status> done) {
+  return impl_->engine.TryReadAsync(objects, std::move(options), done);
 }
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): every call takes its arguments, needed or not.

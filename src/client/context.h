@@ -39,6 +39,7 @@ struct Context {
 
   Tallies tallies;
   Admission admission;
+  Admission put_admission;  // Puts give way to reads, so they have a queue of their own.
   transfer::Dispatcher dispatcher;
   std::unique_ptr<transfer::LocalNodes> local_nodes;  // Null if it shares no memory.
   std::vector<std::unique_ptr<Lane>> lanes;

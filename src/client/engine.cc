@@ -108,8 +108,17 @@ void Engine::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOp
   const Result<uint64_t> size = CheckObject(data, options.attributes);
   if (!size.ok()) return Reject(size.status(), std::move(done));
   options.timeout = Bounded(options.timeout);
-  context_->IdlestLane().Launch(std::make_unique<PutOperation>(
-      *context_, std::move(*qualified), std::move(data), *size, std::move(options), began, std::move(done)));
+  const auto ticket = context_->put_admission.Admit(*size, options.timeout, began);
+  if (!ticket)
+    return Reject({Code::kBusy, "this client has more puts in flight than it can finish in time"},
+                  std::move(done));
+  auto finished = [this, ticket = *ticket, done = std::move(done)](Result<bool> outcome) {
+    context_->put_admission.Finished(ticket, outcome.status().code() != Code::kTimeout, Now());
+    done(std::move(outcome));
+  };
+  context_->IdlestLane().Launch(std::make_unique<PutOperation>(*context_, std::move(*qualified),
+                                                               std::move(data), *size, std::move(options),
+                                                               began, std::move(finished)));
 }
 
 void Engine::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options,
@@ -128,6 +137,11 @@ void Engine::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options
 }
 
 void Engine::ReadAsync(const std::vector<ObjectRead>& objects, ReadOptions options, Done<Status> done) {
+  if (Status refusal = TryReadAsync(objects, std::move(options), done); !refusal.ok())
+    Reject(std::move(refusal), std::move(done));
+}
+
+Status Engine::TryReadAsync(const std::vector<ObjectRead>& objects, ReadOptions options, Done<Status>& done) {
   Time began = Now();
   options.timeout = Bounded(options.timeout);
   // On the caller's thread, where it holds up no other call.
@@ -137,18 +151,18 @@ void Engine::ReadAsync(const std::vector<ObjectRead>& objects, ReadOptions optio
     context_->tallies.Add(&Counters::reads);
     context_->tallies.Add(&Counters::timeouts);
   }
-  if (!plans.ok()) return Reject(plans.status(), std::move(done));
+  if (!plans.ok()) return plans.status();
   uint64_t bytes = 0;
   for (const ObjectPlan& object : *plans) bytes += object.plan.fetched_bytes();
   auto ticket = context_->admission.Admit(bytes, options.timeout, began);
   if (!ticket) {
     context_->tallies.Add(&Counters::reads);
     context_->tallies.Add(&Counters::busy);
-    return Reject({Code::kBusy, "this client has more reads in flight than it can finish in time"},
-                  std::move(done));
+    return {Code::kBusy, "this client has more reads in flight than it can finish in time"};
   }
   context_->IdlestLane().Launch(std::make_unique<ReadOperation>(
       *context_, std::move(*plans), std::move(options), *ticket, std::move(done)));
+  return {};
 }
 
 void Engine::OpenViewAsync(std::string_view key, const std::vector<Range>& ranges, ViewOptions options,

@@ -36,6 +36,8 @@ class Engine {
   void ReadAsync(const std::vector<ObjectRead>& objects, ReadOptions options, Done<Status> done);
   void OpenViewAsync(std::string_view key, const std::vector<Range>& ranges, ViewOptions options,
                      Done<Result<View>> done);
+  // Takes `done` only if it returns OK.
+  Status TryReadAsync(const std::vector<ObjectRead>& objects, ReadOptions options, Done<Status>& done);
   void StatAsync(std::vector<std::string> keys, StatOptions options,
                  Done<std::vector<Result<ObjectInfo>>> done);
   void RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done);

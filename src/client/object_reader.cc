@@ -96,6 +96,7 @@ void ObjectReader::Begin() {
                                             .bytes = object_.plan.fetched_bytes(),
                                             .bulk_if_long = true,
                                             .deadline = terms_.deadline},
+                                    .bytes_beside = terms_.bytes_beside,
                                     .report_progress = terms_.on_progress != nullptr},
                     static_cast<Observer&>(*this));
   OfferSources();

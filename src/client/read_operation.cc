@@ -14,9 +14,11 @@ Status TooLate() { return {Code::kTimeout, "the read did not finish in time"}; }
 }  // namespace
 
 void ReadOperation::Start() {
+  context_.admission.Started(ticket_, loop().Now());
   if (objects_.empty()) return End(Status());
   Time deadline = ticket_.issued + options_.timeout;
   if (loop().Now() >= deadline) return End(TooLate());
+  for (const ObjectPlan& object : objects_) bytes_ += object.plan.fetched_bytes();
   deadline_ = loop().NewTimer();
   deadline_->Set(deadline, [this] { Fail(TooLate()); });
   StartMore();
@@ -33,6 +35,7 @@ void ReadOperation::StartMore() {
                               .deadline = ticket_.issued + options_.timeout,
                               .accept_expired = options_.accept_expired,
                               .fail_fast = options_.fail_fast,
+                              .bytes_beside = bytes_ - objects_[index].plan.fetched_bytes(),
                               .done = [this, reader](const Status& status) { ObjectDone(reader, status); }};
     if (options_.on_progress)
       terms.on_progress = [this, index](uint64_t bytes) { options_.on_progress(index, bytes); };

@@ -32,6 +32,7 @@ class ReadOperation final : public Operation {
   ReadOptions options_;
   Admission::Ticket ticket_;
   std::function<void(Status)> done_;
+  uint64_t bytes_ = 0;
   size_t started_ = 0;
   Readers readers_;          // Those that are under way,
   size_t their_pieces_ = 0;  // and how many pieces they have.

@@ -9,10 +9,11 @@ namespace rangewell::node {
 namespace {
 
 constexpr double kKeptPerTransfer = 31.0 / 32;
-constexpr double kLeastTransfersMeasured = 8;
+// A reader can send its receipt as late as it likes, so one transfer may say only so much against the link.
+constexpr double kMostSlowdown = 8;
 // A transfer whose reader has stopped takes none of the link, and must not make the node look busy.
 constexpr Duration kStalledAfter = 250ms;
-constexpr Duration kOverloadedFor = 20ms;
+constexpr Duration kIdleAfter = 1s;
 // With this much of one version still to send, a further reader is better off at a relay.
 constexpr Duration kCrowdedFrom = 20ms;
 // What is owed for one version is paid off at this share of the link, since other objects need the rest.
@@ -66,18 +67,31 @@ Duration Outflow::DelayFor(double bytes, Time now) const {
   return FromSeconds(delay);
 }
 
-wire::Answer Outflow::ReasonToRefuse(const wire::Read& read, double bytes, const Demand& demand, Time now) {
-  if (read.copy()) return wire::OK;
-  const double owed_to_others =
-      demand.bytes_owed - (ReaderOf(read) == demand.latest_reader ? demand.owed_to_latest : 0);
-  if (!read.insist() && owed_to_others * seconds_per_byte() > Seconds(kCrowdedFrom)) return wire::CROWDED;
-  // Reads that come after it will delay it about as much again. While refusals keep coming, the readers'
-  // links are probably full as well, and only a short queue here leaves time for theirs.
-  const int margin = now - refused_ < kOverloadedFor ? 10 : 2;
-  const bool measured = recent_bytes_ >= kLeastTransfersMeasured * bytes;
-  if (!measured || margin * DelayFor(bytes, now) <= wire::FromMicros(read.time_left_us())) return wire::OK;
-  refused_ = now;
-  return wire::BUSY;
+bool Outflow::Crowded(const wire::Read& read, const Demand& demand) const {
+  const double own = ReaderOf(read) == demand.latest_reader ? demand.owed_to_latest : 0;
+  return !read.copy() && !read.insist() &&
+         (demand.bytes_owed - own) * seconds_per_byte() > Seconds(kCrowdedFrom);
+}
+
+void Outflow::Admit(const wire::Read& read, double bytes, Demand& demand) {
+  reads_.Add(read.read_id());
+  const bool same_reader = std::exchange(demand.latest_reader, ReaderOf(read)) == ReaderOf(read);
+  const uint64_t offset = read.patterns().empty() ? 0 : read.patterns(0);
+  const bool further_on = std::exchange(demand.latest_offset, offset) < offset;
+  if (!same_reader) demand.owed_to_latest = 0;
+  if (!same_reader || !further_on) demand.reads += 1;
+  const double owed = std::max(bytes, static_cast<double>(std::min(read.read_bytes(), kMaxObjectBytes)));
+  demand.bytes_owed += owed;
+  demand.owed_to_latest += owed;
+}
+
+bool Outflow::Idle(Time now) const { return now - last_read_.load(std::memory_order_relaxed) > kIdleAfter; }
+
+// Says whether this reader has had the node to itself.
+bool Outflow::NoteReader(const wire::Read& read, Time now) {
+  const Time previous = last_read_.exchange(now, std::memory_order_relaxed);
+  if (std::exchange(latest_reader_, ReaderOf(read)) != ReaderOf(read)) last_read_by_another_ = previous;
+  return now - last_read_by_another_ > kIdleAfter;
 }
 
 bool Outflow::SpareReceipt(double bytes, Time now) {
@@ -92,9 +106,10 @@ void Outflow::Learn(const Flow& flow, Duration held, Time now) {
   // The reader's clock may have been set meanwhile, so it is believed only so far.
   const Duration whole = std::max<Duration>(now - flow.began, 1ns);
   const Duration on_link = std::max(whole - held, whole / 16);
+  const double seconds = std::min((share_ - flow.share_at_start) * Seconds(on_link) / Seconds(whole),
+                                  kMostSlowdown * flow.bytes * seconds_per_byte() + Seconds(kBrief));
   recent_bytes_ = recent_bytes_ * kKeptPerTransfer + flow.bytes;
-  recent_seconds_ =
-      recent_seconds_ * kKeptPerTransfer + (share_ - flow.share_at_start) * Seconds(on_link) / Seconds(whole);
+  recent_seconds_ = recent_seconds_ * kKeptPerTransfer + seconds;
   spared_in_a_row_ = 0;
 }
 
@@ -105,22 +120,14 @@ Outflow::Transfer::Transfer(Outflow& outflow, const wire::Read& read, uint64_t b
   const auto size = static_cast<double>(bytes);
   Demand& demand = outflow_.DemandFor(wire::VersionOf(read.version()), now);
   const bool admitted = outflow_.reads_.Contains(read.read_id());
-  if (!admitted) answer_ = outflow_.ReasonToRefuse(read, size, demand, now);
-  if (answer_ == wire::OK && read.most_delay_us() != 0 &&
-      outflow_.DelayFor(size, now) > wire::FromMicros(read.most_delay_us()))
+  const Duration most_delay = wire::FromMicros(read.most_delay_us());
+  if (!admitted && outflow_.Crowded(read, demand)) {
+    answer_ = wire::CROWDED;
+  } else if (most_delay > 0s && outflow_.DelayFor(size, now) > most_delay) {
     answer_ = wire::QUEUED;
-  if (answer_ == wire::OK && !admitted) {
-    outflow_.reads_.Add(read.read_id());
-    const bool same_reader = std::exchange(demand.latest_reader, ReaderOf(read)) == ReaderOf(read);
-    const uint64_t offset = read.patterns().empty() ? 0 : read.patterns(0);
-    const bool further_on = std::exchange(demand.latest_offset, offset) < offset;
-    if (!same_reader) demand.owed_to_latest = 0;
-    if (!same_reader || !further_on) demand.reads += 1;
-    const double owed = std::max(size, static_cast<double>(std::min(read.read_bytes(), kMaxObjectBytes)));
-    demand.bytes_owed += owed;
-    demand.owed_to_latest += owed;
-  }
-  if (answer_ == wire::OK) {
+  } else {
+    if (!admitted) outflow_.Admit(read, size, demand);
+    alone_ = outflow_.NoteReader(read, now);
     hot_ = demand.reads > kLeastHotReads &&
            demand.bytes * outflow_.seconds_per_byte() >= kHotShareOfLink * Seconds(kHeatFadesOver);
     demand.bytes += size;

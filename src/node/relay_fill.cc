@@ -38,18 +38,19 @@ void RelayFill::Fill(std::shared_ptr<Excerpt> excerpt) {
   uint64_t bytes = 0;
   for (const transfer::Piece& piece : pieces_) bytes += piece.length;
   const Relay::Terms& terms = relay_->terms();
-  download_.emplace(
-      connections_, dispatcher_,
-      Download::Terms{
-          .version = terms.version,
-          .manifest = terms.manifest,
-          .job = {.pieces = pieces_, .bytes = bytes, .priority = priority_, .least_timeout = kLeastTimeout},
-          .idle_limit = kIdleLimit,
-          .copy = true,
-          .relay_depth = terms.depth,
-          .report_progress = true,
-          .keep_residues = true},
-      static_cast<Observer&>(*this));
+  download_.emplace(connections_, dispatcher_,
+                    Download::Terms{.version = terms.version,
+                                    .manifest = terms.manifest,
+                                    .job = {.pieces = pieces_,
+                                            .bytes = bytes,
+                                            .copy = true,
+                                            .priority = priority_,
+                                            .least_timeout = kLeastTimeout},
+                                    .idle_limit = kIdleLimit,
+                                    .relay_depth = terms.depth,
+                                    .report_progress = true,
+                                    .keep_residues = true},
+                    static_cast<Observer&>(*this));
   OfferSources();
 }
 

@@ -109,6 +109,7 @@ void Session::StartRead(const wire::Read& read) {
   if (remote()) {
     transfer_.emplace(worker_.outflow(), read, bytes);
     if (transfer_->answer() != wire::OK) return RefuseRead(transfer_->answer());
+    if (transfer_->alone()) header.flags |= wire::ReadHeader::kIdle;
     if (transfer_->hot()) header.flags |= wire::ReadHeader::kHot;
   } else {
     recent_reads.Add(read.read_id());
@@ -231,7 +232,7 @@ void Session::ReceiveWrite() {
   if (write_->received() / write_step_ != before / write_step_ && writer_.queued() < 4 * kKiB &&
       loop_.Now() - last_receipt_ >= receipt_interval_) {
     last_receipt_ = loop_.Now();
-    writer_.Add(wire::ReceiptMessage(write_->received(), stream_->since_arrival()));
+    AddReceipt(write_->received());
     SendWhileReading();
   }
   stream_->WhenReadable([this] { ReceiveWrite(); });
@@ -244,6 +245,12 @@ size_t Session::BytesToNextStep() const {
   return std::min(write_step_ - received % write_step_, write_->object().size() - received);
 }
 
+void Session::AddReceipt(uint64_t bytes) {
+  wire::Message message = wire::ReceiptMessage(bytes, stream_->since_arrival());
+  message.mutable_receipt()->set_idle(worker_.outflow().Idle(loop_.Now()));
+  writer_.Add(message);
+}
+
 // A stream that failed is readable, so whoever is reading it deals with that.
 void Session::SendWhileReading() {
   if (writer_.Flush(*stream_) == wire::Progress::kWait) stream_->WhenWritable([this] { SendWhileReading(); });
@@ -251,7 +258,7 @@ void Session::SendWhileReading() {
 
 void Session::Seal(wire::Seal& seal) {
   auto write = std::move(write_);
-  if (timed_write_) writer_.Add(wire::ReceiptMessage(write->received(), stream_->since_arrival()));
+  if (timed_write_) AddReceipt(write->received());
   Manifest::Ptr manifest = Manifest::Parse(std::move(*seal.mutable_manifest()));
   if (!manifest || !write->Matches(*manifest)) {
     ++worker_.traffic().corrupt_writes;

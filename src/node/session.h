@@ -50,6 +50,7 @@ class Session {
   void Close();
 
   bool Charge(size_t bytes);
+  void AddReceipt(uint64_t bytes);
   void SendWhileReading();
   void CloseAt(Time deadline);
   void CountWait();  // Once for each read.

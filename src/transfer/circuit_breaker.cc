@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kFirstBackoff = 200ms;
 constexpr double kBackoffFactor = 3;
-constexpr Duration kLongestBackoff = 5s;
+constexpr Duration kLongestBackoff = 3s;
 constexpr double kMostEpisodes = 5;
 // A peer that loses packets passes most trials, so one success must not wipe its record.
 constexpr double kDeliveriesPerEpisode = 8;

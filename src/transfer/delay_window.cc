@@ -14,21 +14,38 @@ constexpr Duration kLearnJitterOver = 50ms;
 // standing queue hardly scatters, so two windows do not bid each other up.
 constexpr double kJitterPerQueue = 1.5;
 constexpr double kJitterPerChange = 5;
+constexpr double kMostTripsPaused = 3;
+constexpr Duration kShortestPause = 1ms;  // Timers are no finer.
+constexpr Duration kLongestPause = 10ms;  // The link may be free again by then.
 constexpr int kCalmTripsInARow = 3;
+constexpr double kTargetPerDistance = 0.25;
+constexpr double kLeastChunksPerWindow = 3;
 
 }  // namespace
 
 DelayWindow::DelayWindow(Duration target, uint64_t least)
     : target_(target), least_(static_cast<double>(least)), size_(least_) {}
 
-// The target grows with the distance, because a window of a few chunks needs that much queue to keep a long
-// path full.
+// The target grows with the distance, or a long path would need a great many small chunks.
 Duration DelayWindow::AllowedTrip(Duration round_trip) const {
-  return round_trip + round_trip / 2 + target_ + jitter_;
+  return round_trip + FromSeconds(kTargetPerDistance * Seconds(round_trip)) + target_ +
+         std::max(jitter_, slack_);
+}
+
+// A chunk's own length is part of its trip, so it must fit within the target.
+uint64_t DelayWindow::ChunkSize(Duration round_trip) const {
+  const double target_share = 1 - Seconds(round_trip) / Seconds(AllowedTrip(round_trip));
+  return static_cast<uint64_t>(size_ * std::min(target_share, 1 / kLeastChunksPerWindow));
+}
+
+Duration DelayWindow::PauseBefore(uint64_t chunk_bytes) const {
+  const double trips = std::min(static_cast<double>(chunk_bytes) / size_ - 1, kMostTripsPaused);
+  const Duration pause = std::min(FromSeconds(trips * Seconds(last_trip_)), kLongestPause);
+  return pause < kShortestPause ? 0s : pause;
 }
 
 void DelayWindow::Restart(double rate, Duration round_trip) {
-  size_ = std::max(least_, rate * Seconds(AllowedTrip(round_trip) - jitter_));
+  size_ = std::max(least_, rate * Seconds(AllowedTrip(round_trip) - std::max(jitter_, slack_)));
   last_trip_ = 0s;
 }
 
@@ -43,7 +60,7 @@ void DelayWindow::Update(uint64_t bytes, Duration trip, Duration round_trip, boo
   const double ratio = Seconds(AllowedTrip(round_trip)) / Seconds(trip + 1ns);
   if (ratio >= 1 && !using_it) return;
   const double factor = ratio < 1 ? ratio : std::min(ratio * ratio, kMostGrowthPerTrip);
-  size_ = std::max(least_, size_ * (1 + share_of_window * (factor - 1)));
+  size_ = std::max(weight_ * least_, size_ * (1 + share_of_window * (factor - 1)));
 }
 
 // Jitter looks like a queue, except that it never drains. So delay that lasts for long although the window is

@@ -22,6 +22,18 @@ class DelayWindow {
   // The longest trip of a chunk that does not shrink the window, to a peer with this round trip.
   Duration AllowedTrip(Duration round_trip) const;
 
+  // While there is nobody to give way to, the window may keep this much more queue. It then fills even a path
+  // whose delays are too noisy to steer by.
+  void SetSlack(Duration slack) { slack_ = slack; }
+
+  // Multiplies its least size, which is what decides its share of a crowded link.
+  void SetWeight(double weight) { weight_ = weight; }
+
+  uint64_t ChunkSize(Duration round_trip) const;
+
+  // A window that is smaller than a chunk is kept by waiting this long between chunks.
+  Duration PauseBefore(uint64_t chunk_bytes) const;
+
   // Sets the window to what a path of this rate needs, for a transfer that follows a pause.
   void Restart(double rate, Duration round_trip);
 
@@ -34,8 +46,10 @@ class DelayWindow {
 
   const Duration target_;
   const double least_;
+  double weight_ = 1;
   double size_;
   Duration last_trip_{};
+  Duration slack_{};
   Duration jitter_{};
   Duration stuck_for_{};  // At the least window, since the path was last calm.
   Duration usual_queue_{};

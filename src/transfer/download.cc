@@ -7,8 +7,8 @@ namespace rangewell::transfer {
 namespace {
 
 // Handing a chunk to another thread costs two wakings, which only this much copying repays.
-constexpr uint64_t kLeastDownloadToShare = 4 * kMiB;
-constexpr uint64_t kLeastChunkToShare = 512 * kKiB;
+constexpr uint64_t kLeastCallToShare = 4 * kMiB;
+constexpr uint64_t kLeastChunkToShare = 256 * kKiB;
 // If this process vanishes, a node keeps its replica pinned for the time that a request had left.
 constexpr Duration kLongestRequest = 10s;
 
@@ -21,6 +21,7 @@ Reply ReplyOf(const FetchResult& result) {
   Reply reply = result.timing;
   reply.good_to = result.verified_to;
   reply.filling = result.header && result.header->filling();
+  reply.node_is_idle = result.header && result.header->idle();
   switch (result.outcome) {
     case FetchResult::kDone:
       reply.outcome = Reply::kDelivered;
@@ -69,9 +70,10 @@ void Download::Obey(Dispatcher::Orders orders) {
 }
 
 void Download::Start(Grant grant) {
-  const bool share =
-      terms_.job.bytes >= kLeastDownloadToShare && grant.chunk.bytes >= kLeastChunkToShare &&
-      std::ranges::any_of(requests_, [](const Request& other) { return other.fetch != nullptr; });
+  const auto on_this_loop = [](const Request& other) { return other.fetch != nullptr; };
+  const bool loop_has_work = terms_.bytes_beside > 0 || std::ranges::any_of(requests_, on_this_loop);
+  const bool share = terms_.job.bytes + terms_.bytes_beside >= kLeastCallToShare &&
+                     grant.chunk.bytes >= kLeastChunkToShare && loop_has_work;
   const auto request = requests_.insert(requests_.end(), {std::move(grant)});
   auto done = [this, request](const FetchResult& result) { Fetched(request, result); };
   request->thread = share ? observer_.SpareThread() : nullptr;
@@ -89,12 +91,13 @@ FetchRequest Download::RequestFor(const Grant& grant, bool on_this_loop) {
                        .version = terms_.version,
                        .manifest = terms_.manifest,
                        .pieces = PiecesBetween(terms_.job.pieces, grant.chunk.begin, grant.chunk.end),
+                       .start_at = grant.start_at,
                        .deadline = std::min(terms_.job.deadline, loop_.Now() + kLongestRequest),
                        .read_id = id_,
                        .read_bytes = grant.outlook,
                        .most_delay = grant.most_delay,
                        .insist = insist_,
-                       .copy = terms_.copy,
+                       .copy = terms_.job.copy,
                        .relay_depth = terms_.relay_depth,
                        .check_at = grant.check_at};
   request.on_late = [this, id = grant.id](const Progress& progress) {

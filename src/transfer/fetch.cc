@@ -67,14 +67,18 @@ Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(Fetc
       contact_(pool, request_.node),
       walk_(request_.manifest->parts(), request_.pieces),
       checker_(*request_.manifest),
-      began_(contact_.last_heard()),
       timer_(loop_.NewTimer()) {
-  contact_.Open([this] { Ask(); });
-  CheckAt(request_.check_at);
+  request_.start_at > contact_.last_heard() ? timer_->Set(request_.start_at, [this] { Start(); }) : Start();
   batch_.reserve(kUsualSpans);
   buffers_.Reserve(2 * kUsualSpans);
   buffers_.Add(&header_, sizeof header_);
   ExpectMore();
+}
+
+void Fetch::Start() {
+  contact_.Heard(began_ = loop_.Now());
+  contact_.Open([this] { Ask(); });
+  CheckAt(request_.check_at);
 }
 
 void Fetch::Ask() {

@@ -21,6 +21,7 @@ struct FetchRequest {
   Version version;
   Manifest::Ptr manifest;
   std::vector<Piece> pieces;  // Sorted and disjoint.
+  Time start_at = kLongAgo;
   Time deadline;
   uint64_t read_id = 0;  // These six are as in wire::Read.
   uint64_t read_bytes = 0;
@@ -80,6 +81,7 @@ class Fetch {
     uint32_t residue = 0;
   };
 
+  void Start();
   void Ask();
   void SendAndWait();
   void Receive();
@@ -110,7 +112,7 @@ class Fetch {
 
   bool shaking_hands_ = false;
   bool asked_ = false;  // The whole request has been written.
-  const Time began_;
+  Time began_;
   Duration opening_took_{};  // Until the first byte, the time in which the connection was getting ready.
   Duration held_up_{};       // By which this thread has been late to look.
   std::unique_ptr<io::Timer> timer_;

@@ -21,6 +21,7 @@ struct JobSpec {
   uint64_t bytes = 0;
   uint64_t alignment = 1;
   bool upload = false;  // If so, its priority must be the lowest.
+  bool copy = false;    // It is a node's, which cannot know whether the clients on its host are reading.
   Priority priority = Priority::kHigh;
   bool bulk_if_long = false;  // It has kBulk while it is long on the link and has time to spare.
   Time deadline = kNever;
@@ -40,6 +41,7 @@ struct Grant {
   uint64_t id = 0;
   std::string node;
   Chunk chunk;
+  Time start_at;          // It must not be sent earlier.
   Time check_at;          // If it has not ended by then, the scheduler wants to hear how far it is.
   uint64_t outlook = 0;   // About how many bytes the job expects to ask this node for, these included.
   Duration most_delay{};  // If set, the node should decline the chunk rather than delay it by more.
@@ -80,7 +82,8 @@ struct Reply {
   // How long the first and the last byte lay in a host, waiting for a processor.
   Duration first_held{};
   Duration last_held{};
-  bool filling = false;  // As in Progress.
+  bool filling = false;       // As in Progress.
+  bool node_is_idle = false;  // It said that no other process has been reading from it.
 };
 
 }  // namespace rangewell::transfer

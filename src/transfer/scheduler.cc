@@ -14,14 +14,19 @@ constexpr Duration kChunkTime = 2ms;
 // least. Above the most, a faster path is better used by more streams, since one core must copy or decrypt
 // each.
 constexpr uint64_t kLeastChunk = 32 * kKiB;
-constexpr uint64_t kMostChunk = 4 * kMiB;
+constexpr uint64_t kMostChunk = 8 * kMiB;
 constexpr size_t kMostChunksPerJob = 6;
-constexpr uint64_t kChunksPerWindow = 3;
-constexpr uint64_t kLeastLowChunk = 2 * kKiB;
+// A chunk that gives way is a burst that cannot, so it is smaller.
+constexpr uint64_t kLeastLowChunk = 8 * kKiB;
 
-// Jobs of high priority keep this much of the link's time asked for, on top of the round trips. It hides the
-// delays at their sources. More would only move the queue into the network, where nothing can reorder it.
-constexpr Duration kLinkTarget = 12ms;
+// Jobs of high priority keep this much of the link's time asked for, on top of the round trips. More would
+// move the queue into the network, where nothing can reorder it, and lookups and small reads would wait in
+// it.
+constexpr Duration kLinkTarget = 6ms;
+// But chunks also wait at their sources, so on a busy pool that little would leave the link idle at times.
+// The window therefore grows with the lateness that is usual.
+constexpr double kTargetPerLateness = 4;
+constexpr Duration kMostLinkTarget = 16ms;
 
 // A job waits behind later ones for up to this many times its own length, so a short one passes a long one.
 constexpr double kYieldPerLength = 2;
@@ -109,16 +114,21 @@ Duration Scheduler::FixedCost(const Candidate& source, Time now) const {
 }
 
 Candidate* Scheduler::BestSource(Job& job, const Peer* except, Time now) {
+  int64_t all_in_flight = 1;
+  for (const Candidate& source : job.sources)
+    all_in_flight += static_cast<int64_t>(source.peer->bytes_in_flight);
   Candidate* best = nullptr;
   std::tuple<bool, bool, int, Duration> least;
   for (Candidate& source : job.sources) {
     const Peer& peer = *source.peer;
     if (&peer == except) continue;
     const bool unhealthy = peer.breaker.Open(now);
-    const std::tuple cost(
-        unhealthy, unhealthy && !peer.probation.HasRoom(),
-        unhealthy ? int{&peer == job.last_abandoned} : source.rank,
-        FixedCost(source, now) + RateFor(job, source).TimeFor(peer.bytes_in_flight) + source.handicap);
+    // Which source sends more hardly matters when this host's link is the limit. So bytes in flight only
+    // share a job among equals, and never send it to a far source.
+    const Duration for_its_share = kChunkTime * static_cast<int64_t>(peer.bytes_in_flight) / all_in_flight;
+    const std::tuple cost(unhealthy, unhealthy && !peer.probation.HasRoom(),
+                          unhealthy ? int{&peer == job.last_abandoned} : source.rank,
+                          FixedCost(source, now) + for_its_share + source.handicap);
     if (best == nullptr || cost < least) std::tie(best, least) = std::tuple(&source, cost);
   }
   return best;
@@ -127,7 +137,8 @@ Candidate* Scheduler::BestSource(Job& job, const Peer* except, Time now) {
 Candidate* Scheduler::EqualWithCredit(Job& job, const Candidate& best, Time now) {
   for (Candidate& source : job.sources) {
     if (&source != &best && source.rank == best.rank && !source.peer->breaker.Open(now) &&
-        FixedCost(source, now) <= FixedCost(best, now) + kChunkTime && Obstacle(job, source, now) == nullptr)
+        FixedCost(source, now) <= FixedCost(best, now) + kChunkTime / 2 &&
+        Obstacle(job, source, now) == nullptr)
       return &source;
   }
   return nullptr;
@@ -140,7 +151,9 @@ Credit* Scheduler::CreditFor(const Job& job, const Candidate& source, Time now) 
   if (priority == Priority::kHigh) {
     if (peer.breaker.state() == CircuitBreaker::State::kDown) return nullptr;
     Path& path = PathTo(source);
-    path.credit.most_bytes = std::max(path.capacity().BytesIn(kLinkTarget), 2 * kLeastChunk);
+    const Duration target = kLinkTarget + FromSeconds(kTargetPerLateness * Seconds(path.usual_lateness));
+    path.credit.most_bytes =
+        std::max(path.capacity().BytesIn(std::min(target, kMostLinkTarget)), 2 * kLeastChunk);
     return &path.credit;
   }
   Flow& flow = FlowOf(peer, job.spec, priority);
@@ -151,10 +164,8 @@ Credit* Scheduler::CreditFor(const Job& job, const Candidate& source, Time now) 
   return &flow.credit;
 }
 
-// A chunk is sent while there is any room, so on average half of one lies beyond it.
-uint64_t Scheduler::RoomIn(const DelayWindow& window) {
-  return window.size() - window.size() / (2 * kChunksPerWindow);
-}
+// A chunk is sent while there is any room, so part of one may lie beyond it.
+uint64_t Scheduler::RoomIn(const DelayWindow& window) { return window.size() - window.size() / 8; }
 
 Credit* Scheduler::Obstacle(const Job& job, const Candidate& source, Time now) {
   Peer& peer = *source.peer;
@@ -187,7 +198,9 @@ void Scheduler::Send(Job& job, const Candidate& source, Time now) {
                                                        .granted = now,
                                                        .credit = CreditFor(job, source, now),
                                                        .behind_own_bytes = peer.bytes_in_flight > 0});
+  Time start = now;
   if (priority == Priority::kHigh) {
+    if (!source.local) last_urgent_chunk_ = now;
     // A long path is filled by larger chunks, and not by more connections.
     sent.chunk = job.queue.Take(
         std::max(std::clamp(rate.BytesIn(kChunkTime), kLeastChunk, kMostChunk), rate.BytesIn(distance / 2)));
@@ -200,12 +213,15 @@ void Scheduler::Send(Job& job, const Candidate& source, Time now) {
   } else {
     Flow& flow = FlowOf(peer, job.spec, priority);
     const bool brief = rate.TimeFor(job.spec.bytes) <= kBrief;
-    sent.chunk = job.queue.Take(brief ? job.spec.bytes
-                                      : std::max(kLeastLowChunk, flow.window.size() / kChunksPerWindow));
+    sent.chunk =
+        job.queue.Take(brief ? job.spec.bytes
+                             : std::max(kLeastLowChunk, flow.window.ChunkSize(peers_.ProvenDistance(peer))));
     sent.charge = sent.chunk.bytes;
     sent.flow = &flow;
     sent.window_in_use = !job.queue.empty() || 2 * (flow.credit.bytes + sent.charge) >= flow.window.size();
-    sent.expected = now + flow.window.AllowedTrip(distance) + rate.TimeFor(sent.chunk.bytes);
+    if (flow.credit.chunks == 0)
+      start = std::max(now, flow.last_active + flow.window.PauseBefore(sent.charge));
+    sent.expected = start + flow.window.AllowedTrip(distance) + rate.TimeFor(sent.chunk.bytes);
     flow.last_active = now;
   }
   if (sent.credit != nullptr) {
@@ -223,7 +239,7 @@ void Scheduler::Send(Job& job, const Candidate& source, Time now) {
                                     !other.peer->breaker.Open(now) &&
                                     FixedCost(other, now) < FixedCost(source, now) + kMostDelay;
                            });
-  orders_.push_back({&job, Grant{sent.id, peer.address, sent.chunk, sent.expected + Timeout(job, sent),
+  orders_.push_back({&job, Grant{sent.id, peer.address, sent.chunk, start, sent.expected + Timeout(job, sent),
                                  std::max(outlook, sent.chunk.bytes), may_decline ? kMostDelay : 0s}});
 }
 

@@ -94,6 +94,7 @@ class Scheduler {
   double upload_bytes_ = 1;
   double upload_seconds_ = 0;
   std::vector<Order> orders_;
+  Time last_urgent_chunk_ = kLongAgo;
   uint64_t last_id_ = 0;
   std::mt19937_64 random_;
 

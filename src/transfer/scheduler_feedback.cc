@@ -13,8 +13,8 @@ using State = CircuitBreaker::State;
 
 // A chunk is overdue when it is this many times later than is usual on its path, and at least as late as a
 // busy host may make a healthy node.
-constexpr double kTimeoutsPerLateness = 6;
-constexpr Duration kLeastTimeout = 12ms;
+constexpr double kTimeoutsPerLateness = 8;
+constexpr Duration kLeastTimeout = 15ms;
 constexpr Duration kMostTimeout = 500ms;
 constexpr double kUploadRestOverAfresh = 2;
 constexpr double kKeptPerUpload = 15.0 / 16;
@@ -30,6 +30,10 @@ constexpr int kMostReconnectDoublings = 4;
 // A relay that is filling may be waiting for its own source. Asking it again shows whether it is alive.
 constexpr Duration kAskFillingRelayAfter = 200ms;
 constexpr Duration kPenaltyOfUnreachable = 1s;
+// If neither this process nor the node has seen an urgent read for this long, there is nobody to give way to.
+constexpr Duration kIdleAfter = 1s;
+constexpr Duration kSlackWhenIdle = 12ms;
+constexpr double kUsualSlowdown = 3;  // Of a healthy peer, against the best that the link has done.
 constexpr Duration kMostHeld = 10ms;  // The clock that it comes from may have been set meanwhile.
 
 auto FindChunk(JobState& job, uint64_t grant) {
@@ -118,8 +122,17 @@ void Scheduler::Learn(Job& job, const InFlight& chunk, const Reply& reply, Time 
   RateEstimator& rate = job.spec.upload ? departures_ : path.yielding;
   rate.Add(reply.bytes, reply.last_byte - std::max<Duration>(0s, on_path - distance), reply.last_byte);
   // A chunk may be larger than its window wanted, since it ends on a part. Its own length is then no queue.
-  const uint64_t oversize = chunk.chunk.bytes - std::min(chunk.chunk.bytes, chunk.flow->window.size() / 2);
-  const Duration own_length = job.spec.upload ? 0s : std::min(path.capacity().TimeFor(oversize), on_path / 2);
+  const uint64_t oversize =
+      chunk.chunk.bytes - std::min(chunk.chunk.bytes, chunk.flow->window.ChunkSize(distance));
+  const Duration own_length =
+      std::min({path.capacity().TimeFor(oversize), rate.TimeFor(oversize), on_path * 3 / 4});
+  const bool nobody_reads = reply.node_is_idle && !job.spec.copy && now - last_urgent_chunk_ > kIdleAfter;
+  // A long read that has lost a source to sickness may take that source's share from the other.
+  const bool lost_one = std::ranges::any_of(job.sources, [&](const Candidate& other) {
+    return other.peer.get() != &peer && other.rank == chunk.source.rank && other.peer->breaker.Open(now);
+  });
+  chunk.flow->window.SetWeight(lost_one ? 2 : 1);
+  chunk.flow->window.SetSlack(nobody_reads ? kSlackWhenIdle : 0s);
   chunk.flow->window.Update(chunk.chunk.bytes, on_path - own_length, distance, chunk.window_in_use);
   chunk.flow->credit.most_bytes = RoomIn(chunk.flow->window);
   chunk.flow->last_active = now;
@@ -127,7 +140,8 @@ void Scheduler::Learn(Job& job, const InFlight& chunk, const Reply& reply, Time 
   // The window keeps the queue at a slow peer short, so its slowness shows in how little the window holds.
   const double slowdown =
       Seconds(on_path) / Seconds(path.capacity().TimeFor(chunk.flow->window.size()) + 1ns);
-  peer.NoteBacklog(std::max(lateness, FromSeconds(Seconds(1ms) * std::min(slowdown - 1, 16.0))), now);
+  peer.NoteBacklog(std::max(lateness, FromSeconds(Seconds(1ms) * std::min(slowdown - kUsualSlowdown, 16.0))),
+                   now);
 }
 
 void Scheduler::NoteLateness(Path& path, Duration lateness) {

@@ -24,6 +24,7 @@ Upload::Upload(ConnectionPool& pool, Dispatcher& dispatcher, UploadRequest reque
       done_(std::move(done)),
       contact_(pool, request_.node),
       whole_{0, request_.size},
+      start_timer_(loop_.NewTimer()),
       check_timer_(loop_.NewTimer()),
       timer_(loop_.NewTimer()) {
   contact_.Open([this] { Begin(); });
@@ -37,6 +38,7 @@ void Upload::Begin() {
   lifetime_.Renew();
   job_.reset();
   chunks_.clear();
+  start_timer_->Cancel();
   check_timer_->Cancel();
   WatchForSilence();
   contact_->stream->WhenWritable(lifetime_.Guard([this] { Send(); }));
@@ -83,7 +85,15 @@ void Upload::Obey(Dispatcher::Orders orders) {
     chunks_.insert(place, {std::move(grant)});
   }
   for (const Unacknowledged& chunk : chunks_) {
-    if (chunk.grant.chunk.begin == granted_) granted_ = chunk.grant.chunk.end;
+    if (chunk.grant.chunk.begin != granted_) continue;
+    if (chunk.grant.start_at > loop_.Now()) {
+      start_timer_->Set(chunk.grant.start_at, [this] {
+        Obey({});
+        Send();
+      });
+      break;
+    }
+    granted_ = chunk.grant.chunk.end;
   }
   if (!chunks_.empty() && !check_timer_->pending() && request_.on_overdue)
     CheckAt(chunks_.front().grant.check_at);
@@ -175,6 +185,7 @@ void Upload::Acknowledged(const wire::Receipt& receipt) {
     auto [grant, reply, sent] = std::move(chunks_.front());
     chunks_.pop_front();
     reply.outcome = Reply::kDelivered;
+    reply.node_is_idle = receipt.idle();
     reply.bytes = grant.chunk.bytes;
     reply.first_byte = reply.last_byte = now;
     reply.first_held = reply.last_held =
@@ -218,6 +229,7 @@ void Upload::WatchForSilence() {
 void Upload::Finish(wire::Answer answer, const std::string& reason) {
   lifetime_.Renew();
   timer_->Cancel();
+  start_timer_->Cancel();
   check_timer_->Cancel();
   job_.reset();
   if (answer != wire::OK) contact_.Close();

@@ -14,6 +14,7 @@ struct Queue {
   void Offer(int reads, Duration timeout) {
     for (int i = 0; i < reads; ++i) {
       auto ticket = admission.Admit(kMiB, timeout, now);
+      if (ticket) admission.Started(*ticket, now + lag);
       ticket ? waiting.push_back(*ticket) : void(++refused);
     }
   }
@@ -33,13 +34,24 @@ struct Queue {
   Admission admission;
   Time now;
   std::deque<Admission::Ticket> waiting;
+  Duration lag{};  // Until a thread takes a read up.
   int served = 0;
   int refused = 0;
   Duration longest_wait{};
 };
 
-TEST(Admission, AnOverloadIsShedAndTheRestServedInTime) {
+TEST(Admission, AnOverloadedLinkIsKeptFullAndNoReadTimesOut) {
   Queue queue;
+  queue.Run(3000, 3, 400ms);
+  queue.longest_wait = {};
+  queue.Run(3000, 3, 400ms);
+  EXPECT_EQ(queue.served, 6000);
+  EXPECT_LT(queue.longest_wait, 250ms);
+}
+
+TEST(Admission, AnOverloadOfProcessorsIsShedAndTheRestServedInTime) {
+  Queue queue;
+  queue.lag = 5ms;
   queue.Run(3000, 3, 400ms);
   EXPECT_EQ(queue.served, 3000);
   queue.longest_wait = {};
@@ -68,6 +80,16 @@ TEST(Admission, ALongQueueIsFineForPatientReadsAndForSmallOnes) {
   EXPECT_EQ(queue.refused, 0);
 }
 
+TEST(Admission, AQueueIsCutShortSoonerWhenThreadsWaitForProcessors) {
+  for (const Duration lag : {Duration(0s), Duration(5ms)}) {
+    Queue queue;
+    queue.Offer(100, 400ms);
+    queue.Run(500, 1, 400ms);
+    for (int i = 0; i < 20; ++i) queue.admission.Started({queue.now - lag}, queue.now);
+    EXPECT_EQ(queue.admission.Admit(kMiB, 400ms, queue.now).has_value(), lag == 0s);
+  }
+}
+
 TEST(Admission, AFewStalledReadsRefuseNoOthers) {
   Queue queue;
   queue.Offer(31, 10s);
@@ -82,7 +104,7 @@ TEST(Admission, AClientWithFewReadsInFlightStillShedsItsShareOfAnOverload) {
   Duration longest_wait{};
   for (int ms = 0; ms < 10'000; ++ms, now += 1ms) {
     if (auto ticket = ms % 12 == 0 ? admission.Admit(40 * kKiB, 250ms, now) : std::nullopt)
-      waiting.push_back(*ticket);
+      admission.Started(waiting.emplace_back(*ticket), now + 5ms);
     if (ms % 18 != 0 || waiting.empty()) continue;
     if (ms > 2000) longest_wait = std::max(longest_wait, now - waiting.front().issued);
     admission.Finished(waiting.front(), /*served=*/true, now);

@@ -15,10 +15,10 @@ struct Path {
       Duration duration, const std::function<Duration()>& added = [] { return 0s; }) {
     double bytes = 0;
     for (Duration passed{}; passed < duration;) {
-      const uint64_t chunk = window.size() / 3;
+      const uint64_t chunk = window.ChunkSize(round_trip);
       const Duration alone = std::max(round_trip + TimeFor(chunk), TimeFor(window.size()));
       const Duration trip = alone + added();
-      passed += trip / 3;
+      passed += FromSeconds(Seconds(trip) * static_cast<double>(chunk) / static_cast<double>(window.size()));
       if (passed > duration / 2) bytes += static_cast<double>(chunk);
       window.Update(chunk, trip, round_trip, /*using_it=*/true);
     }

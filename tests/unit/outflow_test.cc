@@ -12,12 +12,11 @@ namespace {
 
 class OutflowTest : public testing::Test {
  protected:
-  wire::Read NewRead(Version version, uint64_t read_bytes = kBytes, Duration time_left = 1h) {
+  wire::Read NewRead(Version version, uint64_t read_bytes = kBytes) {
     wire::Read read;
     wire::SetVersion(read.mutable_version(), version);
     read.set_read_id(++last_id * 0x1'0000'0001);  // Each is from another reader.
     read.set_read_bytes(read_bytes);
-    read.set_time_left_us(wire::ToMicros(time_left));
     return read;
   }
 
@@ -63,12 +62,23 @@ TEST_F(OutflowTest, StalledReadersDoNotMakeTheNodeLookBusy) {
   };
   EXPECT_TRUE(declines(990ms));
   EXPECT_FALSE(declines(1010ms));
-  EXPECT_EQ(AnswerTo(NewRead({4, 4}, kBytes, 250ms)), wire::BUSY);
   clock.now += 300ms;
   readers.front().Sent(clock.now);
   EXPECT_TRUE(declines(9ms));
   EXPECT_FALSE(declines(11ms));
-  EXPECT_EQ(AnswerTo(NewRead({4, 4}, kBytes, 250ms)), wire::OK);
+}
+
+TEST_F(OutflowTest, ANodeIsIdleForAReaderThatHasItToItself) {
+  const wire::Read mine = NewRead({1, 1});
+  const auto alone = [&] { return Outflow::Transfer(outflow, mine, kBytes).alone(); };
+  EXPECT_TRUE(outflow.Idle(clock.now));
+  EXPECT_TRUE(alone());
+  EXPECT_TRUE(alone());
+  EXPECT_FALSE(outflow.Idle(clock.now));
+  Deliver(1, {2, 2}, 10ms);
+  EXPECT_FALSE(alone());
+  clock.now += 2s;
+  EXPECT_TRUE(alone());
 }
 
 TEST_F(OutflowTest, HeatFollowsAVersionsShareOfTheLink) {

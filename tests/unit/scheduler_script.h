@@ -24,6 +24,8 @@ class SchedulerScript : public testing::Test {
   struct Path {
     double rate = 12.5e6;
     Duration round_trip = 100us;
+    Duration queue{};  // That others keep on the path.
+    Duration held{};   // For which each chunk then waits for a processor.
   };
 
   void TearDown() override {
@@ -40,6 +42,12 @@ class SchedulerScript : public testing::Test {
     job.state.emplace(spec, now);
     job.state->owner = const_cast<std::string*>(&jobs_.find(name)->first);
     scheduler.SetSources(*job.state, sources, now);
+    TakeOrders();
+  }
+
+  void Cancel(const std::string& job) {
+    scheduler.Cancel(*jobs_.at(job).state, now);
+    in_flight.remove_if([&](const Request& request) { return request.job == job; });
     TakeOrders();
   }
 
@@ -76,14 +84,16 @@ class SchedulerScript : public testing::Test {
     const Request& request = in_flight.front();
     const Path& path = paths[request.grant.node];
     const uint64_t bytes = request.grant.chunk.bytes;
-    const Time first_byte = std::max(now, request.sent + path.round_trip);
+    const Time first_byte = std::max(now, request.sent + path.round_trip + path.queue + path.held);
     now = first_byte + FromSeconds(static_cast<double>(bytes) / path.rate);
     bytes_from[request.grant.node] += bytes;
     End(in_flight.begin(), {.outcome = Reply::kDelivered,
                             .bytes = bytes,
                             .sent = request.sent,
                             .first_byte = first_byte,
-                            .last_byte = now});
+                            .last_byte = now,
+                            .first_held = path.held,
+                            .last_held = path.held});
   }
 
   // Delivers everything, and gives how long that took.
@@ -121,7 +131,8 @@ class SchedulerScript : public testing::Test {
   void TakeOrders() {
     for (const Scheduler::Order& order : std::exchange(scheduler.orders(), {})) {
       const auto& job = *static_cast<const std::string*>(order.job->owner);
-      order.grant ? void(in_flight.push_back({job, *order.grant, now})) : refused.push_back(job);
+      order.grant ? void(in_flight.push_back({job, *order.grant, order.grant->start_at}))
+                  : refused.push_back(job);
       ++requests;
     }
   }

@@ -52,6 +52,40 @@ TEST_F(Credits, AnIdleLinkIsKeptFull) {
   }
 }
 
+TEST_F(Credits, ABusyProcessorIsNotTakenForASlowLink) {
+  const JobSpec upload{.upload = true, .priority = Priority::kLowest};
+  paths["a"] = {.rate = 10e9, .round_trip = 50us};
+  Submit("first", 100 * kMiB, {{"a"}}, upload);
+  Drain();
+  paths["a"].held = 3ms;
+  Submit("second", 1 * kGiB, {{"a"}}, upload);
+  EXPECT_LT(Drain(), 1s);
+}
+
+TEST_F(Credits, AQueueIsNotTakenForDistanceEvenAtANewPeer) {
+  const JobSpec upload{.upload = true, .priority = Priority::kLowest};
+  paths["a"] = paths["new"] = {.rate = 1.25e9};
+  WarmUp({{"a"}}, 4 * kMiB);
+  for (const auto& [node, lasting] : {std::pair("a", 400ms), std::pair("new", 50ms)}) {
+    paths[node].queue = 5ms;
+    Submit(node, 1 * kGiB, {{node}}, upload);
+    for (const Time end = now + lasting; now < end;) DeliverNext();
+    EXPECT_LT(bytes_from[node], 1 * kMiB) << node;
+    Cancel(node);
+  }
+}
+
+TEST_F(Credits, CancellingAJobFreesOnlyTheCreditThatItHad) {
+  WarmUp(kTwo);
+  for (int i = 0; i < 20; ++i, now += 1us) Submit(std::to_string(i), 40 * kKiB, kTwo);
+  const int before = requests;
+  Cancel(std::to_string(before));
+  EXPECT_EQ(requests, before);
+  Cancel("0");
+  EXPECT_EQ(requests, before + 1);
+  EXPECT_EQ(in_flight.back().job, std::to_string(before + 1));
+}
+
 TEST_F(Credits, ABurstAsksForOnlyALittleOfTheLinkAndGoesInOrder) {
   WarmUp(kTwo);
   for (int i = 100; i < 200; ++i, now += 1us) Submit(std::to_string(i), 40 * kKiB, kTwo);
@@ -220,6 +254,17 @@ TEST_F(Recovery, OneChunkThatSatOutACutDoesNotLengthenTheNextTimeout) {
   Drain();
   Submit("next", 20 * kKiB, kTwo);
   EXPECT_LT(in_flight.front().grant.check_at - now, 50ms);
+}
+
+TEST_F(Recovery, ATimeoutIsBoundedHoweverSlowThePoolHasBeen) {
+  WarmUp(kTwo);
+  for (int i = 0; i < 1000; ++i) {
+    Submit(std::to_string(i), 20 * kKiB, {{"c"}});
+    now += 12s;
+    Drain();
+  }
+  Submit("next", 20 * kKiB, kTwo);
+  EXPECT_LT(in_flight.front().grant.check_at - now, 510ms);
 }
 
 TEST_F(Recovery, ASourceThatRefusesIsNotAskedAgain) {
