@@ -9,6 +9,7 @@ namespace, after the reader's receipt or its deadline. A client on the node's ho
 [docs/shared-memory.md](../docs/shared-memory.md) describes the result.
 
 **The figure.** In `local` at `9c687fb`, a read costs 0.61 of the processor time that it does over sockets, and so does a put (0.60).
+That meets the targets of 0.65 and 0.8, but **on a second machine both were missed**: see below.
 
 | Three turns of 4 s, 32 AMD cores | Shared memory: CPU-s/GB | Sockets | Median wait, ms |
 | --- | --- | --- | --- |
@@ -16,6 +17,18 @@ namespace, after the reader's receipt or its deadline. A client on the node's ho
 | Puts | 0.229, 0.256, 0.204 | 0.380, 0.364, 0.386 | 19-26 against 35-38 |
 
 The sockets' side has the new guard too, so it also copies a read only once. Repeat it with `rangewell-bench local`.
+
+At about `5601e39`, with the new scheduler, the same machine gave 0.59 and 0.64, in three turns of 2 s. A second machine, on which everything
+took nearly twice the processor time, gave these for three seeds of 5 s. Only these fields of its runs were kept.
+
+| Seed | Read: CPU-s/GB, shared and sockets | Ratio | Put | Ratio |
+| --- | --- | --- | --- | --- |
+| 1 | 0.378, 0.506 | 0.75 | 0.376, 0.465 | 0.81 |
+| 2 | 0.401, 0.535 | 0.75 | 0.307, 0.425 | 0.72 |
+| 3 | 0.390, 0.477 | 0.82 | 0.425, 0.511 | 0.83 |
+
+Sharing saves about the same there, 0.09 to 0.13 CPU-s/GB of a read, but what is left costs twice as much. That is probably the one copy from cold memory,
+which both sides make. It was not profiled, and no other way of copying was tried.
 
 ## Keeping clients from writing
 
@@ -68,7 +81,9 @@ target, so splicing was not built, and the ring's size was not tuned.
 ## What went wrong
 
 - **Receipts slowed `storm`.** On loopback nothing had needed one before. Alternating with `1b230a6`, it gave 38,200, 37,900 and 40,800 reads/s against 42,900,
-  42,100 and 42,900. A receipt that the node does not time now waits up to 10 ms, to leave with the next request.
+  42,100 and 42,900. A receipt that the node does not time now waits up to 10 ms, to leave with the next request. **That was not shown to help,**
+  so receipts may be the wrong guess. In turns, `1b230a6` gave 41,400, 45,100 and 44,500; prompt receipts 39,500, 40,700 and 37,200; and waiting ones 39,800, 43,100 and
+  36,900. On the second machine there was little loss to find: 22,700, 22,900 and 22,600 against 23,500, 22,700 and 22,300, with a p99 about 7% higher.
 - **A checksum is not enough for a late reader.** A writer can make other bytes with the same CRCs, so the reader also looks at its deadline after it
   copies. A story in the simulator makes such a forgery.
 - **The benchmarks lost sight of shared bytes,** so `wire_ratio` fell to 0.5, and a `cut` no longer hid a node from its own host. Two of their tests caught this.
@@ -78,3 +93,10 @@ target, so splicing was not built, and the ring's size was not tuned.
   The attacker also found that a test of relays had been removed with nothing in its place, and it is back.
 
 `tests/planted/plant.py "shared memory"` plants eleven bugs. The tests caught all of them at `9c687fb`.
+
+## The large node: not explained
+
+A node of 62 GiB once read a quarter slower than one of 2 GiB. Reading the old measurement again shows that it always timed the large node first, so
+`bench/scaling/large_node.py` now takes both orders, and reports the share of huge pages. `bench/scaling/memory_speed.py 62` times the machine's own memory, a GiB at a time.
+The one run that was tried was stopped after 90 s, before any read was timed, since a fresh virtual machine fills memory slowly. It showed only that, with slabs, 99.9% of the
+large node is in huge pages, and 99.2% of the small one. The probe did not finish in its 45 s either. Allow each five minutes.
