@@ -51,14 +51,14 @@ class Attacker(contextlib.ExitStack):
         self.nodes = [cluster.processes[name]["listen"] for name in cluster.names("node")]
         self.metas = [cluster.processes[name]["listen"] for name in cluster.names("meta")]
 
-    def dial(self, address: str, source: str = "127.0.0.1") -> RawPeer:
+    def dial(self, address: str, source: str = "127.0.0.1", token: str | None = None) -> RawPeer:
         connection = socket.socket()
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)  # So that it can stall an answer.
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         connection.bind((source, 0))
         host, port = address.split(":")
         connection.connect((host, int(port)))
-        return self.enter_context(RawPeer(connection)).log_in(self.token)
+        return self.enter_context(RawPeer(connection)).log_in(token or self.token)
 
     def seal_empty(self, node: str, key: str, version: str) -> None:
         """Leaves an empty replica that awaits its commit."""
