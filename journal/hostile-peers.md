@@ -6,7 +6,7 @@ with 45 bytes. Tokens had been designed to answer "who may?", and nobody had ask
 
 **The choice.** Close each hole's class with one mechanism that later code cannot go round, instead of patching the eight instances.
 
-**The figure.** Looking for the classes turned up six more holes. Of the 28 cases in `tests/security` that concern the servers,
+**The figure.** Looking for the classes turned up six more holes. Of the first 28 cases in `tests/security` that concern the servers,
 25 fail on `1b230a6`; the other three check that address translation still works.
 
 | Attack | At `1b230a6` | Mechanism | Was it among the eight? |
@@ -50,16 +50,66 @@ write has found no room. That write may be refused once, and the client's retry 
 
 **Quotas on stored bytes** were left out. They change what is evicted, and so the hit rate, which is a decision for whoever runs the pool.
 
+## A hostile tenant in the simulator
+
+Random bytes seldom get a put through, so the servers' older fuzzer never reached these states. The hostile tenant draws each field from a few values,
+which makes its messages refer to each other. It runs in a quarter of the seeds and in a story, and `tenant_fuzz` lets libFuzzer steer it. Four
+bugs were planted to test it: holes 3, 6 and 7, and a missing check of namespaces. It missed hole 7 at first, because it hardly ever announced a
+huge write and then sent a byte. Now it catches all four. It has not found a hole by itself: 200,000 fuzzed inputs passed, on code in which a reader then found the following.
+
+## What a second attacker found
+
+Someone who had not written the code then attacked a running pool, with the source. None of this read or changed another namespace's data.
+
+| Attack | Effect | Now |
+| --- | --- | --- |
+| Two objects with one version, both relayed | A node wrote out of bounds, and died | A relay is shared only if key and manifest agree |
+| Begin many empty writes, then seal each with 256 KiB of attributes | All evicted, all puts refused, 169 MiB | The share is checked when memory is added, not only at the start; 39 MiB |
+| One receipt sent 10 s late | The node thought its link slow, and refused 200 of 200 reads of another tenant | The node no longer says "busy" on that estimate, and one receipt can move it only so far |
+| Nine bytes of a TLS hello, on 4,096 connections | 340 MiB | The announced length is limited; 45 MiB |
+| Relays of objects that are all attributes | 115 MiB | Charged to the namespace; 63 MiB |
+| A flood of commits that name no replica | Another tenant's puts took 2 s | Namespaces take turns in the queue; 20 to 80 ms |
+| Costly requests, 64 to a turn | Another's lookup went from 0.25 to 11 ms | A turn also ends on the clock; 1 ms |
+| Strangers, where open files are limited to 1,024 | New clients locked out for 5 s | Their cap follows that limit |
+| Bad UTF-8; receipts that are never read | The log, or a buffer, grew | `bytes` fields; no receipt while 4 KiB wait |
+
+The first is the same mistake as holes 3 and 6: the servers took a version to be unique, and a writer chooses it. We had fixed two places and
+thought the class closed. The second is hole 7's mistake again, in the memory outside the arena.
+
+## What it costs
+
+Nothing that these runs can resolve. Other work was landing at the same time, so "after" is `c8eb862` with the commit "Share a meta server's time among
+tokens" added: all the checks on a read, and none of the new arena or scheduler. It lacks the fixes in the last table. The builds took turns on a quiet 32-core machine, with tokens.
+The runs are in [bench/results/hostile-peers.jsonl](../bench/results/hostile-peers.jsonl).
+
+| | `1b230a6` | After |
+| --- | --- | --- |
+| `storm`, thousands of reads/s | 44.7, 43.4, 40.0, 40.5, 42.5 | 43.6, 42.0, 41.4, 42.3, 43.1 |
+| `storm`, p99 in ms | 19.9, 19.7, 21.8, 22.0, 21.5 | 20.4, 20.5, 21.3, 20.1, 21.6 |
+| `kestrel` at a fifth of its size and without its fault, p99 in ms | 17.4, 17.1, 16.6 | 16.8, 16.7, 16.8 |
+| The same, p99 of puts in ms | 122, 95, 102 | 101, 96, 92 |
+| The same, CPU-seconds per GB | 22.2, 18.4, 19.3 | 20.0, 27.0, 19.6 |
+
+The first comparison was with `7cd6922`, and showed `storm` a tenth slower (38.0 to 40.2 thousand, against 41.6 to 45.8). That commit also has the arena of
+slabs, which is why the comparison was repeated without it.
+
 ## What went wrong
 
 - Making `PUBLISH` check the digest broke drains, which use the same order as a roll call. Four of the simulator's stories caught it.
 - A seed then reported that a draining node "dropped its replica for no reason". The trace showed a correct drop, and then a reader who
   found another replica damaged before the checker's next look. The checker dated that loss from when the bit was flipped, and was corrected.
+- A stalled ledger first made puts fail at once. About one seed in a thousand then failed just after an outage, while the last attempt was still waiting out
+  its timeout. Counting the stall only from when beats landed again left one seed in 30,000. Now a put is told to try again, with the reason.
+- When namespaces got slabs of their own, one stalled page in each slab kept a whole node from others, and was too small to be preempted. A hold now weighs at least a slab.
+- One story in 30 ended with a replica left over. It was sealed and within its deadline: the test's tenant had been destroyed before its withdrawals went out.
 
 ## Repeating it
 
 ```sh
 .venv/bin/pytest tests/security
+.venv/bin/python tests/planted/plant.py hostile
+build/bin/rangewell-bench storm --tokens --seconds 2 --rounds 1
+build/bin/rangewell-bench kestrel --tokens --scale 0.2 --no-faults --warm-up 3 --seconds 4
 ```
 
-To see the tests fail, copy `tests/security` into a built checkout of `1b230a6`, and run the same command there.
+To see the tests fail, copy `tests/security` into a built checkout of `1b230a6`, and run the first command there.
