@@ -4,6 +4,7 @@ import dataclasses
 
 import pytest
 import torch
+import transformers
 import vllm
 from vllm import EngineArgs
 from vllm.config import KVTransferConfig, set_current_vllm_config
@@ -54,6 +55,16 @@ def test_a_bad_setting_is_refused(llama, monkeypatch, settings, advice):
 def test_what_is_unsupported_is_refused_in_our_words(llama, options, spec, feature):
     with pytest.raises(ValueError, match=f"Rangewell's connector does not support .*{feature}"):
         start(config_of(llama, **options), spec)
+
+
+def test_an_engine_that_does_not_name_images_by_their_content_is_refused(llama, tmp_path):
+    text = transformers.AutoConfig.from_pretrained(llama)
+    llava = transformers.LlavaConfig(text_config=text, architectures=["LlavaForConditionalGeneration"])
+    llava.save_pretrained(tmp_path)
+    with pytest.raises(ValueError, match="does not support .*--mm-processor-cache-gb 0"):
+        start(config_of(tmp_path, mm_processor_cache_gb=0, enable_prefix_caching=False))
+    start(config_of(tmp_path, mm_processor_cache_gb=0))
+    start(config_of(tmp_path, enable_prefix_caching=False))
 
 
 def test_an_eviction_fails_no_request_whether_the_connector_is_alone_or_one_of_several(llama):

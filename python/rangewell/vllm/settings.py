@@ -37,6 +37,7 @@ def refuse_unsupported(config: VllmConfig, groups: list[CacheGroup]) -> None:
     layers = config.compilation_config.static_forward_context.values()
     kinds = {group.manager for group in groups}
     unknown = sorted(kinds - {FULL, WINDOW, RECURRENT})
+    media = config.model_config.multimodal_config
     features = {
         "pipeline parallelism": parallel.pipeline_parallel_size > 1,
         "context parallelism": context_ranks > 1,
@@ -48,6 +49,11 @@ def refuse_unsupported(config: VllmConfig, groups: list[CacheGroup]) -> None:
         "state that vLLM can't restore from a prefix": not all(group.shareable for group in groups),
         # The states between blocks are kept nowhere but in vLLM's own cache.
         "recurrent layers without --enable-prefix-caching": RECURRENT in kinds
+        and not config.cache_config.enable_prefix_caching,
+        # With both of its caches off, vLLM names an image by a counter and not by its content. The first
+        # image of one engine would then match the first image of every other.
+        "a multimodal model with --mm-processor-cache-gb 0 and no --enable-prefix-caching": media is not None
+        and media.mm_processor_cache_gb == 0
         and not config.cache_config.enable_prefix_caching,
     }
     for feature, used in features.items():
