@@ -32,7 +32,8 @@ _LEFT_OUT = {
     "parallel.": "*_port dist_timeout dist_init_addr nnodes node_rank dp_size load_balance_method",
     "schedule.": """mem_fraction_static max_*_requests* max_total_tokens chunked_prefill_size
         max_prefill_tokens schedule_* *priority* *prefill_delayer* disable_overlap_schedule""",
-    "environment.": "*_IP *_HOST *_PORT *_PATH *_DIR *_KEY *TIMEOUT* *_LOG* *_RANK *_BIND SGLANG_RUN_ID",
+    "environment.": """*_IP *_HOST *_PORT *_CONFIG_PATH *_STORAGE_PATH *_DIR *_KEY *TIMEOUT* SGLANG_LOG_*
+        *_LOG_LEVEL *_RANK *_BIND SGLANG_RUN_ID""",
 }
 
 
@@ -84,7 +85,9 @@ def model_of(model_id: str, ignore_settings: Sequence[str]) -> str:
         "weights": identity.name_weights(
             runtime_context.get_model().model_path, runtime_context.get_model().revision
         ),
+        # These two belong to groups that are otherwise left out. A hook can change what a layer computes.
         "weight_version": runtime_context.get_serving().weight_version,
+        "forward_hooks": runtime_context.get_observability().forward_hooks,
         "model_id": model_id,
     }
     return identity.name_model(everything, _LEFT_OUT, ignore_settings, _log)

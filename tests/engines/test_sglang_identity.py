@@ -1,0 +1,46 @@
+"""Which of SGLang's settings keep two engines from sharing state, on its real configuration."""
+
+import pytest
+from sglang.srt import runtime_context
+from sglang.srt.server_args import ServerArgs
+
+from rangewell.sglang.host import model_of
+
+
+def identity(model, **options) -> str:
+    arguments = ServerArgs(model_path=str(model), device="cpu", skip_tokenizer_init=True, **options)
+    runtime_context.publish(arguments, role="test")
+    try:
+        return model_of("", [])
+    finally:
+        runtime_context.reset_context()
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"json_model_override_args": '{"rms_norm_eps": 0.1}'},
+        {"context_length": 1024},
+        {"weight_version": "retrained"},
+        {"forward_hooks": [{"target_modules": ["model.layers.0"], "hook_factory": "steering:add_vector"}]},
+    ],
+    ids=str,
+)
+def test_a_setting_that_can_change_the_state_changes_the_identity(llama, options):
+    assert identity(llama, **options) != identity(llama)
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["SGLANG_EXPERT_PACK_PATH", "SGLANG_DSA_INDEXER_BF16_LOGITS", "SGLANG_OPT_USE_INKLING_FUSED_LOG_TAU"],
+)
+def test_so_does_a_variable_whose_name_only_looks_harmless(llama, monkeypatch, name):
+    expected = identity(llama)
+    monkeypatch.setenv(name, "0")
+    assert identity(llama) != expected
+
+
+def test_where_and_how_fast_an_engine_runs_does_not(llama, monkeypatch):
+    expected = identity(llama)
+    monkeypatch.setenv("SGLANG_LOG_MS", "1")
+    assert identity(llama, port=31000, log_level="debug", max_running_requests=7) == expected
