@@ -1,5 +1,7 @@
 """Failures that are no `rangewell.Error` must not reach vLLM's step either."""
 
+import logging
+
 import torch
 from vllm import SamplingParams
 from vllm.v1.core.block_pool import BlockPool
@@ -26,6 +28,22 @@ def test_loads_and_saves_end_and_give_their_pages_back():
     assert eventually(worker.take_ended_saves) == {"saved"}
     assert eventually(worker.take_ended_loads) == [(load, 0)]
     worker.close()
+
+
+def test_every_failed_save_names_its_request_though_warnings_are_held_back(caplog, monkeypatch):
+    """The tests of aborted requests rely on this line to see a save that should never have begun."""
+    log = logging.getLogger("vllm.rangewell")
+    monkeypatch.setattr(log, "handlers", [caplog.handler])
+    monkeypatch.setattr(log, "propagate", False)
+    caplog.set_level(logging.INFO, log.name)
+    layers = [torch.zeros(8, 64, dtype=torch.uint8) for _ in range(2)]
+    worker = WorkerSide(MALFORMED, 0, {GROUP: kv.PagedMemory(layers)}, Recorder())
+    for name in ("one", "two"):
+        worker.start_save(Save(name, kv.Prompt.from_hashes(range(2), 16), [[1, 2]], [32], [0]))
+        eventually(worker.take_ended_saves)
+        assert f"Rangewell did not save {name}" in caplog.messages
+    worker.close()
+    assert [record.levelno for record in caplog.records].count(logging.WARNING) == 1
 
 
 def test_a_match_ends_as_a_miss():

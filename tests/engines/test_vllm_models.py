@@ -188,4 +188,4 @@ def test_while_the_whole_pool_is_paused_one_request_is_aborted_and_one_is_recomp
     assert completion.tokens == expected
     assert completion.loaded() == [0] * kind.ranks
     aborted.wait_for("loaded", times=kind.ranks)
-    assert aborted.logged("saved") == []
+    assert aborted.logged("(saved|did not save)") == []

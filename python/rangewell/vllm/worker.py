@@ -106,6 +106,8 @@ class WorkerSide:
             size = sum(blocks * g.layout.block_bytes for blocks, g in zip(stored, self.groups, strict=True))
             tokens = max(blocks * g.block_tokens for blocks, g in zip(stored, self.groups, strict=True))
             _log.info("Rangewell saved %d new tokens for %s (%d bytes)", tokens, save.request_id, size)
+        if size is None:  # The warning that gives the reason is rate-limited, and names no request.
+            _log.info("Rangewell did not save %s", save.request_id)
         self._recorder.record(
             saved_bytes=size or 0, failed_saves=int(size is None), save_seconds=time.monotonic() - began
         )
