@@ -22,6 +22,10 @@ struct Caution {
 };
 constexpr Caution kOnShortage{.timeouts_per_lag = 160, .timeouts_per_wait = 5};
 constexpr Caution kWhileRefusing{.timeouts_per_lag = 400, .timeouts_per_wait = 10};
+// A lasting overload of any kind gets the short queue too, which serves as many reads, and each of them
+// sooner. A burst on a link that is merely busy does not have this many refused.
+constexpr double kShareRefusedInOverload = 0.25;
+constexpr double kWeightOfOneCall = 1.0 / 64;
 
 Duration StepTowards(Duration typical, Duration sample) {
   const double from = Seconds(std::max(typical, kLeastTypicalWait));
@@ -48,11 +52,14 @@ std::optional<Admission::Ticket> Admission::Admit(uint64_t bytes, Duration timeo
   const bool refusing = now < refused_ + timeout && timeout <= 2 * refused_timeout_;
   const Caution& caution = refusing ? kWhileRefusing : kOnShortage;
   const bool shortage = caution.timeouts_per_lag * Seconds(typical_lag_) > Seconds(timeout);
+  const bool cautious = shortage || (refusing && share_refused_ > kShareRefusedInOverload);
   const Duration longest_wait =
-      FromSeconds(Seconds(timeout) / (shortage ? caution.timeouts_per_wait : kTimeoutsPerWait));
+      FromSeconds(Seconds(timeout) / (cautious ? caution.timeouts_per_wait : kTimeoutsPerWait));
+  share_refused_ *= 1 - kWeightOfOneCall;
   Advance(now);
   // The prediction is believed only if the reads that have just finished bear it out.
   if (reads_ >= kAlwaysAdmitted && typical_wait_ > longest_wait / 2 && ExpectedWait(cost) > longest_wait) {
+    share_refused_ += kWeightOfOneCall;
     refused_ = now;
     refused_timeout_ = timeout;
     return std::nullopt;

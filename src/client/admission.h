@@ -40,6 +40,7 @@ class Admission {
   Time advanced_ = kLongAgo;
   Time refused_ = kLongAgo;
   Duration refused_timeout_{};  // A queue too long for that read says nothing of far more patient ones.
+  double share_refused_ = 0;    // Of the latest calls.
 
   // Fading sums: the time in which some read was in flight, and the costs of the reads served in it.
   double recent_seconds_ = 0;

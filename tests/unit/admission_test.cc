@@ -14,7 +14,6 @@ struct Queue {
   void Offer(int reads, Duration timeout) {
     for (int i = 0; i < reads; ++i) {
       auto ticket = admission.Admit(kMiB, timeout, now);
-      if (ticket) admission.Started(*ticket, now + lag);
       ticket ? waiting.push_back(*ticket) : void(++refused);
     }
   }
@@ -34,24 +33,13 @@ struct Queue {
   Admission admission;
   Time now;
   std::deque<Admission::Ticket> waiting;
-  Duration lag{};  // Until a thread takes a read up.
   int served = 0;
   int refused = 0;
   Duration longest_wait{};
 };
 
-TEST(Admission, AnOverloadedLinkIsKeptFullAndNoReadTimesOut) {
+TEST(Admission, AnOverloadIsShedAndTheRestServedInTime) {
   Queue queue;
-  queue.Run(3000, 3, 400ms);
-  queue.longest_wait = {};
-  queue.Run(3000, 3, 400ms);
-  EXPECT_EQ(queue.served, 6000);
-  EXPECT_LT(queue.longest_wait, 250ms);
-}
-
-TEST(Admission, AnOverloadOfProcessorsIsShedAndTheRestServedInTime) {
-  Queue queue;
-  queue.lag = 5ms;
   queue.Run(3000, 3, 400ms);
   EXPECT_EQ(queue.served, 3000);
   queue.longest_wait = {};
@@ -104,7 +92,7 @@ TEST(Admission, AClientWithFewReadsInFlightStillShedsItsShareOfAnOverload) {
   Duration longest_wait{};
   for (int ms = 0; ms < 10'000; ++ms, now += 1ms) {
     if (auto ticket = ms % 12 == 0 ? admission.Admit(40 * kKiB, 250ms, now) : std::nullopt)
-      admission.Started(waiting.emplace_back(*ticket), now + 5ms);
+      waiting.push_back(*ticket);
     if (ms % 18 != 0 || waiting.empty()) continue;
     if (ms > 2000) longest_wait = std::max(longest_wait, now - waiting.front().issued);
     admission.Finished(waiting.front(), /*served=*/true, now);
