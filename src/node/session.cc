@@ -121,6 +121,8 @@ void Session::StartRead(const wire::Read& read) {
   // A relay that is still filling may fail midway, and would then let go of pages that its reader is using.
   if ((view_ || WorthLending(*extents, *stream_)) && !header.filling() && source->MayLend())
     header.flags |= wire::ReadHeader::kLent;
+  // An honest reader may take bytes from lent pages until its deadline, so they must not be preempted.
+  if (header.lent() && wire::FromMicros(read.time_left_us()) <= kLongestRequest) sending_ = nullptr;
   if (header.lent() || (transfer_ && transfer_->wants_receipt()))
     header.flags |= wire::ReadHeader::kWantsReceipt;
   if (header.lent() && !transfer_ && !view_ && bytes < kPromptReceiptFrom)

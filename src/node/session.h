@@ -72,7 +72,7 @@ class Session {
   std::optional<bool> remote_;
 
   std::unique_ptr<ReadAnswer> answer_;
-  const StoredObject* sending_ = nullptr;  // Pinned by `answer_`, if that is from a replica.
+  const StoredObject* sending_ = nullptr;  // The replica that `answer_` pins, if the pin may be preempted.
   std::shared_ptr<void> view_;  // Set if `answer_` is for a view, and so must last until the client says.
   std::optional<Outflow::Transfer> transfer_;
   std::unique_ptr<IncomingWrite> write_;

@@ -9,8 +9,6 @@ namespace {
 // Handing a chunk to another thread costs two wakings, which only this much copying repays.
 constexpr uint64_t kLeastCallToShare = 4 * kMiB;
 constexpr uint64_t kLeastChunkToShare = 256 * kKiB;
-// If this process vanishes, a node keeps its replica pinned for the time that a request had left.
-constexpr Duration kLongestRequest = 10s;
 
 JobSpec AlignedToParts(JobSpec job, const Manifest& manifest) {
   job.alignment = manifest.parts().part_size();

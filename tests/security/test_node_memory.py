@@ -2,6 +2,7 @@
 
 import pytest
 
+import rangewell
 from cluster.raw_peer import OK, field, frame, version_id
 from local_pool import PATIENCE, TRANSIENT, contents, eventually
 from security.attacker import (
@@ -17,6 +18,7 @@ from security.attacker import (
 )
 
 MEMORY = 32 * MIB
+LENT = 32  # A flag in the header of a read's answer.
 
 
 @pytest.fixture
@@ -71,6 +73,26 @@ def test_a_reader_that_stalls(cluster, removed):
         if removed:
             assert writer.remove("k", timeout=PATIENCE)
         assert_victim_gets_room(cluster)
+
+
+def test_pages_that_are_lent_to_a_slow_reader_are_not_taken_from_it(cluster):
+    size = MEMORY - 2 * MIB
+    with (
+        cluster.connect("evil") as writer,
+        cluster.connect("victim") as other,
+        Attacker(cluster, "read") as slow,
+    ):
+        writer.put("k", b"k" * size, timeout=PATIENCE)
+        version = version_id(writer.stat("k", timeout=PATIENCE).version)
+        whole = field(2, bytes([0]) + field(1, size)[1:] + bytes([0, 1]))
+        reader = slow.dial(slow.nodes[0])
+        reader.send(frame(field(READ, field(1, version) + whole + field(3, 10_000_000))))
+        answer, flags = reader.receive(2)
+        assert answer == OK and flags & LENT
+        with pytest.raises(rangewell.Busy):
+            other.put("large", bytes(MEMORY // 2), timeout=PATIENCE)
+        assert metric(cluster, "preemptions_total") > 0
+        assert reader.receive(size) == b"k" * size
 
 
 def test_a_stalled_page_in_every_slab(cluster):
