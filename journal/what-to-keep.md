@@ -39,6 +39,8 @@ build/bin/rangewell-eviction-trials agent_trace.jsonl s3,0.1,0,-1 s3long,0.1,0,-
   `AParentOutlivesItsChildren` failed on 2 seeds of 8, on nodes that hold 20 objects. It is still a tendency, and not a guarantee.
 - **Judging "being read" by an object's own rhythm** needs no unit of time, which is why we wanted it. It cost 9% of the agents' hits, since
   finished chats stayed for 16 of their gaps. So the rule is in seconds: a count of reads that fades over 2 s must be 4 or more.
+- **LRU gave up something that S3-FIFO had.** A first read used to be safe after 60% of the memory had been written, whatever else was read. It is now
+  tested at 50%, and an object that was read once no longer outlives any flood of puts.
 - **A lead for reads** gains 3% in one cell and loses 2% in another. By arithmetic, it would also evict `kestrel`'s new objects before their first read.
 
 ## Use at every copy

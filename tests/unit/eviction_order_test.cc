@@ -57,7 +57,7 @@ TEST_F(EvictionOrderTest, WhatIsBeingReadOutlivesAnyFloodOfWritesUntilItsReadsSt
 }
 
 TEST_F(EvictionOrderTest, AFirstReadMayComeLateHoweverMuchElseIsRead) {
-  constexpr uint64_t kDelay = kCapacity * 45 / 100;
+  constexpr uint64_t kDelay = kCapacity / 2;
   Write(kDelay);
   while (written_ < 10 * kCapacity) {
     ASSERT_TRUE(Read(written_ - kDelay)) << written_;

@@ -7,11 +7,14 @@ void ReplicaWatch::Observe(Program& node, const node::ReplicaEvent& event) {
   Replicas& replicas = versions_[event.version];
   if (event.kind == Event::kPublished) {
     replicas.holders[node.id()] = &node;
+    replicas.given_up_by.erase(node.id());
     return;
   }
   replicas.holders.erase(node.id());
-  if (event.kind != Event::kDropped) replicas.given_up_by.insert(node.id());
-  replicas.evicted |= event.kind == Event::kEvicted || event.kind == Event::kShed;
+  if (event.kind == Event::kEvicted || event.kind == Event::kShed) {
+    replicas.given_up_by.insert(node.id());
+    replicas.evicted = true;
+  }
   replicas.lost_one |= event.kind != Event::kShed;
   if (event.kind != Event::kShed) return;
   if (!replicas.may_have_spares)

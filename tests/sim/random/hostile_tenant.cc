@@ -141,9 +141,10 @@ void HostileTenant::Leave() {
       Send(connection, message);
     }
   }
-  simulation_.RunUntil([this] {
+  const bool withdrawn = simulation_.RunUntil([this] {
     return std::ranges::all_of(connections_, [](const auto& made) { return !made || made->unsent.empty(); });
   });
+  if (!withdrawn) simulation_.violations().Add("a node does not take the hostile tenant's withdrawals");
   for (const std::string& key : Records()) self_.client->RemoveAsync(key, 60s, [](const Result<bool>&) {});
   if (!simulation_.RunUntil([this] { return Records().empty(); }))
     simulation_.violations().Add("{} of the hostile tenant's keys cannot be removed", Records().size());
