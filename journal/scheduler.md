@@ -37,6 +37,10 @@ node. It costs about a tenth more processor time, since a chunk is a request. Pu
 `starved` row is a real loss: on the same three cores the old code was just able to keep up, and the scheduler refused 6 to 18% of reads. In a
 deeper shortage (`starved --scale 0.5`, at `06588ef`) it had 1,345 late calls to the old code's 10,797.
 
+On 32 quiet cores, with three seeds, the gain was smaller: 49.8 to 53.4 ms against 53.8 to 59.3, on 60 hosts at 200 reads/s each. At the usual load the p99
+was 5% longer than before and the median put 27% longer, and `storm` served 6% fewer reads
+([docs/performance.md](../docs/performance.md#distance-sick-nodes-and-shortage)). Those runs include the round's other changes.
+
 ## What we tried on the way
 
 Most trials ran in `rangewell-model`, which is repeatable and takes seconds. There `1b230a6` has a p99 of 17.3 to 17.5 ms at the usual rate, and
