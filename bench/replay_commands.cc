@@ -143,6 +143,7 @@ void AddChatCommand(const AddCommand& add, Arguments& arguments) {
   command->add_option("--link-share", chat.link_share, "Sets the pace: how full the links are (default 0.4)")
       ->check(CLI::Range(0.001, 1.0));
   command->add_flag("--no-faults", arguments.tuning.no_faults, "Leave the kills out");
+  command->add_option("--record", chat.record_to, "Save every operation and its outcome, as JSON Lines");
   command->add_option("--late-ms", arguments.late_ms,
                       "How far past its deadline a call is late (default 50)");
   AddPoolOptions(*command, arguments.tuning);

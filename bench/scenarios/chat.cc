@@ -16,6 +16,7 @@
 #include "scenarios/chat_router.h"
 #include "scenarios/chat_trace.h"
 #include "workload/lines.h"
+#include "workload/record_file.h"
 #include "workload/replica_logs.h"
 
 namespace rangewell::bench {
@@ -311,6 +312,8 @@ Report Chat(const Options& options, const Tuning& tuning, const ChatOptions& cha
       ChatRun(record, chat.routed).Play(trace, seconds, std::move(faults), options.seed);
   Progress("checking the record");
   const Findings findings(std::move(record), tolerances);
+  if (!chat.record_to.empty())
+    WriteRecord(chat.record_to, findings.record(), {}, findings.judgement().verdicts);
   const Workload& workload = findings.workload();
   Report report = {{"name", "chat"},
                    {"trace", chat.trace.filename()},

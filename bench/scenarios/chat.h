@@ -7,6 +7,7 @@ namespace rangewell::bench {
 
 struct ChatOptions {
   std::filesystem::path trace;
+  std::filesystem::path record_to;  // Where to save the record, if anywhere.
   bool routed = false;
   double memory_share = 0.08;  // Of the distinct bytes.
   double link_share = 0.4;     // What the hits and writes of an ideal cache with one replica would use.

@@ -43,13 +43,15 @@ std::string OutcomeFields(const Record& record, const Op& op, const Outcome& out
   return text;
 }
 
-// The objects of a call, each with the put whose bytes it got.
+// The objects of a call, each with the put whose bytes it got and the put whose version it asked for.
 std::string ObjectsAndSources(const Record& record, OpId first) {
   std::vector<std::string> objects;
   for (OpId id = first; id < first + record.workload.ops[first].objects; ++id) {
     objects.push_back(ObjectFields(record.workload, record.workload.ops[id]));
     const OpId source = record.outcomes[id].source;
     if (source != kNoOp) objects.back() += fmt::format(R"(,"source":{})", source);
+    const OpId named = record.outcomes[id].named;
+    if (named != kNoOp) objects.back() += fmt::format(R"(,"named":{})", named);
   }
   return objects.size() == 1 ? objects[0] : fmt::format(R"("objects":[{{{}}}])", fmt::join(objects, "},{"));
 }
@@ -137,6 +139,7 @@ class RecordReader {
       ops_[id] = record_.workload.ops[i];
       ReadOutcome(line, record_.outcomes[id]);
       record_.outcomes[id].source = ObjectsOf(line)[i].value("source", kNoOp);
+      record_.outcomes[id].named = ObjectsOf(line)[i].value("named", kNoOp);
     }
     record_.workload.ops.clear();
   }
