@@ -38,8 +38,32 @@ new one found every old violation and 64,438 more, provided that the nodes' coun
 - A log is trusted. An eviction is lawful even on a node with room, and is not compared with the node's counters.
 - If two versions of a key first appear during one put, the eviction of either excuses a miss.
 
-## Open
+## A put that is answered after its successor
 
 In a run of `chat` that collapsed for lack of processors (the second in `bench/results/chat-5569bd7.jsonl`), two puts "stored an object over one that had to be there
-still". `chat` saves no record, so they were not traced. They took 2 and 4.5 s, and calls were seconds late. We suspect the checker: of two puts that overlap, it takes the one that ended
-later to have come later, though that one may have been stored and evicted first. The blanket excuse used to hide this. A starved node that was given up for lost would also explain it. So would a real loss.
+still". `chat` saved no record then, so those two can never be traced. It now has `--record`. We reproduced the message three times, and each time the checker was wrong.
+It assumes that of two puts that stored, the one that ended later came later. This is one of the three, in seconds:
+
+| Time | Event |
+| --- | --- |
+| 11.516 | A starved client starts put A |
+| 13.369 | A's version appears on nodes 13 and 0 |
+| 13.403, 13.455 | Node 13 sheds it, and node 0 evicts it |
+| 13.599 to 13.607 | Another client's put B stores the key again, and is answered |
+| 13.646 | A is answered. The checker blames it for storing over B, whose replicas are both still there |
+
+Our wrong guess was that a shortage of processors would be enough. Sixteen other runs on 2 to 8 cores, eight of them at 5569bd7, gave no such violation, although
+thousands of objects were evicted before their puts were answered, and answers came up to 5.4 s late. It takes one client that is much slower than the rest, and keys that
+are put again soon. The run that showed it had 9,000 requests drawn evenly from 600 prompts of 10 blocks. It shared its four cores with four busy loops, and 8 of its 32 client threads had `nice` 19.
+
+```sh
+taskset -c 0-3 rangewell-bench chat --trace FILE --seed 2 --node-bytes 2MB --memory-share 0.26 --seconds 30 --no-faults --record RECORD
+```
+
+We also searched the replica logs of the fifteen larger runs, apart from the checker, for a version that appeared while an earlier one had a replica that was neither evicted
+nor on the node that the run kills. There was none. So we have no sign of a real loss. The first two violations fit this cause, but they also began about a lease after a meta server's restart,
+so we cannot exclude that a starved node had been given up for lost.
+
+## Open
+
+The checker still raises this false alarm. A rule that orders such puts by the replica logs is written, and waits for a review by someone else.
