@@ -27,6 +27,10 @@ and the like for any service of that name.
 
 The size of a batch is left out, though it changes the rounding. It does so between two steps of one engine as well.
 
+A reviewer then found that the list had a real hole. With both its prefix cache and its processor cache off, vLLM names an image by a counter instead of
+by its content. A tiny LLaVA that was given a blue image loaded the state saved for a red one, and gave wrong tokens. That configuration is now refused at
+start (`34ebfa1`). SGLang's forward hooks and three of its variables were missing too (`afeda58`). So a wrong entry in the list can cost more than hits.
+
 ## Fitting a save
 
 Halving an object until the pool accepts it needs no knowledge of the pool. But it would stop at the first size that fits, and
