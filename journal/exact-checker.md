@@ -64,6 +64,15 @@ We also searched the replica logs of the fifteen larger runs, apart from the che
 nor on the node that the run kills. There was none. So we have no sign of a real loss. The first two violations fit this cause, but they also began about a lease after a meta server's restart,
 so we cannot exclude that a starved node had been given up for lost.
 
+**The new rule.** The put that ended later counts as the earlier one only if the logs prove it: every version that could be its own appeared first, and had been evicted or lost
+to a fault when the other's appeared. Later misses are then judged by the other put. The old order was too lenient there, since the slow put's eviction excused the loss of its successor.
+The three false alarms go away, and come back if the three evictions are deleted from the record. The other sixteen records pass as before.
+
+We compared the rules on 100,000 random histories with late answers, each with one planted loss and a lawful twin. The old rule rejected 11,750 lawful twins, and the new one none.
+Our first version was weaker than the old rule where a put that timed out had replaced the lost version. So an acknowledged version must now also be gone by the time the next appears in the logs.
+The old rule alone still tells 2,327 pairs apart. In all of them the lost version was the key's last and no call missed it after its acknowledgement, so no promise was seen to be broken.
+
 ## Open
 
-The checker still raises this false alarm. A rule that orders such puts by the replica logs is written, and waits for a review by someone else.
+Clients are not told which version a put made. When several appear during one put, the eviction of any excuses its absence. In those random histories, where puts overlap far
+more than in a real run, both rules missed 30,638 of 84,048 losses that were followed by a miss or a newer version, though a miss before the acknowledgement breaks no promise. Recording each put's version would close that gap.

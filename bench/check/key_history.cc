@@ -53,7 +53,42 @@ KeyHistory::KeyHistory(const Record& record, const Outages& outages, const Repli
     if (outcome(version.put).ok()) acknowledged_.push_back(&version);
   }
   std::ranges::sort(acknowledged_, {}, [this](const Version* version) { return End(version->put); });
+  for (const Version* version : acknowledged_) {
+    if (successive_.empty() || !CameAndWentBefore(*version, *successive_.back()))
+      successive_.push_back(version);
+  }
   FindRetirements();
+}
+
+// A put's answer can be so late that its object has been evicted, and another put has stored the key and been
+// answered, in the meantime. This says whether the logs prove that of `slow`, which ended after `other`.
+// Clients are not told which version a put made, so it must hold for every version that could be `slow`'s.
+bool KeyHistory::CameAndWentBefore(const Version& slow, const Version& other) const {
+  if (replicas_ == nullptr || slow.exists_after > End(other.put)) return false;
+  const std::vector<const bench::Replicas*> successors = ReplicasOf(other);
+  if (successors.size() != 1) return false;
+  const double replaced = FirstPublished(*successors.front());
+  std::vector<const bench::Replicas*> candidates = ReplicasOf(slow);
+  std::erase(candidates, successors.front());
+
+  const auto went_first = [&](const bench::Replicas* replicas) {
+    return FirstPublished(*replicas) < replaced && GoneBy(slow, *replicas, replaced);
+  };
+  const auto made_by_another = [&](const bench::Replicas* replicas) {
+    return std::ranges::any_of(acknowledged_, [&](const Version* third) {
+      return third != &slow && ReplicasOf(*third) == std::vector{replicas};
+    });
+  };
+  return std::ranges::all_of(candidates, went_first) && !std::ranges::all_of(candidates, made_by_another);
+}
+
+// Whether evictions and faults account for all of `replicas`, taken as those of `version`, by the time `t`.
+bool KeyHistory::GoneBy(const Version& version, const bench::Replicas& replicas, double t) const {
+  const Outages::Question question = {.span = {Start(version.put), t},
+                                      .replicas = Replicas(version.put),
+                                      .silent_since = Start(version.put),
+                                      .evicted = CountEvictions(replicas, t) > 0};
+  return MayHaveLost(question) && replicas_->AccountsFor(replicas, question);
 }
 
 void KeyHistory::FindRetirements() {
@@ -120,11 +155,13 @@ Verdict KeyHistory::JudgeHit(OpId read, Judgement& judgement) const {
 
 // The call found no object. Returns whether that is fair.
 bool KeyHistory::JudgeAbsence(OpId call, Judgement& judgement) const {
-  // Of two puts that both stored, each found the other absent or came first; the later to end is blamed.
+  // Of two puts that both stored, the later to end is blamed, unless the logs prove that it came first.
   const bool put = op(call).kind == Kind::kPut;
+  const bool came_last = put && std::ranges::count(successive_, call, &Version::put) > 0;
   const OpId named = outcome(call).named;
   if (named != kNoOp && !(outcome(named).ok() && End(named) < Start(call))) return true;
-  const Version* version = named != kNoOp ? Find(named) : LastAcknowledged(put ? End(call) : Start(call));
+  const Version* version =
+      named != kNoOp ? Find(named) : LastAcknowledged(came_last ? End(call) : Start(call));
   if (version == nullptr) return true;
   const bool read_later = !put && version->exists_after > End(call);
   const bool fair = MayBeGone(*version, call, read_later);
@@ -172,6 +209,7 @@ void KeyHistory::JudgeReplicas(Judgement& judgement) const {
     };
     judgement.Expect(std::ranges::any_of(ReplicasOf(*version), complete), Promise::kReplicated, version->put,
                      "was acknowledged before enough nodes had logged a replica");
+    JudgeSuccession(*version, judgement);
   }
   for (const auto& [replica, lawful] : replicas_->Sheds()) {
     judgement.Expect(lawful, Promise::kKept, kNoOp,
@@ -179,6 +217,24 @@ void KeyHistory::JudgeReplicas(Judgement& judgement) const {
                             : fmt::format("node:{} shed the last replica of {} at {:.3f} s", replica.node,
                                           record_.workload.keys[op(calls_.front()).key], replica.held.to));
   }
+}
+
+// A version must be gone when the next appears, whenever their puts were answered, and even if the second
+// never was.
+void KeyHistory::JudgeSuccession(const Version& version, Judgement& judgement) const {
+  const auto kept_until_next = [&](const bench::Replicas* replicas) {
+    const double published = FirstPublished(*replicas);
+    double next = kForever;
+    for (const bench::Replicas* later : replicas_->PublishedDuring({published, kForever})) {
+      if (later != replicas) next = std::min(next, FirstPublished(*later) + kLogError);
+    }
+    const auto may_remove = [&](OpId id) { return Start(id) <= next && End(id) >= Start(version.put); };
+    return next == kForever || std::ranges::any_of(removes_, may_remove) || GoneBy(version, *replicas, next);
+  };
+  const std::vector<const bench::Replicas*> candidates = ReplicasOf(version);
+  if (candidates.empty()) return;  // That breaks another promise.
+  judgement.Expect(std::ranges::any_of(candidates, kept_until_next), Promise::kKept, version.put,
+                   "stored an object that was replaced while it had to be there still");
 }
 
 std::vector<const Replicas*> KeyHistory::ReplicasOf(const Version& version) const {
@@ -191,9 +247,8 @@ const KeyHistory::Version* KeyHistory::Find(OpId put) const {
 }
 
 const KeyHistory::Version* KeyHistory::LastAcknowledged(double before) const {
-  const auto after =
-      std::ranges::partition_point(acknowledged_, [&](auto* v) { return End(v->put) < before; });
-  return after == acknowledged_.begin() ? nullptr : after[-1];
+  const auto after = std::ranges::partition_point(successive_, [&](auto* v) { return End(v->put) < before; });
+  return after == successive_.begin() ? nullptr : after[-1];
 }
 
 bool KeyHistory::MayReturn(const Version& version, OpId read) const {

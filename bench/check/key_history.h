@@ -32,12 +32,14 @@ class KeyHistory {
   };
 
   void FindRetirements();
+  bool CameAndWentBefore(const Version& slow, const Version& other) const;
 
   Verdict JudgeHit(OpId read, Judgement& judgement) const;
   bool JudgeAbsence(OpId call, Judgement& judgement) const;
   void JudgePresence(OpId call, Judgement& judgement) const;
   void JudgeHolders(OpId stat, Judgement& judgement) const;
   void JudgeReplicas(Judgement& judgement) const;
+  void JudgeSuccession(const Version& version, Judgement& judgement) const;
 
   const Version* Find(OpId put) const;
   const Version* LastAcknowledged(double before) const;
@@ -45,6 +47,7 @@ class KeyHistory {
   bool HasTwinThatMayReturn(OpId read) const;
   bool MayBeRemoved(const Version& version, OpId call) const;
   bool MayBeGone(const Version& version, OpId call, bool read_later) const;
+  bool GoneBy(const Version& version, const bench::Replicas& replicas, double t) const;
   bool MayHaveLost(const Outages::Question& question) const;
   std::vector<const bench::Replicas*> ReplicasOf(const Version& version) const;
   bool IsSettled(OpId call) const { return record_.workload.LabelOf(op(call)) == kSettled; }
@@ -64,6 +67,8 @@ class KeyHistory {
   std::vector<OpId> removes_;                 // Those that were not refused.
   std::vector<OpId> stats_;                   // Those that named holders.
   std::vector<const Version*> acknowledged_;  // By end.
+  // The same, without those that are known to have been replaced by a put that ended earlier.
+  std::vector<const Version*> successive_;
   std::unordered_map<OpId, size_t> version_of_put_;
 };
 

@@ -30,9 +30,7 @@ ReplicaHistory::ReplicaHistory(std::span<const ReplicaEvent* const> events, cons
 std::vector<const Replicas*> ReplicaHistory::PublishedDuring(Interval span) const {
   std::vector<const Replicas*> found;
   for (const auto& [version, replicas] : versions_) {
-    double first = kForever;
-    for (const Replica& replica : replicas) first = std::min(first, replica.held.from);
-    if (span.Contains(first)) found.push_back(&replicas);
+    if (span.Contains(FirstPublished(replicas))) found.push_back(&replicas);
   }
   return found;
 }
@@ -72,6 +70,12 @@ bool ReplicaHistory::StoodBehind(const Replica& keeper, const Replica& shed) con
   if (keeper.fate == ReplicaEvent::kShed) return false;
   return when - gone <= kSpareHearsWithin ||
          outages_.SilentDuring(shed.node, {when - kSpareHearsWithin, when});
+}
+
+double FirstPublished(const Replicas& replicas) {
+  double first = kForever;
+  for (const Replica& replica : replicas) first = std::min(first, replica.held.from);
+  return first;
 }
 
 size_t CountNodes(const Replicas& replicas, double by) {

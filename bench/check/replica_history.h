@@ -48,6 +48,7 @@ class ReplicaHistory {
   std::map<Version, Replicas> versions_;
 };
 
+double FirstPublished(const Replicas& replicas);
 size_t CountNodes(const Replicas& replicas, double by);
 size_t CountEvictions(const Replicas& replicas, double by);
 

@@ -55,6 +55,15 @@ class JudgeTest : public testing::Test {
     for (const uint32_t node : {0, 1}) Log(t + 0.005, ReplicaEvent::kPublished, node, version);
     return Put(t);
   }
+  // Its version appears at once, but its answer comes only at `end`.
+  OpId SlowPut(double t, double end, uint64_t version = 1) {
+    const OpId put = LoggedPut(t, version);
+    record_.workload.ops[put].deadline = record_.outcomes[put].end = end;
+    return put;
+  }
+  void EvictBoth(double t, uint64_t version = 1) {
+    for (const uint32_t node : {0, 1}) Log(t, ReplicaEvent::kEvicted, node, version);
+  }
   OpId Settled(OpId id) {
     record_.workload.ops[id].label = record_.workload.AddLabel(kSettled);
     return id;
@@ -232,6 +241,60 @@ TEST_F(JudgeTest, TheEvictionOfOneVersionDoesNotExcuseTheLossOfTheNext) {
   LoggedPut(0), Log(1, ReplicaEvent::kEvicted, 0), Log(1, ReplicaEvent::kEvicted, 1), LoggedPut(2, 2);
   EXPECT_THAT(Broken(), IsEmpty());
   EXPECT_EQ(VerdictOn(Miss(3)), Verdict::kFailure);
+}
+
+TEST_F(JudgeTest, APutMayBeAnsweredAfterItsObjectWasEvictedAndStoredAgain) {
+  SlowPut(0, 4), EvictBoth(1), Read(5, LoggedPut(2, 2));
+  EXPECT_THAT(Broken(), IsEmpty());
+}
+
+TEST_F(JudgeTest, ASlowPutsObjectMustBeGoneFromEveryNodeBeforeTheNextAppears) {
+  SlowPut(0, 4), Log(1, ReplicaEvent::kShed, 0), LoggedPut(2, 2);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
+  Log(2.008, ReplicaEvent::kEvicted, 1);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
+  record_.replica_events->back().t = 1.5;
+  EXPECT_THAT(Broken(), IsEmpty());
+  record_.replica_events->back().kind = ReplicaEvent::kDropped;
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
+}
+
+TEST_F(JudgeTest, ASlowPutMayNotStoreOverOneThatOvertookIt) {
+  SlowPut(0, 4), EvictBoth(1), LoggedPut(2, 2);
+  for (const uint32_t node : {0, 1}) Log(3, ReplicaEvent::kPublished, node, 3);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kKept, Promise::kKept));  // One for each put.
+}
+
+TEST_F(JudgeTest, APutThatTimedOutMayNotReplaceALiveObject) {
+  LoggedPut(0), Put(2, Code::kTimeout), Log(2.005, ReplicaEvent::kPublished, 2, 2);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
+  Remove(1);
+  EXPECT_THAT(Broken(), IsEmpty());
+}
+
+TEST_F(JudgeTest, ASlowPutDidNotComeFirstIfItsBytesWereReadAfterTheOther) {
+  const OpId slow = SlowPut(0, 4);
+  EvictBoth(1), LoggedPut(2, 2), Read(3, slow);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
+}
+
+TEST_F(JudgeTest, TheEvictionOfAThirdPutsVersionDoesNotExcuseASlowPut) {
+  const OpId slow = Put(0);
+  record_.outcomes[slow].end = 4;
+  LoggedPut(0.5), EvictBoth(1), LoggedPut(2, 2);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));  // No version can be the slow put's.
+  for (const uint32_t node : {0, 1}) Log(1.5, ReplicaEvent::kPublished, node, 3);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));  // One can, and it was still there.
+  EvictBoth(1.7, 3);
+  EXPECT_THAT(Broken(), IsEmpty());
+}
+
+TEST_F(JudgeTest, ThePutThatOvertookASlowOneMustBeKept) {
+  SlowPut(0, 4), EvictBoth(1), LoggedPut(2, 2);
+  const OpId miss = Miss(6);
+  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  EvictBoth(5, 2);
+  EXPECT_EQ(VerdictOn(miss), Verdict::kMiss);
 }
 
 TEST_F(JudgeTest, AReadThatNamesAVersionIsJudgedByThatVersion) {
