@@ -334,3 +334,16 @@ That auditor ran everything on `bd2c06d`, on a quiet machine: **no promise was b
 
 A put of three quarters of a node still evicted from a full node while others were empty, in 9 rounds of 14 (13 before `bd0a21c`). In one of them an acknowledged object lost both replicas, in a pool a third full. Eviction is allowed, but this is poor.
 What is left is probably the three draws by which a node is chosen.
+
+## The scheduler, shared memory and shedding
+
+A new auditor wrote a new harness for `53f1e85`: five nodes, three meta servers and three members of etcd on 8 shared cores, in runs of 110 s, with and without
+TLS and shared memory, on roomy and full pools. It compared 228 GB of reads byte for byte, in 650,690 calls, while it killed and paused nodes, meta servers, etcd and clients.
+It found no wrong, mixed or stale bytes, no put acknowledged without its replicas, and no miss without a cause.
+
+**The deadline was broken in every run.** 495 calls ended over 50 ms late, and the worst by 690 ms. The three runs that had the cores to themselves had 1, 7 and 19 of them.
+Most coincide with a measured wait for a processor, or with the auditor's own callback. 104 are unexplained, 99 of them for want of an observer.
+
+- Its first two runs were spoiled, probably because its shell exited while processes were paused. It repeated both with the same seeds.
+- A put that timed out retired the old version of its key, whose only holder had been silent for over a lease. The guarantees now say that this can happen.
+- It did not test partitions, packet loss, damaged memory, drains, revocation or the engines. The last changes to admission and preemption came after it.

@@ -72,6 +72,8 @@ We compared the rules on 100,000 random histories with late answers, each with o
 Our first version was weaker than the old rule where a put that timed out had replaced the lost version. So an acknowledged version must now also be gone by the time the next appears in the logs.
 The old rule alone still tells 2,327 pairs apart. In all of them the lost version was the key's last and no call missed it after its acknowledgement, so no promise was seen to be broken.
 
+The rule was then read by someone who had not written it, and accepted.
+
 ## Open
 
 Clients are not told which version a put made. When several appear during one put, the eviction of any excuses its absence. In those random histories, where puts overlap far

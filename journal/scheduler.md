@@ -72,9 +72,13 @@ Most trials ran in `rangewell-model`, which is repeatable and takes seconds. The
 - **Puts are admitted too.** Before that, `chat` collapsed when every save put all its objects at once.
 - **One refusal used to shorten the allowed queue to a tenth of the timeout.** On a link that is merely busy, that turned one burst into a cascade of
   refusals. The short queue now applies only while the client's threads lag, or while over a quarter of its calls are refused.
+- **Tightening the queue gradually,** with the share of calls refused, was tried against that switch in 36 short runs of `starved` and `kestrel`. The machines' noise was larger
+  than any difference: each rule served between half or two thirds and all of the reads, and each had late calls in some run. We kept the switch.
 
 ## What is still wrong
 
+- A shortage of processors still makes some calls late. In 9 more runs of `starved` at a small scale, 2 had late calls (10 and 98), and served only 47% and 48%.
+- On a busy machine at twice the usual load, up to 0.2% of reads were refused in runs where the old code refused none, and in one run 38% were.
 - Small reads in `kestrel --all-prefixes` still have a p99 of about 14 ms.
 - A host that loses packets has a p99 of 152 ms for its own reads, where it had 51. Our guess is that a lost chunk holds credit for a TCP timeout.
 - Long reads from a lossy holder miss their target. It keeps serving at its full rate between stalls, so it is not passed over for long.

@@ -149,3 +149,8 @@ Each change gives the seeds new meanings, so each run is a new search. Two of th
 | `55a53b9` | **Seed 94897 failed, and the check was wrong.** It wanted an object readable 10 ms after its put had timed out, while the owner was still publishing it. Such a put now gets 100 ms, and must then be readable. A reviewer accepted that, and found a stale "denied" in `55a53b9`, since mended |
 | `e0daecc` | **Seed 83077 failed:** memory was still held long after every key was removed. The bug was old. An owner notes one copy for each node, so a repair ordered on a relay's node overwrote the note, and if it failed the relay was forgotten. Relays used to cool before the check looked. No lease could name it by then, so no answer was wrong. The node now drops the relay |
 | `bd2c06d` | Passed |
+
+## A drain's drop, crossed by a report of damage
+
+Seed 217301, the only failure in 100,000 seeds of the scheduler's code, said that a draining node had dropped a replica for no reason. Two other nodes had confirmed theirs. A reader then found one of those
+damaged, about 10 ms before the drop arrived. The check already allowed for a replica lost while a drop is on its way, but it remembered a damaged one only until its next look. It now remembers when the damage was found.
