@@ -70,13 +70,13 @@ class RawPeer:
 
     def receive(self, count: int = 1 << 20) -> bytes:
         """Fewer bytes only if the connection closes."""
-        received = b""
+        received = bytearray()
         try:
             while len(received) < count and (more := self.socket.recv(count - len(received))):
                 received += more
         except ConnectionError:
             pass
-        return received
+        return bytes(received)
 
     def hear_hello(self) -> dict:
         magic, protocol, length = struct.unpack("<4sHH", self.receive(8))
