@@ -72,6 +72,9 @@ Most trials ran in `rangewell-model`, which is repeatable and takes seconds. The
 - **Puts are admitted too.** Before that, `chat` collapsed when every save put all its objects at once.
 - **One refusal used to shorten the allowed queue to a tenth of the timeout.** On a link that is merely busy, that turned one burst into a cascade of
   refusals. The short queue now applies only while the client's threads lag, or while over a quarter of its calls are refused.
+- **The short queue could lock itself in.** If a call with no queue took over a tenth of its timeout, as to a distant zone, the client went on refusing nine in ten after the
+  overload had ended. We saw it while reading a run of `chat` that stored 96 of 12,000 puts, and a unit test reproduced it. The limit is now at least 1.25 times the wait of an unqueued call.
+  That run had only two cores, and we did not establish that this was its cause.
 - **Tightening the queue gradually,** with the share of calls refused, was tried against that switch in 36 short runs of `starved` and `kestrel`. The machines' noise was larger
   than any difference: each rule served between half or two thirds and all of the reads, and each had late calls in some run. We kept the switch.
 

@@ -26,6 +26,9 @@ constexpr Caution kWhileRefusing{.timeouts_per_lag = 400, .timeouts_per_wait = 1
 // sooner. A burst on a link that is merely busy does not have this many refused.
 constexpr double kShareRefusedInOverload = 0.25;
 constexpr double kWeightOfOneCall = 1.0 / 64;
+// No refusal makes a call faster than it is with no queue. A limit below that would go on refusing for ever,
+// after the overload had ended. When threads lag badly, even a lone call is in a queue, for a processor.
+constexpr double kRoomAboveUnqueued = 1.25;
 
 Duration StepTowards(Duration typical, Duration sample) {
   const double from = Seconds(std::max(typical, kLeastTypicalWait));
@@ -53,8 +56,10 @@ std::optional<Admission::Ticket> Admission::Admit(uint64_t bytes, Duration timeo
   const Caution& caution = refusing ? kWhileRefusing : kOnShortage;
   const bool shortage = caution.timeouts_per_lag * Seconds(typical_lag_) > Seconds(timeout);
   const bool cautious = shortage || (refusing && share_refused_ > kShareRefusedInOverload);
+  const double limit = Seconds(timeout) / (cautious ? caution.timeouts_per_wait : kTimeoutsPerWait);
+  const bool starved = kOnShortage.timeouts_per_lag * Seconds(typical_lag_) > Seconds(timeout);
   const Duration longest_wait =
-      FromSeconds(Seconds(timeout) / (cautious ? caution.timeouts_per_wait : kTimeoutsPerWait));
+      FromSeconds(starved ? limit : std::max(limit, kRoomAboveUnqueued * Seconds(unqueued_wait_)));
   share_refused_ *= 1 - kWeightOfOneCall;
   Advance(now);
   // The prediction is believed only if the reads that have just finished bear it out.
@@ -66,7 +71,7 @@ std::optional<Admission::Ticket> Admission::Admit(uint64_t bytes, Duration timeo
   }
   ++reads_;
   costs_ += cost;
-  return Ticket{now, cost};
+  return Ticket{.issued = now, .cost = cost, .unqueued = reads_ <= kAlwaysAdmitted};
 }
 
 void Admission::Started(const Ticket& ticket, Time now) {
@@ -81,6 +86,7 @@ void Admission::Finished(const Ticket& ticket, bool served, Time now) {
   recent_seconds_ *= kept;
   recent_costs_ = recent_costs_ * kept + (served ? static_cast<double>(ticket.cost) : 0);
   typical_wait_ = StepTowards(typical_wait_, now - ticket.issued);
+  if (served && ticket.unqueued) unqueued_wait_ = StepTowards(unqueued_wait_, now - ticket.issued);
   --reads_;
   costs_ -= ticket.cost;
 }

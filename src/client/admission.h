@@ -22,6 +22,7 @@ class Admission {
   struct Ticket {
     Time issued;
     uint64_t cost = 0;
+    bool unqueued = false;
   };
 
   // Every ticket must be given to Finished.
@@ -48,6 +49,7 @@ class Admission {
   // Follows the median wait of the latest reads. A few reads that are stuck at a silent node, and are in
   // nobody's way, do not move it.
   Duration typical_wait_{};
+  Duration unqueued_wait_{};  // The same, of the reads that had next to none ahead of them.
   // Likewise for the time until a thread takes a read up. An update that is lost in a race does no harm.
   std::atomic<Duration> typical_lag_{};
 };

@@ -101,5 +101,27 @@ TEST(Admission, AClientWithFewReadsInFlightStillShedsItsShareOfAnOverload) {
   EXPECT_LT(longest_wait, 60ms);
 }
 
+// Reads of a distant pool take a good part of their timeout, however few or many there are.
+TEST(Admission, ADistantPoolIsUsedFullyAgainAfterAStall) {
+  Admission admission;
+  Time now;
+  std::deque<Admission::Ticket> waiting;
+  int refused = 0;
+  for (int ms = 0; ms < 8000; ++ms, now += 1ms) {
+    if (ms == 3000) {
+      EXPECT_GT(refused, 100);
+    }
+    if (ms == 5000) refused = 0;
+    const auto ticket = admission.Admit(kMiB, 100ms, now);
+    ticket ? waiting.push_back(*ticket) : void(++refused);
+    const bool stalled = ms >= 1000 && ms < 2000;
+    while (!waiting.empty() && now - waiting.front().issued >= (stalled ? 100ms : 20ms)) {
+      admission.Finished(waiting.front(), /*served=*/!stalled, now);
+      waiting.pop_front();
+    }
+  }
+  EXPECT_EQ(refused, 0);
+}
+
 }  // namespace
 }  // namespace rangewell::client
