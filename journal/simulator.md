@@ -150,7 +150,15 @@ Each change gives the seeds new meanings, so each run is a new search. Two of th
 | `e0daecc` | **Seed 83077 failed:** memory was still held long after every key was removed. The bug was old. An owner notes one copy for each node, so a repair ordered on a relay's node overwrote the note, and if it failed the relay was forgotten. Relays used to cool before the check looked. No lease could name it by then, so no answer was wrong. The node now drops the relay |
 | `bd2c06d` | Passed |
 
-## A drain's drop, crossed by a report of damage
+## Two false alarms that are still open
 
-Seed 217301, the only failure in 100,000 seeds of the scheduler's code, said that a draining node had dropped a replica for no reason. Two other nodes had confirmed theirs. A reader then found one of those
-damaged, about 10 ms before the drop arrived. The check already allowed for a replica lost while a drop is on its way, but it remembered a damaged one only until its next look. It now remembers when the damage was found.
+Both are rare: about 130,000 seeds of the scheduler's code gave these two, and neither is among those of `make test`. A seed means something else after any change to the code.
+
+**A drain's drop, crossed by a report of damage** (seed 217301 at `bbcb3fb`). A draining node was said to have dropped a replica for no reason. Two other nodes had confirmed theirs, and the
+drop was ordered. Only then did a reader find one of those two damaged. The check allows for a replica lost while a drop is on its way, but remembers a damaged one only until its next look.
+
+We made it remember any damage found since the drain began (`0e988b4`). A reviewer planted six bugs, and showed that this was weaker: it caught a drain that counts a replica known to be damaged on 12 seeds of 16,000,
+where the old check caught it on 16. So we reverted it. The right rule needs to know whether the owner had heard of the damage when it ordered the drop.
+
+**A miss behind a full link** (seed 5729 at `ce6379b`). A crowd read from a node whose link was 15 times slower, and 16.5 s of bytes were queued on that link. The node's pulses waited behind them, so it was silent for over
+a lease, and its objects became misses, as the guarantees allow. The check counts only pauses and cuts as absences. The simulator's links also have no limit on their queues, which real ones have.

@@ -2,13 +2,12 @@
 
 namespace rangewell::sim {
 
-void ReplicaWatch::Observe(Program& node, const node::ReplicaEvent& event, Instant now) {
+void ReplicaWatch::Observe(Program& node, const node::ReplicaEvent& event) {
   using Event = node::ReplicaEvent;
   Replicas& replicas = versions_[event.version];
   if (event.kind == Event::kPublished) {
     replicas.holders[node.id()] = &node;
     replicas.given_up_by.erase(node.id());
-    replicas.found_damaged.erase(node.id());
     return;
   }
   replicas.holders.erase(node.id());
@@ -16,7 +15,6 @@ void ReplicaWatch::Observe(Program& node, const node::ReplicaEvent& event, Insta
     replicas.given_up_by.insert(node.id());
     replicas.evicted = true;
   }
-  if (event.kind == Event::kDamaged) replicas.found_damaged[node.id()] = now;
   replicas.lost_one |= event.kind != Event::kShed;
   if (event.kind != Event::kShed) return;
   if (!replicas.may_have_spares)
@@ -27,12 +25,6 @@ void ReplicaWatch::Observe(Program& node, const node::ReplicaEvent& event, Insta
 
 void ReplicaWatch::Killed(Program& node) {
   for (auto& [version, replicas] : versions_) replicas.lost_one |= replicas.holders.erase(node.id()) > 0;
-}
-
-bool ReplicaWatch::LostToDamageSince(const Program& node, const Version& version, Instant since) {
-  const auto& found = versions_[version].found_damaged;
-  const auto when = found.find(node.id());
-  return when != found.end() && when->second >= since;
 }
 
 bool ReplicaWatch::OnlySparesLeft(const Version& version) {

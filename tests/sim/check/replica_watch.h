@@ -17,26 +17,23 @@ class ReplicaWatch {
   void Committed(const Version& version, bool may_have_spares) {
     versions_[version].may_have_spares = may_have_spares;
   }
-  void Observe(Program& node, const node::ReplicaEvent& event, Instant now);
+  void Observe(Program& node, const node::ReplicaEvent& event);
   void Killed(Program& node);
 
   // Few runs fill their nodes, so this looks for spares that it would be wrong to shed, as if they did.
   void CheckSpares(const std::string& key, const Version& version);
 
   bool OnlySparesLeft(const Version& version);
-  // Whether the node has evicted or shed the version, and not taken it again.
+  // Whether the node has ever evicted the version, or found it damaged.
   bool GaveUp(const Program& node, const Version& version) {
     return versions_[version].given_up_by.contains(node.id());
   }
-  // Whether the node dropped the version as damaged at `since` or later, and has not taken it again.
-  bool LostToDamageSince(const Program& node, const Version& version, Instant since);
   bool Evicted(const Version& version) { return versions_[version].evicted; }
 
  private:
   struct Replicas {
     std::map<int, Program*> holders;
     std::set<int> given_up_by;
-    std::map<int, Instant> found_damaged;
     bool may_have_spares = true;  // It stays so for a hostile tenant's objects, whose puts are not followed.
     bool evicted = false;
     bool lost_one =

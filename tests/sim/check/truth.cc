@@ -22,7 +22,7 @@ Truth::Truth(Pool& pool, Violations& violations)
   pool.ledger().on_commit = [this](Place from, const auto& transaction) { Committed(from, transaction); };
   pool.on_kill = [this](Program& program) { Killed(program); };
   pool.on_replica = [this](Program& node, const node::ReplicaEvent& event) {
-    replicas_.Observe(node, event, pool_.now());
+    replicas_.Observe(node, event);
   };
   pool.on_damage = [this](Program& node, const Version& version) {
     last_loss_[node.id()] = pool_.now();
@@ -206,7 +206,7 @@ bool Truth::CouldSpare(const Tenure& tenure, const Program& dropper) {
   const size_t holders = HoldersOf(tenure).size();
   if (!dropper.drain_asked) return holders >= tenure.replicas;
   const size_t lost = std::ranges::count_if(pool_.nodes(), [&](const Program& node) {
-    const bool found_damaged = replicas_.LostToDamageSince(node, tenure.version, *dropper.drain_asked);
+    const bool found_damaged = tenure.damaged_holders.contains(&node) && !node.Holds(tenure.version);
     return &node != &dropper && (found_damaged || last_loss_[node.id()] >= *dropper.drain_asked);
   });
   return holders + lost >= (replicas_.Evicted(tenure.version) ? 1 : tenure.replicas);
@@ -225,6 +225,10 @@ void Truth::Review(Tenure& tenure) {
                !CouldSpare(tenure, node)) {
       violations_.Add("{} dropped its replica of {} for no reason", node.name, tenure.key);
     }
+  }
+  tenure.damaged_holders.clear();
+  for (const Program* holder : HoldersOf(tenure)) {
+    if (tenure.damaged_on.contains(holder->process)) tenure.damaged_holders.insert(holder);
   }
   if (!first && !one_stayed) Excuse(tenure);
 }

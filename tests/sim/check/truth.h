@@ -31,6 +31,7 @@ struct Tenure {
   std::set<Program*> keepers;
 
   std::set<const Process*> damaged_on;
+  std::set<const Program*> damaged_holders;  // At the last look. Any reader may make them drop it.
   bool remove_asked = false;
 
   bool KeptThroughout(Instant start, Instant end) const { return kept_from <= start && end < kept_until; }
