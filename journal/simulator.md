@@ -152,7 +152,7 @@ Each change gives the seeds new meanings, so each run is a new search. Two of th
 
 ## Two false alarms that are still open
 
-Both are rare: about 130,000 seeds of the scheduler's code gave these two, and neither is among those of `make test`. A seed means something else after any change to the code.
+Both are rare: over 100,000 seeds of the scheduler's code gave these two, and neither is among those of `make test`. A seed means something else after any change to the code.
 
 **A drain's drop, crossed by a report of damage** (seed 217301 at `bbcb3fb`). A draining node was said to have dropped a replica for no reason. Two other nodes had confirmed theirs, and the
 drop was ordered. Only then did a reader find one of those two damaged. The check allows for a replica lost while a drop is on its way, but remembers a damaged one only until its next look.
