@@ -346,4 +346,7 @@ Most coincide with a measured wait for a processor, or with the auditor's own ca
 
 - Its first two runs were spoiled, probably because its shell exited while processes were paused. It repeated both with the same seeds.
 - A put that timed out retired the old version of its key, whose only holder had been silent for over a lease. The guarantees now say that this can happen.
-- It did not test partitions, packet loss, damaged memory, drains, revocation or the engines. The last changes to admission and preemption came after it.
+- It did not test partitions, packet loss, damaged memory, drains, revocation or the engines.
+
+Another auditor repeated two of the runs on `ce6379b`, with the harness and seeds unchanged. In 291,801 calls under 54 faults, only the deadline's check failed. Four large reads ended 65 to 77 ms late, and each had
+spent 39 to 117 ms in the harness's own progress callback.
