@@ -2,7 +2,7 @@
 # test-kernel-tls.sh KERNEL.deb: tests the kernel's TLS on a machine whose own kernel has none.
 #
 # It boots a Debian kernel package (`apt-get download linux-image-...-cloud-amd64`) in an emulator, and there
-# runs the TLS tests, and a small pool under load. It needs qemu-system-x86, busybox-static, cpio and a build.
+# runs the TLS tests, and a small pool under load. `make test-kernel-tls` installs what it needs.
 set -euo pipefail
 package=$(realpath "$1")
 cd "$(dirname "$0")/.."
