@@ -2,9 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <mutex>
-#include <unordered_map>
 
 namespace rangewell {
 
@@ -43,7 +43,7 @@ class Budget {
 
     std::mutex mutex;
     uint64_t free;
-    std::unordered_map<uint64_t, uint64_t> held;  // By tenant, for those that hold anything.
+    std::map<uint64_t, uint64_t> held;  // By tenant, for those that hold anything.
   };
 
   std::shared_ptr<Accounts> accounts_;

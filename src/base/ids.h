@@ -25,14 +25,12 @@ inline Version NewVersion(std::string_view qualified_key, Version random) {
   return {MarkOfNamespace(NamespaceOf(qualified_key)) << 8 | (random.high & 0xff), random.low};
 }
 
-// The same in every process and every release, since it decides which shard a key is in.
+// The same in every process and every release, since it decides which shard a key is in. Anyone can therefore
+// find keys whose hashes are equal, so a table of keys or versions that peers choose is a tree, never a hash
+// table.
 uint64_t StableHash(std::string_view bytes);
 uint64_t Scramble(uint64_t value);
 inline uint32_t ShardOf(uint64_t key_hash, size_t shards) { return static_cast<uint32_t>(key_hash % shards); }
-
-struct VersionHash {
-  size_t operator()(const Version& version) const { return Scramble(version.high) ^ version.low; }
-};
 
 // "10.0.0.1:7410" gives "10.0.0.1", and "[::1]:7410" gives "::1".
 std::string_view HostOf(std::string_view address);

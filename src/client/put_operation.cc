@@ -168,10 +168,10 @@ void PutOperation::Commit() {
 
 void PutOperation::Committed(const wire::Verdict& verdict, bool heard) {
   bool stored = verdict.answer() == wire::OK;
-  bool in_doubt = !heard || verdict.answer() == wire::UNAVAILABLE;
-  may_have_record_ |= in_doubt;
+  const bool aborted = verdict.answer() == wire::MISS;
+  may_have_record_ |= !heard || aborted;
   // The next attempt is told "exists" if it was stored.
-  if (in_doubt) doubt_.emplace(version_, std::exchange(replicas_, {}));
+  if (!heard) doubt_.emplace(version_, std::exchange(replicas_, {}));
   for (Replica& replica : replicas_) {
     if (stored) replica.upload->Release();
   }
@@ -182,7 +182,7 @@ void PutOperation::Committed(const wire::Verdict& verdict, bool heard) {
     return Conclude(true);
   }
   if (verdict.answer() == wire::EXISTS) return Exists(verdict);
-  if (!in_doubt) return RetryOrFail(verdict, [this] { Begin(); });
+  if (heard && !aborted) return RetryOrFail(verdict, [this] { Begin(); });
   Pause(verdict.reason(), [this] { Begin(); });
 }
 

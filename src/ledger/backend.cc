@@ -23,6 +23,8 @@ class LoopLedger final : public Ledger {
     }
   }
 
+  Space space() const override { return backend_->space(); }
+
  private:
   // The timeouts of the unfinished calls. Whoever erases an entry runs that call's `done`.
   using Calls = std::map<uint64_t, std::unique_ptr<io::Timer>>;

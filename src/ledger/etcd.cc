@@ -3,10 +3,9 @@
 #include <absl/strings/numbers.h>
 
 #include <boost/asio/co_spawn.hpp>
-#include <boost/asio/detached.hpp>
 
 #include "base/ids.h"
-#include "ledger/etcd_cluster.h"
+#include "ledger/etcd_space.h"
 #include "ledger/worker.h"
 
 namespace rangewell::ledger {
@@ -17,8 +16,6 @@ namespace asio = boost::asio;
 // However slow etcd has been, beats must leave a frozen member while their server is still confirmed.
 constexpr Duration kLongestUrgentWait = 200ms;
 constexpr Duration kLongestBulkWait = 500ms;
-
-const std::string kCompactionMark = "rangewell/compacted";
 
 std::optional<etcd::Address> ParseAddress(const std::string& text) {
   const size_t colon = text.rfind(':');
@@ -32,9 +29,10 @@ std::optional<etcd::Address> ParseAddress(const std::string& text) {
 class Etcd final : public Backend {
  public:
   Etcd(const std::vector<etcd::Address>& members, Duration compaction_period)
-      : urgent_(members, kLongestUrgentWait), bulk_(members, kLongestBulkWait) {
-    asio::co_spawn(bulk_.worker.context(), CompactEvery(compaction_period), asio::detached);
-  }
+      : urgent_(members, kLongestUrgentWait),
+        bulk_(members, kLongestBulkWait),
+        space_(bulk_.worker.context(), bulk_.cluster, members, compaction_period) {}
+  ~Etcd() override { bulk_.worker.Stop(); }
 
   void Apply(Transaction transaction, Deadline deadline, std::function<void(Commit)> done) override {
     Lane& lane = transaction.urgent ? urgent_ : bulk_;
@@ -50,6 +48,8 @@ class Etcd final : public Backend {
       done(reply ? std::optional(std::move(reply->page)) : std::nullopt);
     });
   }
+
+  Space space() const override { return space_.space(); }
 
  private:
   struct Lane {
@@ -69,30 +69,9 @@ class Etcd final : public Backend {
     etcd::Cluster cluster;
   };
 
-  // etcd keeps every old value until it is told not to, and stops taking writes at 2 GB. Nothing here
-  // reads history, so any revision is safe to compact to.
-  //
-  // A compaction costs etcd a pass over every key, and those that are asked for meanwhile queue up without
-  // limit. So of all the servers only one compacts in a period: the first to find the mark a period old.
-  asio::awaitable<void> CompactEvery(Duration period) {
-    const auto call = [&](etcd::Request request) {
-      return bulk_.cluster.Call(std::move(request), std::chrono::steady_clock::now() + period);
-    };
-    const etcd::Request read_mark = etcd::ScanRequest({kCompactionMark, kCompactionMark + '\0'});
-    for (;;) {
-      const auto seen = co_await call(read_mark);
-      co_await etcd::Sleep(period);
-      if (!seen) continue;
-      const Page& page = seen->page;
-      const Transaction move_mark{.guards = {page.cells.empty() ? Cell{kCompactionMark} : page.cells.front()},
-                                  .writes = {{kCompactionMark, std::to_string(page.revision)}}};
-      const auto moved = co_await call(etcd::TransactionRequest(move_mark));
-      if (moved && moved->succeeded) co_await call(etcd::CompactionRequest(page.revision));
-    }
-  }
-
   Lane urgent_;
   Lane bulk_;
+  etcd::SpaceKeeper space_;
 };
 
 }  // namespace

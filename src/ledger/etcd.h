@@ -13,7 +13,7 @@ namespace rangewell::ledger {
 
 struct EtcdOptions {
   std::vector<std::string> members;  // HOST:PORT of each member's client URL.
-  // History older than one to two periods is discarded, for every user of the cluster.
+  // History is discarded this often, or sooner if etcd is filling up, for every user of the cluster.
   Duration compaction_period = 30s;
   access::CredentialsPtr credentials = nullptr;
 };

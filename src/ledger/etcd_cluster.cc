@@ -57,8 +57,6 @@ asio::awaitable<std::optional<Reply>> Cluster::Call(Request request, Deadline de
       term_ = exchange.reply->term;
       co_return std::move(exchange.reply);
     }
-    // Someone else has compacted further, which is no fault of the member.
-    if (exchange.error.find("has been compacted") != std::string::npos) break;
     if (!request.repeatable && SaysTooLarge(exchange.error)) co_return Reply{.too_large = true};
     if (!std::exchange(failing_, true)) spdlog::warn("etcd at {}: {}", member.name(), exchange.error);
     ProbeAll();

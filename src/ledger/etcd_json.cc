@@ -65,9 +65,13 @@ Request ScanRequest(const Scan& scan) {
   return {"/v3/kv/range", range.dump(), true};
 }
 
-Request CompactionRequest(uint64_t revision) {
-  return {"/v3/kv/compaction", json{{"revision", std::to_string(revision)}}.dump()};
+Request CompactionRequest(const std::string& revision) {
+  return {"/v3/kv/compaction", json{{"revision", revision}, {"physical", true}}.dump()};
 }
+
+Request StatusRequest() { return {"/v3/maintenance/status", "{}"}; }
+
+Request MetricsRequest() { return {"/metrics", ""}; }
 
 Request ProbeRequest() { return {"/v3/kv/range", ReadOfNothing().dump(), true}; }
 
@@ -79,6 +83,7 @@ std::optional<Reply> ParseReply(std::string_view body) {
     Reply reply{.term = Number(header.at("raft_term")),
                 .succeeded = answer.value("succeeded", false),
                 .page = {.more = answer.value("more", false), .revision = Number(header.at("revision"))}};
+    reply.bytes_in_use = Number(answer.value("dbSizeInUse", json("0")));
     if (const auto cells = answer.find("kvs"); cells != answer.end()) {
       for (const json& cell : *cells) {
         reply.page.cells.push_back({Decode(cell.at("key")), Decode(cell.value("value", json("")))});
@@ -88,6 +93,18 @@ std::optional<Reply> ParseReply(std::string_view body) {
   } catch (const std::exception&) {
     return std::nullopt;
   }
+}
+
+// Before etcd 3.6, its metrics are the only place where it shows its quota.
+std::optional<Reply> ParseMetrics(std::string_view body) {
+  constexpr std::string_view kName = "\netcd_server_quota_backend_bytes ";
+  const size_t found = body.find(kName);
+  if (found == std::string_view::npos) return std::nullopt;
+  body.remove_prefix(found + kName.size());
+  double quota = 0;
+  if (!absl::SimpleAtod(std::string(body.substr(0, body.find('\n'))), &quota)) return std::nullopt;
+  // A negative quota switches it off.
+  return Reply{.quota = quota >= 1 && quota < 1e18 ? static_cast<uint64_t>(quota) : Space::kDefaultQuota};
 }
 
 }  // namespace rangewell::ledger::etcd

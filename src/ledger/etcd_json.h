@@ -12,14 +12,16 @@ namespace rangewell::ledger::etcd {
 
 struct Request {
   std::string path;
-  std::string body;
+  std::string body;         // Empty for a GET.
   bool repeatable = false;  // It does no harm to send it twice.
 };
 
 Request TransactionRequest(const Transaction& transaction);
 Request ScanRequest(const Scan& scan);
-Request CompactionRequest(uint64_t revision);
-Request ProbeRequest();  // Only a member that is in touch with a quorum answers it.
+Request CompactionRequest(const std::string& revision);  // Answered when the compaction has ended.
+Request StatusRequest();
+Request MetricsRequest();  // Its answer is not JSON, and goes to ParseMetrics.
+Request ProbeRequest();    // Only a member that is in touch with a quorum answers it.
 
 // The answer to any of these. The fields that a request does not have stay as they are here.
 struct Reply {
@@ -27,9 +29,12 @@ struct Reply {
   bool succeeded = false;
   bool too_large = false;  // Of a transaction. Nothing else is then set.
   Page page;
+  uint64_t bytes_in_use = 0;
+  uint64_t quota = 0;
 };
 
-// Gives nothing unless `body` is a well-formed answer.
+// These give nothing unless `body` is a well-formed answer.
 std::optional<Reply> ParseReply(std::string_view body);
+std::optional<Reply> ParseMetrics(std::string_view body);
 
 }  // namespace rangewell::ledger::etcd

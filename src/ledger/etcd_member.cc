@@ -48,7 +48,9 @@ asio::awaitable<Exchange> Member::Call(const Request& request, Deadline deadline
   const auto connection = idle_.begin();
   busy_.splice(busy_.end(), idle_, connection);
 
-  http::request<http::string_body> message(http::verb::post, request.path, 11, request.body);
+  const bool get = request.body.empty();
+  http::request<http::string_body> message(get ? http::verb::get : http::verb::post, request.path, 11,
+                                           request.body);
   message.set(http::field::host, name());
   message.set("Grpc-Metadata-hasleader", "true");  // A member without a leader refuses, instead of waiting.
   message.prepare_payload();
@@ -65,7 +67,8 @@ asio::awaitable<Exchange> Member::Call(const Request& request, Deadline deadline
     } else {
       response = co_await Ask<boost::beast::tcp_stream>(*connection, message);
     }
-    if (response.result() == http::status::ok) exchange.reply = ParseReply(response.body());
+    if (response.result() == http::status::ok)
+      exchange.reply = get ? ParseMetrics(response.body()) : ParseReply(response.body());
     if (!exchange.reply) exchange.error = response.body().substr(0, 200);
     reusable = response.keep_alive();
   } catch (const boost::system::system_error& error) {

@@ -56,6 +56,19 @@ struct Page {
   uint64_t revision = 0;
 };
 
+// How full the ledger is, in bytes. It keeps the history of changes too, until that is compacted.
+struct Space {
+  static constexpr uint64_t kDefaultQuota = uint64_t{2} << 30;  // etcd's
+  // These are shares of the quota.
+  static constexpr double kCompactFrom = 0.7;
+  static constexpr double kNearlyFull = 0.95;
+
+  uint64_t quota = UINT64_MAX;  // Until it is known.
+  uint64_t used = 0;
+
+  double share_used() const { return static_cast<double>(used) / static_cast<double>(quota); }
+};
+
 // A Ledger belongs to one io::Loop. It is called on that loop, and runs each `done` there exactly once, no
 // later than the timeout and never from inside the call. Destroying it cancels the callbacks not yet run.
 // Calls in flight at the same time may take effect in any order.
@@ -65,6 +78,8 @@ class Ledger {
   virtual void Apply(Transaction transaction, Duration timeout, std::function<void(Commit)> done) = 0;
   // Gives no page if the ledger did not answer.
   virtual void Read(Scan scan, Duration timeout, std::function<void(std::optional<Page>)> done) = 0;
+  // As it was a moment ago.
+  virtual Space space() const = 0;
 };
 
 }  // namespace rangewell::ledger

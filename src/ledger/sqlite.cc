@@ -229,6 +229,9 @@ class Sqlite final : public Backend {
     });
   }
 
+  // The file has no limit and keeps no history. The quota is for the sake of the meta servers' memory.
+  Space space() const override { return {.quota = Space::kDefaultQuota}; }
+
  private:
   struct Lane {
     Connection connection;

@@ -7,7 +7,7 @@
 namespace rangewell::meta {
 
 Entry* Catalog::Find(std::string_view key) {
-  auto found = entries_.find(key);
+  auto found = entries_.find({StableHash(key), key});
   return found != entries_.end() ? found->second.get() : nullptr;
 }
 
@@ -23,23 +23,26 @@ Entry& Catalog::Add(const std::string& key, const wire::Record& record) {
   entry->serial = ++last_serial_;
   entry->size = record.size();
   entry->digest = record.digest();
-  entry->replicas = entry->wanted = static_cast<uint8_t>(record.replicas());
+  entry->replica_set.assign(record.replica_set().begin(), record.replica_set().end());
+  entry->replicas = static_cast<uint8_t>(entry->replica_set.size());
   entry->may_shed = record.may_shed();
-  auto [place, added] = entries_.try_emplace(entry->key, std::move(entry));
+  const std::string_view own_key = entry->key;
+  auto [place, added] = entries_.try_emplace({StableHash(key), own_key}, std::move(entry));
   RW_CHECK(added);
   return *place->second;
 }
 
-void Catalog::Erase(Entry& entry) { entries_.erase(entries_.find(entry.key)); }
+void Catalog::Erase(Entry& entry) { entries_.erase(entries_.find({StableHash(entry.key), entry.key})); }
 
 void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
   RW_CHECK(entry.phase != Entry::kRetiring || state == Copy::kGone);
   Copy& copy = entry.AddCopyOn(node);
-  if (copy.named()) copy.named_until = services_.loop.Now() + kLeaseWait;
+  if (copy.named() && entry.phase >= Entry::kLive) copy.named_until = services_.loop.Now() + kLeaseWait;
   // An earlier owner may have named any node, even one that lost the version and is only now given it again.
   copy.named_until = std::max(copy.named_until, InheritedLeasesEnd(entry));
   bool was_held = std::exchange(copy.state, state) == Copy::kHeld;
   if (state != Copy::kRelay) copy.depth = 0;
+  if (state != Copy::kAway) copy.unconfirmed = false;
   if (was_held == (state == Copy::kHeld)) return;
   copy.role = Copy::kKeeps;
   // The standby hears of a new entry when it goes live. If it names a holder too many, a reader tries the
@@ -48,9 +51,7 @@ void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
   if (entry.phase >= Entry::kLive) services_.feed.Changed(shard_, entry.key, urgent);
   if (was_held) return;
   entry.lost_since = kNever;
-  // Every other replica may have been evicted while this holder was away. A drain must still move this one.
-  entry.wanted = std::max<uint8_t>(entry.wanted, 1);
-  if (entry.Count(Copy::kHeld) >= entry.wanted) entry.unknown_holders = false;
+  copy.failed = false;
 }
 
 // Nodes evict what they store, which bounds the manifests that are in proportion to a replica. Any other is
@@ -131,21 +132,27 @@ wire::Order Catalog::OrderFor(wire::Order::Kind kind, const std::string& key, co
   return order;
 }
 
+wire::Order Catalog::OrderFor(wire::Order::Kind kind, const Entry& entry) {
+  wire::Order order = OrderFor(kind, entry.key, entry.version);
+  order.set_digest(entry.digest);
+  order.mutable_replica_set()->Assign(entry.replica_set.begin(), entry.replica_set.end());
+  return order;
+}
+
 void Catalog::Order(NodeId node, wire::Order order, OnVerdict on_verdict) {
-  RW_CHECK(attached(node));
+  RW_CHECK(services_.roster[node].up());
+  if (!on_verdict) return services_.roster.Send(services_.roster[node], std::move(order), {});
   const Entry* subject = Find(order.key(), wire::VersionOf(order.version()));
   auto answered = [this, key = order.key(), serial = subject != nullptr ? subject->serial : 0,
                    on_verdict = std::move(on_verdict)](wire::Verdict* verdict) {
     Entry* entry = Find(key);
-    if (on_verdict) on_verdict(entry != nullptr && entry->serial == serial ? entry : nullptr, verdict);
+    on_verdict(entry != nullptr && entry->serial == serial ? entry : nullptr, verdict);
   };
   services_.roster.Send(services_.roster[node], std::move(order), lifetime_.Guard(std::move(answered)));
 }
 
 void Catalog::Order(NodeId node, wire::Order::Kind kind, const Entry& entry, OnVerdict on_verdict) {
-  wire::Order order = OrderFor(kind, entry.key, entry.version);
-  order.set_digest(entry.digest);
-  Order(node, std::move(order), std::move(on_verdict));
+  Order(node, OrderFor(kind, entry), std::move(on_verdict));
 }
 
 size_t CountDomains(const std::vector<NodeInfo*>& nodes) {

@@ -1,10 +1,11 @@
 // One shard's entries, and the only code that changes which nodes its placements name.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <optional>
 #include <set>
 #include <string_view>
-#include <unordered_map>
 
 #include "meta/entry.h"
 #include "meta/services.h"
@@ -20,12 +21,16 @@ class Catalog {
   };
 
   Catalog(Services& services, uint32_t shard)
-      : services_(services), shard_(shard), taken_over_(services.loop.Now()) {}
+      : services_(services),
+        shard_(shard),
+        taken_over_(services.loop.Now()),
+        budget_(services.ledger, services.membership.map().shards_size()) {}
 
   Services& services() const { return services_; }
   uint32_t shard() const { return shard_; }
   Time taken_over() const { return taken_over_; }
   size_t size() const { return entries_.size(); }
+  RecordBudget& budget() { return budget_; }  // Of the entries that are live.
 
   Entry* Find(std::string_view key);
   Entry* Find(std::string_view key, const Version& version);
@@ -49,7 +54,8 @@ class Catalog {
   // The holders that are up, or if none is, those that a client might still reach.
   std::vector<NodeInfo*> Holders(const Entry& entry) const;
 
-  // A node is attached from its inventory until its stream closes. Only then can it be given orders.
+  // A node is attached from the end of its inventory until its stream closes. Only then are all its copies
+  // known.
   bool attached(NodeId node) const { return node < attached_.size() && attached_[node]; }
   bool ever_attached(NodeId node) const { return ever_attached_.contains(node); }
   void set_attached(NodeId node, bool attached);
@@ -60,12 +66,13 @@ class Catalog {
   // Until when a lease from an earlier owner could reach a copy that is not among the entry's `copies`.
   Time UnknownCopiesNamedUntil(const Entry& entry) const;
 
-  // `on_verdict` is given the entry that the order was about, if it is still there, and the verdict, if one
-  // came.
+  // The node is up. `on_verdict`, if there is one, is given the entry that the order was about, if it is
+  // still there, and the verdict, if one came.
   using OnVerdict = std::function<void(Entry*, wire::Verdict*)>;
   void Order(NodeId node, wire::Order order, OnVerdict on_verdict);
   void Order(NodeId node, wire::Order::Kind kind, const Entry& entry, OnVerdict on_verdict);
   static wire::Order OrderFor(wire::Order::Kind kind, const std::string& key, const Version& version);
+  static wire::Order OrderFor(wire::Order::Kind kind, const Entry& entry);
 
  private:
   bool HeardWithinALease(const NodeInfo& node) const;
@@ -75,7 +82,9 @@ class Catalog {
   Services& services_;
   const uint32_t shard_;
   const Time taken_over_;
-  std::unordered_map<std::string_view, std::unique_ptr<Entry>> entries_;
+  RecordBudget budget_;
+  // By the key's hash and then the key, so that a search seldom has to look at a key.
+  absl::btree_map<std::pair<uint64_t, std::string_view>, std::unique_ptr<Entry>> entries_;
   uint64_t last_serial_ = 0;
   std::vector<bool> attached_;
   std::set<NodeId> ever_attached_;

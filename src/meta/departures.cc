@@ -19,7 +19,7 @@ std::vector<NodeId> Departures::ReadyToLeave(const Entry& entry) const {
     one_keeps |= !node.draining() && copy.role == Copy::kKeeps;
   }
   bool safe = entry.phase == Entry::kLive && services_.membership.confirmed() &&
-              CountDomains(staying) >= entry.wanted && one_keeps;
+              CountDomains(staying) >= entry.wanted() && one_keeps;
   return safe ? leaving : std::vector<NodeId>();
 }
 

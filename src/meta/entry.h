@@ -9,6 +9,8 @@
 #include "base/budget.h"
 #include "base/fading_count.h"
 #include "base/manifest.h"
+#include "base/replica_set.h"
+#include "meta/record_budget.h"
 #include "meta/roster.h"
 
 namespace rangewell::meta {
@@ -34,6 +36,8 @@ struct Copy {
   NodeId node = 0;
   State state = kGone;
   Role role = kKeeps;
+  bool failed = false;       // Its node has said that it lost the replica, and not by eviction.
+  bool unconfirmed = false;  // The node's stream has closed, and no inventory has listed the copy since.
   bool drop_sent = false;
   bool vacating = false;  // Its node is draining, and has been told to drop it.
   uint16_t depth = 0;     // Of a relay, which is fed by `parent`.
@@ -65,17 +69,25 @@ struct Entry {
   Manifest::Ptr manifest;  // Null after a takeover, until a holder has been asked for it.
   Budget::Reservation manifest_charge;
   absl::InlinedVector<Copy, 2> copies;
+  ReplicaSet replica_set;
+  RecordBudget::Place in_budget;
   Time review_at = kNever;
   Time lost_since = kNever;
   Time may_grow_at = kLongAgo;  // For the sake of heat alone: see Relays.
   FadingCount lookups;
   Phase phase = kLive;
   uint8_t replicas = 0;          // As written.
-  uint8_t wanted = 0;            // Less those that were evicted, which are not made good.
   bool may_shed = false;         // Its put left the number of replicas to the pool.
   bool inherited = false;        // Earlier owners may have granted leases on it.
   bool unknown_holders = false;  // Inherited, and its holders have not all turned up.
   bool manifest_asked = false;
+  bool replica_set_known = true;     // False for an inherited entry, until a holder has reported.
+  bool holders_out_of_date = false;  // One of them may have another replica set.
+
+  // The replicas that were written, less those that were evicted, which are not made good.
+  size_t wanted() const { return replica_set.size(); }
+
+  const Copy* CopyOn(NodeId node) const { return const_cast<Entry*>(this)->CopyOn(node); }
 
   Copy* CopyOn(NodeId node) {
     auto found = std::ranges::find_if(copies, [&](const Copy& copy) { return copy.node == node; });

@@ -33,6 +33,8 @@ void Feed::Subscribe(Subscriber& subscriber, const wire::Sync& sync) {
   std::erase_if(subscriber.shards,
                 [&](const auto& shard) { return std::ranges::count(sync.shards(), shard.first) == 0; });
   for (uint32_t shard : sync.shards()) {
+    // The rest wait for a later call. Listing millions of keys at once would hold up this server's beats.
+    if (subscriber.queue.size() >= kChangesPerAnswer) return;
     if (subscriber.shards.contains(shard)) continue;
     auto keys = source_.keys(shard);
     if (!keys) continue;

@@ -58,7 +58,9 @@ void Membership::Beat() {
     revision_ = std::max(revision_, commit.revision);
     bool was_confirmed = confirmed();
     confirmed_until_ = std::max(confirmed_until_, sent + kConfirmedFor);
-    if (!was_confirmed) on_change_();
+    if (was_confirmed) return;
+    confirmed_since_ = loop_.Now();
+    on_change_();
   };
   ledger_.Apply(std::move(beat), kCallTimeout, lifetime_.Guard(landed));
 }

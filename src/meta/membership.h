@@ -31,6 +31,8 @@ class Membership {
   // While confirmed, no other server can have taken the shards that the map gives to this one.
   bool confirmed() const { return loop_.Now() < confirmed_until_; }
   Time confirmed_until() const { return confirmed_until_; }
+  // Since when it has been confirmed without a gap, or kNever if it is not confirmed.
+  Time confirmed_since() const { return confirmed() ? confirmed_since_ : kNever; }
 
   // True once the ledger has been away for longer than an election takes.
   bool ledger_lost() const;
@@ -83,6 +85,7 @@ class Membership {
   bool joined_ = false;
   uint64_t beats_ = 0;
   Histogram beat_waits_;
+  Time confirmed_since_ = kNever;
   Time confirmed_until_ = kLongAgo;
   std::map<uint32_t, uint64_t> released_;  // Shard to epoch.
   bool leaving_ = false;

@@ -1,77 +1,87 @@
 #include "meta/node_reports.h"
 
-#include <unordered_map>
-
-#include "base/ids.h"
 #include "wire/fields.h"
 
 namespace rangewell::meta {
 
-void NodeReports::TakeInventory(NodeId node, const wire::Inventory& inventory) {
-  auto& so_far = partial_inventories_[node];
-  so_far.insert(so_far.end(), inventory.items().begin(), inventory.items().end());
-  if (inventory.more()) return;
-  auto items = std::move(partial_inventories_.extract(node).mapped());
-  bool returned = catalog_.ever_attached(node);
-  catalog_.set_attached(node, true);
-
-  if (returned) {
-    std::unordered_map<Version, std::string_view, VersionHash> present;
-    for (const auto& item : items) {
-      if (item.state() != wire::Inventory::RELAY)
-        present.emplace(wire::VersionOf(item.version()), item.key());
-    }
-    catalog_.ForEach([&](Entry& entry) {
-      Copy* copy = entry.CopyOn(node);
-      if (copy == nullptr || copy->state == Copy::kGone) return;
-      const auto found = present.find(entry.version);
-      if (found == present.end() || found->second != entry.key) catalog_.Set(entry, node, Copy::kGone);
-      upkeep_.Review(entry);
-    });
-  }
-  for (const auto& item : items) TakeItem(node, item);
-  retirements_.AdvanceAll();
-}
-
 void NodeReports::TakeItem(NodeId node, const wire::Inventory::Item& item) {
-  Version version = wire::VersionOf(item.version());
+  reporting_.insert(node);
+  const Version version = wire::VersionOf(item.version());
   Entry* entry = catalog_.Find(item.key(), version);
   // Whatever its state, a lease from an earlier owner may name this copy, so a retirement must wait for it.
   if (entry != nullptr && entry->inherited && entry->CopyOn(node) == nullptr)
     catalog_.Set(*entry, node, Copy::kGone);
-  bool named = entry != nullptr && entry->phase != Entry::kRetiring;
-  if (item.state() == wire::Inventory::SEALED) {
-    // Its put may still be going on. If the ledger names it already, an owner died before publishing it.
-    if (named && entry->phase == Entry::kLive) puts_.Publish(*entry, node, [](bool) {});
-  } else if (named && item.state() == wire::Inventory::RELAY) {
-    if (entry->AddCopyOn(node).state != Copy::kGone) return;
-    catalog_.Set(*entry, node, Copy::kRelay);
-    entry->CopyOn(node)->parent = node;  // Not known, and it no longer matters.
-    entry->CopyOn(node)->depth = static_cast<uint16_t>(item.relay_depth());
-  } else if (named) {
-    catalog_.Set(*entry, node, Copy::kHeld);
-    entry->CopyOn(node)->role = Copy::kKeeps;  // A node forgets its spares before it sends an inventory.
-    if (entry->review_at > catalog_.services().loop.Now() + kPulseInterval) upkeep_.Review(*entry);
-  } else {
+  if (entry != nullptr && entry->phase != Entry::kRetiring) return TakeCopy(*entry, node, item);
+  // A sealed replica's put may still be going on.
+  if (item.state() == wire::Inventory::PUBLISHED || item.state() == wire::Inventory::RELAY)
     catalog_.Order(node, Catalog::OrderFor(wire::Order::DROP, item.key(), version), {});
+}
+
+void NodeReports::TakeCopy(Entry& entry, NodeId node, const wire::Inventory::Item& item) {
+  const Copy* known = entry.CopyOn(node);
+  const bool listed_already = known != nullptr && known->state != Copy::kGone && !known->unconfirmed;
+  // A writer can seal other bytes under the same key and version, and they say nothing about this object.
+  const bool of_live_object = entry.phase == Entry::kLive && item.digest() == entry.digest;
+  switch (item.state()) {
+    case wire::Inventory::PUBLISHED:
+      catalog_.Set(entry, node, Copy::kHeld);
+      entry.CopyOn(node)->role = Copy::kKeeps;  // A node forgets its spares before it sends an inventory.
+      ReplicaSets::TakeReport(entry, {item.replica_set().begin(), item.replica_set().end()});
+      break;
+    case wire::Inventory::SEALED:
+      if (!of_live_object) return;
+      // An owner died between the record and the publication.
+      catalog_.Set(entry, node, Copy::kRepairing);
+      puts_.Publish(entry, node, [](bool) {});
+      break;
+    case wire::Inventory::RELAY:
+      if (listed_already) return;
+      catalog_.Set(entry, node, Copy::kRelay);
+      entry.CopyOn(node)->parent = node;  // Not known, and it no longer matters.
+      entry.CopyOn(node)->depth = static_cast<uint16_t>(item.relay_depth());
+      return;
+    default:
+      if (of_live_object) entry.AddCopyOn(node).failed = !listed_already || known->state != Copy::kHeld;
   }
+  // After a takeover every entry has a review coming, which saves one for each of its holders.
+  if (entry.review_at > catalog_.services().loop.Now() + kPulseInterval) upkeep_.Review(entry);
+}
+
+void NodeReports::EndInventory(NodeId node) {
+  reporting_.insert(node);
+  catalog_.set_attached(node, true);
+  if (disconnected_.erase(node) > 0) {
+    catalog_.ForEach([&](Entry& entry) {
+      const Copy* copy = entry.CopyOn(node);
+      if (copy == nullptr) return;
+      if (copy->unconfirmed) catalog_.Set(entry, node, Copy::kGone);
+      upkeep_.Review(entry);
+    });
+  }
+  retirements_.AdvanceAll();
 }
 
 void NodeReports::TakeLoss(NodeId node, const wire::Losses::Loss& loss) {
-  Entry* entry =
-      catalog_.attached(node) ? catalog_.Find(loss.key(), wire::VersionOf(loss.version())) : nullptr;
+  Entry* entry = catalog_.Find(loss.key(), wire::VersionOf(loss.version()));
   Copy* copy = entry != nullptr ? entry->CopyOn(node) : nullptr;
   if (copy == nullptr || copy->state != (loss.relay() ? Copy::kRelay : Copy::kHeld)) return;
-  if (loss.evicted() && entry->Count(Copy::kHeld) <= entry->wanted) --entry->wanted;
+  copy->failed |= !loss.relay() && !loss.evicted();
   catalog_.Set(*entry, node, Copy::kGone);
+  // At once, because if the node went down before the review, its eviction would look like a failure.
+  upkeep_.replica_sets().Update(*entry);
   upkeep_.Review(*entry);
 }
 
 void NodeReports::NodeDown(NodeId node) {
-  partial_inventories_.erase(node);
-  if (!catalog_.attached(node)) return;
+  if (reporting_.erase(node) == 0) return;
   catalog_.set_attached(node, false);
-  ReviewCopiesOn(node);
+  disconnected_.insert(node);
+  catalog_.ForEach([&](Entry& entry) {
+    Copy* copy = entry.CopyOn(node);
+    if (copy == nullptr) return;
+    copy->unconfirmed = true;
+    upkeep_.Review(entry);
+  });
 }
 
 void NodeReports::ReviewCopiesOn(NodeId node) {

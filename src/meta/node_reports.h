@@ -1,9 +1,6 @@
 // Brings a shard's catalog into line with what nodes say that they hold, and with their silence.
 #pragma once
 
-#include <map>
-#include <vector>
-
 #include "meta/catalog.h"
 #include "meta/puts.h"
 #include "meta/retirements.h"
@@ -16,20 +13,24 @@ class NodeReports {
   NodeReports(Catalog& catalog, Retirements& retirements, Upkeep& upkeep, Puts& puts)
       : catalog_(catalog), retirements_(retirements), upkeep_(upkeep), puts_(puts) {}
 
-  // An inventory may come in several messages. The last one attaches the node.
-  void TakeInventory(NodeId node, const wire::Inventory& inventory);
+  // The items of an inventory take effect as they arrive, and losses may come between them. Its end attaches
+  // the node.
+  void TakeItem(NodeId node, const wire::Inventory::Item& item);
+  void EndInventory(NodeId node);
+
   void TakeLoss(NodeId node, const wire::Losses::Loss& loss);
   void NodeDown(NodeId node);
   void ReviewCopiesOn(NodeId node);
 
  private:
-  void TakeItem(NodeId node, const wire::Inventory::Item& item);
+  void TakeCopy(Entry& entry, NodeId node, const wire::Inventory::Item& item);
 
   Catalog& catalog_;
   Retirements& retirements_;
   Upkeep& upkeep_;
   Puts& puts_;
-  std::map<NodeId, std::vector<wire::Inventory::Item>> partial_inventories_;
+  std::set<NodeId> reporting_;     // Those that have sent an item or an inventory on their present stream.
+  std::set<NodeId> disconnected_;  // Those whose copies were marked unconfirmed, until their next inventory.
 };
 
 }  // namespace rangewell::meta

@@ -17,7 +17,13 @@ std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
   if (services_.records.full(key))
     return wire::VerdictMessage(wire::BUSY, "the ledger is behind with its writes");
   Entry* entry = catalog_.Find(key);
-  if (entry == nullptr) return std::nullopt;
+  if (entry == nullptr) {
+    if (catalog_.budget().Admits(key)) return std::nullopt;
+    EvictRecordsFor(key);
+    return wire::VerdictMessage(
+        wire::BUSY,
+        "the ledger is nearly full: put fewer objects a second, or raise etcd's --quota-backend-bytes");
+  }
   if (entry->phase != Entry::kLive)
     return wire::VerdictMessage(wire::RETRY, "the key is being written or removed");
   if (catalog_.StandingOf(*entry) == Catalog::Standing::kLost) {
@@ -32,6 +38,18 @@ std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
   wire::SetVersion(exists.mutable_verdict()->mutable_version(), entry->version);
   exists.mutable_verdict()->set_complete(CountDomains(holders) >= entry->replicas);
   return exists;
+}
+
+// Only a put evicts, so that no takeover or change of the quota costs an idle pool anything. It frees more
+// than it takes, so that records which are over their budget come back within it.
+void Puts::EvictRecordsFor(const std::string& key) {
+  for (uint64_t freed = 0; freed <= RecordBudget::CostOf(key, kMaxReplicas);) {
+    Entry* victim = catalog_.budget().Victim();
+    if (victim == nullptr) return;
+    freed += RecordBudget::CostOf(victim->key, victim->replicas);
+    ++services_.stats.record_evictions;
+    retirements_.Retire(*victim);
+  }
 }
 
 wire::Message Puts::Place(const wire::Place& place, const std::string& writer_host) {
@@ -119,7 +137,7 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, const Re
   wire::SetVersion(record.mutable_version(), wire::VersionOf(commit.version()));
   record.set_size(manifest->size());
   record.set_digest(manifest->Digest());
-  record.set_replicas(static_cast<uint32_t>(holders.size()));
+  for (NodeId node : holders) record.add_replica_set(services_.roster[node].incarnation());
   record.set_may_shed(!commit.exact_replicas());
   Entry& entry = catalog_.Add(commit.key(), record);
   entry.phase = Entry::kCommitting;
@@ -145,42 +163,54 @@ void Puts::Committed(Entry& entry, const std::vector<NodeId>& holders, const std
     size_t waiting;
     bool all_published = true;
   };
-  auto count = [this, &entry, holders, writer_host, respond,
+  auto count = [this, &entry, writer_host, respond,
                 tally = std::make_shared<Tally>(Tally{holders.size()})](bool published) {
     tally->all_published &= published;
     if (--tally->waiting > 0) return;
-    entry.phase = Entry::kLive;
-    catalog_.KeepManifest(entry, entry.manifest);
-    // A node that fell silent may have published its replica. If the put goes on to be acknowledged, that
-    // one can be the survivor.
-    for (NodeId node : holders) {
-      bool unheard = !catalog_.attached(node) && entry.CopyOn(node) == nullptr;
-      if (unheard && entry.Count(Copy::kHeld) > 0) catalog_.Set(entry, node, Copy::kRepairing);
-    }
-    services_.feed.Changed(catalog_.shard(), entry.key, /*urgent=*/true);
-    if (tally->all_published) upkeep_.spares().Published(entry, writer_host);
-    upkeep_.Review(entry);
-    if (!tally->all_published)
-      return respond(wire::VerdictMessage(wire::UNAVAILABLE, "a node lost its replica"));
-    // So that the object stays readable even if this server dies the next moment.
-    services_.feed.WhenMirrored(catalog_.shard(), [respond] { respond(wire::VerdictMessage(wire::OK)); });
+    tally->all_published ? Acknowledge(entry, writer_host, respond) : Abort(entry, respond);
   };
-  for (NodeId node : holders) Publish(entry, node, count);
+  for (NodeId node : holders) catalog_.attached(node) ? Publish(entry, node, count) : count(false);
+}
+
+void Puts::Acknowledge(Entry& entry, const std::string& writer_host, const Respond& respond) {
+  EvictRecordsFor(entry.key);
+  entry.phase = Entry::kLive;
+  catalog_.budget().Add(entry);
+  catalog_.KeepManifest(entry, entry.manifest);
+  services_.feed.Changed(catalog_.shard(), entry.key, /*urgent=*/true);
+  upkeep_.spares().Published(entry, writer_host);
+  upkeep_.Review(entry);
+  // So that the object stays readable even if this server dies the next moment.
+  services_.feed.WhenMirrored(catalog_.shard(), [respond] { respond(wire::VerdictMessage(wire::OK)); });
+}
+
+// The writer may have named a node that it never wrote to, so the missing replica is not repaired. No
+// placement has named this version, and so the writer can safely start again once the record is gone.
+void Puts::Abort(Entry& entry, const Respond& respond) {
+  for (const Copy& copy : entry.copies) catalog_.Set(entry, copy.node, Copy::kGone);
+  entry.phase = Entry::kLive;
+  catalog_.budget().Add(entry);
+  retirements_.Retire(entry, [respond] {
+    respond(wire::VerdictMessage(wire::MISS, "a node did not have its replica when it was to be published"));
+  });
 }
 
 void Puts::Publish(Entry& entry, NodeId node, std::function<void(bool)> done) {
-  if (!catalog_.attached(node)) return done(false);
   auto answered = [this, node, done = std::move(done),
                    drop = Catalog::OrderFor(wire::Order::DROP, entry.key, entry.version)](
                       Entry* published, wire::Verdict* verdict) {
     bool counts = Confirms(verdict) && published != nullptr && published->phase != Entry::kRetiring;
     if (counts) {
       catalog_.Set(*published, node, Copy::kHeld);
+      if (published->phase == Entry::kLive) upkeep_.Review(*published);
     } else if (Confirms(verdict)) {
       catalog_.Order(node, drop, {});  // It was retired meanwhile, without this copy.
     } else if (verdict != nullptr && published != nullptr) {
       Copy* copy = published->CopyOn(node);
-      if (copy != nullptr && copy->state == Copy::kRepairing) catalog_.Set(*published, node, Copy::kGone);
+      if (copy != nullptr && copy->state == Copy::kRepairing) {
+        copy->failed = true;  // It was sealed when the node listed it.
+        catalog_.Set(*published, node, Copy::kGone);
+      }
       upkeep_.Review(*published);
     }
     done(counts);

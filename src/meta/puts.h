@@ -21,9 +21,12 @@ class Puts {
 
  private:
   std::optional<wire::Message> ObstacleTo(const std::string& key);
+  void EvictRecordsFor(const std::string& key);
   wire::Message WhyTooFewNodes(const wire::Place& place, size_t replicas);
   void Committed(Entry& entry, const std::vector<NodeId>& holders, const std::string& writer_host,
                  const Respond& respond);
+  void Acknowledge(Entry& entry, const std::string& writer_host, const Respond& respond);
+  void Abort(Entry& entry, const Respond& respond);
 
   Catalog& catalog_;
   Retirements& retirements_;

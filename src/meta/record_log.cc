@@ -27,6 +27,8 @@ constexpr Duration kStalledAfter = 2 * kMostWriteTimeout;
 constexpr Duration kMostTimePerGroup = 3ms;
 constexpr Duration kConcurrencyRememberedFor = 250ms;
 constexpr Duration kLeisure = 100ms;
+// Puts are refused by then. But a deletion takes room too, until the next compaction.
+constexpr Duration kGapWhenNearlyFull = 1s;
 
 // Beats queue in the ledger behind every member's group. So when it is overloaded, groups shrink until they
 // land well within the time that a beat has.
@@ -107,6 +109,7 @@ void RecordLog::ScheduleGroup() {
   if (awaited_ > 0 && now - writers_overlapped_ < kConcurrencyRememberedFor)
     gap = std::min(usual_wait_, kMostTimePerGroup) * (member_count_ - 1);
   if (writes_.size() >= group_limit_ / 2) gap = 0s;
+  if (ledger_.space().share_used() >= ledger::Space::kNearlyFull) gap = kGapWhenNearlyFull;
   write_timer_->Set(std::max(now, group_started_ + gap), [this] { StartGroup(); });
 }
 

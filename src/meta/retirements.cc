@@ -18,6 +18,7 @@ void Retirements::Retire(Entry& entry, io::Callback done) {
   RW_CHECK(entry.phase == Entry::kLive);
   bool lost = catalog_.StandingOf(entry) == Catalog::Standing::kLost;
   entry.lost_since = lost ? catalog_.services().loop.Now() : kNever;
+  catalog_.budget().Remove(entry);
   entry.phase = Entry::kRetiring;
   for (const Copy& copy : entry.copies) catalog_.Set(entry, copy.node, Copy::kGone);
   catalog_.services().standby.Forget(catalog_.shard(), entry.key);

@@ -1,7 +1,6 @@
 #include "meta/roster.h"
 
 #include "base/ids.h"
-#include "base/limits.h"
 
 namespace rangewell::meta {
 namespace {
@@ -10,7 +9,21 @@ constexpr size_t kMaxNodes = 65536;
 
 }  // namespace
 
-bool Roster::young() const { return loop_.Now() < started_ + kSilenceLimit + kPulseInterval; }
+bool Roster::young() const { return loop_.Now() < started_ + kReconnectTime; }
+
+Duration Roster::LongestSilence() const {
+  const Time now = loop_.Now();
+  Time earliest = now;
+  for (const NodeInfo& node : nodes_) {
+    if (node.up()) earliest = std::min(earliest, node.channel->last_heard());
+  }
+  return now - earliest;
+}
+
+const NodeInfo* Roster::FindIncarnation(Incarnation incarnation) const {
+  const auto found = by_incarnation_.find(incarnation);
+  return found != by_incarnation_.end() ? &nodes_[found->second] : nullptr;
+}
 
 NodeInfo* Roster::Find(const std::string& address) {
   auto found = by_address_.find(address);
@@ -35,12 +48,17 @@ const std::vector<NodeInfo*>& Roster::OnHost(const std::string& host) const {
 }
 
 void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string& host) {
+  if (by_host_.empty()) connected_since_ = loop_.Now();
   node.channel = &channel;
   node.host = host;
   by_host_[host].push_back(&node);
 }
 
 void Roster::Pulsed(NodeInfo& node, wire::NodePulse pulse) {
+  if (pulse.incarnation() != node.incarnation()) {
+    by_incarnation_.erase(node.incarnation());
+    by_incarnation_[pulse.incarnation()] = node.id;
+  }
   pulse.set_address(node.address());
   node.pulse = std::move(pulse);
   node.assigned = 0;
@@ -65,10 +83,10 @@ void Roster::Send(NodeInfo& node, wire::Order order, NodeInfo::OnVerdict on_verd
     };
   }
   wire::Message message;
-  message.set_id(++last_order_);
+  message.set_id(on_verdict ? ++last_order_ : 0);
   *message.mutable_order() = std::move(order);
   node.channel->Send(message);
-  node.orders.emplace(message.id(), std::move(on_verdict));
+  if (on_verdict) node.orders.emplace(message.id(), std::move(on_verdict));
 }
 
 void Roster::Answered(NodeInfo& node, uint64_t order, wire::Verdict& verdict) {

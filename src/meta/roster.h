@@ -6,6 +6,8 @@
 #include <map>
 #include <unordered_map>
 
+#include "base/limits.h"
+#include "base/replica_set.h"
 #include "meta/pending_uses.h"
 #include "wire/channel.h"
 
@@ -34,9 +36,11 @@ struct NodeInfo {
   PendingUses pending_uses;
 
   bool up() const { return channel != nullptr; }
+  bool congested() const { return up() && channel->queued_bytes() > kMiB; }
   // Orders that readers cause, and can do without, are then not sent. Otherwise readers could fill the
   // stream, in either direction, until the pulses in it were late.
-  bool backlogged() const { return orders.size() >= 128 || channel->queued_bytes() > kMiB; }
+  bool backlogged() const { return orders.size() >= 128 || congested(); }
+  Incarnation incarnation() const { return pulse.incarnation(); }
   bool draining() const { return pulse.draining(); }
   const std::string& address() const { return pulse.address(); }
 };
@@ -45,11 +49,23 @@ class Roster {
  public:
   explicit Roster(io::Loop& loop) : loop_(loop), started_(loop.Now()) {}
 
+  // A healthy node may take this long to give up a dead stream to this server, and to open another.
+  static constexpr Duration kReconnectTime = kSilenceLimit + kPulseInterval;
+
   // Whether healthy nodes may still be waiting on a dead stream to an earlier run of this server.
   bool young() const;
 
   // When the first node was heard from, or kNever. Until then the nodes may not know of this server.
   Time found_at() const { return found_at_; }
+
+  // Since when some node or other has always been up, or kNever if none is.
+  Time connected_since() const { return by_host_.empty() ? kNever : connected_since_; }
+
+  // Of all the nodes that are up.
+  Duration LongestSilence() const;
+
+  // Null if the node has restarted since, or this server has never heard from it.
+  const NodeInfo* FindIncarnation(Incarnation incarnation) const;
 
   // Null if the address is unknown, or for Enrol, if there is no room for it.
   NodeInfo* Find(const std::string& address);
@@ -66,7 +82,7 @@ class Roster {
   void Pulsed(NodeInfo& node, wire::NodePulse pulse);
   void Disconnected(NodeInfo& node);
 
-  // The node is up.
+  // The node is up. It sends no verdict unless there is an `on_verdict`.
   void Send(NodeInfo& node, wire::Order order, NodeInfo::OnVerdict on_verdict);
   void Answered(NodeInfo& node, uint64_t order, wire::Verdict& verdict);
 
@@ -74,7 +90,9 @@ class Roster {
   io::Loop& loop_;
   const Time started_;
   Time found_at_ = kNever;
+  Time connected_since_ = kNever;
   std::deque<NodeInfo> nodes_;
+  std::unordered_map<Incarnation, NodeId> by_incarnation_;
   std::unordered_map<std::string, NodeId> by_address_;
   std::unordered_map<std::string, std::vector<NodeInfo*>> by_host_;  // Those that are up.
   uint64_t most_memory_ = 0;

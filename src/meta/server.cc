@@ -23,7 +23,7 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
     return Status(Code::kInvalid,
                   fmt::format("a pool has 1 to {} replicas and 1 to {} shards", kMaxReplicas, kMaxShards));
   }
-  std::unique_ptr<Server> server(new Server(loop, std::move(config)));
+  std::unique_ptr<Server> server(new Server(loop, ledger, std::move(config)));
   Server& self = *server;
   auto listener =
       loop.Listen(self.config_.listen, {&loop},
@@ -242,13 +242,24 @@ void Server::SendPulse(uint64_t peer) {
   for (const wire::Member& member : membership_->map().members()) {
     if (member.address() != address()) reply.add_metas(member.address());
   }
+  if (const NodeInfo* node = peers_.at(peer).node) {
+    for (uint32_t shard : shards_->ShardsOfferedTo(node->id)) reply.add_shards(shard);
+    reply.set_node_clock_ns(node->pulse.clock_ns());
+    // Any of the nodes may be the keeper of a spare. So the lease ends when the most silent one would count
+    // as down, whether or not the news of that gets through.
+    if (membership_->confirmed())
+      reply.set_spare_lease_us(
+          wire::ToMicros(std::max(kSilenceLimit - roster_.LongestSilence(), Duration())));
+  }
   Send(peer, 0, std::move(answer));
 }
 
 void Server::HandleReport(NodeInfo& node, wire::Message& message) {
   if (message.has_verdict()) roster_.Answered(node, message.id(), *message.mutable_verdict());
-  if (Shard* shard = message.has_inventory() ? shards_->Find(message.inventory().shard()) : nullptr) {
-    shard->TakeInventory(node.id, message.inventory());
+  if (message.has_inventory()) {
+    shards_->TakeInventory(node.id, message.inventory());
+    // It queues behind the orders that these items caused, so a node cannot cause them faster than it obeys.
+    node.channel->Send(wire::VerdictMessage(wire::OK));
   }
   for (const wire::Losses::Loss& loss : message.losses().losses()) {
     if (Shard* shard = shards_->ForKey(loss.key())) shard->TakeLoss(node.id, loss);

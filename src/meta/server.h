@@ -25,6 +25,7 @@ class Server {
 
   const std::string& address() const { return config_.advertise; }
   const Stats& stats() const { return stats_; }
+  ledger::Space ledger_space() const { return ledger_.space(); }
   const Membership& membership() const { return *membership_; }
   const std::deque<NodeInfo>& nodes() { return roster_.nodes(); }
   // The ledger takes no records from this server, although it takes its beats.
@@ -38,7 +39,8 @@ class Server {
     NodeInfo* node = nullptr;  // If this is a node's stream.
   };
 
-  Server(io::Loop& loop, Config config) : loop_(loop), config_(std::move(config)), roster_(loop) {}
+  Server(io::Loop& loop, const ledger::Ledger& ledger, Config config)
+      : loop_(loop), ledger_(ledger), config_(std::move(config)), roster_(loop) {}
 
   wire::Description DescribeAfresh();
   void FollowMap();
@@ -56,6 +58,7 @@ class Server {
   void Spread(const wire::Spread& spread, const std::string& reader_host, const Respond& respond);
 
   io::Loop& loop_;
+  const ledger::Ledger& ledger_;
   Config config_;
   Stats stats_;
   std::optional<wire::Door> door_;

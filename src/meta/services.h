@@ -17,6 +17,7 @@ namespace rangewell::meta {
 
 struct Services {
   io::Loop& loop;
+  const ledger::Ledger& ledger;
   Membership& membership;
   Roster& roster;
   RecordLog& records;

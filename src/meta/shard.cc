@@ -31,9 +31,8 @@ void Shard::Load(const RecordLoader::Records& records) {
   for (const auto& [key, record] : records.current) {
     Entry& entry = catalog_.Add(key, record);
     entry.inherited = entry.unknown_holders = true;
-    // Without this, replicas that were evicted would look lost to a failure, and be made again.
-    if (auto wanted = services_.standby.ReplicasWanted(catalog_.shard(), key, entry.version))
-      entry.wanted = *wanted;
+    entry.replica_set_known = false;
+    catalog_.budget().Add(entry);
     upkeep_.Review(entry, catalog_.taken_over() + kPulseInterval);
   }
   loaded_ = true;
@@ -57,10 +56,10 @@ void Shard::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_ho
   if (!services_.membership.confirmed()) return Refuse(placement, wire::RETRY, "its owner is not confirmed");
   if (standing == Catalog::Standing::kLost) {
     return Refuse(placement, wire::MISS,
-                  entry == nullptr     ? "it was never stored, or has been removed or evicted"
-                  : !acknowledged      ? "it is still being written"
-                  : entry->wanted == 0 ? "it was evicted"
-                                       : "every node that held it has failed or evicted it");
+                  entry == nullptr       ? "it was never stored, or has been removed or evicted"
+                  : !acknowledged        ? "it is still being written"
+                  : entry->wanted() == 0 ? "it was evicted"
+                                         : "every node that held it has failed or evicted it");
   }
   if (entry->phase == Entry::kRetiring) return Refuse(placement, wire::UNAVAILABLE, "it is being removed");
   if (services_.loop.Now() < catalog_.taken_over() + kPulseInterval || !HeardFromAllNodes() ||
@@ -81,6 +80,7 @@ void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::stri
   // ends.
   Duration lease = std::min(kLease, services_.membership.confirmed_until() + kLease - services_.loop.Now());
   if (lease <= 0s) return Refuse(placement, wire::RETRY, "its owner is not confirmed");
+  RecordBudget::NoteUse(entry);
   placement.set_answer(wire::OK);
   placement.set_lease_us(wire::ToMicros(lease));
   placement.set_latest(services_.membership.confirmed());
@@ -91,7 +91,7 @@ void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::stri
   placement.set_holders_down(!holders.front()->up());
   for (const NodeInfo* relay : relays_.Offer(entry, reader_host)) placement.add_relays(relay->address());
   const size_t unheard = entry.Count(Copy::kHeld) + entry.Count(Copy::kAway) - holders.size();
-  placement.set_more_holders(holders.size() < entry.wanted && (unheard > 0 || entry.unknown_holders));
+  placement.set_more_holders(holders.size() < entry.wanted() && (unheard > 0 || entry.unknown_holders));
   placement.set_relay_count(static_cast<uint32_t>(entry.Count(Copy::kRelay)));
   placement.set_demand(relays_.NoteLookup(entry));
   if (!with_manifest || wire::VersionOf(wanted.known()) == entry.version) return;
@@ -164,8 +164,9 @@ void Shard::TakeUse(NodeId node, const wire::Uses::Use& use) {
 }
 
 void Shard::Touch(const wire::Touch::Key& touched) {
-  const Entry* entry = catalog_.Find(touched.key());
+  Entry* entry = catalog_.Find(touched.key());
   if (entry == nullptr) return;
+  RecordBudget::NoteUse(*entry);
   for (NodeInfo* holder : catalog_.Holders(*entry)) {
     if (holder->up()) holder->pending_uses.Add(entry->version, 0, touched.followers());
   }
@@ -183,7 +184,7 @@ void Shard::Describe(const std::string& key, wire::Changes::Change& change) {
   if (entry == nullptr || entry->phase != Entry::kLive) return;
   wire::SetVersion(change.mutable_version(), entry->version);
   change.set_digest(entry->digest);
-  change.set_wanted(entry->wanted);
+  change.set_wanted(static_cast<uint32_t>(entry->wanted()));
   for (const Copy& copy : entry->copies) {
     if (copy.state == Copy::kHeld) change.add_holders(services_.roster[copy.node].address());
   }

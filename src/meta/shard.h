@@ -44,9 +44,10 @@ class Shard {
   }
   void Remove(const wire::Remove& remove, const Respond& respond);
 
-  void TakeInventory(NodeId node, const wire::Inventory& inventory) {
-    if (loaded_ && inventory.epoch() == epoch_) reports_.TakeInventory(node, inventory);
-  }
+  // These two are called only while the shard is loaded.
+  void TakeItem(NodeId node, const wire::Inventory::Item& item) { reports_.TakeItem(node, item); }
+  void EndInventory(NodeId node) { reports_.EndInventory(node); }
+
   void TakeLoss(NodeId node, const wire::Losses::Loss& loss) { reports_.TakeLoss(node, loss); }
   void NodeDown(NodeId node) { reports_.NodeDown(node); }
   void ReviewCopiesOn(NodeId node) { reports_.ReviewCopiesOn(node); }

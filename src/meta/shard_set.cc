@@ -59,9 +59,9 @@ void ShardSet::FollowMap() {
     loader_ = std::make_unique<RecordLoader>(loop_, ledger_, map.pool_id());
     registry_ = std::make_unique<NodeRegistry>(roster_, *records_, member_, [this] { AttachSoon(0s); });
     registries_ = std::make_unique<RegistryReader>(loop_, ledger_, membership_, *records_);
-    services_ =
-        std::make_unique<Services>(Services{loop_, membership_, roster_, *records_, *loader_, *registries_,
-                                            feed_, standby_, stats_, default_replicas_, shedding_});
+    services_ = std::make_unique<Services>(Services{loop_, ledger_, membership_, roster_, *records_, *loader_,
+                                                    *registries_, feed_, standby_, stats_, default_replicas_,
+                                                    shedding_});
     UnregisterDepartedNodes();
   }
   const bool joined = wire::FindMember(map, member_) != nullptr;
@@ -170,6 +170,30 @@ void ShardSet::Lookup(const wire::Lookup::Key& wanted, const std::string& reader
 }
 
 void ShardSet::NodeUp() { AttachSoon(0s); }
+
+void ShardSet::TakeInventory(NodeId node, const wire::Inventory& inventory) {
+  std::map<uint32_t, Shard*> listed;
+  for (const wire::Attach::Shard& asked : inventory.shards()) {
+    Shard* shard = Find(asked.index());
+    if (shard != nullptr && shard->loaded() && shard->epoch() == asked.epoch()) listed[asked.index()] = shard;
+  }
+  if (listed.empty()) return;
+  for (const wire::Inventory::Item& item : inventory.items()) {
+    const auto found = listed.find(ShardOf(StableHash(item.key()), slots_.size()));
+    if (found != listed.end()) found->second->TakeItem(node, item);
+  }
+  if (inventory.more()) return;
+  for (const auto& [index, shard] : listed) shard->EndInventory(node);
+}
+
+std::vector<uint32_t> ShardSet::ShardsOfferedTo(NodeId node) const {
+  std::vector<uint32_t> shards;
+  for (uint32_t index = 0; index < slots_.size(); ++index) {
+    const std::vector<bool>& sent = slots_[index].attach_sent;
+    if (node < sent.size() && sent[node]) shards.push_back(index);
+  }
+  return shards;
+}
 
 void ShardSet::NodeDown(NodeId node) {
   for (Slot& slot : slots_) {

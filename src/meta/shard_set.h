@@ -32,6 +32,9 @@ class ShardSet {
               wire::Placement& placement);
 
   void NodeUp();
+  void TakeInventory(NodeId node, const wire::Inventory& inventory);
+  // The shards that the node has been asked to attach on its present stream, and that are still owned here.
+  std::vector<uint32_t> ShardsOfferedTo(NodeId node) const;
   void NodeDown(NodeId node);
   Feed& feed() { return feed_; }
   bool records_stalled() const { return membership_.confirmed() && records_ && records_->stalled(); }

@@ -106,12 +106,6 @@ void Standby::Apply(uint64_t owner, wire::Changes& changes, Time asked) {
   }
 }
 
-const wire::Changes::Change* Standby::Find(uint32_t shard, const std::string& key) const {
-  if (shard >= mirrors_.size()) return nullptr;
-  auto found = mirrors_[shard].entries.find(key);
-  return found != mirrors_[shard].entries.end() ? &found->second : nullptr;
-}
-
 bool Standby::Lookup(uint32_t shard, const std::string& key, wire::Placement& placement) const {
   if (shard < mirrors_.size() && Grant(mirrors_[shard], key, placement)) return true;
   auto kept = handed_over_.find(shard);
@@ -135,13 +129,6 @@ bool Standby::Grant(const Mirror& mirror, const std::string& key, wire::Placemen
   *placement.mutable_holders() = entry->holders();
   placement.set_more_holders(static_cast<uint32_t>(entry->holders_size()) < entry->wanted());
   return true;
-}
-
-std::optional<uint8_t> Standby::ReplicasWanted(uint32_t shard, const std::string& key,
-                                               const Version& version) const {
-  const wire::Changes::Change* entry = Find(shard, key);
-  if (entry == nullptr || wire::VersionOf(entry->version()) != version) return std::nullopt;
-  return static_cast<uint8_t>(entry->wanted());
 }
 
 }  // namespace rangewell::meta

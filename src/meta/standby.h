@@ -3,7 +3,6 @@
 
 #include <map>
 #include <optional>
-#include <unordered_map>
 
 #include "meta/membership.h"
 #include "wire/caller.h"
@@ -28,7 +27,7 @@ class Standby {
   // Keeps what this server knew of a shard that it is handing over, for clients that cannot reach the new
   // owner yet. That is safe until `good_until`, a lease from now at most, since the new owner allows for such
   // leases.
-  using Entries = std::unordered_map<std::string, wire::Changes::Change>;
+  using Entries = std::map<std::string, wire::Changes::Change>;
   void KeepHandedOver(uint32_t shard, Entries entries, Time good_until);
 
   // A mirror can outlive the objects in it. No read of them can succeed, but a stat would still describe
@@ -38,8 +37,6 @@ class Standby {
 
   // False if it has nothing to offer. `placement` then keeps its answer, and may gain `absent_from_mirror`.
   bool Lookup(uint32_t shard, const std::string& key, wire::Placement& placement) const;
-
-  std::optional<uint8_t> ReplicasWanted(uint32_t shard, const std::string& key, const Version& version) const;
 
  private:
   struct Mirror {
@@ -53,7 +50,6 @@ class Standby {
     std::unique_ptr<io::Timer> retry;
   };
 
-  const wire::Changes::Change* Find(uint32_t shard, const std::string& key) const;
   bool Grant(const Mirror& mirror, const std::string& key, wire::Placement& placement) const;
   void Ask(uint64_t owner);
   void Apply(uint64_t owner, wire::Changes& changes, Time asked);

@@ -14,6 +14,7 @@ struct Stats {
   uint64_t standby_answers = 0;
   uint64_t commits = 0;
   uint64_t retirements = 0;
+  uint64_t record_evictions = 0;  // Objects retired to make room in the ledger.
   uint64_t repairs = 0;
   uint64_t relays = 0;
   uint64_t denials = 0;      // Calls.

@@ -1,6 +1,5 @@
 #include "meta/upkeep.h"
 
-#include "base/ids.h"
 #include "base/limits.h"
 #include "meta/placement.h"
 
@@ -19,12 +18,14 @@ constexpr Duration kRetryRepairAfter = 500ms;
 constexpr int kMaxRepairsPerNode = 64;
 constexpr Duration kKeepLostRecordFor = 10min;
 constexpr int kReviewsPerTurn = 64;
+// A takeover leads to orders for every object, which must not be queued faster than the nodes take them.
+constexpr Duration kRetryCongestedAfter = 100ms;
 
 // When the entry's replica on `node`, which is down, stops counting.
 Time GraceEnds(const Entry& entry, const NodeInfo& node) {
   const auto replicas = static_cast<int64_t>(std::min<uint64_t>(node.pulse.replicas(), UINT32_MAX));
   const Duration scatter = std::min(kMostScatter, kScatterPerReplica * replicas);
-  return node.down_since + kGrace + Duration(VersionHash()(entry.version) % (scatter.count() + 1));
+  return node.down_since + kGrace + Duration(entry.version.low % (scatter.count() + 1));
 }
 
 }  // namespace
@@ -33,6 +34,7 @@ Upkeep::Upkeep(Catalog& catalog, Retirements& retirements)
     : catalog_(catalog),
       retirements_(retirements),
       services_(catalog.services()),
+      replica_sets_(catalog),
       departures_(catalog, [this](Entry& entry, Time when) { Review(entry, when); }),
       spares_(catalog, [this](Entry& entry) { Review(entry); }),
       timer_(services_.loop.NewTimer()) {}
@@ -55,7 +57,13 @@ void Upkeep::ReviewDue() {
     if (entry == nullptr || entry->review_at != when) continue;
     entry->review_at = kNever;
     if (entry->phase != Entry::kLive) continue;
+    if (std::ranges::any_of(entry->copies,
+                            [&](const Copy& copy) { return services_.roster[copy.node].congested(); })) {
+      Review(*entry, now + kRetryCongestedAfter);
+      continue;
+    }
     Time next = NoteAbsences(*entry);
+    replica_sets_.Update(*entry);
     switch (catalog_.StandingOf(*entry)) {
       case Catalog::Standing::kReadable:
         next = std::min({next, spares_.Review(*entry), Repair(*entry)});
@@ -79,6 +87,8 @@ Time Upkeep::NoteAbsences(Entry& entry) {
   for (const Copy& copy : entry.copies) {
     const NodeInfo& node = services_.roster[copy.node];
     if (copy.state == Copy::kRelay && !node.up()) catalog_.Set(entry, copy.node, Copy::kGone);
+    // Its inventory is still on the way.
+    if (node.up() && !catalog_.attached(node.id)) next = std::min(next, now + kPulseInterval);
     if (!copy.expected() || node.up()) continue;
     if (now >= node.down_since + kLease) {
       catalog_.Set(entry, copy.node, Copy::kAway);
@@ -87,7 +97,9 @@ Time Upkeep::NoteAbsences(Entry& entry) {
       next = std::min(next, now < grace_ends ? grace_ends : node.down_since + kLease);
     }
   }
-  auto forgotten = [&](const Copy& copy) { return copy.state == Copy::kGone && copy.named_until <= now; };
+  auto forgotten = [&](const Copy& copy) {
+    return copy.state == Copy::kGone && !copy.failed && copy.named_until <= now;
+  };
   entry.copies.erase(std::ranges::remove_if(entry.copies, forgotten).begin(), entry.copies.end());
   return next;
 }
@@ -103,11 +115,32 @@ std::vector<NodeInfo*> Upkeep::Counted(const Entry& entry) const {
   return counted;
 }
 
+// A server that has been paused or cut off finds that every node is silent. So silence says something about a
+// node only once this server has been in touch with the ledger and with other nodes for a while.
+Time Upkeep::SilenceCountsFrom() const {
+  const Time in_touch_since =
+      std::max(services_.membership.confirmed_since(), services_.roster.connected_since());
+  return std::min(in_touch_since, services_.loop.Now()) + Roster::kReconnectTime;
+}
+
+// When the members of the replica set that have shown no inventory may be taken to have failed.
+Time Upkeep::FailuresCertainAt(const Entry& entry) const {
+  Time certain = entry.unknown_holders ? catalog_.taken_over() + kGrace : kLongAgo;
+  for (Incarnation member : entry.replica_set) {
+    const NodeInfo* node = services_.roster.FindIncarnation(member);
+    if (node != nullptr && catalog_.attached(node->id)) continue;
+    certain = std::max(certain, SilenceCountsFrom());
+    if (node != nullptr)
+      certain = std::max(certain, (node->up() ? services_.loop.Now() : node->down_since) + kGrace);
+  }
+  return certain;
+}
+
 Time Upkeep::Repair(Entry& entry) {
   Time now = services_.loop.Now();
   std::vector<NodeInfo*> counted = Counted(entry);
-  if (CountDomains(counted) >= entry.wanted) return departures_.Vacate(entry);
-  wire::Order order = Catalog::OrderFor(wire::Order::REPAIR, entry.key, entry.version);
+  if (CountDomains(counted) >= entry.wanted()) return departures_.Vacate(entry);
+  wire::Order order = Catalog::OrderFor(wire::Order::REPAIR, entry);
   // A draining node is the last resort, or its link would carry the whole drain.
   for (bool draining : {false, true}) {
     for (const NodeInfo* holder : catalog_.Holders(entry)) {
@@ -117,7 +150,7 @@ Time Upkeep::Repair(Entry& entry) {
   }
   // With no source, the return of a holder brings the entry back here.
   if (order.sources().empty()) return kNever;
-  if (entry.unknown_holders && now < catalog_.taken_over() + kGrace) return catalog_.taken_over() + kGrace;
+  if (const Time certain = FailuresCertainAt(entry); now < certain) return std::min(certain, now + kGrace);
   if (!services_.membership.confirmed()) return now + kRetryRepairAfter;
 
   auto allowed = [&](const NodeInfo& node) {
@@ -129,7 +162,6 @@ Time Upkeep::Repair(Entry& entry) {
   if (targets.empty()) return now + kRetryRepairAfter * (50 + services_.loop.Random() % 100) / 100;
   NodeInfo& target = *targets.front();
   catalog_.Set(entry, target.id, Copy::kRepairing);
-  order.set_digest(entry.digest);
   catalog_.Order(target.id, std::move(order),
                  [this, node = target.id](Entry* repaired, wire::Verdict* verdict) {
                    if (repaired == nullptr || repaired->phase != Entry::kLive)
@@ -141,6 +173,7 @@ Time Upkeep::Repair(Entry& entry) {
                    if (made || (copy != nullptr && copy->state == Copy::kRepairing)) {
                      catalog_.Set(*repaired, node, made ? Copy::kHeld : Copy::kGone);
                    }
+                   repaired->holders_out_of_date |= made;  // The set may have changed since the order.
                    services_.stats.repairs += made ? 1 : 0;
                    Review(*repaired, services_.loop.Now() + (made ? 0s : kRetryRepairAfter));
                  });
@@ -153,7 +186,7 @@ Time Upkeep::TidyAway(Entry& entry) {
   catalog_.KeepManifest(entry, nullptr);
   entry.manifest_asked = false;
   bool may_return = entry.unknown_holders || entry.Count(Copy::kAway) > 0;
-  Time due = std::max(entry.lost_since + (may_return ? kKeepLostRecordFor : 0s),
+  Time due = std::max(may_return ? std::max(entry.lost_since + kKeepLostRecordFor, SilenceCountsFrom()) : now,
                       catalog_.UnknownCopiesNamedUntil(entry));
   if (now < due) return due;
   if (!services_.membership.confirmed()) return now + kGrace;
@@ -166,12 +199,12 @@ bool Upkeep::UnderReplicated(const Entry& entry) const {
   size_t up = std::ranges::count_if(entry.copies, [&](const Copy& copy) {
     return copy.state == Copy::kHeld && services_.roster[copy.node].up();
   });
-  return up > 0 && up < entry.wanted;
+  return up > 0 && up < entry.wanted();
 }
 
 bool Upkeep::Stranded(const Entry& entry) const {
   std::vector<NodeInfo*> counted = Counted(entry);
-  if (entry.phase != Entry::kLive || CountDomains(counted) >= entry.wanted) return false;
+  if (entry.phase != Entry::kLive || CountDomains(counted) >= entry.wanted()) return false;
   return std::ranges::none_of(services_.roster.nodes(), [&](const NodeInfo& node) {
     auto beside = [&](const NodeInfo* other) { return other->pulse.domain() == node.pulse.domain(); };
     return CanTake(node, entry.size) && std::ranges::none_of(counted, beside);

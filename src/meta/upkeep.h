@@ -6,6 +6,7 @@
 
 #include "meta/catalog.h"
 #include "meta/departures.h"
+#include "meta/replica_sets.h"
 #include "meta/retirements.h"
 #include "meta/spares.h"
 
@@ -24,11 +25,14 @@ class Upkeep {
   // Whether it needs another replica before one can leave a draining node, and no node could take that.
   bool Stranded(const Entry& entry) const;
 
+  ReplicaSets& replica_sets() { return replica_sets_; }
   Spares& spares() { return spares_; }
 
  private:
   void ReviewDue();
   Time NoteAbsences(Entry& entry);
+  Time SilenceCountsFrom() const;
+  Time FailuresCertainAt(const Entry& entry) const;
   Time Repair(Entry& entry);
   Time TidyAway(Entry& entry);
   std::vector<NodeInfo*> Counted(const Entry& entry) const;
@@ -36,6 +40,7 @@ class Upkeep {
   Catalog& catalog_;
   Retirements& retirements_;
   Services& services_;
+  ReplicaSets replica_sets_;
   Departures departures_;
   Spares spares_;
   std::set<std::pair<Time, std::string>> agenda_;

@@ -50,6 +50,10 @@ Response Scrape(meta::Server& server) {
                 membership.confirmed());
   metrics.Gauge("records_stalled", "1 while the ledger takes this server's beats but not its records.",
                 server.records_stalled());
+  metrics.Gauge("ledger_used_share", "How much of etcd's quota is in use. Puts are refused from 0.75 to 0.9.",
+                server.ledger_space().share_used());
+  metrics.Counter("record_evictions_total",
+                  "Objects evicted because the ledger had no room for more records.", stats.record_evictions);
   metrics.Gauge("members", "Meta servers in the pool.", membership.map().members_size());
   metrics.Gauge("pool_shards", "Shards in the pool.", membership.map().shards_size());
   metrics.Gauge("ownerless_shards", "Shards in the pool that have no owner.", shards.ownerless);

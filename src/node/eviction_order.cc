@@ -80,8 +80,8 @@ void EvictionOrder::RequeueSpare(Entry& entry) {
   entry.among_spares_ = spares_.insert(spares_.end(), std::move(place));
 }
 
-std::optional<Version> EvictionOrder::Choose(const IsPinned& pinned, Time now) {
-  Entry* victim = ChooseSpare(pinned, now);
+std::optional<Version> EvictionOrder::Choose(const IsPinned& pinned, bool spares_first, Time now) {
+  Entry* victim = spares_first ? ChooseSpare(pinned, now) : nullptr;
   if (victim == nullptr) victim = ChooseLeastRecent(pinned, now);
   return victim != nullptr ? std::optional(victim->version_) : std::nullopt;
 }

@@ -51,7 +51,7 @@ class EvictionOrder {
   void SetSpare(Entry& entry, bool spare);
 
   // The next to go, which the caller removes. Nothing if all are pinned.
-  std::optional<Version> Choose(const IsPinned& pinned, Time now);
+  std::optional<Version> Choose(const IsPinned& pinned, bool spares_first, Time now);
 
   size_t size() const { return all_.size(); }
   uint64_t written() const { return written_; }

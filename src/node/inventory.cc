@@ -1,45 +1,84 @@
 #include "node/inventory.h"
 
+#include "base/limits.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
+namespace {
 
-void SendInventories(Store& store, size_t shard_count, const std::map<uint32_t, uint64_t>& epochs,
-                     wire::Channel& owner) {
-  std::vector<std::unique_ptr<wire::Message>> messages(shard_count);
-  for (const auto& [shard, epoch] : epochs) {
-    messages[shard] = std::make_unique<wire::Message>();
-    messages[shard]->mutable_inventory()->set_shard(shard);
-    messages[shard]->mutable_inventory()->set_epoch(epoch);
+constexpr size_t kReplicasPerMessage = 1024;
+// The last message of a pass also has the failures and the relays.
+static_assert(kReplicasPerMessage + Store::kFailuresRemembered + RelayShelf::kMaxRelays <=
+              kMaxItemsPerReport);
+
+wire::Inventory::Item& AddItem(wire::Inventory& inventory, const std::string& key, const Version& version,
+                               wire::Inventory::State state) {
+  wire::Inventory::Item& item = *inventory.add_items();
+  item.set_key(key);
+  wire::SetVersion(item.mutable_version(), version);
+  item.set_state(state);
+  return item;
+}
+
+}  // namespace
+
+std::optional<wire::Message> InventoryStream::Add(const std::map<uint32_t, uint64_t>& epochs, Store& store,
+                                                  size_t shard_count) {
+  for (const auto& [shard, epoch] : epochs) waiting_[shard] = epoch;
+  return unanswered_ ? std::nullopt : Next(store, shard_count);
+}
+
+std::optional<wire::Message> InventoryStream::Answered(Store& store, size_t shard_count) {
+  unanswered_ = false;
+  return Next(store, shard_count);
+}
+
+std::optional<wire::Message> InventoryStream::Next(Store& store, size_t shard_count) {
+  if (listing_.empty()) {
+    if (waiting_.empty()) return std::nullopt;
+    listing_.swap(waiting_);
+    resume_at_ = {};
   }
-  auto message_for = [&](uint64_t key_hash) { return messages[ShardOf(key_hash, messages.size())].get(); };
-  for (const Holding& holding : store.List([&](uint64_t hash) { return message_for(hash) != nullptr; })) {
-    if (holding.stage == Stage::kFilling) continue;  // A writer's, and not yet any owner's concern.
-    wire::Message& message = *message_for(holding.key_hash);
-    wire::Inventory& inventory = *message.mutable_inventory();
-    wire::Inventory::Item& item = *inventory.add_items();
-    item.set_key(holding.key);
-    wire::SetVersion(item.mutable_version(), holding.version);
-    item.set_state(holding.stage == Stage::kPublished ? wire::Inventory::PUBLISHED : wire::Inventory::SEALED);
-    if (inventory.items_size() == kMaxItemsPerReport) {
-      inventory.set_more(true);
-      owner.Send(message);
-      inventory.clear_items();
-      inventory.set_more(false);
+  wire::Message message;
+  wire::Inventory& inventory = *message.mutable_inventory();
+  for (const auto& [index, epoch] : listing_) {
+    wire::Attach::Shard& shard = *inventory.add_shards();
+    shard.set_index(index);
+    shard.set_epoch(epoch);
+  }
+  const auto asked_for = [&](uint64_t key_hash) { return listing_.contains(ShardOf(key_hash, shard_count)); };
+
+  std::vector<Holding> holdings = store.List(resume_at_, kReplicasPerMessage + 1);
+  inventory.set_more(holdings.size() > kReplicasPerMessage);
+  if (inventory.more()) {
+    resume_at_ = holdings.back().version;
+    holdings.pop_back();
+  }
+  for (const Holding& holding : holdings) {
+    // A replica that is being filled is its writer's, and not yet any owner's concern.
+    if (!asked_for(holding.key_hash) || holding.stage == Stage::kFilling) continue;
+    if (holding.stage == Stage::kSealed) {
+      AddItem(inventory, holding.key, holding.version, wire::Inventory::SEALED).set_digest(holding.digest);
+    } else {
+      AddItem(inventory, holding.key, holding.version, wire::Inventory::PUBLISHED)
+          .mutable_replica_set()
+          ->Assign(holding.replica_set.begin(), holding.replica_set.end());
     }
   }
+  unanswered_ = true;
+  if (inventory.more()) return message;
+
+  for (const Holding& failure : store.RecentFailures()) {
+    if (asked_for(failure.key_hash))
+      AddItem(inventory, failure.key, failure.version, wire::Inventory::FAILED).set_digest(failure.digest);
+  }
   for (const auto& relay : store.relays().List()) {
-    wire::Message* message = message_for(StableHash(relay->terms().key));
-    if (message == nullptr) continue;
-    wire::Inventory::Item& item = *message->mutable_inventory()->add_items();
-    item.set_key(relay->terms().key);
-    wire::SetVersion(item.mutable_version(), relay->terms().version);
-    item.set_state(wire::Inventory::RELAY);
-    item.set_relay_depth(relay->terms().depth);
+    const auto& terms = relay->terms();
+    if (asked_for(StableHash(terms.key)))
+      AddItem(inventory, terms.key, terms.version, wire::Inventory::RELAY).set_relay_depth(terms.depth);
   }
-  for (const auto& message : messages) {
-    if (message) owner.Send(*message);
-  }
+  listing_.clear();
+  return message;
 }
 
 }  // namespace rangewell::node

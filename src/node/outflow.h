@@ -4,9 +4,9 @@
 
 #include <atomic>
 #include <list>
+#include <map>
 #include <mutex>
 #include <optional>
-#include <unordered_map>
 
 #include "base/ids.h"
 #include "io/loop.h"
@@ -108,7 +108,7 @@ class Outflow {
   double recent_seconds_ = 0.001;
   Time spared_until_ = kLongAgo;  // A leaky bucket of the transfers that went without receipts.
   int spared_in_a_row_ = kMostSparedInARow;
-  std::unordered_map<Version, Demand, VersionHash> demands_;
+  std::map<Version, Demand> demands_;
   Demand untracked_;  // Stands in when the table is full.
   Time swept_;
 };

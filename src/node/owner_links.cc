@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "node/inquiries.h"
-#include "node/inventory.h"
 #include "wire/dial.h"
 #include "wire/fields.h"
 
@@ -34,6 +33,7 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
       traffic_(traffic),
       activity_(store, traffic, loop.Now()),
       pulse_timer_(loop.NewTimer()),
+      incarnation_(loop.Random()),
       connections_(loop, config_.credentials, kMaxIdleConnections),
       dispatcher_(loop.Random()),
       repairer_(connections_, dispatcher_, store),
@@ -77,15 +77,8 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
     spdlog::warn("cannot join the meta server {}, and will keep trying: {}", link.address, why);
   }
   link.channel.reset();
-  // Nobody would hear of these finishing, and a copy that no owner knows of must not exist.
-  repairer_.Cancel([&](const Repairer::Job& job) { return LinkFor(job.key) == &link; });
-  if (std::ranges::count(shards_, &link, &Attachment::link) > 0)
-    store_.KeepSpares(
-        [&](uint64_t key_hash) { return shards_[ShardOf(key_hash, shards_.size())].link == &link; });
-  for (Attachment& shard : shards_) {
-    if (shard.link == &link) shard.link = nullptr;
-  }
-  CountUnattached();
+  link.inventory = {};
+  Detach([&](uint32_t shard) { return shards_[shard].link == &link; });
   bool configured = std::ranges::count(config_.metas, link.address) > 0;
   bool others_answer = std::ranges::any_of(links_, [](auto& other) { return other.second.answered; });
   if (!configured && others_answer && loop_.Now() - link.last_named > kForgetMetaAfter) {
@@ -124,6 +117,7 @@ void OwnerLinks::SendPulse(Link& link) {
   wire::NodePulse& pulse = *message.mutable_node_pulse() = activity_.pulse();
   StoreStats stats = store_.stats();
   pulse.set_address(config_.advertise);
+  pulse.set_incarnation(incarnation_);
   pulse.set_domain(config_.domain);
   pulse.set_memory(config_.memory);
   pulse.set_largest_object(store_.capacity());
@@ -148,16 +142,22 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
   link.answered = true;
   // An owner must hear of a loss before it hears the outcome of any later order.
   ReportLosses();
-  if (message.has_meta_pulse()) HandlePulse(message.meta_pulse());
+  if (message.has_meta_pulse()) HandlePulse(link, message.meta_pulse());
   if (message.has_attach()) HandleAttach(link, message.attach());
+  if (message.has_verdict()) {
+    if (auto next = link.inventory.Answered(store_, shards_.size())) link.channel->Send(*next);
+  }
   if (message.has_uses()) HandleUses(message.uses());
   if (message.has_drain()) HandleDrain(message.drain());
   if (message.has_order()) HandleOrder(link, message.id(), message.order());
 }
 
-void OwnerLinks::HandlePulse(const wire::MetaPulse& pulse) {
+void OwnerLinks::HandlePulse(Link& link, const wire::MetaPulse& pulse) {
   if (pulse.pool_id() == pool_id_) revision_ = std::max(revision_, pulse.revision());
   for (const std::string& address : pulse.metas()) AddLink(address);
+  link.spare_lease_ends = Time(Duration(pulse.node_clock_ns())) + wire::FromMicros(pulse.spare_lease_us());
+  const std::set<uint32_t> owned(pulse.shards().begin(), pulse.shards().end());
+  Detach([&](uint32_t shard) { return shards_[shard].link == &link && !owned.contains(shard); });
 }
 
 void OwnerLinks::HandleUses(const wire::Uses& uses) {
@@ -180,27 +180,47 @@ void OwnerLinks::HandleDrain(const wire::Drain& drain) {
   }
 }
 
-void OwnerLinks::CountUnattached() {
+void OwnerLinks::Detach(const std::function<bool(uint32_t)>& chosen) {
+  std::set<uint32_t> detached;
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    if (shards_[shard].link != nullptr && chosen(shard)) detached.insert(shard);
+  }
+  if (!detached.empty()) {
+    const auto is_detached = [&](uint64_t key_hash) {
+      return detached.contains(ShardOf(key_hash, shards_.size()));
+    };
+    // No owner would hear of these finishing, and a copy that no owner knows of must not exist.
+    repairer_.Cancel([&](const Repairer::Job& job) { return is_detached(StableHash(job.key)); });
+    store_.KeepSpares(is_detached);
+    for (uint32_t shard : detached) shards_[shard].link = nullptr;
+  }
+  AttachmentsChanged();
+}
+
+// One time for the whole store keeps the order of eviction simple. While it has passed, the node evicts by
+// age alone, and it catches up with shedding afterwards.
+void OwnerLinks::AttachmentsChanged() {
   if (shards_.empty()) return;
-  traffic_.unattached_shards =
-      std::ranges::count_if(shards_, [](const Attachment& shard) { return !shard.link; });
+  Time leases_end = kNever;
+  for (const Attachment& shard : shards_) {
+    if (shard.link != nullptr) leases_end = std::min(leases_end, shard.link->spare_lease_ends);
+  }
+  store_.AllowSheddingUntil(leases_end);
+  traffic_.unattached_shards = std::ranges::count(shards_, nullptr, &Attachment::link);
 }
 
 void OwnerLinks::HandleAttach(Link& link, const wire::Attach& attach) {
   if (attach.pool_id() != pool_id_ && !JoinPool(attach)) return Closed(link, "it spoke for another pool");
-  std::map<uint32_t, uint64_t> attached;
+  std::map<uint32_t, uint64_t> epochs;
   for (const auto& shard : attach.shards()) {
-    if (shard.index() >= shards_.size() || shard.epoch() < shards_[shard.index()].epoch) continue;
-    shards_[shard.index()] = {shard.epoch(), &link};
-    attached[shard.index()] = shard.epoch();
+    if (shard.index() < shards_.size() && shard.epoch() >= shards_[shard.index()].epoch)
+      epochs[shard.index()] = shard.epoch();
   }
-  // The inventory then has no repair in progress to tell of. The new owner orders them again.
-  repairer_.Cancel([&](const Repairer::Job& job) {
-    return attached.contains(ShardOf(StableHash(job.key), shards_.size()));
-  });
-  store_.KeepSpares([&](uint64_t key_hash) { return attached.contains(ShardOf(key_hash, shards_.size())); });
-  CountUnattached();
-  SendInventories(store_, shards_.size(), attached, *link.channel);
+  Detach([&](uint32_t shard) { return epochs.contains(shard); });
+  for (const auto& [shard, epoch] : epochs) shards_[shard] = {epoch, &link};
+  AttachmentsChanged();
+  if (auto first = link.inventory.Add(epochs, store_, shards_.size())) link.channel->Send(*first);
+  SendPulse(link);  // The server may not have been confirmed at the last one, and then granted no lease.
 }
 
 bool OwnerLinks::JoinPool(const wire::Attach& attach) {
@@ -224,6 +244,7 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
   };
   if (LinkFor(order.key()) != &link) return Answer(link, id, wire::VerdictMessage(wire::RETRY));
   Version version = wire::VersionOf(order.version());
+  const ReplicaSet replica_set(order.replica_set().begin(), order.replica_set().end());
   switch (order.kind()) {
     case wire::Order::DROP:
       repairer_.Cancel([&](const Repairer::Job& job) { return job.version == version; });
@@ -231,7 +252,7 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
       store_.Drop(order.key(), version);
       return answer(true);
     case wire::Order::PUBLISH:
-      return answer(store_.Publish(order.key(), version, order.digest()));
+      return answer(store_.Publish(order.key(), version, order.digest(), replica_set));
     case wire::Order::SPARE:
       return answer(store_.SetSpare(version, true));
     case wire::Order::KEEP:
@@ -245,6 +266,7 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
       return repairer_.Add({order.key(),
                             version,
                             order.digest(),
+                            replica_set,
                             {order.sources().begin(), order.sources().end()},
                             [this, answer](bool published) {
                               traffic_.repairs += published ? 1 : 0;
@@ -258,6 +280,7 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
 }
 
 void OwnerLinks::Answer(Link& link, uint64_t id, wire::Message verdict) {
+  if (id == 0) return;
   verdict.set_id(id);
   const StoreStats stats = store_.stats();
   verdict.mutable_verdict()->set_node_used(stats.used);

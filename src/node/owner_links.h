@@ -6,6 +6,7 @@
 
 #include "node/activity.h"
 #include "node/config.h"
+#include "node/inventory.h"
 #include "node/relay_puller.h"
 #include "node/repairer.h"
 #include "node/store.h"
@@ -18,7 +19,8 @@ namespace rangewell::node {
 // that stream's orders for the shard are obeyed, and it hears of every change after its inventory.
 //
 // A replica is a spare only for as long as the attachment under which it was made one. Without that stream
-// the node could not be told that the other replica has gone, and a new owner may rely on this one.
+// the node could not be told that the other replica has gone, and a new owner may rely on this one. A stream
+// can be dead without the node's knowing, so the node also sheds only under a lease, which each pulse renews.
 class OwnerLinks {
  public:
   // `config` has its address and domain filled in.
@@ -39,6 +41,8 @@ class OwnerLinks {
     bool answered = false;
     std::string claims;     // Those that it was dialed with.
     std::string last_fate;  // Why it closed last time.
+    Time spare_lease_ends = kLongAgo;
+    InventoryStream inventory;
   };
   struct Attachment {
     uint64_t epoch = 0;
@@ -54,10 +58,11 @@ class OwnerLinks {
   void SendPulse(Link& link);
 
   void Handle(Link& link, wire::Message& message);
-  void HandlePulse(const wire::MetaPulse& pulse);
+  void HandlePulse(Link& link, const wire::MetaPulse& pulse);
   void HandleUses(const wire::Uses& uses);
   void HandleDrain(const wire::Drain& drain);
-  void CountUnattached();
+  void Detach(const std::function<bool(uint32_t shard)>& chosen);
+  void AttachmentsChanged();
   void HandleAttach(Link& link, const wire::Attach& attach);
   bool JoinPool(const wire::Attach& attach);
   void HandleOrder(Link& link, uint64_t id, const wire::Order& order);
@@ -72,6 +77,7 @@ class OwnerLinks {
   std::map<std::string, Link> links_;
   std::unique_ptr<io::Timer> pulse_timer_;
 
+  const Incarnation incarnation_;
   uint64_t pool_id_ = 0;
   uint64_t revision_ = 0;
   std::vector<Attachment> shards_;

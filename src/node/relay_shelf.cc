@@ -5,7 +5,6 @@
 namespace rangewell::node {
 namespace {
 
-constexpr size_t kMaxRelays = 256;
 constexpr size_t kMostOfMemory = 4;  // A quarter, however much is free.
 
 }  // namespace

@@ -13,6 +13,8 @@ namespace rangewell::node {
 // even when it is full, and takes back any more than that before it evicts.
 class RelayShelf {
  public:
+  static constexpr size_t kMaxRelays = 256;
+
   struct Hooks {
     std::function<void(const Version&)> wanted;  // The relay has parts to be pulled.
     std::function<void(const Relay&)> lost;      // It went without its owner's asking.

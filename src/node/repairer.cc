@@ -45,7 +45,8 @@ void Repairer::StartNext() {
 
 void Repairer::Allocate(Manifest::Ptr manifest) {
   const Job& job = jobs_.front();
-  if (store_.Publish(job.key, job.version, job.digest)) return Finish(true);  // It was here all along.
+  if (store_.Publish(job.key, job.version, job.digest, job.replica_set))
+    return Finish(true);  // It was here all along.
   if (manifest) copy_->object = store_.Begin(job.key, job.version, manifest->size());
   if (!copy_->object || !store_.Grow(job.version, *copy_->object, manifest->size())) return Finish(false);
   copy_->manifest = std::move(manifest);
@@ -75,7 +76,7 @@ void Repairer::OnEnd(transfer::Download::Ending ending) {
   const Job& job = jobs_.front();
   Finish(ending == transfer::Download::Ending::kComplete &&
          store_.Seal(job.version, *copy_->object, copy_->manifest) &&
-         store_.Publish(job.key, job.version, job.digest));
+         store_.Publish(job.key, job.version, job.digest, job.replica_set));
 }
 
 void Repairer::OnVerified(uint64_t offset) {

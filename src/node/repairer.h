@@ -17,6 +17,7 @@ class Repairer final : transfer::Download::Observer {
     std::string key;
     Version version;
     std::string digest;
+    ReplicaSet replica_set;
     std::vector<std::string> sources;
     std::function<void(bool published)> done;
   };

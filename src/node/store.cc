@@ -8,7 +8,7 @@ namespace {
 // Keys, manifests and tables live outside the arena. They have an allowance of their own, past which
 // objects are evicted even if pages are free.
 size_t MaxOverhead(uint64_t capacity) { return capacity / 32 + 32 * kMiB; }
-constexpr size_t kOverheadPerReplica = 448;  // Its places in the containers, and the allocator's headers.
+constexpr size_t kOverheadPerReplica = 480;  // Its places in the containers, and the allocator's headers.
 constexpr size_t kMostUsedReported = 4;
 // Uses are exchanged at least this often while the node turns over once. A report and its delivery then take
 // less time than a spare stays young.
@@ -162,11 +162,12 @@ bool Store::EvictOne() {
   std::lock_guard lock(mutex_);
   // Evicting what is being sent would free nothing.
   const Time now = hooks_.now();
+  const bool may_shed = now < may_shed_until_;
   auto chosen = order_.Choose(
-      [&](const Version& version) { return replicas_.at(version).object.use_count() > 1; }, now);
+      [&](const Version& version) { return replicas_.at(version).object.use_count() > 1; }, may_shed, now);
   if (!chosen) return false;
   auto replica = replicas_.find(*chosen);
-  const bool spare = replica->second.place.spare();
+  const bool spare = may_shed && replica->second.place.spare();
   ++(spare ? stats_.sheds : stats_.evictions);
   if (!spare) eviction_ages_.Add(now - replica->second.place.last_used());
   victim = Lose(replica, spare ? ReplicaEvent::kShed : ReplicaEvent::kEvicted);
@@ -180,20 +181,23 @@ bool Store::Seal(const Version& version, const StoredObject& object, Manifest::P
   if (found == replicas_.end() || found->second.object.get() != &object) return false;
   Replica& replica = found->second;
   if (!SetOverhead(replica, replica.overhead + manifest->bytes().size())) return false;
-  replica.digest = std::move(digest);
+  replica.holding.digest = std::move(digest);
   replica.object->set_manifest(std::move(manifest));
   replica.holding.stage = Stage::kSealed;
   return true;
 }
 
-bool Store::Publish(const std::string& key, const Version& version, std::string_view digest) {
+bool Store::Publish(const std::string& key, const Version& version, std::string_view digest,
+                    const ReplicaSet& replica_set) {
   std::lock_guard lock(mutex_);
   auto found = replicas_.find(version);
   if (found == replicas_.end() || found->second.holding.stage == Stage::kFilling) return false;
   Replica& replica = found->second;
-  if (replica.holding.key != key || replica.digest != digest) return false;
+  if (replica.holding.key != key || replica.holding.digest != digest) return false;
+  replica.holding.replica_set = replica_set;
   if (std::exchange(replica.holding.stage, Stage::kPublished) == Stage::kSealed) {
     EndUnpublished(replica);
+    std::erase_if(failures_, [&](const Holding& failure) { return failure.version == version; });
     order_.Add(replica.place, version, replica.object->page_count(), hooks_.now());
     if (order_.written() - written_at_report_ > arena_->page_count() / kReportsPerTurnover) {
       written_at_report_ = order_.written();
@@ -257,10 +261,15 @@ void Store::SetSpare(Replica& replica, bool spare) {
   if (spare) stats_.spare_bytes += replica.object->size();
 }
 
+void Store::AllowSheddingUntil(Time until) {
+  std::lock_guard lock(mutex_);
+  may_shed_until_ = until;
+}
+
 bool Store::IsSpare(const Version& version) const {
   std::lock_guard lock(mutex_);
   const auto found = replicas_.find(version);
-  return found != replicas_.end() && found->second.place.spare();
+  return found != replicas_.end() && found->second.place.spare() && hooks_.now() < may_shed_until_;
 }
 
 void Store::KeepSpares(const std::function<bool(uint64_t)>& chosen) {
@@ -282,6 +291,11 @@ void Store::Observe(ReplicaEvent::Kind kind, const Replica& replica) const {
 
 Pin Store::Unlist(Replicas::iterator found, ReplicaEvent::Kind why) {
   Replica& replica = found->second;
+  const bool made_room = why == ReplicaEvent::kShed || why == ReplicaEvent::kEvicted;
+  if (replica.holding.stage != Stage::kFilling && !made_room) {
+    if (failures_.size() == kFailuresRemembered) failures_.pop_front();
+    failures_.push_back(replica.holding);
+  }
   if (replica.holding.stage == Stage::kPublished) {
     Observe(why, replica);
     SetSpare(replica, false);
@@ -348,6 +362,7 @@ void Store::Clear() {
   std::lock_guard lock(mutex_);
   while (!replicas_.empty()) Unlist(replicas_.begin());
   losses_.clear();
+  failures_.clear();
 }
 
 void Store::SetDraining(bool draining) {
@@ -378,13 +393,17 @@ std::vector<Loss> Store::TakeLosses() {
   return std::exchange(losses_, {});
 }
 
-std::vector<Holding> Store::List(const std::function<bool(uint64_t)>& wanted) const {
+std::vector<Holding> Store::List(const Version& from, size_t most) const {
   std::lock_guard lock(mutex_);
   std::vector<Holding> holdings;
-  for (const auto& [version, replica] : replicas_) {
-    if (wanted(replica.holding.key_hash)) holdings.push_back(replica.holding);
-  }
+  for (auto next = replicas_.lower_bound(from); next != replicas_.end() && holdings.size() < most; ++next)
+    holdings.push_back(next->second.holding);
   return holdings;
+}
+
+std::deque<Holding> Store::RecentFailures() const {
+  std::lock_guard lock(mutex_);
+  return failures_;
 }
 
 StoreStats Store::stats() const {

@@ -3,13 +3,14 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "base/histogram.h"
 #include "base/ids.h"
+#include "base/replica_set.h"
 #include "node/eviction_order.h"
 #include "node/heavy_hitters.h"
 #include "node/preemption.h"
@@ -45,6 +46,8 @@ struct Holding {
   uint64_t key_hash = 0;
   Version version;
   Stage stage = Stage::kFilling;
+  std::string digest = {};      // Of its manifest, once sealed.
+  ReplicaSet replica_set = {};  // Once published. The node only keeps it, for the next owner.
 };
 
 struct StoreStats {
@@ -65,6 +68,8 @@ struct StoreStats {
 // Safe to use from any thread.
 class Store {
  public:
+  static constexpr size_t kFailuresRemembered = 1024;
+
   // These are called on any thread.
   struct Hooks {
     std::function<void()> on_loss;                  // TakeLosses has something new.
@@ -91,7 +96,8 @@ class Store {
   // Or if the manifest would take its namespace over its share of the memory outside the arena.
   bool Seal(const Version& version, const StoredObject& object, Manifest::Ptr manifest);
   // Or if the replica was written for another key or manifest than those that the ledger names.
-  bool Publish(const std::string& key, const Version& version, std::string_view digest);
+  bool Publish(const std::string& key, const Version& version, std::string_view digest,
+               const ReplicaSet& replica_set);
 
   // A published replica, or null. Use counts as a use of it, and Peek does not.
   Pin Use(const Version& version);
@@ -104,6 +110,8 @@ class Store {
   // A spare is a replica that may be shed before all others, because another node keeps its own. False if the
   // version is not published here.
   bool SetSpare(const Version& version, bool spare);
+  // After this time no replica counts as a spare, until a later time is given.
+  void AllowSheddingUntil(Time until);
   bool IsSpare(const Version& version) const;
   void KeepSpares(const std::function<bool(uint64_t key_hash)>& chosen);
 
@@ -125,7 +133,11 @@ class Store {
   std::optional<std::string> KeyOf(const Version& version) const;
 
   std::vector<Loss> TakeLosses();
-  std::vector<Holding> List(const std::function<bool(uint64_t key_hash)>& wanted) const;
+  // In the order of their versions.
+  std::vector<Holding> List(const Version& from = {}, size_t most = SIZE_MAX) const;
+  // The complete replicas that have lately gone in any other way than to make room. An owner takes any other
+  // replica that this node should have, and lacks, for evicted.
+  std::deque<Holding> RecentFailures() const;
   StoreStats stats() const;
   uint64_t capacity() const { return arena_->page_count() * arena_->page_size(); }
 
@@ -135,11 +147,10 @@ class Store {
     Pin object;
     size_t overhead = 0;
     size_t pages = 0;                 // Those that it has so far.
-    std::string digest = {};          // Of its manifest, once sealed.
     EvictionOrder::Entry place = {};  // If published.
     uint32_t unreported_reads = 0;
   };
-  using Replicas = std::unordered_map<Version, Replica, VersionHash>;
+  using Replicas = std::map<Version, Replica>;
 
   // What one namespace's unpublished replicas come to, at their announced sizes.
   struct Unpublished {
@@ -189,13 +200,15 @@ class Store {
   EvictionOrder order_;
   size_t published_pages_ = 0;
   size_t overhead_ = 0;
-  std::unordered_map<uint64_t, Unpublished> unpublished_;  // By the mark of the namespace.
+  std::map<uint64_t, Unpublished> unpublished_;  // By the mark of the namespace.
   std::atomic<size_t> unpublished_count_ = 0;
   size_t unpublished_overhead_ = 0;
   std::deque<Lingering> lingering_;
   size_t lingering_overhead_ = 0;
   size_t sweep_lingering_at_ = 0;
   std::vector<Loss> losses_;
+  std::deque<Holding> failures_;
+  Time may_shed_until_ = kLongAgo;
   StoreStats stats_;
   std::atomic<bool> draining_ = false;  // Changed under `mutex_`.
   std::vector<Version> unreported_;     // Those with unreported reads.

@@ -18,7 +18,7 @@
 
 namespace rangewell::wire {
 
-inline constexpr uint16_t kProtocolVersion = 2;
+inline constexpr uint16_t kProtocolVersion = 3;
 
 struct Proofs {
   std::string of_server;

@@ -51,11 +51,13 @@ constexpr FieldLimit kNodePulse[] = {Address(NodePulse::kAddressFieldNumber),
                                      Text(NodePulse::kDomainFieldNumber),
                                      Address(NodePulse::kDialedFieldNumber),
                                      Repeated(kMaxItemsPerReport, Nested(NodePulse::kHotFieldNumber, kHot))};
-constexpr FieldLimit kItem[] = {Key(Inventory::Item::kKeyFieldNumber),
-                                Nested(Inventory::Item::kVersionFieldNumber)};
-// The last message of an inventory also lists the node's relays.
+constexpr FieldLimit kItem[] = {
+    Key(Inventory::Item::kKeyFieldNumber), Nested(Inventory::Item::kVersionFieldNumber),
+    Bytes(Inventory::Item::kReplicaSetFieldNumber, sizeof(uint64_t) * kMaxReplicas),
+    Text(Inventory::Item::kDigestFieldNumber)};
 constexpr FieldLimit kInventory[] = {
-    Repeated(2 * kMaxItemsPerReport, Nested(Inventory::kItemsFieldNumber, kItem))};
+    Repeated(kMaxShards, Nested(Inventory::kShardsFieldNumber)),
+    Repeated(kMaxItemsPerReport, Nested(Inventory::kItemsFieldNumber, kItem))};
 constexpr FieldLimit kLoss[] = {Key(Losses::Loss::kKeyFieldNumber),
                                 Nested(Losses::Loss::kVersionFieldNumber)};
 constexpr FieldLimit kLosses[] = {Repeated(kMaxItemsPerReport, Nested(Losses::kLossesFieldNumber, kLoss))};

@@ -7,7 +7,7 @@ import struct
 
 from local_pool import PATIENCE
 
-PROTOCOL = 2
+PROTOCOL = 3
 OK, DENIED = 1, 9
 
 

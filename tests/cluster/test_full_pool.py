@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 import rangewell
-from local_pool import PATIENCE, contents, eventually, run_program
+from local_pool import PATIENCE, TRANSIENT, contents, eventually, run_program
 
 SIZE = 200_000
 NODES, OBJECTS_PER_NODE = 4, 80  # In 16 MiB.
@@ -37,6 +37,26 @@ def test_older_objects_lose_their_spares_and_stat_says_so(start_pool):
         "becomes a miss if that node dies"
         in run_program("stat", keys[0], "--pool", cluster.address).stdout.decode()
     )
+
+
+def test_when_a_node_dies_with_every_meta_server_only_its_replicas_are_made_again(start_pool):
+    cluster = start_pool(nodes=NODES, memory="16MiB")
+    with cluster.connect() as pool:
+        keys = fill(pool, 1.5)
+        pool.put("exact", contents(SIZE, 0), replicas=2, timeout=PATIENCE)
+        holder = cluster.name_at(pool.stat("exact", timeout=PATIENCE).holders[0])
+    cluster.kill(holder, *cluster.names("meta"))
+    cluster.restart(*cluster.names("meta"))
+
+    def made_good() -> bool:
+        with cluster.connect() as pool:
+            metas = pool.status()["metas"]
+            return copies(pool, ["exact"]) == [2] and sum(meta["under_replicated"] for meta in metas) == 0
+
+    eventually(made_good, despite=TRANSIENT)
+    with cluster.connect() as pool:
+        # Only the young objects had two replicas, and only half of those had one on the dead node.
+        assert sum(meta["repairs"] for meta in pool.status()["metas"]) < len(keys) / 8
 
 
 def test_an_operator_can_turn_shedding_off(start_pool):

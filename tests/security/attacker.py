@@ -6,6 +6,7 @@ import os
 import re
 import socket
 import struct
+import time
 from pathlib import Path
 
 from cluster.raw_peer import OK, RawPeer, field, fields, frame, version_id
@@ -34,12 +35,28 @@ def write_header(key: str, version: str, size: int) -> bytes:
     return frame(field(WRITE, naming(key, version) + field(3, size) + field(4, TEN_MINUTES_US)))
 
 
+def sealed_empty(key: str, version: str) -> bytes:
+    """The frames that leave an empty replica awaiting its commit. They are answered by one verdict."""
+    return write_header(key, version, 0) + frame(field(SEAL, field(1, EMPTY_MANIFEST)))
+
+
 def commit(key: str, version: str, manifest: bytes, *holders: str) -> bytes:
     return naming(key, version) + field(3, manifest) + b"".join(field(4, holder) for holder in holders)
 
 
 def hear(peer: RawPeer) -> dict:
     return fields(peer.receive(struct.unpack("<I", peer.receive(4))[0]))
+
+
+def pipeline(peer: RawPeer, requests: list[bytes]) -> set[int]:
+    """Sends requests that each get one verdict, and returns the answers."""
+    answers, deadline = set(), time.monotonic() + PATIENCE
+    for first in range(0, len(requests), 128):
+        batch = requests[first : first + 128]
+        peer.send(b"".join(batch))
+        answers |= {fields(hear(peer)[VERDICT]).get(1, 0) for _ in batch}
+        assert time.monotonic() < deadline, f"only {first} of {len(requests)} requests were answered"
+    return answers
 
 
 class Attacker(contextlib.ExitStack):

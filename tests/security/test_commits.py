@@ -115,6 +115,19 @@ def test_a_replica_backs_only_the_key_and_manifest_that_it_was_written_with(star
         assert peak_mib(cluster, "meta:0") < 100
 
 
+def test_a_commit_that_names_nodes_which_were_sent_nothing_is_undone_and_not_repaired(start_pool):
+    cluster = start_pool(secure=True, metas=1)
+    assert_serves(cluster)
+    with Attacker(cluster) as attacker, cluster.connect("evil") as client:
+        version = new_version()
+        attacker.seal_empty(attacker.nodes[0], "k", version)
+        meta = attacker.dial(attacker.metas[0])
+        assert meta.verdict(COMMIT, commit("k", version, EMPTY_MANIFEST, *attacker.nodes)) != OK
+        assert client.stat_many(["k"], timeout=PATIENCE) == [None]
+        eventually(lambda: sum(node["replicas"] for node in client.status()["nodes"]) == 0)
+        assert client.status()["metas"][0]["repairs"] == 0
+
+
 def test_attributes_without_bytes_do_not_fill_a_meta_server(start_pool):
     cluster = start_pool(secure=True, metas=1, nodes=6, replicas=1)
     attributes = bytes(256 << 10)

@@ -29,7 +29,8 @@ class EvictionOrderTest : public testing::Test {
   }
 
   bool Evict() {
-    auto victim = order_.Choose([&](const Version& version) { return pinned_.contains(version.low); }, now_);
+    auto victim = order_.Choose([&](const Version& version) { return pinned_.contains(version.low); },
+                                /*spares_first=*/true, now_);
     if (!victim) return false;
     order_.Remove(held_.at(victim->low));
     held_.erase(victim->low);

@@ -32,7 +32,8 @@ class Slabs : public testing::Test {
     std::vector<uint32_t> checksums;
     for (size_t part = 0; part < object->parts().count(); ++part) checksums.push_back(object->Mark(part));
     const Manifest::Ptr manifest = Manifest::Make(size, checksums, "");
-    EXPECT_TRUE(store_.Seal(version, *object, manifest) && store_.Publish(key, version, manifest->Digest()));
+    EXPECT_TRUE(store_.Seal(version, *object, manifest) &&
+                store_.Publish(key, version, manifest->Digest(), {}));
     return version;
   }
 
@@ -40,8 +41,7 @@ class Slabs : public testing::Test {
 
   std::vector<std::pair<Holding, Pin>> Held() {
     std::vector<std::pair<Holding, Pin>> held;
-    for (const Holding& holding : store_.List([](uint64_t) { return true; }))
-      held.emplace_back(holding, store_.Peek(holding.version));
+    for (const Holding& holding : store_.List()) held.emplace_back(holding, store_.Peek(holding.version));
     return held;
   }
 

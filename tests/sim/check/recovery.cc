@@ -35,7 +35,7 @@ std::string MissingReplicas(Truth& truth) {
 
 std::string LeakedMemory(Simulation& simulation) {
   for (const Program& node : simulation.nodes()) {
-    for (const node::Holding& holding : node.node->store().List([](uint64_t) { return true; })) {
+    for (const node::Holding& holding : node.node->store().List()) {
       return fmt::format("with every key removed, {} holds {} of {}", node.name, holding.version.ToString(),
                          holding.key);
     }

@@ -77,7 +77,7 @@ void Player::Sicken() {
 }
 
 void Player::WatchSickNode() {
-  for (const auto& holding : pool_.nodes().front().node->store().List([](uint64_t) { return true; }))
+  for (const auto& holding : pool_.nodes().front().node->store().List())
     keys_on_sick_node_.insert(holding.key);
   pool_.scheduler().After(1s, [this] { WatchSickNode(); });
 }

@@ -39,8 +39,7 @@ TEST_P(Story, AHostileTenantWorksBesideAnHonestOne) {
   sim->RunFor(kLeaseWait + 5s);
   for (const std::string& key : hostile.Records()) {
     EXPECT_TRUE(std::ranges::any_of(sim->nodes(), [&](Program& node) {
-      return std::ranges::count(node.node->store().List([](uint64_t) { return true; }), "evil/" + key,
-                                &node::Holding::key) > 0;
+      return std::ranges::count(node.node->store().List(), "evil/" + key, &node::Holding::key) > 0;
     })) << key;
   }
   hostile.Leave();

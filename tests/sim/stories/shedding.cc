@@ -24,6 +24,12 @@ Pair AwaitSpare(Simulation& sim, const Tenure& tenure) {
   return IsSpare(holders.at(0), tenure) ? Pair{holders.at(1), holders[0]} : Pair{holders[0], holders.at(1)};
 }
 
+// The times count from now.
+bool WasASpareBetween(Simulation& sim, Program& node, const Tenure& tenure, Duration from, Duration until) {
+  sim.RunFor(from);
+  return sim.RunUntil([&] { return IsSpare(&node, tenure); }, until - from);
+}
+
 // So that no repair makes the spare a spare again.
 const PoolShape kTwoNodes = {.nodes = 2};
 
@@ -100,6 +106,42 @@ TEST_P(Story, ASpareStopsBeingOneUnderANewOwnerThatCannotHearItsKeeper) {
   Until([&] { return &Owner("k") != &old; });
   sim->RunFor(2s);
   EXPECT_FALSE(IsSpare(spare, Latest("k")));
+}
+
+TEST_P(Story, ASpareStopsBeingOneAfterAHandoverToAnHeirThatCannotReachIt) {
+  Begin({.nodes = 2, .shards = 1});
+  Program& heir = Owner("k");
+  sim->Leave(heir);
+  Until([&] { return sim->OwnerOf("k") != &heir; });
+  sim->RunFor(1s);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  Cut(*spare, heir);
+  sim->Start(heir);
+  Until([&] { return sim->OwnerOf("k") == &heir; });
+  sim->Kill(*keeper);
+  EXPECT_FALSE(WasASpareBetween(*sim, *spare, Latest("k"), 3s, 20s));
+}
+
+TEST_P(Story, ASpareIsNoneWhenItsNodeWakesFromAPauseInWhichItsKeeperDied) {
+  Begin(kTwoNodes);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  sim->Pause(*spare);
+  sim->Kill(*keeper);
+  sim->RunFor(9s);
+  sim->Resume(*spare);
+  EXPECT_FALSE(WasASpareBetween(*sim, *spare, Latest("k"), 0s, 5s));
+}
+
+TEST_P(Story, ASpareStopsBeingOneInTimeThoughTheNewsOfItsKeepersDeathIsLost) {
+  Begin(kTwoNodes);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  sim->Kill(*keeper, /*lose_power=*/true);
+  sim->RunFor(1900ms);  // Just before the owner can have noticed.
+  CutFromMetas(*spare);
+  EXPECT_FALSE(WasASpareBetween(*sim, *spare, Latest("k"), 1100ms, 5s));
 }
 
 // The node that has kept less is the owner's first choice as the keeper, and here that is the dead one.

@@ -130,12 +130,36 @@ TEST_P(Story, TheLedgerGoesAwayJustAfterATakeover) {
   EXPECT_FALSE(Put("k").yes);
 }
 
+// Its owner gives that attempt up, so the put must not count the replica, and the node must not keep it.
+TEST_P(Story, AReplicaIsPublishedUnheardAndThePutIsAcknowledgedWithoutIt) {
+  Begin();
+  const Call& put = sim->Put(0, "k", kSize, 30s);
+  Until([&] { return !sim->truth().Current().empty() && !Holders("k").empty(); });
+  Program& unheard = *Holders("k")[0];
+  CutFromMetas(unheard);
+  EXPECT_TRUE(sim->Await(put).yes);
+  ASSERT_EQ(Holders("k").size(), 2);
+  EXPECT_EQ(std::ranges::count(Holders("k"), &unheard), 0);
+  Program& one = *Holders("k")[0];
+  sim->Kill(one);
+  sim->Start(one);
+  sim->RunFor(1s);
+
+  Heal();
+  sim->RunFor(5s);
+  EXPECT_CODE(Read("k", 1), kOk);
+  for (const node::Holding& holding : unheard.node->store().List())
+    EXPECT_EQ(holding.version, Latest("k").version);
+}
+
+// Here the owner dies before it can give the attempt up, so the replica is one of the version that is stored.
 TEST_P(Story, AReplicaIsPublishedUnheardAndThenTheOthersDie) {
   Begin();
   const Call& put = sim->Put(0, "k", kSize, 30s);
   Until([&] { return !sim->truth().Current().empty() && !Holders("k").empty(); });
   Program& unheard = *Holders("k")[0];
   CutFromMetas(unheard);
+  sim->Kill(Owner("k"));
   EXPECT_TRUE(sim->Await(put).yes);
   for (Program* holder : Holders("k")) {
     if (holder == &unheard) continue;

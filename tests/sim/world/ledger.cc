@@ -49,6 +49,8 @@ class LedgerService::Handle final : public ledger::Ledger {
     });
   }
 
+  ledger::Space space() const override { return {}; }
+
  private:
   using Calls = std::map<uint64_t, std::unique_ptr<io::Timer>>;
 

@@ -1,0 +1,16 @@
+// The nodes that are meant to hold an object's replicas.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+
+namespace rangewell {
+
+// One run of a node's process. A node that restarts keeps its address, and draws a new incarnation at random.
+using Incarnation = uint64_t;
+
+// Its size is the number of replicas that the object should have. meta/replica_sets.h says how it changes.
+using ReplicaSet = absl::InlinedVector<Incarnation, 2>;
+
+}  // namespace rangewell

@@ -1,0 +1,96 @@
+#include "ledger/etcd_space.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+
+namespace rangewell::ledger::etcd {
+namespace {
+
+namespace asio = boost::asio;
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kWatchInterval = 500ms;
+constexpr Duration kWatchTimeout = 1s;
+constexpr Duration kReadQuotaEvery = 1min;
+constexpr Duration kWaitForCompaction = 10s;  // At one member, before asking the next.
+
+const std::string kCompactionMark = "rangewell/compacted";
+
+}  // namespace
+
+SpaceKeeper::SpaceKeeper(asio::io_context& context, Cluster& cluster, const std::vector<Address>& addresses,
+                         Duration compaction_period)
+    : cluster_(cluster), period_(compaction_period), members_(addresses.begin(), addresses.end()) {
+  asio::co_spawn(context, Watch(), asio::detached);
+  asio::co_spawn(context, CompactRegularly(), asio::detached);
+}
+
+// All members hold the same data, so it stays with one for as long as that answers.
+asio::awaitable<void> SpaceKeeper::Watch() {
+  const Request status = StatusRequest();
+  const Request metrics = MetricsRequest();
+  Deadline quota_due = Clock::now();
+  for (size_t next = 0;; co_await Sleep(kWatchInterval)) {
+    Member& member = members_[next % members_.size()];
+    const Exchange size = co_await member.Call(status, Clock::now() + kWatchTimeout);
+    if (!size.reply) {
+      ++next;
+      continue;
+    }
+    used_ = size.reply->bytes_in_use;
+    if (Clock::now() < quota_due) continue;
+    const Exchange quota = co_await member.Call(metrics, Clock::now() + kWatchTimeout);
+    if (quota.reply) {
+      quota_ = quota.reply->quota;
+    } else if (quota_ == Space().quota) {
+      spdlog::warn("cannot read etcd's quota at {}/metrics, so its default of 2 GiB is assumed",
+                   member.name());
+      quota_ = Space::kDefaultQuota;
+    }
+    quota_due = Clock::now() + kReadQuotaEvery;
+  }
+}
+
+// A compaction costs etcd a pass over every key, and those that are asked for meanwhile queue up without
+// limit. So the servers agree on one revision at a time, which is the value of the mark, and each waits for
+// that compaction to end before it begins to count the next period.
+asio::awaitable<void> SpaceKeeper::CompactRegularly() {
+  const auto call = [&](Request request) {
+    return cluster_.Call(std::move(request), Clock::now() + period_);
+  };
+  const Request read_mark = ScanRequest({kCompactionMark, kCompactionMark + '\0'});
+  const Duration step = std::min(period_, kWatchInterval);
+  for (;;) {
+    const auto seen = co_await call(read_mark);
+    if (!seen) {
+      co_await Sleep(step);
+      continue;
+    }
+    const Cell mark = seen->page.cells.empty() ? Cell{kCompactionMark} : seen->page.cells.front();
+    if (mark.value) co_await Compact(*mark.value);
+    const Deadline due = Clock::now() + period_;
+    do {
+      co_await Sleep(step);
+    } while (Clock::now() < due && space().share_used() < Space::kCompactFrom);
+    const auto latest = co_await call(read_mark);
+    if (!latest) continue;
+    const Transaction move_mark{.guards = {mark},
+                                .writes = {{kCompactionMark, std::to_string(latest->page.revision)}}};
+    co_await call(TransactionRequest(move_mark));
+  }
+}
+
+// If another server has asked for it already, etcd says so once that compaction has ended.
+asio::awaitable<void> SpaceKeeper::Compact(std::string revision) {
+  const Request request = CompactionRequest(revision);
+  for (size_t next = 0;; ++next) {
+    const Exchange exchange =
+        co_await members_[next % members_.size()].Call(request, Clock::now() + kWaitForCompaction);
+    if (exchange.reply || exchange.error.find("required revision") != std::string::npos) co_return;
+    co_await Sleep(kWatchInterval);
+  }
+}
+
+}  // namespace rangewell::ledger::etcd

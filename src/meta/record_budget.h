@@ -1,0 +1,60 @@
+// Keeps one shard's records within its share of the ledger, and says which object must go when they are not.
+//
+// Nodes evict when their memory is full, but they can hold more small objects than the ledger can hold
+// records. A ledger that fills up takes no more writes, not even beats, and the pool then stops until an
+// operator steps in. So the namespace with the most records gives up those that have gone unused for longest.
+#pragma once
+
+#include <list>
+#include <map>
+#include <set>
+#include <string>
+
+#include "ledger/ledger.h"
+
+namespace rangewell::meta {
+
+struct Entry;
+
+class RecordBudget {
+  struct Tenant {
+    uint64_t bytes = 0;
+    std::list<Entry*> by_last_use;
+  };
+  using Tenants = std::map<std::string, Tenant, std::less<>>;
+
+ public:
+  // An entry's place here. It has one while it is live.
+  struct Place {
+    Tenants::iterator tenant;
+    std::list<Entry*>::iterator in_order;
+  };
+
+  RecordBudget(const ledger::Ledger& ledger, size_t shard_count)
+      : ledger_(ledger), shard_count_(shard_count) {}
+
+  void Add(Entry& entry);
+  void Remove(Entry& entry);
+  static void NoteUse(Entry& entry);
+
+  // False while the ledger is too full to take a record for this key.
+  bool Admits(std::string_view key) const;
+
+  // The next object to evict, or null if the records are within their budget.
+  Entry* Victim() const;
+
+  // About how much of the ledger a record takes.
+  static uint64_t CostOf(std::string_view key, size_t replicas);
+
+ private:
+  double Budget() const;
+  void Resize(Tenants::iterator tenant, uint64_t bytes);
+
+  const ledger::Ledger& ledger_;
+  const size_t shard_count_;
+  uint64_t bytes_ = 0;
+  Tenants tenants_;
+  std::set<std::pair<uint64_t, std::string_view>> by_size_;
+};
+
+}  // namespace rangewell::meta

@@ -1,0 +1,69 @@
+#include "meta/replica_sets.h"
+
+namespace rangewell::meta {
+
+// A holder that was out of touch may have missed a change, so reports can differ. The shorter one shows an
+// eviction that the other does not know of.
+void ReplicaSets::TakeReport(Entry& entry, const ReplicaSet& reported) {
+  const bool first = !std::exchange(entry.replica_set_known, true);
+  if (!first && reported != entry.replica_set) entry.holders_out_of_date = true;
+  if (first || reported.size() < entry.replica_set.size()) entry.replica_set = reported;
+}
+
+void ReplicaSets::Update(Entry& entry) {
+  // Until a holder has reported, the record's set may be long out of date.
+  entry.replica_set_known |= entry.Count(Copy::kHeld) > 0;
+  if (entry.phase != Entry::kLive || !entry.replica_set_known) return;
+
+  ReplicaSet& members = entry.replica_set;
+  const ReplicaSet before = members;
+  const auto evicted = [&](Incarnation member) { return HasEvicted(entry, member); };
+  members.erase(std::ranges::remove_if(members, evicted).begin(), members.end());
+  for (const Copy& copy : entry.copies) {
+    if (copy.state == Copy::kHeld && catalog_.attached(copy.node)) Admit(entry, roster_[copy.node]);
+  }
+  if (entry.Count(Copy::kHeld) >= entry.wanted()) entry.unknown_holders = false;
+
+  if (!std::exchange(entry.holders_out_of_date, false) && members == before) return;
+  // Publishing a published replica changes nothing but its set. A holder that is down is told when its next
+  // inventory shows the old one.
+  for (const Copy& copy : entry.copies) {
+    if (copy.state == Copy::kHeld && roster_[copy.node].up())
+      catalog_.Order(copy.node, wire::Order::PUBLISH, entry, {});
+  }
+  if (members.size() != before.size())
+    catalog_.services().feed.Changed(catalog_.shard(), entry.key, /*urgent=*/false);
+}
+
+bool ReplicaSets::HasEvicted(const Entry& entry, Incarnation member) const {
+  const NodeInfo* node = roster_.FindIncarnation(member);
+  if (node == nullptr || !catalog_.attached(node->id)) return false;
+  const Copy* copy = entry.CopyOn(node->id);
+  return copy == nullptr || (!copy->expected() && !copy->failed);
+}
+
+bool ReplicaSets::IsSound(const Entry& entry, Incarnation member) const {
+  const NodeInfo* node = roster_.FindIncarnation(member);
+  if (node == nullptr || !catalog_.attached(node->id) || node->draining()) return false;
+  const Copy* copy = entry.CopyOn(node->id);
+  return copy != nullptr && copy->state == Copy::kHeld;
+}
+
+// A holder that is no member has finished a repair, or has come back after it was replaced.
+void ReplicaSets::Admit(Entry& entry, const NodeInfo& holder) const {
+  ReplicaSet& members = entry.replica_set;
+  const auto sound = [&](Incarnation member) { return IsSound(entry, member); };
+  const auto makes_it_redundant = [&](Incarnation member) {
+    return member == holder.incarnation() ||
+           (sound(member) && roster_.FindIncarnation(member)->pulse.domain() == holder.pulse.domain());
+  };
+  // A draining node counts only if it has the last replica, which the drain must then move.
+  if (std::ranges::any_of(members, makes_it_redundant) || (holder.draining() && !members.empty())) return;
+  if (const auto place = std::ranges::find_if_not(members, sound); place != members.end()) {
+    *place = holder.incarnation();
+  } else if (members.size() < entry.replicas) {
+    members.push_back(holder.incarnation());
+  }
+}
+
+}  // namespace rangewell::meta

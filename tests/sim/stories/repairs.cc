@@ -1,0 +1,132 @@
+// Which missing replicas are made again. On a full pool each repair evicts something, so there must be one
+// for every replica that was lost to a failure, and no other.
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+constexpr int kObjects = 120;  // Half as many again as the pool holds.
+const PoolShape kSmall = {.metas = 3, .node_memory = 20 * 200 * 1024};
+
+// Fills the pool, so that the older objects have lost one replica or both, and leaves it idle.
+void Fill(Simulation& sim) {
+  for (int i = 0; i < kObjects; ++i) sim.Await(sim.Put(0, std::to_string(i), 200'000, 30s));
+  sim.RunFor(2s);
+}
+
+void KillAndStartAllMetas(Simulation& sim) {
+  for (Program& meta : sim.metas()) sim.Kill(meta), sim.Start(meta);
+}
+
+size_t CountReplicas(Simulation& sim) {
+  size_t replicas = 0;
+  for (const Program& node : sim.nodes()) replicas += node.node->stats().replicas;
+  return replicas;
+}
+
+void ExpectNoChangeFrom(Simulation& sim, const std::function<void()>& fault) {
+  Fill(sim);
+  const size_t replicas = CountReplicas(sim);
+  fault();
+  sim.RunFor(25s);
+  EXPECT_EQ(sim.truth().repairs(), 0);
+  EXPECT_EQ(CountReplicas(sim), replicas);
+}
+
+}  // namespace
+
+TEST_P(Story, KillingEveryMetaServerChangesNothingInAFullPool) {
+  Begin(kSmall);
+  ExpectNoChangeFrom(*sim, [&] { KillAndStartAllMetas(*sim); });
+}
+
+TEST_P(Story, RestartingMetaServersBackToBackChangesNothingInAFullPool) {
+  Begin(kSmall);
+  ExpectNoChangeFrom(*sim, [&] {
+    for (Program& meta : sim->metas()) {
+      sim->Leave(meta);
+      Until([&] { return !meta.running(); });
+      sim->Start(meta);
+    }
+  });
+}
+
+TEST_P(Story, PausingTwoMetaServersChangesNothingInAFullPool) {
+  Begin(kSmall);
+  ExpectNoChangeFrom(*sim, [&] {
+    for (int i : {0, 1}) sim->Pause(sim->metas()[i]);
+    sim->RunFor(4s);
+    for (int i : {0, 1}) sim->Resume(sim->metas()[i]);
+  });
+}
+
+// It stays the owner, and to it every node has failed. The cut outlasts the keeping of a lost record.
+TEST_P(Story, AMetaServerThatIsCutOffFromEveryNodeChangesNothingInAFullPool) {
+  Begin(kSmall);
+  ExpectNoChangeFrom(*sim, [&] {
+    Program& owner = Owner("100");
+    std::vector<Network::ObstacleId> cuts;
+    for (const Program& node : sim->nodes()) cuts.push_back(sim->network().Add({node.id(), owner.id()}));
+    sim->RunFor(GetParam() == 1 ? 11min : 15s);
+    for (const auto cut : cuts) sim->network().Remove(cut), sim->RunFor(300ms);
+  });
+}
+
+TEST_P(Story, AReplicaThatIsEvictedWhileItsOwnerIsAwayIsNotMadeAgain) {
+  Begin({.node_memory = 20 * 200 * 1024});
+  Put("k", /*replicas=*/2);
+  Program& owner = Owner("k");
+  std::vector<std::string> others;
+  for (int i = 0; others.size() < kObjects; ++i) {
+    if (&Owner(std::to_string(i)) != &owner) others.push_back(std::to_string(i));
+  }
+  // Too briefly to count as failed, but for long enough that the reports of evictions are lost.
+  for (const Program& node : sim->nodes()) Cut(node, owner);
+  for (size_t i = 0; Holders("k").size() == 2; ++i) Put(others.at(i));
+  sim->network().ResetConnections(owner.id(), 100);
+  Heal();
+  sim->RunFor(20s);
+  EXPECT_EQ(sim->truth().repairs(), 0);
+}
+
+TEST_P(Story, ANodeThatDiesWithEveryMetaServerIsMadeGoodAndNoMore) {
+  Begin(kSmall);
+  Fill(*sim);
+  Program& victim = *Holders(std::to_string(kObjects - 1))[0];
+  uint64_t survivors = 0;
+  for (int i = 0; i < kObjects; ++i) {
+    const auto holders = Holders(std::to_string(i));
+    survivors += holders.size() == 2 && std::ranges::count(holders, &victim) > 0 ? 1 : 0;
+  }
+  sim->Kill(victim);
+  if (GetParam() % 2 == 0) sim->Start(victim);
+  KillAndStartAllMetas(*sim);
+  sim->RunFor(25s);
+  EXPECT_EQ(Holders(std::to_string(kObjects - 1)).size(), 2);
+  EXPECT_LE(sim->truth().repairs(), survivors);
+}
+
+TEST_P(Story, AReplicaThatIsFoundDamagedAsEveryMetaServerDiesIsMadeAgain) {
+  Begin();
+  Put("k");
+  Program& damaged = *Holders("k")[0];
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  ASSERT_TRUE(sim->DamageReplica(damaged, Latest("k").version, 100));
+  damaged.node->store().ReportDamage(Latest("k").version);
+  for (Program& meta : sim->metas()) sim->Start(meta);
+  Until([&] { return Holders("k").size() == 2; });
+}
+
+TEST_P(Story, APutWhoseNodeDiesBeforePublishingIsMadeAgainByItsWriterAndNotRepaired) {
+  Begin();
+  NextRecordWrite(LedgerService::Mishap::kNone, 200ms);
+  const Call& put = sim->Put(0, "k", kSize, 30s);
+  sim->RunFor(150ms);
+  const auto sealed = [](const Program& node) { return node.node->stats().unpublished > 0; };
+  sim->Kill(*std::ranges::find_if(sim->nodes(), sealed), /*lose_power=*/GetParam() % 2 == 0);
+  EXPECT_TRUE(sim->Await(put).yes);
+  EXPECT_EQ(Holders("k").size(), 2);
+  EXPECT_EQ(sim->truth().repairs(), 0);
+}
+
+}  // namespace rangewell::sim
