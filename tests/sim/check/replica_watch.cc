@@ -8,6 +8,7 @@ void ReplicaWatch::Observe(Program& node, const node::ReplicaEvent& event) {
   if (event.kind == Event::kPublished) {
     replicas.holders[node.id()] = &node;
     replicas.given_up_by.erase(node.id());
+    replicas.found_damaged.erase(node.id());
     return;
   }
   replicas.holders.erase(node.id());
@@ -15,6 +16,8 @@ void ReplicaWatch::Observe(Program& node, const node::ReplicaEvent& event) {
     replicas.given_up_by.insert(node.id());
     replicas.evicted = true;
   }
+  if (event.kind == Event::kDamaged) replicas.found_damaged[node.id()] = pool_.now();
+  if (event.kind == Event::kDropped) replicas.drop_orders[node.id()] = deliveries_.LatestReadBy(node);
   replicas.lost_one |= event.kind != Event::kShed;
   if (event.kind != Event::kShed) return;
   if (!replicas.may_have_spares)
@@ -25,6 +28,14 @@ void ReplicaWatch::Observe(Program& node, const node::ReplicaEvent& event) {
 
 void ReplicaWatch::Killed(Program& node) {
   for (auto& [version, replicas] : versions_) replicas.lost_one |= replicas.holders.erase(node.id()) > 0;
+}
+
+bool ReplicaWatch::DamageCrossedDrop(const Program& node, const Program& dropper, const Version& version) {
+  Replicas& replicas = versions_[version];
+  const auto found = replicas.found_damaged.find(node.id());
+  if (found == replicas.found_damaged.end() || found->second < dropper.drain_asked) return false;
+  const Deliveries::Write order = replicas.drop_orders.at(dropper.id());
+  return !deliveries_.HadHeard(order.writer, order.when, node, found->second);
 }
 
 bool ReplicaWatch::OnlySparesLeft(const Version& version) {

@@ -18,7 +18,11 @@ std::string DigestOf(const Call& put) {
 }  // namespace
 
 Truth::Truth(Pool& pool, Violations& violations)
-    : pool_(pool), violations_(violations), absences_(pool), replicas_(violations) {
+    : pool_(pool),
+      violations_(violations),
+      deliveries_(pool),
+      absences_(pool),
+      replicas_(pool, deliveries_, violations) {
   pool.ledger().on_commit = [this](Place from, const auto& transaction) { Committed(from, transaction); };
   pool.on_kill = [this](Program& program) { Killed(program); };
   pool.on_replica = [this](Program& node, const node::ReplicaEvent& event) {
@@ -206,7 +210,7 @@ bool Truth::CouldSpare(const Tenure& tenure, const Program& dropper) {
   const size_t holders = HoldersOf(tenure).size();
   if (!dropper.drain_asked) return holders >= tenure.replicas;
   const size_t lost = std::ranges::count_if(pool_.nodes(), [&](const Program& node) {
-    const bool found_damaged = tenure.damaged_holders.contains(&node) && !node.Holds(tenure.version);
+    const bool found_damaged = replicas_.DamageCrossedDrop(node, dropper, tenure.version);
     return &node != &dropper && (found_damaged || last_loss_[node.id()] >= *dropper.drain_asked);
   });
   return holders + lost >= (replicas_.Evicted(tenure.version) ? 1 : tenure.replicas);
@@ -225,10 +229,6 @@ void Truth::Review(Tenure& tenure) {
                !CouldSpare(tenure, node)) {
       violations_.Add("{} dropped its replica of {} for no reason", node.name, tenure.key);
     }
-  }
-  tenure.damaged_holders.clear();
-  for (const Program* holder : HoldersOf(tenure)) {
-    if (tenure.damaged_on.contains(holder->process)) tenure.damaged_holders.insert(holder);
   }
   if (!first && !one_stayed) Excuse(tenure);
 }

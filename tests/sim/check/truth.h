@@ -31,7 +31,6 @@ struct Tenure {
   std::set<Program*> keepers;
 
   std::set<const Process*> damaged_on;
-  std::set<const Program*> damaged_holders;  // At the last look. Any reader may make them drop it.
   bool remove_asked = false;
 
   bool KeptThroughout(Instant start, Instant end) const { return kept_from <= start && end < kept_until; }
@@ -91,6 +90,7 @@ class Truth {
 
   Pool& pool_;
   Violations& violations_;
+  Deliveries deliveries_;
   Absences absences_;
   ReplicaWatch replicas_;
   std::map<std::string, Key> keys_;

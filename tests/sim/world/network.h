@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -86,6 +87,14 @@ class Network {
   // Sees every buffer as it is written: where it came from, and the copy that will travel, which it may
   // damage.
   std::function<void(Place from, const void* source, std::span<char> copy)> tap;
+
+  // Sees every read from a socket.
+  struct Read {
+    Place from, to;
+    Instant first_written;                  // When the first of these bytes was written.
+    std::optional<Instant> complete_up_to;  // The time of the last write that they complete, if any.
+  };
+  std::function<void(const Read&)> on_read = [](const Read&) {};
 
  private:
   class Listener;

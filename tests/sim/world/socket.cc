@@ -92,6 +92,10 @@ io::Moved Socket::Read(std::span<const iovec> into) {
   if (2 * (read_ - inbox_start_) >= inbox_.size())
     inbox_.erase(0, read_ - std::exchange(inbox_start_, read_));
   if (inbox_.empty() && inbox_.capacity() > kLargestIdleInbox) inbox_.shrink_to_fit();
+  Network::Read read{peer_place_, place(), unread_writes_.front().second};
+  for (; !unread_writes_.empty() && unread_writes_.front().first <= read_; unread_writes_.pop_front())
+    read.complete_up_to = unread_writes_.front().second;
+  network_.on_read(read);
   peer_->WakeWaiters();
   return {bytes};
 }
@@ -113,6 +117,7 @@ io::Moved Socket::Write(std::span<const iovec> from) {
     peer_->attached_by_peer_.push_back(std::move(descriptor));
   process_.scheduler().Trace(bytes);
   peer_->written_by_peer_ += bytes;
+  peer_->unread_writes_.emplace_back(peer_->written_by_peer_, process_.scheduler().now());
   if (network_.Shaped(place(), peer_place_)) {
     SendSegments();
   } else {

@@ -65,7 +65,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   uint64_t read_ = 0;
   uint64_t arrived_ = 0;
   uint64_t written_by_peer_ = 0;
-  std::vector<io::Descriptor> attached_;  // To the next bytes that this end writes.
+  std::list<std::pair<uint64_t, Instant>> unread_writes_;  // Where each ends, and when it was made.
+  std::vector<io::Descriptor> attached_;                   // To the next bytes that this end writes.
   std::list<io::Descriptor> attached_by_peer_;
 
   // On a shaped link: how far this end has sent what it wrote, and how much more it may.
