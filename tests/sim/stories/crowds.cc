@@ -225,6 +225,20 @@ TEST_P(Story, ARepairTakesThePlaceOfARelay) {
   for (Program* holder : Holders("k")) EXPECT_EQ(holder->RelayOf(version), nullptr);
 }
 
+// The answers that the node owes would take its link over half a minute.
+TEST_P(Story, ANodeWhoseLinkIsFullIsStillHeardByItsOwners) {
+  Begin({.nodes = 1,
+         .clients = kHosts,
+         .replicas = 1,
+         .network = {.link_bytes_per_second = 1'000'000, .socket_buffer = 256 << 10}});
+  for (int i = 0; i < kHosts; ++i) Put(std::to_string(i));
+  sim->network().SetSickness(0, {.slowdown = 20});
+  for (int i = 1; i < kHosts; ++i) sim->Read(i, {{std::to_string(i), {{0, kSize}}}}, 20s);
+  sim->RunFor(15s);
+  EXPECT_CODE(sim->Await(sim->Stat(1, "0")), kOk);
+  sim->network().SetSickness(0, {});
+}
+
 TEST_P(Story, RemoveDuringACrowd) {
   Begin(kSlowLinks);
   Put("k");

@@ -17,6 +17,9 @@ class Link {
     return std::max(free_at_, now);
   }
 
+  // How long what is queued will take to leave.
+  Duration Backlog(Instant now) const { return std::max(free_at_, now) - now; }
+
   uint64_t carried() const { return carried_; }
 
  private:

@@ -9,6 +9,7 @@ namespace rangewell::sim {
 namespace {
 
 constexpr Duration kLongestRetransmission = 400ms;
+constexpr Duration kLongestQueue = 250ms;
 constexpr size_t kHeaderBytes = 66;
 constexpr Duration kBurst = 1280us;  // As the benchmarks' links have.
 
@@ -151,10 +152,7 @@ void Network::ResetConnections(int place, uint64_t percent) {
 Instant Network::Send(Place from, Place to, size_t bytes, Scheduler::Event arrive) {
   if (Shaped(from, to)) return SendShaped(from, to, bytes, std::move(arrive));
   Instant sent = scheduler_.now();
-  if (from.host != to.host) {
-    const uint64_t rate = options_.link_bytes_per_second / SicknessOf(from.host).slowdown;
-    sent = uplinks_[from.host].Carry(sent, bytes, rate, 0s);
-  }
+  if (from.host != to.host) sent = uplinks_[from.host].Carry(sent, bytes, RateOf(from.host), 0s);
   const Duration scatter = scheduler_.dice().Between(0ns, options_.latency) - options_.latency / 2;
   const Duration resending =
       Loses(from, to, bytes) ? scheduler_.dice().Magnitude(1ms, kLongestRetransmission) : 0s;
@@ -162,6 +160,13 @@ Instant Network::Send(Place from, Place to, size_t bytes, Scheduler::Event arriv
       Propagate(from, to, sent) + scatter + resending + ExtraDelay(from.id, to.id),
       [this, from, to, arrive = std::move(arrive)]() mutable { Arrive(from, to, std::move(arrive)); });
   return sent;
+}
+
+size_t Network::RoomOnLink(Place from, Place to) {
+  if (from.host == to.host) return SIZE_MAX;
+  const Duration left =
+      kLongestQueue - std::min(kLongestQueue, uplinks_[from.host].Backlog(scheduler_.now()));
+  return static_cast<size_t>(Seconds(left) * static_cast<double>(RateOf(from.host)));
 }
 
 void Network::ShapeLinks(size_t hosts, uint64_t bytes_per_second) {

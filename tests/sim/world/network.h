@@ -78,6 +78,9 @@ class Network {
   // when they will have left the sender's host.
   Instant Send(Place from, Place to, size_t bytes, Scheduler::Event arrive);
 
+  // How many more bytes fit in the queue of the sender's link. A socket keeps the rest for itself.
+  size_t RoomOnLink(Place from, Place to);
+
   // For timing, as opposed to faults. From now on the first `hosts` hosts have a queue each way, in which
   // packets' headers count, and connections between hosts grow a window as TCP does.
   void ShapeLinks(size_t hosts, uint64_t bytes_per_second);
@@ -116,6 +119,7 @@ class Network {
   Instant SendShaped(Place from, Place to, size_t bytes, Scheduler::Event arrive);
   Instant Carry(Place place, Link Duplex::*direction, size_t bytes);
   Sickness SicknessOf(int host) const;
+  uint64_t RateOf(int host) const { return options_.link_bytes_per_second / SicknessOf(host).slowdown; }
   Instant Propagate(Place from, Place to, Instant sent);
   Duration ExtraDelay(int from, int to);
   void Arrive(Place from, Place to, Scheduler::Event arrive);

@@ -120,12 +120,28 @@ io::Moved Socket::Write(std::span<const iovec> from) {
   peer_->unread_writes_.emplace_back(peer_->written_by_peer_, process_.scheduler().now());
   if (network_.Shaped(place(), peer_place_)) {
     SendSegments();
-  } else {
-    acknowledged_ = sent_ = peer_->written_by_peer_;
-    network_.Send(place(), peer_place_, bytes,
-                  [peer = peer_, up_to = sent_] { peer->Receive(up_to, false); });
+  } else if (!waits_for_link_) {
+    SendWritten(peer_);
   }
   return {bytes};
+}
+
+// As in Linux, what a full link has no room for waits in its socket, and the sockets take turns with a packet
+// each. So one connection's backlog does not hold up another's few bytes.
+void Socket::SendWritten(const std::shared_ptr<Socket>& peer) {
+  const size_t room = network_.RoomOnLink(place(), peer_place_);
+  const size_t bytes = std::min<size_t>(peer->written_by_peer_ - sent_, std::max(room, kPacketBytes));
+  acknowledged_ = sent_ += bytes;
+  const bool last = closed_ && sent_ == peer->written_by_peer_;
+  const Instant left =
+      network_.Send(place(), peer_place_, bytes, [peer, up_to = sent_, last] { peer->Receive(up_to, last); });
+  waits_for_link_ = bytes > room || sent_ < peer->written_by_peer_;
+  if (!waits_for_link_ || last) return;
+  process_.scheduler().At(left, [self = shared_from_this(), peer] {
+    self->waits_for_link_ = false;
+    const bool more = self->closed_ || self->sent_ < peer->written_by_peer_;
+    if (more && self->error_.empty() && !self->process_.lost_power()) self->SendWritten(peer);
+  });
 }
 
 void Socket::SendSegments() {
@@ -196,7 +212,11 @@ void Socket::Close(bool discard) {
       std::pair(std::exchange(reader_.callback, nullptr), std::exchange(writer_.callback, nullptr));
   if (!peer || !connected_ || !error_.empty() || process_.lost_power()) return;
   // Like Linux, which also resets a connection that is closed with bytes unread.
-  if (discard || arrived_ > read_) return SendReset();
+  if (discard || arrived_ > read_) {
+    error_ = "connection reset";
+    return SendReset();
+  }
+  if (waits_for_link_) return;  // The end of the stream follows its last bytes.
   network_.Send(place(), peer_place_, 0, [peer] { peer->Receive(peer->written_by_peer_, true); });
 }
 

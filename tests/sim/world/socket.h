@@ -38,6 +38,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   io::Moved Write(std::span<const iovec> from);
   void Close(bool discard);
 
+  void SendWritten(const std::shared_ptr<Socket>& peer);
   void SendSegments();
   Duration NoteLoss();  // Gives how long the repair takes.
   void Deliver(Socket& peer, uint64_t up_to, size_t bytes);
@@ -69,8 +70,10 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::vector<io::Descriptor> attached_;                   // To the next bytes that this end writes.
   std::list<io::Descriptor> attached_by_peer_;
 
-  // On a shaped link: how far this end has sent what it wrote, and how much more it may.
-  uint64_t sent_ = 0;
+  uint64_t sent_ = 0;  // How far this end has sent what it wrote.
+  bool waits_for_link_ = false;
+
+  // On a shaped link: how much more it may send.
   uint64_t acknowledged_ = 0;
   uint64_t window_ = 0;
   bool lossy_ = false;     // Slow start is over.
