@@ -46,8 +46,9 @@ void Repairer::StartNext() {
 void Repairer::Allocate(Manifest::Ptr manifest) {
   const Job& job = jobs_.front();
   if (store_.Publish(job.key, job.version, job.digest)) return Finish(true);  // It was here all along.
-  if (manifest) copy_->object = store_.Begin(job.key, job.version, manifest->size());
-  if (!copy_->object || !store_.Grow(job.version, *copy_->object, manifest->size())) return Finish(false);
+  if (manifest) copy_->object = store_.Begin(job.key, job.version, manifest->size(), Arrival::kRepair);
+  if (!copy_->object || !store_.Grow(job.version, *copy_->object, manifest->size(), Arrival::kRepair))
+    return Finish(false);
   copy_->manifest = std::move(manifest);
   uint64_t offset = 0;
   copy_->object->ForEachBuffer(0, copy_->object->size(), [&](Buffer page) {

@@ -8,6 +8,14 @@
 
 namespace rangewell::node {
 
+// A replica on its way into a node. Relays are not among them, since they take only free memory.
+struct Arrival {
+  enum Cause { kPut, kRepair };  // The copy that a drain makes is a repair too.
+
+  Version version;
+  Cause cause = kPut;
+};
+
 struct ReplicaEvent {
   enum Kind {
     kPublished,
@@ -20,6 +28,7 @@ struct ReplicaEvent {
   Kind kind;
   std::string_view key;
   Version version;
+  Arrival arrival;  // The one that was published, or that a shed or an eviction made room for.
 };
 
 // Called on any thread, one call at a time, and before any other process can see the change. It must not

@@ -30,24 +30,24 @@ Store::Store(std::shared_ptr<Arena> arena, Hooks hooks)
                    },
                .compact = [this](const Version& version) { return Compact(version); }}) {}
 
-bool Store::MakeRoom(const Version& version, size_t page_count, std::vector<PageNumber>& pages) {
+bool Store::MakeRoom(const Arrival& arrival, size_t page_count, std::vector<PageNumber>& pages) {
   std::lock_guard making_room(room_mutex_);
   if (!CouldFit(page_count)) return false;
   while (!HasAllowance()) {
-    if (!EvictOne()) return false;
+    if (!EvictOne(arrival)) return false;
   }
   // The relays' reserve is kept if it can be, but is no reason to refuse an object.
   size_t reserve = relays_.reserve();
   while (arena_->free_pages() + std::min(relays_.pages(), reserve) < page_count + reserve) {
     bool shed = relays_.pages() > reserve && relays_.Shed();
-    if (!shed && !EvictOne()) break;
+    if (!shed && !EvictOne(arrival)) break;
   }
-  return AllocateOrCompact(version, page_count, pages);
+  return AllocateOrCompact(arrival, page_count, pages);
 }
 
-Pin Store::Begin(const std::string& key, const Version& version, uint64_t size) {
+Pin Store::Begin(const std::string& key, const Version& version, uint64_t size, Arrival::Cause cause) {
   const size_t page_count = arena_->PagesFor(size);
-  if (!CouldFit(page_count)) Preempt(version, page_count);
+  if (!CouldFit(page_count)) Preempt({version, cause}, page_count);
   if (!CouldFit(page_count)) return nullptr;
   auto object = std::make_shared<StoredObject>(arena_, std::vector<PageNumber>(), size);
   std::lock_guard lock(mutex_);
@@ -56,7 +56,8 @@ Pin Store::Begin(const std::string& key, const Version& version, uint64_t size) 
   if (const auto own = unpublished_.find(MarkOf(version)); own != unpublished_.end()) {
     if (own->second.pages + page_count > arena_->page_count()) return nullptr;
   }
-  if (draining_ || !replicas_.try_emplace(version, Replica{{key, StableHash(key), version}, object}).second)
+  if (draining_ ||
+      !replicas_.try_emplace(version, Replica{{key, StableHash(key), version}, object, cause}).second)
     return nullptr;
   Unpublished& own = unpublished_[MarkOf(version)];
   ++own.replicas;
@@ -65,12 +66,12 @@ Pin Store::Begin(const std::string& key, const Version& version, uint64_t size) 
   return object;
 }
 
-bool Store::Grow(const Version& version, StoredObject& object, uint64_t bytes) {
+bool Store::Grow(const Version& version, StoredObject& object, uint64_t bytes, Arrival::Cause cause) {
   const size_t page_count = arena_->PagesFor(bytes) - object.page_count();
   std::vector<PageNumber> pages;
-  if (!MakeRoom(version, page_count, pages)) {
-    Preempt(version, arena_->PagesFor(object.size()) - object.page_count());
-    if (!MakeRoom(version, page_count, pages)) return false;
+  if (!MakeRoom({version, cause}, page_count, pages)) {
+    Preempt({version, cause}, arena_->PagesFor(object.size()) - object.page_count());
+    if (!MakeRoom({version, cause}, page_count, pages)) return false;
   }
   object.AddPages(pages);
   std::lock_guard lock(mutex_);
@@ -101,10 +102,10 @@ bool Store::CouldFit(size_t page_count) const {
 
 // Sealed replicas give their memory up at once. The rest do when their connections have been closed, which is
 // in time for the writer's next attempt.
-void Store::Preempt(const Version& wanted_for, size_t page_count) {
+void Store::Preempt(const Arrival& arrival, size_t page_count) {
   std::vector<Pin> objects;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
-  const auto own = unpublished_.find(MarkOf(wanted_for));
+  const auto own = unpublished_.find(MarkOf(arrival.version));
   if (std::max(page_count, own != unpublished_.end() ? own->second.pages : 0) > arena_->page_count() / 2)
     return;
   std::vector<Hold> holds;
@@ -122,7 +123,7 @@ void Store::Preempt(const Version& wanted_for, size_t page_count) {
   }
   // Even an empty object counts, since its attributes take memory.
   for (Hold& hold : holds) hold.pages = std::max(hold.pages, arena_->pages_blocked_by_one());
-  const std::vector<size_t> chosen = ChooseToPreempt(holds, {wanted_for, page_count});
+  const std::vector<size_t> chosen = ChooseToPreempt(holds, {arrival.version, page_count});
   for (size_t i : chosen) {
     objects[i]->Preempt();
     ++stats_.preemptions;
@@ -130,7 +131,7 @@ void Store::Preempt(const Version& wanted_for, size_t page_count) {
     if (listed == replicas_.end() || listed->second.object != objects[i]) continue;
     const bool published = listed->second.holding.stage == Stage::kPublished;
     stats_.evictions += published ? 1 : 0;
-    published ? Lose(listed, ReplicaEvent::kEvicted) : Unlist(listed);
+    published ? Lose(listed, ReplicaEvent::kEvicted, arrival) : Unlist(listed);
   }
   if (!chosen.empty()) hooks_.on_preempted();
 }
@@ -157,7 +158,7 @@ void Store::EndUnpublished(const Replica& replica) {
   --unpublished_count_;
 }
 
-bool Store::EvictOne() {
+bool Store::EvictOne(const Arrival& arrival) {
   Pin victim;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   // Evicting what is being sent would free nothing.
@@ -169,7 +170,7 @@ bool Store::EvictOne() {
   const bool spare = replica->second.place.spare();
   ++(spare ? stats_.sheds : stats_.evictions);
   if (!spare) eviction_ages_.Add(now - replica->second.place.last_used());
-  victim = Lose(replica, spare ? ReplicaEvent::kShed : ReplicaEvent::kEvicted);
+  victim = Lose(replica, spare ? ReplicaEvent::kShed : ReplicaEvent::kEvicted, arrival);
   return true;
 }
 
@@ -201,7 +202,7 @@ bool Store::Publish(const std::string& key, const Version& version, std::string_
     }
     published_pages_ += replica.object->page_count();
     stats_.object_bytes += replica.object->size();
-    Observe(ReplicaEvent::kPublished, replica);
+    Observe(ReplicaEvent::kPublished, replica, {version, replica.cause});
   }
   return true;
 }
@@ -276,14 +277,14 @@ Pin Store::Peek(const Version& version) {
   return replica != nullptr ? replica->object : nullptr;
 }
 
-void Store::Observe(ReplicaEvent::Kind kind, const Replica& replica) const {
-  if (hooks_.observer) hooks_.observer({kind, replica.holding.key, replica.holding.version});
+void Store::Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arrival& arrival) const {
+  if (hooks_.observer) hooks_.observer({kind, replica.holding.key, replica.holding.version, arrival});
 }
 
-Pin Store::Unlist(Replicas::iterator found, ReplicaEvent::Kind why) {
+Pin Store::Unlist(Replicas::iterator found, ReplicaEvent::Kind why, const Arrival& room_for) {
   Replica& replica = found->second;
   if (replica.holding.stage == Stage::kPublished) {
-    Observe(why, replica);
+    Observe(why, replica, room_for);
     SetSpare(replica, false);
     order_.Remove(replica.place);
     published_pages_ -= replica.object->page_count();
@@ -307,9 +308,9 @@ void Store::NoteLoss(Loss loss) {
   losses_.push_back(std::move(loss));
 }
 
-Pin Store::Lose(Replicas::iterator replica, ReplicaEvent::Kind why) {
+Pin Store::Lose(Replicas::iterator replica, ReplicaEvent::Kind why, const Arrival& room_for) {
   NoteLoss({replica->second.holding.key, replica->first, /*evicted=*/why != ReplicaEvent::kDamaged});
-  return Unlist(replica, why);
+  return Unlist(replica, why, room_for);
 }
 
 void Store::Drop(const std::string& key, const Version& version) {

@@ -80,10 +80,12 @@ class Store {
 
   // Lists the version as filling. `size` is only the writer's word, so nothing is taken or evicted for it.
   // Null if the version is listed already, or too much is pinned or unpublished for it to fit.
-  Pin Begin(const std::string& key, const Version& version, uint64_t size);
+  Pin Begin(const std::string& key, const Version& version, uint64_t size,
+            Arrival::Cause cause = Arrival::kPut);
 
   // Makes room for the first `bytes` of a filling object, and gives it the pages. False if there is no room.
-  bool Grow(const Version& version, StoredObject& object, uint64_t bytes);
+  bool Grow(const Version& version, StoredObject& object, uint64_t bytes,
+            Arrival::Cause cause = Arrival::kPut);
   // How much a write may take before it has sent anything like it. All such advances together stay small.
   uint64_t advance() const { return capacity() / 256 / (1 + unpublished_count_); }
 
@@ -133,6 +135,7 @@ class Store {
   struct Replica {
     Holding holding;
     Pin object;
+    Arrival::Cause cause = Arrival::kPut;
     size_t overhead = 0;
     size_t pages = 0;                 // Those that it has so far.
     std::string digest = {};          // Of its manifest, once sealed.
@@ -156,23 +159,24 @@ class Store {
   };
 
   bool CouldFit(size_t page_count) const;
-  void Preempt(const Version& wanted_for, size_t page_count);
+  void Preempt(const Arrival& arrival, size_t page_count);
   bool HasAllowance();
   void SweepLingering();
   bool SetOverhead(Replica& replica, size_t overhead);
   void EndUnpublished(const Replica& replica);
-  bool MakeRoom(const Version& version, size_t page_count, std::vector<PageNumber>& pages);
+  bool MakeRoom(const Arrival& arrival, size_t page_count, std::vector<PageNumber>& pages);
   // Tries to empty a slab for that version's use, and says whether it did. See store_compaction.cc.
   bool Compact(const Version& version);
-  bool AllocateOrCompact(const Version& version, size_t page_count, std::vector<PageNumber>& pages);
+  bool AllocateOrCompact(const Arrival& arrival, size_t page_count, std::vector<PageNumber>& pages);
   struct Unpinned;
   Unpinned FindUnpinned() const;
   void MoveOut(const Version& version, size_t slab);
-  bool EvictOne();
+  bool EvictOne(const Arrival& arrival);
   void NoteLoss(Loss loss);
-  void Observe(ReplicaEvent::Kind kind, const Replica& replica) const;
-  Pin Unlist(Replicas::iterator found, ReplicaEvent::Kind why = ReplicaEvent::kDropped);
-  Pin Lose(Replicas::iterator replica, ReplicaEvent::Kind why);
+  void Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arrival& arrival) const;
+  Pin Unlist(Replicas::iterator found, ReplicaEvent::Kind why = ReplicaEvent::kDropped,
+             const Arrival& room_for = {});
+  Pin Lose(Replicas::iterator replica, ReplicaEvent::Kind why, const Arrival& room_for = {});
   void SetSpare(Replica& replica, bool spare);
   Replica* FindPublished(const Version& version);
 

@@ -42,7 +42,8 @@ Store::Unpinned Store::FindUnpinned() const {
 
 // Looking for a slab to empty walks every replica. So after a look that finds none, the next waits until
 // another slab's worth of pages is free.
-bool Store::AllocateOrCompact(const Version& version, size_t page_count, std::vector<PageNumber>& pages) {
+bool Store::AllocateOrCompact(const Arrival& arrival, size_t page_count, std::vector<PageNumber>& pages) {
+  const Version& version = arrival.version;
   size_t next_look_at = 0;
   while (!arena_->Allocate(version, page_count, pages)) {
     if (arena_->free_pages() >= next_look_at && !arena_->SlabsToVacate(version).empty()) {
@@ -56,7 +57,7 @@ bool Store::AllocateOrCompact(const Version& version, size_t page_count, std::ve
       }
       next_look_at = arena_->free_pages() + arena_->pages_blocked_by_one();
     }
-    if (!relays_.Shed() && !EvictOne()) return false;
+    if (!relays_.Shed() && !EvictOne(arrival)) return false;
   }
   return true;
 }
