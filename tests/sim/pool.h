@@ -56,6 +56,7 @@ struct Program {
   std::optional<Instant> drain_asked;  // The first time.
 
   bool running() const { return process != nullptr && process->alive(); }
+  bool paused() const { return running() && process->paused(); }
   std::shared_ptr<node::Relay> RelayOf(const Version& version) const {
     return node ? node->store().relays().Peek(version) : nullptr;
   }

@@ -1,7 +1,9 @@
-// Which nodes an owner could fairly have found silent for a whole lease.
+// Which nodes an owner could fairly have found silent, and for how long.
 #pragma once
 
 #include <map>
+#include <optional>
+#include <vector>
 
 #include "pool.h"
 
@@ -16,11 +18,28 @@ class Absences {
 
   bool LongAwaySince(const Program& node, Instant since) { return nodes_[node.id()].last_long_away >= since; }
 
+  // If the node has just been paused, or cut off from `meta`, for long enough to have its replicas rebuilt:
+  // when that began. A meta server that is itself paused or cut off from everyone makes no node silent.
+  std::optional<Instant> SilenceTowards(const Program& node, const Program& meta);
+  bool AnySilence(const Program& node);
+
+  // A meta server has died, or shards have changed hands. Either may hold up news for the nodes.
+  void OwnersChanged();
+  // When the last fault up to `by` began that may hold up news from a meta server to the node.
+  Instant LastSetback(const Program& node, Instant by);
+
   // How many failure domains have a node that every meta server must have known ever since then.
   size_t DomainsInTouchSince(Instant since);
 
  private:
+  struct Spell {
+    Instant began = -kForever;
+    Instant last_seen = -kForever;
+  };
   struct Trouble {
+    std::map<int, Spell> silences;  // By meta server, like the next.
+    std::map<int, bool> out_of_reach;
+    std::vector<Instant> setbacks;
     Instant last_out_of_touch = -kForever;
     Instant began = -kForever;
     Instant last_seen = -kForever;
@@ -28,6 +47,7 @@ class Absences {
   };
 
   bool InTrouble(const Program& node);
+  void ObservePath(const Program& node, const Program& meta);
 
   Pool& pool_;
   std::map<int, Trouble> nodes_;

@@ -22,12 +22,12 @@ void Await(Simulation& simulation, const std::function<std::string()>& complaint
 std::string MissingReplicas(Truth& truth) {
   for (const Tenure* tenure : truth.Current()) {
     if (truth.replicas().OnlySparesLeft(tenure->version)) return tenure->key + " has only spares";
-    if (truth.replicas().Evicted(tenure->version)) continue;  // Loss by eviction is not repaired.
+    const uint32_t evicted = truth.replicas().Evictions(tenure->version);  // These are not made good.
     std::set<std::string> domains;
     for (const Program* holder : truth.HoldersOf(*tenure)) domains.insert(holder->domain);
-    if (!domains.empty() && domains.size() < tenure->replicas) {
-      return fmt::format("{} has replicas in {} domains of {}", tenure->key, domains.size(),
-                         tenure->replicas);
+    if (!domains.empty() && domains.size() + evicted < tenure->replicas) {
+      return fmt::format("{} has replicas in {} domains of {}, and {} were evicted", tenure->key,
+                         domains.size(), tenure->replicas, evicted);
     }
   }
   return "";

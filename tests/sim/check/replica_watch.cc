@@ -1,6 +1,14 @@
 #include "check/replica_watch.h"
 
+#include "base/limits.h"
+
 namespace rangewell::sim {
+namespace {
+
+// The "about 3 s" of docs/guarantees.md, on a slow clock and with a lost packet.
+constexpr Duration kNewsArrivesWithin = kSilenceLimit + 500ms;
+
+}  // namespace
 
 void ReplicaWatch::Observe(Program& node, const node::ReplicaEvent& event) {
   using Event = node::ReplicaEvent;
@@ -14,20 +22,31 @@ void ReplicaWatch::Observe(Program& node, const node::ReplicaEvent& event) {
   replicas.holders.erase(node.id());
   if (event.kind == Event::kEvicted || event.kind == Event::kShed) {
     replicas.given_up_by.insert(node.id());
-    replicas.evicted = true;
+    ++replicas.evictions;
   }
   if (event.kind == Event::kDamaged) replicas.found_damaged[node.id()] = pool_.now();
   if (event.kind == Event::kDropped) replicas.drop_orders[node.id()] = deliveries_.LatestReadBy(node);
-  replicas.lost_one |= event.kind != Event::kShed;
-  if (event.kind != Event::kShed) return;
+  if (event.kind != Event::kShed) {
+    replicas.last_loss = pool_.now();
+    return;
+  }
   if (!replicas.may_have_spares)
     violations_.Add("{} shed {}, which may have no spares", node.name, event.key);
-  if (replicas.holders.empty() && !replicas.lost_one)
-    violations_.Add("{} shed {}, as every other holder had", node.name, event.key);
+  if (replicas.holders.empty() && !NewsMayBeOnItsWay(replicas, node))
+    violations_.Add("{} shed the last replica of {}", node.name, event.key);
 }
 
 void ReplicaWatch::Killed(Program& node) {
-  for (auto& [version, replicas] : versions_) replicas.lost_one |= replicas.holders.erase(node.id()) > 0;
+  for (auto& [version, replicas] : versions_) {
+    if (replicas.holders.erase(node.id()) > 0) replicas.last_loss = pool_.now();
+  }
+}
+
+// A second fault that strikes while the news of a loss is on its way takes as long again to be noticed. The
+// time runs on while the spare's node is paused.
+bool ReplicaWatch::NewsMayBeOnItsWay(const Replicas& replicas, const Program& spare) {
+  const Instant setback = absences_.LastSetback(spare, replicas.last_loss + kNewsArrivesWithin);
+  return pool_.now() <= std::max(replicas.last_loss, setback) + kNewsArrivesWithin;
 }
 
 bool ReplicaWatch::DamageCrossedDrop(const Program& node, const Program& dropper, const Version& version) {
@@ -47,8 +66,17 @@ bool ReplicaWatch::OnlySparesLeft(const Version& version) {
 
 void ReplicaWatch::CheckSpares(const std::string& key, const Version& version) {
   const Replicas& replicas = versions_[version];
-  if (!replicas.lost_one && OnlySparesLeft(version)) violations_.Add("every replica of {} is a spare", key);
+  const bool only_spares = OnlySparesLeft(version);
   for (const auto& [id, holder] : replicas.holders) {
+    // A node that has just woken is judged by what it sheds, until it has had time to look at its clock.
+    const bool awake = !holder->paused() && pool_.now() > holder->resumed_at + 1ms;
+    if (only_spares &&
+        (replicas.last_loss == -kForever || (awake && !NewsMayBeOnItsWay(replicas, *holder)))) {
+      violations_.Add("every replica of {} is a spare, {}'s too{}", key, holder->name,
+                      replicas.last_loss == -kForever
+                          ? ""
+                          : ", though the last other went at " + ToString(replicas.last_loss));
+    }
     if (!replicas.may_have_spares && holder->node->store().IsSpare(version))
       violations_.Add("{} has a spare of {}, which may have none", holder->name, key);
   }

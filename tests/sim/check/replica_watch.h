@@ -1,9 +1,10 @@
-// Follows every replica from the inside of its node, and checks that spares never rely on each other.
+// Follows every replica from the inside of its node, and checks that no last copy is a spare.
 #pragma once
 
 #include <map>
 #include <set>
 
+#include "check/absences.h"
 #include "check/deliveries.h"
 #include "check/violations.h"
 #include "pool.h"
@@ -12,8 +13,8 @@ namespace rangewell::sim {
 
 class ReplicaWatch {
  public:
-  ReplicaWatch(Pool& pool, Deliveries& deliveries, Violations& violations)
-      : pool_(pool), deliveries_(deliveries), violations_(violations) {}
+  ReplicaWatch(Pool& pool, Absences& absences, Deliveries& deliveries, Violations& violations)
+      : pool_(pool), absences_(absences), deliveries_(deliveries), violations_(violations) {}
 
   // A version may have spares if the pool sheds, and its put left the number of replicas to the pool.
   void Committed(const Version& version, bool may_have_spares) {
@@ -22,7 +23,7 @@ class ReplicaWatch {
   void Observe(Program& node, const node::ReplicaEvent& event);
   void Killed(Program& node);
 
-  // Few runs fill their nodes, so this looks for spares that it would be wrong to shed, as if they did.
+  // Looks for spares that it would be wrong to shed, whether or not their nodes need the room.
   void CheckSpares(const std::string& key, const Version& version);
 
   bool OnlySparesLeft(const Version& version);
@@ -30,7 +31,7 @@ class ReplicaWatch {
   bool GaveUp(const Program& node, const Version& version) {
     return versions_[version].given_up_by.contains(node.id());
   }
-  bool Evicted(const Version& version) { return versions_[version].evicted; }
+  uint32_t Evictions(const Version& version) { return versions_[version].evictions; }  // Sheds included.
   // Whether `node` found its replica damaged during the drain of `dropper`, and the news had not reached the
   // meta server when it ordered `dropper` to drop its own.
   bool DamageCrossedDrop(const Program& node, const Program& dropper, const Version& version);
@@ -42,12 +43,15 @@ class ReplicaWatch {
     std::map<int, Instant> found_damaged;  // By node, until it has the version again.
     std::map<int, Deliveries::Write> drop_orders;
     bool may_have_spares = true;  // It stays so for a hostile tenant's objects, whose puts are not followed.
-    bool evicted = false;
-    bool lost_one =
-        false;  // Other than by shedding. It may have been the keeper, of which the spares hear late.
+    uint32_t evictions = 0;
+    // Other than by shedding. It may have been the keeper, of which the spares hear late.
+    Instant last_loss = -kForever;
   };
 
+  bool NewsMayBeOnItsWay(const Replicas& replicas, const Program& spare);
+
   Pool& pool_;
+  Absences& absences_;
   Deliveries& deliveries_;
   Violations& violations_;
   std::map<Version, Replicas> versions_;

@@ -22,11 +22,13 @@ Truth::Truth(Pool& pool, Violations& violations)
       violations_(violations),
       deliveries_(pool),
       absences_(pool),
-      replicas_(pool, deliveries_, violations) {
+      replicas_(pool, absences_, deliveries_, violations),
+      repair_causes_(pool, absences_, deliveries_, violations) {
   pool.ledger().on_commit = [this](Place from, const auto& transaction) { Committed(from, transaction); };
   pool.on_kill = [this](Program& program) { Killed(program); };
   pool.on_replica = [this](Program& node, const node::ReplicaEvent& event) {
     replicas_.Observe(node, event);
+    repair_causes_.Observe(node, event);
   };
   pool.on_damage = [this](Program& node, const Version& version) {
     last_loss_[node.id()] = pool_.now();
@@ -126,6 +128,7 @@ void Truth::MapChanged(const std::string& value) {
   std::set<uint64_t> displaced;
   for (int i = 0; i < before.shards_size(); ++i) {
     if (before.shards(i).owner() == after.shards(i).owner()) continue;
+    absences_.OwnersChanged();
     if (before.shards(i).owner() != 0) displaced.insert(before.shards(i).owner());
     if (after.shards(i).owner() != 0 && after.shards(i).epoch() <= before.shards(i).epoch()) {
       violations_.Add("shard {} got a new owner without a higher epoch", i);
@@ -171,6 +174,7 @@ void Truth::RecordChanged(Place from, const std::string& name, const std::option
                          .put = put->second,
                          .replicas = put->second->replicas ? put->second->replicas : pool_.shape().replicas,
                          .from = now});
+  repair_causes_.Committed(name, version, key.tenures.back().replicas);
   // A remove names the version that it found, so one that has ended cannot touch this one.
   key.tenures.back().remove_asked =
       std::ranges::any_of(key.removes, [](auto* remove) { return !remove->ended(); });
@@ -178,11 +182,13 @@ void Truth::RecordChanged(Place from, const std::string& name, const std::option
 
 void Truth::Killed(Program& program) {
   gone_.Add(program);
+  if (program.meta) absences_.OwnersChanged();
   if (!program.node) return;
   Refresh();
   last_loss_[program.id()] = pool_.now();
   evictions_seen_[program.id()] = 0;
   replicas_.Killed(program);
+  repair_causes_.Killed(program);
   for (auto& [name, key] : keys_) {
     Tenure* tenure = key.current();
     if (tenure && tenure->keepers.erase(&program) > 0 && tenure->keepers.empty()) Excuse(*tenure);
@@ -201,6 +207,7 @@ void Truth::Refresh() {
     if (tenure == nullptr) continue;
     Review(*tenure);
     replicas_.CheckSpares(name, tenure->version);
+    repair_causes_.Review(tenure->version);
   }
 }
 
@@ -213,7 +220,7 @@ bool Truth::CouldSpare(const Tenure& tenure, const Program& dropper) {
     const bool found_damaged = replicas_.DamageCrossedDrop(node, dropper, tenure.version);
     return &node != &dropper && (found_damaged || last_loss_[node.id()] >= *dropper.drain_asked);
   });
-  return holders + lost >= (replicas_.Evicted(tenure.version) ? 1 : tenure.replicas);
+  return holders + lost >= (replicas_.Evictions(tenure.version) > 0 ? 1 : tenure.replicas);
 }
 
 void Truth::Review(Tenure& tenure) {

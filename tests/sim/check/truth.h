@@ -8,6 +8,7 @@
 
 #include "check/absences.h"
 #include "check/call.h"
+#include "check/repair_watch.h"
 #include "check/replica_watch.h"
 #include "check/violations.h"
 #include "pool.h"
@@ -58,6 +59,7 @@ class Truth {
   uint64_t evictions() const { return gone_.evictions + Living().evictions; }
   uint64_t sheds() const { return gone_.sheds + Living().sheds; }
   uint64_t repairs() const { return gone_.repairs + Living().repairs; }
+  uint64_t evicting_repairs() const { return repair_causes_.evicting_repairs(); }
   uint64_t relays() const { return gone_.relays + Living().relays; }
   uint64_t takeovers() const { return takeovers_; }
   uint64_t retirements() const { return retirements_; }
@@ -93,6 +95,7 @@ class Truth {
   Deliveries deliveries_;
   Absences absences_;
   ReplicaWatch replicas_;
+  RepairWatch repair_causes_;
   std::map<std::string, Key> keys_;
   std::map<std::string, const Call*> puts_by_digest_;
   std::set<Version> committed_;

@@ -2,38 +2,48 @@
 
 namespace rangewell::sim {
 
-Faults::Faults(Simulation& simulation)
+Faults::Faults(Simulation& simulation, Scope scope)
     : simulation_(simulation),
       dice_(simulation.dice()),
       ledger_{.place = simulation.ledger().place(), .name = "the ledger"} {
-  // With the chance, in percent, that a run has it.
-  const std::pair<Kind, uint64_t> all[] = {{&Faults::CrashNode, 60},
-                                           {&Faults::CrashMeta, 50},
-                                           {&Faults::CrashAllMetas, 15},
-                                           {&Faults::CrashClient, 15},
-                                           {&Faults::PauseServer, 50},
-                                           {&Faults::PauseClient, 15},
-                                           {&Faults::Isolate, 35},
-                                           {&Faults::CutLink, 40},
-                                           {&Faults::CutNodeFromMetas, 40},
-                                           {&Faults::CutMetaFromServers, 35},
-                                           {&Faults::Delay, 30},
-                                           {&Faults::SickenLink, 25},
-                                           {&Faults::StarveNode, 15},
-                                           {&Faults::CutAroundKey, 40},
-                                           {&Faults::TakeOverAroundKey, 40},
-                                           {&Faults::ResetConnections, 25},
-                                           {&Faults::DamageReplica, 25},
-                                           {&Faults::DamageTransfers, 15},
-                                           {&Faults::UpsetLedger, 35},
-                                           {&Faults::StopLedger, 15},
-                                           {&Faults::WipeLedger, 5},
-                                           {&Faults::RestoreLedger, 5},
-                                           {&Faults::JoinOrLeave, 30},
-                                           {&Faults::DrainNode, 30}};
+  using enum Scope;
+  // With the chance, in percent, that a run has it, and the narrowest scope that it belongs to.
+  const std::tuple<Kind, uint64_t, Scope> all[] = {
+      {&Faults::CrashMeta, 50, kMetadata},
+      {&Faults::CrashTwoMetas, 15, kMetadata},
+      {&Faults::CrashAllMetas, 15, kMetadata},
+      {&Faults::PauseMetas, 15, kMetadata},
+      {&Faults::IsolateMeta, 10, kMetadata},
+      {&Faults::JoinOrLeave, 30, kMetadata},
+      {&Faults::RestartMetasInTurn, 15, kMetadata},
+      {&Faults::UpsetLedger, 35, kMetadata},
+      {&Faults::StopLedger, 15, kMetadata},
+      {&Faults::CrashNode, 60, kMetadataAndCrashes},
+      {&Faults::CrashNodeAndAllMetas, 15, kMetadataAndCrashes},
+      {&Faults::CrashClient, 15, kEverything},
+      {&Faults::PauseServer, 50, kEverything},
+      {&Faults::PauseClient, 15, kEverything},
+      {&Faults::Isolate, 35, kEverything},
+      {&Faults::CutLink, 40, kEverything},
+      {&Faults::CutNodeFromMetas, 40, kEverything},
+      {&Faults::CutMetaFromServers, 35, kEverything},
+      {&Faults::Delay, 30, kEverything},
+      {&Faults::SickenLink, 25, kEverything},
+      {&Faults::StarveNode, 15, kEverything},
+      {&Faults::CutAroundKey, 40, kEverything},
+      {&Faults::TakeOverAroundKey, 40, kEverything},
+      {&Faults::ResetConnections, 25, kEverything},
+      {&Faults::DamageReplica, 25, kEverything},
+      {&Faults::DamageTransfers, 15, kEverything},
+      {&Faults::WipeLedger, 5, kEverything},
+      {&Faults::RestoreLedger, 5, kEverything},
+      {&Faults::DrainNode, 30, kEverything},
+  };
   while (kinds_.empty()) {
-    for (const auto& [kind, chance] : all) {
-      if (dice_.Percent(chance)) kinds_.push_back(kind);
+    for (const auto& [kind, chance, narrowest] : all) {
+      // A narrow scope has few kinds to choose from, so each is likelier.
+      if (narrowest <= scope && dice_.Percent(scope == kEverything ? chance : chance + 25))
+        kinds_.push_back(kind);
     }
   }
   simulation.ledger().fate = [this](const ledger::Transaction& transaction) -> LedgerService::Fate {
@@ -84,6 +94,47 @@ void Faults::CrashClient() { Crash(dice_.Pick(simulation_.clients()), dice_.Magn
 
 void Faults::CrashAllMetas() {
   for (Program& meta : simulation_.metas()) Crash(meta, Length());
+}
+
+// Or all that there are.
+std::vector<Program*> Faults::SomeMetas(size_t count) {
+  std::deque<Program>& metas = simulation_.metas();
+  const size_t first = dice_.Below(metas.size());
+  std::vector<Program*> chosen;
+  for (size_t i = 0; i < std::min(count, metas.size()); ++i)
+    chosen.push_back(&metas[(first + i) % metas.size()]);
+  return chosen;
+}
+
+void Faults::CrashTwoMetas() {
+  for (Program* meta : SomeMetas(2)) Crash(*meta, Length());
+}
+
+// No meta server is left that saw the node fail, and yet its replicas must be rebuilt.
+void Faults::CrashNodeAndAllMetas() {
+  CrashAllMetas();
+  CrashNode();
+}
+
+void Faults::PauseMetas() {
+  for (Program* meta : SomeMetas(dice_.Between(1, 3))) Pause(*meta);
+}
+
+void Faults::IsolateMeta() { Obstruct(dice_.Pick(simulation_.metas()), nullptr, Length()); }
+
+void Faults::RestartMetasInTurn() { RestartInTurn(SomeMetas(dice_.Between(2, 4))); }
+
+// As an impatient upgrade does: each is asked to leave soon after the one before it has started again.
+void Faults::RestartInTurn(std::vector<Program*> metas) {
+  if (metas.empty()) return;
+  Program& meta = *metas.back();
+  metas.pop_back();
+  simulation_.Leave(meta);
+  Later(dice_.Magnitude(50ms, 3s), [this, &meta, metas] {
+    simulation_.Kill(meta);
+    simulation_.Start(meta);
+    Later(dice_.Magnitude(1ms, 2s), [this, metas] { RestartInTurn(metas); });
+  });
 }
 
 void Faults::Pause(Program& program) {

@@ -7,10 +7,17 @@
 
 namespace rangewell::sim {
 
+// What a run's faults may strike. The fewer nodes fail, the less can excuse a repair.
+enum class Scope {
+  kMetadata,  // The meta servers and the ledger.
+  kMetadataAndCrashes,
+  kEverything,
+};
+
 class Faults {
  public:
   // Picks a few kinds for the whole run, since a run with all of them seldom gets deep into any.
-  explicit Faults(Simulation& simulation);
+  Faults(Simulation& simulation, Scope scope);
 
   void Strike();
 
@@ -23,6 +30,11 @@ class Faults {
   void CrashNode();
   void CrashMeta();
   void CrashAllMetas();
+  void CrashTwoMetas();
+  void CrashNodeAndAllMetas();
+  void PauseMetas();
+  void IsolateMeta();
+  void RestartMetasInTurn();
   void CrashClient();
   void PauseServer();
   void PauseClient();
@@ -47,10 +59,12 @@ class Faults {
 
   void Crash(Program& program, Duration length);
   void Restart(Program& meta);  // Cleanly.
+  void RestartInTurn(std::vector<Program*> metas);
   void Pause(Program& program);
   void Obstruct(const Program& from, const Program* to, Duration length, Duration delay = kForever);
   void Later(Duration length, Scheduler::Event undo);
   Duration Length();
+  std::vector<Program*> SomeMetas(size_t count);
   Program& Server();
   Program& Anyone();
 

@@ -12,6 +12,17 @@ namespace {
 constexpr int64_t kMostDriftPpm = 40'000;
 constexpr int kHostileBursts = 20;
 
+// A run with a large object costs as much as twenty others.
+Theme ThemeOf(uint64_t seed) {
+  if (seed % 100 == 0) return Theme::kLargeObject;
+  return seed % 4 == 1 ? Theme::kCrowds : seed % 4 == 2 ? Theme::kFullPool : Theme::kPlain;
+}
+
+Scope RandomScope(Dice& dice, Theme theme) {
+  constexpr std::array kScopes = {Scope::kMetadata, Scope::kMetadataAndCrashes, Scope::kEverything};
+  return theme == Theme::kFullPool ? dice.Pick(kScopes) : Scope::kEverything;
+}
+
 PoolShape RandomShape(Dice& dice, Theme theme) {
   PoolShape shape;
   shape.nodes = theme == Theme::kCrowds ? dice.Between(4, 9) : dice.Between(2, 6);
@@ -39,6 +50,8 @@ PoolShape RandomShape(Dice& dice, Theme theme) {
     shape.network.link_bytes_per_second = dice.Magnitude(500'000, 4'000'000);
     shape.node_memory *= 2;
   }
+  if (theme == Theme::kFullPool)
+    shape.node_memory = dice.Between(2 * Workload::kLargestObject, 3 * Workload::kLargestObject);
   if (theme == Theme::kLargeObject) {
     shape.node_memory = PoolShape().node_memory;
     shape.network.link_bytes_per_second = 1'000'000'000;
@@ -59,6 +72,7 @@ std::map<std::string, uint64_t> Count(Simulation& simulation, const Faults& faul
                                             {"faults", faults.struck()},
                                             {"takeovers", truth.takeovers()},
                                             {"repairs", truth.repairs()},
+                                            {"repairs that evicted or shed", truth.evicting_repairs()},
                                             {"relays", truth.relays()},
                                             {"retirements", truth.retirements()},
                                             {"sheds", truth.sheds()},
@@ -73,19 +87,19 @@ std::map<std::string, uint64_t> Count(Simulation& simulation, const Faults& faul
 
 RunResult RunSeed(uint64_t seed, bool narrate) {
   Dice shape_dice(~seed);
-  // A run with a large object costs as much as twenty others.
-  const Theme theme = seed % 100 == 0 ? Theme::kLargeObject : seed % 4 == 1 ? Theme::kCrowds : Theme::kPlain;
+  const Theme theme = ThemeOf(seed);
   Simulation simulation(seed, RandomShape(shape_dice, theme));
   if (narrate) simulation.Narrate();
   Dice& dice = simulation.dice();
   Scheduler& scheduler = simulation.scheduler();
   Workload workload(simulation, theme);
-  Faults faults(simulation);
+  Faults faults(simulation, RandomScope(shape_dice, theme));
   std::optional<HostileTenant> hostile;
   if (simulation.shape().tokens && shape_dice.Percent(75))
     hostile.emplace(simulation, [&](uint64_t most) { return shape_dice.Between(0, most); });
   try {
     simulation.AwaitServing();
+    if (theme == Theme::kFullPool) workload.Fill();
     const Duration span = dice.Between(8s, 40s);
     const Instant start = simulation.now();
     std::vector<Instant> moments = workload.Plan(kLeastCalls, span);
@@ -113,7 +127,7 @@ RunResult RunSeed(uint64_t seed, bool narrate) {
     simulation.RunUntil([&] { return faults.over(); });
     simulation.AwaitCalls();
     if (hostile) hostile->Leave();
-    CheckRecovery(simulation, workload.least_sizes());
+    CheckRecovery(simulation, workload.Sizes());
   } catch (const std::exception& error) {
     simulation.violations().Add("{}", error.what());
   }

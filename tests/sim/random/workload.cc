@@ -2,16 +2,35 @@
 
 namespace rangewell::sim {
 
-Workload::Workload(Simulation& simulation, Theme theme) : simulation_(simulation), dice_(simulation.dice()) {
+Workload::Workload(Simulation& simulation, Theme theme)
+    : simulation_(simulation), dice_(simulation.dice()), theme_(theme) {
   const bool large = theme == Theme::kLargeObject;
   if (theme == Theme::kCrowds) least_sizes_["hot"] = kLargestObject / 2;
   if (large) least_sizes_["large"] = 4'300'000;
-  const bool tight = simulation.shape().node_memory < PoolShape().node_memory;
+  const bool tight = simulation.shape().node_memory < PoolShape().node_memory && theme != Theme::kFullPool;
   for (uint64_t i = dice_.Between(large ? 8 : 2, tight ? 40 : 12); i > 0; --i) {
     const size_t size =
         dice_.Percent(10) ? dice_.Magnitude(1, 4096) : dice_.Magnitude(4096, kLargestObject / 2);
     least_sizes_["key" + std::to_string(i)] = dice_.Percent(10) ? (size + 4095) / 4096 * 4096 : size;
   }
+}
+
+const Call& Workload::PutFiller() {
+  const std::string key = "filler" + std::to_string(fillers_.size());
+  fillers_[key] = 1;
+  return simulation_.Put(Client(), key, dice_.Between(kLargestObject / 8, kLargestObject / 3));
+}
+
+void Workload::Fill() {
+  const PoolShape& shape = simulation_.shape();
+  for (uint64_t bytes = 0; bytes < shape.nodes * shape.node_memory;)
+    bytes += simulation_.Await(PutFiller()).data.size();
+}
+
+std::map<std::string, size_t> Workload::Sizes() const {
+  std::map<std::string, size_t> sizes = least_sizes_;
+  sizes.insert(fillers_.begin(), fillers_.end());
+  return sizes;
 }
 
 std::vector<Instant> Workload::Plan(int count, Duration span) {
@@ -21,6 +40,9 @@ std::vector<Instant> Workload::Plan(int count, Duration span) {
   for (const auto& [key, size] : least_sizes_) {
     scheduler.After(dice_.Between(0s, 100ms), [this, key = key] { Put(key); });
   }
+  // These take the room that removes and crashes leave.
+  for (int i = 0; theme_ == Theme::kFullPool && i < 20; ++i)
+    scheduler.After(dice_.Between(0s, span), [this] { PutFiller(); });
   std::vector<Instant> changes;
   while (count > 0) {
     // Calls come in bursts on one key, close enough to overlap.

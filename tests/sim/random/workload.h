@@ -13,6 +13,7 @@ enum class Theme {
   kPlain,
   kCrowds,       // Slow links and large reads, so that relays are made.
   kLargeObject,  // One key is large enough for its reads to be split over holders and threads.
+  kFullPool,     // Every node is full throughout, of objects that have mostly shed their spares.
 };
 
 class Workload {
@@ -21,16 +22,20 @@ class Workload {
 
   Workload(Simulation& simulation, Theme theme);
 
+  // Stores more than the pool can hold, one object after another, under keys that no other call uses.
+  void Fill();
+
   // Plans at least `count` calls over the next `span`. Returns when the puts and removes among them begin.
   std::vector<Instant> Plan(int count, Duration span);
 
   // Every client reads the same ranges of one key, again and again.
   void Crowd();
 
-  // Every version of a key has at least this many bytes, so reads within them are always valid.
-  const std::map<std::string, size_t>& least_sizes() const { return least_sizes_; }
+  // Each key that has been used, with a size to write it at.
+  std::map<std::string, size_t> Sizes() const;
 
  private:
+  const Call& PutFiller();
   void Put(const std::string& key);
   void Remove(const std::string& key);
   void Read(const std::string& key);
@@ -40,7 +45,10 @@ class Workload {
 
   Simulation& simulation_;
   Dice& dice_;
+  const Theme theme_;
+  // Every version of a key has at least this many bytes, so reads within them are always valid.
   std::map<std::string, size_t> least_sizes_;
+  std::map<std::string, size_t> fillers_;
 };
 
 }  // namespace rangewell::sim

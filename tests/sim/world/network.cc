@@ -98,6 +98,14 @@ bool Network::IsObstructed(int from, int to) const {
   return std::ranges::any_of(obstacles_, [&](const auto& entry) { return InTheWay(entry.second, from, to); });
 }
 
+bool Network::IsCutOff(int place, int other) const {
+  return std::ranges::any_of(obstacles_, [&](const auto& entry) {
+    const Obstacle& obstacle = entry.second;
+    return (obstacle.from == place && InTheWay(obstacle, place, other)) ||
+           (obstacle.to == place && InTheWay(obstacle, other, place));
+  });
+}
+
 Duration Network::ExtraDelay(int from, int to) {
   Duration delay = 0s;
   for (const auto& [id, obstacle] : obstacles_) {

@@ -62,6 +62,8 @@ class Network {
   void Remove(ObstacleId id);
   bool IsCut(int from, int to) const;
   bool IsObstructed(int from, int to) const;
+  // Whether an obstacle that names `place` lies between it and `other`, either way.
+  bool IsCutOff(int place, int other) const;
 
   // A default Sickness heals the host.
   void SetSickness(int host, Sickness sickness) { sicknesses_[host] = sickness; }

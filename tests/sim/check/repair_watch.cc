@@ -1,0 +1,89 @@
+#include "check/repair_watch.h"
+
+#include "base/limits.h"
+
+namespace rangewell::sim {
+
+using node::Arrival;
+using Event = node::ReplicaEvent;
+
+void RepairWatch::Committed(const std::string& key, const Version& version, uint32_t replicas) {
+  objects_[version] = {.key = key, .unpublished = replicas};
+}
+
+void RepairWatch::Observe(Program& node, const Event& event) {
+  const bool by_repair = event.arrival.cause == Arrival::kRepair;
+  const bool evicted = event.kind == Event::kEvicted || event.kind == Event::kShed;
+  if (evicted && by_repair) MadeRoom(node, event);
+  const auto found = objects_.find(event.version);
+  if (found == objects_.end()) return;
+  Object& object = found->second;
+  if (event.kind == Event::kPublished) {
+    Review(event.version);
+    if (by_repair) Repaired(node, object);
+    if (!by_repair && object.unpublished > 0) --object.unpublished;
+    object.replicas[node.id()] = {&node};
+  } else if (evicted) {
+    object.replicas.at(node.id()).evicted = pool_.now();
+  } else {
+    object.lost += event.kind == Event::kDamaged;
+    object.replicas.erase(node.id());
+  }
+}
+
+// A repair may fail and be tried again, so a loss is used up only by one that is complete.
+void RepairWatch::MadeRoom(Program& node, const Event& event) {
+  const auto found = objects_.find(event.arrival.version);
+  if (found == objects_.end()) return;
+  Object& object = found->second;
+  Review(found->first);
+  evicting_repairs_ += object.made_room.insert(node.id()).second;
+  if (object.unpublished + object.lost > 0) return;
+  violations_.Add("needless repair: {} {} {} to copy {}, which had no loss to make good", node.name,
+                  event.kind == Event::kShed ? "shed" : "evicted", event.key, object.key);
+}
+
+void RepairWatch::Repaired(Program& node, Object& object) {
+  const bool made_room = object.made_room.erase(node.id()) > 0;
+  uint32_t& losses = object.unpublished > 0 ? object.unpublished : object.lost;
+  if (losses > 0) {
+    --losses;
+  } else if (made_room) {
+    violations_.Add("needless repair: {} made room for {}, whose loss another repair made good", node.name,
+                    object.key);
+  }
+}
+
+// A node that fails just after an eviction takes the news of it along. The owner, and through it its standby,
+// are sure to know once the node's next pulse has arrived.
+bool RepairWatch::OwnerMayCountOn(const Object& object, const Replica& replica) {
+  if (replica.evicted == kForever) return true;
+  const Program* owner = pool_.OwnerOf(object.key);
+  return owner == nullptr ||
+         !deliveries_.HadHeard(owner->id(), pool_.now(), *replica.node, replica.evicted + kPulseInterval);
+}
+
+void RepairWatch::Killed(Program& node) {
+  for (auto& [version, object] : objects_) {
+    if (const auto replica = object.replicas.extract(node.id()))
+      object.lost += OwnerMayCountOn(object, replica.mapped());
+    object.made_room.erase(node.id());
+  }
+}
+
+void RepairWatch::Review(const Version& version) {
+  Object& object = objects_.at(version);
+  for (auto& [id, replica] : object.replicas) {
+    const Program& node = *replica.node;
+    if (node.node->store().draining() && !std::exchange(replica.drain, true))
+      object.lost += OwnerMayCountOn(object, replica);
+    const Program* owner = absences_.AnySilence(node) ? pool_.OwnerOf(object.key) : nullptr;
+    const std::optional<Instant> silence = owner ? absences_.SilenceTowards(node, *owner) : std::nullopt;
+    if (silence && *silence > replica.silence) {
+      replica.silence = *silence;
+      object.lost += OwnerMayCountOn(object, replica);
+    }
+  }
+}
+
+}  // namespace rangewell::sim

@@ -1,0 +1,61 @@
+// Checks that a repair evicts or sheds something only to make good a real loss, and once for each.
+//
+// The real losses are the replicas of a node that crashed, drains or was silent towards the key's owner,
+// those found damaged, and those that a put never published. No fault of the meta servers or the ledger is
+// among them, and neither is an eviction or a shed.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "check/absences.h"
+#include "check/deliveries.h"
+#include "check/violations.h"
+#include "pool.h"
+
+namespace rangewell::sim {
+
+class RepairWatch {
+ public:
+  RepairWatch(Pool& pool, Absences& absences, Deliveries& deliveries, Violations& violations)
+      : pool_(pool), absences_(absences), deliveries_(deliveries), violations_(violations) {}
+
+  // Only versions that are announced here are followed, which leaves out a hostile tenant's.
+  void Committed(const std::string& key, const Version& version, uint32_t replicas);
+  void Observe(Program& node, const node::ReplicaEvent& event);
+  void Killed(Program& node);
+  // Looks for holders that drain or are silent. To be called several times a second.
+  void Review(const Version& version);
+
+  uint64_t evicting_repairs() const { return evicting_repairs_; }
+
+ private:
+  struct Replica {
+    Program* node;
+    Instant evicted = kForever;
+    // These have been counted as a loss.
+    bool drain = false;
+    Instant silence = -kForever;
+  };
+  struct Object {
+    std::string key;
+    // The losses that no repair has made good yet.
+    uint32_t unpublished = 0;
+    uint32_t lost = 0;
+    std::map<int, Replica> replicas = {};
+    std::set<int> made_room = {};  // The nodes on which a repair that is not complete has evicted or shed.
+  };
+
+  void MadeRoom(Program& node, const node::ReplicaEvent& event);
+  void Repaired(Program& node, Object& object);
+  bool OwnerMayCountOn(const Object& object, const Replica& replica);
+
+  Pool& pool_;
+  Absences& absences_;
+  Deliveries& deliveries_;
+  Violations& violations_;
+  std::map<Version, Object> objects_;
+  uint64_t evicting_repairs_ = 0;
+};
+
+}  // namespace rangewell::sim
