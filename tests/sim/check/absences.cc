@@ -45,7 +45,7 @@ bool Absences::AnySilence(const Program& node) {
                              [&](const Program& meta) { return SilenceTowards(node, meta).has_value(); });
 }
 
-void Absences::OwnersChanged() {
+void Absences::NoteSetback() {
   for (const Program& node : pool_.nodes()) nodes_[node.id()].setbacks.push_back(pool_.now());
 }
 
@@ -68,6 +68,8 @@ void Absences::ObservePath(const Program& node, const Program& meta) {
                             network.IsObstructed(meta.id(), node.id());
   if (!std::exchange(trouble.out_of_reach[meta.id()], out_of_reach) && out_of_reach)
     trouble.setbacks.push_back(now);
+  // A delay is not noticed as a silence is, and makes even a dead node's pulses go on arriving.
+  if (network.IsDelayed(node.id(), meta.id()) || network.IsDelayed(meta.id(), node.id())) NoteSetback();
 }
 
 void Absences::Observe() {

@@ -23,8 +23,8 @@ class Absences {
   std::optional<Instant> SilenceTowards(const Program& node, const Program& meta);
   bool AnySilence(const Program& node);
 
-  // A meta server has died, or shards have changed hands. Either may hold up news for the nodes.
-  void OwnersChanged();
+  // Something has happened that may hold up news for any node, such as the death of a meta server.
+  void NoteSetback();
   // When the last fault up to `by` began that may hold up news from a meta server to the node.
   Instant LastSetback(const Program& node, Instant by);
 

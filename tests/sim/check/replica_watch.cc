@@ -42,9 +42,15 @@ void ReplicaWatch::Killed(Program& node) {
   }
 }
 
+void ReplicaWatch::LedgerReplaced() {
+  for (auto& [version, replicas] : versions_) replicas.abandoned = true;
+}
+
 // A second fault that strikes while the news of a loss is on its way takes as long again to be noticed. The
 // time runs on while the spare's node is paused.
 bool ReplicaWatch::NewsMayBeOnItsWay(const Replicas& replicas, const Program& spare) {
+  if (replicas.last_loss == -kForever) return false;
+  if (replicas.abandoned) return true;
   const Instant setback = absences_.LastSetback(spare, replicas.last_loss + kNewsArrivesWithin);
   return pool_.now() <= std::max(replicas.last_loss, setback) + kNewsArrivesWithin;
 }

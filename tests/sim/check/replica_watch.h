@@ -22,6 +22,8 @@ class ReplicaWatch {
   }
   void Observe(Program& node, const node::ReplicaEvent& event);
   void Killed(Program& node);
+  // Every version so far is of a pool that is over. Nobody tends its spares until the nodes drop them.
+  void LedgerReplaced();
 
   // Looks for spares that it would be wrong to shed, whether or not their nodes need the room.
   void CheckSpares(const std::string& key, const Version& version);
@@ -43,6 +45,7 @@ class ReplicaWatch {
     std::map<int, Instant> found_damaged;  // By node, until it has the version again.
     std::map<int, Deliveries::Write> drop_orders;
     bool may_have_spares = true;  // It stays so for a hostile tenant's objects, whose puts are not followed.
+    bool abandoned = false;
     uint32_t evictions = 0;
     // Other than by shedding. It may have been the keeper, of which the spares hear late.
     Instant last_loss = -kForever;

@@ -94,6 +94,7 @@ void Truth::Removed(const Call& remove) {
 
 // Leases outlive the ledger, so its versions stay readable until the new pool changes their keys.
 void Truth::LedgerReplaced() {
+  replicas_.LedgerReplaced();
   for (auto& [name, key] : keys_) {
     if (Tenure* tenure = key.current()) {
       tenure->until = pool_.now();
@@ -128,7 +129,7 @@ void Truth::MapChanged(const std::string& value) {
   std::set<uint64_t> displaced;
   for (int i = 0; i < before.shards_size(); ++i) {
     if (before.shards(i).owner() == after.shards(i).owner()) continue;
-    absences_.OwnersChanged();
+    absences_.NoteSetback();
     if (before.shards(i).owner() != 0) displaced.insert(before.shards(i).owner());
     if (after.shards(i).owner() != 0 && after.shards(i).epoch() <= before.shards(i).epoch()) {
       violations_.Add("shard {} got a new owner without a higher epoch", i);
@@ -182,7 +183,7 @@ void Truth::RecordChanged(Place from, const std::string& name, const std::option
 
 void Truth::Killed(Program& program) {
   gone_.Add(program);
-  if (program.meta) absences_.OwnersChanged();
+  if (program.meta) absences_.NoteSetback();
   if (!program.node) return;
   Refresh();
   last_loss_[program.id()] = pool_.now();
