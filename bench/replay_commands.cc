@@ -45,14 +45,13 @@ Share ParseShare(const std::string& text) {
 Report Conclude(Record record, const Scenario* scenario, const Arguments& arguments) {
   Progress("checking the record");
   const Findings findings(std::move(record), arguments.tolerances());
-  if (!arguments.record_to.empty()) {
-    WriteRecord(arguments.record_to, findings.record(), {}, findings.judgement().verdicts);
-  }
   const Workload& workload = findings.workload();
   Report report = {
       {"name", workload.name}, {"nodes", workload.pool.nodes}, {"link_mbit", workload.pool.link_mbit}};
   report["clients"] = workload.clients;
   report.update(findings.Summary());
+  const bool saved_already = !arguments.records.empty() && arguments.record_to.empty();
+  if (!saved_already) findings.KeepRecord(arguments.record_to, report);
   if (scenario != nullptr) scenario->add_fields(findings, report);
   if (!arguments.records.empty() && !report.contains("passed")) AddVerdict(findings, report);
   return report;

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "workload/lines.h"
+#include "workload/record_file.h"
 
 namespace rangewell::bench {
 
@@ -53,14 +54,30 @@ Report Findings::Summary() const {
   }
 
   constexpr size_t kExamples = 5;
-  std::map<Promise, size_t> shown;
   report["replica_logs"] = record_.replica_events.has_value();
-  report["broken_promises"] = judgement_.violations.size();
-  report["violations"] = Report::array();
+  Report broken = Report::object(), examples = Report::array();
   for (const Violation& violation : judgement_.violations) {
-    if (++shown[violation.promise] <= kExamples) report["violations"].push_back(Explain(violation, record_));
+    const char* kind = kPromiseNames[static_cast<size_t>(violation.promise)];
+    broken[kind] = broken.value(kind, size_t{0}) + 1;
+    if (broken[kind] <= kExamples) examples.push_back(Explain(violation, record_));
   }
+  report["broken_promises"] = broken;
+  report["violations"] = examples;
   return report;
+}
+
+void Findings::KeepRecord(std::filesystem::path file, Report& report) const {
+  const bool broken = !judgement_.violations.empty();
+  if (file.empty() && !broken) return;
+  if (file.empty())
+    file = std::filesystem::temp_directory_path() / fmt::format("rangewell-record-{}.jsonl", record_.nonce);
+  // Before it is written, which may fail, and where a script that keeps only some fields cannot lose it.
+  if (broken) {
+    fmt::print(stderr, "rangewell-bench: broken promises: {}. The record goes to {}\n",
+               report.at("broken_promises").dump(), file.string());
+  }
+  WriteRecord(file, record_, {}, judgement_.verdicts);
+  report["record"] = file;
 }
 
 Report Findings::OtherCalls(Costs& costs) const {

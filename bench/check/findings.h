@@ -1,6 +1,7 @@
 // A judged record, and the fields that every replay reports.
 #pragma once
 
+#include <filesystem>
 #include <functional>
 
 #include "check/judge.h"
@@ -22,6 +23,10 @@ class Findings {
   std::vector<Sample> Samples(const std::function<bool(const Op&)>& chosen) const;
 
   Report Summary() const;
+
+  // Writes the record to `file`. With none, it is kept only if a promise was broken, in the folder for
+  // temporary files. Says where in `report`.
+  void KeepRecord(std::filesystem::path file, Report& report) const;
 
  private:
   Report OtherCalls(Costs& costs) const;

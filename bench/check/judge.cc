@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "check/key_history.h"
+#include "check/repairs.h"
 #include "workload/lines.h"
 
 namespace rangewell::bench {
@@ -51,6 +52,7 @@ Judgement Judge(const Record& record, Tolerances tolerances) {
                           overrun == kForever ? "never returned" : "returned past its deadline");
   }
   const Outages outages(record);
+  const Repairs repairs(record, outages);
   std::vector<std::vector<const ReplicaEvent*>> events_by_key(workload.keys.size());
   if (record.replica_events) {
     for (const ReplicaEvent& event : *record.replica_events) events_by_key[event.key].push_back(&event);
@@ -58,6 +60,7 @@ Judgement Judge(const Record& record, Tolerances tolerances) {
   for (size_t key = 0; key < calls_by_key.size(); ++key) {
     if (calls_by_key[key].empty()) continue;
     const ReplicaHistory replicas(events_by_key[key], outages);
+    repairs.Judge(replicas, calls_by_key[key], judgement);
     KeyHistory(record, outages, record.replica_events ? &replicas : nullptr, tolerances.clock_skew,
                std::move(calls_by_key[key]))
         .JudgeCalls(judgement);

@@ -11,16 +11,17 @@
 namespace rangewell::bench {
 
 enum class Promise {
-  kRightBytes,   // A read returns the bytes of one put of its key, which had begun and was not refused.
-  kNotRetired,   // No call finds a version after its removal or replacement was acknowledged.
-  kKept,         // An acknowledged object stays until it is removed, evicted, or lost with all its holders.
-  kReplicated,   // An acknowledged object has all its replicas, at once and again after faults.
-  kRecovers,     // Once the faults are over, every call succeeds or misses fairly.
-  kOnTime,       // No call outlasts its deadline.
-  kServersLive,  // No server ends by itself.
+  kRightBytes,     // A read returns the bytes of one put of its key, which had begun and was not refused.
+  kNotRetired,     // No call finds a version after its removal or replacement was acknowledged.
+  kKept,           // An acknowledged object stays until it is removed, evicted, or lost with all its holders.
+  kReplicated,     // An acknowledged object has all its replicas, at once and again after faults.
+  kRepairsNeeded,  // A repair evicts or sheds only to make good a replica that was lost to a failure.
+  kRecovers,       // Once the faults are over, every call succeeds or misses fairly.
+  kOnTime,         // No call outlasts its deadline.
+  kServersLive,    // No server ends by itself.
 };
-inline constexpr std::array kPromiseNames = {"right_bytes", "not_retired", "kept",        "replicated",
-                                             "recovers",    "on_time",     "servers_live"};
+inline constexpr std::array kPromiseNames = {"right_bytes",    "not_retired", "kept",    "replicated",
+                                             "repairs_needed", "recovers",    "on_time", "servers_live"};
 
 // The label of operations that are due long after every fault has been undone, on a pool with little to do.
 inline constexpr char kSettled[] = "settled";

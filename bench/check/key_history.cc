@@ -10,7 +10,7 @@
 namespace rangewell::bench {
 namespace {
 
-// The replica logs have Unix times, and calls are timed by another clock. This allows for converting them.
+// Allows for rounding, and for setting the clock of another machine's replica log against the workload's.
 constexpr double kLogError = 0.001;
 
 // These answers promise that nothing was changed.
@@ -212,6 +212,7 @@ void KeyHistory::JudgeReplicas(Judgement& judgement) const {
     JudgeSuccession(*version, judgement);
   }
   for (const auto& [replica, lawful] : replicas_->Sheds()) {
+    if (replica.held.to > record_.logs_complete_until) continue;
     judgement.Expect(lawful, Promise::kKept, kNoOp,
                      lawful ? ""
                             : fmt::format("node:{} shed the last replica of {} at {:.3f} s", replica.node,

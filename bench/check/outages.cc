@@ -11,6 +11,10 @@ namespace {
 // once it has connected again.
 constexpr double kRejoin = 4;
 constexpr double kLongSilence = 10 - 1 - kRejoin;
+// A node whose stream has closed gets 1.5 s before its replicas are rebuilt, and may need half of that to
+// dial again.
+constexpr double kSilenceBeforeRepair = 0.75;
+constexpr double kReporting = 2;  // A pulse to the owner, and as long again to its standby.
 // A lost object's record waits 10 minutes for a holder to return.
 constexpr double kFinalSilence = 590;
 // A node that is away can still be listed as a holder for about this long.
@@ -40,21 +44,22 @@ Outages::Outages(const Record& record) : evicting_(record.evicting) {
     const Action action = fault.action;
     const bool restarts =
         action == Action::kRestart || action == Action::kRestore || action == Action::kReplace;
-    if (action == Action::kKill || restarts) track(state.death, true, fault, true), state.paused = false;
+    if (action == Action::kKill || action == Action::kStop || restarts)
+      track(state.death, true, fault, true), state.paused = false;
     if (restarts) track(state.death, false, fault, true);
     if (action == Action::kPause || action == Action::kResume) state.paused = action == Action::kPause;
     if (action == Action::kCut || action == Action::kHeal) state.cut = action == Action::kCut;
     if (action == Action::kLose || action == Action::kHeal) state.lossy = fault.amount >= kSilencingLoss;
     track(state.silence, state.paused || state.cut || state.lossy, fault, false);
     if (action == Action::kHeal && state.sickness)
-      sicknesses_[*std::exchange(state.sickness, {})].to = std::max(fault.t, 0.0);
+      sicknesses_[*std::exchange(state.sickness, {})].span.to = std::max(fault.t, 0.0);
     if (fault.is_sickness() && !state.sickness) {
       state.sickness = sicknesses_.size();
-      sicknesses_.push_back({fault.t, kForever});
+      sicknesses_.push_back({fault.target, {fault.t, kForever}});
     }
   }
   if (const auto& confinement = record.workload.confinement)
-    sicknesses_.push_back({confinement->from, confinement->to});
+    sicknesses_.push_back({std::nullopt, {confinement->from, confinement->to}});
 }
 
 bool Outages::MayHaveLost(const Question& question) const {
@@ -105,15 +110,49 @@ bool Outages::LongSilent(uint32_t node, Interval span, double silent_since) cons
   });
 }
 
-bool Outages::SilentDuring(uint32_t node, Interval span) const {
-  return std::ranges::any_of(outages_, [&](const Outage& outage) {
-    return outage.target == Target{Role::kNode, node} && !outage.killed && outage.span.Overlaps(span);
-  });
+std::vector<Interval> Outages::SilencesOf(uint32_t node) const {
+  std::vector<Interval> silences;
+  const auto add = [&](Interval span) {
+    if (span.to - span.from >= kSilenceBeforeRepair) silences.push_back({span.from, span.to + kRejoin});
+  };
+  for (const Outage& outage : outages_) {
+    if (outage.target == Target{Role::kNode, node} && !outage.killed) add(outage.span);
+  }
+  for (const Sickness& sickness : sicknesses_) {
+    if (sickness.Of(node)) add(sickness.span);
+  }
+  return silences;
+}
+
+double Outages::LastSetback(uint32_t node, double by) const {
+  double last = -kForever;
+  const auto note = [&](double t) { last = t <= by ? std::max(last, t) : last; };
+  for (const Outage& outage : outages_) {
+    const bool meta = outage.target.role == Role::kMeta;
+    if (meta || outage.target == Target{Role::kNode, node}) note(outage.span.from);
+    if (meta) note(outage.span.to);  // It is handed shards when it returns.
+  }
+  for (const Sickness& sickness : sicknesses_) {
+    const bool in_the_way = sickness.Of(node) || sickness.target->role == Role::kMeta;
+    if (in_the_way && sickness.span.from <= by) note(std::min(sickness.span.to, by));
+  }
+  return last;
+}
+
+double Outages::HeardBy(uint32_t node, double t) const {
+  double heard = t + kReporting;
+  for (const Outage& outage : outages_) {
+    const bool in_the_way = outage.target.role != Role::kNode || outage.target.index == node;
+    if (in_the_way && outage.span.Overlaps({t, heard}))
+      heard = std::max(heard, outage.span.to + kRejoin + kReporting);
+  }
+  return heard;
 }
 
 bool Outages::AnyDuring(Interval span) const {
   return std::ranges::any_of(outages_, [&](const Outage& outage) { return outage.span.Overlaps(span); }) ||
-         std::ranges::any_of(sicknesses_, [&](Interval sickness) { return sickness.Overlaps(span); });
+         std::ranges::any_of(sicknesses_,
+                             [&](const Sickness& sickness) { return sickness.span.Overlaps(span); });
 }
 
 bool Outages::EvictingDuring(Interval span) const {

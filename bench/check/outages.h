@@ -27,7 +27,12 @@ class Outages {
   double KilledAfter(uint32_t node, double t) const;
   // Whether, within `span`, the node was silent for long enough to be given up, as Question has it.
   bool LongSilent(uint32_t node, Interval span, double silent_since) const;
-  bool SilentDuring(uint32_t node, Interval span) const;
+  // The times at which the node was paused, cut off or sick for long enough to have its replicas rebuilt.
+  std::vector<Interval> SilencesOf(uint32_t node) const;
+  // The last time up to `by` at which something began that may hold up news between the node and its owners.
+  double LastSetback(uint32_t node, double by) const;
+  // By when the owners and their standbys are sure to have heard what the node had to report at `t`.
+  double HeardBy(uint32_t node, double t) const;
 
   bool AnyDuring(Interval span) const;  // Sicknesses count too.
   bool EvictingDuring(Interval span) const;
@@ -39,11 +44,18 @@ class Outages {
     bool killed = false;  // Otherwise silent: paused or cut off.
   };
 
+  struct Sickness {
+    std::optional<Target> target;  // None if it is every server's.
+    Interval span;
+
+    bool Of(uint32_t node) const { return !target || target == Target{Role::kNode, node}; }
+  };
+
   static bool IsLongSilence(const Outage& outage, double now, double silent_since);
 
   std::vector<Outage> outages_;
   // A sick server may be left out of a listing for a moment. It is still there, so it excuses no miss.
-  std::vector<Interval> sicknesses_;
+  std::vector<Sickness> sicknesses_;
   std::vector<Interval> evicting_;
 };
 

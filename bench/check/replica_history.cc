@@ -6,9 +6,9 @@
 namespace rangewell::bench {
 namespace {
 
-// The longest that a spare may go on being one after the replica that it relies on has gone. The news passes
-// through a meta server, and each of its two streams is given up after 3 s of silence.
-constexpr double kSpareHearsWithin = 7;
+// How long a spare may go on being one after the replica that it relies on has gone: the "about 3 s" of
+// docs/guarantees.md.
+constexpr double kSpareHearsWithin = 3.5;
 
 }  // namespace
 
@@ -17,7 +17,7 @@ ReplicaHistory::ReplicaHistory(std::span<const ReplicaEvent* const> events, cons
   for (const ReplicaEvent* event : events) {
     Replicas& replicas = versions_[event->version];
     if (event->kind == ReplicaEvent::kPublished) {
-      replicas.push_back({.node = event->node, .held = {event->t, kForever}});
+      replicas.push_back({.node = event->node, .held = {event->t, kForever}, .repair = event->repair});
       continue;
     }
     const auto last = std::ranges::find(replicas.rbegin(), replicas.rend(), event->node, &Replica::node);
@@ -68,8 +68,10 @@ bool ReplicaHistory::StoodBehind(const Replica& keeper, const Replica& shed) con
   const double gone = std::min(keeper.held.to, outages_.KilledAfter(keeper.node, keeper.held.from));
   if (gone > when) return true;
   if (keeper.fate == ReplicaEvent::kShed) return false;
-  return when - gone <= kSpareHearsWithin ||
-         outages_.SilentDuring(shed.node, {when - kSpareHearsWithin, when});
+  // A second fault that strikes while the news is on its way takes as long again to be noticed. The time runs
+  // on while the spare's node is paused.
+  return when <=
+         std::max(gone, outages_.LastSetback(shed.node, gone + kSpareHearsWithin)) + kSpareHearsWithin;
 }
 
 double FirstPublished(const Replicas& replicas) {

@@ -14,6 +14,7 @@ struct Replica {
   uint32_t node = 0;
   Interval held = {0, kForever};  // It has no end if the node logged none, as when it was killed.
   std::optional<ReplicaEvent::Kind> fate;
+  bool repair = false;  // Otherwise the put made it.
 
   bool EvictedBy(double t) const {
     return held.to <= t && (fate == ReplicaEvent::kEvicted || fate == ReplicaEvent::kShed);
@@ -25,6 +26,8 @@ class ReplicaHistory {
  public:
   // `events` are all those of the key, and each node's are in order.
   ReplicaHistory(std::span<const ReplicaEvent* const> events, const Outages& outages);
+
+  const std::map<Version, Replicas>& versions() const { return versions_; }
 
   // The versions that first became readable during `span`. Clients are not told which version a put made,
   // but an acknowledged put made one of those that appeared while it ran, and there is seldom another.

@@ -175,13 +175,13 @@ void Pool::CapLinks() {
   if (network_) network_->CapLinks();
 }
 
-void Pool::Kill(Target target) {
+void Pool::Kill(Target target, int signal) {
   Server& server = servers_[IndexOf(target)];
   NoteIfCrashed(server);
   if (!server.process) return;
   server.earlier_cpu_seconds += bench::CpuSeconds(server.process->pid());
   // Freeing a large arena takes a while, and the next fault may be due at the same moment.
-  server.process->Signal(SIGKILL);
+  server.process->Signal(signal);
   server.dying = std::exchange(server.process, std::nullopt);
   UpdateCpuLimit(server);
 }

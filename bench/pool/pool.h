@@ -1,6 +1,7 @@
 // A pool of real processes on this machine, which lasts as long as this object.
 #pragma once
 
+#include <csignal>
 #include <memory>
 #include <optional>
 #include <string>
@@ -46,7 +47,7 @@ class Pool {
   void CapLinks();
 
   // Each does nothing if the server is already in that state, except that Restart first kills a live one.
-  void Kill(Target target);
+  void Kill(Target target, int signal = SIGKILL);
   void Restart(Target target);
   void Pause(Target target);
   void Resume(Target target);

@@ -29,6 +29,8 @@ void Inflict(const Fault& fault, Pool& pool) {
   switch (fault.action) {
     case Action::kKill:
       return pool.Kill(target);
+    case Action::kStop:
+      return pool.Kill(target, SIGTERM);
     case Action::kRestart:
       return pool.Restart(target);
     case Action::kPause:

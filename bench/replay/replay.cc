@@ -57,7 +57,7 @@ class Driver {
         shared_(workload_, clients_.size()) {
     record_.nonce = running_.start_at ? static_cast<uint64_t>(*running_.start_at * 1000) : NewNonce();
     client_options_.name_space = NamespaceOfRun(record_.nonce);
-    if (running_.start_at) agreed_zero_ = Now() + *running_.start_at - UnixNow();
+    if (running_.start_at) agreed_zero_ = *running_.start_at - unix_offset_;
     if (options.running) faults_.clear(), record_.workload.confinement.reset();
   }
 
@@ -71,7 +71,7 @@ class Driver {
     SetUp();
     RunTimed();
     if (monitor) monitor->Finish(control_.zero, record_);
-    if (pool_) AddReplicaLogs(pool_->ReplicaLogs(), record_);
+    if (pool_) AddReplicaLogs(pool_->ReplicaLogs(), record_, control_.zero.load());
     if (pool_) record_.crashes = pool_->Crashes();
     if (pool_ && !options_.logs.empty()) pool_->CopyLogs(options_.logs);
     CollectOutcomes();
@@ -212,7 +212,7 @@ class Driver {
 
   void RunTimed() {
     control_.zero = agreed_zero_.value_or(Now() + 0.05);
-    record_.zero = UnixTimeOf(control_.zero);
+    record_.zero = control_.zero + unix_offset_;
     Progress(
         fmt::format("running for {:.1f} s, of which {:.1f} s are warm-up", workload_.end, workload_.warm_up));
     const auto pass_time = [&](double until) {
@@ -328,6 +328,7 @@ class Driver {
   SharedState shared_;
   Control& control_ = shared_.control();
   ClientOptions client_options_;
+  const double unix_offset_ = UnixTimeOf(0);  // Taken once, since Unix time can step.
   std::optional<double> agreed_zero_;
   std::optional<Pool> pool_;
   std::vector<pid_t> workers_;

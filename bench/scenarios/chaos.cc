@@ -1,8 +1,8 @@
 // Load of every kind under faults of every kind, for the judge to hold against the promises.
 //
 // It runs in rounds. Faults come in a round's first part. The pool then gets time to settle, and the round
-// ends with calls that must all work. Only every fourth round writes enough to evict, so in the others an
-// object must be there unless its holders were hit.
+// ends with calls that must all work. The pool is full throughout, so a needless repair has to evict. Every
+// third round spares the nodes, and then hardly anything can excuse one.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -18,12 +18,18 @@ constexpr double kFaultsFrom = 3, kFaultsUntil = 21, kSettledFrom = 39, kCleanUp
 
 constexpr uint32_t kContendedKeys = 48;
 constexpr double kCallDeadline = 5;
+constexpr double kFillerBytes = 400'000;
 
 class Planner {
  public:
   Planner(const Options& options, Workload& workload)
       : workload_(workload), random_(options.seed), load_(std::min(options.scale, 1.0)) {
     for (uint32_t i = 0; i < kContendedKeys; ++i) contended_.push_back({NewKey("contended"), AnySize()});
+    // Enough that most spares are shed.
+    for (double bytes = 0; bytes < PoolBytes(); bytes += kFillerBytes) {
+      const Object object = NewFiller();
+      workload_.Put(kSetUp, AnyClient(), object.key, object.size);
+    }
   }
 
   void AddRound(uint32_t number) {
@@ -31,8 +37,8 @@ class Planner {
     AddContention();
     AddWitnesses();
     AddCrowds();
-    if (number % 4 == 1) AddFlood();
-    AddFaults(number);
+    number % 4 == 1 ? AddFillers(0.75, 0, 30) : AddFillers(0.25, kFaultsUntil, 33);
+    number % 3 == 2 ? AddMetadataFaults(number / 3) : AddFaults(number - number / 3);
   }
 
  private:
@@ -49,6 +55,8 @@ class Planner {
   uint32_t NewKey(const char* sort) {
     return workload_.AddKey(fmt::format("{}-{}", sort, workload_.keys.size()));
   }
+  Object NewFiller() { return {NewKey("filler"), static_cast<uint64_t>(Between(0.5, 1.5) * kFillerBytes)}; }
+  double PoolBytes() const { return 1.0 * workload_.pool.nodes * workload_.pool.node_bytes; }
   std::vector<double> Times(double rate, double from, double to) {
     return Arrivals(random_, rate * load_, start_ + from, start_ + to);
   }
@@ -146,16 +154,15 @@ class Planner {
     }
   }
 
-  // Writes more than the pool holds, and clears it away at the end of the round.
-  void AddFlood() {
-    constexpr double kFillerBytes = 400'000, kFloodUntil = 30;
-    const PoolShape& pool = workload_.pool;
-    const double fillers = 1.5 * pool.nodes * pool.node_bytes / pool.replicas / kFillerBytes;
-    for (const double t : Arrivals(random_, fillers / kFloodUntil, start_, start_ + kFloodUntil)) {
-      const Object object = {NewKey("filler"), static_cast<uint64_t>(Between(0.5, 1.5) * kFillerBytes)};
+  // Writes this share of the pool's memory, before replication. It fills the nodes that came back empty.
+  void AddFillers(double share, double from, double to) {
+    const double rate = share * PoolBytes() / kFillerBytes / (to - from);
+    for (const double t : Arrivals(random_, rate, start_ + from, start_ + to)) {
+      const Object object = NewFiller();
       Put(t, object);
       for (int i = 0; i < 2; ++i) Read(Between(t, start_ + kSettledFrom), object);
-      Call(start_ + Between(kCleanUpFrom, kRound - 2), Kind::kRemove, object.key);
+      if (AnyOf(random_, 10) == 0)
+        Call(start_ + Between(kCleanUpFrom, kRound - 2), Kind::kRemove, object.key);
     }
   }
 
@@ -168,6 +175,7 @@ class Planner {
   }
 
   // Outages run from a blink to longer than a lease.
+  enum Sort : uint32_t { kKilled, kPaused, kCutOff };
   void AddOutage(Target target, uint32_t sort, double t) {
     constexpr std::array<std::pair<Action, Action>, 3> kSorts = {{{Action::kKill, Action::kRestart},
                                                                   {Action::kPause, Action::kResume},
@@ -187,11 +195,42 @@ class Planner {
     }
   }
 
+  // As an upgrade does: each is stopped cleanly as soon as the one before it has been started again.
+  void RestartMetasInTurn(double t) {
+    for (uint32_t i = 0; i < workload_.pool.metas; ++i) {
+      workload_.faults.push_back({t, Action::kStop, {Role::kMeta, i}});
+      t += Between(0.3, 1.5);
+      workload_.faults.push_back({t, Action::kRestart, {Role::kMeta, i}});
+    }
+  }
+
+  void HitMetas(uint32_t count, Sort sort, double t) {
+    const uint32_t metas = workload_.pool.metas, first = AnyOf(random_, metas);
+    for (uint32_t i = 0; i < count; ++i) AddOutage({Role::kMeta, (first + i) % metas}, sort, t);
+  }
+
+  void AddMetadataFaults(uint32_t round) {
+    const PoolShape& pool = workload_.pool;
+    const double t = FaultTime();
+    if (round % 4 == 0) RestartMetasInTurn(start_ + Between(kFaultsFrom, kFaultsUntil - 5));
+    if (round % 4 == 1) HitMetas(pool.metas, kKilled, t);
+    if (round % 4 == 2) HitMetas(2, kPaused, t);
+    if (round % 4 == 3) HitMetas(2, kKilled, t);
+    if (round % 3 != 0) AddOutages(Role::kEtcd, pool.etcds, round % 3, true);
+  }
+
   void AddFaults(uint32_t round) {
     const PoolShape& pool = workload_.pool;
     AddOutages(Role::kNode, pool.nodes, round % 3 == 0 ? 3 : 1 + AnyOf(random_, 4), round % 3 == 2);
-    const bool all_metas = round % 5 == 3;
-    AddOutages(Role::kMeta, pool.metas, all_metas ? pool.metas : 1 + AnyOf(random_, 2), all_metas);
+    if (round % 5 == 0) {
+      // No meta server is left that saw this node die, and yet its replicas must be rebuilt.
+      const double t = FaultTime();
+      HitMetas(pool.metas, kKilled, t);
+      AddOutage({Role::kNode, AnyOf(random_, pool.nodes)}, kKilled, t);
+    } else {
+      const bool all_metas = round % 5 == 3;
+      AddOutages(Role::kMeta, pool.metas, all_metas ? pool.metas : 1 + AnyOf(random_, 2), all_metas);
+    }
     if (round % 6 != 0)
       return AddOutages(Role::kEtcd, pool.etcds, round % 6 == 2 ? 2 : 1, true);  // Two are a quorum.
     // Raft survives a member that forgets only while the others are well.

@@ -130,7 +130,7 @@ class ChatRun {
     record_.costs.seconds = record_.workload.end = seconds;
     record_.zero = UnixTimeOf(log_.zero());
     record_.crashes = pool_.Crashes();
-    AddReplicaLogs(pool_.ReplicaLogs(), record_);
+    AddReplicaLogs(pool_.ReplicaLogs(), record_, log_.zero());
     return served;
   }
 
@@ -312,8 +312,6 @@ Report Chat(const Options& options, const Tuning& tuning, const ChatOptions& cha
       ChatRun(record, chat.routed).Play(trace, seconds, std::move(faults), options.seed);
   Progress("checking the record");
   const Findings findings(std::move(record), tolerances);
-  if (!chat.record_to.empty())
-    WriteRecord(chat.record_to, findings.record(), {}, findings.judgement().verdicts);
   const Workload& workload = findings.workload();
   Report report = {{"name", "chat"},
                    {"trace", chat.trace.filename()},
@@ -324,6 +322,7 @@ Report Chat(const Options& options, const Tuning& tuning, const ChatOptions& cha
                    {"link_mbit", workload.pool.link_mbit},
                    {"seconds", Ratio(seconds)}};
   report.update(findings.Summary());
+  findings.KeepRecord(chat.record_to, report);
   AddRequestFields(served, findings, tolerances, report);
   report["lru_byte_hit_rate"] = Ratio(lru_hit_rate);
   report["hit_vs_lru"] = Ratio(report["byte_hit_rate"], lru_hit_rate);

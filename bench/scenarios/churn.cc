@@ -152,10 +152,12 @@ Report Churn(const Options& options, const std::filesystem::path& trace, std::op
   costs.requests = client->counters().requests;
   monitor.Finish(store.zero(), record);
   record.zero = UnixTimeOf(store.zero());
-  AddReplicaLogs(pool.ReplicaLogs(), record);
+  AddReplicaLogs(pool.ReplicaLogs(), record, store.zero());
   record.crashes = pool.Crashes();
 
-  Report report = Findings(std::move(record)).Summary();
+  const Findings findings(std::move(record));
+  Report report = findings.Summary();
+  findings.KeepRecord({}, report);
   report.update({{"byte_hit_rate", Ratio(real.HitRate())},
                  {"lru_byte_hit_rate", Ratio(ideal.HitRate())},
                  {"hit_vs_lru", Ratio(real.HitRate(), ideal.HitRate())},

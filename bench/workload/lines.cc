@@ -14,9 +14,9 @@ using Json = nlohmann::json;
 
 constexpr std::array<std::string_view, 4> kKinds = {"put", "read", "remove", "stat"};
 constexpr std::array<std::string_view, 3> kRoles = {"node", "meta", "etcd"};
-constexpr std::array<std::string_view, 12> kActions = {"kill",   "restart", "pause",    "resume",
-                                                       "cut",    "heal",    "throttle", "lose",
-                                                       "starve", "back-up", "restore",  "replace"};
+constexpr std::array<std::string_view, 13> kActions = {"kill",    "stop",    "restart",  "pause", "resume",
+                                                       "cut",     "heal",    "throttle", "lose",  "starve",
+                                                       "back-up", "restore", "replace"};
 constexpr std::array<std::string_view, 2> kDomains = {"host", "zone"};
 constexpr uint64_t kMaxServers = 4096;
 constexpr uint64_t kMaxClients = 1 << 16;

@@ -53,6 +53,8 @@ struct ReplicaEvent {
   uint32_t node = 0;
   uint32_t key = 0;  // In Workload::keys.
   Version version;
+  bool repair = false;    // A repair published it, or needed its room. Otherwise a put did.
+  Version room_for = {};  // If it was shed or evicted.
 };
 
 struct Record {
@@ -65,6 +67,9 @@ struct Record {
   // Each node's are in order. Without them the checker has only `evicting`, which says when nodes may have
   // evicted anything at all, going by their own counts.
   std::optional<std::vector<ReplicaEvent>> replica_events;
+  // The logs are read one after another from a pool that is still at work. So what one says of a later time
+  // may have its cause in a line that another was read too early for.
+  double logs_complete_until = kForever;
   std::vector<Interval> evicting;
   std::vector<PoolSample> pool_samples;
   std::vector<std::string> crashes;

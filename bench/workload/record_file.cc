@@ -107,6 +107,7 @@ class RecordReader {
       record_.nonce = line["nonce"];
       record_.zero = line.value("zero", 0.0);
       if (line.value("replica_logs", false)) record_.replica_events.emplace();
+      record_.logs_complete_until = line.value("logs_complete_until", kForever);
       record_.usage = line.value("usage", Json::object());
       const size_t count = line.at("ops");
       ops_.resize(count), seen_.resize(count), record_.outcomes.resize(count);
@@ -185,6 +186,7 @@ void WriteRecord(const std::filesystem::path& file, const Record& record, Share 
                  {"crashes", record.crashes},
                  {"evicting", Json(record.evicting)},
                  {"pool_samples", Json(record.pool_samples)}});
+  if (record.logs_complete_until != kForever) header["logs_complete_until"] = record.logs_complete_until;
   std::ofstream out(file);
   out << header.dump(-1, ' ', false, Json::error_handler_t::replace) << '\n';
   for (const Fault& fault : workload.faults) out << FaultLine(fault) << '\n';

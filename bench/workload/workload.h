@@ -43,6 +43,7 @@ struct Op {
 
 enum class Action : uint8_t {
   kKill,
+  kStop,  // Cleanly.
   kRestart,
   kPause,
   kResume,

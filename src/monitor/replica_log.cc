@@ -7,6 +7,7 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
+#include "base/time.h"
 #include "io/descriptor.h"
 
 namespace rangewell::monitor {
@@ -15,13 +16,27 @@ namespace {
 // In the order of ReplicaEvent::Kind.
 constexpr std::array kEventNames = {"published", "shed", "evicted", "damaged", "dropped"};
 
+// In the order of Arrival::Cause.
+constexpr std::array kCauseNames = {"put", "repair"};
+
+std::string ArrivalFields(const node::ReplicaEvent& event) {
+  using enum node::ReplicaEvent::Kind;
+  if (event.kind == kDamaged || event.kind == kDropped) return "";
+  const std::string cause = fmt::format(R"(,"cause":"{}")", kCauseNames.at(event.arrival.cause));
+  if (event.kind == kPublished) return cause;
+  return fmt::format(R"({},"room_for":"{}")", cause, event.arrival.version.ToString());
+}
+
+// Unix time is for people and for comparing machines, but it can step. The monotonic clock cannot.
 std::string LineFor(const node::ReplicaEvent& event) {
-  const std::chrono::duration<double> now = std::chrono::system_clock::now().time_since_epoch();
+  const Duration monotonic = std::chrono::steady_clock::now().time_since_epoch();
+  const Duration unix_time = std::chrono::system_clock::now().time_since_epoch();
   // A key need not be UTF-8.
   const std::string key =
       nlohmann::json(event.key).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  return fmt::format(R"({{"time":{:.6f},"event":"{}","key":{},"version":"{}"}}{})", now.count(),
-                     kEventNames.at(event.kind), key, event.version.ToString(), '\n');
+  return fmt::format(R"({{"time":{:.6f},"monotonic":{:.6f},"event":"{}","key":{},"version":"{}"{}}}{})",
+                     Seconds(unix_time), Seconds(monotonic), kEventNames.at(event.kind), key,
+                     event.version.ToString(), ArrivalFields(event), '\n');
 }
 
 }  // namespace

@@ -64,6 +64,19 @@ class JudgeTest : public testing::Test {
   void EvictBoth(double t, uint64_t version = 1) {
     for (const uint32_t node : {0, 1}) Log(t, ReplicaEvent::kEvicted, node, version);
   }
+  void Meta(double t, Action action, uint32_t meta) {
+    record_.workload.faults.push_back({.t = t, .action = action, .target = {Role::kMeta, meta}});
+  }
+  // The node evicts something else to make room for a repair of version 1.
+  void MakeRoom(double t, uint32_t node) {
+    Log(t, ReplicaEvent::kEvicted, node, 99);
+    record_.replica_events->back().repair = true;
+    record_.replica_events->back().room_for = {.low = 1};
+  }
+  void Repair(double t, uint32_t node) {
+    Log(t, ReplicaEvent::kPublished, node);
+    record_.replica_events->back().repair = true;
+  }
   OpId Settled(OpId id) {
     record_.workload.ops[id].label = record_.workload.AddLabel(kSettled);
     return id;
@@ -319,6 +332,68 @@ TEST_F(JudgeTest, ASpareMayBeShedOnlyUntilItCanHaveHeardThatItIsTheLast) {
   EXPECT_THAT(Broken(), IsEmpty());
   record_.replica_events->back().t = 20;
   EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
+}
+
+TEST_F(JudgeTest, TheNewsOfALossHasAboutThreeSecondsEvenIfTheSpareIsPaused) {
+  LoggedPut(0), Node(0.5, Action::kPause, 1), Node(1, Action::kKill, 0), Node(4, Action::kResume, 1);
+  Log(4.4, ReplicaEvent::kShed, 1);
+  EXPECT_THAT(Broken(), IsEmpty());
+  record_.workload.faults.back().t = record_.replica_events->back().t = 4.6;
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
+}
+
+TEST_F(JudgeTest, ASecondFaultDelaysThatNewsOnlyIfItIsStillOnItsWay) {
+  LoggedPut(0), Node(1, Action::kKill, 0), Meta(3, Action::kPause, 0), Log(6, ReplicaEvent::kShed, 1);
+  EXPECT_THAT(Broken(), IsEmpty());
+  record_.workload.faults.back().t = 5;
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
+}
+
+TEST_F(JudgeTest, AShedIsNotJudgedIfAnotherLogMayHaveEndedBeforeIt) {
+  LoggedPut(0), Node(1, Action::kKill, 0), Log(20, ReplicaEvent::kShed, 1);
+  record_.logs_complete_until = 19.9;
+  EXPECT_THAT(Broken(), IsEmpty());
+  record_.logs_complete_until = 20.1;
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
+}
+
+TEST_F(JudgeTest, NeitherAShedNorAFaultOfTheMetaServersLetsARepairEvict) {
+  LoggedPut(0), Log(1, ReplicaEvent::kShed, 1), Repair(15, 2);
+  for (const uint32_t meta : {0, 1}) Meta(10, Action::kRestart, meta);
+  EXPECT_THAT(Broken(), IsEmpty());  // It found free memory.
+  MakeRoom(14, 2);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kRepairsNeeded));
+  Node(11, Action::kKill, 1);  // It no longer had a replica to lose.
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kRepairsNeeded));
+}
+
+TEST_F(JudgeTest, ANodeThatDiesJustAfterAShedMayHaveItsReplicaRebuilt) {
+  LoggedPut(0), Log(1, ReplicaEvent::kShed, 1), Node(1.1, Action::kKill, 1), MakeRoom(5, 2);
+  EXPECT_THAT(Broken(), IsEmpty());
+}
+
+TEST_F(JudgeTest, ALossExcusesOneCompleteRepair) {
+  LoggedPut(0), Node(1, Action::kKill, 1), MakeRoom(3, 4), MakeRoom(5, 2), MakeRoom(5, 3), Repair(6, 2);
+  EXPECT_THAT(Broken(), IsEmpty());
+  Repair(7, 3);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kRepairsNeeded));
+  Log(8, ReplicaEvent::kShed, 2), MakeRoom(9, 5);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kRepairsNeeded, Promise::kRepairsNeeded));
+}
+
+TEST_F(JudgeTest, ASilenceExcusesARepairOnlyIfItIsLongEnough) {
+  LoggedPut(0), Node(1, Action::kPause, 1), Node(6, Action::kResume, 1), MakeRoom(5.5, 2);
+  EXPECT_THAT(Broken(), IsEmpty());
+  record_.workload.faults.back().t = 1.2;
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kRepairsNeeded));
+}
+
+TEST_F(JudgeTest, DamageAndAPutThatWasLeftShortEachExcuseARepair) {
+  Put(0, Code::kUnavailable), Log(0.005, ReplicaEvent::kPublished, 0), MakeRoom(1, 1), Repair(2, 1);
+  MakeRoom(5, 2);
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kRepairsNeeded));
+  Log(4, ReplicaEvent::kDamaged, 0);
+  EXPECT_THAT(Broken(), IsEmpty());
 }
 
 TEST_F(JudgeTest, WithLogsReplicasAreCountedWhileThePoolEvicts) {

@@ -107,7 +107,7 @@ def test_a_read_of_several_objects_is_one_call_and_each_object_is_checked(tmp_pa
     record = tmp_path / "record.jsonl"
     report = finish(start("run", write(tmp_path / "workload.jsonl", workload), "--record", record, *PATIENT))
     for checked in (report, finish(start("check", record, *PATIENT))):
-        assert [checked[field] for field in ("reads", "hits", "misses", "broken_promises")] == [2, 1, 1, 0]
+        assert [checked[field] for field in ("reads", "hits", "misses", "broken_promises")] == [2, 1, 1, {}]
         assert checked["byte_hit_rate"] == 2 / 5
         assert checked["set_up_failures"] == 0
 
@@ -127,7 +127,8 @@ def test_on_a_pool_that_evicts_each_miss_is_held_against_the_nodes_logs(tmp_path
     workload += [put(key, 400_000, t=i / 100, client=i % 3) for i, key in enumerate(keys)]
     workload += [read(key, [[0, 100]], t=1.5) for key in keys]
     record = tmp_path / "record.jsonl"
-    report = finish(start("run", write(tmp_path / "workload.jsonl", workload), "--record", record, *PATIENT))
+    options = ("--record", record, "--logs", tmp_path, *PATIENT)
+    report = finish(start("run", write(tmp_path / "workload.jsonl", workload), *options))
     assert report["replica_logs"]
     assert report["misses"] > 0
 
@@ -139,6 +140,27 @@ def test_on_a_pool_that_evicts_each_miss_is_held_against_the_nodes_logs(tmp_path
     for doctored, complaint in [(lost, "missed an object"), (shed_twice, "shed the last replica")]:
         report = finish(start("check", write(tmp_path / "doctored.jsonl", doctored), *PATIENT), status=1)
         assert [complaint in violation for violation in report["violations"]] == [True]
+
+    # The same logs, as they would be had the wall clock stepped just after each one's first line.
+    logs = [tmp_path / f"node-{node}.replicas" for node in range(3)]
+    for log in logs:
+        first, *rest = load(log)
+        write(log, [first, *(line | {"time": line["time"] + 30} for line in rest)])
+    assert finish(start("check", record, "--replica-logs", *logs, *PATIENT))["broken_promises"] == {}
+
+
+def test_a_run_that_breaks_a_promise_names_its_kind_and_keeps_its_record(tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    workload = write(tmp_path / "workload.jsonl", [header(), put("k", 100), read("k", [[0, 100]], t=0)])
+    assert "record" not in finish(start("run", workload, *PATIENT))
+
+    impossible = "--late-ms=-100000"
+    out, errors = start("run", workload, impossible).communicate()
+    report = json.loads(out)
+    assert report["broken_promises"] == {"on_time": 2}
+    assert "on_time" in errors
+    assert report["record"] in errors
+    assert finish(start("check", report["record"], impossible), status=1)["broken_promises"] == {"on_time": 2}
 
 
 @pytest.mark.parametrize(
@@ -302,7 +324,7 @@ def test_two_generators_load_a_running_pool_and_their_records_merge(start_pool, 
 
 
 def test_chaos_keeps_every_promise(tmp_path):
-    """One round. Where namespaces are not permitted, links are not capped and nothing is cut off."""
+    """One round, on a full pool. Without namespaces, links are not capped and nothing is cut off."""
     record = tmp_path / "record.jsonl"
     links = ("--link-mbit", 100 if NAMESPACES else 0)
     options = ("--seconds", 45, "--scale", 0.5, "--record", record, "--logs", tmp_path / "logs")
