@@ -22,9 +22,15 @@ LOST_OBJECT = Bug(
     "if (loss.evicted() && entry->Count(Copy::kHeld) <= entry->wanted) --entry->wanted;",
     """if (loss.evicted() && entry->phase == Entry::kLive) return retirements_.Retire(*entry);""",
 )
+NEEDLESS_REPAIR = Bug(
+    "a needless repair: a new owner takes every missing replica for a failure",
+    "src/meta/shard.cc",
+    "upkeep_.Review(entry, catalog_.taken_over() + kPulseInterval);",
+    "entry.wanted = entry.replicas; upkeep_.Review(entry, catalog_.taken_over() + kPulseInterval);",
+)
 
 # The benchmarks' checker must catch these too, on real processes.
-FOR_THE_CHECKER = [DOUBLE_SHED, LOST_OBJECT]
+FOR_THE_CHECKER = [DOUBLE_SHED, LOST_OBJECT, NEEDLESS_REPAIR]
 
 BUGS = [
     Bug(
@@ -243,6 +249,13 @@ BUGS = [
     ),
     DOUBLE_SHED,
     LOST_OBJECT,
+    NEEDLESS_REPAIR,
+    Bug(
+        "a missing repair: a new owner rebuilds nothing that was lost before it took over",
+        "src/meta/upkeep.cc",
+        "if (order.sources().empty()) return kNever;",
+        "if (order.sources().empty() || entry.unknown_holders) return kNever;",
+    ),
     Bug(
         "a spare that stays one when its keeper is gone",
         "src/meta/spares.cc",

@@ -94,17 +94,19 @@ def failures(jobs: int) -> list[str]:
 
 
 def checker_complaints() -> list[str]:
-    """Overfills a small pool, and reads everything back."""
+    """Overfills a small pool, restarts its meta servers, and reads everything back."""
     keys = [f"k{i}" for i in range(150)]
     lines: list[dict[str, object]] = [{"nodes": 3, "node_bytes": 8 << 20, "etcds": 0}]
     lines += [{"t": i / 100, "op": "put", "key": key, "size": 200_000} for i, key in enumerate(keys)]
-    lines += [{"t": 2, "op": "read", "key": key, "ranges": [[0, 100]]} for key in keys]
+    lines += [{"t": 2, "op": "fault", "action": "restart", "target": f"meta:{i}"} for i in range(2)]
+    lines += [{"t": 10, "op": "read", "key": key, "ranges": [[0, 100]]} for key in keys]
     workload = BUILD / "overfill.jsonl"
     workload.write_text("".join(json.dumps(line) + "\n" for line in lines))
+    record = BUILD / "record.jsonl"
     # It starts the program that lies beside it.
     bench = shutil.copy(ROOT / "build/bin/rangewell-bench", BUILD / "bin")
-    report = json.loads(run(bench, "run", workload, "--late-ms", 5000, "--json").stdout.splitlines()[-1])
-    return [f"checker, {report['broken_promises']} in all: {text}" for text in report["violations"][:1]]
+    report = json.loads(run(bench, "run", workload, "--late-ms", 5000, "--record", record, "--json").stdout.splitlines()[-1])
+    return [f"checker, {report['broken_promises']}: {text}" for text in report["violations"][:1]]
 
 
 def main() -> int:
