@@ -1,9 +1,11 @@
-// Follows every replica from the inside of its node, and checks that spares never rely on each other.
+// Follows every replica from the inside of its node, and checks that no last copy is a spare.
 #pragma once
 
 #include <map>
 #include <set>
 
+#include "check/absences.h"
+#include "check/deliveries.h"
 #include "check/violations.h"
 #include "pool.h"
 
@@ -11,7 +13,8 @@ namespace rangewell::sim {
 
 class ReplicaWatch {
  public:
-  explicit ReplicaWatch(Violations& violations) : violations_(violations) {}
+  ReplicaWatch(Pool& pool, Absences& absences, Deliveries& deliveries, Violations& violations)
+      : pool_(pool), absences_(absences), deliveries_(deliveries), violations_(violations) {}
 
   // A version may have spares if the pool sheds, and its put left the number of replicas to the pool.
   void Committed(const Version& version, bool may_have_spares) {
@@ -19,27 +22,40 @@ class ReplicaWatch {
   }
   void Observe(Program& node, const node::ReplicaEvent& event);
   void Killed(Program& node);
+  // Every version so far is of a pool that is over. Nobody tends its spares until the nodes drop them.
+  void LedgerReplaced();
 
-  // Few runs fill their nodes, so this looks for spares that it would be wrong to shed, as if they did.
+  // Looks for spares that it would be wrong to shed, whether or not their nodes need the room.
   void CheckSpares(const std::string& key, const Version& version);
 
   bool OnlySparesLeft(const Version& version);
-  // Whether the node has ever evicted the version, or found it damaged.
+  // Whether the node has evicted or shed the version, and not taken it again.
   bool GaveUp(const Program& node, const Version& version) {
     return versions_[version].given_up_by.contains(node.id());
   }
-  bool Evicted(const Version& version) { return versions_[version].evicted; }
+  uint32_t Evictions(const Version& version) { return versions_[version].evictions; }  // Sheds included.
+  // Whether `node` found its replica damaged during the drain of `dropper`, and the news had not reached the
+  // meta server when it ordered `dropper` to drop its own.
+  bool DamageCrossedDrop(const Program& node, const Program& dropper, const Version& version);
 
  private:
   struct Replicas {
     std::map<int, Program*> holders;
     std::set<int> given_up_by;
+    std::map<int, Instant> found_damaged;  // By node, until it has the version again.
+    std::map<int, Deliveries::Write> drop_orders;
     bool may_have_spares = true;  // It stays so for a hostile tenant's objects, whose puts are not followed.
-    bool evicted = false;
-    bool lost_one =
-        false;  // Other than by shedding. It may have been the keeper, of which the spares hear late.
+    bool abandoned = false;
+    uint32_t evictions = 0;
+    // Other than by shedding. It may have been the keeper, of which the spares hear late.
+    Instant last_loss = -kForever;
   };
 
+  bool NewsMayBeOnItsWay(const Replicas& replicas, const Program& spare);
+
+  Pool& pool_;
+  Absences& absences_;
+  Deliveries& deliveries_;
   Violations& violations_;
   std::map<Version, Replicas> versions_;
 };

@@ -18,11 +18,17 @@ std::string DigestOf(const Call& put) {
 }  // namespace
 
 Truth::Truth(Pool& pool, Violations& violations)
-    : pool_(pool), violations_(violations), absences_(pool), replicas_(violations) {
+    : pool_(pool),
+      violations_(violations),
+      deliveries_(pool),
+      absences_(pool),
+      replicas_(pool, absences_, deliveries_, violations),
+      repair_causes_(pool, absences_, deliveries_, violations) {
   pool.ledger().on_commit = [this](Place from, const auto& transaction) { Committed(from, transaction); };
   pool.on_kill = [this](Program& program) { Killed(program); };
   pool.on_replica = [this](Program& node, const node::ReplicaEvent& event) {
     replicas_.Observe(node, event);
+    repair_causes_.Observe(node, event);
   };
   pool.on_damage = [this](Program& node, const Version& version) {
     last_loss_[node.id()] = pool_.now();
@@ -88,6 +94,7 @@ void Truth::Removed(const Call& remove) {
 
 // Leases outlive the ledger, so its versions stay readable until the new pool changes their keys.
 void Truth::LedgerReplaced() {
+  replicas_.LedgerReplaced();
   for (auto& [name, key] : keys_) {
     if (Tenure* tenure = key.current()) {
       tenure->until = pool_.now();
@@ -122,6 +129,7 @@ void Truth::MapChanged(const std::string& value) {
   std::set<uint64_t> displaced;
   for (int i = 0; i < before.shards_size(); ++i) {
     if (before.shards(i).owner() == after.shards(i).owner()) continue;
+    absences_.NoteSetback();
     if (before.shards(i).owner() != 0) displaced.insert(before.shards(i).owner());
     if (after.shards(i).owner() != 0 && after.shards(i).epoch() <= before.shards(i).epoch()) {
       violations_.Add("shard {} got a new owner without a higher epoch", i);
@@ -167,6 +175,7 @@ void Truth::RecordChanged(Place from, const std::string& name, const std::option
                          .put = put->second,
                          .replicas = put->second->replicas ? put->second->replicas : pool_.shape().replicas,
                          .from = now});
+  repair_causes_.Committed(name, version, key.tenures.back().replicas);
   // A remove names the version that it found, so one that has ended cannot touch this one.
   key.tenures.back().remove_asked =
       std::ranges::any_of(key.removes, [](auto* remove) { return !remove->ended(); });
@@ -174,11 +183,13 @@ void Truth::RecordChanged(Place from, const std::string& name, const std::option
 
 void Truth::Killed(Program& program) {
   gone_.Add(program);
+  if (program.meta) absences_.NoteSetback();
   if (!program.node) return;
   Refresh();
   last_loss_[program.id()] = pool_.now();
   evictions_seen_[program.id()] = 0;
   replicas_.Killed(program);
+  repair_causes_.Killed(program);
   for (auto& [name, key] : keys_) {
     Tenure* tenure = key.current();
     if (tenure && tenure->keepers.erase(&program) > 0 && tenure->keepers.empty()) Excuse(*tenure);
@@ -197,6 +208,7 @@ void Truth::Refresh() {
     if (tenure == nullptr) continue;
     Review(*tenure);
     replicas_.CheckSpares(name, tenure->version);
+    repair_causes_.Review(tenure->version);
   }
 }
 
@@ -206,10 +218,10 @@ bool Truth::CouldSpare(const Tenure& tenure, const Program& dropper) {
   const size_t holders = HoldersOf(tenure).size();
   if (!dropper.drain_asked) return holders >= tenure.replicas;
   const size_t lost = std::ranges::count_if(pool_.nodes(), [&](const Program& node) {
-    const bool found_damaged = tenure.damaged_holders.contains(&node) && !node.Holds(tenure.version);
+    const bool found_damaged = replicas_.DamageCrossedDrop(node, dropper, tenure.version);
     return &node != &dropper && (found_damaged || last_loss_[node.id()] >= *dropper.drain_asked);
   });
-  return holders + lost >= (replicas_.Evicted(tenure.version) ? 1 : tenure.replicas);
+  return holders + lost >= (replicas_.Evictions(tenure.version) > 0 ? 1 : tenure.replicas);
 }
 
 void Truth::Review(Tenure& tenure) {
@@ -225,10 +237,6 @@ void Truth::Review(Tenure& tenure) {
                !CouldSpare(tenure, node)) {
       violations_.Add("{} dropped its replica of {} for no reason", node.name, tenure.key);
     }
-  }
-  tenure.damaged_holders.clear();
-  for (const Program* holder : HoldersOf(tenure)) {
-    if (tenure.damaged_on.contains(holder->process)) tenure.damaged_holders.insert(holder);
   }
   if (!first && !one_stayed) Excuse(tenure);
 }

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -61,6 +62,9 @@ class Network {
   void Remove(ObstacleId id);
   bool IsCut(int from, int to) const;
   bool IsObstructed(int from, int to) const;
+  bool IsDelayed(int from, int to) const { return IsObstructed(from, to) && !IsCut(from, to); }
+  // Whether an obstacle that names `place` lies between it and `other`, either way.
+  bool IsCutOff(int place, int other) const;
 
   // A default Sickness heals the host.
   void SetSickness(int host, Sickness sickness) { sicknesses_[host] = sickness; }
@@ -77,6 +81,9 @@ class Network {
   // when they will have left the sender's host.
   Instant Send(Place from, Place to, size_t bytes, Scheduler::Event arrive);
 
+  // How many more bytes fit in the queue of the sender's link. A socket keeps the rest for itself.
+  size_t RoomOnLink(Place from, Place to);
+
   // For timing, as opposed to faults. From now on the first `hosts` hosts have a queue each way, in which
   // packets' headers count, and connections between hosts grow a window as TCP does.
   void ShapeLinks(size_t hosts, uint64_t bytes_per_second);
@@ -86,6 +93,14 @@ class Network {
   // Sees every buffer as it is written: where it came from, and the copy that will travel, which it may
   // damage.
   std::function<void(Place from, const void* source, std::span<char> copy)> tap;
+
+  // Sees every read from a socket.
+  struct Read {
+    Place from, to;
+    Instant first_written;                  // When the first of these bytes was written.
+    std::optional<Instant> complete_up_to;  // The time of the last write that they complete, if any.
+  };
+  std::function<void(const Read&)> on_read = [](const Read&) {};
 
  private:
   class Listener;
@@ -107,6 +122,7 @@ class Network {
   Instant SendShaped(Place from, Place to, size_t bytes, Scheduler::Event arrive);
   Instant Carry(Place place, Link Duplex::*direction, size_t bytes);
   Sickness SicknessOf(int host) const;
+  uint64_t RateOf(int host) const { return options_.link_bytes_per_second / SicknessOf(host).slowdown; }
   Instant Propagate(Place from, Place to, Instant sent);
   Duration ExtraDelay(int from, int to);
   void Arrive(Place from, Place to, Scheduler::Event arrive);
