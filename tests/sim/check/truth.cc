@@ -27,6 +27,8 @@ Truth::Truth(Pool& pool, Violations& violations)
   pool.ledger().on_commit = [this](Place from, const auto& transaction) { Committed(from, transaction); };
   pool.on_kill = [this](Program& program) { Killed(program); };
   pool.on_replica = [this](Program& node, const node::ReplicaEvent& event) {
+    constexpr std::array kVerbs = {"publishes", "sheds", "evicts", "finds damage in", "drops"};
+    if (pool_.narrating()) pool_.Tell(fmt::format("{} {} {}", node.name, kVerbs.at(event.kind), event.key));
     replicas_.Observe(node, event);
     repair_causes_.Observe(node, event);
   };
