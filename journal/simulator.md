@@ -150,7 +150,9 @@ Each change gives the seeds new meanings, so each run is a new search. Two of th
 | `e0daecc` | **Seed 83077 failed:** memory was still held long after every key was removed. The bug was old. An owner notes one copy for each node, so a repair ordered on a relay's node overwrote the note, and if it failed the relay was forgotten. Relays used to cool before the check looked. No lease could name it by then, so no answer was wrong. The node now drops the relay |
 | `bd2c06d` | Passed |
 
-## Two false alarms that are still open
+## Two false alarms
+
+Both were open when this was written. [two-false-alarms.md](two-false-alarms.md) has the fixes.
 
 Both are rare: over 100,000 seeds of the scheduler's code gave these two, and neither is among those of `make test`. A seed means something else after any change to the code.
 
