@@ -6,9 +6,20 @@
 
 namespace rangewell::meta {
 
-Entry* Catalog::Find(std::string_view key) {
+Entry* Catalog::Peek(std::string_view key) {
   auto found = entries_.find({StableHash(key), key});
   return found != entries_.end() ? found->second.get() : nullptr;
+}
+
+Entry* Catalog::Next(const std::optional<std::string>& key) {
+  const auto found = key ? entries_.upper_bound({StableHash(*key), *key}) : entries_.begin();
+  return found != entries_.end() ? found->second.get() : nullptr;
+}
+
+Entry* Catalog::Find(std::string_view key) {
+  Entry* entry = Peek(key);
+  if (entry != nullptr) DropUnlisted(*entry);
+  return entry;
 }
 
 Entry* Catalog::Find(std::string_view key, const Version& version) {
@@ -42,7 +53,7 @@ void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
   copy.named_until = std::max(copy.named_until, InheritedLeasesEnd(entry));
   bool was_held = std::exchange(copy.state, state) == Copy::kHeld;
   if (state != Copy::kRelay) copy.depth = 0;
-  if (state != Copy::kAway) copy.unconfirmed = false;
+  if (state != Copy::kAway) copy.stream = services_.roster[node].stream;
   if (was_held == (state == Copy::kHeld)) return;
   copy.role = Copy::kKeeps;
   // The standby hears of a new entry when it goes live. If it names a holder too many, a reader tries the
@@ -52,6 +63,13 @@ void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
   if (was_held) return;
   entry.lost_since = kNever;
   copy.failed = false;
+}
+
+void Catalog::DropUnlisted(Entry& entry) {
+  for (const Copy& copy : entry.copies) {
+    if (copy.state != Copy::kGone && copy.stream != services_.roster[copy.node].stream && attached(copy.node))
+      Set(entry, copy.node, Copy::kGone);
+  }
 }
 
 // Nodes evict what they store, which bounds the manifests that are in proportion to a replica. Any other is

@@ -32,8 +32,12 @@ class Catalog {
   size_t size() const { return entries_.size(); }
   RecordBudget& budget() { return budget_; }  // Of the entries that are live.
 
+  // These first apply DropUnlisted, and Peek does not.
   Entry* Find(std::string_view key);
   Entry* Find(std::string_view key, const Version& version);
+  Entry* Peek(std::string_view key);
+  // The entry that follows `key` in the order of ForEach, or the first if there is no key. Null at the end.
+  Entry* Next(const std::optional<std::string>& key);
   Entry& Add(const std::string& key, const wire::Record& record);
   void Erase(Entry& entry);
 
@@ -45,6 +49,10 @@ class Catalog {
 
   // Every change of a copy's state goes through here, which tells the standby and keeps `named_until`.
   void Set(Entry& entry, NodeId node, Copy::State state);
+
+  // A copy that the node's latest inventory did not list is gone. Each entry finds that out when it is next
+  // used, so that an inventory costs no pass over all of them.
+  void DropUnlisted(Entry& entry);
 
   // Caches the manifest in the entry, if there is room. Without it, readers get the manifest from a holder.
   void KeepManifest(Entry& entry, Manifest::Ptr manifest);

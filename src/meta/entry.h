@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <boost/intrusive/set.hpp>
 #include <string>
 
 #include "base/budget.h"
@@ -36,12 +37,12 @@ struct Copy {
   NodeId node = 0;
   State state = kGone;
   Role role = kKeeps;
-  bool failed = false;       // Its node has said that it lost the replica, and not by eviction.
-  bool unconfirmed = false;  // The node's stream has closed, and no inventory has listed the copy since.
+  bool failed = false;  // Its node has said that it lost the replica, and not by eviction.
   bool drop_sent = false;
   bool vacating = false;  // Its node is draining, and has been told to drop it.
   uint16_t depth = 0;     // Of a relay, which is fed by `parent`.
   NodeId parent = 0;
+  uint32_t stream = 0;  // The node's stream on which this state was last ordered or reported.
   // Once it is not named: until when a lease granted earlier may still name it, whether by this owner,
   // its standby or an earlier owner.
   Time named_until = kLongAgo;
@@ -72,6 +73,7 @@ struct Entry {
   ReplicaSet replica_set;
   RecordBudget::Place in_budget;
   Time review_at = kNever;
+  boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> in_agenda;
   Time lost_since = kNever;
   Time may_grow_at = kLongAgo;  // For the sake of heat alone: see Relays.
   FadingCount lookups;

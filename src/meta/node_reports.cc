@@ -5,7 +5,6 @@
 namespace rangewell::meta {
 
 void NodeReports::TakeItem(NodeId node, const wire::Inventory::Item& item) {
-  reporting_.insert(node);
   const Version version = wire::VersionOf(item.version());
   Entry* entry = catalog_.Find(item.key(), version);
   // Whatever its state, a lease from an earlier owner may name this copy, so a retirement must wait for it.
@@ -19,7 +18,8 @@ void NodeReports::TakeItem(NodeId node, const wire::Inventory::Item& item) {
 
 void NodeReports::TakeCopy(Entry& entry, NodeId node, const wire::Inventory::Item& item) {
   const Copy* known = entry.CopyOn(node);
-  const bool listed_already = known != nullptr && known->state != Copy::kGone && !known->unconfirmed;
+  const bool listed_already = known != nullptr && known->state != Copy::kGone &&
+                              known->stream == catalog_.services().roster[node].stream;
   // A writer can seal other bytes under the same key and version, and they say nothing about this object.
   const bool of_live_object = entry.phase == Entry::kLive && item.digest() == entry.digest;
   switch (item.state()) {
@@ -27,13 +27,13 @@ void NodeReports::TakeCopy(Entry& entry, NodeId node, const wire::Inventory::Ite
       catalog_.Set(entry, node, Copy::kHeld);
       entry.CopyOn(node)->role = Copy::kKeeps;  // A node forgets its spares before it sends an inventory.
       ReplicaSets::TakeReport(entry, {item.replica_set().begin(), item.replica_set().end()});
-      break;
+      return;
     case wire::Inventory::SEALED:
       if (!of_live_object) return;
       // An owner died between the record and the publication.
       catalog_.Set(entry, node, Copy::kRepairing);
       puts_.Publish(entry, node, [](bool) {});
-      break;
+      return;
     case wire::Inventory::RELAY:
       if (listed_already) return;
       catalog_.Set(entry, node, Copy::kRelay);
@@ -43,21 +43,11 @@ void NodeReports::TakeCopy(Entry& entry, NodeId node, const wire::Inventory::Ite
     default:
       if (of_live_object) entry.AddCopyOn(node).failed = !listed_already || known->state != Copy::kHeld;
   }
-  // After a takeover every entry has a review coming, which saves one for each of its holders.
-  if (entry.review_at > catalog_.services().loop.Now() + kPulseInterval) upkeep_.Review(entry);
 }
 
 void NodeReports::EndInventory(NodeId node) {
-  reporting_.insert(node);
   catalog_.set_attached(node, true);
-  if (disconnected_.erase(node) > 0) {
-    catalog_.ForEach([&](Entry& entry) {
-      const Copy* copy = entry.CopyOn(node);
-      if (copy == nullptr) return;
-      if (copy->unconfirmed) catalog_.Set(entry, node, Copy::kGone);
-      upkeep_.Review(entry);
-    });
-  }
+  upkeep_.ReviewAll();
   retirements_.AdvanceAll();
 }
 
@@ -73,21 +63,8 @@ void NodeReports::TakeLoss(NodeId node, const wire::Losses::Loss& loss) {
 }
 
 void NodeReports::NodeDown(NodeId node) {
-  if (reporting_.erase(node) == 0) return;
   catalog_.set_attached(node, false);
-  disconnected_.insert(node);
-  catalog_.ForEach([&](Entry& entry) {
-    Copy* copy = entry.CopyOn(node);
-    if (copy == nullptr) return;
-    copy->unconfirmed = true;
-    upkeep_.Review(entry);
-  });
-}
-
-void NodeReports::ReviewCopiesOn(NodeId node) {
-  catalog_.ForEach([&](Entry& entry) {
-    if (entry.CopyOn(node) != nullptr) upkeep_.Review(entry);
-  });
+  upkeep_.ReviewAll();
 }
 
 }  // namespace rangewell::meta

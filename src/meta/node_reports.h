@@ -20,7 +20,6 @@ class NodeReports {
 
   void TakeLoss(NodeId node, const wire::Losses::Loss& loss);
   void NodeDown(NodeId node);
-  void ReviewCopiesOn(NodeId node);
 
  private:
   void TakeCopy(Entry& entry, NodeId node, const wire::Inventory::Item& item);
@@ -29,8 +28,6 @@ class NodeReports {
   Retirements& retirements_;
   Upkeep& upkeep_;
   Puts& puts_;
-  std::set<NodeId> reporting_;     // Those that have sent an item or an inventory on their present stream.
-  std::set<NodeId> disconnected_;  // Those whose copies were marked unconfirmed, until their next inventory.
 };
 
 }  // namespace rangewell::meta

@@ -50,6 +50,7 @@ const std::vector<NodeInfo*>& Roster::OnHost(const std::string& host) const {
 void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string& host) {
   if (by_host_.empty()) connected_since_ = loop_.Now();
   node.channel = &channel;
+  ++node.stream;
   node.host = host;
   by_host_[host].push_back(&node);
 }

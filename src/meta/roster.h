@@ -25,6 +25,7 @@ struct NodeInfo {
   wire::NodePulse pulse;
   std::string host;  // Where its stream comes from. A client that comes from there too shares its link.
   wire::Channel* channel = nullptr;  // Null while the node is down.
+  uint32_t stream = 0;               // Counts its streams.
   Time down_since = kLongAgo;
   uint64_t assigned = 0;  // Bytes placed on it that its reports don't show yet.
   double given =

@@ -228,7 +228,7 @@ void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
     membership_->NoteDomain(pulse.domain());
     bool drain_begins = pulse.draining() && !self.node->draining();
     roster_.Pulsed(*self.node, std::move(pulse));
-    if (drain_begins) shards_->ForEach([&](Shard& shard) { shard.ReviewCopiesOn(self.node->id); });
+    if (drain_begins) shards_->ForEach([&](Shard& shard) { shard.ReviewAll(); });
   }
   SendPulse(peer);
 }
@@ -287,15 +287,15 @@ wire::Description Server::DescribeAfresh() {
   description.set_default_replicas(config_.replicas);
   description.set_repairs(stats_.repairs);
   description.set_lookups(stats_.lookups);
-  bool any_draining = std::ranges::any_of(roster_.nodes(), &NodeInfo::draining);
+  shards_->RefreshCensuses();
   std::map<NodeId, uint64_t> stranded;
   shards_->ForEach([&](Shard& shard) {
     bool served = membership_->confirmed() && !records_stalled() && shard.HeardFromAllNodes();
     description.set_shards_served(description.shards_served() + (served ? 1 : 0));
     description.set_objects(description.objects() + shard.objects());
-    description.set_under_replicated(description.under_replicated() + shard.CountUnderReplicated());
-    description.set_single_copy(description.single_copy() + shard.CountSingleCopies());
-    if (any_draining) shard.CountStranded(stranded);
+    description.set_under_replicated(description.under_replicated() + shard.census().under_replicated);
+    description.set_single_copy(description.single_copy() + shard.census().single_copies);
+    for (const auto& [node, count] : shard.census().stranded) stranded[node] += count;
   });
   for (const NodeInfo& node : roster_.nodes()) {
     if (!node.up() && loop_.Now() - node.down_since > kListDownNodesFor) continue;

@@ -33,8 +33,8 @@ void Shard::Load(const RecordLoader::Records& records) {
     entry.inherited = entry.unknown_holders = true;
     entry.replica_set_known = false;
     catalog_.budget().Add(entry);
-    upkeep_.Review(entry, catalog_.taken_over() + kPulseInterval);
   }
+  upkeep_.ReviewAll();
   loaded_ = true;
 }
 
@@ -180,7 +180,7 @@ std::vector<std::string> Shard::Keys() {
 
 void Shard::Describe(const std::string& key, wire::Changes::Change& change) {
   change.set_key(key);
-  Entry* entry = catalog_.Find(key);
+  const Entry* entry = catalog_.Peek(key);
   if (entry == nullptr || entry->phase != Entry::kLive) return;
   wire::SetVersion(change.mutable_version(), entry->version);
   change.set_digest(entry->digest);
@@ -199,23 +199,14 @@ void Shard::EraseNodesUnderLease(std::set<NodeId>& nodes) {
   });
 }
 
-size_t Shard::CountUnderReplicated() {
-  size_t count = 0;
-  catalog_.ForEach([&](const Entry& entry) { count += upkeep_.UnderReplicated(entry) ? 1 : 0; });
-  return count;
-}
-
-size_t Shard::CountSingleCopies() {
-  size_t count = 0;
-  catalog_.ForEach([&](const Entry& entry) { count += entry.Count(Copy::kHeld) == 1 ? 1 : 0; });
-  return count;
-}
-
-void Shard::CountStranded(std::map<NodeId, uint64_t>& by_node) {
+void Shard::TakeCensus() {
+  census_ = {};
   catalog_.ForEach([&](const Entry& entry) {
+    census_.under_replicated += upkeep_.UnderReplicated(entry) ? 1 : 0;
+    census_.single_copies += entry.Count(Copy::kHeld) == 1 ? 1 : 0;
     for (const Copy& copy : entry.copies) {
       bool leaving = copy.state == Copy::kHeld && services_.roster[copy.node].draining();
-      if (leaving && upkeep_.Stranded(entry)) ++by_node[copy.node];
+      if (leaving && upkeep_.Stranded(entry)) ++census_.stranded[copy.node];
     }
   });
 }

@@ -50,7 +50,7 @@ class Shard {
 
   void TakeLoss(NodeId node, const wire::Losses::Loss& loss) { reports_.TakeLoss(node, loss); }
   void NodeDown(NodeId node) { reports_.NodeDown(node); }
-  void ReviewCopiesOn(NodeId node) { reports_.ReviewCopiesOn(node); }
+  void ReviewAll() { upkeep_.ReviewAll(); }
 
   // These pass a use on to the holders that have not seen it.
   void TakeUse(NodeId node, const wire::Uses::Use& use);
@@ -66,9 +66,15 @@ class Shard {
   void EraseNodesUnderLease(std::set<NodeId>& nodes);
 
   size_t objects() const { return catalog_.size(); }
-  size_t CountUnderReplicated();
-  size_t CountSingleCopies();
-  void CountStranded(std::map<NodeId, uint64_t>& by_node);
+
+  // Taking one costs a pass over the entries, so the last is kept.
+  struct Census {
+    size_t under_replicated = 0;
+    size_t single_copies = 0;
+    std::map<NodeId, uint64_t> stranded;  // Replicas on each draining node that no other node can take.
+  };
+  void TakeCensus();
+  const Census& census() const { return census_; }
 
  private:
   void Load(const RecordLoader::Records& records);
@@ -82,6 +88,7 @@ class Shard {
   bool loaded_ = false;
   bool closing_ = false;
   std::shared_ptr<void> unanswered_ = std::make_shared<char>();  // Each change under way holds a copy.
+  Census census_;
   Catalog catalog_;
   Retirements retirements_{catalog_};
   Upkeep upkeep_{catalog_, retirements_};

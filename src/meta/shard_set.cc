@@ -19,6 +19,9 @@ constexpr Duration kLongestWaitForHeir = 2s;
 constexpr Duration kLongestWaitForChanges = 250ms;
 constexpr Duration kHandoverCheckInterval = 5ms;
 
+// Work on every entry of every shard could take seconds, in which this server would neither answer nor beat.
+constexpr Duration kLongestTurn = 20ms;
+
 // Each check costs a pass over every entry, but only while a registered node has been down for a lease.
 constexpr Duration kUnregisterCheckInterval = 2s;
 
@@ -96,6 +99,7 @@ void ShardSet::End(uint32_t index) {
 
 void ShardSet::HandOverUnwanted() {
   const size_t nodes = registry_->CountUp();
+  const Time turn_ends = loop_.Now() + kLongestTurn;
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
     if (!slot.shard) continue;
@@ -105,7 +109,7 @@ void ShardSet::HandOverUnwanted() {
       slot.shard->set_closing(false);
       continue;
     }
-    if (!ReadyForHandover(index, heir, nodes)) {
+    if (loop_.Now() >= turn_ends || !ReadyForHandover(index, heir, nodes)) {
       handover_timer_->Set(loop_.Now() + kHandoverCheckInterval, [this] { HandOverUnwanted(); });
       continue;
     }
@@ -166,6 +170,13 @@ void ShardSet::Lookup(const wire::Lookup::Key& wanted, const std::string& reader
     ++stats_.standby_answers;
   } else if (membership_.ledger_lost()) {
     placement.set_answer(wire::NO_LEDGER);
+  }
+}
+
+void ShardSet::RefreshCensuses() {
+  const Time turn_ends = loop_.Now() + kLongestTurn;
+  for (size_t left = slots_.size(); left > 0 && loop_.Now() < turn_ends; --left) {
+    if (Shard* shard = Find(next_census_++ % slots_.size())) shard->TakeCensus();
   }
 }
 

@@ -31,6 +31,9 @@ class ShardSet {
   void Lookup(const wire::Lookup::Key& wanted, const std::string& reader_host, bool with_manifest,
               wire::Placement& placement);
 
+  // As many as there is time for in one turn of the loop, beginning with the oldest.
+  void RefreshCensuses();
+
   void NodeUp();
   void TakeInventory(NodeId node, const wire::Inventory& inventory);
   // The shards that the node has been asked to attach on its present stream, and that are still owned here.
@@ -76,6 +79,7 @@ class ShardSet {
   std::unique_ptr<Services> services_;
 
   std::vector<Slot> slots_;
+  size_t next_census_ = 0;
   Time last_shard_ended_ = kLongAgo;
   uint64_t followed_map_ = 0;  // Its fingerprint.
   std::unique_ptr<io::Timer> attach_timer_;

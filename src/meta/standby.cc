@@ -34,11 +34,19 @@ void Standby::FollowMap() {
 }
 
 // A mirror that is no longer followed stays useful until its lease is over, above all to a new owner.
+// Freeing a large one takes a while, so only one goes in each turn of the loop.
 void Standby::Tidy() {
-  handed_over_.clear();
-  for (Mirror& mirror : mirrors_) {
-    if (mirror.owner == 0) mirror = {};
+  const auto unfollowed = std::ranges::find_if(mirrors_, [](const Mirror& mirror) {
+    return mirror.owner == 0 && (mirror.incoming || !mirror.entries.empty());
+  });
+  if (!handed_over_.empty()) {
+    handed_over_.erase(handed_over_.begin());
+  } else if (unfollowed != mirrors_.end()) {
+    *unfollowed = {};
+  } else {
+    return;
   }
+  tidy_timer_->Set(loop_.Now(), [this] { Tidy(); });
 }
 
 void Standby::KeepHandedOver(uint32_t shard, Entries entries, Time good_until) {

@@ -37,47 +37,65 @@ Upkeep::Upkeep(Catalog& catalog, Retirements& retirements)
       replica_sets_(catalog),
       departures_(catalog, [this](Entry& entry, Time when) { Review(entry, when); }),
       spares_(catalog, [this](Entry& entry) { Review(entry); }),
-      timer_(services_.loop.NewTimer()) {}
+      timer_(services_.loop.NewTimer()),
+      pass_timer_(services_.loop.NewTimer()) {}
 
 void Upkeep::Review(Entry& entry, Time when) {
   when = std::max(when, services_.loop.Now());
   if (when >= entry.review_at) return;
-  agenda_.erase({entry.review_at, entry.key});
+  entry.in_agenda.unlink();
   entry.review_at = when;
-  if (auto added = agenda_.emplace(when, entry.key).first; added == agenda_.begin()) {
+  if (const auto added = agenda_.insert(entry); added == agenda_.begin())
     timer_->Set(when, [this] { ReviewDue(); });
-  }
 }
 
 void Upkeep::ReviewDue() {
-  Time now = services_.loop.Now();
-  for (int i = 0; i < kReviewsPerTurn && !agenda_.empty() && agenda_.begin()->first <= now; ++i) {
-    auto [when, key] = std::move(agenda_.extract(agenda_.begin()).value());
-    Entry* entry = catalog_.Find(key);
-    if (entry == nullptr || entry->review_at != when) continue;
-    entry->review_at = kNever;
-    if (entry->phase != Entry::kLive) continue;
-    if (std::ranges::any_of(entry->copies,
-                            [&](const Copy& copy) { return services_.roster[copy.node].congested(); })) {
-      Review(*entry, now + kRetryCongestedAfter);
-      continue;
+  const Time now = services_.loop.Now();
+  for (int i = 0; i < kReviewsPerTurn && !agenda_.empty() && agenda_.begin()->review_at <= now; ++i)
+    ReviewNow(*agenda_.begin());
+  if (!agenda_.empty()) timer_->Set(agenda_.begin()->review_at, [this] { ReviewDue(); });
+}
+
+// After a takeover it waits for the nodes' inventories, which would otherwise each begin a pass.
+void Upkeep::ReviewAll() {
+  pass_again_ = passed_.has_value();
+  if (!pass_timer_->pending())
+    pass_timer_->Set(std::max(services_.loop.Now(), catalog_.taken_over() + kPulseInterval),
+                     [this] { ContinuePass(); });
+}
+
+void Upkeep::ContinuePass() {
+  for (int i = 0; i < kReviewsPerTurn; ++i) {
+    Entry* entry = catalog_.Next(passed_);
+    if (entry == nullptr) {
+      passed_.reset();
+      if (!std::exchange(pass_again_, false)) return;
+    } else {
+      passed_ = entry->key;
+      ReviewNow(*entry);
     }
-    Time next = NoteAbsences(*entry);
-    replica_sets_.Update(*entry);
-    switch (catalog_.StandingOf(*entry)) {
-      case Catalog::Standing::kReadable:
-        next = std::min({next, spares_.Review(*entry), Repair(*entry)});
-        break;
-      case Catalog::Standing::kUnknown:
-        next = std::min(next, std::max(catalog_.taken_over() + kLease, now + kGrace));
-        break;
-      case Catalog::Standing::kLost:
-        next = std::min(next, TidyAway(*entry));
-        break;
-    }
-    Review(*entry, next);
   }
-  if (!agenda_.empty()) timer_->Set(agenda_.begin()->first, [this] { ReviewDue(); });
+  pass_timer_->Set(services_.loop.Now(), [this] { ContinuePass(); });
+}
+
+void Upkeep::ReviewNow(Entry& entry) {
+  const Time now = services_.loop.Now();
+  entry.in_agenda.unlink();
+  entry.review_at = kNever;
+  if (entry.phase != Entry::kLive) return;
+  const auto congested = [&](const Copy& copy) { return services_.roster[copy.node].congested(); };
+  if (std::ranges::any_of(entry.copies, congested)) return Review(entry, now + kRetryCongestedAfter);
+  catalog_.DropUnlisted(entry);
+  const Time next = NoteAbsences(entry);
+  replica_sets_.Update(entry);
+  switch (catalog_.StandingOf(entry)) {
+    case Catalog::Standing::kReadable:
+      return Review(entry, std::min({next, spares_.Review(entry), Repair(entry)}));
+    case Catalog::Standing::kUnknown:
+      return Review(entry, std::min(next, now + kLease));
+    case Catalog::Standing::kLost:
+      return Review(entry, std::min(next, TidyAway(entry)));
+  }
 }
 
 // This, Repair and TidyAway return when the entry should next be looked at.
@@ -87,8 +105,6 @@ Time Upkeep::NoteAbsences(Entry& entry) {
   for (const Copy& copy : entry.copies) {
     const NodeInfo& node = services_.roster[copy.node];
     if (copy.state == Copy::kRelay && !node.up()) catalog_.Set(entry, copy.node, Copy::kGone);
-    // Its inventory is still on the way.
-    if (node.up() && !catalog_.attached(node.id)) next = std::min(next, now + kPulseInterval);
     if (!copy.expected() || node.up()) continue;
     if (now >= node.down_since + kLease) {
       catalog_.Set(entry, copy.node, Copy::kAway);
@@ -129,9 +145,9 @@ Time Upkeep::FailuresCertainAt(const Entry& entry) const {
   for (Incarnation member : entry.replica_set) {
     const NodeInfo* node = services_.roster.FindIncarnation(member);
     if (node != nullptr && catalog_.attached(node->id)) continue;
-    certain = std::max(certain, SilenceCountsFrom());
-    if (node != nullptr)
-      certain = std::max(certain, (node->up() ? services_.loop.Now() : node->down_since) + kGrace);
+    if (node != nullptr && node->up()) return kNever;  // The end of its inventory leads to a review.
+    certain =
+        std::max({certain, SilenceCountsFrom(), node != nullptr ? node->down_since + kGrace : kLongAgo});
   }
   return certain;
 }
@@ -150,7 +166,7 @@ Time Upkeep::Repair(Entry& entry) {
   }
   // With no source, the return of a holder brings the entry back here.
   if (order.sources().empty()) return kNever;
-  if (const Time certain = FailuresCertainAt(entry); now < certain) return std::min(certain, now + kGrace);
+  if (const Time certain = FailuresCertainAt(entry); now < certain) return certain;
   if (!services_.membership.confirmed()) return now + kRetryRepairAfter;
 
   auto allowed = [&](const NodeInfo& node) {

@@ -2,7 +2,7 @@
 // spares safe, and tidies away versions that are lost.
 #pragma once
 
-#include <set>
+#include <optional>
 
 #include "meta/catalog.h"
 #include "meta/departures.h"
@@ -19,6 +19,10 @@ class Upkeep {
   // Has the entry looked at by `when`, or as soon as possible. Call it whenever its copies change.
   void Review(Entry& entry, Time when = kLongAgo);
 
+  // Has every entry looked at, a few at a time. Call it whenever a node comes, goes or begins to drain. Calls
+  // that come while a pass is under way lead to just one more.
+  void ReviewAll();
+
   // Whether a replica of it failed and has not been made good.
   bool UnderReplicated(const Entry& entry) const;
 
@@ -29,7 +33,13 @@ class Upkeep {
   Spares& spares() { return spares_; }
 
  private:
+  struct ByReviewTime {
+    bool operator()(const Entry& a, const Entry& b) const { return a.review_at < b.review_at; }
+  };
+
   void ReviewDue();
+  void ContinuePass();
+  void ReviewNow(Entry& entry);
   Time NoteAbsences(Entry& entry);
   Time SilenceCountsFrom() const;
   Time FailuresCertainAt(const Entry& entry) const;
@@ -43,8 +53,14 @@ class Upkeep {
   ReplicaSets replica_sets_;
   Departures departures_;
   Spares spares_;
-  std::set<std::pair<Time, std::string>> agenda_;
+  boost::intrusive::multiset<
+      Entry, boost::intrusive::member_hook<Entry, decltype(Entry::in_agenda), &Entry::in_agenda>,
+      boost::intrusive::compare<ByReviewTime>, boost::intrusive::constant_time_size<false>>
+      agenda_;
   std::unique_ptr<io::Timer> timer_;
+  std::optional<std::string> passed_;  // The last key that the pass under way has looked at.
+  bool pass_again_ = false;
+  std::unique_ptr<io::Timer> pass_timer_;
 };
 
 }  // namespace rangewell::meta

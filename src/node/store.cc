@@ -10,6 +10,7 @@ namespace {
 size_t MaxOverhead(uint64_t capacity) { return capacity / 32 + 32 * kMiB; }
 constexpr size_t kOverheadPerReplica = 480;  // Its places in the containers, and the allocator's headers.
 constexpr size_t kMostUsedReported = 4;
+constexpr size_t kReplicasPerLock = 1024;  // In a pass over all of them. Readers wait for the lock meanwhile.
 // Uses are exchanged at least this often while the node turns over once. A report and its delivery then take
 // less time than a spare stays young.
 constexpr size_t kReportsPerTurnover = 32;
@@ -274,9 +275,14 @@ bool Store::IsSpare(const Version& version) const {
 }
 
 void Store::KeepSpares(const std::function<bool(uint64_t)>& chosen) {
-  std::lock_guard lock(mutex_);
-  for (auto& [version, replica] : replicas_) {
-    if (replica.place.spare() && chosen(replica.holding.key_hash)) SetSpare(replica, false);
+  for (Version from;;) {
+    std::lock_guard lock(mutex_);
+    auto next = replicas_.lower_bound(from);
+    for (size_t left = kReplicasPerLock; left > 0 && next != replicas_.end(); --left, ++next) {
+      if (next->second.place.spare() && chosen(next->second.holding.key_hash)) SetSpare(next->second, false);
+    }
+    if (next == replicas_.end()) return;
+    from = next->first;
   }
 }
 

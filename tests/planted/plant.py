@@ -105,7 +105,9 @@ def checker_complaints() -> list[str]:
     record = BUILD / "record.jsonl"
     # It starts the program that lies beside it.
     bench = shutil.copy(ROOT / "build/bin/rangewell-bench", BUILD / "bin")
-    report = json.loads(run(bench, "run", workload, "--late-ms", 5000, "--record", record, "--json").stdout.splitlines()[-1])
+    report = json.loads(
+        run(bench, "run", workload, "--late-ms", 5000, "--record", record, "--json").stdout.splitlines()[-1]
+    )
     return [f"checker, {report['broken_promises']}: {text}" for text in report["violations"][:1]]
 
 

@@ -26,7 +26,9 @@ void RepairWatch::Observe(Program& node, const Event& event) {
   } else if (evicted) {
     object.replicas.at(node.id()).evicted = pool_.now();
     // If a drain's copy is evicted before the original is dropped, the drain must move the last one again.
-    const auto stays = [](const auto& other) { return other.second.evicted == kForever && !other.second.drain; };
+    const auto stays = [](const auto& other) {
+      return other.second.evicted == kForever && !other.second.drain;
+    };
     if (std::ranges::none_of(object.replicas, stays)) {
       for (auto& [id, replica] : object.replicas) replica.drain &= replica.evicted != kForever;
     }
