@@ -19,14 +19,14 @@ DOUBLE_SHED = Bug(
 LOST_OBJECT = Bug(
     "a lost object: once a spare is shed, the owner has the last copy dropped",
     "src/meta/node_reports.cc",
-    "if (loss.evicted() && entry->Count(Copy::kHeld) <= entry->wanted) --entry->wanted;",
+    "copy->failed |= !loss.relay() && !loss.evicted();",
     """if (loss.evicted() && entry->phase == Entry::kLive) return retirements_.Retire(*entry);""",
 )
 NEEDLESS_REPAIR = Bug(
     "a needless repair: a new owner takes every missing replica for a failure",
-    "src/meta/shard.cc",
-    "upkeep_.Review(entry, catalog_.taken_over() + kPulseInterval);",
-    "entry.wanted = entry.replicas; upkeep_.Review(entry, catalog_.taken_over() + kPulseInterval);",
+    "src/meta/replica_sets.cc",
+    "if (first || reported.size() < entry.replica_set.size()) entry.replica_set = reported;",
+    "if (first) entry.replica_set.assign(entry.replicas, 0);",
 )
 
 # The benchmarks' checker must catch these too, on real processes.
@@ -135,8 +135,8 @@ BUGS = [
     Bug(
         "a repair for an earlier owner that goes on after the node's inventory",
         "src/node/owner_links.cc",
-        "return attached.contains(ShardOf(StableHash(job.key), shards_.size()));",
-        "return job.key.empty();",
+        "return is_detached(StableHash(job.key));",
+        "return is_detached(StableHash(job.key)) && !LinkFor(job.key)->channel;",
     ),
     Bug(
         "a node that is attached before it is in the registry",
@@ -165,8 +165,8 @@ BUGS = [
     Bug(
         "a remove that doesn't wait for relays",
         "src/meta/catalog.cc",
-        "if (copy.named()) copy.named_until",
-        "if (copy.state == Copy::kHeld) copy.named_until",
+        "if (copy.named() && entry.phase",
+        "if (copy.state == Copy::kHeld && entry.phase",
     ),
     Bug(
         "an unguarded ledger write",
@@ -206,12 +206,6 @@ BUGS = [
         "true",
     ),
     Bug(
-        "a publication that is forgotten when its stream closes",
-        "src/meta/puts.cc",
-        "if (unheard && entry.Count(Copy::kHeld) > 0)",
-        "if (unheard && false)",
-    ),
-    Bug(
         "a put that says 'exists' although its own attempt may have been stored",
         "src/client/put_operation.cc",
         "if (!doubt_ || wire::VersionOf(verdict.version()) != doubt_->version) {",
@@ -226,7 +220,7 @@ BUGS = [
     Bug(
         "a hostile tenant's bug: a replica backs any key",
         "src/node/store.cc",
-        "replica.holding.key != key || replica.digest != digest",
+        "replica.holding.key != key || replica.holding.digest != digest",
         "key.empty() && digest.empty()",
     ),
     Bug(
@@ -257,6 +251,24 @@ BUGS = [
         "if (order.sources().empty() || entry.unknown_holders) return kNever;",
     ),
     Bug(
+        "a missing repair: a node that has restarted is taken to have evicted its replicas",
+        "src/node/owner_links.cc",
+        "incarnation_(loop.Random()),",
+        "incarnation_(StableHash(config_.advertise)),",
+    ),
+    Bug(
+        "a missing repair: a node forgets what it lost to damage",
+        "src/node/store.cc",
+        "failures_.push_back(replica.holding);",
+        "",
+    ),
+    Bug(
+        "a needless repair: an owner that was cut off takes the nodes' silence for their failure",
+        "src/meta/upkeep.cc",
+        "return std::min(in_touch_since, services_.loop.Now()) + Roster::kReconnectTime;",
+        "return std::min(in_touch_since, kLongAgo);",
+    ),
+    Bug(
         "a spare that stays one when its keeper is gone",
         "src/meta/spares.cc",
         "OrderToKeep(entry, copy, /*then_spare_the_rest=*/false);",
@@ -271,8 +283,20 @@ BUGS = [
     Bug(
         "a spare that a node brings along to a new owner",
         "src/node/owner_links.cc",
-        "return attached.contains(ShardOf(key_hash, shards_.size()));",
-        "return key_hash == 0;",
+        "store_.KeepSpares(is_detached);",
+        "if (!shards_[*detached.begin()].link->channel) store_.KeepSpares(is_detached);",
+    ),
+    Bug(
+        "a spare that outlasts its owner's ownership",
+        "src/node/owner_links.cc",
+        "&& !owned.contains(shard)",
+        "&& false",
+    ),
+    Bug(
+        "a spare that outlasts its lease",
+        "src/node/owner_links.cc",
+        "store_.AllowSheddingUntil(leases_end);",
+        "store_.AllowSheddingUntil(kNever);",
     ),
     Bug(
         "a spare of a put that named its number of replicas",
