@@ -8,6 +8,7 @@ as it does with no pool. It suits models whose layers all attend to every token,
 
 import argparse
 import json
+import logging
 import pathlib
 import sys
 
@@ -16,6 +17,7 @@ import transformers
 
 import rangewell
 from rangewell import kv
+from rangewell.kv.weights import Weights
 
 BLOCK_TOKENS = 16
 
@@ -91,11 +93,13 @@ def main() -> None:
     tokens = json.load(sys.stdin)
     model = transformers.AutoModelForCausalLM.from_pretrained(args.model).to(args.device)
 
-    if args.pool is None:
+    weights = Weights(logging.getLogger())
+    name = weights.name(str(args.model), model_id="")
+    if args.pool is None or not weights.trusted:
         print(json.dumps({"tokens": generate(model, tokens, None, args.new_tokens)}))
         return
     with rangewell.connect(args.pool, args.namespace) as pool:
-        prefixes = kv.PrefixCache(pool, layout_of(model, name=str(args.model.resolve())))
+        prefixes = kv.PrefixCache(pool, layout_of(model, name))
         state = load_prefix(prefixes, model, tokens)
         loaded = state.get_seq_length()
         generated = generate(model, tokens, state, args.new_tokens)

@@ -14,6 +14,7 @@ import time
 from collections.abc import Callable, Sequence
 from typing import Any
 
+import torch
 from lmcache.logging import init_logger
 from opentelemetry import metrics
 
@@ -41,12 +42,18 @@ class Settings(settings.Settings):
     threads: int = 4
 
 
+def _fp8_format() -> str:
+    """What "fp8" means on this host's GPUs, which LMCache's keys don't say. AMD's MI300 has its own."""
+    amd = torch.version.hip is not None and torch.cuda.is_available()
+    return "e4m3fnuz" if amd and "gfx94" in torch.cuda.get_device_properties(0).gcnArchName else "e4m3fn"
+
+
 class RangewellConnector:
     """No method waits for the pool, and every batch completes exactly once, whatever fails."""
 
     def __init__(self, **given: Any) -> None:
         self._settings = Settings.parse(given, "adapter_params")
-        self._prefix = f"lmcache/{self._settings.model_id}/"
+        self._prefix = f"lmcache/{_fp8_format()}/{self._settings.model_id}/"
         self._link = Link(self._settings, lambda pool: pool)
         self._warnings = ThrottledLog(_log)
         self._numbers = itertools.count()

@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 import httpx
@@ -23,6 +24,16 @@ def with_plugin(folder: Path, group: str, module: str) -> list[Path]:
     (plugin / "METADATA").write_text("Metadata-Version: 2.1\nName: on-cpu\nVersion: 0\n")
     (plugin / "entry_points.txt").write_text(f"[{group}]\non_cpu = {module}:patch\n")
     return [Path(__file__).with_name("on_cpu"), folder]
+
+
+@contextlib.contextmanager
+def running(*servers: "Server") -> Iterator[tuple]:
+    with contextlib.ExitStack() as stack:
+        for server in servers:
+            stack.callback(server.stop)
+        for server in servers:
+            server.wait_until_ready()
+        yield servers
 
 
 class Server:

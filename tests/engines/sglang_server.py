@@ -14,37 +14,50 @@ from engines.server import Server, with_plugin
 from local_pool import PATIENCE, eventually, free_address
 
 PAGE = 16
+_ADMIN_KEY = "key"
+_BACKEND = {
+    "backend_name": "rangewell",
+    "module_path": "rangewell.sglang",
+    "class_name": "RangewellStorage",
+    "hicache_storage_pass_prefix_keys": True,
+}
 
 
 class SglangServer(Server):
-    def __init__(self, model: Path, folder: Path, settings: dict, *options: str) -> None:
+    def __init__(self, model: Path, folder: Path, settings: dict | None, *options: str) -> None:
+        """Without `settings`, the engine has no back end."""
         folder.mkdir()
-        backend = {
-            "backend_name": "rangewell",
-            "module_path": "rangewell.sglang",
-            "class_name": "RangewellStorage",
-            "hicache_storage_pass_prefix_keys": True,
-        }
         address = free_address()
         command = [
             *("-m", "sglang.launch_server", "--model-path", model, "--port", address.split(":")[1]),
             *("--device=cpu", "--dtype=float32", "--skip-tokenizer-init", "--attention-backend=torch_native"),
             *("--max-total-tokens=8192", "--disable-overlap-schedule", "--skip-server-warmup"),
+            f"--admin-api-key={_ADMIN_KEY}",
             *(f"--page-size={PAGE}", "--enable-hierarchical-cache", "--enable-metrics"),
-            *("--hicache-storage-prefetch-policy=wait_complete", "--hicache-storage-backend=dynamic"),
-            *("--hicache-storage-backend-extra-config", json.dumps(backend | settings), *options),
+            *("--hicache-storage-prefetch-policy=wait_complete", *options),
         ]
+        if settings is not None:
+            command += ["--hicache-storage-backend=dynamic"]
+            command += ["--hicache-storage-backend-extra-config", json.dumps(_BACKEND | settings)]
         self._hold = folder / "hold"
         environment = {
             "PYTHONPATH": os.pathsep.join(map(str, with_plugin(folder, "sglang.srt.plugins", "sglang_host"))),
             "HOLD_LOADS": str(self._hold),
         }
         http = httpx.Client(base_url=f"http://{address}", timeout=PATIENCE, trust_env=False)
+        http.headers["Authorization"] = f"Bearer {_ADMIN_KEY}"
         super().__init__(command, environment, folder / "log", http, ready="/model_info")
 
     def submit(self, prompt: list[int], **fields) -> "Generation":
         body = {"input_ids": prompt, "sampling_params": {"temperature": 0, "max_new_tokens": 15}, **fields}
         return Generation(self, len(self.log), self._threads.submit(self.post, "/generate", **body))
+
+    def attach(self, settings: dict) -> httpx.Response:
+        body = {
+            "hicache_storage_backend": "dynamic",
+            "hicache_storage_backend_extra_config_json": json.dumps(_BACKEND | settings),
+        }
+        return self._http.put("/hicache/storage-backend", json=body)
 
     @contextlib.contextmanager
     def loads_held(self) -> Iterator[None]:

@@ -5,6 +5,7 @@ import json
 import re
 import subprocess
 import sys
+import types
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -93,6 +94,18 @@ def test_a_chunk_of_another_size_or_another_model_id_is_a_miss(site, client):
     assert client.start_load(2, SIZE // 2)() == client.start_load(2, SIZE * 2)() == []
     with contextlib.closing((other := Client(site.cluster.address, model_id="retrained")).adapter):
         assert other.look_up(2) == []
+
+
+def test_a_host_whose_gpus_have_amds_own_fp8_shares_nothing_with_others(site, client, monkeypatch):
+    site.heal()
+    assert client.store(range(2))
+    monkeypatch.setattr(torch.version, "hip", "7.0")
+    monkeypatch.setattr(torch.cuda, "is_available", lambda: True)
+    for chip, found in (("gfx942:sramecc+:xnack-", []), ("gfx950", [0, 1])):
+        gpu = types.SimpleNamespace(gcnArchName=chip)
+        monkeypatch.setattr(torch.cuda, "get_device_properties", lambda _, gpu=gpu: gpu)
+        with contextlib.closing((other := Client(site.cluster.address)).adapter):
+            assert other.look_up(2) == found
 
 
 def test_chunks_lost_after_the_lookup_miss_and_the_others_load(site, client):

@@ -1,9 +1,14 @@
 """Which of SGLang's settings keep two engines from sharing state, on its real configuration."""
 
+import logging
+
 import pytest
+import torch
+from sglang.kernels.ops.quantization import fp8_kernel
 from sglang.srt import runtime_context
 from sglang.srt.server_args import ServerArgs
 
+from rangewell.kv.weights import Weights
 from rangewell.sglang.host import model_of
 
 
@@ -11,7 +16,7 @@ def identity(model, **options) -> str:
     arguments = ServerArgs(model_path=str(model), device="cpu", skip_tokenizer_init=True, **options)
     runtime_context.publish(arguments, role="test")
     try:
-        return model_of("", [])
+        return model_of("", [], Weights(logging.getLogger()))
     finally:
         runtime_context.reset_context()
 
@@ -37,6 +42,12 @@ def test_a_setting_that_can_change_the_state_changes_the_identity(llama, options
 def test_so_does_a_variable_whose_name_only_looks_harmless(llama, monkeypatch, name):
     expected = identity(llama)
     monkeypatch.setenv(name, "0")
+    assert identity(llama) != expected
+
+
+def test_so_does_what_the_hardware_means_by_fp8(llama, monkeypatch):
+    expected = identity(llama)
+    monkeypatch.setattr(fp8_kernel, "fp8_dtype", torch.float8_e4m3fnuz)
     assert identity(llama) != expected
 
 

@@ -3,6 +3,7 @@
 `first` computes each prompt from nothing, so its tokens are those of an engine with no cache.
 """
 
+import concurrent.futures
 from collections.abc import Iterator
 
 import pytest
@@ -144,6 +145,45 @@ def test_a_request_aborted_in_mid_load_leaves_nothing_behind(site):
     site.heal()
     assert site.second.submit(prompt).tokens == expected
     assert aborted.logged("(saved|did not save)") == []
+
+
+@pytest.mark.parametrize(
+    "calls",
+    [
+        ["/pause", "/resume"],
+        ["/pause?mode=wait", "/resume"],
+        ["/pause?mode=keep", "/resume"],
+        ["/sleep?level=1", "/wake_up"],
+        ["/reset_prefix_cache?reset_external=true"],
+    ],
+    ids=str,
+)
+def test_an_engine_that_pauses_or_sleeps_goes_on_using_the_pool(site, calls):
+    prompt = random_tokens(calls, 600)
+    expected = site.fill(prompt)
+    assert site.second.submit(prompt).loaded() == [512]
+    site.second.empty_own_cache()
+    for call in calls:
+        assert b"false" not in site.second.post(call).content
+    completion = site.second.submit(prompt)
+    assert completion.tokens == expected
+    assert completion.loaded() == [512]
+
+
+def test_a_pause_waits_for_the_loads_and_saves_that_hold_pages(site):
+    prompt = random_tokens("pause in mid-load", 600)
+    expected = site.fill(prompt)
+    site.cluster.pause(*site.cluster.names("node"))
+    assert site.second.submit(random_tokens("pause in mid-save", 600)).tokens
+    aborted = site.second.submit(prompt)
+    aborted.wait_for("is loading")
+    with concurrent.futures.ThreadPoolExecutor() as threads:
+        pausing = threads.submit(site.second.post, "/pause")
+        assert aborted.tokens == []
+        site.heal()
+        pausing.result()
+    site.second.post("/resume")
+    assert site.second.submit(prompt).tokens == expected
 
 
 def test_requests_succeed_while_the_pool_is_down_and_hit_again_when_it_is_back(site):

@@ -9,6 +9,7 @@ from vllm.v1.request import Request
 
 from local_pool import eventually
 from rangewell import kv
+from rangewell.kv.weights import Weights
 from rangewell.vllm.messages import Load, Save
 from rangewell.vllm.metrics import Recorder
 from rangewell.vllm.scheduler import SchedulerSide
@@ -16,12 +17,13 @@ from rangewell.vllm.settings import Settings
 from rangewell.vllm.worker import WorkerSide
 
 GROUP = kv.Group(kv.Layout("model", "uint8", layers=2, bytes_per_token=4, block_tokens=16), 16)
+WEIGHTS = Weights(logging.getLogger())
 MALFORMED = Settings(pool="no:such:address")  # Connecting raises ValueError.
 
 
 def test_loads_and_saves_end_and_give_their_pages_back():
     layers = [torch.zeros(8, 64, dtype=torch.uint8) for _ in range(2)]
-    worker = WorkerSide(MALFORMED, 0, {GROUP: kv.PagedMemory(layers)}, Recorder())
+    worker = WorkerSide(MALFORMED, 0, {GROUP: kv.PagedMemory(layers)}, WEIGHTS, Recorder())
     load = Load("loaded", kv.Hit(32), [[3, 4]], 0, 1.0)
     worker.start_save(Save("saved", kv.Prompt.from_hashes(range(2), 16), [[1, 2]], [32], [0]))
     worker.start_load(load)
@@ -37,7 +39,7 @@ def test_every_failed_save_names_its_request_though_warnings_are_held_back(caplo
     monkeypatch.setattr(log, "propagate", False)
     caplog.set_level(logging.INFO, log.name)
     layers = [torch.zeros(8, 64, dtype=torch.uint8) for _ in range(2)]
-    worker = WorkerSide(MALFORMED, 0, {GROUP: kv.PagedMemory(layers)}, Recorder())
+    worker = WorkerSide(MALFORMED, 0, {GROUP: kv.PagedMemory(layers)}, WEIGHTS, Recorder())
     for name in ("one", "two"):
         worker.start_save(Save(name, kv.Prompt.from_hashes(range(2), 16), [[1, 2]], [32], [0]))
         eventually(worker.take_ended_saves)

@@ -1,13 +1,19 @@
 """Which of vLLM's settings keep two engines from sharing state, on its real configuration."""
 
+import logging
 import shutil
 
 import pytest
+import torch
 from vllm import EngineArgs
 from vllm.model_executor.layers.quantization.fp8 import Fp8Config
+from vllm.platforms import current_platform
 
+from rangewell.kv.weights import Weights
 from rangewell.vllm.identity import model_of
 from rangewell.vllm.settings import Settings
+
+WEIGHTS = Weights(logging.getLogger())
 
 
 def config_of(model, **options):
@@ -15,7 +21,7 @@ def config_of(model, **options):
 
 
 def identity(model, **options) -> str:
-    return model_of(config_of(model, **options), Settings())
+    return model_of(config_of(model, **options), Settings(), WEIGHTS)
 
 
 @pytest.mark.parametrize(
@@ -38,15 +44,21 @@ def test_a_setting_that_can_change_the_state_changes_the_identity(llama, options
 
 def test_so_do_a_quantisations_options_new_settings_and_the_environment(llama, monkeypatch):
     config = config_of(llama)
-    seen = [model_of(config, Settings())]
+    seen = [model_of(config, Settings(), WEIGHTS)]
     for scheme in ("static", "dynamic"):
         config.quant_config = Fp8Config(True, activation_scheme=scheme)
-        seen.append(model_of(config, Settings()))
+        seen.append(model_of(config, Settings(), WEIGHTS))
     config.cache_config.added_next_year = True
-    seen.append(model_of(config, Settings()))
+    seen.append(model_of(config, Settings(), WEIGHTS))
     monkeypatch.setenv("VLLM_FLOAT32_MATMUL_PRECISION", "medium")
-    seen.append(model_of(config, Settings()))
+    seen.append(model_of(config, Settings(), WEIGHTS))
     assert len(set(seen)) == len(seen)
+
+
+def test_so_does_what_the_hardware_means_by_fp8(llama, monkeypatch):
+    expected = identity(llama)
+    monkeypatch.setattr(type(current_platform), "fp8_dtype", lambda _: torch.float8_e4m3fnuz)
+    assert identity(llama) != expected
 
 
 def test_where_and_how_fast_an_engine_runs_does_not(llama, tmp_path, monkeypatch):
@@ -60,4 +72,4 @@ def test_where_and_how_fast_an_engine_runs_does_not(llama, tmp_path, monkeypatch
 
 def test_a_user_can_leave_a_setting_out(llama):
     settings = Settings(ignore_settings=["model_config.seed"])
-    assert model_of(config_of(llama, seed=1), settings) == model_of(config_of(llama, seed=2), settings)
+    assert model_of(config_of(llama, seed=1), settings, WEIGHTS) == model_of(config_of(llama, seed=2), settings, WEIGHTS)

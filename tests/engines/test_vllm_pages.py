@@ -5,7 +5,6 @@ import torch
 
 from devices import Host
 from rangewell import kv
-from rangewell.kv.identity import digest_weights
 from rangewell.vllm import pages
 
 LAYERS, PAGES, HEADS, TOKENS, CHANNELS = 3, 8, 2, 4, 16
@@ -36,13 +35,3 @@ def test_a_load_fills_its_own_pages_and_no_others(pool, gaps_in_source, gaps_in_
     state = memory(target).pages([3, 0, 6, 4])
     assert cache.load(cache.match(prompt), state, start=TOKENS) == 4 * TOKENS
     assert all(map(torch.equal, target, expected))
-
-
-def test_weights_are_named_by_their_contents_and_not_by_their_folder(tmp_path):
-    digests = []
-    for name, seed in [("here", 0), ("there", 0), ("retrained", 1)]:
-        (tmp_path / name).mkdir()
-        weights = torch.randn(1 << 20, generator=torch.Generator().manual_seed(seed))
-        (tmp_path / name / "model.safetensors").write_bytes(weights.numpy().tobytes())
-        digests.append(digest_weights(tmp_path / name))
-    assert digests[0] == digests[1] != digests[2]

@@ -26,7 +26,11 @@ def environment_for(release: str, folder: Path) -> dict[str, str]:
     if release == CPU_RELEASE:
         return {}
     path = [Path(sys.prefix, "vllm-newest"), *with_plugin(folder, "vllm.general_plugins", "vllm_newest")]
-    return {"PYTHONPATH": os.pathsep.join(map(str, path)), "VLLM_TARGET_DEVICE": "cpu"}
+    return {
+        "PYTHONPATH": os.pathsep.join(map(str, path)),
+        "VLLM_TARGET_DEVICE": "cpu",
+        "VLLM_RELOAD_MODE": "layerwise",  # Its default way to reload weights fails on a CPU.
+    }
 
 
 class VllmServer(Server):
@@ -35,11 +39,11 @@ class VllmServer(Server):
         release: str,
         model: Path,
         log: Path,
-        settings: dict,
+        settings: dict | None,
         *options: str,
         connector: dict | None = None,
     ) -> None:
-        """`connector` replaces Rangewell's, and its `settings`."""
+        """`connector` replaces Rangewell's, and its `settings`. With neither, the engine has no connector."""
         transfer = connector or {"kv_connector": "RangewellConnector", "kv_connector_extra_config": settings}
         self._folder = tempfile.TemporaryDirectory()  # A socket's path must be short.
         socket = f"{self._folder.name}/http"
@@ -47,11 +51,14 @@ class VllmServer(Server):
             *("-m", _SERVE, "--model", model),
             *("--uds", socket, "--skip-tokenizer-init", "--enforce-eager", "--dtype=float32"),
             *("--max-model-len=2048", "--kv-cache-memory-bytes=32M", "--gpu-memory-utilization=0.01"),
-            *("--kv-transfer-config", json.dumps({"kv_role": "kv_both", **transfer}), *options),
+            *options,
         ]
+        if connector or settings is not None:
+            command += ["--kv-transfer-config", json.dumps({"kv_role": "kv_both", **transfer})]
         # Development mode adds /pause and /resume, which hold a request between its match and its load.
         environment = {
             "VLLM_SERVER_DEV_MODE": "1",
+            "VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1",
             "VLLM_CPU_OMP_THREADS_BIND": "nobind",
             "VLLM_HOST_IP": "127.0.0.1",
             **environment_for(release, Path(self._folder.name)),

@@ -15,10 +15,6 @@ import re
 import types
 from collections.abc import Iterable, Iterator, Mapping, Set
 
-_WEIGHT_SUFFIXES = {".safetensors", ".bin", ".pt", ".pth", ".gguf", ".py"}  # A model may bring its own code.
-_SAMPLES_PER_FILE = 256
-_SAMPLE_BYTES = 4096
-
 
 def name_model(
     settings: object, left_out: Mapping[str, str], ignored: Iterable[str], log: logging.Logger
@@ -52,28 +48,6 @@ def flatten(settings: object, leave_out: Iterable[str]) -> dict[str, str]:
 
 def digest(settings: Mapping[str, str]) -> str:
     return hashlib.blake2b(json.dumps(settings, sort_keys=True).encode(), digest_size=16).hexdigest()
-
-
-def name_weights(model: str, revision: str | None) -> str:
-    """A path is no name for weights: it differs between hosts, and outlives a retraining."""
-    path = pathlib.Path(model)
-    return digest_weights(path) if path.exists() else f"{model}@{revision}"
-
-
-def digest_weights(path: pathlib.Path) -> str:
-    """A digest of 1 MiB from all over each file. Reading whole files would add minutes to a start."""
-    files = [path] if path.is_file() else sorted(p for p in path.iterdir() if p.suffix in _WEIGHT_SUFFIXES)
-    if not files:
-        return str(path.resolve())
-    sampled = hashlib.blake2b(digest_size=16)
-    for each in files:
-        size = each.stat().st_size
-        sampled.update(f"{each.name}:{size}:".encode())
-        with each.open("rb") as file:
-            for offset in range(0, size, max(_SAMPLE_BYTES, size // _SAMPLES_PER_FILE)):
-                file.seek(offset)
-                sampled.update(file.read(_SAMPLE_BYTES))
-    return sampled.hexdigest()
 
 
 def _take_apart(value: object) -> tuple[str, Iterable[tuple[object, object]]]:

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 
 import sglang
 import torch
+from sglang.kernels.ops.quantization import fp8_kernel
 from sglang.srt import runtime_context
 from sglang.srt.environ import envs
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig
@@ -16,6 +17,7 @@ from sglang.srt.mem_cache.pool_host.mla import MLATokenToKVPoolHost
 
 from rangewell import kv
 from rangewell.kv import identity
+from rangewell.kv.weights import Weights
 
 _log = logging.getLogger("rangewell.sglang")
 
@@ -74,17 +76,29 @@ def layout_of(
     )
 
 
-def model_of(model_id: str, ignore_settings: Sequence[str]) -> str:
+def model_of(model_id: str, ignore_settings: Sequence[str], weights: Weights) -> str:
     """A digest of the weights, SGLang's release, its settings and its environment variables."""
     context = runtime_context.get_context()
+    model = runtime_context.get_model()
     everything = {
         **context._config_bags,  # All its groups of settings, which it has no public way to list.
         "hf_config": runtime_context.process_model_config().hf_config,
         "environment": {name: value for name, value in os.environ.items() if hasattr(envs, name)},
         "release": sglang.__version__,
-        "weights": identity.name_weights(
-            runtime_context.get_model().model_path, runtime_context.get_model().revision
+        "weights": weights.name(
+            model.model_path,
+            model_id=model_id,
+            revision=model.revision,
+            loader=model.load_format if model.weight_cache_mode == "off" else "ipc_cache",
+            download_dir=model.download_dir,
         ),
+        # The keys of their pages name these adapters only by name and path.
+        "adapters": [
+            weights.name(adapter.lora_path, model_id=model_id)
+            for adapter in runtime_context.get_lora().lora_paths or ()
+        ],
+        # Settings say only "fp8_e4m3", which is e4m3fnuz on some of AMD's GPUs and e4m3fn everywhere else.
+        "fp8": str(fp8_kernel.fp8_dtype),
         # These two belong to groups that are otherwise left out. A hook can change what a layer computes.
         "weight_version": runtime_context.get_serving().weight_version,
         "forward_hooks": runtime_context.get_observability().forward_hooks,

@@ -6,6 +6,7 @@ import time
 from typing import Any, NoReturn
 
 import torch
+from sglang.srt import runtime_context
 from sglang.srt.mem_cache.hicache_storage import (
     HiCacheStorage,
     HiCacheStorageConfig,
@@ -21,6 +22,7 @@ from rangewell.kv.throttle import ThrottledLog
 from rangewell.sglang import host
 from rangewell.sglang.chains import Chains
 from rangewell.sglang.metrics import Metrics
+from rangewell.sglang.watch import watched_weights
 
 _log = logging.getLogger("rangewell.sglang")
 
@@ -40,6 +42,9 @@ class RangewellStorage(HiCacheStorage):
         self._settings = Settings.parse(given, "--hicache-storage-backend-extra-config")
         if config.pp_size * config.attn_cp_size * config.dcp_size > 1:
             raise host.refuse("pipeline or context parallelism")
+        if runtime_context.get_memory().hicache_storage_backend is None:
+            raise host.refuse("being attached to a running engine, whose weights may have changed unseen")
+        self._weights = watched_weights()
         config.extra_config["interface_v1"] = 1  # SGLang then names pages in its memory, and copies nothing.
         self._config = config
         self._warnings = ThrottledLog(_log)
@@ -50,7 +55,7 @@ class RangewellStorage(HiCacheStorage):
     def register_mem_pool_host(self, mem_pool_host: HostKVCache) -> None:
         super().register_mem_pool_host(mem_pool_host)
         self._memory, pieces = host.paged_memory(mem_pool_host)
-        model = host.model_of(self._settings.model_id, self._settings.ignore_settings)
+        model = host.model_of(self._settings.model_id, self._settings.ignore_settings, self._weights)
         self._layout = host.layout_of(mem_pool_host, self._config, model, self._memory, pieces)
         self._policy = kv.LoadPolicy(
             self._layout.block_bytes // self._layout.block_tokens, self._settings.load_timeout
@@ -63,6 +68,8 @@ class RangewellStorage(HiCacheStorage):
 
     def batch_exists(self, keys: list[str], extra_info: HiCacheStorageExtraInfo | None = None) -> int:
         """How many pages the pool holds, counted from the first."""
+        if not self._weights.trusted:
+            return 0
         began, found = time.monotonic(), 0
         with self._warnings.guard("Rangewell could not match a prompt, so it will be computed"):
             _, match, first = self._find(keys, extra_info, began + self._settings.match_timeout)
@@ -85,7 +92,7 @@ class RangewellStorage(HiCacheStorage):
             chains, match, first = self._find(keys, extra_info, deadline)
             state = self._state(host_indices, first)
             good = chains.cache.load(match, state, start=first * size, timeout=seconds_until(deadline))
-            pages = good // size - first
+            pages = good // size - first if self._weights.trusted else 0  # They may have changed meanwhile.
         _log.info("Rangewell loaded %d of %d tokens", pages * size, len(keys) * size)
         loaded = pages * self._layout.block_bytes
         self._metrics.record_load(pages, loaded, time.monotonic() - began, failed=pages < len(keys))
@@ -94,6 +101,9 @@ class RangewellStorage(HiCacheStorage):
     def batch_set_v1(
         self, keys: list[str], host_indices: torch.Tensor, extra_info: HiCacheStorageExtraInfo | None = None
     ) -> list[bool]:
+        # A save that has begun may go on when the weights change, since its pages were computed before.
+        if not self._weights.trusted:
+            return [True] * len(keys)  # SGLang would log each failure, and never counts on a page's staying.
         began, pages, done = time.monotonic(), 0, False
         deadline = began + self._settings.save_timeout
         with self._warnings.guard("Rangewell did not save a prefix"):

@@ -22,10 +22,11 @@ from rangewell import kv
 from rangewell.kv.hybrid import resumes_anywhere
 from rangewell.vllm import metrics, releases
 from rangewell.vllm.identity import group_of, model_of
-from rangewell.vllm.messages import Greeting, Transfers
+from rangewell.vllm.messages import Greeting, Stopped, Transfers
 from rangewell.vllm.pages import as_pages
 from rangewell.vllm.scheduler import SchedulerSide
 from rangewell.vllm.settings import Settings, recompute_failed_loads, refuse_unsupported
+from rangewell.vllm.watch import watched_weights
 from rangewell.vllm.worker import WorkerSide
 
 
@@ -76,8 +77,9 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
         releases.keep_block_size(self._vllm_config)
 
     def set_xfer_handshake_metadata(self, metadata: dict[int, Greeting]) -> None:
-        ranks = [metadata[rank].groups for rank in range(len(metadata))]
-        self._scheduler = SchedulerSide(self._settings, ranks, self._blocks, self._recorder)
+        if not hasattr(self, "_scheduler"):  # The workers may greet it again when they wake from a sleep.
+            ranks = [metadata[rank].groups for rank in range(len(metadata))]
+            self._scheduler = SchedulerSide(self._settings, ranks, self._blocks, self._recorder)
 
     def on_new_request(self, request: Request) -> None:
         if self._kv_transfer_config.is_kv_consumer:
@@ -107,22 +109,28 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
         self._scheduler.loads_ended(connector_output.finished_recving or ())
         self._scheduler.saves_ended(connector_output.finished_sending or ())
+        if connector_output.kv_connector_worker_meta is not None:
+            self._scheduler.stop()
 
     def reset_cache(self) -> bool:
-        return False  # Other engines share what the pool holds. New weights need a new model_id.
+        # vLLM asks this at each pause, in case the weights are about to change. The workers will notice if
+        # they do, and what the pool holds stays right for the other engines.
+        return True
 
     # In each worker.
 
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
         config, cache = self._vllm_config, self._kv_cache_config
-        model = model_of(config, self._settings)
+        self._weights = watched_weights()
+        model = model_of(config, self._settings, self._weights)
         groups = {}
         for group in self._groups:
             pages = as_pages({name: kv_caches[name] for name in group.layer_names}, cache.num_blocks)
             groups[group_of(config, model, group, pages, cache.kv_tp_replicas)] = kv.PagedMemory(
                 list(pages.values())
             )
-        self._worker = WorkerSide(self._settings, get_tensor_model_parallel_rank(), groups, self._recorder)
+        rank = get_tensor_model_parallel_rank()
+        self._worker = WorkerSide(self._settings, rank, groups, self._weights, self._recorder)
 
     def get_handshake_metadata(self) -> Greeting:
         return Greeting(self._worker.groups)
@@ -146,6 +154,9 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
             elif good < load.hit.tokens:
                 results.failed_recving.add(load.request_id)
         return results
+
+    def build_connector_worker_meta(self) -> Stopped | None:
+        return None if self._weights.trusted else Stopped()
 
     def get_block_ids_with_load_errors(self) -> set[int]:
         failed, self._failed_pages = self._failed_pages, set()

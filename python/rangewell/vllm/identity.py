@@ -9,9 +9,11 @@ import vllm.envs
 from vllm.config import VllmConfig
 from vllm.distributed import get_tensor_model_parallel_rank
 from vllm.logger import init_logger
+from vllm.platforms import current_platform
 
 from rangewell import kv
 from rangewell.kv import identity
+from rangewell.kv.weights import Weights
 from rangewell.vllm.releases import CacheGroup
 from rangewell.vllm.settings import RECURRENT, WINDOW, Settings
 
@@ -86,15 +88,24 @@ def group_of(
     return kv.Group(layout, group.block_tokens, reach)
 
 
-def model_of(config: VllmConfig, settings: Settings) -> str:
+def model_of(config: VllmConfig, settings: Settings, weights: Weights) -> str:
     """A digest of the weights, vLLM's release, its configuration and its environment variables."""
+    model = config.model_config
     everything = {
         **vars(config),
         "environment": {
             name: os.environ[name] for name in vllm.envs.environment_variables & os.environ.keys()
         },
         "release": vllm.__version__,
-        "weights": identity.name_weights(config.model_config.model, config.model_config.revision),
+        "weights": weights.name(
+            model.model,
+            model_id=settings.model_id,
+            revision=getattr(model.revision, "resolved", model.revision),  # vLLM pins a branch to a commit.
+            loader=config.load_config.load_format,
+            download_dir=config.load_config.download_dir,
+        ),
+        # Settings say only "fp8", which is e4m3fnuz on some of AMD's GPUs and e4m3fn everywhere else.
+        "fp8": str(current_platform.fp8_dtype()),
         "model_id": settings.model_id,
     }
     return identity.name_model(everything, _LEFT_OUT, settings.ignore_settings, _log)

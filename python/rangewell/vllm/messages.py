@@ -5,6 +5,7 @@ import dataclasses
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorHandshakeMetadata,
     KVConnectorMetadata,
+    KVConnectorWorkerMetadata,
 )
 
 from rangewell import kv
@@ -41,3 +42,10 @@ class Transfers(KVConnectorMetadata):
 
     loads: list[Load] = dataclasses.field(default_factory=list)
     saves: list[Save] = dataclasses.field(default_factory=list)
+
+
+class Stopped(KVConnectorWorkerMetadata):
+    """From a worker whose weights may have changed, with each step."""
+
+    def aggregate(self, other: KVConnectorWorkerMetadata) -> "Stopped":
+        return self

@@ -61,8 +61,11 @@ class SchedulerSide:
         self._random = random.Random()  # vLLM seeds the global one.
         self._lookups: dict[str, _Lookup] = {}
         self._next = Transfers()
+        self._stopped = False
 
     def start_match(self, request: Request) -> None:
+        if not self._may_use_pool(request):
+            return
         with self._warnings.guard(_MATCH_FAILED):
             # The last token is always computed, since its logits are needed.
             prompt = self._prompt_of(request, request.num_tokens - 1)
@@ -110,6 +113,8 @@ class SchedulerSide:
         """Returns whether the finished request's pages must be kept until the workers have saved them."""
         if request.status not in _COMPLETED:  # An aborted request's pages may be in mid-load.
             return False
+        if not self._may_use_pool(request):
+            return False
         with self._warnings.guard("Rangewell could not begin a save"):
             # A slow pool must not hold all the engine's pages.
             if len(self._checkpoints) < self._settings.max_pending_saves:
@@ -134,12 +139,25 @@ class SchedulerSide:
         transfers, self._next = self._next, Transfers()
         return transfers
 
+    def stop(self) -> None:
+        """The workers already refuse every load and save. This spares requests the attempt."""
+        self._stopped = True
+        self._lookups.clear()
+
     def close(self) -> None:
         self._threads.shutdown(cancel_futures=True)
         self._link.close()
 
+    def _may_use_pool(self, request: Request) -> bool:
+        if request.lora_request is not None:
+            # vLLM names an adapter by its path, and reads that again whenever the adapter has left its
+            # memory, even in the middle of a request. So nobody can say which weights a request will meet.
+            _log.warning_once("Rangewell does not use the pool for requests with a LoRA adapter")
+            return False
+        return not self._stopped
+
     def _prompt_of(self, request: Request, tokens: int) -> kv.Prompt:
-        # vLLM's hashes already cover the LoRA adapter, the tenant's cache_salt, images and embeddings.
+        # vLLM's hashes already cover the tenant's cache_salt, images and embeddings.
         step = self._block_tokens // self._hash_tokens
         hashes = request.block_hashes[step - 1 : max(tokens, 0) // self._hash_tokens : step]
         return kv.Prompt.from_hashes(hashes, self._block_tokens)

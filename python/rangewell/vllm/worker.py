@@ -11,6 +11,7 @@ from vllm.logger import init_logger
 from rangewell import kv
 from rangewell.kv.link import Link, seconds_until
 from rangewell.kv.throttle import ThrottledLog
+from rangewell.kv.weights import Weights
 from rangewell.vllm.messages import Load, Save
 from rangewell.vllm.metrics import Recorder
 from rangewell.vllm.settings import Settings
@@ -29,12 +30,14 @@ class WorkerSide:
         settings: Settings,
         rank: int,
         groups: dict[kv.Group, kv.PagedMemory],
+        weights: Weights,
         recorder: Recorder,
     ) -> None:
         self.groups = tuple(groups)
         self._memories = list(groups.values())
         self._settings = settings
         self._rank = rank
+        self._weights = weights
         self._recorder = recorder
         self._link = Link(settings, lambda pool: kv.HybridCache(pool, self.groups))
         self._warnings = ThrottledLog(_log)
@@ -45,13 +48,15 @@ class WorkerSide:
         self._ended_saves: queue.SimpleQueue[str] = queue.SimpleQueue()
 
     def start_load(self, load: Load) -> None:
-        with self._warnings.guard(_LOAD_FAILED):
-            self._loaders.submit(self._load, load, self._states(load.page_ids), time.monotonic())
-            return
+        if self._weights.trusted:
+            with self._warnings.guard(_LOAD_FAILED):
+                self._loaders.submit(self._load, load, self._states(load.page_ids), time.monotonic())
+                return
         self._end_load(load, load.start)
 
     def start_save(self, save: Save) -> None:
-        if self._rank in save.ranks:
+        # A save that has begun may go on when the weights change, since its pages were computed before.
+        if self._weights.trusted and self._rank in save.ranks:
             with self._warnings.guard(_SAVE_FAILED):
                 self._savers.submit(self._save, save, self._states(save.page_ids), time.monotonic())
                 return
@@ -59,7 +64,9 @@ class WorkerSide:
 
     def take_ended_loads(self) -> list[tuple[Load, int]]:
         """Each comes with the token at which its request can be resumed."""
-        return [self._ended_loads.get() for _ in range(self._ended_loads.qsize())]
+        ended = [self._ended_loads.get() for _ in range(self._ended_loads.qsize())]
+        # The weights may have changed while a load was under way.
+        return [(load, good if self._weights.trusted else load.start) for load, good in ended]
 
     def take_ended_saves(self) -> set[str]:
         return {self._ended_saves.get() for _ in range(self._ended_saves.qsize())}

@@ -7,6 +7,7 @@ plain attention can run MLA only in the form that decoding uses.
 import os
 import time
 
+import torch
 from sglang.srt.managers.cache_controller import HiCacheController
 from sglang.srt.mem_cache.pool_host import HostKVCache
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
@@ -19,6 +20,8 @@ from sglang.srt.models.deepseek_common.attention_backend_handler import (
 
 def patch() -> None:
     HostKVCache.pin_memory = property(lambda _: False, lambda *_: None)
+    torch.Tensor.pin_memory = lambda tensor: tensor  # Its LoRA layers pin their small tables too.
+    torch.tensor, torch.zeros = _unpinned(torch.tensor), _unpinned(torch.zeros)
     HiCacheController.move_indices = lambda _, host_slots, device_slots: (host_slots, device_slots)
     for host in (MHATokenToKVPoolHost, MLATokenToKVPoolHost):
         host.load_to_device_per_layer = _load
@@ -34,6 +37,10 @@ def patch() -> None:
         return transfer(*arguments)
 
     HiCacheController._page_transfer = transfer_when_allowed
+
+
+def _unpinned(make):
+    return lambda *arguments, pin_memory=False, **options: make(*arguments, **options)
 
 
 def _copies(host, device, layer: int, slots):

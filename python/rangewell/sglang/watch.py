@@ -1,0 +1,42 @@
+"""Notices whatever could change the weights of SGLang's model.
+
+SGLang tells a back end nothing of that, and has many ways to do it. But each is a message to the scheduler,
+in whose process the model lives. So we watch those, and list the kinds that are known to leave the weights
+alone. A gap in that list costs hits, never a wrong answer.
+"""
+
+import functools
+import logging
+
+from sglang.srt.managers.scheduler import Scheduler
+
+from rangewell.kv.weights import Weights
+
+# An adapter that is loaded into a running engine gets a random id, which is part of the keys of its pages.
+_HARMLESS = """
+    TokenizedGenerateReqInput BatchTokenizedGenerateReqInput TokenizedEmbeddingReqInput
+    BatchTokenizedEmbeddingReqInput AbortReq OpenSessionReqInput CloseSessionReqInput ReleaseUocrDocReqInput
+    PauseGenerationReqInput ContinueGenerationReqInput SlowDownReqInput ShutdownReq
+    FlushCacheReqInput ClearHiCacheReqInput AttachHiCacheStorageReqInput DetachHiCacheStorageReqInput
+    GetHiCacheL3LayoutReq GetInternalStateReq SetInternalStateReq GetWeightsByNameReqInput
+    ProfileReq FreezeGCReq ConfigureLoggingReq ExpertDistributionReq
+    InitWeightsUpdateGroupReqInput DestroyWeightsUpdateGroupReqInput
+    InitWeightsSendGroupForRemoteInstanceReqInput SendWeightsToRemoteInstanceReqInput
+    AddExternalCorpusReqInput RemoveExternalCorpusReqInput ListExternalCorporaReqInput
+    LoadLoRAAdapterReqInput LoadLoRAAdapterFromTensorsReqInput UnloadLoRAAdapterReqInput"""
+
+
+@functools.cache
+def watched_weights() -> Weights:
+    """The weights in this process, which are watched from the first call on."""
+    weights = Weights(logging.getLogger("rangewell.sglang"))
+    harmless = frozenset(_HARMLESS.split())
+    process = Scheduler._process_input_request
+
+    def watch_and_process(scheduler: Scheduler, message: object) -> None:
+        if (kind := type(message).__name__) not in harmless:
+            weights.distrust(f"the scheduler was sent {kind}, which may have changed the weights")
+        process(scheduler, message)
+
+    Scheduler._process_input_request = watch_and_process
+    return weights

@@ -1,0 +1,110 @@
+"""Weights that change under real vLLM. `plain` has no connector, and so gives the right tokens."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from engines.pool_site import SETTINGS
+from engines.server import running
+from engines.support import edit_slightly, random_tokens, write_adapter
+from engines.vllm_server import CPU_RELEASE, NEWEST_RELEASE, VllmServer, environment_for
+
+pytestmark = pytest.mark.timeout(900)
+
+
+@pytest.fixture
+def settings(cluster) -> dict:
+    return {"pool": cluster.address, "always_load": True, **SETTINGS}
+
+
+@pytest.mark.parametrize("release", [CPU_RELEASE, NEWEST_RELEASE])
+def test_no_state_crosses_a_reload(release, llama, retrained_llama, cluster, settings, tmp_path):
+    def reload(server: VllmServer) -> None:
+        server.post("/collective_rpc", method="reload_weights", kwargs={"weights_path": str(retrained_llama)})
+
+    with running(
+        VllmServer(release, llama, tmp_path / "changed.log", settings),
+        VllmServer(release, llama, tmp_path / "untouched.log", settings),
+        VllmServer(release, llama, tmp_path / "plain.log", None),
+    ) as (changed, untouched, plain):
+        prompts = {name: random_tokens(name, 600) for name in ("before", "loading", "saving", "after")}
+        old = {name: plain.submit(prompt).tokens for name, prompt in prompts.items()}
+        reload(plain)
+        plain.empty_own_cache()
+        new = {name: plain.submit(prompt).tokens for name, prompt in prompts.items()}
+        assert all(old[name] != new[name] for name in prompts)
+        for name in ("before", "loading"):
+            assert untouched.submit(prompts[name]).saved() == [512]
+
+        # The weights change while a save and a load are stuck.
+        cluster.pause(*cluster.names("node"))
+        saving = changed.submit(prompts["saving"])
+        assert saving.tokens == old["saving"]
+        loading = changed.submit(prompts["loading"])
+        loading.wait_for("is loading")
+        reload(changed)
+        cluster.resume(*cluster.names("node"))
+
+        tokens = {"loading": loading.tokens}
+        tokens |= {name: changed.submit(prompts[name]).tokens for name in ("before", "after")}
+        changed.empty_own_cache()  # So its saves have ended.
+        tokens |= {name + " elsewhere": untouched.submit(prompts[name]).tokens for name in ("saving", "after")}
+        assert tokens == {
+            **{name: new[name] for name in ("loading", "before", "after")},
+            **{name + " elsewhere": old[name] for name in ("saving", "after")},
+        }
+        late = changed.submit(prompts["before"])
+        assert late.tokens == new["before"]
+        assert late.logged("matched") == []
+        assert changed.log.count("Rangewell has stopped using the pool") == 1
+        untouched.empty_own_cache()
+        assert untouched.submit(prompts["after"]).loaded() == [512]
+
+
+@pytest.mark.parametrize("release", [CPU_RELEASE, NEWEST_RELEASE])
+def test_every_other_way_to_the_weights_is_noticed(release, llama, tmp_path):
+    script = Path(__file__).with_name("vllm_in_process.py")
+    environment = os.environ | environment_for(release, tmp_path)
+    subprocess.run([sys.executable, "-P", script, llama], env=environment, check=True)
+
+
+def test_an_adapter_that_is_retrained_at_the_same_path(llama, settings, tmp_path):
+    adapter = tmp_path / "adapter"
+    with running(
+        *(
+            VllmServer(CPU_RELEASE, llama, tmp_path / f"{name}.log", given, "--enable-lora", "--dtype=bfloat16")
+            for name, given in (("first", settings), ("second", settings), ("plain", None))
+        )
+    ) as (first, second, plain):
+        prompt = random_tokens("adapter", 600)
+
+        def answer(server: VllmServer) -> list[int]:
+            server.post("/v1/load_lora_adapter", lora_name="tuned", lora_path=str(adapter))
+            return server.submit(prompt, model="tuned").tokens
+
+        write_adapter(adapter, seed=0)
+        old = answer(first)
+        first.empty_own_cache()  # So its saves have ended.
+        write_adapter(adapter, seed=1)
+        assert answer(second) == answer(plain) != old
+        assert second.log.count("does not use the pool for requests with a LoRA adapter") == 1
+        assert first.submit(prompt).saved() == second.submit(prompt).loaded() == [512]
+
+
+def test_a_checkpoint_that_is_edited_between_two_starts(llama, settings, tmp_path):
+    model, prompt = shutil.copytree(llama, tmp_path / "model"), random_tokens("edited", 600)
+    with running(VllmServer(CPU_RELEASE, model, tmp_path / "first.log", settings)) as (first,):
+        old = first.submit(prompt)
+        assert old.saved() == [512]
+    edit_slightly(model)
+    with running(
+        VllmServer(CPU_RELEASE, model, tmp_path / "second.log", settings),
+        VllmServer(CPU_RELEASE, model, tmp_path / "plain.log", None),
+    ) as (second, plain):
+        new = second.submit(prompt)
+        assert new.tokens == plain.submit(prompt).tokens != old.tokens
+        assert new.saved() == [512]

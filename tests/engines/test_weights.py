@@ -1,0 +1,67 @@
+"""How weights are named at an engine's start."""
+
+import logging
+import subprocess
+import sys
+import time
+
+import pytest
+from huggingface_hub import constants
+
+from rangewell.kv.weights import Weights
+
+
+def name(model, model_id="", **options) -> str:
+    return Weights(logging.getLogger()).name(str(model), model_id=model_id, **options)
+
+
+def test_by_every_byte_of_their_files_and_not_by_their_folder(tmp_path):
+    names = []
+    for folder, last in [("here", b"a"), ("there", b"a"), ("retrained", b"b")]:
+        (tmp_path / folder).mkdir()
+        (tmp_path / folder / "model.safetensors").write_bytes(bytes(4 << 20) + last)
+        names.append(name(tmp_path / folder))
+    assert names[0] == names[1] != names[2]
+
+
+def test_a_model_from_the_hub_by_the_commit_that_was_downloaded(tmp_path, monkeypatch):
+    monkeypatch.setattr(constants, "HF_HUB_CACHE", tmp_path)
+    branch = tmp_path / "models--some--model/refs/main"
+    branch.parent.mkdir(parents=True)
+    branch.write_text("a" * 40)
+    assert name("some/model") == name("some/model", revision="a" * 40)
+    branch.write_text("b" * 40)
+    assert name("some/model") != name("some/model", revision="a" * 40)
+
+
+def test_those_that_cannot_be_read_only_by_the_user(llama, tmp_path):
+    (tmp_path / "modeling.py").touch()  # An engine keeps this much of a model that it streams from S3.
+    for model, loader in [(tmp_path, "runai_streamer"), ("s3://some/model", "auto"), (llama, "model_share")]:
+        with pytest.raises(ValueError, match='Set "model_id"'):
+            name(model, loader=loader)
+        assert name(model, "one", loader=loader) != name(model, "two", loader=loader)
+
+
+@pytest.mark.parametrize(
+    ("change", "trusted"),
+    [
+        ("touch run/old/notes.txt run/notes.txt", True),
+        ("cp -p run/new/model.bin run/old/model.bin", False),
+        ("ln -sfn new run/latest", False),
+        ("mv run/old run/older && mv run/new run/old", False),
+    ],
+)
+def test_files_that_were_replaced_while_the_engine_started_are_not_trusted(tmp_path, change, trusted):
+    for folder in ("old", "new"):
+        (tmp_path / "run" / folder).mkdir(parents=True)
+        (tmp_path / "run" / folder / "model.bin").write_text(folder)
+    (tmp_path / "run/latest").symlink_to("old")
+    engine = f"""
+import logging, os
+from rangewell.kv.weights import Weights
+weights = Weights(logging.getLogger())
+assert os.system({change!r}) == 0
+weights.name("run/latest", model_id="")
+print(weights.trusted)"""
+    time.sleep(0.05)  # The kernel records a process's start only to the last 10 ms.
+    assert subprocess.check_output([sys.executable, "-c", engine], cwd=tmp_path, text=True) == f"{trusted}\n"

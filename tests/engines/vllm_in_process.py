@@ -1,0 +1,55 @@
+"""Runs vLLM in this process, as trainers do, and checks which uses of it the connector takes for a change.
+
+    python -P tests/engines/vllm_in_process.py MODEL
+"""
+
+import contextlib
+import os
+import sys
+
+os.environ.update(
+    VLLM_ENABLE_V1_MULTIPROCESSING="0", VLLM_CPU_OMP_THREADS_BIND="nobind", VLLM_HOST_IP="127.0.0.1"
+)
+
+import vllm
+
+from rangewell.vllm.watch import watched_weights
+
+
+def main() -> None:
+    connector = {"kv_connector": "RangewellConnector", "kv_connector_extra_config": {"pool": "127.0.0.1:1"}}
+    llm = vllm.LLM(
+        sys.argv[1],
+        skip_tokenizer_init=True,
+        enforce_eager=True,
+        dtype="float32",
+        max_model_len=256,
+        kv_cache_memory_bytes=32 << 20,
+        gpu_memory_utilization=0.01,
+        distributed_executor_backend="uni",
+        kv_transfer_config={"kv_role": "kv_both", **connector},
+    )
+    llm.generate({"prompt_token_ids": [1, 2, 3]}, vllm.SamplingParams(temperature=0))
+    llm.sleep(level=1)
+    llm.wake_up()
+    weights, wrapper = watched_weights(), llm.llm_engine.model_executor.driver_worker
+    assert weights.trusted
+
+    ways = {
+        "a trainer that takes the model": lambda: wrapper.model_runner.model,
+        "one that unwraps the worker": lambda: wrapper.worker,
+        "apply_model": lambda: llm.apply_model(lambda model: None),
+        "a function of the user's": lambda: llm.collective_rpc(lambda worker: worker.get_model()),
+        "a transfer from a trainer": lambda: llm.collective_rpc("start_weight_update"),
+        "a deep sleep": lambda: llm.sleep(level=2),
+        "reset_weights": lambda: llm.collective_rpc("reset_weights"),
+    }
+    for name, way in ways.items():
+        weights.trusted = True
+        with contextlib.suppress(RuntimeError):  # A transfer needs a GPU.
+            way()
+        assert not weights.trusted, name
+
+
+if __name__ == "__main__":
+    main()
