@@ -170,19 +170,21 @@ def test_an_engine_that_pauses_or_sleeps_goes_on_using_the_pool(site, calls):
     assert completion.loaded() == [512]
 
 
-def test_a_pause_waits_for_the_loads_and_saves_that_hold_pages(site):
-    prompt = random_tokens("pause in mid-load", 600)
+@pytest.mark.parametrize("mode", ["abort", "wait", "keep"])
+def test_a_pause_waits_for_the_loads_and_saves_that_hold_pages(site, mode):
+    prompt = random_tokens(f"{mode} in mid-load", 600)
     expected = site.fill(prompt)
     site.cluster.pause(*site.cluster.names("node"))
-    assert site.second.submit(random_tokens("pause in mid-save", 600)).tokens
-    aborted = site.second.submit(prompt)
-    aborted.wait_for("is loading")
+    assert site.second.submit(random_tokens(f"{mode} in mid-save", 600)).tokens
+    loading = site.second.submit(prompt)
+    loading.wait_for("is loading")
     with concurrent.futures.ThreadPoolExecutor() as threads:
-        pausing = threads.submit(site.second.post, "/pause")
-        assert aborted.tokens == []
+        pausing = threads.submit(site.second.post, f"/pause?mode={mode}")
+        eventually(site.second.is_paused)
         site.heal()
-        pausing.result()
     site.second.post("/resume")
+    pausing.result()
+    assert loading.tokens == ([] if mode == "abort" else expected)
     assert site.second.submit(prompt).tokens == expected
 
 

@@ -79,6 +79,10 @@ class VllmServer(Server):
             self, name, self._threads.submit(self.post, "/v1/completions", prompt=prompt, **body)
         )
 
+    def is_paused(self) -> bool:
+        """This is true before the pause has waited for what is under way."""
+        return self._http.get("/is_paused").json()["is_paused"]
+
     def pool_hits(self) -> int:
         """vLLM's own count of the tokens that it took from a connector."""
         return int(self.metric("external_prefix_cache_hits_total"))

@@ -11,8 +11,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorTransferResults,
     SupportsHMA,
 )
-from vllm.v1.core.block_pool import BlockPool
-from vllm.v1.core.kv_cache_manager import KVCacheBlocks
+from vllm.v1.core.kv_cache_manager import KVCacheBlocks, KVCacheManager
 from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.outputs import KVConnectorOutput
@@ -24,6 +23,7 @@ from rangewell.vllm import metrics, releases
 from rangewell.vllm.identity import group_of, model_of
 from rangewell.vllm.messages import Greeting, Stopped, Transfers
 from rangewell.vllm.pages import as_pages
+from rangewell.vllm.pauses import Pauses
 from rangewell.vllm.scheduler import SchedulerSide
 from rangewell.vllm.settings import Settings, recompute_failed_loads, refuse_unsupported
 from rangewell.vllm.watch import watched_weights
@@ -72,8 +72,10 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
 
     # In the scheduler.
 
-    def bind_gpu_block_pool(self, gpu_block_pool: BlockPool) -> None:
-        self._blocks = gpu_block_pool
+    def bind_kv_cache_manager(self, kv_cache_manager: KVCacheManager) -> None:
+        super().bind_kv_cache_manager(kv_cache_manager)
+        self._blocks = kv_cache_manager.block_pool
+        self._pauses = Pauses(kv_cache_manager)
         releases.keep_block_size(self._vllm_config)
 
     def set_xfer_handshake_metadata(self, metadata: dict[int, Greeting]) -> None:
@@ -95,11 +97,16 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
         self, request: Request, blocks: KVCacheBlocks, num_external_tokens: int
     ) -> None:
         self._scheduler.start_load(request, blocks.get_block_ids(), num_external_tokens)
+        if num_external_tokens:
+            self._pauses.load_began(request)
+        else:
+            self._pauses.forget(request)
 
     def request_finished_all_groups(
         self, request: Request, block_ids: tuple[list[int], ...]
     ) -> tuple[bool, None]:
         self._scheduler.forget(request)
+        self._pauses.forget(request)
         saves = self._kv_transfer_config.is_kv_producer
         return saves and self._scheduler.start_save(request, block_ids), None
 
@@ -108,9 +115,13 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
 
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
         self._scheduler.loads_ended(connector_output.finished_recving or ())
+        self._pauses.loads_ended(connector_output.finished_recving or ())
         self._scheduler.saves_ended(connector_output.finished_sending or ())
         if connector_output.kv_connector_worker_meta is not None:
             self._scheduler.stop()
+
+    def has_pending_push_work(self) -> bool:
+        return self._pauses.must_wait  # The engine then goes on stepping, and so hears when loads end.
 
     def reset_cache(self) -> bool:
         # vLLM asks this at each pause, in case the weights are about to change. The workers will notice if
