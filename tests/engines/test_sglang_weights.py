@@ -42,7 +42,9 @@ def test_no_state_crosses_an_update(llama, retrained_llama, cluster, settings, t
         tokens = {"loading": loading.tokens}
         tokens |= {name: changed.submit(prompts[name]).tokens for name in ("before", "after")}
         changed.empty_own_cache()  # So its saves have ended.
-        tokens |= {name + " elsewhere": untouched.submit(prompts[name]).tokens for name in ("saving", "after")}
+        tokens |= {
+            name + " elsewhere": untouched.submit(prompts[name]).tokens for name in ("saving", "after")
+        }
         assert tokens == {
             **{name: new[name] for name in ("loading", "before", "after")},
             **{name + " elsewhere": old[name] for name in ("saving", "after")},

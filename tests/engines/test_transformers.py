@@ -1,6 +1,7 @@
 """The transformers example, in processes of its own."""
 
 import json
+import logging
 import runpy
 import subprocess
 import sys
@@ -10,6 +11,7 @@ import transformers
 from engines.support import damage, random_tokens
 from local_pool import ROOT
 from rangewell import kv
+from rangewell.kv.weights import Weights
 
 EXAMPLE = ROOT / "examples/transformers_prefix.py"
 
@@ -38,7 +40,8 @@ def test_a_second_process_loads_the_shared_prefix_and_damaged_state_would_show(
     assert hit == {"tokens": expected, "loaded": 192, "saved": 288 - 192}
 
     model = transformers.AutoModelForCausalLM.from_pretrained(llama)
-    layout = runpy.run_path(str(EXAMPLE))["layout_of"](model, str(llama.resolve()))
+    name = Weights(logging.getLogger()).name(str(llama), model_id="")
+    layout = runpy.run_path(str(EXAMPLE))["layout_of"](model, name)
     damage(pool, layout.key(kv.Prompt.from_tokens(shared, layout.block_tokens).ids[0]))
     control = run_example(llama, second, *options)
     assert control["loaded"] == 256

@@ -171,20 +171,24 @@ def test_an_engine_that_pauses_or_sleeps_goes_on_using_the_pool(site, calls):
 
 
 @pytest.mark.parametrize("mode", ["abort", "wait", "keep"])
-def test_a_pause_waits_for_the_loads_and_saves_that_hold_pages(site, mode):
-    prompt = random_tokens(f"{mode} in mid-load", 600)
+@pytest.mark.parametrize("stuck", ["load", "save"])
+def test_a_pause_waits_for_the_transfers_that_hold_pages(site, mode, stuck):
+    prompt = random_tokens(f"{mode} in mid-{stuck}", 600)
     expected = site.fill(prompt)
     site.cluster.pause(*site.cluster.names("node"))
-    assert site.second.submit(random_tokens(f"{mode} in mid-save", 600)).tokens
-    loading = site.second.submit(prompt)
-    loading.wait_for("is loading")
+    if stuck == "load":
+        completion = site.second.submit(prompt)
+        completion.wait_for("is loading")
+    else:
+        completion = site.second.submit(prompt, cache_salt="apart")
+        assert completion.tokens == expected
     with concurrent.futures.ThreadPoolExecutor() as threads:
         pausing = threads.submit(site.second.post, f"/pause?mode={mode}")
         eventually(site.second.is_paused)
         site.heal()
     site.second.post("/resume")
     pausing.result()
-    assert loading.tokens == ([] if mode == "abort" else expected)
+    assert completion.tokens == ([] if (mode, stuck) == ("abort", "load") else expected)
     assert site.second.submit(prompt).tokens == expected
 
 

@@ -72,4 +72,6 @@ def test_where_and_how_fast_an_engine_runs_does_not(llama, tmp_path, monkeypatch
 
 def test_a_user_can_leave_a_setting_out(llama):
     settings = Settings(ignore_settings=["model_config.seed"])
-    assert model_of(config_of(llama, seed=1), settings, WEIGHTS) == model_of(config_of(llama, seed=2), settings, WEIGHTS)
+    assert model_of(config_of(llama, seed=1), settings, WEIGHTS) == model_of(
+        config_of(llama, seed=2), settings, WEIGHTS
+    )

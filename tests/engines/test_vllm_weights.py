@@ -52,7 +52,9 @@ def test_no_state_crosses_a_reload(release, llama, retrained_llama, cluster, set
         tokens = {"loading": loading.tokens}
         tokens |= {name: changed.submit(prompts[name]).tokens for name in ("before", "after")}
         changed.empty_own_cache()  # So its saves have ended.
-        tokens |= {name + " elsewhere": untouched.submit(prompts[name]).tokens for name in ("saving", "after")}
+        tokens |= {
+            name + " elsewhere": untouched.submit(prompts[name]).tokens for name in ("saving", "after")
+        }
         assert tokens == {
             **{name: new[name] for name in ("loading", "before", "after")},
             **{name + " elsewhere": old[name] for name in ("saving", "after")},
@@ -76,7 +78,9 @@ def test_an_adapter_that_is_retrained_at_the_same_path(llama, settings, tmp_path
     adapter = tmp_path / "adapter"
     with running(
         *(
-            VllmServer(CPU_RELEASE, llama, tmp_path / f"{name}.log", given, "--enable-lora", "--dtype=bfloat16")
+            VllmServer(
+                CPU_RELEASE, llama, tmp_path / f"{name}.log", given, "--enable-lora", "--dtype=bfloat16"
+            )
             for name, given in (("first", settings), ("second", settings), ("plain", None))
         )
     ) as (first, second, plain):

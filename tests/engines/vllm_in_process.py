@@ -1,6 +1,6 @@
 """Runs vLLM in this process, as trainers do, and checks which uses of it the connector takes for a change.
 
-    python -P tests/engines/vllm_in_process.py MODEL
+python -P tests/engines/vllm_in_process.py MODEL
 """
 
 import contextlib

@@ -5,13 +5,14 @@ hold state from the old weights, and nothing tells us which of its pages those a
 """
 
 import concurrent.futures
-import hashlib
 import logging
 import os
 import pathlib
 import re
 import stat
 import time
+
+from blake3 import blake3  # Both engines depend on it, and it is several times as fast as SHA-256.
 
 # The loaders that read the model's own files. Others copy from a running engine, a daemon or a cache.
 _FILE_LOADERS = """auto hf safetensors fastsafetensors instanttensor pt mistral gguf bitsandbytes layered
@@ -63,13 +64,13 @@ class Weights:
         with concurrent.futures.ThreadPoolExecutor(_HASHING_THREADS) as threads:
             digests = [(f.name, d) for f, d in zip(files, threads.map(_digest_file, files), strict=True)]
         self._distrust_if_replaced(files)
-        return hashlib.sha256(repr(digests).encode()).hexdigest()
+        return blake3(repr(digests).encode()).hexdigest()
 
     def _commit_of(self, model: str, revision: str, download_dir: str | None) -> str | None:
         """For a model from Hugging Face's hub, the commit that was downloaded for a branch or tag."""
         if re.fullmatch("[0-9a-f]{40}", revision):
             return revision
-        from huggingface_hub import constants  # type: ignore[import-not-found]  # It comes with the engine.
+        from huggingface_hub import constants
 
         folder = "models--" + model.replace("/", "--")
         ref = pathlib.Path(download_dir or constants.HF_HUB_CACHE, folder, "refs", revision)
@@ -92,7 +93,7 @@ class Weights:
 
 
 def _digest_file(path: pathlib.Path) -> str:
-    digest = hashlib.sha256()  # Most processors have instructions for it.
+    digest = blake3()
     with path.open("rb") as file:
         while piece := file.read(1 << 20):
             digest.update(piece)
