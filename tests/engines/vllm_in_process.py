@@ -38,6 +38,7 @@ def main() -> None:
     ways = {
         "a trainer that takes the model": lambda: wrapper.model_runner.model,
         "one that unwraps the worker": lambda: wrapper.worker,
+        "one that finds layers in the configuration": lambda: wrapper.vllm_config,
         "apply_model": lambda: llm.apply_model(lambda model: None),
         "a function of the user's": lambda: llm.collective_rpc(lambda worker: worker.get_model()),
         "a transfer from a trainer": lambda: llm.collective_rpc("start_weight_update"),

@@ -56,14 +56,17 @@ def watched_weights() -> Weights:
             used(name)
         return method(*arguments, **options)
 
-    def unwrap(wrapper: WorkerWrapperBase) -> Any:
-        # The wrapper's own methods run each step this way. Anyone else could do anything with the worker.
-        if not _caller().startswith("vllm."):
-            used("worker")
-        return vars(wrapper)["worker"]
+    def guarded(name: str) -> property:
+        def get(wrapper: WorkerWrapperBase) -> Any:
+            if not _caller().startswith("vllm."):  # The wrapper's own methods need it for each step.
+                used(name)
+            return vars(wrapper)[name]
+
+        return property(get, lambda wrapper, value: vars(wrapper).update({name: value}))
 
     WorkerWrapperBase.__getattr__ = forward
-    WorkerWrapperBase.worker = property(unwrap, lambda wrapper, worker: vars(wrapper).update(worker=worker))
+    for name in ("worker", "vllm_config"):  # The wrapper holds these itself, and both lead to the layers.
+        setattr(WorkerWrapperBase, name, guarded(name))
     return weights
 
 
