@@ -45,38 +45,16 @@ bool Absences::AnySilence(const Program& node) {
                              [&](const Program& meta) { return SilenceTowards(node, meta).has_value(); });
 }
 
-void Absences::NoteSetback() {
-  for (const Program& node : pool_.nodes()) nodes_[node.id()].setbacks.push_back(pool_.now());
-}
-
-Instant Absences::LastSetback(const Program& node, Instant by) {
-  const std::vector<Instant>& setbacks = nodes_[node.id()].setbacks;
-  const auto after = std::ranges::upper_bound(setbacks, by);
-  return after == setbacks.begin() ? -kForever : after[-1];
-}
-
-void Absences::ObservePath(const Program& node, const Program& meta) {
-  const Instant now = pool_.now();
-  const Network& network = pool_.network();
-  Trouble& trouble = nodes_[node.id()];
-  if (node.paused() || network.IsCutOff(node.id(), meta.id())) {
-    Spell& spell = trouble.silences[meta.id()];
-    if (now - spell.last_seen > kPulseInterval) spell.began = now;
-    spell.last_seen = now;
-  }
-  const bool out_of_reach = node.paused() || meta.paused() || network.IsObstructed(node.id(), meta.id()) ||
-                            network.IsObstructed(meta.id(), node.id());
-  if (!std::exchange(trouble.out_of_reach[meta.id()], out_of_reach) && out_of_reach)
-    trouble.setbacks.push_back(now);
-  // A delay is not noticed as a silence is, and makes even a dead node's pulses go on arriving.
-  if (network.IsDelayed(node.id(), meta.id()) || network.IsDelayed(meta.id(), node.id())) NoteSetback();
-}
-
 void Absences::Observe() {
   const Instant now = pool_.now();
   for (const Program& node : pool_.nodes()) {
-    for (const Program& meta : pool_.metas()) ObservePath(node, meta);
     Trouble& trouble = nodes_[node.id()];
+    for (const Program& meta : pool_.metas()) {
+      if (!node.paused() && !pool_.network().IsCutOff(node.id(), meta.id())) continue;
+      Spell& spell = trouble.silences[meta.id()];
+      if (now - spell.last_seen > kPulseInterval) spell.began = now;
+      spell.last_seen = now;
+    }
     if (InTrouble(node) || !node.running()) trouble.last_out_of_touch = now;
     if (InTrouble(node)) {
       if (now - trouble.last_seen > kComingBack) trouble.began = now;

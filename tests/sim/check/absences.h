@@ -3,7 +3,6 @@
 
 #include <map>
 #include <optional>
-#include <vector>
 
 #include "pool.h"
 
@@ -23,11 +22,6 @@ class Absences {
   std::optional<Instant> SilenceTowards(const Program& node, const Program& meta);
   bool AnySilence(const Program& node);
 
-  // Something has happened that may hold up news for any node, such as the death of a meta server.
-  void NoteSetback();
-  // When the last fault up to `by` began that may hold up news from a meta server to the node.
-  Instant LastSetback(const Program& node, Instant by);
-
   // How many failure domains have a node that every meta server must have known ever since then.
   size_t DomainsInTouchSince(Instant since);
 
@@ -37,9 +31,7 @@ class Absences {
     Instant last_seen = -kForever;
   };
   struct Trouble {
-    std::map<int, Spell> silences;  // By meta server, like the next.
-    std::map<int, bool> out_of_reach;
-    std::vector<Instant> setbacks;
+    std::map<int, Spell> silences;  // By meta server.
     Instant last_out_of_touch = -kForever;
     Instant began = -kForever;
     Instant last_seen = -kForever;
@@ -47,7 +39,6 @@ class Absences {
   };
 
   bool InTrouble(const Program& node);
-  void ObservePath(const Program& node, const Program& meta);
 
   Pool& pool_;
   std::map<int, Trouble> nodes_;

@@ -32,7 +32,7 @@ void ReplicaWatch::Observe(Program& node, const node::ReplicaEvent& event) {
   }
   if (!replicas.may_have_spares)
     violations_.Add("{} shed {}, which may have no spares", node.name, event.key);
-  if (replicas.holders.empty() && !NewsMayBeOnItsWay(replicas, node))
+  if (replicas.holders.empty() && !NewsMayBeOnItsWay(replicas))
     violations_.Add("{} shed the last replica of {}", node.name, event.key);
 }
 
@@ -46,13 +46,10 @@ void ReplicaWatch::LedgerReplaced() {
   for (auto& [version, replicas] : versions_) replicas.abandoned = true;
 }
 
-// A second fault that strikes while the news of a loss is on its way takes as long again to be noticed. The
-// time runs on while the spare's node is paused.
-bool ReplicaWatch::NewsMayBeOnItsWay(const Replicas& replicas, const Program& spare) {
+// The time runs on while the spare's node is paused, and whatever happens to the meta servers.
+bool ReplicaWatch::NewsMayBeOnItsWay(const Replicas& replicas) const {
   if (replicas.last_loss == -kForever) return false;
-  if (replicas.abandoned) return true;
-  const Instant setback = absences_.LastSetback(spare, replicas.last_loss + kNewsArrivesWithin);
-  return pool_.now() <= std::max(replicas.last_loss, setback) + kNewsArrivesWithin;
+  return replicas.abandoned || pool_.now() <= replicas.last_loss + kNewsArrivesWithin;
 }
 
 bool ReplicaWatch::DamageCrossedDrop(const Program& node, const Program& dropper, const Version& version) {
@@ -72,17 +69,9 @@ bool ReplicaWatch::OnlySparesLeft(const Version& version) {
 
 void ReplicaWatch::CheckSpares(const std::string& key, const Version& version) {
   const Replicas& replicas = versions_[version];
-  const bool only_spares = OnlySparesLeft(version);
+  if (!NewsMayBeOnItsWay(replicas) && OnlySparesLeft(version))
+    violations_.Add("every replica of {} is a spare", key);
   for (const auto& [id, holder] : replicas.holders) {
-    // A node that has just woken is judged by what it sheds, until it has had time to look at its clock.
-    const bool awake = !holder->paused() && pool_.now() > holder->resumed_at + 1ms;
-    if (only_spares &&
-        (replicas.last_loss == -kForever || (awake && !NewsMayBeOnItsWay(replicas, *holder)))) {
-      violations_.Add("every replica of {} is a spare, {}'s too{}", key, holder->name,
-                      replicas.last_loss == -kForever
-                          ? ""
-                          : ", though the last other went at " + ToString(replicas.last_loss));
-    }
     if (!replicas.may_have_spares && holder->node->store().IsSpare(version))
       violations_.Add("{} has a spare of {}, which may have none", holder->name, key);
   }

@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 
-#include "check/absences.h"
 #include "check/deliveries.h"
 #include "check/violations.h"
 #include "pool.h"
@@ -13,8 +12,8 @@ namespace rangewell::sim {
 
 class ReplicaWatch {
  public:
-  ReplicaWatch(Pool& pool, Absences& absences, Deliveries& deliveries, Violations& violations)
-      : pool_(pool), absences_(absences), deliveries_(deliveries), violations_(violations) {}
+  ReplicaWatch(Pool& pool, Deliveries& deliveries, Violations& violations)
+      : pool_(pool), deliveries_(deliveries), violations_(violations) {}
 
   // A version may have spares if the pool sheds, and its put left the number of replicas to the pool.
   void Committed(const Version& version, bool may_have_spares) {
@@ -51,10 +50,9 @@ class ReplicaWatch {
     Instant last_loss = -kForever;
   };
 
-  bool NewsMayBeOnItsWay(const Replicas& replicas, const Program& spare);
+  bool NewsMayBeOnItsWay(const Replicas& replicas) const;
 
   Pool& pool_;
-  Absences& absences_;
   Deliveries& deliveries_;
   Violations& violations_;
   std::map<Version, Replicas> versions_;

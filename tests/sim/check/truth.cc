@@ -22,7 +22,7 @@ Truth::Truth(Pool& pool, Violations& violations)
       violations_(violations),
       deliveries_(pool),
       absences_(pool),
-      replicas_(pool, absences_, deliveries_, violations),
+      replicas_(pool, deliveries_, violations),
       repair_causes_(pool, absences_, deliveries_, violations) {
   pool.ledger().on_commit = [this](Place from, const auto& transaction) { Committed(from, transaction); };
   pool.on_kill = [this](Program& program) { Killed(program); };
@@ -131,7 +131,6 @@ void Truth::MapChanged(const std::string& value) {
   std::set<uint64_t> displaced;
   for (int i = 0; i < before.shards_size(); ++i) {
     if (before.shards(i).owner() == after.shards(i).owner()) continue;
-    absences_.NoteSetback();
     if (before.shards(i).owner() != 0) displaced.insert(before.shards(i).owner());
     if (after.shards(i).owner() != 0 && after.shards(i).epoch() <= before.shards(i).epoch()) {
       violations_.Add("shard {} got a new owner without a higher epoch", i);
@@ -185,7 +184,6 @@ void Truth::RecordChanged(Place from, const std::string& name, const std::option
 
 void Truth::Killed(Program& program) {
   gone_.Add(program);
-  if (program.meta) absences_.NoteSetback();
   if (!program.node) return;
   Refresh();
   last_loss_[program.id()] = pool_.now();

@@ -62,7 +62,6 @@ class Network {
   void Remove(ObstacleId id);
   bool IsCut(int from, int to) const;
   bool IsObstructed(int from, int to) const;
-  bool IsDelayed(int from, int to) const { return IsObstructed(from, to) && !IsCut(from, to); }
   // Whether an obstacle that names `place` lies between it and `other`, either way.
   bool IsCutOff(int place, int other) const;
 
