@@ -124,21 +124,6 @@ std::vector<Interval> Outages::SilencesOf(uint32_t node) const {
   return silences;
 }
 
-double Outages::LastSetback(uint32_t node, double by) const {
-  double last = -kForever;
-  const auto note = [&](double t) { last = t <= by ? std::max(last, t) : last; };
-  for (const Outage& outage : outages_) {
-    const bool meta = outage.target.role == Role::kMeta;
-    if (meta || outage.target == Target{Role::kNode, node}) note(outage.span.from);
-    if (meta) note(outage.span.to);  // It is handed shards when it returns.
-  }
-  for (const Sickness& sickness : sicknesses_) {
-    const bool in_the_way = sickness.Of(node) || sickness.target->role == Role::kMeta;
-    if (in_the_way && sickness.span.from <= by) note(std::min(sickness.span.to, by));
-  }
-  return last;
-}
-
 double Outages::HeardBy(uint32_t node, double t) const {
   double heard = t + kReporting;
   for (const Outage& outage : outages_) {

@@ -29,8 +29,6 @@ class Outages {
   bool LongSilent(uint32_t node, Interval span, double silent_since) const;
   // The times at which the node was paused, cut off or sick for long enough to have its replicas rebuilt.
   std::vector<Interval> SilencesOf(uint32_t node) const;
-  // The last time up to `by` at which something began that may hold up news between the node and its owners.
-  double LastSetback(uint32_t node, double by) const;
   // By when the owners and their standbys are sure to have heard what the node had to report at `t`.
   double HeardBy(uint32_t node, double t) const;
 

@@ -47,8 +47,7 @@ size_t Repairs::LossesBy(const Replica& replica, double t) const {
   Interval counted_on = replica.held;
   if (replica.EvictedBy(t)) counted_on.to = outages_.HeardBy(replica.node, replica.held.to);
   const double killed = outages_.KilledAfter(replica.node, replica.held.from);
-  const bool gone = killed <= std::min(counted_on.to, t) ||
-                    (replica.fate == ReplicaEvent::kDamaged && replica.held.to <= t);
+  const bool gone = killed <= std::min(counted_on.to, t) || (replica.held.to <= t && !replica.EvictedBy(t));
   counted_on.to = std::min({counted_on.to, killed, t});
   return gone + std::ranges::count_if(outages_.SilencesOf(replica.node),
                                       [&](Interval silence) { return silence.Overlaps(counted_on); });

@@ -1,8 +1,8 @@
 // Checks that a repair evicts or sheds something only to make good a real loss, and once for each.
 //
-// The real losses are the replicas of a node that was killed or silent, those found damaged, and those that a
-// put never published. No fault of the meta servers or the ledger is among them, and neither is an eviction
-// or a shed.
+// The real losses are the replicas of a node that was killed or silent, those found damaged, those that a put
+// never published, and those dropped for a remove that was never finished. No fault of the meta servers or
+// the ledger is among them, and neither is an eviction or a shed.
 #pragma once
 
 #include <map>

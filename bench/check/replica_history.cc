@@ -7,7 +7,7 @@ namespace rangewell::bench {
 namespace {
 
 // How long a spare may go on being one after the replica that it relies on has gone: the "about 3 s" of
-// docs/guarantees.md.
+// docs/guarantees.md. The time runs on while its node is paused, and whatever happens to the meta servers.
 constexpr double kSpareHearsWithin = 3.5;
 
 }  // namespace
@@ -68,10 +68,7 @@ bool ReplicaHistory::StoodBehind(const Replica& keeper, const Replica& shed) con
   const double gone = std::min(keeper.held.to, outages_.KilledAfter(keeper.node, keeper.held.from));
   if (gone > when) return true;
   if (keeper.fate == ReplicaEvent::kShed) return false;
-  // A second fault that strikes while the news is on its way takes as long again to be noticed. The time runs
-  // on while the spare's node is paused.
-  return when <=
-         std::max(gone, outages_.LastSetback(shed.node, gone + kSpareHearsWithin)) + kSpareHearsWithin;
+  return when - gone <= kSpareHearsWithin;
 }
 
 double FirstPublished(const Replicas& replicas) {

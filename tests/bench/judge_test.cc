@@ -342,13 +342,6 @@ TEST_F(JudgeTest, TheNewsOfALossHasAboutThreeSecondsEvenIfTheSpareIsPaused) {
   EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
 }
 
-TEST_F(JudgeTest, ASecondFaultDelaysThatNewsOnlyIfItIsStillOnItsWay) {
-  LoggedPut(0), Node(1, Action::kKill, 0), Meta(3, Action::kPause, 0), Log(6, ReplicaEvent::kShed, 1);
-  EXPECT_THAT(Broken(), IsEmpty());
-  record_.workload.faults.back().t = 5;
-  EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
-}
-
 TEST_F(JudgeTest, AShedIsNotJudgedIfAnotherLogMayHaveEndedBeforeIt) {
   LoggedPut(0), Node(1, Action::kKill, 0), Log(20, ReplicaEvent::kShed, 1);
   record_.logs_complete_until = 19.9;
@@ -388,11 +381,13 @@ TEST_F(JudgeTest, ASilenceExcusesARepairOnlyIfItIsLongEnough) {
   EXPECT_THAT(Broken(), ElementsAre(Promise::kRepairsNeeded));
 }
 
-TEST_F(JudgeTest, DamageAndAPutThatWasLeftShortEachExcuseARepair) {
+TEST_F(JudgeTest, DamageADropAndAPutThatWasLeftShortEachExcuseARepair) {
   Put(0, Code::kUnavailable), Log(0.005, ReplicaEvent::kPublished, 0), MakeRoom(1, 1), Repair(2, 1);
   MakeRoom(5, 2);
   EXPECT_THAT(Broken(), ElementsAre(Promise::kRepairsNeeded));
   Log(4, ReplicaEvent::kDamaged, 0);
+  EXPECT_THAT(Broken(), IsEmpty());
+  record_.replica_events->back().kind = ReplicaEvent::kDropped;
   EXPECT_THAT(Broken(), IsEmpty());
 }
 

@@ -40,11 +40,6 @@ std::optional<Instant> Absences::SilenceTowards(const Program& node, const Progr
   return spell.began;
 }
 
-bool Absences::AnySilence(const Program& node) {
-  return std::ranges::any_of(pool_.metas(),
-                             [&](const Program& meta) { return SilenceTowards(node, meta).has_value(); });
-}
-
 void Absences::Observe() {
   const Instant now = pool_.now();
   for (const Program& node : pool_.nodes()) {

@@ -20,7 +20,6 @@ class Absences {
   // If the node has just been paused, or cut off from `meta`, for long enough to have its replicas rebuilt:
   // when that began. A meta server that is itself paused or cut off from everyone makes no node silent.
   std::optional<Instant> SilenceTowards(const Program& node, const Program& meta);
-  bool AnySilence(const Program& node);
 
   // How many failure domains have a node that every meta server must have known ever since then.
   size_t DomainsInTouchSince(Instant since);

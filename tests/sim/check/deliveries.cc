@@ -18,10 +18,11 @@ Deliveries::Deliveries(Pool& pool) {
   };
 }
 
-bool Deliveries::HadHeard(int meta, Instant by, const Program& node, Instant since) {
-  return std::ranges::any_of(to_metas_[{node.id(), meta}], [&](const Delivery& delivery) {
-    return delivery.written >= since && delivery.read <= by;
-  });
+Instant Deliveries::FirstHeard(int meta, const Program& node, Instant since) {
+  for (const Delivery& delivery : to_metas_[{node.id(), meta}]) {
+    if (delivery.written >= since) return delivery.read;
+  }
+  return kForever;
 }
 
 }  // namespace rangewell::sim

@@ -21,8 +21,8 @@ class Deliveries {
   // The write that a node is acting on: the one in which its latest read from a meta server began.
   Write LatestReadBy(const Program& node) { return latest_[node.id()]; }
 
-  // Whether `meta` had, by the time `by`, read the whole of a write that `node` made at `since` or later.
-  bool HadHeard(int meta, Instant by, const Program& node, Instant since);
+  // When `meta` first read the whole of a write that `node` made at `since` or later, or kForever.
+  Instant FirstHeard(int meta, const Program& node, Instant since);
 
  private:
   struct Delivery {

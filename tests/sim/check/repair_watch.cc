@@ -33,7 +33,9 @@ void RepairWatch::Observe(Program& node, const Event& event) {
       for (auto& [id, replica] : object.replicas) replica.drain &= replica.evicted != kForever;
     }
   } else {
-    object.lost += event.kind == Event::kDamaged;
+    // A drop that is not a drain's is a remove's. If its owner dies halfway, the object stays, a replica
+    // short.
+    object.lost += !object.replicas.at(node.id()).drain || event.kind == Event::kDamaged;
     object.replicas.erase(node.id());
   }
 }
@@ -61,13 +63,28 @@ void RepairWatch::Repaired(Program& node, Object& object) {
   }
 }
 
-// A node that fails just after an eviction takes the news of it along. The owner, and through it its standby,
-// are sure to know once the node's next pulse has arrived.
+// A node that fails just after an eviction takes the news of it along, and so does an owner. It is safe once
+// the owner has read it, and has gone on hearing from the node for a pulse.
 bool RepairWatch::OwnerMayCountOn(const Object& object, const Replica& replica) {
   if (replica.evicted == kForever) return true;
   const Program* owner = pool_.OwnerOf(object.key);
-  return owner == nullptr ||
-         !deliveries_.HadHeard(owner->id(), pool_.now(), *replica.node, replica.evicted + kPulseInterval);
+  if (owner == nullptr) return true;
+  const Instant heard = deliveries_.FirstHeard(owner->id(), *replica.node, replica.evicted);
+  return deliveries_.FirstHeard(owner->id(), *replica.node, heard + kPulseInterval) == kForever;
+}
+
+// Nodes learn of a new meta server from the others, so a cut from one of those can keep a node from the
+// owner.
+std::optional<Instant> RepairWatch::SilenceTowardsOwner(const Object& object, const Program& node) {
+  std::optional<Instant> latest;
+  for (const Program& meta : pool_.metas()) {
+    const std::optional<Instant> began = absences_.SilenceTowards(node, meta);
+    const Program* owner = began ? pool_.OwnerOf(object.key) : nullptr;
+    if (owner == nullptr) continue;
+    if (owner == &meta || deliveries_.FirstHeard(owner->id(), node, pool_.now() - kSilenceLimit) == kForever)
+      latest = std::max(latest, began);
+  }
+  return latest;
 }
 
 void RepairWatch::Killed(Program& node) {
@@ -84,8 +101,7 @@ void RepairWatch::Review(const Version& version) {
     const Program& node = *replica.node;
     if (node.node->store().draining() && !std::exchange(replica.drain, true))
       object.lost += OwnerMayCountOn(object, replica);
-    const Program* owner = absences_.AnySilence(node) ? pool_.OwnerOf(object.key) : nullptr;
-    const std::optional<Instant> silence = owner ? absences_.SilenceTowards(node, *owner) : std::nullopt;
+    const std::optional<Instant> silence = SilenceTowardsOwner(object, node);
     if (silence && *silence > replica.silence) {
       replica.silence = *silence;
       object.lost += OwnerMayCountOn(object, replica);

@@ -1,8 +1,8 @@
 // Checks that a repair evicts or sheds something only to make good a real loss, and once for each.
 //
 // The real losses are the replicas of a node that crashed, drains or was silent towards the key's owner,
-// those found damaged, and those that a put never published. No fault of the meta servers or the ledger is
-// among them, and neither is an eviction or a shed.
+// those found damaged, those that a put never published, and those dropped for a remove that was never
+// finished. No fault of the meta servers or the ledger is among them, and neither is an eviction or a shed.
 #pragma once
 
 #include <map>
@@ -49,6 +49,7 @@ class RepairWatch {
   void MadeRoom(Program& node, const node::ReplicaEvent& event);
   void Repaired(Program& node, Object& object);
   bool OwnerMayCountOn(const Object& object, const Replica& replica);
+  std::optional<Instant> SilenceTowardsOwner(const Object& object, const Program& node);
 
   Pool& pool_;
   Absences& absences_;

@@ -57,7 +57,7 @@ bool ReplicaWatch::DamageCrossedDrop(const Program& node, const Program& dropper
   const auto found = replicas.found_damaged.find(node.id());
   if (found == replicas.found_damaged.end() || found->second < dropper.drain_asked) return false;
   const Deliveries::Write order = replicas.drop_orders.at(dropper.id());
-  return !deliveries_.HadHeard(order.writer, order.when, node, found->second);
+  return deliveries_.FirstHeard(order.writer, node, found->second) > order.when;
 }
 
 bool ReplicaWatch::OnlySparesLeft(const Version& version) {
