@@ -28,6 +28,7 @@ void ReplicaWatch::Observe(Program& node, const node::ReplicaEvent& event) {
   if (event.kind == Event::kDropped) replicas.drop_orders[node.id()] = deliveries_.LatestReadBy(node);
   if (event.kind != Event::kShed) {
     replicas.last_loss = pool_.now();
+    replicas.last_loser = node.id();
     return;
   }
   if (!replicas.may_have_spares)
@@ -38,7 +39,9 @@ void ReplicaWatch::Observe(Program& node, const node::ReplicaEvent& event) {
 
 void ReplicaWatch::Killed(Program& node) {
   for (auto& [version, replicas] : versions_) {
-    if (replicas.holders.erase(node.id()) > 0) replicas.last_loss = pool_.now();
+    if (replicas.holders.erase(node.id()) == 0) continue;
+    replicas.last_loss = pool_.now();
+    replicas.last_loser = node.id();
   }
 }
 
@@ -46,10 +49,12 @@ void ReplicaWatch::LedgerReplaced() {
   for (auto& [version, replicas] : versions_) replicas.abandoned = true;
 }
 
-// The time runs on while the spare's node is paused, and whatever happens to the meta servers.
+// A keeper's silence begins when the last of its pulses has arrived. From then on the time runs, even while
+// the spare's node is paused, and whatever happens to the meta servers.
 bool ReplicaWatch::NewsMayBeOnItsWay(const Replicas& replicas) const {
   if (replicas.last_loss == -kForever) return false;
-  return replicas.abandoned || pool_.now() <= replicas.last_loss + kNewsArrivesWithin;
+  const Instant last_heard = deliveries_.LastHeard(replicas.last_loser, replicas.last_loss);
+  return replicas.abandoned || pool_.now() <= std::max(replicas.last_loss, last_heard) + kNewsArrivesWithin;
 }
 
 bool ReplicaWatch::DamageCrossedDrop(const Program& node, const Program& dropper, const Version& version) {
@@ -69,7 +74,7 @@ bool ReplicaWatch::OnlySparesLeft(const Version& version) {
 
 void ReplicaWatch::CheckSpares(const std::string& key, const Version& version) {
   const Replicas& replicas = versions_[version];
-  if (!NewsMayBeOnItsWay(replicas) && OnlySparesLeft(version))
+  if (OnlySparesLeft(version) && !NewsMayBeOnItsWay(replicas))
     violations_.Add("every replica of {} is a spare", key);
   for (const auto& [id, holder] : replicas.holders) {
     if (!replicas.may_have_spares && holder->node->store().IsSpare(version))

@@ -48,6 +48,7 @@ class ReplicaWatch {
     uint32_t evictions = 0;
     // Other than by shedding. It may have been the keeper, of which the spares hear late.
     Instant last_loss = -kForever;
+    int last_loser = 0;
   };
 
   bool NewsMayBeOnItsWay(const Replicas& replicas) const;
