@@ -28,6 +28,9 @@ Two faults that nobody had listed, neither of which needs a meta server to fail.
 rebuilt, again and again. And a replica that was evicted while its node's stream was closed was missing from the next inventory, which was taken for a failure. With only nodes failing, and with repairs into free memory blamed too, 274 of 3,000 seeds
 made a needless repair. With the first fault patched, 1 of 4,000 did.
 
+On the mended system, 540 s of `chaos` broke nothing, with 547 evictions and sheds for repairs. With a new owner that takes every missing replica for a failure planted, 99 of 500 seeds fail, and the benchmarks'
+checker finds 94 needless evictions and sheds. With one that rebuilds nothing lost before its takeover, 105 seeds fail, and one round of `chaos` finds 20 objects short of replicas.
+
 ## Where the checks were wrong
 
 The first version failed 5 of 20,000 seeds of the mended system for these reasons, and each is now allowed for.

@@ -49,7 +49,7 @@ rangewell-bench kestrel --hosts 16 --rate 3200 --seconds 20 --node-bytes 5000000
 
 Two runs of three on `1739568` reported one each, at 26.9 s and 27.0 s. The load ends at 25 s. The benchmark then read the sixteen logs one after another, which took 0.2 s, while the
 killed node's replicas were still being rebuilt. In both runs node 1's log was read just before it published a repair (26.836 s and 26.976 s), and the other node's after it had shed what was by then a
-lawful spare (26.891 s and 26.998 s). The copies in `LOGS`, which are made a moment later, have the missing lines.
+lawful spare (26.891 s and 26.998 s). The copies in `LOGS`, which are made a moment later, have the missing lines. With the new checker, none of six runs reported a last replica.
 
 The three runs of `53f1e85` are this command, one with `--clients-per-host 8`, and they broke 4, 2 and 1 promises. They had no miss, no wrong byte and no late call, and two had no failed
 read, which rules out every broken promise that a read can show. The logs were read in the same way then. So they fit this cause, but nothing is left to prove it with.
