@@ -28,17 +28,20 @@ void ReplicaWatch::Observe(Program& node, const node::ReplicaEvent& event) {
   if (event.kind == Event::kDropped) replicas.drop_orders[node.id()] = deliveries_.LatestReadBy(node);
   if (event.kind != Event::kShed) {
     replicas.last_loss = pool_.now();
+    replicas.last_loser = node.id();
     return;
   }
   if (!replicas.may_have_spares)
     violations_.Add("{} shed {}, which may have no spares", node.name, event.key);
-  if (replicas.holders.empty() && !NewsMayBeOnItsWay(replicas, node))
+  if (replicas.holders.empty() && !NewsMayBeOnItsWay(replicas))
     violations_.Add("{} shed the last replica of {}", node.name, event.key);
 }
 
 void ReplicaWatch::Killed(Program& node) {
   for (auto& [version, replicas] : versions_) {
-    if (replicas.holders.erase(node.id()) > 0) replicas.last_loss = pool_.now();
+    if (replicas.holders.erase(node.id()) == 0) continue;
+    replicas.last_loss = pool_.now();
+    replicas.last_loser = node.id();
   }
 }
 
@@ -46,13 +49,12 @@ void ReplicaWatch::LedgerReplaced() {
   for (auto& [version, replicas] : versions_) replicas.abandoned = true;
 }
 
-// A second fault that strikes while the news of a loss is on its way takes as long again to be noticed. The
-// time runs on while the spare's node is paused.
-bool ReplicaWatch::NewsMayBeOnItsWay(const Replicas& replicas, const Program& spare) {
+// A keeper's silence begins when the last of its pulses has arrived. From then on the time runs, even while
+// the spare's node is paused, and whatever happens to the meta servers.
+bool ReplicaWatch::NewsMayBeOnItsWay(const Replicas& replicas) const {
   if (replicas.last_loss == -kForever) return false;
-  if (replicas.abandoned) return true;
-  const Instant setback = absences_.LastSetback(spare, replicas.last_loss + kNewsArrivesWithin);
-  return pool_.now() <= std::max(replicas.last_loss, setback) + kNewsArrivesWithin;
+  const Instant last_heard = deliveries_.LastHeard(replicas.last_loser, replicas.last_loss);
+  return replicas.abandoned || pool_.now() <= std::max(replicas.last_loss, last_heard) + kNewsArrivesWithin;
 }
 
 bool ReplicaWatch::DamageCrossedDrop(const Program& node, const Program& dropper, const Version& version) {
@@ -60,7 +62,7 @@ bool ReplicaWatch::DamageCrossedDrop(const Program& node, const Program& dropper
   const auto found = replicas.found_damaged.find(node.id());
   if (found == replicas.found_damaged.end() || found->second < dropper.drain_asked) return false;
   const Deliveries::Write order = replicas.drop_orders.at(dropper.id());
-  return !deliveries_.HadHeard(order.writer, order.when, node, found->second);
+  return deliveries_.FirstHeard(order.writer, node, found->second) > order.when;
 }
 
 bool ReplicaWatch::OnlySparesLeft(const Version& version) {
@@ -72,17 +74,9 @@ bool ReplicaWatch::OnlySparesLeft(const Version& version) {
 
 void ReplicaWatch::CheckSpares(const std::string& key, const Version& version) {
   const Replicas& replicas = versions_[version];
-  const bool only_spares = OnlySparesLeft(version);
+  if (OnlySparesLeft(version) && !NewsMayBeOnItsWay(replicas))
+    violations_.Add("every replica of {} is a spare", key);
   for (const auto& [id, holder] : replicas.holders) {
-    // A node that has just woken is judged by what it sheds, until it has had time to look at its clock.
-    const bool awake = !holder->paused() && pool_.now() > holder->resumed_at + 1ms;
-    if (only_spares &&
-        (replicas.last_loss == -kForever || (awake && !NewsMayBeOnItsWay(replicas, *holder)))) {
-      violations_.Add("every replica of {} is a spare, {}'s too{}", key, holder->name,
-                      replicas.last_loss == -kForever
-                          ? ""
-                          : ", though the last other went at " + ToString(replicas.last_loss));
-    }
     if (!replicas.may_have_spares && holder->node->store().IsSpare(version))
       violations_.Add("{} has a spare of {}, which may have none", holder->name, key);
   }

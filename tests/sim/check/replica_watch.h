@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 
-#include "check/absences.h"
 #include "check/deliveries.h"
 #include "check/violations.h"
 #include "pool.h"
@@ -13,8 +12,8 @@ namespace rangewell::sim {
 
 class ReplicaWatch {
  public:
-  ReplicaWatch(Pool& pool, Absences& absences, Deliveries& deliveries, Violations& violations)
-      : pool_(pool), absences_(absences), deliveries_(deliveries), violations_(violations) {}
+  ReplicaWatch(Pool& pool, Deliveries& deliveries, Violations& violations)
+      : pool_(pool), deliveries_(deliveries), violations_(violations) {}
 
   // A version may have spares if the pool sheds, and its put left the number of replicas to the pool.
   void Committed(const Version& version, bool may_have_spares) {
@@ -49,12 +48,12 @@ class ReplicaWatch {
     uint32_t evictions = 0;
     // Other than by shedding. It may have been the keeper, of which the spares hear late.
     Instant last_loss = -kForever;
+    int last_loser = 0;
   };
 
-  bool NewsMayBeOnItsWay(const Replicas& replicas, const Program& spare);
+  bool NewsMayBeOnItsWay(const Replicas& replicas) const;
 
   Pool& pool_;
-  Absences& absences_;
   Deliveries& deliveries_;
   Violations& violations_;
   std::map<Version, Replicas> versions_;
