@@ -95,6 +95,10 @@ class Stream {
   // Whether that was because one end did not accept the other's credentials.
   virtual bool denied() const { return false; }
 
+  // For a bare connection within a host: whether it closed because the peer's own end has. TCP can never
+  // tell, since anything on the way may end a connection.
+  virtual bool closed_by_peer() const { return false; }
+
   // Whether a handshake is still going on, in which case Write has taken nothing yet.
   virtual bool opening() const { return false; }
 

@@ -28,6 +28,7 @@ class ReadAnswer {
   bool sent() const { return buffers_.empty() && walk_.done(); }
 
   const wire::ReadHeader& header() const { return header_; }
+  const SpanSource& source() const { return *source_; }  // Not for a refusal.
 
  private:
   void Gather();

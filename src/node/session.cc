@@ -85,9 +85,10 @@ void Session::RefuseRequest(const wire::Request& request) {
 
 void Session::StartRead(const wire::Read& read) {
   Time now = loop_.Now();
-  CloseAt(now + wire::FromMicros(read.time_left_us()));
+  const Duration time_left = wire::FromMicros(read.time_left_us());
+  CloseAt(now + time_left);
   // The reader has already given up on a request that waited this long for a processor.
-  if (stream_->since_arrival() >= wire::FromMicros(read.time_left_us())) return RefuseRead(wire::BUSY);
+  if (stream_->since_arrival() >= time_left) return RefuseRead(wire::BUSY);
   Version version = wire::VersionOf(read.version());
   // A read is one use of its object, however many requests it makes. A repair is none, since it copies an
   // object whether or not anybody wants it.
@@ -122,7 +123,10 @@ void Session::StartRead(const wire::Read& read) {
   if ((view_ || WorthLending(*extents, *stream_)) && !header.filling() && source->MayLend())
     header.flags |= wire::ReadHeader::kLent;
   // An honest reader may take bytes from lent pages until its deadline, so they must not be preempted.
-  if (header.lent() && wire::FromMicros(read.time_left_us()) <= kLongestRequest) sending_ = nullptr;
+  if (header.lent() && time_left <= kLongestRequest) {
+    sending_ = nullptr;
+    lent_until_ = now + time_left;
+  }
   if (header.lent() || (transfer_ && transfer_->wants_receipt()))
     header.flags |= wire::ReadHeader::kWantsReceipt;
   if (header.lent() && !transfer_ && !view_ && bytes < kPromptReceiptFrom)
@@ -327,6 +331,7 @@ void Session::EndAnswer() {
   view_.reset();
   answer_.reset();
   sending_ = nullptr;
+  lent_until_ = kLongAgo;
 }
 
 void Session::BecomeIdle() {
@@ -355,6 +360,9 @@ void Session::CloseIfPreempted() {
 }
 
 void Session::Close() {
+  if (lent_until_ != kLongAgo && !(local_ && local_->socket->closed_by_peer())) {
+    for (const auto& pages : answer_->source().Pins()) worker_.lent_pages().Keep(pages, lent_until_);
+  }
   EndAnswer();
   worker_.Close(*this);
 }

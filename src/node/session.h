@@ -73,6 +73,7 @@ class Session {
 
   std::unique_ptr<ReadAnswer> answer_;
   const StoredObject* sending_ = nullptr;  // The replica that `answer_` pins, if the pin may be preempted.
+  Time lent_until_ = kLongAgo;  // Until when the reader may take bytes from the pages of `answer_`.
   std::shared_ptr<void> view_;  // Set if `answer_` is for a view, and so must last until the client says.
   std::optional<Outflow::Transfer> transfer_;
   std::unique_ptr<IncomingWrite> write_;

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "io/loop.h"
+#include "node/lent_pages.h"
 #include "node/outflow.h"
 #include "node/sharing.h"
 #include "node/store.h"
@@ -35,6 +36,7 @@ class Worker {
   Store& store() const { return store_; }
   Traffic& traffic() const { return traffic_; }
   Outflow& outflow() const { return outflow_; }
+  LentPages& lent_pages() { return lent_pages_; }
 
  private:
   void WithdrawExpired();
@@ -43,6 +45,7 @@ class Worker {
   Store& store_;
   Traffic& traffic_;
   Outflow& outflow_;
+  LentPages lent_pages_{loop_};
   wire::Door door_;
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;
   uint64_t last_session_ = 0;

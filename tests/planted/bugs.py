@@ -280,6 +280,12 @@ BUGS = [
         "false",
     ),
     Bug(
+        "shared memory: lent pages are let go as soon as their connection breaks",
+        "src/node/lent_pages.h",
+        "if (until <= loop_.Now()) return;",
+        "if (until <= kNever) return;",
+    ),
+    Bug(
         "shared memory: a view ends at the deadline for opening it",
         "src/node/session.cc",
         "if (view_) deadline_->Cancel();",

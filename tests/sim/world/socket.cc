@@ -49,6 +49,10 @@ class Stream final : public io::Stream {
   std::string error() const override {
     return socket_->error_.empty() ? "closed by the peer" : socket_->error_;
   }
+  bool closed_by_peer() const override {
+    const auto peer = socket_->former_peer_.lock();
+    return !peer || peer->closed();
+  }
 
  private:
   void Await(Socket::Waiter& waiter, io::Callback callback) {

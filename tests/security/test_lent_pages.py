@@ -1,0 +1,101 @@
+"""A reader may take bytes from lent pages until its deadline, even if the node sees its connection end."""
+
+import contextlib
+import os
+import socket
+import struct
+
+import pytest
+
+from cluster.raw_peer import OK, RawPeer, field, frame, version_id
+from cluster.secured import make_token
+from cluster.test_shared_memory import metric, used
+from local_pool import PATIENCE, LocalPool, eventually
+from security.attacker import READ
+from security.local_peer import LocalPeer
+from security.test_shared_memory import revoke_spy
+
+MIB = 1 << 20
+SIZE = 12 * MIB
+LENT = 32  # A flag in the header of a read's answer.
+NONSENSE = frame(b"\xff" * 8)
+
+
+@pytest.fixture
+def cluster(start_pool) -> LocalPool:
+    return start_pool(metas=1, nodes=1, replicas=1, secure=True, memory="32MiB")
+
+
+def request(version: str, length: int, seconds: float = 10) -> bytes:
+    extents = bytes([0]) + field(1, length)[1:] + bytes([0, 1])
+    return frame(
+        field(READ, field(1, version_id(version)) + field(2, extents) + field(3, int(seconds * 1e6)))
+    )
+
+
+def dial(cluster: LocalPool, kind: type[RawPeer]) -> RawPeer:
+    node, token = cluster.processes["node:0"]["listen"], make_token(cluster, "read", "ours", name="spy")
+    return LocalPeer(node, token) if kind is LocalPeer else RawPeer(node).log_in(token)
+
+
+def reset(reader: RawPeer) -> None:
+    reader.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    reader.socket.close()
+
+
+def await_end_of_answer(cluster: LocalPool) -> None:
+    eventually(lambda: metric(cluster, "read_wait_seconds_count") == metric(cluster, "reads_total"))
+
+
+@pytest.mark.parametrize(
+    ("ending", "length"), [("reset", MIB), ("reset", SIZE), ("hang up", MIB), ("nonsense", MIB)]
+)
+def test_pages_in_a_socket_outlast_its_connection(cluster, ending, length):
+    """The bytes wait in a pipe, as they do in a proxy that splices. They are still the node's own pages."""
+    out_of_pipe, into_pipe = os.pipe()
+    with cluster.connect("ours") as writer, dial(cluster, RawPeer) as reader:
+        writer.put("k", b"A" * SIZE, PATIENCE)
+        reader.send(request(writer.stat("k", PATIENCE).version, length))
+        answer, flags = reader.receive(2)
+        assert answer == OK and flags & LENT
+        reader.socket.setblocking(True)
+        waiting = os.splice(reader.socket.fileno(), into_pipe, 32 << 10)
+        if ending == "reset":
+            reset(reader)
+        else:
+            reader.send(NONSENSE) if ending == "nonsense" else reader.socket.shutdown(socket.SHUT_WR)
+            reader.receive(SIZE)
+        await_end_of_answer(cluster)
+
+        assert writer.remove("k", PATIENCE)
+        for key in range(2):
+            assert writer.put(str(key), b"B" * SIZE, PATIENCE)
+    with open(out_of_pipe, "rb") as pipe, open(into_pipe, "wb"):
+        assert pipe.read(waiting) == b"A" * waiting
+
+
+@pytest.mark.parametrize("ending", ["nonsense", "revocation"])
+def test_pages_in_shared_memory_outlast_a_connection_that_the_node_ends(cluster, ending):
+    with cluster.connect("ours") as writer, dial(cluster, LocalPeer) as reader:
+        writer.put("k", b"A" * SIZE, PATIENCE)
+        reader.send_inline(request(writer.stat("k", PATIENCE).version, SIZE))
+        assert reader.receive_answer(SIZE) == OK
+        if ending == "revocation":
+            revoke_spy(cluster)
+        reader.send_inline(NONSENSE if ending == "nonsense" else b"\0")
+        assert reader.receive() == b""
+        assert writer.remove("k", PATIENCE)
+        assert used(cluster) >= SIZE
+
+
+def test_such_pages_are_freed_at_the_deadline(cluster):
+    with cluster.connect("ours") as writer, contextlib.ExitStack() as stack:
+        writer.put("k", b"A" * SIZE, PATIENCE)
+        version = writer.stat("k", PATIENCE).version
+        for seconds in 1, 600:  # Nothing is promised to a request that asks for longer than a client would.
+            reader = stack.enter_context(dial(cluster, RawPeer))
+            reader.send(request(version, SIZE, seconds))
+            reader.receive(2)
+            reset(reader)
+        assert writer.remove("k", PATIENCE)
+        eventually(lambda: used(cluster) == 0)
