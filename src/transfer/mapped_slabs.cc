@@ -1,17 +1,20 @@
 #include "transfer/mapped_slabs.h"
 
+#include "io/background_unmap.h"
+
 namespace rangewell::transfer {
 
 class MappedSlabs::Slab final : public Mapping {
  public:
   explicit Slab(io::MappedRange range) : range_(std::move(range)) {}
+  ~Slab() override { io::UnmapInBackground(std::move(range_)); }
 
   ConstBuffer bytes() const override { return range_.bytes(); }
   bool retired() const override { return retired_; }
   void Retire() { retired_ = true; }
 
  private:
-  const io::MappedRange range_;
+  io::MappedRange range_;
   std::atomic<bool> retired_ = false;
 };
 
@@ -40,12 +43,8 @@ std::vector<uint64_t> MappedSlabs::Ids() const {
 }
 
 void MappedSlabs::Retire(uint64_t id) {
-  std::shared_ptr<Slab> slab;  // Unmapped after the lock is released.
   std::lock_guard lock(mutex_);
-  auto entry = slabs_.extract(id);
-  if (!entry) return;
-  slab = std::move(entry.mapped());
-  slab->Retire();
+  if (const auto entry = slabs_.extract(id)) entry.mapped()->Retire();
 }
 
 void MappedSlabs::Close() {

@@ -25,7 +25,7 @@ class MappedSlabs {
   std::shared_ptr<const Mapping> Find(uint64_t id) const;
   std::vector<uint64_t> Ids() const;
 
-  // A slab is unmapped once it has been retired, and whoever found it has let go.
+  // A slab is unmapped, in the background, once it has been retired, and whoever found it has let go.
   void Retire(uint64_t id);
   // Retires them all. The node believes that its connections still have theirs, so those are of no further
   // use.
