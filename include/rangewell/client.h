@@ -1,6 +1,9 @@
 // A connection to a Rangewell pool.
 //
-// A Client may be used from many threads at once, but not across a fork(). Every call ends by its timeout,
+// A Client may be used from many threads at once, but not across a fork(): a child connects anew. A fork or
+// an exit waits for the library's threads to pause, and the program's own exit handlers may still make calls.
+//
+// Every call ends by its timeout,
 // and once it has ended the library no longer touches the caller's buffers. The Async forms return at once
 // and call `done` exactly once, on a library thread: `done` must not block or destroy the Client, and the
 // buffers must stay valid until it runs. Destroying a Client ends the calls in flight as kUnavailable.

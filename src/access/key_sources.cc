@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/limits.h"
+#include "io/fork_guard.h"
 
 namespace rangewell::access {
 namespace {
@@ -55,8 +56,10 @@ void Watch(const std::stop_token& stop, const KeySources& sources, std::vector<s
   while (!stopped.wait_for(lock, stop, kLookEvery, [&] { return stop.stop_requested(); })) {
     std::vector<std::string> contents = ContentsOfFiles(sources);
     if (std::exchange(seen, contents) == contents) continue;
+    const io::ForkGuard guard;
     Result<Keys> keys = LoadKeys(sources);
     if (keys.ok()) credentials.Replace(std::move(*keys));
+    io::FreeOpenSslThreadState();
     // A client is a guest in its process, whose output is not ours to write to.
     if (sources.secrets.empty() && sources.tls.key.empty()) continue;
     if (keys.ok()) {

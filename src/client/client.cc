@@ -3,6 +3,7 @@
 
 #include <charconv>
 #include <condition_variable>
+#include <future>
 #include <mutex>
 #include <thread>
 
@@ -10,6 +11,7 @@
 #include "base/ids.h"
 #include "base/limits.h"
 #include "client/engine.h"
+#include "io/fork_guard.h"
 #include "io/loop_threads.h"
 
 namespace rangewell {
@@ -17,6 +19,8 @@ namespace {
 
 constexpr int kMaxThreads = 256;
 constexpr Duration kConnectPause = 20ms;
+// An attempt to connect gets this long past its deadline to say why it failed.
+constexpr Duration kStuckAfter = 1s;
 
 int DefaultThreads() { return std::clamp(static_cast<int>(std::thread::hardware_concurrency()) / 2, 1, 16); }
 
@@ -51,6 +55,11 @@ access::KeySources KeySourcesOf(const ClientOptions& options) {
   return sources;
 }
 
+Status CannotStart(const std::exception& error) {
+  return {Code::kUnavailable, std::string("cannot start the client's threads (") + error.what() +
+                                  "): raise the limits on open files (ulimit -n) and threads"};
+}
+
 // Starts an asynchronous call by giving `start` its callback, and returns the result.
 template <typename T, typename Start>
 T Await(Start start) {
@@ -79,16 +88,53 @@ struct Client::Impl {
   }
   ~Impl() { threads.Stop(); }
 
+  static Result<std::shared_ptr<Impl>> Start(std::vector<std::string> metas, const ClientOptions& options);
+  Status Reach(Duration timeout);
+
   access::KeyWatcher keys;
   io::LoopThreads threads;
   client::Engine engine;
 };
 
+Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(std::vector<std::string> metas,
+                                                          const ClientOptions& options) {
+  const auto destroy = [](Impl* impl) {
+    if (io::FrozenForExit()) return;
+    impl->threads.Stop();  // Unguarded, since they may be waiting for a fork.
+    const io::ForkGuard guard;
+    delete impl;
+  };
+  const io::ForkGuard guard;
+  try {
+    auto keys = access::KeyWatcher::Start(KeySourcesOf(options));
+    if (!keys.ok()) return keys.status();
+    const int threads = options.threads != 0 ? options.threads : DefaultThreads();
+    const bool shares = options.shared_memory && access::FromEnvironment("RANGEWELL_SHARED_MEMORY") != "0";
+    return std::shared_ptr<Impl>(
+        new Impl(threads, std::move(metas), options.name_space, std::move(*keys), shares), destroy);
+  } catch (const std::exception& error) {
+    return CannotStart(error);
+  }
+}
+
+// A refusal is not final: clients are often started together with the pool, or while it restarts.
+Status Client::Impl::Reach(Duration timeout) {
+  const io::Loop& clock = *threads.loops().front();
+  const Time deadline = clock.Now() + timeout;
+  for (;;) {
+    auto reached = Await<Status>([&](auto done) { engine.Reach(deadline - clock.Now(), done); });
+    if (reached.code() != Code::kUnavailable || clock.Now() + 2 * kConnectPause >= deadline) return reached;
+    std::this_thread::sleep_for(kConnectPause);
+  }
+}
+
 Client::Client(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 // An open view keeps the rest, since closing its connection would let the node reuse its pages.
 Client::~Client() {
+  if (io::FrozenForExit()) return;  // Its threads will never end.
   impl_->threads.Stop();
+  const io::ForkGuard guard;
   impl_->engine.EndCalls();
 }
 
@@ -100,26 +146,32 @@ Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const 
     return Status(Code::kInvalid,
                   "a client has 1 to " + std::to_string(kMaxThreads) + " threads, or 0 to let it choose");
   }
-  std::unique_ptr<Impl> impl;
+  // On a thread that can be left behind, since it may wait for a file or a lock that has no timeout.
+  const Duration timeout = std::clamp<Duration>(options.connect_timeout, 0s, kMaxCallTime);
+  std::packaged_task attempt([=, metas = std::move(*metas)]() -> Result<std::unique_ptr<Client>> {
+    auto impl = Impl::Start(metas, options);
+    io::FreeOpenSslThreadState();
+    if (!impl.ok()) return impl.status();
+    if (Status reached = (*impl)->Reach(timeout); !reached.ok()) return reached;
+    return std::unique_ptr<Client>(new Client(std::move(*impl)));
+  });
+  auto outcome = attempt.get_future();
+  std::thread thread;
   try {
-    auto keys = access::KeyWatcher::Start(KeySourcesOf(options));
-    if (!keys.ok()) return keys.status();
-    impl = std::make_unique<Impl>(
-        options.threads != 0 ? options.threads : DefaultThreads(), std::move(*metas), options.name_space,
-        std::move(*keys), options.shared_memory && access::FromEnvironment("RANGEWELL_SHARED_MEMORY") != "0");
-  } catch (const std::exception& error) {
-    return Status(Code::kUnavailable, std::string("cannot start the client's threads (") + error.what() +
-                                          "): raise the limits on open files (ulimit -n) and threads");
+    thread = std::thread(std::move(attempt));
+  } catch (const std::system_error& error) {
+    return CannotStart(error);
   }
-  // A refusal is not final: clients are often started together with the pool, or while it restarts.
-  const io::Loop& clock = *impl->threads.loops().front();
-  const Time deadline = clock.Now() + std::min(options.connect_timeout, kMaxCallTime);
-  for (;;) {
-    auto reached = Await<Status>([&](auto done) { impl->engine.Reach(deadline - clock.Now(), done); });
-    if (reached.ok()) return std::unique_ptr<Client>(new Client(std::move(impl)));
-    if (reached.code() != Code::kUnavailable || clock.Now() + 2 * kConnectPause >= deadline) return reached;
-    std::this_thread::sleep_for(kConnectPause);
+  if (outcome.wait_for(timeout + kStuckAfter) == std::future_status::ready) {
+    thread.join();
+    return outcome.get();
   }
+  outcome = {};  // A client that comes too late is then destroyed by that thread.
+  thread.detach();
+  return Status(
+      Code::kUnavailable,
+      "connecting is stuck, on a token or certificate file or on a lock. If this process was forked "
+      "while another thread was using OpenSSL, spawn it instead");
 }
 
 Result<bool> Client::Put(std::string_view key, std::vector<ConstBuffer> data, PutOptions options) {

@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "base/check.h"
+#include "io/fork_guard.h"
 #include "io/tcp_listener.h"
 #include "io/tcp_stream.h"
 #include "io/unix_stream.h"
@@ -27,6 +28,7 @@ EpollLoop::~EpollLoop() {
 void EpollLoop::Run() {
   while (!stopped_) {
     Sleep();
+    const ForkGuard guard;
     poller_.RunReady();
     RunFollowUps();
   }

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "io/epoll_loop.h"
+#include "io/fork_guard.h"
 
 namespace rangewell::io {
 
@@ -25,6 +26,7 @@ void LoopThreads::Start() {
     threads_.emplace_back([&loop = *loop, name] {
       pthread_setname_np(pthread_self(), name.c_str());
       loop.Run();
+      FreeOpenSslThreadState();
     });
   }
 }

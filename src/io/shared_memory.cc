@@ -8,6 +8,7 @@
 #include <cstdint>
 
 #include "base/check.h"
+#include "io/fork_guard.h"
 
 namespace rangewell::io {
 namespace {
@@ -45,11 +46,14 @@ std::optional<MappedRange> MappedRange::Map(const Descriptor& memory, Access acc
   std::optional<MappedRange> range = Reserve(static_cast<size_t>(file.st_size));
   const int protection = access == Access::kWrite ? PROT_READ | PROT_WRITE : PROT_READ;
   if (range && !MapAt(range->bytes(), protection, MAP_SHARED, memory.number())) range.reset();
+  if (range) ReserveInChildren(range->bytes());
   return range;
 }
 
 MappedRange::~MappedRange() {
-  if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
+  if (bytes_.empty()) return;
+  StopReservingInChildren(bytes_);
+  munmap(bytes_.data(), bytes_.size());
 }
 
 Descriptor PlaceSharedMemory(Buffer place, const char* name, MappedRange::Access for_others) {

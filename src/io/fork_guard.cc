@@ -1,0 +1,123 @@
+#include "io/fork_guard.h"
+
+#include <fcntl.h>
+#include <openssl/crypto.h>
+#include <pthread.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cstdlib>
+#include <ctime>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "base/check.h"
+
+namespace rangewell::io {
+namespace {
+
+// Only a thread that is stuck, say in a callback that waits for the thread that forks, takes this long.
+constexpr time_t kLongestWaitSeconds = 2;
+
+// Guards read it, and a fork or the exit writes it. Busy loops would starve a writer of std::shared_mutex.
+constexpr pthread_rwlock_t kUnlocked = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP;
+pthread_rwlock_t gate = kUnlocked;
+thread_local int guards = 0;
+thread_local bool closed_gate = false;
+std::atomic<bool> frozen = false;
+
+// It is never destroyed, since threads use it during the exit.
+struct Private {
+  std::set<int> descriptors;
+  std::map<std::byte*, size_t> ranges;
+};
+std::mutex private_mutex;
+Private* private_to_process = nullptr;
+
+// The gate also closes while this thread has a guard, so a callback may fork or exit.
+void CloseGate() {
+  if (guards++ > 0) pthread_rwlock_unlock(&gate);
+  timespec deadline{};
+  clock_gettime(CLOCK_REALTIME, &deadline);
+  deadline.tv_sec += kLongestWaitSeconds;
+  closed_gate = pthread_rwlock_timedwrlock(&gate, &deadline) == 0;
+}
+
+void BeforeFork() {
+  if (!frozen) CloseGate();
+  private_mutex.lock();
+}
+
+void AfterFork() {
+  private_mutex.unlock();
+  if (frozen) return;
+  if (closed_gate) pthread_rwlock_unlock(&gate);
+  if (--guards > 0) pthread_rwlock_rdlock(&gate);
+}
+
+void AfterForkInChild() {
+  const int null = open("/dev/null", O_RDWR | O_CLOEXEC);
+  for (const int descriptor : private_to_process->descriptors) {
+    if (dup3(null, descriptor, O_CLOEXEC) < 0) close(descriptor);
+  }
+  close(null);
+  for (const auto& [address, bytes] : private_to_process->ranges)
+    mmap(address, bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1, 0);
+  *private_to_process = {};
+  gate = kUnlocked;  // It counts waiters that do not exist here.
+  closed_gate = false;
+  AfterFork();
+}
+
+// Exit handlers run in reverse order. This one is registered as the library is loaded, so the program's own
+// can still use a client. If OpenSSL is already in use its cleanup comes later, and otherwise it has none.
+[[gnu::constructor(101)]] void Install() {
+  private_to_process = new Private;
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  RW_CHECK(std::atexit(FreezeForExit) == 0 && pthread_atfork(BeforeFork, AfterFork, AfterForkInChild) == 0);
+}
+
+}  // namespace
+
+ForkGuard::ForkGuard() {
+  if (guards++ == 0) pthread_rwlock_rdlock(&gate);
+}
+
+ForkGuard::~ForkGuard() {
+  if (--guards == 0) pthread_rwlock_unlock(&gate);
+}
+
+void FreeOpenSslThreadState() {
+  const ForkGuard guard;
+  OPENSSL_thread_stop();
+}
+
+void FreezeForExit() {
+  if (!frozen.exchange(true)) CloseGate();
+}
+
+bool FrozenForExit() { return frozen; }
+
+void HideFromChildren(int descriptor) {
+  const std::lock_guard lock(private_mutex);
+  private_to_process->descriptors.insert(descriptor);
+}
+
+void StopHidingFromChildren(int descriptor) {
+  const std::lock_guard lock(private_mutex);
+  private_to_process->descriptors.erase(descriptor);
+}
+
+void ReserveInChildren(Buffer range) {
+  const std::lock_guard lock(private_mutex);
+  private_to_process->ranges[range.data()] = range.size();
+}
+
+void StopReservingInChildren(Buffer range) {
+  const std::lock_guard lock(private_mutex);
+  private_to_process->ranges.erase(range.data());
+}
+
+}  // namespace rangewell::io
