@@ -77,6 +77,8 @@ Engine::~Engine() { EndCalls(); }
 void Engine::EndCalls() {
   for (auto& lane : context_->lanes) lane->DropFetches();
   for (auto& lane : context_->lanes) lane->EndOperations();
+  if (context_->local_nodes) context_->local_nodes->RetireAll();
+  context_->views.LoopsStopped();
 }
 
 Time Engine::Now() const { return context_->meta_loop().Now(); }

@@ -22,8 +22,8 @@ class Engine {
          const access::CredentialsPtr& credentials, bool shared_memory = true);
   ~Engine();
 
-  // Ends the calls in flight, once the loops have stopped for good. Views stay open until it is destroyed,
-  // which must be after they are.
+  // Ends the calls in flight, once the loops have stopped for good. Views stay open until they are
+  // released, which must be before it is destroyed.
   void EndCalls();
 
   // Succeeds as soon as one meta server has answered.

@@ -4,7 +4,9 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
+#include "io/fork_guard.h"
 #include "transfer/view_fetch.h"
 
 namespace rangewell::client {
@@ -29,19 +31,36 @@ class OpenViews {
     transfer::ViewFetch* kept = fetch.get();
     std::lock_guard lock(mutex_);
     fetches_[kept] = std::move(fetch);
-    return {kept, [this, &loop](transfer::ViewFetch* done) { loop.Post([this, done] { Release(done); }); }};
+    return {kept, [this, &loop](transfer::ViewFetch* done) { Release(loop, done); }};
+  }
+
+  // Call this when the loops have stopped for good, and nothing else uses their connections any more. From
+  // then on a view is released by closing its connection, on the thread that lets go of it.
+  void LoopsStopped() {
+    std::lock_guard lock(mutex_);
+    loops_stopped_ = true;
+    for (transfer::ViewFetch* fetch : std::exchange(releasing_, {})) fetches_.erase(fetch);
   }
 
  private:
-  void Release(transfer::ViewFetch* fetch) {
-    fetch->Release();
+  void Release(io::Loop& loop, transfer::ViewFetch* fetch) {
+    const io::ForkGuard guard;
     std::lock_guard lock(mutex_);
-    fetches_.erase(fetch);
+    if (loops_stopped_) return void(fetches_.erase(fetch));
+    releasing_.insert(fetch);
+    loop.Post([this, fetch] {
+      fetch->Release();
+      std::lock_guard lock(mutex_);
+      releasing_.erase(fetch);
+      fetches_.erase(fetch);
+    });
   }
 
   const uint64_t viewer_;
   mutable std::mutex mutex_;
   std::map<transfer::ViewFetch*, std::unique_ptr<transfer::ViewFetch>> fetches_;
+  std::set<transfer::ViewFetch*> releasing_;  // Those that their loops have yet to release.
+  bool loops_stopped_ = false;
 };
 
 }  // namespace rangewell::client

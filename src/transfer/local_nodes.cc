@@ -65,6 +65,11 @@ std::unique_ptr<io::Stream> LocalNodes::Dial(io::Loop& loop, const std::string& 
   return std::make_unique<MappingStream>(loop, std::move(stream), *this, SlabsOf(node));
 }
 
+void LocalNodes::RetireAll() {
+  std::lock_guard lock(mutex_);
+  for (const auto& [node, slabs] : slabs_) slabs->Close();
+}
+
 void LocalNodes::MappingFailed() { failed_at_ = loop_.Now(); }
 
 std::shared_ptr<MappedSlabs> LocalNodes::SlabsOf(const std::string& node) {

@@ -22,6 +22,9 @@ class LocalNodes {
   // A MappingStream on the caller's loop. Null if the node is not on this host, or memory cannot be shared.
   std::unique_ptr<io::Stream> Dial(io::Loop& loop, const std::string& node);
 
+  // For when `loop` has stopped, and can no longer learn which memory to let go of.
+  void RetireAll();
+
   // For streams. If the system refuses a mapping, new connections use TCP for a while.
   void MappingFailed();
   std::atomic<uint64_t> bytes_received = 0;
