@@ -9,6 +9,8 @@ nanobind_add_module(rangewell_python NOMINSIZE NB_SUPPRESS_WARNINGS ${sources})
 target_link_libraries(rangewell_python PRIVATE rangewell_device nlohmann_json::nlohmann_json)
 # The module lives in other people's processes, which may hold other builds of the same libraries.
 target_link_options(rangewell_python PRIVATE LINKER:--exclude-libs,ALL)
+# native/interpreter.cc says why.
+target_link_options(rangewell_python PRIVATE LINKER:--wrap=__gxx_personality_v0)
 install(TARGETS rangewell_python LIBRARY DESTINATION rangewell COMPONENT python EXCLUDE_FROM_ALL)
 
 # BUILD/python is importable as it is: the module, beside links to the package's sources.

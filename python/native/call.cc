@@ -47,8 +47,16 @@ void Mailbox::Announce(std::unique_lock<std::mutex> lock) {
   changed_.notify_all();
 }
 
+void Mailbox::AwaitEnd() {
+  if (const std::lock_guard lock(mutex_); outcome_) return;
+  WithoutGil([this] {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [this] { return outcome_ != nullptr; });
+  });
+}
+
 Call::~Call() {
-  if (mailbox_ && !birthplace_.forked()) Wait();
+  if (mailbox_) birthplace_.forked() ? Abandon(std::move(mailbox_)) : mailbox_->AwaitEnd();
 }
 
 std::shared_ptr<Mailbox> Call::Start() { return mailbox_ = std::make_shared<Mailbox>(); }
@@ -64,11 +72,8 @@ bool Call::done() const {
 }
 
 void Call::Wait() {
-  if (done()) return;
-  WithoutGil([&box = *mailbox_] {
-    std::unique_lock lock(box.mutex_);
-    box.changed_.wait(lock, [&] { return box.outcome_ != nullptr; });
-  });
+  birthplace_.RaiseIfForked();
+  mailbox_->AwaitEnd();
 }
 
 bool Call::WaitForNews() {

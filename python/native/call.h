@@ -41,6 +41,9 @@ class Mailbox {
   void Progress(size_t object, uint64_t bytes);
   void Finish(Outcome outcome);
 
+  // For Python's threads. It releases the GIL if it has to wait.
+  void AwaitEnd();
+
  private:
   friend class Call;
   bool has_news() const { return outcome_ || !progress_.empty(); }

@@ -1,10 +1,30 @@
 #include "interpreter.h"
 
-#include <cxxabi.h>
 #include <pthread.h>
 #include <unistd.h>
+#include <unwind.h>
 
 #include <cctype>
+#include <vector>
+
+// Before 3.14, an exiting interpreter ends a daemon thread by unwinding its stack, as soon as the thread asks
+// for the GIL. That can be inside any Python code that this module calls, such as an iterator or a tensor's
+// __dlpack__. Our destructors would then free Python objects without the GIL, and a noexcept function would
+// abort. The unwinder asks this routine about each C++ frame before it runs anything there, and the linker
+// puts ours in place of the usual one for this module alone. The thread waits for the process to end.
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" {
+_Unwind_Reason_Code __real___gxx_personality_v0(int, _Unwind_Action, _Unwind_Exception_Class,
+                                                _Unwind_Exception*, _Unwind_Context*);
+
+_Unwind_Reason_Code __wrap___gxx_personality_v0(int version, _Unwind_Action actions,
+                                                _Unwind_Exception_Class kind, _Unwind_Exception* exception,
+                                                _Unwind_Context* context) {
+  while ((actions & _UA_FORCE_UNWIND) != 0) pause();
+  return __real___gxx_personality_v0(version, actions, kind, exception, context);
+}
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 namespace rangewell::python {
 namespace {
@@ -21,13 +41,7 @@ nb::object ErrorClass(const char* name) {
 void WithoutGil(const std::function<void()>& work) {
   PyThreadState* const state = PyEval_SaveThread();
   work();
-  try {
-    PyEval_RestoreThread(state);
-  } catch (const abi::__forced_unwind&) {
-    // An exiting interpreter ends its daemon threads this way. Unwinding further would free Python objects
-    // without the lock, so the thread waits here for the process to end.
-    for (;;) pause();
-  }
+  PyEval_RestoreThread(state);
 }
 
 Birthplace::Birthplace() : forks_(forks) {
@@ -42,6 +56,11 @@ void Birthplace::RaiseIfForked() const {
                   "this connection was made before a fork and cannot be used in the child; "
                   "call rangewell.connect() again there");
   throw nb::python_error();
+}
+
+void Abandon(std::shared_ptr<const void> inherited) {
+  static auto* const abandoned = new std::vector<std::shared_ptr<const void>>;
+  abandoned->push_back(std::move(inherited));
 }
 
 const Classes& Classes::Get() {

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "rangewell/status.h"
@@ -26,6 +27,10 @@ class Birthplace {
  private:
   uint64_t forks_;
 };
+
+// For what a forked child has inherited and must never destroy, because that would involve threads that do
+// not exist there.
+void Abandon(std::shared_ptr<const void> inherited);
 
 // The classes, and one function, written in Python that the binding makes or recognises.
 struct Classes {

@@ -25,6 +25,8 @@ class Loans {
   std::vector<ConstBuffer> BorrowToRead(nb::handle buffers, Pace& pace);
   std::vector<Buffer> BorrowToWrite(nb::handle buffers, Pace& pace);
 
+  bool empty() const { return views_.empty() && tensors_.empty() && page_lists_.empty(); }
+
   // Memory that the Client cannot reach is refused, unless the call first promises to use TakeFence.
   void AcceptDevices() { accepts_devices_ = true; }
 

@@ -10,7 +10,9 @@
 #include "base/json.h"
 #include "base/limits.h"
 #include "call.h"
+#include "io/fork_guard.h"
 #include "rangewell/client.h"
+#include "scope.h"
 #include "views.h"
 
 namespace rangewell::python {
@@ -150,13 +152,60 @@ class Connection {
   void Close() {
     std::shared_ptr<Client> client = std::move(client_);
     if (birthplace_.forked()) {
-      // Its threads do not exist here and its sockets are the parent's, so it must never be destroyed.
-      static auto* const abandoned = new std::vector<std::shared_ptr<Client>>;
-      abandoned->push_back(std::move(client));
+      Abandon(std::move(client));
     } else if (client) {
       WithoutGil([&] { client.reset(); });
     }
   }
+
+  void Touch(nb::handle keys) {
+    if (nb::isinstance<nb::str>(keys)) RaiseInvalid("expected a list of keys, not one key");
+    std::vector<std::string> chain;
+    for (const nb::handle key : keys) {
+      if (chain.size() == kMaxKeysPerTouch) RaiseTooMany("keys", kMaxKeysPerTouch);
+      chain.push_back(ToKey(key));
+    }
+    if (const Status status = Open()->Touch(chain); !status.ok()) RaiseInvalid(status.message());
+  }
+
+  std::string StatusJson(nb::handle timeout) {
+    const Duration limit = ToTimeout(timeout);
+    std::shared_ptr<Client> client = Open();
+    Result<PoolStatus> status = PoolStatus{};
+    WithoutGil([&] { status = std::exchange(client, nullptr)->Describe(limit); });
+    if (!status.ok()) Raise(status.status());
+    return JsonText(*status);
+  }
+
+  void Drain(const std::string& node, nb::handle timeout, bool cancel) {
+    const Duration limit = ToTimeout(timeout);
+    std::shared_ptr<Client> client = Open();
+    Status status;
+    WithoutGil([&] {
+      status = cancel ? client->CancelDrain(node, limit) : client->Drain(node, {limit});
+      client.reset();
+    });
+    if (!status.ok()) Raise(status);
+  }
+
+  std::string CountersJson() { return JsonText(Open()->counters()); }
+
+  const std::shared_ptr<Client>& Open() const {
+    birthplace_.RaiseIfForked();
+    if (!client_) RaiseInvalid("this connection has been closed");
+    return client_;
+  }
+
+ private:
+  Birthplace birthplace_;
+  std::shared_ptr<Client> client_;  // Shared with threads that use it without the GIL.
+};
+
+// Starts calls on a connection, within a Scope. Converting an argument can run Python code, during which
+// another thread may close the connection or end the scope, so each method looks at them only after that.
+class Caller {
+ public:
+  explicit Caller(const Scope& scope) : connection_(scope.connection()), borrowers_(scope.borrowers()) {}
 
   std::unique_ptr<Call> Put(nb::handle key, nb::handle data, nb::handle replicas, nb::handle attributes,
                             bool progress, nb::handle timeout, bool large) {
@@ -168,7 +217,7 @@ class Connection {
       const std::optional<Fence> fence = call.loans().TakeFence();
       options.timeout = pace.time_left();
       Launch(call, pace,
-             [&, shared = std::weak_ptr(client_)](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
+             [&, shared = std::weak_ptr(Open())](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
                if (progress) options.on_progress = std::bind_front(&Mailbox::Progress, mailbox, kBytesSent);
                auto done = DeliverTo<Result<bool>>(mailbox);
                if (!fence)
@@ -199,7 +248,7 @@ class Connection {
       ReadOptions options{
           .timeout = pace.time_left(), .accept_expired = accept_expired, .fail_fast = fail_fast};
       Launch(call, pace,
-             [&, shared = std::weak_ptr(client_)](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
+             [&, shared = std::weak_ptr(Open())](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
                if (progress) options.on_progress = std::bind_front(&Mailbox::Progress, mailbox);
                if (!fence)
                  return client.ReadAsync(std::move(reads), std::move(options), DeliverTo<Status>(mailbox));
@@ -251,58 +300,25 @@ class Connection {
     return call;
   }
 
-  void Touch(nb::handle keys) {
-    if (nb::isinstance<nb::str>(keys)) RaiseInvalid("expected a list of keys, not one key");
-    std::vector<std::string> chain;
-    for (const nb::handle key : keys) {
-      if (chain.size() == kMaxKeysPerTouch) RaiseTooMany("keys", kMaxKeysPerTouch);
-      chain.push_back(ToKey(key));
-    }
-    if (const Status status = Open()->Touch(chain); !status.ok()) RaiseInvalid(status.message());
-  }
-
-  std::string StatusJson(nb::handle timeout) {
-    const Duration limit = ToTimeout(timeout);
-    std::shared_ptr<Client> client = Open();
-    Result<PoolStatus> status = PoolStatus{};
-    WithoutGil([&] { status = std::exchange(client, nullptr)->Describe(limit); });
-    if (!status.ok()) Raise(status.status());
-    return JsonText(*status);
-  }
-
-  void Drain(const std::string& node, nb::handle timeout, bool cancel) {
-    const Duration limit = ToTimeout(timeout);
-    std::shared_ptr<Client> client = Open();
-    Status status;
-    WithoutGil([&] {
-      status = cancel ? client->CancelDrain(node, limit) : client->Drain(node, {limit});
-      client.reset();
-    });
-    if (!status.ok()) Raise(status);
-  }
-
-  std::string CountersJson() { return JsonText(Open()->counters()); }
-
  private:
   // The library plans a call on the caller's thread, which for a large one must not hold up Python.
   template <typename Issue>
   void Launch(Call& call, const Pace& pace, Issue issue) {
     std::shared_ptr<Client> client = Open();
-    if (!pace.large()) return issue(*client, call.Start());
-    WithoutGil([&, mailbox = call.Start()] {
+    if (borrowers_.expired()) Raise({Code::kTimeout, "the call was given up before it could start"});
+    const std::shared_ptr<Mailbox> mailbox = call.Start();
+    if (!call.loans().empty()) borrowers_.lock()->push_back(mailbox);
+    if (!pace.large()) return issue(*client, mailbox);
+    WithoutGil([&] {
       issue(*client, mailbox);
       client.reset();
     });
   }
 
-  const std::shared_ptr<Client>& Open() const {
-    birthplace_.RaiseIfForked();
-    if (!client_) RaiseInvalid("this connection has been closed");
-    return client_;
-  }
+  const std::shared_ptr<Client>& Open() const { return nb::cast<const Connection&>(connection_).Open(); }
 
-  Birthplace birthplace_;
-  std::shared_ptr<Client> client_;  // Shared with threads that use it without the GIL.
+  const nb::object connection_;
+  const std::weak_ptr<Scope::Borrowers> borrowers_;
 };
 
 // A library thread may be the last to hold a Bell, so Python's object only refers to it.
@@ -314,6 +330,7 @@ struct BellHandle {
 
 NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
   nb::set_leak_warnings(false);  // A daemon thread may well hold a connection when the interpreter exits.
+  Py_AtExit(io::FreezeForExit);  // Before the exit handlers of libraries that are loaded later, such as CUDA.
   Classes::Get();
   DefineViews(module);
   BindDeviceMemory(module);
@@ -335,20 +352,28 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
   // None is let through wherever the conversion has a better message for it.
   const auto any = nb::arg().none();
   const auto flag = nb::arg();
-  nb::class_<Connection>(module, "Client")
+  nb::class_<Connection>(module, "Connection")
       .def(nb::init<const std::string&, const std::string&, int, nb::handle, const std::string&,
                     const std::string&, const std::string&>())
       .def("close", &Connection::Close)
-      .def("put", &Connection::Put, any, any, any, any, flag, any, flag)
-      .def("put_many", &Connection::PutMany, any, any, any, flag)
-      .def("read", &Connection::Read, any, flag, flag, flag, any, flag)
-      .def("stat", &Connection::Stat, any, flag, flag, flag, any, flag)
-      .def("view", &Connection::OpenView, any, any, any, flag, flag, any, flag)
-      .def("remove", &Connection::Remove, any, any)
       .def("touch", &Connection::Touch, any)
       .def("drain", &Connection::Drain, nb::arg(), any, flag)
       .def("status_json", &Connection::StatusJson, any)
       .def("counters_json", &Connection::CountersJson);
+
+  nb::class_<Scope>(module, "Scope")
+      .def(nb::init<nb::object>())
+      .def("__enter__", [](const Scope& self) { return Caller(self); })
+      .def(
+          "__exit__", [](Scope& self, nb::handle, nb::handle, nb::handle) { self.End(); }, any, any, any);
+
+  nb::class_<Caller>(module, "Caller")
+      .def("put", &Caller::Put, any, any, any, any, flag, any, flag)
+      .def("put_many", &Caller::PutMany, any, any, any, flag)
+      .def("read", &Caller::Read, any, flag, flag, flag, any, flag)
+      .def("stat", &Caller::Stat, any, flag, flag, flag, any, flag)
+      .def("view", &Caller::OpenView, any, any, any, flag, flag, any, flag)
+      .def("remove", &Caller::Remove, any, any);
 }
 
 }  // namespace rangewell::python

@@ -42,7 +42,8 @@ async def connect_async(
 
 def _awaitable(start: Start[P, T]) -> Callable[Concatenate["AsyncPool", P], Coroutine[Any, Any, T]]:
     async def method(self: "AsyncPool", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return await _run(start(self._client, *args, **kwargs))
+        with _native.Scope(self._pool._connection) as caller:
+            return await _run(start(caller, *args, **kwargs))
 
     _operations.document(method, start)
     return method
@@ -52,12 +53,12 @@ class AsyncPool:
     """The methods of `Pool` as coroutines, on that pool's connections and cache, for any event loop.
 
     Cancelling a call that uses the caller's buffers takes effect only when the call has ended, so that they
-    are safe to reuse. To bound a wait, give the call a `timeout`. `on_progress` runs on the event loop.
+    are safe to reuse. Ctrl-C waits for that too, and blocks the event loop meanwhile. To bound a wait, give
+    the call a `timeout`. `on_progress` runs on the event loop.
     """
 
     def __init__(self, pool: Pool) -> None:
         self._pool = pool
-        self._client = pool._client
 
     async def __aenter__(self) -> "AsyncPool":
         return self
@@ -143,6 +144,7 @@ async def _finish(wait: Wait) -> None:
             ended = wait.call.done
             wait.report_progress()
     except (asyncio.CancelledError, Exception):
+        # The call's scope would wait for it in any case, but would block the event loop.
         while wait.uses_callers_memory and not wait.call.done:
             news.clear()
             with contextlib.suppress(asyncio.CancelledError):  # The first one is raised below.

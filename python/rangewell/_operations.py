@@ -54,7 +54,7 @@ class LargeStart:
 
 
 Operation: TypeAlias = Generator[Wait | LargeStart, None, T]
-Start: TypeAlias = Callable[Concatenate[_native.Client, P], Operation[T]]
+Start: TypeAlias = Callable[Concatenate[_native.Caller, P], Operation[T]]
 
 
 def document(method: Callable[..., object], start: Callable[..., object]) -> None:
@@ -82,7 +82,7 @@ def _for_one_object(on_progress: Callable[[int], object] | None) -> Callable[[in
 
 
 def put(
-    client: _native.Client,
+    client: _native.Caller,
     key: Key,
     data: Buffers,
     timeout: float = 30.0,
@@ -113,7 +113,7 @@ def put(
 
 
 def put_many(
-    client: _native.Client,
+    client: _native.Caller,
     items: Mapping[Any, Buffers] | Iterable[ObjectPut],
     timeout: float = 30.0,
     *,
@@ -140,7 +140,7 @@ def put_many(
 
 
 def read(
-    client: _native.Client,
+    client: _native.Caller,
     key: Key,
     ranges: Ranges | None = None,
     *,
@@ -176,7 +176,7 @@ def read(
 
 
 def _read_ranges(
-    client: _native.Client,
+    client: _native.Caller,
     request: ObjectRead,
     timeout: float,
     accept_expired: bool,
@@ -192,7 +192,7 @@ def _read_ranges(
 
 
 def _read_whole(
-    client: _native.Client,
+    client: _native.Caller,
     key: Key,
     into: Buffers | None,
     timeout: float,
@@ -234,7 +234,7 @@ def _read_whole(
 
 
 def read_many(
-    client: _native.Client,
+    client: _native.Caller,
     objects: Iterable[ObjectRead],
     *,
     timeout: float = 5.0,
@@ -255,7 +255,7 @@ def read_many(
 
 
 def view(
-    client: _native.Client,
+    client: _native.Caller,
     key: Key,
     ranges: Ranges,
     *,
@@ -279,7 +279,7 @@ def view(
 
 
 def stat(
-    client: _native.Client,
+    client: _native.Caller,
     key: Key,
     timeout: float = 5.0,
     *,
@@ -300,7 +300,7 @@ def stat(
 
 
 def stat_many(
-    client: _native.Client,
+    client: _native.Caller,
     keys: Iterable[Key],
     timeout: float = 5.0,
     *,
@@ -318,7 +318,7 @@ def stat_many(
 
 
 def stat_each(
-    client: _native.Client,
+    client: _native.Caller,
     keys: Iterable[Key],
     timeout: float = 5.0,
     *,
@@ -352,7 +352,7 @@ def stat_each(
     return answers
 
 
-def remove(client: _native.Client, key: Key, timeout: float = 15.0) -> Operation[bool]:
+def remove(client: _native.Caller, key: Key, timeout: float = 15.0) -> Operation[bool]:
     """True if the object was there. Either way, no read that starts afterwards returns it.
 
     This can take a whole lease (11 s) if one of its holders is silent.

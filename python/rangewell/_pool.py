@@ -43,7 +43,7 @@ def connect(
     if token is not None and not isinstance(token, str):
         raise ValueError("a token is a str")
     files = [os.fspath(path or "") for path in (token_file, tls_ca_file)]
-    return Pool(_native.Client(address, namespace, threads, timeout, token or "", *files))
+    return Pool(_native.Connection(address, namespace, threads, timeout, token or "", *files))
 
 
 def _local_pool_address() -> str:
@@ -66,19 +66,17 @@ def _run(operation: Operation[T]) -> T:
         if isinstance(wait, LargeStart):
             wait.run()
             continue
-        try:
-            ended = wait.on_progress is None
-            while not ended:
-                ended = wait.call.wait_for_news()
-                wait.report_progress()
-        finally:
-            # Also when on_progress raised or Ctrl-C came: the library may still be using the buffers.
-            wait.call.wait()
+        ended = wait.on_progress is None
+        while not ended:
+            ended = wait.call.wait_for_news()
+            wait.report_progress()
+        wait.call.wait()
 
 
 def _blocking(start: Start[P, T]) -> Callable[Concatenate["Pool", P], T]:
     def method(self: "Pool", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return _run(start(self._client, *args, **kwargs))
+        with _native.Scope(self._connection) as caller:
+            return _run(start(caller, *args, **kwargs))
 
     _operations.document(method, start)
     return method
@@ -88,11 +86,12 @@ class Pool:
     """A connection to a pool, for any number of threads but not across a fork.
 
     Calls release the GIL while they wait, and end within `timeout` seconds. Once one has returned or
-    raised, its buffers are not touched again. `on_progress` runs on the calling thread.
+    raised, its buffers are not touched again, so even Ctrl-C waits for the call to end. `on_progress` runs on
+    the calling thread.
     """
 
-    def __init__(self, client: _native.Client) -> None:
-        self._client = client
+    def __init__(self, connection: _native.Connection) -> None:
+        self._connection = connection
 
     def __enter__(self) -> "Pool":
         return self
@@ -102,7 +101,7 @@ class Pool:
 
     def close(self) -> None:
         """Calls still in flight raise `Unavailable`."""
-        self._client.close()
+        self._connection.close()
 
     put = _blocking(_operations.put)
     put_many = _blocking(_operations.put_many)
@@ -120,7 +119,7 @@ class Pool:
         They are taken to be a chain in which each is useless without those before it, so the earlier ones are
         kept longer. Absent keys are ignored, and it may have no effect while a server is failing.
         """
-        self._client.touch(chain)
+        self._connection.touch(chain)
 
     def drain(self, node: str, timeout: float = 3600.0) -> None:
         """Moves every replica off the node at that address, so that it can be stopped with no loss.
@@ -131,17 +130,17 @@ class Pool:
         deadline = time.monotonic() + timeout
         while deadline - time.monotonic() > _DRAIN_STEP:
             with contextlib.suppress(Timeout):
-                return self._client.drain(node, _DRAIN_STEP, False)
-        return self._client.drain(node, max(deadline - time.monotonic(), 0), False)
+                return self._connection.drain(node, _DRAIN_STEP, False)
+        return self._connection.drain(node, max(deadline - time.monotonic(), 0), False)
 
     def cancel_drain(self, node: str, timeout: float = 15.0) -> None:
         """Puts a draining or drained node back in service."""
-        self._client.drain(node, timeout, True)
+        self._connection.drain(node, timeout, True)
 
     def status(self, timeout: float = 2.0) -> dict[str, Any]:
         """The pool's meta servers and nodes, as `rangewell status --json` prints them."""
-        return dict(json.loads(self._client.status_json(timeout)))
+        return dict(json.loads(self._connection.status_json(timeout)))
 
     def counters(self) -> dict[str, int]:
         """This connection's totals, named as in `Counters` in include/rangewell/types.h."""
-        return dict(json.loads(self._client.counters_json()))
+        return dict(json.loads(self._connection.counters_json()))

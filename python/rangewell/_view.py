@@ -12,18 +12,21 @@ class Span(NamedTuple):
     Their `mapping` is a read-only part of the node's memory, with an `address` and a `size`, which stays in
     place while it is referred to. So it can be registered with a device once, for many views. When it is
     `retired`, unregister it and let it go, or its memory stays allocated.
+
+    A span keeps its `view` from being collected. Its address means nothing once that has been released.
     """
 
     address: int
     length: int
     mapping: Mapping
+    view: "View"
 
 
 class View:
     """Verified bytes that do not change until `release`, or the end of a `with` block.
 
     That holds even if the object is removed, the node dies or the pool is closed. Afterwards the same
-    addresses may show other objects.
+    addresses may show other objects. A forked child cannot use a view, and crashes if it reads its bytes.
     """
 
     def __init__(self, native: _native.View) -> None:
@@ -41,17 +44,15 @@ class View:
 
     def spans(self) -> list[Span]:
         """Joined, these are the bytes of the ranges."""
-        mappings = self._native.mappings()
-        return [
-            Span(mappings[index].address + offset, length, mappings[index])
-            for index, offset, length in self._native.spans()
-        ]
+        return [Span(*span, self) for span in self._native.spans()]
 
     def buffers(self) -> list[memoryview]:
-        """The spans, as read-only buffers. They must not be used after `release`."""
-        wholes = [memoryview(mapping) for mapping in self._native.mappings()]
-        return [wholes[index][offset : offset + length] for index, offset, length in self._native.spans()]
+        """The spans, as read-only buffers.
+
+        They, and arrays made from them, keep the view open until they are gone, even after `release`.
+        """
+        return [memoryview(each) for each in self._native.bytes()]
 
     def release(self) -> None:
-        """Call this only when every copy from the view has finished."""
+        """Call this only when every copy from the addresses of its spans has finished."""
         self._native.release()

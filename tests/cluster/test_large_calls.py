@@ -67,7 +67,8 @@ def test_a_large_stat_with_no_time_still_answers_every_key(pool):
 
 
 def test_answers_are_handed_back_a_few_at_a_time(pool, stored):
-    call = pool._client.stat(["k"] * 20_000, False, False, False, PATIENCE, True)
+    with rangewell._native.Scope(pool._connection) as caller:
+        call = caller.stat(["k"] * 20_000, False, False, False, PATIENCE, True)
     answers, left = call.result()
     assert len(answers) <= 1024
     assert len(answers) + left == 20_000

@@ -3,12 +3,23 @@
 import contextlib
 import os
 import signal
+import subprocess
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import rangewell
-from local_pool import PATIENCE, LocalPool, contents, eventually, run_python, start_python, thread_states
+from local_pool import (
+    BUILD,
+    PATIENCE,
+    LocalPool,
+    contents,
+    eventually,
+    run_python,
+    start_python,
+    thread_states,
+)
 
 MIB = 1 << 20
 RANGES = rangewell.strided(1000, 30_000, 100_000, 40)
@@ -199,6 +210,58 @@ def test_a_node_restarts_in_mid_read_and_clients_let_its_old_memory_go(cluster):
         assert client.counters()["shared_bytes_received"] > shared
 
 
+# Has the first call that gives back a part of $SLAB print its size, and never return.
+SLOW_UNMAPPING = """
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static void Hold(void* address, size_t bytes) {
+  const char* slab = getenv("SLAB");
+  unsigned long begin, end;
+  if (!slab || sscanf(slab, "%lx-%lx", &begin, &end) != 2) return;
+  if ((unsigned long)address < begin || (unsigned long)address >= end) return;
+  dprintf(1, "%zu\\n", bytes);
+  for (;;) pause();
+}
+int munmap(void* address, size_t bytes) { return Hold(address, bytes), syscall(SYS_munmap, address, bytes); }
+int madvise(void* address, size_t bytes, int advice) {
+  return Hold(address, bytes), syscall(SYS_madvise, address, bytes, advice);
+}
+"""
+
+
+@pytest.mark.skipif("san" in BUILD.name, reason="a sanitizer must see the calls that this replaces")
+def test_calls_go_on_while_a_dead_nodes_memory_is_unmapped_in_small_steps(cluster, tmp_path):
+    code = """
+import os, sys, time, rangewell
+pool = rangewell.connect(sys.argv[1], threads=1, timeout=60)
+pool.read("k", timeout=60)
+os.environ["SLAB"] = next(line for line in open("/proc/self/maps") if "rangewell-slab" in line)
+print("mapped", flush=True)
+while not os.path.exists(sys.argv[2]):
+    time.sleep(0.01)
+print(pool.stat_many(["absent"], 60), flush=True)
+"""
+    compile_it = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "slow.so"]
+    subprocess.run(compile_it, input=SLOW_UNMAPPING, text=True, check=True)
+    with cluster.connect() as client:
+        client.put("k", contents(MIB, 14), PATIENCE)
+    with start_python(
+        code, cluster.address, tmp_path / "ask", LD_PRELOAD=str(tmp_path / "slow.so")
+    ) as reader:
+        try:
+            assert reader.stdout.readline() == "mapped\n"
+            cluster.kill("node:0")
+            first_step = int(reader.stdout.readline())
+            (tmp_path / "ask").touch()
+            assert reader.communicate(timeout=PATIENCE / 2)[0] == "[None]\n"
+            assert first_step <= 4 * MIB
+        finally:
+            reader.kill()
+
+
 def test_a_view_outlasts_its_object_its_client_and_its_node(cluster):
     data = contents(8 * MIB, 9)
     with cluster.connect() as writer:
@@ -236,6 +299,94 @@ time.sleep(600)
             eventually(lambda: metric(cluster, "views") == 1)
             assert used(cluster) >= 8 * MIB
         eventually(lambda: used(cluster) == 0)
+
+
+@pytest.mark.parametrize("released", [False, True])
+def test_an_array_keeps_the_view_that_it_was_made_from(cluster, released):
+    data = contents(8 * MIB, 11)
+    with cluster.connect() as client:
+        client.put("k", data, PATIENCE)
+        view = client.view("k", [(0, len(data))], timeout=PATIENCE)
+        arrays = [np.frombuffer(buffer, np.uint8) for buffer in view.buffers()]
+        if released:
+            view.release()
+        del view
+        churn(client)
+        unchanged = b"".join(arrays) == data
+        assert unchanged
+        del arrays
+        eventually(lambda: metric(cluster, "views") == 0)
+
+
+def test_a_span_keeps_its_view_until_that_is_released(cluster):
+    with cluster.connect() as client:
+        client.put("k", contents(8 * MIB, 12), PATIENCE)
+        (span,) = client.view("k", [(0, 100)], timeout=PATIENCE).spans()
+        churn(client)
+        assert metric(cluster, "views") == 1
+        with pytest.raises(TypeError):
+            memoryview(span.mapping)  # It would show the bytes, and cannot keep the view.
+        span.view.release()
+        eventually(lambda: metric(cluster, "views") == 0)
+
+
+def test_views_are_released_one_by_one_after_their_client_has_closed(cluster):
+    others = mapped_slabs()
+    with cluster.connect() as client:
+        client.put("k", data := contents(8 * MIB, 13), PATIENCE)
+        views = [client.view("k", RANGES, timeout=PATIENCE) for _ in range(3)]
+        views.pop().release()  # Its client may close before it has told the node.
+    views[0].release()
+    eventually(lambda: metric(cluster, "views") == 1)
+    assert b"".join(views[1].buffers()) == prefixes(data)
+    assert views[1].spans()[0].mapping.retired
+    views[1].release()
+    eventually(lambda: metric(cluster, "views") == 0 and mapped_slabs() <= others)
+
+
+def test_a_view_ends_with_its_process_even_if_a_forked_child_lives_on(cluster):
+    code = """
+import os, sys, time, rangewell
+view = rangewell.connect(sys.argv[1], timeout=60).view("k", [(0, 1)], timeout=60)
+if os.fork() == 0:
+    print(os.getpid(), flush=True)
+time.sleep(600)
+"""
+    with cluster.connect() as client:
+        client.put("k", b"data", PATIENCE)
+    with start_python(code, cluster.address) as parent:
+        child = int(parent.stdout.readline())
+        try:
+            assert metric(cluster, "views") == 1
+            parent.kill()
+            eventually(lambda: metric(cluster, "views") == 0)
+        finally:
+            parent.kill()
+            os.kill(child, signal.SIGKILL)
+
+
+def test_a_forked_child_can_neither_end_its_parents_view_nor_see_other_bytes_through_it(cluster):
+    code = """
+import os, sys, rangewell
+view = rangewell.connect(sys.argv[1], timeout=60).view("k", [(0, 4)], timeout=60)
+(buffer,), address = view.buffers(), view.spans()[0].address
+if os.fork() == 0:
+    for line in open("/proc/self/maps"):  # If nothing were there, the child's next mapping might be.
+        begin, end = (int(edge, 16) for edge in line.split()[0].split("-"))
+        if begin <= address < end:
+            print(line.split()[1])
+    view.release()
+    del view, buffer
+    sys.exit()
+assert os.wait()[1] == 0
+with rangewell.connect(sys.argv[1], timeout=60) as pool:
+    pool.remove("k", 60)
+    pool.put("other", b"else", 60)
+print(bytes(buffer))
+"""
+    with cluster.connect() as client:
+        client.put("k", b"data", PATIENCE)
+    assert run_python(code, cluster.address).split() == ["---p", "b'data'"]
 
 
 def test_a_view_is_refused_with_a_reason(cluster, monkeypatch):
