@@ -17,6 +17,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [event-loop.md](event-loop.md) | From Asio to epoll |
 | [sending.md](sending.md) | Copying against lending pages |
 | [shared-memory.md](shared-memory.md) | The same host, and a guard on reused pages that costs nothing |
+| [broken-connections.md](broken-connections.md) | Lent pages wait for the reader's deadline when its connection breaks |
+| [unmapping.md](unmapping.md) | Giving back a dead node's memory without holding up calls |
 | [handshakes.md](handshakes.md) | A burst shares a few connections, instead of opening thousands |
 | [overload.md](overload.md) | Refusing early |
 | [failing-fast.md](failing-fast.md) | Not waiting for a takeover, and why `failover` still has a failed read |
@@ -58,6 +60,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | Using and running it | |
 | --- | --- |
 | [python-binding.md](python-binding.md), [local-pools.md](local-pools.md) | The Python package, and `rangewell up` |
+| [interrupts.md](interrupts.md) | Ctrl-C at any bytecode, and arrays that outlive their view |
+| [fork-and-exit.md](fork-and-exit.md) | One gate that a fork and an exit both wait at |
 | [engines-prefix-layer.md](engines-prefix-layer.md), [engines-vllm-connector.md](engines-vllm-connector.md) | From tokens to ranges |
 | [engines-identity.md](engines-identity.md) | A model's identity takes every setting, and saves fit the pool |
 | [engines-cache-groups.md](engines-cache-groups.md) | Sliding windows and recurrent layers, kept at checkpoints; running vLLM's newest release |
