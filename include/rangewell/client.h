@@ -3,10 +3,10 @@
 // A Client may be used from many threads at once, but not across a fork(): a child connects anew. A fork or
 // an exit waits for the library's threads to pause, and the program's own exit handlers may still make calls.
 //
-// Every call ends by its timeout,
-// and once it has ended the library no longer touches the caller's buffers. The Async forms return at once
-// and call `done` exactly once, on a library thread: `done` must not block or destroy the Client, and the
-// buffers must stay valid until it runs. Destroying a Client ends the calls in flight as kUnavailable.
+// Every call ends by its timeout, and once it has ended the library no longer touches the caller's buffers.
+// The Async forms return at once and call `done` exactly once, on a library thread: `done` must not block or
+// destroy the Client, and the buffers must stay valid until it runs. Destroying a Client ends the calls in
+// flight as kUnavailable.
 //
 // A call has at most 65,536 keys, 4,194,304 ranges and as many buffers. Even ReadAsync sorts its ranges on
 // the caller's thread, which for millions takes a while, though never past the timeout.

@@ -12,8 +12,8 @@ namespace rangewell {
 
 // A read-only part of the node's memory. It stays at its address, with the same physical pages, for as long
 // as a pointer to it exists, so it can be registered with a device once and used by many views. Only the
-// bytes under an open view mean anything. A forked child does not inherit it, and faults if it
-// touches those addresses.
+// bytes under an open view mean anything. A forked child does not inherit it, and faults if it touches those
+// addresses.
 class Mapping {
  public:
   virtual ~Mapping() = default;
