@@ -56,5 +56,7 @@ inline constexpr Duration kTakeoverWait = 2s;
 // A node and a meta server exchange a pulse this often, and give up on a stream that stays silent.
 inline constexpr Duration kPulseInterval = 1s;
 inline constexpr Duration kSilenceLimit = 3s;
+// A node dials a lost meta server again within this time.
+inline constexpr Duration kLongestRedialPause = 2s;
 
 }  // namespace rangewell

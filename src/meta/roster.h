@@ -51,7 +51,7 @@ class Roster {
   explicit Roster(io::Loop& loop) : loop_(loop), started_(loop.Now()) {}
 
   // A healthy node may take this long to give up a dead stream to this server, and to open another.
-  static constexpr Duration kReconnectTime = kSilenceLimit + kPulseInterval;
+  static constexpr Duration kReconnectTime = kSilenceLimit + kLongestRedialPause + kPulseInterval;
 
   // Whether healthy nodes may still be waiting on a dead stream to an earlier run of this server.
   bool young() const;

@@ -10,9 +10,8 @@ namespace rangewell::node {
 namespace {
 
 constexpr Duration kRedialAfter = 200ms;
-// For a server that the others no longer name. They say so at once if it joins again.
+// A server that the others no longer name is dialed more rarely. They say so at once if it joins again.
 constexpr Duration kUnnamedAfter = 2 * kPulseInterval;
-constexpr Duration kRedialUnnamedAfter = 2s;
 // Nodes learn of a new secret together, and a put fails if it loses touch with all its holders at once.
 constexpr Duration kScatterRenewalsOver = 500ms;
 constexpr Duration kForgetMetaAfter = 60s;
@@ -86,7 +85,7 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
     return;
   }
   link.resting = others_answer && loop_.Now() - link.last_named > kUnnamedAfter;
-  link.redial->Set(loop_.Now() + (link.resting ? kRedialUnnamedAfter : kRedialAfter),
+  link.redial->Set(loop_.Now() + (link.resting ? kLongestRedialPause : kRedialAfter),
                    [this, &link] { Dial(link); });
 }
 

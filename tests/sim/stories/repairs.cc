@@ -89,6 +89,21 @@ TEST_P(Story, AReplicaThatIsEvictedWhileItsOwnerIsAwayIsNotMadeAgain) {
   EXPECT_EQ(sim->truth().repairs(), 0);
 }
 
+// A healthy node whose dial is lost gives it up after 3 s, and may rest for 2 s more. The pause stands for
+// that.
+TEST_P(Story, ANodeThatIsSlowToFindARestartedMetaServerHasNotFailed) {
+  Begin({.metas = 2, .node_memory = kSmall.node_memory});
+  ExpectNoChangeFrom(*sim, [&] {
+    sim->Kill(sim->metas()[0]);
+    sim->RunFor(5s);
+    sim->Start(sim->metas()[0]);
+    sim->Kill(sim->metas()[1]);
+    sim->Pause(sim->nodes()[0]);
+    sim->RunFor(5s);
+    sim->Resume(sim->nodes()[0]);
+  });
+}
+
 TEST_P(Story, ANodeThatDiesWithEveryMetaServerIsMadeGoodAndNoMore) {
   Begin(kSmall);
   Fill(*sim);
