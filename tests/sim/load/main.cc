@@ -7,6 +7,31 @@
 #include "load/player.h"
 #include "scenarios/traffic.h"
 
+namespace rangewell::bench {
+namespace {
+
+// Makes each of the bulk traffic's reads fetch a chain of objects in one call, as a long prompt does.
+void AddChains(const Traffic& bulk, uint32_t length, Random& random, Workload& workload) {
+  const uint8_t label = workload.AddLabel(bulk.name);
+  const auto first_key = static_cast<uint32_t>(workload.keys.size());
+  const auto chains = static_cast<uint32_t>(bulk.read_bytes / bulk.largest);
+  const Range whole{0, bulk.largest / length};
+  for (uint32_t i = 0; i < chains * length; ++i) {
+    const uint32_t key = workload.AddKey(fmt::format("chain-{}", i));
+    workload.Put(kSetUp, i / length % workload.clients, key, whole.length).label = label;
+  }
+  for (const double t : Arrivals(random, bulk.reads_per_s, 0, workload.end)) {
+    const uint32_t first = first_key + AnyOf(random, chains) * length;
+    Op& call = workload.Read(t, AnyOf(random, workload.clients), first, {&whole, 1});
+    call.deadline = bulk.read_deadline;
+    call.label = label;
+    for (uint32_t i = 1; i < length; ++i) workload.AlsoRead(first + i, {&whole, 1});
+  }
+}
+
+}  // namespace
+}  // namespace rangewell::bench
+
 int main(int argc, char** argv) {
   using namespace rangewell;  // NOLINT(google-build-using-namespace)
   bench::Workload workload{.pool = {.nodes = 120, .node_bytes = 200'000'000, .link_mbit = 100}, .warm_up = 5};
@@ -17,6 +42,7 @@ int main(int argc, char** argv) {
   double reads_per_put = 20;
   double seconds = 20;
   uint64_t scale = 1;
+  uint32_t chain = 1;
   CLI::App app("Kestrel's 1:1000 load on a simulated pool. Prints one line of JSON.");
   app.option_defaults()->always_capture_default();
   app.add_option("--hosts", workload.pool.nodes)->check(CLI::Range(2, 10'000));
@@ -24,6 +50,8 @@ int main(int argc, char** argv) {
   app.add_option("--node-bytes", workload.pool.node_bytes);
   app.add_option("--link-mbit", workload.pool.link_mbit);
   app.add_option("--scale", scale, "Multiplies the sizes of the ordinary objects");
+  app.add_option("--smallest", traffic.smallest, "Of the ordinary objects");
+  app.add_option("--largest", traffic.largest);
   app.add_option("--reads-per-host", reads_per_host, "Each second");
   app.add_option("--reads-per-put", reads_per_put);
   app.add_flag("--vary-prefix", traffic.vary_prefix, "From 1% to 100%, instead of 30%");
@@ -31,6 +59,7 @@ int main(int argc, char** argv) {
   app.add_option("--bulk-bytes", bulk.largest, "Of further objects, which are read whole");
   app.add_option("--bulk-reads", bulk.reads_per_s, "Each second, in the whole pool");
   app.add_option("--bulk-puts", bulk.puts_per_s, "Each second, in the whole pool");
+  app.add_option("--chain", chain, "Cuts each bulk read into so many objects")->check(CLI::PositiveNumber);
   app.add_option("--bulk-deadline", bulk.read_deadline);
   app.add_option("--round-trip-ms", conditions.round_trip_ms);
   app.add_option("--zones", conditions.zones);
@@ -61,6 +90,11 @@ int main(int argc, char** argv) {
     traffic.read_bytes -= bulk.read_bytes;
   }
   bench::AddTraffic(traffic, random, workload);
+  if (chain > 1) {
+    bench::AddChains(bulk, chain, random, workload);
+    bulk.reads_per_s = 0;
+    bulk.read_bytes = bulk.puts_per_s > 0 ? bulk.largest : 0;
+  }
   if (bulk.read_bytes > 0) bench::AddTraffic(bulk, random, workload);
   workload.Sort();
 

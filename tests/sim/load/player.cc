@@ -83,6 +83,7 @@ void Player::WatchSickNode() {
 }
 
 void Player::Issue(const bench::Op& op) {
+  if (!op.starts_call()) return;
   client::Engine& client = *pool_.clients()[op.client].client;
   const std::string& key = workload_.keys[op.key];
   const Buffer buffer = std::span(zeros_).first(op.bytes);
@@ -95,7 +96,7 @@ void Player::Issue(const bench::Op& op) {
     if (op.t < workload_.warm_up || fair_miss || on_sick_host) return;
     failures_ += status.ok() ? 0 : 1;
     const bool read = op.kind == bench::Kind::kRead;
-    useful_bytes_ += read && status.ok() ? op.bytes : 0;
+    useful_bytes_ += read && status.ok() ? op.bytes * op.objects : 0;
     const double wait = status.ok() ? Seconds(pool_.now() - began) : op.deadline;
     const std::string sort =
         std::string(workload_.LabelOf(op) == "bulk" ? "bulk_" : "") + (read ? "read" : "put");
@@ -109,9 +110,14 @@ void Player::Issue(const bench::Op& op) {
     return client.PutAsync(key, {buffer}, {.timeout = timeout},
                            [ended](const Result<bool>& stored) { ended(stored.status()); });
   }
-  const std::span<const Range> ranges = workload_.RangesOf(op);
-  client.ReadAsync({{.key = key, .ranges = {ranges.begin(), ranges.end()}, .into = {buffer}}},
-                   {.timeout = timeout}, ended);
+  std::vector<ObjectRead> objects;
+  for (const bench::Op& part : std::span(&op, op.objects)) {
+    const std::span<const Range> ranges = workload_.RangesOf(part);
+    objects.push_back({.key = workload_.keys[part.key],
+                       .ranges = {ranges.begin(), ranges.end()},
+                       .into = {std::span(zeros_).first(part.bytes)}});
+  }
+  client.ReadAsync(objects, {.timeout = timeout}, ended);
 }
 
 Player::Counts Player::Count() {
