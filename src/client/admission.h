@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "base/time.h"
+#include "base/without.h"
 
 namespace rangewell::client {
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/time.h"
+#include "base/without.h"
 
 namespace rangewell::transfer {
 

@@ -9,6 +9,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "base/without.h"
 
 namespace rangewell::transfer {
 

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/time.h"
+#include "base/without.h"
 #include "transfer/chunk_queue.h"
 
 namespace rangewell::transfer {

@@ -8,6 +8,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "base/without.h"
 
 namespace rangewell::transfer {
 
