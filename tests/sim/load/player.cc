@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.h"
 #include "base/ids.h"
@@ -44,7 +45,7 @@ Player::Player(const bench::Workload& workload, Conditions conditions)
     : workload_(workload),
       conditions_(std::move(conditions)),
       pool_(conditions_.seed, ShapeOf(workload, conditions_)),
-      zeros_(std::ranges::max(workload.ops, {}, &bench::Op::bytes).bytes) {}
+      zeros_(std::ranges::max(workload.ops | std::views::transform([](const bench::Op& op) { return op.bytes * op.objects; }))) {}
 
 void Player::ShareOneArena() {
   const io::Descriptor memory(memfd_create("arena", MFD_CLOEXEC));
@@ -115,7 +116,7 @@ void Player::Issue(const bench::Op& op) {
     const std::span<const Range> ranges = workload_.RangesOf(part);
     objects.push_back({.key = workload_.keys[part.key],
                        .ranges = {ranges.begin(), ranges.end()},
-                       .into = {std::span(zeros_).first(part.bytes)}});
+                       .into = {std::span(zeros_).subspan(objects.size() * part.bytes, part.bytes)}});
   }
   client.ReadAsync(objects, {.timeout = timeout}, ended);
 }
