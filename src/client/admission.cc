@@ -63,7 +63,7 @@ std::optional<Admission::Ticket> Admission::Admit(uint64_t bytes, Duration timeo
   share_refused_ *= 1 - kWeightOfOneCall;
   Advance(now);
   // The prediction is believed only if the reads that have just finished bear it out.
-  if (!Without(63) && reads_ >= kAlwaysAdmitted && typical_wait_ > longest_wait / 2 && ExpectedWait(cost) > longest_wait) {
+  if (reads_ >= kAlwaysAdmitted && typical_wait_ > longest_wait / 2 && ExpectedWait(cost) > longest_wait) {
     share_refused_ += kWeightOfOneCall;
     refused_ = now;
     refused_timeout_ = timeout;

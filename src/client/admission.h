@@ -9,7 +9,6 @@
 #include <optional>
 
 #include "base/time.h"
-#include "base/without.h"
 
 namespace rangewell::client {
 

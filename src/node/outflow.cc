@@ -60,7 +60,7 @@ Outflow::Demand& Outflow::DemandFor(const Version& version, Time now) {
 Duration Outflow::DelayFor(double bytes, Time now) const {
   double delay = 0;
   for (const Flow& flow : flows_) {
-    if (!Without(64) && now - flow.last_sent.load(std::memory_order_relaxed) > kStalledAfter) continue;
+    if (now - flow.last_sent.load(std::memory_order_relaxed) > kStalledAfter) continue;
     const double left = std::max(0.0, flow.bytes * seconds_per_byte() - (share_ - flow.share_at_start));
     delay += std::min(left, bytes * seconds_per_byte());
   }
@@ -68,7 +68,7 @@ Duration Outflow::DelayFor(double bytes, Time now) const {
 }
 
 bool Outflow::Crowded(const wire::Read& read, const Demand& demand) const {
-  const double own = !Without(65) && ReaderOf(read) == demand.latest_reader ? demand.owed_to_latest : 0;
+  const double own = ReaderOf(read) == demand.latest_reader ? demand.owed_to_latest : 0;
   return !read.copy() && !read.insist() &&
          (demand.bytes_owed - own) * seconds_per_byte() > Seconds(kCrowdedFrom);
 }
@@ -96,7 +96,7 @@ bool Outflow::NoteReader(const wire::Read& read, Time now) {
 
 bool Outflow::SpareReceipt(double bytes, Time now) {
   const Time until = std::max(now, spared_until_) + kLinkPerSpared * FromSeconds(bytes * seconds_per_byte());
-  if (Without(67) || until - now > kLinkPerSpared * kBrief || spared_in_a_row_ == kMostSparedInARow) return false;
+  if (until - now > kLinkPerSpared * kBrief || spared_in_a_row_ == kMostSparedInARow) return false;
   spared_until_ = until;
   ++spared_in_a_row_;
   return true;
@@ -132,7 +132,7 @@ Outflow::Transfer::Transfer(Outflow& outflow, const wire::Read& read, uint64_t b
            demand.bytes * outflow_.seconds_per_byte() >= kHotShareOfLink * Seconds(kHeatFadesOver);
     demand.bytes += size;
     wants_receipt_ =
-        (Without(66) || bytes >= std::min(read.read_bytes(), kLeastChunkToTime)) && !outflow_.SpareReceipt(size, now);
+        bytes >= std::min(read.read_bytes(), kLeastChunkToTime) && !outflow_.SpareReceipt(size, now);
   }
   flow_ = outflow_.flows_.emplace(outflow_.flows_.end());
   flow_->bytes = size;

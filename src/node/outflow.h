@@ -9,7 +9,6 @@
 #include <optional>
 
 #include "base/ids.h"
-#include "base/without.h"
 #include "io/loop.h"
 #include "node/recent_reads.h"
 #include "wire/messages.pb.h"

@@ -55,7 +55,6 @@ void RelayFill::Fill(std::shared_ptr<Excerpt> excerpt) {
 }
 
 transfer::Priority RelayFill::CurrentPriority() const {
-  if (Without(68) || (Without(69) && !(relay_->terms().at_leisure && !relay_->awaited()))) return transfer::Priority::kHigh;
   return relay_->terms().at_leisure && !relay_->awaited() ? transfer::Priority::kLowest
                                                           : transfer::Priority::kBulk;
 }

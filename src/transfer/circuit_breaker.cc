@@ -16,12 +16,12 @@ constexpr double kDeliveriesPerEpisode = 8;
 }  // namespace
 
 Duration CircuitBreaker::Backoff() const {
-  const double factor = std::pow(kBackoffFactor, Without(49) ? 1 : std::max(0.0, episodes_ - 1));
+  const double factor = std::pow(kBackoffFactor, std::max(0.0, episodes_ - 1));
   return std::min(kLongestBackoff, FromSeconds(Seconds(kFirstBackoff) * factor));
 }
 
 bool CircuitBreaker::Distrusted(Time now) const {
-  return !Without(51) && state_ != State::kHealthy && now < trial_due_ + Backoff();
+  return state_ != State::kHealthy && now < trial_due_ + Backoff();
 }
 
 void CircuitBreaker::OnRequest(Time now) {
@@ -44,9 +44,9 @@ void CircuitBreaker::OnAnswer() {
 }
 
 void CircuitBreaker::OnDeliveredInTime(Time sent) {
-  if (!Without(52) && sent < episode_began_) return;
+  if (sent < episode_began_) return;
   state_ = State::kHealthy;
-  episodes_ = Without(50) ? 0 : std::max(0.0, episodes_ - 1 / kDeliveriesPerEpisode);
+  episodes_ = std::max(0.0, episodes_ - 1 / kDeliveriesPerEpisode);
 }
 
 }  // namespace rangewell::transfer

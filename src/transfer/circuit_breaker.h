@@ -3,7 +3,6 @@
 #pragma once
 
 #include "base/time.h"
-#include "base/without.h"
 
 namespace rangewell::transfer {
 

@@ -28,7 +28,7 @@ DelayWindow::DelayWindow(Duration target, uint64_t least)
 
 // The target grows with the distance, or a long path would need a great many small chunks.
 Duration DelayWindow::AllowedTrip(Duration round_trip) const {
-  return round_trip + FromSeconds((Without(54) ? 0 : kTargetPerDistance) * Seconds(round_trip)) + target_ +
+  return round_trip + FromSeconds(kTargetPerDistance * Seconds(round_trip)) + target_ +
          std::max(jitter_, slack_);
 }
 
@@ -54,13 +54,12 @@ void DelayWindow::Update(uint64_t bytes, Duration trip, Duration round_trip, boo
   // One slow trip alone is more likely a lost packet than a queue.
   const Duration previous = std::exchange(last_trip_, trip);
   if (previous > 0s) {
-    if (!Without(55)) LearnJitter(FromSeconds(share_of_window * Seconds(trip)), trip - round_trip, abs(trip - previous));
-    if (!Without(56)) trip = std::min(trip, previous);
+    LearnJitter(FromSeconds(share_of_window * Seconds(trip)), trip - round_trip, abs(trip - previous));
+    trip = std::min(trip, previous);
   }
   const double ratio = Seconds(AllowedTrip(round_trip)) / Seconds(trip + 1ns);
-  if (ratio >= 1 && !using_it && !Without(57)) return;
+  if (ratio >= 1 && !using_it) return;
   const double factor = ratio < 1 ? ratio : std::min(ratio * ratio, kMostGrowthPerTrip);
-  if (ratio < 1 && Without(58)) return;
   size_ = std::max(weight_ * least_, size_ * (1 + share_of_window * (factor - 1)));
 }
 

@@ -9,7 +9,6 @@
 #include <cstdint>
 
 #include "base/time.h"
-#include "base/without.h"
 
 namespace rangewell::transfer {
 

@@ -6,7 +6,6 @@
 #include <string_view>
 
 #include "base/time.h"
-#include "base/without.h"
 #include "transfer/chunk_queue.h"
 
 namespace rangewell::transfer {

@@ -68,7 +68,7 @@ Duration PeerTable::HopedDistance(const Peer& peer) const {
 }
 
 Duration PeerTable::ProvenDistance(const Peer& peer) const {
-  const bool believed = Without(53) || peer.round_trip.meetings() >= kMeetingsToTrust || furthest_ == 0s;
+  const bool believed = peer.round_trip.meetings() >= kMeetingsToTrust || furthest_ == 0s;
   return believed ? Distance(peer) : std::min(Distance(peer), furthest_);
 }
 

@@ -24,14 +24,14 @@ RateEstimator::RateEstimator(double first_guess)
 void RateEstimator::Add(uint64_t bytes, Time begin, Time end) {
   const double expected = static_cast<double>(bytes) / rate();
   // Such a sample is only a lower bound on the rate.
-  if (!Without(59) && end - begin < kShortestArrival && expected < Seconds(kShortestArrival)) return;
+  if (end - begin < kShortestArrival && expected < Seconds(kShortestArrival)) return;
   slow_in_a_row_ = Seconds(end - begin) > kFarSlower * expected ? slow_in_a_row_ + 1 : 0;
   begin = std::max(std::min(begin, end - kShortestArrival), counted_until_);
   counted_until_ = std::max(counted_until_, end);
   const double taken =
-      std::clamp(Seconds(end - begin), 0.0, Without(60) ? 1e9 : std::max(kMostSlowdown * expected, Seconds(kMemory) / 4));
+      std::clamp(Seconds(end - begin), 0.0, std::max(kMostSlowdown * expected, Seconds(kMemory) / 4));
   double kept = std::max(0.5, std::exp(-std::max(taken, expected) / Seconds(kMemory)));
-  if (!Without(61) && slow_in_a_row_ >= kSlowInARowToForget && taken > 0) kept /= 8;
+  if (slow_in_a_row_ >= kSlowInARowToForget && taken > 0) kept /= 8;
   bytes_ = bytes_ * kept + static_cast<double>(bytes);
   seconds_ = seconds_ * kept + taken;
 }

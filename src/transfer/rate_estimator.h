@@ -8,7 +8,6 @@
 #include <cstdint>
 
 #include "base/time.h"
-#include "base/without.h"
 
 namespace rangewell::transfer {
 

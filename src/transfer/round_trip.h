@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/time.h"
-#include "base/without.h"
 
 namespace rangewell::transfer {
 
@@ -19,7 +18,7 @@ class RoundTrip {
       last_meeting_ = now;
     }
     newer_ = std::min(newer_, sample);
-    if ((behind_own_bytes && !Without(62)) || ++samples_in_newer_ < kSamplesPerBatch || now - batch_began_ < kShortestBatch)
+    if (behind_own_bytes || ++samples_in_newer_ < kSamplesPerBatch || now - batch_began_ < kShortestBatch)
       return;
     older_ = std::exchange(newer_, Duration::max());
     samples_in_newer_ = 0;

@@ -41,19 +41,19 @@ constexpr Duration kRestartFlowAfter = 100ms;
 constexpr Duration kHandicapScale = 250us;
 
 Flow& FlowOf(Peer& peer, const JobSpec& spec, Priority priority) {
-  return spec.upload ? peer.out : priority == Priority::kBulk || Without(26) ? peer.bulk_in : peer.lowest_in;
+  return spec.upload ? peer.out : priority == Priority::kBulk ? peer.bulk_in : peer.lowest_in;
 }
 
 }  // namespace
 
 void Scheduler::SetSources(Job& job, std::span<const Source> sources, Time now) {
   job.unlink();
-  job.urgency = job.submitted + FromSeconds((Without(1) ? 0 : kYieldPerLength) * Seconds(LinkTime(job.spec.bytes)));
+  job.urgency = job.submitted + FromSeconds(kYieldPerLength * Seconds(LinkTime(job.spec.bytes)));
   job.sources.clear();
   for (const Source& source : sources) {
     // The least of such draws falls to each source in proportion to its weight (the Gumbel trick).
     const double uniform = (static_cast<double>(random_() >> 11) + 0.5) * 0x1p-53;
-    const double draw = sources.size() > 1 ? std::log(-std::log(uniform) / (Without(2) ? 1 : source.weight)) : 0;
+    const double draw = sources.size() > 1 ? std::log(-std::log(uniform) / source.weight) : 0;
     job.sources.push_back({peers_.Find(source.address), source.local, source.rank,
                            FromSeconds(draw * Seconds(kHandicapScale))});
   }
@@ -77,9 +77,9 @@ const RateEstimator& Scheduler::RateFor(const Job& job, const Candidate& source)
 
 Priority Scheduler::PriorityAt(const Job& job, const Candidate& source, Time now) {
   const Duration time_left = job.spec.deadline - now;
-  const bool yields = !Without(3) && job.spec.bulk_if_long && !source.local && LinkTime(job.spec.bytes) > kLongFrom &&
-                      (Without(4) || (kTimeToSpare * LinkTime(job.queue.bytes()) < time_left &&
-                      time_left > now - job.submitted));
+  const bool yields = job.spec.bulk_if_long && !source.local && LinkTime(job.spec.bytes) > kLongFrom &&
+                      kTimeToSpare * LinkTime(job.queue.bytes()) < time_left &&
+                      time_left > now - job.submitted;
   return yields ? Priority::kBulk : job.spec.priority;
 }
 
@@ -87,14 +87,14 @@ Priority Scheduler::PriorityAt(const Job& job, const Candidate& source, Time now
 // that stopped it, or else waits for one of its own chunks to end.
 void Scheduler::Dispatch(Job& job, Time now) {
   job.unlink();
-  while (!job.queue.empty() && job.in_flight.size() < (Without(5) ? 256 : kMostChunksPerJob)) {
+  while (!job.queue.empty() && job.in_flight.size() < kMostChunksPerJob) {
     Candidate* source = BestSource(job, nullptr, now);
     if (source == nullptr) return;
     if (Credit* obstacle = Obstacle(job, *source, now)) {
-      source = Without(6) ? nullptr : EqualWithCredit(job, *source, now);
+      source = EqualWithCredit(job, *source, now);
       if (source == nullptr) return void(obstacle->queue.insert(job));
     }
-    if (!Without(7) && Hopeless(job, *source, now)) {
+    if (Hopeless(job, *source, now)) {
       job.sources.clear();
       return orders_.push_back({&job, std::nullopt});
     }
@@ -110,7 +110,7 @@ void Scheduler::Serve(Credit& credit, bool unbounded, Time now) {
 // What a chunk from this source would wait for, apart from the job's own bytes.
 Duration Scheduler::FixedCost(const Candidate& source, Time now) const {
   const Peer& peer = *source.peer;
-  return (Without(8) ? 0s : Without(9) ? peers_.Distance(peer) : peers_.HopedDistance(peer)) + std::max(Without(10) ? 0s : peer.Backlog(now), Without(11) ? 0s : peer.breaker.Penalty(now));
+  return peers_.HopedDistance(peer) + std::max(peer.Backlog(now), peer.breaker.Penalty(now));
 }
 
 Candidate* Scheduler::BestSource(Job& job, const Peer* except, Time now) {
@@ -125,9 +125,9 @@ Candidate* Scheduler::BestSource(Job& job, const Peer* except, Time now) {
     const bool unhealthy = peer.breaker.Open(now);
     // Which source sends more hardly matters when this host's link is the limit. So bytes in flight only
     // share a job among equals, and never send it to a far source.
-    const Duration for_its_share = (Without(12) ? 0s : kChunkTime) * static_cast<int64_t>(peer.bytes_in_flight) / all_in_flight;
+    const Duration for_its_share = kChunkTime * static_cast<int64_t>(peer.bytes_in_flight) / all_in_flight;
     const std::tuple cost(unhealthy, unhealthy && !peer.probation.HasRoom(),
-                          unhealthy ? int{!Without(13) && &peer == job.last_abandoned} : source.rank,
+                          unhealthy ? int{&peer == job.last_abandoned} : source.rank,
                           FixedCost(source, now) + for_its_share + source.handicap);
     if (best == nullptr || cost < least) std::tie(best, least) = std::tuple(&source, cost);
   }
@@ -149,15 +149,15 @@ Credit* Scheduler::CreditFor(const Job& job, const Candidate& source, Time now) 
   Peer& peer = *source.peer;
   const Priority priority = PriorityAt(job, source, now);
   if (priority == Priority::kHigh) {
-    if (!Without(14) && peer.breaker.state() == CircuitBreaker::State::kDown) return nullptr;
+    if (peer.breaker.state() == CircuitBreaker::State::kDown) return nullptr;
     Path& path = PathTo(source);
-    const Duration target = Without(15) ? 12ms : kLinkTarget + FromSeconds(kTargetPerLateness * Seconds(path.usual_lateness));
+    const Duration target = kLinkTarget + FromSeconds(kTargetPerLateness * Seconds(path.usual_lateness));
     path.credit.most_bytes =
         std::max(path.capacity().BytesIn(std::min(target, kMostLinkTarget)), 2 * kLeastChunk);
     return &path.credit;
   }
   Flow& flow = FlowOf(peer, job.spec, priority);
-  if (!Without(16) && flow.credit.chunks == 0 && now - flow.last_active > kRestartFlowAfter)
+  if (flow.credit.chunks == 0 && now - flow.last_active > kRestartFlowAfter)
     flow.window.Restart((job.spec.upload ? departures_ : PathTo(source).yielding).rate(),
                         peers_.ProvenDistance(peer));
   flow.credit.most_bytes = RoomIn(flow.window);
@@ -165,11 +165,11 @@ Credit* Scheduler::CreditFor(const Job& job, const Candidate& source, Time now) 
 }
 
 // A chunk is sent while there is any room, so part of one may lie beyond it.
-uint64_t Scheduler::RoomIn(const DelayWindow& window) { return window.size() - (Without(17) ? 0 : window.size() / 8); }
+uint64_t Scheduler::RoomIn(const DelayWindow& window) { return window.size() - window.size() / 8; }
 
 Credit* Scheduler::Obstacle(const Job& job, const Candidate& source, Time now) {
   Peer& peer = *source.peer;
-  if (!Without(18) && peer.breaker.state() != CircuitBreaker::State::kHealthy && !peer.probation.Admits(job))
+  if (peer.breaker.state() != CircuitBreaker::State::kHealthy && !peer.probation.Admits(job))
     return &peer.probation;
   Credit* credit = CreditFor(job, source, now);
   return credit == nullptr || credit->Admits(job) ? nullptr : credit;
@@ -203,23 +203,23 @@ void Scheduler::Send(Job& job, const Candidate& source, Time now) {
     if (!source.local) last_urgent_chunk_ = now;
     // A long path is filled by larger chunks, and not by more connections.
     sent.chunk = job.queue.Take(
-        std::max(std::clamp(rate.BytesIn(kChunkTime), kLeastChunk, kMostChunk), Without(19) ? 0 : rate.BytesIn(distance / 2)));
+        std::max(std::clamp(rate.BytesIn(kChunkTime), kLeastChunk, kMostChunk), rate.BytesIn(distance / 2)));
     // Bytes on their way over a long path are in no queue, so they are charged less.
-    const double queued = Without(20) ? 1 : Seconds(kLinkTarget) / Seconds(distance + std::max(distance, kLinkTarget));
+    const double queued = Seconds(kLinkTarget) / Seconds(distance + std::max(distance, kLinkTarget));
     sent.charge = static_cast<uint64_t>(static_cast<double>(sent.chunk.bytes) * queued);
     const uint64_t ahead = PathTo(source).credit.bytes;
     sent.behind_own_bytes |= ahead > 0;
     sent.expected = now + distance + rate.TimeFor(ahead + sent.chunk.bytes);
   } else {
     Flow& flow = FlowOf(peer, job.spec, priority);
-    const bool brief = !Without(21) && rate.TimeFor(job.spec.bytes) <= kBrief;
+    const bool brief = rate.TimeFor(job.spec.bytes) <= kBrief;
     sent.chunk =
         job.queue.Take(brief ? job.spec.bytes
                              : std::max(kLeastLowChunk, flow.window.ChunkSize(peers_.ProvenDistance(peer))));
     sent.charge = sent.chunk.bytes;
     sent.flow = &flow;
     sent.window_in_use = !job.queue.empty() || 2 * (flow.credit.bytes + sent.charge) >= flow.window.size();
-    if (!Without(22) && flow.credit.chunks == 0)
+    if (flow.credit.chunks == 0)
       start = std::max(now, flow.last_active + flow.window.PauseBefore(sent.charge));
     sent.expected = start + flow.window.AllowedTrip(distance) + rate.TimeFor(sent.chunk.bytes);
     flow.last_active = now;
@@ -233,14 +233,14 @@ void Scheduler::Send(Job& job, const Candidate& source, Time now) {
   peer.breaker.OnRequest(now);
   // Only a node knows its own queue at this moment. It may say so if another source is as good and is still
   // unasked.
-  const bool may_decline = !Without(23) && priority == Priority::kHigh && !source.local && !source.declined &&
+  const bool may_decline = priority == Priority::kHigh && !source.local && !source.declined &&
                            std::ranges::any_of(job.sources, [&](const Candidate& other) {
                              return &other != &source && other.rank == source.rank && !other.declined &&
                                     !other.peer->breaker.Open(now) &&
-                                    (Without(24) || FixedCost(other, now) < FixedCost(source, now) + kMostDelay);
+                                    FixedCost(other, now) < FixedCost(source, now) + kMostDelay;
                            });
   orders_.push_back({&job, Grant{sent.id, peer.address, sent.chunk, start, sent.expected + Timeout(job, sent),
-                                 std::max(Without(25) ? 0 : outlook, sent.chunk.bytes), may_decline ? kMostDelay : 0s}});
+                                 std::max(outlook, sent.chunk.bytes), may_decline ? kMostDelay : 0s}});
 }
 
 }  // namespace rangewell::transfer

@@ -57,7 +57,7 @@ class Scheduler {
   // The way in to this process: the host's link, or its memory for a node on the same host.
   struct Path {
     // What has been seen of its rate by transfers that gave way is only a lower bound.
-    const RateEstimator& capacity() const { return !Without(27) && yielding.rate() > urgent.rate() ? yielding : urgent; }
+    const RateEstimator& capacity() const { return yielding.rate() > urgent.rate() ? yielding : urgent; }
 
     RateEstimator urgent;
     RateEstimator yielding = urgent;

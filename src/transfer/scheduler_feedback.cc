@@ -67,7 +67,7 @@ void Scheduler::OnReply(Job& job, uint64_t grant, const Reply& reply, Time now) 
     job.sources.erase(std::remove_if(job.sources.begin(), job.sources.end(), failed), job.sources.end());
   }
   if (reply.outcome == Reply::kDeclined) {
-    if (!Without(28)) peer.NoteBacklog(kMostDelay, now);
+    peer.NoteBacklog(kMostDelay, now);
     for (Candidate& source : job.sources) source.declined |= source.peer.get() == &peer;
   }
   if (reply.outcome != Reply::kDelivered) job.queue.PutBack(chunk.chunk, reply.good_to);
@@ -93,7 +93,7 @@ void Scheduler::Learn(Job& job, const InFlight& chunk, const Reply& reply, Time 
   Peer& peer = *chunk.source.peer;
   peer.breaker.OnAnswer();
   // If the link has become much slower, no chunk that was sized for the old rate is ever delivered.
-  if (!Without(29) && reply.outcome == Reply::kAborted && reply.good_to > 0 && chunk.flow == nullptr && !reply.filling)
+  if (reply.outcome == Reply::kAborted && reply.good_to > 0 && chunk.flow == nullptr && !reply.filling)
     PathTo(chunk.source).urgent.Add(reply.bytes, reply.first_byte, reply.last_byte);
   if (reply.outcome == Reply::kAborted || reply.outcome == Reply::kUnreachable) return;
   if (!chunk.source.local) {
@@ -108,8 +108,8 @@ void Scheduler::Learn(Job& job, const InFlight& chunk, const Reply& reply, Time 
   const Duration trip = reply.last_byte - reply.sent;
   const Duration lateness = std::max<Duration>(0s, trip - (chunk.expected - chunk.granted));
   // A low priority keeps so little in flight that even a sick peer delivers it in time.
-  if (lateness < Timeout(job, chunk) && (Without(30) || chunk.flow == nullptr || job.complete()))
-    peer.breaker.OnDeliveredInTime(Without(30) || chunk.flow == nullptr ? chunk.granted : job.submitted);
+  if (lateness < Timeout(job, chunk) && (chunk.flow == nullptr || job.complete()))
+    peer.breaker.OnDeliveredInTime(chunk.flow == nullptr ? chunk.granted : job.submitted);
   Path& path = PathTo(chunk.source);
   if (chunk.flow == nullptr) {
     path.urgent.Add(reply.bytes, reply.first_byte, reply.last_byte);
@@ -122,21 +122,21 @@ void Scheduler::Learn(Job& job, const InFlight& chunk, const Reply& reply, Time 
   RateEstimator& rate = job.spec.upload ? departures_ : path.yielding;
   rate.Add(reply.bytes, reply.last_byte - std::max<Duration>(0s, on_path - distance), reply.last_byte);
   // A chunk may be larger than its window wanted, since it ends on a part. Its own length is then no queue.
-  const uint64_t oversize = Without(31) ? 0 :
+  const uint64_t oversize =
       chunk.chunk.bytes - std::min(chunk.chunk.bytes, chunk.flow->window.ChunkSize(distance));
   const Duration own_length =
       std::min({path.capacity().TimeFor(oversize), rate.TimeFor(oversize), on_path * 3 / 4});
-  const bool nobody_reads = !Without(32) && reply.node_is_idle && !job.spec.copy && now - last_urgent_chunk_ > kIdleAfter;
+  const bool nobody_reads = reply.node_is_idle && !job.spec.copy && now - last_urgent_chunk_ > kIdleAfter;
   // A long read that has lost a source to sickness may take that source's share from the other.
   const bool lost_one = std::ranges::any_of(job.sources, [&](const Candidate& other) {
     return other.peer.get() != &peer && other.rank == chunk.source.rank && other.peer->breaker.Open(now);
   });
-  chunk.flow->window.SetWeight(!Without(33) && lost_one ? 2 : 1);
+  chunk.flow->window.SetWeight(lost_one ? 2 : 1);
   chunk.flow->window.SetSlack(nobody_reads ? kSlackWhenIdle : 0s);
   chunk.flow->window.Update(chunk.chunk.bytes, on_path - own_length, distance, chunk.window_in_use);
   chunk.flow->credit.most_bytes = RoomIn(chunk.flow->window);
   chunk.flow->last_active = now;
-  if (job.spec.upload || Without(34)) return;
+  if (job.spec.upload) return;
   // The window keeps the queue at a slow peer short, so its slowness shows in how little the window holds.
   const double slowdown =
       Seconds(on_path) / Seconds(path.capacity().TimeFor(chunk.flow->window.size()) + 1ns);
@@ -146,7 +146,7 @@ void Scheduler::Learn(Job& job, const InFlight& chunk, const Reply& reply, Time 
 
 void Scheduler::NoteLateness(Path& path, Duration lateness) {
   // One chunk that sat out a cut must not make all the next ones wait long.
-  if (!Without(35)) lateness =
+  lateness =
       std::min(lateness,
                2 * std::max(kLeastTimeout, FromSeconds(kTimeoutsPerLateness * Seconds(path.usual_lateness))));
   path.usual_lateness += (lateness - path.usual_lateness) / kLatenessOverChunks;
@@ -157,12 +157,12 @@ void Scheduler::NoteLateness(Path& path, Duration lateness) {
 Duration Scheduler::Timeout(const Job& job, const InFlight& chunk) {
   const Candidate& source = chunk.source;
   const Duration usual = FromSeconds(kTimeoutsPerLateness * Seconds(PathTo(source).usual_lateness));
-  const Duration timeout = std::clamp(Without(36) ? 0s : usual, kLeastTimeout, kMostTimeout);
+  const Duration timeout = std::clamp(usual, kLeastTimeout, kMostTimeout);
   const bool has_equal = std::ranges::any_of(job.sources, [&](const Candidate& other) {
     return other.peer != source.peer && other.rank <= source.rank;
   });
-  const Duration least = (has_equal || Without(37)) && (chunk.flow == nullptr || Without(38)) ? 0s : kLongerTimeouts * kLeastTimeout;
-  return std::max({timeout, least, Without(39) ? 0s : job.spec.least_timeout}) + (Without(40) ? 0 : 3) * peers_.Distance(*source.peer);
+  const Duration least = has_equal && chunk.flow == nullptr ? 0s : kLongerTimeouts * kLeastTimeout;
+  return std::max({timeout, least, job.spec.least_timeout}) + 3 * peers_.Distance(*source.peer);
 }
 
 // Another node would have to be sent everything again. So an upload is judged as a whole: it is overdue once
@@ -177,7 +177,7 @@ Ruling Scheduler::RuleOnUpload(Job& job, const InFlight& chunk, const Progress& 
   const double left = static_cast<double>(job.spec.bytes) - done;
   const bool slow = taken > afresh && Seconds(taken) * left > kUploadRestOverAfresh * Seconds(afresh) * done;
   const bool silent = now - progress.last_byte - progress.excused > afresh;
-  if (Without(41) || ((!slow || Without(42)) && !silent)) return {.check_at = now + timeout / 2};
+  if (!slow && !silent) return {.check_at = now + timeout / 2};
   chunk.source.peer->breaker.OnLate(job.submitted, taken, silent, now);
   return {.abort = true};
 }
@@ -193,16 +193,16 @@ Ruling Scheduler::OnTick(Job& job, uint64_t grant, const Progress& progress, Tim
 
   const Duration silence = now - progress.last_byte;
   const Duration time_left = job.spec.deadline - now;
-  const bool nearly_there = !Without(43) &&
+  const bool nearly_there =
       progress.bytes > 0 && silence < timeout / 2 &&
       Seconds(now - chunk.granted) *
               static_cast<double>(chunk.chunk.bytes - std::min(chunk.chunk.bytes, progress.bytes)) <
           Seconds(timeout) * static_cast<double>(progress.bytes);
   Ruling ruling{.check_at = now + std::max(timeout, late) / 2};
-  if (!Without(44) && progress.filling && time_left > now - job.submitted) {
+  if (progress.filling && time_left > now - job.submitted) {
     ruling.abort = silence > timeout + std::min(kAskFillingRelayAfter, time_left / 4);
   } else if (!nearly_there) {
-    if (!Without(45) && chunk.flow == nullptr) NoteLateness(PathTo(chunk.source), late);
+    if (chunk.flow == nullptr) NoteLateness(PathTo(chunk.source), late);
     peer.breaker.OnLate(chunk.granted, late, /*silent=*/!progress.answered, now);
     // A source that has been late itself is worth a try once this one has been twice as late, so a job whose
     // sources are all slow changes between them ever more rarely. But it leaves time for one more change.
@@ -210,17 +210,17 @@ Ruling Scheduler::OnTick(Job& job, uint64_t grant, const Progress& progress, Tim
     const Duration penalty = other != nullptr ? other->peer->breaker.Penalty(now) : 0s;
     ruling.stalled = other == nullptr || penalty > 0s;
     const bool has_room = other != nullptr && (penalty == 0s || other->peer->probation.HasRoom());
-    if (has_room && (Without(46) || late >= std::min(2 * penalty, time_left))) {
+    if (has_room && late >= std::min(2 * penalty, time_left)) {
       ruling.abort = true;
       job.last_abandoned = &peer;
-    } else if (!Without(47) && silence >= kReconnectAfter * (1 << std::min(job.reconnections, kMostReconnectDoublings))) {
+    } else if (silence >= kReconnectAfter * (1 << std::min(job.reconnections, kMostReconnectDoublings))) {
       ruling.abort = true;
       ++job.reconnections;
     }
     ruling.check_at = std::min(ruling.check_at, now + std::max(timeout, time_left) / 2);
   }
   // A chunk that is this late is not using the link, so others may.
-  if (Credit* credit = !Without(48) && chunk.flow == nullptr && !nearly_there && !ruling.abort ? GiveBack(chunk) : nullptr)
+  if (Credit* credit = chunk.flow == nullptr && !nearly_there && !ruling.abort ? GiveBack(chunk) : nullptr)
     Serve(*credit, /*unbounded=*/false, now);
   return ruling;
 }
