@@ -36,6 +36,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [small-puts.md](small-puts.md) | Why small puts waited for each other, and `put_many` |
 | [eviction.md](eviction.md) | LRU, SIEVE and S3-FIFO, before there was shedding |
 | [what-to-keep.md](what-to-keep.md) | Back to LRU, with chains kept whole and use counted at every copy |
+| [replica-sets.md](replica-sets.md) | Telling a failure from an eviction, after every meta server has forgotten |
+| [many-objects.md](many-objects.md) | A streamed inventory, a budget for records, and five million keys |
 | [shedding.md](shedding.md) | Spare replicas go first: the hits that it buys, and what a dead node then takes |
 
 | Proof | |
