@@ -11,7 +11,7 @@ namespace {
 // once it has connected again.
 constexpr double kRejoin = 4;
 constexpr double kLongSilence = 10 - 1 - kRejoin;
-// A node whose stream has closed gets 1.5 s before its replicas are rebuilt, and may need half of that to
+// A node whose stream has closed gets 6 s before its replicas are rebuilt, and may need over 5 of them to
 // dial again.
 constexpr double kSilenceBeforeRepair = 0.75;
 constexpr double kReporting = 2;  // A pulse to the owner, and as long again to its standby.

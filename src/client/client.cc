@@ -1,6 +1,8 @@
 // The public Client: an Engine, the threads that run it, and blocking forms of its calls.
 #include "rangewell/client.h"
 
+#include <unistd.h>
+
 #include <charconv>
 #include <condition_variable>
 #include <future>
@@ -91,6 +93,10 @@ struct Client::Impl {
   static Result<std::shared_ptr<Impl>> Start(std::vector<std::string> metas, const ClientOptions& options);
   Status Reach(Duration timeout);
 
+  // In a forked child, or during the exit, its threads will never end. It is then never destroyed.
+  bool abandoned() const { return process != getpid() || io::FrozenForExit(); }
+
+  const pid_t process = getpid();
   access::KeyWatcher keys;
   io::LoopThreads threads;
   client::Engine engine;
@@ -99,7 +105,7 @@ struct Client::Impl {
 Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(std::vector<std::string> metas,
                                                           const ClientOptions& options) {
   const auto destroy = [](Impl* impl) {
-    if (io::FrozenForExit()) return;
+    if (impl->abandoned()) return;
     impl->threads.Stop();  // Unguarded, since they may be waiting for a fork.
     const io::ForkGuard guard;
     delete impl;
@@ -132,7 +138,7 @@ Client::Client(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 // An open view keeps the rest, since closing its connection would let the node reuse its pages.
 Client::~Client() {
-  if (io::FrozenForExit()) return;  // Its threads will never end.
+  if (impl_->abandoned()) return;
   impl_->threads.Stop();
   const io::ForkGuard guard;
   impl_->engine.EndCalls();
@@ -222,16 +228,16 @@ Result<View> Client::OpenView(std::string_view key, const std::vector<Range>& ra
 
 void Client::OpenViewAsync(std::string_view key, const std::vector<Range>& ranges, ViewOptions options,
                            Done<Result<View>> done) {
-  struct Pin {
-    std::shared_ptr<Impl> client;
-    std::shared_ptr<void> in_client;  // Goes first.
+  auto pin_client_too = [impl = impl_, done = std::move(done)](Result<View> view) {
+    if (view.ok()) {
+      // The client's own pin is released first, and the client when the deleter goes.
+      view->pin = {new std::shared_ptr<void>(std::move(view->pin)), [impl](std::shared_ptr<void>* pin) {
+                     if (impl->process == getpid()) delete pin;
+                   }};
+    }
+    done(std::move(view));
   };
-  impl_->engine.OpenViewAsync(key, ranges, options,
-                              [impl = impl_, done = std::move(done)](Result<View> view) {
-                                if (view.ok())
-                                  view->pin = std::make_shared<Pin>(Pin{impl, std::move(view->pin)});
-                                done(std::move(view));
-                              });
+  impl_->engine.OpenViewAsync(key, ranges, options, std::move(pin_client_too));
 }
 
 Result<ObjectInfo> Client::Stat(std::string_view key, StatOptions options) {

@@ -32,6 +32,7 @@ asio::awaitable<void> SpaceKeeper::Watch() {
   const Request status = StatusRequest();
   const Request metrics = MetricsRequest();
   Deadline quota_due = Clock::now();
+  Deadline had_room = Clock::now();
   for (size_t next = 0;; co_await Sleep(kWatchInterval)) {
     Member& member = members_[next % members_.size()];
     const Exchange size = co_await member.Call(status, Clock::now() + kWatchTimeout);
@@ -40,6 +41,8 @@ asio::awaitable<void> SpaceKeeper::Watch() {
       continue;
     }
     used_ = size.reply->bytes_in_use;
+    if (space().share_used() < Space::kCompactFrom) had_room = Clock::now();
+    compacting_for_ = Clock::now() - had_room;
     if (Clock::now() < quota_due) continue;
     const Exchange quota = co_await member.Call(metrics, Clock::now() + kWatchTimeout);
     if (quota.reply) {

@@ -18,7 +18,7 @@ class SpaceKeeper {
               Duration compaction_period);
 
   // May be called on any thread.
-  Space space() const { return {quota_, used_}; }
+  Space space() const { return {quota_, used_, compacting_for_}; }
 
  private:
   boost::asio::awaitable<void> Watch();
@@ -31,6 +31,7 @@ class SpaceKeeper {
       members_;  // For the calls that are slow, or need no quorum, and would mislead `cluster_`.
   std::atomic<uint64_t> quota_ = Space().quota;
   std::atomic<uint64_t> used_ = 0;
+  std::atomic<Duration> compacting_for_{};
 };
 
 }  // namespace rangewell::ledger::etcd

@@ -65,6 +65,7 @@ struct Space {
 
   uint64_t quota = UINT64_MAX;  // Until it is known.
   uint64_t used = 0;
+  Duration compacting_for{};  // Since it was last below kCompactFrom.
 
   double share_used() const { return static_cast<double>(used) / static_cast<double>(quota); }
 };

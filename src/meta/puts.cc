@@ -139,6 +139,7 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, const Re
   record.set_digest(manifest->Digest());
   for (NodeId node : holders) record.add_replica_set(services_.roster[node].incarnation());
   record.set_may_shed(!commit.exact_replicas());
+  record.set_sequence(catalog_.budget().NextSequence());
   Entry& entry = catalog_.Add(commit.key(), record);
   entry.phase = Entry::kCommitting;
   catalog_.KeepManifest(entry, std::move(manifest));

@@ -15,7 +15,9 @@ static_assert(ledger::Space::kCompactFrom < kRefuseLargestFrom &&
               kRefuseAllFrom < ledger::Space::kNearlyFull);
 // Records that were written at different times leave half-empty pages between them, which no compaction
 // frees. Without a lower budget for that case, a ledger could refuse every put for good.
-constexpr double kForRecordsWhileRefusing = 0.2;
+constexpr double kForRecordsWhenStuck = 0.2;
+// A burst of history, which any tenant can make, must not pass for that.
+constexpr Duration kStuckAfter = 20s;
 
 }  // namespace
 
@@ -58,7 +60,8 @@ bool RecordBudget::Admits(std::string_view key) const {
 
 double RecordBudget::Budget() const {
   const ledger::Space space = ledger_.space();
-  const double share = space.share_used() < kRefuseLargestFrom ? kForRecords : kForRecordsWhileRefusing;
+  const bool stuck = space.share_used() >= kRefuseLargestFrom && space.compacting_for > kStuckAfter;
+  const double share = stuck ? kForRecordsWhenStuck : kForRecords;
   return share * static_cast<double>(space.quota) / static_cast<double>(shard_count_);
 }
 

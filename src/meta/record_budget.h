@@ -33,6 +33,10 @@ class RecordBudget {
   RecordBudget(const ledger::Ledger& ledger, size_t shard_count)
       : ledger_(ledger), shard_count_(shard_count) {}
 
+  // Uses are forgotten at a takeover, so each record has a number by which the next owner can order them.
+  uint64_t NextSequence() { return ++last_sequence_; }
+  void NoteSequence(uint64_t sequence) { last_sequence_ = std::max(last_sequence_, sequence); }
+
   void Add(Entry& entry);
   void Remove(Entry& entry);
   static void NoteUse(Entry& entry);
@@ -52,6 +56,7 @@ class RecordBudget {
 
   const ledger::Ledger& ledger_;
   const size_t shard_count_;
+  uint64_t last_sequence_ = 0;
   uint64_t bytes_ = 0;
   Tenants tenants_;
   std::set<std::pair<uint64_t, std::string_view>> by_size_;

@@ -11,6 +11,10 @@ constexpr size_t kMaxNodes = 65536;
 
 bool Roster::young() const { return loop_.Now() < started_ + kReconnectTime; }
 
+Time Roster::connected_since() const {
+  return loop_.Now() < last_pulse_ + 2 * kPulseInterval ? connected_since_ : kNever;
+}
+
 Duration Roster::LongestSilence() const {
   const Time now = loop_.Now();
   Time earliest = now;
@@ -48,7 +52,6 @@ const std::vector<NodeInfo*>& Roster::OnHost(const std::string& host) const {
 }
 
 void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string& host) {
-  if (by_host_.empty()) connected_since_ = loop_.Now();
   node.channel = &channel;
   ++node.stream;
   node.host = host;
@@ -56,6 +59,8 @@ void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string
 }
 
 void Roster::Pulsed(NodeInfo& node, wire::NodePulse pulse) {
+  connected_since_ = std::min(connected_since(), loop_.Now());
+  last_pulse_ = loop_.Now();
   if (pulse.incarnation() != node.incarnation()) {
     by_incarnation_.erase(node.incarnation());
     by_incarnation_[pulse.incarnation()] = node.id;

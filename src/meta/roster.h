@@ -59,8 +59,8 @@ class Roster {
   // When the first node was heard from, or kNever. Until then the nodes may not know of this server.
   Time found_at() const { return found_at_; }
 
-  // Since when some node or other has always been up, or kNever if none is.
-  Time connected_since() const { return by_host_.empty() ? kNever : connected_since_; }
+  // Since when pulses, from whichever nodes, have kept coming, or kNever if they have stopped.
+  Time connected_since() const;
 
   // Of all the nodes that are up.
   Duration LongestSilence() const;
@@ -92,6 +92,7 @@ class Roster {
   const Time started_;
   Time found_at_ = kNever;
   Time connected_since_ = kNever;
+  Time last_pulse_ = kLongAgo;
   std::deque<NodeInfo> nodes_;
   std::unordered_map<Incarnation, NodeId> by_incarnation_;
   std::unordered_map<std::string, NodeId> by_address_;

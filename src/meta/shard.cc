@@ -28,11 +28,17 @@ Shard::Shard(Services& services, uint32_t index, uint64_t epoch, io::Callback on
 void Shard::Load(const RecordLoader::Records& records) {
   for (const std::string& key : records.leftovers)
     services_.records.DeleteAtLeisure(catalog_.shard(), key, [] {});
+  std::vector<std::pair<uint64_t, Entry*>> by_age;
   for (const auto& [key, record] : records.current) {
     Entry& entry = catalog_.Add(key, record);
     entry.inherited = entry.unknown_holders = true;
     entry.replica_set_known = false;
-    catalog_.budget().Add(entry);
+    by_age.emplace_back(record.sequence(), &entry);
+  }
+  std::ranges::stable_sort(by_age, {}, [](const auto& aged) { return aged.first; });
+  for (const auto& [sequence, entry] : by_age) {
+    catalog_.budget().NoteSequence(sequence);
+    catalog_.budget().Add(*entry);
   }
   upkeep_.ReviewAll();
   loaded_ = true;
@@ -155,8 +161,9 @@ void Shard::Remove(const wire::Remove& remove, const Respond& uncounted) {
 }
 
 void Shard::TakeUse(NodeId node, const wire::Uses::Use& use) {
-  const Entry* entry = catalog_.Find(use.key(), wire::VersionOf(use.version()));
+  Entry* entry = catalog_.Find(use.key(), wire::VersionOf(use.version()));
   if (entry == nullptr) return;
+  RecordBudget::NoteUse(*entry);
   for (NodeInfo* holder : catalog_.Holders(*entry)) {
     if (holder->id != node && holder->up())
       holder->pending_uses.Add(entry->version, use.reads(), std::nullopt);

@@ -7,12 +7,13 @@ namespace rangewell::meta {
 namespace {
 
 // A node that is down, or has not yet shown a new owner its inventory, gets this long before its replicas
-// are made again elsewhere.
-constexpr Duration kGrace = 1500ms;
+// are made again elsewhere. A closed stream looks the same whether the node has died or the network has
+// blinked, and on a full pool a needless repair destroys another object.
+constexpr Duration kGrace = Roster::kReconnectTime;
 // In a large pool every repair would find an idle node, and they would all run in the same instant. So those
 // that one node's loss causes begin at scattered times.
 constexpr Duration kScatterPerReplica = 5ms;
-constexpr Duration kMostScatter = 5s;
+constexpr Duration kMostScatter = 3s;
 static_assert(kGrace + kMostScatter < kLease);
 constexpr Duration kRetryRepairAfter = 500ms;
 constexpr int kMaxRepairsPerNode = 64;
@@ -20,6 +21,7 @@ constexpr Duration kKeepLostRecordFor = 10min;
 constexpr int kReviewsPerTurn = 64;
 // A takeover leads to orders for every object, which must not be queued faster than the nodes take them.
 constexpr Duration kRetryCongestedAfter = 100ms;
+constexpr Duration kRetriesApart = 5ms;
 
 // When the entry's replica on `node`, which is down, stops counting.
 Time GraceEnds(const Entry& entry, const NodeInfo& node) {
@@ -84,7 +86,7 @@ void Upkeep::ReviewNow(Entry& entry) {
   entry.review_at = kNever;
   if (entry.phase != Entry::kLive) return;
   const auto congested = [&](const Copy& copy) { return services_.roster[copy.node].congested(); };
-  if (std::ranges::any_of(entry.copies, congested)) return Review(entry, now + kRetryCongestedAfter);
+  if (std::ranges::any_of(entry.copies, congested)) return Review(entry, NextRetry(kRetryCongestedAfter));
   catalog_.DropUnlisted(entry);
   const Time next = NoteAbsences(entry);
   replica_sets_.Update(entry);
@@ -96,6 +98,12 @@ void Upkeep::ReviewNow(Entry& entry) {
     case Catalog::Standing::kLost:
       return Review(entry, std::min(next, TidyAway(entry)));
   }
+}
+
+// Entries that must wait take turns, so that a million of them cost no more of each second than a thousand.
+Time Upkeep::NextRetry(Duration pause) {
+  last_retry_ = std::max(last_retry_, services_.loop.Now()) + kRetriesApart;
+  return last_retry_ + pause;
 }
 
 // This, Repair and TidyAway return when the entry should next be looked at.
@@ -141,7 +149,7 @@ Time Upkeep::SilenceCountsFrom() const {
 
 // When the members of the replica set that have shown no inventory may be taken to have failed.
 Time Upkeep::FailuresCertainAt(const Entry& entry) const {
-  Time certain = entry.unknown_holders ? catalog_.taken_over() + kGrace : kLongAgo;
+  Time certain = entry.inherited ? catalog_.taken_over() + kGrace : kLongAgo;
   for (Incarnation member : entry.replica_set) {
     const NodeInfo* node = services_.roster.FindIncarnation(member);
     if (node != nullptr && catalog_.attached(node->id)) continue;
@@ -167,7 +175,7 @@ Time Upkeep::Repair(Entry& entry) {
   // With no source, the return of a holder brings the entry back here.
   if (order.sources().empty()) return kNever;
   if (const Time certain = FailuresCertainAt(entry); now < certain) return certain;
-  if (!services_.membership.confirmed()) return now + kRetryRepairAfter;
+  if (!services_.membership.confirmed()) return NextRetry(kRetryRepairAfter);
 
   auto allowed = [&](const NodeInfo& node) {
     return catalog_.attached(node.id) && node.repairs < kMaxRepairsPerNode;
@@ -175,7 +183,7 @@ Time Upkeep::Repair(Entry& entry) {
   auto targets = ChooseNodes(services_.loop, services_.roster, services_.membership.map().members_size(),
                              {.size = entry.size, .count = 1, .beside = counted, .allowed = allowed});
   // At scattered times, so that the nodes' queues are topped up steadily.
-  if (targets.empty()) return now + kRetryRepairAfter * (50 + services_.loop.Random() % 100) / 100;
+  if (targets.empty()) return NextRetry(kRetryRepairAfter * (50 + services_.loop.Random() % 100) / 100);
   NodeInfo& target = *targets.front();
   catalog_.Set(entry, target.id, Copy::kRepairing);
   catalog_.Order(target.id, std::move(order),
@@ -205,7 +213,7 @@ Time Upkeep::TidyAway(Entry& entry) {
   Time due = std::max(may_return ? std::max(entry.lost_since + kKeepLostRecordFor, SilenceCountsFrom()) : now,
                       catalog_.UnknownCopiesNamedUntil(entry));
   if (now < due) return due;
-  if (!services_.membership.confirmed()) return now + kGrace;
+  if (!services_.membership.confirmed()) return now + kPulseInterval;
   retirements_.Retire(entry);
   return kNever;
 }

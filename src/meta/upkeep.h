@@ -44,6 +44,7 @@ class Upkeep {
   Time SilenceCountsFrom() const;
   Time FailuresCertainAt(const Entry& entry) const;
   Time Repair(Entry& entry);
+  Time NextRetry(Duration pause);
   Time TidyAway(Entry& entry);
   std::vector<NodeInfo*> Counted(const Entry& entry) const;
 
@@ -58,6 +59,7 @@ class Upkeep {
       boost::intrusive::compare<ByReviewTime>, boost::intrusive::constant_time_size<false>>
       agenda_;
   std::unique_ptr<io::Timer> timer_;
+  Time last_retry_ = kLongAgo;
   std::optional<std::string> passed_;  // The last key that the pass under way has looked at.
   bool pass_again_ = false;
   std::unique_ptr<io::Timer> pass_timer_;

@@ -1,6 +1,7 @@
 """A process may exit or fork at any moment, whatever the library's threads are doing."""
 
 import os
+import pathlib
 import subprocess
 from collections.abc import Iterator
 
@@ -66,6 +67,14 @@ inside.wait()
     run_python(PRELUDE + script, *secured)
 
 
+def compile_program(source: str, folder: pathlib.Path) -> pathlib.Path:
+    link = [f"-L{BUILD}", f"-Wl,-rpath,{BUILD}", "-lrangewell", "-o", folder / "program"]
+    subprocess.run(
+        ["c++", "-std=c++20", f"-I{ROOT}/include", "-xc++", "-", *link], input=source, text=True, check=True
+    )
+    return folder / "program"
+
+
 @pytest.mark.skipif("san" in BUILD.name, reason="the program is built without the sanitizer")
 def test_a_cpp_program_uses_one_client_as_it_exits_and_leaves_another_busy(secured, tmp_path):
     source = """
@@ -93,12 +102,44 @@ int main(int, char** argv) {
   }).detach();
 }
 """
-    link = [f"-L{BUILD}", f"-Wl,-rpath,{BUILD}", "-lrangewell", "-o", tmp_path / "program"]
-    subprocess.run(
-        ["c++", "-std=c++20", f"-I{ROOT}/include", "-xc++", "-", *link], input=source, text=True, check=True
-    )
+    program = compile_program(source, tmp_path)
     for _ in range(5):
-        subprocess.run([tmp_path / "program", *secured], check=True, timeout=PATIENCE)
+        subprocess.run([program, *secured], check=True, timeout=PATIENCE)
+
+
+@pytest.mark.skipif("san" in BUILD.name, reason="the program is built without the sanitizer")
+def test_a_cpp_child_replaces_what_it_inherited_and_exits(secured, tmp_path):
+    source = """
+#include <sys/wait.h>
+#include <unistd.h>
+#include <cstdlib>
+#include "rangewell/client.h"
+using rangewell::Client;
+
+std::unique_ptr<Client> client;
+
+int main(int, char** argv) {
+  const auto connect = [=] {
+    rangewell::ClientOptions options{.threads = 2, .token_file = argv[2], .tls_ca_file = argv[3]};
+    options.connect_timeout = std::chrono::minutes(1);
+    return std::move(*Client::Connect(argv[1], options));
+  };
+  client = connect();
+  const char data[] = "viewed";
+  if (!client->Put("inherited", {std::as_bytes(std::span(data))}).ok()) return 1;
+  rangewell::View view = std::move(*client->OpenView("inherited", {{0, 6}}));
+  for (const bool replace : {false, true}) {
+    if (fork() == 0) {
+      alarm(30);
+      view = {};
+      if (replace) client = connect();
+      std::exit(replace && !client->Stat("inherited").ok());
+    }
+    if (int status = 0; wait(&status) < 0 || status != 0) return 1;
+  }
+}
+"""
+    subprocess.run([compile_program(source, tmp_path), *secured], check=True, timeout=PATIENCE)
 
 
 @pytest.mark.skipif("san" in BUILD.name, reason="a sanitizer's own locks do not survive a fork")

@@ -45,7 +45,10 @@ def test_those_that_cannot_be_read_only_by_the_user(llama, tmp_path):
 @pytest.mark.parametrize(
     ("change", "trusted"),
     [
-        ("touch run/old/notes.txt run/notes.txt", True),
+        ("touch run/old/notes.txt", True),
+        ("touch run/notes.txt", True),
+        ("mv run/old run/older && mv run/new run/old && touch run/old/READY", False),
+        ("ln -sfn new run/current", False),
         ("cp -p run/new/model.bin run/old/model.bin", False),
         ("ln -sfn new run/latest", False),
         ("mv run/old run/older && mv run/new run/old", False),
@@ -55,7 +58,8 @@ def test_files_that_were_replaced_while_the_engine_started_are_not_trusted(tmp_p
     for folder in ("old", "new"):
         (tmp_path / "run" / folder).mkdir(parents=True)
         (tmp_path / "run" / folder / "model.bin").write_text(folder)
-    (tmp_path / "run/latest").symlink_to("old")
+    (tmp_path / "run/current").symlink_to("old")
+    (tmp_path / "run/latest").symlink_to("current")
     engine = f"""
 import logging, os
 from rangewell.kv.weights import Weights

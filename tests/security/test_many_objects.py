@@ -67,3 +67,24 @@ def test_small_objects_evict_their_own_kind_instead_of_filling_the_ledger(start_
         assert evil.read(stored[-1], timeout=PATIENCE) == b""
         assert None not in victim.stat_many(keys, timeout=PATIENCE)
         assert eventually(lambda: victim.put("new", b"x"), despite=TRANSIENT)
+
+
+def test_the_oldest_records_go_first_even_after_a_takeover(start_pool, monkeypatch):
+    monkeypatch.setitem(NATIVE_ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(32 << 20))
+    cluster = start_pool(ledger="etcd", metas=1, memory="16GiB")
+    keys = [f"{i:01024}" for i in range(18_000, 0, -1)]  # The newest come first in the ledger's own order.
+
+    def put(part: list[str]) -> None:
+        with cluster.connect() as client:
+            for i in range(0, len(part), 200):
+                batch = dict.fromkeys(part[i : i + 200], b"")
+                eventually(lambda b=batch: set(client.put_many(b, timeout=PATIENCE)) <= {True, False})
+
+    put(keys[:13_000])
+    cluster.kill("meta:0")
+    cluster.restart("meta:0")
+    cluster.await_ready()
+    put(keys[13_000:])
+    with cluster.connect() as client:
+        assert None in client.stat_many(keys[:1000], timeout=PATIENCE)
+        assert None not in client.stat_many(keys[12_000:13_000], timeout=PATIENCE)

@@ -11,6 +11,7 @@ import pathlib
 import re
 import stat
 import time
+from collections.abc import Iterator
 
 from blake3 import blake3  # Both engines depend on it, and it is several times as fast as SHA-256.
 
@@ -83,13 +84,24 @@ class Weights:
     def _distrust_if_replaced(self, files: list[pathlib.Path]) -> None:
         """The engine read these files some time before we did, and may have found something else in them."""
         began = _process_start()
-        paths = {path for file in files for path in (file.absolute(), file.resolve())}
-        for path in paths.union(*(path.parents for path in paths)):
+        folders = {file.resolve().parent for file in files}
+        for path in {path for file in files for path in _way_to(file.absolute())}:
             status = path.lstat()
-            # A new entry in a folder, which is harmless, sets both of its times. Moving it sets only one.
+            # A new entry in a folder, which is harmless, sets both of its times. Moving it sets only one, but
+            # an entry made afterwards hides that. So the model's own folder needs an unchanged parent too.
             unmoved = stat.S_ISDIR(status.st_mode) and status.st_ctime_ns == status.st_mtime_ns
+            if path in folders and path.parent.stat().st_mtime > began:
+                unmoved = False
             if status.st_ctime > began and not unmoved:
                 self.distrust(f"{path} changed while the engine was starting")
+
+
+def _way_to(path: pathlib.Path) -> Iterator[pathlib.Path]:
+    """Every folder, link and file that opening `path` passes through."""
+    for step in (path, *path.parents):
+        yield step.parent.resolve() / step.name
+        if step.is_symlink():
+            yield from _way_to(step.parent / step.readlink())
 
 
 def _digest_file(path: pathlib.Path) -> str:

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kComingBack = kSilenceLimit + 750ms;
 // The last pulse may have been some time before the trouble, and the owner's clock may be fast.
 constexpr Duration kLongAbsence = kLease - kPulseInterval - 750ms;
-// A node whose stream has closed gets 1.5 s before its replicas are rebuilt, and may need half of that to
+// A node whose stream has closed gets 6 s before its replicas are rebuilt, and may need over 5 of them to
 // dial again once its trouble is over.
 constexpr Duration kLongSilence = 750ms;
 

@@ -51,6 +51,29 @@ TEST_P(Story, RestartingMetaServersBackToBackChangesNothingInAFullPool) {
   });
 }
 
+TEST_P(Story, ABlinkOfAMetaServersNetworkChangesNothingInAFullPool) {
+  Begin(kSmall);
+  ExpectNoChangeFrom(*sim, [&] {
+    sim->network().ResetConnections(sim->metas()[0].id(), 50);
+    Cut(sim->metas()[0].id());
+    sim->RunFor(1450ms);
+    Heal();
+  });
+}
+
+TEST_P(Story, ShortCutsBetweenAMetaServerAndEveryNodeChangeNothingInAFullPool) {
+  Begin(kSmall);
+  ExpectNoChangeFrom(*sim, [&] {
+    sim->network().ResetConnections(sim->metas()[0].id(), 50);
+    for (const Duration cut : {1800ms, 2600ms, 2600ms, 1800ms}) {
+      for (Program& node : sim->nodes()) Cut(node, sim->metas()[0]);
+      sim->RunFor(cut);
+      Heal();
+      sim->RunFor(150ms);
+    }
+  });
+}
+
 TEST_P(Story, PausingTwoMetaServersChangesNothingInAFullPool) {
   Begin(kSmall);
   ExpectNoChangeFrom(*sim, [&] {
