@@ -206,6 +206,20 @@ BUGS = [
         "true",
     ),
     Bug(
+        "a publication that is counted when its stream closes",
+        "src/meta/puts.cc",
+        "done(counts);",
+        "done(counts || verdict == nullptr);",
+    ),
+    Bug(
+        "a read whose later requests are refused once its node has evicted something else",
+        "src/node/session.cc",
+        "if (!replica && !relay) return RefuseRead(wire::MISS);",
+        """if (!replica && !relay) return RefuseRead(wire::MISS);
+        if (!is_use && !read.copy() && worker_.store().stats().evictions > 0)
+          return RefuseRead(wire::MISS);""",
+    ),
+    Bug(
         "a put that says 'exists' although its own attempt may have been stored",
         "src/client/put_operation.cc",
         "if (!doubt_ || wire::VersionOf(verdict.version()) != doubt_->version) {",

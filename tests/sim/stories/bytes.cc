@@ -41,6 +41,25 @@ TEST_P(Story, EvictionUnderASlowReader) {
   EXPECT_EQ(Client(1).client->counters().failed_checks, 0u);
 }
 
+// With no remove, the requests that come after the evictions must be served too.
+TEST_P(Story, ASlowReadOfSeveralRequestsOutlastsEvictions) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = kSize * 5 / 2, .network = {.socket_buffer = 16 << 10}});
+  Put("k");
+  const Call& read = sim->Read(1, {{"k", {{0, kSize}}}}, 10s);
+  node::Node& node = *sim->nodes()[0].node;
+  Until([&] { return node.traffic().reads > 0; });
+  sim->Pause(Client(1));
+
+  for (int i = 0; i < 8; ++i) EXPECT_TRUE(Put("filler" + std::to_string(i)).yes);
+  EXPECT_GT(node.stats().evictions, 0u);
+
+  const uint64_t requests_so_far = node.traffic().reads;
+  sim->Resume(Client(1));
+  EXPECT_CODE(sim->Await(read), kOk);
+  EXPECT_GT(node.traffic().reads, requests_so_far);
+  EXPECT_EQ(Client(1).client->counters().failed_checks, 0u);
+}
+
 TEST_P(Story, AStalledReaderHoldsItsPinOnlyUntilItsDeadline) {
   Begin({.nodes = 1, .replicas = 1, .network = {.socket_buffer = 16 << 10}});
   Put("k");

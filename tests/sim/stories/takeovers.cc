@@ -161,6 +161,7 @@ TEST_P(Story, AReplicaIsPublishedUnheardAndThenTheOthersDie) {
   CutFromMetas(unheard);
   sim->Kill(Owner("k"));
   EXPECT_TRUE(sim->Await(put).yes);
+  ASSERT_TRUE(unheard.Holds(Latest("k").version));
   for (Program* holder : Holders("k")) {
     if (holder == &unheard) continue;
     sim->Kill(*holder);
