@@ -6,9 +6,11 @@ import pytest
 
 import rangewell
 from cluster.raw_peer import OK, field, fields, frame, version_id
+from cluster.secured import make_token
 from local_pool import PATIENCE, TRANSIENT, eventually
 from security.attacker import (
     COMMIT,
+    DRAIN,
     EMPTY_MANIFEST,
     INVALID,
     MIB,
@@ -79,18 +81,24 @@ def test_a_server_whose_beats_land_but_whose_records_do_not_says_so(start_pool):
 def test_a_version_is_committed_again_while_its_drop_is_unanswered(start_pool):
     cluster = start_pool(secure=True, metas=1)
     assert_serves(cluster)
-    with Attacker(cluster) as attacker:
-        holder, lacking, _ = attacker.nodes
+    with Attacker(cluster) as attacker, cluster.connect() as client:
+        draining, staying, _ = attacker.nodes
         meta = attacker.dial(attacker.metas[0])
+        versions = {str(i): new_version() for i in range(12)}
+        for key, version in versions.items():
+            attacker.seal_empty(draining, key, version)
+            attacker.seal_empty(staying, key, version)
+        administrator = attacker.dial(attacker.metas[0], token=make_token(cluster, "admin", "*"))
+        assert administrator.verdict(DRAIN, field(1, draining)) == OK
+        eventually(lambda: any(node["draining"] for node in client.status()["nodes"]))
         cluster.pause("node:2")
-        for key in map(str, range(12)):
-            version = new_version()
-            attacker.seal_empty(holder, key, version)
-            # The missing replica is repaired, perhaps on the paused node, which is then told to drop it.
-            meta.verdict(COMMIT, commit(key, version, EMPTY_MANIFEST, holder, lacking))
+        for key, version in versions.items():
+            # The drain can copy a replica only to the paused node, which is then told to drop it.
+            assert meta.verdict(COMMIT, commit(key, version, EMPTY_MANIFEST, draining, staying)) == OK
             assert meta.verdict(REMOVE, naming(key, version)) == OK
-            attacker.seal_empty(holder, key, version)
-            assert meta.verdict(COMMIT, commit(key, version, EMPTY_MANIFEST, holder)) == OK
+            attacker.seal_empty(staying, key, version)
+            assert meta.verdict(COMMIT, commit(key, version, EMPTY_MANIFEST, staying)) == OK
+        assert administrator.verdict(DRAIN, field(1, draining) + field(2, 1)) == OK  # Cancels it.
         cluster.resume("node:2")
         cluster.await_ready()
         assert_serves(cluster)
