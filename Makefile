@@ -74,8 +74,8 @@ test-kernel-tls: test-deps configure ## Test the kernel's TLS in an emulator, on
 	cmake --build build -j $(JOBS)
 	scripts/test-kernel-tls.sh "$(KERNEL)"
 
-SEEDS ?= 100000
-test-seeds: configure ## Run the simulator on SEEDS seeds (100,000 take about 40 core-minutes)
+SEEDS ?= 150000
+test-seeds: configure ## Run the simulator on SEEDS seeds (150,000 take about 2 core-hours)
 	cmake --build build -j $(JOBS) --target rangewell-sim
 	build/bin/rangewell-sim --seeds $(SEEDS) --jobs $(JOBS)
 

@@ -253,7 +253,7 @@ Workload Plan(const Options& options, const Tuning& tuning) {
       EmptyWorkload(options, tuning, {.nodes = 12, .node_bytes = 64 << 20, .metas = 3, .link_mbit = 100}, 6);
   workload.pool.metas = 3;
   workload.cuts_spare_shared_memory = true;
-  const uint32_t rounds = std::ceil(options.seconds.value_or(4 * kRound) / kRound);
+  const uint32_t rounds = std::ceil(options.seconds.value_or(5 * kRound) / kRound);
   workload.clients = 2 * workload.pool.nodes;
   workload.warm_up = 0;
   workload.end = rounds * kRound;

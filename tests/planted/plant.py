@@ -20,7 +20,7 @@ ROOT = Path(__file__).resolve().parents[2]
 TREE = ROOT / "build-planted" / "tree"
 BUILD = ROOT / "build-planted" / "build"
 TARGETS = ("rangewell-sim", "sim_stories", "unit_tests", "rangewell_program")
-SEEDS = 500  # As many as `make test` runs.
+SEEDS = 750  # As many as `make test` runs.
 
 
 def write_if_changed(path: Path, contents: bytes) -> None:

@@ -21,6 +21,6 @@ target_link_libraries(sim_stories sim GTest::gtest_main)
 
 add_test(NAME sim.stories COMMAND sim_stories --gtest_brief=1)
 add_test(NAME sim.seeds COMMAND rangewell-sim --seeds 40 --jobs 2)
-add_test(NAME sim.more_seeds COMMAND rangewell-sim --first 41 --seeds 460 --jobs 4)
+add_test(NAME sim.more_seeds COMMAND rangewell-sim --first 41 --seeds 710 --jobs 4)
 add_test(NAME sim.replay COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-replay.sh $<TARGET_FILE:rangewell-sim>)
 set_tests_properties(sim.more_seeds PROPERTIES LABELS release-only)
