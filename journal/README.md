@@ -46,6 +46,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [two-false-alarms.md](two-false-alarms.md) | A drain's drop that crosses a report of damage, and a link's queue with no bound |
 | [needless-repairs.md](needless-repairs.md) | A repair that evicts needs a real loss, and a last copy may be a spare for 3 s |
 | [unexplained-broken-promises.md](unexplained-broken-promises.md) | A step of the wall clock, and logs that were read from a pool at work |
+| [changed-tests.md](changed-tests.md) | Which changed fault tests were as strict as before, and which were not |
 | [audit.md](audit.md) | An audit made without the source |
 | [reading-as-a-maintainer.md](reading-as-a-maintainer.md) | What a fresh reader split up, and what clang-tidy is good for |
 | [fuzzing.md](fuzzing.md) | Decoders and the planner |
