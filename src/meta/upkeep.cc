@@ -18,6 +18,7 @@ static_assert(kGrace + kMostScatter < kLease);
 constexpr Duration kRetryRepairAfter = 500ms;
 constexpr int kMaxRepairsPerNode = 64;
 constexpr Duration kKeepLostRecordFor = 10min;
+constexpr Duration kAwaitInventories = 50ms;
 constexpr int kReviewsPerTurn = 64;
 // A takeover leads to orders for every object, which must not be queued faster than the nodes take them.
 constexpr Duration kRetryCongestedAfter = 100ms;
@@ -58,11 +59,12 @@ void Upkeep::ReviewDue() {
   if (!agenda_.empty()) timer_->Set(agenda_.begin()->review_at, [this] { ReviewDue(); });
 }
 
-// After a takeover it waits for the nodes' inventories, which would otherwise each begin a pass.
+// After a takeover it waits a moment for the nodes' inventories, which would otherwise each begin a pass. But
+// only a pass notes the evictions that they show, and until then a node that fails takes that news along.
 void Upkeep::ReviewAll() {
   pass_again_ = passed_.has_value();
   if (!pass_timer_->pending())
-    pass_timer_->Set(std::max(services_.loop.Now(), catalog_.taken_over() + kPulseInterval),
+    pass_timer_->Set(std::max(services_.loop.Now(), catalog_.taken_over() + kAwaitInventories),
                      [this] { ContinuePass(); });
 }
 
