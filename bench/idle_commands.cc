@@ -19,16 +19,21 @@ struct Arguments {
 };
 
 Report TimeIdlePool(const Arguments& arguments) {
-  const std::unique_ptr<Client> client = Must(Client::Connect(arguments.pool));
-  IdleTimer timer(*client, arguments.timer);
-  for (int i = 0; i < arguments.puts; ++i) {
-    timer.TimeOneObject(arguments.replicas, [](std::vector<std::string> holders) {
-      std::ranges::sort(holders);
-      return fmt::format("{}", fmt::join(holders, ","));
-    });
-  }
+  const auto connect = [&] { return Must(Client::Connect(arguments.pool)); };
+  IdleTimer timer(connect, arguments.timer);
+  const auto time_objects = [&] {
+    for (int i = 0; i < arguments.puts; ++i) {
+      timer.TimeOneObject(arguments.replicas, [](std::vector<std::string> holders) {
+        std::ranges::sort(holders);
+        return fmt::format("{}", fmt::join(holders, ","));
+      });
+    }
+  };
+  time_objects();
+  timer.StartLightReader(connect());
+  time_objects();
   Report report = {{"put_bytes", arguments.timer.put_bytes}, {"read_bytes", arguments.timer.read_bytes}};
-  report.update(timer.Summary());
+  timer.AddTo(report);
   report["passed"] = report["idle_wrong"] == 0;
   return report;
 }
@@ -44,7 +49,7 @@ void AddIdleCommands(const AddCommand& add) {
       ->transform(CLI::AsSizeValue(true));
   idle->add_option("--read-bytes", arguments.timer.read_bytes, "Of each read, in 80 ranges (default 30MB)")
       ->transform(CLI::AsSizeValue(true));
-  idle->add_option("--puts", arguments.puts, "Objects to put (default 5)")->check(CLI::PositiveNumber);
+  idle->add_option("--puts", arguments.puts, "Objects to put alone, and again beside a reader (default 5)")->check(CLI::PositiveNumber);
   idle->add_option("--reads", arguments.timer.reads_per_put, "Reads of each (default 3)")
       ->check(CLI::PositiveNumber);
   idle->add_option("--replicas", arguments.replicas, "Of each (default: the pool's)");

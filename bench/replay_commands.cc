@@ -48,6 +48,7 @@ Report Conclude(Record record, const Scenario* scenario, const Arguments& argume
   const Workload& workload = findings.workload();
   Report report = {
       {"name", workload.name}, {"nodes", workload.pool.nodes}, {"link_mbit", workload.pool.link_mbit}};
+  if (workload.pool.priority) report["priority"] = true;
   report["clients"] = workload.clients;
   report.update(findings.Summary());
   const bool saved_already = !arguments.records.empty() && arguments.record_to.empty();
@@ -68,10 +69,13 @@ Report ReplayAndConclude(Workload workload, const Scenario* scenario, const Opti
   }
   if (!arguments.running.address.empty()) arguments.replay.running = arguments.running;
   if (scenario != nullptr && scenario->aim != nullptr) arguments.replay.aim = scenario->aim;
-  if (scenario != nullptr && scenario->measure_idle != nullptr && !arguments.tuning.no_idle)
-    arguments.replay.measure_idle = scenario->measure_idle;
+  Report idle = Report::object();
+  if (scenario != nullptr && scenario->measure_idle != nullptr && !arguments.tuning.no_idle &&
+      !arguments.replay.running)
+    idle = scenario->measure_idle(options, workload);
   if (arguments.tuning.no_faults) workload.faults.clear(), workload.confinement.reset();
   Record record = Replay(std::move(workload), arguments.replay);
+  record.usage.update(idle);
   if (share.count == 1) return Conclude(std::move(record), scenario, arguments);
   WriteRecord(arguments.record_to, record, share);
   return {{"share", arguments.share}, {"record", arguments.record_to}};
@@ -170,8 +174,12 @@ void AddTuningOptions(CLI::App& command, const Scenario& scenario, Tuning& tunin
   }
   if (&scenario == &kZones)
     command.add_flag("--no-idle", tuning.no_idle, "Leave out the idle reads and puts");
-  if (&scenario == &kKestrel)
+  if (&scenario == &kMixed)
+    command.add_flag("--chains", tuning.chains, "Each large read is of 100 objects, in one call");
+  if (&scenario == &kKestrel) {
     command.add_flag("--all-prefixes", tuning.vary_prefix, "Read from 1% to 100%, 30% on average");
+    command.add_flag("--priority", tuning.priority, "Links serve unmarked packets before background ones");
+  }
 }
 
 }  // namespace

@@ -68,9 +68,8 @@ double BareTcpClient::RoundTrip(const std::string& host) {
 }
 
 double BareTcpClient::Read(const std::string& host, Buffer into) {
-  const Socket& socket = ConnectionTo(host);
   const double began = Now();
-  Exchange(socket, {}, into);
+  Exchange(ConnectionTo(host), {}, into);
   return Now() - began;
 }
 

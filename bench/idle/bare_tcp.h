@@ -33,8 +33,8 @@ class BareTcpServer {
   std::thread acceptor_;
 };
 
-// Times transfers to and from such servers, in seconds. It keeps one connection to each host, and does not
-// count the time to make it.
+// Times transfers to and from such servers, in seconds. It keeps one connection to each host. Only a read
+// counts the time to make it, so that a new client's first read can be timed.
 class BareTcpClient {
  public:
   explicit BareTcpClient(uint16_t port) : port_(port) {}

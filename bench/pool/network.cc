@@ -46,18 +46,38 @@ size_t HostAt(uint32_t address) { return (address >> 8 & 255) * kHostsPerSubnet 
 // 16 KB at 100 Mbit/s and as long a time at other speeds, but always room for two packets.
 int BurstBytes(double mbit) { return std::clamp<double>(160 * mbit, 3200, 1 << 20); }
 
+// tbf cuts a batch of segments that exceeds its burst into single packets, and then sets a timer for each.
+int BatchBytes(double mbit) { return std::clamp(BurstBytes(mbit) / 2, 2048, 65536); }
+
 std::string DeviceSettings(double cap_mbit, int mtu) {
   const std::string settings =
       fmt::format("address {} numtxqueues 1 numrxqueues 1 mtu {}", kHardwareAddress, mtu);
   if (cap_mbit == 0) return settings;
-  // tbf cuts a batch of segments that exceeds its burst into single packets, and then sets a timer for each.
-  return settings + fmt::format(" gso_max_size {}", std::clamp(BurstBytes(cap_mbit) / 2, 2048, 65536));
+  return settings + fmt::format(" gso_max_size {}", BatchBytes(cap_mbit));
 }
 
 std::string SetRate(const std::string& device, double mbit) {
   if (mbit == 0) return fmt::format("qdisc delete dev {} root\n", device);
   return fmt::format("qdisc replace dev {} root tbf rate {:.0f}bit burst {} latency {}ms\n", device,
                      mbit * 1e6, BurstBytes(mbit), kQueueMs);
+}
+
+// As SetRate, but packets marked with DSCP CS1 wait in a queue of their own until the other is empty. Neither
+// class has a rate to speak of, so both borrow from their parent, which lends in strict order of priority.
+std::string SetRateWithPriority(const std::string& device, double mbit) {
+  static constexpr char kClasses[] = R"(
+    qdisc add dev {0} root handle 1: htb default 10
+    class add dev {0} parent 1: classid 1:1 htb rate {1}bit burst {2} cburst {2} quantum 1514
+    class add dev {0} parent 1:1 classid 1:10 htb prio 0 rate 1kbit burst 1 ceil {1}bit cburst {2} quantum 1514
+    class add dev {0} parent 1:1 classid 1:20 htb prio 1 rate 1kbit burst 1 ceil {1}bit cburst {2} quantum 1514
+    qdisc add dev {0} parent 1:10 bfifo limit {3}
+    qdisc add dev {0} parent 1:20 bfifo limit {3}
+    filter add dev {0} parent 1: protocol ip u32 match ip tos 0x20 0xfc flowid 1:20
+)";
+  const int64_t bits_per_s = std::llround(mbit * 1e6);
+  // Unlike tbf, htb sends a batch as long as it has any tokens left, which adds one batch to its burst.
+  return fmt::format(kClasses, device, bits_per_s, BurstBytes(mbit) - BatchBytes(mbit),
+                     bits_per_s / 8 * kQueueMs / 1000 + BurstBytes(mbit));
 }
 
 // The kernel passes TCP segments around in batches, and a rule that drops one drops its whole batch.
@@ -67,8 +87,8 @@ std::string SetBatchLimit(const std::string& device, int segments) {
 
 }  // namespace
 
-Network::Network(const std::vector<double>& caps_mbit, Zones zones, bool link_faults)
-    : hosts_(caps_mbit.size()) {
+Network::Network(const std::vector<double>& caps_mbit, Zones zones, bool link_faults, bool priority)
+    : priority_(priority), hosts_(caps_mbit.size()) {
   const size_t hosts = hosts_.size();
   for (const double cap : caps_mbit) links_.push_back({.cap_mbit = cap});
   const int mtu = link_faults || std::ranges::max(caps_mbit) > 0 ? 1500 : kLargeMtu;
@@ -141,13 +161,14 @@ double Network::RateMbit(size_t host) const {
 
 void Network::CapLinks() {
   capped_ = true;
+  const auto set_rate = priority_ ? SetRateWithPriority : SetRate;
   std::string ports;
   for (size_t i = 0; i < hosts_.size(); ++i) {
-    if (RateMbit(i) > 0) ports += SetRate(Port(i), RateMbit(i));
+    if (RateMbit(i) > 0) ports += set_rate(Port(i), RateMbit(i));
   }
   if (!ports.empty()) switch_.RunScript("tc", "-batch", ports);
   InParallel(hosts_.size(), [&](size_t i) {
-    if (RateMbit(i) > 0) hosts_[i]->RunScript("tc", "-batch", SetRate("eth0", RateMbit(i)));
+    if (RateMbit(i) > 0) hosts_[i]->RunScript("tc", "-batch", set_rate("eth0", RateMbit(i)));
   });
 }
 

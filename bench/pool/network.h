@@ -20,8 +20,9 @@ namespace rangewell::bench {
 class Network {
  public:
   // `caps_mbit` has an entry for each host: what its link is capped at once CapLinks is called, or 0. With
-  // `link_faults`, Throttle and Lose may be used. Call it while this process has no other thread.
-  explicit Network(const std::vector<double>& caps_mbit, Zones zones = {}, bool link_faults = false);
+  // `link_faults`, Throttle and Lose may be used. With `priority`, both ends of a capped link serve unmarked
+  // packets first, and Throttle may not be used. Call it while this process has no other thread.
+  explicit Network(const std::vector<double>& caps_mbit, Zones zones = {}, bool link_faults = false, bool priority = false);
 
   void CapLinks();
 
@@ -54,6 +55,7 @@ class Network {
                   const std::function<std::string(const std::string& device)>& script) const;
 
   std::vector<Link> links_;
+  const bool priority_;
   bool capped_ = false;
   NetworkNamespace switch_;
   std::vector<std::unique_ptr<NetworkNamespace>> hosts_;

@@ -43,7 +43,7 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
     std::vector<double> caps_mbit(shape.nodes, shape.link_mbit);
     caps_mbit.resize(shape.nodes + shape.metas + shape.etcds + 1);  // The last is the benchmark's own.
     caps_mbit.push_back(shape.link_mbit);                           // The guest host.
-    network_.emplace(caps_mbit, shape.zones, shape.link_faults);
+    network_.emplace(caps_mbit, shape.zones, shape.link_faults, shape.priority);
   }
   for (const auto& [role, count] :
        {std::pair{Role::kNode, shape.nodes}, {Role::kMeta, shape.metas}, {Role::kEtcd, shape.etcds}}) {

@@ -30,6 +30,7 @@ struct PoolShape {
   bool replica_logs = false;  // Nodes log what they store and evict, for the checker.
   bool hosts = false;         // A network namespace for each server. Otherwise all are on loopback.
   double link_mbit = 0;       // Caps the links of the nodes' hosts; 0 is no cap. Needs `hosts`.
+  bool priority = false;      // Capped links serve unmarked packets before those marked as background.
   bool link_faults = false;   // Links will be throttled or lose packets. Needs `hosts`.
   Zones zones = {};           // Delays need `hosts`.
   bool sockets_only = false;  // Nodes share no memory.

@@ -198,9 +198,6 @@ class Driver {
     }
     AwaitOps(control_.set_up_limit = count);
     if (pool_) pool_->CapLinks();
-    if (pool_ && options_.measure_idle) {
-      record_.usage.update(options_.measure_idle(workload_, *pool_, client_options_));
-    }
     if (agreed_zero_) SleepUntil(*agreed_zero_ - (options_.aim ? kAimMargin : 3));
     if (options_.aim) options_.aim(workload_, *client_, shared_.ops.subspan(count));
     control_.phase = Phase::kTimed;

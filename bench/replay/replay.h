@@ -26,10 +26,6 @@ struct ReplayOptions {
 
   // For a scenario that depends on where the set-up's objects landed. May point timed reads at other keys.
   std::function<void(const Workload& workload, Client& client, std::span<Op> timed)> aim;
-
-  // Called between the set-up and the load, once the links are capped, unless the pool is someone else's.
-  // Returns fields for the report.
-  std::function<Report(const Workload& workload, Pool& pool, const ClientOptions& options)> measure_idle;
 };
 
 // Call it before the process has any other thread.

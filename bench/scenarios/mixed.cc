@@ -1,4 +1,6 @@
 // Small reads, first alone and then beside large reads and puts that fill half of each link.
+#include <algorithm>
+
 #include "scenarios/scenario.h"
 #include "scenarios/traffic.h"
 
@@ -6,6 +8,7 @@ namespace rangewell::bench {
 namespace {
 
 constexpr uint64_t kBulkBytes = 40'000'000;
+constexpr uint32_t kObjectsPerChain = 100;
 constexpr uint64_t kSmallObjectBytes = 1667 * kLayers;  // Of which 30% is 40 KB.
 constexpr double kSmallReadsPerHost = 100;
 
@@ -34,7 +37,17 @@ Workload Plan(const Options& options, const Tuning& tuning) {
                .readable_after = 5};
   bulk.FillPool(pool);
   bulk.read_bytes /= 2;  // With a few dozen objects to a node, eviction is too coarse to spare a whole half.
+  // The chains are few and read evenly, so that each is read again before the large puts can evict it.
+  Traffic chains = bulk;
+  chains.name = "chain";
+  chains.smallest = chains.largest = kBulkBytes / kObjectsPerChain;
+  chains.uniform_keys = true;
+  chains.objects_per_read = kObjectsPerChain;
+  chains.puts_per_s = 0;
+  chains.stored_bytes = chains.read_bytes = pool.nodes * kBulkBytes;
+  if (tuning.chains) bulk.reads_per_s = 0;
   AddTraffic(bulk, random, workload);
+  if (tuning.chains) AddTraffic(chains, random, workload);
   AddTraffic({.name = "small",
               .clients = pool.nodes,
               .smallest = kSmallObjectBytes,
@@ -56,7 +69,9 @@ void AddFields(const Findings& findings, Report& report) {
   report["small_p99_alone_ms"] = p99("small", false);
   report["small_p99_beside_ms"] = p99("small", true);
   report["small_p99_ratio"] = Ratio(report["small_p99_beside_ms"], report["small_p99_alone_ms"]);
-  report["bulk_p99_ms"] = p99("bulk", true);
+  const bool chains = std::ranges::count(workload.labels, "chain") > 0;
+  report["chains"] = chains;
+  report["bulk_p99_ms"] = p99(chains ? "chain" : "bulk", true);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ Workload EmptyWorkload(const Options& options, const Tuning& tuning, PoolShape p
   pool.shedding = !tuning.no_shedding;
   pool.node_bytes = tuning.node_bytes.value_or(pool.node_bytes);
   pool.link_mbit = tuning.link_mbit.value_or(pool.link_mbit);
+  pool.priority = tuning.priority;
   const double warm_up = tuning.warm_up.value_or(5);
   return {.pool = pool,
           .clients = pool.nodes * tuning.clients_per_host,

@@ -20,6 +20,8 @@ struct Tuning {
   bool no_shedding = false;
   bool no_idle = false;
   bool vary_prefix = false;
+  bool priority = false;
+  bool chains = false;
   std::optional<uint32_t> readers;
   uint64_t read_bytes = 4'000'000;  // Of each reader in a crowd.
   uint32_t rounds = 5;
@@ -30,9 +32,10 @@ struct Scenario {
   const char* summary;
   Workload (*plan)(const Options& options, const Tuning& tuning);
   void (*add_fields)(const Findings& findings, Report& report);
-  // For these two, see ReplayOptions.
+  // See ReplayOptions::aim.
   void (*aim)(const Workload& workload, Client& client, std::span<Op> timed) = nullptr;
-  Report (*measure_idle)(const Workload& workload, Pool& pool, const ClientOptions& options) = nullptr;
+  // Runs before the replay, on pools of its own, and returns fields for the report.
+  Report (*measure_idle)(const Options& options, const Workload& workload) = nullptr;
 };
 
 extern const Scenario kKestrel, kFleet, kCrowd, kFailover, kMixed, kChaos;

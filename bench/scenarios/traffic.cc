@@ -90,13 +90,19 @@ uint32_t AddTraffic(const Traffic& traffic, Random& random, Workload& workload, 
 
   auto zipf = Zipf(ranks);
   for (const double t : Arrivals(random, traffic.reads_per_s, traffic.from, workload.end)) {
-    const Object& object = object_at(t, traffic.uniform_keys ? AnyOf(random, ranks) : zipf(random));
+    const uint32_t rank = traffic.uniform_keys ? AnyOf(random, ranks) : zipf(random);
+    const Object& object = object_at(t, rank);
     const double share =
         traffic.vary_prefix ? 0.01 + 0.99 * std::pow(Fraction(random), 0.99 / 0.29 - 1) : traffic.prefix;
     const Range range = Prefix(object.size, share);
     Op& op = workload.Read(t, AnyOf(random, traffic.clients), object.key, {&range, 1});
     op.deadline = traffic.read_deadline;
     op.label = label;
+    for (uint32_t i = 1; i < traffic.objects_per_read; ++i) {
+      const Object& next = object_at(t, (rank + i) % ranks);
+      const Range more = Prefix(next.size, share);
+      workload.AlsoRead(next.key, {&more, 1});
+    }
   }
   return object_at(watch, 0).key;
 }
