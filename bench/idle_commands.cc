@@ -49,7 +49,8 @@ void AddIdleCommands(const AddCommand& add) {
       ->transform(CLI::AsSizeValue(true));
   idle->add_option("--read-bytes", arguments.timer.read_bytes, "Of each read, in 80 ranges (default 30MB)")
       ->transform(CLI::AsSizeValue(true));
-  idle->add_option("--puts", arguments.puts, "Objects to put alone, and again beside a reader (default 5)")->check(CLI::PositiveNumber);
+  idle->add_option("--puts", arguments.puts, "Objects to put alone, and again beside a reader (default 5)")
+      ->check(CLI::PositiveNumber);
   idle->add_option("--reads", arguments.timer.reads_per_put, "Reads of each (default 3)")
       ->check(CLI::PositiveNumber);
   idle->add_option("--replicas", arguments.replicas, "Of each (default: the pool's)");

@@ -15,6 +15,7 @@
 #include "common/sandbox.h"
 #include "idle_commands.h"
 #include "pool/pool.h"
+#include "pool/warnings.h"
 #include "replay_commands.h"
 #include "slice/slice.h"
 
@@ -47,10 +48,12 @@ class Commands {
     try {
       ShowProgress(!options_.json);
       Pool::SecureAll({.tokens = options_.tokens, .tls = options_.tls});
+      WatchMachine();
       Report report = {{"scenario", chosen_}, {"scale", options_.scale}};
       if (options_.tokens) report["tokens"] = true;
       if (options_.tls) report["tls"] = true;
       report.update(run_(options_));
+      AddWarnings(report);
       Print(report, options_.json);
       return report.value("passed", true) ? 0 : 1;
     } catch (const std::invalid_argument& error) {
@@ -105,7 +108,7 @@ void AddClosedLoop(CLI::App& app, Commands& commands) {
 void AddSlice(Commands& commands) {
   const auto slice = std::make_shared<SliceOptions>();
   CLI::App* command =
-      commands.Add("slice", "12 hosts at real size: objects of 40-400 MB, 250 reads/s. Needs 80 GB",
+      commands.Add("slice", "12 hosts at real size: objects of 40-400 MB, 250 reads/s. Needs 100 GB",
                    [=](const Options& options) { return Slice(options, *slice); });
   command->add_option("--rate", slice->reads_per_s, "Reads a second in all (default 250); puts follow")
       ->check(CLI::PositiveNumber);

@@ -75,6 +75,7 @@ Report ReplayAndConclude(Workload workload, const Scenario* scenario, const Opti
     idle = scenario->measure_idle(options, workload);
   if (arguments.tuning.no_faults) workload.faults.clear(), workload.confinement.reset();
   Record record = Replay(std::move(workload), arguments.replay);
+  for (const Report& warning : record.usage["warnings"]) idle["warnings"].push_back(warning);
   record.usage.update(idle);
   if (share.count == 1) return Conclude(std::move(record), scenario, arguments);
   WriteRecord(arguments.record_to, record, share);

@@ -54,6 +54,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [peers.md](peers.md) | The floor, Redis and Mooncake |
 | [capped-links.md](capped-links.md) | Hundreds of hosts on one machine |
 | [distance-and-sickness.md](distance-and-sickness.md) | Delay, loss and scarce processors, without `netem` |
+| [spoiled-runs.md](spoiled-runs.md) | Telling a bad run from a bad machine |
 | [scaling.md](scaling.md) | Two costs that grew with the number of meta servers |
 | [fleet.md](fleet.md) | Two loops in which a shortage of processors fed itself |
 | [separate-machines.md](separate-machines.md) | Three attempts, on 12 to 192 machines |

@@ -24,6 +24,7 @@ Costs CostsSoFar(const System& system) {
   for (const pid_t pid : system.processes()) costs.cpu_seconds += CpuSeconds(pid);
   if (const auto counters = system.counters()) {
     costs.wire_bytes += SharedBytes(*counters);
+    costs.local_bytes = counters->shared_bytes_received;
     costs.lookups = counters->lookups;
     costs.requests = counters->requests;
   }
@@ -34,6 +35,7 @@ Costs operator-(const Costs& after, const Costs& before) {
   return {.seconds = after.seconds - before.seconds,
           .cpu_seconds = after.cpu_seconds - before.cpu_seconds,
           .wire_bytes = after.wire_bytes - before.wire_bytes,
+          .local_bytes = after.local_bytes - before.local_bytes,
           .lookups = after.lookups - before.lookups,
           .requests = after.requests - before.requests};
 }
@@ -50,6 +52,7 @@ void Run::Append(const Run& later) {
   costs.wire_bytes += later.costs.wire_bytes;
   costs.put_bytes += later.costs.put_bytes;
   costs.replica_bytes += later.costs.replica_bytes;
+  costs.local_bytes += later.costs.local_bytes;
   costs.lookups += later.costs.lookups;
   costs.requests += later.costs.requests;
 }
@@ -181,6 +184,7 @@ Run Driver::ClosedLoop(int readers, double seconds, double deadline) {
 
 Run Driver::OpenLoop(int readers, double reads_per_s, double seconds, double deadline) {
   Measurement measurement(*this, readers, deadline);
+  std::vector<std::vector<double>> lags(readers);
   std::vector<std::jthread> threads;
   for (int i = 0; i < readers; ++i) {
     threads.emplace_back([&, i] {
@@ -189,12 +193,15 @@ Run Driver::OpenLoop(int readers, double reads_per_s, double seconds, double dea
       for (uint64_t n = i; n < reads_per_s * seconds; n += readers) {
         const double due = measurement.start() + n / reads_per_s;
         if (due > Now()) SleepUntil(due + kTickSeconds);
+        lags[i].push_back(Now() - due);
         measurement.Read(i, due, 0);
       }
     });
   }
   threads.clear();
-  return measurement.Finish();
+  Run run = measurement.Finish();
+  for (const std::vector<double>& some : lags) std::ranges::copy(some, back_inserter(run.lags));
+  return run;
 }
 
 }  // namespace rangewell::bench

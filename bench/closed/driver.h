@@ -13,6 +13,7 @@ namespace rangewell::bench {
 struct Run {
   std::vector<Sample> samples;
   std::vector<double> busy_waits;  // Of the reads that were refused as busy.
+  std::vector<double> lags;        // In an open loop, from when each read was due until it was asked for.
   Costs costs;
   double buffer_wait_seconds = 0;  // Summed over readers: how long the checker held them up.
 

@@ -76,6 +76,7 @@ Report Overload(const Options& options, const ClosedOptions& closed) {
   report["hit_p99_ms"] = Waits(std::move(hit_waits)).PercentileMs(99);
   report["busy"] = run.busy_waits.size();
   report["busy_p99_ms"] = Waits(run.busy_waits).PercentileMs(99);
+  report["generator_lag_p99_ms"] = Waits(run.lags).PercentileMs(99);
   report["memory"] = memory_rows.get();
   return report;
 }

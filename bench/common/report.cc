@@ -103,6 +103,7 @@ Report Summarize(std::span<const Sample> samples, const Costs& costs) {
   report["lookups_per_read"] = Ratio(costs.lookups, samples.size());
   report["requests_per_read"] = Ratio(costs.requests, samples.size());
   report["byte_hit_rate"] = Ratio(delivered, asked);
+  report["local_share"] = Ratio(costs.local_bytes, delivered);
   report["by_second"] = Grouped(samples, "second", [](const Sample& s) { return std::floor(s.at); });
   report["by_size"] = Grouped(samples, "up_to_bytes", [](const Sample& s) { return std::bit_ceil(s.bytes); });
   report["against"] = Report::object();

@@ -37,6 +37,7 @@ struct Costs {
   uint64_t wire_bytes = 0;
   uint64_t put_bytes = 0;      // Stored by puts. Useful bytes, like those of hits.
   uint64_t replica_bytes = 0;  // The same, once for each replica: what puts have to send.
+  uint64_t local_bytes = 0;    // Read through shared memory.
   uint64_t lookups = 0;
   uint64_t requests = 0;
 };

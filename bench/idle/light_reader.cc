@@ -38,8 +38,8 @@ std::string LightReader::KeyOf(uint64_t object) const { return fmt::format("ligh
 
 // The pool chooses where an object goes, so this puts new ones until each node has had its turn.
 void LightReader::StoreOnEachNode() {
-  const size_t nodes = std::ranges::count_if(Must(client_->Describe()).nodes,
-                                             [](const NodeStatus& node) { return node.up && !node.draining; });
+  const size_t nodes = std::ranges::count_if(
+      Must(client_->Describe()).nodes, [](const NodeStatus& node) { return node.up && !node.draining; });
   std::vector<std::byte> bytes(kBytes);
   for (uint64_t object = 0; sources_.size() < nodes; ++object) {
     if (object == kMaxPutsPerNode * nodes) {

@@ -22,7 +22,8 @@ class Network {
   // `caps_mbit` has an entry for each host: what its link is capped at once CapLinks is called, or 0. With
   // `link_faults`, Throttle and Lose may be used. With `priority`, both ends of a capped link serve unmarked
   // packets first, and Throttle may not be used. Call it while this process has no other thread.
-  explicit Network(const std::vector<double>& caps_mbit, Zones zones = {}, bool link_faults = false, bool priority = false);
+  explicit Network(const std::vector<double>& caps_mbit, Zones zones = {}, bool link_faults = false,
+                   bool priority = false);
 
   void CapLinks();
 

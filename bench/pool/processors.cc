@@ -66,10 +66,10 @@ void Pin(pid_t thread, std::span<const int> cores) {
   sched_setaffinity(thread, sizeof allowed, &allowed);
 }
 
-void BePunctual() {
+void BePunctual(int priority) {
   prctl(PR_SET_TIMERSLACK, 1);
-  const sched_param lowest_real_time{.sched_priority = 1};
-  sched_setscheduler(0, SCHED_FIFO, &lowest_real_time);
+  const sched_param real_time{.sched_priority = priority};
+  sched_setscheduler(0, SCHED_FIFO, &real_time);
 }
 
 CpuLimit::CpuLimit(pid_t process, double cores) : thread_(Ration, process, cores) {}

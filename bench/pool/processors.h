@@ -18,7 +18,8 @@ void Pin(pid_t thread, std::span<const int> cores);
 
 // Makes the calling thread wake on time, and run ahead of all ordinary threads if that is permitted. It is
 // for threads that stand in for hardware or the kernel, which do not wait for a processor.
-void BePunctual();
+// Of two such threads, the one with the higher priority runs.
+void BePunctual(int priority = 1);
 
 // While this lives, a process has only `cores` processors, which may be a fraction. With 0.05 it has one core
 // for 5 ms of every 100, and is stopped for the rest. Unlike a quota, this slows even a process that needs

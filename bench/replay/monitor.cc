@@ -51,4 +51,12 @@ void Monitor::Finish(double zero, Record& record) {
   record.pool_samples = std::move(samples_);
 }
 
+double MemoryUse(Client& client, const PoolShape& shape) {
+  uint64_t bytes = 0;
+  if (const Result<PoolStatus> status = client.Describe(); status.ok()) {
+    for (const NodeStatus& node : status->nodes) bytes += node.object_bytes;
+  }
+  return 1.0 * bytes / (shape.nodes * shape.node_bytes);
+}
+
 }  // namespace rangewell::bench

@@ -29,4 +29,7 @@ class Monitor {
   std::jthread thread_;
 };
 
+// The bytes of the pool's objects over the memory that its nodes were given, or 0 if it does not answer.
+double MemoryUse(Client& client, const PoolShape& shape);
+
 }  // namespace rangewell::bench

@@ -13,6 +13,7 @@
 #include "common/sandbox.h"
 #include "common/usage.h"
 #include "pool/processors.h"
+#include "pool/warnings.h"
 #include "replay/confinement.h"
 #include "replay/faults.h"
 #include "replay/monitor.h"
@@ -235,6 +236,7 @@ class Driver {
     record_.costs.seconds =
         (workload_.end > workload_.warm_up ? workload_.end : Now() - control_.zero) - workload_.warm_up;
     AddUsage(+1);
+    record_.usage["warnings"] = MachineWarnings(control_.zero, "the load");
     NoteMemory();
     for (const pid_t worker : workers_) waitpid(worker, nullptr, 0);
   }
@@ -298,6 +300,7 @@ class Driver {
     for (const WorkerState& worker : shared_.workers) {
       costs.cpu_seconds += worker.cpu_seconds - worker.own_cpu_seconds;
       costs.wire_bytes += worker.shared_bytes;
+      costs.local_bytes += worker.local_bytes;
       costs.lookups += worker.lookups;
       costs.requests += worker.requests;
       own_cpu_seconds += worker.own_cpu_seconds;

@@ -1,36 +1,13 @@
 // The memory through which the driver of a replay and its worker processes talk.
 #pragma once
 
-#include <sys/mman.h>
-
 #include <atomic>
-#include <memory>
 #include <numeric>
-#include <span>
 
-#include "common/must.h"
+#include "common/shared_array.h"
 #include "workload/record.h"
 
 namespace rangewell::bench {
-
-// An array that processes forked later share with this one.
-template <typename T>
-class SharedArray : public std::span<T> {
- public:
-  explicit SharedArray(size_t count) : std::span<T>(Map(count), count) {
-    std::uninitialized_value_construct(this->begin(), this->end());
-  }
-  SharedArray(const SharedArray&) = delete;
-  ~SharedArray() { munmap(this->data(), this->size_bytes() + 1); }
-
- private:
-  static T* Map(size_t count) {
-    void* memory =
-        mmap(nullptr, count * sizeof(T) + 1, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-    MustCall(memory == MAP_FAILED ? -1 : 0, "map memory for the record");
-    return static_cast<T*>(memory);
-  }
-};
 
 enum class Phase { kStarting, kSetUp, kTimed, kOver };
 
@@ -57,6 +34,7 @@ struct WorkerState {
   uint64_t requests = 0;
   uint64_t retries = 0;
   uint64_t shared_bytes = 0;
+  uint64_t local_bytes = 0;  // Those of them that were read.
 };
 
 struct SharedState {

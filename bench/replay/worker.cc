@@ -83,6 +83,7 @@ void Worker::AddUsage(int sign) {
     state_.lookups += sign * counters.lookups;
     state_.requests += sign * counters.requests;
     state_.shared_bytes += sign * SharedBytes(counters);
+    state_.local_bytes += sign * counters.shared_bytes_received;
     state_.retries += sign * counters.retries;
   }
 }

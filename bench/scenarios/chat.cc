@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <bit>
 #include <condition_variable>
 #include <deque>
 #include <random>
@@ -12,6 +13,7 @@
 #include "common/sandbox.h"
 #include "common/usage.h"
 #include "pool/pool.h"
+#include "replay/monitor.h"
 #include "scenarios/chat_engine.h"
 #include "scenarios/chat_router.h"
 #include "scenarios/chat_trace.h"
@@ -33,6 +35,7 @@ constexpr size_t kMostThreads = 4096;
 // What became of one request.
 struct Served {
   double due = 0;
+  double lag = 0;  // Until a thread took it up.
   double matched_after = 0;
   double wait = 0;  // Until its prefix was in memory.
   uint64_t blocks = 0;
@@ -89,8 +92,8 @@ class ChatRun {
       : record_(record),
         shape_(record.workload.pool),
         pool_(shape_, NamespaceOfRun(record.nonce)),
-        log_(record) {
-    pool_.AwaitServing();
+        log_(record),
+        observer_(pool_.AwaitServing()) {
     const ClientOptions options{.name_space = NamespaceOfRun(record.nonce), .threads = 2};
     for (uint32_t host = 0; host < shape_.nodes + routed; ++host) {
       const auto visit = host < shape_.nodes ? pool_.VisitHost(host) : pool_.VisitOwnHost();
@@ -104,6 +107,7 @@ class ChatRun {
   std::vector<Served> Play(const ChatTrace& trace, double seconds, std::vector<Fault> faults, uint64_t seed) {
     std::vector<Served> served(trace.requests.size());
     std::mt19937_64 random(seed);
+    TouchMemory(trace);
     AddCosts(-1);
     log_.Start();
     {
@@ -118,6 +122,8 @@ class ChatRun {
               [&, i, host = random() % shape_.nodes] { Serve(trace.requests[i].blocks, host, served[i]); });
         }
       });
+      const std::jthread observer(
+          [&] { record_.usage["memory_use"] = MedianMemoryUse(seconds / 2, seconds); });
       for (Fault& fault : faults) {
         SleepUntil(log_.zero() + fault.t);
         fault.t = log_.Time();
@@ -135,7 +141,30 @@ class ChatRun {
   }
 
  private:
+  // Readies buffers of every size that a request can need: one for each host, and more of the small ones.
+  void TouchMemory(const ChatTrace& trace) {
+    constexpr uint64_t kLeastBytesOfEachSize = 32 << 20;
+    uint64_t largest = 0;
+    for (const ChatRequest& request : trace.requests)
+      largest = std::max(largest, request.blocks.size() * kChatBlockBytes);
+    for (uint64_t size = std::bit_ceil(kChatBlockBytes); size <= std::bit_ceil(largest); size *= 2) {
+      std::vector<ChatLog::Memory> buffers(std::max<uint64_t>(shape_.nodes, kLeastBytesOfEachSize / size));
+      for (ChatLog::Memory& buffer : buffers) buffer = log_.Borrow(size);
+    }
+  }
+
+  double MedianMemoryUse(double from, double to) {
+    std::array<double, 11> uses;
+    for (size_t i = 0; i < uses.size(); ++i) {
+      SleepUntil(log_.zero() + from + (to - from) * i / uses.size());
+      uses[i] = MemoryUse(*observer_, shape_);
+    }
+    std::ranges::sort(uses);
+    return Ratio(uses[uses.size() / 2]);
+  }
+
   void Serve(Blocks prompt, uint32_t host, Served& served) {
+    served.lag = log_.Time() - served.due;
     served.calls.deadline = served.due + kRequestDeadline;
     if (router_) host = Route(prompt, served.calls);
     ChatEngine& engine = engines_[host];
@@ -183,6 +212,7 @@ class ChatRun {
   const PoolShape shape_;
   Pool pool_;
   ChatLog log_;
+  const std::unique_ptr<Client> observer_;
   std::deque<ChatEngine> engines_;         // By host, and then the router's.
   std::map<std::string, uint32_t> hosts_;  // By their nodes' addresses.
   std::optional<ChatRouter> router_;
@@ -205,7 +235,7 @@ void AddRequestFields(const std::vector<Served>& served, const Findings& finding
   const double link =
       Goodput(record.workload.pool.link_mbit > 0 ? record.workload.pool.link_mbit : kLinkMbit);
   std::vector<Sample> samples;
-  std::vector<double> waits, match_waits, over_aim;
+  std::vector<double> waits, match_waits, over_aim, lags;
   uint64_t unavailable = 0;
   for (const Served& request : served) {
     const auto any = [&](auto which) { return std::ranges::any_of(request.calls.unanswered, which); };
@@ -220,6 +250,7 @@ void AddRequestFields(const std::vector<Served>& served, const Findings& finding
                                   : bytes > 0 ? Verdict::kHit
                                               : Verdict::kMiss});
     waits.push_back(failed ? std::max(request.wait, kRequestDeadline) : request.wait);
+    lags.push_back(request.lag);
     match_waits.push_back(request.matched_after);
     over_aim.push_back(waits.back() / (0.010 + 5 * bytes / link));
   }
@@ -245,6 +276,7 @@ void AddRequestFields(const std::vector<Served>& served, const Findings& finding
                  {"p999_ms", all.PercentileMs(99.9)},
                  {"p99_over_aim", p99_over_aim({0, kForever})},
                  {"match_p99_ms", Waits(std::move(match_waits)).PercentileMs(99)},
+                 {"generator_lag_p99_ms", Waits(std::move(lags)).PercentileMs(99)},
                  {"unavailable", unavailable},
                  {"byte_hit_rate", Ratio(hit_blocks, total(std::mem_fn(&Served::blocks)))},
                  {"local_share", Ratio(total(std::mem_fn(&Served::local_blocks)), hit_blocks)},

@@ -79,14 +79,6 @@ class PoolStore : public BlockStore {
   double own_cpu_seconds_ = 0;
 };
 
-double MemoryUse(Client& client, const PoolShape& shape) {
-  uint64_t bytes = 0;
-  if (const Result<PoolStatus> status = client.Describe(); status.ok()) {
-    for (const NodeStatus& node : status->nodes) bytes += node.object_bytes;
-  }
-  return 1.0 * bytes / (shape.nodes * shape.node_bytes);
-}
-
 std::vector<Request> ReadTrace(const std::filesystem::path& trace) {
   std::vector<Request> requests;
   const auto add = [&](const nlohmann::json& line) { requests.push_back(line.at("hash_ids")); };

@@ -60,11 +60,12 @@ void AddFields(const Findings& findings, Report& report) {
                                   {"stored_share", Ratio(stored, puts)}});
     return share(Verdict::kHit);
   };
-  add_phase("before", {workload.warm_up, confinement.from});
+  const double share_before = add_phase("before", {workload.warm_up, confinement.from});
   const double goodput_share = add_phase("confined", {confinement.from, confinement.to});
   add_phase("after", {confinement.to, workload.end});
   report["cores_before"] = Ratio(confinement.cores_before);
   report["cores_confined"] = confinement.cores;
+  report["goodput_share_before"] = share_before;
   report["goodput_share"] = goodput_share;
   report["recovery_s"] = RecoverySeconds(findings, confinement.to);
 }

@@ -30,8 +30,8 @@ struct Traffic {
   uint64_t smallest = 40'000;  // Sizes are log-uniform.
   uint64_t largest = 400'000;
   double prefix = 0.3;
-  bool vary_prefix = false;   // From 1% to 100%, with a mean of 30%.
-  bool uniform_keys = false;  // Otherwise they follow Zipf's law.
+  bool vary_prefix = false;       // From 1% to 100%, with a mean of 30%.
+  bool uniform_keys = false;      // Otherwise they follow Zipf's law.
   uint32_t objects_per_read = 1;  // The one that it picks, and those of the next ranks.
   double reads_per_s = 0;
   double puts_per_s = 0;

@@ -10,6 +10,7 @@
 #include "common/must.h"
 #include "common/sandbox.h"
 #include "idle/idle_timer.h"
+#include "pool/warnings.h"
 #include "scenarios/scenario.h"
 #include "scenarios/traffic.h"
 
@@ -88,7 +89,8 @@ void TimeSingleCalls(const PoolShape& shape, IdleTimer::Options sizes, size_t wa
     timer.StartLightReader(connect());
   }
   time_objects();
-  timer.AddTo(report, {{"link_mbit", shape.link_mbit}, {"jitter", zones.jitter}, {"put_bytes", sizes.put_bytes}});
+  timer.AddTo(report,
+              {{"link_mbit", shape.link_mbit}, {"jitter", zones.jitter}, {"put_bytes", sizes.put_bytes}});
 }
 
 // Each kind of path gets a new pool, so that nobody remembers what an earlier one was like.
@@ -107,6 +109,7 @@ Report MeasureIdle(const Options& options, const Workload& workload) {
     shape.node_bytes = std::max(shape.node_bytes, 3 * sizes.put_bytes);
     TimeSingleCalls(shape, sizes, objects, report);
   }
+  report["warnings"] = MachineWarnings({}, "the single calls");
   return report;
 }
 

@@ -28,8 +28,8 @@ class ClientProcess {
       const sched_param none{};
       sched_setscheduler(0, SCHED_IDLE, &none);
     });
-    put_buffers_.Touch(plan_.largest_object);
-    read_buffers_.Touch(plan_.largest_object * 3 / 4);
+    put_buffers_.Touch(UINT64_MAX);
+    read_buffers_.Touch(UINT64_MAX);
     Fill();
     ++totals_.processes_ready;
     while (totals_.zero == kForever) SleepFor(0.005);
@@ -45,7 +45,6 @@ class ClientProcess {
     totals_.requests += after.requests - before.requests;
     totals_.shared_bytes += SharedBytes(after) - SharedBytes(before);
     totals_.retries += after.retries - before.retries;
-    totals_.bytes_received += after.bytes_received - before.bytes_received;
     totals_.shared_bytes_received += after.shared_bytes_received - before.shared_bytes_received;
     while (true) pause();
   }
@@ -124,8 +123,8 @@ class ClientProcess {
   SliceClient& client_;
   SliceState& state_;
   SliceState::Totals& totals_ = state_.totals();
-  // Pages are touched only as they are needed. These limits bound what a system that falls behind can take.
-  BufferArena put_buffers_{plan_.largest_object * 5 / 2};
+  // These limits bound what a system that falls behind can take.
+  BufferArena put_buffers_{plan_.largest_object * 2};
   BufferArena read_buffers_{plan_.largest_object * 2};
   boost::asio::thread_pool checker_{1};
 };

@@ -29,7 +29,6 @@ struct SliceState {
     std::atomic<uint64_t> lookups = 0;
     std::atomic<uint64_t> requests = 0;
     std::atomic<uint64_t> retries = 0;
-    std::atomic<uint64_t> bytes_received = 0;
     std::atomic<uint64_t> shared_bytes_received = 0;
     std::atomic<uint64_t> shared_bytes = 0;
   };

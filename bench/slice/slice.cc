@@ -104,6 +104,7 @@ class Turn {
     Costs costs{.seconds = plan_.end - plan_.warm_up,
                 .cpu_seconds = servers_cpu_seconds_ + clients_cpu_seconds_ - own_cpu_seconds_,
                 .wire_bytes = wire_bytes_ + totals_.shared_bytes,
+                .local_bytes = totals_.shared_bytes_received,
                 .lookups = totals_.lookups,
                 .requests = totals_.requests};
     std::vector<Sample> reads, puts;
@@ -132,8 +133,6 @@ class Turn {
     fields["put_failures"] = std::ranges::count(puts, Verdict::kFailure, &Sample::verdict);
     fields["put_p50_ms"] = Waits(puts).PercentileMs(50);
     fields["put_p99_ms"] = Waits(puts).PercentileMs(99);
-    if (totals_.bytes_received > 0)
-      fields["local_share"] = Ratio(totals_.shared_bytes_received, totals_.bytes_received);
     fields["retries"] = totals_.retries.load();
     fields["generator_lag_p99_ms"] = Waits(lags).PercentileMs(99);
     fields["client_cores"] = Ratio(clients_cpu_seconds_ - own_cpu_seconds_, costs.seconds);

@@ -11,7 +11,8 @@ namespace rangewell::bench {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Interval, from, to)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PoolSample, t, under_replicated, relaying, bytes_read)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, seconds, cpu_seconds, wire_bytes, lookups, requests)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Costs, seconds, cpu_seconds, wire_bytes, local_bytes, lookups,
+                                                requests)
 
 namespace {
 
@@ -109,12 +110,17 @@ class RecordReader {
       if (line.value("replica_logs", false)) record_.replica_events.emplace();
       record_.logs_complete_until = line.value("logs_complete_until", kForever);
       record_.usage = line.value("usage", Json::object());
+      record_.usage.emplace("warnings", Report::array());
       const size_t count = line.at("ops");
       ops_.resize(count), seen_.resize(count), record_.outcomes.resize(count);
     } else if (record_.nonce != line["nonce"] || ops_.size() != line.at("ops")) {
       throw std::invalid_argument("this record is of another run than the one before it");
     } else {
-      record_.usage = Report::object();  // It would be one machine's alone.
+      // The rest of the usage would be one machine's alone.
+      Report warnings = record_.usage.at("warnings");
+      for (const Json& warning : line.value("usage", Json::object()).value("warnings", Json()))
+        warnings.emplace_back(warning.get<std::string>());
+      record_.usage = {{"warnings", warnings}};
     }
     for (const Json& item : line.value("evicting", Json())) record_.evicting.push_back(item);
     for (const Json& item : line.value("pool_samples", Json())) record_.pool_samples.push_back(item);
@@ -123,6 +129,7 @@ class RecordReader {
     record_.costs.seconds = costs.seconds;
     record_.costs.cpu_seconds += costs.cpu_seconds;
     record_.costs.wire_bytes += costs.wire_bytes;
+    record_.costs.local_bytes += costs.local_bytes;
     record_.costs.lookups += costs.lookups;
     record_.costs.requests += costs.requests;
   }

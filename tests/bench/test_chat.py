@@ -31,5 +31,6 @@ def test_later_turns_hit_and_every_answer_is_checked(tmp_path, routed):
     assert report["reads"] == CHATS * TURNS
     assert (report["wrong"], report["violations"]) == (0, [])
     assert 0 < report["byte_hit_rate"] <= 1 - 40 / 195  # What is left is seen for the first time.
+    assert 0 < report["memory_use"] <= 1
     assert report["objects_per_hit"] > 1
     assert len(report["faults"]) == (0 if routed else 4)

@@ -1,6 +1,8 @@
 """rangewell-bench on real processes: workload files, capped links, shares, chaos, and the checker."""
 
 import json
+import os
+import signal
 import socket
 import subprocess
 import time
@@ -13,6 +15,7 @@ from local_pool import BUILD
 BENCH = BUILD / "bin" / "rangewell-bench"
 # A test machine may stall any process, so here only a call that hangs counts as late.
 PATIENT = ("--late-ms", 5000)
+IDLE_FIELDS = ["alone_read_ratio", "alone_put_ratio", "first_read_ratio", "light_reads"]
 
 NAMESPACES = subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode == 0
 needs_namespaces = pytest.mark.skipif(
@@ -279,9 +282,9 @@ def test_a_sick_node_fails_reads_until_it_is_healed(tmp_path, sickness):
 @pytest.mark.parametrize(
     ("scenario", "fields"),
     [
-        ("zones", ["idle_read_ratio", "idle_put_ratio", "cross_zone_ratio", "placements_seen"]),
+        ("zones", ["idle_read_ratio", "idle_put_ratio", "cross_zone_ratio", "placements_seen", *IDLE_FIELDS]),
         ("limp", ["affected_p99_ratio", "put_p99_ratio"]),
-        ("starved", ["cores_before", "cores_confined"]),
+        ("starved", ["cores_before", "cores_confined", "goodput_share_before", "local_share"]),
     ],
 )
 def test_a_shrunken_scenario_reports_its_fields(scenario, fields):
@@ -290,6 +293,29 @@ def test_a_shrunken_scenario_reports_its_fields(scenario, fields):
     report = finish(start(scenario, *shrunken, *PATIENT))
     assert report["wrong"] == 0
     assert all(report[field] > 0 for field in fields), report
+
+
+def test_a_large_read_of_mixed_can_be_a_chain_of_objects(tmp_path):
+    record = tmp_path / "record.jsonl"
+    shrunken = ("--hosts", 4, "--link-mbit", 0, "--seconds", 2, "--warm-up", 0, "--node-bytes", "400MB")
+    report = finish(start("mixed", "--chains", *shrunken, "--record", record, *PATIENT))
+    assert report["wrong"] == 0
+    reads = [line for line in load(record) if line.get("op") == "read"]
+    assert {len(line.get("objects", [line])) for line in reads} == {1, 100}
+    assert "hit" in {line["verdict"] for line in reads if "objects" in line}
+
+
+def test_a_run_during_which_everything_stopped_warns_of_a_stall():
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    command = [BENCH, "tcp-server", "127.0.0.1", "--tcp-port", str(port), "--seconds", "3", "--json"]
+    process = subprocess.Popen(command, stdout=subprocess.PIPE, text=True, start_new_session=True)
+    while process.poll() is None:
+        os.killpg(process.pid, signal.SIGSTOP)
+        time.sleep(0.2)
+        os.killpg(process.pid, signal.SIGCONT)
+        time.sleep(0.2)
+    assert "the machine stalled" in finish(process)["warnings"][0]
 
 
 def test_an_idle_pool_is_timed_beside_bare_tcp(start_pool):
@@ -303,9 +329,10 @@ def test_an_idle_pool_is_timed_beside_bare_tcp(start_pool):
     finally:
         server.terminate()
         server.communicate()
-    assert sum(row["objects"] for row in report["idle"]) == 2
-    assert report["idle_failures"] == report["idle_wrong"] == 0
-    assert report["idle_read_ratio"] > 0
+    for beside_reader in (False, True):
+        assert sum(row["objects"] for row in report["idle"] if row["light_reader"] == beside_reader) == 2
+    assert report["idle_failures"] == report["light_failures"] == report["idle_wrong"] == 0
+    assert all(report[field] > 0 for field in ["idle_read_ratio", *IDLE_FIELDS]), report
 
 
 def test_two_generators_load_a_running_pool_and_their_records_merge(start_pool, tmp_path):
@@ -319,6 +346,12 @@ def test_two_generators_load_a_running_pool_and_their_records_merge(start_pool, 
         finish(process)
 
     assert finish(start("merge", *records, *PATIENT))["hits"] == 4
+    for i, record in enumerate(records):
+        first, *rest = load(record)
+        first["usage"]["warnings"] = [f"machine {i} stalled"]
+        write(record, [first, *rest])
+    warnings = finish(start("merge", *records, *PATIENT))["warnings"]
+    assert warnings[:2] == ["machine 0 stalled", "machine 1 stalled"]
     assert "missing" in start("merge", records[0]).communicate()[1]
     assert finish(start("merge", records[0], "--some-lost", *PATIENT))["hits"] == 2
 
