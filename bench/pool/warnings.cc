@@ -65,8 +65,10 @@ Notes& SharedNotes() {
 void WatchMachine(double (*unix_time_of)(double)) {
   Notes& notes = SharedNotes();
   double offset = unix_time_of(0);
+  const pid_t parent = getpid();
   if (MustCall(fork(), "start the process that watches the machine") != 0) return;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(0);  // A short command has ended already, so no signal will come.
   for (const int core : AllowedCores()) std::thread(WatchCore, core, notes.started).detach();
   while (true) {
     SleepFor(kTick);
