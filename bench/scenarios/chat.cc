@@ -203,6 +203,7 @@ class ChatRun {
     costs.cpu_seconds += sign * (CpuSeconds() + pool_.CpuSeconds() - log_.own_cpu_seconds());
     costs.wire_bytes += sign * pool_.WireBytes();
     for (const ChatEngine& engine : engines_) {
+      costs.wire_bytes += sign * SharedBytes(engine.counters());
       costs.lookups += sign * engine.counters().lookups;
       costs.requests += sign * engine.counters().requests;
     }
