@@ -36,6 +36,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [small-puts.md](small-puts.md) | Why small puts waited for each other, and `put_many` |
 | [eviction.md](eviction.md) | LRU, SIEVE and S3-FIFO, before there was shedding |
 | [what-to-keep.md](what-to-keep.md) | Back to LRU, with chains kept whole and use counted at every copy |
+| [replica-sets.md](replica-sets.md) | Telling a failure from an eviction, after every meta server has forgotten |
+| [many-objects.md](many-objects.md) | A streamed inventory, a budget for records, and five million keys |
 | [shedding.md](shedding.md) | Spare replicas go first: the hits that it buys, and what a dead node then takes |
 
 | Proof | |
@@ -46,6 +48,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [two-false-alarms.md](two-false-alarms.md) | A drain's drop that crosses a report of damage, and a link's queue with no bound |
 | [needless-repairs.md](needless-repairs.md) | A repair that evicts needs a real loss, and a last copy may be a spare for 3 s |
 | [unexplained-broken-promises.md](unexplained-broken-promises.md) | A step of the wall clock, and logs that were read from a pool at work |
+| [changed-tests.md](changed-tests.md) | Which changed fault tests were as strict as before, and which were not |
 | [audit.md](audit.md) | An audit made without the source |
 | [reading-as-a-maintainer.md](reading-as-a-maintainer.md) | What a fresh reader split up, and what clang-tidy is good for |
 | [fuzzing.md](fuzzing.md) | Decoders and the planner |
@@ -56,6 +59,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [peers.md](peers.md) | The floor, Redis and Mooncake |
 | [capped-links.md](capped-links.md) | Hundreds of hosts on one machine |
 | [distance-and-sickness.md](distance-and-sickness.md) | Delay, loss and scarce processors, without `netem` |
+| [spoiled-runs.md](spoiled-runs.md) | Telling a bad run from a bad machine |
 | [scaling.md](scaling.md) | Two costs that grew with the number of meta servers |
 | [fleet.md](fleet.md) | Two loops in which a shortage of processors fed itself |
 | [separate-machines.md](separate-machines.md) | Three attempts, on 12 to 192 machines |
