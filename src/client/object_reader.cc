@@ -94,9 +94,8 @@ void ObjectReader::Begin() {
                                     .manifest = placement_->manifest,
                                     .job = {.pieces = object_.plan.pieces(),
                                             .bytes = object_.plan.fetched_bytes(),
-                                            .bulk_if_long = true,
+                                            .call = transfer::Call{terms_.began, terms_.call_bytes},
                                             .deadline = terms_.deadline},
-                                    .bytes_beside = terms_.bytes_beside,
                                     .report_progress = terms_.on_progress != nullptr},
                     static_cast<Observer&>(*this));
   OfferSources();
@@ -169,8 +168,6 @@ void ObjectReader::OnVerified(uint64_t offset) {
 void ObjectReader::OnEnd(Download::Ending ending) {
   download_.reset();
   if (!ending_ && ending == Download::Ending::kStopped) return Begin();
-  if (!ending_ && ending == Download::Ending::kTooLate)
-    ending_ = {Code::kBusy, "the read waited behind others until it could not finish in time"};
   if (!ending_) ending_ = Status();
   Deliver();
 }

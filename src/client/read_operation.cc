@@ -35,7 +35,7 @@ void ReadOperation::StartMore() {
                               .deadline = ticket_.issued + options_.timeout,
                               .accept_expired = options_.accept_expired,
                               .fail_fast = options_.fail_fast,
-                              .bytes_beside = bytes_ - objects_[index].plan.fetched_bytes(),
+                              .call_bytes = bytes_,
                               .done = [this, reader](const Status& status) { ObjectDone(reader, status); }};
     if (options_.on_progress)
       terms.on_progress = [this, index](uint64_t bytes) { options_.on_progress(index, bytes); };

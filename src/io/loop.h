@@ -78,6 +78,10 @@ class Stream {
   // not wake its thread for fewer. It holds until it is replaced; 1 is the usual.
   virtual void WakeOnlyFor(size_t /*bytes*/) {}
 
+  // Whether the packets sent from now on are marked as background traffic (DSCP CS1), which a network with
+  // priorities serves last.
+  virtual void MarkAsBackground(bool /*marked*/) {}
+
   // Makes the destructor reset the connection, discarding whatever has not been delivered.
   virtual void DiscardOnClose() = 0;
 

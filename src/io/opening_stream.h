@@ -12,6 +12,7 @@ class OpeningStream : public Stream {
  public:
   void WhenReadable(Callback callback) override;
   void WhenWritable(Callback callback) override;
+  void MarkAsBackground(bool marked) override { inner_->MarkAsBackground(marked); }
   void DiscardOnClose() override { inner_->DiscardOnClose(); }
   void Attach(Descriptor descriptor) override { inner_->Attach(std::move(descriptor)); }
   Descriptor TakeAttached() override { return inner_->TakeAttached(); }

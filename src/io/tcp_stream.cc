@@ -1,6 +1,7 @@
 #include "io/tcp_stream.h"
 
 #include <netinet/in.h>
+#include <netinet/ip.h>
 #include <netinet/tcp.h>
 
 #include <climits>
@@ -142,6 +143,14 @@ void TcpStream::WakeOnlyFor(size_t bytes) {
   const int mark = static_cast<int>(std::clamp<size_t>(bytes, 1, INT_MAX));
   if (usable() && std::exchange(low_water_mark_, mark) != mark)
     setsockopt(socket_.number(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
+}
+
+// An IPv6 socket may carry either version of IP, so it needs both options. An IPv4 one refuses the second.
+void TcpStream::MarkAsBackground(bool marked) {
+  if (!usable() || std::exchange(marked_as_background_, marked) == marked) return;
+  const int traffic_class = marked ? IPTOS_CLASS_CS1 : 0;
+  setsockopt(socket_.number(), IPPROTO_IP, IP_TOS, &traffic_class, sizeof traffic_class);
+  setsockopt(socket_.number(), IPPROTO_IPV6, IPV6_TCLASS, &traffic_class, sizeof traffic_class);
 }
 
 void TcpStream::DiscardOnClose() {

@@ -20,6 +20,7 @@ class TcpStream final : public Stream {
   void WhenReadable(Callback callback) override { socket_.input.When(std::move(callback)); }
   void WhenWritable(Callback callback) override { socket_.output.When(std::move(callback)); }
   void WakeOnlyFor(size_t bytes) override;
+  void MarkAsBackground(bool marked) override;
   void DiscardOnClose() override;
   std::string local_host() const override;
   std::string peer_host() const override;
@@ -40,6 +41,7 @@ class TcpStream final : public Stream {
   std::string error_;      // Set once the stream has closed.
   std::optional<std::chrono::system_clock::time_point> arrival_;  // The kernel stamps packets by this clock.
   int low_water_mark_ = 1;
+  bool marked_as_background_ = false;
   Lifetime lifetime_;
 };
 

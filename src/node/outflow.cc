@@ -13,7 +13,6 @@ constexpr double kKeptPerTransfer = 31.0 / 32;
 constexpr double kMostSlowdown = 8;
 // A transfer whose reader has stopped takes none of the link, and must not make the node look busy.
 constexpr Duration kStalledAfter = 250ms;
-constexpr Duration kIdleAfter = 1s;
 // With this much of one version still to send, a further reader is better off at a relay.
 constexpr Duration kCrowdedFrom = 20ms;
 // What is owed for one version is paid off at this share of the link, since other objects need the rest.
@@ -85,15 +84,6 @@ void Outflow::Admit(const wire::Read& read, double bytes, Demand& demand) {
   demand.owed_to_latest += owed;
 }
 
-bool Outflow::Idle(Time now) const { return now - last_read_.load(std::memory_order_relaxed) > kIdleAfter; }
-
-// Says whether this reader has had the node to itself.
-bool Outflow::NoteReader(const wire::Read& read, Time now) {
-  const Time previous = last_read_.exchange(now, std::memory_order_relaxed);
-  if (std::exchange(latest_reader_, ReaderOf(read)) != ReaderOf(read)) last_read_by_another_ = previous;
-  return now - last_read_by_another_ > kIdleAfter;
-}
-
 bool Outflow::SpareReceipt(double bytes, Time now) {
   const Time until = std::max(now, spared_until_) + kLinkPerSpared * FromSeconds(bytes * seconds_per_byte());
   if (until - now > kLinkPerSpared * kBrief || spared_in_a_row_ == kMostSparedInARow) return false;
@@ -127,7 +117,6 @@ Outflow::Transfer::Transfer(Outflow& outflow, const wire::Read& read, uint64_t b
     answer_ = wire::QUEUED;
   } else {
     if (!admitted) outflow_.Admit(read, size, demand);
-    alone_ = outflow_.NoteReader(read, now);
     hot_ = demand.reads > kLeastHotReads &&
            demand.bytes * outflow_.seconds_per_byte() >= kHotShareOfLink * Seconds(kHeatFadesOver);
     demand.bytes += size;

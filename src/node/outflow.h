@@ -1,5 +1,5 @@
 // Tracks what a node is sending to other hosts. From that it tells a reader when a crowd already wants the
-// same object, when the link has a queue that the reader would rather avoid, and when the node is idle.
+// same object, and when the link has a queue that the reader would rather avoid.
 #pragma once
 
 #include <atomic>
@@ -40,8 +40,6 @@ class Outflow {
     wire::Answer answer() const { return answer_; }
     // The version has lately taken more of the link than one object should.
     bool hot() const { return hot_; }
-    // No other process has lately read from the node.
-    bool alone() const { return alone_; }
     // Whether its time is needed to keep the link's rate known.
     bool wants_receipt() const { return wants_receipt_; }
 
@@ -53,16 +51,12 @@ class Outflow {
     Outflow& outflow_;
     wire::Answer answer_ = wire::OK;
     bool hot_ = false;
-    bool alone_ = false;
     bool wants_receipt_ = false;
     std::list<Flow>::iterator flow_;
     std::optional<Duration> held_;
   };
 
   explicit Outflow(const io::Loop& clock) : clock_(clock) {}
-
-  // Whether no other host has lately read from the node.
-  bool Idle(Time now) const;
 
   // Reads from the node's own host need no admission, and are added by their sessions.
   RecentReads& reads() { return reads_; }
@@ -89,7 +83,6 @@ class Outflow {
   Demand& DemandFor(const Version& version, Time now);
   bool Crowded(const wire::Read& read, const Demand& demand) const;
   void Admit(const wire::Read& read, double bytes, Demand& demand);
-  bool NoteReader(const wire::Read& read, Time now);
   Duration DelayFor(double bytes, Time now) const;
   bool SpareReceipt(double bytes, Time now);
   void Learn(const Flow& flow, Duration held, Time now);
@@ -97,9 +90,6 @@ class Outflow {
   const io::Loop& clock_;
   RecentReads reads_;
   std::mutex mutex_;
-  uint64_t latest_reader_ = 0;
-  std::atomic<Time> last_read_ = kLongAgo;
-  Time last_read_by_another_ = kLongAgo;  // Than the latest reader.
   std::list<Flow> flows_;
   double share_ = 0;  // The seconds of link that a transfer would have had, if it had always been in flight.
   Time advanced_;

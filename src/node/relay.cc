@@ -104,11 +104,6 @@ std::shared_ptr<Excerpt> Relay::Arrived(size_t part) {
   return excerpt && excerpt->ready(part) ? excerpt : nullptr;
 }
 
-bool Relay::awaited() {
-  std::lock_guard lock(mutex_);
-  return !waiters_.empty();
-}
-
 void Relay::WhenReady(const Excerpt& excerpt, size_t part, io::Loop& loop, io::Callback callback) {
   std::lock_guard lock(mutex_);
   if (ended_ || excerpt.ready(part)) return loop.Post(std::move(callback));

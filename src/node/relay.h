@@ -27,7 +27,6 @@ class Relay {
     std::vector<std::string> sources;  // The best first.
     // Its distance from the holders. It feeds only deeper relays, so none can wait on another in a circle.
     uint32_t depth = 0;
-    bool at_leisure = false;  // It was made for reads still to come, so its pulls need not hurry.
     Budget::Reservation attributes_charge = {};  // Set by the shelf.
   };
 
@@ -54,7 +53,6 @@ class Relay {
 
   // What has arrived of that part, or null.
   std::shared_ptr<Excerpt> Arrived(size_t part);
-  bool awaited();
   bool ended() const { return ended_; }
   // Posts `callback` to `loop` once the excerpt has the part, or the relay has ended.
   void WhenReady(const Excerpt& excerpt, size_t part, io::Loop& loop, io::Callback callback);

@@ -34,29 +34,21 @@ void RelayFill::Fill(std::shared_ptr<Excerpt> excerpt) {
   excerpt_ = std::move(excerpt);
   pieces_ = excerpt_->Pieces();
   verified_to_ = pieces_.front().offset;
-  priority_ = CurrentPriority();
   uint64_t bytes = 0;
   for (const transfer::Piece& piece : pieces_) bytes += piece.length;
   const Relay::Terms& terms = relay_->terms();
-  download_.emplace(connections_, dispatcher_,
-                    Download::Terms{.version = terms.version,
-                                    .manifest = terms.manifest,
-                                    .job = {.pieces = pieces_,
-                                            .bytes = bytes,
-                                            .copy = true,
-                                            .priority = priority_,
-                                            .least_timeout = kLeastTimeout},
-                                    .idle_limit = kIdleLimit,
-                                    .relay_depth = terms.depth,
-                                    .report_progress = true,
-                                    .keep_residues = true},
-                    static_cast<Observer&>(*this));
+  download_.emplace(
+      connections_, dispatcher_,
+      Download::Terms{.version = terms.version,
+                      .manifest = terms.manifest,
+                      .job = {.pieces = pieces_, .bytes = bytes, .least_timeout = kLeastTimeout},
+                      .idle_limit = kIdleLimit,
+                      .relay_depth = terms.depth,
+                      .copy = true,
+                      .report_progress = true,
+                      .keep_residues = true},
+      static_cast<Observer&>(*this));
   OfferSources();
-}
-
-transfer::Priority RelayFill::CurrentPriority() const {
-  return relay_->terms().at_leisure && !relay_->awaited() ? transfer::Priority::kLowest
-                                                          : transfer::Priority::kBulk;
 }
 
 void RelayFill::OfferSources() {
@@ -67,8 +59,6 @@ void RelayFill::OfferSources() {
 }
 
 void RelayFill::OnFetched(const std::string& node, const FetchResult& result) {
-  if (const transfer::Priority priority = CurrentPriority(); priority < priority_)
-    download_->SetPriority(priority_ = priority);
   if (!result.rules_out_node() || pause_->pending()) return;
   if (result.outcome == FetchResult::kLacks && node == relay_->terms().sources.front() &&
       early_tries_ < kMostEarlyTries) {

@@ -22,7 +22,6 @@ class RelayFill final : transfer::Download::Observer {
 
  private:
   void Fill(std::shared_ptr<Excerpt> excerpt);
-  transfer::Priority CurrentPriority() const;
   void OfferSources();
 
   void OnFetched(const std::string& node, const transfer::FetchResult& result) override;
@@ -42,7 +41,6 @@ class RelayFill final : transfer::Download::Observer {
   std::shared_ptr<Excerpt> excerpt_;
   std::vector<transfer::Piece> pieces_;
   uint64_t verified_to_ = 0;
-  transfer::Priority priority_ = transfer::Priority::kBulk;
   std::optional<transfer::Download> download_;
 };
 

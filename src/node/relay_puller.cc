@@ -37,8 +37,7 @@ bool RelayPuller::Open(const wire::Order& order) {
                             version,
                             std::move(manifest),
                             {order.sources().begin(), order.sources().end()},
-                            order.depth(),
-                            order.reason() == wire::Spread::OFTEN},
+                            order.depth()},
                            loop_.Now(), idle_since);
   if (!relay) return false;
   if (!cool_timer_->pending()) Cool();

@@ -57,16 +57,16 @@ void Repairer::Allocate(Manifest::Ptr manifest) {
     offset += page.size();
   });
   if (offset == 0) return OnEnd(transfer::Download::Ending::kComplete);
-  copy_->download.emplace(connections_, dispatcher_,
-                          transfer::Download::Terms{.version = job.version,
-                                                    .manifest = copy_->manifest,
-                                                    .job = {.pieces = copy_->pieces,
-                                                            .bytes = offset,
-                                                            .copy = true,
-                                                            .priority = transfer::Priority::kBulk},
-                                                    .idle_limit = kIdleLimit,
-                                                    .report_progress = true},
-                          static_cast<Observer&>(*this));
+  copy_->download.emplace(
+      connections_, dispatcher_,
+      transfer::Download::Terms{
+          .version = job.version,
+          .manifest = copy_->manifest,
+          .job = {.pieces = copy_->pieces, .bytes = offset, .kind = transfer::JobKind::kRepair},
+          .idle_limit = kIdleLimit,
+          .copy = true,
+          .report_progress = true},
+      static_cast<Observer&>(*this));
   std::vector<transfer::Source> sources;
   for (const std::string& address : job.sources)
     sources.push_back({.address = address, .rank = static_cast<int>(sources.size())});

@@ -93,7 +93,9 @@ void Session::StartRead(const wire::Read& read) {
   // A read is one use of its object, however many requests it makes. A repair is none, since it copies an
   // object whether or not anybody wants it.
   RecentReads& recent_reads = worker_.outflow().reads();
-  const bool is_use = !recent_reads.Contains(read.read_id()) && !(read.copy() && read.relay_depth() == 0);
+  const bool for_repair = read.copy() && read.relay_depth() == 0;
+  stream_->MarkAsBackground(for_repair);
+  const bool is_use = !recent_reads.Contains(read.read_id()) && !for_repair;
   Pin replica = is_use ? worker_.store().Use(version) : worker_.store().Peek(version);
   auto relay = replica ? nullptr : worker_.store().relays().Peek(version);
   if (relay && read.relay_depth() != 0 && read.relay_depth() <= relay->terms().depth) relay.reset();
@@ -110,7 +112,6 @@ void Session::StartRead(const wire::Read& read) {
   if (remote()) {
     transfer_.emplace(worker_.outflow(), read, bytes);
     if (transfer_->answer() != wire::OK) return RefuseRead(transfer_->answer());
-    if (transfer_->alone()) header.flags |= wire::ReadHeader::kIdle;
     if (transfer_->hot()) header.flags |= wire::ReadHeader::kHot;
   } else {
     recent_reads.Add(read.read_id());
@@ -253,7 +254,6 @@ size_t Session::BytesToNextStep() const {
 
 void Session::AddReceipt(uint64_t bytes) {
   wire::Message message = wire::ReceiptMessage(bytes, stream_->since_arrival());
-  message.mutable_receipt()->set_idle(worker_.outflow().Idle(loop_.Now()));
   writer_.Add(message);
 }
 

@@ -20,32 +20,23 @@ Duration CircuitBreaker::Backoff() const {
   return std::min(kLongestBackoff, FromSeconds(Seconds(kFirstBackoff) * factor));
 }
 
-bool CircuitBreaker::Distrusted(Time now) const {
-  return state_ != State::kHealthy && now < trial_due_ + Backoff();
-}
-
 void CircuitBreaker::OnRequest(Time now) {
-  if (state_ != State::kHealthy && !Open(now)) trial_due_ = now + Backoff();
+  if (suspect_ && !Open(now)) trial_due_ = now + Backoff();
 }
 
-void CircuitBreaker::OnLate(Time sent, Duration lateness, bool silent, Time now) {
+void CircuitBreaker::OnLate(Time sent, Time now) {
   // All the requests that were under way when the trouble was noticed belong to the same episode.
   if (sent >= episode_began_) {
     episodes_ = std::min(kMostEpisodes, episodes_ + 1);
     episode_began_ = now;
   }
-  lateness_ = state_ == State::kHealthy ? lateness : std::max(lateness, lateness_);
-  state_ = silent ? State::kDown : State::kSuspect;
+  suspect_ = true;
   trial_due_ = now + Backoff();
 }
 
-void CircuitBreaker::OnAnswer() {
-  if (state_ == State::kDown) state_ = State::kSuspect;
-}
-
-void CircuitBreaker::OnDeliveredInTime(Time sent) {
+void CircuitBreaker::OnDelivered(Time sent) {
   if (sent < episode_began_) return;
-  state_ = State::kHealthy;
+  suspect_ = false;
   episodes_ = std::max(0.0, episodes_ - 1 / kDeliveriesPerEpisode);
 }
 

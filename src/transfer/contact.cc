@@ -26,11 +26,7 @@ void Contact::Close() {
   connection_.reset();
 }
 
-void Contact::ShookHands(Time when) {
-  if (when <= last_heard_) return;
-  last_heard_ = when;
-  shook_hands_ = true;
-}
+void Contact::ShookHands(Time when) { last_heard_ = std::max(last_heard_, when); }
 
 void Contact::CatchUp() {
   if (!connection_) ShookHands(wait_->last_heard());

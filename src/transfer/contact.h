@@ -29,7 +29,6 @@ class Contact {
   void Heard(Time now) { last_heard_ = now; }
   // For signs of life that come before the answer.
   void ShookHands(Time when);
-  bool shook_hands() const { return shook_hands_; }
   Time last_heard() const { return last_heard_; }
   // Moves `last_heard` on past what is not the node's silence: the line has moved, or a handshake has waited
   // for this thread.
@@ -41,7 +40,6 @@ class Contact {
   std::optional<ConnectionPool::Wait> wait_;
   std::unique_ptr<Connection> connection_;
   Time last_heard_;
-  bool shook_hands_ = false;
 };
 
 }  // namespace rangewell::transfer

@@ -26,6 +26,15 @@ struct Credit {
     return HasRoom() && (queue.empty() || !(*queue.begin() < waiter));
   }
 
+  void Take(uint64_t charge) {
+    bytes += charge;
+    ++chunks;
+  }
+  void GiveBack(uint64_t charge) {
+    bytes -= charge;
+    --chunks;
+  }
+
   uint64_t most_bytes = UINT64_MAX;
   int most_chunks = kMostChunks;
   uint64_t bytes = 0;

@@ -20,12 +20,6 @@ Dispatcher::Orders Dispatcher::Job::SetSources(std::span<const Source> sources) 
   return dispatcher_.Deliver(this);
 }
 
-Dispatcher::Orders Dispatcher::Job::SetPriority(Priority priority) {
-  const std::lock_guard lock(dispatcher_.mutex_);
-  dispatcher_.scheduler_.SetPriority(state_, priority, loop_.Now());
-  return dispatcher_.Deliver(this);
-}
-
 Dispatcher::Orders Dispatcher::Job::OnReply(uint64_t grant, const Reply& reply) {
   const std::lock_guard lock(dispatcher_.mutex_);
   dispatcher_.scheduler_.OnReply(state_, grant, reply, loop_.Now());
@@ -46,8 +40,7 @@ Dispatcher::Orders Dispatcher::Deliver(const Job* caller) {
     const Job* job = static_cast<const Job*>(order.job->owner);
     Orders other;
     Orders& orders = job == caller ? own : other;
-    orders.too_late |= !order.grant;
-    if (order.grant) orders.grants.push_back(std::move(*order.grant));
+    orders.grants.push_back(std::move(order.grant));
     if (job != caller)
       job->loop_.Post([on_orders = job->on_orders_, other = std::move(other)] { on_orders(other); });
   }

@@ -16,7 +16,6 @@ class Dispatcher {
   // What the owner of a job is to do next.
   struct Orders {
     absl::InlinedVector<Grant, 2> grants;
-    bool too_late = false;  // The job waited for credit until it could not finish in time.
     bool complete = false;
     bool out_of_sources = false;
   };
@@ -31,7 +30,6 @@ class Dispatcher {
     ~Job();
 
     Orders SetSources(std::span<const Source> sources);
-    Orders SetPriority(Priority priority);
     Orders OnReply(uint64_t grant, const Reply& reply);
     // This one may be called from any loop, so all its orders are posted.
     Ruling OnTick(uint64_t grant, const Progress& progress);

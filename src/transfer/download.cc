@@ -19,7 +19,6 @@ Reply ReplyOf(const FetchResult& result) {
   Reply reply = result.timing;
   reply.good_to = result.verified_to;
   reply.filling = result.header && result.header->filling();
-  reply.node_is_idle = result.header && result.header->idle();
   switch (result.outcome) {
     case FetchResult::kDone:
       reply.outcome = Reply::kDelivered;
@@ -62,16 +61,16 @@ void Download::SetSources(std::span<const Source> sources, bool insist) {
 }
 
 void Download::Obey(Dispatcher::Orders orders) {
-  if (orders.too_late) Stop(Ending::kTooLate);
   if (ending_) return;
   for (Grant& grant : orders.grants) Start(std::move(grant));
 }
 
 void Download::Start(Grant grant) {
+  const uint64_t call_bytes = terms_.job.call ? terms_.job.call->bytes : terms_.job.bytes;
   const auto on_this_loop = [](const Request& other) { return other.fetch != nullptr; };
-  const bool loop_has_work = terms_.bytes_beside > 0 || std::ranges::any_of(requests_, on_this_loop);
-  const bool share = terms_.job.bytes + terms_.bytes_beside >= kLeastCallToShare &&
-                     grant.chunk.bytes >= kLeastChunkToShare && loop_has_work;
+  const bool loop_has_work = call_bytes > terms_.job.bytes || std::ranges::any_of(requests_, on_this_loop);
+  const bool share =
+      call_bytes >= kLeastCallToShare && grant.chunk.bytes >= kLeastChunkToShare && loop_has_work;
   const auto request = requests_.insert(requests_.end(), {std::move(grant)});
   auto done = [this, request](const FetchResult& result) { Fetched(request, result); };
   request->thread = share ? observer_.SpareThread() : nullptr;
@@ -89,13 +88,12 @@ FetchRequest Download::RequestFor(const Grant& grant, bool on_this_loop) {
                        .version = terms_.version,
                        .manifest = terms_.manifest,
                        .pieces = PiecesBetween(terms_.job.pieces, grant.chunk.begin, grant.chunk.end),
-                       .start_at = grant.start_at,
                        .deadline = std::min(terms_.job.deadline, loop_.Now() + kLongestRequest),
                        .read_id = id_,
                        .read_bytes = grant.outlook,
                        .most_delay = grant.most_delay,
                        .insist = insist_,
-                       .copy = terms_.job.copy,
+                       .copy = terms_.copy,
                        .relay_depth = terms_.relay_depth,
                        .check_at = grant.check_at};
   request.on_late = [this, id = grant.id](const Progress& progress) {

@@ -27,8 +27,7 @@ class Download {
   enum class Ending {
     kComplete,
     kStopped,
-    kTooLate,  // It waited behind other transfers until it could not finish by its deadline.
-    kIdle,     // Nothing arrived for its `idle_limit`.
+    kIdle,  // Nothing arrived for its `idle_limit`.
   };
 
   // The calls are made on the download's loop, and never from inside one of its methods. They may use those
@@ -56,10 +55,10 @@ class Download {
   struct Terms {
     Version version;
     Manifest::Ptr manifest;
-    JobSpec job;                // Its alignment is set from the manifest.
-    Duration idle_limit{};      // If set.
-    uint32_t relay_depth = 0;   // As in wire::Read.
-    uint64_t bytes_beside = 0;  // Of the other downloads that its call runs on the same loop.
+    JobSpec job;               // Its alignment is set from the manifest.
+    Duration idle_limit{};     // If set.
+    uint32_t relay_depth = 0;  // As in wire::Read.
+    bool copy = false;         // As in wire::Read.
     bool report_progress = false;
     bool keep_residues = false;
   };
@@ -69,7 +68,6 @@ class Download {
 
   // Requests that are under way go on. `insist` is as in wire::Read.
   void SetSources(std::span<const Source> sources, bool insist);
-  void SetPriority(Priority priority) { Obey(job_.SetPriority(priority)); }
   // Leads to OnEnd, once.
   void Stop(Ending ending = Ending::kStopped);
 

@@ -68,17 +68,13 @@ Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(Fetc
       walk_(request_.manifest->parts(), request_.pieces),
       checker_(*request_.manifest),
       timer_(loop_.NewTimer()) {
-  request_.start_at > contact_.last_heard() ? timer_->Set(request_.start_at, [this] { Start(); }) : Start();
+  contact_.Heard(began_ = loop_.Now());
+  contact_.Open([this] { Ask(); });
+  CheckAt(request_.check_at);
   batch_.reserve(kUsualSpans);
   buffers_.Reserve(2 * kUsualSpans);
   buffers_.Add(&header_, sizeof header_);
   ExpectMore();
-}
-
-void Fetch::Start() {
-  contact_.Heard(began_ = loop_.Now());
-  contact_.Open([this] { Ask(); });
-  CheckAt(request_.check_at);
 }
 
 void Fetch::Ask() {
@@ -213,7 +209,6 @@ void Fetch::Check(Time due) {
   const Ruling ruling = request_.on_late({.bytes = result_.timing.bytes,
                                           .last_byte = contact_.last_heard(),
                                           .excused = opening_took_ + held_up_,
-                                          .answered = result_.timing.bytes > 0 || contact_.shook_hands(),
                                           .filling = result_.header && header_.filling()});
   if (!ruling.abort) return CheckAt(ruling.check_at);
   if (contact_.open() && ConnectionSeemsDead()) contact_.CloseIdle();

@@ -21,7 +21,6 @@ struct FetchRequest {
   Version version;
   Manifest::Ptr manifest;
   std::vector<Piece> pieces;  // Sorted and disjoint.
-  Time start_at = kLongAgo;
   Time deadline;
   uint64_t read_id = 0;  // These six are as in wire::Read.
   uint64_t read_bytes = 0;
@@ -81,7 +80,6 @@ class Fetch {
     uint32_t residue = 0;
   };
 
-  void Start();
   void Ask();
   void SendAndWait();
   void Receive();

@@ -2,6 +2,7 @@
 // bytes: a read, a relay's fill, a repair, or the sending of one replica.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -10,20 +11,26 @@
 
 namespace rangewell::transfer {
 
-enum class Priority {
-  kHigh,    // Someone is waiting for it. It may keep the host's link full.
-  kBulk,    // It gives way to those, in any process: long reads, repairs, and relays that are awaited.
-  kLowest,  // It gives way to both: puts, and copies that are made in case they will be read.
+enum class JobKind {
+  kRead,    // Or a relay's fill. It is in the foreground, unless it is long and has time to spare.
+  kRepair,  // These two are always in the background.
+  kUpload,
+};
+
+// The call that a job belongs to. All of a call's jobs are scheduled as if they were one.
+struct Call {
+  Time issued;
+  uint64_t bytes = 0;
 };
 
 struct JobSpec {
+  bool upload() const { return kind == JobKind::kUpload; }
+
   std::span<const Piece> pieces;  // These three are as in ChunkQueue.
   uint64_t bytes = 0;
   uint64_t alignment = 1;
-  bool upload = false;  // If so, its priority must be the lowest.
-  bool copy = false;    // It is a node's, which cannot know whether the clients on its host are reading.
-  Priority priority = Priority::kHigh;
-  bool bulk_if_long = false;  // It has kBulk while it is long on the link and has time to spare.
+  JobKind kind = JobKind::kRead;
+  std::optional<Call> call{};  // Without one, the job stands alone.
   Time deadline = kNever;
   Duration least_timeout{};  // A chunk is not overdue before it is this late.
 };
@@ -41,7 +48,6 @@ struct Grant {
   uint64_t id = 0;
   std::string node;
   Chunk chunk;
-  Time start_at;          // It must not be sent earlier.
   Time check_at;          // If it has not ended by then, the scheduler wants to hear how far it is.
   uint64_t outlook = 0;   // About how many bytes the job expects to ask this node for, these included.
   Duration most_delay{};  // If set, the node should decline the chunk rather than delay it by more.
@@ -50,10 +56,9 @@ struct Grant {
 // How far a chunk has got.
 struct Progress {
   uint64_t bytes = 0;
-  Time last_byte;         // Or its start, if there has been none.
-  Duration excused{};     // Spent on a handshake that was advancing, or waiting for this process's thread.
-  bool answered = false;  // The node has shown that it is alive.
-  bool filling = false;   // The node is a relay, and said that it has yet to get some of these bytes.
+  Time last_byte;        // Or its start, if there has been none.
+  Duration excused{};    // Spent on a handshake that was advancing, or waiting for this process's thread.
+  bool filling = false;  // The node is a relay, and said that it has yet to get some of these bytes.
 };
 
 // What to do about a chunk that has not ended when it was expected to.
@@ -82,8 +87,7 @@ struct Reply {
   // How long the first and the last byte lay in a host, waiting for a processor.
   Duration first_held{};
   Duration last_held{};
-  bool filling = false;       // As in Progress.
-  bool node_is_idle = false;  // It said that no other process has been reading from it.
+  bool filling = false;  // As in Progress.
 };
 
 }  // namespace rangewell::transfer

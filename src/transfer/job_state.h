@@ -7,7 +7,6 @@
 
 #include "transfer/job.h"
 #include "transfer/peer_table.h"
-#include "transfer/rate_estimator.h"
 
 namespace rangewell::transfer {
 
@@ -24,31 +23,36 @@ struct Candidate {
 struct InFlight {
   uint64_t id = 0;
   Candidate source;
-  Chunk chunk;
+  Chunk chunk{};
   Time granted;
-  Time expected;
-  Credit* credit = nullptr;  // Null once it has been given back.
+  Time expected{};
+  Credit* credit = nullptr;
   uint64_t charge = 0;
-  Flow* flow = nullptr;  // Unless its priority is high.
+  Flow* flow = nullptr;   // If it is in the background.
+  int aborts_before = 0;  // Its job's, when it was granted.
   bool behind_own_bytes = false;
   bool window_in_use = false;
 };
 
 struct JobState : Waiter {
   JobState(const JobSpec& spec, Time now)
-      : spec(spec), submitted(now), queue(spec.pieces, spec.bytes, spec.alignment) {}
+      : spec(spec),
+        submitted(now),
+        call(spec.call.value_or(Call{now, spec.bytes})),
+        queue(spec.pieces, spec.bytes, spec.alignment) {}
 
   bool complete() const { return queue.empty() && in_flight.empty(); }
   bool out_of_sources() const { return !queue.empty() && sources.empty(); }
 
-  JobSpec spec;
+  const JobSpec spec;
   const Time submitted;
+  const Call call;
   ChunkQueue queue;
   absl::InlinedVector<Candidate, 4> sources;
   absl::InlinedVector<InFlight, 2> in_flight;
+  int aborts = 0;                        // In a row, with no chunk delivered between them.
   const Peer* last_abandoned = nullptr;  // Only compared.
-  int reconnections = 0;
-  void* owner = nullptr;  // For the caller.
+  void* owner = nullptr;                 // For the caller.
 };
 
 }  // namespace rangewell::transfer

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,7 +14,7 @@
 
 namespace rangewell::transfer {
 
-// The transfers of one low priority, in one direction, with one peer.
+// The background transfers in one direction, with one peer.
 struct Flow {
   DelayWindow window;
   Credit credit{};
@@ -23,24 +24,15 @@ struct Flow {
 struct Peer {
   explicit Peer(std::string_view address);
 
-  // How much later than an idle peer's its last chunks were. That soon stops being news.
-  Duration Backlog(Time now) const;
-  void NoteBacklog(Duration delay, Time now);
-
   const std::string address;
   RoundTrip round_trip;
   CircuitBreaker breaker;
   uint64_t bytes_in_flight = 0;
-  // Counts all its chunks, but bounds them only while it is unhealthy, so that a flood of reads whose only
-  // holder is silent does not open a connection each.
+  // For its chunks while it is suspect, so that a flood of reads whose only holder is silent neither opens a
+  // connection each nor holds up other reads.
   Credit probation;
-  Flow bulk_in;
-  Flow lowest_in;
+  Flow in;
   Flow out;
-
- private:
-  Duration backlog_{};
-  Time backlog_seen_ = kLongAgo;
 };
 
 // A process with several hundred peers meets each only now and then. So what is known of a new peer is
@@ -51,24 +43,16 @@ class PeerTable {
 
   void AddRoundTrip(Peer& peer, Duration sample, bool behind_own_bytes, Time now);
 
-  // The best estimate, for predicting when a chunk will end.
+  // The round trip when no queue is in the way. A peer that has seldom been met may have been met behind a
+  // queue, so it is taken to be no further than the others.
   Duration Distance(const Peer& peer) const;
-  // For choosing a source. It flatters a peer that has seldom been met, so that a near one is found.
-  Duration HopedDistance(const Peer& peer) const;
-  // For telling a queue from distance. It does not believe at once that a new peer is further than all
-  // others.
-  Duration ProvenDistance(const Peer& peer) const;
 
   // The addresses of up to `most` peers that a put should avoid.
   std::vector<std::string> Distrusted(size_t most, Time now) const;
 
  private:
   std::map<std::string_view, std::shared_ptr<Peer>> peers_;
-  // Of the peers that have been met several times. They drift towards each new estimate, so as to stay
-  // recent.
-  Duration nearest_ = Duration::max();
-  Duration furthest_{};
-  Duration latest_{};  // Of any peer.
+  std::optional<Duration> usual_distance_;  // Of the peers that have been met several times.
 };
 
 }  // namespace rangewell::transfer

@@ -24,7 +24,6 @@ Upload::Upload(ConnectionPool& pool, Dispatcher& dispatcher, UploadRequest reque
       done_(std::move(done)),
       contact_(pool, request_.node),
       whole_{0, request_.size},
-      start_timer_(loop_.NewTimer()),
       check_timer_(loop_.NewTimer()),
       timer_(loop_.NewTimer()) {
   contact_.Open([this] { Begin(); });
@@ -38,7 +37,6 @@ void Upload::Begin() {
   lifetime_.Renew();
   job_.reset();
   chunks_.clear();
-  start_timer_->Cancel();
   check_timer_->Cancel();
   WatchForSilence();
   contact_->stream->WhenWritable(lifetime_.Guard([this] { Send(); }));
@@ -50,11 +48,11 @@ void Upload::Announce() {
   const uint64_t step =
       std::clamp(std::bit_floor(dispatcher_.UploadedIn(kStepTime)), kLeastStep, kMaxWriteStep);
   if (request_.size > 0 && contact_->stream->crosses_link()) {
+    contact_->stream->MarkAsBackground(true);
     const JobSpec spec{.pieces = {&whole_, 1},
                        .bytes = request_.size,
                        .alignment = step,
-                       .upload = true,
-                       .priority = Priority::kLowest,
+                       .kind = JobKind::kUpload,
                        .deadline = request_.deadline};
     job_.emplace(dispatcher_, spec, loop_, lifetime_.Guard([this](Dispatcher::Orders orders) {
       Obey(std::move(orders));
@@ -85,15 +83,7 @@ void Upload::Obey(Dispatcher::Orders orders) {
     chunks_.insert(place, {std::move(grant)});
   }
   for (const Unacknowledged& chunk : chunks_) {
-    if (chunk.grant.chunk.begin != granted_) continue;
-    if (chunk.grant.start_at > loop_.Now()) {
-      start_timer_->Set(chunk.grant.start_at, [this] {
-        Obey({});
-        Send();
-      });
-      break;
-    }
-    granted_ = chunk.grant.chunk.end;
+    if (chunk.grant.chunk.begin == granted_) granted_ = chunk.grant.chunk.end;
   }
   if (!chunks_.empty() && !check_timer_->pending() && request_.on_overdue)
     CheckAt(chunks_.front().grant.check_at);
@@ -185,7 +175,6 @@ void Upload::Acknowledged(const wire::Receipt& receipt) {
     auto [grant, reply, sent] = std::move(chunks_.front());
     chunks_.pop_front();
     reply.outcome = Reply::kDelivered;
-    reply.node_is_idle = receipt.idle();
     reply.bytes = grant.chunk.bytes;
     reply.first_byte = reply.last_byte = now;
     reply.first_held = reply.last_held =
@@ -204,8 +193,7 @@ void Upload::CheckAt(Time when) {
     const Ruling ruling =
         job_->OnTick(oldest.id, {.bytes = acknowledged_ - std::min(acknowledged_, oldest.chunk.begin),
                                  .last_byte = contact_.last_heard(),
-                                 .excused = held_up,
-                                 .answered = acknowledged_ > oldest.chunk.begin});
+                                 .excused = held_up});
     if (!ruling.abort) return CheckAt(ruling.check_at);
     check_timer_->Cancel();
     std::exchange(request_.on_overdue, nullptr)();
@@ -229,7 +217,6 @@ void Upload::WatchForSilence() {
 void Upload::Finish(wire::Answer answer, const std::string& reason) {
   lifetime_.Renew();
   timer_->Cancel();
-  start_timer_->Cancel();
   check_timer_->Cancel();
   job_.reset();
   if (answer != wire::OK) contact_.Close();
@@ -237,7 +224,9 @@ void Upload::Finish(wire::Answer answer, const std::string& reason) {
 }
 
 void Upload::Release() {
-  if (contact_.open() && !done_) contact_.GiveBack();
+  if (!contact_.open() || done_) return;
+  contact_->stream->MarkAsBackground(false);
+  contact_.GiveBack();
 }
 
 }  // namespace rangewell::transfer

@@ -85,7 +85,6 @@ class Upload {
   uint64_t granted_ = 0;  // The bytes before this offset may be sent.
   uint64_t acknowledged_ = 0;
 
-  std::unique_ptr<io::Timer> start_timer_;
   std::unique_ptr<io::Timer> check_timer_;
   std::unique_ptr<io::Timer> timer_;
   Lifetime lifetime_;

@@ -16,9 +16,6 @@ struct ReadHeader {
   static constexpr uint8_t kWantsReceipt = 1;
   // The version takes much of the node's link, so the reader should ask its owner to spread it.
   static constexpr uint8_t kHot = 2;
-  // No other process has lately read from the node over its link, so a transfer has nobody to give way to
-  // there.
-  static constexpr uint8_t kIdle = 4;
   // The node is a relay that has yet to get some of the parts, so it may fall silent through no fault of its
   // own.
   static constexpr uint8_t kFilling = 8;
@@ -32,7 +29,6 @@ struct ReadHeader {
   uint8_t flags = 0;
 
   bool wants_receipt() const { return (flags & kWantsReceipt) != 0; }
-  bool idle() const { return (flags & kIdle) != 0; }
   bool filling() const { return (flags & kFilling) != 0; }
   bool lent() const { return (flags & kLent) != 0; }
   bool receipt_may_wait() const { return (flags & kReceiptMayWait) != 0; }

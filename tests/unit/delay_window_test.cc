@@ -15,12 +15,12 @@ struct Path {
       Duration duration, const std::function<Duration()>& added = [] { return 0s; }) {
     double bytes = 0;
     for (Duration passed{}; passed < duration;) {
-      const uint64_t chunk = window.ChunkSize(round_trip);
+      const uint64_t chunk = window.ChunkSize();
       const Duration alone = std::max(round_trip + TimeFor(chunk), TimeFor(window.size()));
       const Duration trip = alone + added();
       passed += FromSeconds(Seconds(trip) * static_cast<double>(chunk) / static_cast<double>(window.size()));
       if (passed > duration / 2) bytes += static_cast<double>(chunk);
-      window.Update(chunk, trip, round_trip, /*using_it=*/true);
+      window.Update(chunk, trip, round_trip, /*using_it=*/true, rate);
     }
     return bytes / (rate * Seconds(duration) / 2);
   }
@@ -29,7 +29,7 @@ struct Path {
 
   double rate;
   Duration round_trip;
-  DelayWindow window{250us, 2048};
+  DelayWindow window{};
 };
 
 TEST(DelayWindow, FillsAnIdlePathAndKeepsOnlyAShortQueue) {
@@ -43,10 +43,10 @@ TEST(DelayWindow, FillsAnIdlePathAndKeepsOnlyAShortQueue) {
 }
 
 TEST(DelayWindow, GivesWayToAQueueAndThenComesBack) {
-  for (const Duration round_trip : {Duration(50us), Duration(2ms)}) {
+  for (const auto& [round_trip, floor] : {std::pair{Duration(50us), 0.03}, {2ms, 0.15}}) {
     Path path{1.25e9, round_trip};
     path.Run(1s);
-    EXPECT_LT(path.Run(200ms, [] { return 6ms; }), 0.01);
+    EXPECT_LT(path.Run(200ms, [] { return 6ms; }), floor);
     EXPECT_GT(path.Run(200ms), 0.9);
   }
 }
@@ -59,12 +59,15 @@ TEST(DelayWindow, FollowsALinkThatIsCapped) {
   EXPECT_LT(path.window.size(), 8000u);
 }
 
-TEST(DelayWindow, IsNotStarvedByJitterButNeverGetsUsedToAStandingQueue) {
+TEST(DelayWindow, FillsAPathWhoseJitterIsAsLargeAsItsDistance) {
   std::mt19937 random(1);
-  Path jittery{1.25e9, 1ms};
-  EXPECT_GT(jittery.Run(6s, [&] { return 1ms + Duration(random() % 4'000'000); }), 0.2);
-  Path queued{1.25e9, 1ms};
-  EXPECT_LT(queued.Run(6s, [] { return 3ms; }), 0.01);
+  Path path{1.25e9, 4ms};
+  EXPECT_GT(path.Run(2s, [&] { return Duration(random() % 4'000'000); }), 0.6);
+}
+
+TEST(DelayWindow, KeepsItsFloorAndNoMoreBehindAStandingQueue) {
+  Path path{1.25e9, 1ms};
+  EXPECT_NEAR(path.Run(6s, [] { return 3ms; }), 1.3 / 2 / 4, 0.01);
 }
 
 }  // namespace

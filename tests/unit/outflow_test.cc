@@ -68,19 +68,6 @@ TEST_F(OutflowTest, StalledReadersDoNotMakeTheNodeLookBusy) {
   EXPECT_FALSE(declines(11ms));
 }
 
-TEST_F(OutflowTest, ANodeIsIdleForAReaderThatHasItToItself) {
-  const wire::Read mine = NewRead({1, 1});
-  const auto alone = [&] { return Outflow::Transfer(outflow, mine, kBytes).alone(); };
-  EXPECT_TRUE(outflow.Idle(clock.now));
-  EXPECT_TRUE(alone());
-  EXPECT_TRUE(alone());
-  EXPECT_FALSE(outflow.Idle(clock.now));
-  Deliver(1, {2, 2}, 10ms);
-  EXPECT_FALSE(alone());
-  clock.now += 2s;
-  EXPECT_TRUE(alone());
-}
-
 TEST_F(OutflowTest, HeatFollowsAVersionsShareOfTheLink) {
   Deliver(20, {1, 1}, 500ms);
   EXPECT_FALSE(Hot({1, 1}));

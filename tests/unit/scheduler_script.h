@@ -118,7 +118,6 @@ class SchedulerScript : public testing::Test {
   Time now{1h};
   std::map<std::string, Path> paths;
   std::list<Request> in_flight;
-  std::vector<std::string> refused;
   std::map<std::string, uint64_t> bytes_from;
   int requests = 0;
 
@@ -131,8 +130,7 @@ class SchedulerScript : public testing::Test {
   void TakeOrders() {
     for (const Scheduler::Order& order : std::exchange(scheduler.orders(), {})) {
       const auto& job = *static_cast<const std::string*>(order.job->owner);
-      order.grant ? void(in_flight.push_back({job, *order.grant, order.grant->start_at}))
-                  : refused.push_back(job);
+      in_flight.push_back({job, order.grant, now});
       ++requests;
     }
   }

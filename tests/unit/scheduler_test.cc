@@ -7,9 +7,10 @@ using Chunks = SchedulerScript;
 using Choice = SchedulerScript;
 using Credits = SchedulerScript;
 using Recovery = SchedulerScript;
-using Refusal = SchedulerScript;
 
 const std::vector<Source> kTwo = {{"a"}, {"b"}};
+// A read with no time to spare is in the foreground, however long it is.
+const JobSpec kUrgent{.deadline = Time(1h)};
 
 TEST_F(Chunks, ASmallReadIsOneRequest) {
   Submit("read", 20 * kKiB, kTwo);
@@ -34,16 +35,16 @@ TEST_F(Chunks, TheSameReadIsOneRequestOnALinkAThousandTimesFaster) {
   EXPECT_EQ(requests, 1);
 }
 
-// Whatever the rate, the distance and the priority, and starting from no knowledge at all.
+// Whatever the rate, the distance and the class, and starting from no knowledge at all.
 TEST_F(Credits, AnIdleLinkIsKeptFull) {
   int run = 0;
-  for (const Priority priority : {Priority::kHigh, Priority::kBulk, Priority::kLowest}) {
+  for (const JobSpec& spec : {kUrgent, JobSpec{}, JobSpec{.kind = JobKind::kRepair}}) {
     for (const double rate : {12.5e6, 1.25e9, 12.5e9, 12.5e6}) {
       for (const Duration round_trip : {Duration(100us), Duration(4ms), Duration(40ms)}) {
         const std::string node = "node " + std::to_string(++run);
         paths[node] = {rate, round_trip};
         const Duration ideal = 1s + 100 * round_trip;
-        Submit(node, static_cast<uint64_t>(rate * Seconds(ideal)), {{node}}, {.priority = priority});
+        Submit(node, static_cast<uint64_t>(rate * Seconds(ideal)), {{node}}, spec);
         EXPECT_LT(Seconds(Drain()), 1.25 * Seconds(ideal))
             << rate << " bytes/s, " << Seconds(round_trip) << " s";
         now += 1s;
@@ -53,7 +54,7 @@ TEST_F(Credits, AnIdleLinkIsKeptFull) {
 }
 
 TEST_F(Credits, ABusyProcessorIsNotTakenForASlowLink) {
-  const JobSpec upload{.upload = true, .priority = Priority::kLowest};
+  const JobSpec upload{.kind = JobKind::kUpload};
   paths["a"] = {.rate = 10e9, .round_trip = 50us};
   Submit("first", 100 * kMiB, {{"a"}}, upload);
   Drain();
@@ -63,14 +64,14 @@ TEST_F(Credits, ABusyProcessorIsNotTakenForASlowLink) {
 }
 
 TEST_F(Credits, AQueueIsNotTakenForDistanceEvenAtANewPeer) {
-  const JobSpec upload{.upload = true, .priority = Priority::kLowest};
+  const JobSpec upload{.kind = JobKind::kUpload};
   paths["a"] = paths["new"] = {.rate = 1.25e9};
   WarmUp({{"a"}}, 4 * kMiB);
   for (const auto& [node, lasting] : {std::pair("a", 400ms), std::pair("new", 50ms)}) {
     paths[node].queue = 5ms;
     Submit(node, 1 * kGiB, {{node}}, upload);
     for (const Time end = now + lasting; now < end;) DeliverNext();
-    EXPECT_LT(bytes_from[node], 1 * kMiB) << node;
+    EXPECT_LT(bytes_from[node], 0.05 * paths[node].rate * Seconds(lasting)) << node;  // Its floor is 4%.
     Cancel(node);
   }
 }
@@ -103,6 +104,15 @@ TEST_F(Credits, AShortReadPassesALongOne) {
   EXPECT_LT(now - submitted, 25ms);
 }
 
+TEST_F(Credits, AShortReadPassesACallOfManyShortObjects) {
+  WarmUp(kTwo);
+  for (int i = 0; i < 32; ++i) Submit(std::to_string(i), 100 * kKiB, kTwo, {.call = Call{now, 3200 * kKiB}});
+  Submit("short", 20 * kKiB, kTwo);
+  const Time submitted = now;
+  while (!Complete("short")) DeliverNext();
+  EXPECT_LT(now - submitted, 5ms);
+}
+
 TEST_F(Credits, AReadFromThisHostDoesNotWaitForTheLink) {
   for (int i = 0; i < 100; ++i) Submit(std::to_string(i), 40 * kKiB, kTwo);
   Submit("local", 40 * kKiB, {{.address = "own", .local = true}});
@@ -129,6 +139,18 @@ TEST_F(Choice, TheNearSourceIsPreferred) {
     Drain();
   }
   EXPECT_EQ(bytes_from["b"], 0u);
+}
+
+TEST_F(Choice, ALongReadStaysNearUnlessTheNearSourceIsSlow) {
+  paths["b"].round_trip = 4ms;
+  WarmUp(kTwo);
+  Submit("healthy", 4 * kMiB, kTwo);
+  Drain();
+  EXPECT_EQ(bytes_from["b"], 0u);
+  paths["a"].queue = 10ms;
+  Submit("slow", 4 * kMiB, kTwo);
+  Drain();
+  EXPECT_GT(bytes_from["b"], 3 * kMiB);
 }
 
 TEST_F(Choice, ASourceFirstMetBehindAQueueGetsAnotherChance) {
@@ -168,7 +190,7 @@ TEST_F(Recovery, OnlyTheUnverifiedRestOfAnOverdueChunkIsAskedForAgain) {
   WarmUp(kTwo);
   Submit("read", 32 * kKiB, kTwo);
   const std::string slow = in_flight.front().grant.node;
-  EXPECT_TRUE(Tick(in_flight.begin(), {.bytes = 9 * kKiB, .answered = true}).abort);
+  EXPECT_TRUE(Tick(in_flight.begin(), {.bytes = 9 * kKiB}).abort);
   EXPECT_EQ(in_flight.size(), 1u) << "nothing else may write those bytes until the first request has ended";
   End(in_flight.begin(), {.outcome = Reply::kAborted, .good_to = 8 * kKiB});
   ASSERT_EQ(in_flight.size(), 1u);
@@ -177,11 +199,9 @@ TEST_F(Recovery, OnlyTheUnverifiedRestOfAnOverdueChunkIsAskedForAgain) {
   EXPECT_EQ(in_flight.front().grant.chunk.bytes, 24 * kKiB);
 }
 
-TEST_F(Recovery, AChunkIsKeptIfItIsNearlyThereOrThisProcessWasTheSlowOne) {
+TEST_F(Recovery, AChunkIsKeptIfThisProcessWasTheSlowOne) {
   WarmUp(kTwo);
   Submit("read", 32 * kKiB, kTwo);
-  const Time due = in_flight.front().grant.check_at;
-  EXPECT_FALSE(Tick(in_flight.begin(), {.bytes = 30 * kKiB, .last_byte = due, .answered = true}).abort);
   now += 100ms;
   EXPECT_FALSE(Tick(in_flight.begin(), {.excused = 120ms}).abort);
 }
@@ -276,28 +296,18 @@ TEST_F(Recovery, ASourceThatRefusesIsNotAskedAgain) {
 }
 
 TEST_F(Recovery, AnUploadThatCrawlsIsGivenUpButOneThatIsNearlyDoneIsNot) {
-  const JobSpec upload{.upload = true, .priority = Priority::kLowest};
+  const JobSpec upload{.kind = JobKind::kUpload};
   Submit("usual", 400 * kKiB, {{"a"}}, upload);
   Drain();
   Submit("crawling", 400 * kKiB, {{"b"}}, upload);
   now += 300ms;
-  EXPECT_TRUE(Tick(in_flight.begin(), {.bytes = 1 * kKiB, .last_byte = now, .answered = true}).abort);
+  EXPECT_TRUE(Tick(in_flight.begin(), {.bytes = 1 * kKiB, .last_byte = now}).abort);
   Drain();
 
   Submit("nearly done", 400 * kKiB, {{"c"}}, upload);
   while (bytes_from["c"] < 380 * kKiB) DeliverNext();
   now += 300ms;
-  EXPECT_FALSE(Tick(in_flight.begin(), {.last_byte = now, .answered = true}).abort);
-}
-
-TEST_F(Refusal, JobsThatWaitedTooLongAreRefusedWithoutARequest) {
-  WarmUp(kTwo);
-  const Time deadline = now + 100ms;
-  for (int i = 0; i < 100; ++i) Submit(std::to_string(i), 40 * kKiB, kTwo, {.deadline = deadline});
-  Drain();
-  EXPECT_LE(now, deadline);
-  EXPECT_GT(now, deadline - 25ms);
-  EXPECT_EQ(bytes_from["a"] + bytes_from["b"], (100 - refused.size()) * 40 * kKiB);
+  EXPECT_FALSE(Tick(in_flight.begin(), {.last_byte = now}).abort);
 }
 
 }  // namespace

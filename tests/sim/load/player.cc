@@ -45,7 +45,8 @@ Player::Player(const bench::Workload& workload, Conditions conditions)
     : workload_(workload),
       conditions_(std::move(conditions)),
       pool_(conditions_.seed, ShapeOf(workload, conditions_)),
-      zeros_(std::ranges::max(workload.ops | std::views::transform([](const bench::Op& op) { return op.bytes * op.objects; }))) {}
+      zeros_(std::ranges::max(
+          workload.ops | std::views::transform([](const bench::Op& op) { return op.bytes * op.objects; }))) {}
 
 void Player::ShareOneArena() {
   const io::Descriptor memory(memfd_create("arena", MFD_CLOEXEC));
