@@ -27,26 +27,21 @@ uint64_t DelayWindow::ChunkSize() const {
 
 void DelayWindow::Restart(double rate, Duration round_trip) {
   size_ = std::max(kLeastWindow, rate * Seconds(AllowedTrip(round_trip)));
-  last_trip_ = starved_for_ = 0s;
+  last_trip_ = 0s;
 }
 
 void DelayWindow::Update(uint64_t bytes, Duration trip, Duration round_trip, bool using_it,
-                         double /*link_rate*/, Time now) {
+                         double link_rate) {
   const double share_of_window = std::min(1.0, static_cast<double>(bytes) / size_);
   // One slow trip alone is more likely a lost packet than a queue.
   if (const Duration previous = std::exchange(last_trip_, trip); previous > 0s)
     trip = std::min(trip, previous);
-  const double ratio = Seconds(AllowedTrip(round_trip) + (now < excused_until_ ? excused_ : 0s)) / Seconds(trip + 1ns);
+  const double ratio = Seconds(AllowedTrip(round_trip)) / Seconds(trip + 1ns);
   if (ratio >= 1 && !using_it) return;
   const double factor = ratio < 1 ? ratio : std::min(ratio * ratio, kMostGrowthPerTrip);
-  size_ = std::max(kLeastWindow, size_ * (1 + share_of_window * (factor - 1)));
-  const bool starved = size_ < 1.01 * kLeastWindow && ratio < 0.75;
-  starved_for_ += FromSeconds(share_of_window * Seconds(starved ? trip : -trip));
-  starved_for_ = std::max<Duration>(starved_for_, 0s);
-  if (starved_for_ < 200ms) return;
-  starved_for_ = 0s;
-  excused_ = std::min<Duration>(2 * trip, 12ms);
-  excused_until_ = now + 2s;
+  // The floor. Noise cannot be told from a queue, and giving way to it for ever would help nobody.
+  const double least = std::max(kLeastWindow, link_rate * Seconds(round_trip + kTargetQueue) / 2);
+  size_ = std::max(least, size_ * (1 + share_of_window * (factor - 1)));
 }
 
 }  // namespace rangewell::transfer

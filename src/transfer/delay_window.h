@@ -22,14 +22,11 @@ class DelayWindow {
 
   // Notes that a chunk of `bytes` took `trip` from its sending to its last byte. The window grows only if the
   // transfer was `using_it`. Its floor is half of what an idle path of `link_rate` needs.
-  void Update(uint64_t bytes, Duration trip, Duration round_trip, bool using_it, double link_rate, Time now);
+  void Update(uint64_t bytes, Duration trip, Duration round_trip, bool using_it, double link_rate);
 
  private:
   double size_;
   Duration last_trip_{};
-  Duration starved_for_{};
-  Duration excused_{};
-  Time excused_until_ = kLongAgo;
 };
 
 }  // namespace rangewell::transfer

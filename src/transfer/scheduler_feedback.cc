@@ -87,7 +87,7 @@ void Scheduler::Learn(const Job& job, const InFlight& chunk, const Reply& reply,
   BackgroundRate(job).Add(reply.bytes, reply.last_byte - std::max<Duration>(0s, on_path - distance),
                           reply.last_byte);
   chunk.flow->window.Update(chunk.chunk.bytes, on_path, distance, chunk.window_in_use,
-                            std::max(link_.capacity().rate(), departures_.rate()), now);
+                            std::max(link_.capacity().rate(), departures_.rate()));
   chunk.flow->last_active = now;
 }
 

@@ -20,7 +20,7 @@ struct Path {
       const Duration trip = alone + added();
       passed += FromSeconds(Seconds(trip) * static_cast<double>(chunk) / static_cast<double>(window.size()));
       if (passed > duration / 2) bytes += static_cast<double>(chunk);
-      window.Update(chunk, trip, round_trip, /*using_it=*/true, rate, Time(passed));
+      window.Update(chunk, trip, round_trip, /*using_it=*/true, rate);
     }
     return bytes / (rate * Seconds(duration) / 2);
   }
