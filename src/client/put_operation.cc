@@ -133,8 +133,11 @@ void PutOperation::Uploaded(std::list<Replica>::iterator replica, wire::Answer a
     return Proceed();
   }
   failed_nodes_.push_back(replica->upload->node());
-  // The first silence may be just a connection that died while idle, so it is never the last chance.
-  if (answer == wire::UNAVAILABLE && silences_++ == 0) --second_chances_;
+  // A node's first silence may be just a connection that died while idle, so it is never the last chance.
+  if (answer == wire::UNAVAILABLE) {
+    ++silences_;
+    if (silent_nodes_.insert(failed_nodes_.back()).second) --second_chances_;
+  }
   last_failure_.set_answer(answer == wire::RETRY ? wire::UNAVAILABLE : answer);
   last_failure_.set_reason("the node " + failed_nodes_.back() + " did not take its replica: " + reason);
   replicas_.erase(replica);

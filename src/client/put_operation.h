@@ -3,6 +3,7 @@
 
 #include <list>
 #include <optional>
+#include <set>
 
 #include "client/change_operation.h"
 #include "client/replica_upload.h"
@@ -72,6 +73,7 @@ class PutOperation final : public ChangeOperation {
   wire::Verdict last_failure_;
   int second_chances_ = 0;
   int silences_ = 0;
+  std::set<std::string> silent_nodes_;
   int replacements_ = 0;
   size_t refusals_ = 0;
   Time first_refused_ = kNever;

@@ -28,6 +28,8 @@ class Server {
   ledger::Space ledger_space() const { return ledger_.space(); }
   const Membership& membership() const { return *membership_; }
   const std::deque<NodeInfo>& nodes() { return roster_.nodes(); }
+  // False from when it gives the key's shard up, which may be long before the map says so.
+  bool Owns(const std::string& key) const { return shards_->ForKey(key) != nullptr; }
   // The ledger takes no records from this server, although it takes its beats.
   bool records_stalled() const { return shards_->records_stalled(); }
   wire::Description Describe();

@@ -64,11 +64,12 @@ void RepairWatch::Repaired(Program& node, Object& object) {
 }
 
 // A node that fails just after an eviction takes the news of it along, and so does an owner. It is safe once
-// the owner has read it, and has gone on hearing from the node for a pulse.
+// the owner has read it, and has gone on hearing from the node for a pulse. One that has given the shard up
+// reads nothing about it.
 bool RepairWatch::OwnerMayCountOn(const Object& object, const Replica& replica) {
   if (replica.evicted == kForever) return true;
   const Program* owner = pool_.OwnerOf(object.key);
-  if (owner == nullptr) return true;
+  if (owner == nullptr || (owner->meta && !owner->meta->Owns(object.key))) return true;
   const Instant heard = deliveries_.FirstHeard(owner->id(), *replica.node, replica.evicted);
   return deliveries_.FirstHeard(owner->id(), *replica.node, heard + kPulseInterval) == kForever;
 }
