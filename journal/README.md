@@ -9,6 +9,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [partial-parts.md](partial-parts.md) | Checking ranges without reading more than was asked for |
 | [sharing-links.md](sharing-links.md) | Halving the p99: puts give way, reads split, and take turns |
 | [scheduler.md](scheduler.md) | Chunks, credit and a table of peers replace the rules for each kind of transfer |
+| [fewer-rules.md](fewer-rules.md) | Taking each of the scheduler's rules out in turn, and what was left |
 | [estimates-for-each-peer.md](estimates-for-each-peer.md) | The cheap alternative to a new scheduler, and what it left unsolved |
 | [placement.md](placement.md) | One replica stays with the writer, and what else the p99 was worth |
 | [crowds.md](crowds.md) | Balancing, whole copies or relays |

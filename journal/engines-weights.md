@@ -52,3 +52,8 @@ To repeat: `.venv-engines/bin/python -m pytest tests/engines -k 'weights or paus
 .venv-engines/bin/python -m timeit -n 1 -s 'import logging; from rangewell.kv.weights import Weights' \
   'Weights(logging.getLogger()).name("FOLDER", model_id="")'
 ```
+
+## What an independent attack found
+
+Three swaps during an engine's start went unnoticed: a link to a link, a link in the middle of a file's path, and a folder that was moved and then given a new entry. Every link on the way is now checked.
+The third looks exactly like new entries in both the model's folder and its parent, so that harmless case is now distrusted too, and its test was changed to say so.

@@ -17,6 +17,14 @@ review. Freeing a lost shard's entries took 11 s. A server that stalls misses it
 
 We had looked only for limits of size. The limit was time: no step may take longer as the pool holds more. Reviews now work in slices, counts are kept as entries change, and a mirror's feed is subscribed to only when it is needed.
 
+## What an independent attack found
+
+- With a million objects, killing a node stopped puts for 55 s. Every entry that waited for a repair was looked at twice a second. They now take turns, and in the same run the median put stayed at 2 to 8 ms, with one timeout.
+- After a takeover, records were evicted in the order of their keys. Each now has a sequence number.
+- A burst of history lowered the budget at once, so a tenant with 32 objects evicted 1,000 of another's. The budget now falls only after 20 s of compaction have not helped, and the same script evicted none.
+
+It also suspected, and could not show with 900,000 objects, that a spare could outlast its 3 s while a very long review is under way. That is not fixed.
+
 ## The figures
 
 One run of `bench/scaling/many_keys.py`, on 32 cores that were busy with other work, is in [scaling.md](../docs/scaling.md#how-many-objects-a-pool-can-hold). No key was lost and no repair was started. But a takeover took 52 s, where 400,000 objects take 2.4 s.

@@ -29,6 +29,16 @@ The simulator found each of these in our first version.
 - **An aborted put may already have a record,** which has to be erased.
 - **A repair's copy can be evicted before it has joined the set** (seed 15056). The dead member then stayed in the set, and was repaired twice.
 
+## What an independent attack found
+
+A network blink of 1.5 s at one meta server still destroyed objects, in 32 of 40 seeds and on real processes. A closed stream gave its node only 1.5 s, and a stream that was open but silent counted as being in touch.
+Now every node gets the 6 s that reconnecting may take, and a server is in touch only while pulses keep coming. **That has a price: a repair now begins 6 to 9 s after a kill, where it began after 1.5 to 6.5.**
+
+Seed 1366 later showed that a new owner waited a second before it noted the evictions that inventories showed, and a node that died meanwhile took the news along. It now waits 50 ms. Seed 120822 was the checker's
+fault: the map named an owner that had already given the shard up, so nobody could have heard of the shed.
+
+One case remains by choice. A node that its owner alone cannot reach for over 6 s counts as failed, and on a full pool its repairs evict.
+
 ## Spares hold a lease
 
 A spare is a replica that its node may shed because another node keeps the object. The mark used to stand until the owner withdrew it, so it outlived its keeper whenever the owner could not reach the node, and for 12 s on a node that woke from a pause.

@@ -139,7 +139,8 @@ int main(int, char** argv) {
   }
 }
 """
-    subprocess.run([compile_program(source, tmp_path), *secured], check=True, timeout=PATIENCE)
+    sharing = os.environ | {"RANGEWELL_SHARED_MEMORY": "1"}  # Its view needs that.
+    subprocess.run([compile_program(source, tmp_path), *secured], check=True, timeout=PATIENCE, env=sharing)
 
 
 @pytest.mark.skipif("san" in BUILD.name, reason="a sanitizer's own locks do not survive a fork")

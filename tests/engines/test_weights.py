@@ -47,6 +47,7 @@ def test_those_that_cannot_be_read_only_by_the_user(llama, tmp_path):
     [
         ("touch run/old/notes.txt", True),
         ("touch run/notes.txt", True),
+        ("touch run/old/notes.txt run/notes.txt", False),  # That looks just like the next.
         ("mv run/old run/older && mv run/new run/old && touch run/old/READY", False),
         ("ln -sfn new run/current", False),
         ("cp -p run/new/model.bin run/old/model.bin", False),

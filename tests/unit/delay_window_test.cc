@@ -65,6 +65,12 @@ TEST(DelayWindow, FillsAPathWhoseJitterIsAsLargeAsItsDistance) {
   EXPECT_GT(path.Run(2s, [&] { return Duration(random() % 4'000'000); }), 0.6);
 }
 
+TEST(DelayWindow, IsNotStarvedByJitterThatDwarfsItsDistance) {
+  std::mt19937 random(1);
+  Path path{1.25e9, 1ms};
+  EXPECT_GT(path.Run(6s, [&] { return 1ms + Duration(random() % 4'000'000); }), 0.15);
+}
+
 TEST(DelayWindow, KeepsItsFloorAndNoMoreBehindAStandingQueue) {
   Path path{1.25e9, 1ms};
   EXPECT_NEAR(path.Run(6s, [] { return 3ms; }), 1.3 / 2 / 4, 0.01);

@@ -60,6 +60,19 @@ TEST_P(Story, ASlowReadOfSeveralRequestsOutlastsEvictions) {
   EXPECT_EQ(Client(1).client->counters().failed_checks, 0u);
 }
 
+TEST_P(Story, PutsAndRepairsAreMarkedAsBackgroundAndReadsAreNot) {
+  Begin({.nodes = 4, .clients = 5});  // The last client has no node on its host.
+  const uint64_t& marked = sim->network().background_bytes;
+  EXPECT_TRUE(sim->Await(sim->Put(4, "k", kSize)).yes);
+  EXPECT_EQ(marked / kSize, 2u);
+  const uint64_t after_put = marked;
+  EXPECT_CODE(Read("k", 4), kOk);
+  EXPECT_EQ(marked, after_put);
+  sim->Kill(*Holders("k")[0]);
+  Until([&] { return Holders("k").size() == 2; });
+  EXPECT_EQ(marked / kSize, 3u);
+}
+
 TEST_P(Story, AStalledReaderHoldsItsPinOnlyUntilItsDeadline) {
   Begin({.nodes = 1, .replicas = 1, .network = {.socket_buffer = 16 << 10}});
   Put("k");

@@ -89,6 +89,8 @@ class Network {
   bool Shaped(Place from, Place to) const { return !shaped_.empty() && from.host != to.host; }
   uint64_t ShapedBytes() const;  // That have been sent.
 
+  uint64_t background_bytes = 0;  // That were written to streams while they were marked as background.
+
   // Sees every buffer as it is written: where it came from, and the copy that will travel, which it may
   // damage.
   std::function<void(Place from, const void* source, std::span<char> copy)> tap;

@@ -32,7 +32,12 @@ class Stream final : public io::Stream {
   ~Stream() override { socket_->Close(discard_); }
 
   io::Moved Read(std::span<const iovec> into) override { return socket_->Read(into); }
-  io::Moved Write(std::span<const iovec> from) override { return socket_->Write(from); }
+  io::Moved Write(std::span<const iovec> from) override {
+    const io::Moved moved = socket_->Write(from);
+    if (background_) socket_->network_.background_bytes += moved.bytes;
+    return moved;
+  }
+  void MarkAsBackground(bool marked) override { background_ = marked; }
   void WhenReadable(io::Callback callback) override { Await(socket_->reader_, std::move(callback)); }
   void WhenWritable(io::Callback callback) override { Await(socket_->writer_, std::move(callback)); }
   void Attach(io::Descriptor descriptor) override { socket_->attached_.push_back(std::move(descriptor)); }
@@ -63,6 +68,7 @@ class Stream final : public io::Stream {
 
   std::shared_ptr<Socket> socket_;
   bool discard_ = false;
+  bool background_ = false;
 };
 
 std::unique_ptr<io::Stream> MakeStream(std::shared_ptr<Socket> socket) {
