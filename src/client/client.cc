@@ -83,16 +83,25 @@ struct Client::Impl {
        bool shared_memory)
       : keys(std::move(watcher)),
         threads(thread_count, "client"),
-        engine(threads.loops(), std::move(metas), std::move(name_space), keys.credentials(), shared_memory) {
+        timer(1, "timer"),
+        engine(threads.loops(), *timer.loops().front(), std::move(metas), std::move(name_space), keys.credentials(), shared_memory) {
     threads.Start();
+    timer.Start();
   }
-  ~Impl() { threads.Stop(); }
+  ~Impl() { Stop(); }
+
+  // The timer goes last, so that calls still end on time while a stuck thread is waited for.
+  void Stop() {
+    threads.Stop();
+    timer.Stop();
+  }
 
   static Result<std::shared_ptr<Impl>> Start(std::vector<std::string> metas, const ClientOptions& options);
   Status Reach(Duration timeout);
 
   access::KeyWatcher keys;
   io::LoopThreads threads;
+  io::LoopThreads timer;
   client::Engine engine;
 };
 
@@ -100,7 +109,7 @@ Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(std::vector<std::strin
                                                           const ClientOptions& options) {
   const auto destroy = [](Impl* impl) {
     if (io::FrozenForExit()) return;
-    impl->threads.Stop();  // Unguarded, since they may be waiting for a fork.
+    impl->Stop();  // Unguarded, since they may be waiting for a fork.
     const io::ForkGuard guard;
     delete impl;
   };
@@ -133,7 +142,7 @@ Client::Client(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 // An open view keeps the rest, since closing its connection would let the node reuse its pages.
 Client::~Client() {
   if (io::FrozenForExit()) return;  // Its threads will never end.
-  impl_->threads.Stop();
+  impl_->Stop();
   const io::ForkGuard guard;
   impl_->engine.EndCalls();
 }

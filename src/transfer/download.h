@@ -60,6 +60,7 @@ class Download {
     Duration idle_limit{};      // If set.
     uint32_t relay_depth = 0;   // As in wire::Read.
     uint64_t bytes_beside = 0;  // Of the other downloads that its call runs on the same loop.
+    Revocable* access = nullptr;  // As in FetchRequest.
     bool report_progress = false;
     bool keep_residues = false;
   };
