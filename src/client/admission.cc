@@ -5,35 +5,46 @@
 namespace rangewell::client {
 namespace {
 
-// A call is slow once it has used this part of its timeout. Offered k times what it can serve, a client admits
-// calls that wait k times as long, so the rest of the timeout is room for an overload of up to five times.
-constexpr int kTargetsPerTimeout = 5;
+// The shares of their timeouts that calls take when a limit is set, and that it then aims for.
+constexpr double kStandingShare = 0.4;
+constexpr double kTargetShare = 0.1;
 // CoDel takes one prompt packet to show that the queue is gone. But calls overtake each other, and reads from
-// this host's own node are prompt however full the link is. So it goes by the majority.
-constexpr int kStandingLead = 8;
+// this host's own node are prompt however full the link is. So this goes by the majority.
+constexpr int kMajority = 8;
+// So many calls are always admitted, which is how the client finds out that an overload has ended.
+constexpr double kLeastLimit = 2;
+// Each call that leaves moves the limit by this, so it changes by a quarter in one pass through the queue.
+constexpr double kStep = 0.25;
+constexpr int kTimeoutsRemembered = 4;  // The limit is lifted once no call has been slow for so long.
+// No refusal makes a call faster than it is with no queue, so aiming lower would go on refusing for ever.
+constexpr double kRoomAboveUnqueued = 1.25;
+constexpr double kMostUnqueuedShare = 0.5;
 
 }  // namespace
 
 std::optional<Admission::Ticket> Admission::Admit(Duration timeout, Time now) {
-  const Duration target = timeout / kTargetsPerTimeout;
-  // Calls that are stuck at a silent node are old too, but none of them is leaving, and they delay nobody.
-  const bool standing = slow_lead_ >= kStandingLead && now - last_slow_ < target;
-  if (standing && now - queue_.begin()->second > target) return std::nullopt;
-  queue_.emplace(++tickets_, now);
-  return Ticket{.number = tickets_, .slow_after = now + target};
+  // A queue is no obstacle to a far more patient call. Nor are calls that are stuck, with none leaving.
+  const bool applies = last_slow_wait_ > kTargetShare * timeout && now - last_slow_ < timeout;
+  if (limit_ && applies && length_ >= *limit_) return std::nullopt;
+  return Ticket{.issued = now, .timeout = timeout, .ahead = length_++};
 }
 
 void Admission::Leave(const Ticket& ticket, Time now) {
-  if (now > ticket.slow_after) {
-    slow_lead_ = std::min(slow_lead_ + 1, 2 * kStandingLead);
+  const Duration wait = now - ticket.issued;
+  const double share = wait < ticket.timeout ? Seconds(wait) / Seconds(ticket.timeout) : 1;
+  if (share < 1 && ticket.ahead < kLeastLimit) unqueued_share_ = std::min(share, kMostUnqueuedShare);
+  if (now - last_slow_ > kTimeoutsRemembered * ticket.timeout) limit_.reset();
+  const bool slow = share > std::max(limit_ ? kTargetShare : kStandingShare, kRoomAboveUnqueued * unqueued_share_);
+  if (slow) {
     last_slow_ = now;
-    // The queue has moved past the older calls, so they are waiting for something else.
-    queue_.erase(queue_.begin(), queue_.upper_bound(ticket.number));
-  } else {
-    slow_lead_ = std::max(slow_lead_ - 1, 0);
-    queue_.erase(ticket.number);
+    last_slow_wait_ = wait;
   }
-  if (queue_.empty()) slow_lead_ = 0;
+  slow_lead_ = std::clamp(slow_lead_ + (slow ? 1 : -1), 0, kMajority);
+  if (slow_lead_ == kMajority) limit_ = std::min<double>(limit_.value_or(length_), ticket.ahead + 1);
+  if (limit_) limit_ = std::max(*limit_ + (slow ? -kStep : kStep), kLeastLimit);
+  if (--length_ > 0) return;
+  limit_.reset();
+  slow_lead_ = 0;
 }
 
 }  // namespace rangewell::client
