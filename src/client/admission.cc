@@ -34,7 +34,8 @@ void Admission::Leave(const Ticket& ticket, Time now) {
   const double share = wait < ticket.timeout ? Seconds(wait) / Seconds(ticket.timeout) : 1;
   if (share < 1 && ticket.ahead < kLeastLimit) unqueued_share_ = std::min(share, kMostUnqueuedShare);
   if (now - last_slow_ > kTimeoutsRemembered * ticket.timeout) limit_.reset();
-  const bool slow = share > std::max(limit_ ? kTargetShare : kStandingShare, kRoomAboveUnqueued * unqueued_share_);
+  const bool slow =
+      share > std::max(limit_ ? kTargetShare : kStandingShare, kRoomAboveUnqueued * unqueued_share_);
   if (slow) {
     last_slow_ = now;
     last_slow_wait_ = wait;

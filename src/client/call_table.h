@@ -1,4 +1,5 @@
-// A client's calls in flight. It admits them, and ends each at its deadline from a loop that does nothing else.
+// A client's calls in flight. It admits them, and ends each at its deadline from a loop that does nothing
+// else.
 #pragma once
 
 #include <absl/container/btree_map.h>

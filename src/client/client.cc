@@ -84,7 +84,8 @@ struct Client::Impl {
       : keys(std::move(watcher)),
         threads(thread_count, "client"),
         timer(1, "timer"),
-        engine(threads.loops(), *timer.loops().front(), std::move(metas), std::move(name_space), keys.credentials(), shared_memory) {
+        engine(threads.loops(), *timer.loops().front(), std::move(metas), std::move(name_space),
+               keys.credentials(), shared_memory) {
     threads.Start();
     timer.Start();
   }

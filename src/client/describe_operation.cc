@@ -39,16 +39,19 @@ bool Balanced(const wire::PoolMap& map) {
 
 }  // namespace
 
-void DescribeOperation::Launch(Context& context, Duration timeout, std::function<void(Result<PoolStatus>)> done) {
-  const auto call = NewCall<Result<PoolStatus>>(Status(Code::kUnavailable, "no meta server answered in time"), std::move(done));
+void DescribeOperation::Launch(Context& context, Duration timeout,
+                               std::function<void(Result<PoolStatus>)> done) {
+  const auto call = NewCall<Result<PoolStatus>>(Status(Code::kUnavailable, "no meta server answered in time"),
+                                                std::move(done));
   Lane& lane = *context.lanes.front();
   context.calls.Add(call, lane.loop().Now() + timeout, &lane.loop());
   lane.Launch(std::make_unique<DescribeOperation>(context, timeout, call), call);
 }
 
 void DescribeOperation::Start() {
-  context_.router.Reach(timeout_ / 2,
-                        lifetime_.Guard([this](Status status) { status.ok() ? AskMembers() : End(std::move(status)); }));
+  context_.router.Reach(timeout_ / 2, lifetime_.Guard([this](Status status) {
+    status.ok() ? AskMembers() : End(std::move(status));
+  }));
 }
 
 void DescribeOperation::AskMembers() {

@@ -10,8 +10,7 @@ namespace rangewell::client {
 class DrainOperation final : public Operation {
  public:
   // With `cancel`, it puts a draining node back in service instead.
-  DrainOperation(Context& context, std::string node, bool cancel, DrainOptions options,
-                 CallPtr<Status> call)
+  DrainOperation(Context& context, std::string node, bool cancel, DrainOptions options, CallPtr<Status> call)
       : context_(context),
         node_(std::move(node)),
         cancel_(cancel),

@@ -82,8 +82,8 @@ Result<std::vector<PutManyOperation::Item>> CheckObjects(const std::string& name
 
 }  // namespace
 
-Engine::Engine(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::vector<std::string> metas, std::string name_space,
-               const access::CredentialsPtr& credentials, bool shared_memory)
+Engine::Engine(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::vector<std::string> metas,
+               std::string name_space, const access::CredentialsPtr& credentials, bool shared_memory)
     : name_space_(std::move(name_space)),
       context_(std::make_unique<Context>(loops, timer_loop, std::move(metas), credentials, shared_memory)) {}
 
@@ -164,11 +164,11 @@ Status Engine::TryReadAsync(const std::vector<ObjectRead>& objects, ReadOptions 
   if (!plans.ok()) return plans.status();
   // A refusal gives `done` back. A copy would keep what it captures on this thread after the call has ended.
   const auto held = std::make_shared<Done<Status>>(std::move(done));
-  const auto call = NewCall<Status>({Code::kTimeout, "the read did not finish in time"},
-                                    [this, held](Status status) {
- CountRead(context_->tallies, status);
- (*held)(std::move(status));
-                                    });
+  const auto call =
+      NewCall<Status>({Code::kTimeout, "the read did not finish in time"}, [this, held](Status status) {
+        CountRead(context_->tallies, status);
+        (*held)(std::move(status));
+      });
   Lane& lane = context_->IdlestLane();
   if (!Admit(*context_, call, lane, Queue::kReads, began, options.timeout)) {
     CountRead(context_->tallies, Overloaded());
@@ -176,7 +176,8 @@ Status Engine::TryReadAsync(const std::vector<ObjectRead>& objects, ReadOptions 
     return Overloaded();
   }
   call->Guard(options.on_progress);
-  lane.Launch(std::make_unique<ReadOperation>(*context_, std::move(*plans), std::move(options), began, call), call);
+  lane.Launch(std::make_unique<ReadOperation>(*context_, std::move(*plans), std::move(options), began, call),
+              call);
   return {};
 }
 
@@ -188,9 +189,11 @@ void Engine::OpenViewAsync(std::string_view key, const std::vector<Range>& range
   Result<std::vector<Extent>> extents = PlanView(ranges);
   if (!extents.ok()) return Reject(extents.status(), std::move(done));
   options.timeout = Bounded(options.timeout);
-  const auto call = NewCall<Result<View>>(Status(Code::kTimeout, "the view was not opened in time"), std::move(done));
+  const auto call =
+      NewCall<Result<View>>(Status(Code::kTimeout, "the view was not opened in time"), std::move(done));
   Launch(*context_, call, context_->IdlestLane(), Queue::kReads, began, options.timeout, [&] {
-    return std::make_unique<ViewOperation>(*context_, std::move(*qualified), std::move(*extents), options, began, call);
+    return std::make_unique<ViewOperation>(*context_, std::move(*qualified), std::move(*extents), options,
+                                           began, call);
   });
 }
 

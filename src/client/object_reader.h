@@ -20,7 +20,7 @@ class ObjectReader final : transfer::Download::Observer {
     Time deadline;
     bool accept_expired = false;
     bool fail_fast = false;
-    uint64_t bytes_beside = 0;  // That the same call reads from other objects.
+    uint64_t bytes_beside = 0;    // That the same call reads from other objects.
     Revocable* access = nullptr;  // To the caller's memory.
     std::function<void(uint64_t bytes)> on_progress = {};
     // Called once, after which nothing writes to the caller's memory. It may destroy the reader.

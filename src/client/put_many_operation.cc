@@ -17,11 +17,7 @@ constexpr size_t kLeastRunningPuts = 2;
 
 PutManyOperation::PutManyOperation(Context& context, std::vector<Item> items, PutManyOptions options,
                                    Time began, CallPtr<Outcomes> call)
-    : context_(context),
-      items_(std::move(items)),
-      options_(options),
-      began_(began),
-      call_(std::move(call)) {}
+    : context_(context), items_(std::move(items)), options_(options), began_(began), call_(std::move(call)) {}
 
 void PutManyOperation::StartMore() {
   while (!call_->revoked() && next_ < items_.size() && HasRoomFor(items_[next_])) StartPut(next_++);
@@ -45,8 +41,11 @@ void PutManyOperation::StartPut(size_t index) {
   });
   Lane& lane = context_.IdlestLane();
   context_.calls.Add(put, began_ + options_.timeout, &lane.loop());
-  PutOptions options{.timeout = options_.timeout, .replicas = options_.replicas, .attributes = std::move(object.attributes)};
-  lane.Launch(std::make_unique<PutOperation>(context_, object.key, std::move(object.data), size, std::move(options), began_, put, /*data_access=*/call_), put);
+  PutOptions options{
+      .timeout = options_.timeout, .replicas = options_.replicas, .attributes = std::move(object.attributes)};
+  lane.Launch(std::make_unique<PutOperation>(context_, object.key, std::move(object.data), size,
+                                             std::move(options), began_, put, /*data_access=*/call_),
+              put);
 }
 
 void PutManyOperation::PutEnded(size_t index, Result<bool> outcome) {

@@ -26,9 +26,11 @@ constexpr Duration kLongestWaitForRepair = 8s;
 }  // namespace
 
 PutOperation::PutOperation(Context& context, std::string key, std::vector<ConstBuffer> data, uint64_t size,
-                           PutOptions options, Time began, CallPtr<Result<bool>> call, std::shared_ptr<Call> data_access)
+                           PutOptions options, Time began, CallPtr<Result<bool>> call,
+                           std::shared_ptr<Call> data_access)
     : ChangeOperation(context, std::move(key), std::move(call)),
-      source_(std::make_shared<PutSource>(std::move(data), size, std::move(options.attributes), std::move(data_access))),
+      source_(std::make_shared<PutSource>(std::move(data), size, std::move(options.attributes),
+                                          std::move(data_access))),
       deadline_(began + options.timeout),
       size_(size),
       options_(std::move(options)) {}

@@ -9,8 +9,8 @@ namespace rangewell::client {
 
 class ReadOperation final : public Operation {
  public:
-  ReadOperation(Context& context, std::vector<ObjectPlan> objects, ReadOptions options,
-                Time began, CallPtr<Status> call)
+  ReadOperation(Context& context, std::vector<ObjectPlan> objects, ReadOptions options, Time began,
+                CallPtr<Status> call)
       : context_(context),
         objects_(std::move(objects)),
         options_(std::move(options)),

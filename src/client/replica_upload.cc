@@ -47,8 +47,9 @@ class ReplicaUpload::Helper final : public Operation {
   std::optional<transfer::Upload> upload_;
 };
 
-ReplicaUpload::ReplicaUpload(Lane& home, Lane& lane, transfer::Dispatcher& dispatcher, std::shared_ptr<PutSource> source,
- transfer::UploadRequest request, transfer::Upload::Done done)
+ReplicaUpload::ReplicaUpload(Lane& home, Lane& lane, transfer::Dispatcher& dispatcher,
+                             std::shared_ptr<PutSource> source, transfer::UploadRequest request,
+                             transfer::Upload::Done done)
     : node_(request.node), lane_(lane) {
   if (&lane == &home) {
     upload_ = std::make_unique<transfer::Upload>(lane.connections(), dispatcher, std::move(request),

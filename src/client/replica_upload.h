@@ -12,7 +12,8 @@ namespace rangewell::client {
 
 // What an upload's request points to. It is shared, since an upload on another lane may outlive its put.
 struct PutSource {
-  PutSource(std::vector<ConstBuffer> buffers, uint64_t size, std::string attributes, std::shared_ptr<Call> call)
+  PutSource(std::vector<ConstBuffer> buffers, uint64_t size, std::string attributes,
+            std::shared_ptr<Call> call)
       : data(std::move(buffers)), manifest(data, size, std::move(attributes)), access(std::move(call)) {}
 
   const std::vector<ConstBuffer> data;
@@ -23,8 +24,8 @@ struct PutSource {
 // The calls are those of transfer::Upload.
 class ReplicaUpload {
  public:
-  ReplicaUpload(Lane& home, Lane& lane, transfer::Dispatcher& dispatcher, std::shared_ptr<PutSource> source, transfer::UploadRequest request,
-                transfer::Upload::Done done);
+  ReplicaUpload(Lane& home, Lane& lane, transfer::Dispatcher& dispatcher, std::shared_ptr<PutSource> source,
+                transfer::UploadRequest request, transfer::Upload::Done done);
   ~ReplicaUpload();
 
   void Release();

@@ -32,8 +32,8 @@ class StatOperation final : public Operation {
   Time began_;
   const CallPtr<Results> call_;
 
-  size_t begun_ = 0;    // Of the keys.
-  size_t waiting_ = 0;  // Of those, the ones whose results the call does not hold yet.
+  size_t begun_ = 0;            // Of the keys.
+  size_t waiting_ = 0;          // Of those, the ones whose results the call does not hold yet.
   size_t attribute_bytes_ = 0;  // In the call's results.
   std::deque<std::pair<size_t, Result<PlacementPtr>>> answers_;  // Not yet among them.
   std::unique_ptr<io::Timer> next_turn_;

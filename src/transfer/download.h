@@ -56,10 +56,10 @@ class Download {
   struct Terms {
     Version version;
     Manifest::Ptr manifest;
-    JobSpec job;                // Its alignment is set from the manifest.
-    Duration idle_limit{};      // If set.
-    uint32_t relay_depth = 0;   // As in wire::Read.
-    uint64_t bytes_beside = 0;  // Of the other downloads that its call runs on the same loop.
+    JobSpec job;                  // Its alignment is set from the manifest.
+    Duration idle_limit{};        // If set.
+    uint32_t relay_depth = 0;     // As in wire::Read.
+    uint64_t bytes_beside = 0;    // Of the other downloads that its call runs on the same loop.
     Revocable* access = nullptr;  // As in FetchRequest.
     bool report_progress = false;
     bool keep_residues = false;

@@ -109,8 +109,7 @@ TEST(Admission, AClientWithFewReadsInFlightStillShedsItsShareOfAnOverload) {
   std::deque<Admission::Ticket> waiting;
   Duration longest_wait{};
   for (int ms = 0; ms < 10'000; ++ms, now += 1ms) {
-    if (auto ticket = ms % 12 == 0 ? admission.Admit(250ms, now) : std::nullopt)
-      waiting.push_back(*ticket);
+    if (auto ticket = ms % 12 == 0 ? admission.Admit(250ms, now) : std::nullopt) waiting.push_back(*ticket);
     if (ms % 18 != 0 || waiting.empty()) continue;
     if (ms > 2000) longest_wait = std::max(longest_wait, now - waiting.front().issued);
     admission.Leave(waiting.front(), now);
