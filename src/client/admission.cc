@@ -23,6 +23,11 @@ constexpr double kMostUnqueuedShare = 0.5;
 }  // namespace
 
 std::optional<Admission::Ticket> Admission::Admit(Duration timeout, Time now) {
+  // Refusals alone can empty the queue for a moment, so it must stay empty to show that the load is gone.
+  if (length_ == 0 && now - last_left_ > kStandingShare * timeout) {
+    limit_.reset();
+    slow_lead_ = 0;
+  }
   // A queue is no obstacle to a far more patient call. Nor are calls that are stuck, with none leaving.
   const bool applies = last_slow_wait_ > kTargetShare * timeout && now - last_slow_ < timeout;
   if (limit_ && applies && length_ >= *limit_) return std::nullopt;
@@ -43,9 +48,8 @@ void Admission::Leave(const Ticket& ticket, Time now) {
   slow_lead_ = std::clamp(slow_lead_ + (slow ? 1 : -1), 0, kMajority);
   if (slow_lead_ == kMajority) limit_ = std::min<double>(limit_.value_or(length_), ticket.ahead + 1);
   if (limit_) limit_ = std::max(*limit_ + (slow ? -kStep : kStep), kLeastLimit);
-  if (--length_ > 0) return;
-  limit_.reset();
-  slow_lead_ = 0;
+  --length_;
+  last_left_ = now;
 }
 
 }  // namespace rangewell::client
