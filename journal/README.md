@@ -21,6 +21,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [unmapping.md](unmapping.md) | Giving back a dead node's memory without holding up calls |
 | [handshakes.md](handshakes.md) | A burst shares a few connections, instead of opening thousands |
 | [overload.md](overload.md) | Refusing early |
+| [admission.md](admission.md) | Refusing by measured waits, and why the age of the queue's head was not enough |
+| [deadlines.md](deadlines.md) | A call ends without its I/O thread |
 | [failing-fast.md](failing-fast.md) | Not waiting for a takeover, and why `failover` still has a failed read |
 
 | Storing | |

@@ -206,8 +206,12 @@ void Engine::StatAsync(std::vector<std::string> keys, StatOptions options,
     return Reject(Results(keys.size(), why), std::move(done));
   }
   options.timeout = Bounded(options.timeout);
-  const Status too_late(Code::kTimeout, "no meta server answered in time");
-  const auto call = NewCall<Results>(Results(keys.size(), too_late), std::move(done));
+  Results results(keys.size(), Status(Code::kTimeout, "no meta server answered in time"));
+  if (options.timeout == 0s) {
+    StatOperation::AnswerFromCache(*context_, name_space_, keys, options, began, results);
+    return Reject(std::move(results), std::move(done));
+  }
+  const auto call = NewCall<Results>(std::move(results), std::move(done));
   Launch(*context_, call, *context_->lanes.front(), Queue::kNone, began, options.timeout, [&] {
     return std::make_unique<StatOperation>(*context_, name_space_, std::move(keys), options, began, call);
   });

@@ -12,7 +12,32 @@ namespace {
 constexpr size_t kMostKeysAtOnce = 4 * kMaxKeysPerLookup;
 constexpr size_t kAttributeBytesPerTurn = 4 * kMiB;
 
+PlacementPtr Cached(Context& context, const std::string& key, StatOptions options, Time now) {
+  if (!options.cached && !options.accept_expired) return nullptr;
+  PlacementPtr cached = context.resolver.Cached(key, now, options.accept_expired);
+  return cached && options.fail_fast && cached->holders_down ? nullptr : cached;
+}
+
+ObjectInfo InfoOf(const Placement& placement, std::string owner) {
+  return {placement.manifest->size(), placement.version, placement.Holders(),
+          std::string(placement.manifest->attributes()), std::move(owner)};
+}
+
 }  // namespace
+
+void StatOperation::AnswerFromCache(Context& context, std::string_view name_space,
+                                    const std::vector<std::string>& keys, StatOptions options, Time now,
+                                    Results& results) {
+  for (size_t i = 0, bytes = 0; i < std::min(keys.size(), kMostKeysAtOnce) && bytes < kAttributeBytesPerTurn;
+       ++i) {
+    if (const Result<std::string> key = QualifiedKey(name_space, keys[i]); !key.ok()) {
+      results[i] = key.status();
+    } else if (const PlacementPtr cached = Cached(context, *key, options, now)) {
+      results[i] = InfoOf(*cached, "");
+      bytes += results[i]->attributes.size();
+    }
+  }
+}
 
 StatOperation::StatOperation(Context& context, std::string_view name_space, std::vector<std::string> keys,
                              StatOptions options, Time began, CallPtr<Results> call)
@@ -57,8 +82,7 @@ Result<ObjectInfo> StatOperation::Describe(const std::string& key, const Placeme
   }
   attribute_bytes_ += attributes.size();
   const wire::Caller* owner = context_.router.RouteFor(*QualifiedKey(name_space_, key)).owner;
-  return ObjectInfo{placement.manifest->size(), placement.version, placement.Holders(),
-                    std::string(attributes), owner != nullptr ? owner->address() : ""};
+  return InfoOf(placement, owner != nullptr ? owner->address() : "");
 }
 
 void StatOperation::TakeTurnSoon() {
@@ -73,12 +97,9 @@ void StatOperation::Begin(std::string_view key, std::vector<Resolver::Request>& 
     answers_.emplace_back(index, qualified.status());
     return;
   }
-  if (options_.cached || options_.accept_expired) {
-    PlacementPtr cached = context_.resolver.Cached(*qualified, began_, options_.accept_expired);
-    if (cached && !(options_.fail_fast && cached->holders_down)) {
-      answers_.emplace_back(index, std::move(cached));
-      return;
-    }
+  if (PlacementPtr cached = Cached(context_, *qualified, options_, began_)) {
+    answers_.emplace_back(index, std::move(cached));
+    return;
   }
   lookups.push_back({std::move(*qualified), began_, began_ + options_.timeout, !options_.cached, &loop(),
                      lifetime_.Guard([this, index](Result<PlacementPtr> found) {

@@ -11,6 +11,12 @@ class StatOperation final : public Operation {
  public:
   using Results = std::vector<Result<ObjectInfo>>;
 
+  // For a stat that has no time to wait for a lane. On any thread, it fills in what the cache knows of as
+  // many keys as one turn takes, except for their owners.
+  static void AnswerFromCache(Context& context, std::string_view name_space,
+                              const std::vector<std::string>& keys, StatOptions options, Time now,
+                              Results& results);
+
   // `name_space` outlives it.
   StatOperation(Context& context, std::string_view name_space, std::vector<std::string> keys,
                 StatOptions options, Time began, CallPtr<Results> call);

@@ -55,8 +55,7 @@ class StuckThread : public testing::TestWithParam<std::string> {
     auto init = launch::Process::Start({RANGEWELL_PROGRAM, "init", "--ledger", ledger}, {});
     ASSERT_TRUE(Eventually([&] { return !init->Running(); }));
     const std::string address = *ports_.Reserve();
-    meta_ =
-        start({"meta", "--listen", address, "--ledger", ledger, "--replicas", "1"});
+    meta_ = start({"meta", "--listen", address, "--ledger", ledger, "--replicas", "1"});
     node_ = start({"node", "--listen", *ports_.Reserve(), "--pool", address, "--memory", "128MiB"});
     client_ = std::move(*Client::Connect(address, options));
     ASSERT_TRUE(Eventually([&] { return client_->Put("k", {memory_}, {.timeout = kPatience}).ok(); }));
