@@ -33,4 +33,6 @@ lowers the limit a little and each prompt one raises it, around a tenth of the t
 Nothing is predicted, so an impatient read behind a long queue of patient ones is admitted, and may time out. An overload's first calls time out too.
 
 With the second rule, `kestrel --rate 24000 --seconds 10 --warm-up 3` failed 14% of its reads, against 61% before, on a machine too slow for either.
-`fleet` and the full `starved` did not finish there in the 100 s that we allowed. The rule that was kept has been run only in the table's last row.
+`fleet` and the full `starved` did not finish there in the 100 s that we allowed. With the kept rule, `overload --seconds 24` on 32 cores gave a goodput of 1.00,
+with hits at 43 ms and refusals at 16 ms at p99. In those runs the queue had to stay empty for 40% of the timeout. The simulator then showed patient puts being refused
+long after a fault, so it is now 100 ms, which we have not benchmarked.

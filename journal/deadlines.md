@@ -7,7 +7,7 @@ a read went twice more through the same loop. `starved` had 108 to 6,656 late ca
 thread revokes at the deadline. Nobody waits for a step that is under way: the thread that ends it calls `done`. The operation is told afterwards.
 
 **The figure.** With the client's only I/O thread blocked, all nine calls of `StuckThread.EveryKindOfCallEnds` end, over TCP, TLS and shared memory.
-**It did not bring `starved` to no late calls,** and our runs show no gain there: see below.
+**It did not bring `starved` to no late calls,** and our runs had more of them than before: see below.
 
 ## Details that are easy to undo
 
@@ -31,8 +31,9 @@ unevenly: between 22 and 641 core-seconds in each group of runs. So the rows can
 | With the second rule. It had 501 late calls before it was confined | 1,295 | 0.59 | 5.25 |
 | The same, with the short slice | 21 | 0.92 | 0.25 |
 | The same, limiting from a fifth of the timeout | 6 | 0.80 | 0.25 |
+| With the kept rule, twice, on a quieter host (29 and 2 core-seconds) | 175, 12 | 0.72, 0.92 | 0.25, 0.25 |
 
-In the last three rows we noted which thread ended each late call. It was the timer thread 958, 7 and 1 times, and an I/O thread 315, 14 and 5 times. So both
+In the three rows of the second rule we noted which thread ended each late call. It was the timer thread 958, 7 and 1 times, and an I/O thread 315, 14 and 5 times. So both
 can lose their processors for over 50 ms. The old rule refused on a small lag of its threads, which kept the run queues short, and the new one does not.
 The short slice (`sched_setattr`) was not kept, since these runs do not show that it helps. It and the earlier limit are the things to try on a quiet machine.
 

@@ -16,6 +16,8 @@ constexpr double kLeastLimit = 2;
 // Each call that leaves moves the limit by this, so it changes by a quarter in one pass through the queue.
 constexpr double kStep = 0.25;
 constexpr int kTimeoutsRemembered = 4;  // The limit is lifted once no call has been slow for so long.
+// Refusals alone can empty the queue for a moment, so it must stay empty to show that the load is gone.
+constexpr Duration kEmptyFor = 100ms;
 // No refusal makes a call faster than it is with no queue, so aiming lower would go on refusing for ever.
 constexpr double kRoomAboveUnqueued = 1.25;
 constexpr double kMostUnqueuedShare = 0.5;
@@ -23,8 +25,7 @@ constexpr double kMostUnqueuedShare = 0.5;
 }  // namespace
 
 std::optional<Admission::Ticket> Admission::Admit(Duration timeout, Time now) {
-  // Refusals alone can empty the queue for a moment, so it must stay empty to show that the load is gone.
-  if (length_ == 0 && now - last_left_ > kStandingShare * timeout) {
+  if (length_ == 0 && now - last_left_ > kEmptyFor) {
     limit_.reset();
     slow_lead_ = 0;
   }
