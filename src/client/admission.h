@@ -1,39 +1,57 @@
-// Refuses a call at once while the client has a standing queue. Without this, every call of an overloaded
-// client gets part of the way and then times out.
-//
-// As in CoDel, it goes by how long the calls that leave the queue have waited, and a queue that stays empty
-// starts afresh. The queue is the calls in flight, so it does not matter whether they wait for the client's
-// threads, its link, the nodes or a processor. A refusal changes nothing here, so refusals cannot keep
-// themselves going.
+// Refuses a read at once if, behind all that the client has taken on, it would probably miss its deadline.
+// Without this, every read of an overloaded client gets part of the way and then times out. Puts are admitted
+// by the same rule.
 #pragma once
 
-#include <cstddef>
+#include <atomic>
+#include <cstdint>
+#include <mutex>
 #include <optional>
 
 #include "base/time.h"
 
 namespace rangewell::client {
 
+// It measures how fast whole reads finish, lookups included. So it does not matter whether the limit is the
+// client's threads, its link, the nodes, or a shortage of processors everywhere. Safe to use from any thread.
 class Admission {
  public:
+  // With fewer reads in flight nothing is refused, so the client always finds out when an overload has ended.
+  static constexpr uint64_t kAlwaysAdmitted = 2;
+
   struct Ticket {
     Time issued;
-    Duration timeout{};
-    size_t ahead = 0;  // The length of the queue that the call found.
+    uint64_t cost = 0;
+    bool unqueued = false;
   };
 
-  // Every ticket must be given to Leave, however its call ends.
-  std::optional<Ticket> Admit(Duration timeout, Time now);
-  void Leave(const Ticket& ticket, Time now);
+  // Every ticket must be given to Finished.
+  std::optional<Ticket> Admit(uint64_t bytes, Duration timeout, Time now);
+  // Tells it that a library thread has taken the read up.
+  void Started(const Ticket& ticket, Time now);
+  void Finished(const Ticket& ticket, bool served, Time now);
 
  private:
-  size_t length_ = 0;
-  std::optional<double> limit_;  // On the length, while the queue stands.
-  int slow_lead_ = 0;            // By how many the latest slow calls outnumber the prompt ones.
-  Time last_left_ = kLongAgo;
-  Time last_slow_ = kLongAgo;
-  Duration last_slow_wait_{};
-  double unqueued_share_ = 0;  // Of its timeout, that the last call with next to none ahead took.
+  void Advance(Time now);
+  Duration ExpectedWait(uint64_t cost) const;
+
+  std::mutex mutex_;
+  uint64_t reads_ = 0;
+  uint64_t costs_ = 0;
+  Time advanced_ = kLongAgo;
+  Time refused_ = kLongAgo;
+  Duration refused_timeout_{};  // A queue too long for that read says nothing of far more patient ones.
+  double share_refused_ = 0;    // Of the latest calls.
+
+  // Fading sums: the time in which some read was in flight, and the costs of the reads served in it.
+  double recent_seconds_ = 0;
+  double recent_costs_ = 0;
+  // Follows the median wait of the latest reads. A few reads that are stuck at a silent node, and are in
+  // nobody's way, do not move it.
+  Duration typical_wait_{};
+  Duration unqueued_wait_{};  // The same, of the reads that had next to none ahead of them.
+  // Likewise for the time until a thread takes a read up. An update that is lost in a race does no harm.
+  std::atomic<Duration> typical_lag_{};
 };
 
 }  // namespace rangewell::client

@@ -85,19 +85,10 @@ struct Client::Impl {
        bool shared_memory)
       : keys(std::move(watcher)),
         threads(thread_count, "client"),
-        timer(1, "timer"),
-        engine(threads.loops(), *timer.loops().front(), std::move(metas), std::move(name_space),
-               keys.credentials(), shared_memory) {
+        engine(threads.loops(), std::move(metas), std::move(name_space), keys.credentials(), shared_memory) {
     threads.Start();
-    timer.Start();
   }
-  ~Impl() { Stop(); }
-
-  // The timer goes last, so that calls still end on time while a stuck thread is waited for.
-  void Stop() {
-    threads.Stop();
-    timer.Stop();
-  }
+  ~Impl() { threads.Stop(); }
 
   static Result<std::shared_ptr<Impl>> Start(std::vector<std::string> metas, const ClientOptions& options);
   Status Reach(Duration timeout);
@@ -108,7 +99,6 @@ struct Client::Impl {
   const pid_t process = getpid();
   access::KeyWatcher keys;
   io::LoopThreads threads;
-  io::LoopThreads timer;
   client::Engine engine;
 };
 
@@ -116,7 +106,7 @@ Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(std::vector<std::strin
                                                           const ClientOptions& options) {
   const auto destroy = [](Impl* impl) {
     if (impl->abandoned()) return;
-    impl->Stop();  // Unguarded, since they may be waiting for a fork.
+    impl->threads.Stop();  // Unguarded, since they may be waiting for a fork.
     const io::ForkGuard guard;
     delete impl;
   };
@@ -149,7 +139,7 @@ Client::Client(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 // An open view keeps the rest, since closing its connection would let the node reuse its pages.
 Client::~Client() {
   if (impl_->abandoned()) return;
-  impl_->Stop();
+  impl_->threads.Stop();
   const io::ForkGuard guard;
   impl_->engine.EndCalls();
 }

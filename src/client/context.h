@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "client/call_table.h"
+#include "client/admission.h"
 #include "client/lane.h"
 #include "client/open_views.h"
 #include "client/resolver.h"
@@ -16,10 +16,9 @@
 namespace rangewell::client {
 
 struct Context {
-  Context(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::vector<std::string> metas,
+  Context(const std::vector<io::Loop*>& loops, std::vector<std::string> metas,
           const access::CredentialsPtr& credentials, bool shared_memory)
-      : calls(timer_loop),
-        dispatcher(loops.front()->Random()),
+      : dispatcher(loops.front()->Random()),
         local_nodes(shared_memory ? std::make_unique<transfer::LocalNodes>(*loops.front(), credentials)
                                   : nullptr),
         lanes(MakeLanes(loops, credentials, local_nodes.get())),
@@ -39,7 +38,8 @@ struct Context {
   io::Loop& meta_loop() const { return lanes.front()->loop(); }
 
   Tallies tallies;
-  CallTable calls;
+  Admission admission;
+  Admission put_admission;  // Puts give way to reads, so they have a queue of their own.
   transfer::Dispatcher dispatcher;
   std::unique_ptr<transfer::LocalNodes> local_nodes;  // Null if it shares no memory.
   std::vector<std::unique_ptr<Lane>> lanes;

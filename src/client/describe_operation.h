@@ -7,14 +7,11 @@ namespace rangewell::client {
 
 class DescribeOperation final : public Operation {
  public:
-  // `done` runs on any of the client's threads.
-  static void Launch(Context& context, Duration timeout, std::function<void(Result<PoolStatus>)> done);
-
-  DescribeOperation(Context& context, Duration timeout, CallPtr<Result<PoolStatus>> call)
-      : context_(context), timeout_(timeout), call_(std::move(call)) {}
+  DescribeOperation(Context& context, Duration timeout, std::function<void(Result<PoolStatus>)> done)
+      : context_(context), timeout_(timeout), done_(std::move(done)) {}
 
   void Start() override;
-  void End(Status status) override { Finish(*call_, std::move(status)); }
+  void End(Status status) override { Finish(done_, Result<PoolStatus>(std::move(status))); }
 
  private:
   void AskMembers();
@@ -22,11 +19,10 @@ class DescribeOperation final : public Operation {
 
   Context& context_;
   Duration timeout_;
-  const CallPtr<Result<PoolStatus>> call_;
+  std::function<void(Result<PoolStatus>)> done_;
   wire::PoolMap map_;
   std::vector<std::optional<wire::Description>> descriptions_;  // One for each member.
   size_t waiting_ = 0;
-  Lifetime lifetime_;
 };
 
 }  // namespace rangewell::client

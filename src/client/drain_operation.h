@@ -10,15 +10,16 @@ namespace rangewell::client {
 class DrainOperation final : public Operation {
  public:
   // With `cancel`, it puts a draining node back in service instead.
-  DrainOperation(Context& context, std::string node, bool cancel, DrainOptions options, CallPtr<Status> call)
+  DrainOperation(Context& context, std::string node, bool cancel, DrainOptions options,
+                 std::function<void(Status)> done)
       : context_(context),
         node_(std::move(node)),
         cancel_(cancel),
         options_(std::move(options)),
-        call_(std::move(call)) {}
+        done_(std::move(done)) {}
 
   void Start() override;
-  void End(Status status) override { Finish(*call_, std::move(status)); }
+  void End(Status status) override { Finish(done_, std::move(status)); }
 
  private:
   void Look();
@@ -32,12 +33,13 @@ class DrainOperation final : public Operation {
   const std::string node_;
   const bool cancel_;
   const DrainOptions options_;
-  const CallPtr<Status> call_;
+  std::function<void(Status)> done_;
 
   bool begun_ = false;
   DrainProgress progress_;
   Time obstructed_since_ = kNever;
   Duration pause_ = 10ms;
+  std::unique_ptr<io::Timer> deadline_timer_;
   std::unique_ptr<io::Timer> look_timer_;
   Lifetime lifetime_;
 };

@@ -16,33 +16,18 @@
 namespace rangewell::client {
 namespace {
 
-using Queue = CallTable::Queue;
+// A call with bad input. It too ends on a lane, so that `done` never runs inside the call.
+template <typename T>
+class Rejection final : public Operation {
+ public:
+  Rejection(Status why, Client::Done<T> done) : why_(std::move(why)), done_(std::move(done)) {}
+  void Start() override { End(why_); }
+  void End(Status status) override { Finish(done_, T(std::move(status))); }
 
-Status Overloaded() {
-  return {Code::kBusy, "this client has more calls in flight than it can finish in time"};
-}
-
-// Starts the clock of a call whose operation is to run on `lane`. False if the call is refused.
-bool Admit(Context& context, const std::shared_ptr<Call>& call, Lane& lane, Queue queue, Time began,
-           Duration timeout) {
-  return !lane.full() && context.calls.Add(call, began + timeout, &lane.loop(), queue, timeout);
-}
-
-// Admits a call and launches the operation that `make` returns, or else ends the call as busy.
-template <typename T, typename Make>
-void Launch(Context& context, const CallPtr<T>& call, Lane& lane, Queue queue, Time began, Duration timeout,
-            Make make) {
-  if (Admit(context, call, lane, queue, began, timeout)) return lane.Launch(make(), call);
-  Fail(*call, Overloaded());
-  context.calls.Reject(call);
-}
-
-void CountRead(Tallies& tallies, const Status& status) {
-  tallies.Add(&Counters::reads);
-  if (status.code() == Code::kMiss) tallies.Add(&Counters::misses);
-  if (status.code() == Code::kBusy) tallies.Add(&Counters::busy);
-  if (status.code() == Code::kTimeout) tallies.Add(&Counters::timeouts);
-}
+ private:
+  Status why_;
+  Client::Done<T> done_;
+};
 
 // So that adding it to a time cannot overflow.
 Duration Bounded(Duration timeout) { return std::clamp<Duration>(timeout, 0s, 24h); }
@@ -82,17 +67,16 @@ Result<std::vector<PutManyOperation::Item>> CheckObjects(const std::string& name
 
 }  // namespace
 
-Engine::Engine(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::vector<std::string> metas,
-               std::string name_space, const access::CredentialsPtr& credentials, bool shared_memory)
+Engine::Engine(const std::vector<io::Loop*>& loops, std::vector<std::string> metas, std::string name_space,
+               const access::CredentialsPtr& credentials, bool shared_memory)
     : name_space_(std::move(name_space)),
-      context_(std::make_unique<Context>(loops, timer_loop, std::move(metas), credentials, shared_memory)) {}
+      context_(std::make_unique<Context>(loops, std::move(metas), credentials, shared_memory)) {}
 
 Engine::~Engine() { EndCalls(); }
 
 void Engine::EndCalls() {
   for (auto& lane : context_->lanes) lane->DropFetches();
   for (auto& lane : context_->lanes) lane->EndOperations();
-  context_->calls.EndAll();
   if (context_->local_nodes) context_->local_nodes->RetireAll();
   context_->views.LoopsStopped();
 }
@@ -109,8 +93,8 @@ Counters Engine::counters() const {
 }
 
 template <typename T>
-void Engine::Reject(std::type_identity_t<T> answer, Done<T> done) {
-  context_->calls.Reject(NewCall<T>(std::move(answer), std::move(done)));
+void Engine::Reject(Status why, Done<T> done) {
+  context_->lanes.front()->Launch(std::make_unique<Rejection<T>>(std::move(why), std::move(done)));
 }
 
 void Engine::Reach(Duration timeout, Done<Status> done) {
@@ -126,12 +110,17 @@ void Engine::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOp
   const Result<uint64_t> size = CheckObject(data, options.attributes);
   if (!size.ok()) return Reject(size.status(), std::move(done));
   options.timeout = Bounded(options.timeout);
-  const auto call = NewCall<Result<bool>>(ChangeTimedOut(), std::move(done));
-  call->Guard(options.on_progress);
-  Launch(*context_, call, context_->IdlestLane(), Queue::kPuts, began, options.timeout, [&] {
-    return std::make_unique<PutOperation>(*context_, std::move(*qualified), std::move(data), *size,
-                                          std::move(options), began, call, /*data_access=*/call);
-  });
+  const auto ticket = context_->put_admission.Admit(*size, options.timeout, began);
+  if (!ticket)
+    return Reject({Code::kBusy, "this client has more puts in flight than it can finish in time"},
+                  std::move(done));
+  auto finished = [this, ticket = *ticket, done = std::move(done)](Result<bool> outcome) {
+    context_->put_admission.Finished(ticket, outcome.status().code() != Code::kTimeout, Now());
+    done(std::move(outcome));
+  };
+  context_->IdlestLane().Launch(std::make_unique<PutOperation>(*context_, std::move(*qualified),
+                                                               std::move(data), *size, std::move(options),
+                                                               began, std::move(finished)));
 }
 
 void Engine::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options,
@@ -139,14 +128,14 @@ void Engine::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options
   const Time began = Now();
   const size_t count = objects.size();
   auto items = CheckObjects(name_space_, std::move(objects));
-  using Outcomes = PutManyOperation::Outcomes;
-  if (!items.ok()) return Reject(Outcomes(count, items.status()), std::move(done));
+  if (!items.ok()) {
+    return Reject<Status>(items.status(), [count, done = std::move(done)](const Status& why) {
+      done(std::vector<Result<bool>>(count, why));
+    });
+  }
   options.timeout = Bounded(options.timeout);
-  const Status too_late(Code::kTimeout, "the call's time ran out before this put began");
-  const auto call = NewCall<Outcomes>(Outcomes(count, too_late), std::move(done));
-  Launch(*context_, call, *context_->lanes.front(), Queue::kPuts, began, options.timeout, [&] {
-    return std::make_unique<PutManyOperation>(*context_, std::move(*items), options, began, call);
-  });
+  context_->lanes.front()->Launch(
+      std::make_unique<PutManyOperation>(*context_, std::move(*items), options, began, std::move(done)));
 }
 
 void Engine::ReadAsync(const std::vector<ObjectRead>& objects, ReadOptions options, Done<Status> done) {
@@ -160,24 +149,21 @@ Status Engine::TryReadAsync(const std::vector<ObjectRead>& objects, ReadOptions 
   // On the caller's thread, where it holds up no other call.
   Cutoff cutoff([this, deadline = began + options.timeout] { return Now() >= deadline; });
   auto plans = PlanRead(name_space_, objects, cutoff);
-  if (plans.status().code() == Code::kTimeout) CountRead(context_->tallies, plans.status());
-  if (!plans.ok()) return plans.status();
-  // A refusal gives `done` back. A copy would keep what it captures on this thread after the call has ended.
-  const auto held = std::make_shared<Done<Status>>(std::move(done));
-  const auto call =
-      NewCall<Status>({Code::kTimeout, "the read did not finish in time"}, [this, held](Status status) {
-        CountRead(context_->tallies, status);
-        (*held)(std::move(status));
-      });
-  Lane& lane = context_->IdlestLane();
-  if (!Admit(*context_, call, lane, Queue::kReads, began, options.timeout)) {
-    CountRead(context_->tallies, Overloaded());
-    done = std::move(*held);
-    return Overloaded();
+  if (plans.status().code() == Code::kTimeout) {
+    context_->tallies.Add(&Counters::reads);
+    context_->tallies.Add(&Counters::timeouts);
   }
-  call->Guard(options.on_progress);
-  lane.Launch(std::make_unique<ReadOperation>(*context_, std::move(*plans), std::move(options), began, call),
-              call);
+  if (!plans.ok()) return plans.status();
+  uint64_t bytes = 0;
+  for (const ObjectPlan& object : *plans) bytes += object.plan.fetched_bytes();
+  auto ticket = context_->admission.Admit(bytes, options.timeout, began);
+  if (!ticket) {
+    context_->tallies.Add(&Counters::reads);
+    context_->tallies.Add(&Counters::busy);
+    return {Code::kBusy, "this client has more reads in flight than it can finish in time"};
+  }
+  context_->IdlestLane().Launch(std::make_unique<ReadOperation>(
+      *context_, std::move(*plans), std::move(options), *ticket, std::move(done)));
   return {};
 }
 
@@ -189,40 +175,22 @@ void Engine::OpenViewAsync(std::string_view key, const std::vector<Range>& range
   Result<std::vector<Extent>> extents = PlanView(ranges);
   if (!extents.ok()) return Reject(extents.status(), std::move(done));
   options.timeout = Bounded(options.timeout);
-  const auto call =
-      NewCall<Result<View>>(Status(Code::kTimeout, "the view was not opened in time"), std::move(done));
-  Launch(*context_, call, context_->IdlestLane(), Queue::kReads, began, options.timeout, [&] {
-    return std::make_unique<ViewOperation>(*context_, std::move(*qualified), std::move(*extents), options,
-                                           began, call);
-  });
+  context_->IdlestLane().Launch(std::make_unique<ViewOperation>(
+      *context_, std::move(*qualified), std::move(*extents), options, began, std::move(done)));
 }
 
 void Engine::StatAsync(std::vector<std::string> keys, StatOptions options,
                        Done<std::vector<Result<ObjectInfo>>> done) {
-  const Time began = Now();
-  using Results = StatOperation::Results;
-  if (keys.size() > kMaxKeysPerCall) {
-    const Status why(Code::kInvalid, fmt::format("a stat has at most {} keys: split it", kMaxKeysPerCall));
-    return Reject(Results(keys.size(), why), std::move(done));
-  }
   options.timeout = Bounded(options.timeout);
-  Results results(keys.size(), Status(Code::kTimeout, "no meta server answered in time"));
-  if (options.timeout == 0s) {
-    StatOperation::AnswerFromCache(*context_, name_space_, keys, options, began, results);
-    return Reject(std::move(results), std::move(done));
-  }
-  const auto call = NewCall<Results>(std::move(results), std::move(done));
-  Launch(*context_, call, *context_->lanes.front(), Queue::kNone, began, options.timeout, [&] {
-    return std::make_unique<StatOperation>(*context_, name_space_, std::move(keys), options, began, call);
-  });
+  context_->lanes.front()->Launch(std::make_unique<StatOperation>(*context_, name_space_, std::move(keys),
+                                                                  options, Now(), std::move(done)));
 }
 
 void Engine::RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done) {
   Result<std::string> qualified = QualifiedKey(name_space_, key);
   if (!qualified.ok()) return Reject(qualified.status(), std::move(done));
-  const auto call = NewCall<Result<bool>>(ChangeTimedOut(), std::move(done));
-  Launch(*context_, call, *context_->lanes.front(), Queue::kNone, Now(), Bounded(timeout),
-         [&] { return std::make_unique<RemoveOperation>(*context_, std::move(*qualified), call); });
+  context_->lanes.front()->Launch(std::make_unique<RemoveOperation>(
+      *context_, std::move(*qualified), Now() + Bounded(timeout), std::move(done)));
 }
 
 Status Engine::Touch(const std::vector<std::string>& chain) {
@@ -241,16 +209,14 @@ Status Engine::Touch(const std::vector<std::string>& chain) {
 }
 
 void Engine::DrainAsync(std::string_view node, bool cancel, DrainOptions options, Done<Status> done) {
-  const auto call = NewCall<Status>(
-      {Code::kTimeout, fmt::format("{} has not confirmed the order. Ask again", node)}, std::move(done));
-  call->Guard(options.on_progress);
-  Launch(*context_, call, *context_->lanes.front(), Queue::kNone, Now(), Bounded(options.timeout), [&] {
-    return std::make_unique<DrainOperation>(*context_, std::string(node), cancel, std::move(options), call);
-  });
+  options.timeout = Bounded(options.timeout);
+  context_->lanes.front()->Launch(std::make_unique<DrainOperation>(*context_, std::string(node), cancel,
+                                                                   std::move(options), std::move(done)));
 }
 
 void Engine::DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done) {
-  DescribeOperation::Launch(*context_, Bounded(timeout), std::move(done));
+  context_->lanes.front()->Launch(
+      std::make_unique<DescribeOperation>(*context_, Bounded(timeout), std::move(done)));
 }
 
 }  // namespace rangewell::client

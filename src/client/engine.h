@@ -18,9 +18,8 @@ class Engine {
   template <typename T>
   using Done = Client::Done<T>;
 
-  // `timer_loop` ends calls at their deadlines, so it should have nothing else to do.
-  Engine(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::vector<std::string> metas,
-         std::string name_space, const access::CredentialsPtr& credentials, bool shared_memory = true);
+  Engine(const std::vector<io::Loop*>& loops, std::vector<std::string> metas, std::string name_space,
+         const access::CredentialsPtr& credentials, bool shared_memory = true);
   ~Engine();
 
   // Ends the calls in flight, once the loops have stopped for good. Views stay open until they are
@@ -49,7 +48,7 @@ class Engine {
 
  private:
   template <typename T>
-  void Reject(std::type_identity_t<T> answer, Done<T> done);
+  void Reject(Status why, Done<T> done);
   Time Now() const;
 
   std::string name_space_;

@@ -16,12 +16,19 @@ constexpr size_t kLeastRunningPuts = 2;
 }  // namespace
 
 PutManyOperation::PutManyOperation(Context& context, std::vector<Item> items, PutManyOptions options,
-                                   Time began, CallPtr<Outcomes> call)
-    : context_(context), items_(std::move(items)), options_(options), began_(began), call_(std::move(call)) {}
+                                   Time began, std::function<void(Outcomes)> done)
+    : context_(context),
+      items_(std::move(items)),
+      options_(options),
+      began_(began),
+      done_(std::move(done)),
+      outcomes_(items_.size()) {}
 
+// Every put has the call's deadline, so one of them ends by then and brings the call back here.
 void PutManyOperation::StartMore() {
-  while (!call_->revoked() && next_ < items_.size() && HasRoomFor(items_[next_])) StartPut(next_++);
-  if (running_keys_.empty()) Finish();
+  const bool in_time = loop().Now() < began_ + options_.timeout;
+  while (in_time && next_ < items_.size() && HasRoomFor(items_[next_])) StartPut(next_++);
+  if (running_keys_.empty()) End({Code::kTimeout, "the call's time ran out before this put began"});
 }
 
 bool PutManyOperation::HasRoomFor(const Item& item) const {
@@ -35,29 +42,28 @@ void PutManyOperation::StartPut(size_t index) {
   running_keys_.insert(object.key);
   running_bytes_ += size;
   auto ended = lifetime_.Guard([this, index](Result<bool> outcome) { PutEnded(index, std::move(outcome)); });
-  call_->Update([&](Outcomes& outcomes) { outcomes[index] = ChangeTimedOut(); });
-  const auto put = NewCall<Result<bool>>(ChangeTimedOut(), [&home = loop(), ended](Result<bool> outcome) {
-    home.Post([ended, outcome = std::move(outcome)]() mutable { ended(std::move(outcome)); });
-  });
-  Lane& lane = context_.IdlestLane();
-  context_.calls.Add(put, began_ + options_.timeout, &lane.loop());
-  PutOptions options{
-      .timeout = options_.timeout, .replicas = options_.replicas, .attributes = std::move(object.attributes)};
-  lane.Launch(std::make_unique<PutOperation>(context_, object.key, std::move(object.data), size,
-                                             std::move(options), began_, put, /*data_access=*/call_),
-              put);
+  context_.IdlestLane().Launch(std::make_unique<PutOperation>(
+      context_, object.key, std::move(object.data), size,
+      PutOptions{.timeout = options_.timeout,
+                 .replicas = options_.replicas,
+                 .attributes = std::move(object.attributes)},
+      began_, [&home = loop(), ended](Result<bool> outcome) {
+        home.Post([ended, outcome = std::move(outcome)]() mutable { ended(std::move(outcome)); });
+      }));
 }
 
 void PutManyOperation::PutEnded(size_t index, Result<bool> outcome) {
-  call_->Update([&](Outcomes& outcomes) { outcomes[index] = std::move(outcome); });
+  outcomes_[index] = std::move(outcome);
   running_keys_.erase(items_[index].object.key);
   running_bytes_ -= items_[index].size;
   StartMore();
 }
 
 void PutManyOperation::End(Status status) {
-  Fail(*call_, status);
-  Finish();
+  Outcomes outcomes;
+  outcomes.reserve(outcomes_.size());
+  for (auto& outcome : outcomes_) outcomes.push_back(outcome ? std::move(*outcome) : Result<bool>(status));
+  Finish(done_, std::move(outcomes));
 }
 
 }  // namespace rangewell::client

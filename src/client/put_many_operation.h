@@ -21,7 +21,7 @@ class PutManyOperation final : public Operation {
   using Outcomes = std::vector<Result<bool>>;
 
   PutManyOperation(Context& context, std::vector<Item> items, PutManyOptions options, Time began,
-                   CallPtr<Outcomes> call);
+                   std::function<void(Outcomes)> done);
 
   void Start() override { StartMore(); }
   // Gives `status` to the keys that have no outcome yet.
@@ -37,8 +37,9 @@ class PutManyOperation final : public Operation {
   std::vector<Item> items_;
   const PutManyOptions options_;
   const Time began_;
-  const CallPtr<Outcomes> call_;
+  std::function<void(Outcomes)> done_;
 
+  std::vector<std::optional<Result<bool>>> outcomes_;
   size_t next_ = 0;
   std::set<std::string_view> running_keys_;
   uint64_t running_bytes_ = 0;

@@ -15,9 +15,8 @@ namespace rangewell::client {
 // can never be mistaken for part of another.
 class PutOperation final : public ChangeOperation {
  public:
-  // `data_access` is the call that lent `data`, which for one put of many is not `call`.
   PutOperation(Context& context, std::string key, std::vector<ConstBuffer> data, uint64_t size,
-               PutOptions options, Time began, CallPtr<Result<bool>> call, std::shared_ptr<Call> data_access);
+               PutOptions options, Time began, std::function<void(Result<bool>)> done);
 
  private:
   struct Replica {
@@ -58,10 +57,10 @@ class PutOperation final : public ChangeOperation {
   void ClearDoubt();
   void ReportProgress();
 
-  const std::shared_ptr<PutSource> source_;
-  const Time deadline_;
+  std::vector<ConstBuffer> data_;
   const uint64_t size_;
   PutOptions options_;
+  ManifestBuilder manifest_;
 
   Version version_;
   size_t replica_count_ = 0;  // Known once the owner has chosen nodes.

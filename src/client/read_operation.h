@@ -9,17 +9,16 @@ namespace rangewell::client {
 
 class ReadOperation final : public Operation {
  public:
-  ReadOperation(Context& context, std::vector<ObjectPlan> objects, ReadOptions options, Time began,
-                CallPtr<Status> call)
+  ReadOperation(Context& context, std::vector<ObjectPlan> objects, ReadOptions options,
+                Admission::Ticket ticket, std::function<void(Status)> done)
       : context_(context),
         objects_(std::move(objects)),
         options_(std::move(options)),
-        began_(began),
-        call_(std::move(call)) {}
+        ticket_(ticket),
+        done_(std::move(done)) {}
 
   void Start() override;
-  void End(Status status) override { Finish(*call_, std::move(status)); }
-  void Abandon() override { Fail({Code::kTimeout, ""}); }
+  void End(Status status) override;
 
  private:
   using Readers = std::list<std::optional<ObjectReader>>;  // Optional, so that each can be told its place.
@@ -31,13 +30,14 @@ class ReadOperation final : public Operation {
   Context& context_;
   std::vector<ObjectPlan> objects_;  // Until they go to their readers.
   ReadOptions options_;
-  const Time began_;
-  const CallPtr<Status> call_;
+  Admission::Ticket ticket_;
+  std::function<void(Status)> done_;
   uint64_t bytes_ = 0;
   size_t started_ = 0;
   Readers readers_;          // Those that are under way,
   size_t their_pieces_ = 0;  // and how many pieces they have.
   Status status_;
+  std::unique_ptr<io::Timer> deadline_;
 };
 
 }  // namespace rangewell::client

@@ -130,8 +130,6 @@ void Fetch::Receive() {
     opening_took_ = contact_.last_heard() - began_;
   }
   for (size_t this_turn = 0; this_turn < kBytesPerTurn;) {
-    Revocable::Use use(request_.access);
-    if (!use) return;
     io::Moved moved = contact_->stream->Read(buffers_.next());
     if (moved.closed) return Broke();
     if (moved.bytes == 0) break;
@@ -141,7 +139,6 @@ void Fetch::Receive() {
     contact_.Heard(timing.last_byte);
     this_turn += moved.bytes;
     if (!Absorb(moved.bytes)) return;
-    use.End();
     if (!buffers_.empty()) break;
     if (walk_.done()) return Finish(FetchResult::kDone);
     ExpectMore();

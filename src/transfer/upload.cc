@@ -91,8 +91,8 @@ void Upload::Obey(Dispatcher::Orders orders) {
 
 // A stream that failed is readable, so Receive deals with that.
 void Upload::Send() {
-  const Revocable::Use use(request_.data_access);
-  if (!use) return;  // It is about to be destroyed.
+  const auto access = request_.data_access ? request_.data_access->Use() : std::unique_lock<std::mutex>();
+  if (request_.data_access && !access) return;  // It is about to be destroyed.
   io::Stream& stream = *contact_->stream;
   contact_->CheckOpened();
   if (!std::exchange(announced_, true)) Announce();
