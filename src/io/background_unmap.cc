@@ -17,6 +17,9 @@ namespace {
 constexpr size_t kBytesPerStep = kHugePageBytes;
 
 struct Backlog {
+  explicit Backlog(const Backlog* parents = nullptr) : inherited(parents) {}
+
+  const Backlog* inherited;  // Kept only so that a leak checker still finds it.
   std::mutex mutex;
   std::deque<MappedRange> ranges;
   bool has_thread = false;
@@ -28,7 +31,7 @@ Backlog* backlog = nullptr;
 
 [[gnu::constructor(101)]] void Install() {
   backlog = new Backlog;
-  pthread_atfork(nullptr, nullptr, [] { backlog = new Backlog; });
+  pthread_atfork(nullptr, nullptr, [] { backlog = new Backlog(backlog); });
 }
 
 void Unmap(const MappedRange range) {  // NOLINT(performance-unnecessary-value-param): it is unmapped here.
