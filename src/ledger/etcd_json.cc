@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 
 #include <nlohmann/json.hpp>
+#include <regex>
 #include <stdexcept>
 
 // The gateway ignores fields that it does not know, so a misspelt name here makes a transaction
@@ -71,6 +72,13 @@ Request CompactionRequest(const std::string& revision) {
 
 Request StatusRequest() { return {"/v3/maintenance/status", "{}"}; }
 
+Request DefragmentRequest() { return {"/v3/maintenance/defragment", "{}"}; }
+
+Request DisarmRequest(const std::string& member_id) {
+  return {"/v3/maintenance/alarm",
+          json{{"action", "DEACTIVATE"}, {"memberID", member_id}, {"alarm", "NOSPACE"}}.dump()};
+}
+
 Request MetricsRequest() { return {"/metrics", ""}; }
 
 Request ProbeRequest() { return {"/v3/kv/range", ReadOfNothing().dump(), true}; }
@@ -84,6 +92,12 @@ std::optional<Reply> ParseReply(std::string_view body) {
                 .succeeded = answer.value("succeeded", false),
                 .page = {.more = answer.value("more", false), .revision = Number(header.at("revision"))}};
     reply.bytes_in_use = Number(answer.value("dbSizeInUse", json("0")));
+    reply.file_bytes = Number(answer.value("dbSize", json("0")));
+    for (const std::string& error : answer.value("errors", std::vector<std::string>())) {
+      static const std::regex alarm(R"(memberID:(\d+)\s+alarm:NOSPACE)");
+      if (std::smatch found; std::regex_search(error, found, alarm))
+        reply.members_out_of_space.push_back(found[1]);
+    }
     if (const auto cells = answer.find("kvs"); cells != answer.end()) {
       for (const json& cell : *cells) {
         reply.page.cells.push_back({Decode(cell.at("key")), Decode(cell.value("value", json("")))});

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "ledger/ledger.h"
 
@@ -20,6 +21,8 @@ Request TransactionRequest(const Transaction& transaction);
 Request ScanRequest(const Scan& scan);
 Request CompactionRequest(const std::string& revision);  // Answered when the compaction has ended.
 Request StatusRequest();
+Request DefragmentRequest();  // These two are answered with nothing that ParseReply accepts.
+Request DisarmRequest(const std::string& member_id);
 Request MetricsRequest();  // Its answer is not JSON, and goes to ParseMetrics.
 Request ProbeRequest();    // Only a member that is in touch with a quorum answers it.
 
@@ -30,6 +33,8 @@ struct Reply {
   bool too_large = false;  // Of a transaction. Nothing else is then set.
   Page page;
   uint64_t bytes_in_use = 0;
+  uint64_t file_bytes = 0;
+  std::vector<std::string> members_out_of_space;  // Their ids. While there is any, etcd takes no write.
   uint64_t quota = 0;
 };
 

@@ -15,6 +15,8 @@ constexpr Duration kWatchInterval = 500ms;
 constexpr Duration kWatchTimeout = 1s;
 constexpr Duration kReadQuotaEvery = 1min;
 constexpr Duration kWaitForCompaction = 10s;  // At one member, before asking the next.
+constexpr int kCompactionsToTry = 3;
+constexpr Duration kWaitForDefragmenting = 2min;
 
 const std::string kCompactionMark = "rangewell/compacted";
 
@@ -41,8 +43,13 @@ asio::awaitable<void> SpaceKeeper::Watch() {
       continue;
     }
     used_ = size.reply->bytes_in_use;
-    if (space().share_used() < Space::kCompactFrom) had_room = Clock::now();
-    compacting_for_ = Clock::now() - had_room;
+    if (space().share_used() < Space::kCompactFrom) {
+      had_room = Clock::now();
+      fruitless_compactions_ = 0;
+    }
+    // Time in which etcd was away, and could compact nothing, shows nothing.
+    compacting_for_ = fruitless_compactions_ >= kCompactionsToTry ? Clock::now() - had_room : 0s;
+    if (!size.reply->members_out_of_space.empty()) co_await ClearAlarms(*size.reply);
     if (Clock::now() < quota_due) continue;
     const Exchange quota = co_await member.Call(metrics, Clock::now() + kWatchTimeout);
     if (quota.reply) {
@@ -73,6 +80,7 @@ asio::awaitable<void> SpaceKeeper::CompactRegularly() {
     }
     const Cell mark = seen->page.cells.empty() ? Cell{kCompactionMark} : seen->page.cells.front();
     if (mark.value) co_await Compact(*mark.value);
+    ++fruitless_compactions_;
     const Deadline due = Clock::now() + period_;
     do {
       co_await Sleep(step);
@@ -82,6 +90,25 @@ asio::awaitable<void> SpaceKeeper::CompactRegularly() {
     const Transaction move_mark{.guards = {mark},
                                 .writes = {{kCompactionMark, std::to_string(latest->page.revision)}}};
     co_await call(TransactionRequest(move_mark));
+  }
+}
+
+// A member that has been away applies all that it missed faster than it compacts, and so can outgrow the
+// quota although the others never did. Its alarm then stops all writes, for good unless someone shrinks its
+// file.
+asio::awaitable<void> SpaceKeeper::ClearAlarms(Reply status) {
+  spdlog::warn("an etcd member ran out of space: compacting, defragmenting and clearing its alarm");
+  co_await Compact(std::to_string(status.page.revision));
+  const Request ask = StatusRequest();
+  const Request defragment = DefragmentRequest();
+  for (Member& member : members_) {
+    const Exchange own = co_await member.Call(ask, Clock::now() + kWatchTimeout);
+    if (own.reply && Space{quota_, own.reply->file_bytes}.share_used() > Space::kNearlyFull)
+      co_await member.Call(defragment, Clock::now() + kWaitForDefragmenting);
+  }
+  for (const std::string& id : status.members_out_of_space) {
+    const Request disarm = DisarmRequest(id);
+    for (Member& member : members_) co_await member.Call(disarm, Clock::now() + kWatchTimeout);
   }
 }
 

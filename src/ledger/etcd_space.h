@@ -24,6 +24,7 @@ class SpaceKeeper {
   boost::asio::awaitable<void> Watch();
   boost::asio::awaitable<void> CompactRegularly();
   boost::asio::awaitable<void> Compact(std::string revision);
+  boost::asio::awaitable<void> ClearAlarms(Reply status);
 
   Cluster& cluster_;
   const Duration period_;
@@ -32,6 +33,7 @@ class SpaceKeeper {
   std::atomic<uint64_t> quota_ = Space().quota;
   std::atomic<uint64_t> used_ = 0;
   std::atomic<Duration> compacting_for_{};
+  int fruitless_compactions_ = 0;  // Since there was last room.
 };
 
 }  // namespace rangewell::ledger::etcd

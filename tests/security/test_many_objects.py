@@ -1,9 +1,11 @@
 """No number or choice of keys and versions stops a node, or fills the ledger."""
 
 import itertools
+import json
+import urllib.error
 
 from cluster.raw_peer import OK, field, frame, version_id
-from local_pool import NATIVE_ENVIRONMENT, PATIENCE, TRANSIENT, eventually
+from local_pool import DIRECT, NATIVE_ENVIRONMENT, PATIENCE, TRANSIENT, eventually
 from security.attacker import (
     GET_MANIFEST,
     MISS,
@@ -88,3 +90,26 @@ def test_the_oldest_records_go_first_even_after_a_takeover(start_pool, monkeypat
     with cluster.connect() as client:
         assert None in client.stat_many(keys[:1000], timeout=PATIENCE)
         assert None not in client.stat_many(keys[12_000:13_000], timeout=PATIENCE)
+
+
+def test_the_pool_serves_again_after_etcd_has_run_out_of_space(start_pool, monkeypatch):
+    monkeypatch.setitem(NATIVE_ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(16 << 20))
+    cluster = start_pool(ledger="etcd", metas=1)
+    with cluster.connect() as client:
+        client.put("old", b"x", timeout=PATIENCE)
+    cluster.kill("meta:0")
+    filler = json.dumps({"key": "ZmlsbGVy", "value": "A" * (1 << 20)}).encode()
+
+    def out_of_space() -> bool:
+        try:
+            DIRECT.open(f"http://{cluster.processes['etcd:0']['listen']}/v3/kv/put", filler).close()
+        except urllib.error.HTTPError as error:
+            return b"space exceeded" in error.read()
+        return False
+
+    eventually(out_of_space)
+    cluster.restart("meta:0")
+    cluster.await_ready()
+    with cluster.connect() as client:
+        eventually(lambda: client.put("new", b"x") is not None, despite=TRANSIENT)
+        assert client.read("old", timeout=PATIENCE) == b"x"

@@ -25,6 +25,7 @@ void RepairWatch::Observe(Program& node, const Event& event) {
     object.replicas[node.id()] = {&node};
   } else if (evicted) {
     object.replicas.at(node.id()).evicted = pool_.now();
+    object.replicas.at(node.id()).disowned_by = Disowner(object);
     // If a drain's copy is evicted before the original is dropped, the drain must move the last one again.
     const auto stays = [](const auto& other) {
       return other.second.evicted == kForever && !other.second.drain;
@@ -63,13 +64,19 @@ void RepairWatch::Repaired(Program& node, Object& object) {
   }
 }
 
+Program* RepairWatch::Disowner(const Object& object) {
+  Program* owner = pool_.OwnerOf(object.key);
+  const std::string key = *QualifiedKey(kNamespace, object.key);
+  return owner != nullptr && owner->meta && !owner->meta->Owns(key) ? owner : nullptr;
+}
+
 // A node that fails just after an eviction takes the news of it along, and so does an owner. It is safe once
-// the owner has read it, and has gone on hearing from the node for a pulse. One that has given the shard up
-// reads nothing about it.
+// the owner has read it, and has gone on hearing from the node for a pulse. One that had given the shard up
+// before the eviction, and has still not handed it on, has read nothing.
 bool RepairWatch::OwnerMayCountOn(const Object& object, const Replica& replica) {
   if (replica.evicted == kForever) return true;
   const Program* owner = pool_.OwnerOf(object.key);
-  if (owner == nullptr || (owner->meta && !owner->meta->Owns(object.key))) return true;
+  if (owner == nullptr || (owner == replica.disowned_by && owner == Disowner(object))) return true;
   const Instant heard = deliveries_.FirstHeard(owner->id(), *replica.node, replica.evicted);
   return deliveries_.FirstHeard(owner->id(), *replica.node, heard + kPulseInterval) == kForever;
 }

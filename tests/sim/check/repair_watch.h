@@ -33,6 +33,7 @@ class RepairWatch {
   struct Replica {
     Program* node;
     Instant evicted = kForever;
+    Program* disowned_by = nullptr;  // The owner by the map, if it had given the shard up by then.
     // These have been counted as a loss.
     bool drain = false;
     Instant silence = -kForever;
@@ -48,6 +49,7 @@ class RepairWatch {
 
   void MadeRoom(Program& node, const node::ReplicaEvent& event);
   void Repaired(Program& node, Object& object);
+  Program* Disowner(const Object& object);
   bool OwnerMayCountOn(const Object& object, const Replica& replica);
   std::optional<Instant> SilenceTowardsOwner(const Object& object, const Program& node);
 
