@@ -19,7 +19,11 @@ file(GLOB stories CONFIGURE_DEPENDS stories/*.cc)
 add_executable(sim_stories ${stories})
 target_link_libraries(sim_stories sim GTest::gtest_main)
 
-add_test(NAME sim.stories COMMAND sim_stories --gtest_brief=1)
+# In shards, since under a sanitizer they take a quarter of an hour of one core.
+foreach(shard RANGE 7)
+  add_test(NAME sim.stories.${shard} COMMAND sim_stories --gtest_brief=1)
+  set_tests_properties(sim.stories.${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard}")
+endforeach()
 add_test(NAME sim.seeds COMMAND rangewell-sim --seeds 40 --jobs 2)
 add_test(NAME sim.more_seeds COMMAND rangewell-sim --first 41 --seeds 710 --jobs 4)
 add_test(NAME sim.replay COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-replay.sh $<TARGET_FILE:rangewell-sim>)

@@ -107,6 +107,8 @@ void RepairWatch::Review(const Version& version) {
   Object& object = objects_.at(version);
   for (auto& [id, replica] : object.replicas) {
     const Program& node = *replica.node;
+    if (replica.disowned_by != nullptr && replica.disowned_by != Disowner(object))
+      replica.disowned_by = nullptr;
     if (node.node->store().draining() && !std::exchange(replica.drain, true))
       object.lost += OwnerMayCountOn(object, replica);
     const std::optional<Instant> silence = SilenceTowardsOwner(object, node);

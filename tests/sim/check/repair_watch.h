@@ -33,7 +33,7 @@ class RepairWatch {
   struct Replica {
     Program* node;
     Instant evicted = kForever;
-    Program* disowned_by = nullptr;  // The owner by the map, if it had given the shard up by then.
+    Program* disowned_by = nullptr;  // The owner by the map, while it has lacked the shard ever since then.
     // These have been counted as a loss.
     bool drain = false;
     Instant silence = -kForever;
