@@ -157,7 +157,7 @@ TEST_P(Takeover, ANodeGetsNoCopyUntilItIsRegistered) {
   Cut(late, Standby("k"));
   sim->Start(late);
   sim->Kill(sim->nodes()[0]);
-  sim->RunFor(3s);  // The late node is the only one that could take a repair.
+  sim->RunFor(9500ms);  // A repair is due by then, and the late node is the only one that could take it.
   LeaseToClient1();
   KillOwner();
   sim->ledger().fate = nullptr;
