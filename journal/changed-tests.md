@@ -118,3 +118,13 @@ Full pools took their seeds from the plain ones, which fell from 74% to 49%, and
 
 In 180 s at half scale, the new `chaos` judged about as many cases of each promise as the old or more, and read back 605 survivors against 573. So the full pool does not excuse its misses away. But every third round now spares the nodes,
 and that run had 7 outages of nodes against 13. The default is now five rounds, of which four strike nodes as before, and the long run is 45 minutes in place of 30.
+
+## Afterwards
+
+Promise 15 was reworded, and seed 50317 was fixed in the system.
+
+**Seed 120822** blamed a repair although the owner had given the shard up before the shed. A reviewer agreed that the check was wrong, and rejected our first replacement: it asked about the wrong key, at the time of the kill, and caught a planted bug in 0 of 40 runs where the old
+one caught 40. Another rejected the second, which excused an eviction across two restarts (0 against 23). The third excuses one only while its owner has lacked the shard ever since.
+
+**Two planted bugs were missed** once repairs began later and the scheduler had changed, because their stories no longer reached their cases. `ANodeGetsNoCopyUntilItIsRegistered` now lasts until a repair is due, and `ARepairThatIsOrderedJustBeforeAHandoverDoesNotOutliveARemove` is new.
+Each fails on all 8 seeds with its bug planted.

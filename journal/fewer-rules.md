@@ -5,7 +5,7 @@ for as long as its whole deadline. Puts slept between chunks, and a healthy hold
 
 **The choice.** We took 69 rules out of the old scheduler, one at a time, in `rangewell-model`, and wrote a new one from those that mattered. [architecture.md](../docs/architecture.md#moving-bytes) describes it.
 
-**The figure.** In the model at peak, the p99 is unchanged (42 ms), the median put takes 0.64 times as long, and a small read beside chains has a p99 of 6 ms instead of 250. The scheduler went from 1,277 lines and 66 constants to 1,004 and 41.
+**The figure.** In the model at peak, the p99 is unchanged (42 ms), the median put takes 0.64 times as long, and a small read beside chains has a p99 of 6 ms instead of 250. On real processes the p99 at peak is about a tenth worse than before. The scheduler went from 1,277 lines and 66 constants to 1,004 and 41.
 **That is not the half that we aimed for,** and some cases are worse: see the last tables.
 
 ## Taking rules out
@@ -61,7 +61,25 @@ Means of five or six seeds, in ms. The old `chains` and `rough` have three.
 
 ## On real processes
 
-@REAL@
+Old and new took turns on 32 quiet cores, with seeds 1 to 3, in ms (`bench/results/fewer-rules.jsonl`). The other two seeds with priorities lagged on both sides, and gave p99s of 88 and 250 before, and 64 and 81 after.
+
+| Command | Figure | `1739568` | `7e194f5` | Target |
+| --- | --- | --- | --- | --- |
+| `kestrel --hosts 60 --rate 12000` | p99 | 51.1, 52.2, 57.4 | **54.9, 58.8, 62.3** | 50, missed |
+| | The same after the kill | 55, 61, 76 | **69, 77, 89** | |
+| | Median put | 177, 173, 186 | 120, 122, 128 | 0.7 times, met barely |
+| | Failures, of 720,000 | 7, 0, 220 | 17, 43, 254 | |
+| The same with `--priority --seconds 20`, seed 1 | p99, median put | 72, 236 | 55, 213 | 42 and 0.5 times, missed |
+| `kestrel --seconds 20` | p99, as median and range | 19.9 (18.9-20.0) | **22.2** (20.6-25.4) | 1.1 times, missed |
+| `mixed --seconds 15` | Small reads' p99 | 4.0, 3.9, 4.1 | **12.3, 5.0, 6.0** | 5 times 0.7, missed |
+| `mixed --chains --seconds 15` | The same | 233, 208, 217 | 16, 18, 16 | The same, missed |
+| | Failures | 107, 52, 86 | 0, 0, 0 | |
+| | A chain's p99 | 772, 723, 821 | **1,246, 1,336, 1,520** | |
+| | CPU seconds per GB | 5.0, 4.6, 6.3 | **12.1, 13.3, 12.2** | |
+
+**The p99 at peak is 7 to 13% worse, which the model did not show.** We have not found why. Puts no longer sleep, which should cost a few ms. But the new side also has the fixes to [repairs](replica-sets.md), which leave a killed node's objects with one
+source for 4.5 s longer, and the two have not been measured apart. We kept the new scheduler because it removes the cases that were 3 to 15 times too slow, and is the simpler one to mend. On 8-core machines with 12 hosts it had the lower p99 in four pairs of four (29-31 ms against 32-45).
+Priorities have given no clear gain so far: a put that waits in the lower queue shrinks its window as well.
 
 On four separate machines, `rangewell-bench idle --puts 3` timed reads of 30 MB and puts of 100 MB. These are single runs of a build with the floor of 0.3 ms, in ms, with bare TCP in brackets (`bench/results/fewer-rules-separate-machines.jsonl`).
 

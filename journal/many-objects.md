@@ -23,7 +23,10 @@ We had looked only for limits of size. The limit was time: no step may take long
 - After a takeover, records were evicted in the order of their keys. Each now has a sequence number.
 - A burst of history lowered the budget at once, so a tenant with 32 objects evicted 1,000 of another's. The budget now falls only after 20 s of compaction have not helped, and the same script evicted none.
 
-It also suspected, and could not show with 900,000 objects, that a spare could outlast its 3 s while a very long review is under way. That is not fixed.
+A second attack found two more. Time in which etcd was paused counted towards those 20 s, so three compactions must now have ended too. And a member that came back from a pause applied what it had missed faster than it compacted, outgrew a quota of 64 MiB,
+and raised the alarm that stops all of etcd's writes, for good. The meta servers now defragment such a member and clear the alarm. We have tried that only with small quotas and one meta server.
+
+The first also suspected, and could not show with 900,000 objects, that a spare could outlast its 3 s while a very long review is under way. That is not fixed.
 
 ## The figures
 

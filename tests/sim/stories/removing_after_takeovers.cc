@@ -239,6 +239,29 @@ TEST_P(Takeover, ARepairThatTheOldOwnerOrderedDoesNotOutliveARemove) {
   EXPECT_FALSE(sim->Await(sim->Read(1, {{"k", {{0, 10}}}})).ok());
 }
 
+// The same, with bytes that come before the repair would give up its silent connection.
+TEST_P(Takeover, ARepairThatIsOrderedJustBeforeAHandoverDoesNotOutliveARemove) {
+  Begin({.nodes = 2, .shards = 1, .network = {.latency = 1ms}});
+  Program& second = Owner("k");
+  StopOwner();
+  EXPECT_TRUE(sim->Await(sim->Put(0, "k", 1000)).yes);
+  sim->RunFor(7s);  // From then on the owner repairs at once what a restarted node has lost.
+  EXPECT_CODE(sim->Await(sim->Read(1, {{"k", {{0, 10}}}})), kOk);
+  CutFromMetas(Client(1));
+  Program& restarted = *Holders("k")[0];
+  Program& source = *Holders("k")[1];
+  sim->Start(second);
+  sim->RunFor(150ms);
+  sim->Kill(restarted);
+  sim->Start(restarted);
+  Until([&] { return restarted.node && restarted.node->stats().unpublished > 0; });
+  Slow(source.id(), restarted.id(), 450ms);
+  Until([&] { return sim->OwnerOf("k") == &second; });
+  EXPECT_TRUE(Remove("k").yes);
+  sim->RunFor(1s);
+  EXPECT_FALSE(sim->Await(sim->Read(1, {{"k", {{0, 10}}}})).ok());
+}
+
 TEST_P(Takeover, ANodeThatForgetsTheNewOwnerByRestartingTakesNoCopyFromTheDeposedOne) {
   Begin({.nodes = 2});
   Put("k");
