@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <mutex>
 #include <system_error>
@@ -27,11 +28,11 @@ struct Backlog {
 
 // It is never destroyed, since its thread may outlast main. A forked child has neither the thread nor the
 // mappings, and starts afresh.
-Backlog* backlog = nullptr;
+std::atomic<Backlog*> backlog = nullptr;
 
 [[gnu::constructor(101)]] void Install() {
   backlog = new Backlog;
-  pthread_atfork(nullptr, nullptr, [] { backlog = new Backlog(backlog); });
+  pthread_atfork(nullptr, nullptr, [] { backlog = new Backlog(backlog.load()); });
 }
 
 void Unmap(const MappedRange range) {  // NOLINT(performance-unnecessary-value-param): it is unmapped here.
@@ -44,28 +45,30 @@ void Unmap(const MappedRange range) {  // NOLINT(performance-unnecessary-value-p
 
 void Work() {
   pthread_setname_np(pthread_self(), "rw-unmap");
-  std::unique_lock lock(backlog->mutex);
-  while (!backlog->ranges.empty()) {
-    MappedRange range = std::move(backlog->ranges.front());
-    backlog->ranges.pop_front();
+  Backlog& mine = *backlog;
+  std::unique_lock lock(mine.mutex);
+  while (!mine.ranges.empty()) {
+    MappedRange range = std::move(mine.ranges.front());
+    mine.ranges.pop_front();
     lock.unlock();
     Unmap(std::move(range));
     lock.lock();
   }
-  backlog->has_thread = false;
+  mine.has_thread = false;
 }
 
 }  // namespace
 
 void UnmapInBackground(MappedRange range) {
-  const std::lock_guard lock(backlog->mutex);
+  Backlog& mine = *backlog;
+  const std::lock_guard lock(mine.mutex);
   try {
-    if (!backlog->has_thread) std::thread(Work).detach();
+    if (!mine.has_thread) std::thread(Work).detach();
   } catch (const std::system_error&) {
     return;  // With no thread to be had, `range` is unmapped here.
   }
-  backlog->has_thread = true;
-  backlog->ranges.push_back(std::move(range));
+  mine.has_thread = true;
+  mine.ranges.push_back(std::move(range));
 }
 
 }  // namespace rangewell::io
