@@ -128,3 +128,5 @@ one caught 40. Another rejected the second, which excused an eviction across two
 
 **Two planted bugs were missed** once repairs began later and the scheduler had changed, because their stories no longer reached their cases. `ANodeGetsNoCopyUntilItIsRegistered` now lasts until a repair is due, and `ARepairThatIsOrderedJustBeforeAHandoverDoesNotOutliveARemove` is new.
 Each fails on all 8 seeds with its bug planted.
+
+A third reviewer found the last check as strict as the first with three planted bugs, and confirmed both stories. The stories now run in eight shards, because under TSan they passed ctest's 900 s. That limit now applies to each shard, and no story changed.
