@@ -69,3 +69,18 @@ Five of the bugs in `tests/planted/bugs.py` were built into the real programs, a
 | A remove that doesn't wait for relays | Missed |
 
 So a few minutes of chaos find the broad bugs, and the narrow races are left to the simulator.
+
+## After the fixes to repairs
+
+Each run had a virtual machine of 8 cores to itself. None gave a wrong answer, lost an object or made a needless repair. **Three of the six failed all the same, on late calls,** and none was run again.
+
+| Commit | Seed | Minutes | Reads | Late calls |
+| --- | --- | --- | --- | --- |
+| `7e194f5` | 1 | 45 | 1,552,818 | **1**, unexplained |
+| `0ff9668` | 3 | 45 | 1,552,166 | **1**, unexplained |
+| `0ff9668` | 4 | 30 | 1,035,321 | 0 |
+| `6311cd3` | 12 | 15 | 515,970 | 0 |
+| `6311cd3` | 13 | 15 | 517,051 | 0 |
+| `6311cd3` | 14 | 15 | 516,351 | **2**, while the machine stalled for 59 ms |
+
+The two unexplained calls took 61 and 66 ms in all. A seventh run, with seed 2 at `7e194f5`, was stopped unread to free its machine.
