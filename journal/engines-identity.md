@@ -40,3 +40,8 @@ if a put is refused as too large.
 To repeat: `.venv/bin/pytest tests/security/test_engine_survival.py`, and `test_vllm_identity.py` and `test_vllm_failures.py`
 in `tests/engines/`. On `1b230a6` the tests of saves and failures end in the `ValueError`s above, and 200 failed matches log
 200 warnings. The tests of the identity can't be imported there.
+
+## An identity that depended on a cache
+
+Two equal engines once shared nothing, in one test run. We had only the two digests, so we logged every setting of a third, and changed values until the odd digest came out. vLLM describes a model's class in a dataclass with slots,
+which we had named by its `repr`. It holds a tuple when freshly made, and a list when it comes from vLLM's cache on disk. Such a dataclass is now taken apart like any other.

@@ -62,6 +62,17 @@ def test_a_pool_that_is_down_does_not_flood_the_log(start_pool, caplog):
     assert 1 <= len(caplog.records) <= 1 + PATIENCE / 10
 
 
+def test_a_setting_that_came_back_from_a_json_cache_has_the_same_identity():
+    from rangewell.kv import identity
+
+    @dataclasses.dataclass(slots=True)
+    class ModelInfo:
+        methods: object
+
+    assert identity.flatten(ModelInfo(("a",)), []) == identity.flatten(ModelInfo(["a"]), [])
+    assert identity.flatten(ModelInfo(("a",)), []) != identity.flatten(ModelInfo(("b",)), [])
+
+
 def test_a_setting_that_we_have_never_heard_of_is_part_of_the_identity():
     from rangewell.kv import identity
 

@@ -5,6 +5,7 @@ settings and gain more with each release, so no list of those that matter can st
 setting, and list the ones that are known not to matter. A gap in that list costs hits, never a wrong answer.
 """
 
+import dataclasses
 import enum
 import fnmatch
 import hashlib
@@ -66,4 +67,6 @@ def _take_apart(value: object) -> tuple[str, Iterable[tuple[object, object]]]:
         return repr(value.tolist()), ()
     if getattr(value, "__dict__", None):
         return type(value).__qualname__, vars(value).items()
+    if dataclasses.is_dataclass(value):  # With slots. Its repr would tell a tuple from a list.
+        return type(value).__qualname__, ((f.name, getattr(value, f.name)) for f in dataclasses.fields(value))
     return repr(value), ()  # If this holds an address, no two engines agree, which errs on the safe side.
