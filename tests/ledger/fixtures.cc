@@ -1,6 +1,7 @@
 #include "fixtures.h"
 
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -9,6 +10,9 @@
 #include "ledger/open.h"
 
 namespace rangewell::ledger {
+
+// Made before any thread, as in the programs. TSan cannot see the lock under which spdlog would make it.
+[[maybe_unused]] const auto* const kLogger = spdlog::default_logger_raw();
 
 bool Eventually(const std::function<bool()>& condition) {
   const auto deadline = std::chrono::steady_clock::now() + kPatience;
