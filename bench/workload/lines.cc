@@ -236,14 +236,14 @@ nlohmann::ordered_json HeaderLine(const Workload& workload) {
 
 nlohmann::ordered_json FaultLine(const Fault& fault) {
   nlohmann::ordered_json line;
-  if (fault.t >= 0) line["t"] = std::round(fault.t * 1e4) / 1e4;
+  if (fault.t >= 0) line["t"] = fault.t;
   line.update({{"op", "fault"}, {"action", ToString(fault.action)}, {"target", ToString(fault.target)}});
   if (fault.is_sickness()) line[AmountField(fault.action)] = fault.amount;
   return line;
 }
 
 std::string CallFields(const Workload& workload, const Op& op) {
-  std::string text = op.set_up() ? "" : fmt::format(R"("t":{:.6f},)", op.t);
+  std::string text = op.set_up() ? "" : fmt::format(R"("t":{},)", op.t);
   const auto out = std::back_inserter(text);
   fmt::format_to(out, R"("client":{},"op":"{}","deadline_ms":{})", op.client, ToString(op.kind),
                  op.deadline * 1000);

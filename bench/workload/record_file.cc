@@ -26,13 +26,13 @@ constexpr double kLost = -1e9;  // The time of an operation whose share is missi
 
 std::string Dump(const Json& value) { return value.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
+// Times are written in full. Rounded ones could change their order, and so the verdicts on the record.
 std::string OutcomeFields(const Record& record, const Op& op, const Outcome& outcome) {
   std::string text;
   const auto out = std::back_inserter(text);
-  if (outcome.start != kForever) fmt::format_to(out, R"(,"start":{:.7f})", outcome.start);
+  if (outcome.start != kForever) fmt::format_to(out, R"(,"start":{})", outcome.start);
   if (outcome.end == kForever) return text;
-  fmt::format_to(out, R"(,"end":{:.7f},"code":"{}")", outcome.end,
-                 kCodes.at(static_cast<size_t>(outcome.code)));
+  fmt::format_to(out, R"(,"end":{},"code":"{}")", outcome.end, kCodes.at(static_cast<size_t>(outcome.code)));
   if (outcome.message != 0) text += R"(,"message":)" + Dump(record.messages[outcome.message]);
   if (!outcome.ok()) return text;
   if (op.kind == Kind::kStat) {

@@ -72,8 +72,8 @@ void AddReplicaLogs(const std::vector<std::filesystem::path>& logs, Record& reco
 
 std::string ReplicaEventLine(const Workload& workload, const ReplicaEvent& event) {
   std::string text =
-      fmt::format(R"({{"event":"{}","at":{:.6f},"node":{},"key":{},"version":"{}")", kEvents[event.kind],
-                  event.t, event.node, Json(workload.keys[event.key]).dump(), event.version.ToString());
+      fmt::format(R"({{"event":"{}","at":{},"node":{},"key":{},"version":"{}")", kEvents[event.kind], event.t,
+                  event.node, Json(workload.keys[event.key]).dump(), event.version.ToString());
   if (event.repair) text += R"(,"cause":"repair")";
   if (event.room_for != Version{}) text += fmt::format(R"(,"room_for":"{}")", event.room_for.ToString());
   return text + "}";
