@@ -48,6 +48,8 @@ TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context,
                            "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  // Whatever openssl.cnf says. A stranger's hello that asked for a large finite field would cost 140 ms.
+  RW_CHECK(SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1);
   SSL_CTX_set_num_tickets(context, 0);  // Connections are kept, not resumed. So records begin at number 0.
   SSL_CTX_set_keylog_callback(context, NoteSecret);
   // Most of a process's connections are idle at any moment. The chain is sent just as the file has it.

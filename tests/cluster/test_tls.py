@@ -1,5 +1,6 @@
 """A pool whose every connection is encrypted."""
 
+import os
 import select
 import ssl
 import urllib.request
@@ -9,7 +10,7 @@ import pytest
 import rangewell
 from cluster.raw_peer import RawPeer, greeting
 from cluster.secured import connect_to, logs, output_of, pass_on, serving
-from local_pool import PATIENCE, TRANSIENT, LocalPool, contents, eventually, run_program
+from local_pool import NATIVE_ENVIRONMENT, PATIENCE, TRANSIENT, LocalPool, contents, eventually, run_program
 
 
 @pytest.fixture(scope="module")
@@ -148,3 +149,26 @@ def test_certificates_are_replaced_without_a_restart(start_pool, tmp_path):
     for name in cluster.names("meta"):
         with pytest.raises(rangewell.Denied):
             rangewell.connect(cluster.processes[name]["listen"], tls_ca_file=old_authority, timeout=PATIENCE)
+
+
+def hello_asking_for(group: int, share: bytes) -> bytes:
+    def sized(digits: int, data: bytes) -> bytes:
+        return len(data).to_bytes(digits, "big") + data
+
+    name = group.to_bytes(2, "big")
+    extensions = {43: sized(1, b"\3\4"), 10: sized(2, name), 13: sized(2, b"\4\3\x08\4")}
+    extensions[51] = sized(2, name + sized(2, share))
+    body = b"\3\3" + bytes(32) + sized(1, b"") + sized(2, b"\x13\1") + sized(1, b"\0")
+    body += sized(2, b"".join(kind.to_bytes(2, "big") + sized(2, data) for kind, data in extensions.items()))
+    return b"\x16\3\1" + sized(2, b"\1" + sized(3, body))
+
+
+def test_a_stranger_cannot_ask_for_a_costly_key_exchange(start_pool, monkeypatch):
+    monkeypatch.setitem(NATIVE_ENVIRONMENT, "OPENSSL_CONF", os.devnull)  # Some systems' own rules it out.
+    cluster = start_pool(nodes=1, replicas=1, metas=1, secure=True, tls=True)
+    x25519, ffdhe8192 = (29, b"\x09" + bytes(31)), (260, (4).to_bytes(1024, "big"))
+    for server in cluster.processes.values():
+        for group, accepted in [(x25519, True), (ffdhe8192, False)]:
+            with RawPeer(server["listen"]) as stranger:
+                stranger.send(hello_asking_for(*group))
+                assert (stranger.receive(1) == b"\x16") == accepted
