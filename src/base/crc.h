@@ -15,6 +15,9 @@ inline constexpr uint32_t kStart = 0xffffffff;
 // The state after `bytes` more.
 uint32_t Extend(uint32_t state, ConstBuffer bytes);
 
+// The checksum of `bytes` alone.
+inline uint32_t Of(ConstBuffer bytes) { return ~Extend(kStart, bytes); }
+
 // The state after `zeros` more zero bytes, in constant time. `zeros` is at most 65,536, the largest part.
 uint32_t Skip(uint32_t state, uint32_t zeros);
 

@@ -29,13 +29,13 @@ bool WorthLending(std::span<const Extent> extents, const io::Stream& stream) {
   return BytesIn(extents) >= std::max(kLeastBytesToLend, extents.size() * kLeastExtentToLend);
 }
 
-ReadAnswer::ReadAnswer(wire::ReadHeader header) : header_(header), walk_(Parts(0), extents_) {
+ReadAnswer::ReadAnswer(wire::ReadHeader header) : header_(header.Sealed()), walk_(Parts(0), extents_) {
   buffers_.Add(&header_, sizeof header_);
 }
 
 ReadAnswer::ReadAnswer(wire::ReadHeader header, std::unique_ptr<SpanSource> source,
                        std::vector<Extent> extents)
-    : header_(header),
+    : header_(header.Sealed()),
       source_(std::move(source)),
       extents_(std::move(extents)),
       walk_(source_->parts(), extents_) {

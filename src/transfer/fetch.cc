@@ -180,6 +180,11 @@ bool Fetch::Absorb(size_t bytes) {
 
 bool Fetch::AbsorbHeader() {
   unchecked_bytes_ -= sizeof header_;
+  if (!header_.sound()) {
+    result_.error = "its answer was damaged on the way";
+    Finish(FetchResult::kBroken);
+    return false;
+  }
   result_.header = header_;
   if (header_.answer == wire::OK) return true;
   auto [outcome, error] = RefusalOf(header_.answer);

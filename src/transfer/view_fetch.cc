@@ -70,6 +70,7 @@ void ViewFetch::Receive() {
   if (!has_header_) {
     if (!ReceiveField(&header_, sizeof header_)) return;
     has_header_ = true;
+    if (!header_.sound()) return Finish(Status(Code::kUnavailable, "the node's answer was damaged"));
     if (header_.answer != wire::OK) return Refused();
   }
   for (const uint64_t turn_end = checked_bytes_ + kBytesPerTurn; in_span_ || !walk_.done();

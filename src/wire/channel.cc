@@ -77,7 +77,7 @@ void Channel::ReceiveNow() {
         peer_ != nullptr ? reader_.Next(*stream_, *peer_, request) : reader_.Next(*stream_, request.message);
     if (progress == Progress::kFailed) {
       std::string error = stream_->error();
-      return Close(error.empty() ? "the peer sent a malformed message" : error);
+      return Close(error.empty() ? "a message from the peer was damaged or malformed" : error);
     }
     if (progress == Progress::kDone) {
       last_heard_ = loop_.Now();

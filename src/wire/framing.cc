@@ -6,6 +6,7 @@
 #include <array>
 #include <cstring>
 
+#include "base/crc.h"
 #include "base/limits.h"
 
 namespace rangewell::wire {
@@ -19,13 +20,21 @@ bool WorthKeeping(size_t buffer_bytes, size_t last_used_bytes) {
   return buffer_bytes <= std::clamp(8 * last_used_bytes, 256 * kKiB, 4 * kMiB);
 }
 
+ConstBuffer BytesOf(std::string_view text) { return std::as_bytes(std::span(text)); }
+
+uint32_t OwnCrc(const FrameHeader& header) {
+  return crc::Of(std::as_bytes(std::span(&header, 1)).first(offsetof(FrameHeader, own_crc)));
+}
+
 }  // namespace
 
 Progress FrameReader::Next(io::Stream& stream, Message& message) {
-  uint32_t length = 0;
-  Progress progress = ReadLength(stream, length);
-  if (progress == Progress::kDone) progress = Fill(stream, sizeof length + length);
+  FrameHeader header;
+  Progress progress = ReadHeader(stream, header);
+  const uint32_t length = header.length;
+  if (progress == Progress::kDone) progress = Fill(stream, sizeof header + length);
   if (progress != Progress::kDone) return progress;
+  if (crc::Of(BytesOf(Buffered(length))) != header.message_crc) return Progress::kFailed;
   const bool parsed = message.ParseFromArray(Buffered(length).data(), static_cast<int>(length));
   Consume(length);
   return parsed ? Progress::kDone : Progress::kFailed;
@@ -33,10 +42,11 @@ Progress FrameReader::Next(io::Stream& stream, Message& message) {
 
 Progress FrameReader::Next(io::Stream& stream, const Principal& sender, Request& request) {
   if (!refused_) {
-    uint32_t length = 0;
-    Progress progress = ReadLength(stream, length);
+    FrameHeader header;
+    Progress progress = ReadHeader(stream, header);
+    const uint32_t length = header.length;
     const size_t head_bytes = std::min<size_t>(length, kFrameHeadBytes);
-    if (progress == Progress::kDone) progress = Fill(stream, sizeof length + head_bytes);
+    if (progress == Progress::kDone) progress = Fill(stream, sizeof header + head_bytes);
     if (progress != Progress::kDone) return progress;
 
     CheckHead(Buffered(head_bytes), length, sender.grant, request);
@@ -46,17 +56,22 @@ Progress FrameReader::Next(io::Stream& stream, const Principal& sender, Request&
         request.Refuse(BUSY, "too many large requests with this token are under way");
     }
     if (!request.refused()) {
-      if (progress = Fill(stream, sizeof length + length); progress != Progress::kDone) return progress;
+      if (progress = Fill(stream, sizeof header + length); progress != Progress::kDone) return progress;
+      if (crc::Of(BytesOf(Buffered(length))) != header.message_crc) return Progress::kFailed;
       CheckAndParse(Buffered(length), sender.grant, request);
       Consume(length);
       return Progress::kDone;
     }
-    to_skip_ = sizeof length + length;
+    begin_ += sizeof header;
+    to_skip_ = length;
+    skipped_state_ = crc::kStart;
+    expected_crc_ = header.message_crc;
     refused_ = std::make_unique<Request>(std::move(request));
   }
-  const Progress progress = Skip(stream);
-  if (progress == Progress::kDone) request = std::move(*std::exchange(refused_, nullptr));
-  return progress;
+  if (const Progress progress = Skip(stream); progress != Progress::kDone) return progress;
+  if (~skipped_state_ != expected_crc_) return Progress::kFailed;
+  request = std::move(*std::exchange(refused_, nullptr));
+  return Progress::kDone;
 }
 
 // Reads until so many bytes are buffered.
@@ -71,27 +86,30 @@ Progress FrameReader::Fill(io::Stream& stream, size_t bytes) {
   return Progress::kDone;
 }
 
-Progress FrameReader::ReadLength(io::Stream& stream, uint32_t& length) {
-  if (Progress progress = Fill(stream, sizeof length); progress != Progress::kDone) return progress;
-  std::memcpy(&length, &buffer_[begin_], sizeof length);
-  return length <= kMaxFrameBytes ? Progress::kDone : Progress::kFailed;
+Progress FrameReader::ReadHeader(io::Stream& stream, FrameHeader& header) {
+  if (Progress progress = Fill(stream, sizeof header); progress != Progress::kDone) return progress;
+  std::memcpy(&header, &buffer_[begin_], sizeof header);
+  const bool sound = header.own_crc == OwnCrc(header) && header.length <= kMaxFrameBytes;
+  return sound ? Progress::kDone : Progress::kFailed;
 }
 
 // Takes one bite from the stream at a time, so that the thread's other connections get their turns.
 Progress FrameReader::Skip(io::Stream& stream) {
   std::array<char, kLargeFrameBytes> scratch;
   const size_t buffered = std::min(to_skip_, end_ - begin_);
+  skipped_state_ = crc::Extend(skipped_state_, BytesOf({buffer_.data() + begin_, buffered}));
   begin_ += buffered;
   to_skip_ -= buffered;
   if (to_skip_ == 0) return Progress::kDone;
   const iovec room{scratch.data(), std::min(to_skip_, scratch.size())};
   const io::Moved moved = stream.Read({&room, 1});
+  skipped_state_ = crc::Extend(skipped_state_, BytesOf({scratch.data(), moved.bytes}));
   to_skip_ -= moved.bytes;
   return moved.closed ? Progress::kFailed : to_skip_ == 0 ? Progress::kDone : Progress::kWait;
 }
 
 void FrameReader::Consume(uint32_t length) {
-  begin_ += sizeof length + length;
+  begin_ += sizeof(FrameHeader) + length;
   if (!has_buffered() && (reservation_.amount() > 0 || !WorthKeeping(buffer_.size(), length))) {
     std::string().swap(buffer_);
     begin_ = end_ = 0;
@@ -122,11 +140,14 @@ void FrameWriter::Add(const Message& message) {
     std::memmove(buffer_.data(), buffer_.data() + sent_, queued());
     end_ -= std::exchange(sent_, 0);
   }
-  auto length = static_cast<uint32_t>(message.ByteSizeLong());
-  size_t begin = std::exchange(end_, end_ + sizeof length + length);
+  FrameHeader header{.length = static_cast<uint32_t>(message.ByteSizeLong())};
+  size_t begin = std::exchange(end_, end_ + sizeof header + header.length);
   if (end_ > buffer_.size()) buffer_.resize(end_);
-  std::memcpy(&buffer_[begin], &length, sizeof length);
-  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(buffer_.data() + begin + sizeof length));
+  char* body = buffer_.data() + begin + sizeof header;
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(body));
+  header.message_crc = crc::Of(BytesOf({body, header.length}));
+  header.own_crc = OwnCrc(header);
+  std::memcpy(&buffer_[begin], &header, sizeof header);
 }
 
 void FrameWriter::FreeBuffer() {

@@ -1,4 +1,5 @@
-// Messages on a stream: each is a 4-byte length and that many bytes of protobuf.
+// Messages on a stream: each is a header, and as many bytes of protobuf as that says. Both have checksums,
+// since TCP's own misses some damage, and a request with one wrong bit is a valid request for something else.
 #pragma once
 
 #include <memory>
@@ -19,6 +20,12 @@ enum class Progress {
 // A frame above this is charged to its tenant while a server holds it. Any connection may have one below.
 inline constexpr size_t kLargeFrameBytes = 64 * kKiB;
 
+struct FrameHeader {
+  uint32_t length = 0;
+  uint32_t message_crc = 0;
+  uint32_t own_crc = 0;  // Of the two above, so that nobody waits for the rest of a damaged length.
+};
+
 class FrameReader {
  public:
   // The buffer grows to `read_ahead` if the stream keeps filling it, and further only for a longer frame.
@@ -28,7 +35,8 @@ class FrameReader {
   Progress Next(io::Stream& stream, Message& message);
 
   // For a server, which trusts nobody: see requests.h. A frame that is refused is passed over without being
-  // buffered, so the frames after it can still be read.
+  // buffered, so the frames after it can still be read. It is checked all the same, so that damage is never
+  // reported as the sender's fault.
   Progress Next(io::Stream& stream, const Principal& sender, Request& request);
 
   // For the raw bytes that follow some messages, of which Next may have read the first.
@@ -38,10 +46,10 @@ class FrameReader {
 
  private:
   Progress Fill(io::Stream& stream, size_t bytes);
-  Progress ReadLength(io::Stream& stream, uint32_t& length);
+  Progress ReadHeader(io::Stream& stream, FrameHeader& header);
   Progress Skip(io::Stream& stream);
   void MakeRoom(size_t frame_bytes);
-  std::string_view Buffered(size_t length) const { return {&buffer_[begin_ + sizeof(uint32_t)], length}; }
+  std::string_view Buffered(size_t length) const { return {&buffer_[begin_ + sizeof(FrameHeader)], length}; }
   void Consume(uint32_t length);
 
   size_t read_ahead_;
@@ -50,6 +58,8 @@ class FrameReader {
   size_t end_ = 0;
   // Of the request that is arriving:
   size_t to_skip_ = 0;
+  uint32_t skipped_state_ = 0;
+  uint32_t expected_crc_ = 0;
   std::unique_ptr<Request> refused_;  // Until the rest of it has been skipped.
   Budget::Reservation reservation_;
 };

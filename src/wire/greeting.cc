@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "access/token.h"
+#include "base/crc.h"
 
 namespace rangewell::wire {
 namespace {
@@ -18,6 +19,11 @@ struct Greeting {
 };
 
 constexpr size_t kMaxHelloBytes = access::kMaxClaimsBytes + 512;
+
+std::string ChecksumOf(std::string_view bytes) {
+  const uint32_t checksum = crc::Of(std::as_bytes(std::span(bytes)));
+  return {reinterpret_cast<const char*>(&checksum), sizeof checksum};
+}
 
 bool IsTlsRecord(std::string_view bytes) {
   return bytes.starts_with("\x15\x03") || bytes.starts_with("\x16\x03");
@@ -49,8 +55,9 @@ std::string GreetingStream::NewNonce() {
 
 void GreetingStream::SayGreeting(const Hello& hello) {
   const Greeting ours{.hello_bytes = static_cast<uint16_t>(hello.ByteSizeLong())};
-  Say({reinterpret_cast<const char*>(&ours), sizeof ours});
-  Say(hello.SerializeAsString());
+  const std::string bytes =
+      std::string(reinterpret_cast<const char*>(&ours), sizeof ours) + hello.SerializeAsString();
+  Say(bytes + ChecksumOf(bytes));
 }
 
 bool GreetingStream::Flush() {
@@ -105,10 +112,14 @@ std::optional<Hello> GreetingStream::HearGreeting() {
     Mismatch(std::move(status));
     return std::nullopt;
   }
-  const std::optional<std::string> bytes = Hear(sizeof theirs + theirs.hello_bytes);
+  const size_t checked = sizeof theirs + theirs.hello_bytes;
+  const std::optional<std::string> bytes = Hear(checked + sizeof(uint32_t));
   if (!bytes) return std::nullopt;
-  if (Hello hello; hello.ParseFromString(bytes->substr(sizeof theirs))) return hello;
-  Fail({Code::kUnavailable, "the peer's greeting is malformed"});
+  if (Hello hello; bytes->ends_with(ChecksumOf(std::string_view(*bytes).substr(0, checked))) &&
+                   hello.ParseFromString(bytes->substr(sizeof theirs, theirs.hello_bytes))) {
+    return hello;
+  }
+  Fail({Code::kUnavailable, "the peer's greeting is damaged or malformed"});
   return std::nullopt;
 }
 

@@ -1,6 +1,7 @@
 // How every connection opens. Each side's first bytes name the protocol and its version, so that a stranger
 // or an incompatible peer is turned away with a reason. Without a token that is all, and they travel with the
-// first message. With one, a Hello follows them, and opening takes one round trip:
+// first message. With one, a Hello follows them, and opening takes one round trip. A checksum ends each
+// greeting, so that damage on the way is not taken for a wrong token.
 //
 //   dialer:  its token's claims, and a nonce
 //   server:  a nonce, its own address, and its proof        (or why it refuses)
@@ -18,7 +19,7 @@
 
 namespace rangewell::wire {
 
-inline constexpr uint16_t kProtocolVersion = 3;
+inline constexpr uint16_t kProtocolVersion = 4;
 
 struct Proofs {
   std::string of_server;

@@ -1,8 +1,16 @@
 #include "wire/read_format.h"
 
+#include <bit>
+
+#include "base/crc.h"
 #include "base/limits.h"
 
 namespace rangewell::wire {
+
+ReadHeader ReadHeader::Sealed() const {
+  const std::array covered = {std::byte{answer}, std::byte{flags}};
+  return {answer, flags, std::bit_cast<decltype(checksum)>(crc::Of(covered))};
+}
 
 void EncodeExtents(std::span<const Extent> extents, Read& read) {
   uint64_t end = 0;

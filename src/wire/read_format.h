@@ -1,6 +1,7 @@
 // The parts of a read that are not plain protobuf: its extents, and the header of its answer.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -27,14 +28,17 @@ struct ReadHeader {
 
   uint8_t answer = RETRY;
   uint8_t flags = 0;
+  std::array<uint8_t, 4> checksum{};  // Of the two above. The body's parts have their own.
 
+  ReadHeader Sealed() const;  // With its checksum.
+  bool sound() const { return checksum == Sealed().checksum; }
   bool wants_receipt() const { return (flags & kWantsReceipt) != 0; }
   bool filling() const { return (flags & kFilling) != 0; }
   bool lent() const { return (flags & kLent) != 0; }
   bool receipt_may_wait() const { return (flags & kReceiptMayWait) != 0; }
   bool hot() const { return (flags & kHot) != 0; }
 };
-static_assert(sizeof(ReadHeader) == 2);
+static_assert(sizeof(ReadHeader) == 6);
 
 // `extents` are sorted, not empty, and don't overlap.
 void EncodeExtents(std::span<const Extent> extents, Read& read);

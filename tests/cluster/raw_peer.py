@@ -5,9 +5,12 @@ import os
 import socket
 import struct
 
+import google_crc32c
+
 from local_pool import PATIENCE
 
-PROTOCOL = 3
+PROTOCOL = 4
+FRAME_HEADER_BYTES, READ_HEADER_BYTES = 12, 6
 OK, DENIED = 1, 9
 
 
@@ -40,12 +43,20 @@ def fields(message: bytes) -> dict[int, int | bytes]:
     return found
 
 
+def checksum(data: bytes) -> bytes:
+    return struct.pack("<I", google_crc32c.value(data))
+
+
+def sealed(data: bytes) -> bytes:
+    return data + checksum(data)
+
+
 def greeting(hello: bytes = b"", protocol: int = PROTOCOL) -> bytes:
-    return b"RNGW" + struct.pack("<HH", protocol, len(hello)) + hello
+    return sealed(b"RNGW" + struct.pack("<HH", protocol, len(hello)) + hello)
 
 
 def frame(message: bytes) -> bytes:
-    return struct.pack("<I", len(message)) + message
+    return sealed(struct.pack("<I", len(message)) + checksum(message)) + message
 
 
 def proof(token: str, side: str, nonces: bytes) -> bytes:
@@ -81,7 +92,7 @@ class RawPeer:
     def hear_hello(self) -> dict:
         magic, protocol, length = struct.unpack("<4sHH", self.receive(8))
         assert (magic, protocol) == (b"RNGW", PROTOCOL)
-        return fields(self.receive(length))
+        return fields(self.receive(length + 4)[:length])
 
     def challenge(self, token: str, nonce: bytes | None = None) -> tuple[bytes, bytes]:
         """Returns both nonces, and the server's proof."""
@@ -98,7 +109,16 @@ class RawPeer:
 
     def call(self, number: int, body: bytes = b"") -> dict:
         self.send(frame(field(1, 1) + field(number, body)))
-        return fields(self.receive(struct.unpack("<I", self.receive(4))[0]))
+        return self.hear()
+
+    def hear(self) -> dict:
+        """The fields of the next frame."""
+        return fields(self.receive(struct.unpack_from("<I", self.receive(FRAME_HEADER_BYTES))[0]))
+
+    def hear_read_header(self) -> tuple[int, int]:
+        """Its answer and its flags."""
+        answer, flags, *_ = self.receive(READ_HEADER_BYTES)
+        return answer, flags
 
     def verdict(self, number: int, body: bytes = b"") -> int:
         """OK also if the answer is something other than a verdict."""

@@ -227,7 +227,9 @@ def test_strangers_are_not_kept(cluster):
             strangers += [silent, halting, unproven, boastful]
         member = stack.enter_context(RawPeer(servers(cluster)[1])).log_in(token)
         for stranger in strangers:
-            assert len(stranger.receive()) <= 8  # It returns once the server has closed the connection.
+            assert len(stranger.receive()) <= len(
+                greeting()
+            )  # It returns once the server has closed the connection.
         assert member.verdict(GET_MAP) == OK
 
 

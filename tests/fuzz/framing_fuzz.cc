@@ -2,12 +2,14 @@
 // a server that has a secret must take no message from them.
 #include <spdlog/spdlog.h>
 
+#include "base/crc.h"
 #include "fuzzing.h"
 #include "io/loop_threads.h"
 #include "tape.h"
 #include "wire/door.h"
 #include "wire/fields.h"
 #include "wire/framing.h"
+#include "wire/greeting.h"
 
 namespace rangewell::fuzz {
 namespace {
@@ -28,6 +30,24 @@ std::string Echo(wire::Door& door, std::string_view bytes, size_t step) {
   return echo;
 }
 
+// A greeting and frames with the right checksums, which the fuzzer would seldom find by itself.
+std::string Framed(Input input) {
+  std::string bytes;
+  const auto add = [&](uint32_t word) { bytes.append(reinterpret_cast<const char*>(&word), sizeof word); };
+  const auto crc_of = [](std::string_view text) { return crc::Of(std::as_bytes(std::span(text))); };
+  bytes = "RNGW";
+  add(wire::kProtocolVersion);
+  add(crc_of(bytes));
+  while (!input.empty()) {
+    const std::string_view message = input.Take(input.UpTo(1023));
+    add(message.size());
+    add(crc_of(message));
+    add(crc_of(std::string_view(bytes).substr(bytes.size() - 2 * sizeof(uint32_t))));
+    bytes += message;
+  }
+  return bytes;
+}
+
 }  // namespace
 
 void Fuzz(Input input) {
@@ -40,7 +60,7 @@ void Fuzz(Input input) {
                            {}, wire::ConnectionBudgets(), [] {});
   spdlog::set_level(spdlog::level::off);
   const size_t step = 1 + input.UpTo(255);
-  const std::string_view bytes = input.Rest();
+  const std::string bytes = input.UpTo(1) ? Framed(input) : std::string(input.Rest());
   RW_CHECK(Echo(open, bytes, SIZE_MAX) == Echo(open, bytes, step));
 
   std::string answer;

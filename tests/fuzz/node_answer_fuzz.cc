@@ -1,12 +1,18 @@
 // A node may answer a read with anything. The read must end, having written only to its destination.
 // What it delivers is not compared: a CRC stops accidents, and a fuzzer can forge the residue that makes a
 // part pass. residues_fuzz.cc covers damage.
+#include "base/crc.h"
 #include "fuzzing.h"
 #include "transfer/fetch.h"
 #include "wire/greeting.h"
 #include "world/loop.h"
 
 namespace rangewell::fuzz {
+namespace {
+
+std::string BytesOf(const auto& value) { return {reinterpret_cast<const char*>(&value), sizeof value}; }
+
+}  // namespace
 
 void Fuzz(Input input) {
   // Mostly zeros, so that the fuzzer can find answers that pass.
@@ -36,9 +42,13 @@ void Fuzz(Input input) {
   const auto listener = loop.Listen("node:1", {&loop}, [&](size_t, std::unique_ptr<io::Stream> accepted) {
     node = std::move(accepted);
     const uint32_t version = wire::kProtocolVersion;
-    const std::string greeting =
-        "RNGW" + std::string(reinterpret_cast<const char*>(&version), sizeof version);
-    for (std::string answer = greeting + std::string(input.Rest()); !answer.empty();) {
+    std::string answer = "RNGW" + BytesOf(version);
+    answer += BytesOf(crc::Of(std::as_bytes(std::span(answer))));
+    // Mostly with the header's checksum, which the fuzzer would otherwise seldom get past.
+    const wire::ReadHeader header{static_cast<uint8_t>(input.UpTo(255)),
+                                  static_cast<uint8_t>(input.UpTo(255))};
+    answer += BytesOf(input.UpTo(7) == 7 ? header : header.Sealed());
+    for (answer += input.Rest(); !answer.empty();) {
       const iovec rest{answer.data(), answer.size()};
       answer.erase(0, node->Write({&rest, 1}).bytes);
     }

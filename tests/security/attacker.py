@@ -5,7 +5,6 @@ import hashlib
 import os
 import re
 import socket
-import struct
 import time
 from pathlib import Path
 
@@ -45,17 +44,13 @@ def commit(key: str, version: str, manifest: bytes, *holders: str) -> bytes:
     return naming(key, version) + field(3, manifest) + b"".join(field(4, holder) for holder in holders)
 
 
-def hear(peer: RawPeer) -> dict:
-    return fields(peer.receive(struct.unpack("<I", peer.receive(4))[0]))
-
-
 def pipeline(peer: RawPeer, requests: list[bytes]) -> set[int]:
     """Sends requests that each get one verdict, and returns the answers."""
     answers, deadline = set(), time.monotonic() + PATIENCE
     for first in range(0, len(requests), 128):
         batch = requests[first : first + 128]
         peer.send(b"".join(batch))
-        answers |= {fields(hear(peer)[VERDICT]).get(1, 0) for _ in batch}
+        answers |= {fields(peer.hear()[VERDICT]).get(1, 0) for _ in batch}
         assert time.monotonic() < deadline, f"only {first} of {len(requests)} requests were answered"
     return answers
 

@@ -4,7 +4,7 @@ import os
 import socket
 import struct
 
-from cluster.raw_peer import OK, RawPeer, _varint, field, frame, proof, version_id
+from cluster.raw_peer import OK, READ_HEADER_BYTES, RawPeer, _varint, field, frame, proof, version_id
 
 RECORD = struct.Struct("<IIQQ")
 INLINE, REFERENCE, SLAB, WANT_RING, RING, CREDIT = range(6)
@@ -56,7 +56,9 @@ class LocalPeer(RawPeer):
     def receive_answer(self, length: int) -> int | None:
         """Takes the records of an answer of so many bytes, and returns its code, or None if it is cut off."""
         inline, referenced = b"", 0
-        while len(inline) < 2 or (inline[0] == OK and len(inline) + referenced < 2 + length):
+        while len(inline) < READ_HEADER_BYTES or (
+            inline[0] == OK and len(inline) + referenced < READ_HEADER_BYTES + length
+        ):
             if len(record := self.receive(RECORD.size)) < RECORD.size:
                 return None
             kind, size, _, _ = RECORD.unpack(record)

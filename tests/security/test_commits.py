@@ -21,7 +21,6 @@ from security.attacker import (
     Attacker,
     assert_serves,
     commit,
-    hear,
     naming,
     new_version,
     peak_mib,
@@ -44,7 +43,7 @@ def test_a_padded_commit_does_not_reach_the_ledger(start_pool):
     with Attacker(cluster) as attacker:
         meta = attacker.dial(attacker.metas[0])
         meta.send(frame(field(COMMIT, padded + field(3, EMPTY_MANIFEST) + field(4, attacker.nodes[0]))))
-        assert fields(hear(meta)[VERDICT])[1] == INVALID
+        assert fields(meta.hear()[VERDICT])[1] == INVALID
     assert_serves(cluster)
 
 
@@ -116,7 +115,7 @@ def test_a_replica_backs_only_the_key_and_manifest_that_it_was_written_with(star
         assert meta.verdict(COMMIT, commit("real", version, huge, node)) != OK
         for i in range(40):
             meta.send(frame(field(COMMIT, commit(f"k{i}", version, huge, node))))
-        assert OK not in {fields(hear(meta)[VERDICT]).get(1) for _ in range(40)}
+        assert OK not in {fields(meta.hear()[VERDICT]).get(1) for _ in range(40)}
         for key in ["other", "real", "k7"]:
             with pytest.raises(rangewell.Miss):
                 eventually(lambda key=key: client.stat(key), despite=TRANSIENT)
@@ -159,7 +158,7 @@ def test_two_objects_with_one_version_do_not_share_a_relay(start_pool):
             writer.send(
                 write_header(key, version, size) + bytes(size) + frame(field(SEAL, field(1, manifest)))
             )
-            while VERDICT not in hear(writer):  # Receipts may come first.
+            while VERDICT not in writer.hear():  # Receipts may come first.
                 pass
             assert meta.verdict(COMMIT, commit(key, version, manifest, node)) == OK
         for key, size in sizes.items():

@@ -22,7 +22,6 @@ from security.attacker import (
     VERDICT,
     Attacker,
     assert_serves,
-    hear,
     peak_mib,
 )
 
@@ -99,7 +98,7 @@ def test_a_padded_request_is_not_passed_on_to_nodes(start_pool, padding):
     with Attacker(cluster, "read") as attacker:
         meta = attacker.dial(attacker.metas[0], source="127.0.0.2")  # A host that has no copy.
         meta.send(frame(field(SPREAD, field(1, "evil/k") + field(2, read + padding))))
-        padded = hear(meta)
+        padded = meta.hear()
         assert_serves(cluster)
         assert "lost the" not in "".join(logs(cluster).values())
         assert fields(padded[VERDICT])[1] == INVALID

@@ -15,7 +15,7 @@ from local_pool import PATIENCE, TRANSIENT, eventually
 
 def hear_greeting(peer: RawPeer) -> bytes:
     head = peer.receive(8)
-    return head + peer.receive(struct.unpack("<H", head[6:])[0])
+    return head + peer.receive(struct.unpack("<H", head[6:])[0] + 4)
 
 
 def steal_proof(caller: RawPeer, greeting: bytes, target: str) -> bytes:

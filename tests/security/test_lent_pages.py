@@ -56,7 +56,7 @@ def test_pages_in_a_socket_outlast_its_connection(cluster, ending, length):
     with cluster.connect("ours") as writer, dial(cluster, RawPeer) as reader:
         writer.put("k", b"A" * SIZE, PATIENCE)
         reader.send(request(writer.stat("k", PATIENCE).version, length))
-        answer, flags = reader.receive(2)
+        answer, flags = reader.hear_read_header()
         assert answer == OK and flags & LENT
         reader.socket.setblocking(True)
         waiting = os.splice(reader.socket.fileno(), into_pipe, 32 << 10)
@@ -95,7 +95,7 @@ def test_such_pages_are_freed_at_the_deadline(cluster):
         for seconds in 1, 600:  # Nothing is promised to a request that asks for longer than a client would.
             reader = stack.enter_context(dial(cluster, RawPeer))
             reader.send(request(version, SIZE, seconds))
-            reader.receive(2)
+            reader.hear_read_header()
             reset(reader)
         assert writer.remove("k", PATIENCE)
         eventually(lambda: used(cluster) == 0)

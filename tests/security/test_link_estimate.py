@@ -2,7 +2,7 @@
 
 import time
 
-from cluster.raw_peer import OK, RawPeer, field, frame, version_id
+from cluster.raw_peer import OK, READ_HEADER_BYTES, RawPeer, field, frame, version_id
 from local_pool import PATIENCE
 from security.attacker import MIB, READ, TEN_MINUTES_US, Attacker
 
@@ -15,7 +15,7 @@ def ask(peer: RawPeer, version: str, size: int, time_left_us: int = TEN_MINUTES_
     peer.send(
         frame(field(READ, field(1, version_id(version)) + pattern + field(3, time_left_us) + field(4, 1)))
     )
-    return peer.receive(2)
+    return peer.hear_read_header()
 
 
 def test_a_late_receipt_does_not_get_other_tenants_refused(start_pool):
@@ -33,7 +33,7 @@ def test_a_late_receipt_does_not_get_other_tenants_refused(start_pool):
             assert answer == OK and len(liar.receive(MIB)) == MIB
             time.sleep(delay)
             if flags & WANTS_RECEIPT:
-                liar.send(frame(field(RECEIPT, field(1, MIB + 2))))
+                liar.send(frame(field(RECEIPT, field(1, MIB + READ_HEADER_BYTES))))
         idlers = [attacker.dial(node, source="127.0.0.2") for _ in range(32)]
         victim = attacker.dial(
             node, source="127.0.0.3", token=(cluster.directory / "token").read_text().strip()

@@ -87,7 +87,7 @@ def test_pages_that_are_lent_to_a_slow_reader_are_not_taken_from_it(cluster):
         whole = field(2, bytes([0]) + field(1, size)[1:] + bytes([0, 1]))
         reader = slow.dial(slow.nodes[0])
         reader.send(frame(field(READ, field(1, version) + whole + field(3, 10_000_000))))
-        answer, flags = reader.receive(2)
+        answer, flags = reader.hear_read_header()
         assert answer == OK and flags & LENT
         with pytest.raises(rangewell.Busy):
             other.put("large", bytes(MEMORY // 2), timeout=PATIENCE)
