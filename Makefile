@@ -10,7 +10,7 @@ PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS)
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
 .PHONY: all demo bench bench-lmcache test test-engines test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
-.PHONY: test-gpu bench-gpu gpu-deps test-kernel-tls
+.PHONY: audit test-gpu bench-gpu gpu-deps test-kernel-tls
 .NOTPARALLEL:
 
 all: configure ## Build build/bin/rangewell, build/bin/rangewell-bench, and .venv with the Python package
@@ -34,6 +34,7 @@ bench-lmcache: all ## Compare Rangewell with Redis and Mooncake on LMCache's own
 test: test-deps configure ## Run the C++ tests, then those on pools of real processes, with shared memory and without
 	cmake --build build -j $(JOBS)
 	ctest --preset release -j $(TEST_JOBS)
+	$(VENV_PYTHON) -B tests/audit/selftest.py >/dev/null
 	$(PYTEST)
 	RANGEWELL_SHARED_MEMORY=0 $(PYTEST) tests/cluster --ignore tests/cluster/test_shared_memory.py
 
@@ -41,6 +42,11 @@ test-engines: configure ## Test with real engines, which it installs in .venv-en
 	cmake --build build -j $(JOBS) --target src/cli/all python/all
 	@scripts/install-engines.sh
 	.venv-engines/bin/python -m pytest -n $(ENGINE_JOBS) --dist loadgroup tests/engines
+
+# It needs root and measures time, so .ci/run has only its self-test.
+audit: configure ## Check a pool of real processes under faults against every promise (as root; 10 minutes on 8 cores)
+	cmake --build build -j $(JOBS) --target rangewell_program rangewell_python rangewell_shared
+	$(VENV_PYTHON) -B tests/audit/run.py $(AUDIT_FLAGS)
 
 test-gpu: gpu-deps ## Test loads and saves on an NVIDIA GPU, with torch and transformers from .venv-engines
 	.venv-engines/bin/python -m pytest tests/gpu
