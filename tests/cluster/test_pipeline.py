@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import copy
 import os
 import random
 import signal
@@ -14,7 +15,7 @@ import rangewell
 from cluster.test_damage import DATA, SPOT, flip_a_bit
 from devices import CHUNK_BYTES, PUT_SLOTS, READ_SLOTS
 from local_pool import PATIENCE, TRANSIENT, contents, eventually
-from rangewell import kv
+from rangewell import _native, kv
 
 LAYERS, PAGES, BLOCK, PAGE_BYTES = 6, 64, 4, 8192
 LAYOUT = kv.Layout("model", "uint8", LAYERS, PAGE_BYTES // BLOCK, BLOCK)
@@ -211,7 +212,11 @@ def test_layers_are_announced_in_order_once_they_have_landed(pool, device, strea
     assert announced == [(layer, True) for layer in range(LAYERS)]
 
 
-def test_early_layers_are_announced_though_a_later_one_never_lands(start_pool, device):
+@pytest.mark.parametrize("in_order", [True, False], ids=["one chunk at a time", "chunks side by side"])
+def test_early_layers_are_announced_though_a_later_one_never_lands(start_pool, device, in_order):
+    if in_order:  # A read gets half of the ring, so the damage is met only once all before it has landed.
+        device = copy.copy(device)
+        device.pipeline = _native.Pipeline(device.pipeline.device, CHUNK_BYTES, 2, PUT_SLOTS)
     layout = kv.Layout("model", "uint8", 10, len(DATA) // 10, 1)
     state = np.frombuffer(DATA, np.uint8).reshape(10, 1, -1)
     prompt, cluster = kv.Prompt.from_hashes([0], 1), start_pool(nodes=1, replicas=1)
@@ -223,8 +228,8 @@ def test_early_layers_are_announced_though_a_later_one_never_lands(start_pool, d
         tensor = device.tensor(np.zeros_like(state))
         into = device.pages(device.memory(tensor), [0])
         assert cache.load(match, into, timeout=PATIENCE, on_layer=announced.append) == 0
-    # The node drops a replica that is reported as damaged, so chunks just before the damage may be lost too.
-    assert announced in ([0], [0, 1], [0, 1, 2], [0, 1, 2, 3])
+    # The node drops a replica that is reported as damaged, so a chunk that was overtaken may be lost too.
+    assert announced == [0, 1, 2, 3][: 4 if in_order else len(announced)]
     landed = device.fetch(tensor)
     assert np.array_equal(landed[announced], state[announced])
     assert np.all((landed == state) | (landed == 0)), "an unverified byte reached the device"

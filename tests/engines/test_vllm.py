@@ -63,8 +63,7 @@ def test_generated_tokens_are_saved_for_the_next_turn(site):
 def test_damaged_state_would_change_the_tokens(site):
     prompt = random_tokens("control", 600)
     expected = site.fill(prompt)
-    key = site.first.submit(prompt).wait_for(r"matched \d+ tokens, ending in (\S+),")[0]
-    damage(site.pool, key)
+    damage(site.pool, site.last_key(prompt))
     completion = site.second.submit(prompt)
     assert completion.loaded() == [512]
     assert completion.tokens != expected

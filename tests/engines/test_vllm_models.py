@@ -112,7 +112,7 @@ def test_damaged_state_would_change_the_tokens(site, kind):
     prompt = random_tokens("control", LENGTH)
     _, expected = fill(site, kind, prompt)
     # The last key of a match belongs to a window or a recurrent state, if the model has any.
-    damage(site.pool, site.first.submit(prompt).wait_for(r"matched \d+ tokens, ending in (\S+),")[0])
+    damage(site.pool, site.last_key(prompt))
     completion = site.second.submit(prompt)
     assert completion.loaded() == [kind.whole(LENGTH)] * kind.ranks
     assert completion.tokens != expected

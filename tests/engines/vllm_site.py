@@ -21,6 +21,12 @@ class Site(PoolSite):
         assert completion.loaded() == []
         return completion.tokens
 
+    def last_key(self, prompt: list[int]) -> str:
+        """Of a prompt that has been saved. No save is left under way, which could put the key again."""
+        probe = self.first.submit(prompt)
+        assert probe.saved() == [0]
+        return probe.logged(r"matched \d+ tokens, ending in (\S+),")[0]
+
     @contextlib.contextmanager
     def matched(self, prompt: list[int]) -> Iterator[tuple[Completion, str]]:
         """Holds a request to `second` between match and load. Gives it, and the last key that it matched."""
