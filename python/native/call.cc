@@ -41,6 +41,13 @@ void Mailbox::Finish(Outcome outcome) {
   Announce(std::move(lock));
 }
 
+void Mailbox::FinishIfDropped() {
+  std::unique_lock lock(mutex_);
+  if (outcome_) return;
+  outcome_ = [] { return nb::handle(PyExc_MemoryError)(); };
+  Announce(std::move(lock));
+}
+
 void Mailbox::Announce(std::unique_lock<std::mutex> lock) {
   if (bell_) bell_->Ring(ticket_);
   lock.unlock();
@@ -59,7 +66,10 @@ Call::~Call() {
   if (mailbox_) birthplace_.forked() ? Abandon(std::move(mailbox_)) : mailbox_->AwaitEnd();
 }
 
-std::shared_ptr<Mailbox> Call::Start() { return mailbox_ = std::make_shared<Mailbox>(); }
+std::shared_ptr<Mailbox> Call::Start() {
+  mailbox_ = std::make_shared<Mailbox>();
+  return {mailbox_.get(), [mailbox = mailbox_](Mailbox*) { mailbox->FinishIfDropped(); }};
+}
 
 std::unique_lock<std::mutex> Call::Lock() const {
   birthplace_.RaiseIfForked();

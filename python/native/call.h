@@ -47,6 +47,7 @@ class Mailbox {
  private:
   friend class Call;
   bool has_news() const { return outcome_ || !progress_.empty(); }
+  void FinishIfDropped();
   void Announce(std::unique_lock<std::mutex> lock);
 
   std::mutex mutex_;
@@ -66,8 +67,10 @@ class Call {
 
   Loans& loans() { return loans_; }
 
-  // Call this once nothing can fail any more before the library has the call.
+  // Returns the library's reference to the mailbox. If the library lets go of that with no outcome, as when
+  // it throws for lack of memory, the call has ended.
   std::shared_ptr<Mailbox> Start();
+  const std::shared_ptr<Mailbox>& mailbox() const { return mailbox_; }
 
   // What result() returns if the outcome is None.
   void set_result(nb::object result) { result_ = std::move(result); }

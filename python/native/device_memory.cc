@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "arguments.h"
+#include "tensors.h"
 
 namespace rangewell::python {
 namespace {
@@ -94,8 +95,10 @@ PageTable::PageTable(const nb::list& layers) {
       RaiseInvalid("a layer must be a writable array or tensor with a row for each page, unlike this " +
                    TypeName(tensor));
     }
-    const int device = DeviceOf(nb::ndarray<nb::ro>(array));
-    const size_t page_bytes = array.nbytes() / array.shape(0);
+    const nb::ndarray<nb::ro> layer(array);
+    const int device = DeviceOf(layer);
+    CheckHoldsItsValues(tensor, layer);
+    const size_t page_bytes = layer.size() / layer.shape(0) * ElementBytes(layer);
     if (!layers_.empty() && (device != device_ || page_bytes != page_bytes_)) {
       RaiseInvalid("all layers must be on one device, and have pages of one size");
     }
@@ -114,7 +117,7 @@ PageTable::Layer PageTable::Describe(nb::ndarray<> array) {
     if (dimension > 0) inner.push_back(dimension);
   }
   std::ranges::sort(inner, {}, [&](size_t dimension) { return array.stride(dimension); });
-  const size_t item = array.itemsize();
+  const size_t item = ElementBytes(nb::ndarray<nb::ro>(array));
   Layer layer{array, static_cast<std::byte*>(array.data()), array.stride(0) * item, item, {0}, ""};
   for (const size_t dimension : inner) {
     const size_t stride = array.stride(dimension) * item;

@@ -31,17 +31,13 @@ namespace {
 
 uint64_t forks = 0;  // Written only in a new child, which has one thread.
 
-nb::object ErrorClass(const char* name) {
-  static const nb::handle errors = nb::module_::import_("rangewell._errors").release();
-  return errors.attr(name);
-}
+nb::object ErrorClass(const char* name) { return Classes::Get().errors.attr(name); }
 
 }  // namespace
 
 void WithoutGil(const std::function<void()>& work) {
-  PyThreadState* const state = PyEval_SaveThread();
+  const nb::gil_scoped_release released;
   work();
-  PyEval_RestoreThread(state);
 }
 
 Birthplace::Birthplace() : forks_(forks) {
@@ -67,7 +63,8 @@ const Classes& Classes::Get() {
   static const Classes classes = [] {
     const nb::module_ types = nb::module_::import_("rangewell._types");
     const auto keep = [&](const char* name) { return nb::object(types.attr(name)).release(); };
-    return Classes{keep("ObjectInfo"), keep("Pieces"), keep("Strided"), keep("give_way")};
+    return Classes{keep("ObjectInfo"), keep("Pieces"), keep("Strided"), keep("give_way"),
+                   nb::module_::import_("rangewell._errors").release()};
   }();
   return classes;
 }

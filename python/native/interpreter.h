@@ -14,7 +14,6 @@ namespace rangewell::python {
 
 namespace nb = nanobind;
 
-// `work` must not throw.
 void WithoutGil(const std::function<void()>& work);
 
 // Tells whether this is still the process that made it. Threads do not survive a fork.
@@ -34,8 +33,10 @@ void Abandon(std::shared_ptr<const void> inherited);
 
 // The classes, and one function, written in Python that the binding makes or recognises.
 struct Classes {
+  // The module calls this as it is imported. An import may give up the GIL, and a second thread that then
+  // waited for a static's initialiser would never give it back.
   static const Classes& Get();
-  nb::handle object_info, pieces, strided, give_way;
+  nb::handle object_info, pieces, strided, give_way, errors;
 };
 
 // A subclass of rangewell.Error, or ValueError for bad input.

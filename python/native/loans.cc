@@ -6,6 +6,7 @@
 
 #include "arguments.h"
 #include "base/limits.h"
+#include "tensors.h"
 
 namespace rangewell::python {
 namespace {
@@ -39,6 +40,20 @@ void CheckDisjoint(std::vector<T> items, Overlap overlap) {
   if (std::ranges::adjacent_find(items, overlap) != items.end()) {
     RaiseInvalid("the destination's buffers overlap each other");
   }
+}
+
+// `format` is as for the struct module, with the names of a record's fields between colons.
+bool NamesObjects(const char* format) {
+  bool in_name = false;
+  for (const char code : std::string_view(format != nullptr ? format : "")) {
+    if (code == ':') in_name = !in_name;
+    if (code == 'O' && !in_name) return true;
+  }
+  return false;
+}
+
+bool DtypeHasObjects(nb::handle array) {
+  return nb::getattr(nb::getattr(array, "dtype", nb::none()), "hasobject", nb::none()).is(Py_True);
 }
 
 }  // namespace
@@ -144,11 +159,17 @@ Buffer Loans::BorrowOne(nb::handle buffer, bool to_write) {
 
 Buffer Loans::BorrowView(nb::handle buffer, bool to_write) {
   NoteDevice(kHost);
-  // No format is asked for, so that element types that the protocol cannot name (bfloat16) pass too.
   Py_buffer& view = views_.emplace_back();
-  if (PyObject_GetBuffer(buffer.ptr(), &view, PyBUF_STRIDES) != 0) {
-    views_.pop_back();
-    throw nb::python_error();
+  const bool has_format = PyObject_GetBuffer(buffer.ptr(), &view, PyBUF_RECORDS_RO) == 0;
+  if (!has_format) {  // The protocol cannot name every type of element, such as bfloat16.
+    PyErr_Clear();
+    if (PyObject_GetBuffer(buffer.ptr(), &view, PyBUF_STRIDES) != 0) {
+      views_.pop_back();
+      throw nb::python_error();
+    }
+  }
+  if (has_format ? NamesObjects(view.format) : DtypeHasObjects(buffer)) {
+    RaiseInvalid("this " + TypeName(buffer) + " holds pointers to Python objects, and not their bytes");
   }
   if (PyBuffer_IsContiguous(&view, 'C') == 0) {
     RaiseInvalid("a buffer must be contiguous; pass its rows as a list, or use rangewell.Pieces");
@@ -167,9 +188,12 @@ Buffer Loans::BorrowTensor(nb::handle tensor) {
     RaiseInvalid("this " + TypeName(tensor) + " must be contiguous" +
                  (Array::ReadOnly ? "" : " and writable"));
   }
-  NoteDevice(DeviceOf(tensors_.emplace_back(array)));
+  const nb::ndarray<nb::ro>& kept = tensors_.emplace_back(array);
+  NoteDevice(DeviceOf(kept));
+  CheckHoldsItsValues(tensor, kept);
   if (*device_ != kHost) gpu_tensor_ = nb::borrow(tensor);
-  return {const_cast<std::byte*>(static_cast<const std::byte*>(array.data())), array.nbytes()};
+  return {const_cast<std::byte*>(static_cast<const std::byte*>(kept.data())),
+          kept.size() * ElementBytes(kept)};
 }
 
 std::pair<nb::object, Buffer> NewBytesFor(const std::vector<Range>& ranges, Pace& pace) {

@@ -307,7 +307,7 @@ class Caller {
     std::shared_ptr<Client> client = Open();
     if (borrowers_.expired()) Raise({Code::kTimeout, "the call was given up before it could start"});
     const std::shared_ptr<Mailbox> mailbox = call.Start();
-    if (!call.loans().empty()) borrowers_.lock()->push_back(mailbox);
+    if (!call.loans().empty()) borrowers_.lock()->push_back(call.mailbox());
     if (!pace.large()) return issue(*client, mailbox);
     WithoutGil([&] {
       issue(*client, mailbox);
