@@ -11,8 +11,18 @@ namespace {
 
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kLongestElection = 4s;
+constexpr Duration kComplainEvery = 1min;
 constexpr int kMaxMembers = 100;  // Founding a new pool expels them all in one transaction.
 constexpr size_t kMaxExpulsionsAtOnce = 32;
+// Nodes that start, or that come back, reach all the servers within this time of each other.
+constexpr Duration kCutOffAfter = kLongestRedialPause + kPulseInterval;
+
+std::string BeatOf(uint64_t count, size_t nodes) {
+  wire::Beat beat;
+  beat.set_count(count);
+  beat.set_nodes(static_cast<uint32_t>(nodes));
+  return beat.SerializeAsString();
+}
 
 }  // namespace
 
@@ -41,14 +51,35 @@ bool Membership::waking() const {
 void Membership::Tick() {
   if (loop_.Now() > std::exchange(last_tick_, loop_.Now()) + kConfirmedFor) woke_at_ = loop_.Now();
   timer_->Set(loop_.Now() + kBeatInterval, [this] { Tick(); });
-  if (joined_) Beat();
+  if (joined_) MayBeat() ? Beat() : Probe();
   if (!polling_) PollNow();
+}
+
+// A beat whose answer does not come in time confirms nothing, and yet it keeps the others from taking over.
+bool Membership::MayBeat() const {
+  if (confirmed()) return true;
+  return loop_.Now() < last_answer_ + kConfirmedFor && !(cut_off() && OwnsShards(map_));
+}
+
+// In place of a beat, so that beats begin again as soon as the ledger is back, and not when a poll times out.
+void Membership::Probe() {
+  ledger::Scan scan = keys::Only(keys::Membership(id_));
+  scan.urgent = true;
+  ledger_.Read(std::move(scan), kCallTimeout, lifetime_.Guard([this](std::optional<ledger::Page> page) {
+    if (page) Answered();
+  }));
+}
+
+void Membership::Answered() {
+  const bool was_beating = MayBeat();
+  last_answer_ = loop_.Now();
+  if (joined_ && !was_beating && MayBeat()) Beat();
 }
 
 // Beats don't wait for each other, so one that is stuck at a frozen ledger member delays no other.
 void Membership::Beat() {
   ledger::Transaction beat{.guards = {{keys::Membership(id_), keys::kPresent}},
-                           .writes = {{keys::Beat(id_), std::to_string(++beats_)}},
+                           .writes = {{keys::Beat(id_), BeatOf(++beats_, UsableNodes())}},
                            .urgent = true};
   auto landed = [this, id = id_, sent = loop_.Now(), expected = revision_](ledger::Commit commit) {
     beat_waits_.Add(loop_.Now() - sent);
@@ -60,6 +91,7 @@ void Membership::Beat() {
     confirmed_until_ = std::max(confirmed_until_, sent + kConfirmedFor);
     if (was_confirmed) return;
     confirmed_since_ = loop_.Now();
+    if (cut_off()) PollNow();
     on_change_();
   };
   ledger_.Apply(std::move(beat), kCallTimeout, lifetime_.Guard(landed));
@@ -74,6 +106,7 @@ void Membership::PollNow() {
                  expected = std::max(revision_, witnessed_)](std::optional<ledger::Page> page) {
     failed_polls_ = page ? 0 : failed_polls_ + 1;
     if (failed_polls_ == 4) spdlog::warn("the ledger does not answer: puts and removes fail until it does");
+    if (page) Answered();
     if (page) Polled(*page, expected);
     last_poll_began_ = began;
     polling_ = false;
@@ -125,6 +158,30 @@ void Membership::StartOver() {
 
 void Membership::Witness(uint64_t pool_id, uint64_t revision) {
   if (pool_id == map_.pool_id()) witnessed_ = std::max(witnessed_, revision);
+}
+
+bool Membership::cut_off() const {
+  const wire::Member* self = wire::FindMember(map_, id_);
+  return self != nullptr && self->cut_off();
+}
+
+void Membership::set_nodes_up(size_t count) {
+  nodes_up_ = count;
+  if (cut_off() && !Outdone(map_)) PollNow();
+}
+
+// Only by a member that may own shards, so there is always one left that does.
+bool Membership::Outdone(const wire::PoolMap& map) const {
+  return std::ranges::any_of(map.members(), [&](const wire::Member& other) {
+    const auto watch = watches_.find(other.id());
+    wire::Beat beat;
+    return other.id() != id_ && !other.leaving() && !other.cut_off() && watch != watches_.end() &&
+           beat.ParseFromString(watch->second.beat) && beat.nodes() > 2 * UsableNodes();
+  });
+}
+
+bool Membership::OwnsShards(const wire::PoolMap& map) const {
+  return std::ranges::any_of(map.shards(), [&](const auto& shard) { return shard.owner() == id_; });
 }
 
 void Membership::NoteDomain(const std::string& domain) {
@@ -201,7 +258,9 @@ void Membership::ExpelSilent(wire::PoolMap& next, ledger::Transaction& transacti
   }
 }
 
-void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction) const {
+void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction) {
+  const bool outdone = Outdone(next);
+  outdone_since_ = outdone ? std::min(outdone_since_, loop_.Now()) : kNever;
   auto& members = *next.mutable_members();
   auto self = std::ranges::find_if(members, [&](auto& m) { return m.address() == address_; });
   if (self == members.end() && !leaving_ && members.size() < kMaxMembers) {
@@ -210,15 +269,27 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
     member.set_seed(seed);
     member.set_id(id_);
     member.set_address(address_);
+    member.set_cut_off(outdone);
     transaction.writes.push_back({keys::Membership(id_), keys::kPresent});
     transaction.writes.push_back({keys::WriteCount(id_), "0"});
-    transaction.writes.push_back({keys::Beat(id_), "0"});
+    transaction.writes.push_back({keys::Beat(id_), BeatOf(++beats_, 0)});
     return;
   }
   // An earlier run at this address has to be expelled like anyone else.
-  if (self == members.end() || self->id() != id_ || !leaving_) return;
+  if (self == members.end() || self->id() != id_) return;
+  self->set_cut_off(outdone && (self->cut_off() || loop_.Now() >= outdone_since_ + kCutOffAfter));
+  if (self->cut_off() && loop_.Now() >= outdone_since_ + kCutOffAfter && loop_.Now() >= next_complaint_) {
+    next_complaint_ = loop_.Now() + kComplainEvery;
+    spdlog::error("this server is given no shards, since {}",
+                  confirmed()
+                      ? fmt::format("only {} nodes reach it at {}: check its --advertise, its secret, its "
+                                    "certificate and its network",
+                                    nodes_up_, address_)
+                      : "the ledger does not answer its beats in time");
+  }
+  if (!leaving_) return;
   self->set_leaving(true);
-  if (std::ranges::none_of(next.shards(), [&](auto& s) { return s.owner() == id_; })) {
+  if (!OwnsShards(next)) {
     members.erase(self);
     keys::Expel(id_, transaction);
   }

@@ -3,6 +3,7 @@
 // There is no coordinator. The PoolMap is one value in the ledger, and any server that sees something to put
 // right in it does so by compare-and-swap. A shard changes hands in only two ways: its owner releases it, or
 // its owner is expelled, in a transaction that holds only if the owner has not beaten for kTakeoverWait.
+// So a server that cannot serve must see to it that one of the two happens.
 #pragma once
 
 #include <map>
@@ -50,6 +51,10 @@ class Membership {
   // A node has heard of this revision. If the ledger turns out to be behind it, it was restored.
   void Witness(uint64_t pool_id, uint64_t revision);
 
+  // Whether it is kept from owning shards, since far fewer nodes reach it than reach another member.
+  bool cut_off() const;
+  void set_nodes_up(size_t count);
+
   // Of a node that has been heard from.
   void NoteDomain(const std::string& domain);
 
@@ -65,12 +70,18 @@ class Membership {
 
   void Tick();
   void Beat();
+  void Probe();
+  void Answered();
+  bool MayBeat() const;
+  bool OwnsShards(const wire::PoolMap& map) const;
+  size_t UsableNodes() const { return confirmed() ? nodes_up_ : 0; }
+  bool Outdone(const wire::PoolMap& map) const;
   void Polled(const ledger::Page& page, uint64_t expected_revision);
   void Adopt(wire::PoolMap map, std::string bytes);
   void WatchBeats(const ledger::Page& page);
   void Amend();
   void ExpelSilent(wire::PoolMap& next, ledger::Transaction& transaction) const;
-  void UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction) const;
+  void UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction);
   void AssignShards(wire::PoolMap& next) const;
   void Swap(ledger::Transaction transaction);
   void Condemn(uint64_t pool_id);
@@ -84,6 +95,9 @@ class Membership {
   uint64_t id_ = 0;
   bool joined_ = false;
   uint64_t beats_ = 0;
+  Time last_answer_ = kLongAgo;  // Of the ledger's, to any call that had not timed out.
+  size_t nodes_up_ = 0;
+  Time outdone_since_ = kNever;
   Histogram beat_waits_;
   Time confirmed_since_ = kNever;
   Time confirmed_until_ = kLongAgo;
@@ -108,6 +122,7 @@ class Membership {
   Time woke_at_ = kLongAgo;
   Time last_poll_began_ = kLongAgo;  // Of those that have ended, with or without an answer.
   int failed_polls_ = 0;
+  Time next_complaint_ = kLongAgo;
   std::unique_ptr<io::Timer> timer_;
   Lifetime lifetime_;
 };

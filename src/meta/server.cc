@@ -68,6 +68,7 @@ void Server::Close(uint64_t peer, const std::string& why) {
   if (node == nullptr) return;
   spdlog::warn("lost the node {}: {}", node->address(), why);
   node_peers_.erase(node->id);
+  membership_->set_nodes_up(node_peers_.size());
   shards_->NodeDown(node->id);
   roster_.Disconnected(*node);
 }
@@ -219,6 +220,7 @@ void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
     if (node == nullptr) return Close(peer, "it cannot be enrolled");
     if (node->up()) Close(node_peers_.at(node->id), "it has opened a newer stream");
     node_peers_[node->id] = peer;
+    membership_->set_nodes_up(node_peers_.size());
     roster_.Connected(*node, *self.channel, self.host);
     node->channel->LimitSilence(kSilenceLimit);
     self.node = node;

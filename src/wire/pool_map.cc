@@ -28,7 +28,7 @@ const Member* PreferredFor(const PoolMap& map, uint32_t shard, uint64_t except) 
   const Member* best = nullptr;
   uint64_t best_score = 0;
   for (const Member& member : map.members()) {
-    if (member.leaving() || member.id() == except) continue;
+    if (member.leaving() || member.cut_off() || member.id() == except) continue;
     const uint64_t score = Score(member.seed(), shard);
     if (best == nullptr || score > best_score) {
       best = &member;

@@ -12,7 +12,7 @@ const Member* FindMember(const PoolMap& map, uint64_t id);
 const Member* OwnerOf(const PoolMap& map, uint32_t shard);
 
 // The member that should own the shard, by rendezvous hashing: one member joining or leaving moves only its
-// own share. Members that are leaving, and the one with the id `except`, are passed over.
+// own share. Members that are leaving or cut off, and the one with the id `except`, are passed over.
 const Member* PreferredFor(const PoolMap& map, uint32_t shard, uint64_t except = 0);
 
 // The seed with which a new member would leave the shards most evenly spread, of a few hundred tried. With a

@@ -1,3 +1,4 @@
+#include "base/ids.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -35,9 +36,10 @@ TEST_P(Story, AnOwnerThatHasHandedOverStillAnswersForAnHeirThatIsOutOfReach) {
   sim->Kill(heir);
   sim->RunFor(15s);
   Cut(heir, Client(1));
-  for (const Program& node : sim->nodes()) Cut(heir, node);
   sim->Start(heir);
   Until([&] { return sim->OwnerOf("k") == &heir; });
+  ASSERT_FALSE(heir.meta->Owns(*QualifiedKey(kNamespace, "k")));  // So no node has reported to it.
+  for (const Program& node : sim->nodes()) Cut(heir, node);
   sim->RunFor(1s);
   EXPECT_CODE(Read("k", 1, 500ms), kOk);
   sim->RunFor(4s);

@@ -1,0 +1,63 @@
+// A meta server that beats, but that cannot serve, gets no shards and keeps none.
+#include "meta/ledger_keys.h"
+#include "stories/story.h"
+
+namespace rangewell::sim {
+
+TEST_P(Story, AnOwnerThatHearsTheLedgerLateIsReplaced) {
+  Begin();
+  Put("k");
+  Program& owner = Owner("k");
+  sim->ledger().answer_delay = [&](Place to) { return to.id == owner.id() ? 1500ms : 0ms; };
+  sim->RunFor(15s);
+
+  EXPECT_NE(&Owner("k"), &owner);
+  EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_TRUE(Remove("k").yes);
+  sim->ledger().answer_delay = nullptr;
+}
+
+TEST_P(Story, AnOwnerWhoseReadsOfTheLedgerAloneAreAnsweredIsReplaced) {
+  Begin();
+  Put("k");
+  Program& owner = Owner("k");
+  const std::string beat = meta::keys::Beat(owner.meta->membership().id());
+  sim->ledger().fate = [&](const ledger::Transaction& transaction) -> LedgerService::Fate {
+    if (transaction.writes.front().key == beat) return {LedgerService::Mishap::kAnswerLost};
+    return {};
+  };
+  sim->RunFor(15s);
+
+  EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_TRUE(Remove("k").yes);
+  sim->ledger().fate = nullptr;
+}
+
+TEST_P(Story, AServerThatNoNodeReachesGetsNoShard) {
+  Begin({.spare_metas = 1, .shards = 16});
+  Program& newcomer = sim->metas().back();
+  for (const Program& node : sim->nodes()) Cut(node, newcomer);
+  sim->Start(newcomer);
+  for (int i = 0; i < 40; ++i, sim->RunFor(250ms)) {
+    const std::string key = "k" + std::to_string(i);
+    EXPECT_TRUE(sim->Await(sim->Put(0, key, 100, 1s)).yes);
+    EXPECT_NE(&Owner(key), &newcomer);
+    EXPECT_NE(&Standby(key), &newcomer);
+  }
+  EXPECT_EQ(sim->Map().members_size(), 3);
+}
+
+TEST_P(Story, AnOwnerThatMostNodesCannotReachGivesItsShardsUpUntilTheyCan) {
+  Begin();
+  Put("k");
+  Program& owner = Owner("k");
+  for (int i = 1; i < 4; ++i) Cut(sim->nodes()[i], owner);
+  sim->RunFor(10s);
+  EXPECT_NE(&Owner("k"), &owner);
+  EXPECT_CODE(Read("k", 1), kOk);
+
+  Heal();
+  Until([&] { return sim->OwnerOf("k") == &owner; });
+}
+
+}  // namespace rangewell::sim
