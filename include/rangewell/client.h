@@ -94,16 +94,19 @@ class Client {
 
   // Counts up to 4,096 objects as just used, without reading them. They are taken to be a chain in which each
   // is useless without those before it, so the earlier ones are kept longer. It returns at once, ignores
-  // absent keys, and may have no effect while a server is failing.
+  // absent keys, and may have no effect while a server is failing, or far behind with earlier touches.
   Status Touch(const std::vector<std::string>& chain);
 
   // Moves every replica off a node, named by its address. Once this succeeds the node can be stopped with no
   // loss. It takes nothing new until it restarts or the drain is cancelled, even if this call fails or times
   // out. A drain that would leave too few failure domains for a put is refused, as kUnavailable.
   Status Drain(std::string_view node, DrainOptions options = {});
+  void DrainAsync(std::string_view node, DrainOptions options, Done<Status> done);
   Status CancelDrain(std::string_view node, Duration timeout = std::chrono::seconds(15));
+  void CancelDrainAsync(std::string_view node, Duration timeout, Done<Status> done);
 
   Result<PoolStatus> Describe(Duration timeout = std::chrono::seconds(2));
+  void DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done);
   Counters counters() const;
 
  private:

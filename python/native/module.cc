@@ -5,6 +5,8 @@
 #include <nanobind/stl/unique_ptr.h>
 #include <nanobind/stl/vector.h>
 
+#include <future>
+
 #include "answers.h"
 #include "arguments.h"
 #include "base/json.h"
@@ -127,6 +129,17 @@ std::unique_ptr<Call> NewCall(nb::handle timeout, bool large, Start start) {
   return call;
 }
 
+// Waits for the call that `start` makes. It holds no reference to the client, so that closing that ends the
+// call.
+template <typename T, typename Start>
+T Await(Start start) {
+  const auto promise = std::make_shared<std::promise<T>>();
+  std::future<T> answer = promise->get_future();
+  start([promise](T value) { promise->set_value(std::move(value)); });
+  WithoutGil([&] { answer.wait(); });
+  return answer.get();
+}
+
 // The GIL guards its members. Converting an argument can run Python code, during which another thread may
 // close the connection, so each method fetches the client only after that.
 class Connection {
@@ -170,20 +183,15 @@ class Connection {
 
   std::string StatusJson(nb::handle timeout) {
     const Duration limit = ToTimeout(timeout);
-    std::shared_ptr<Client> client = Open();
-    Result<PoolStatus> status = PoolStatus{};
-    WithoutGil([&] { status = std::exchange(client, nullptr)->Describe(limit); });
+    const auto status = Await<Result<PoolStatus>>([&](auto done) { Open()->DescribeAsync(limit, done); });
     if (!status.ok()) Raise(status.status());
     return JsonText(*status);
   }
 
   void Drain(const std::string& node, nb::handle timeout, bool cancel) {
     const Duration limit = ToTimeout(timeout);
-    std::shared_ptr<Client> client = Open();
-    Status status;
-    WithoutGil([&] {
-      status = cancel ? client->CancelDrain(node, limit) : client->Drain(node, {limit});
-      client.reset();
+    const auto status = Await<Status>([&](auto done) {
+      cancel ? Open()->CancelDrainAsync(node, limit, done) : Open()->DrainAsync(node, {limit}, done);
     });
     if (!status.ok()) Raise(status);
   }

@@ -15,6 +15,15 @@ from rangewell._pool import Pool, connect
 from rangewell._types import Key
 
 
+def _on_own_thread(function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> "asyncio.Future[T]":
+    """In the loop's own executor a call might wait past its deadline."""
+    thread = ThreadPoolExecutor(1)
+    try:
+        return asyncio.wrap_future(thread.submit(function, *args, **kwargs))
+    finally:
+        thread.shutdown(wait=False)
+
+
 async def connect_async(
     address: str | None = None,
     namespace: str = "default",
@@ -27,7 +36,7 @@ async def connect_async(
 ) -> "AsyncPool":
     """`connect`, for asyncio: `async with await rangewell.connect_async() as pool: ...`"""
     return AsyncPool(
-        await asyncio.to_thread(
+        await _on_own_thread(
             connect,
             address,
             namespace,
@@ -67,7 +76,7 @@ class AsyncPool:
         await self.close()
 
     async def close(self) -> None:
-        await asyncio.to_thread(self._pool.close)
+        await _on_own_thread(self._pool.close)
 
     put = _awaitable(_operations.put)
     put_many = _awaitable(_operations.put_many)
@@ -83,13 +92,13 @@ class AsyncPool:
         self._pool.touch(chain)
 
     async def drain(self, node: str, timeout: float = 3600.0) -> None:
-        await asyncio.to_thread(self._pool.drain, node, timeout)
+        await _on_own_thread(self._pool.drain, node, timeout)
 
     async def cancel_drain(self, node: str, timeout: float = 15.0) -> None:
-        await asyncio.to_thread(self._pool.cancel_drain, node, timeout)
+        await _on_own_thread(self._pool.cancel_drain, node, timeout)
 
     async def status(self, timeout: float = 2.0) -> dict[str, Any]:
-        return await asyncio.to_thread(self._pool.status, timeout)
+        return await _on_own_thread(self._pool.status, timeout)
 
     def counters(self) -> dict[str, int]:
         return self._pool.counters()
@@ -153,9 +162,7 @@ async def _finish(wait: Wait) -> None:
 
 
 async def _start_aside(start: LargeStart) -> None:
-    thread = ThreadPoolExecutor(1)  # In the loop's own executor it might wait past its deadline.
-    started = asyncio.wrap_future(thread.submit(_device.with_current_streams(start.run)))
-    thread.shutdown(wait=False)
+    started = _on_own_thread(_device.with_current_streams(start.run))
     try:
         await asyncio.shield(started)
     except asyncio.CancelledError:

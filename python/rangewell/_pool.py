@@ -117,7 +117,8 @@ class Pool:
         """Counts up to 4,096 objects as just used, without reading them, and returns at once.
 
         They are taken to be a chain in which each is useless without those before it, so the earlier ones are
-        kept longer. Absent keys are ignored, and it may have no effect while a server is failing.
+        kept longer. Absent keys are ignored, and it may have no effect while a server is failing, or far
+        behind with earlier touches.
         """
         self._connection.touch(chain)
 

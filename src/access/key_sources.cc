@@ -48,13 +48,25 @@ std::vector<std::string> ContentsOfFiles(const KeySources& sources) {
   return contents;
 }
 
-void Watch(const std::stop_token& stop, const KeySources& sources, std::vector<std::string> seen,
-           Credentials& credentials) {
+}  // namespace
+
+struct KeyWatcher::Shared {
   std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any stopped;
-  while (!stopped.wait_for(lock, stop, kLookEvery, [&] { return stop.stop_requested(); })) {
+  std::condition_variable changed;
+  bool stopped = false;
+  bool reading = false;  // A file on a dead mount can keep it there for good.
+};
+
+void KeyWatcher::Watch(const std::shared_ptr<Shared>& shared, const KeySources& sources,
+                       std::vector<std::string> seen, Credentials& credentials) {
+  std::unique_lock lock(shared->mutex);
+  while (!shared->changed.wait_for(lock, kLookEvery, [&] { return shared->stopped; })) {
+    shared->reading = true;
+    lock.unlock();
     std::vector<std::string> contents = ContentsOfFiles(sources);
+    lock.lock();
+    shared->reading = false;
+    if (shared->stopped) return;
     if (std::exchange(seen, contents) == contents) continue;
     const io::ForkGuard guard;
     Result<Keys> keys = LoadKeys(sources);
@@ -70,7 +82,15 @@ void Watch(const std::stop_token& stop, const KeySources& sources, std::vector<s
   }
 }
 
-}  // namespace
+KeyWatcher::~KeyWatcher() {
+  if (!thread_.joinable()) return;
+  std::unique_lock lock(shared_->mutex);
+  shared_->stopped = true;
+  const bool may_be_stuck = shared_->reading;
+  lock.unlock();
+  shared_->changed.notify_one();
+  may_be_stuck ? thread_.detach() : thread_.join();
+}
 
 std::string FromEnvironment(const char* name) {
   const char* value = std::getenv(name);
@@ -98,12 +118,15 @@ Result<Keys> LoadKeys(const KeySources& sources) {
 
 Result<KeyWatcher> KeyWatcher::Start(const KeySources& sources) {
   std::vector<std::string> seen = ContentsOfFiles(sources);
+  const io::ForkGuard guard;  // Only now, so that a file which blocks holds up no fork.
   Result<Keys> keys = LoadKeys(sources);
   if (!keys.ok()) return keys.status();
   KeyWatcher watcher;
   watcher.credentials_ = std::make_shared<Credentials>(std::move(*keys));
   if (!seen.empty()) {
-    watcher.thread_ = std::jthread(Watch, sources, std::move(seen), std::ref(*watcher.credentials_));
+    watcher.shared_ = std::make_shared<Shared>();
+    watcher.thread_ =
+        std::thread(Watch, watcher.shared_, sources, std::move(seen), std::ref(*watcher.credentials_));
   }
   return watcher;
 }

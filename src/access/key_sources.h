@@ -3,6 +3,7 @@
 
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "access/credentials.h"
 
@@ -33,13 +34,21 @@ class KeyWatcher {
  public:
   static Result<KeyWatcher> Start(const KeySources& sources);
 
+  KeyWatcher(KeyWatcher&&) = default;
+  ~KeyWatcher();
+
   CredentialsPtr credentials() const { return credentials_; }
 
  private:
+  struct Shared;
+
   KeyWatcher() = default;
+  static void Watch(const std::shared_ptr<Shared>& shared, const KeySources& sources,
+                    std::vector<std::string> seen, Credentials& credentials);
 
   std::shared_ptr<Credentials> credentials_;
-  std::jthread thread_;
+  std::shared_ptr<Shared> shared_;
+  std::thread thread_;
 };
 
 }  // namespace rangewell::access

@@ -1,31 +1,60 @@
-// Permission for another thread to use some memory, which the memory's owner can take back at any moment.
+// Permission for other threads to use some memory, which its owner can take back at any moment.
+//
+// Nobody ever waits. A thread may lose its processor in the middle of a use, and one that waited for it would
+// be late with all its other work. So whoever ends the last use reports that the memory is free.
 #pragma once
 
 #include <atomic>
-#include <mutex>
+#include <cstdint>
 
 namespace rangewell {
 
 class Revocable {
  public:
-  // The memory may be used for as long as the result holds its lock, which should be briefly. It holds none
-  // once the permission has been revoked.
-  std::unique_lock<std::mutex> Use() {
-    if (revoked_) return {};
-    std::unique_lock lock(mutex_);
-    if (revoked_) lock.unlock();
-    return lock;
-  }
+  // If it is true, the memory may be used until it ends, which should be soon. Uses may overlap and nest.
+  class Use {
+   public:
+    // Null stands for memory that cannot be taken back.
+    explicit Use(Revocable* permission) : granted_(permission == nullptr || permission->Acquire()) {
+      if (granted_) held_ = permission;
+    }
+    Use(const Use&) = delete;
+    ~Use() { End(); }
 
-  // Waits for the use that is under way, if there is one.
+    explicit operator bool() const { return granted_; }
+    void End() {
+      if (held_ != nullptr && held_->state_.fetch_sub(kOneUse) == kRevoked + kOneUse) held_->OnUnused();
+      held_ = nullptr;
+    }
+
+   private:
+    const bool granted_;
+    Revocable* held_ = nullptr;
+  };
+
+  // No use begins after this. It may be called more than once.
   void Revoke() {
-    revoked_ = true;
-    const std::lock_guard lock(mutex_);
+    if (state_.fetch_or(kRevoked) == 0) OnUnused();
   }
+  bool revoked() const { return (state_ & kRevoked) != 0; }
+
+ protected:
+  virtual ~Revocable() = default;
+  // Runs once: inside Revoke, or else as the last use ends. It may destroy this.
+  virtual void OnUnused() = 0;
 
  private:
-  std::mutex mutex_;
-  std::atomic<bool> revoked_ = false;
+  static constexpr uint32_t kRevoked = 1;
+  static constexpr uint32_t kOneUse = 2;
+
+  bool Acquire() {
+    for (uint32_t state = state_; (state & kRevoked) == 0;) {
+      if (state_.compare_exchange_weak(state, state + kOneUse)) return true;
+    }
+    return false;
+  }
+
+  std::atomic<uint32_t> state_ = 0;
 };
 
 }  // namespace rangewell

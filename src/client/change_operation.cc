@@ -2,17 +2,18 @@
 
 namespace rangewell::client {
 
+Status ChangeTimedOut(const std::string& obstacle) {
+  const std::string because = obstacle.empty() ? "" : " (" + obstacle + ")";
+  return {Code::kTimeout, "it did not finish in time" + because + ", and may or may not take effect"};
+}
+
 void ChangeOperation::Start() {
-  deadline_timer_ = loop().NewTimer();
   pause_timer_ = loop().NewTimer();
-  deadline_timer_->Set(deadline_, [this] {
-    std::string because = obstacle_.empty() ? "" : " (" + obstacle_ + ")";
-    End({Code::kTimeout, "it did not finish in time" + because + ", and may or may not take effect"});
-  });
   Begin();
 }
 
 void ChangeOperation::AskOwner(wire::Message call, std::function<void(const wire::Verdict&, bool)> answered) {
+  if (call_->revoked()) return;  // The caller has moved on, and the operation is about to be abandoned.
   context_.meta_loop().Post([&router = context_.router, &home = loop(), key = key_, call = std::move(call),
                              answered = lifetime_.Guard(std::move(answered))]() mutable {
     router.AskOwner(key, call, [&home, answered](wire::Verdict verdict, bool heard) {
@@ -43,8 +44,8 @@ void ChangeOperation::RetryOrFail(const wire::Verdict& verdict, io::Callback aga
   }
 }
 
-void ChangeOperation::Pause(std::string reason, io::Callback again) {
-  obstacle_ = std::move(reason);
+void ChangeOperation::Pause(const std::string& reason, io::Callback again) {
+  call_->Set(ChangeTimedOut(reason));
   pause_timer_->Set(loop().Now() + backoff_.Next(loop()), std::move(again));
 }
 

@@ -1,9 +1,12 @@
-// What a put and a remove share: a conversation with the key's owner, through failovers, under a deadline.
+// What a put and a remove share: a conversation with the key's owner, through failovers.
 #pragma once
 
 #include "client/context.h"
 
 namespace rangewell::client {
+
+// `obstacle` is why the latest attempt failed, if one has.
+Status ChangeTimedOut(const std::string& obstacle = "");
 
 class ChangeOperation : public Operation {
  public:
@@ -11,8 +14,8 @@ class ChangeOperation : public Operation {
   void End(Status status) final { Conclude(std::move(status)); }
 
  protected:
-  ChangeOperation(Context& context, std::string key, Time deadline, std::function<void(Result<bool>)> done)
-      : context_(context), key_(std::move(key)), deadline_(deadline), done_(std::move(done)) {}
+  ChangeOperation(Context& context, std::string key, CallPtr<Result<bool>> call)
+      : context_(context), key_(std::move(key)), call_(std::move(call)) {}
 
   virtual void Begin() = 0;
 
@@ -24,19 +27,15 @@ class ChangeOperation : public Operation {
 
   // For a verdict that is not a success: has `again` called after a pause, or ends the operation.
   void RetryOrFail(const wire::Verdict& verdict, io::Callback again);
-  void Pause(std::string reason, io::Callback again);
-  void Conclude(Result<bool> result) { Finish(done_, std::move(result)); }
+  void Pause(const std::string& reason, io::Callback again);
+  void Conclude(Result<bool> result) { Finish(*call_, std::move(result)); }
 
   Context& context_;
   const std::string key_;
-  const Time deadline_;
 
  private:
-  std::function<void(Result<bool>)> done_;
-  std::string obstacle_;  // Why the latest attempt failed, while waiting to try again.
-
+  const CallPtr<Result<bool>> call_;
   Backoff backoff_;
-  std::unique_ptr<io::Timer> deadline_timer_;
   std::unique_ptr<io::Timer> pause_timer_;
   Lifetime lifetime_;
 };

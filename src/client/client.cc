@@ -1,10 +1,10 @@
 // The public Client: an Engine, the threads that run it, and blocking forms of its calls.
 #include "rangewell/client.h"
 
+#include <semaphore.h>
 #include <unistd.h>
 
 #include <charconv>
-#include <condition_variable>
 #include <future>
 #include <mutex>
 #include <thread>
@@ -19,10 +19,12 @@
 namespace rangewell {
 namespace {
 
+using Deadline = std::chrono::steady_clock::time_point;
+
 constexpr int kMaxThreads = 256;
 constexpr Duration kConnectPause = 20ms;
 // An attempt to connect gets this long past its deadline to say why it failed.
-constexpr Duration kStuckAfter = 1s;
+constexpr Duration kStuckAfter = 25ms;
 
 int DefaultThreads() { return std::clamp(static_cast<int>(std::thread::hardware_concurrency()) / 2, 1, 16); }
 
@@ -65,18 +67,38 @@ Status CannotStart(const std::exception& error) {
 // Starts an asynchronous call by giving `start` its callback, and returns the result.
 template <typename T, typename Start>
 T Await(Start start) {
-  std::mutex mutex;
-  std::condition_variable ready;
+  sem_t ready;  // Not a mutex, for which the thread that ends calls might have to wait.
+  sem_init(&ready, 0, 0);
   std::optional<T> result;
   start([&](T value) {
-    std::lock_guard lock(mutex);
     result = std::move(value);
-    ready.notify_one();
+    sem_post(&ready);
   });
-  std::unique_lock lock(mutex);
-  ready.wait(lock, [&] { return result.has_value(); });
+  while (sem_wait(&ready) != 0) {
+  }
+  sem_destroy(&ready);
   return std::move(*result);
 }
+
+// What to say of an attempt to connect that does not end in time. It may outlive the wait for it.
+class LatestObstacle {
+ public:
+  void Set(Status status) {
+    const std::lock_guard lock(mutex_);
+    status_ = std::move(status);
+  }
+  Status Get() {
+    const std::lock_guard lock(mutex_);
+    return status_;
+  }
+
+ private:
+  std::mutex mutex_;
+  Status status_{
+      Code::kUnavailable,
+      "connecting is stuck, on a token or certificate file or on a lock. If this process was forked "
+      "while another thread was using OpenSSL, spawn it instead"};
+};
 
 }  // namespace
 
@@ -85,13 +107,22 @@ struct Client::Impl {
        bool shared_memory)
       : keys(std::move(watcher)),
         threads(thread_count, "client"),
-        engine(threads.loops(), std::move(metas), std::move(name_space), keys.credentials(), shared_memory) {
+        timer(1, "timer"),
+        engine(threads.loops(), *timer.loops().front(), std::move(metas), std::move(name_space),
+               keys.credentials(), shared_memory) {
     threads.Start();
+    timer.Start();
   }
-  ~Impl() { threads.Stop(); }
+  ~Impl() { Stop(); }
+
+  // The timer goes last, so that calls still end on time while a stuck thread is waited for.
+  void Stop() {
+    threads.Stop();
+    timer.Stop();
+  }
 
   static Result<std::shared_ptr<Impl>> Start(std::vector<std::string> metas, const ClientOptions& options);
-  Status Reach(Duration timeout);
+  Status Reach(Deadline deadline, LatestObstacle& obstacle);
 
   // In a forked child, or during the exit, its threads will never end. It is then never destroyed.
   bool abandoned() const { return process != getpid() || io::FrozenForExit(); }
@@ -99,6 +130,7 @@ struct Client::Impl {
   const pid_t process = getpid();
   access::KeyWatcher keys;
   io::LoopThreads threads;
+  io::LoopThreads timer;
   client::Engine engine;
 };
 
@@ -106,14 +138,14 @@ Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(std::vector<std::strin
                                                           const ClientOptions& options) {
   const auto destroy = [](Impl* impl) {
     if (impl->abandoned()) return;
-    impl->threads.Stop();  // Unguarded, since they may be waiting for a fork.
+    impl->Stop();  // Unguarded, since they may be waiting for a fork.
     const io::ForkGuard guard;
     delete impl;
   };
-  const io::ForkGuard guard;
   try {
     auto keys = access::KeyWatcher::Start(KeySourcesOf(options));
     if (!keys.ok()) return keys.status();
+    const io::ForkGuard guard;
     const int threads = options.threads != 0 ? options.threads : DefaultThreads();
     const bool shares = options.shared_memory && access::FromEnvironment("RANGEWELL_SHARED_MEMORY") != "0";
     return std::shared_ptr<Impl>(
@@ -124,12 +156,13 @@ Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(std::vector<std::strin
 }
 
 // A refusal is not final: clients are often started together with the pool, or while it restarts.
-Status Client::Impl::Reach(Duration timeout) {
-  const io::Loop& clock = *threads.loops().front();
-  const Time deadline = clock.Now() + timeout;
+Status Client::Impl::Reach(Deadline deadline, LatestObstacle& obstacle) {
+  const auto time_left = [&] { return deadline - Deadline::clock::now(); };
+  obstacle.Set({Code::kUnavailable, "no pool answers in time. Check the address"});
   for (;;) {
-    auto reached = Await<Status>([&](auto done) { engine.Reach(deadline - clock.Now(), done); });
-    if (reached.code() != Code::kUnavailable || clock.Now() + 2 * kConnectPause >= deadline) return reached;
+    auto reached = Await<Status>([&](auto done) { engine.Reach(time_left(), done); });
+    if (!reached.ok()) obstacle.Set(reached);
+    if (reached.code() != Code::kUnavailable || time_left() <= 2 * kConnectPause) return reached;
     std::this_thread::sleep_for(kConnectPause);
   }
 }
@@ -139,7 +172,7 @@ Client::Client(std::shared_ptr<Impl> impl) : impl_(std::move(impl)) {}
 // An open view keeps the rest, since closing its connection would let the node reuse its pages.
 Client::~Client() {
   if (impl_->abandoned()) return;
-  impl_->threads.Stop();
+  impl_->Stop();
   const io::ForkGuard guard;
   impl_->engine.EndCalls();
 }
@@ -153,12 +186,14 @@ Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const 
                   "a client has 1 to " + std::to_string(kMaxThreads) + " threads, or 0 to let it choose");
   }
   // On a thread that can be left behind, since it may wait for a file or a lock that has no timeout.
-  const Duration timeout = std::clamp<Duration>(options.connect_timeout, 0s, kMaxCallTime);
+  const Deadline deadline =
+      Deadline::clock::now() + std::clamp<Duration>(options.connect_timeout, 0s, kMaxCallTime);
+  const auto obstacle = std::make_shared<LatestObstacle>();
   std::packaged_task attempt([=, metas = std::move(*metas)]() -> Result<std::unique_ptr<Client>> {
     auto impl = Impl::Start(metas, options);
     io::FreeOpenSslThreadState();
     if (!impl.ok()) return impl.status();
-    if (Status reached = (*impl)->Reach(timeout); !reached.ok()) return reached;
+    if (Status reached = (*impl)->Reach(deadline, *obstacle); !reached.ok()) return reached;
     return std::unique_ptr<Client>(new Client(std::move(*impl)));
   });
   auto outcome = attempt.get_future();
@@ -168,16 +203,13 @@ Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const 
   } catch (const std::system_error& error) {
     return CannotStart(error);
   }
-  if (outcome.wait_for(timeout + kStuckAfter) == std::future_status::ready) {
+  if (outcome.wait_until(deadline + kStuckAfter) == std::future_status::ready) {
     thread.join();
     return outcome.get();
   }
   outcome = {};  // A client that comes too late is then destroyed by that thread.
   thread.detach();
-  return Status(
-      Code::kUnavailable,
-      "connecting is stuck, on a token or certificate file or on a lock. If this process was forked "
-      "while another thread was using OpenSSL, spawn it instead");
+  return obstacle->Get();
 }
 
 Result<bool> Client::Put(std::string_view key, std::vector<ConstBuffer> data, PutOptions options) {
@@ -265,16 +297,27 @@ void Client::RemoveAsync(std::string_view key, Duration timeout, Done<Result<boo
 Status Client::Touch(const std::vector<std::string>& chain) { return impl_->engine.Touch(chain); }
 
 Status Client::Drain(std::string_view node, DrainOptions options) {
-  return Await<Status>(
-      [&](auto done) { impl_->engine.DrainAsync(node, /*cancel=*/false, std::move(options), done); });
+  return Await<Status>([&](auto done) { DrainAsync(node, std::move(options), done); });
+}
+
+void Client::DrainAsync(std::string_view node, DrainOptions options, Done<Status> done) {
+  impl_->engine.DrainAsync(node, /*cancel=*/false, std::move(options), std::move(done));
 }
 
 Status Client::CancelDrain(std::string_view node, Duration timeout) {
-  return Await<Status>([&](auto done) { impl_->engine.DrainAsync(node, /*cancel=*/true, {timeout}, done); });
+  return Await<Status>([&](auto done) { CancelDrainAsync(node, timeout, done); });
+}
+
+void Client::CancelDrainAsync(std::string_view node, Duration timeout, Done<Status> done) {
+  impl_->engine.DrainAsync(node, /*cancel=*/true, {timeout}, std::move(done));
 }
 
 Result<PoolStatus> Client::Describe(Duration timeout) {
-  return Await<Result<PoolStatus>>([&](auto done) { impl_->engine.DescribeAsync(timeout, done); });
+  return Await<Result<PoolStatus>>([&](auto done) { DescribeAsync(timeout, done); });
+}
+
+void Client::DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done) {
+  impl_->engine.DescribeAsync(timeout, std::move(done));
 }
 
 Counters Client::counters() const { return impl_->engine.counters(); }

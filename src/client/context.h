@@ -6,19 +6,22 @@
 #include <vector>
 
 #include "client/admission.h"
+#include "client/call_table.h"
 #include "client/lane.h"
 #include "client/open_views.h"
 #include "client/resolver.h"
 #include "client/router.h"
 #include "client/tallies.h"
+#include "client/touch.h"
 #include "transfer/dispatcher.h"
 
 namespace rangewell::client {
 
 struct Context {
-  Context(const std::vector<io::Loop*>& loops, std::vector<std::string> metas,
+  Context(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::vector<std::string> metas,
           const access::CredentialsPtr& credentials, bool shared_memory)
-      : dispatcher(loops.front()->Random()),
+      : calls(timer_loop),
+        dispatcher(loops.front()->Random()),
         local_nodes(shared_memory ? std::make_unique<transfer::LocalNodes>(*loops.front(), credentials)
                                   : nullptr),
         lanes(MakeLanes(loops, credentials, local_nodes.get())),
@@ -40,12 +43,14 @@ struct Context {
   Tallies tallies;
   Admission admission;
   Admission put_admission;  // Puts give way to reads, so they have a queue of their own.
+  CallTable calls;
   transfer::Dispatcher dispatcher;
   std::unique_ptr<transfer::LocalNodes> local_nodes;  // Null if it shares no memory.
   std::vector<std::unique_ptr<Lane>> lanes;
   OpenViews views;
   Router router;
   Resolver resolver;
+  Touches touches;
 
  private:
   static std::vector<std::unique_ptr<Lane>> MakeLanes(const std::vector<io::Loop*>& loops,

@@ -39,24 +39,35 @@ bool Balanced(const wire::PoolMap& map) {
 
 }  // namespace
 
+void DescribeOperation::Launch(Context& context, Duration timeout,
+                               std::function<void(Result<PoolStatus>)> done) {
+  Lane& lane = *context.lanes.front();
+  const auto call = NewCall<Result<PoolStatus>>(lane.loop().Now() + timeout,
+                                                Status(Code::kUnavailable, "no meta server answered in time"),
+                                                std::move(done));
+  context.calls.Add(call);
+  lane.Launch(std::make_unique<DescribeOperation>(context, timeout, call), call);
+}
+
 void DescribeOperation::Start() {
-  context_.router.Reach(timeout_ / 2,
-                        [this](Status status) { status.ok() ? AskMembers() : End(std::move(status)); });
+  context_.router.Reach(timeout_ / 2, lifetime_.Guard([this](Status status) {
+    status.ok() ? AskMembers() : End(std::move(status));
+  }));
 }
 
 void DescribeOperation::AskMembers() {
   map_ = context_.router.map();
   waiting_ = map_.members_size();
   descriptions_.resize(waiting_);
-  if (waiting_ == 0) return Finish(done_, Result<PoolStatus>(Combine()));
+  if (waiting_ == 0) return Finish(*call_, Combine());
   for (int index = 0; index < map_.members_size(); ++index) {
     wire::Message call;
     call.mutable_describe();
     wire::Caller& server = context_.router.CallerFor(map_.members(index).address());
-    context_.router.Call(server, call, timeout_ / 2, [this, index](wire::Message* answer) {
+    context_.router.Call(server, call, timeout_ / 2, lifetime_.Guard([this, index](wire::Message* answer) {
       if (answer != nullptr) descriptions_[index] = std::move(*answer->mutable_description());
-      if (--waiting_ == 0) Finish(done_, Result<PoolStatus>(Combine()));
-    });
+      if (--waiting_ == 0) Finish(*call_, Combine());
+    }));
   }
 }
 

@@ -7,11 +7,14 @@ namespace rangewell::client {
 
 class DescribeOperation final : public Operation {
  public:
-  DescribeOperation(Context& context, Duration timeout, std::function<void(Result<PoolStatus>)> done)
-      : context_(context), timeout_(timeout), done_(std::move(done)) {}
+  // `done` runs on any of the client's threads.
+  static void Launch(Context& context, Duration timeout, std::function<void(Result<PoolStatus>)> done);
+
+  DescribeOperation(Context& context, Duration timeout, CallPtr<Result<PoolStatus>> call)
+      : context_(context), timeout_(timeout), call_(std::move(call)) {}
 
   void Start() override;
-  void End(Status status) override { Finish(done_, Result<PoolStatus>(std::move(status))); }
+  void End(Status status) override { Finish(*call_, std::move(status)); }
 
  private:
   void AskMembers();
@@ -19,10 +22,11 @@ class DescribeOperation final : public Operation {
 
   Context& context_;
   Duration timeout_;
-  std::function<void(Result<PoolStatus>)> done_;
+  const CallPtr<Result<PoolStatus>> call_;
   wire::PoolMap map_;
   std::vector<std::optional<wire::Description>> descriptions_;  // One for each member.
   size_t waiting_ = 0;
+  Lifetime lifetime_;
 };
 
 }  // namespace rangewell::client

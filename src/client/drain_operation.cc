@@ -31,21 +31,15 @@ Status CheckRoomWithout(const std::string& leaver, const PoolStatus& pool) {
 
 void DrainOperation::Start() {
   look_timer_ = loop().NewTimer();
-  deadline_timer_ = loop().NewTimer();
-  deadline_timer_->Set(loop().Now() + options_.timeout, [this] {
-    End({Code::kTimeout, begun_ ? fmt::format("{} still holds {} replicas. The drain goes on: ask again to "
-                                              "wait for it",
-                                              node_, progress_.replicas_left)
-                                : fmt::format("{} has not confirmed the order. Ask again", node_)});
-  });
   Look();
 }
 
 void DrainOperation::Look() {
-  lane().Launch(std::make_unique<DescribeOperation>(context_, kCallTimeout,
-                                                    lifetime_.Guard([this](Result<PoolStatus> pool) {
-                                                      pool.ok() ? Saw(*pool) : EndIfItLasts(pool.status());
-                                                    })));
+  auto saw = lifetime_.Guard(
+      [this](const Result<PoolStatus>& pool) { pool.ok() ? Saw(*pool) : EndIfItLasts(pool.status()); });
+  DescribeOperation::Launch(context_, kCallTimeout, [&home = loop(), saw](Result<PoolStatus> pool) {
+    home.Post([saw, pool = std::move(pool)]() mutable { saw(pool); });
+  });
 }
 
 void DrainOperation::LookSoon() {
@@ -100,6 +94,9 @@ void DrainOperation::Follow(const NodeStatus& node) {
   progress_.bytes_left = node.object_bytes;
   progress_.replicas = std::max(progress_.replicas, progress_.replicas_left);
   progress_.bytes = std::max(progress_.bytes, progress_.bytes_left);
+  call_->Set(
+      {Code::kTimeout, fmt::format("{} still holds {} replicas. The drain goes on: ask again to wait for it",
+                                   node_, progress_.replicas_left)});
   if (options_.on_progress) options_.on_progress(progress_);
   if (progress_.replicas_left == 0) return End({});
   if (node.stranded >= progress_.replicas_left) {

@@ -10,16 +10,15 @@ namespace rangewell::client {
 class DrainOperation final : public Operation {
  public:
   // With `cancel`, it puts a draining node back in service instead.
-  DrainOperation(Context& context, std::string node, bool cancel, DrainOptions options,
-                 std::function<void(Status)> done)
+  DrainOperation(Context& context, std::string node, bool cancel, DrainOptions options, CallPtr<Status> call)
       : context_(context),
         node_(std::move(node)),
         cancel_(cancel),
         options_(std::move(options)),
-        done_(std::move(done)) {}
+        call_(std::move(call)) {}
 
   void Start() override;
-  void End(Status status) override { Finish(done_, std::move(status)); }
+  void End(Status status) override { Finish(*call_, std::move(status)); }
 
  private:
   void Look();
@@ -33,13 +32,12 @@ class DrainOperation final : public Operation {
   const std::string node_;
   const bool cancel_;
   const DrainOptions options_;
-  std::function<void(Status)> done_;
+  const CallPtr<Status> call_;
 
   bool begun_ = false;
   DrainProgress progress_;
   Time obstructed_since_ = kNever;
   Duration pause_ = 10ms;
-  std::unique_ptr<io::Timer> deadline_timer_;
   std::unique_ptr<io::Timer> look_timer_;
   Lifetime lifetime_;
 };

@@ -16,18 +16,27 @@
 namespace rangewell::client {
 namespace {
 
-// A call with bad input. It too ends on a lane, so that `done` never runs inside the call.
-template <typename T>
-class Rejection final : public Operation {
- public:
-  Rejection(Status why, Client::Done<T> done) : why_(std::move(why)), done_(std::move(done)) {}
-  void Start() override { End(why_); }
-  void End(Status status) override { Finish(done_, T(std::move(status))); }
+Status Overloaded(std::string_view calls = "calls") {
+  return {Code::kBusy, fmt::format("this client has more {} in flight than it can finish in time", calls)};
+}
 
- private:
-  Status why_;
-  Client::Done<T> done_;
-};
+// Launches the operation that `make` returns, or else ends the call as busy.
+template <typename T, typename Make>
+void Launch(Context& context, const CallPtr<T>& call, Lane& lane, Make make) {
+  if (lane.full()) {
+    Fail(*call, Overloaded());
+    return context.calls.Reject(call);
+  }
+  context.calls.Add(call);
+  lane.Launch(make(), call);
+}
+
+void CountRead(Tallies& tallies, const Status& status) {
+  tallies.Add(&Counters::reads);
+  if (status.code() == Code::kMiss) tallies.Add(&Counters::misses);
+  if (status.code() == Code::kBusy) tallies.Add(&Counters::busy);
+  if (status.code() == Code::kTimeout) tallies.Add(&Counters::timeouts);
+}
 
 // So that adding it to a time cannot overflow.
 Duration Bounded(Duration timeout) { return std::clamp<Duration>(timeout, 0s, 24h); }
@@ -67,16 +76,17 @@ Result<std::vector<PutManyOperation::Item>> CheckObjects(const std::string& name
 
 }  // namespace
 
-Engine::Engine(const std::vector<io::Loop*>& loops, std::vector<std::string> metas, std::string name_space,
-               const access::CredentialsPtr& credentials, bool shared_memory)
+Engine::Engine(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::vector<std::string> metas,
+               std::string name_space, const access::CredentialsPtr& credentials, bool shared_memory)
     : name_space_(std::move(name_space)),
-      context_(std::make_unique<Context>(loops, std::move(metas), credentials, shared_memory)) {}
+      context_(std::make_unique<Context>(loops, timer_loop, std::move(metas), credentials, shared_memory)) {}
 
 Engine::~Engine() { EndCalls(); }
 
 void Engine::EndCalls() {
   for (auto& lane : context_->lanes) lane->DropFetches();
   for (auto& lane : context_->lanes) lane->EndOperations();
+  context_->calls.EndAll();
   if (context_->local_nodes) context_->local_nodes->RetireAll();
   context_->views.LoopsStopped();
 }
@@ -93,8 +103,8 @@ Counters Engine::counters() const {
 }
 
 template <typename T>
-void Engine::Reject(Status why, Done<T> done) {
-  context_->lanes.front()->Launch(std::make_unique<Rejection<T>>(std::move(why), std::move(done)));
+void Engine::Reject(std::type_identity_t<T> answer, Done<T> done) {
+  context_->calls.Reject(NewCall<T>(kLongAgo, std::move(answer), std::move(done)));
 }
 
 void Engine::Reach(Duration timeout, Done<Status> done) {
@@ -110,17 +120,16 @@ void Engine::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOp
   const Result<uint64_t> size = CheckObject(data, options.attributes);
   if (!size.ok()) return Reject(size.status(), std::move(done));
   options.timeout = Bounded(options.timeout);
-  const auto ticket = context_->put_admission.Admit(*size, options.timeout, began);
-  if (!ticket)
-    return Reject({Code::kBusy, "this client has more puts in flight than it can finish in time"},
-                  std::move(done));
-  auto finished = [this, ticket = *ticket, done = std::move(done)](Result<bool> outcome) {
-    context_->put_admission.Finished(ticket, outcome.status().code() != Code::kTimeout, Now());
-    done(std::move(outcome));
-  };
-  context_->IdlestLane().Launch(std::make_unique<PutOperation>(*context_, std::move(*qualified),
-                                                               std::move(data), *size, std::move(options),
-                                                               began, std::move(finished)));
+  Lane& lane = context_->IdlestLane();
+  const auto ticket =
+      lane.full() ? std::nullopt : context_->put_admission.Admit(*size, options.timeout, began);
+  if (!ticket) return Reject(Overloaded("puts"), std::move(done));
+  const auto call = NewCall<Result<bool>>(began + options.timeout, ChangeTimedOut(), std::move(done));
+  call->Guard(options.on_progress);
+  context_->calls.Add(call);
+  lane.Launch(std::make_unique<PutOperation>(*context_, std::move(*qualified), std::move(data), *size,
+                                             std::move(options), call, /*data_access=*/call, ticket),
+              call);
 }
 
 void Engine::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options,
@@ -128,14 +137,13 @@ void Engine::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options
   const Time began = Now();
   const size_t count = objects.size();
   auto items = CheckObjects(name_space_, std::move(objects));
-  if (!items.ok()) {
-    return Reject<Status>(items.status(), [count, done = std::move(done)](const Status& why) {
-      done(std::vector<Result<bool>>(count, why));
-    });
-  }
+  using Outcomes = PutManyOperation::Outcomes;
+  if (!items.ok()) return Reject(Outcomes(count, items.status()), std::move(done));
   options.timeout = Bounded(options.timeout);
-  context_->lanes.front()->Launch(
-      std::make_unique<PutManyOperation>(*context_, std::move(*items), options, began, std::move(done)));
+  const Status too_late(Code::kTimeout, "the call's time ran out before this put began");
+  const auto call = NewCall<Outcomes>(began + options.timeout, Outcomes(count, too_late), std::move(done));
+  Launch(*context_, call, *context_->lanes.front(),
+         [&] { return std::make_unique<PutManyOperation>(*context_, std::move(*items), options, call); });
 }
 
 void Engine::ReadAsync(const std::vector<ObjectRead>& objects, ReadOptions options, Done<Status> done) {
@@ -149,21 +157,26 @@ Status Engine::TryReadAsync(const std::vector<ObjectRead>& objects, ReadOptions 
   // On the caller's thread, where it holds up no other call.
   Cutoff cutoff([this, deadline = began + options.timeout] { return Now() >= deadline; });
   auto plans = PlanRead(name_space_, objects, cutoff);
-  if (plans.status().code() == Code::kTimeout) {
-    context_->tallies.Add(&Counters::reads);
-    context_->tallies.Add(&Counters::timeouts);
-  }
+  if (plans.status().code() == Code::kTimeout) CountRead(context_->tallies, plans.status());
   if (!plans.ok()) return plans.status();
   uint64_t bytes = 0;
   for (const ObjectPlan& object : *plans) bytes += object.plan.fetched_bytes();
-  auto ticket = context_->admission.Admit(bytes, options.timeout, began);
+  Lane& lane = context_->IdlestLane();
+  const auto ticket = lane.full() ? std::nullopt : context_->admission.Admit(bytes, options.timeout, began);
   if (!ticket) {
-    context_->tallies.Add(&Counters::reads);
-    context_->tallies.Add(&Counters::busy);
-    return {Code::kBusy, "this client has more reads in flight than it can finish in time"};
+    Status refusal = Overloaded("reads");
+    CountRead(context_->tallies, refusal);
+    return refusal;
   }
-  context_->IdlestLane().Launch(std::make_unique<ReadOperation>(
-      *context_, std::move(*plans), std::move(options), *ticket, std::move(done)));
+  const auto call =
+      NewCall<Status>(began + options.timeout, ReadTimedOut(), [this, done = std::move(done)](Status status) {
+        CountRead(context_->tallies, status);
+        done(std::move(status));
+      });
+  call->Guard(options.on_progress);
+  context_->calls.Add(call);
+  lane.Launch(
+      std::make_unique<ReadOperation>(*context_, std::move(*plans), std::move(options), *ticket, call), call);
   return {};
 }
 
@@ -175,22 +188,40 @@ void Engine::OpenViewAsync(std::string_view key, const std::vector<Range>& range
   Result<std::vector<Extent>> extents = PlanView(ranges);
   if (!extents.ok()) return Reject(extents.status(), std::move(done));
   options.timeout = Bounded(options.timeout);
-  context_->IdlestLane().Launch(std::make_unique<ViewOperation>(
-      *context_, std::move(*qualified), std::move(*extents), options, began, std::move(done)));
+  const auto call = NewCall<Result<View>>(
+      began + options.timeout, Status(Code::kTimeout, "the view was not opened in time"), std::move(done));
+  Launch(*context_, call, context_->IdlestLane(), [&] {
+    return std::make_unique<ViewOperation>(*context_, std::move(*qualified), std::move(*extents), options,
+                                           began, call);
+  });
 }
 
 void Engine::StatAsync(std::vector<std::string> keys, StatOptions options,
                        Done<std::vector<Result<ObjectInfo>>> done) {
+  const Time began = Now();
+  using Results = StatOperation::Results;
+  if (keys.size() > kMaxKeysPerCall) {
+    const Status why(Code::kInvalid, fmt::format("a stat has at most {} keys: split it", kMaxKeysPerCall));
+    return Reject(Results(keys.size(), why), std::move(done));
+  }
   options.timeout = Bounded(options.timeout);
-  context_->lanes.front()->Launch(std::make_unique<StatOperation>(*context_, name_space_, std::move(keys),
-                                                                  options, Now(), std::move(done)));
+  Results results(keys.size(), Status(Code::kTimeout, "no meta server answered in time"));
+  if (options.timeout == 0s) {
+    StatOperation::AnswerFromCache(*context_, name_space_, keys, options, began, results);
+    return Reject(std::move(results), std::move(done));
+  }
+  const auto call = NewCall<Results>(began + options.timeout, std::move(results), std::move(done));
+  Launch(*context_, call, *context_->lanes.front(), [&] {
+    return std::make_unique<StatOperation>(*context_, name_space_, std::move(keys), options, began, call);
+  });
 }
 
 void Engine::RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done) {
   Result<std::string> qualified = QualifiedKey(name_space_, key);
   if (!qualified.ok()) return Reject(qualified.status(), std::move(done));
-  context_->lanes.front()->Launch(std::make_unique<RemoveOperation>(
-      *context_, std::move(*qualified), Now() + Bounded(timeout), std::move(done)));
+  const auto call = NewCall<Result<bool>>(Now() + Bounded(timeout), ChangeTimedOut(), std::move(done));
+  Launch(*context_, call, *context_->lanes.front(),
+         [&] { return std::make_unique<RemoveOperation>(*context_, std::move(*qualified), call); });
 }
 
 Status Engine::Touch(const std::vector<std::string>& chain) {
@@ -203,20 +234,22 @@ Status Engine::Touch(const std::vector<std::string>& chain) {
     if (!qualified.ok()) return qualified.status();
     keys.push_back(std::move(*qualified));
   }
-  context_->meta_loop().Post(
-      [this, keys = std::move(keys)]() mutable { SendTouches(context_->router, std::move(keys)); });
+  context_->touches.Send(context_->meta_loop(), context_->router, std::move(keys));
   return {};
 }
 
 void Engine::DrainAsync(std::string_view node, bool cancel, DrainOptions options, Done<Status> done) {
-  options.timeout = Bounded(options.timeout);
-  context_->lanes.front()->Launch(std::make_unique<DrainOperation>(*context_, std::string(node), cancel,
-                                                                   std::move(options), std::move(done)));
+  const auto call = NewCall<Status>(
+      Now() + Bounded(options.timeout),
+      {Code::kTimeout, fmt::format("{} has not confirmed the order. Ask again", node)}, std::move(done));
+  call->Guard(options.on_progress);
+  Launch(*context_, call, *context_->lanes.front(), [&] {
+    return std::make_unique<DrainOperation>(*context_, std::string(node), cancel, std::move(options), call);
+  });
 }
 
 void Engine::DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done) {
-  context_->lanes.front()->Launch(
-      std::make_unique<DescribeOperation>(*context_, Bounded(timeout), std::move(done)));
+  DescribeOperation::Launch(*context_, Bounded(timeout), std::move(done));
 }
 
 }  // namespace rangewell::client

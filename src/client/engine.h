@@ -18,8 +18,9 @@ class Engine {
   template <typename T>
   using Done = Client::Done<T>;
 
-  Engine(const std::vector<io::Loop*>& loops, std::vector<std::string> metas, std::string name_space,
-         const access::CredentialsPtr& credentials, bool shared_memory = true);
+  // `timer_loop` ends calls at their deadlines, so it should have nothing else to do.
+  Engine(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::vector<std::string> metas,
+         std::string name_space, const access::CredentialsPtr& credentials, bool shared_memory = true);
   ~Engine();
 
   // Ends the calls in flight, once the loops have stopped for good. Views stay open until they are
@@ -48,7 +49,7 @@ class Engine {
 
  private:
   template <typename T>
-  void Reject(Status why, Done<T> done);
+  void Reject(std::type_identity_t<T> answer, Done<T> done);
   Time Now() const;
 
   std::string name_space_;

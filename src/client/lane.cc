@@ -8,18 +8,25 @@ constexpr int kMaxLoad = 16384;
 
 }  // namespace
 
-void Operation::Destroy() {
-  std::unique_ptr<Operation> self;  // Goes after the lock is released.
-  std::lock_guard lock(lane_->mutex_);
-  self = std::move(lane_->operations_.extract(id_).mapped());
-  --lane_->load_;
+void Operation::Finish() {
+  const std::shared_ptr<Call> call = call_;
+  {
+    std::unique_ptr<Operation> self;  // Goes after the lock is released.
+    std::lock_guard lock(lane_->mutex_);
+    self = std::move(lane_->operations_.extract(id_).mapped());
+    --lane_->load_;
+  }
+  if (call) call->Revoke();
 }
 
 Lane::Lane(io::Loop& loop, access::CredentialsPtr credentials, transfer::LocalNodes* local_nodes)
     : connections_(loop, std::move(credentials), kMaxIdleConnections, local_nodes) {}
 
-void Lane::Launch(std::unique_ptr<Operation> operation) {
+bool Lane::full() const { return load_ >= kMaxLoad; }
+
+void Lane::Launch(std::unique_ptr<Operation> operation, std::shared_ptr<Call> call) {
   Operation& launched = *operation;
+  launched.call_ = std::move(call);
   launched.lane_ = this;
   launched.id_ = ++last_id_;
   bool room = ++load_ <= kMaxLoad;
@@ -27,8 +34,17 @@ void Lane::Launch(std::unique_ptr<Operation> operation) {
     std::lock_guard lock(mutex_);
     operations_.emplace(launched.id_, std::move(operation));
   }
-  if (room) return loop().Post([&launched] { launched.Start(); });
-  loop().Post([&launched] { launched.End({Code::kBusy, "this client has too many calls in flight"}); });
+  loop().Post([&launched, room] {
+    if (!room) return launched.End({Code::kBusy, "this client has too many calls in flight"});
+    if (launched.call_) {
+      launched.deadline_ = launched.loop().NewTimer();
+      launched.deadline_->Set(launched.call_->deadline(), [&launched] {
+        launched.call_->Revoke();
+        launched.Abandon();
+      });
+    }
+    launched.Start();
+  });
 }
 
 uint64_t Lane::StartFetch(transfer::FetchRequest request, io::Loop& home,

@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 
+#include "client/call.h"
 #include "rangewell/status.h"
 #include "transfer/download.h"
 
@@ -13,30 +14,33 @@ namespace rangewell::client {
 
 class Lane;
 
-// One call of the public API. It is made on the caller's thread, and lives on a lane from Start.
+// The work for one call of the public API. It is made on the caller's thread, and lives on a lane from Start.
 class Operation {
  public:
   virtual ~Operation() = default;
   virtual void Start() = 0;
   // Ends the call with `status` at once. No fetch of its is running.
   virtual void End(Status status) = 0;
+  // The deadline has ended its call, so it is to stop and tidy up.
+  virtual void Abandon() { End({Code::kTimeout, ""}); }
 
  protected:
   Lane& lane() const { return *lane_; }
   io::Loop& loop() const;
 
-  // Destroys the operation, and only then calls `done`, so that nothing can touch the caller's memory after.
-  template <typename Done, typename T>
-  void Finish(Done& done, T result) {
-    Done callback = std::move(done);
-    Destroy();
-    callback(std::move(result));
+  // Destroys the operation, and ends its call with the answer that the call holds, or with `answer`.
+  void Finish();
+  template <typename T>
+  void Finish(CallFor<T>& call, std::type_identity_t<T> answer) {
+    call.Set(std::move(answer));
+    Finish();
   }
 
  private:
   friend class Lane;
-  void Destroy();
 
+  std::shared_ptr<Call> call_;  // Null if it only helps another operation.
+  std::unique_ptr<io::Timer> deadline_;
   Lane* lane_ = nullptr;
   uint64_t id_ = 0;
 };
@@ -49,7 +53,8 @@ class Lane final : public transfer::FetchThread {
   transfer::ConnectionPool& connections() { return connections_; }
 
   // These may be used from any thread.
-  void Launch(std::unique_ptr<Operation> operation);
+  void Launch(std::unique_ptr<Operation> operation, std::shared_ptr<Call> call = nullptr);
+  bool full() const;
   // Its operations, and the transfers that it runs for other lanes'.
   int load() const { return load_; }
   uint64_t StartFetch(transfer::FetchRequest request, io::Loop& home,

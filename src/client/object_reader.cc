@@ -96,6 +96,7 @@ void ObjectReader::Begin() {
                                             .bytes = object_.plan.fetched_bytes(),
                                             .call = transfer::Call{terms_.began, terms_.call_bytes},
                                             .deadline = terms_.deadline},
+                                    .access = terms_.access,
                                     .report_progress = terms_.on_progress != nullptr},
                     static_cast<Observer&>(*this));
   OfferSources();
@@ -172,10 +173,13 @@ void ObjectReader::OnEnd(Download::Ending ending) {
   Deliver();
 }
 
-// There may be gigabytes of repeats, so the deadline and other reads get turns.
+// There may be gigabytes of repeats, so other reads get turns.
 void ObjectReader::Deliver() {
-  if (ending_->ok() && !object_.plan.FillRepeats(kRepeatBytesPerTurn))
+  if (const Revocable::Use use(terms_.access); !use) {
+    ending_ = {Code::kTimeout, ""};
+  } else if (ending_->ok() && !object_.plan.FillRepeats(kRepeatBytesPerTurn)) {
     return timer_->Set(loop_.Now(), [this] { Deliver(); });
+  }
   if (ending_->ok() && terms_.on_progress && announced_ < object_.plan.delivered_bytes())
     terms_.on_progress(object_.plan.delivered_bytes());
   std::exchange(terms_.done, nullptr)(std::move(*ending_));

@@ -20,8 +20,9 @@ class ObjectReader final : transfer::Download::Observer {
     Time deadline;
     bool accept_expired = false;
     bool fail_fast = false;
-    uint64_t call_bytes = 0;  // That its call reads, from all objects.
-    std::function<void(uint64_t bytes)> on_progress;
+    uint64_t call_bytes = 0;      // That its call reads, from all objects.
+    Revocable* access = nullptr;  // To the caller's memory.
+    std::function<void(uint64_t bytes)> on_progress = {};
     // Called once, after which nothing writes to the caller's memory. It may destroy the reader.
     std::function<void(Status)> done;
   };

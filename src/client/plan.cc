@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/limits.h"
+#include "transfer/fault_limit.h"
 
 namespace rangewell::client {
 namespace {
@@ -180,12 +181,14 @@ bool Plan::Reorder(Cutoff& cutoff) {
 
 bool Plan::FillRepeats(uint64_t most) {
   constexpr uint64_t kLeastCharge = 256;  // Finding a source costs about as much as copying this.
+  transfer::FaultLimit faults;
   for (uint64_t done = 0; filled_repeats_ < repeats_.size();) {
-    if (done >= most) return false;
+    if (done >= most || faults.reached()) return false;
     Piece& repeat = repeats_[filled_repeats_];
     auto source = std::ranges::partition_point(
         sorted_, [&](const Piece& piece) { return piece.end() <= repeat.offset; });
     uint64_t length = std::min({repeat.length, source->end() - repeat.offset, most});
+    faults.Touch(repeat.into);
     std::memcpy(repeat.into, source->into + (repeat.offset - source->offset), length);
     repeat = {repeat.offset + length, repeat.length - length, repeat.into + length};
     filled_repeats_ += repeat.length == 0 ? 1 : 0;

@@ -16,19 +16,12 @@ constexpr size_t kLeastRunningPuts = 2;
 }  // namespace
 
 PutManyOperation::PutManyOperation(Context& context, std::vector<Item> items, PutManyOptions options,
-                                   Time began, std::function<void(Outcomes)> done)
-    : context_(context),
-      items_(std::move(items)),
-      options_(options),
-      began_(began),
-      done_(std::move(done)),
-      outcomes_(items_.size()) {}
+                                   CallPtr<Outcomes> call)
+    : context_(context), items_(std::move(items)), options_(options), call_(std::move(call)) {}
 
-// Every put has the call's deadline, so one of them ends by then and brings the call back here.
 void PutManyOperation::StartMore() {
-  const bool in_time = loop().Now() < began_ + options_.timeout;
-  while (in_time && next_ < items_.size() && HasRoomFor(items_[next_])) StartPut(next_++);
-  if (running_keys_.empty()) End({Code::kTimeout, "the call's time ran out before this put began"});
+  while (!call_->revoked() && next_ < items_.size() && HasRoomFor(items_[next_])) StartPut(next_++);
+  if (running_keys_.empty()) Finish();
 }
 
 bool PutManyOperation::HasRoomFor(const Item& item) const {
@@ -42,28 +35,29 @@ void PutManyOperation::StartPut(size_t index) {
   running_keys_.insert(object.key);
   running_bytes_ += size;
   auto ended = lifetime_.Guard([this, index](Result<bool> outcome) { PutEnded(index, std::move(outcome)); });
-  context_.IdlestLane().Launch(std::make_unique<PutOperation>(
-      context_, object.key, std::move(object.data), size,
-      PutOptions{.timeout = options_.timeout,
-                 .replicas = options_.replicas,
-                 .attributes = std::move(object.attributes)},
-      began_, [&home = loop(), ended](Result<bool> outcome) {
+  call_->Update([&](Outcomes& outcomes) { outcomes[index] = ChangeTimedOut(); });
+  const auto put = NewCall<Result<bool>>(
+      call_->deadline(), ChangeTimedOut(), [&home = loop(), ended](Result<bool> outcome) {
         home.Post([ended, outcome = std::move(outcome)]() mutable { ended(std::move(outcome)); });
-      }));
+      });
+  PutOptions options{
+      .timeout = options_.timeout, .replicas = options_.replicas, .attributes = std::move(object.attributes)};
+  context_.IdlestLane().Launch(
+      std::make_unique<PutOperation>(context_, object.key, std::move(object.data), size, std::move(options),
+                                     put, /*data_access=*/call_, std::nullopt),
+      put);
 }
 
 void PutManyOperation::PutEnded(size_t index, Result<bool> outcome) {
-  outcomes_[index] = std::move(outcome);
+  call_->Update([&](Outcomes& outcomes) { outcomes[index] = std::move(outcome); });
   running_keys_.erase(items_[index].object.key);
   running_bytes_ -= items_[index].size;
   StartMore();
 }
 
 void PutManyOperation::End(Status status) {
-  Outcomes outcomes;
-  outcomes.reserve(outcomes_.size());
-  for (auto& outcome : outcomes_) outcomes.push_back(outcome ? std::move(*outcome) : Result<bool>(status));
-  Finish(done_, std::move(outcomes));
+  Fail(*call_, status);
+  Finish();
 }
 
 }  // namespace rangewell::client

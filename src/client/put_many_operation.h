@@ -20,8 +20,7 @@ class PutManyOperation final : public Operation {
   };
   using Outcomes = std::vector<Result<bool>>;
 
-  PutManyOperation(Context& context, std::vector<Item> items, PutManyOptions options, Time began,
-                   std::function<void(Outcomes)> done);
+  PutManyOperation(Context& context, std::vector<Item> items, PutManyOptions options, CallPtr<Outcomes> call);
 
   void Start() override { StartMore(); }
   // Gives `status` to the keys that have no outcome yet.
@@ -36,10 +35,8 @@ class PutManyOperation final : public Operation {
   Context& context_;
   std::vector<Item> items_;
   const PutManyOptions options_;
-  const Time began_;
-  std::function<void(Outcomes)> done_;
+  const CallPtr<Outcomes> call_;
 
-  std::vector<std::optional<Result<bool>>> outcomes_;
   size_t next_ = 0;
   std::set<std::string_view> running_keys_;
   uint64_t running_bytes_ = 0;

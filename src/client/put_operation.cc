@@ -26,12 +26,20 @@ constexpr Duration kLongestWaitForRepair = 8s;
 }  // namespace
 
 PutOperation::PutOperation(Context& context, std::string key, std::vector<ConstBuffer> data, uint64_t size,
-                           PutOptions options, Time began, std::function<void(Result<bool>)> done)
-    : ChangeOperation(context, std::move(key), began + options.timeout, std::move(done)),
-      data_(std::move(data)),
+                           PutOptions options, const CallPtr<Result<bool>>& call,
+                           std::shared_ptr<Call> data_access, std::optional<Admission::Ticket> ticket)
+    : ChangeOperation(context, std::move(key), call),
+      source_(std::make_shared<PutSource>(std::move(data), size, std::move(options.attributes),
+                                          std::move(data_access))),
+      deadline_(call->deadline()),
+      ticket_(ticket),
       size_(size),
-      options_(std::move(options)),
-      manifest_(data_, size_, std::move(options_.attributes)) {}
+      options_(std::move(options)) {}
+
+PutOperation::~PutOperation() {
+  const Time now = loop().Now();
+  if (ticket_) context_.put_admission.Finished(*ticket_, /*served=*/now < deadline_, now);
+}
 
 void PutOperation::Begin() {
   replicas_.clear();
@@ -109,9 +117,10 @@ void PutOperation::StartUpload(const std::string& node) {
       .node = node,
       .key = key_,
       .version = version_,
-      .data = data_,
+      .data = source_->data,
       .size = size_,
-      .manifest = &manifest_,
+      .manifest = &source_->manifest,
+      .data_access = source_->access.get(),
       .deadline = deadline_,
       .idle_timeout = kFirstIdleTimeout * (1 << std::min(silences_, kMostIdleDoublings))};
   if (options_.on_progress) request.on_progress = [this] { ReportProgress(); };
@@ -121,7 +130,7 @@ void PutOperation::StartUpload(const std::string& node) {
     Proceed();
   };
   replica->upload = std::make_unique<ReplicaUpload>(
-      lane(), LaneForUpload(), context_.dispatcher, std::move(request),
+      lane(), LaneForUpload(), context_.dispatcher, source_, std::move(request),
       [this, replica](wire::Answer answer, const std::string& reason) { Uploaded(replica, answer, reason); });
 }
 
@@ -163,7 +172,7 @@ void PutOperation::Commit() {
   wire::Commit& commit = *call.mutable_commit();
   commit.set_key(key_);
   wire::SetVersion(commit.mutable_version(), version_);
-  commit.set_manifest(manifest_.Finish()->bytes());
+  commit.set_manifest(source_->manifest.Finish()->bytes());
   commit.set_exact_replicas(options_.replicas != 0);
   for (const Replica& replica : replicas_) commit.add_holders(replica.upload->node());
   AskOwner(std::move(call), [this](const wire::Verdict& verdict, bool heard) { Committed(verdict, heard); });

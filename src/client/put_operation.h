@@ -15,8 +15,12 @@ namespace rangewell::client {
 // can never be mistaken for part of another.
 class PutOperation final : public ChangeOperation {
  public:
+  // `data_access` is the call that lent `data`, which for one put of many is not `call`. Such a put has no
+  // ticket.
   PutOperation(Context& context, std::string key, std::vector<ConstBuffer> data, uint64_t size,
-               PutOptions options, Time began, std::function<void(Result<bool>)> done);
+               PutOptions options, const CallPtr<Result<bool>>& call, std::shared_ptr<Call> data_access,
+               std::optional<Admission::Ticket> ticket);
+  ~PutOperation() override;
 
  private:
   struct Replica {
@@ -57,10 +61,11 @@ class PutOperation final : public ChangeOperation {
   void ClearDoubt();
   void ReportProgress();
 
-  std::vector<ConstBuffer> data_;
+  const std::shared_ptr<PutSource> source_;
+  const Time deadline_;
+  const std::optional<Admission::Ticket> ticket_;
   const uint64_t size_;
   PutOptions options_;
-  ManifestBuilder manifest_;
 
   Version version_;
   size_t replica_count_ = 0;  // Known once the owner has chosen nodes.

@@ -5,22 +5,17 @@
 namespace rangewell::client {
 namespace {
 
-// Every object that is under way may take a turn of the loop before a deadline, or another call, gets one.
+// Every object that is under way may take a turn of the loop before another call gets one.
 constexpr size_t kMostObjectsAtOnce = 32;
 constexpr size_t kMostPiecesAtOnce = kMaxExtentsPerRequest;
-
-Status TooLate() { return {Code::kTimeout, "the read did not finish in time"}; }
 
 }  // namespace
 
 void ReadOperation::Start() {
   context_.admission.Started(ticket_, loop().Now());
   if (objects_.empty()) return End(Status());
-  Time deadline = ticket_.issued + options_.timeout;
-  if (loop().Now() >= deadline) return End(TooLate());
+  if (loop().Now() >= call_->deadline()) return End(ReadTimedOut());
   for (const ObjectPlan& object : objects_) bytes_ += object.plan.fetched_bytes();
-  deadline_ = loop().NewTimer();
-  deadline_->Set(deadline, [this] { Fail(TooLate()); });
   StartMore();
 }
 
@@ -32,10 +27,11 @@ void ReadOperation::StartMore() {
     their_pieces_ += objects_[index].plan.pieces().size();
     auto reader = readers_.emplace(readers_.end());
     ObjectReader::Terms terms{.began = ticket_.issued,
-                              .deadline = ticket_.issued + options_.timeout,
+                              .deadline = call_->deadline(),
                               .accept_expired = options_.accept_expired,
                               .fail_fast = options_.fail_fast,
                               .call_bytes = bytes_,
+                              .access = call_.get(),
                               .done = [this, reader](const Status& status) { ObjectDone(reader, status); }};
     if (options_.on_progress)
       terms.on_progress = [this, index](uint64_t bytes) { options_.on_progress(index, bytes); };
@@ -61,11 +57,7 @@ void ReadOperation::Fail(const Status& why) {
 void ReadOperation::End(Status status) {
   context_.admission.Finished(ticket_, status.code() != Code::kTimeout && status.code() != Code::kBusy,
                               loop().Now());
-  context_.tallies.Add(&Counters::reads);
-  if (status.code() == Code::kMiss) context_.tallies.Add(&Counters::misses);
-  if (status.code() == Code::kBusy) context_.tallies.Add(&Counters::busy);
-  if (status.code() == Code::kTimeout) context_.tallies.Add(&Counters::timeouts);
-  Finish(done_, std::move(status));
+  Finish(*call_, std::move(status));
 }
 
 }  // namespace rangewell::client

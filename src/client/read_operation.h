@@ -7,18 +7,21 @@
 
 namespace rangewell::client {
 
+inline Status ReadTimedOut() { return {Code::kTimeout, "the read did not finish in time"}; }
+
 class ReadOperation final : public Operation {
  public:
   ReadOperation(Context& context, std::vector<ObjectPlan> objects, ReadOptions options,
-                Admission::Ticket ticket, std::function<void(Status)> done)
+                Admission::Ticket ticket, CallPtr<Status> call)
       : context_(context),
         objects_(std::move(objects)),
         options_(std::move(options)),
         ticket_(ticket),
-        done_(std::move(done)) {}
+        call_(std::move(call)) {}
 
   void Start() override;
   void End(Status status) override;
+  void Abandon() override { Fail(ReadTimedOut()); }
 
  private:
   using Readers = std::list<std::optional<ObjectReader>>;  // Optional, so that each can be told its place.
@@ -30,14 +33,13 @@ class ReadOperation final : public Operation {
   Context& context_;
   std::vector<ObjectPlan> objects_;  // Until they go to their readers.
   ReadOptions options_;
-  Admission::Ticket ticket_;
-  std::function<void(Status)> done_;
+  const Admission::Ticket ticket_;
+  const CallPtr<Status> call_;
   uint64_t bytes_ = 0;
   size_t started_ = 0;
   Readers readers_;          // Those that are under way,
   size_t their_pieces_ = 0;  // and how many pieces they have.
   Status status_;
-  std::unique_ptr<io::Timer> deadline_;
 };
 
 }  // namespace rangewell::client

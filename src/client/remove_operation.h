@@ -9,8 +9,8 @@ namespace rangewell::client {
 // cannot remove a newer one.
 class RemoveOperation final : public ChangeOperation {
  public:
-  RemoveOperation(Context& context, std::string key, Time deadline, std::function<void(Result<bool>)> done)
-      : ChangeOperation(context, std::move(key), deadline, std::move(done)) {}
+  RemoveOperation(Context& context, std::string key, CallPtr<Result<bool>> call)
+      : ChangeOperation(context, std::move(key), std::move(call)) {}
 
  private:
   void Begin() override {

@@ -3,7 +3,7 @@
 namespace rangewell::client {
 
 struct ReplicaUpload::Shared {
-  Revocable data_access;
+  std::shared_ptr<PutSource> source;
   std::atomic<uint64_t> sent = 0;
   Helper* helper = nullptr;  // Used only on the helper's lane. Null once it has ended.
 };
@@ -21,7 +21,6 @@ class ReplicaUpload::Helper final : public Operation {
   }
 
   void Start() override {
-    request_.data_access = &shared_->data_access;
     request_.on_progress = [this, tell = std::move(request_.on_progress)] {
       shared_->sent = upload_->sent();
       if (tell) tell();
@@ -34,10 +33,8 @@ class ReplicaUpload::Helper final : public Operation {
 
   void End(Status why) override {
     shared_->helper = nullptr;
-    auto tell = [done = std::move(done_)](const Status& status) {
-      if (done && !status.ok()) done(wire::BUSY, status.message());
-    };
-    Finish(tell, std::move(why));
+    if (done_ && !why.ok()) done_(wire::BUSY, why.message());
+    Finish();
   }
 
   void Release() { upload_->Release(); }
@@ -51,7 +48,8 @@ class ReplicaUpload::Helper final : public Operation {
 };
 
 ReplicaUpload::ReplicaUpload(Lane& home, Lane& lane, transfer::Dispatcher& dispatcher,
-                             transfer::UploadRequest request, transfer::Upload::Done done)
+                             std::shared_ptr<PutSource> source, transfer::UploadRequest request,
+                             transfer::Upload::Done done)
     : node_(request.node), lane_(lane) {
   if (&lane == &home) {
     upload_ = std::make_unique<transfer::Upload>(lane.connections(), dispatcher, std::move(request),
@@ -66,12 +64,12 @@ ReplicaUpload::ReplicaUpload(Lane& home, Lane& lane, transfer::Dispatcher& dispa
   if (request.on_progress) request.on_progress = at_home(std::move(request.on_progress));
   if (request.on_overdue) request.on_overdue = at_home(std::move(request.on_overdue));
   shared_ = std::make_shared<Shared>();
+  shared_->source = std::move(source);
   lane.Launch(std::make_unique<Helper>(shared_, dispatcher, std::move(request), at_home(std::move(done))));
 }
 
 ReplicaUpload::~ReplicaUpload() {
   if (!shared_) return;
-  shared_->data_access.Revoke();
   lane_.loop().Post([shared = shared_] {
     if (shared->helper != nullptr) shared->helper->End({});
   });

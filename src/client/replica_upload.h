@@ -2,7 +2,7 @@
 //
 // One thread copies a few GB a second into sockets, which is less than a fast link carries. So a large put
 // gives each further replica to an idle lane. The put sees no difference: its callbacks run on its own lane,
-// and once this object is destroyed, its data is not read again.
+// and not after this object is destroyed.
 #pragma once
 
 #include "client/lane.h"
@@ -10,11 +10,22 @@
 
 namespace rangewell::client {
 
+// What an upload's request points to. It is shared, since an upload on another lane may outlive its put.
+struct PutSource {
+  PutSource(std::vector<ConstBuffer> buffers, uint64_t size, std::string attributes,
+            std::shared_ptr<Call> call)
+      : data(std::move(buffers)), manifest(data, size, std::move(attributes)), access(std::move(call)) {}
+
+  const std::vector<ConstBuffer> data;
+  ManifestBuilder manifest;
+  const std::shared_ptr<Call> access;
+};
+
 // The calls are those of transfer::Upload.
 class ReplicaUpload {
  public:
-  ReplicaUpload(Lane& home, Lane& lane, transfer::Dispatcher& dispatcher, transfer::UploadRequest request,
-                transfer::Upload::Done done);
+  ReplicaUpload(Lane& home, Lane& lane, transfer::Dispatcher& dispatcher, std::shared_ptr<PutSource> source,
+                transfer::UploadRequest request, transfer::Upload::Done done);
   ~ReplicaUpload();
 
   void Release();

@@ -12,40 +12,54 @@ namespace {
 constexpr size_t kMostKeysAtOnce = 4 * kMaxKeysPerLookup;
 constexpr size_t kAttributeBytesPerTurn = 4 * kMiB;
 
+PlacementPtr Cached(Context& context, const std::string& key, StatOptions options, Time now) {
+  if (!options.cached && !options.accept_expired) return nullptr;
+  PlacementPtr cached = context.resolver.Cached(key, now, options.accept_expired);
+  return cached && options.fail_fast && cached->holders_down ? nullptr : cached;
+}
+
+ObjectInfo InfoOf(const Placement& placement, std::string owner) {
+  return {placement.manifest->size(), placement.version, placement.Holders(),
+          std::string(placement.manifest->attributes()), std::move(owner)};
+}
+
 }  // namespace
 
+void StatOperation::AnswerFromCache(Context& context, std::string_view name_space,
+                                    const std::vector<std::string>& keys, StatOptions options, Time now,
+                                    Results& results) {
+  for (size_t i = 0, bytes = 0; i < std::min(keys.size(), kMostKeysAtOnce) && bytes < kAttributeBytesPerTurn;
+       ++i) {
+    if (const Result<std::string> key = QualifiedKey(name_space, keys[i]); !key.ok()) {
+      results[i] = key.status();
+    } else if (const PlacementPtr cached = Cached(context, *key, options, now)) {
+      results[i] = InfoOf(*cached, "");
+      bytes += results[i]->attributes.size();
+    }
+  }
+}
+
 StatOperation::StatOperation(Context& context, std::string_view name_space, std::vector<std::string> keys,
-                             StatOptions options, Time began, std::function<void(Results)> done)
+                             StatOptions options, Time began, CallPtr<Results> call)
     : context_(context),
       name_space_(name_space),
       keys_(std::move(keys)),
       options_(options),
       began_(began),
-      done_(std::move(done)) {
-  results_.reserve(keys_.size());
-  if (keys_.size() <= kMaxKeysPerCall) return;
-  // This is still the caller's thread, so however many there are, they hold up no other call.
-  results_.assign(keys_.size(), Status(Code::kInvalid,
-                                       fmt::format("a stat has at most {} keys: split it", kMaxKeysPerCall)));
-  keys_.clear();
-}
+      call_(std::move(call)) {}
 
 void StatOperation::Start() {
   next_turn_ = loop().NewTimer();
-  deadline_ = loop().NewTimer();
-  deadline_->Set(began_ + options_.timeout, [this] {
-    End({Code::kTimeout, "no meta server answered in time"});
-  });
   TakeTurn();
 }
 
 void StatOperation::TakeTurn() {
   std::vector<Resolver::Request> lookups;
-  while (results_.size() < keys_.size() && waiting_ < kMostKeysAtOnce) Begin(keys_[results_.size()], lookups);
+  while (begun_ < keys_.size() && waiting_ < kMostKeysAtOnce) Begin(keys_[begun_], lookups);
   if (!lookups.empty()) context_.resolver.Resolve(std::move(lookups));
   TakeAnswers();
-  bool all_begun = results_.size() >= keys_.size();
-  if (all_begun && waiting_ == 0) return End(Status());
+  bool all_begun = begun_ == keys_.size();
+  if (all_begun && waiting_ == 0) return Finish();
   if (!answers_.empty() || (!all_begun && waiting_ < kMostKeysAtOnce)) TakeTurnSoon();
 }
 
@@ -53,7 +67,8 @@ void StatOperation::TakeAnswers() {
   size_t enough = attribute_bytes_ + kAttributeBytesPerTurn;
   for (; !answers_.empty() && attribute_bytes_ < enough; answers_.pop_front()) {
     const auto& [index, placement] = answers_.front();
-    results_[index] = placement.ok() ? Describe(keys_[index], **placement) : placement.status();
+    Result<ObjectInfo> result = placement.ok() ? Describe(keys_[index], **placement) : placement.status();
+    call_->Update([&](Results& results) { results[index] = std::move(result); });
     --waiting_;
   }
 }
@@ -67,8 +82,7 @@ Result<ObjectInfo> StatOperation::Describe(const std::string& key, const Placeme
   }
   attribute_bytes_ += attributes.size();
   const wire::Caller* owner = context_.router.RouteFor(*QualifiedKey(name_space_, key)).owner;
-  return ObjectInfo{placement.manifest->size(), placement.version, placement.Holders(),
-                    std::string(attributes), owner != nullptr ? owner->address() : ""};
+  return InfoOf(placement, owner != nullptr ? owner->address() : "");
 }
 
 void StatOperation::TakeTurnSoon() {
@@ -76,20 +90,16 @@ void StatOperation::TakeTurnSoon() {
 }
 
 void StatOperation::Begin(std::string_view key, std::vector<Resolver::Request>& lookups) {
-  size_t index = results_.size();
-  results_.emplace_back(Status());
+  size_t index = begun_++;
   ++waiting_;
   Result<std::string> qualified = QualifiedKey(name_space_, key);
   if (!qualified.ok()) {
     answers_.emplace_back(index, qualified.status());
     return;
   }
-  if (options_.cached || options_.accept_expired) {
-    PlacementPtr cached = context_.resolver.Cached(*qualified, began_, options_.accept_expired);
-    if (cached && !(options_.fail_fast && cached->holders_down)) {
-      answers_.emplace_back(index, std::move(cached));
-      return;
-    }
+  if (PlacementPtr cached = Cached(context_, *qualified, options_, began_)) {
+    answers_.emplace_back(index, std::move(cached));
+    return;
   }
   lookups.push_back({std::move(*qualified), began_, began_ + options_.timeout, !options_.cached, &loop(),
                      lifetime_.Guard([this, index](Result<PlacementPtr> found) {
@@ -100,14 +110,8 @@ void StatOperation::Begin(std::string_view key, std::vector<Resolver::Request>& 
 }
 
 void StatOperation::End(Status status) {
-  TakeAnswers();
-  for (size_t index = 0; waiting_ > 0; ++index) {
-    if (results_[index].ok() || !results_[index].status().ok()) continue;
-    results_[index] = status;
-    --waiting_;
-  }
-  if (results_.size() < keys_.size()) results_.resize(keys_.size(), status);
-  Finish(done_, std::move(results_));
+  Fail(*call_, status);
+  Finish();
 }
 
 }  // namespace rangewell::client

@@ -11,9 +11,15 @@ class StatOperation final : public Operation {
  public:
   using Results = std::vector<Result<ObjectInfo>>;
 
+  // For a stat that has no time to wait for a lane. On any thread, it fills in what the cache knows of as
+  // many keys as one turn takes, except for their owners.
+  static void AnswerFromCache(Context& context, std::string_view name_space,
+                              const std::vector<std::string>& keys, StatOptions options, Time now,
+                              Results& results);
+
   // `name_space` outlives it.
   StatOperation(Context& context, std::string_view name_space, std::vector<std::string> keys,
-                StatOptions options, Time began, std::function<void(Results)> done);
+                StatOptions options, Time began, CallPtr<Results> call);
 
   void Start() override;
   void End(Status status) override;
@@ -30,14 +36,13 @@ class StatOperation final : public Operation {
   std::vector<std::string> keys_;
   StatOptions options_;
   Time began_;
-  std::function<void(Results)> done_;
+  const CallPtr<Results> call_;
 
-  Results results_;     // Of the keys that have been begun. An OK status with no value stands for "not yet".
-  size_t waiting_ = 0;  // How many of those there are.
-  size_t attribute_bytes_ = 0;                                   // In `results_`.
-  std::deque<std::pair<size_t, Result<PlacementPtr>>> answers_;  // Not yet in `results_`.
+  size_t begun_ = 0;            // Of the keys.
+  size_t waiting_ = 0;          // Of those, the ones whose results the call does not hold yet.
+  size_t attribute_bytes_ = 0;  // In the call's results.
+  std::deque<std::pair<size_t, Result<PlacementPtr>>> answers_;  // Not yet among them.
   std::unique_ptr<io::Timer> next_turn_;
-  std::unique_ptr<io::Timer> deadline_;
   Lifetime lifetime_;
 };
 

@@ -6,12 +6,12 @@ namespace rangewell::client {
 namespace {
 
 constexpr Duration kTimeout = 2s;
+constexpr size_t kMostBytesUnderWay = 8 * kMiB;
 
-}  // namespace
-
-void SendTouches(Router& router, std::vector<std::string> chain) {
+// `charge` is kept until every owner has answered.
+void SendToOwners(Router& router, std::vector<std::string> chain, const std::shared_ptr<void>& charge) {
   const auto send = [&](const std::string& owner, wire::Message& call) {
-    router.Call(router.CallerFor(owner), call, kTimeout, [](wire::Message*) {});
+    router.Call(router.CallerFor(owner), call, kTimeout, [charge](wire::Message*) {});
   };
   std::map<std::string, wire::Message> calls;
   for (size_t i = 0; i < chain.size(); ++i) {
@@ -27,6 +27,19 @@ void SendTouches(Router& router, std::vector<std::string> chain) {
     key.set_followers(static_cast<uint32_t>(chain.size() - 1 - i));
   }
   for (auto& [owner, call] : calls) send(owner, call);
+}
+
+}  // namespace
+
+void Touches::Send(io::Loop& loop, Router& router, std::vector<std::string> chain) {
+  if (*bytes_under_way_ >= kMostBytesUnderWay) return;
+  size_t bytes = kKiB;  // For the messages.
+  for (const std::string& key : chain) bytes += sizeof key + key.size();
+  *bytes_under_way_ += bytes;
+  std::shared_ptr<void> charge(nullptr, [total = bytes_under_way_, bytes](void*) { *total -= bytes; });
+  loop.Post([&router, chain = std::move(chain), charge = std::move(charge)]() mutable {
+    SendToOwners(router, std::move(chain), charge);
+  });
 }
 
 }  // namespace rangewell::client

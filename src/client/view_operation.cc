@@ -33,13 +33,13 @@ Result<std::vector<Extent>> PlanView(const std::vector<Range>& ranges) {
 }
 
 ViewOperation::ViewOperation(Context& context, std::string key, std::vector<Extent> extents,
-                             ViewOptions options, Time began, std::function<void(Result<View>)> done)
+                             ViewOptions options, Time began, CallPtr<Result<View>> call)
     : context_(context),
       key_(std::move(key)),
       extents_(std::move(extents)),
       options_(options),
       began_(began),
-      done_(std::move(done)) {}
+      call_(std::move(call)) {}
 
 void ViewOperation::Start() {
   if (!context_.local_nodes)
@@ -47,10 +47,6 @@ void ViewOperation::Start() {
   if (context_.views.full())
     return End(
         {Code::kBusy, fmt::format("this client has {} views open: release some", OpenViews::kMaxViews)});
-  deadline_ = loop().NewTimer();
-  deadline_->Set(began_ + options_.timeout, [this] {
-    End({Code::kTimeout, "the view was not opened in time"});
-  });
   PlacementPtr cached = context_.resolver.Cached(key_, began_, options_.accept_expired);
   cached ? Resolved(std::move(cached), /*fresh=*/false) : Resolve();
 }
@@ -114,7 +110,7 @@ void ViewOperation::Fetched(const std::string& node, Result<View> view) {
     for (const View::Span& span : view->spans)
       context_.tallies.Add(&Counters::bytes_received, span.bytes.size());
     view->pin = context_.views.Keep(loop(), std::move(fetch_));
-    return Finish(done_, std::move(view));
+    return Finish(*call_, std::move(view));
   }
   failure_ = view.status();
   if (failure_.code() == Code::kCorrupt) {

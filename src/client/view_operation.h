@@ -12,10 +12,10 @@ Result<std::vector<Extent>> PlanView(const std::vector<Range>& ranges);
 class ViewOperation final : public Operation {
  public:
   ViewOperation(Context& context, std::string key, std::vector<Extent> extents, ViewOptions options,
-                Time began, std::function<void(Result<View>)> done);
+                Time began, CallPtr<Result<View>> call);
 
   void Start() override;
-  void End(Status status) override { Finish(done_, Result<View>(std::move(status))); }
+  void End(Status status) override { Finish(*call_, std::move(status)); }
 
  private:
   void Resolve();
@@ -28,7 +28,7 @@ class ViewOperation final : public Operation {
   const std::vector<Extent> extents_;
   const ViewOptions options_;
   const Time began_;
-  std::function<void(Result<View>)> done_;
+  const CallPtr<Result<View>> call_;
 
   PlacementPtr placement_;
   bool fresh_ = false;  // It was looked up after the call began.
@@ -37,7 +37,6 @@ class ViewOperation final : public Operation {
   std::unique_ptr<transfer::ViewFetch> fetch_;
   Backoff backoff_;
   std::unique_ptr<io::Timer> pause_;
-  std::unique_ptr<io::Timer> deadline_;
   Lifetime lifetime_;
 };
 

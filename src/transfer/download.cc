@@ -88,6 +88,7 @@ FetchRequest Download::RequestFor(const Grant& grant, bool on_this_loop) {
                        .version = terms_.version,
                        .manifest = terms_.manifest,
                        .pieces = PiecesBetween(terms_.job.pieces, grant.chunk.begin, grant.chunk.end),
+                       .access = terms_.access,
                        .deadline = std::min(terms_.job.deadline, loop_.Now() + kLongestRequest),
                        .read_id = id_,
                        .read_bytes = grant.outlook,

@@ -1,6 +1,7 @@
 #include "transfer/fetch.h"
 
 #include "base/limits.h"
+#include "transfer/fault_limit.h"
 #include "wire/fields.h"
 
 namespace rangewell::transfer {
@@ -110,12 +111,14 @@ void Fetch::ExpectMore() {
   batch_.clear();
   checked_ = 0;
   size_t bytes = 0;
-  while (!walk_.done() && bytes < kBatchBytes && batch_.size() < kBatchSpans) {
+  for (FaultLimit faults;
+       !walk_.done() && bytes < kBatchBytes && batch_.size() < kBatchSpans && !faults.reached();) {
     Expected& expected = batch_.emplace_back();
     expected.span = walk_.Next();
     const Piece& piece = request_.pieces[expected.span.extent];
     expected.bytes = piece.into + (expected.span.offset - piece.offset);
     bytes += expected.span.length;
+    faults.Touch(expected.bytes);
   }
   for (const Expected& expected : batch_) {
     buffers_.Add(expected.bytes, expected.span.length);
@@ -130,6 +133,8 @@ void Fetch::Receive() {
     opening_took_ = contact_.last_heard() - began_;
   }
   for (size_t this_turn = 0; this_turn < kBytesPerTurn;) {
+    Revocable::Use use(request_.access);
+    if (!use) return;
     io::Moved moved = contact_->stream->Read(buffers_.next());
     if (moved.closed) return Broke();
     if (moved.bytes == 0) break;
@@ -139,6 +144,7 @@ void Fetch::Receive() {
     contact_.Heard(timing.last_byte);
     this_turn += moved.bytes;
     if (!Absorb(moved.bytes)) return;
+    use.End();
     if (!buffers_.empty()) break;
     if (walk_.done()) return Finish(FetchResult::kDone);
     ExpectMore();

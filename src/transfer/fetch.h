@@ -6,6 +6,7 @@
 
 #include "base/lifetime.h"
 #include "base/part_checker.h"
+#include "base/revocable.h"
 #include "io/buffer_list.h"
 #include "transfer/contact.h"
 #include "transfer/job.h"
@@ -21,6 +22,9 @@ struct FetchRequest {
   Version version;
   Manifest::Ptr manifest;
   std::vector<Piece> pieces;  // Sorted and disjoint.
+  // If set, the pieces may be touched only under this, which outlives the Fetch. Once it has been revoked
+  // the Fetch receives nothing more, and waits to be cancelled.
+  Revocable* access = nullptr;
   Time deadline;
   uint64_t read_id = 0;  // These six are as in wire::Read.
   uint64_t read_bytes = 0;

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/limits.h"
+#include "transfer/fault_limit.h"
 #include "wire/fields.h"
 
 namespace rangewell::transfer {
@@ -91,8 +92,8 @@ void Upload::Obey(Dispatcher::Orders orders) {
 
 // A stream that failed is readable, so Receive deals with that.
 void Upload::Send() {
-  const auto access = request_.data_access ? request_.data_access->Use() : std::unique_lock<std::mutex>();
-  if (request_.data_access && !access) return;  // It is about to be destroyed.
+  const Revocable::Use use(request_.data_access);
+  if (!use) return;  // It is about to be destroyed.
   io::Stream& stream = *contact_->stream;
   contact_->CheckOpened();
   if (!std::exchange(announced_, true)) Announce();
@@ -130,11 +131,13 @@ void Upload::Send() {
 }
 
 void Upload::QueueMore() {
-  while (queued_ < request_.size && buffers_.bytes() < kBatchBytes &&
+  FaultLimit faults;
+  while (queued_ < request_.size && !faults.reached() && buffers_.bytes() < kBatchBytes &&
          buffers_.count() < io::Stream::kMaxBuffers) {
     ConstBuffer rest = request_.data[next_buffer_].subspan(next_offset_);
     size_t length = std::min(rest.size(), kBatchBytes - buffers_.bytes());
     buffers_.Add(rest.data(), length);
+    faults.Touch(rest.data());
     queued_ += length;
     next_offset_ += length;
     if (length == rest.size()) {

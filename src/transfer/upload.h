@@ -21,7 +21,7 @@ struct UploadRequest {
   std::span<const ConstBuffer> data;  // It and `manifest` outlive the Upload.
   uint64_t size = 0;
   ManifestBuilder* manifest = nullptr;
-  // If set, `data` and `manifest` belong to another thread, and last only until it revokes this.
+  // If set, the bytes of `data` may be read only under this, which outlives the Upload.
   Revocable* data_access = nullptr;
   Time deadline;
   Duration idle_timeout;  // How long the node may take nothing and say nothing.

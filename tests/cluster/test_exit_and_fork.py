@@ -170,3 +170,33 @@ except rangewell.Unavailable as error:
 os._exit(0)
 """
     assert "fork" in run_python(PRELUDE + script, secured[0], tmp_path / "token", secured[2])
+
+
+def test_a_token_file_that_blocks_holds_up_neither_a_close_nor_a_fork(secured, tmp_path):
+    """A pipe whose writer is silent stands for a file on a dead mount."""
+    script = """
+import shutil, time
+signal.alarm(30)
+token, pipe = shutil.copy(sys.argv[2], FOLDER + "/token"), FOLDER + "/pipe"
+sys.argv[2] = token
+pool = connect()
+os.mkfifo(pipe)
+os.rename(pipe, token)
+writer = os.open(token, os.O_WRONLY)  # This returns once the client is reading it.
+pool.close()
+try:
+    connect(timeout=0.1)
+except rangewell.Unavailable:
+    pass
+longest = []
+for _ in range(5):
+    began = time.monotonic()
+    if os.fork() == 0:
+        os._exit(0)
+    longest.append(time.monotonic() - began)
+    os.wait()
+print(min(longest), flush=True)
+os._exit(0)
+"""
+    fork_took = float(run_python(f"{PRELUDE}\nFOLDER = {str(tmp_path)!r}{script}", *secured))
+    assert fork_took < 2, "every fork waited until it gave up on the library's threads"

@@ -181,10 +181,16 @@ BUGS = [
         "placement.set_lease_us(wire::ToMicros(kLease));",
     ),
     Bug(
-        "a missed deadline: a read looks at it only between steps",
-        "src/client/read_operation.cc",
-        "deadline_->Set(deadline, [this]",
-        "deadline_->Set(deadline + 50ms, [this]",
+        "a missed deadline: the timer is not set again for a call with an earlier one",
+        "src/client/call_table.cc",
+        "if (call->deadline() >= wake_at_) return;",
+        "if (wake_at_ < kNever) return;",
+    ),
+    Bug(
+        "a read that goes on receiving after its call has ended",
+        "src/transfer/fetch.cc",
+        "if (!use) return;",
+        "",
     ),
     Bug(
         "an owner that says 'miss' while it is not confirmed",

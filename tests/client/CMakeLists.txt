@@ -1,0 +1,6 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(client_tests ${sources})
+add_dependencies(client_tests rangewell_program)
+target_compile_definitions(client_tests PRIVATE RANGEWELL_PROGRAM="$<TARGET_FILE:rangewell_program>")
+target_link_libraries(client_tests rangewell_client rangewell_launch GTest::gtest_main)
+gtest_discover_tests(client_tests NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 180)
