@@ -20,6 +20,7 @@ inline constexpr uint64_t kMaxObjectBytes = 64 * kGiB;
 inline constexpr size_t kMaxManifestBytes = 8 + 4 * (kMaxObjectBytes / (64 * kKiB)) + kMaxAttributeBytes;
 inline constexpr uint32_t kMaxReplicas = 16;
 inline constexpr uint32_t kMaxShards = 4096;
+inline constexpr size_t kMaxNodes = 65536;
 inline constexpr size_t kMaxAddressBytes = 300;
 
 // These bound the one part of a call that its deadline cannot cut short, which is freeing its memory.

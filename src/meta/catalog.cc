@@ -52,6 +52,7 @@ void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
   // An earlier owner may have named any node, even one that lost the version and is only now given it again.
   copy.named_until = std::max(copy.named_until, InheritedLeasesEnd(entry));
   bool was_held = std::exchange(copy.state, state) == Copy::kHeld;
+  copy.drop_sent = false;
   if (state != Copy::kRelay) copy.depth = 0;
   if (state != Copy::kAway) copy.stream = services_.roster[node].stream;
   if (was_held == (state == Copy::kHeld)) return;
@@ -86,8 +87,8 @@ Catalog::Standing Catalog::StandingOf(const Entry& entry) const {
     return entry.lost_since != kNever ? Standing::kLost : Standing::kUnknown;
   if (entry.Count(Copy::kHeld) > 0) return Standing::kReadable;
   // Even if as many as are wanted have turned up: an earlier owner's repair may have left one more.
-  bool may_turn_up = entry.inherited && InventoryAwaited();
-  // A holder that was away has been back since, but could not be asked for its inventory.
+  bool may_turn_up = InventoryAwaited(entry);
+  // A holder that was away may be back, and not yet have been asked for its inventory.
   may_turn_up |= std::ranges::any_of(entry.copies, [&](const Copy& copy) {
     return copy.state == Copy::kAway && HeardWithinALease(services_.roster[copy.node]);
   });
@@ -95,16 +96,28 @@ Catalog::Standing Catalog::StandingOf(const Entry& entry) const {
 }
 
 bool Catalog::HeardWithinALease(const NodeInfo& node) const {
-  return node.up() || services_.loop.Now() < node.down_since + kLease;
+  return services_.loop.Now() < services_.roster.SilentForALeaseAt(node);
 }
 
-// A lease since the takeover is not enough: an owner asks for no inventories while the ledger is away.
-bool Catalog::InventoryAwaited() const {
-  Time now = services_.loop.Now();
-  auto& nodes = services_.roster.nodes();
-  return now < std::max(taken_over_, services_.roster.found_at()) + kLease ||
-         std::ranges::any_of(
-             nodes, [&](const NodeInfo& node) { return HeardWithinALease(node) && !ever_attached(node.id); });
+bool Catalog::InventoryAwaited(const Entry& entry) const {
+  if (!entry.inherited) return false;
+  Roster& roster = services_.roster;
+  // However long ago the takeover was: an owner asks for no inventories while the ledger is away.
+  const auto awaited = [&](const NodeInfo& node) {
+    return !ever_attached(node.id) && HeardWithinALease(node);
+  };
+  if (std::ranges::any_of(roster.nodes(), awaited) || roster.StrangerHeardElsewhere()) return true;
+
+  // That leaves the nodes that no server hears. The registries have those that one has heard lately. A node
+  // that is in none of them may only just have come back, and still be looking for this server.
+  const Time now = services_.loop.Now();
+  const Time hearing_since = std::min(roster.connected_since(), now);
+  const auto reported = [&](Incarnation member) {
+    const NodeInfo* node = roster.FindIncarnation(member);
+    return node != nullptr && ever_attached(node->id);
+  };
+  if (!AllReported()) return now < std::max(taken_over_, hearing_since) + kLease;
+  return now < hearing_since + Roster::kReconnectTime && !std::ranges::all_of(entry.replica_set, reported);
 }
 
 std::vector<NodeInfo*> Catalog::Holders(const Entry& entry) const {
@@ -138,8 +151,7 @@ Time Catalog::InheritedLeasesEnd(const Entry& entry) const {
 
 // From its inventory on, a node obeys no earlier owner, so it gets no copy that this one does not know of.
 Time Catalog::UnknownCopiesNamedUntil(const Entry& entry) const {
-  const bool all_reported = unreported_ && unreported_->empty();
-  return all_reported ? kLongAgo : InheritedLeasesEnd(entry);
+  return AllReported() ? kLongAgo : InheritedLeasesEnd(entry);
 }
 
 wire::Order Catalog::OrderFor(wire::Order::Kind kind, const std::string& key, const Version& version) {

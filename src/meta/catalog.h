@@ -59,6 +59,9 @@ class Catalog {
 
   Standing StandingOf(const Entry& entry) const;
 
+  // Whether a node that has not yet shown this owner its inventory may turn out to hold the entry's version.
+  bool InventoryAwaited(const Entry& entry) const;
+
   // The holders that are up, or if none is, those that a client might still reach.
   std::vector<NodeInfo*> Holders(const Entry& entry) const;
 
@@ -84,7 +87,7 @@ class Catalog {
 
  private:
   bool HeardWithinALease(const NodeInfo& node) const;
-  bool InventoryAwaited() const;
+  bool AllReported() const { return unreported_ && unreported_->empty(); }
   Time InheritedLeasesEnd(const Entry& entry) const;
 
   Services& services_;

@@ -13,7 +13,17 @@ void NodeReports::TakeItem(NodeId node, const wire::Inventory::Item& item) {
   if (entry != nullptr && entry->phase != Entry::kRetiring) return TakeCopy(*entry, node, item);
   // A sealed replica's put may still be going on.
   if (item.state() == wire::Inventory::PUBLISHED || item.state() == wire::Inventory::RELAY)
-    catalog_.Order(node, Catalog::OrderFor(wire::Order::DROP, item.key(), version), {});
+    DropStray(node, item.key(), version);
+}
+
+void NodeReports::DropStray(NodeId node, const std::string& key, const Version& version) {
+  auto drop = [this, node, order = Catalog::OrderFor(wire::Order::DROP, key, version)] {
+    if (catalog_.services().roster[node].up()) catalog_.Order(node, order, {});
+  };
+  // The ledger names a version that is being replaced until the new record lands, and that may never happen.
+  const Entry* successor = catalog_.Peek(key);
+  if (successor == nullptr || successor->phase != Entry::kCommitting) return drop();
+  catalog_.services().records.WhenWritten(lifetime_.Guard(std::move(drop)));
 }
 
 void NodeReports::TakeCopy(Entry& entry, NodeId node, const wire::Inventory::Item& item) {

@@ -23,11 +23,13 @@ class NodeReports {
 
  private:
   void TakeCopy(Entry& entry, NodeId node, const wire::Inventory::Item& item);
+  void DropStray(NodeId node, const std::string& key, const Version& version);
 
   Catalog& catalog_;
   Retirements& retirements_;
   Upkeep& upkeep_;
   Puts& puts_;
+  Lifetime lifetime_;
 };
 
 }  // namespace rangewell::meta

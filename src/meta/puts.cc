@@ -11,24 +11,35 @@ namespace {
 // By this long after a takeover, or after its stream closed, every node that is up has been heard from.
 constexpr Duration kNodesKnownAfter = 1s;
 
+// Returns a function to be called `count` times, after which `done` is told whether all said true.
+std::function<void(bool)> WhenAll(size_t count, std::function<void(bool)> done) {
+  struct Tally {
+    size_t waiting;
+    bool all_published = true;
+  };
+  return [tally = std::make_shared<Tally>(Tally{count}), done = std::move(done)](bool published) {
+    tally->all_published &= published;
+    if (--tally->waiting == 0) done(tally->all_published);
+  };
+}
+
 }  // namespace
 
+// A lost version is no obstacle once its leases are over. It stays until a put's record takes its place.
 std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
   if (services_.records.full(key))
     return wire::VerdictMessage(wire::BUSY, "the ledger is behind with its writes");
   Entry* entry = catalog_.Find(key);
-  if (entry == nullptr) {
+  if (entry != nullptr && entry->phase != Entry::kLive)
+    return wire::VerdictMessage(wire::RETRY, "the key is being written or removed");
+  if (entry == nullptr || catalog_.StandingOf(*entry) == Catalog::Standing::kLost) {
+    if (entry != nullptr && services_.loop.Now() < retirements_.EndLeases(*entry))
+      return wire::VerdictMessage(wire::RETRY, "leases on the key's lost version are running out");
     if (catalog_.budget().Admits(key)) return std::nullopt;
     EvictRecordsFor(key);
     return wire::VerdictMessage(
         wire::BUSY,
         "the ledger is nearly full: put fewer objects a second, or raise etcd's --quota-backend-bytes");
-  }
-  if (entry->phase != Entry::kLive)
-    return wire::VerdictMessage(wire::RETRY, "the key is being written or removed");
-  if (catalog_.StandingOf(*entry) == Catalog::Standing::kLost) {
-    retirements_.Retire(*entry, [] {});  // As one that is waited for.
-    return wire::VerdictMessage(wire::RETRY, "the key's lost version is being retired");
   }
   auto holders = catalog_.Holders(*entry);
   if (holders.empty() || !holders.front()->up()) {
@@ -139,50 +150,111 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, const Re
   record.set_digest(manifest->Digest());
   for (NodeId node : holders) record.add_replica_set(services_.roster[node].incarnation());
   record.set_may_shed(!commit.exact_replicas());
-  record.set_sequence(catalog_.budget().NextSequence());
-  Entry& entry = catalog_.Add(commit.key(), record);
-  entry.phase = Entry::kCommitting;
-  catalog_.KeepManifest(entry, std::move(manifest));
-  // Nothing else can erase the entry until it is live.
-  services_.records.Put(
-      catalog_.shard(), entry.key, std::move(record),
-      lifetime_.Guard(
-          [this, &entry, holders, writer_host, respond] { Committed(entry, holders, writer_host, respond); }),
-      lifetime_.Guard([this, &entry, respond] {
-        catalog_.Erase(entry);
-        respond(wire::VerdictMessage(
-            wire::INVALID,
-            "the key's record is too large for the ledger: use a shorter key, or raise the ledger's limit"));
-      }));
+  const auto put = std::make_shared<Put>(
+      Put{commit.key(), std::move(record), std::move(manifest), std::move(holders), writer_host, respond});
+  const Entry* lost = catalog_.Find(put->key);
+  if (lost != nullptr && lost->version == wire::VersionOf(commit.version()))
+    return respond(wire::VerdictMessage(wire::INVALID, "the commit names a version that exists"));
+  lost != nullptr ? PublishAhead(put) : WriteRecord(put);
 }
 
-void Puts::Committed(Entry& entry, const std::vector<NodeId>& holders, const std::string& writer_host,
-                     const Respond& respond) {
+// While these stay the same, no holder has failed as far as this owner knows, or shown a new inventory.
+std::vector<uint32_t> Puts::StreamsOf(const Put& put) const {
+  std::vector<uint32_t> streams;
+  for (NodeId node : put.holders)
+    streams.push_back(catalog_.attached(node) ? services_.roster[node].stream : 0);
+  return streams;
+}
+
+// A lost version may come back, and a put that takes no effect must leave it. Sealed replicas go with their
+// writer, so these are published first, and the record's write alone decides between the two versions.
+void Puts::PublishAhead(const PutPtr& put) {
+  put->published_ahead = true;
+  wire::Order order =
+      Catalog::OrderFor(wire::Order::PUBLISH, put->key, wire::VersionOf(put->record.version()));
+  order.set_digest(put->record.digest());
+  order.set_provisional(true);
+  *order.mutable_replica_set() = put->record.replica_set();
+  const auto count = WhenAll(put->holders.size(), [this, put, streams = StreamsOf(*put)](bool published) {
+    const Version version = wire::VersionOf(put->record.version());
+    const Entry* twice = catalog_.Find(put->key, version);  // A writer may commit one version again.
+    // A node that has shown an inventory meanwhile was told to drop what no entry named.
+    if (published && twice == nullptr && StreamsOf(*put) == streams && services_.membership.confirmed() &&
+        !ObstacleTo(put->key))
+      return WriteRecord(put);
+    for (NodeId node : put->holders) {
+      if (services_.roster[node].up() && (twice == nullptr || twice->CopyOn(node) == nullptr))
+        catalog_.Order(node, Catalog::OrderFor(wire::Order::DROP, put->key, version), {});
+    }
+    put->respond(wire::VerdictMessage(wire::RETRY, "the key's lost version could not be replaced"));
+  });
+  for (NodeId node : put->holders)
+    catalog_.Order(node, order, [count](Entry*, wire::Verdict* verdict) { count(Confirms(verdict)); });
+}
+
+void Puts::WriteRecord(const PutPtr& put) {
+  if (Entry* lost = catalog_.Find(put->key)) {
+    catalog_.budget().Remove(*lost);
+    catalog_.Erase(*lost);
+    services_.standby.Forget(catalog_.shard(), put->key);
+    ++services_.stats.retirements;
+  }
+  put->record.set_sequence(catalog_.budget().NextSequence());
+  Entry& entry = catalog_.Add(put->key, put->record);
+  entry.phase = Entry::kCommitting;
+  catalog_.KeepManifest(entry, std::move(put->manifest));
+  for (NodeId node : put->holders) {
+    if (put->published_ahead) catalog_.Set(entry, node, Copy::kHeld);
+  }
+  const auto rejected = [this, &entry, put] {
+    if (put->published_ahead) return Abort(entry, put->respond);
+    catalog_.Erase(entry);
+    put->respond(wire::VerdictMessage(
+        wire::INVALID,
+        "the key's record is too large for the ledger: use a shorter key, or raise the ledger's limit"));
+  };
+  // Nothing else can erase the entry until it is live.
+  services_.records.Put(catalog_.shard(), entry.key, std::move(put->record),
+                        lifetime_.Guard([this, &entry, put] { Committed(entry, put); }),
+                        lifetime_.Guard(rejected));
+}
+
+// One holder may publish and fail before another has published. Only if each confirms again, after all have
+// published, were the replicas all there at one time.
+void Puts::Committed(Entry& entry, const PutPtr& put) {
   ++services_.stats.commits;
   entry.phase = Entry::kPublishing;
-  struct Tally {
-    size_t waiting;
-    bool all_published = true;
-  };
-  auto count = [this, &entry, writer_host, respond,
-                tally = std::make_shared<Tally>(Tally{holders.size()})](bool published) {
-    tally->all_published &= published;
-    if (--tally->waiting > 0) return;
-    tally->all_published ? Acknowledge(entry, writer_host, respond) : Abort(entry, respond);
-  };
-  for (NodeId node : holders) catalog_.attached(node) ? Publish(entry, node, count) : count(false);
+  PublishAll(entry, put, /*rounds=*/put->published_ahead || put->holders.size() == 1 ? 1 : 2);
 }
 
-void Puts::Acknowledge(Entry& entry, const std::string& writer_host, const Respond& respond) {
+void Puts::PublishAll(Entry& entry, const PutPtr& put, int rounds) {
+  const auto count =
+      WhenAll(put->holders.size(), [this, &entry, put, rounds, streams = StreamsOf(*put)](bool published) {
+        const bool complete =
+            published && StreamsOf(*put) == streams && std::ranges::none_of(entry.copies, &Copy::failed);
+        if (complete && rounds > 1) return PublishAll(entry, put, rounds - 1);
+        // One that has replaced another is kept in any case, or the key would be left with neither.
+        complete || put->published_ahead ? GoLive(entry, put, complete) : Abort(entry, put->respond);
+      });
+  for (NodeId node : put->holders)
+    catalog_.attached(node) ? Publish(entry, node, count, /*provisional=*/rounds > 1) : count(false);
+}
+
+void Puts::GoLive(Entry& entry, const PutPtr& put, bool complete) {
   EvictRecordsFor(entry.key);
   entry.phase = Entry::kLive;
   catalog_.budget().Add(entry);
   catalog_.KeepManifest(entry, entry.manifest);
   services_.feed.Changed(catalog_.shard(), entry.key, /*urgent=*/true);
-  upkeep_.spares().Published(entry, writer_host);
   upkeep_.Review(entry);
+  if (!complete) {
+    return put->respond(wire::VerdictMessage(
+        wire::UNAVAILABLE, "it was stored, but a node failed and not all its replicas are complete"));
+  }
+  upkeep_.spares().Published(entry, put->writer_host);
   // So that the object stays readable even if this server dies the next moment.
-  services_.feed.WhenMirrored(catalog_.shard(), [respond] { respond(wire::VerdictMessage(wire::OK)); });
+  services_.feed.WhenMirrored(catalog_.shard(),
+                              [respond = put->respond] { respond(wire::VerdictMessage(wire::OK)); });
 }
 
 // The writer may have named a node that it never wrote to, so the missing replica is not repaired. No
@@ -196,7 +268,7 @@ void Puts::Abort(Entry& entry, const Respond& respond) {
   });
 }
 
-void Puts::Publish(Entry& entry, NodeId node, std::function<void(bool)> done) {
+void Puts::Publish(Entry& entry, NodeId node, std::function<void(bool)> done, bool provisional) {
   auto answered = [this, node, done = std::move(done),
                    drop = Catalog::OrderFor(wire::Order::DROP, entry.key, entry.version)](
                       Entry* published, wire::Verdict* verdict) {
@@ -208,8 +280,8 @@ void Puts::Publish(Entry& entry, NodeId node, std::function<void(bool)> done) {
       catalog_.Order(node, drop, {});  // It was retired meanwhile, without this copy.
     } else if (verdict != nullptr && published != nullptr) {
       Copy* copy = published->CopyOn(node);
-      if (copy != nullptr && copy->state == Copy::kRepairing) {
-        copy->failed = true;  // It was sealed when the node listed it.
+      if (copy != nullptr && copy->expected()) {
+        copy->failed |= copy->state == Copy::kRepairing;  // It was sealed when the node listed it.
         catalog_.Set(*published, node, Copy::kGone);
       }
       upkeep_.Review(*published);
@@ -218,7 +290,9 @@ void Puts::Publish(Entry& entry, NodeId node, std::function<void(bool)> done) {
   };
   // The node refuses unless the replica was written for this key and manifest. A commit is only the writer's
   // word.
-  catalog_.Order(node, wire::Order::PUBLISH, entry, std::move(answered));
+  wire::Order order = Catalog::OrderFor(wire::Order::PUBLISH, entry);
+  order.set_provisional(provisional);
+  catalog_.Order(node, std::move(order), std::move(answered));
 }
 
 }  // namespace rangewell::meta

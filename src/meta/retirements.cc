@@ -27,6 +27,13 @@ void Retirements::Retire(Entry& entry, io::Callback done) {
   Advance(retirement);
 }
 
+Time Retirements::EndLeases(Entry& entry) {
+  for (const Copy& copy : entry.copies) {
+    if (copy.state == Copy::kRelay) catalog_.Set(entry, copy.node, Copy::kGone);
+  }
+  return SendDrops(entry);
+}
+
 void Retirements::AdvanceAll() {
   for (auto& [key, retirement] : retirements_) Advance(retirement);
 }
@@ -34,12 +41,7 @@ void Retirements::AdvanceAll() {
 void Retirements::Advance(Retirement& retirement) {
   if (retirement.deleting) return;
   Entry& entry = *retirement.entry;
-  Time safe_from = catalog_.UnknownCopiesNamedUntil(entry);
-  for (Copy& copy : entry.copies) {
-    // Even to a node that reported an eviction: it may have been given the version again since.
-    if (!copy.drop_sent && catalog_.attached(copy.node)) SendDrop(entry, copy);
-    safe_from = std::max(safe_from, copy.named_until);
-  }
+  const Time safe_from = SendDrops(entry);
   Services& services = catalog_.services();
   if (services.loop.Now() < safe_from) {
     return retirement.timer->Set(safe_from, [this, &retirement] { Advance(retirement); });
@@ -51,17 +53,30 @@ void Retirements::Advance(Retirement& retirement) {
   services.records.Delete(catalog_.shard(), entry.key, deleted);
 }
 
+// Returns when no lease can reach a copy any more, unless more drops are confirmed before that.
+Time Retirements::SendDrops(Entry& entry) {
+  Time safe_from = catalog_.UnknownCopiesNamedUntil(entry);
+  for (Copy& copy : entry.copies) {
+    // Even to a node that reported an eviction: it may have been given the version again since.
+    if (copy.state == Copy::kGone && !copy.drop_sent && catalog_.attached(copy.node)) SendDrop(entry, copy);
+    safe_from = std::max(safe_from, copy.named_until);
+  }
+  return safe_from;
+}
+
 void Retirements::SendDrop(Entry& entry, Copy& copy) {
   copy.drop_sent = true;
-  catalog_.Order(copy.node, wire::Order::DROP, entry,
-                 [this, node = copy.node](Entry* retiring, wire::Verdict* verdict) {
-                   if (retiring == nullptr) return;
-                   Copy& dropped = *retiring->CopyOn(node);
-                   dropped.drop_sent = verdict != nullptr;
-                   if (!Confirms(verdict)) return;
-                   dropped.named_until = kLongAgo;
-                   Advance(retirements_.at(retiring->key));
-                 });
+  auto answered = [this, sent_to = copy](Entry* ending, wire::Verdict* verdict) {
+    Copy* dropped = ending != nullptr ? ending->CopyOn(sent_to.node) : nullptr;
+    // A lost version may have come back since, and the node been given it again.
+    if (dropped == nullptr || dropped->state != Copy::kGone || dropped->named_until != sent_to.named_until)
+      return;
+    dropped->drop_sent = verdict != nullptr;
+    if (!Confirms(verdict)) return;
+    dropped->named_until = kLongAgo;
+    if (ending->phase == Entry::kRetiring) Advance(retirements_.at(ending->key));
+  };
+  catalog_.Order(copy.node, wire::Order::DROP, entry, std::move(answered));
 }
 
 void Retirements::Deleted(const std::string& key) {

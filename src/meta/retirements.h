@@ -1,4 +1,4 @@
-// Ends versions. Every removal, replacement and tidying-up of a record comes through here.
+// Ends versions. Every removal and tidying-up of a record comes through here, and a replacement waits here.
 #pragma once
 
 #include <map>
@@ -16,6 +16,10 @@ class Retirements {
   // The entry is live, or already retiring. `done` is called once it is gone from the ledger and the catalog.
   void Retire(Entry& entry, io::Callback done = {});
 
+  // The entry is lost, and a put would replace it. Hastens the end of its leases, and says when that will be,
+  // but leaves it able to come back.
+  Time EndLeases(Entry& entry);
+
   // For when more is known about the nodes. Sends the drops that could not be sent before, and deletes the
   // records that need wait no longer.
   void AdvanceAll();
@@ -29,6 +33,7 @@ class Retirements {
   };
 
   void Advance(Retirement& retirement);
+  Time SendDrops(Entry& entry);
   void SendDrop(Entry& entry, Copy& copy);
   void Deleted(const std::string& key);
 

@@ -3,16 +3,44 @@
 #include "base/ids.h"
 
 namespace rangewell::meta {
-namespace {
-
-constexpr size_t kMaxNodes = 65536;
-
-}  // namespace
 
 bool Roster::young() const { return loop_.Now() < started_ + kReconnectTime; }
 
 Time Roster::connected_since() const {
   return loop_.Now() < last_pulse_ + 2 * kPulseInterval ? connected_since_ : kNever;
+}
+
+Time Roster::SilentForALeaseAt(const NodeInfo& node) const {
+  const Time now = loop_.Now();
+  const auto elsewhere = heard_elsewhere_.find(node.incarnation());
+  return std::max({node.up() ? now : node.down_since, std::min(connected_since(), now),
+                   elsewhere != heard_elsewhere_.end() ? elsewhere->second : kLongAgo}) +
+         kLease;
+}
+
+std::vector<Incarnation> Roster::Heard() const {
+  std::vector<Incarnation> heard;
+  for (const NodeInfo& node : nodes_) {
+    if (node.up() && loop_.Now() < node.channel->last_heard() + 2 * kPulseInterval)
+      heard.push_back(node.incarnation());
+  }
+  return heard;
+}
+
+void Roster::HeardElsewhere(std::span<const Incarnation> nodes) {
+  const Time now = loop_.Now();
+  std::erase_if(heard_elsewhere_, [&](const auto& heard) { return now >= heard.second + kLease; });
+  for (const Incarnation incarnation : nodes) {
+    const NodeInfo* node = FindIncarnation(incarnation);
+    if ((node == nullptr || !node->up()) && heard_elsewhere_.size() < kMaxNodes)
+      heard_elsewhere_[incarnation] = now;
+  }
+}
+
+bool Roster::StrangerHeardElsewhere() const {
+  return std::ranges::any_of(heard_elsewhere_, [&](const auto& heard) {
+    return loop_.Now() < heard.second + kLease && FindIncarnation(heard.first) == nullptr;
+  });
 }
 
 Duration Roster::LongestSilence() const {
@@ -37,7 +65,6 @@ NodeInfo* Roster::Find(const std::string& address) {
 NodeInfo* Roster::Enrol(const std::string& address) {
   if (NodeInfo* known = Find(address)) return known;
   if (nodes_.size() == kMaxNodes || address.empty() || address.size() > kMaxAddressBytes) return nullptr;
-  found_at_ = std::min(found_at_, loop_.Now());
   NodeInfo& node = nodes_.emplace_back();
   node.id = by_address_[address] = static_cast<NodeId>(nodes_.size() - 1);
   node.pulse.set_address(address);
@@ -63,6 +90,7 @@ void Roster::Pulsed(NodeInfo& node, wire::NodePulse pulse) {
   last_pulse_ = loop_.Now();
   if (pulse.incarnation() != node.incarnation()) {
     by_incarnation_.erase(node.incarnation());
+    heard_elsewhere_.erase(node.incarnation());
     by_incarnation_[pulse.incarnation()] = node.id;
   }
   pulse.set_address(node.address());

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <span>
 #include <unordered_map>
 
 #include "base/limits.h"
@@ -56,11 +57,18 @@ class Roster {
   // Whether healthy nodes may still be waiting on a dead stream to an earlier run of this server.
   bool young() const;
 
-  // When the first node was heard from, or kNever. Until then the nodes may not know of this server.
-  Time found_at() const { return found_at_; }
-
   // Since when pulses, from whichever nodes, have kept coming, or kNever if they have stopped.
   Time connected_since() const;
+
+  // When the node will have been silent for a whole lease, at the earliest. A server that hears no node may
+  // itself be cut off, so that time does not count. Nor is a node silent while another server hears it.
+  Time SilentForALeaseAt(const NodeInfo& node) const;
+
+  // The nodes that this server hears, for it to tell the others, and what one of them has told it.
+  std::vector<Incarnation> Heard() const;
+  void HeardElsewhere(std::span<const Incarnation> nodes);
+  // Whether another server has, within a lease, heard a node that this one does not know.
+  bool StrangerHeardElsewhere() const;
 
   // Of all the nodes that are up.
   Duration LongestSilence() const;
@@ -90,11 +98,11 @@ class Roster {
  private:
   io::Loop& loop_;
   const Time started_;
-  Time found_at_ = kNever;
   Time connected_since_ = kNever;
   Time last_pulse_ = kLongAgo;
   std::deque<NodeInfo> nodes_;
   std::unordered_map<Incarnation, NodeId> by_incarnation_;
+  std::unordered_map<Incarnation, Time> heard_elsewhere_;  // Of those that were not up here.
   std::unordered_map<std::string, NodeId> by_address_;
   std::unordered_map<std::string, std::vector<NodeInfo*>> by_host_;  // Those that are up.
   uint64_t most_memory_ = 0;

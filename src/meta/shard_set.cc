@@ -45,7 +45,7 @@ ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::L
                    .describe = [this](uint32_t index, const auto& key,
                                       auto& change) { Find(index)->Describe(key, change); },
                    .confirmed = [this] { return membership_.confirmed(); }}),
-      standby_(loop, std::move(credentials), membership, [this] { return registry_->CountUp(); }),
+      standby_(loop, std::move(credentials), membership, roster, [this] { return registry_->CountUp(); }),
       attach_timer_(loop.NewTimer()),
       handover_timer_(loop.NewTimer()),
       unregister_timer_(loop.NewTimer()) {}

@@ -73,6 +73,10 @@ void Standby::Ask(uint64_t owner) {
   for (uint32_t shard = 0; shard < mirrors_.size(); ++shard) {
     if (mirrors_[shard].owner == owner) sync.add_shards(shard);
   }
+  if (Time& told = links_.at(owner).told_of_nodes; loop_.Now() >= told + kPulseInterval) {
+    told = loop_.Now();
+    for (const Incarnation node : roster_.Heard()) sync.add_heard(node);
+  }
   links_.at(owner).caller->Call(
       call, kSyncTimeout, [this, owner, asked = loop_.Now()](wire::Message* answer) {
         Link& link = links_.at(owner);

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "meta/membership.h"
+#include "meta/roster.h"
 #include "wire/caller.h"
 
 namespace rangewell::meta {
@@ -14,11 +15,12 @@ namespace rangewell::meta {
 class Standby {
  public:
   // `count_nodes` says how many nodes this server could attach to a shard at once.
-  Standby(io::Loop& loop, access::CredentialsPtr credentials, Membership& membership,
+  Standby(io::Loop& loop, access::CredentialsPtr credentials, Membership& membership, const Roster& roster,
           std::function<size_t()> count_nodes)
       : loop_(loop),
         credentials_(std::move(credentials)),
         membership_(membership),
+        roster_(roster),
         count_nodes_(std::move(count_nodes)),
         tidy_timer_(loop.NewTimer()) {}
 
@@ -48,6 +50,7 @@ class Standby {
   struct Link {
     std::unique_ptr<wire::Caller> caller;
     std::unique_ptr<io::Timer> retry;
+    Time told_of_nodes = kLongAgo;
   };
 
   bool Grant(const Mirror& mirror, const std::string& key, wire::Placement& placement) const;
@@ -58,6 +61,7 @@ class Standby {
   io::Loop& loop_;
   access::CredentialsPtr credentials_;
   Membership& membership_;
+  const Roster& roster_;
   std::function<size_t()> count_nodes_;
   uint64_t pool_id_ = 0;
   std::vector<Mirror> mirrors_;

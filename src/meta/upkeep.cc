@@ -116,11 +116,11 @@ Time Upkeep::NoteAbsences(Entry& entry) {
     const NodeInfo& node = services_.roster[copy.node];
     if (copy.state == Copy::kRelay && !node.up()) catalog_.Set(entry, copy.node, Copy::kGone);
     if (!copy.expected() || node.up()) continue;
-    if (now >= node.down_since + kLease) {
+    if (const Time away_at = services_.roster.SilentForALeaseAt(node); now >= away_at) {
       catalog_.Set(entry, copy.node, Copy::kAway);
     } else {
       Time grace_ends = GraceEnds(entry, node);
-      next = std::min(next, now < grace_ends ? grace_ends : node.down_since + kLease);
+      next = std::min(next, now < grace_ends ? grace_ends : away_at);
     }
   }
   auto forgotten = [&](const Copy& copy) {
@@ -214,6 +214,8 @@ Time Upkeep::TidyAway(Entry& entry) {
   bool may_return = entry.unknown_holders || entry.Count(Copy::kAway) > 0;
   Time due = std::max(may_return ? std::max(entry.lost_since + kKeepLostRecordFor, SilenceCountsFrom()) : now,
                       catalog_.UnknownCopiesNamedUntil(entry));
+  // A holder that went away under an earlier owner may be in no replica set, and known to nobody.
+  if (entry.inherited) due = std::max(due, catalog_.taken_over() + kKeepLostRecordFor);
   if (now < due) return due;
   if (!services_.membership.confirmed()) return now + kPulseInterval;
   retirements_.Retire(entry);

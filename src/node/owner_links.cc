@@ -191,6 +191,7 @@ void OwnerLinks::Detach(const std::function<bool(uint32_t)>& chosen) {
     // No owner would hear of these finishing, and a copy that no owner knows of must not exist.
     repairer_.Cancel([&](const Repairer::Job& job) { return is_detached(StableHash(job.key)); });
     store_.KeepSpares(is_detached);
+    std::erase_if(provisional_, [&](const auto& held) { return is_detached(StableHash(held.first.first)); });
     for (uint32_t shard : detached) shards_[shard].link = nullptr;
   }
   AttachmentsChanged();
@@ -229,6 +230,7 @@ bool OwnerLinks::JoinPool(const wire::Attach& attach) {
     spdlog::warn("the ledger was wiped or restored, so this is a new pool: dropping every object");
     repairer_.Cancel([](const Repairer::Job&) { return true; });
     for (const auto& relay : store_.relays().List()) relay_puller_.Drop(relay->terms().version);
+    provisional_.clear();
     store_.Clear();
   }
   pool_id_ = attach.pool_id();
@@ -248,10 +250,14 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
     case wire::Order::DROP:
       repairer_.Cancel([&](const Repairer::Job& job) { return job.version == version; });
       relay_puller_.Drop(version);
+      provisional_.erase({order.key(), version});
       store_.Drop(order.key(), version);
       return answer(true);
     case wire::Order::PUBLISH:
-      return answer(store_.Publish(order.key(), version, order.digest(), replica_set));
+      provisional_.erase({order.key(), version});
+      if (!store_.Publish(order.key(), version, order.digest(), replica_set)) return answer(false);
+      if (order.provisional()) provisional_[{order.key(), version}] = store_.Peek(version);
+      return answer(true);
     case wire::Order::SPARE:
       return answer(store_.SetSpare(version, true));
     case wire::Order::KEEP:

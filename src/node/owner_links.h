@@ -81,6 +81,7 @@ class OwnerLinks {
   uint64_t pool_id_ = 0;
   uint64_t revision_ = 0;
   std::vector<Attachment> shards_;
+  std::map<std::pair<std::string, Version>, Pin> provisional_;  // See wire::Order.
 
   transfer::ConnectionPool connections_;
   transfer::Dispatcher dispatcher_;

@@ -66,7 +66,8 @@ constexpr FieldLimit kUses[] = {Repeated(kMaxItemsPerReport, Nested(Uses::kUsesF
 constexpr FieldLimit kVerdict[] = {Text(Verdict::kReasonFieldNumber), Nested(Verdict::kVersionFieldNumber),
                                    Repeated(kMaxReplicas, Address(Verdict::kNodesFieldNumber)),
                                    ManifestBytes(Verdict::kManifestFieldNumber)};
-constexpr FieldLimit kSync[] = {Bytes(Sync::kShardsFieldNumber, size_t{2} * kMaxShards)};
+constexpr FieldLimit kSync[] = {Bytes(Sync::kShardsFieldNumber, size_t{2} * kMaxShards),
+                                Bytes(Sync::kHeardFieldNumber, sizeof(uint64_t) * kMaxNodes)};
 
 // --- Scopes
 

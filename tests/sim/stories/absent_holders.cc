@@ -1,0 +1,152 @@
+// An object whose holders are away, or only seem to be, must be there when they are back.
+#include "check/ledger_layout.h"
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+bool ReadsAsPut(Simulation& sim, const Call& put) {
+  return sim
+      .Await(sim.Read(1, {{put.key, {{0, put.data.size()}}, sim.truth().TenuresOf(put.key)[0].version}}))
+      .ok();
+}
+
+}  // namespace
+
+TEST_P(Story, AHolderThatNoOwnerRemembersBringsItsObjectBack) {
+  Begin({.nodes = 3});
+  const Call& put = Put("k");
+  Program& sleeper = *Holders("k")[0];
+  sim->Pause(sleeper);
+  Until([&] { return Holders("k").size() == 3; });
+  sim->RunFor(GetParam() % 2 == 0 ? 1s : 40s);  // In the longer time it also leaves every registry.
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  for (Program& meta : sim->metas()) sim->Start(meta);
+  sim->RunFor(15s);
+  for (Program& node : sim->nodes()) {
+    if (&node == &sleeper) continue;
+    sim->Kill(node);
+    sim->Start(node);
+  }
+  sim->RunFor(30s);
+  EXPECT_CODE(Read("k"), kMiss);
+
+  sim->Resume(sleeper);
+  sim->RunFor(5s);
+  EXPECT_TRUE(ReadsAsPut(*sim, put));
+}
+
+TEST_P(Story, AnOwnerThatHasHeardNoNodeTakesNoneForLost) {
+  Begin({.nodes = 3, .clients = 4});
+  const Call& put = Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  for (const Program& node : sim->nodes()) CutFromMetas(node);
+  if (GetParam() % 2 == 0) sim->Kill(Owner("k"));
+  sim->RunFor(30s);
+  EXPECT_NE(Read("k", 3).status.code(), Code::kMiss);
+
+  Heal();
+  CutFromMetas(holder);  // It is the last to find its way back.
+  const Call& second = sim->Put(3, "k", kSize, 30s, /*replicas=*/1);
+  sim->RunFor(5s);
+  EXPECT_NE(Read("k", 3).status.code(), Code::kMiss);
+  Heal();
+  EXPECT_CODE(sim->Await(second), kOk);
+  EXPECT_FALSE(second.yes);
+  EXPECT_TRUE(ReadsAsPut(*sim, put));
+}
+
+TEST_P(Story, AHolderThatAnotherServerHearsIsNotLost) {
+  Begin({.metas = 3});
+  const Call& put = Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  const bool new_owner = GetParam() % 2 == 0;
+  Cut(holder, new_owner ? Standby("k") : Owner("k"));
+  sim->RunFor(20s);
+  if (new_owner) sim->Kill(Owner("k"));
+  sim->RunFor(30s);
+  EXPECT_NE(Read("k").status.code(), Code::kMiss);
+  EXPECT_FALSE(sim->Await(sim->Put(0, "k", kSize, 15s, /*replicas=*/1)).yes);
+
+  Heal();
+  sim->RunFor(5s);
+  EXPECT_TRUE(ReadsAsPut(*sim, put));
+}
+
+TEST_P(Story, APutThatFailsLeavesALostObjectAsItWas) {
+  Begin();
+  const Call& put = Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  sim->Pause(holder);
+  sim->RunFor(15s);
+  EXPECT_CODE(Read("k"), kMiss);
+  EXPECT_CODE(sim->Await(sim->Put(0, "k", kSize, 200ms)), kTimeout);  // While leases run out.
+  sim->RunFor(15s);
+  EXPECT_CODE(Put("k", /*replicas=*/9), kInvalid);
+  EXPECT_CODE(sim->Await(sim->Put(0, "k", 20 << 20, 5ms)), kTimeout);  // While it sends.
+
+  sim->Resume(holder);
+  sim->RunFor(5s);
+  EXPECT_TRUE(ReadsAsPut(*sim, put));
+}
+
+// The writer's sealed replicas go with it, so they cannot be published once the record has landed.
+TEST_P(Story, AWriterThatDiesAsItReplacesALostObjectLeavesOneOfTheTwo) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  sim->Pause(holder);
+  sim->RunFor(30s);
+  const bool lands = GetParam() % 2 == 0;
+  bool recording = false;
+  sim->ledger().fate = [&](const ledger::Transaction& transaction) -> LedgerService::Fate {
+    const auto is_record = [](const ledger::Cell& cell) { return KeyOfRecord(cell.key).has_value(); };
+    if (std::ranges::none_of(transaction.writes, is_record)) return {};
+    recording = true;
+    return {lands ? LedgerService::Mishap::kLate : LedgerService::Mishap::kDropped, 500ms};
+  };
+  sim->Put(0, "k", kSize);
+  Until([&] { return recording; });
+  sim->Kill(Client(0));
+  sim->Resume(holder);
+  sim->RunFor(2s);  // The holder shows the old version to an owner that is writing the new one's record.
+  sim->Kill(Owner("k"));
+  sim->ledger().fate = nullptr;
+
+  sim->RunFor(15s);
+  EXPECT_EQ(sim->truth().TenuresOf("k").size(), lands ? 2 : 1);
+  EXPECT_CODE(Read("k", 1), kOk);
+}
+
+TEST_P(Story, APutIsNotAcknowledgedWithAReplicaThatDiedBeforeTheOtherWasPublished) {
+  Begin({.nodes = 2});
+  Program& slow = sim->nodes()[0];
+  Program& doomed = sim->nodes()[1];
+  const Call& put = sim->Put(0, "k", kSize, 20s);
+  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
+  sim->Pause(slow);
+  Until([&] { return doomed.Holds(Latest("k").version); });
+  sim->RunFor(100ms);
+  sim->Kill(doomed, /*lose_power=*/GetParam() % 2 == 0);
+  sim->RunFor(100ms);
+  sim->Resume(slow);
+
+  EXPECT_FALSE(sim->Await(put).yes);
+}
+
+TEST_P(Story, AKeyWithNoReplicaLeftCanBePutStraightAfterATakeover) {
+  Begin({.nodes = 2});
+  Put("k");
+  sim->RunFor(5s);
+  sim->Kill(Owner("k"));
+  for (Program& node : sim->nodes()) {
+    sim->Kill(node);
+    sim->Start(node);
+  }
+
+  const Instant began = sim->now();
+  EXPECT_TRUE(Put("k").yes);
+  EXPECT_LT(sim->now() - began, 3500ms);
+}
+
+}  // namespace rangewell::sim
