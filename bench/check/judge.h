@@ -15,7 +15,7 @@ enum class Promise {
   kNotRetired,     // No call finds a version after its removal or replacement was acknowledged.
   kKept,           // An acknowledged object stays until it is removed, evicted, or lost with all its holders.
   kReplicated,     // An acknowledged object has all its replicas, at once and again after faults.
-  kRepairsNeeded,  // A repair evicts or sheds only to make good a replica that was lost to a failure.
+  kRepairsNeeded,  // A repair never evicts, and sheds only to make good a replica lost to a failure.
   kRecovers,       // Once the faults are over, every call succeeds or misses fairly.
   kOnTime,         // No call outlasts its deadline.
   kServersLive,    // No server ends by itself.

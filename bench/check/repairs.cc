@@ -20,7 +20,12 @@ void Repairs::Judge(const ReplicaHistory& key, std::span<const OpId> calls, Judg
   for (const OpId id : calls) wanted = std::max<uint32_t>(wanted, workload.ops[id].replicas);
   for (const auto& [version, replicas] : key.versions()) {
     const auto victims = victims_.find(version);
-    if (victims == victims_.end()) continue;
+    if (victims == victims_.end()) {
+      for (const Replica& replica : replicas) {
+        if (replica.repair) judgement.Expect(true, Promise::kRepairsNeeded, kNoOp, "");
+      }
+      continue;
+    }
     for (const ReplicaEvent* victim : victims->second) {
       // Two repairs that run at once both find the loss there at first, so each is judged as it ends.
       double end = kForever;
@@ -30,13 +35,12 @@ void Repairs::Judge(const ReplicaHistory& key, std::span<const OpId> calls, Judg
       const bool needed = LossesToMakeGood(replicas, wanted, victim->t) > 0 &&
                           (end > record_.logs_complete_until || end == kForever ||
                            LossesToMakeGood(replicas, wanted, end) > 0);
+      const bool shed = victim->kind == ReplicaEvent::kShed;
       judgement.Expect(
-          needed, Promise::kRepairsNeeded, kNoOp,
-          needed ? ""
-                 : fmt::format("node:{} {} {} at {:.3f} s to copy {}, which had no loss to make good",
-                               victim->node, victim->kind == ReplicaEvent::kShed ? "shed" : "evicted",
-                               workload.keys[victim->key], victim->t,
-                               workload.keys[workload.ops[calls[0]].key]));
+          shed && needed, Promise::kRepairsNeeded, kNoOp,
+          fmt::format("node:{} {} {} at {:.3f} s to copy {}{}", victim->node, shed ? "shed" : "evicted",
+                      workload.keys[victim->key], victim->t, workload.keys[workload.ops[calls[0]].key],
+                      needed ? "" : ", which had no loss to make good"));
     }
   }
 }

@@ -1,4 +1,4 @@
-// Checks that a repair evicts or sheds something only to make good a real loss, and once for each.
+// Checks that a repair never evicts, and sheds only to make good a real loss, and once for each.
 //
 // The real losses are the replicas of a node that was killed or silent, those found damaged, those that a put
 // never published, and those dropped for a remove that was never finished. No fault of the meta servers or

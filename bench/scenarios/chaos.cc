@@ -1,8 +1,8 @@
 // Load of every kind under faults of every kind, for the judge to hold against the promises.
 //
 // It runs in rounds. Faults come in a round's first part. The pool then gets time to settle, and the round
-// ends with calls that must all work. The pool is full throughout, so a needless repair has to evict. Every
-// third round spares the nodes, and then hardly anything can excuse one.
+// ends with calls that must all work. The pool is full throughout, so a repair is always short of room.
+// Every third round spares the nodes, and then hardly anything can excuse one.
 #include <fmt/format.h>
 
 #include <algorithm>

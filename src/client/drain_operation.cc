@@ -104,7 +104,9 @@ void DrainOperation::Follow(const NodeStatus& node) {
         {Code::kUnavailable,
          fmt::format(
              "the drain cannot finish: {0} replicas on {1} have nowhere to go, since every other node "
-             "is too small or shares a failure domain with another replica. Add a node and ask again, "
+             "is full, is too small or shares a failure domain with another replica. They stay where they "
+             "are, so "
+             "do not stop it. Add a node and ask again, "
              "or give up with `rangewell drain --cancel {1}`",
              node.stranded, node_)});
   }

@@ -33,6 +33,7 @@ Entry& Catalog::Add(const std::string& key, const wire::Record& record) {
   entry->version = wire::VersionOf(record.version());
   entry->serial = ++last_serial_;
   entry->size = record.size();
+  entry->last_used = services_.loop.Now();
   entry->digest = record.digest();
   entry->replica_set.assign(record.replica_set().begin(), record.replica_set().end());
   entry->replicas = static_cast<uint8_t>(entry->replica_set.size());

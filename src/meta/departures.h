@@ -15,8 +15,8 @@ class Departures {
   Time Vacate(Entry& entry);
 
  private:
-  std::vector<NodeId> ReadyToLeave(const Entry& entry) const;
-  void CallRoll(Entry& entry, const io::Callback& all_present);
+  std::vector<NodeInfo*> Staying(const Entry& entry) const;
+  bool IsToLeave(const Copy& copy) const;
   void DropLeavers(Entry& entry);
 
   Catalog& catalog_;

@@ -12,6 +12,7 @@
 #include "base/manifest.h"
 #include "base/replica_set.h"
 #include "meta/record_budget.h"
+#include "meta/repair_queue.h"
 #include "meta/roster.h"
 
 namespace rangewell::meta {
@@ -42,6 +43,7 @@ struct Copy {
   bool vacating = false;  // Its node is draining, and has been told to drop it.
   uint16_t depth = 0;     // Of a relay, which is fed by `parent`.
   NodeId parent = 0;
+  NodeId keeper = 0;    // Of a spare.
   uint32_t stream = 0;  // The node's stream on which this state was last ordered or reported.
   // Once it is not named: until when a lease granted earlier may still name it, whether by this owner,
   // its standby or an earlier owner.
@@ -74,6 +76,8 @@ struct Entry {
   RecordBudget::Place in_budget;
   Time review_at = kNever;
   boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> in_agenda;
+  std::unique_ptr<RepairQueue::Ticket> repair_ticket;
+  Time last_used = kLongAgo;  // It only orders repairs.
   Time lost_since = kNever;
   Time may_grow_at = kLongAgo;  // For the sake of heat alone: see Relays.
   FadingCount lookups;

@@ -1,7 +1,7 @@
 // Keeps each object's replica set, which tells a replica that was lost to a failure from one that was
 // evicted.
 //
-// Only the first is made again. On a full pool a repair evicts some other object, so it must not be started
+// Only the first is made again. A repair takes memory from newer objects, so it must not be started
 // merely because a replica is missing. A member that lacks its replica has evicted it, and leaves the set, if
 // it is still the same incarnation and reports no failure. Any other stays until a repair takes its place.
 //

@@ -111,8 +111,10 @@ void Roster::Disconnected(NodeInfo& node) {
 void Roster::Send(NodeInfo& node, wire::Order order, NodeInfo::OnVerdict on_verdict) {
   if (order.kind() == wire::Order::REPAIR) {
     ++node.repairs;
-    on_verdict = [&node, inner = std::move(on_verdict)](wire::Verdict* verdict) {
+    node.repair_bytes += order.size();
+    on_verdict = [&node, size = order.size(), inner = std::move(on_verdict)](wire::Verdict* verdict) {
       --node.repairs;
+      node.repair_bytes -= size;
       inner(verdict);
     };
   }
@@ -128,6 +130,7 @@ void Roster::Answered(NodeInfo& node, uint64_t order, wire::Verdict& verdict) {
     node.assigned -= std::min(node.assigned, verdict.node_used() - node.pulse.used());
   }
   node.pulse.set_used(verdict.node_used());
+  *node.pulse.mutable_room() = verdict.node_room();
   node.spare_bytes = verdict.node_spare();
   if (auto waiting = node.orders.extract(order)) waiting.mapped()(&verdict);
 }

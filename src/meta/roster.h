@@ -32,8 +32,9 @@ struct NodeInfo {
   double given =
       0;            // All that has been placed on it, in units of its memory. Only differences mean anything.
   double kept = 0;  // The same, without the spares.
-  uint64_t spare_bytes = 0;  // As of its last verdict.
-  int repairs = 0;           // Ordered and not finished.
+  uint64_t spare_bytes = 0;   // As of its last verdict.
+  int repairs = 0;            // Ordered and not finished,
+  uint64_t repair_bytes = 0;  // and their sizes.
   std::map<uint64_t, OnVerdict> orders;
   PendingUses pending_uses;
 

@@ -9,6 +9,7 @@
 #include "meta/record_loader.h"
 #include "meta/record_log.h"
 #include "meta/registry_reader.h"
+#include "meta/repair_queue.h"
 #include "meta/roster.h"
 #include "meta/standby.h"
 #include "meta/stats.h"
@@ -30,6 +31,7 @@ struct Services {
   bool shedding;
   // For the manifests that no stored bytes pay for: see Catalog::KeepManifest.
   Budget unbacked_manifests{64 * kMiB};
+  RepairQueue repairs{loop};
 };
 
 // Answers one call. It may be kept, and does nothing if the caller has gone.

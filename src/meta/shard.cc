@@ -36,9 +36,12 @@ void Shard::Load(const RecordLoader::Records& records) {
     by_age.emplace_back(record.sequence(), &entry);
   }
   std::ranges::stable_sort(by_age, {}, [](const auto& aged) { return aged.first; });
+  int64_t younger = std::ssize(by_age);
   for (const auto& [sequence, entry] : by_age) {
     catalog_.budget().NoteSequence(sequence);
     catalog_.budget().Add(*entry);
+    // Uses are forgotten, so age stands in for them, in a way that compares from shard to shard.
+    entry->last_used = kLongAgo - Duration(1s) * --younger / std::ssize(by_age);
   }
   upkeep_.ReviewAll();
   loaded_ = true;
@@ -86,7 +89,7 @@ void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::stri
   // ends.
   Duration lease = std::min(kLease, services_.membership.confirmed_until() + kLease - services_.loop.Now());
   if (lease <= 0s) return Refuse(placement, wire::RETRY, "its owner is not confirmed");
-  RecordBudget::NoteUse(entry);
+  NoteUse(entry);
   placement.set_answer(wire::OK);
   placement.set_lease_us(wire::ToMicros(lease));
   placement.set_latest(services_.membership.confirmed());
@@ -160,10 +163,15 @@ void Shard::Remove(const wire::Remove& remove, const Respond& uncounted) {
   respond(std::move(found));
 }
 
+void Shard::NoteUse(Entry& entry) const {
+  RecordBudget::NoteUse(entry);
+  entry.last_used = services_.loop.Now();
+}
+
 void Shard::TakeUse(NodeId node, const wire::Uses::Use& use) {
   Entry* entry = catalog_.Find(use.key(), wire::VersionOf(use.version()));
   if (entry == nullptr) return;
-  RecordBudget::NoteUse(*entry);
+  NoteUse(*entry);
   for (NodeInfo* holder : catalog_.Holders(*entry)) {
     if (holder->id != node && holder->up())
       holder->pending_uses.Add(entry->version, use.reads(), std::nullopt);
@@ -173,7 +181,7 @@ void Shard::TakeUse(NodeId node, const wire::Uses::Use& use) {
 void Shard::Touch(const wire::Touch::Key& touched) {
   Entry* entry = catalog_.Find(touched.key());
   if (entry == nullptr) return;
-  RecordBudget::NoteUse(*entry);
+  NoteUse(*entry);
   for (NodeInfo* holder : catalog_.Holders(*entry)) {
     if (holder->up()) holder->pending_uses.Add(entry->version, 0, touched.followers());
   }

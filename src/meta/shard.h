@@ -81,6 +81,7 @@ class Shard {
   void Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::string& reader_host,
              bool with_manifest, wire::Placement& placement);
   Respond Counted(Respond respond) const;
+  void NoteUse(Entry& entry) const;
   void AskForManifest(Entry& entry, NodeId holder);
 
   Services& services_;

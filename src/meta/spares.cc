@@ -22,8 +22,8 @@ double ShareOfMemory(const NodeInfo& node, uint64_t bytes) {
 }  // namespace
 
 bool Spares::CanKeep(const Copy& copy) const {
-  return copy.state == Copy::kHeld && copy.role == Copy::kKeeps && catalog_.attached(copy.node) &&
-         !services_.roster[copy.node].draining();
+  return copy.state == Copy::kHeld && copy.role == Copy::kKeeps && !copy.vacating &&
+         catalog_.attached(copy.node) && !services_.roster[copy.node].draining();
 }
 
 bool Spares::MayMakeSpares(const Entry& entry) const {
@@ -36,12 +36,10 @@ void Spares::Published(Entry& entry, const std::string& writer_host) {
 }
 
 Time Spares::Review(Entry& entry) {
-  if (std::ranges::none_of(entry.copies, [&](const Copy& copy) { return CanKeep(copy); })) {
-    for (Copy& copy : entry.copies) {
-      if (copy.state == Copy::kHeld && copy.role == Copy::kSpare && catalog_.attached(copy.node))
-        OrderToKeep(entry, copy, /*then_spare_the_rest=*/false);
-    }
-    return kNever;
+  for (Copy& copy : entry.copies) {
+    if (copy.state != Copy::kHeld || copy.role != Copy::kSpare || !catalog_.attached(copy.node)) continue;
+    const Copy* keeper = entry.CopyOn(copy.keeper);
+    if (keeper == nullptr || !CanKeep(*keeper)) OrderToKeep(entry, copy, /*then_spare_the_rest=*/false);
   }
   if (!MayMakeSpares(entry) || std::ranges::count(entry.copies, Copy::kAskedToKeep, &Copy::role) > 0)
     return kNever;
@@ -91,9 +89,13 @@ void Spares::OrderToKeep(Entry& entry, Copy& copy, bool then_spare_the_rest) {
 void Spares::SpareAllBut(Entry& entry, const Copy& keeper) {
   if (!services_.membership.confirmed()) return;
   for (Copy& copy : entry.copies) {
-    if (&copy == &keeper || !CanKeep(copy)) continue;
+    const bool spare = copy.state == Copy::kHeld && copy.role == Copy::kSpare && catalog_.attached(copy.node);
+    if (&copy == &keeper || (spare ? copy.keeper == keeper.node : !CanKeep(copy))) continue;
     copy.role = Copy::kSpare;
-    catalog_.Order(copy.node, wire::Order::SPARE, entry, {});
+    copy.keeper = keeper.node;
+    wire::Order order = Catalog::OrderFor(wire::Order::SPARE, entry);
+    order.add_sources(services_.roster[keeper.node].address());
+    catalog_.Order(copy.node, std::move(order), {});
   }
 }
 

@@ -1,14 +1,14 @@
 #include "meta/upkeep.h"
 
 #include "base/limits.h"
-#include "meta/placement.h"
+#include "meta/repair_targets.h"
 
 namespace rangewell::meta {
 namespace {
 
 // A node that is down, or has not yet shown a new owner its inventory, gets this long before its replicas
 // are made again elsewhere. A closed stream looks the same whether the node has died or the network has
-// blinked, and on a full pool a needless repair destroys another object.
+// blinked, and a needless repair takes memory and other objects' spares.
 constexpr Duration kGrace = Roster::kReconnectTime;
 // In a large pool every repair would find an idle node, and they would all run in the same instant. So those
 // that one node's loss causes begin at scattered times.
@@ -16,13 +16,13 @@ constexpr Duration kScatterPerReplica = 5ms;
 constexpr Duration kMostScatter = 3s;
 static_assert(kGrace + kMostScatter < kLease);
 constexpr Duration kRetryRepairAfter = 500ms;
-constexpr int kMaxRepairsPerNode = 64;
 constexpr Duration kKeepLostRecordFor = 10min;
 constexpr Duration kAwaitInventories = 50ms;
 constexpr int kReviewsPerTurn = 64;
 // A takeover leads to orders for every object, which must not be queued faster than the nodes take them.
 constexpr Duration kRetryCongestedAfter = 100ms;
 constexpr Duration kRetriesApart = 5ms;
+constexpr Duration kLongestRetryRound = 5s;
 
 // When the entry's replica on `node`, which is down, stops counting.
 Time GraceEnds(const Entry& entry, const NodeInfo& node) {
@@ -103,8 +103,11 @@ void Upkeep::ReviewNow(Entry& entry) {
 }
 
 // Entries that must wait take turns, so that a million of them cost no more of each second than a thousand.
+// One that is looked at before its turn takes another, so the turns start again when they are too far off.
 Time Upkeep::NextRetry(Duration pause) {
-  last_retry_ = std::max(last_retry_, services_.loop.Now()) + kRetriesApart;
+  const Time now = services_.loop.Now();
+  if (last_retry_ < now || last_retry_ > now + kLongestRetryRound) last_retry_ = now;
+  last_retry_ += kRetriesApart;
   return last_retry_ + pause;
 }
 
@@ -135,7 +138,7 @@ std::vector<NodeInfo*> Upkeep::Counted(const Entry& entry) const {
   std::vector<NodeInfo*> counted;
   for (const Copy& copy : entry.copies) {
     NodeInfo& node = services_.roster[copy.node];
-    bool present = node.up() || (copy.state == Copy::kHeld && services_.loop.Now() < GraceEnds(entry, node));
+    const bool present = node.up() || services_.loop.Now() < GraceEnds(entry, node);
     if (copy.expected() && present && !node.draining()) counted.push_back(&node);
   }
   return counted;
@@ -163,47 +166,66 @@ Time Upkeep::FailuresCertainAt(const Entry& entry) const {
 }
 
 Time Upkeep::Repair(Entry& entry) {
-  Time now = services_.loop.Now();
-  std::vector<NodeInfo*> counted = Counted(entry);
-  if (CountDomains(counted) >= entry.wanted()) return departures_.Vacate(entry);
+  if (CountDomains(Counted(entry)) >= entry.wanted()) {
+    entry.repair_ticket.reset();
+    return departures_.Vacate(entry);
+  }
+  if (const Time due = RepairDueAt(entry); services_.loop.Now() < due) return due;
+  if (!entry.repair_ticket) {
+    entry.repair_ticket = std::make_unique<RepairQueue::Ticket>();
+    entry.repair_ticket->attempt = [this, &entry] { return TryRepair(entry); };
+  }
+  services_.repairs.Add(*entry.repair_ticket, entry.last_used);
+  return kNever;
+}
+
+Time Upkeep::RepairDueAt(const Entry& entry) const {
+  // With no source, the return of a holder leads to a review.
+  const std::vector<NodeInfo*> holders = catalog_.Holders(entry);
+  return holders.empty() || !holders.front()->up() ? kNever : FailuresCertainAt(entry);
+}
+
+// Much may have changed while it waited, and the review that this calls for may not have come yet.
+RepairQueue::Outcome Upkeep::TryRepair(Entry& entry) {
+  using enum RepairQueue::Outcome;
+  if (entry.phase != Entry::kLive) return kDone;
+  if (!services_.membership.confirmed()) return kBusy;
+  catalog_.DropUnlisted(entry);
+  replica_sets_.Update(entry);
+  const std::vector<NodeInfo*> counted = Counted(entry);
+  if (CountDomains(counted) < entry.wanted() && services_.loop.Now() >= RepairDueAt(entry)) {
+    if (!HasRoomFor(catalog_, entry.size, counted)) return kNoRoom;
+    const NodeInfo* target = ChooseRepairTarget(catalog_, entry.size, counted);
+    if (target == nullptr) return kBusy;
+    OrderRepair(entry, target->id);
+  }
+  Review(entry);
+  return kDone;
+}
+
+void Upkeep::OrderRepair(Entry& entry, NodeId target) {
   wire::Order order = Catalog::OrderFor(wire::Order::REPAIR, entry);
+  order.set_size(entry.size);
   // A draining node is the last resort, or its link would carry the whole drain.
   for (bool draining : {false, true}) {
     for (const NodeInfo* holder : catalog_.Holders(entry)) {
-      if (!holder->up() || holder->draining() != draining) continue;
-      order.add_sources(holder->address());
+      if (holder->draining() == draining) order.add_sources(holder->address());
     }
   }
-  // With no source, the return of a holder brings the entry back here.
-  if (order.sources().empty()) return kNever;
-  if (const Time certain = FailuresCertainAt(entry); now < certain) return certain;
-  if (!services_.membership.confirmed()) return NextRetry(kRetryRepairAfter);
-
-  auto allowed = [&](const NodeInfo& node) {
-    return catalog_.attached(node.id) && node.repairs < kMaxRepairsPerNode;
-  };
-  auto targets = ChooseNodes(services_.loop, services_.roster, services_.membership.map().members_size(),
-                             {.size = entry.size, .count = 1, .beside = counted, .allowed = allowed});
-  // At scattered times, so that the nodes' queues are topped up steadily.
-  if (targets.empty()) return NextRetry(kRetryRepairAfter * (50 + services_.loop.Random() % 100) / 100);
-  NodeInfo& target = *targets.front();
-  catalog_.Set(entry, target.id, Copy::kRepairing);
-  catalog_.Order(target.id, std::move(order),
-                 [this, node = target.id](Entry* repaired, wire::Verdict* verdict) {
-                   if (repaired == nullptr || repaired->phase != Entry::kLive)
-                     return;  // Its retirement drops the copy.
-                   // The copy may have been made. The node's next inventory will say, or else its absence.
-                   if (verdict == nullptr) return;
-                   Copy* copy = repaired->CopyOn(node);
-                   bool made = Confirms(verdict);
-                   if (made || (copy != nullptr && copy->state == Copy::kRepairing)) {
-                     catalog_.Set(*repaired, node, made ? Copy::kHeld : Copy::kGone);
-                   }
-                   repaired->holders_out_of_date |= made;  // The set may have changed since the order.
-                   services_.stats.repairs += made ? 1 : 0;
-                   Review(*repaired, services_.loop.Now() + (made ? 0s : kRetryRepairAfter));
-                 });
-  return now;
+  catalog_.Set(entry, target, Copy::kRepairing);
+  catalog_.Order(target, std::move(order), [this, target](Entry* repaired, wire::Verdict* verdict) {
+    services_.repairs.Wake();
+    if (repaired == nullptr || repaired->phase != Entry::kLive) return;  // Its retirement drops the copy.
+    // The copy may have been made. The node's next inventory will say, or else its absence.
+    if (verdict == nullptr) return;
+    Copy* copy = repaired->CopyOn(target);
+    bool made = Confirms(verdict);
+    if (made || (copy != nullptr && copy->state == Copy::kRepairing))
+      catalog_.Set(*repaired, target, made ? Copy::kHeld : Copy::kGone);
+    repaired->holders_out_of_date |= made;  // The set may have changed since the order.
+    services_.stats.repairs += made ? 1 : 0;
+    Review(*repaired, services_.loop.Now() + (made ? 0s : kRetryRepairAfter));
+  });
 }
 
 Time Upkeep::TidyAway(Entry& entry) {
@@ -233,10 +255,7 @@ bool Upkeep::UnderReplicated(const Entry& entry) const {
 bool Upkeep::Stranded(const Entry& entry) const {
   std::vector<NodeInfo*> counted = Counted(entry);
   if (entry.phase != Entry::kLive || CountDomains(counted) >= entry.wanted()) return false;
-  return std::ranges::none_of(services_.roster.nodes(), [&](const NodeInfo& node) {
-    auto beside = [&](const NodeInfo* other) { return other->pulse.domain() == node.pulse.domain(); };
-    return CanTake(node, entry.size) && std::ranges::none_of(counted, beside);
-  });
+  return !HasRoomFor(catalog_, entry.size, counted);
 }
 
 }  // namespace rangewell::meta

@@ -44,6 +44,9 @@ class Upkeep {
   Time SilenceCountsFrom() const;
   Time FailuresCertainAt(const Entry& entry) const;
   Time Repair(Entry& entry);
+  Time RepairDueAt(const Entry& entry) const;
+  RepairQueue::Outcome TryRepair(Entry& entry);
+  void OrderRepair(Entry& entry, NodeId target);
   Time NextRetry(Duration pause);
   Time TidyAway(Entry& entry);
   std::vector<NodeInfo*> Counted(const Entry& entry) const;

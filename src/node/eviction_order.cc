@@ -32,6 +32,7 @@ void EvictionOrder::Add(Entry& entry, const Version& version, size_t pages, Time
     oldest_read_before_ = std::exchange(oldest_read_, 0);
   }
   entry.version_ = version;
+  entry.pages_ = pages;
   entry.used_at_ = written_;
   entry.last_used_ = now;
   entry.among_all_ = all_.emplace(written_, &entry);
@@ -59,6 +60,7 @@ void EvictionOrder::Touch(Entry& entry, uint32_t followers, Time now) {
 
 void EvictionOrder::SetSpare(Entry& entry, bool spare) {
   if (spare == entry.spare()) return;
+  if (entry.used_at_ < counted_before_) counted_pages_ += spare ? entry.pages_ : -entry.pages_;
   if (spare) {
     entry.among_spares_ = spares_.emplace(entry.used_at_, &entry);
   } else {
@@ -73,6 +75,7 @@ void EvictionOrder::Requeue(Entry& entry) {
 }
 
 void EvictionOrder::RequeueSpare(Entry& entry) {
+  if (entry.spare() && entry.used_at_ < counted_before_) counted_pages_ -= entry.pages_;
   entry.used_at_ = written_;
   if (!entry.spare()) return;
   auto place = spares_.extract(*entry.among_spares_);
@@ -84,6 +87,22 @@ std::optional<Version> EvictionOrder::Choose(const IsPinned& pinned, bool spares
   Entry* victim = spares_first ? ChooseSpare(pinned, now) : nullptr;
   if (victim == nullptr) victim = ChooseLeastRecent(pinned, now);
   return victim != nullptr ? std::optional(victim->version_) : std::nullopt;
+}
+
+std::optional<Version> EvictionOrder::ChooseOnlySpare(const IsPinned& pinned, Time now) {
+  const Entry* spare = ChooseSpare(pinned, now);
+  return spare != nullptr ? std::optional(spare->version_) : std::nullopt;
+}
+
+// It looks only at the spares that have become old, or young again, since the last call.
+size_t EvictionOrder::PagesOfOldSpares() {
+  if (spares_.empty()) return 0;
+  const uint64_t old_before = written_ - std::min(written_, YouthOfSpares());
+  const auto end = spares_.lower_bound(std::max(old_before, counted_before_));
+  for (auto spare = spares_.lower_bound(std::min(old_before, counted_before_)); spare != end; ++spare)
+    counted_pages_ += spare->first < old_before ? spare->second->pages_ : -spare->second->pages_;
+  counted_before_ = old_before;
+  return counted_pages_;
 }
 
 // Shedding a spare makes room for an older object, and risks the reads of a younger one. If the oldest third

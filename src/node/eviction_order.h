@@ -29,6 +29,7 @@ class EvictionOrder {
     using Queue = std::multimap<uint64_t, Entry*>;
 
     Version version_;
+    size_t pages_ = 0;
     uint64_t used_at_ = 0;  // By `written_`.
     uint64_t lead_ = 0;     // How much longer it is kept for the sake of the objects that continue it.
     Time last_used_ = {};
@@ -53,6 +54,11 @@ class EvictionOrder {
   // The next to go, which the caller removes. Nothing if all are pinned.
   std::optional<Version> Choose(const IsPinned& pinned, bool spares_first, Time now);
 
+  // The same, but only ever a spare that is old enough. One that is chosen and stays must be passed over.
+  std::optional<Version> ChooseOnlySpare(const IsPinned& pinned, Time now);
+  void PassOverSpare(Entry& entry) { RequeueSpare(entry); }
+  size_t PagesOfOldSpares();
+
   size_t size() const { return all_.size(); }
   uint64_t written() const { return written_; }
 
@@ -69,6 +75,9 @@ class EvictionOrder {
   uint64_t written_ = 0;  // Pages, since the start.
   Queue all_;             // The next to go comes first, in both.
   Queue spares_;
+  // What the spares that were last used before a certain time come to.
+  uint64_t counted_before_ = 0;
+  size_t counted_pages_ = 0;
 
   // The greatest age at which a replica was read, in this period and in the one before.
   uint64_t oldest_read_ = 0;

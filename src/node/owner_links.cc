@@ -23,6 +23,11 @@ constexpr size_t kMaxIdleConnections = 16;
 constexpr Duration kFreshAttach = 5s;
 static_assert(kFreshAttach + kConfirmedFor < kLease);
 
+void SetRoom(wire::Room* message, const Room& room) {
+  message->set_free(room.free);
+  message->set_with_spares(room.with_spares);
+}
+
 }  // namespace
 
 OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& traffic)
@@ -121,6 +126,7 @@ void OwnerLinks::SendPulse(Link& link) {
   pulse.set_memory(config_.memory);
   pulse.set_largest_object(store_.capacity());
   pulse.set_used(stats.used);
+  SetRoom(pulse.mutable_room(), store_.room());
   pulse.set_object_bytes(stats.object_bytes);
   pulse.set_replicas(stats.replicas);
   pulse.set_incoming(stats.unpublished);
@@ -171,6 +177,7 @@ void OwnerLinks::HandleDrain(const wire::Drain& drain) {
   if (store_.draining() != drain.cancel()) return;
   spdlog::info(drain.cancel() ? "the drain is cancelled" : "draining: nothing new is taken until a restart");
   store_.SetDraining(!drain.cancel());
+  repairer_.Cancel([](const Repairer::Job&) { return true; });  // They were for a node that stays, or leaves.
   if (store_.draining()) {
     for (const auto& relay : store_.relays().List()) store_.relays().Lose(*relay);
   }
@@ -259,9 +266,9 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
       if (order.provisional()) provisional_[{order.key(), version}] = store_.Peek(version);
       return answer(true);
     case wire::Order::SPARE:
-      return answer(store_.SetSpare(version, true));
+      return answer(order.sources_size() == 1 && store_.MakeSpare(version, order.sources(0)));
     case wire::Order::KEEP:
-      return answer(store_.SetSpare(version, false));
+      return answer(store_.Keep(version));
     case wire::Order::RELAY:
       return answer(!store_.draining() && relay_puller_.Open(order));
     case wire::Order::REPAIR:
@@ -277,6 +284,15 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
                               traffic_.repairs += published ? 1 : 0;
                               answer(published);
                             }});
+    case wire::Order::VACATE:
+      if (!store_.draining()) return answer(false);
+      return repairer_.Add({.key = order.key(),
+                            .version = version,
+                            .digest = order.digest(),
+                            .replica_set = replica_set,
+                            .sources = {order.sources().begin(), order.sources().end()},
+                            .done = answer,
+                            .vacate = true});
     case wire::Order::SEND_MANIFEST:
       return Answer(link, id, AnswerGetManifest(store_, version));
     default:
@@ -290,6 +306,7 @@ void OwnerLinks::Answer(Link& link, uint64_t id, wire::Message verdict) {
   const StoreStats stats = store_.stats();
   verdict.mutable_verdict()->set_node_used(stats.used);
   verdict.mutable_verdict()->set_node_spare(stats.spare_bytes);
+  SetRoom(verdict.mutable_verdict()->mutable_node_room(), store_.room());
   if (link.channel) link.channel->Send(verdict);
 }
 

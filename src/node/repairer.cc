@@ -38,19 +38,52 @@ void Repairer::StartNext() {
   if (jobs_.empty()) return;
   const Job& job = jobs_.front();
   copy_ = std::make_unique<Copy>();
+  copy_->began = connections_.loop().Now();
+  if (job.vacate) return Vacate();
   copy_->search = std::make_unique<transfer::ManifestSearch>(
       connections_, job.version, job.digest, job.sources, kIdleLimit,
       [this](Manifest::Ptr manifest) { Allocate(std::move(manifest)); });
+}
+
+void Repairer::Vacate() {
+  const Job& job = jobs_.front();
+  copy_->roll_call.emplace(connections_, job.version, job.digest, job.sources,
+                           [this, &job](bool all_present) {
+                             if (!all_present) return GiveUpOnSources();
+                             store_.Drop(job.key, job.version);
+                             Finish(true);
+                           });
 }
 
 void Repairer::Allocate(Manifest::Ptr manifest) {
   const Job& job = jobs_.front();
   if (store_.Publish(job.key, job.version, job.digest, job.replica_set))
     return Finish(true);  // It was here all along.
-  if (manifest) copy_->object = store_.Begin(job.key, job.version, manifest->size(), Arrival::kRepair);
-  if (!copy_->object || !store_.Grow(job.version, *copy_->object, manifest->size(), Arrival::kRepair))
-    return Finish(false);
+  if (!manifest) return GiveUpOnSources();
   copy_->manifest = std::move(manifest);
+  MakeRoom();
+}
+
+void Repairer::MakeRoom() {
+  const uint64_t needed = std::max<uint64_t>(copy_->manifest->size(), 1);
+  const Room room = store_.room();
+  if (room.free >= needed) return Fill();
+  const std::optional<Spare> spare = room.with_spares >= needed ? store_.NextSpare() : std::nullopt;
+  if (!spare) return Finish(false);
+  copy_->roll_call.emplace(connections_, spare->version, spare->digest, std::vector{spare->keeper},
+                           [this, spare = *spare](bool kept) {
+                             if (!kept) return store_.PassOver(spare), Finish(false);
+                             store_.ShedForRepair(spare, jobs_.front().version);
+                             MakeRoom();
+                           });
+}
+
+void Repairer::Fill() {
+  const Job& job = jobs_.front();
+  const uint64_t size = copy_->manifest->size();
+  copy_->object = store_.Begin(job.key, job.version, size, Arrival::kRepair);
+  if (!copy_->object || !store_.Grow(job.version, *copy_->object, size, Arrival::kRepair))
+    return Finish(false);
   uint64_t offset = 0;
   copy_->object->ForEachBuffer(0, copy_->object->size(), [&](Buffer page) {
     copy_->pieces.push_back({offset, page.size(), page.data()});
@@ -87,13 +120,19 @@ void Repairer::OnVerified(uint64_t offset) {
   }
 }
 
-void Repairer::Finish(bool published) {
+// Otherwise each job that needs a silent node would wait for it in turn, and hold up those that do not.
+void Repairer::GiveUpOnSources() {
+  if (connections_.loop().Now() < copy_->began + kIdleLimit) return Finish(false);
+  Cancel([sources = jobs_.front().sources](const Job& job) { return job.sources == sources; });
+}
+
+void Repairer::Finish(bool succeeded) {
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
   if (copy_->object) store_.Withdraw(job.version, copy_->object);
   copy_.reset();
   next_timer_->Set(connections_.loop().Now(), [this] { StartNext(); });
-  job.done(published);
+  job.done(succeeded);
 }
 
 }  // namespace rangewell::node

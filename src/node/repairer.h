@@ -1,9 +1,11 @@
-// Copies replicas from other nodes, to make good those that were lost to a failure.
+// Copies replicas from other nodes, to make good those that were lost to a failure or are being drained.
+// On a draining node, it drops those that have been made good.
 #pragma once
 
 #include <deque>
 #include <functional>
 
+#include "node/roll_call.h"
 #include "node/store.h"
 #include "transfer/download.h"
 #include "transfer/manifest_search.h"
@@ -19,7 +21,8 @@ class Repairer final : transfer::Download::Observer {
     std::string digest;
     ReplicaSet replica_set;
     std::vector<std::string> sources;
-    std::function<void(bool published)> done;
+    std::function<void(bool succeeded)> done;
+    bool vacate = false;  // The replica here is to be dropped, if all the sources have theirs.
   };
 
   Repairer(transfer::ConnectionPool& connections, transfer::Dispatcher& dispatcher, Store& store);
@@ -31,7 +34,9 @@ class Repairer final : transfer::Download::Observer {
 
  private:
   struct Copy {
+    Time began;
     std::unique_ptr<transfer::ManifestSearch> search;
+    std::optional<RollCall> roll_call;
     Manifest::Ptr manifest;
     Pin object;
     std::vector<transfer::Piece> pieces;
@@ -40,8 +45,12 @@ class Repairer final : transfer::Download::Observer {
   };
 
   void StartNext();
+  void Vacate();
   void Allocate(Manifest::Ptr manifest);
-  void Finish(bool published);
+  void MakeRoom();
+  void Fill();
+  void GiveUpOnSources();
+  void Finish(bool succeeded);
 
   void OnFetched(const std::string&, const transfer::FetchResult&) override {}
   void OnOutOfSources() override { copy_->download->Stop(); }

@@ -34,6 +34,7 @@ Store::Store(std::shared_ptr<Arena> arena, Hooks hooks)
 bool Store::MakeRoom(const Arrival& arrival, size_t page_count, std::vector<PageNumber>& pages) {
   std::lock_guard making_room(room_mutex_);
   if (!CouldFit(page_count)) return false;
+  if (arrival.cause == Arrival::kRepair && room().free < page_count * arena_->page_size()) return false;
   while (!HasAllowance()) {
     if (!EvictOne(arrival)) return false;
   }
@@ -104,6 +105,7 @@ bool Store::CouldFit(size_t page_count) const {
 // Sealed replicas give their memory up at once. The rest do when their connections have been closed, which is
 // in time for the writer's next attempt.
 void Store::Preempt(const Arrival& arrival, size_t page_count) {
+  if (arrival.cause == Arrival::kRepair) return;
   std::vector<Pin> objects;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   const auto own = unpublished_.find(MarkOf(arrival.version));
@@ -160,6 +162,7 @@ void Store::EndUnpublished(const Replica& replica) {
 }
 
 bool Store::EvictOne(const Arrival& arrival) {
+  if (arrival.cause == Arrival::kRepair) return false;
   Pin victim;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   // Evicting what is being sent would free nothing.
@@ -250,17 +253,25 @@ void Store::NoteUseElsewhere(const Version& version, uint32_t reads, std::option
   if (followers) order_.Touch(replica->place, *followers, hooks_.now());
 }
 
-bool Store::SetSpare(const Version& version, bool spare) {
+bool Store::MakeSpare(const Version& version, const std::string& keeper) {
   std::lock_guard lock(mutex_);
   Replica* replica = FindPublished(version);
-  if (replica != nullptr) SetSpare(*replica, spare);
+  if (replica != nullptr) SetKeeper(*replica, &*keepers_.insert(keeper).first);
   return replica != nullptr;
 }
 
-void Store::SetSpare(Replica& replica, bool spare) {
+bool Store::Keep(const Version& version) {
+  std::lock_guard lock(mutex_);
+  Replica* replica = FindPublished(version);
+  if (replica != nullptr) SetKeeper(*replica, nullptr);
+  return replica != nullptr;
+}
+
+void Store::SetKeeper(Replica& replica, const std::string* keeper) {
   if (replica.place.spare()) stats_.spare_bytes -= replica.object->size();
-  order_.SetSpare(replica.place, spare);
-  if (spare) stats_.spare_bytes += replica.object->size();
+  replica.keeper = keeper;
+  order_.SetSpare(replica.place, keeper != nullptr);
+  if (replica.place.spare()) stats_.spare_bytes += replica.object->size();
 }
 
 void Store::AllowSheddingUntil(Time until) {
@@ -279,7 +290,8 @@ void Store::KeepSpares(const std::function<bool(uint64_t)>& chosen) {
     std::lock_guard lock(mutex_);
     auto next = replicas_.lower_bound(from);
     for (size_t left = kReplicasPerLock; left > 0 && next != replicas_.end(); --left, ++next) {
-      if (next->second.place.spare() && chosen(next->second.holding.key_hash)) SetSpare(next->second, false);
+      if (next->second.place.spare() && chosen(next->second.holding.key_hash))
+        SetKeeper(next->second, nullptr);
     }
     if (next == replicas_.end()) return;
     from = next->first;
@@ -305,7 +317,7 @@ Pin Store::Unlist(Replicas::iterator found, ReplicaEvent::Kind why, const Arriva
   }
   if (replica.holding.stage == Stage::kPublished) {
     Observe(why, replica, room_for);
-    SetSpare(replica, false);
+    SetKeeper(replica, nullptr);
     order_.Remove(replica.place);
     published_pages_ -= replica.object->page_count();
     stats_.object_bytes -= replica.object->size();

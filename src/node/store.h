@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -50,6 +51,19 @@ struct Holding {
   ReplicaSet replica_set = {};  // Once published. The node only keeps it, for the next owner.
 };
 
+// The bytes that a repair could have. It takes nothing that would make a put evict sooner for the relays'
+// sake.
+struct Room {
+  uint64_t free = 0;
+  uint64_t with_spares = 0;
+};
+
+struct Spare {
+  Version version;
+  std::string digest;
+  std::string keeper;  // The address of the node that it relies on.
+};
+
 struct StoreStats {
   uint64_t used = 0;  // Whether or not it is still listed: a pin keeps memory in use.
   uint64_t object_bytes = 0;
@@ -89,6 +103,7 @@ class Store {
             Arrival::Cause cause = Arrival::kPut);
 
   // Makes room for the first `bytes` of a filling object, and gives it the pages. False if there is no room.
+  // For a repair it gives up no replica: see NextSpare.
   bool Grow(const Version& version, StoredObject& object, uint64_t bytes,
             Arrival::Cause cause = Arrival::kPut);
   // How much a write may take before it has sent anything like it. All such advances together stay small.
@@ -111,11 +126,18 @@ class Store {
 
   // A spare is a replica that may be shed before all others, because another node keeps its own. False if the
   // version is not published here.
-  bool SetSpare(const Version& version, bool spare);
+  bool MakeSpare(const Version& version, const std::string& keeper);
+  bool Keep(const Version& version);
   // After this time no replica counts as a spare, until a later time is given.
   void AllowSheddingUntil(Time until);
   bool IsSpare(const Version& version) const;
   void KeepSpares(const std::function<bool(uint64_t key_hash)>& chosen);
+
+  // A repair may not cost an object its last copy, so it sheds a spare only once the keeper has answered.
+  Room room();
+  std::optional<Spare> NextSpare();
+  void ShedForRepair(const Spare& spare, const Version& repaired);
+  void PassOver(const Spare& spare);
 
   // These take a version off the list. Its memory is free once the last Pin has gone.
   void Drop(const std::string& key, const Version& version);
@@ -149,8 +171,9 @@ class Store {
     Pin object;
     Arrival::Cause cause = Arrival::kPut;
     size_t overhead = 0;
-    size_t pages = 0;                 // Those that it has so far.
-    EvictionOrder::Entry place = {};  // If published.
+    size_t pages = 0;                     // Those that it has so far.
+    EvictionOrder::Entry place = {};      // If published.
+    const std::string* keeper = nullptr;  // If it is a spare.
     uint32_t unreported_reads = 0;
   };
   using Replicas = std::map<Version, Replica>;
@@ -188,7 +211,7 @@ class Store {
   Pin Unlist(Replicas::iterator found, ReplicaEvent::Kind why = ReplicaEvent::kDropped,
              const Arrival& room_for = {});
   Pin Lose(Replicas::iterator replica, ReplicaEvent::Kind why, const Arrival& room_for = {});
-  void SetSpare(Replica& replica, bool spare);
+  void SetKeeper(Replica& replica, const std::string* keeper);
   Replica* FindPublished(const Version& version);
 
   const std::shared_ptr<Arena> arena_;
@@ -212,6 +235,7 @@ class Store {
   size_t sweep_lingering_at_ = 0;
   std::vector<Loss> losses_;
   std::deque<Holding> failures_;
+  std::set<std::string> keepers_;  // Every address that a spare has named.
   Time may_shed_until_ = kLongAgo;
   StoreStats stats_;
   std::atomic<bool> draining_ = false;  // Changed under `mutex_`.

@@ -48,7 +48,7 @@ constexpr FieldLimit kDrain[] = {Address(Drain::kNodeFieldNumber)};
 constexpr FieldLimit kHot[] = {Key(NodePulse::Hot::kKeyFieldNumber),
                                Nested(NodePulse::Hot::kVersionFieldNumber)};
 constexpr FieldLimit kNodePulse[] = {Address(NodePulse::kAddressFieldNumber),
-                                     Text(NodePulse::kDomainFieldNumber),
+                                     Text(NodePulse::kDomainFieldNumber), Nested(NodePulse::kRoomFieldNumber),
                                      Address(NodePulse::kDialedFieldNumber),
                                      Repeated(kMaxItemsPerReport, Nested(NodePulse::kHotFieldNumber, kHot))};
 constexpr FieldLimit kItem[] = {
@@ -64,6 +64,7 @@ constexpr FieldLimit kLosses[] = {Repeated(kMaxItemsPerReport, Nested(Losses::kL
 constexpr FieldLimit kUse[] = {Key(Uses::Use::kKeyFieldNumber), Nested(Uses::Use::kVersionFieldNumber)};
 constexpr FieldLimit kUses[] = {Repeated(kMaxItemsPerReport, Nested(Uses::kUsesFieldNumber, kUse))};
 constexpr FieldLimit kVerdict[] = {Text(Verdict::kReasonFieldNumber), Nested(Verdict::kVersionFieldNumber),
+                                   Nested(Verdict::kNodeRoomFieldNumber),
                                    Repeated(kMaxReplicas, Address(Verdict::kNodesFieldNumber)),
                                    ManifestBytes(Verdict::kManifestFieldNumber)};
 constexpr FieldLimit kSync[] = {Bytes(Sync::kShardsFieldNumber, size_t{2} * kMaxShards),

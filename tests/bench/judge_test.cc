@@ -67,9 +67,9 @@ class JudgeTest : public testing::Test {
   void Meta(double t, Action action, uint32_t meta) {
     record_.workload.faults.push_back({.t = t, .action = action, .target = {Role::kMeta, meta}});
   }
-  // The node evicts something else to make room for a repair of version 1.
+  // The node sheds something else to make room for a repair of version 1.
   void MakeRoom(double t, uint32_t node) {
-    Log(t, ReplicaEvent::kEvicted, node, 99);
+    Log(t, ReplicaEvent::kShed, node, 99);
     record_.replica_events->back().repair = true;
     record_.replica_events->back().room_for = {.low = 1};
   }
@@ -350,7 +350,14 @@ TEST_F(JudgeTest, AShedIsNotJudgedIfAnotherLogMayHaveEndedBeforeIt) {
   EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
 }
 
-TEST_F(JudgeTest, NeitherAShedNorAFaultOfTheMetaServersLetsARepairEvict) {
+TEST_F(JudgeTest, NoLossLetsARepairEvict) {
+  LoggedPut(0), Node(1, Action::kKill, 1), MakeRoom(8, 2);
+  EXPECT_THAT(Broken(), IsEmpty());
+  record_.replica_events->back().kind = ReplicaEvent::kEvicted;
+  EXPECT_THAT(Broken(), ElementsAre(Promise::kRepairsNeeded));
+}
+
+TEST_F(JudgeTest, NeitherAShedNorAFaultOfTheMetaServersLetsARepairShed) {
   LoggedPut(0), Log(1, ReplicaEvent::kShed, 1), Repair(15, 2);
   for (const uint32_t meta : {0, 1}) Meta(10, Action::kRestart, meta);
   EXPECT_THAT(Broken(), IsEmpty());  // It found free memory.

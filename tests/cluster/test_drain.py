@@ -8,7 +8,7 @@ import pytest
 import rangewell
 from cluster.secured import make_token
 from cluster.workload import assert_readable, fill, holders, reading, writing
-from local_pool import PATIENCE, LocalPool, eventually
+from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually
 
 
 def drain(cluster: LocalPool, node: str, *flags: str):
@@ -131,3 +131,28 @@ def test_a_rolling_restart_of_every_process_loses_no_object_and_fails_no_call(st
             cluster.restart(name)
             cluster.await_page(name, "/health" if name.startswith("etcd") else "/readyz")
     assert_readable(cluster, objects | written)
+
+
+@pytest.mark.parametrize("shedding", ["on", "off"])
+def test_a_rolling_restart_of_a_full_pool_needs_room_and_then_loses_nothing(start_pool, shedding):
+    cluster = start_pool(memory="8MiB", shedding=shedding)
+    written = {f"k{i}": bytes([i]) * (256 << 10) for i in range(150)}
+    with cluster.connect() as pool:
+        for key, data in written.items():
+            eventually(lambda key=key, data=data: pool.put(key, data) or True, despite=TRANSIENT)
+
+        infos = eventually(lambda: pool.stat_many(list(written)), despite=TRANSIENT)
+    objects = {key: written[key] for key, info in zip(written, infos, strict=True) if info}
+    assert len(objects) < len(written)
+    result = drain(cluster, "node:0")
+    assert result.returncode == 3 and b"is full" in result.stderr
+    nodes = cluster.names("node")
+    cluster.add_node("node:3", memory=16 << 20)
+    cluster.await_ready()
+    for name in nodes:
+        result = drain(cluster, name)
+        assert result.returncode == 0, result.stderr
+        cluster.terminate(name)
+        cluster.restart(name)
+        cluster.await_page(name, "/readyz")
+    assert_readable(cluster, objects)

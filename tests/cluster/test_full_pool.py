@@ -47,6 +47,7 @@ def test_when_a_node_dies_with_every_meta_server_only_its_replicas_are_made_agai
         holder = cluster.name_at(pool.stat("exact", timeout=PATIENCE).holders[0])
     cluster.kill(holder, *cluster.names("meta"))
     cluster.restart(*cluster.names("meta"))
+    cluster.add_node(f"node:{NODES}")  # A repair evicts nothing, so it needs room.
 
     def made_good() -> bool:
         with cluster.connect() as pool:

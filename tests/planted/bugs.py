@@ -14,7 +14,10 @@ DOUBLE_SHED = Bug(
     "a double shed: the keeper is made a spare too",
     "src/meta/spares.cc",
     "copy.role = Copy::kSpare;",
-    "copy.role = Copy::kSpare; catalog_.Order(keeper.node, wire::Order::SPARE, entry, {});",
+    """copy.role = Copy::kSpare;
+    wire::Order twice = Catalog::OrderFor(wire::Order::SPARE, entry);
+    twice.add_sources(services_.roster[copy.node].address());
+    catalog_.Order(keeper.node, twice, {});""",
 )
 LOST_OBJECT = Bug(
     "a lost object: once a spare is shed, the owner has the last copy dropped",
@@ -309,8 +312,8 @@ BUGS = [
     Bug(
         "a missing repair: a new owner rebuilds nothing that was lost before it took over",
         "src/meta/upkeep.cc",
-        "if (order.sources().empty()) return kNever;",
-        "if (order.sources().empty() || entry.unknown_holders) return kNever;",
+        "return holders.empty() || !holders.front()->up() ? kNever",
+        "return holders.empty() || !holders.front()->up() || entry.unknown_holders ? kNever",
     ),
     Bug(
         "a missing repair: a node that has restarted is taken to have evicted its replicas",

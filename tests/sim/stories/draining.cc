@@ -54,6 +54,7 @@ TEST_P(Story, ADrainMovesAReplicaThatOutlivedAllThatWereMadeInItsPlace) {
   }
   ASSERT_EQ(Holders("k").size(), 1u);
   Heal();
+  sim->AddNode();
   sim->RunFor(3s);
   sim->Drain(1, away, 30s, [](const Status&) {});
   Until([&] { return !away.Holds(Latest("k").version); });
@@ -69,6 +70,23 @@ TEST_P(Story, ADrainDoesNotCountOnAHolderThatHasJustLostPower) {
   sim->Drain(1, drained, 30s, [](const Status&) {});
   Until([&] { return !drained.Holds(Latest("k").version); });
   EXPECT_EQ(Holders("k").size(), 2);
+}
+
+// The order to drop is on its way when the node that took the copy dies.
+TEST_P(Story, ADrainDoesNotDropWhatHasBecomeTheLastReplica) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Program& drained = *Holders("k")[0];
+  sim->Drain(1, drained, 30s, [](const Status&) {});
+  Until([&] { return Holders("k").size() == 2; });
+  if (GetParam() % 2 == 0) sim->Pause(drained);
+  Slow(Owner("k").id(), drained.id(), 200ms);
+  sim->RunFor(100ms);
+  sim->Kill(*Holders("k")[Holders("k")[0] == &drained ? 1 : 0]);
+  sim->RunFor(1s);
+  sim->Resume(drained);
+  sim->RunFor(1s);
+  EXPECT_CODE(Read("k"), kOk);
 }
 
 }  // namespace rangewell::sim

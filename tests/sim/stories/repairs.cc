@@ -1,4 +1,4 @@
-// Which missing replicas are made again. On a full pool each repair evicts something, so there must be one
+// Which missing replicas are made again. A repair takes memory and spares, so there must be one
 // for every replica that was lost to a failure, and no other.
 #include "stories/story.h"
 
@@ -138,6 +138,7 @@ TEST_P(Story, ANodeThatDiesWithEveryMetaServerIsMadeGoodAndNoMore) {
   }
   sim->Kill(victim);
   if (GetParam() % 2 == 0) sim->Start(victim);
+  if (GetParam() % 2 != 0) sim->AddNode();
   KillAndStartAllMetas(*sim);
   sim->RunFor(25s);
   EXPECT_EQ(Holders(std::to_string(kObjects - 1)).size(), 2);

@@ -1,0 +1,62 @@
+#include "meta/repair_targets.h"
+
+#include "meta/placement.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr int kMaxRepairsPerNode = 64;
+
+// What a copy would cost a node, from the least to the most.
+enum class Fit {
+  kAmple,  // A tenth of its memory stays free.
+  kTight,  // Puts will soon have to make room there.
+  kSheds,
+  kNone,
+};
+
+// `promised` bytes are on their way already.
+Fit FitOn(const NodeInfo& node, uint64_t size, uint64_t promised) {
+  const uint64_t needed = std::max<uint64_t>(size, 1) + promised;
+  const wire::Room& room = node.pulse.room();
+  if (needed + node.pulse.memory() / 10 <= room.free()) return Fit::kAmple;
+  if (needed <= room.free()) return Fit::kTight;
+  return needed <= room.with_spares() ? Fit::kSheds : Fit::kNone;
+}
+
+bool Suits(const Catalog& catalog, const NodeInfo& node, uint64_t size,
+           const std::vector<NodeInfo*>& beside) {
+  const auto same_domain = [&](const NodeInfo* other) {
+    return other->pulse.domain() == node.pulse.domain();
+  };
+  return FitOn(node, size, 0) != Fit::kNone && CanTake(node, size) && catalog.attached(node.id) &&
+         std::ranges::none_of(beside, same_domain);
+}
+
+}  // namespace
+
+bool HasRoomFor(const Catalog& catalog, uint64_t size, const std::vector<NodeInfo*>& beside) {
+  return std::ranges::any_of(catalog.services().roster.nodes(),
+                             [&](const NodeInfo& node) { return Suits(catalog, node, size, beside); });
+}
+
+// A long queue is no reason to take a worse fit. It may be the sources that are slow, and the other nodes
+// would fill up while an empty one waited.
+NodeInfo* ChooseRepairTarget(const Catalog& catalog, uint64_t size, const std::vector<NodeInfo*>& beside) {
+  Services& services = catalog.services();
+  Fit best = Fit::kNone;
+  for (const NodeInfo& node : services.roster.nodes()) {
+    if (Suits(catalog, node, size, beside)) best = std::min(best, FitOn(node, size, node.repair_bytes));
+    if (best == Fit::kAmple) break;
+  }
+  if (best == Fit::kNone) return nullptr;
+  const auto allowed = [&](const NodeInfo& node) {
+    return FitOn(node, size, node.repair_bytes) == best && catalog.attached(node.id) &&
+           node.repairs < kMaxRepairsPerNode;
+  };
+  const auto chosen = ChooseNodes(services.loop, services.roster, services.membership.map().members_size(),
+                                  {.size = size, .count = 1, .beside = beside, .allowed = allowed});
+  return chosen.empty() ? nullptr : chosen.front();
+}
+
+}  // namespace rangewell::meta

@@ -1,0 +1,14 @@
+// Chooses the node for a repair's or a drain's copy, which never evicts anything.
+#pragma once
+
+#include "meta/catalog.h"
+
+namespace rangewell::meta {
+
+// Whether some node, in another failure domain than those `beside`, has room for a copy.
+bool HasRoomFor(const Catalog& catalog, uint64_t size, const std::vector<NodeInfo*>& beside);
+
+// Null if there is no room, or if the nodes that suit best have enough to do for now.
+NodeInfo* ChooseRepairTarget(const Catalog& catalog, uint64_t size, const std::vector<NodeInfo*>& beside);
+
+}  // namespace rangewell::meta

@@ -1,0 +1,131 @@
+// A repair, or the copy that a drain makes, takes free memory or spares. Without either, it waits.
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+constexpr int kPerNode = 20;
+constexpr uint64_t kSmallNode = kPerNode * 200 * 1024;
+
+void Fill(Simulation& sim, int objects) {
+  for (int i = 0; i < objects; ++i) sim.Await(sim.Put(0, std::to_string(i), 200'000, 30s));
+  sim.RunFor(2s);
+}
+
+std::set<std::string> KeysHeld(Simulation& sim, const std::function<bool(Program*)>& where) {
+  std::set<std::string> keys;
+  for (const Tenure* tenure : sim.truth().Current()) {
+    if (std::ranges::any_of(sim.truth().HoldersOf(*tenure), where)) keys.insert(tenure->key);
+  }
+  return keys;
+}
+
+std::set<std::string> KeysHeld(Simulation& sim) {
+  return KeysHeld(sim, [](Program*) { return true; });
+}
+
+uint64_t UnderReplicated(Simulation& sim) {
+  uint64_t objects = 0;
+  for (Program& meta : sim.metas()) objects += meta.meta->Describe().under_replicated();
+  return objects;
+}
+
+Status Drain(Simulation& sim, Program& node) {
+  auto ended = std::make_shared<std::optional<Status>>();
+  sim.Drain(1, node, 30s, [ended](const Status& status) { *ended = status; });
+  EXPECT_TRUE(sim.RunUntil([&] { return ended->has_value(); }));
+  return ended->value_or(Status());
+}
+
+}  // namespace
+
+TEST_P(Story, RepairsInAFullPoolWaitForRoom) {
+  Begin({.shedding = GetParam() % 2 == 0, .node_memory = kSmallNode});
+  Fill(*sim, 6 * kPerNode);
+  sim->Kill(*Holders(std::to_string(6 * kPerNode - 1))[0]);
+  const std::set<std::string> survivors = KeysHeld(*sim);
+  sim->RunFor(20s);
+  EXPECT_EQ(KeysHeld(*sim), survivors);
+  EXPECT_TRUE(sim->shape().shedding || UnderReplicated(*sim) > 0);
+  sim->AddNode();
+  sim->RunFor(5s);
+  EXPECT_EQ(UnderReplicated(*sim), 0);
+  EXPECT_EQ(KeysHeld(*sim), survivors);
+}
+
+TEST_P(Story, ARepairThatWaitsIsMadeWhenRemovesLeaveRoom) {
+  Begin({.shedding = false, .node_memory = kSmallNode});
+  Fill(*sim, 3 * kPerNode);
+  Put("k");
+  sim->Kill(*Holders("k")[0]);
+  sim->RunFor(20s);
+  ASSERT_EQ(Holders("k").size(), 1);
+  for (int i = 0; i < 3 * kPerNode; ++i) Remove(std::to_string(i));
+  sim->RunFor(2s);
+  EXPECT_EQ(Holders("k").size(), 2);
+}
+
+TEST_P(Story, ARepairShedsOldSpares) {
+  Begin({.node_memory = kSmallNode});
+  Put("k", /*replicas=*/2);
+  Fill(*sim, 5 * kPerNode / 2);
+  sim->Kill(*Holders("k")[0]);
+  const std::set<std::string> survivors = KeysHeld(*sim);
+  const uint64_t sheds = sim->truth().sheds();
+  sim->RunFor(12s);
+  EXPECT_GT(sim->truth().sheds(), sheds);
+  EXPECT_EQ(KeysHeld(*sim), survivors);
+}
+
+// The owner, and so the spares' nodes, take it for healthy for another 2 or 3 s.
+TEST_P(Story, ADrainShedsNoSpareOfANodeThatHasJustLostPower) {
+  Begin({.node_memory = kSmallNode});
+  Fill(*sim, 5 * kPerNode / 2);
+  sim->Kill(sim->nodes()[0], /*lose_power=*/true);
+  const std::set<std::string> survivors = KeysHeld(*sim);
+  sim->Drain(1, sim->nodes()[1], 10s, [](const Status&) {});
+  sim->RunFor(12s);
+  EXPECT_EQ(KeysHeld(*sim), survivors);
+}
+
+TEST_P(Story, ADrainWithNoRoomSaysSoAndLosesNothing) {
+  Begin({.shedding = GetParam() % 2 == 0, .node_memory = kSmallNode});
+  Fill(*sim, 6 * kPerNode);
+  const std::set<std::string> before = KeysHeld(*sim);
+  const Status refused = Drain(*sim, sim->nodes()[0]);
+  EXPECT_EQ(refused.code(), Code::kUnavailable);
+  EXPECT_NE(refused.message().find("is full"), std::string::npos) << refused.ToString();
+  EXPECT_EQ(KeysHeld(*sim), before);
+  sim->AddNode(kSmallNode);
+  sim->AwaitServing();
+  EXPECT_TRUE(Drain(*sim, sim->nodes()[0]).ok());
+  EXPECT_EQ(KeysHeld(*sim), before);
+}
+
+TEST_P(Story, ADrainMovesTheMostRecentlyUsedFirst) {
+  Begin({.nodes = 1, .metas = 1, .replicas = 1, .node_memory = kSmallNode});
+  Fill(*sim, kPerNode - 2);
+  Program& small = sim->AddNode(kSmallNode / 4);
+  sim->AwaitServing();
+  const std::set<std::string> used = {"2", "5", "7", "11"};
+  for (const std::string& key : used) EXPECT_CODE(Read(key), kOk);
+  EXPECT_FALSE(Drain(*sim, sim->nodes()[0]).ok());
+  EXPECT_EQ(KeysHeld(*sim, [&](Program* node) { return node == &small; }), used);
+}
+
+TEST_P(Story, RepairsWaitForAnEmptyNodeThoughTheirSourceIsSlow) {
+  Begin({.metas = 1, .shedding = false, .node_memory = kSmallNode});
+  Fill(*sim, 2 * kPerNode * 8 / 10);
+  sim->Kill(sim->nodes()[0]);
+  Program& empty = sim->AddNode(2 * kSmallNode);
+  std::map<int, uint64_t> most;
+  for (int i = 1; i < 4; ++i) {
+    Slow(sim->nodes()[i].id(), empty.id(), 100ms);
+    most[i] = std::max(sim->nodes()[i].node->stats().used, kSmallNode * 9 / 10);
+  }
+  sim->RunFor(25s);
+  EXPECT_EQ(UnderReplicated(*sim), 0);
+  for (int i = 1; i < 4; ++i) EXPECT_LE(sim->nodes()[i].node->stats().used, most[i]);
+}
+
+}  // namespace rangewell::sim
