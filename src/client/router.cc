@@ -64,7 +64,7 @@ void Router::WatchOwner(const std::shared_ptr<Commit>& commit) {
   auto answered = [this, weak = std::weak_ptr(commit)](wire::Message* answer) {
     const auto commit = weak.lock();
     if (!commit || !commit->done) return;
-    if (answer != nullptr && answer->has_map() && !answer->unconfirmed()) {
+    if (answer != nullptr && answer->map().pool_id() == map_.pool_id() && !answer->unconfirmed()) {
       Adopt(std::move(*answer->mutable_map()));
       if (RouteFor(commit->key).owner == &commit->server) return WatchOwner(commit);
     }
@@ -186,11 +186,45 @@ void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void
     bool answered = answer != nullptr && answer->has_map();
     // Even if this fetch failed, since the server that had the newer map may be gone.
     newer_map_exists_ = false;
-    bool doubtful =
-        answered && answer->unconfirmed() && !routes_.empty() && answer->map().pool_id() != map_.pool_id();
-    if (answered && !doubtful) Adopt(std::move(*answer->mutable_map()));
-    done(answered);
+    if (!answered) return done(false);
+    if (routes_.empty() || answer->map().pool_id() == map_.pool_id()) {
+      Adopt(std::move(*answer->mutable_map()));
+    } else if (!answer->unconfirmed()) {
+      return ChangePool(std::move(*answer->mutable_map()), [done] { done(true); });
+    }
+    done(true);
   });
+}
+
+// The other pool may have replaced this one, or be that of one server with a wrong ledger, which would call
+// every object a miss. A pool that has been replaced has no confirmed server.
+void Router::ChangePool(wire::PoolMap other, io::Callback done) {
+  if (!map_.settled() || map_.members().empty()) {
+    Adopt(std::move(other));
+    return done();
+  }
+  if (!other.settled()) return done();
+  waiting_for_change_.push_back(std::move(done));
+  if (waiting_for_change_.size() > 1) return;
+  struct Inquiry {
+    wire::PoolMap other;
+    uint64_t own;
+    int unanswered;
+  };
+  auto inquiry = std::make_shared<Inquiry>(Inquiry{std::move(other), map_.pool_id(), map_.members_size()});
+  for (const wire::Member& member : map_.members()) {
+    wire::Message call;
+    call.mutable_get_map();
+    CallerFor(member.address()).Call(call, kCallTimeout, [this, inquiry](wire::Message* answer) {
+      if (inquiry->unanswered == 0) return;
+      const bool lives =
+          answer != nullptr && !answer->unconfirmed() && answer->map().pool_id() == inquiry->own;
+      inquiry->unanswered = lives ? 0 : inquiry->unanswered - 1;
+      if (inquiry->unanswered > 0) return;
+      Adopt(std::move(lives ? *answer->mutable_map() : inquiry->other));
+      for (const io::Callback& waiting : std::exchange(waiting_for_change_, {})) waiting();
+    });
+  }
 }
 
 void Router::Adopt(wire::PoolMap map) {

@@ -53,6 +53,7 @@ class Router {
   void WatchOwner(const std::shared_ptr<Commit>& commit);
   std::vector<std::string> KnownServers() const;
   void FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done);
+  void ChangePool(wire::PoolMap other, io::Callback done);
   bool MayFetchMap();
   void Adopt(wire::PoolMap map);
 
@@ -67,6 +68,7 @@ class Router {
   size_t next_server_ = 0;
   int unanswered_by_all_ = 0;
   std::vector<io::Callback> waiting_for_all_;
+  std::vector<io::Callback> waiting_for_change_;
 };
 
 }  // namespace rangewell::client

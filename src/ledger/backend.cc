@@ -24,6 +24,7 @@ class LoopLedger final : public Ledger {
   }
 
   Space space() const override { return backend_->space(); }
+  std::vector<std::string> addresses() const override { return backend_->addresses(); }
 
  private:
   // The timeouts of the unfinished calls. Whoever erases an entry runs that call's `done`.

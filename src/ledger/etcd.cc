@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "ledger/etcd_space.h"
+#include "ledger/etcd_vetting.h"
 #include "ledger/worker.h"
 
 namespace rangewell::ledger {
@@ -31,7 +32,10 @@ class Etcd final : public Backend {
   Etcd(const std::vector<etcd::Address>& members, Duration compaction_period)
       : urgent_(members, kLongestUrgentWait),
         bulk_(members, kLongestBulkWait),
-        space_(bulk_.worker.context(), bulk_.cluster, members, compaction_period) {}
+        space_(bulk_.worker.context(), bulk_.cluster, members, compaction_period),
+        vetting_(bulk_.worker.context(), members) {
+    for (const etcd::Address& member : members) addresses_.push_back(member.host + ":" + member.port);
+  }
   ~Etcd() override { bulk_.worker.Stop(); }
 
   void Apply(Transaction transaction, Deadline deadline, std::function<void(Commit)> done) override {
@@ -50,6 +54,7 @@ class Etcd final : public Backend {
   }
 
   Space space() const override { return space_.space(); }
+  std::vector<std::string> addresses() const override { return addresses_; }
 
  private:
   struct Lane {
@@ -72,6 +77,8 @@ class Etcd final : public Backend {
   Lane urgent_;
   Lane bulk_;
   etcd::SpaceKeeper space_;
+  etcd::Vetting vetting_;
+  std::vector<std::string> addresses_;
 };
 
 }  // namespace
@@ -85,6 +92,7 @@ Result<std::unique_ptr<Backend>> OpenEtcd(const EtcdOptions& options) {
                     "'" + member + "' is not an etcd member; write HOST:PORT, without http://");
     }
     address->credentials = options.credentials;
+    if (options.members.size() > 1) address->standing = std::make_shared<etcd::Standing>();
     members.push_back(*address);
   }
   if (members.empty()) return Status(Code::kInvalid, "an etcd ledger needs at least one HOST:PORT");

@@ -23,6 +23,7 @@ constexpr Duration kProbeTimeout = 1s;
 // transactions in flight, so losing a race is not enough.
 constexpr Duration kGrace = 100ms;
 constexpr Duration kRetryPause = 25ms;
+constexpr Duration kAwaitVettingFor = 2ms;
 
 // The words of etcd's --max-request-bytes, of its --max-txn-ops, and of gRPC's own limit.
 bool SaysTooLarge(const std::string& error) {
@@ -45,6 +46,7 @@ Cluster::Cluster(asio::io_context& context, const std::vector<Address>& addresse
 }
 
 asio::awaitable<std::optional<Reply>> Cluster::Call(Request request, Deadline deadline) {
+  while (!current_->member.vetted() && Clock::now() < deadline) co_await Sleep(kAwaitVettingFor);
   const auto under_way = std::make_shared<bool>();
   asio::co_spawn(context_, ProbeWhileSlow(under_way), asio::detached);
   while (Clock::now() < deadline) {

@@ -58,12 +58,13 @@ Request TransactionRequest(const Transaction& transaction) {
   return {"/v3/kv/txn", json{{"compare", std::move(compare)}, {"success", std::move(success)}}.dump()};
 }
 
-Request ScanRequest(const Scan& scan) {
+Request ScanRequest(const Scan& scan, uint64_t revision) {
   const std::string& begin = std::max(scan.begin, kLowestKey);
   // etcd gives an empty or zero `range_end` other meanings.
   if (scan.end <= begin) return ProbeRequest();
-  const json range = {{"key", Encode(begin)}, {"range_end", Encode(scan.end)}, {"limit", scan.limit}};
-  return {"/v3/kv/range", range.dump(), true};
+  json range = {{"key", Encode(begin)}, {"range_end", Encode(scan.end)}, {"limit", scan.limit}};
+  if (revision != 0) range["revision"] = std::to_string(revision);
+  return {"/v3/kv/range", range.dump(), true, revision != 0};
 }
 
 Request CompactionRequest(const std::string& revision) {
@@ -71,6 +72,8 @@ Request CompactionRequest(const std::string& revision) {
 }
 
 Request StatusRequest() { return {"/v3/maintenance/status", "{}"}; }
+
+Request MemberListRequest() { return {"/v3/cluster/member/list", "{}"}; }
 
 Request DefragmentRequest() { return {"/v3/maintenance/defragment", "{}"}; }
 
@@ -88,9 +91,12 @@ std::optional<Reply> ParseReply(std::string_view body) {
     const json answer = json::parse(body);
     const json& header = answer.at("header");
     // Fields that are false or empty are left out.
-    Reply reply{.term = Number(header.at("raft_term")),
+    Reply reply{.cluster = Number(header.at("cluster_id")),
+                .term = Number(header.at("raft_term")),
                 .succeeded = answer.value("succeeded", false),
-                .page = {.more = answer.value("more", false), .revision = Number(header.at("revision"))}};
+                .page = {.more = answer.value("more", false)},
+                .members = answer.value("members", json::array()).size()};
+    if (reply.members == 0) reply.page.revision = Number(header.at("revision"));
     reply.bytes_in_use = Number(answer.value("dbSizeInUse", json("0")));
     reply.file_bytes = Number(answer.value("dbSize", json("0")));
     for (const std::string& error : answer.value("errors", std::vector<std::string>())) {

@@ -15,6 +15,7 @@ namespace http = boost::beast::http;
 using asio::ip::tcp;
 using Response = http::response<http::string_body>;
 
+constexpr char kNotBelieved[] = "it is not known to agree with most of the members";
 constexpr size_t kMaxIdleConnections = 16;
 constexpr size_t kMaxReplyBytes = 256 << 20;
 // A connection's first call takes up to three round trips. If it were closed at the deadline, then a member
@@ -42,6 +43,8 @@ asio::awaitable<Response> Ask(Stream& stream, const http::request<http::string_b
 }  // namespace
 
 asio::awaitable<Exchange> Member::Call(const Request& request, Deadline deadline) {
+  const Standing* standing = address_.standing.get();
+  if (!vetted() || (standing != nullptr && standing->shunned)) co_return Exchange{.error = kNotBelieved};
   const auto executor = co_await asio::this_coro::executor;
   idle_.remove_if([](Connection& connection) { return Closed(connection.socket()); });
   if (idle_.empty()) idle_.emplace_back(executor);
@@ -70,6 +73,10 @@ asio::awaitable<Exchange> Member::Call(const Request& request, Deadline deadline
     if (response.result() == http::status::ok)
       exchange.reply = get ? ParseMetrics(response.body()) : ParseReply(response.body());
     if (!exchange.reply) exchange.error = response.body().substr(0, 200);
+    if (request.of_the_past && exchange.error.find("required revision") != std::string::npos)
+      exchange.reply = Reply{.lacks_revision = true};
+    if (exchange.reply && !get && standing != nullptr && exchange.reply->cluster != standing->cluster)
+      exchange = {.sent = true, .error = kNotBelieved};
     reusable = response.keep_alive();
   } catch (const boost::system::system_error& error) {
     exchange.error = error.code().message();

@@ -1,6 +1,7 @@
 // HTTP to one etcd member, over connections that are kept alive. Used on one thread.
 #pragma once
 
+#include <atomic>
 #include <boost/asio/awaitable.hpp>
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
@@ -14,10 +15,17 @@
 
 namespace rangewell::ledger::etcd {
 
+// What Vetting has found out about a member. Several threads read it.
+struct Standing {
+  std::atomic<uint64_t> cluster = 0;  // The id that its answers must carry, once that is known.
+  std::atomic<bool> shunned = false;
+};
+
 struct Address {
   std::string host;
   std::string port;
   access::CredentialsPtr credentials = nullptr;
+  std::shared_ptr<Standing> standing = nullptr;  // Null if whatever it says is believed.
 };
 
 struct Exchange {
@@ -36,6 +44,7 @@ class Member {
   // Ends the calls under way, without a reply.
   void HangUp();
 
+  bool vetted() const { return !address_.standing || address_.standing->cluster != 0; }
   std::string name() const { return address_.host + ":" + address_.port; }
 
  private:

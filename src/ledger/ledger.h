@@ -16,6 +16,8 @@ namespace rangewell::ledger {
 struct Cell {
   std::string key;
   std::optional<std::string> value;
+
+  bool operator==(const Cell&) const = default;
 };
 
 // etcd refuses more guards or more writes than this in one transaction.
@@ -81,6 +83,8 @@ class Ledger {
   virtual void Read(Scan scan, Duration timeout, std::function<void(std::optional<Page>)> done) = 0;
   // As it was a moment ago.
   virtual Space space() const = 0;
+  // Where it is: a file's full path, or each member's address. A ledger that is wiped stays where it was.
+  virtual std::vector<std::string> addresses() const = 0;
 };
 
 }  // namespace rangewell::ledger

@@ -89,6 +89,8 @@ class Connection {
     return {};
   }
 
+  const std::string& path() const { return path_; }
+
   Commit Apply(const Transaction& transaction, Deadline deadline) {
     Commit commit;
     return Run(deadline, [&] { commit = Transact(transaction); }) ? commit : Commit{};
@@ -231,6 +233,7 @@ class Sqlite final : public Backend {
 
   // The file has no limit and keeps no history. The quota is for the sake of the meta servers' memory.
   Space space() const override { return {.quota = Space::kDefaultQuota}; }
+  std::vector<std::string> addresses() const override { return {urgent_.connection.path()}; }
 
  private:
   struct Lane {

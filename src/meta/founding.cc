@@ -11,17 +11,17 @@ constexpr Duration kTimeout = 2s;
 
 }  // namespace
 
-ledger::Transaction Founding(io::Loop& loop, const std::optional<std::string>& old_map, uint32_t shards,
-                             bool settled) {
+ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shards, bool settled) {
   wire::PoolMap map;
   map.set_pool_id(loop.Random() | 1);
   map.set_version(1);
   map.set_settled(settled);
   for (uint32_t i = 0; i < shards; ++i) map.add_shards();
-  ledger::Transaction transaction{
-      .guards = {{keys::kMap, old_map}}, .writes = {{keys::kMap, map.SerializeAsString()}}, .urgent = true};
-  if (wire::PoolMap old; old_map && old.ParseFromString(*old_map)) {
-    for (const auto& member : old.members()) transaction.writes.push_back({keys::Membership(member.id())});
+  ledger::Transaction transaction{.urgent = true};
+  old.Replace(map, transaction);
+  if (old.map) {
+    for (const auto& member : old.map->members())
+      transaction.writes.push_back({keys::Membership(member.id())});
   }
   return transaction;
 }
@@ -31,16 +31,16 @@ void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, bool rep
   if (shards == 0 || shards > kMaxShards) {
     return done({Code::kInvalid, fmt::format("a pool has 1 to {} shards", kMaxShards)});
   }
-  ledger.Read(keys::Only(keys::kMap), kTimeout, [=, &loop, &ledger](std::optional<ledger::Page> page) {
+  ledger.Read(keys::Under(keys::kWatched), kTimeout, [=, &loop, &ledger](std::optional<ledger::Page> page) {
     const Status no_answer(Code::kUnavailable, "the ledger does not answer: check that it is running");
     if (!page) return done(no_answer);
-    auto old_map = page->cells.empty() ? std::nullopt : page->cells.front().value;
-    if (old_map && !replace) {
+    const StoredMap old = StoredMap::In(*page);
+    if (!old.absent() && !replace) {
       return done({Code::kInvalid,
                    "the ledger already holds a pool: start meta servers on it, or add --replace to forget "
                    "every object"});
     }
-    ledger.Apply(Founding(loop, old_map, shards, /*settled=*/!replace), kTimeout, [=](ledger::Commit commit) {
+    ledger.Apply(Founding(loop, old, shards, /*settled=*/!replace), kTimeout, [=](ledger::Commit commit) {
       done(commit.outcome == ledger::Outcome::kCommitted ? Status() : no_answer);
     });
   });

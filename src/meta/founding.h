@@ -5,6 +5,7 @@
 
 #include "io/loop.h"
 #include "ledger/ledger.h"
+#include "meta/stored_map.h"
 #include "rangewell/status.h"
 
 namespace rangewell::meta {
@@ -16,8 +17,7 @@ namespace rangewell::meta {
 void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, bool replace,
                const std::function<void(Status)>& done);
 
-// The transaction that does it. `old_map` is what the ledger holds now.
-ledger::Transaction Founding(io::Loop& loop, const std::optional<std::string>& old_map, uint32_t shards,
-                             bool settled);
+// The transaction that does it. `old` is what the ledger holds now.
+ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shards, bool settled);
 
 }  // namespace rangewell::meta

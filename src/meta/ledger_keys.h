@@ -14,6 +14,9 @@ namespace rangewell::meta::keys {
 // Every meta server reads these a few times a second: the PoolMap, and each member's count of beats.
 inline const std::string kWatched = "rangewell/watched/";
 inline const std::string kMap = kWatched + "map";
+// It names the map's pool and version, and guards changes to it. Guarded by its own bytes, a map that was
+// damaged on one etcd member would make that member judge a transaction otherwise than the rest.
+inline const std::string kMapStamp = kWatched + "stamp";
 inline std::string Beat(uint64_t member) { return fmt::format("{}beat/{:016x}", kWatched, member); }
 
 // These two exist while the member does. The first guards its beats, and never changes. The second guards

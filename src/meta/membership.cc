@@ -116,24 +116,29 @@ void Membership::PollNow() {
 }
 
 void Membership::Polled(const ledger::Page& page, uint64_t expected_revision) {
-  std::optional<std::string> bytes;
-  for (const ledger::Cell& cell : page.cells) {
-    if (cell.key == keys::kMap) bytes = cell.value;
+  StoredMap stored = StoredMap::In(page);
+  if (!stored.map && map_.pool_id() != 0 && stored.stamp == StoredMap::Of(map_).stamp) stored.map = map_;
+  if (!stored.map && !stored.absent()) {
+    if (loop_.Now() < next_complaint_) return;
+    next_complaint_ = loop_.Now() + kComplainEvery;
+    return spdlog::error(
+        "the pool's map in the ledger is damaged, or of another release. Unless another meta server mends "
+        "it, "
+        "`rangewell init --replace` begins a new, empty pool");
   }
-  wire::PoolMap map;
-  bool usable = bytes && map.ParseFromString(*bytes) && map.shards_size() > 0;
-  if (map_.pool_id() != 0 && (map.pool_id() != map_.pool_id() || page.revision < expected_revision)) {
+  if (map_.pool_id() != 0 &&
+      (!stored.map || stored.map->pool_id() != map_.pool_id() || page.revision < expected_revision)) {
     Condemn(map_.pool_id());
   }
-  if (!usable || dead_pools_.contains(map.pool_id())) {
+  if (!stored.map || dead_pools_.contains(stored.map->pool_id())) {
     last_poll_ = loop_.Now();
-    uint32_t shards = usable ? map.shards_size() : shards_if_founding_;
-    return Swap(Founding(loop_, bytes, shards, /*settled=*/false));
+    uint32_t shards = stored.map ? stored.map->shards_size() : shards_if_founding_;
+    return Swap(Founding(loop_, stored, shards, /*settled=*/false));
   }
-  Adopt(std::move(map), std::move(*bytes));
+  Adopt(*stored.map);
   revision_ = std::max(revision_, page.revision);
   WatchBeats(page);
-  Amend();
+  Amend(stored);
 }
 
 void Membership::Condemn(uint64_t pool_id) {
@@ -170,6 +175,15 @@ void Membership::set_nodes_up(size_t count) {
   if (cut_off() && !Outdone(map_)) PollNow();
 }
 
+void Membership::set_reception(Reception::Count count) {
+  if (!std::exchange(reception_, count).disowned() && disowned()) {
+    spdlog::error(
+        "the nodes belong to another pool than the one in this server's ledger, so it serves nothing: mend "
+        "its "
+        "--ledger. If the pool is meant to begin again in this ledger, restart the nodes");
+  }
+}
+
 // Only by a member that may own shards, so there is always one left that does.
 bool Membership::Outdone(const wire::PoolMap& map) const {
   return std::ranges::any_of(map.members(), [&](const wire::Member& other) {
@@ -188,16 +202,16 @@ void Membership::NoteDomain(const std::string& domain) {
   if (domains_.size() < kMaxReplicas) domains_.insert(domain);
 }
 
-void Membership::Adopt(wire::PoolMap map, std::string bytes) {
+void Membership::Adopt(wire::PoolMap map) {
   if (map_.pool_id() == 0) {
     pool_first_seen_ = loop_.Now();
     if (!map.settled())
-      spdlog::info("this is a new pool: it serves once any earlier pool's leases have run out");
+      spdlog::info(
+          "this is a new pool: it serves once it has a node, and any earlier pool's leases have run out");
   } else if (map.version() <= map_.version()) {
     return;
   }
   map_ = std::move(map);
-  map_bytes_ = std::move(bytes);
   bool member = wire::FindMember(map_, id_) != nullptr;
   if (joined_ && !member) return StartOver();
   if (!joined_ && member) {
@@ -226,21 +240,24 @@ void Membership::WatchBeats(const ledger::Page& page) {
   watches_ = std::move(watches);
 }
 
-void Membership::Amend() {
-  if (map_.pool_id() == 0) return;
+void Membership::Amend(const StoredMap& stored) {
+  if (wire::Fingerprint(*stored.map) != wire::Fingerprint(map_)) return;
   wire::PoolMap next = map_;
-  ledger::Transaction transaction{.guards = {{keys::kMap, map_bytes_}}, .urgent = true};
-  if (loop_.Now() - pool_first_seen_ >= kTakeoverWait + kLeaseWait) next.set_settled(true);
+  ledger::Transaction transaction{.urgent = true};
+  if (loop_.Now() - pool_first_seen_ >= kTakeoverWait + kLeaseWait && reception_.welcome())
+    next.set_settled(true);
   next.set_most_domains(std::max<uint32_t>(next.most_domains(), domains_.size()));
   ExpelSilent(next, transaction);
   UpdateSelf(next, transaction);
   AssignShards(next);
-  if (next.SerializeAsString() == map_bytes_) {
+  // It also differs if it was damaged, and is then written again.
+  if (const StoredMap wanted = StoredMap::Of(next);
+      wanted.cell == stored.cell && wanted.stamp == stored.stamp) {
     if (on_left_ && !joined_) std::exchange(on_left_, nullptr)();
     return;
   }
   next.set_version(map_.version() + 1);
-  transaction.writes.push_back({keys::kMap, next.SerializeAsString()});
+  stored.Replace(next, transaction);
   Swap(std::move(transaction));
 }
 

@@ -14,6 +14,8 @@
 #include "base/lifetime.h"
 #include "io/loop.h"
 #include "ledger/ledger.h"
+#include "meta/reception.h"
+#include "meta/stored_map.h"
 #include "wire/pool_map.h"
 
 namespace rangewell::meta {
@@ -55,6 +57,10 @@ class Membership {
   bool cut_off() const;
   void set_nodes_up(size_t count);
 
+  // A new pool begins to serve only once nodes would join it, and one that they disown serves nothing.
+  void set_reception(Reception::Count count);
+  bool disowned() const { return reception_.disowned(); }
+
   // Of a node that has been heard from.
   void NoteDomain(const std::string& domain);
 
@@ -77,9 +83,9 @@ class Membership {
   size_t UsableNodes() const { return confirmed() ? nodes_up_ : 0; }
   bool Outdone(const wire::PoolMap& map) const;
   void Polled(const ledger::Page& page, uint64_t expected_revision);
-  void Adopt(wire::PoolMap map, std::string bytes);
+  void Adopt(wire::PoolMap map);
   void WatchBeats(const ledger::Page& page);
-  void Amend();
+  void Amend(const StoredMap& stored);
   void ExpelSilent(wire::PoolMap& next, ledger::Transaction& transaction) const;
   void UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction);
   void AssignShards(wire::PoolMap& next) const;
@@ -97,6 +103,7 @@ class Membership {
   uint64_t beats_ = 0;
   Time last_answer_ = kLongAgo;  // Of the ledger's, to any call that had not timed out.
   size_t nodes_up_ = 0;
+  Reception::Count reception_;
   Time outdone_since_ = kNever;
   Histogram beat_waits_;
   Time confirmed_since_ = kNever;
@@ -106,7 +113,6 @@ class Membership {
   io::Callback on_left_;
 
   wire::PoolMap map_;
-  std::string map_bytes_;
   Time pool_first_seen_;
   std::set<uint64_t> dead_pools_;  // If the ledger holds one of these, it has gone back in time.
   uint64_t revision_ = 0;

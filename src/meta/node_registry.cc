@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "meta/cell_checksum.h"
 #include "meta/ledger_keys.h"
 
 namespace rangewell::meta {
@@ -31,8 +32,7 @@ void NodeRegistry::Unregister(const std::set<NodeId>& nodes) {
 void NodeRegistry::Write(std::set<NodeId> nodes) {
   wire::Registry registry;
   for (NodeId node : nodes) registry.add_nodes(roster_[node].address_hash);
-  ledger::Cell cell{key_};
-  if (!nodes.empty()) cell.value = registry.SerializeAsString();
+  ledger::Cell cell = nodes.empty() ? ledger::Cell{key_} : CheckedCell(key_, registry);
   writing_ = true;
   records_.Set(std::move(cell), lifetime_.Guard([this, nodes = std::move(nodes)] {
     writing_ = false;

@@ -1,5 +1,8 @@
 #include "meta/record_loader.h"
 
+#include <spdlog/spdlog.h>
+
+#include "meta/cell_checksum.h"
 #include "meta/ledger_keys.h"
 
 namespace rangewell::meta {
@@ -25,8 +28,10 @@ void RecordLoader::StartLoads() {
     if (loads_.front()->wanted.expired()) continue;
     ++pages_in_flight_;
     ledger_.Read(loads_.front()->scan, kPageTimeout,
-                 lifetime_.Guard([this, loading = loads_.front()](std::optional<ledger::Page> page) {
+                 lifetime_.Guard([this, loading = loads_.front(),
+                                  least = membership_.revision()](std::optional<ledger::Page> page) {
                    --pages_in_flight_;
+                   if (page && page->revision < least) page.reset();  // It would lack records.
                    PageLoaded(loading, std::move(page));
                  }));
   }
@@ -41,7 +46,11 @@ void RecordLoader::PageLoaded(const std::shared_ptr<Loading>& loading, std::opti
   size_t prefix = keys::Records(loading->shard).size();
   for (const ledger::Cell& cell : page->cells) {
     wire::Record record;
-    if (record.ParseFromString(*cell.value) && record.pool_id() == pool_id_) {
+    if (!ParseChecked(cell, record)) {
+      // Leases may name its version, whatever that was. So it is retired like any object that has no replica.
+      spdlog::error("a record in the ledger is damaged beyond repair, so its object is lost");
+      loading->records.current.emplace_back(cell.key.substr(prefix), wire::Record());
+    } else if (record.pool_id() == membership_.map().pool_id()) {
       loading->records.current.emplace_back(cell.key.substr(prefix), std::move(record));
     } else {
       loading->records.leftovers.push_back(cell.key.substr(prefix));

@@ -8,7 +8,7 @@
 #include "base/lifetime.h"
 #include "io/loop.h"
 #include "ledger/ledger.h"
-#include "wire/messages.pb.h"
+#include "meta/membership.h"
 
 namespace rangewell::meta {
 
@@ -19,8 +19,8 @@ class RecordLoader {
     std::vector<std::string> leftovers;  // Keys with a record from the pool that this one replaced.
   };
 
-  RecordLoader(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id)
-      : loop_(loop), ledger_(ledger), pool_id_(pool_id), retry_timer_(loop.NewTimer()) {}
+  RecordLoader(io::Loop& loop, ledger::Ledger& ledger, const Membership& membership)
+      : loop_(loop), ledger_(ledger), membership_(membership), retry_timer_(loop.NewTimer()) {}
 
   // Keeps trying until `wanted` expires: while servers join, a shard may move on before its turn comes.
   void Load(uint32_t shard, std::weak_ptr<void> wanted, std::function<void(Records)> loaded);
@@ -39,7 +39,7 @@ class RecordLoader {
 
   io::Loop& loop_;
   ledger::Ledger& ledger_;
-  const uint64_t pool_id_;
+  const Membership& membership_;
   std::deque<std::shared_ptr<Loading>> loads_;
   int pages_in_flight_ = 0;
   std::unique_ptr<io::Timer> retry_timer_;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/ids.h"
+#include "meta/cell_checksum.h"
 #include "meta/ledger_keys.h"
 
 namespace rangewell::meta {
@@ -57,7 +58,7 @@ bool RecordLog::stalled() const { return group_size_ > 0 && loop_.Now() - group_
 void RecordLog::Put(uint32_t shard, const std::string& key, wire::Record record, io::Callback landed,
                     io::Callback rejected) {
   record.set_pool_id(pool_id_);
-  Enqueue(key, {.cell = ledger::Cell{keys::Records(shard) + key, record.SerializeAsString()},
+  Enqueue(key, {.cell = CheckedCell(keys::Records(shard) + key, record),
                 .landed = std::move(landed),
                 .rejected = std::move(rejected)});
 }

@@ -1,6 +1,7 @@
 #include "meta/registry_reader.h"
 
 #include "base/limits.h"
+#include "meta/cell_checksum.h"
 #include "meta/ledger_keys.h"
 
 namespace rangewell::meta {
@@ -18,8 +19,9 @@ void RegistryReader::Read(Done done) {
 }
 
 void RegistryReader::StartRead() {
-  auto answered = [this, waiting = std::exchange(waiting_, {})](std::optional<ledger::Page> page) {
-    if (page) return TakePage(*page, waiting);
+  auto answered = [this, waiting = std::exchange(waiting_, {}),
+                   least = membership_.revision()](std::optional<ledger::Page> page) {
+    if (page && page->revision >= least) return TakePage(*page, waiting);
     waiting_.insert(waiting_.end(), waiting.begin(), waiting.end());
     timer_->Set(loop_.Now() + kRetryAfter, [this] { StartRead(); });
   };
@@ -31,7 +33,7 @@ void RegistryReader::TakePage(const ledger::Page& page, const std::vector<Done>&
   bool complete = !page.more;
   for (const ledger::Cell& cell : page.cells) {
     wire::Registry registry;
-    complete &= registry.ParseFromString(*cell.value);
+    complete &= ParseChecked(cell, registry);
     nodes.insert(registry.nodes().begin(), registry.nodes().end());
     const uint64_t member = keys::MemberOfRegistry(cell.key);
     if (wire::FindMember(membership_.map(), member) != nullptr || deletions_.contains(member)) continue;

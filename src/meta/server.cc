@@ -42,12 +42,21 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
 }
 
 void Server::FollowMap() {
+  const bool new_pool = announced_pool_ != membership_->map().pool_id();
+  announced_pool_ = membership_->map().pool_id();
+  if (new_pool) membership_->set_reception(reception_.Of(announced_pool_));
   shards_->FollowMap();
   // Nodes hear of a new server at once. By their next pulse, all the servers they know may have left.
   std::vector<std::string> members;
   for (const wire::Member& member : membership_->map().members()) members.push_back(member.address());
-  if (std::exchange(announced_members_, members) == members) return;
+  if (std::exchange(announced_members_, members) == members && !new_pool) return;
   for (const auto& [node, peer] : node_peers_) SendPulse(peer);
+}
+
+void Server::CountReception() {
+  const bool was_disowned = membership_->disowned();
+  membership_->set_reception(reception_.Of(membership_->map().pool_id()));
+  if (was_disowned && !membership_->disowned()) shards_->NodeUp();
 }
 
 void Server::Accept(std::unique_ptr<io::Stream> stream) {
@@ -64,6 +73,7 @@ void Server::Accept(std::unique_ptr<io::Stream> stream) {
 void Server::Close(uint64_t peer, const std::string& why) {
   auto closed = peers_.extract(peer);
   shards_->feed().StreamClosed(peer);
+  if (reception_.Forget(peer)) CountReception();
   NodeInfo* node = closed.mapped().node;
   if (node == nullptr) return;
   spdlog::warn("lost the node {}: {}", node->address(), why);
@@ -92,6 +102,9 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
     stats_.denials += request.refusal == wire::DENIED ? 1 : 0;
     return respond(wire::VerdictMessage(request.refusal, request.reason));
   }
+  // A client takes that as it would a server that is down, and turns to the others.
+  if (membership_->disowned() && !message.has_node_pulse() && peers_.at(peer).node == nullptr)
+    return Close(peer, "this server is of another pool");
   wire::Message answer;
   switch (message.body_case()) {
     case wire::Message::kLookup:
@@ -216,8 +229,11 @@ wire::Message Server::Drain(const wire::Drain& drain) {
 
 void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
   membership_->Witness(pulse.pool_id(), pulse.revision());
+  if (reception_.Note(peer, pulse)) CountReception();
   Peer& self = peers_.at(peer);
-  if (self.node == nullptr && pulse.dialed() == address()) {
+  const bool stranger = reception_.Refuses(peer, membership_->map().pool_id());
+  if (self.node != nullptr && stranger) return Close(peer, "it belongs to another pool");
+  if (self.node == nullptr && !stranger && pulse.dialed() == address()) {
     NodeInfo* node = roster_.Enrol(pulse.address());
     if (node == nullptr) return Close(peer, "it cannot be enrolled");
     if (node->up()) Close(node_peers_.at(node->id), "it has opened a newer stream");
@@ -242,6 +258,8 @@ void Server::SendPulse(uint64_t peer) {
   wire::MetaPulse& reply = *answer.mutable_meta_pulse();
   reply.set_pool_id(membership_->map().pool_id());
   reply.set_revision(membership_->revision());
+  reply.set_confirmed(membership_->confirmed());
+  for (const std::string& place : ledger_.addresses()) reply.add_ledger(StableHash(place));
   reply.add_metas(address());
   for (const wire::Member& member : membership_->map().members()) {
     if (member.address() != address()) reply.add_metas(member.address());

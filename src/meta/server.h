@@ -46,6 +46,7 @@ class Server {
 
   wire::Description DescribeAfresh();
   void FollowMap();
+  void CountReception();
   void Accept(std::unique_ptr<io::Stream> stream);
   void Close(uint64_t peer, const std::string& why);
   void Send(uint64_t peer, uint64_t call, wire::Message message);
@@ -68,6 +69,8 @@ class Server {
   std::map<uint64_t, Peer> peers_;
   std::map<NodeId, uint64_t> node_peers_;
   uint64_t last_peer_ = 0;
+  Reception reception_;
+  uint64_t announced_pool_ = 0;
   std::vector<std::string> announced_members_;
   wire::Description description_;
   Time description_good_until_ = kLongAgo;

@@ -12,6 +12,8 @@ namespace {
 // loaded waits this long for those that are still loading.
 constexpr Duration kGatherLoadsFor = 1s;
 
+constexpr Duration kAwaitRevisionFor = 10ms;
+
 // An heir that has a mirror answers lookups while it takes over, and one that the nodes have reached can take
 // puts straight afterwards. So a handover waits for both, but not for long.
 constexpr Duration kLongestWaitForHeir = 2s;
@@ -59,7 +61,7 @@ void ShardSet::FollowMap() {
     member_ = membership_.id();
     records_ = std::make_unique<RecordLog>(loop_, ledger_, map.pool_id(), member_,
                                            [this] { membership_.StartOver(); });
-    loader_ = std::make_unique<RecordLoader>(loop_, ledger_, map.pool_id());
+    loader_ = std::make_unique<RecordLoader>(loop_, ledger_, membership_);
     registry_ = std::make_unique<NodeRegistry>(roster_, *records_, member_, [this] { AttachSoon(0s); });
     registries_ = std::make_unique<RegistryReader>(loop_, ledger_, membership_, *records_);
     services_ = std::make_unique<Services>(Services{loop_, ledger_, membership_, roster_, *records_, *loader_,
@@ -225,10 +227,17 @@ void ShardSet::AttachSoon(Duration delay) {
 
 // Only while confirmed, since an Attach can make a node change pools. FollowMap runs when that begins again.
 void ShardSet::Attach() {
-  if (!membership_.confirmed()) return;
+  if (!membership_.confirmed() || membership_.disowned()) return;
   registry_->RegisterNodesThatAreUp();
   for (NodeInfo& node : roster_.nodes()) {
     if (!node.up() || !registry_->Registered(node.id)) continue;
+    // A moment's lag, or else this ledger is an old copy, whose owners would have the node drop what is
+    // newer.
+    if (node.pulse.pool_id() == membership_.map().pool_id() &&
+        node.pulse.revision() > membership_.revision()) {
+      AttachSoon(kAwaitRevisionFor);
+      continue;
+    }
     wire::Message message;
     for (uint32_t index = 0; index < slots_.size(); ++index) {
       Slot& slot = slots_[index];

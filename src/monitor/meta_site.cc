@@ -89,6 +89,7 @@ std::string WhyNotReady(meta::Server& server) {
   const meta::Membership& membership = server.membership();
   if (membership.leaving()) return "it is handing its shards over";
   if (!membership.confirmed()) return "it has not joined the pool, or cannot write to the ledger";
+  if (membership.disowned()) return "the nodes belong to another pool: check its --ledger";
   if (membership.cut_off())
     return "too few nodes reach it: check its --advertise, its secret and its network";
   if (server.records_stalled()) return "the ledger takes none of its records, so puts and removes fail";

@@ -137,7 +137,9 @@ void OwnerLinks::SendPulse(Link& link) {
   pulse.set_bytes_read(traffic_.bytes_read);
   pulse.set_bytes_written(traffic_.bytes_written);
   pulse.set_clock_ns(loop_.Now().time_since_epoch().count());
-  pulse.set_pool_id(pool_id_);
+  pulse.set_pool_id(allegiance_.pool_id());
+  pulse.set_other_pool(link.told.first);
+  pulse.set_stance(link.told.second);
   pulse.set_revision(revision_);
   pulse.set_dialed(link.address);
   link.channel->Send(message);
@@ -158,11 +160,30 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
 }
 
 void OwnerLinks::HandlePulse(Link& link, const wire::MetaPulse& pulse) {
-  if (pulse.pool_id() == pool_id_) revision_ = std::max(revision_, pulse.revision());
-  for (const std::string& address : pulse.metas()) AddLink(address);
+  link.pulse = pulse;
+  allegiance_.Heard(pulse, loop_.Now());
+  TakeStance(link);
+  if (pulse.pool_id() == allegiance_.pool_id()) revision_ = std::max(revision_, pulse.revision());
+  if (link.told.second != wire::NodePulse::REFUSES) {
+    for (const std::string& address : pulse.metas()) AddLink(address);
+  }
   link.spare_lease_ends = Time(Duration(pulse.node_clock_ns())) + wire::FromMicros(pulse.spare_lease_us());
   const std::set<uint32_t> owned(pulse.shards().begin(), pulse.shards().end());
   Detach([&](uint32_t shard) { return shards_[shard].link == &link && !owned.contains(shard); });
+}
+
+void OwnerLinks::TakeStance(Link& link) {
+  const bool other = allegiance_.pool_id() != 0 && link.pulse.pool_id() != allegiance_.pool_id();
+  decltype(link.told) told{};
+  if (other) told = {link.pulse.pool_id(), allegiance_.StanceTo(link.pulse, loop_.Now())};
+  if (std::exchange(link.told, told) == told || !other) return;
+  if (told.second == wire::NodePulse::REFUSES) {
+    spdlog::error(
+        "the meta server {} is of another pool, and is ignored: mend its --ledger, or this node's --pool. To "
+        "move this node to that pool, without its objects, restart it",
+        link.address);
+  }
+  SendPulse(link);
 }
 
 void OwnerLinks::HandleUses(const wire::Uses& uses) {
@@ -217,7 +238,11 @@ void OwnerLinks::AttachmentsChanged() {
 }
 
 void OwnerLinks::HandleAttach(Link& link, const wire::Attach& attach) {
-  if (attach.pool_id() != pool_id_ && !JoinPool(attach)) return Closed(link, "it spoke for another pool");
+  if (attach.pool_id() != link.pulse.pool_id() ||
+      (attach.pool_id() != allegiance_.pool_id() && !JoinPool(link, attach))) {
+    return Closed(link, "it spoke for another pool");
+  }
+  allegiance_.Follow(link.pulse, loop_.Now());
   std::map<uint32_t, uint64_t> epochs;
   for (const auto& shard : attach.shards()) {
     if (shard.index() < shards_.size() && shard.epoch() >= shards_[shard.index()].epoch)
@@ -230,17 +255,17 @@ void OwnerLinks::HandleAttach(Link& link, const wire::Attach& attach) {
   SendPulse(link);  // The server may not have been confirmed at the last one, and then granted no lease.
 }
 
-bool OwnerLinks::JoinPool(const wire::Attach& attach) {
+bool OwnerLinks::JoinPool(const Link& link, const wire::Attach& attach) {
+  if (allegiance_.StanceTo(link.pulse, loop_.Now()) != wire::NodePulse::WILLING) return false;
   bool fresh = Time(Duration(attach.node_clock_ns())) > loop_.Now() - kFreshAttach;
   if (!fresh || attach.shard_count() == 0 || attach.shard_count() > kMaxShards) return false;
-  if (pool_id_ != 0) {
+  if (allegiance_.pool_id() != 0) {
     spdlog::warn("the ledger was wiped or restored, so this is a new pool: dropping every object");
     repairer_.Cancel([](const Repairer::Job&) { return true; });
     for (const auto& relay : store_.relays().List()) relay_puller_.Drop(relay->terms().version);
     provisional_.clear();
     store_.Clear();
   }
-  pool_id_ = attach.pool_id();
   revision_ = 0;
   shards_.assign(attach.shard_count(), {});
   return true;

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "node/activity.h"
+#include "node/allegiance.h"
 #include "node/config.h"
 #include "node/inventory.h"
 #include "node/relay_puller.h"
@@ -43,6 +44,8 @@ class OwnerLinks {
     std::string last_fate;  // Why it closed last time.
     Time spare_lease_ends = kLongAgo;
     InventoryStream inventory;
+    wire::MetaPulse pulse;                           // The latest.
+    std::pair<uint64_t, Allegiance::Stance> told{};  // What it was last told about its pool.
   };
   struct Attachment {
     uint64_t epoch = 0;
@@ -59,12 +62,13 @@ class OwnerLinks {
 
   void Handle(Link& link, wire::Message& message);
   void HandlePulse(Link& link, const wire::MetaPulse& pulse);
+  void TakeStance(Link& link);
   void HandleUses(const wire::Uses& uses);
   void HandleDrain(const wire::Drain& drain);
   void Detach(const std::function<bool(uint32_t shard)>& chosen);
   void AttachmentsChanged();
   void HandleAttach(Link& link, const wire::Attach& attach);
-  bool JoinPool(const wire::Attach& attach);
+  bool JoinPool(const Link& link, const wire::Attach& attach);
   void HandleOrder(Link& link, uint64_t id, const wire::Order& order);
   void Answer(Link& link, uint64_t id, wire::Message verdict);
   Link* LinkFor(const std::string& key) const;
@@ -78,7 +82,7 @@ class OwnerLinks {
   std::unique_ptr<io::Timer> pulse_timer_;
 
   const Incarnation incarnation_;
-  uint64_t pool_id_ = 0;
+  Allegiance allegiance_;
   uint64_t revision_ = 0;
   std::vector<Attachment> shards_;
   std::map<std::pair<std::string, Version>, Pin> provisional_;  // See wire::Order.

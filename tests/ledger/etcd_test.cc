@@ -59,6 +59,29 @@ TEST(EtcdLedger, AMemberWithoutQuorumAnswersNothing) {
   ExpectSwapsResume(ledger);
 }
 
+TEST(EtcdLedger, AMemberThatIsAClusterOfItsOwnIsNotBelieved) {
+  EtcdCluster etcd(3);
+  BlockingLedger running(etcd.address());
+  ExpectSwapsResume(running);
+  etcd.Kill(0);
+  etcd.StartAlone(0);
+  etcd.AwaitServing(0);
+  EXPECT_EQ(running.Get("beat"), "1");
+  EXPECT_EQ(BlockingLedger(etcd.address()).Get("beat"), "1");
+
+  etcd.Kill(1);
+  etcd.Kill(2);
+  EXPECT_FALSE(running.Read({"a", "z"}, 500ms));
+  EXPECT_FALSE(BlockingLedger(etcd.address()).Read({"a", "z"}, 500ms));
+}
+
+TEST(EtcdLedger, OneMemberOfTheTwoThatAreListedIsEnough) {
+  EtcdCluster etcd(3);
+  etcd.Kill(0);
+  BlockingLedger ledger("etcd:" + etcd.member(0) + "," + etcd.member(1));
+  ExpectSwapsResume(ledger);
+}
+
 TEST(EtcdLedger, ATransactionThatMayHaveBeenSentIsNotSentAgain) {
   EtcdCluster etcd(3);
   const int follower = (etcd.Leader() + 1) % 3;

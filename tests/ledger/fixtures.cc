@@ -89,6 +89,12 @@ void EtcdCluster::Start(int index) {
   processes_[index] = std::move(*launch::Process::Start((*commands)[index], {}));
 }
 
+void EtcdCluster::StartAlone(int index) {
+  std::filesystem::remove_all(members_[index].data_dir);
+  processes_[index] =
+      std::move(*launch::Process::Start(launch::EtcdCommands({members_[index]})->front(), {}));
+}
+
 void EtcdCluster::Kill(int index) { processes_[index].reset(); }
 
 void EtcdCluster::Pause(int index) {

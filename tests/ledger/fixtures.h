@@ -63,6 +63,7 @@ class EtcdCluster {
   int Leader() const;
 
   void Start(int index);
+  void StartAlone(int index);  // On an empty disk, as a cluster of its own.
   void Kill(int index);
   void Pause(int index);
   void AwaitServing(int index) const;

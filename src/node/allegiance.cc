@@ -1,0 +1,48 @@
+#include "node/allegiance.h"
+
+#include <algorithm>
+
+#include "base/limits.h"
+
+namespace rangewell::node {
+namespace {
+
+// A wipe leaves the old pool's servers confirmed for a moment, and never for this long.
+constexpr Duration kLongestOverlap = kConfirmedFor + kPulseInterval;
+// A new pool waits longer than this anyway.
+constexpr Duration kOverAfter = kLease;
+constexpr size_t kMaxRemembered = 256;
+
+}  // namespace
+
+void Allegiance::Heard(const wire::MetaPulse& pulse, Time now) {
+  if (pulse.pool_id() == 0) return;
+  if (pulse.pool_id() != pool_id_) {
+    if (others_.size() >= kMaxRemembered) others_.erase(others_.begin());
+    others_.try_emplace(pulse.pool_id(), Other{now});
+  } else if (pulse.confirmed()) {
+    alive_at_ = std::max(alive_at_, Time(Duration(pulse.node_clock_ns())));
+    for (auto& [id, other] : others_) other.stranger |= alive_at_ > other.first_heard + kLongestOverlap;
+  }
+}
+
+Allegiance::Stance Allegiance::StanceTo(const wire::MetaPulse& pulse, Time now) const {
+  if (pool_id_ == 0 || pulse.pool_id() == pool_id_) return wire::NodePulse::WILLING;
+  const auto other = others_.find(pulse.pool_id());
+  if (other == others_.end()) return wire::NodePulse::UNDECIDED;
+  const bool same_ledger =
+      std::ranges::any_of(pulse.ledger(), [&](uint64_t address) { return ledger_.contains(address); });
+  if (!same_ledger || other->second.stranger) return wire::NodePulse::REFUSES;
+  return now < alive_at_ + kOverAfter ? wire::NodePulse::UNDECIDED : wire::NodePulse::WILLING;
+}
+
+void Allegiance::Follow(const wire::MetaPulse& pulse, Time now) {
+  if (std::exchange(pool_id_, pulse.pool_id()) != pulse.pool_id()) {
+    others_.erase(pool_id_);
+    alive_at_ = now;
+  }
+  if (ledger_.size() >= kMaxRemembered) ledger_.clear();
+  ledger_.insert(pulse.ledger().begin(), pulse.ledger().end());
+}
+
+}  // namespace rangewell::node

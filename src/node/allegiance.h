@@ -1,0 +1,40 @@
+// Which pool a node belongs to, and for which other it would drop everything.
+//
+// A wiped ledger remembers nothing, so a new pool cannot prove where it comes from. But it is the successor
+// of the node's pool only if its ledger is where that pool's was, and if the two never live side by side. Any
+// other is a stranger's: most likely that of one server with a wrong --ledger.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/time.h"
+#include "wire/messages.pb.h"
+
+namespace rangewell::node {
+
+class Allegiance {
+ public:
+  using Stance = wire::NodePulse::Stance;
+
+  uint64_t pool_id() const { return pool_id_; }  // 0 until it has joined one.
+
+  void Heard(const wire::MetaPulse& pulse, Time now);
+  // Towards the pool of the server whose latest pulse this is.
+  Stance StanceTo(const wire::MetaPulse& pulse, Time now) const;
+  // That server has attached shards, so its pool is the node's from now on.
+  void Follow(const wire::MetaPulse& pulse, Time now);
+
+ private:
+  struct Other {
+    Time first_heard;
+    bool stranger = false;
+  };
+
+  uint64_t pool_id_ = 0;
+  std::set<uint64_t> ledger_;
+  Time alive_at_ = kLongAgo;  // A server of the pool has been confirmed at this time or later.
+  std::map<uint64_t, Other> others_;
+};
+
+}  // namespace rangewell::node

@@ -1,0 +1,156 @@
+// A ledger that is not the pool's, or that gives back a damaged value, costs no object.
+#include "base/ids.h"
+#include "check/ledger_layout.h"
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+class LedgerStory : public Story {
+ protected:
+  // With a place of its own, and so another address.
+  LedgerService& OtherLedger() {
+    return other_.emplace(sim->scheduler(), sim->network(), Place{900, sim->ledger().place().host + 1});
+  }
+
+  void RestartWith(Program& meta, LedgerService* wrong_ledger) {
+    sim->Kill(meta);
+    meta.wrong_ledger = wrong_ledger;
+    sim->Start(meta);
+  }
+
+  // New clients ask whichever server answers first. Every answer goes through the checks.
+  void ReadByNewClients(const std::string& key, Duration span) {
+    for (const Instant end = sim->now() + span; sim->now() < end && !sim->violations().any();
+         sim->RunFor(500ms)) {
+      sim->Kill(Client(1));
+      sim->Start(Client(1));
+      Read(key, 1);
+    }
+  }
+
+  std::string RecordKey(const std::string& key) {
+    for (const auto& [cell, value] : sim->ledger().contents().cells) {
+      if (KeyOfRecord(cell) == key) return cell;
+    }
+    return "";
+  }
+
+  void Damage(const std::string& cell, size_t offset, char bits) {
+    LedgerService::Contents contents = sim->ledger().contents();
+    contents.cells.at(cell).at(offset) ^= bits;
+    sim->ledger().Replace(std::move(contents));
+  }
+
+  void RestartMetas() {
+    for (Program& meta : sim->metas()) RestartWith(meta, nullptr);
+  }
+
+  void TearDown() override {
+    for (Program& meta : sim->metas()) {
+      if (meta.wrong_ledger != nullptr) RestartWith(meta, nullptr);
+    }
+    Story::TearDown();
+  }
+
+ private:
+  std::optional<LedgerService> other_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, LedgerStory, testing::Range(1, 9), testing::PrintToStringParamName());
+
+TEST_P(LedgerStory, AServerWithAnEmptyLedgerOfItsOwnIsKeptOut) {
+  Begin();
+  Put("k");
+  RestartWith(sim->metas()[1], &OtherLedger());
+  ReadByNewClients("k", 20s);
+  sim->Kill(sim->nodes()[0]);
+  sim->Start(sim->nodes()[0]);  // It belongs to no pool now, and must not take to the wrong one.
+  ReadByNewClients("k", 5s);
+  EXPECT_CODE(Read("k"), kOk);
+  EXPECT_TRUE(Put("new", /*replicas=*/4).yes);
+}
+
+TEST_P(LedgerStory, TheOnlyServerIsStartedWithTheWrongLedger) {
+  Begin({.metas = 1});
+  Put("k");
+  RestartWith(sim->metas()[0], &OtherLedger());
+  ReadByNewClients("k", 30s);
+  RestartWith(sim->metas()[0], nullptr);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
+TEST_P(LedgerStory, AServerIsStartedWithAnOldCopyOfTheLedger) {
+  Begin();
+  LedgerService& copy = OtherLedger();
+  copy.Replace(sim->ledger().contents());
+  sim->RunFor(5s);
+  Put("k");
+  RestartWith(sim->metas()[1], &copy);
+  ReadByNewClients("k", 25s);
+  EXPECT_CODE(Read("k"), kOk);
+}
+
+// As when two hosts each have a SQLite file at one path, or a volume is missing on one of them.
+TEST_P(LedgerStory, AnEmptyLedgerAtTheSameAddressIsNoWipeWhileThePoolLives) {
+  Begin();
+  Put("k");
+  LedgerService& other = OtherLedger();
+  other.address = sim->ledger().address;
+  RestartWith(sim->metas()[1], &other);
+  ReadByNewClients("k", 20s);
+  sim->Kill(sim->metas()[0]);
+  ReadByNewClients("k", 20s);
+  sim->Start(sim->metas()[0]);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
+TEST_P(LedgerStory, AClientAndANodeThatSleepThroughTwoWipesJoinTheThirdPool) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Read("k", 1);
+  Program& sleeper = *Holders("k")[0];
+  sim->Pause(sleeper);
+  for (int wipes = 0; wipes < 2; ++wipes) {
+    sim->ReplaceLedger({});
+    RestartMetas();  // So that nobody remembers the pool before.
+    EXPECT_TRUE(Put("k").yes);
+  }
+  sim->Resume(sleeper);
+  EXPECT_CODE(Read("k", 1, 5s), kOk);
+  Until([&] { return sleeper.node->store().List().empty(); });
+}
+
+TEST_P(LedgerStory, AFlippedBitInTheMapCostsNothing) {
+  Begin();
+  Put("k");
+  const uint64_t pool = sim->Map().pool_id();
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  Damage(meta::keys::kMap, GetParam(), 2);  // The pool's id.
+  RestartMetas();
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+  EXPECT_EQ(sim->Map().pool_id(), pool);
+}
+
+TEST_P(LedgerStory, AMapThatIsBeyondRepairIsWrittenAgainFromMemory) {
+  Begin();
+  Put("k");
+  const uint64_t pool = sim->Map().pool_id();
+  Damage(meta::keys::kMap, GetParam(), 0x5a);
+  sim->RunFor(1s);
+  RestartMetas();
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+  EXPECT_EQ(sim->Map().pool_id(), pool);
+}
+
+TEST_P(LedgerStory, AFlippedBitInARecordCostsNothing) {
+  Begin();
+  Put("k");
+  Damage(RecordKey("k"), 7 * GetParam(), 1 << (GetParam() - 1));
+  RestartMetas();
+  sim->RunFor(15s);
+  EXPECT_CODE(Read("k", 1), kOk);
+}
+
+}  // namespace
+}  // namespace rangewell::sim
