@@ -1,5 +1,6 @@
-// Bounds the page faults that one step through a caller's memory can meet. A step cannot be cut short, and
-// each huge page that has never been touched must first be zeroed, which can take a millisecond.
+// Bounds the page faults that one step of writing to a caller's memory can meet. A step cannot be cut short,
+// and each huge page that has never been touched must first be zeroed, which takes up to 4 ms in a virtual
+// machine.
 #pragma once
 
 #include <cstdint>
@@ -20,7 +21,7 @@ class FaultLimit {
 
  private:
   static constexpr uintptr_t kHugePageBytes = 2 * kMiB;
-  static constexpr int kMostPages = 16;
+  static constexpr int kMostPages = 4;
 
   uintptr_t last_page_ = 0;
   int pages_ = 0;

@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "base/limits.h"
-#include "transfer/fault_limit.h"
 #include "wire/fields.h"
 
 namespace rangewell::transfer {
@@ -131,13 +130,11 @@ void Upload::Send() {
 }
 
 void Upload::QueueMore() {
-  FaultLimit faults;
-  while (queued_ < request_.size && !faults.reached() && buffers_.bytes() < kBatchBytes &&
+  while (queued_ < request_.size && buffers_.bytes() < kBatchBytes &&
          buffers_.count() < io::Stream::kMaxBuffers) {
     ConstBuffer rest = request_.data[next_buffer_].subspan(next_offset_);
     size_t length = std::min(rest.size(), kBatchBytes - buffers_.bytes());
     buffers_.Add(rest.data(), length);
-    faults.Touch(rest.data());
     queued_ += length;
     next_offset_ += length;
     if (length == rest.size()) {

@@ -213,7 +213,7 @@ TEST_P(StuckThread, AStepTouchesFewHugePages) {
     longest_step = std::max(longest_step, bytes - std::exchange(before, bytes));
   };
   EXPECT_TRUE(client_->Read({read}, {.timeout = kPatience, .on_progress = on_progress}).ok());
-  EXPECT_LE(longest_step, 16 * kPiece);
+  EXPECT_LE(longest_step, 4 * kPiece);
   munmap(room, kPieces * kApart);
 }
 
