@@ -1,6 +1,6 @@
 # A call ends without its I/O thread
 
-**This is not in the system.** It was `bcd0a29`, and `3ec4eea` removes it, because `starved` had more late calls with it than without, and `fleet` had not been measured. It is the starting point for the next attempt.
+**It has since come back, changed: see [bugs/late-calls.md](bugs/late-calls.md).** It was `bcd0a29`, and `3ec4eea` removes it, because `starved` had more late calls with it than without, and `fleet` had not been measured. It is the starting point for the next attempt.
 
 **The problem.** At `1739568` a call's deadline was a timer on its I/O thread. It waited behind posted work and every ready socket, and stopping
 a read went twice more through the same loop. `starved` had 108 to 6,656 late calls in each of four runs, and with a stuck thread no call ended at all.

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
+#include "transfer/step.h"
 #include "wire/fields.h"
 
 namespace rangewell::client {
@@ -175,7 +176,7 @@ void ObjectReader::OnEnd(Download::Ending ending) {
 
 // There may be gigabytes of repeats, so other reads get turns.
 void ObjectReader::Deliver() {
-  if (const Revocable::Use use(terms_.access); !use) {
+  if (const Revocable::Use use = transfer::BeginStep(loop_, terms_.access, terms_.deadline); !use) {
     ending_ = {Code::kTimeout, ""};
   } else if (ending_->ok() && !object_.plan.FillRepeats(kRepeatBytesPerTurn)) {
     return timer_->Set(loop_.Now(), [this] { Deliver(); });

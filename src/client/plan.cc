@@ -7,7 +7,7 @@
 
 #include "base/ids.h"
 #include "base/limits.h"
-#include "transfer/fault_limit.h"
+#include "transfer/step.h"
 
 namespace rangewell::client {
 namespace {

@@ -1,5 +1,6 @@
 #include "io/epoll_loop.h"
 
+#include <sched.h>
 #include <sys/random.h>
 
 #include <ctime>
@@ -16,6 +17,8 @@ namespace {
 // One event often leads to a chain of posts and timers that are due at once. They run for up to this long
 // before the sockets are looked at again.
 constexpr Duration kLongestFollowUp = 100us;
+// Well within the kernel's shortest time slice, which is 0.7 ms.
+constexpr Duration kYieldEvery = 500us;
 
 }  // namespace
 
@@ -83,6 +86,12 @@ Time EpollLoop::Now() const {
   timespec now{};
   clock_gettime(CLOCK_BOOTTIME, &now);
   return Time(std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec));
+}
+
+void EpollLoop::YieldFirst() {
+  if (Now() - yielded_ < kYieldEvery) return;
+  sched_yield();
+  yielded_ = Now();
 }
 
 // From the kernel, because versions and nonces must be unguessable as well as distinct.

@@ -26,6 +26,7 @@ class EpollLoop final : public Loop {
 
   Time Now() const override;
   void Post(Callback callback) override;
+  void YieldFirst() override;
   uint64_t Random() override;
   std::unique_ptr<Timer> NewTimer() override { return timers_.NewTimer(); }
   std::unique_ptr<Stream> Connect(const std::string& address) override;
@@ -52,6 +53,7 @@ class EpollLoop final : public Loop {
   std::vector<Callback> running_;  // Kept for its capacity.
 
   std::array<uint64_t, 32> random_{};
+  Time yielded_ = kLongAgo;
   size_t random_left_ = 0;
 };
 

@@ -131,6 +131,10 @@ class Loop {
   virtual Time Now() const = 0;
   virtual void Post(Callback callback) = 0;
 
+  // For just before a short step in which this thread had better not lose its processor. If it has had that
+  // for a while and others are waiting, they get it first.
+  virtual void YieldFirst() {}
+
   virtual uint64_t Random() = 0;
   virtual std::unique_ptr<Timer> NewTimer() = 0;
 

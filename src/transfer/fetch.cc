@@ -1,7 +1,7 @@
 #include "transfer/fetch.h"
 
 #include "base/limits.h"
-#include "transfer/fault_limit.h"
+#include "transfer/step.h"
 #include "wire/fields.h"
 
 namespace rangewell::transfer {
@@ -133,7 +133,7 @@ void Fetch::Receive() {
     opening_took_ = contact_.last_heard() - began_;
   }
   for (size_t this_turn = 0; this_turn < kBytesPerTurn;) {
-    Revocable::Use use(request_.access);
+    Revocable::Use use = BeginStep(loop_, request_.access, request_.deadline);
     if (!use) return;
     io::Moved moved = contact_->stream->Read(buffers_.next());
     if (moved.closed) return Broke();

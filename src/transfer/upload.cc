@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/limits.h"
+#include "transfer/step.h"
 #include "wire/fields.h"
 
 namespace rangewell::transfer {
@@ -91,7 +92,7 @@ void Upload::Obey(Dispatcher::Orders orders) {
 
 // A stream that failed is readable, so Receive deals with that.
 void Upload::Send() {
-  const Revocable::Use use(request_.data_access);
+  const Revocable::Use use = BeginStep(loop_, request_.data_access, request_.deadline);
   if (!use) return;  // It is about to be destroyed.
   io::Stream& stream = *contact_->stream;
   contact_->CheckOpened();

@@ -14,6 +14,7 @@ class ManualLoop final : public io::Loop {
  public:
   Time now{1h};
   std::vector<io::Callback> posted;
+  int yields = 0;
   std::function<std::unique_ptr<io::Stream>()> connect;
 
   void RunFor(Duration duration) {
@@ -33,6 +34,7 @@ class ManualLoop final : public io::Loop {
 
   Time Now() const override { return now; }
   void Post(io::Callback callback) override { posted.push_back(std::move(callback)); }
+  void YieldFirst() override { ++yields; }
   uint64_t Random() override { return 0; }
   std::unique_ptr<io::Timer> NewTimer() override { return timers_.NewTimer(); }
   std::unique_ptr<io::Stream> Connect(const std::string&) override { return connect(); }
