@@ -8,6 +8,13 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A node or meta server does not answer."}
 
+      # The next alert needs a meta server to report for it.
+      - alert: RangewellNoMetaServer
+        expr: group by (job) (up{job=~"rangewell.*"}) unless on (job) rangewell_meta_pool_shards
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No meta server answers."}
+
       - alert: RangewellShardsUnserved
         expr: sum by (job) (rangewell_meta_served_shards) < max by (job) (rangewell_meta_pool_shards)
         for: 1m

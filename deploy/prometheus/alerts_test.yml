@@ -15,6 +15,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'up{job="rangewell-ill"}', values: 0x90}
+      - {series: 'up{job="rangewell-well"}', values: 1x90}
+      - {series: 'rangewell_meta_pool_shards{job="rangewell-well"}', values: 256x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellNoMetaServer
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: page}
+            exp_annotations: {summary: "No meta server answers."}
+
+  - interval: 1m
+    input_series:
       - {series: 'rangewell_meta_served_shards{job="rangewell-ill"}', values: 128x90}
       - {series: 'rangewell_meta_pool_shards{job="rangewell-ill"}', values: 256x90}
       - {series: 'rangewell_meta_served_shards{job="rangewell-well"}', values: 256x90}

@@ -54,7 +54,10 @@ def _local_pool_address() -> str:
             return str(json.loads((folder / "cluster.json").read_text())["address"])
     except FileNotFoundError:
         pass
-    raise Unavailable("no local pool is running; start one with `rangewell up`, or give an address")
+    raise Unavailable(
+        "no local pool is running; give an address, or start one with `rangewell up`. "
+        "That program does not come with this package: `make` builds it in the source's build/bin"
+    )
 
 
 def _run(operation: Operation[T]) -> T:

@@ -77,7 +77,7 @@ struct TokenCommand {
 };
 Status MakeSecret(const std::string& output);
 Status MakeToken(const TokenCommand& command);
-Status MakeCertificates(const std::string& dir, const std::vector<std::string>& hosts);
+Status MakeCertificates(const std::string& dir, const std::vector<std::string>& hosts, bool replace);
 
 // The file if there is one, and otherwise RANGEWELL_SECRET.
 access::Source SecretSource(const std::string& file);

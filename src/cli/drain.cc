@@ -6,6 +6,7 @@
 #include "base/time.h"
 #include "cli/commands.h"
 #include "cli/connect.h"
+#include "cli/remark.h"
 #include "cli/units.h"
 
 namespace rangewell::cli {
@@ -26,11 +27,11 @@ Status Drain(const PoolOptions& pool, const DrainCommand& command) {
     std::string line =
         fmt::format("{} of {} replicas moved, {} to go", progress.replicas - progress.replicas_left,
                     progress.replicas, FormatSize(progress.bytes_left));
-    if (std::exchange(shown, line) != line) fmt::print(stderr, "{}{}", line, terminal ? "\x1b[K\r" : "\n");
+    if (std::exchange(shown, line) != line) Remark("{}{}", line, terminal ? "\x1b[K\r" : "\n");
   };
   Status status =
       (*client)->Drain(command.node, {.timeout = FromSeconds(command.timeout), .on_progress = show});
-  if (terminal && !shown.empty()) fmt::print(stderr, "\n");
+  if (terminal && !shown.empty()) Remark("\n");
   if (status.ok()) fmt::print("{} is empty, and takes nothing until it is restarted\n", command.node);
   return status;
 }

@@ -46,7 +46,12 @@ Status MakeToken(const TokenCommand& command) {
   return Deliver(token->Reveal(), command.output, /*may_replace=*/true);
 }
 
-Status MakeCertificates(const std::string& dir, const std::vector<std::string>& hosts) {
+Status MakeCertificates(const std::string& dir, const std::vector<std::string>& hosts, bool replace) {
+  const io::TlsFiles existing = launch::CertificatesIn(dir);
+  for (const std::string& file : {existing.authority, existing.certificate, existing.key}) {
+    if (!replace && std::filesystem::exists(file))
+      return {Code::kInvalid, fmt::format("{} exists; name another folder, or add --replace", file)};
+  }
   std::filesystem::create_directories(dir);
   const Result<io::TlsFiles> files = launch::WriteCertificates(dir, hosts);
   if (!files.ok()) return files.status();

@@ -14,6 +14,7 @@
 #include "cli/commands.h"
 #include "cli/init.h"
 #include "cli/pool_plan.h"
+#include "cli/remark.h"
 #include "cli/settings.h"
 #include "cli/stop_signals.h"
 #include "cli/units.h"
@@ -101,7 +102,7 @@ class LocalPool {
       if (!StillOurs()) return {};
       std::erase_if(children_, [](Child& child) {
         if (child.process.Running()) return false;
-        fmt::print(stderr, "{} has ended; see {}\n", child.member->name, child.member->log);
+        Remark("{} has ended; see {}\n", child.member->name, child.member->log);
         return true;
       });
     }

@@ -6,10 +6,12 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <cmath>
 #include <functional>
 #include <map>
 
 #include "cli/commands.h"
+#include "cli/remark.h"
 #include "cli/settings.h"
 #include "cli/units.h"
 
@@ -26,7 +28,21 @@ const CLI::Validator kSize(
     },
     "");
 const CLI::Validator kCount = CLI::Range(1, 1 << 16).description("");
-const CLI::Validator kSeconds = CLI::Range(0.001, 86400.0).description("");
+const CLI::Validator kSeconds =
+    (CLI::Range(0.001, 86400.0) & CLI::Validator(
+                                      [](const std::string& text) {
+                                        return std::isnan(std::strtod(text.c_str(), nullptr))
+                                                   ? text + " is not a number"
+                                                   : "";
+                                      },
+                                      ""))
+        .description("");
+
+// Output is buffered, so a full disk may show only now.
+Status FlushOutput() {
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return {};
+  return {Code::kUnavailable, "cannot write to standard output: " + std::generic_category().message(errno)};
+}
 
 class CommandLine {
  public:
@@ -44,17 +60,18 @@ class CommandLine {
     try {
       app_.parse(argc, argv);
     } catch (const CLI::ParseError& error) {
-      return app_.exit(error) == 0 ? kDone : kBadInput;
+      return app_.exit(error) != 0 ? kBadInput : FlushOutput().ok() ? kDone : kFailure;
     }
     if (app_.get_subcommands().empty()) {
-      fmt::print(stderr, "{}", app_.help());
+      Remark("{}", app_.help());
       return kBadInput;
     }
     CLI::App* command = app_.get_subcommands().front();
     Status status = configurable_.contains(command) ? Configure(*command) : Status();
     if (status.ok()) status = actions_.at(command)();
+    if (status.ok()) status = FlushOutput();
     if (status.ok()) return kDone;
-    fmt::print(stderr, "rangewell: {}\n", status.ToString());
+    Remark("rangewell: {}\n", status.ToString());
     return status.code() == Code::kMiss ? kMiss : status.code() == Code::kInvalid ? kBadInput : kFailure;
   }
 
@@ -246,9 +263,10 @@ class CommandLine {
     token->add_option("-o,--output", token_.output, output_help);
 
     CLI::App* certs = Add(group, "certs", "Make certificates with which to try TLS",
-                          [this] { return MakeCertificates(up_.dir, hosts_); });
+                          [this] { return MakeCertificates(up_.dir, hosts_, replace_); });
     certs->add_option("DIR", up_.dir, "Where to write ca.pem, cert.pem and key.pem")->required();
     certs->add_option("HOST", hosts_, "Every name or IP address by which a server is reached");
+    certs->add_flag("--replace", replace_, "Overwrite those files if they exist");
   }
 
   static CLI::Option* AddSecret(CLI::App* command, std::string& file) {
@@ -274,6 +292,7 @@ class CommandLine {
   static CLI::Option* AddMemory(CLI::App* command, uint64_t& memory) {
     return command->add_option("--memory", memory, "Memory for objects on a node, such as 512MiB or 200GB")
         ->transform(kSize)
+        ->check(CLI::Range(uint64_t{4096}, UINT64_MAX).description(""))
         ->type_name("SIZE");
   }
 
@@ -312,6 +331,7 @@ class CommandLine {
   std::string key_;
   bool json_ = false;
   bool watch_ = false;
+  bool replace_ = false;
   DrainCommand drain_;
 };
 
@@ -326,7 +346,7 @@ int main(int argc, char** argv) {
   try {
     return rangewell::cli::CommandLine().Run(argc, argv);
   } catch (const std::exception& error) {  // From the file system, or for lack of memory.
-    fmt::print(stderr, "rangewell: {}\n", error.what());
+    rangewell::cli::Remark("rangewell: {}\n", error.what());
     return rangewell::cli::kFailure;
   }
 }

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "cli/remark.h"
 #include "cli/units.h"
 #include "rangewell/client.h"
 
@@ -43,8 +44,8 @@ class Progress {
   void Draw(std::string_view end) const {
     const uint64_t bytes = bytes_;
     const auto rate = static_cast<uint64_t>(bytes / Seconds(std::chrono::steady_clock::now() - start_));
-    fmt::print(stderr, "\r{:3}%  {} of {}  {}/s    {}", total_ == 0 ? 100 : bytes * 100 / total_,
-               FormatSize(bytes), FormatSize(total_), FormatSize(rate), end);
+    Remark("\r{:3}%  {} of {}  {}/s    {}", total_ == 0 ? 100 : bytes * 100 / total_, FormatSize(bytes),
+           FormatSize(total_), FormatSize(rate), end);
   }
 
   const uint64_t total_;

@@ -166,7 +166,8 @@ void Router::Reach(Duration timeout, std::function<void(Status)> done) {
       if (--attempt->waiting > 0) return;
       if (attempt->denied) return attempt->done({Code::kDenied, attempt->errors});
       attempt->done({Code::kUnavailable, "no pool answers (" + attempt->errors +
-                                             "). Check the address, or start one with `rangewell up`"});
+                                             "). Check the address, or start one with `rangewell up`, "
+                                             "which `make` builds in the source's build/bin"});
     });
   }
 }

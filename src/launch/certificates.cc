@@ -71,6 +71,10 @@ std::string AlternativeNames(const std::vector<std::string>& hosts) {
 
 }  // namespace
 
+io::TlsFiles CertificatesIn(const fs::path& folder) {
+  return {folder / "ca.pem", folder / "cert.pem", folder / "key.pem"};
+}
+
 Result<io::TlsFiles> WriteCertificates(const fs::path& folder, const std::vector<std::string>& hosts) {
   Identity authority;
   Identity server;
@@ -87,7 +91,7 @@ Result<io::TlsFiles> WriteCertificates(const fs::path& folder, const std::vector
                authority)) {
     return Status(Code::kInvalid, "a host is neither a name nor an IP address: " + io::TakeOpenSslError());
   }
-  const io::TlsFiles files{folder / "ca.pem", folder / "cert.pem", folder / "key.pem"};
+  const io::TlsFiles files = CertificatesIn(folder);
   for (const auto& [path, pem] :
        {std::pair(files.authority, Pem(PEM_write_bio_X509, authority.certificate.get())),
         {files.certificate, Pem(PEM_write_bio_X509, server.certificate.get())},

@@ -14,4 +14,7 @@ namespace rangewell::launch {
 Result<io::TlsFiles> WriteCertificates(const std::filesystem::path& folder,
                                        const std::vector<std::string>& hosts);
 
+// Where that puts them.
+io::TlsFiles CertificatesIn(const std::filesystem::path& folder);
+
 }  // namespace rangewell::launch

@@ -1,5 +1,6 @@
 #include "launch/keys.h"
 
+#include "access/key_sources.h"
 #include "access/secrets.h"
 #include "launch/certificates.h"
 #include "launch/private_file.h"
@@ -11,15 +12,20 @@ Result<PoolKeys> PoolKeys::Write(const std::filesystem::path& folder, const std:
   PoolKeys keys;
   if (!name_space.empty()) {
     keys = {.secret = folder / "secret", .token = folder / "token"};
-    const std::string text = access::Secrets::NewSecret();
-    const auto token = access::Secrets::Parse(text)->Issue("admin", access::Right::kAdmin, {name_space});
-    if (Status status = WritePrivateFile(keys.secret, text + "\n"); !status.ok()) return status;
+    if (!std::filesystem::exists(keys.secret)) {
+      if (Status status = WritePrivateFile(keys.secret, access::Secrets::NewSecret() + "\n"); !status.ok())
+        return status;
+    }
+    const auto loaded = access::LoadKeys({.secrets = {.file = keys.secret}});
+    if (!loaded.ok()) return loaded.status();
+    const auto token = loaded->secrets->Issue("admin", access::Right::kAdmin, {name_space});
     if (Status status = WritePrivateFile(keys.token, token->Reveal() + "\n"); !status.ok()) return status;
   }
   if (!tls_hosts.empty()) {
-    const auto files = WriteCertificates(folder, tls_hosts);
-    if (!files.ok()) return files.status();
-    keys.tls = *files;
+    keys.tls = CertificatesIn(folder);
+    if (!std::filesystem::exists(keys.tls.authority)) {
+      if (const auto files = WriteCertificates(folder, tls_hosts); !files.ok()) return files.status();
+    }
   }
   return keys;
 }

@@ -9,7 +9,16 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import rangewell
-from local_pool import NATIVE_ENVIRONMENT, PATIENCE, PROGRAM, contents, eventually, run_program, thread_states
+from local_pool import (
+    NATIVE_ENVIRONMENT,
+    PATIENCE,
+    PROGRAM,
+    LocalPool,
+    contents,
+    eventually,
+    run_program,
+    thread_states,
+)
 
 DONE, MISS, BAD_INPUT, FAILURE = range(4)
 
@@ -163,7 +172,7 @@ def test_pools_that_want_the_same_ports_start_at_once(tmp_path):
 
 
 def test_up_explains_a_server_that_cannot_start(tmp_path):
-    up = run_program("up", "--detach", "--dir", tmp_path, "--memory=1")
+    up = run_program("up", "--detach", "--dir", tmp_path, "--memory=1000000000GB")
     assert up.returncode == FAILURE
     assert b"ended while starting" in up.stderr
     assert not (tmp_path / "cluster.json").exists()
@@ -173,3 +182,37 @@ def test_init_founds_a_pool_only_once(tmp_path):
     ledger = f"--ledger=sqlite:{tmp_path}/ledger.db"
     assert run_program("init", ledger).returncode == DONE
     assert run_program("init", ledger).returncode == BAD_INPUT
+
+
+@pytest.mark.parametrize(
+    ("command", "full", "code"),
+    [
+        ("secret", "stdout", FAILURE),
+        ("token chat", "stdout", FAILURE),
+        ("stat on-a-full-disk", "stdout", FAILURE),
+        ("status --json", "stdout", FAILURE),
+        ("read absent", "stderr", MISS),
+        ("read on-a-full-disk --progress", "stderr", DONE),
+    ],
+)
+def test_a_full_disk_shows_in_the_exit_code(shared_pool, command, full, code):
+    assert shared_pool.run("put", "on-a-full-disk", "-", input=b"x").returncode == DONE
+    environment = NATIVE_ENVIRONMENT | {"RANGEWELL_POOL": shared_pool.address, "RANGEWELL_SECRET": "s" * 40}
+    with open("/dev/full", "wb") as disk:
+        streams = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL, full: disk}
+        ended = subprocess.run([PROGRAM, *command.split()], env=environment, timeout=PATIENCE, **streams)
+    assert ended.returncode == code
+
+
+def test_numbers_that_make_no_sense_are_bad_input(run, tmp_path):
+    assert run("stat", "k", "--timeout=nan").returncode == BAD_INPUT
+    assert run_program("up", "--detach", "--memory=0", "--dir", tmp_path).returncode == BAD_INPUT
+
+
+def test_no_secret_or_authority_is_overwritten_unasked(tmp_path):
+    assert run_program("secret", "-o", tmp_path / "secret").returncode == DONE
+    assert run_program("certs", tmp_path).returncode == DONE
+    before = {file: file.read_bytes() for file in tmp_path.iterdir()}
+    assert run_program("certs", tmp_path).returncode == BAD_INPUT
+    LocalPool(tmp_path, secure=True, tls=True).stop()
+    assert {file: file.read_bytes() for file in before} == before

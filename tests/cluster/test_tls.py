@@ -137,7 +137,7 @@ def test_certificates_are_replaced_without_a_restart(start_pool, tmp_path):
     cluster = start_pool(tls=True)
     old_authority = tmp_path / "old.pem"
     old_authority.write_text((cluster.directory / "ca.pem").read_text())
-    output_of("certs", cluster.directory)
+    output_of("certs", "--replace", cluster.directory)
     eventually(lambda: all("new ones are in use" in log for log in logs(cluster).values()))
 
     def round_trip():
@@ -172,3 +172,37 @@ def test_a_stranger_cannot_ask_for_a_costly_key_exchange(start_pool, monkeypatch
             with RawPeer(server["listen"]) as stranger:
                 stranger.send(hello_asking_for(*group))
                 assert (stranger.receive(1) == b"\x16") == accepted
+
+
+def test_the_authority_is_changed_as_the_documents_say(start_pool, tmp_path):
+    cluster = start_pool(nodes=1, replicas=1, metas=1, tls=True, ledger="etcd")
+    output_of("certs", tmp_path / "new")
+    new = {file.name: file.read_text() for file in (tmp_path / "new").iterdir()}
+
+    def replace(files: dict[str, str]) -> None:
+        cluster.pause(*cluster.processes)  # So that none sees a certificate without its key.
+        for name, text in files.items():
+            (cluster.directory / name).write_text(text)
+        cluster.resume(*cluster.processes)
+
+    def await_put(key: str) -> None:
+        def put() -> bool:
+            with cluster.connect() as client:
+                return client.put(key, b"x") or True
+
+        eventually(put, despite=(rangewell.Denied, *TRANSIENT))
+
+    def restart_etcd(step: str) -> None:
+        for member in cluster.names("etcd"):
+            cluster.kill(member)
+            cluster.restart(member)
+            await_put(f"{step} {member}")
+
+    await_put("before")
+    replace({"ca.pem": (cluster.directory / "ca.pem").read_text() + new["ca.pem"]})
+    restart_etcd("both")
+    replace({name: new[name] for name in ("cert.pem", "key.pem")})
+    replace({"ca.pem": new["ca.pem"]})
+    restart_etcd("new")
+    with cluster.connect() as client:
+        assert client.read("before", timeout=PATIENCE) == b"x"
