@@ -10,6 +10,7 @@
 
 #include "cli/addresses.h"
 #include "cli/commands.h"
+#include "cli/network_stack.h"
 #include "cli/stop_signals.h"
 #include "cli/units.h"
 #include "io/loop_threads.h"
@@ -65,6 +66,7 @@ Result<std::unique_ptr<monitor::HttpServer>> ServeHttp(const std::string& addres
 
 Status RunNode(const NodeOptions& options) {
   node::Config config = options.config;
+  config.network_stack = NetworkStack();
   const auto process = Prepare(config.listen, config.advertise, options.server);
   if (!process.ok()) return process.status();
   config.credentials = process->keys.credentials();

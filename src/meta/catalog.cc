@@ -138,11 +138,11 @@ void Catalog::set_attached(NodeId node, bool attached) {
   attached_[node] = attached;
   if (!attached) return;
   ever_attached_.insert(node);
-  if (unreported_) unreported_->erase(services_.roster[node].address_hash);
+  if (unreported_) unreported_->erase(services_.roster[node].name_hash);
 }
 
 void Catalog::ExpectInventories(std::set<uint64_t> nodes) {
-  for (NodeId node : ever_attached_) nodes.erase(services_.roster[node].address_hash);
+  for (NodeId node : ever_attached_) nodes.erase(services_.roster[node].name_hash);
   unreported_ = std::move(nodes);
 }
 

@@ -31,7 +31,7 @@ void NodeRegistry::Unregister(const std::set<NodeId>& nodes) {
 
 void NodeRegistry::Write(std::set<NodeId> nodes) {
   wire::Registry registry;
-  for (NodeId node : nodes) registry.add_nodes(roster_[node].address_hash);
+  for (NodeId node : nodes) registry.add_nodes(roster_[node].name_hash);
   ledger::Cell cell = nodes.empty() ? ledger::Cell{key_} : CheckedCell(key_, registry);
   writing_ = true;
   records_.Set(std::move(cell), lifetime_.Guard([this, nodes = std::move(nodes)] {

@@ -14,7 +14,7 @@ namespace rangewell::meta {
 // Lasts for one membership, and is used only once that has begun.
 class RegistryReader {
  public:
-  // Is given the hashes of the addresses of all the nodes in any registry.
+  // Is given the name hashes of all the nodes in any registry.
   using Done = std::function<void(const std::set<uint64_t>& nodes)>;
 
   RegistryReader(io::Loop& loop, ledger::Ledger& ledger, const Membership& membership, RecordLog& records)

@@ -78,7 +78,8 @@ NodeInfo* Relays::ChooseNode(Entry& entry, const std::string& reader_host) {
   std::vector<bool> taken(services_.roster.nodes().size());
   for (const Copy& copy : entry.copies) taken[copy.node] = copy.state != Copy::kGone;
   auto suits = [&](const NodeInfo& node) {
-    return !taken[node.id] && !node.draining() && catalog_.attached(node.id) && !node.backlogged();
+    return !taken[node.id] && !node.displaced && !node.draining() && catalog_.attached(node.id) &&
+           !node.backlogged();
   };
   for (NodeInfo* own : services_.roster.OnHost(reader_host)) {
     if (suits(*own)) return own;

@@ -1,8 +1,15 @@
 #include "meta/roster.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/ids.h"
 
 namespace rangewell::meta {
+namespace {
+
+constexpr uint64_t kLongestUptimeMicros = uint64_t{1} << 50;  // Decades. More could overflow.
+
+}  // namespace
 
 bool Roster::young() const { return loop_.Now() < started_ + kReconnectTime; }
 
@@ -59,17 +66,50 @@ const NodeInfo* Roster::FindIncarnation(Incarnation incarnation) const {
 
 NodeInfo* Roster::Find(const std::string& address) {
   auto found = by_address_.find(address);
-  return found != by_address_.end() ? &nodes_[found->second] : nullptr;
+  if (found == by_address_.end()) return nullptr;
+  return &nodes_[*std::ranges::find_if(found->second, [&](NodeId id) { return !nodes_[id].displaced; })];
 }
 
-NodeInfo* Roster::Enrol(const std::string& address) {
-  if (NodeInfo* known = Find(address)) return known;
-  if (nodes_.size() == kMaxNodes || address.empty() || address.size() > kMaxAddressBytes) return nullptr;
-  NodeInfo& node = nodes_.emplace_back();
-  node.id = by_address_[address] = static_cast<NodeId>(nodes_.size() - 1);
-  node.pulse.set_address(address);
-  node.address_hash = StableHash(address);
-  return &node;
+NodeInfo* Roster::Enrol(const wire::NodePulse& pulse, const std::string& host) {
+  const std::string& address = pulse.address();
+  // A clone of a running machine has its seat too, but not its host.
+  const auto same = [&](const NodeInfo& node) {
+    return node.pulse.seat() == pulse.seat() &&
+           (node.incarnation() == pulse.incarnation() || node.host == host);
+  };
+  NodeInfo* node = nullptr;
+  if (const auto known = by_address_.find(address); known != by_address_.end()) {
+    for (NodeId id : known->second) node = same(nodes_[id]) ? &nodes_[id] : node;
+  }
+  if (node == nullptr) {
+    if (nodes_.size() == kMaxNodes || address.empty() || address.size() > kMaxAddressBytes) return nullptr;
+    node = &nodes_.emplace_back();
+    node->id = by_address_[address].emplace_back(static_cast<NodeId>(nodes_.size() - 1));
+    node->pulse.set_address(address);
+    node->pulse.set_seat(pulse.seat());
+    node->name_hash = StableHash(address) ^ pulse.seat();
+  }
+  node->started = loop_.Now() - std::chrono::microseconds(std::min(pulse.uptime_us(), kLongestUptimeMicros));
+  return node;
+}
+
+// To the one that has been running longest, so that all servers agree, and a newcomer's mistake changes
+// nothing. If none is up, it stays with the one that was up last.
+void Roster::AwardAddress(const std::string& address) {
+  const std::vector<NodeId>& claimants = by_address_.at(address);
+  const NodeId winner = std::ranges::max(claimants, {}, [&](NodeId id) {
+    const NodeInfo& node = nodes_[id];
+    return std::pair(node.up(), node.up() ? loop_.Now() - node.started : node.down_since.time_since_epoch());
+  });
+  for (NodeId id : claimants) {
+    NodeInfo& node = nodes_[id];
+    node.displaced = id != winner;
+    if (!node.displaced || !node.up()) continue;
+    spdlog::error(
+        "two nodes advertise {}. The newer one, on {}, is given nothing while the one on {} is up: stop one "
+        "of them, or correct its --advertise",
+        address, node.host, nodes_[winner].host);
+  }
 }
 
 const std::vector<NodeInfo*>& Roster::OnHost(const std::string& host) const {
@@ -83,6 +123,7 @@ void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string
   ++node.stream;
   node.host = host;
   by_host_[host].push_back(&node);
+  AwardAddress(node.address());
 }
 
 void Roster::Pulsed(NodeInfo& node, wire::NodePulse pulse) {
@@ -94,6 +135,7 @@ void Roster::Pulsed(NodeInfo& node, wire::NodePulse pulse) {
     by_incarnation_[pulse.incarnation()] = node.id;
   }
   pulse.set_address(node.address());
+  pulse.set_seat(node.pulse.seat());
   node.pulse = std::move(pulse);
   node.assigned = 0;
   most_memory_ = std::max(most_memory_, node.pulse.memory());
@@ -105,6 +147,7 @@ void Roster::Disconnected(NodeInfo& node) {
   node.channel = nullptr;
   node.down_since = loop_.Now();
   node.pending_uses = {};
+  AwardAddress(node.address());
   for (auto& [id, on_verdict] : std::exchange(node.orders, {})) on_verdict(nullptr);
 }
 

@@ -14,7 +14,8 @@
 
 namespace rangewell::meta {
 
-// A node is its address: one that restarts is the same node with an empty inventory.
+// A process that restarts in its seat is the same node with an empty inventory. Any other that advertises the
+// same address is another node, since the first may still be running, with its copies.
 using NodeId = uint32_t;
 
 struct NodeInfo {
@@ -22,13 +23,15 @@ struct NodeInfo {
   using OnVerdict = std::function<void(wire::Verdict*)>;
 
   NodeId id = 0;
-  uint64_t address_hash = 0;  // What the ledger knows it by, since ids differ from server to server.
+  uint64_t name_hash = 0;  // What the ledger knows it by, since ids differ from server to server.
   wire::NodePulse pulse;
   std::string host;  // Where its stream comes from. A client that comes from there too shares its link.
   wire::Channel* channel = nullptr;  // Null while the node is down.
   uint32_t stream = 0;               // Counts its streams.
   Time down_since = kLongAgo;
-  uint64_t assigned = 0;  // Bytes placed on it that its reports don't show yet.
+  Time started = kLongAgo;
+  bool displaced = false;  // Its address is taken to be another node's, so it is given nothing.
+  uint64_t assigned = 0;   // Bytes placed on it that its reports don't show yet.
   double given =
       0;            // All that has been placed on it, in units of its memory. Only differences mean anything.
   double kept = 0;  // The same, without the spares.
@@ -77,9 +80,10 @@ class Roster {
   // Null if the node has restarted since, or this server has never heard from it.
   const NodeInfo* FindIncarnation(Incarnation incarnation) const;
 
-  // Null if the address is unknown, or for Enrol, if there is no room for it.
+  // The node that is not displaced, or null if the address is unknown.
   NodeInfo* Find(const std::string& address);
-  NodeInfo* Enrol(const std::string& address);
+  // The node that sent this pulse from that host. Null if it is new and there is no room for it.
+  NodeInfo* Enrol(const wire::NodePulse& pulse, const std::string& host);
 
   NodeInfo& operator[](NodeId id) { return nodes_[id]; }
   std::deque<NodeInfo>& nodes() { return nodes_; }
@@ -97,6 +101,8 @@ class Roster {
   void Answered(NodeInfo& node, uint64_t order, wire::Verdict& verdict);
 
  private:
+  void AwardAddress(const std::string& address);
+
   io::Loop& loop_;
   const Time started_;
   Time connected_since_ = kNever;
@@ -104,7 +110,7 @@ class Roster {
   std::deque<NodeInfo> nodes_;
   std::unordered_map<Incarnation, NodeId> by_incarnation_;
   std::unordered_map<Incarnation, Time> heard_elsewhere_;  // Of those that were not up here.
-  std::unordered_map<std::string, NodeId> by_address_;
+  std::unordered_map<std::string, std::vector<NodeId>> by_address_;
   std::unordered_map<std::string, std::vector<NodeInfo*>> by_host_;  // Those that are up.
   uint64_t most_memory_ = 0;
   uint64_t last_order_ = 0;

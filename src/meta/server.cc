@@ -234,7 +234,7 @@ void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
   const bool stranger = reception_.Refuses(peer, membership_->map().pool_id());
   if (self.node != nullptr && stranger) return Close(peer, "it belongs to another pool");
   if (self.node == nullptr && !stranger && pulse.dialed() == address()) {
-    NodeInfo* node = roster_.Enrol(pulse.address());
+    NodeInfo* node = roster_.Enrol(pulse, self.host);
     if (node == nullptr) return Close(peer, "it cannot be enrolled");
     if (node->up()) Close(node_peers_.at(node->id), "it has opened a newer stream");
     node_peers_[node->id] = peer;
@@ -320,7 +320,7 @@ wire::Description Server::DescribeAfresh() {
     for (const auto& [node, count] : shard.census().stranded) stranded[node] += count;
   });
   for (const NodeInfo& node : roster_.nodes()) {
-    if (!node.up() && loop_.Now() - node.down_since > kListDownNodesFor) continue;
+    if (node.displaced || (!node.up() && loop_.Now() - node.down_since > kListDownNodesFor)) continue;
     wire::Description::Node& listed = *description.add_nodes();
     *listed.mutable_pulse() = node.pulse;
     listed.mutable_pulse()->clear_hot();  // The caller may have no right to those keys.

@@ -10,6 +10,11 @@ void Refuse(wire::Placement& placement, wire::Answer answer, const char* reason)
   placement.set_reason(reason);
 }
 
+// A node and one that has taken its place may both count as holders for a while.
+void AddOnce(google::protobuf::RepeatedPtrField<std::string>& addresses, const std::string& address) {
+  if (std::ranges::count(addresses, address) == 0) *addresses.Add() = address;
+}
+
 }  // namespace
 
 Shard::Shard(Services& services, uint32_t index, uint64_t epoch, io::Callback on_loaded)
@@ -96,7 +101,7 @@ void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::stri
   wire::SetVersion(placement.mutable_version(), entry.version);
   placement.set_digest(entry.digest);
   auto holders = catalog_.Holders(entry);
-  for (const NodeInfo* holder : holders) placement.add_holders(holder->address());
+  for (const NodeInfo* holder : holders) AddOnce(*placement.mutable_holders(), holder->address());
   placement.set_holders_down(!holders.front()->up());
   for (const NodeInfo* relay : relays_.Offer(entry, reader_host)) placement.add_relays(relay->address());
   const size_t unheard = entry.Count(Copy::kHeld) + entry.Count(Copy::kAway) - holders.size();
@@ -201,7 +206,7 @@ void Shard::Describe(const std::string& key, wire::Changes::Change& change) {
   change.set_digest(entry->digest);
   change.set_wanted(static_cast<uint32_t>(entry->wanted()));
   for (const Copy& copy : entry->copies) {
-    if (copy.state == Copy::kHeld) change.add_holders(services_.roster[copy.node].address());
+    if (copy.state == Copy::kHeld) AddOnce(*change.mutable_holders(), services_.roster[copy.node].address());
   }
 }
 

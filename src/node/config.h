@@ -14,6 +14,9 @@ struct Config {
   std::string advertise;           // The address that others use. Empty means the one it listens on.
   std::vector<std::string> metas;  // Any one that answers is enough to find the rest.
   std::string domain;              // No two replicas share one. Empty means the advertised host.
+  // Names the kernel's table of ports, in which only one process at a time can listen on `listen`. A node
+  // that does so has therefore outlived the one that did before. Empty means that this cannot be known.
+  std::string network_stack = {};
   uint64_t memory = 0;
   bool sockets_only = false;          // It shares no memory with the clients on its host.
   size_t max_connections = SIZE_MAX;  // If the process has too few descriptors for the usual limit.

@@ -39,7 +39,8 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
   if (!listener.ok()) return listener.status();
   node->listener_ = std::move(*listener);
 
-  if (config.advertise.empty()) config.advertise = node->listener_->address();
+  config.listen = node->listener_->address();
+  if (config.advertise.empty()) config.advertise = config.listen;
   if (config.domain.empty()) config.domain = HostOf(config.advertise);
   node->address_ = config.advertise;
   if (!config.sockets_only) {

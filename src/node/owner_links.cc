@@ -38,6 +38,7 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
       activity_(store, traffic, loop.Now()),
       pulse_timer_(loop.NewTimer()),
       incarnation_(loop.Random()),
+      started_(loop.Now()),
       connections_(loop, config_.credentials, kMaxIdleConnections),
       dispatcher_(loop.Random()),
       repairer_(connections_, dispatcher_, store),
@@ -122,6 +123,9 @@ void OwnerLinks::SendPulse(Link& link) {
   StoreStats stats = store_.stats();
   pulse.set_address(config_.advertise);
   pulse.set_incarnation(incarnation_);
+  pulse.set_seat(config_.network_stack.empty() ? incarnation_
+                                               : StableHash(config_.network_stack + " " + config_.listen));
+  pulse.set_uptime_us(wire::ToMicros(loop_.Now() - started_));
   pulse.set_domain(config_.domain);
   pulse.set_memory(config_.memory);
   pulse.set_largest_object(store_.capacity());

@@ -82,6 +82,7 @@ class OwnerLinks {
   std::unique_ptr<io::Timer> pulse_timer_;
 
   const Incarnation incarnation_;
+  const Time started_;
   Allegiance allegiance_;
   uint64_t revision_ = 0;
   std::vector<Attachment> shards_;

@@ -306,6 +306,18 @@ BUGS = [
         "put->holders.size() == 1 ? 1 : 2",
         "true",
     ),
+    Bug(
+        "a twin: any process under a node's address is taken for its restart",
+        "src/meta/roster.cc",
+        "same(nodes_[id]) ? &nodes_[id] : node",
+        "same(nodes_[id]) || true ? &nodes_[id] : node",
+    ),
+    Bug(
+        "a twin: the registries know a node by its address alone",
+        "src/meta/roster.cc",
+        "StableHash(address) ^ pulse.seat()",
+        "StableHash(address)",
+    ),
     DOUBLE_SHED,
     LOST_OBJECT,
     NEEDLESS_REPAIR,

@@ -20,9 +20,10 @@ class Placement : public testing::Test {
   void AddNodes(int count, uint64_t memory, uint64_t used) {
     for (int i = 0; i < count; ++i) {
       const std::string host = HostOf(roster_.nodes().size());
-      NodeInfo& node = *roster_.Enrol(host + ":7410");
-      roster_.Connected(node, channel_, host);
       wire::NodePulse pulse;
+      pulse.set_address(host + ":7410");
+      NodeInfo& node = *roster_.Enrol(pulse, host);
+      roster_.Connected(node, channel_, host);
       pulse.set_domain(host);
       pulse.set_memory(memory);
       pulse.set_largest_object(memory);

@@ -1,0 +1,72 @@
+// A second process advertises a node's address, by mistake or to take its place.
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+// Restarts a node that does not hold the key, under the address of the one that does.
+Program& StartTwinOf(Simulation& sim, const Program& holder) {
+  Program& twin = sim.nodes()[&holder == &sim.nodes()[0] ? 1 : 0];
+  sim.Kill(twin);
+  twin.advertise = holder.address;
+  sim.Start(twin);
+  return twin;
+}
+
+void Stop(Simulation& sim, Program& twin) {
+  sim.Kill(twin);
+  twin.advertise.clear();
+}
+
+}  // namespace
+
+TEST_P(Story, ATwinOfALiveNodeCostsItNothing) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  const bool paused = GetParam() % 2 == 0;
+  if (paused) sim->Pause(holder);
+  sim->RunFor(4s);
+  Program& twin = StartTwinOf(*sim, holder);
+  sim->RunFor(1s);
+  sim->Resume(holder);
+  sim->RunFor(15s);
+
+  EXPECT_CODE(Read("k"), kOk);
+  for (int i = 0; i < 10; ++i) {
+    EXPECT_TRUE(Put(std::to_string(i), /*replicas=*/3).yes);
+    EXPECT_EQ(sim->truth().TenuresOf(std::to_string(i)).size(), 1) << "it had to start again";
+  }
+  Stop(*sim, twin);
+  EXPECT_CODE(Read("k", 1), kOk);
+}
+
+TEST_P(Story, ARemoveTakesNoTwinsWordForADrop) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  EXPECT_CODE(Read("k", 1), kOk);
+  for (const Program& meta : sim->metas()) Cut(Client(1), meta);
+  CutFromMetas(holder);
+  Program& twin = StartTwinOf(*sim, holder);
+  sim->RunFor(1s);
+  if (GetParam() % 2 == 0) sim->Kill(Owner("k"));
+
+  EXPECT_CODE(Remove("k"), kOk);
+  EXPECT_FALSE(Read("k", 1).ok());
+  Stop(*sim, twin);
+}
+
+TEST_P(Story, ANodeThatRestartsInItsPlaceIsKnownToHaveLostItsReplicas) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  sim->Kill(holder);
+  sim->Start(holder);
+  sim->RunFor(1s);
+
+  EXPECT_CODE(Read("k"), kMiss);
+  EXPECT_TRUE(sim->Await(sim->Put(0, "k", kSize, 1s)).yes);
+}
+
+}  // namespace rangewell::sim
