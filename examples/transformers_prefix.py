@@ -17,6 +17,7 @@ import transformers
 
 import rangewell
 from rangewell import kv
+from rangewell.kv import identity
 from rangewell.kv.weights import Weights
 
 BLOCK_TOKENS = 16
@@ -25,6 +26,21 @@ BLOCK_TOKENS = 16
 def token_shape(model: transformers.PreTrainedModel) -> tuple[int, int, int]:
     """One token's state in one layer: its keys, then its values."""
     return 2, model.config.num_key_value_heads, model.config.head_dim
+
+
+def name_of(model: transformers.PreTrainedModel, folder: pathlib.Path, weights: Weights) -> str:
+    """Covers all that the state depends on, other than the tokens."""
+    rotary = str(getattr(model.config, "rope_parameters", None))
+    if "dynamic" in rotary or "longrope" in rotary:
+        sys.exit(
+            "This model's rotary scaling depends on a prompt's length, so prompts share no state: drop --pool"
+        )
+    everything = {
+        "weights": weights.name(str(folder), model_id=""),
+        "config": model.config.to_dict(),
+        "release": transformers.__version__,
+    }
+    return identity.name_model(everything, {"": "*._name_or_path"}, [], weights.contents, logging.getLogger())
 
 
 def layout_of(model: transformers.PreTrainedModel, name: str) -> kv.Layout:
@@ -94,8 +110,8 @@ def main() -> None:
     model = transformers.AutoModelForCausalLM.from_pretrained(args.model).to(args.device)
 
     weights = Weights(logging.getLogger())
-    name = weights.name(str(args.model), model_id="")
-    if args.pool is None or not weights.trusted:
+    name = args.pool and name_of(model, args.model, weights)
+    if not name or not weights.trusted:
         print(json.dumps({"tokens": generate(model, tokens, None, args.new_tokens)}))
         return
     with rangewell.connect(args.pool, args.namespace) as pool:

@@ -11,6 +11,7 @@ import dataclasses
 import itertools
 import os
 import time
+import urllib.parse
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -53,7 +54,14 @@ class RangewellConnector:
 
     def __init__(self, **given: Any) -> None:
         self._settings = Settings.parse(given, "adapter_params")
-        self._prefix = f"lmcache/{_fp8_format()}/{self._settings.model_id}/"
+        if not self._settings.model_id:
+            raise ValueError(
+                "LMCache's keys name neither the weights nor the engine's settings. Set \"model_id\" in "
+                "adapter_params to a name for exactly those, and never use that name for others"
+            )
+        # LMCache's keys have slashes, so one in the name would let two names share a key.
+        name = urllib.parse.quote(self._settings.model_id, safe="")
+        self._prefix = f"lmcache/{_fp8_format()}/{name}/"
         self._link = Link(self._settings, lambda pool: pool)
         self._warnings = ThrottledLog(_log)
         self._numbers = itertools.count()

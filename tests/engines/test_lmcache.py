@@ -21,13 +21,14 @@ from engines.server import Server
 from engines.support import damage, random_tokens
 from engines.vllm_server import CPU_RELEASE, VllmServer
 from local_pool import PATIENCE, contents, eventually, free_address
+from rangewell.lmcache import RangewellConnector
 
 SIZE = 1_000_000  # A batch of these is loaded as several reads.
 
 
 def adapter_for(address: str, **settings) -> dict:
     names = {"type": "native_plugin", "module_path": "rangewell.lmcache", "class_name": "RangewellConnector"}
-    return {**names, "adapter_params": {"pool": address, **SETTINGS, **settings}}
+    return {**names, "adapter_params": {"pool": address, "model_id": "seeded", **SETTINGS, **settings}}
 
 
 class Client:
@@ -94,6 +95,25 @@ def test_a_chunk_of_another_size_or_another_model_id_is_a_miss(site, client):
     assert client.start_load(2, SIZE // 2)() == client.start_load(2, SIZE * 2)() == []
     with contextlib.closing((other := Client(site.cluster.address, model_id="retrained")).adapter):
         assert other.look_up(2) == []
+
+
+def test_it_refuses_to_start_without_a_name_for_the_weights():
+    with pytest.raises(ValueError, match='Set "model_id"'):
+        RangewellConnector(pool="127.0.0.1:1")
+
+
+def test_two_names_share_no_key_wherever_their_slashes_lie(site):
+    site.heal()
+    with (
+        contextlib.closing(RangewellConnector(pool=site.cluster.address, model_id="a", **SETTINGS)) as one,
+        contextlib.closing(
+            RangewellConnector(pool=site.cluster.address, model_id="a/b", **SETTINGS)
+        ) as other,
+    ):
+        one.submit_batch_set(["b/model"], [memoryview(b"state")])
+        assert eventually(one.drain_completions) == [(0, True, "", [True])]
+        other.submit_batch_exists(["model"])
+        assert eventually(other.drain_completions) == [(0, True, "", [False])]
 
 
 def test_a_host_whose_gpus_have_amds_own_fp8_shares_nothing_with_others(site, client, monkeypatch):

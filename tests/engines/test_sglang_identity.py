@@ -45,6 +45,14 @@ def test_so_does_a_variable_whose_name_only_looks_harmless(llama, monkeypatch, n
     assert identity(llama) != expected
 
 
+def test_so_do_the_contents_of_a_file_that_a_setting_names(llama, tmp_path):
+    scales, seen = tmp_path / "scales.json", set()
+    for contents in ("1", "2", "1"):
+        scales.write_text(contents)
+        seen.add(identity(llama, quantization_param_path=str(scales)))
+    assert len(seen) == 2
+
+
 def test_so_does_what_the_hardware_means_by_fp8(llama, monkeypatch):
     expected = identity(llama)
     monkeypatch.setattr(fp8_kernel, "fp8_dtype", torch.float8_e4m3fnuz)

@@ -3,9 +3,11 @@
 import json
 import logging
 import runpy
+import shutil
 import subprocess
 import sys
 
+import pytest
 import transformers
 
 from engines.support import damage, random_tokens
@@ -25,6 +27,28 @@ def run_example(llama, tokens, *options) -> dict:
     )
 
 
+def name_of(folder) -> str:
+    model = transformers.AutoModelForCausalLM.from_pretrained(folder)
+    return runpy.run_path(str(EXAMPLE))["name_of"](model, folder, Weights(logging.getLogger()))
+
+
+def scaled(llama, folder, **rotary):
+    config = json.loads((shutil.copytree(llama, folder) / "config.json").read_text())
+    config["rope_parameters"] |= rotary
+    (folder / "config.json").write_text(json.dumps(config))
+    return folder
+
+
+def test_a_model_is_named_by_its_configuration_too_and_not_by_its_folder(llama, tmp_path):
+    assert name_of(shutil.copytree(llama, tmp_path / "copy")) == name_of(llama)
+    assert name_of(scaled(llama, tmp_path / "stretched", rope_type="linear", factor=4.0)) != name_of(llama)
+
+
+def test_rotary_scaling_that_depends_on_the_length_is_refused(llama, tmp_path):
+    with pytest.raises(SystemExit, match="depends on a prompt's length"):
+        name_of(scaled(llama, tmp_path / "dynamic", rope_type="dynamic", factor=4.0))
+
+
 def test_a_second_process_loads_the_shared_prefix_and_damaged_state_would_show(
     llama, shared_pool, pool, namespace
 ):
@@ -40,8 +64,7 @@ def test_a_second_process_loads_the_shared_prefix_and_damaged_state_would_show(
     assert hit == {"tokens": expected, "loaded": 192, "saved": 288 - 192}
 
     model = transformers.AutoModelForCausalLM.from_pretrained(llama)
-    name = Weights(logging.getLogger()).name(str(llama), model_id="")
-    layout = runpy.run_path(str(EXAMPLE))["layout_of"](model, name)
+    layout = runpy.run_path(str(EXAMPLE))["layout_of"](model, name_of(llama))
     damage(pool, layout.key(kv.Prompt.from_tokens(shared, layout.block_tokens).ids[0]))
     control = run_example(llama, second, *options)
     assert control["loaded"] == 256

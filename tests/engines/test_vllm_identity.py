@@ -5,8 +5,10 @@ import shutil
 
 import pytest
 import torch
+from huggingface_hub import constants
 from vllm import EngineArgs
 from vllm.model_executor.layers.quantization.fp8 import Fp8Config
+from vllm.model_executor.model_loader.default_loader import DefaultModelLoader
 from vllm.platforms import current_platform
 
 from rangewell.kv.weights import Weights
@@ -53,6 +55,32 @@ def test_so_do_a_quantisations_options_new_settings_and_the_environment(llama, m
     monkeypatch.setenv("VLLM_FLOAT32_MATMUL_PRECISION", "medium")
     seen.append(model_of(config, Settings(), WEIGHTS))
     assert len(set(seen)) == len(seen)
+
+
+@pytest.mark.parametrize(("setting", "file"), [("scales", "scales"), ("tower", "tower/model.safetensors")])
+def test_so_do_the_contents_of_a_file_or_folder_that_a_setting_names(llama, tmp_path, setting, file):
+    (tmp_path / "tower").mkdir()
+    seen = set()
+    for contents in ("old", "newer", "old"):
+        (tmp_path / file).write_text(contents)
+        seen.add(identity(llama, hf_overrides={"text_model_id": str(tmp_path / setting)}))
+    assert len(seen) == 2
+
+
+def test_so_does_the_commit_of_another_repository_and_one_that_cannot_be_read_is_refused(
+    llama, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(constants, "HF_HUB_CACHE", tmp_path)
+    branch = tmp_path / "models--some--tower/refs/main"
+    branch.parent.mkdir(parents=True)
+    config, seen = config_of(llama), set()
+    for commit in ("a" * 40, "b" * 40):
+        branch.write_text(commit)
+        seen.add(identity(llama, hf_overrides={"text_model_id": "some/tower"}))
+        seen.add(model_of(config, Settings(), WEIGHTS, [DefaultModelLoader.Source("some/tower", None)]))
+    assert len(seen) == 4
+    with pytest.raises(ValueError, match='Set "model_id"'):
+        model_of(config, Settings(), WEIGHTS, [DefaultModelLoader.Source("s3://some/tower", None)])
 
 
 def test_so_does_what_the_hardware_means_by_fp8(llama, monkeypatch):

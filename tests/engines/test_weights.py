@@ -24,6 +24,20 @@ def test_by_every_byte_of_their_files_and_not_by_their_folder(tmp_path):
     assert names[0] == names[1] != names[2]
 
 
+@pytest.mark.parametrize("file", ["encoder/model.safetensors", "config.json", "preprocessor_config.json"])
+def test_and_by_what_lies_beside_and_below_them(tmp_path, file):
+    (tmp_path / "model.safetensors").write_text("weights")
+    (tmp_path / "encoder").mkdir()
+    (tmp_path / "encoder/circle").symlink_to("..")
+    (tmp_path / file).write_text("old")
+    old = name(tmp_path)
+    (tmp_path / "README.md").write_text("harmless")
+    (tmp_path / "generation_config.json").write_text("harmless")
+    assert name(tmp_path) == old
+    (tmp_path / file).write_text("new")
+    assert name(tmp_path) != old
+
+
 def test_a_model_from_the_hub_by_the_commit_that_was_downloaded(tmp_path, monkeypatch):
     monkeypatch.setattr(constants, "HF_HUB_CACHE", tmp_path)
     branch = tmp_path / "models--some--model/refs/main"
@@ -61,12 +75,36 @@ def test_files_that_were_replaced_while_the_engine_started_are_not_trusted(tmp_p
         (tmp_path / "run" / folder / "model.bin").write_text(folder)
     (tmp_path / "run/current").symlink_to("old")
     (tmp_path / "run/latest").symlink_to("current")
+    assert is_trusted(tmp_path, "run/latest", change) == trusted
+
+
+@pytest.mark.parametrize(
+    "mode",
+    [
+        pytest.param(0o755, id="in an ordinary folder"),
+        pytest.param(
+            0o1777,
+            id="in a folder like tmp",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue"),
+        ),
+    ],
+)
+def test_nor_are_those_below_a_folder_that_was_swapped_and_then_given_an_entry(tmp_path, mode):
+    tmp_path.chmod(mode)
+    for folder in ("run", "next"):
+        (tmp_path / folder / "model").mkdir(parents=True)
+        (tmp_path / folder / "model/model.bin").write_text(folder)
+    assert not is_trusted(tmp_path, "run/model", "rm -r run && mv next run && touch run/READY")
+
+
+def is_trusted(folder, model: str, change: str) -> bool:
+    """By an engine that starts in `folder`, where the shell command `change` runs before it names `model`."""
     engine = f"""
 import logging, os
 from rangewell.kv.weights import Weights
 weights = Weights(logging.getLogger())
 assert os.system({change!r}) == 0
-weights.name("run/latest", model_id="")
+weights.name({model!r}, model_id="")
 print(weights.trusted)"""
     time.sleep(0.05)  # The kernel records a process's start only to the last 10 ms.
-    assert subprocess.check_output([sys.executable, "-c", engine], cwd=tmp_path, text=True) == f"{trusted}\n"
+    return subprocess.check_output([sys.executable, "-c", engine], cwd=folder, text=True) == "True\n"

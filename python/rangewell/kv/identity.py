@@ -14,22 +14,31 @@ import logging
 import pathlib
 import re
 import types
-from collections.abc import Iterable, Iterator, Mapping, Set
+from collections.abc import Callable, Iterable, Iterator, Mapping, Set
+
+Contents = Callable[[str], str | None]
+"""Names what a string leads to, if it is a path. `Weights.contents` does."""
 
 
 def name_model(
-    settings: object, left_out: Mapping[str, str], ignored: Iterable[str], log: logging.Logger
+    settings: object,
+    left_out: Mapping[str, str],
+    ignored: Iterable[str],
+    contents: Contents,
+    log: logging.Logger,
 ) -> str:
     """`left_out` has, for each part of the settings, patterns for its fields. `ignored` has the user's."""
     patterns = [part + field for part, fields in left_out.items() for field in fields.split()]
-    described = flatten(settings, [*patterns, *ignored])
+    described = flatten(settings, [*patterns, *ignored], contents)
     name = digest(described)
     log.info("Rangewell shares state with engines whose identity is %s", name)
     log.debug("Rangewell made that identity from %s", json.dumps(described, indent=0, sort_keys=True))
     return name
 
 
-def flatten(settings: object, leave_out: Iterable[str]) -> dict[str, str]:
+def flatten(
+    settings: object, leave_out: Iterable[str], contents: Contents = lambda _: None
+) -> dict[str, str]:
     """Every value in a tree of objects, mappings and lists, by its dotted name.
 
     `leave_out` has shell patterns for the names to skip, each with all that lies below it.
@@ -40,7 +49,9 @@ def flatten(settings: object, leave_out: Iterable[str]) -> dict[str, str]:
         if skipped.match(name) or id(value) in parents:
             return
         label, children = _take_apart(value)
-        yield name, label
+        # A path outlives what it leads to, and nothing says which settings are paths.
+        found = contents(str(value)) if isinstance(value, str | pathlib.PurePath) else None
+        yield name, f"{label}, which holds {found}" if found else label
         for key, child in children:
             yield from walk(f"{name}.{key}" if name else str(key), child, parents | {id(value)})
 

@@ -19,7 +19,10 @@ from blake3 import blake3  # Both engines depend on it, and it is several times 
 _FILE_LOADERS = """auto hf safetensors fastsafetensors instanttensor pt mistral gguf bitsandbytes layered
     sharded_state runai_streamer runai_streamer_sharded"""
 _WEIGHTS = (".safetensors", ".bin", ".pt", ".pth", ".gguf")
-_BESIDE_WEIGHTS = (".py", ".index.json", "adapter_config.json")  # A model may bring its own code.
+# A model may bring its own code, scales, and settings such as those for preparing its images.
+_BESIDE_WEIGHTS = (".py", ".json", ".yaml", ".npy", ".npz", ".ckpt", ".onnx")
+_ONLY_FOR_TEXT = ("tokenizer", "generation_config.")  # State depends on the tokens, however they came about.
+_HUB_NAME = re.compile(r"([\w.-]{1,96}/)?[\w.-]{1,96}", re.ASCII)
 _HASHING_THREADS = 16
 
 
@@ -29,6 +32,7 @@ class Weights:
     def __init__(self, log: logging.Logger) -> None:
         self.trusted = True
         self._log = log
+        self._digests: dict[tuple[int, ...], str] = {}  # Several settings may lead to one file.
 
     def distrust(self, reason: str) -> None:
         if self.trusted:
@@ -49,9 +53,9 @@ class Weights:
         """Call this once the weights are loaded. A path is no name: it outlives a retraining."""
         if loader in _FILE_LOADERS.split():
             path = pathlib.Path(model)
-            files = sorted(path.iterdir()) if path.is_dir() else [path] if path.exists() else []
-            if any(file.name.endswith(_WEIGHTS) for file in files):
-                return self._digest([f for f in files if f.name.endswith(_WEIGHTS + _BESIDE_WEIGHTS)])
+            files = _files_at(path)
+            if any(file.name.endswith(_WEIGHTS) for file in files.values()):
+                return self._digest(files)
             if not path.exists() and (commit := self._commit_of(model, revision or "main", download_dir)):
                 return f"{model}@{commit}"
         if not model_id:
@@ -61,11 +65,30 @@ class Weights:
             )
         return model_id
 
-    def _digest(self, files: list[pathlib.Path]) -> str:
+    def contents(self, setting: str) -> str | None:
+        """Names what a setting's value leads to, if that is a file, a folder or a download from the hub."""
+        if not any(map(str.isalnum, setting)):  # "", "." and "/" are likelier to be separators than folders.
+            return None
+        if not os.path.exists(setting):
+            return self._commit_of(setting, "main", None) if _HUB_NAME.fullmatch(setting) else None
+        files = _files_at(pathlib.Path(setting))
+        return self._digest(files) if files else None
+
+    def _digest(self, files: dict[str, pathlib.Path]) -> str:
         with concurrent.futures.ThreadPoolExecutor(_HASHING_THREADS) as threads:
-            digests = [(f.name, d) for f, d in zip(files, threads.map(_digest_file, files), strict=True)]
-        self._distrust_if_replaced(files)
+            digests = sorted(zip(files, threads.map(self._digest_once, files.values()), strict=True))
+        self._distrust_if_replaced(list(files.values()))
         return blake3(repr(digests).encode()).hexdigest()
+
+    def _digest_once(self, path: pathlib.Path) -> str:
+        try:
+            status = path.stat()
+            key = status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns
+            if key not in self._digests:
+                self._digests[key] = _digest_file(path)
+        except OSError as error:
+            raise ValueError(f"Rangewell must read {path} to name the model, but can't: {error}") from error
+        return self._digests[key]
 
     def _commit_of(self, model: str, revision: str, download_dir: str | None) -> str | None:
         """For a model from Hugging Face's hub, the commit that was downloaded for a branch or tag."""
@@ -75,7 +98,7 @@ class Weights:
 
         folder = "models--" + model.replace("/", "--")
         ref = pathlib.Path(download_dir or constants.HF_HUB_CACHE, folder, "refs", revision)
-        if not ref.is_file():
+        if not os.path.isfile(ref):
             return None
         commit = ref.read_text()
         self._distrust_if_replaced([ref])
@@ -88,12 +111,35 @@ class Weights:
         for path in {path for file in files for path in _way_to(file.absolute())}:
             status = path.lstat()
             # A new entry in a folder, which is harmless, sets both of its times. Moving it sets only one, but
-            # an entry made afterwards hides that. So the model's own folder needs an unchanged parent too.
+            # an entry made afterwards hides that. So the folder needs an unchanged parent too.
             unmoved = stat.S_ISDIR(status.st_mode) and status.st_ctime_ns == status.st_mtime_ns
-            if path in folders and path.parent.stat().st_mtime > began:
+            parent = path.parent.stat()
+            # A parent such as /tmp changes all the time, and would cost every model below it the pool.
+            telling = path in folders or not parent.st_mode & stat.S_ISVTX
+            if telling and parent.st_mtime > began and not os.path.ismount(path):
                 unmoved = False
             if status.st_ctime > began and not unmoved:
                 self.distrust(f"{path} changed while the engine was starting")
+
+
+def _files_at(path: pathlib.Path) -> dict[str, pathlib.Path]:
+    """A file itself, or all that an engine may read of a folder and those below it, by their names there."""
+    if path.is_file():
+        return {path.name: path}
+    files, seen = {}, set()
+    for folder, below, names in os.walk(path, followlinks=True):
+        seen.add(os.path.realpath(folder))  # Links may go in a circle.
+        # Hidden folders have git's and the hub's own records, which differ from one download to the next.
+        below[:] = sorted(b for b in below if b[0] != "." and os.path.realpath(f"{folder}/{b}") not in seen)
+        for file in (pathlib.Path(folder, name) for name in names):
+            wanted = file.name.endswith(_WEIGHTS + _BESIDE_WEIGHTS)
+            if (
+                wanted
+                and not (file.suffix == ".json" and file.name.startswith(_ONLY_FOR_TEXT))
+                and file.is_file()
+            ):
+                files[str(file.relative_to(path))] = file
+    return files
 
 
 def _way_to(path: pathlib.Path) -> Iterator[pathlib.Path]:

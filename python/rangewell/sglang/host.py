@@ -104,4 +104,4 @@ def model_of(model_id: str, ignore_settings: Sequence[str], weights: Weights) ->
         "forward_hooks": runtime_context.get_observability().forward_hooks,
         "model_id": model_id,
     }
-    return identity.name_model(everything, _LEFT_OUT, ignore_settings, _log)
+    return identity.name_model(everything, _LEFT_OUT, ignore_settings, weights.contents, _log)

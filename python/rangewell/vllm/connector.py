@@ -26,7 +26,7 @@ from rangewell.vllm.pages import as_pages
 from rangewell.vllm.pauses import Pauses
 from rangewell.vllm.scheduler import SchedulerSide
 from rangewell.vllm.settings import Settings, recompute_failed_loads, refuse_unsupported
-from rangewell.vllm.watch import watched_weights
+from rangewell.vllm.watch import secondary_weights, watched_weights
 from rangewell.vllm.worker import WorkerSide
 
 
@@ -133,7 +133,7 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
         config, cache = self._vllm_config, self._kv_cache_config
         self._weights = watched_weights()
-        model = model_of(config, self._settings, self._weights)
+        model = model_of(config, self._settings, self._weights, secondary_weights())
         groups = {}
         for group in self._groups:
             pages = as_pages({name: kv_caches[name] for name in group.layer_names}, cache.num_blocks)

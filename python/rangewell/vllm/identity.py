@@ -2,6 +2,8 @@
 
 import json
 import os
+from collections.abc import Iterable
+from typing import Any
 
 import torch
 import vllm
@@ -88,24 +90,32 @@ def group_of(
     return kv.Group(layout, group.block_tokens, reach)
 
 
-def model_of(config: VllmConfig, settings: Settings, weights: Weights) -> str:
-    """A digest of the weights, vLLM's release, its configuration and its environment variables."""
+def model_of(config: VllmConfig, settings: Settings, weights: Weights, sources: Iterable[Any] = ()) -> str:
+    """A digest of the weights, vLLM's release, its configuration and its environment variables.
+
+    `sources` are the model's `secondary_weights`: the other folders and repositories that it was read from.
+    """
     model = config.model_config
+
+    def name(path: str, revision: str | None) -> str:
+        return weights.name(
+            path,
+            model_id=settings.model_id,
+            revision=getattr(revision, "resolved", revision),  # vLLM pins the model's own branch to a commit.
+            loader=config.load_config.load_format,
+            download_dir=config.load_config.download_dir,
+        )
+
     everything = {
         **vars(config),
         "environment": {
             name: os.environ[name] for name in vllm.envs.environment_variables & os.environ.keys()
         },
         "release": vllm.__version__,
-        "weights": weights.name(
-            model.model,
-            model_id=settings.model_id,
-            revision=getattr(model.revision, "resolved", model.revision),  # vLLM pins a branch to a commit.
-            loader=config.load_config.load_format,
-            download_dir=config.load_config.download_dir,
-        ),
+        "weights": name(model.model, model.revision),
+        "other weights": [name(source.model_or_path, source.revision) for source in sources],
         # Settings say only "fp8", which is e4m3fnuz on some of AMD's GPUs and e4m3fn everywhere else.
         "fp8": str(current_platform.fp8_dtype()),
         "model_id": settings.model_id,
     }
-    return identity.name_model(everything, _LEFT_OUT, settings.ignore_settings, _log)
+    return identity.name_model(everything, _LEFT_OUT, settings.ignore_settings, weights.contents, _log)

@@ -1,0 +1,24 @@
+# An engine's identity left out files that its state depends on
+
+**How it showed.** A review of `d553a18` retrained the language model that an Ultravox model reads from another folder, and vLLM gave
+16 wrong tokens of 16. SGLang named `--quantization-param-path` by its path alone. The documents admitted two more gaps: subfolders,
+and a folder above the model's that is swapped while the engine starts.
+
+**Cause.** Only the top of the model's own folder was read. Every other path counted as a string.
+
+**Fix.**
+- Any setting's value that leads to a file, a folder or a download from the hub is named by what it leads to as well.
+- A vLLM model's `secondary_weights` are named as its own are, and the engine is refused if they can't be.
+- A folder's digest covers its subfolders, and JSON files such as the settings for preparing images.
+- Any folder on the way to a model that got a new entry counts as swapped if its parent changed too.
+
+**Tests.** `test_weights.py`, `test_vllm_identity.py` and `test_sglang_identity.py` in `tests/engines`. The review's script now gives the right tokens.
+
+**Cost.** Each identity changes once. A start reads weights in subfolders that the engine may not use, and copies that differ there don't
+share. A word such as "llama" is taken for a path if the working directory has a folder of that name, which costs time and hits. An
+engine stays off the pool if two nested folders above its model both change while it starts. None of this was measured.
+
+**Still open.** A folder above the model's own, directly in one like `/tmp`, that is swapped during the start and then given an entry. The
+entry erases the only trace of the move, and such a parent changes all the time, so the new rule would keep most models below it off the
+pool. An exact answer needs a look at the folder before the engine reads it, which is before any connector is made. Its test is marked
+as expected to fail.
