@@ -2,7 +2,7 @@
 
 **How it showed.** A review of `d553a18` retrained the language model that an Ultravox model reads from another folder, and vLLM gave
 16 wrong tokens of 16. SGLang named `--quantization-param-path` by its path alone. The documents admitted two more gaps: subfolders,
-and a folder above the model's that is swapped while the engine starts.
+and a folder above the model's that is swapped while the engine starts. A tester got wrong tokens by editing a video processor's settings.
 
 **Cause.** Only the top of the model's own folder was read. Every other path counted as a string.
 

@@ -62,7 +62,7 @@ class RangewellConnector:
         # LMCache's keys have slashes, so one in the name would let two names share a key.
         name = urllib.parse.quote(self._settings.model_id, safe="")
         self._prefix = f"lmcache/{_fp8_format()}/{name}/"
-        self._link = Link(self._settings, lambda pool: pool)
+        self._link = Link(self._settings, lambda pool: pool, _log)
         self._warnings = ThrottledLog(_log)
         self._numbers = itertools.count()
         self._completions: collections.deque[Completion] = collections.deque()

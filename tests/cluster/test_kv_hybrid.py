@@ -94,3 +94,10 @@ def test_a_group_that_loses_its_state_fails_the_load_and_moves_the_hit_back(pool
     into = [kv.Tensors(list(state_of(group, tokens, []))) for group in engine.groups]
     assert engine.cache.load(hit, into, timeout=PATIENCE) == 0
     assert engine.resume(tokens).tokens == 80
+
+
+@pytest.mark.parametrize("groups", [[FULL], *MODELS.values()], ids=["full", *MODELS])
+def test_a_load_of_a_miss_loads_nothing(pool, groups):
+    cache = kv.HybridCache(pool, groups)
+    miss = cache.match(prompt_of(list(range(100))), timeout=PATIENCE)
+    assert cache.load(miss, [kv.Tensors([]) for _ in groups]) == miss.tokens == 0

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import rangewell
+from engines.server import Server
 from local_pool import LocalPool, eventually
 
 SETTINGS = {"match_timeout": 5, "load_timeout": 8, "save_timeout": 20}
@@ -29,6 +30,9 @@ class PoolSite:
             return status["serving"] and all(each["up"] for each in status["nodes"] + status["metas"])
 
         eventually(whole, despite=(rangewell.Error,))
+        for server in vars(self).values():
+            if isinstance(server, Server):
+                server.wait_until_using_the_pool()
 
 
 @contextlib.contextmanager

@@ -79,6 +79,15 @@ class Server:
     def log(self) -> str:
         return self._log.read_text(errors="replace")
 
+    def wait_until_using_the_pool(self) -> None:
+        """After a fault, a connector leaves the pool alone until it has heard from it again."""
+
+        def resumed() -> bool:
+            log = self.log
+            return log.count("Rangewell has suspended") == log.count("Rangewell has resumed")
+
+        eventually(resumed)
+
     def post(self, path: str, **body) -> httpx.Response:
         response = self._http.post(path, json=body)
         assert response.is_success, f"{response.text}\n{self.log[-6000:]}"

@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import safetensors.numpy
+import tokenizers
 
 import rangewell
 
@@ -30,6 +31,14 @@ def damage(pool: rangewell.Pool, key: str) -> None:
     words = np.frombuffer(pool.read(key), np.uint32)
     assert pool.remove(key)
     assert pool.put(key, words ^ np.uint32(1 << 31), attributes=attributes)
+
+
+def write_tokenizer(folder: Path) -> Path:
+    """Token i is the word "w<i>"."""
+    words = tokenizers.Tokenizer(tokenizers.models.WordLevel({f"w{i}": i for i in range(1024)}, "w0"))
+    words.save(str(folder / "tokenizer.json"))
+    (folder / "tokenizer_config.json").write_text(json.dumps({"tokenizer_class": "PreTrainedTokenizerFast"}))
+    return folder
 
 
 def write_adapter(folder: Path, seed: int) -> None:

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 import pytest
 
-from engines.support import damage, in_one_process, random_tokens
+from engines.support import damage, in_one_process, random_tokens, write_tokenizer
 from engines.vllm_server import CPU_RELEASE, NEWEST_RELEASE
 from engines.vllm_site import Site, one_test_at, start_site
 from local_pool import eventually
@@ -20,7 +20,8 @@ pytestmark = pytest.mark.timeout(900)  # The first test waits for the engines to
 def running_site(request, llama, tmp_path_factory) -> Iterator[Site]:
     (release,) = request.param
     split = ["-tp=2", "--no-enable-prefix-caching"]
-    with start_site(release, llama, tmp_path_factory.mktemp("vllm"), [], [], split) as site:
+    words = ["--no-skip-tokenizer-init", f"--tokenizer={write_tokenizer(tmp_path_factory.mktemp('words'))}"]
+    with start_site(release, llama, tmp_path_factory.mktemp("vllm"), words, words, split) as site:
         yield site
 
 
@@ -205,3 +206,13 @@ def test_requests_succeed_while_the_pool_is_down_and_hit_again_when_it_is_back(s
     completion = site.second.submit(prompt)
     assert completion.tokens == expected
     assert completion.loaded() == [512]
+
+
+def test_a_request_that_ends_on_a_stop_string_is_saved(site):
+    prompt = random_tokens("stop string", 600)
+    expected = site.first.submit(prompt, cache_salt="apart").tokens
+    completion = site.first.submit(prompt, max_tokens=1400, stop=[f"w{expected[3]}"])
+    assert len(completion.tokens) <= 4
+    assert completion.saved()[0] >= 512
+    hit = site.second.submit(prompt)
+    assert (hit.tokens, hit.loaded()) == (expected, [512])

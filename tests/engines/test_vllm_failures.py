@@ -5,7 +5,7 @@ import logging
 import torch
 from vllm import SamplingParams
 from vllm.v1.core.block_pool import BlockPool
-from vllm.v1.request import Request
+from vllm.v1.request import Request, RequestStatus
 
 from local_pool import eventually
 from rangewell import kv
@@ -54,4 +54,22 @@ def test_a_match_ends_as_a_miss():
     request.block_hashes = [b"a", b"b"]
     scheduler.start_match(request)
     eventually(lambda: scheduler.tokens_to_load(request, 0) == 0)
+    scheduler.close()
+
+
+def test_saves_that_are_stuck_leave_the_engine_half_of_its_pages():
+    scheduler = SchedulerSide(MALFORMED, [(GROUP,)], BlockPool(64, True, 16), Recorder())
+
+    def is_held(name: str, pages: range) -> bool:
+        request = Request(name, [0] * (16 * len(pages) + 1), SamplingParams(), None)
+        request.block_hashes = [b"%d" % page for page in pages]
+        request.num_computed_tokens, request.status = request.num_tokens, RequestStatus.FINISHED_STOPPED
+        return scheduler.start_save(request, [list(pages)])
+
+    assert is_held("first", range(1, 15))
+    assert is_held("second", range(15, 29))
+    assert not is_held("one too many", range(29, 43))
+    assert is_held("with a shared prefix", range(15, 33))
+    scheduler.saves_ended(["first", "second", "with a shared prefix"])
+    assert is_held("long, but alone", range(1, 60))
     scheduler.close()

@@ -17,6 +17,7 @@ from local_pool import eventually
 pytestmark = pytest.mark.timeout(900)  # The first test waits for the engines to start.
 
 LENGTH = 1300
+CROWD = 12
 
 
 @dataclasses.dataclass
@@ -160,6 +161,23 @@ def test_state_lost_after_the_match_is_recomputed_and_saved_again(site, kind):
     again = site.first.submit(prompt)
     assert again.loaded() == [kind.whole(LENGTH)] * kind.ranks
     assert again.tokens == cached
+
+
+def test_a_failed_load_is_computed_though_other_loads_would_fill_the_cache(site, kind):
+    if kind is not KINDS["gemma3"]:
+        pytest.skip("it takes a while, and the crowd is sized for this model's pages")
+    prompts = [random_tokens(f"crowd {index}", 1950) for index in range(CROWD)]
+    expected = answers(site, prompts, max_tokens=2)
+    site.second.post("/pause?mode=keep&clear_cache=false")
+    completions = []
+    for prompt in prompts:
+        completions.append(site.second.submit(prompt, max_tokens=2))
+        completions[-1].wait_for("matched")
+    # The first request is given its pages first. It must find them all taken when its load has failed.
+    assert site.pool.remove(completions[0].logged(r"matched \d+ tokens, ending in (\S+),")[0])
+    site.second.post("/resume")
+    assert [completion.tokens for completion in completions] == expected
+    assert [completion.loaded() for completion in completions] == [[0]] + [[1920]] * (CROWD - 1)
 
 
 def test_a_holder_that_dies_in_mid_load(site, kind):

@@ -7,7 +7,7 @@ import torch
 import transformers
 import vllm
 from vllm import EngineArgs
-from vllm.config import KVTransferConfig, set_current_vllm_config
+from vllm.config import KVTransferConfig, PoolerConfig, set_current_vllm_config
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.v1 import kv_cache_interface as specs
@@ -50,6 +50,11 @@ def test_a_bad_setting_is_refused(llama, monkeypatch, settings, advice):
         ({"pipeline_parallel_size": 2}, FULL, "pipeline parallelism"),
         ({}, specs.ChunkedLocalAttentionSpec(**SHAPE, attention_chunk_size=256), "ChunkedLocalAttention"),
         ({"enable_prefix_caching": False}, specs.MambaSpec(128, ((4,),), (torch.float32,)), "prefix-caching"),
+        (
+            {"runner": "pooling", "convert": "embed", "pooler_config": PoolerConfig(pooling_type="MEAN")},
+            FULL,
+            "pooling",
+        ),
     ],
 )
 def test_what_is_unsupported_is_refused_in_our_words(llama, options, spec, feature):
@@ -57,10 +62,36 @@ def test_what_is_unsupported_is_refused_in_our_words(llama, options, spec, featu
         start(config_of(llama, **options), spec)
 
 
-def test_an_engine_that_does_not_name_images_by_their_content_is_refused(llama, tmp_path):
+def write_llava(llama, folder) -> None:
     text = transformers.AutoConfig.from_pretrained(llama)
     llava = transformers.LlavaConfig(text_config=text, architectures=["LlavaForConditionalGeneration"])
-    llava.save_pretrained(tmp_path)
+    llava.save_pretrained(folder)
+
+
+def test_clients_may_send_embeddings_only_as_they_could_without_the_connector(llama, tmp_path, monkeypatch):
+    """A request that left its embeddings out would end the engine."""
+    write_llava(llama, tmp_path)
+
+    def allowed(transfer=None, **options) -> tuple[bool, bool]:
+        config = config_of(tmp_path, transfer, **options)
+        media = config.model_config.multimodal_config
+        return media.enable_mm_embeds, media.allow_missing_mm_embeddings
+
+    ours = {"kv_connector": "RangewellConnector", "kv_role": "kv_both"}
+    several = {"kv_connector": "MultiConnector", "kv_connector_extra_config": {"connectors": [ours, ours]}}
+    assert allowed() == allowed(several) == (False, False)
+    assert allowed(enable_mm_embeds=True) == (True, False)
+    assert allowed({"kv_connector": "ExampleConnector"}) == (True, True)
+
+    config = config_of(tmp_path)
+    config.model_config.multimodal_config.allow_missing_mm_embeddings = True
+    monkeypatch.setattr("rangewell.vllm.embeddings.installed", False)
+    with pytest.raises(ValueError, match="VLLM_PLUGINS"):
+        start(config)
+
+
+def test_an_engine_that_does_not_name_images_by_their_content_is_refused(llama, tmp_path):
+    write_llava(llama, tmp_path)
     with pytest.raises(ValueError, match="does not support .*--mm-processor-cache-gb 0"):
         start(config_of(tmp_path, mm_processor_cache_gb=0, enable_prefix_caching=False))
     start(config_of(tmp_path, mm_processor_cache_gb=0))

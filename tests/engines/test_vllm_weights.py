@@ -68,10 +68,12 @@ def test_no_state_crosses_a_reload(release, llama, retrained_llama, cluster, set
 
 
 @pytest.mark.parametrize("release", [CPU_RELEASE, NEWEST_RELEASE])
-def test_every_other_way_to_the_weights_is_noticed(release, llama, tmp_path):
+def test_an_engine_in_process_saves_and_sleeps_and_every_way_to_its_weights_is_noticed(
+    release, llama, cluster, tmp_path
+):
     script = Path(__file__).with_name("vllm_in_process.py")
     environment = os.environ | environment_for(release, tmp_path)
-    subprocess.run([sys.executable, "-P", script, llama], env=environment, check=True)
+    subprocess.run([sys.executable, "-P", script, llama, cluster.address], env=environment, check=True)
 
 
 def test_an_adapter_that_is_retrained_at_the_same_path(llama, settings, tmp_path):

@@ -1,11 +1,14 @@
-"""Runs vLLM in this process, as trainers do, and checks which uses of it the connector takes for a change.
+"""Runs vLLM in this process, as trainers do. Checks that it saves and sleeps, and which uses of it the
+connector takes for a change of weights.
 
-python -P tests/engines/vllm_in_process.py MODEL
+python -P tests/engines/vllm_in_process.py MODEL POOL
 """
 
 import contextlib
+import logging
 import os
 import sys
+import threading
 
 os.environ.update(
     VLLM_ENABLE_V1_MULTIPROCESSING="0", VLLM_CPU_OMP_THREADS_BIND="nobind", VLLM_HOST_IP="127.0.0.1"
@@ -17,7 +20,8 @@ from rangewell.vllm.watch import watched_weights
 
 
 def main() -> None:
-    connector = {"kv_connector": "RangewellConnector", "kv_connector_extra_config": {"pool": "127.0.0.1:1"}}
+    settings = {"pool": sys.argv[2], "always_load": True, "match_timeout": 5, "load_timeout": 8}
+    connector = {"kv_connector": "RangewellConnector", "kv_connector_extra_config": settings}
     llm = vllm.LLM(
         sys.argv[1],
         skip_tokenizer_init=True,
@@ -29,9 +33,24 @@ def main() -> None:
         distributed_executor_backend="uni",
         kv_transfer_config={"kv_role": "kv_both", **connector},
     )
-    llm.generate({"prompt_token_ids": [1, 2, 3]}, vllm.SamplingParams(temperature=0))
-    llm.sleep(level=1)
-    llm.wake_up()
+    saved = threading.Event()
+    logging.getLogger("vllm.rangewell").addFilter(
+        lambda record: (record.getMessage().startswith("Rangewell saved 128") and saved.set()) or True
+    )
+
+    def tokens_loaded(first: int) -> int:
+        prompt = {"prompt_token_ids": list(range(first, first + 200))}
+        return llm.generate(prompt, vllm.SamplingParams(temperature=0))[0].num_cached_tokens
+
+    assert tokens_loaded(0) == 0
+    assert saved.wait(60), "the last request was not saved while the engine was idle"
+    assert llm.reset_prefix_cache()
+    assert tokens_loaded(0) == 128
+    for first, mode in enumerate(["abort", "keep"], 1):
+        assert tokens_loaded(first) == 0
+        llm.sleep(level=1, mode=mode)
+        llm.wake_up()
+        assert tokens_loaded(first) == 128
     weights, wrapper = watched_weights(), llm.llm_engine.model_executor.driver_worker
     assert weights.trusted
 

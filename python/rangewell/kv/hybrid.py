@@ -107,6 +107,8 @@ class HybridCache:
 
         Returns the token at which the prompt can be resumed, between `start` and `hit.tokens`.
         """
+        if hit.tokens <= start:  # A miss has no matches to load from.
+            return start
         deadline = time.monotonic() + timeout
         good = hit.tokens
         for group, state in zip(self._groups, states, strict=True):

@@ -60,7 +60,7 @@ class RangewellStorage(HiCacheStorage):
         self._policy = kv.LoadPolicy(
             self._layout.block_bytes // self._layout.block_tokens, self._settings.load_timeout
         )
-        self._link = Link(self._settings, lambda pool: Chains(pool, self._layout))
+        self._link = Link(self._settings, lambda pool: Chains(pool, self._layout), _log)
 
     def register_mem_host_pool_v2(self, host_pool: HostKVCache, host_pool_name: str) -> None:
         if host_pool_name != PoolName.KV:
@@ -71,8 +71,11 @@ class RangewellStorage(HiCacheStorage):
         if not self._weights.trusted:
             return 0
         began, found = time.monotonic(), 0
-        with self._warnings.guard("Rangewell could not match a prompt, so it will be computed"):
-            _, match, first = self._find(keys, extra_info, began + self._settings.match_timeout)
+        with (
+            self._warnings.guard("Rangewell could not match a prompt, so it will be computed"),
+            self._link.asking("matches", began + self._settings.match_timeout) as (chains, deadline),
+        ):
+            match, first = self._find(chains, keys, extra_info, deadline)
             found = match.blocks - first
             if found:
                 tokens = found * self._layout.block_tokens
@@ -86,10 +89,12 @@ class RangewellStorage(HiCacheStorage):
         self, keys: list[str], host_indices: torch.Tensor, extra_info: HiCacheStorageExtraInfo | None = None
     ) -> list[bool]:
         began, pages, size = time.monotonic(), 0, self._layout.block_tokens
-        deadline = began + self._policy.timeout(len(keys) * size)
-        with self._warnings.guard("Rangewell could not load a prefix, so it will be computed"):
-            _log.info("Rangewell is loading %d tokens", len(keys) * size)
-            chains, match, first = self._find(keys, extra_info, deadline)
+        _log.info("Rangewell is loading %d tokens", len(keys) * size)
+        with (
+            self._warnings.guard("Rangewell could not load a prefix, so it will be computed"),
+            self._link.asking("loads", began + self._policy.timeout(len(keys) * size)) as (chains, deadline),
+        ):
+            match, first = self._find(chains, keys, extra_info, deadline)
             state = self._state(host_indices, first)
             good = chains.cache.load(match, state, start=first * size, timeout=seconds_until(deadline))
             pages = good // size - first if self._weights.trusted else 0  # They may have changed meanwhile.
@@ -105,9 +110,11 @@ class RangewellStorage(HiCacheStorage):
         if not self._weights.trusted:
             return [True] * len(keys)  # SGLang would log each failure, and never counts on a page's staying.
         began, pages, done = time.monotonic(), 0, False
-        deadline = began + self._settings.save_timeout
-        with self._warnings.guard("Rangewell did not save a prefix"):
-            chains, match, first = self._find(keys, extra_info, deadline)
+        with (
+            self._warnings.guard("Rangewell did not save a prefix"),
+            self._link.asking("saves", began + self._settings.save_timeout) as (chains, deadline),
+        ):
+            match, first = self._find(chains, keys, extra_info, deadline)
             state = self._state(host_indices, first)
             tokens = chains.cache.save(match.prompt, state, match=match, timeout=seconds_until(deadline))
             chains.remember(match.prompt.ids[match.blocks :])
@@ -136,13 +143,12 @@ class RangewellStorage(HiCacheStorage):
             self._link.close()
 
     def _find(
-        self, keys: list[str], extra_info: HiCacheStorageExtraInfo | None, deadline: float
-    ) -> tuple[Chains, kv.Match, int]:
+        self, chains: Chains, keys: list[str], extra_info: HiCacheStorageExtraInfo | None, deadline: float
+    ) -> tuple[kv.Match, int]:
         """The last value is the block of the match's prompt at which `keys` begin."""
-        chains = self._link.get(deadline)
         match = chains.find(keys, (extra_info and extra_info.prefix_keys) or [], deadline)
         self._metrics.record(lookups=self._link.take_lookups())
-        return chains, match, len(match.prompt.ids) - len(keys)
+        return match, len(match.prompt.ids) - len(keys)
 
     def _state(self, host_indices: torch.Tensor, first: int) -> kv.State:
         """SGLang gives a slot for each token. The blocks before `first` are neither read nor written."""

@@ -9,7 +9,10 @@ def register() -> None:
     """The entry point that lets `kv_connector` name the connector without a module path."""
     from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 
+    from rangewell.vllm import embeddings
+
     KVConnectorFactory.register_connector("RangewellConnector", __name__, "RangewellConnector")
+    embeddings.install()
 
 
 def __getattr__(name: str) -> type:

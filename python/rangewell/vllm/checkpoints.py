@@ -20,10 +20,16 @@ class Checkpoints:
         self._blocks = blocks
         self._groups = groups
         self._held: dict[str, list[KVCacheBlock]] = {}
+        self._page_ids: dict[str, set[int]] = {}  # Those that the request still owns, too.
 
     def __len__(self) -> int:
         """The requests whose pages are being kept."""
         return len(self._held)
+
+    def has_room(self, tables: Sequence[list[int]]) -> bool:
+        """Saves leave the engine half of its pages. One alone may have more, so that any can be saved."""
+        pages = set().union(*tables, *self._page_ids.values())
+        return not self._held or len(pages) <= self._blocks.num_gpu_blocks // 2
 
     def hold(self, request: Request, tables: Sequence[list[int]]) -> tuple[list[int], list[list[int]]]:
         """Returns the tokens at which every group has its state, and each group's pages for those.
@@ -59,9 +65,11 @@ class Checkpoints:
         if checkpoints:
             self._blocks.touch(held)
             self._held[request.request_id] = held
+            self._page_ids[request.request_id] = set().union(*tables, *page_ids)
         return checkpoints, page_ids
 
     def release(self, request_id: str) -> None:
+        self._page_ids.pop(request_id, None)
         self._blocks.free_blocks(self._held.pop(request_id, ()))
 
     def _cached(self, request: Request, group: int, block: int) -> KVCacheBlock | None:

@@ -19,7 +19,8 @@ from vllm.v1.request import Request
 
 from rangewell import kv
 from rangewell.kv.hybrid import resumes_anywhere
-from rangewell.vllm import metrics, releases
+from rangewell.vllm import in_process, metrics, releases
+from rangewell.vllm.admission import Admission
 from rangewell.vllm.identity import group_of, model_of
 from rangewell.vllm.messages import Greeting, Stopped, Transfers
 from rangewell.vllm.pages import as_pages
@@ -76,12 +77,15 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
         super().bind_kv_cache_manager(kv_cache_manager)
         self._blocks = kv_cache_manager.block_pool
         self._pauses = Pauses(kv_cache_manager)
+        self._admission = Admission(kv_cache_manager)
+        in_process.step_for_saves(kv_cache_manager)
         releases.keep_block_size(self._vllm_config)
 
     def set_xfer_handshake_metadata(self, metadata: dict[int, Greeting]) -> None:
         if not hasattr(self, "_scheduler"):  # The workers may greet it again when they wake from a sleep.
             ranks = [metadata[rank].groups for rank in range(len(metadata))]
             self._scheduler = SchedulerSide(self._settings, ranks, self._blocks, self._recorder)
+            self._loads_take_fewer_pages = any(group.reach is not None for group in ranks[0])
 
     def on_new_request(self, request: Request) -> None:
         if self._kv_transfer_config.is_kv_consumer:
@@ -91,6 +95,12 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
         self, request: Request, num_computed_tokens: int
     ) -> tuple[int | None, bool]:
         tokens = self._scheduler.tokens_to_load(request, num_computed_tokens)
+        if (
+            tokens
+            and self._loads_take_fewer_pages
+            and not self._admission.admits(request, self._pauses.holders)
+        ):
+            return None, False
         return tokens, bool(tokens)  # Every load is asynchronous.
 
     def update_state_after_alloc(
@@ -111,6 +121,7 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
         return saves and self._scheduler.start_save(request, block_ids), None
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Transfers:
+        self._admission.step_ended()
         return self._scheduler.take_transfers()
 
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:

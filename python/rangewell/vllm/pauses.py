@@ -4,7 +4,7 @@ vLLM takes back the pages of its running requests for that, but fails if a reque
 any for a load. So a pause waits for the loads to end, and their requests then give up what they loaded.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from vllm.v1.core.kv_cache_manager import KVCacheManager
 from vllm.v1.request import Request
@@ -21,6 +21,11 @@ class Pauses:
     @property
     def must_wait(self) -> bool:
         return bool(self._loading)
+
+    @property
+    def holders(self) -> Collection[Request]:
+        """The requests that were given pages for a load, and have yet to run."""
+        return self._holders.values()
 
     def load_began(self, request: Request) -> None:
         self._loading.add(request.request_id)

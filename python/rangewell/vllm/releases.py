@@ -51,3 +51,20 @@ def cache_groups(cache: Any) -> list[CacheGroup]:
         shareable = index in cache.prefix_cacheable_group_ids and not group.host_resident
         groups.append(CacheGroup(group.layer_names, tokens, manager.__name__, window, shareable))
     return groups
+
+
+def pages_to_compute(cache: Any, request: Any) -> int:
+    """What vLLM's KVCacheManager would want to have free, to compute the request from its first token."""
+    newer = {} if vllm.__version__.startswith("0.32.") else {"num_prompt_tokens": request.num_prompt_tokens}
+    return cache.coordinator.get_num_blocks_to_allocate(
+        request_id="rangewell: one that has no pages",
+        num_tokens=request.num_tokens,
+        new_computed_blocks=cache.empty_kv_cache_blocks.blocks,
+        num_encoder_tokens=0,
+        total_computed_tokens=0,
+        num_local_computed_tokens=0,
+        num_tokens_main_model=request.num_tokens,
+        apply_admission_cap=True,
+        prefill_end=request.num_tokens,
+        **newer,
+    )

@@ -30,6 +30,16 @@ _COMPLETED = (RequestStatus.FINISHED_STOPPED, RequestStatus.FINISHED_LENGTH_CAPP
 _MATCH_FAILED = "Rangewell could not match a prompt, so it will be computed"
 
 
+def _completed(request: Request) -> bool:
+    """False for one that was aborted, whose pages may be in mid-load."""
+    if request.status != RequestStatus.FINISHED_ABORTED:
+        return request.status in _COMPLETED
+    # vLLM finds stop strings in its front end, which then aborts the request. No load is under way for one
+    # that has given a token, unless it has been preempted since.
+    has_stop_strings = request.sampling_params is not None and bool(request.sampling_params.stop)
+    return has_stop_strings and request.num_output_tokens > 0 and request.num_preemptions == 0
+
+
 @dataclasses.dataclass
 class _Lookup:
     began: float
@@ -51,7 +61,7 @@ class SchedulerSide:
         for rank, groups in enumerate(ranks):
             self._ranks_by_state.setdefault(groups, []).append(rank)
         all_groups = [group for groups in self._ranks_by_state for group in groups]
-        self._link = Link(settings, lambda pool: kv.HybridCache(pool, all_groups))
+        self._link = Link(settings, lambda pool: kv.HybridCache(pool, all_groups), _log)
         self._checkpoints = Checkpoints(blocks, ranks[0])
         token_bytes = sum(group.layout.block_bytes // group.block_tokens for group in ranks[0])
         self._policy = kv.LoadPolicy(token_bytes, settings.load_timeout)
@@ -111,13 +121,13 @@ class SchedulerSide:
 
     def start_save(self, request: Request, tables: Sequence[list[int]]) -> bool:
         """Returns whether the finished request's pages must be kept until the workers have saved them."""
-        if request.status not in _COMPLETED:  # An aborted request's pages may be in mid-load.
-            return False
-        if not self._may_use_pool(request):
+        if not _completed(request) or not self._may_use_pool(request):
             return False
         with self._warnings.guard("Rangewell could not begin a save"):
             # A slow pool must not hold all the engine's pages.
-            if len(self._checkpoints) < self._settings.max_pending_saves:
+            if len(self._checkpoints) < self._settings.max_pending_saves and self._checkpoints.has_room(
+                tables
+            ):
                 prompt = self._prompt_of(request, request.num_tokens - 1)
                 ranks = [self._random.choice(equals) for equals in self._ranks_by_state.values()]
                 checkpoints, page_ids = self._checkpoints.hold(request, tables)
@@ -165,8 +175,8 @@ class SchedulerSide:
     def _match(self, request_id: str, prompt: kv.Prompt, began: float) -> kv.Hit:
         deadline = began + self._settings.match_timeout
         hit = kv.Hit()
-        with self._warnings.guard(_MATCH_FAILED):
-            hit = self._link.get(deadline).match(prompt, timeout=deadline - time.monotonic())
+        with self._warnings.guard(_MATCH_FAILED), self._link.asking("matches", deadline) as (cache, deadline):
+            hit = cache.match(prompt, timeout=deadline - time.monotonic())
             self._recorder.record(lookups=self._link.take_lookups(), matched_tokens=hit.tokens)
             if hit.tokens:
                 last = list(hit.matches.values())[-1].pieces[-1].key

@@ -6,6 +6,7 @@ from vllm.config import VllmConfig, get_current_vllm_config_or_none
 from vllm.model_executor.layers.attention.prefill_prefix_lm_attention import PrefillPrefixLMAttention
 
 from rangewell.kv import settings
+from rangewell.vllm import embeddings
 from rangewell.vllm.releases import CacheGroup
 
 FULL, WINDOW, RECURRENT = "FullAttentionManager", "SlidingWindowManager", "MambaManager"
@@ -37,16 +38,25 @@ def refuse_unsupported(config: VllmConfig, groups: list[CacheGroup]) -> None:
     layers = config.compilation_config.static_forward_context.values()
     kinds = {group.manager for group in groups}
     unknown = sorted(kinds - {FULL, WINDOW, RECURRENT})
-    media = config.model_config.multimodal_config
+    model, media = config.model_config, config.model_config.multimodal_config
     features = {
         "pipeline parallelism": parallel.pipeline_parallel_size > 1,
         "context parallelism": context_ranks > 1,
+        # Each rank has a scheduler of its own there, and all must decide alike, which loads and saves don't.
+        "several ranks under an external launcher": parallel.distributed_executor_backend
+        == "external_launcher"
+        and parallel.tensor_parallel_size * parallel.data_parallel_size > 1,
         "speculative decoding": config.speculative_config is not None,
         "a model that keeps no state between tokens": not groups,
         "attention that is not causal": config.attention_config.use_non_causal
         or any(isinstance(layer, PrefillPrefixLMAttention) for layer in layers),
         f"the state that this model keeps with vLLM's {' and '.join(unknown)}": bool(unknown),
         "state that vLLM can't restore from a prefix": not all(group.shareable for group in groups),
+        # MEAN pooling, for one, needs the output of every token, and a hit would end the engine.
+        "a model or a kind of pooling that vLLM never caches": not model.is_prefix_caching_supported,
+        "a multimodal model while VLLM_PLUGINS leaves Rangewell's plug-in out": media is not None
+        and media.allow_missing_mm_embeddings
+        and not embeddings.installed,
         # The states between blocks are kept nowhere but in vLLM's own cache.
         "recurrent layers without --enable-prefix-caching": RECURRENT in kinds
         and not config.cache_config.enable_prefix_caching,

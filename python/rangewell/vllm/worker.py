@@ -39,7 +39,7 @@ class WorkerSide:
         self._rank = rank
         self._weights = weights
         self._recorder = recorder
-        self._link = Link(settings, lambda pool: kv.HybridCache(pool, self.groups))
+        self._link = Link(settings, lambda pool: kv.HybridCache(pool, self.groups), _log)
         self._warnings = ThrottledLog(_log)
         # Separate threads, so that no load waits behind a save.
         self._loaders = concurrent.futures.ThreadPoolExecutor(settings.threads, "rangewell-load")
@@ -73,7 +73,7 @@ class WorkerSide:
 
     def close(self) -> None:
         self._loaders.shutdown(cancel_futures=True)
-        self._savers.shutdown(cancel_futures=True)
+        self._savers.shutdown()  # Those of the last requests may be waiting. Each has its deadline.
         self._link.close()
 
     def _states(self, page_ids: list[list[int]]) -> list[kv.State]:
@@ -83,12 +83,12 @@ class WorkerSide:
     def _load(self, load: Load, states: Sequence[kv.State], began: float) -> None:
         start, stop = load.start, load.hit.tokens
         _log.info("Rangewell is loading tokens %d to %d for %s", start, stop, load.request_id)
-        deadline = began + load.timeout
         good = start
-        with self._warnings.guard(_LOAD_FAILED):
-            good = self._link.get(deadline).load(
-                load.hit, states, start=start, timeout=seconds_until(deadline)
-            )
+        with (
+            self._warnings.guard(_LOAD_FAILED),
+            self._link.asking("loads", began + load.timeout) as (cache, deadline),
+        ):
+            good = cache.load(load.hit, states, start=start, timeout=seconds_until(deadline))
         size = sum(len(group.blocks_needed(good, start)) * group.layout.block_bytes for group in self.groups)
         self._recorder.record(loaded_bytes=size, load_seconds=time.monotonic() - began)
         _log.info("Rangewell loaded %d of %d tokens for %s", good - start, stop - start, load.request_id)
@@ -102,8 +102,8 @@ class WorkerSide:
         deadline = began + self._settings.save_timeout
         release_pages = functools.cache(lambda: self._ended_saves.put(save.request_id))  # Only once.
         size = None
-        with self._warnings.guard(_SAVE_FAILED):
-            stored = self._link.get(deadline).save(
+        with self._warnings.guard(_SAVE_FAILED), self._link.asking("saves", deadline) as (cache, _):
+            stored = cache.save(
                 save.prompt,
                 states,
                 save.checkpoints,
