@@ -225,7 +225,7 @@ def _read_whole(
             report = announce if on_progress else None
             request = ObjectRead(key, [(0, info.size)], into, wanted)
             return (yield from _read_ranges(client, request, left(), accept_expired, fail_fast, report))
-        except Miss:
+        except (Miss, ValueError):  # The destination may be too small only for a version that has gone.
             if version is not None or announced:
                 raise
             info = yield from stat(client, key, left(), accept_expired=accept_expired, fail_fast=fail_fast)

@@ -64,3 +64,14 @@ def test_records_of_plain_values_are_stored(pool):
     arrays = [np.ones(2, [("Offset", int)]), np.ones(2, "datetime64[s]")]
     assert pool.put("k", arrays, PATIENCE)
     assert pool.read("k", timeout=PATIENCE) == b"".join(array.tobytes() for array in arrays)
+
+
+def test_a_whole_read_fits_the_object_that_has_replaced_a_larger_one(shared_pool, namespace, pool):
+    assert pool.put("k", bytes(5000), PATIENCE)
+    assert len(pool.read("k", timeout=PATIENCE)) == 5000
+    with shared_pool.connect(namespace) as other:
+        assert other.remove("k", PATIENCE)
+        assert other.put("k", b"smaller", PATIENCE)
+    assert pool.read("k", into=bytearray(7), timeout=PATIENCE) == b"smaller"
+    with pytest.raises(ValueError, match="destination"):
+        pool.read("k", into=bytearray(6), timeout=PATIENCE)
