@@ -22,5 +22,5 @@ connectors have resumed.
 **Cost.** One more lookup for each save. One timeout costs at least half a second of that kind of call. Saves are dropped during a meta
 server's takeover, and when more than half of vLLM's cache finishes at once. The hits that this loses were not measured.
 
-**What is left.** If a meta server answers while the nodes are silent, a save still tries for all of `save_timeout`. A vLLM request that needs
-the pages which such saves hold waits for as long.
+**What is left.** Saves that were under way when the pool fell silent keep their pages for up to `save_timeout`. So do those that begin before a meta
+server has noticed that the nodes are silent, which took 4.3 s in one trial. A vLLM request that needs over half of the cache can wait for them, once.

@@ -26,7 +26,9 @@ def cluster(start_pool) -> LocalPool:
 @pytest.fixture
 def link(cluster) -> Iterator[Link]:
     made = Link(
-        Settings(pool=cluster.address), lambda pool: kv.PrefixCache(pool, LAYOUT), logging.getLogger()
+        Settings(pool=cluster.address, match_timeout=1),
+        lambda pool: kv.PrefixCache(pool, LAYOUT),
+        logging.getLogger(),
     )
     with contextlib.closing(made):
         yield made

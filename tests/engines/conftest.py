@@ -43,3 +43,9 @@ def model(tmp_path_factory) -> Callable[[str], Path]:
         return folder
 
     return write
+
+
+@pytest.fixture(scope="session", autouse=True)
+def folders_made_early(tmp_path_factory) -> None:
+    """An engine stays off the pool if the folders above its model change while it starts."""
+    tmp_path_factory.getbasetemp()
