@@ -10,7 +10,7 @@ PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS)
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
 .PHONY: all demo bench bench-lmcache test test-engines test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
-.PHONY: audit test-gpu bench-gpu gpu-deps test-kernel-tls
+.PHONY: audit test-gpu bench-gpu gpu-deps
 .NOTPARALLEL:
 
 all: configure ## Build build/bin/rangewell, build/bin/rangewell-bench, and .venv with the Python package
@@ -73,12 +73,6 @@ test-asan-starved: test-deps
 	cmake --preset asan-starved --log-level=WARNING
 	cmake --build build-asan-starved -j $(JOBS) --target rangewell_program rangewell_python
 	scripts/sanitized.sh asan-starved $(PYTEST) tests/cluster/test_descriptors.py
-
-test-kernel-tls: test-deps configure ## Test the kernel's TLS in an emulator, on the Debian kernel package KERNEL
-	@test -f "$(KERNEL)" || { echo "Set KERNEL to a package from: apt-get download linux-image-...-cloud-amd64" >&2; exit 1; }
-	@scripts/install-deps.sh build emulator
-	cmake --build build -j $(JOBS)
-	scripts/test-kernel-tls.sh "$(KERNEL)"
 
 SEEDS ?= 150000
 test-seeds: configure ## Run the simulator on SEEDS seeds (150,000 take about 2 core-hours)

@@ -7,9 +7,10 @@
 #include <string_view>
 
 #include "base/limits.h"
-#include "io/tls_records.h"
 
 namespace rangewell::io {
+
+inline constexpr uint8_t kTlsHandshakeRecord = 22;
 
 class HelloLimit {
  public:

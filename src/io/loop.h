@@ -22,9 +22,6 @@
 
 namespace rangewell::io {
 
-struct TlsKeys;
-enum class TlsDirection;
-
 using Callback = std::function<void()>;
 
 class Timer {
@@ -113,8 +110,8 @@ class Stream {
   // has none.
   virtual std::string binding() const { return {}; }
 
-  // Asks a bare connection to make, or to open, TLS's records itself from now on. True if it will.
-  virtual bool OffloadTls(const TlsKeys& /*keys*/, TlsDirection /*direction*/) { return false; }
+  @ @ return false;
+}
 };
 
 class Listener {

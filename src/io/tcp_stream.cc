@@ -8,9 +8,7 @@
 #include <cstring>
 #include <system_error>
 
-#include "io/kernel_tls.h"
 #include "io/page_lender.h"
-#include "io/tls_records.h"
 
 namespace rangewell::io {
 namespace {
@@ -75,15 +73,11 @@ Moved TcpStream::Read(std::span<const iovec> into) {
   message.msg_control = notes.data();
   message.msg_controllen = notes.size();
   const Moved moved = Outcome(recvmsg(socket_.number(), &message, 0), socket_.input);
-  const std::optional<uint8_t> record = moved.bytes > 0 ? TakeNotes(message) : std::nullopt;
-  if (!record || record == kTlsDataRecord) return moved;
-  if (record == kTlsHandshakeRecord) return {};  // Skipped, as TlsRecordReader would.
-  Fail("the peer ended its TLS session");
-  return {.closed = true};
+  if (moved.bytes > 0) TakeNotes(message);
+  return moved;
 }
 
-std::optional<uint8_t> TcpStream::TakeNotes(msghdr& received) {
-  std::optional<uint8_t> record_type;
+void TcpStream::TakeNotes(msghdr& received) {
   arrival_.reset();
   for (cmsghdr* note = CMSG_FIRSTHDR(&received); note != nullptr; note = CMSG_NXTHDR(&received, note)) {
     // Knowing that nothing is left saves a call that would only say "not now".
@@ -93,9 +87,7 @@ std::optional<uint8_t> TcpStream::TakeNotes(msghdr& received) {
       const auto stamp = ValueOf<timespec>(note);
       arrival_.emplace(std::chrono::seconds(stamp.tv_sec) + Duration(stamp.tv_nsec));
     }
-    if (const auto type = TlsRecordTypeIn(*note)) record_type = type;
   }
-  return record_type;
 }
 
 Duration TcpStream::since_arrival() const {
@@ -133,10 +125,6 @@ void TcpStream::Fail(std::string why) {
   error_ = std::move(why);
   socket_.input.End();
   socket_.output.End();
-}
-
-bool TcpStream::OffloadTls(const TlsKeys& keys, TlsDirection direction) {
-  return usable() && EnableKernelTls(socket_.number(), keys, direction);
 }
 
 void TcpStream::WakeOnlyFor(size_t bytes) {

@@ -26,13 +26,11 @@ class TcpStream final : public Stream {
   std::string peer_host() const override;
   Duration since_arrival() const override;
   std::string error() const override { return error_; }
-  bool OffloadTls(const TlsKeys& keys, TlsDirection direction) override;
 
  private:
   void ConnectTo(const Endpoint& endpoint);
   bool usable() const { return socket_.number() >= 0 && error_.empty(); }
-  // Returns the type of the TLS record that the bytes came from, if the kernel opened one.
-  std::optional<uint8_t> TakeNotes(msghdr& received);
+  void TakeNotes(msghdr& received);
   Moved Outcome(ssize_t result, Poller::Waiter& direction);
   void FailWithErrno();
   void Fail(std::string why);

@@ -10,23 +10,6 @@
 namespace rangewell::io {
 namespace {
 
-int SecretsIndex() {
-  static const int index = SSL_get_ex_new_index(0, nullptr, nullptr, nullptr, nullptr);
-  return index;
-}
-
-// OpenSSL gives out a session's secrets only as lines for a log: a label, the client's nonce, and the secret.
-void NoteSecret(const SSL* session, const char* text) {
-  auto* secrets = static_cast<TrafficSecrets*>(SSL_get_ex_data(session, SecretsIndex()));
-  const std::string_view line = text;
-  const bool of_client = line.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
-  if (secrets == nullptr || (!of_client && !line.starts_with("SERVER_TRAFFIC_SECRET_0 "))) return;
-  TrafficSecrets::Secret& secret = of_client ? secrets->of_client : secrets->of_server;
-  const char* digits = &line[line.rfind(' ') + 1];
-  if (OPENSSL_hexstr2buf_ex(secret.bytes.data(), secret.bytes.size(), &secret.size, digits, '\0') != 1)
-    secret.size = 0;
-}
-
 Status Unusable(std::string_view what, const std::string& path) {
   return {Code::kInvalid, fmt::format("cannot use '{}' as the TLS {}: {}", path, what, TakeOpenSslError())};
 }
@@ -50,10 +33,10 @@ TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
                            "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   // Whatever openssl.cnf says. A stranger's hello that asked for a large finite field would cost 140 ms.
   RW_CHECK(SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1);
-  SSL_CTX_set_num_tickets(context, 0);  // Connections are kept, not resumed. So records begin at number 0.
-  SSL_CTX_set_keylog_callback(context, NoteSecret);
+  SSL_CTX_set_num_tickets(context, 0);  // Connections are kept, not resumed.
   // Most of a process's connections are idle at any moment. The chain is sent just as the file has it.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_clear_mode(context, SSL_MODE_AUTO_RETRY);  // See TlsStream::Decrypt.
   // An encrypted key fails, instead of asking for its password on a terminal that nobody watches.
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });
 }
@@ -87,12 +70,6 @@ void ExpectHost(SSL* session, const std::string& host) {
   if (host.empty() || SSL_set1_host(session, host.c_str()) != 1)
     return SSL_set_verify(session, SSL_VERIFY_PEER, [](int, X509_STORE_CTX*) { return 0; });
   SSL_set_tlsext_host_name(session, host.c_str());
-}
-
-TrafficSecrets::Secret::~Secret() { OPENSSL_cleanse(bytes.data(), bytes.size()); }
-
-void CollectSecrets(SSL* session, TrafficSecrets& secrets) {
-  RW_CHECK(SSL_set_ex_data(session, SecretsIndex(), &secrets) == 1);
 }
 
 std::string TakeOpenSslError() {

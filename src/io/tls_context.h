@@ -3,7 +3,6 @@
 
 #include <openssl/types.h>
 
-#include <array>
 #include <memory>
 #include <string>
 
@@ -36,20 +35,6 @@ class TlsContext {
 
 // Makes `session` accept only a certificate that the authority issued for `host`, a name or an IP address.
 void ExpectHost(SSL* session, const std::string& host);
-
-// What the keys of a session's records are derived from.
-struct TrafficSecrets {
-  struct Secret {
-    ~Secret();
-    std::array<uint8_t, 48> bytes{};
-    size_t size = 0;
-  };
-  Secret of_client;
-  Secret of_server;
-};
-
-// Has the session's handshake fill in `secrets`, which must outlive it.
-void CollectSecrets(SSL* session, TrafficSecrets& secrets);
 
 // Describes and clears this thread's OpenSSL errors.
 std::string TakeOpenSslError();

@@ -3,6 +3,9 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <array>
+#include <cstring>
+
 #include "base/check.h"
 
 namespace rangewell::io {
@@ -10,6 +13,13 @@ namespace {
 
 // OpenSSL says nothing to a peer that does not speak TLS. This alert lets such a peer work out what is wrong.
 constexpr std::string_view kWrongProtocolAlert{"\x15\x03\x03\x00\x02\x02\x46", 7};
+
+constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+// Several records share a system call. A peer that stalls can make a stream keep this much each way.
+constexpr size_t kBatchBytes = 4 * kRecordBytes;
+constexpr size_t kLeastRead = 4 * kKiB;
+// Most of a process's connections are idle at any moment, and keep no more than this.
+constexpr size_t kIdleBytes = 1 * kKiB;
 
 // RFC 9266
 std::string ExportBinding(SSL* session) {
@@ -20,26 +30,31 @@ std::string ExportBinding(SSL* session) {
   return binding;
 }
 
+size_t BytesIn(std::span<const iovec> buffers) {
+  size_t bytes = 0;
+  for (const iovec& buffer : buffers) bytes += buffer.iov_len;
+  return bytes;
+}
+
+void Empty(std::string& buffer) {
+  buffer.capacity() > kIdleBytes ? std::string().swap(buffer) : buffer.clear();
+}
+
 }  // namespace
 
 BIO_METHOD* TlsStream::Transport() {
   static BIO_METHOD* const transport = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "rangewell stream");
     BIO_meth_set_write_ex(method, [](BIO* bio, const char* bytes, size_t length, size_t* written) {
-      static_cast<TlsStream*>(BIO_get_data(bio))->handshake_->unsent.append(bytes, length);
+      static_cast<TlsStream*>(BIO_get_data(bio))->unsent_.append(bytes, length);
       *written = length;
       return 1;
     });
     BIO_meth_set_read_ex(method, [](BIO* bio, char* bytes, size_t length, size_t* read) {
-      iovec room{bytes, length};
-      auto& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
-      Moved moved = stream.inner().Read({&room, 1});
-      if (auto& limit = stream.handshake_->hello_limit; limit && !limit->Allows({bytes, moved.bytes}))
-        moved = {.closed = true};
+      *read = static_cast<TlsStream*>(BIO_get_data(bio))->GiveToOpenSsl(bytes, length);
       BIO_clear_retry_flags(bio);
-      if (moved.bytes == 0 && !moved.closed) BIO_set_retry_read(bio);
-      *read = moved.bytes;
-      return moved.bytes > 0 ? 1 : 0;
+      if (*read == 0) BIO_set_retry_read(bio);
+      return *read > 0 ? 1 : 0;
     });
     BIO_meth_set_ctrl(method, [](BIO*, int order, long, void*) { return order == BIO_CTRL_FLUSH ? 1L : 0L; });
     return method;
@@ -48,110 +63,179 @@ BIO_METHOD* TlsStream::Transport() {
 }
 
 TlsStream::TlsStream(Loop& loop, std::unique_ptr<Stream> inner, const TlsContext& context,
-                     const std::optional<std::string>& host)
-    : OpeningStream(loop, std::move(inner)), turn_(loop, [this] { Open(); }) {
-  handshake_->session = {SSL_new(context.native()), SSL_free};
-  SSL* session = handshake_->session.get();
+                     const std::optional<std::string>& host, uint64_t records_per_key)
+    : OpeningStream(loop, std::move(inner)),
+      session_(SSL_new(context.native()), SSL_free),
+      records_per_key_(records_per_key),
+      turn_(loop, [this] { Open(); }) {
+  SSL* session = session_.get();
   BIO* bio = BIO_new(Transport());
   RW_CHECK(session != nullptr && bio != nullptr);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(session, bio, bio);
-  SSL_set_read_ahead(session, 0);  // What follows the handshake must stay in the inner stream.
-  CollectSecrets(session, handshake_->secrets);
+  SSL_set_read_ahead(session, 0);  // So that it never holds a whole record of which HoldsInput does not know.
   if (host) {
     ExpectHost(session, *host);
     SSL_set_connect_state(session);
   } else {
-    handshake_->hello_limit.emplace();
+    hello_limit_.emplace();
     SSL_set_accept_state(session);
   }
 }
 
+TlsStream::~TlsStream() {
+  if (!handshake_done_ || failed() || inner_closed_ || !unsent_.empty()) return;
+  SSL_shutdown(session_.get());
+  ERR_clear_error();
+  const iovec goodbye{unsent_.data(), unsent_.size()};
+  if (!unsent_.empty()) inner().Write({&goodbye, 1});
+}
+
+// The handshake reads just what it needs, so that a stranger is given no buffer.
+size_t TlsStream::GiveToOpenSsl(char* room, size_t length) {
+  if (handshake_done_) {
+    const size_t given = received_.copy(room, length, taken_);
+    taken_ += given;
+    if (taken_ == received_.size()) Empty(received_), taken_ = 0;
+    return given;
+  }
+  const iovec buffer{room, length};
+  const Moved moved = inner().Read({&buffer, 1});
+  inner_closed_ |= moved.closed || (hello_limit_ && !hello_limit_->Allows({room, moved.bytes}));
+  if (first_bytes_.size() < 2) first_bytes_.append(room, std::min<size_t>(moved.bytes, 2));
+  return inner_closed_ ? 0 : moved.bytes;
+}
+
 OpeningStream::Need TlsStream::Shake() {
   if (!turn_.Take()) return Need::kTime;
-  SSL* session = handshake_->session.get();
   ERR_clear_error();
-  const int result = SSL_do_handshake(session);
+  const int result = SSL_do_handshake(session_.get());
   turn_.Stepped();
-  if (result != 1 && SSL_get_error(session, result) != SSL_ERROR_WANT_READ) return FailFromOpenSsl();
+  if (result != 1 && (inner_closed_ || SSL_get_error(session_.get(), result) != SSL_ERROR_WANT_READ))
+    return FailHandshake();
   if (!Flush()) return Need::kRoom;
-  return result == 1 ? TakeOverFromOpenSsl() : Need::kInput;
+  if (result != 1) return Need::kInput;
+  handshake_done_ = true;
+  binding_ = ExportBinding(session_.get());
+  return Need::kNothing;
 }
 
 bool TlsStream::Flush() {
-  std::string& unsent = handshake_->unsent;
-  if (unsent.empty()) return true;
-  const iovec buffer{unsent.data(), unsent.size()};
+  if (unsent_.empty()) return true;
+  const iovec buffer{unsent_.data(), unsent_.size()};
   const Moved moved = inner().Write({&buffer, 1});
-  if (moved.closed) Fail();
-  unsent.erase(0, moved.bytes);
-  return unsent.empty();
+  inner_closed_ |= moved.closed;
+  if (moved.closed && !handshake_done_) Fail();  // Later on, what has arrived can still be read.
+  moved.bytes == unsent_.size() ? Empty(unsent_) : void(unsent_.erase(0, moved.bytes));
+  return unsent_.empty();
 }
 
-OpeningStream::Need TlsStream::FailFromOpenSsl() {
+OpeningStream::Need TlsStream::FailHandshake() {
   if (ERR_peek_error() == 0) {
     return Fail(inner().error().empty() ? Status(Code::kUnavailable, "the peer ended its TLS session")
                                         : Status());
   }
-  std::string& alert = handshake_->unsent;
-  const bool plain_peer = ERR_GET_REASON(ERR_peek_error()) == SSL_R_WRONG_VERSION_NUMBER;
-  std::string why = "TLS failed: " + TakeOpenSslError();
-  if (const long verdict = SSL_get_verify_result(handshake_->session.get()); verdict != X509_V_OK) {
-    why =
-        std::string("the peer's TLS certificate is not accepted: ") + X509_verify_cert_error_string(verdict);
+  // Every record begins with its type and then 3, and one wrong bit cannot change both.
+  const bool plain_peer =
+      first_bytes_.size() >= 2 && first_bytes_[0] != kTlsHandshakeRecord && first_bytes_[1] != 3;
+  // Anything else may be damage on the way, so a dialer should try again. A server only counts its refusals.
+  Status why(SSL_is_server(session_.get()) == 1 ? Code::kDenied : Code::kUnavailable,
+             "TLS failed: " + TakeOpenSslError());
+  if (const long verdict = SSL_get_verify_result(session_.get()); verdict != X509_V_OK) {
+    why = {Code::kDenied, std::string("the peer's TLS certificate is not accepted: ") +
+                              X509_verify_cert_error_string(verdict)};
   } else if (plain_peer) {
-    why = "this process uses TLS and the peer does not: turn it on for both or for neither";
-    if (alert.empty()) alert = kWrongProtocolAlert;
+    why = {Code::kDenied, "this process uses TLS and the peer does not: turn it on for both or for neither"};
+    if (unsent_.empty()) unsent_ = kWrongProtocolAlert;
   }
-  const iovec buffer{alert.data(), alert.size()};
-  if (!alert.empty()) inner().Write({&buffer, 1});
-  return Fail({Code::kDenied, why});
+  Fail(std::move(why));
+  Flush();
+  return Need::kNothing;
 }
 
-OpeningStream::Need TlsStream::TakeOverFromOpenSsl() {
-  const std::unique_ptr<Handshake> handshake = std::move(handshake_);
-  SSL* session = handshake->session.get();
-  const auto keys_of = [&](bool server) {
-    const TrafficSecrets::Secret& secret =
-        server ? handshake->secrets.of_server : handshake->secrets.of_client;
-    return TlsKeys::Derive(SSL_CIPHER_get_protocol_id(SSL_get_current_cipher(session)),
-                           std::span(secret.bytes).first(secret.size));
-  };
-  const bool is_server = SSL_is_server(session) == 1;
-  const std::optional<TlsKeys> ours = keys_of(is_server);
-  const std::optional<TlsKeys> theirs = keys_of(!is_server);
-  if (!ours || !theirs || SSL_has_pending(session) == 1)
-    return Fail({Code::kDenied, "TLS failed: OpenSSL did not hand over the session's keys"});
-  binding_ = ExportBinding(session);
-  if (!inner().OffloadTls(*ours, TlsDirection::kSend)) record_writer_.emplace(*ours);
-  if (!inner().OffloadTls(*theirs, TlsDirection::kReceive)) record_reader_.emplace(*theirs);
-  return Need::kNothing;
+// It is damage or tampering on the way, and another connection may do better.
+void TlsStream::FailSession(int error) {
+  Fail({Code::kUnavailable, error == SSL_ERROR_ZERO_RETURN ? "the peer closed the connection"
+                                                           : "TLS failed: " + TakeOpenSslError()});
+  Flush();  // OpenSSL's alert.
 }
 
 Moved TlsStream::Read(std::span<const iovec> into) {
   if (!Open()) return {.closed = failed()};
-  if (!record_reader_) return inner().Read(into);
-  const Moved moved = record_reader_->Read(inner(), into);
-  // It is damage or tampering on the way, and another connection may do better.
-  if (moved.closed && !record_reader_->error().empty()) Fail({Code::kUnavailable, record_reader_->error()});
-  return moved;
+  if (!HoldsInput() && !Receive(BytesIn(into))) return {.closed = true};
+  const size_t bytes = Decrypt(into);
+  return {.bytes = bytes, .closed = bytes == 0 && failed()};
 }
 
-bool TlsStream::HoldsInput() const { return record_reader_ && record_reader_->holds_input(); }
+// False if the inner stream has closed.
+bool TlsStream::Receive(size_t wanted) {
+  std::array<char, kBatchBytes + kKiB> records;
+  const iovec room{records.data(), std::clamp(wanted + kKiB, kLeastRead, records.size())};
+  const Moved moved = inner().Read({&room, 1});
+  received_.assign(records.data(), moved.bytes);
+  inner_closed_ |= moved.closed;
+  return !moved.closed;
+}
 
-// The kernel's records are left to wake their reader one by one, since it does not say how much it holds.
+// It stops at a record that has no bytes for the user, so that a flood of those takes turns with other work.
+size_t TlsStream::Decrypt(std::span<const iovec> into) {
+  ERR_clear_error();
+  size_t total = 0;
+  for (const iovec& buffer : into) {
+    for (size_t filled = 0, more = 0; filled < buffer.iov_len; filled += more, total += more) {
+      if (SSL_read_ex(session_.get(), static_cast<char*>(buffer.iov_base) + filled, buffer.iov_len - filled,
+                      &more) == 1)
+        continue;
+      if (const int error = SSL_get_error(session_.get(), 0); error != SSL_ERROR_WANT_READ)
+        FailSession(error);
+      return total;
+    }
+  }
+  return total;
+}
+
+bool TlsStream::HoldsInput() const { return !received_.empty() || SSL_pending(session_.get()) > 0; }
+
+// OpenSSL does not say how much it has of the record that is arriving.
 void TlsStream::WakeOnlyFor(size_t bytes) {
-  if (record_reader_) inner().WakeOnlyFor(bytes - std::min(bytes - 1, record_reader_->held_bytes()));
+  const size_t may_hold = received_.size() - taken_ + SSL3_RT_MAX_PACKET_SIZE;
+  inner().WakeOnlyFor(bytes - std::min(bytes - 1, may_hold));
 }
 
 Moved TlsStream::Write(std::span<const iovec> from) {
   if (!Open()) return {.closed = failed()};
-  return record_writer_ ? record_writer_->Write(inner(), from) : inner().Write(from);
+  if (unreported_ == 0) Encrypt(from);
+  if (failed() || !Flush()) return {.closed = failed() || inner_closed_};
+  const size_t bytes = std::min(unreported_, BytesIn(from));
+  unreported_ -= bytes;
+  return {.bytes = bytes};
 }
 
-Moved TlsStream::Lend(std::span<const iovec> from) {
-  return Open() && !record_writer_ ? inner().Lend(from) : Write(from);
+// Small buffers are joined, since each record costs as much as a kilobyte or so does.
+void TlsStream::Encrypt(std::span<const iovec> from) {
+  ERR_clear_error();
+  if (records_under_key_ >= records_per_key_) {
+    if (SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return FailSession(SSL_ERROR_SSL);
+    records_under_key_ = 0;
+  }
+  const size_t total = std::min(BytesIn(from), kBatchBytes);
+  unsent_.reserve(unsent_.size() + total + total / 512 + 64);
+  std::array<char, kRecordBytes> record;
+  for (size_t used = 0; unreported_ < total; ++records_under_key_) {
+    const size_t length = std::min(record.size(), total - unreported_);
+    for (size_t filled = 0; filled < length;) {
+      const size_t more = std::min(length - filled, from.front().iov_len - used);
+      if (more > 0)
+        std::memcpy(&record[filled], static_cast<const char*>(from.front().iov_base) + used, more);
+      filled += more;
+      used += more;
+      if (used == from.front().iov_len) from = from.subspan(1), used = 0;
+    }
+    size_t written = 0;
+    if (SSL_write_ex(session_.get(), record.data(), length, &written) != 1) return FailSession(SSL_ERROR_SSL);
+    unreported_ += length;
+  }
 }
 
 }  // namespace rangewell::io

@@ -96,3 +96,16 @@ def test_a_damaged_greeting_is_not_a_denial(start_pool):
             proxy.down = flip = FlipOnce(b"RNGW", 20)  # In the server's nonce.
             assert pool.read("k", timeout=PATIENCE) == b"the bytes"
             assert flip.done
+
+
+def test_a_damaged_tls_handshake_is_not_a_denial(start_pool):
+    cluster = start_pool(nodes=1, replicas=1, metas=1, tls=True)
+    with put_behind_proxy(cluster, "node:0") as proxy:
+        with cluster.connect() as pool:
+            pool.put("k", b"the bytes", timeout=PATIENCE)
+        # The record's type and version, the server's nonce, and its certificate.
+        for index in (0, 1, 20, 400):
+            with cluster.connect() as pool:
+                proxy.down = flip = FlipOnce(b"\x16\x03\x03", index)
+                assert pool.read("k", timeout=PATIENCE) == b"the bytes"
+                assert flip.done

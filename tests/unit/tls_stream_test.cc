@@ -101,12 +101,15 @@ TEST(TlsStream, CarriesBothWaysHoweverBytesAreCutUp) {
   std::filesystem::remove_all(folder);
   ASSERT_TRUE(context.ok());
 
-  for (unsigned seed = 0; seed < 200; ++seed) {
+  for (unsigned seed = 0; seed < 300; ++seed) {
     std::mt19937 random(seed);
     ManualLoop loop;
     Pipe up, down;
-    TlsStream client(loop, std::make_unique<ChoppyStream>(loop, random, down, up), **context, "server");
-    TlsStream server(loop, std::make_unique<ChoppyStream>(loop, random, up, down), **context, std::nullopt);
+    const uint64_t per_key = seed < 200 ? TlsStream::kRecordsPerKey : 1 + seed % 5;
+    TlsStream client(loop, std::make_unique<ChoppyStream>(loop, random, down, up), **context, "server",
+                     per_key);
+    TlsStream server(loop, std::make_unique<ChoppyStream>(loop, random, up, down), **context, std::nullopt,
+                     per_key);
     std::string sent(1 + random() % (size_t{1} << random() % 21), '\0');
     for (char& byte : sent) byte = static_cast<char>(random());
     std::string at_client(sent.size(), '\0');

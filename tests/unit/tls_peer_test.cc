@@ -1,7 +1,7 @@
-// A TlsStream on a real socket, against a peer whose records are OpenSSL's own. Where the kernel has TLS, it
-// is the kernel's side that is tested, unless RANGEWELL_KERNEL_TLS is 0.
+// A TlsStream on a real socket, against a peer whose records are OpenSSL's own.
 #include <gtest/gtest.h>
 #include <netinet/in.h>
+#include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/socket.h>
 
@@ -50,7 +50,8 @@ class TlsAgainstOpenSsl : public testing::TestWithParam<const char*> {
     Loop& loop = *threads_.loops()[0];
     loop.Post([this, &loop] {
       const std::string address = Endpoint::LocalOf(listener_.number())->ToString();
-      stream_ = std::make_unique<TlsStream>(loop, loop.Connect(address), *context_, "server");
+      stream_ =
+          std::make_unique<TlsStream>(loop, loop.Connect(address), *context_, "server", records_per_key_);
       Send();
     });
     socket_ = Descriptor(accept(listener_.number(), nullptr, nullptr));
@@ -95,6 +96,7 @@ class TlsAgainstOpenSsl : public testing::TestWithParam<const char*> {
   // If set, the stream reads just this much, and after its first bytes asks to be woken only for all the
   // rest.
   std::optional<size_t> promised_;
+  uint64_t records_per_key_ = TlsStream::kRecordsPerKey;
   std::atomic<bool> asked_for_the_rest_ = false;
 
  private:
@@ -192,31 +194,47 @@ TEST_P(TlsAgainstOpenSsl, RefusesARecordThatIsNotEncrypted) {
   EXPECT_EQ(received.get(), "");
 }
 
+TEST_P(TlsAgainstOpenSsl, ChangesItsKeysAsItsPeerDoes) {
+  auto received = Connect("x");
+  PeerReads(1);
+  PeerWrites("old, ");
+  ASSERT_EQ(SSL_key_update(peer_.get(), SSL_KEY_UPDATE_REQUESTED), 1);
+  PeerWrites("new");
+  SSL_shutdown(peer_.get());
+  EXPECT_EQ(received.get(), "old, new");
+}
+
+TEST_P(TlsAgainstOpenSsl, ChangesItsKeysByItself) {
+  records_per_key_ = 8;
+  const std::string up = RandomBytes(100 * 16'384, 6);
+  auto received = Connect(up);
+  int updates = 0;
+  SSL_set_msg_callback_arg(peer_.get(), &updates);
+  SSL_set_msg_callback(peer_.get(), [](int sent, int, int type, const void* message, size_t, SSL*,
+                                       void* count) {
+    if (sent == 0 && type == SSL3_RT_HANDSHAKE && *static_cast<const uint8_t*>(message) == SSL3_MT_KEY_UPDATE)
+      ++*static_cast<int*>(count);
+  });
+  EXPECT_TRUE(PeerReads(up.size()) == up);
+  EXPECT_GE(updates, 100 / 12);  // It looks at the count once for each batch of four records.
+  SSL_shutdown(peer_.get());
+  received.get();
+}
+
+TEST_P(TlsAgainstOpenSsl, AnswersAForgedRecordWithAnAlert) {
+  auto received = Connect("x");
+  PeerReads(1);
+  SendRawAndHangUp(std::string("\x17\x03\x03\x00\x20", 5) + std::string(32, 0));
+  EXPECT_EQ(received.get(), "");
+  ERR_clear_error();
+  EXPECT_EQ(PeerReads(1), "");
+  EXPECT_EQ(ERR_GET_REASON(ERR_get_error()), SSL_R_SSLV3_ALERT_BAD_RECORD_MAC);
+}
+
 INSTANTIATE_TEST_SUITE_P(Suites, TlsAgainstOpenSsl,
                          testing::Values("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384",
                                          "TLS_CHACHA20_POLY1305_SHA256"),
                          [](const auto& suite) { return suite.param; });
-
-// On a processor with vector AES, the tests above don't reach OpenSSL's AES-128, so the two are compared
-// here.
-TEST(Aead, TheFastestAgreesWithOpenSslHoweverAMessageIsCutUp) {
-  const TlsKeys keys = *TlsKeys::Derive(0x1301, std::array<uint8_t, 32>{7});
-  const auto fastest = Aead::Make(keys, TlsDirection::kSend);
-  const auto plain = Aead::MakeWithOpenSsl(keys, TlsDirection::kReceive);
-  std::mt19937 random;
-  for (unsigned round = 0; round < 2000; ++round) {
-    const std::string message = RandomBytes(1 + random() % (size_t{1} << random() % 15), round);
-    std::string bytes(message.size(), '\0');
-    fastest->Begin(keys.iv, keys.key);
-    for (size_t at = 0, length = 0; at < message.size(); at += length) {
-      length = std::min(message.size() - at, 1 + random() % (size_t{1} << random() % 13));
-      fastest->Update(&message[at], &bytes[at], length);
-    }
-    plain->Begin(keys.iv, keys.key);
-    plain->Update(bytes.data(), bytes.data(), bytes.size());
-    ASSERT_TRUE(plain->FinishDecrypting(fastest->FinishEncrypting()) && bytes == message) << round;
-  }
-}
 
 }  // namespace
 }  // namespace rangewell::io
