@@ -70,7 +70,7 @@ void ObjectReader::Resolved(Result<PlacementPtr> placement) {
   // The meta servers may be away while a holder is only slow.
   const bool can_wait = download_ && download_->has_sources() && !terms_.fail_fast;
   if (can_wait && placement.status().code() == Code::kUnavailable) return;
-  if (!placement.ok()) return Stop(placement.status());
+  if (!placement.ok()) return Stop(failures_.Explain(placement.status()));
   if (terms_.fail_fast && (*placement)->holders_down) return Stop(HoldersDown());
   if (Status unsuitable = Unsuitable(**placement); !unsuitable.ok()) {
     // The answer may be older than the read, and about a version that has since been replaced.
@@ -132,6 +132,7 @@ void ObjectReader::OnFetched(const std::string& node, const FetchResult& result)
   if (result.outcome != FetchResult::kDone && result.outcome != FetchResult::kLoaded &&
       result.outcome != FetchResult::kQueued)
     context_.tallies.Add(&Counters::retries);
+  if (result.verified_to > 0) failures_.NoteProgress();
   if (result.rules_out_node()) failures_.Note(node, result);
   if (result.outcome == FetchResult::kLacks)
     context_.resolver.cache().Strike(object_.key, placement_->version, node);

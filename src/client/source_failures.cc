@@ -12,6 +12,8 @@ using transfer::FetchResult;
 constexpr int kMostRefreshes = 7;
 constexpr int kMostRefreshesToFailFast = 2;
 
+Status Corrupt() { return {Code::kCorrupt, "every replica failed its checksums"}; }
+
 }  // namespace
 
 void SourceFailures::Note(const std::string& node, const FetchResult& result) {
@@ -19,7 +21,13 @@ void SourceFailures::Note(const std::string& node, const FetchResult& result) {
   std::string what = result.error;
   if (result.outcome == FetchResult::kLacks) what = "it no longer holds the object";
   if (result.outcome == FetchResult::kCorrupt) what = "its bytes failed their checksums";
+  if (result.outcome == FetchResult::kCorrupt) damaged_.insert(node);
   last_error_ = node + ": " + what;
+}
+
+void SourceFailures::NoteProgress() {
+  refreshes_ = 0;
+  damaged_.clear();
 }
 
 bool SourceFailures::ForgetRedirections() {
@@ -40,20 +48,20 @@ Status SourceFailures::StartOver(const Placement& placement, bool fail_fast) {
   if (Any(FetchResult::kDenied))
     return Status(Code::kDenied, "a holder denied the read (" + last_error_ + ")");
   if (Any(FetchResult::kBusy)) return Status(Code::kBusy, "its holders are too busy to answer in time");
-  bool all_corrupt =
-      !placement.more_holders && std::ranges::all_of(placement.sources, [&](const Source& source) {
-        return source.relay ||
-               (RulesOut(source.address) && by_node_.at(source.address) == FetchResult::kCorrupt);
-      });
-  // The placement may be from before a repair, so it is looked up once more first.
-  if (all_corrupt && std::exchange(were_all_corrupt_, true))
-    return Status(Code::kCorrupt, "every replica failed its checksums");
-
   if (refreshes_++ == (fail_fast ? kMostRefreshesToFailFast : kMostRefreshes)) {
-    return Status(Code::kUnavailable, "none of its holders can be read (" + last_error_ + ")");
+    const bool all_damaged =
+        !placement.more_holders && std::ranges::all_of(placement.sources, [&](const Source& source) {
+          return source.relay || damaged_.contains(source.address);
+        });
+    return all_damaged ? Corrupt()
+                       : Status(Code::kUnavailable, "none of its holders can be read (" + last_error_ + ")");
   }
-  std::erase_if(by_node_, [](const auto& failure) { return failure.second != FetchResult::kCorrupt; });
+  by_node_.clear();  // Even those whose bytes were damaged, since that may have happened on the way.
   return {};
+}
+
+Status SourceFailures::Explain(Status lookup) const {
+  return lookup.code() == Code::kMiss && !damaged_.empty() ? Corrupt() : std::move(lookup);
 }
 
 }  // namespace rangewell::client

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "client/placement_cache.h"
@@ -13,8 +14,10 @@ namespace rangewell::client {
 class SourceFailures {
  public:
   void Note(const std::string& node, const transfer::FetchResult& result);
+  // A read gives up only on sources that fail it without getting it any further.
+  void NoteProgress();
   bool RulesOut(const std::string& node) const { return by_node_.contains(node); }
-  void Clear() { by_node_.clear(); }
+  void Clear() { by_node_.clear(), damaged_.clear(); }
 
   // Lets in the sources that only sent the read elsewhere, and says whether there were any.
   bool ForgetRedirections();
@@ -22,9 +25,11 @@ class SourceFailures {
   // damaged replica may even have been rebuilt on the same node.
   void ForgetAllButDenials();
 
-  // For when all of its sources are ruled out. Lets in those that may be tried again after a new lookup, or
+  // For when all of its sources are ruled out. Lets them in again, to be tried after a new lookup, or
   // says why the read fails.
   Status StartOver(const Placement& placement, bool fail_fast);
+  // A miss that comes of the damage which this read has met is reported as that.
+  Status Explain(Status lookup) const;
   int refreshes() const { return refreshes_; }
 
  private:
@@ -33,7 +38,7 @@ class SourceFailures {
   std::map<std::string, transfer::FetchResult::Outcome> by_node_;
   std::string last_error_;
   int refreshes_ = 0;
-  bool were_all_corrupt_ = false;
+  std::set<std::string> damaged_;  // Those whose bytes have failed a check since the read last got further.
 };
 
 }  // namespace rangewell::client

@@ -109,9 +109,6 @@ class Stream {
   // Bytes that are the same at both ends, but not across a go-between, once a byte has been moved. Plain TCP
   // has none.
   virtual std::string binding() const { return {}; }
-
-  @ @ return false;
-}
 };
 
 class Listener {

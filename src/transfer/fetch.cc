@@ -118,7 +118,7 @@ void Fetch::ExpectMore() {
     const Piece& piece = request_.pieces[expected.span.extent];
     expected.bytes = piece.into + (expected.span.offset - piece.offset);
     bytes += expected.span.length;
-    faults.Touch(expected.bytes);
+    if (request_.access != nullptr) faults.Touch(expected.bytes);
   }
   for (const Expected& expected : batch_) {
     buffers_.Add(expected.bytes, expected.span.length);

@@ -99,11 +99,17 @@ const Candidate& Scheduler::BestSource(const Job& job, Time now) {
     all_in_flight += static_cast<int64_t>(source.peer->bytes_in_flight);
   // The background has a window for each source, so a job can fall behind at one while another stands idle.
   const bool behind = now - job.submitted > kLongFrom + 2 * LinkTime(job.spec.bytes - job.queue.bytes());
+  // What passes for the link's rate may be one slow source's. A call that can't afford that asks them all.
+  const bool pressed =
+      now + LinkTime(job.call.bytes) > job.call.issued + (job.spec.deadline - job.call.issued) / 2;
   return *std::ranges::min_element(job.sources, {}, [&](const Candidate& source) {
     const Peer& peer = *source.peer;
     const bool full = !CreditFor(job, source, now).Admits(job);
     if (peer.breaker.Open(now))
       return std::tuple(true, int{full}, &peer == job.last_abandoned, peer.breaker.trial_due() - now);
+    if (pressed)
+      return std::tuple(false, source.rank, source.declined,
+                        LinkTime(peer.bytes_in_flight) + source.handicap);
     // Which source sends more hardly matters when this host's link is the limit. So this only shares a job
     // among equals, and never sends it to a far source.
     const Duration for_its_share =

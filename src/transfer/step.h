@@ -2,6 +2,7 @@
 // steps short.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <utility>
 
@@ -21,20 +22,21 @@ inline Revocable::Use BeginStep(io::Loop& loop, Revocable* access, Time deadline
 
 // Bounds the page faults of a step that writes few bytes, but to many places. A huge page that has never been
 // touched must first be zeroed, which takes up to 4 ms in a virtual machine.
+// It goes by the distances between those places, since the simulator must not depend on an address.
 class FaultLimit {
  public:
-  void Touch(const void* address) {
-    const uintptr_t page = reinterpret_cast<uintptr_t>(address) / kHugePageBytes;
-    if (std::exchange(last_page_, page) != page) ++pages_;
+  void Touch(const void* place) {
+    const auto address = reinterpret_cast<uintptr_t>(place);
+    const uintptr_t last = std::exchange(last_, address);
+    if (last != 0) covered_ += std::min(kHugePageBytes, std::max(last, address) - std::min(last, address));
   }
-  bool reached() const { return pages_ >= kMostPages; }
+  bool reached() const { return covered_ >= 3 * kHugePageBytes; }
 
  private:
   static constexpr uintptr_t kHugePageBytes = 2 * kMiB;
-  static constexpr int kMostPages = 4;
 
-  uintptr_t last_page_ = 0;
-  int pages_ = 0;
+  uintptr_t last_ = 0;
+  uintptr_t covered_ = 0;
 };
 
 }  // namespace rangewell::transfer

@@ -109,3 +109,27 @@ def test_a_damaged_tls_handshake_is_not_a_denial(start_pool):
                 proxy.down = flip = FlipOnce(b"\x16\x03\x03", index)
                 assert pool.read("k", timeout=PATIENCE) == b"the bytes"
                 assert flip.done
+
+
+def reset(_: bytes) -> bytes:
+    raise OSError
+
+
+@pytest.mark.parametrize("fault", [lambda data: flipped(data, 500), reset], ids=["flips", "resets"])
+def test_a_read_that_gets_further_each_time_does_not_give_up(start_pool, fault):
+    cluster = start_pool(nodes=1, replicas=1, metas=1)
+    data, passed, faults = contents(24 << 20, "long"), 0, 0
+
+    def once_a_megabyte(block: bytes) -> bytes:
+        nonlocal passed, faults
+        passed += len(block)
+        if passed < 1 << 20 or len(block) <= 500:
+            return block
+        passed, faults = 0, faults + 1
+        return fault(block)
+
+    with put_behind_proxy(cluster, "node:0") as proxy, cluster.connect() as pool:
+        pool.put("k", data, timeout=PATIENCE)
+        proxy.down = once_a_megabyte
+        assert pool.read("k", timeout=PATIENCE) == data
+    assert faults > 8

@@ -167,6 +167,15 @@ TEST_F(Choice, ASourceFirstMetBehindAQueueGetsAnotherChance) {
   EXPECT_GT(bytes_from["b"], bytes_from["a"] / 2);
 }
 
+TEST_F(Choice, AReadThatASlowSourceWouldMakeLateAsksAFarOneToo) {
+  paths["a"].rate = 10e6;
+  paths["b"] = {.rate = 1e9, .round_trip = 20ms};
+  for (int i = 0; i < 5; ++i) WarmUp(kTwo);
+  for (int i = 0; i < 5; ++i) WarmUp({{"a"}});
+  Submit("long", 100 * kMiB, kTwo, {.deadline = now + 5s});
+  EXPECT_GT(RequestsTo("b"), 0);
+}
+
 TEST_F(Choice, EqualSourcesAreChosenByTheirWeights) {
   WarmUp(kTwo);
   for (int i = 0; i < 1000; ++i, now += 50ms) {

@@ -58,6 +58,7 @@ class TlsAgainstOpenSsl : public testing::TestWithParam<const char*> {
     peer_.reset(SSL_new(context_->native()));
     SSL_set_fd(peer_.get(), socket_.number());
     SSL_set_ciphersuites(peer_.get(), GetParam());
+    SSL_set_mode(peer_.get(), SSL_MODE_AUTO_RETRY);
     SSL_set_num_tickets(peer_.get(), 2);
     EXPECT_EQ(SSL_accept(peer_.get()), 1);
     EXPECT_STREQ(SSL_get_cipher(peer_.get()), GetParam());

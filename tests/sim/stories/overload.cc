@@ -28,6 +28,14 @@ TEST_P(Story, AHugeStatTakesOnAFewKeysAtATime) {
   EXPECT_TRUE(results.at(7000).ok());
 }
 
+TEST_P(Story, PutsThatWaitForTheirOwnClientsCreditBlameNoNode) {
+  Begin({.nodes = 2, .clients = 3, .network = {.link_bytes_per_second = 200'000}});
+  std::vector<const Call*> puts;
+  for (int i = 0; i < 16; ++i) puts.push_back(&sim->Put(2, std::to_string(i), 300'000, 120s));
+  ASSERT_TRUE(sim->RunUntil([&] { return std::ranges::all_of(puts, &Call::ended); }, 121s));
+  for (const Call* put : puts) EXPECT_CODE(*put, kOk);
+}
+
 TEST_P(Story, AFloodOfReadsOpensOnlySoManyConnectionsToSilentHolders) {
   Begin();
   Put("k");
