@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import rangewell
-from local_pool import PATIENCE
+from local_pool import PATIENCE, contents
 from rangewell import kv
 
 BLOCK = 4
@@ -328,3 +328,26 @@ def test_memory_that_does_not_fit_the_layout_is_refused(cache):
     for state in (kv.Tensors(layers[:2]), kv.Tensors(short), kv.Pages(layers, [0]), kv.Pages(layers, [0, 2])):
         with pytest.raises(ValueError):
             cache.save(prompt, state)
+
+
+def test_page_ids_of_32_bits_reach_past_4_gib():
+    layout = kv.Layout("model", "uint8", 1, np.int32(4096), np.int32(16))
+    (pieces,) = kv.Pages([b""], np.array([65541], np.int32)).buffers(layout, 0, 1)
+    assert pieces.ranges == [(65541 << 16, 1 << 16)]
+
+
+def test_a_load_may_have_more_buffers_than_one_call_can(pool):
+    layout, blocks = kv.Layout("model", "uint8", layers=2000, bytes_per_token=1, block_tokens=1), 66
+    cache = kv.PrefixCache(pool, layout, max_object_bytes=layout.block_bytes)
+    prompt = kv.Prompt.from_tokens(range(blocks), 1)
+    state = np.frombuffer(contents(blocks * layout.layers, "many"), np.uint8).reshape(-1, blocks)
+    assert cache.save(prompt, kv.Tensors(list(state)), timeout=PATIENCE) == blocks
+    match, into, whole = cache.match(prompt, timeout=PATIENCE), np.zeros_like(state), []
+
+    def check(layer: int) -> None:
+        whole.append(np.array_equal(into[layer], state[layer]))
+
+    assert cache.load(match, kv.Tensors(list(into)), timeout=PATIENCE, on_layer=check) == blocks
+    assert whole == [True] * layout.layers
+    assert pool.remove(match.pieces[40].key, PATIENCE)
+    assert cache.load(match, kv.Tensors(list(into)), timeout=PATIENCE) == 40

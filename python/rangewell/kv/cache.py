@@ -1,7 +1,9 @@
 """Match, load and save, as calls on a pool."""
 
 import collections
+import functools
 import logging
+import operator
 import time
 from collections.abc import Callable, Sequence
 
@@ -22,6 +24,7 @@ _MAX_OBJECT_BLOCKS = 256 * 1024 // ID_BYTES  # As many ids as an object's attrib
 _MAX_REMEMBERED_BLOCKS = 1 << 20
 _MAX_FRUITLESS_PUTS = 3
 _MAX_TOUCHED = 4096
+_MAX_BUFFERS_IN_A_READ = 1 << 16  # Within a call's limits on both objects and buffers.
 _BASE_LOAD_TIMEOUT = 5.0
 
 
@@ -48,7 +51,7 @@ class PrefixCache:
         """
         self._check(prompt, self.layout)
         pieces: list[Piece] = []
-        first = start // self.layout.block_tokens
+        first = operator.index(start) // self.layout.block_tokens
         try:
             self._follow(prompt, pieces, time.monotonic() + timeout, first, fail_fast=True)
         except rangewell.Error as error:
@@ -88,7 +91,7 @@ class PrefixCache:
         """
         self._check(match.prompt, match.layout)
         size = self.layout.block_tokens
-        stop = match.tokens if stop is None else stop
+        start, stop = operator.index(start), match.tokens if stop is None else operator.index(stop)
         if start % size or stop % size or not match.first_block * size <= start <= stop <= match.tokens:
             raise ValueError(f"tokens {start} to {stop} are not whole blocks of the {match.tokens} matched")
         if timeout is None:
@@ -265,13 +268,19 @@ class PrefixCache:
     def _try_read(
         self, reads: Sequence[rangewell.ObjectRead], deadline: float, layers: LayerProgress | None = None
     ) -> int:
-        try:
-            self._pool.read_many(
-                reads, accept_expired=True, fail_fast=True, timeout=_left(deadline), on_progress=layers
-            )
-        except rangewell.Error as error:
-            self._warnings.warn("A load from Rangewell failed", error)
-            return error.complete_objects
+        count = max(1, _MAX_BUFFERS_IN_A_READ // self.layout.layers)  # An object has one for each layer.
+        for first in range(0, len(reads), count):
+            try:
+                self._pool.read_many(
+                    reads[first : first + count],
+                    accept_expired=True,
+                    fail_fast=True,
+                    timeout=_left(deadline),
+                    on_progress=layers and functools.partial(layers.landed, first),
+                )
+            except rangewell.Error as error:
+                self._warnings.warn("A load from Rangewell failed", error)
+                return first + error.complete_objects
         return len(reads)
 
     def _put_next(self, prompt: Prompt, state: Lent, start: int, deadline: float) -> int:

@@ -4,6 +4,7 @@ import dataclasses
 import functools
 import hashlib
 import json
+import operator
 
 # Part of every key. Raise it when objects or their attributes change shape, so that old ones never match.
 _FORMAT = 1
@@ -27,6 +28,8 @@ class Layout:
     packing: str = ""  # Names the order of the bytes inside a block.
 
     def __post_init__(self) -> None:
+        for name in ("layers", "bytes_per_token", "block_tokens", "rank", "ranks"):
+            object.__setattr__(self, name, operator.index(getattr(self, name)))  # NumPy's integers wrap.
         for name in ("layers", "bytes_per_token", "block_tokens", "ranks"):
             if getattr(self, name) < 1:
                 raise ValueError(f"{name} must be at least 1, not {getattr(self, name)}")

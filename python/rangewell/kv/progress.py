@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 
 class LayerProgress:
-    """Pass it as `on_progress`. Every object holds some blocks of each layer, so the slowest one decides."""
+    """Every object holds some blocks of each layer, so the slowest one decides."""
 
     def __init__(self, layer_bytes: list[int], on_layer: Callable[[int], object]) -> None:
         """`layer_bytes` has, for each object, how much of one layer is read from it."""
@@ -13,7 +13,9 @@ class LayerProgress:
         self._landed = [0] * len(layer_bytes)
         self.announced = 0
 
-    def __call__(self, index: int, count: int) -> None:
+    def landed(self, first: int, index: int, count: int) -> None:
+        """The `on_progress` of a read whose objects begin with number `first`."""
+        index += first
         self._landed[index] = count // self._layer_bytes[index]
         self.announce(min(self._landed))
 

@@ -1,6 +1,7 @@
 """Where a prompt's attention state lies in the caller's memory."""
 
 import dataclasses
+import operator
 from collections.abc import Callable, Sequence
 from typing import Protocol
 
@@ -37,7 +38,9 @@ class Pages:
         if stop > len(self.page_ids):
             raise ValueError(f"{stop} blocks need {stop} page ids, but there are {len(self.page_ids)}")
         size = layout.page_bytes
-        return _in_each(self.layers, layout, [(page * size, size) for page in self.page_ids[start:stop]])
+        # An engine's table of pages is usually int32, in which an offset would wrap.
+        pages = map(operator.index, self.page_ids[start:stop])
+        return _in_each(self.layers, layout, [(page * size, size) for page in pages])
 
 
 class Lent:
