@@ -276,7 +276,7 @@ class PrefixCache:
                     accept_expired=True,
                     fail_fast=True,
                     timeout=_left(deadline),
-                    on_progress=layers and functools.partial(layers.landed, first),
+                    on_progress=functools.partial(layers.landed, first) if layers else None,
                 )
             except rangewell.Error as error:
                 self._warnings.warn("A load from Rangewell failed", error)
