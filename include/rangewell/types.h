@@ -88,8 +88,8 @@ struct PutManyOptions {
 
 struct StatOptions {
   Duration timeout = std::chrono::seconds(5);
-  bool cached = false;          // Answer from an unexpired cached placement, if there is one.
-  bool accept_expired = false;  // As in ReadOptions.
+  bool cached = false;          // Has no effect, since a cache cannot know of a remove.
+  bool accept_expired = false;  // As in ReadOptions. Any cached placement then saves the lookup.
   bool fail_fast = false;       // As in ReadOptions.
 };
 

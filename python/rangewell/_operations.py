@@ -214,22 +214,26 @@ def _read_whole(
     def left() -> float:
         return max(0.0, deadline - time.monotonic())
 
-    info = yield from stat(
-        client, key, timeout, cached=True, accept_expired=accept_expired, fail_fast=fail_fast
-    )
-    if version is not None and version != info.version:
-        info = yield from stat(client, key, left(), accept_expired=accept_expired, fail_fast=fail_fast)
+    # Any size that this client knows will do for a try, which so needs no meta server while a lease lasts.
+    info = yield from stat(client, key, timeout, accept_expired=True, fail_fast=fail_fast)
+    if version not in (None, info.version):
+        info = yield from stat(client, key, left(), fail_fast=fail_fast)
+        if version != info.version:
+            # A read of nothing tells a malformed version from one that is gone.
+            yield from _read_ranges(
+                client, ObjectRead(key, [(0, 0)], None, version), left(), False, fail_fast, None
+            )
+            raise Miss("the version asked for has been replaced")
     while True:
         try:
-            wanted = version or info.version
             report = announce if on_progress else None
-            request = ObjectRead(key, [(0, info.size)], into, wanted)
+            request = ObjectRead(key, [(0, info.size)], into, info.version)
             return (yield from _read_ranges(client, request, left(), accept_expired, fail_fast, report))
         except (Miss, ValueError):  # The destination may be too small only for a version that has gone.
             if version is not None or announced:
                 raise
-            info = yield from stat(client, key, left(), accept_expired=accept_expired, fail_fast=fail_fast)
-            if info.version == wanted:
+            tried, info = info, (yield from stat(client, key, left(), fail_fast=fail_fast))
+            if info.version == tried.version:
                 raise
 
 
@@ -287,9 +291,10 @@ def stat(
     accept_expired: bool = False,
     fail_fast: bool = False,
 ) -> Operation[ObjectInfo]:
-    """Describes an object, or raises `Miss`. With `cached`, an unexpired placement saves the lookup.
+    """Describes an object, or raises `Miss`.
 
-    `accept_expired` and `fail_fast` are as for `read`.
+    `accept_expired` and `fail_fast` are as for `read`. With the first, any cached placement saves the lookup.
+    `cached` has no effect, since a cache cannot know of a remove.
     """
     (answer,) = yield from stat_each(
         client, [key], timeout, cached=cached, accept_expired=accept_expired, fail_fast=fail_fast

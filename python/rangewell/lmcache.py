@@ -157,9 +157,7 @@ class RangewellConnector:
         self, pool: rangewell.Pool, keys: list[str], buffers: list[memoryview], deadline: float
     ) -> list[bool]:
         # LMCache has just looked these up. A chunk of another size is another model's, so it misses.
-        infos = pool.stat_each(
-            keys, seconds_until(deadline), cached=True, accept_expired=True, fail_fast=True
-        )
+        infos = pool.stat_each(keys, seconds_until(deadline), accept_expired=True, fail_fast=True)
         self._warn_of(infos, "A load in Rangewell failed")
         reads = {
             index: rangewell.ObjectRead(key, [(0, info.size)], buffer, info.version)

@@ -45,7 +45,8 @@ Resolver::Request ObjectReader::LookupRequest(bool fresh) {
           fresh,
           &loop_,
           lifetime_.Guard([this](Result<PlacementPtr> placement) { Resolved(std::move(placement)); }),
-          terms_.fail_fast};
+          terms_.fail_fast,
+          /*certain=*/object_.plan.pieces().empty() && !terms_.accept_expired};
 }
 
 void ObjectReader::LookUpAgainAfter(Duration pause) {
@@ -160,9 +161,16 @@ void ObjectReader::OnStalled() {
   if (!resolving_ && !ending_) LookUpAgainAfter(backoff_.Next(loop_));
 }
 
+// The first reader of a key whose bytes are final decides the version for the call's other readers of it.
+bool ObjectReader::SettleVersion() {
+  if (!object_.settled) return true;
+  if (!*object_.settled) *object_.settled = placement_->version;
+  return *object_.settled == placement_->version;
+}
+
 void ObjectReader::OnVerified(uint64_t offset) {
   const uint64_t delivered = object_.plan.DeliveredBefore(offset);
-  if (delivered <= announced_) return;
+  if (delivered <= announced_ || !SettleVersion()) return;
   object_.version = placement_->version;  // The caller may use these bytes now, so there is no starting over.
   announced_ = delivered;
   terms_.on_progress(delivered);
@@ -171,7 +179,7 @@ void ObjectReader::OnVerified(uint64_t offset) {
 void ObjectReader::OnEnd(Download::Ending ending) {
   download_.reset();
   if (!ending_ && ending == Download::Ending::kStopped) return Begin();
-  if (!ending_) ending_ = Status();
+  if (!ending_) ending_ = SettleVersion() ? Status() : Status(Code::kMiss, "it was replaced during the read");
   Deliver();
 }
 

@@ -42,6 +42,7 @@ class ObjectReader final : transfer::Download::Observer {
   Status Unsuitable(const Placement& placement) const;
   void Begin();
   void OfferSources();
+  bool SettleVersion();
   void Deliver();
 
   bool WorthKeepingNearby();

@@ -1,5 +1,6 @@
 #include "client/plan.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <boost/sort/pdqsort/pdqsort.hpp>
@@ -214,6 +215,7 @@ Result<std::vector<ObjectPlan>> PlanRead(std::string_view name_space, const std:
   plans.reserve(objects.size());
   uint64_t ranges = 0;
   size_t buffers = 0;
+  absl::flat_hash_map<std::string_view, size_t> first_named;
   for (const ObjectRead& object : objects) {
     if (cutoff.PassedAfter(kStepsPerObject)) return CutOff();
     if (ranges + object.ranges.size() > kMaxRangesPerRead) return TooMany("ranges", kMaxRangesPerRead);
@@ -226,6 +228,12 @@ Result<std::vector<ObjectPlan>> PlanRead(std::string_view name_space, const std:
     ranges += std::max<uint64_t>(plan->runs(), object.ranges.size());
     if (ranges > kMaxRangesPerRead) return TooMany("ranges", kMaxRangesPerRead);
     plans.push_back({std::move(*key), std::move(*plan), object.version});
+    if (objects.size() == 1) continue;
+    if (const auto [first, is_new] = first_named.try_emplace(object.key, plans.size() - 1); !is_new) {
+      auto& settled = plans[first->second].settled;
+      if (!settled) settled = std::make_shared<std::optional<Version>>();
+      plans.back().settled = settled;
+    }
   }
   if (Status disjoint = CheckDisjoint(objects, buffers, cutoff); !disjoint.ok()) return disjoint;
   return plans;

@@ -1,6 +1,7 @@
 // Turns the ranges that a caller asks for into what is fetched, and remembers where each byte goes.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "client/cutoff.h"
@@ -57,6 +58,8 @@ struct ObjectPlan {
   std::string key;  // Qualified.
   Plan plan;
   std::optional<Version> version;
+  // If the read names the key more than once, those plans share this: the one version that they may deliver.
+  std::shared_ptr<std::optional<Version>> settled = nullptr;
 };
 
 // Also refuses bad keys, a read that is over the limits as a whole, and buffers that overlap.

@@ -158,7 +158,11 @@ void Resolver::Granted(Entry& entry, wire::Placement& answer) {
   Version version = wire::VersionOf(answer.version());
   Manifest::Ptr manifest = Manifest::ParseIfDigest(std::move(*answer.mutable_manifest()), answer.digest());
   if (search.known && search.known->version == version) manifest = search.known->manifest;
-  if (manifest) return Settle(entry, Keep(entry.first, answer, std::move(manifest), search.asked));
+  // Any server but a confirmed owner may be behind. A holder that gives the manifest shows, as it would by
+  // serving a read, that the version has not been removed.
+  const auto needs_proof = [&](const Waiter& waiter) { return waiter.request.certain && !answer.latest(); };
+  if (manifest && std::ranges::none_of(search.waiters, needs_proof))
+    return Settle(entry, Keep(entry.first, answer, std::move(manifest), search.asked));
   if (search.fail_fast && answer.holders_down()) return Settle(entry, HoldersDown());
   const Duration timeout = kManifestTimeout * (1 << std::min(search.silences, kMostManifestDoublings));
   search.manifest_search = std::make_unique<transfer::ManifestSearch>(

@@ -24,6 +24,9 @@ class Resolver {
     io::Loop* reply_on = nullptr;
     std::function<void(Result<PlacementPtr>)> done;  // Not called if the deadline passes first.
     bool fail_fast = false;  // As in ReadOptions. The caller sees to a placement whose holders are down.
+    // The caller will ask no node, so the placement must be of a version that had not been removed when the
+    // call began. It is `fresh` too.
+    bool certain = false;
   };
 
   Resolver(transfer::ConnectionPool& connections, Router& router, Tallies& tallies);

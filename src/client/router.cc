@@ -13,6 +13,7 @@ constexpr Duration kCallTimeout = 1s;
 // it is alive and still the owner.
 constexpr Duration kCommitTimeout = 5s;
 constexpr Duration kSecondOpinionTimeout = 200ms;
+constexpr Duration kKeepInTouchEvery = 50s;  // A server closes a connection that is idle for 120 s.
 constexpr Duration kLeastTimeBetweenFetches = 50ms;
 
 }  // namespace
@@ -23,7 +24,10 @@ Router::Route Router::RouteFor(const std::string& key) const {
 
 wire::Caller& Router::CallerFor(const std::string& address) {
   auto& caller = callers_[address];
-  if (!caller) caller = std::make_unique<wire::Caller>(loop_, credentials_, address);
+  if (caller) return *caller;
+  caller = std::make_unique<wire::Caller>(loop_, credentials_, address, [this](wire::Message& news) {
+    if (news.has_map() && news.map().pool_id() == map_.pool_id()) Adopt(std::move(*news.mutable_map()));
+  });
   return *caller;
 }
 
@@ -108,6 +112,15 @@ void Router::AskOwner(const std::string& key, wire::Message& call,
                    done(std::move(verdict), true);
                  });
                });
+}
+
+// An idle client would otherwise not hear of new servers, and all that it knows might leave.
+void Router::KeepInTouch() {
+  if (!in_touch_timer_) in_touch_timer_ = loop_.NewTimer();
+  in_touch_timer_->Set(loop_.Now() + kKeepInTouchEvery, [this] {
+    Refresh();
+    KeepInTouch();
+  });
 }
 
 bool Router::MayFetchMap() {
@@ -232,6 +245,7 @@ void Router::Adopt(wire::PoolMap map) {
   if (map.shards().empty() || (map.pool_id() == map_.pool_id() && map.version() <= map_.version())) return;
   map_ = std::move(map);
   auto caller = [&](const wire::Member* member) { return member ? &CallerFor(member->address()) : nullptr; };
+  KeepInTouch();
   routes_.clear();
   for (int shard = 0; shard < map_.shards_size(); ++shard) {
     routes_.push_back({caller(wire::OwnerOf(map_, shard)), caller(wire::StandbyOf(map_, shard))});

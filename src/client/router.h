@@ -54,6 +54,7 @@ class Router {
   std::vector<std::string> KnownServers() const;
   void FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done);
   void ChangePool(wire::PoolMap other, io::Callback done);
+  void KeepInTouch();
   bool MayFetchMap();
   void Adopt(wire::PoolMap map);
 
@@ -65,6 +66,7 @@ class Router {
   std::vector<Route> routes_;  // By shard.
   bool newer_map_exists_ = false;
   Time last_fetch_ = kLongAgo;
+  std::unique_ptr<io::Timer> in_touch_timer_;
   size_t next_server_ = 0;
   int unanswered_by_all_ = 0;
   std::vector<io::Callback> waiting_for_all_;

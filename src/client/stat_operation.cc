@@ -13,8 +13,8 @@ constexpr size_t kMostKeysAtOnce = 4 * kMaxKeysPerLookup;
 constexpr size_t kAttributeBytesPerTurn = 4 * kMiB;
 
 PlacementPtr Cached(Context& context, const std::string& key, StatOptions options, Time now) {
-  if (!options.cached && !options.accept_expired) return nullptr;
-  PlacementPtr cached = context.resolver.Cached(key, now, options.accept_expired);
+  if (!options.accept_expired) return nullptr;
+  PlacementPtr cached = context.resolver.Cached(key, now, /*accept_expired=*/true);
   return cached && options.fail_fast && cached->holders_down ? nullptr : cached;
 }
 
@@ -101,12 +101,12 @@ void StatOperation::Begin(std::string_view key, std::vector<Resolver::Request>& 
     answers_.emplace_back(index, std::move(cached));
     return;
   }
-  lookups.push_back({std::move(*qualified), began_, began_ + options_.timeout, !options_.cached, &loop(),
+  lookups.push_back({std::move(*qualified), began_, began_ + options_.timeout, /*fresh=*/true, &loop(),
                      lifetime_.Guard([this, index](Result<PlacementPtr> found) {
                        answers_.emplace_back(index, std::move(found));
                        TakeTurnSoon();
                      }),
-                     options_.fail_fast});
+                     options_.fail_fast, /*certain=*/!options_.accept_expired});
 }
 
 void StatOperation::End(Status status) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 namespace rangewell::device {
 namespace {
@@ -66,12 +67,23 @@ bool StreamedRead::Advance(bool may_take_slots) {
 
 // Every chunk must name the same version, or a key that is written again meanwhile would give a mixture.
 void StreamedRead::FindVersions() {
-  std::vector<size_t> unnamed;
+  std::map<std::string_view, Version> named;
+  for (const Object& object : objects_) {
+    if (object.version) named.emplace(object.key, *object.version);
+  }
+  std::vector<std::vector<size_t>> unnamed;  // For each key, since one may be read more than once.
   std::vector<std::string> keys;
+  std::map<std::string_view, size_t> places;
   for (size_t index = 0; index < objects_.size(); ++index) {
-    if (objects_[index].version) continue;
-    unnamed.push_back(index);
-    keys.push_back(objects_[index].key);
+    Object& object = objects_[index];
+    if (object.version) continue;
+    if (const auto other = named.find(object.key); other != named.end()) {
+      object.version = other->second;
+      continue;
+    }
+    const auto [place, is_new] = places.try_emplace(object.key, keys.size());
+    if (is_new) keys.push_back(object.key), unnamed.emplace_back();
+    unnamed[place->second].push_back(index);
   }
   versions_ = keys.empty() ? Versions::kKnown : Versions::kAsked;
   const std::shared_ptr<Client> client = keys.empty() ? nullptr : LockClient();
@@ -81,10 +93,12 @@ void StreamedRead::FindVersions() {
       .timeout = time_left(), .accept_expired = options_.accept_expired, .fail_fast = options_.fail_fast};
   client->StatAsync(std::move(keys), options, Expect<Answers>([this, unnamed](const Answers& answers) {
                       for (size_t i = 0; i < answers.size(); ++i) {
-                        if (answers[i].ok()) {
-                          objects_[unnamed[i]].version = answers[i]->version;
-                        } else {
-                          ObjectFailed(unnamed[i], answers[i].status());
+                        for (const size_t index : unnamed[i]) {
+                          if (answers[i].ok()) {
+                            objects_[index].version = answers[i]->version;
+                          } else {
+                            ObjectFailed(index, answers[i].status());
+                          }
                         }
                       }
                       versions_ = Versions::kKnown;

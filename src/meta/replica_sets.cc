@@ -31,8 +31,6 @@ void ReplicaSets::Update(Entry& entry) {
     if (copy.state == Copy::kHeld && roster_[copy.node].up())
       catalog_.Order(copy.node, wire::Order::PUBLISH, entry, {});
   }
-  if (members.size() != before.size())
-    catalog_.services().feed.Changed(catalog_.shard(), entry.key, /*urgent=*/false);
 }
 
 bool ReplicaSets::HasEvicted(const Entry& entry, Incarnation member) const {

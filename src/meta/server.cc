@@ -46,11 +46,22 @@ void Server::FollowMap() {
   announced_pool_ = membership_->map().pool_id();
   if (new_pool) membership_->set_reception(reception_.Of(announced_pool_));
   shards_->FollowMap();
-  // Nodes hear of a new server at once. By their next pulse, all the servers they know may have left.
+  // Nodes and clients hear of a new server at once. By the time they ask, all the servers they know may have
+  // left.
   std::vector<std::string> members;
   for (const wire::Member& member : membership_->map().members()) members.push_back(member.address());
   if (std::exchange(announced_members_, members) == members && !new_pool) return;
   for (const auto& [node, peer] : node_peers_) SendPulse(peer);
+  for (const auto& [id, peer] : peers_) {
+    if (peer.follows_map) Send(id, 0, MapMessage());
+  }
+}
+
+wire::Message Server::MapMessage() const {
+  wire::Message message;
+  *message.mutable_map() = membership_->map();
+  message.set_unconfirmed(!membership_->confirmed());
+  return message;
 }
 
 void Server::CountReception() {
@@ -123,9 +134,8 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
     case wire::Message::kDrain:
       return respond(Drain(message.drain()));
     case wire::Message::kGetMap:
-      *answer.mutable_map() = membership_->map();
-      answer.set_unconfirmed(!membership_->confirmed());
-      return respond(std::move(answer));
+      peers_.at(peer).follows_map = true;
+      return respond(MapMessage());
     case wire::Message::kDescribe:
       *answer.mutable_description() = Describe();
       return respond(std::move(answer));

@@ -39,6 +39,7 @@ class Server {
     std::unique_ptr<wire::Channel> channel;
     std::string host;
     NodeInfo* node = nullptr;  // If this is a node's stream.
+    bool follows_map = false;  // It has asked for the map.
   };
 
   Server(io::Loop& loop, const ledger::Ledger& ledger, Config config)
@@ -46,6 +47,7 @@ class Server {
 
   wire::Description DescribeAfresh();
   void FollowMap();
+  wire::Message MapMessage() const;
   void CountReception();
   void Accept(std::unique_ptr<io::Stream> stream);
   void Close(uint64_t peer, const std::string& why);

@@ -104,8 +104,11 @@ void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::stri
   for (const NodeInfo* holder : holders) AddOnce(*placement.mutable_holders(), holder->address());
   placement.set_holders_down(!holders.front()->up());
   for (const NodeInfo* relay : relays_.Offer(entry, reader_host)) placement.add_relays(relay->address());
-  const size_t unheard = entry.Count(Copy::kHeld) + entry.Count(Copy::kAway) - holders.size();
-  placement.set_more_holders(holders.size() < entry.wanted() && (unheard > 0 || entry.unknown_holders));
+  // A holder that came back after its replica was rebuilt is in no replica set, and may be the sound one.
+  const bool unheard = entry.Count(Copy::kHeld) > holders.size() ||
+                       services_.loop.Now() < catalog_.UnknownCopiesNamedUntil(entry);
+  const bool absent = entry.Count(Copy::kAway) > 0 || entry.unknown_holders;
+  placement.set_more_holders(unheard || (absent && holders.size() < entry.wanted()));
   placement.set_relay_count(static_cast<uint32_t>(entry.Count(Copy::kRelay)));
   placement.set_demand(relays_.NoteLookup(entry));
   if (!with_manifest || wire::VersionOf(wanted.known()) == entry.version) return;
@@ -204,7 +207,6 @@ void Shard::Describe(const std::string& key, wire::Changes::Change& change) {
   if (entry == nullptr || entry->phase != Entry::kLive) return;
   wire::SetVersion(change.mutable_version(), entry->version);
   change.set_digest(entry->digest);
-  change.set_wanted(static_cast<uint32_t>(entry->wanted()));
   for (const Copy& copy : entry->copies) {
     if (copy.state == Copy::kHeld) AddOnce(*change.mutable_holders(), services_.roster[copy.node].address());
   }

@@ -139,7 +139,7 @@ bool Standby::Grant(const Mirror& mirror, const std::string& key, wire::Placemen
   *placement.mutable_version() = entry->version();
   placement.set_digest(entry->digest());
   *placement.mutable_holders() = entry->holders();
-  placement.set_more_holders(static_cast<uint32_t>(entry->holders_size()) < entry->wanted());
+  placement.set_more_holders(true);  // The mirror may be behind.
   return true;
 }
 

@@ -6,8 +6,16 @@
 
 namespace rangewell::node {
 
-wire::Message AnswerGetManifest(Store& store, const Version& version) {
+wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& version) {
   Pin object = store.Peek(version);
+  if (object && !object->ManifestIntact()) {
+    ++traffic.corrupt_copies;
+    spdlog::error(
+        "the checksums of version {} are damaged in memory, so the copy is dropped. Check this host's RAM.",
+        version.ToString());
+    store.ReportDamage(version);
+    return wire::VerdictMessage(wire::CORRUPT);
+  }
   wire::Message reply = wire::VerdictMessage(object ? wire::OK : wire::MISS);
   if (object) reply.mutable_verdict()->set_manifest(object->manifest()->bytes());
   return reply;

@@ -7,7 +7,8 @@
 
 namespace rangewell::node {
 
-wire::Message AnswerGetManifest(Store& store, const Version& version);
+// The replica is dropped if its manifest turns out to be damaged.
+wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& version);
 
 // OK shows the writer that the replica was never published, and now never will be.
 wire::Message AnswerWithdraw(Store& store, const Version& version);

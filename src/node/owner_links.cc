@@ -323,7 +323,7 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
                             .done = answer,
                             .vacate = true});
     case wire::Order::SEND_MANIFEST:
-      return Answer(link, id, AnswerGetManifest(store_, version));
+      return Answer(link, id, AnswerGetManifest(store_, traffic_, version));
     default:
       return answer(false);
   }

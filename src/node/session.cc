@@ -63,7 +63,8 @@ void Session::Handle(wire::Message& message) {
     case wire::Message::kWrite:
       return StartWrite(message.write());
     case wire::Message::kGetManifest:
-      return Reply(AnswerGetManifest(worker_.store(), wire::VersionOf(message.get_manifest())));
+      return Reply(
+          AnswerGetManifest(worker_.store(), worker_.traffic(), wire::VersionOf(message.get_manifest())));
     case wire::Message::kWithdraw:
       return Reply(AnswerWithdraw(worker_.store(), wire::VersionOf(message.withdraw().version())));
     case wire::Message::kRecheck:

@@ -33,6 +33,15 @@ uint32_t StoredObject::Mark(size_t part) {
   return ~state;
 }
 
+void StoredObject::set_manifest(Manifest::Ptr manifest) {
+  manifest_ = std::move(manifest);
+  manifest_checksum_ = crc::Extend(crc::kStart, std::as_bytes(std::span(manifest_->bytes())));
+}
+
+bool StoredObject::ManifestIntact() const {
+  return manifest_checksum_ == crc::Extend(crc::kStart, std::as_bytes(std::span(manifest_->bytes())));
+}
+
 bool StoredObject::Intact(size_t part) const {
   uint32_t state = crc::kStart;
   for (uint64_t offset = parts_.Begin(part), end = parts_.End(part); offset < end; offset += mark_bytes()) {

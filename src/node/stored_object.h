@@ -31,7 +31,9 @@ class StoredObject : public PagedBytes {
   void PrefetchEdges(const Extent& extent) const;
 
   const Manifest::Ptr& manifest() const { return manifest_; }
-  void set_manifest(Manifest::Ptr manifest) { manifest_ = std::move(manifest); }
+  void set_manifest(Manifest::Ptr manifest);
+  // Whether the manifest is still as it was set.
+  bool ManifestIntact() const;
 
   // Set when its memory is wanted for another namespace. Whoever has a Pin should then give it up.
   bool preempted() const { return preempted_; }
@@ -50,6 +52,7 @@ class StoredObject : public PagedBytes {
   int mark_shift_;
   std::unique_ptr<uint32_t[]> marks_;
   Manifest::Ptr manifest_;
+  uint32_t manifest_checksum_ = 0;
   std::atomic<bool> preempted_ = false;
 };
 

@@ -26,6 +26,7 @@ void Caller::Call(Message& call, Duration timeout, Done done) {
 }
 
 void Caller::Answered(Message& answer) {
+  if (answer.id() == 0 && on_news_) return on_news_(answer);
   denied_ = false;
   last_error_.clear();
   auto waiting = waiting_.extract(answer.id());

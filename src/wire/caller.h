@@ -15,8 +15,13 @@ class Caller {
   // Is given null if no answer came. The call may have been carried out all the same.
   using Done = std::function<void(Message* answer)>;
 
-  Caller(io::Loop& loop, access::CredentialsPtr credentials, std::string address)
-      : loop_(loop), credentials_(std::move(credentials)), address_(std::move(address)) {}
+  // `on_news` is given what the server says unasked.
+  Caller(io::Loop& loop, access::CredentialsPtr credentials, std::string address,
+         std::function<void(Message&)> on_news = {})
+      : loop_(loop),
+        credentials_(std::move(credentials)),
+        address_(std::move(address)),
+        on_news_(std::move(on_news)) {}
 
   // `done` never runs inside this call, nor after the Caller is destroyed.
   void Call(Message& call, Duration timeout, Done done);
@@ -43,6 +48,7 @@ class Caller {
   io::Loop& loop_;
   access::CredentialsPtr credentials_;
   std::string address_;
+  std::function<void(Message&)> on_news_;
   std::unique_ptr<Channel> channel_;
   std::map<uint64_t, Waiting> waiting_;
   uint64_t last_id_ = 0;

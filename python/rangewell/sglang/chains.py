@@ -61,7 +61,7 @@ class Chains:
     def _remember_pieces(self, match: kv.Match) -> None:
         # An object goes on past the prompt's end, or with another prompt. The match left its list at hand.
         keys = [piece.key for piece in match.pieces]
-        for info in self._pool.stat_each(keys, cached=True, timeout=0) if keys else ():
+        for info in self._pool.stat_each(keys, accept_expired=True, timeout=0) if keys else ():
             if isinstance(info, rangewell.ObjectInfo):
                 listed = info.attributes
                 self.remember(tuple(listed[at : at + ID_BYTES] for at in range(0, len(listed), ID_BYTES)))
