@@ -86,7 +86,8 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
   Detach([&](uint32_t shard) { return shards_[shard].link == &link; });
   bool configured = std::ranges::count(config_.metas, link.address) > 0;
   bool others_answer = std::ranges::any_of(links_, [](auto& other) { return other.second.answered; });
-  if (!configured && others_answer && loop_.Now() - link.last_named > kForgetMetaAfter) {
+  // By what servers have said, and not by the clock, which runs on while this node is paused.
+  if (!configured && others_answer && metas_last_listed_ > link.last_named + kForgetMetaAfter) {
     links_.erase(links_.find(link.address));
     return;
   }
@@ -169,6 +170,7 @@ void OwnerLinks::HandlePulse(Link& link, const wire::MetaPulse& pulse) {
   TakeStance(link);
   if (pulse.pool_id() == allegiance_.pool_id()) revision_ = std::max(revision_, pulse.revision());
   if (link.told.second != wire::NodePulse::REFUSES) {
+    metas_last_listed_ = loop_.Now();
     for (const std::string& address : pulse.metas()) AddLink(address);
   }
   link.spare_lease_ends = Time(Duration(pulse.node_clock_ns())) + wire::FromMicros(pulse.spare_lease_us());

@@ -79,6 +79,7 @@ class OwnerLinks {
   Traffic& traffic_;
   Activity activity_;
   std::map<std::string, Link> links_;
+  Time metas_last_listed_ = kLongAgo;
   std::unique_ptr<io::Timer> pulse_timer_;
 
   const Incarnation incarnation_;

@@ -73,6 +73,22 @@ TEST_P(Story, AHolderThatAnotherServerHearsIsNotLost) {
   EXPECT_TRUE(ReadsAsPut(*sim, put));
 }
 
+TEST_P(Story, ANodeThatWakesFromALongPauseStillKnowsTheServersThatItLearnedOf) {
+  Begin({.metas = 1, .spare_metas = 1});
+  sim->Start(sim->metas()[1]);
+  Put("k");
+  sim->RunFor(5s);
+  for (Program& node : sim->nodes()) sim->Pause(node);
+  sim->RunFor(1s);
+  sim->Kill(sim->metas()[0], /*lose_power=*/true);
+  sim->RunFor(70s);
+  for (Program& node : sim->nodes()) sim->Resume(node);
+
+  sim->RunFor(10s);
+  EXPECT_EQ(std::ranges::count_if(sim->metas()[1].meta->nodes(), &meta::NodeInfo::up), 4);
+  EXPECT_CODE(Read("k"), kOk);
+}
+
 TEST_P(Story, APutThatFailsLeavesALostObjectAsItWas) {
   Begin();
   const Call& put = Put("k", /*replicas=*/1);
