@@ -36,6 +36,9 @@ TRANSIENT = (rangewell.Busy, rangewell.Timeout, rangewell.Unavailable)
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 """Opens URLs whatever proxy the environment names."""
 
+DEFAULTS = {"memory": "64MiB", "share_memory": True}
+"""Sharing is what lets a tenant do the most, so pools with a secret are tested with it on."""
+
 _reservations: list[socket.socket] = []
 
 
@@ -108,7 +111,7 @@ class LocalPool:
 
     def __init__(self, directory: Path, **options: object) -> None:
         self.directory = directory
-        flags = [f"--{name}={value}" for name, value in {"memory": "64MiB", **options}.items()]
+        flags = [f"--{name.replace('_', '-')}={value}" for name, value in (DEFAULTS | options).items()]
         # As a child that stays in the foreground, `up` takes the pool down even if the tests are killed.
         self._up = subprocess.Popen(
             ["setpriv", "--pdeathsig=TERM", PROGRAM, "up", f"--dir={directory}", *flags],

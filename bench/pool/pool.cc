@@ -72,7 +72,7 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
       add({"--domain", shape.zones.are_domains ? fmt::format("zone:{}", shape.zones.Of(server.target.index))
                                                : ToString(server.target)});
       if (shape.replica_logs) add({"--replica-log", ReplicaLogOf(server.log)});
-      if (shape.sockets_only) add({"--sockets-only"});
+      add({shape.sockets_only ? "--sockets-only" : "--share-memory"});
       if (shape.node_threads > 0) add({"--threads", std::to_string(shape.node_threads)});
     }
   }

@@ -136,7 +136,10 @@ T Await(Start start) {
   const auto promise = std::make_shared<std::promise<T>>();
   std::future<T> answer = promise->get_future();
   start([promise](T value) { promise->set_value(std::move(value)); });
-  WithoutGil([&] { answer.wait(); });
+  for (bool ready = false; !ready;) {
+    if (PyErr_CheckSignals() != 0) throw nb::python_error();  // The call has none of the caller's memory.
+    WithoutGil([&] { ready = answer.wait_for(50ms) == std::future_status::ready; });
+  }
   return answer.get();
 }
 

@@ -1,20 +1,15 @@
 """The blocking API."""
 
-import contextlib
 import json
 import os
-import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, Concatenate
 
 from rangewell import _native, _operations
-from rangewell._errors import Timeout, Unavailable
+from rangewell._errors import Unavailable
 from rangewell._operations import LargeStart, Operation, P, Start, T
 from rangewell._types import Key
-
-_DRAIN_STEP = 5.0
-"""A drain is awaited this many seconds at a time, so that Ctrl-C gets through."""
 
 
 def connect(
@@ -131,11 +126,7 @@ class Pool:
         The node takes nothing new until it restarts or `cancel_drain` is called, even after a `Timeout`.
         `status` shows the progress. Raises `Unavailable` if the replicas have nowhere to go.
         """
-        deadline = time.monotonic() + timeout
-        while deadline - time.monotonic() > _DRAIN_STEP:
-            with contextlib.suppress(Timeout):
-                return self._connection.drain(node, _DRAIN_STEP, False)
-        return self._connection.drain(node, max(deadline - time.monotonic(), 0), False)
+        self._connection.drain(node, timeout, False)
 
     def cancel_drain(self, node: str, timeout: float = 15.0) -> None:
         """Puts a draining or drained node back in service."""

@@ -39,11 +39,14 @@ bool Grant::Allows(Right right, std::string_view qualified_key) const {
   return Allows(right) && (every_namespace_ || Find(qualified_key) != nullptr);
 }
 
-bool Grant::AllowsReading(const Version& version) const { return AllowsReadingMark(MarkOf(version)); }
-
-bool Grant::AllowsReadingMark(uint64_t mark) const {
+bool Grant::AllowsReadingIn(std::string_view name_space) const {
   return Allows(Right::kRead) &&
-         (every_namespace_ || std::ranges::count(name_spaces_, mark, &Namespace::mark) > 0);
+         (every_namespace_ || std::ranges::count(name_spaces_, name_space, &Namespace::name) > 0);
+}
+
+bool Grant::AllowsReading(const Version& version) const {
+  return Allows(Right::kRead) &&
+         (every_namespace_ || std::ranges::count(name_spaces_, MarkOf(version), &Namespace::mark) > 0);
 }
 
 bool Grant::AllowsCreating(std::string_view qualified_key, const Version& version) const {

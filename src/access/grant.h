@@ -26,8 +26,10 @@ class Grant {
 
   bool Allows(Right right) const { return right_ >= right; }
   bool Allows(Right right, std::string_view qualified_key) const;
+  bool AllowsReadingIn(std::string_view name_space) const;
+  // Only a first check, since two names can be made to have one mark. Whoever finds the object checks its
+  // name.
   bool AllowsReading(const Version& version) const;
-  bool AllowsReadingMark(uint64_t mark) const;  // Of a namespace: see MarkOfNamespace.
   // The version must be of the key's namespace too, or it could be made to stand for another's object.
   bool AllowsCreating(std::string_view qualified_key, const Version& version) const;
 

@@ -69,15 +69,20 @@ void KeyWatcher::Watch(const std::shared_ptr<Shared>& shared, const KeySources& 
     if (shared->stopped) return;
     if (std::exchange(seen, contents) == contents) continue;
     const io::ForkGuard guard;
-    Result<Keys> keys = LoadKeys(sources);
-    if (keys.ok()) credentials.Replace(std::move(*keys));
+    // One by one, so that a certificate that cannot be used holds up no revocation.
+    Result<Keys> keys = LoadKeys({.token = sources.token, .secrets = sources.secrets});
+    const Result<Keys> tls = LoadKeys({.tls = sources.tls});
+    const Status status = keys.ok() ? tls.status() : keys.status();
+    Keys next = keys.ok() ? std::move(*keys) : *credentials.keys();
+    next.tls = tls.ok() ? tls->tls : credentials.keys()->tls;
+    credentials.Replace(std::move(next));
     io::FreeOpenSslThreadState();
     // A client is a guest in its process, whose output is not ours to write to.
     if (sources.secrets.empty() && sources.tls.key.empty()) continue;
-    if (keys.ok()) {
+    if (status.ok()) {
       spdlog::info("the secrets or certificates have changed, and the new ones are in use");
     } else {
-      spdlog::error("keeping the secrets and certificates that were in use: {}", keys.status().message());
+      spdlog::error("keeping the secrets or certificates that were in use: {}", status.message());
     }
   }
 }

@@ -16,8 +16,8 @@ bool IsQualifiedKey(std::string_view key);
 
 inline std::string_view NamespaceOf(std::string_view key) { return key.substr(0, key.find('/')); }
 
-// A version begins with a mark of its object's namespace, so a node can tell who may use it without finding
-// the object, and no writer can make a version that collides with another namespace's. The other 72 bits are
+// A version begins with a mark of its object's namespace, so a server can refuse most who may not use it
+// without finding the object, and can charge that namespace for it. The other 72 bits are
 // random.
 uint64_t MarkOfNamespace(std::string_view name_space);
 inline uint64_t MarkOf(const Version& version) { return version.high >> 8; }

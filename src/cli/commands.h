@@ -25,6 +25,7 @@ struct UpOptions {
   std::string dir;  // Empty means the default.
   bool detach = false;
   bool secure = false;
+  bool share_memory = false;  // As in node::Config.
   bool tls = false;
 };
 Status Up(const UpOptions& options);

@@ -7,6 +7,7 @@
 
 #include <CLI/CLI.hpp>
 #include <cmath>
+#include <csignal>
 #include <functional>
 #include <map>
 
@@ -43,6 +44,9 @@ Status FlushOutput() {
   if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return {};
   return {Code::kUnavailable, "cannot write to standard output: " + std::generic_category().message(errno)};
 }
+
+constexpr char kShareMemoryHelp[] =
+    "Share memory with this host's clients even in a pool with a secret. Only if you trust them";
 
 class CommandLine {
  public:
@@ -140,6 +144,7 @@ class CommandLine {
     up->add_option("--dir", up_.dir, dir_help + ". Without it, other commands find the pool by themselves");
     up->add_flag("--detach", up_.detach, "Return once the pool serves, and leave it running");
     up->add_flag("--secure", up_.secure, "Give the pool a secret, and write a token for it to DIR/token");
+    up->add_flag("--share-memory", up_.share_memory, kShareMemoryHelp);
     up->add_flag("--tls", up_.tls, "Encrypt every connection, with test certificates written to DIR");
 
     CLI::App* down = Add(group, "down", "Stop a pool that `up` started", [this] { return Down(up_.dir); });
@@ -218,6 +223,7 @@ class CommandLine {
         ->default_str("to suit the cores and memory");
     node->add_flag("--sockets-only", node_.config.sockets_only,
                    "Share no memory with the clients on this host");
+    node->add_flag("--share-memory", node_.config.share_memory, kShareMemoryHelp);
     node->add_option("--domain", node_.config.domain,
                      "Failure domain: no two replicas share one (default: the host)");
     node->add_option("--replica-log", node_.replica_log,
@@ -343,6 +349,8 @@ int main(int argc, char** argv) {
   spdlog::set_default_logger(
       std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_color_sink_mt>()));
   spdlog::cfg::load_env_levels();
+  // Under `ulimit -f` a log or a slab of shared memory can be too long. Both failures are handled.
+  std::signal(SIGXFSZ, SIG_IGN);
   try {
     return rangewell::cli::CommandLine().Run(argc, argv);
   } catch (const std::exception& error) {  // From the file system, or for lack of memory.

@@ -82,6 +82,7 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, cons
     node.argv = {program,    "node",   "--listen", node.listen, "--http",
                  node.http,  "--pool", address,    "--memory",  std::to_string(options.memory),
                  "--domain", node.name};
+    if (options.share_memory) node.argv.emplace_back("--share-memory");
     std::ranges::copy(keys.ServerFlags(), std::back_inserter(node.argv));
   }
   for (auto* members : {&*nodes, &*metas, &*etcd}) {

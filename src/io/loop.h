@@ -79,6 +79,9 @@ class Stream {
   // priorities serves last.
   virtual void MarkAsBackground(bool /*marked*/) {}
 
+  // From now on the kernel takes only about this much more than it can send.
+  virtual void LimitUnsent(size_t /*bytes*/) {}
+
   // Makes the destructor reset the connection, discarding whatever has not been delivered.
   virtual void DiscardOnClose() = 0;
 

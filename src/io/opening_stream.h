@@ -13,6 +13,7 @@ class OpeningStream : public Stream {
   void WhenReadable(Callback callback) override;
   void WhenWritable(Callback callback) override;
   void MarkAsBackground(bool marked) override { inner_->MarkAsBackground(marked); }
+  void LimitUnsent(size_t bytes) override { inner_->LimitUnsent(bytes); }
   void DiscardOnClose() override { inner_->DiscardOnClose(); }
   void Attach(Descriptor descriptor) override { inner_->Attach(std::move(descriptor)); }
   Descriptor TakeAttached() override { return inner_->TakeAttached(); }

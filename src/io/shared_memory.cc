@@ -71,6 +71,8 @@ Descriptor PlaceSharedMemory(Buffer place, const char* name, MappedRange::Access
 
 void PlacePrivateMemory(Buffer place) { RW_CHECK(MapAt(place, PROT_READ | PROT_WRITE, kPrivate, -1)); }
 
+void DiscardSharedMemory(Buffer place) { madvise(place.data(), place.size(), MADV_REMOVE); }
+
 // Most distributions turn huge pages off for shared memory, but this request works all the same.
 void UseHugePages(Buffer place) { madvise(place.data(), place.size(), kMadviseCollapse); }
 

@@ -47,6 +47,9 @@ class MappedRange {
 Descriptor PlaceSharedMemory(Buffer place, const char* name, MappedRange::Access for_others);
 void PlacePrivateMemory(Buffer place);
 
+// Frees the pages of memory that others may write, whoever else still has its descriptor.
+void DiscardSharedMemory(Buffer place);
+
 // Asks the kernel to back `place`, of which some has been written, with huge pages. It may decline.
 void UseHugePages(Buffer place);
 

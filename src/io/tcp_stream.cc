@@ -127,6 +127,11 @@ void TcpStream::Fail(std::string why) {
   socket_.output.End();
 }
 
+void TcpStream::LimitUnsent(size_t bytes) {
+  const int mark = static_cast<int>(bytes);
+  if (usable()) setsockopt(socket_.number(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &mark, sizeof mark);
+}
+
 void TcpStream::WakeOnlyFor(size_t bytes) {
   const int mark = static_cast<int>(std::clamp<size_t>(bytes, 1, INT_MAX));
   if (usable() && std::exchange(low_water_mark_, mark) != mark)

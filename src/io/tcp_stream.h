@@ -21,6 +21,7 @@ class TcpStream final : public Stream {
   void WhenWritable(Callback callback) override { socket_.output.When(std::move(callback)); }
   void WakeOnlyFor(size_t bytes) override;
   void MarkAsBackground(bool marked) override;
+  void LimitUnsent(size_t bytes) override;
   void DiscardOnClose() override;
   std::string local_host() const override;
   std::string peer_host() const override;

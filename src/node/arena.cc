@@ -62,25 +62,25 @@ Arena::Arena(io::MappedRange memory, int page_shift, access::CredentialsPtr cred
   }
 }
 
-Arena::Audience Arena::AudienceFor(const Version& version) const {
-  if (!credentials_) return {.mark = 0};
-  const Audience own{MarkOf(version), credentials_->revocations()};
+Arena::Audience Arena::AudienceFor(std::string_view name_space) const {
+  if (!credentials_) return {std::string(access::kEveryNamespace)};
+  const Audience own{std::string(name_space), credentials_->revocations()};
   if (std::ranges::any_of(slabs_, [&](const Slab& slab) { return slab.used > 0 && slab.audience == own; }))
     return own;
-  std::set<uint64_t> others;
+  // Those from before a revocation count too, since each keeps a slab. Its own can move into the new ones.
+  std::set<std::string_view> others;
   for (const Slab& slab : slabs_) {
-    if (slab.used > 0 && slab.audience.mark != Audience::kNobody &&
-        slab.audience.revocations == own.revocations)
-      others.insert(slab.audience.mark);
+    if (slab.used > 0 && !slab.audience.nobody() && slab.audience.name_space != name_space)
+      others.insert(slab.audience.name_space);
   }
   return others.size() < std::max(kLeastAudiences, slabs_.size() / kSlabsPerAudience) ? own : Audience();
 }
 
-bool Arena::Allocate(const Version& version, size_t count, std::vector<PageNumber>& pages) {
+bool Arena::Allocate(std::string_view name_space, size_t count, std::vector<PageNumber>& pages) {
   std::vector<io::Descriptor>
       replaced;  // Closing these frees memory, so it waits until the lock is released.
   std::lock_guard lock(mutex_);
-  const Audience audience = AudienceFor(version);
+  const Audience audience = AudienceFor(name_space);
   size_t room = 0;
   for (const Slab& slab : slabs_) {
     if (slab.Serves(audience) || slab.used == 0) room += slab.size - slab.used;
@@ -124,7 +124,7 @@ io::Descriptor Arena::Renew(size_t index, const Audience& audience) {
   Slab& slab = slabs_[index];
   const Buffer bytes = BytesOf(index);
   io::Descriptor old = std::move(slab.descriptor);
-  if (audience.mark == Audience::kNobody) {
+  if (audience.nobody()) {
     io::PlacePrivateMemory(bytes);
   } else {
     slab.descriptor = io::PlaceSharedMemory(bytes, "rangewell-slab", io::MappedRange::Access::kRead);
@@ -156,7 +156,7 @@ void Arena::NoteFilled(PageNumber page) {
 }
 
 bool Arena::Slab::ReadableWith(const access::Grant& grant) const {
-  return descriptor && grant.AllowsReadingMark(audience.mark);
+  return descriptor && grant.AllowsReadingIn(audience.name_space);
 }
 
 std::optional<Arena::SharedSlab> Arena::SharedSlabAt(const std::byte* address,
@@ -181,23 +181,23 @@ std::vector<uint64_t> Arena::SlabsReadableWith(const access::Grant& grant) const
 // An old object may be shown to a later audience of its namespace, but a new one never to an earlier. Moving
 // pages into an empty slab would gain nothing.
 bool Arena::Slab::MayTakePagesOf(const Slab& other) const {
-  return this != &other && used > 0 && audience.mark == other.audience.mark &&
+  return this != &other && used > 0 && audience.name_space == other.audience.name_space &&
          audience.revocations >= other.audience.revocations;
 }
 
-std::vector<Arena::Occupancy> Arena::SlabsToVacate(const Version& version) const {
+std::vector<Arena::Occupancy> Arena::SlabsToVacate(std::string_view name_space) const {
   std::lock_guard lock(mutex_);
-  const Audience audience = AudienceFor(version);
-  std::map<uint64_t, std::vector<const Slab*>> with_room;  // By mark.
+  const Audience audience = AudienceFor(name_space);
+  std::map<std::string_view, std::vector<const Slab*>> with_room;  // By namespace.
   for (const Slab& slab : slabs_) {
-    if (slab.used < slab.size) with_room[slab.audience.mark].push_back(&slab);
+    if (slab.used < slab.size) with_room[slab.audience.name_space].push_back(&slab);
   }
   std::vector<Occupancy> found;
   for (size_t index = 0; index < slabs_.size(); ++index) {
     const Slab& slab = slabs_[index];
     if (slab.used == 0 || slab.Serves(audience)) continue;
     size_t room = 0;
-    for (const Slab* other : with_room[slab.audience.mark]) {
+    for (const Slab* other : with_room[slab.audience.name_space]) {
       if (other->MayTakePagesOf(slab)) room += other->size - other->used;
       if (room >= slab.used) break;
     }
@@ -219,18 +219,6 @@ std::optional<PageNumber> Arena::Move(PageNumber page) {
   std::memcpy(Address(copy.front()), Address(page), page_size());
   Free({&page, 1});
   return copy.front();
-}
-
-size_t Arena::RoomAfterFreeing(const Version& version, std::span<const size_t> pages_by_slab) const {
-  std::lock_guard lock(mutex_);
-  const Audience audience = AudienceFor(version);
-  size_t room = 0;
-  for (size_t index = 0; index < slabs_.size(); ++index) {
-    const Slab& slab = slabs_[index];
-    const size_t staying = slab.used - std::min(slab.used, pages_by_slab[index]);
-    if (staying == 0 || slab.Serves(audience)) room += slab.size - staying;
-  }
-  return room;
 }
 
 bool Arena::IsEmpty(size_t slab) const {

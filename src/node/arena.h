@@ -14,6 +14,7 @@
 #include <mutex>
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "access/credentials.h"
@@ -27,20 +28,20 @@ using PageNumber = uint32_t;
 // Safe to use from any thread.
 class Arena {
  public:
-  // Reserves address space only. The kernel supplies memory as pages are first filled. Unless `credentials`
-  // have a secret, everybody may read everything, and there is just one audience.
+  // Reserves address space only. The kernel supplies memory as pages are first filled. `credentials` are
+  // those of the readers who will be shown pages. Unless they have a secret there is just one audience.
   static Result<std::unique_ptr<Arena>> Reserve(uint64_t bytes, access::CredentialsPtr credentials = nullptr);
 
-  // Appends all `count` pages for an object of that version, or none. They are adjacent where they can be.
+  // Appends all `count` pages for an object of that namespace, or none. They are adjacent where they can be.
   // It can fail though enough pages are free, if those lie in other audiences' slabs: see SlabsToVacate.
-  bool Allocate(const Version& version, size_t count, std::vector<PageNumber>& pages);
+  bool Allocate(std::string_view name_space, size_t count, std::vector<PageNumber>& pages);
   void Free(std::span<const PageNumber> pages);
 
   // Says that an allocated page has been written to, so that the memory around it can become a huge page.
   void NoteFilled(PageNumber page);
 
   // Whether a reader of the object in this allocated page may be left able to see the page.
-  bool MayExpose(PageNumber page) const { return slabs_[SlabOf(page)].audience.mark != Audience::kNobody; }
+  bool MayExpose(PageNumber page) const { return !slabs_[SlabOf(page)].audience.nobody(); }
 
   // A slab as a client on this host may map it.
   struct SharedSlab {
@@ -53,18 +54,16 @@ class Arena {
   std::optional<SharedSlab> SharedSlabAt(const std::byte* address, const access::Grant& grant) const;
   std::vector<uint64_t> SlabsReadableWith(const access::Grant& grant) const;  // Their serial numbers.
 
-  // The slabs that are of no use to `version` as they are, and whose pages would fit in other slabs. The
+  // The slabs that are of no use to the namespace as they are, and whose pages would fit in other slabs. The
   // emptiest comes first.
   struct Occupancy {
     size_t slab;
     size_t used_pages;
   };
-  std::vector<Occupancy> SlabsToVacate(const Version& version) const;
+  std::vector<Occupancy> SlabsToVacate(std::string_view name_space) const;
   // Copies a page that nobody is using to another slab, frees it, and gives the copy. Nothing if none has
   // room.
   std::optional<PageNumber> Move(PageNumber page);
-  // How many pages `version` could have, if so many more of each slab's were free.
-  size_t RoomAfterFreeing(const Version& version, std::span<const size_t> pages_by_slab) const;
   bool IsEmpty(size_t slab) const;
 
   std::byte* Address(PageNumber page) const { return memory_.bytes().data() + (size_t{page} << page_shift_); }
@@ -82,12 +81,10 @@ class Arena {
  private:
   // The holders of tokens for one namespace, between one revocation and the next.
   struct Audience {
-    // For slabs that no reader is ever shown, and that may therefore mix namespaces.
-    static constexpr uint64_t kNobody = UINT64_MAX;
-
-    uint64_t mark = kNobody;   // The namespace's, as versions have it.
+    std::string name_space;  // Empty for slabs that no reader is ever shown, and that may therefore mix them.
     uint64_t revocations = 0;  // How many there had been.
 
+    bool nobody() const { return name_space.empty(); }
     bool operator==(const Audience&) const = default;
   };
 
@@ -107,7 +104,7 @@ class Arena {
 
   Arena(io::MappedRange memory, int page_shift, access::CredentialsPtr credentials);
 
-  Audience AudienceFor(const Version& version) const;
+  Audience AudienceFor(std::string_view name_space) const;
   Buffer BytesOf(size_t slab) const;
   io::Descriptor Renew(size_t slab, const Audience& audience);
   size_t Take(size_t slab, size_t most, std::vector<PageNumber>& pages);

@@ -15,15 +15,21 @@ constexpr double kPeriod = 0.25;
 constexpr double kLeadPerDoubling = 0.1;
 constexpr uint32_t kMostFollowers = 255;
 
-// A steady two reads a second are enough.
+// An object is being read while each request follows the last within this time.
+constexpr Duration kLongestPause = 1s;
+// Reads at other copies are reported in batches. A steady two a second never let this count fall below 3.
 constexpr Duration kReadsFadeOver = 2s;
-constexpr double kBeingReadFrom = 4;
+constexpr double kBeingReadFrom = 3;
 
 uint64_t ShareOf(uint64_t whole, double share) {
   return static_cast<uint64_t>(static_cast<double>(whole) * share);
 }
 
 }  // namespace
+
+bool EvictionOrder::Entry::BeingRead(Time now) const {
+  return now < in_demand_until_ || reads_.At(now, kReadsFadeOver) >= kBeingReadFrom;
+}
 
 void EvictionOrder::Add(Entry& entry, const Version& version, size_t pages, Time now) {
   written_ += std::max<size_t>(pages, 1);
@@ -46,6 +52,8 @@ void EvictionOrder::Remove(Entry& entry) {
 void EvictionOrder::Read(Entry& entry, uint32_t reads, Time now) {
   oldest_read_ = std::max(oldest_read_, written_ - entry.used_at_);
   entry.reads_.Add(now, kReadsFadeOver, reads);
+  if (now < std::exchange(entry.last_read_, now) + kLongestPause)
+    entry.in_demand_until_ = now + kLongestPause;
   entry.last_used_ = now;
   Requeue(entry);
   RequeueSpare(entry);
@@ -89,6 +97,17 @@ std::optional<Version> EvictionOrder::Choose(const IsPinned& pinned, bool spares
   return victim != nullptr ? std::optional(victim->version_) : std::nullopt;
 }
 
+std::vector<Version> EvictionOrder::LeastReadFirst(Time now) const {
+  std::multimap<double, Version> by_reads;
+  for (const auto& [rank, entry] : all_) {
+    if (entry->last_read_ != kLongAgo)
+      by_reads.emplace(entry->reads_.At(now, kReadsFadeOver), entry->version_);
+  }
+  std::vector<Version> versions;
+  for (const auto& [reads, version] : by_reads) versions.push_back(version);
+  return versions;
+}
+
 std::optional<Version> EvictionOrder::ChooseOnlySpare(const IsPinned& pinned, Time now) {
   const Entry* spare = ChooseSpare(pinned, now);
   return spare != nullptr ? std::optional(spare->version_) : std::nullopt;
@@ -118,7 +137,7 @@ uint64_t EvictionOrder::YouthOfSpares() const {
 EvictionOrder::Entry* EvictionOrder::ChooseSpare(const IsPinned& pinned, Time now) {
   while (!spares_.empty() && written_ - spares_.begin()->first > YouthOfSpares()) {
     Entry& entry = *spares_.begin()->second;
-    if (entry.reads_.At(now, kReadsFadeOver) < kBeingReadFrom && !pinned(entry.version_)) return &entry;
+    if (!entry.BeingRead(now) && !pinned(entry.version_)) return &entry;
     RequeueSpare(entry);
   }
   return nullptr;
@@ -131,8 +150,9 @@ EvictionOrder::Entry* EvictionOrder::ChooseLeastRecent(const IsPinned& pinned, T
   std::vector<Entry*> passed_over;
   for (const auto& [rank, entry] : all_) {
     const double reads = pinned(entry->version_) ? INFINITY : entry->reads_.At(now, kReadsFadeOver);
-    if (reads < fewest_reads) coldest = entry, fewest_reads = reads;
-    if (reads < kBeingReadFrom) break;
+    const bool idle = reads < INFINITY && !entry->BeingRead(now);
+    if (idle || reads < fewest_reads) coldest = entry, fewest_reads = reads;
+    if (idle) break;
     passed_over.push_back(entry);
   }
   for (Entry* entry : passed_over) Requeue(*entry);

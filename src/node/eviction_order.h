@@ -10,6 +10,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "base/fading_count.h"
 #include "rangewell/types.h"
@@ -28,12 +29,16 @@ class EvictionOrder {
     friend class EvictionOrder;
     using Queue = std::multimap<uint64_t, Entry*>;
 
+    bool BeingRead(Time now) const;
+
     Version version_;
     size_t pages_ = 0;
     uint64_t used_at_ = 0;  // By `written_`.
     uint64_t lead_ = 0;     // How much longer it is kept for the sake of the objects that continue it.
     Time last_used_ = {};
     FadingCount reads_;
+    Time last_read_ = kLongAgo;
+    Time in_demand_until_ = kLongAgo;
     Queue::iterator among_all_;
     std::optional<Queue::iterator> among_spares_;
   };
@@ -44,7 +49,7 @@ class EvictionOrder {
   void Add(Entry& entry, const Version& version, size_t pages, Time now);
   void Remove(Entry& entry);
 
-  // The object has been read this many times, here or at another copy.
+  // The object has been read this many times, here or at another copy. A further request of one read is 0.
   void Read(Entry& entry, uint32_t reads, Time now);
   // The object is useless without those before it in a chain, and `followers` come after it. This also counts
   // as a use, though not one that makes a spare young again.
@@ -54,7 +59,11 @@ class EvictionOrder {
   // The next to go, which the caller removes. Nothing if all are pinned.
   std::optional<Version> Choose(const IsPinned& pinned, bool spares_first, Time now);
 
-  // The same, but only ever a spare that is old enough. One that is chosen and stays must be passed over.
+  // Those that have ever been read.
+  std::vector<Version> LeastReadFirst(Time now) const;
+
+  // The same as Choose, but only ever a spare that is old enough. One that is chosen and stays must be passed
+  // over.
   std::optional<Version> ChooseOnlySpare(const IsPinned& pinned, Time now);
   void PassOverSpare(Entry& entry) { RequeueSpare(entry); }
   size_t PagesOfOldSpares();

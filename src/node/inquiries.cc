@@ -21,6 +21,13 @@ wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& v
   return reply;
 }
 
+bool IsOfAnotherNamespace(Store& store, const Version& version, const access::Grant& grant) {
+  const std::optional<std::string> key = store.KeyOf(version);
+  const auto relay = store.relays().Peek(version);
+  return (key && !grant.Allows(access::Right::kRead, *key)) ||
+         (relay && !grant.Allows(access::Right::kRead, relay->terms().key));
+}
+
 wire::Message AnswerWithdraw(Store& store, const Version& version) {
   return wire::VerdictMessage(store.WithdrawSealed(version) ? wire::OK : wire::MISS);
 }

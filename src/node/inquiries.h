@@ -10,6 +10,9 @@ namespace rangewell::node {
 // The replica is dropped if its manifest turns out to be damaged.
 wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& version);
 
+// Whether this node has the version, in any stage or as a relay, under a name that `grant` does not open.
+bool IsOfAnotherNamespace(Store& store, const Version& version, const access::Grant& grant);
+
 // OK shows the writer that the replica was never published, and now never will be.
 wire::Message AnswerWithdraw(Store& store, const Version& version);
 

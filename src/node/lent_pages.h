@@ -7,6 +7,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "io/loop.h"
 #include "node/paged_bytes.h"
@@ -18,10 +19,12 @@ class LentPages {
  public:
   explicit LentPages(io::Loop& loop) : loop_(loop) {}
 
-  void Keep(const std::shared_ptr<const PagedBytes>& pages, Time until) {
+  void Keep(const std::shared_ptr<const PagedBytes>& pages, Time until,
+            std::shared_ptr<void> charge = nullptr) {
     if (until <= loop_.Now()) return;
     const auto entry = kept_.try_emplace(pages).first;
     Expiry& expiry = entry->second;
+    expiry.charges.insert(std::move(charge));
     if (!expiry.timer) expiry.timer = loop_.NewTimer();
     expiry.at = std::max(expiry.at, until);
     expiry.timer->Set(expiry.at, [this, entry] { kept_.erase(entry); });
@@ -31,6 +34,7 @@ class LentPages {
   struct Expiry {
     Time at = kLongAgo;
     std::unique_ptr<io::Timer> timer;
+    std::set<std::shared_ptr<void>> charges;
   };
 
   io::Loop& loop_;

@@ -28,7 +28,9 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, ReplicaObserver o
 Node::~Node() = default;
 
 Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config config) {
-  auto arena = Arena::Reserve(config.memory, config.credentials);
+  const bool shares =
+      !config.sockets_only && (config.share_memory || !access::KeysOf(config.credentials)->secrets);
+  auto arena = Arena::Reserve(config.memory, shares ? config.credentials : nullptr);
   if (!arena.ok()) return arena.status();
   io::Loop& first_loop = *loops.front();
   std::unique_ptr<Node> node(new Node(first_loop, std::move(*arena), config.observer));
@@ -43,7 +45,7 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
   if (config.advertise.empty()) config.advertise = config.listen;
   if (config.domain.empty()) config.domain = HostOf(config.advertise);
   node->address_ = config.advertise;
-  if (!config.sockets_only) {
+  if (shares) {
     auto local = first_loop.ListenLocally(
         config.advertise, loops, [self = node.get()](size_t worker, std::unique_ptr<io::Stream> stream) {
           self->workers_[worker]->ServeLocally(std::move(stream), self->sharing_);

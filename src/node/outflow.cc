@@ -93,6 +93,7 @@ bool Outflow::SpareReceipt(double bytes, Time now) {
 }
 
 void Outflow::Learn(const Flow& flow, Duration held, Time now) {
+  if (flow.bytes == 0) return;  // Such reads would bring the rate ever closer to nothing.
   // The reader's clock may have been set meanwhile, so it is believed only so far.
   const Duration whole = std::max<Duration>(now - flow.began, 1ns);
   const Duration on_link = std::max(whole - held, whole / 16);

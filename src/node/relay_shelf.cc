@@ -107,7 +107,7 @@ std::vector<std::shared_ptr<Excerpt>> RelayShelf::Allocate(const Relay::Terms& t
   for (std::span<const Extent> batch : batches) count += arena_->PagesFor(BytesIn(batch));
   if (displace_idle_since != kNever && !MakeRoomToStay(count, displace_idle_since)) return {};
   std::vector<PageNumber> pages;
-  if (!TakePages(terms.version, count, pages)) return {};
+  if (!TakePages(NamespaceOf(terms.key), count, pages)) return {};
   const auto release = [this](Excerpt* excerpt) {
     pages_ -= excerpt->page_count();
     delete excerpt;
@@ -122,11 +122,11 @@ std::vector<std::shared_ptr<Excerpt>> RelayShelf::Allocate(const Relay::Terms& t
   return excerpts;
 }
 
-bool RelayShelf::TakePages(const Version& version, size_t count, std::vector<PageNumber>& pages) {
+bool RelayShelf::TakePages(std::string_view name_space, size_t count, std::vector<PageNumber>& pages) {
   size_t most = arena_->page_count() / kMostOfMemory;
   if (count > std::min(most, pages_ + arena_->free_pages())) return false;
-  while (pages_ + count > most || !arena_->Allocate(version, count, pages)) {
-    if (pages_ + count <= most && hooks_.compact(version)) continue;
+  while (pages_ + count > most || !arena_->Allocate(name_space, count, pages)) {
+    if (pages_ + count <= most && hooks_.compact(name_space)) continue;
     if (!Shed()) return false;
   }
   pages_ += count;

@@ -19,7 +19,7 @@ class RelayShelf {
     std::function<void(const Version&)> wanted;  // The relay has parts to be pulled.
     std::function<void(const Relay&)> lost;      // It went without its owner's asking.
     // Tries to put free pages within that version's reach, and says whether it did.
-    std::function<bool(const Version&)> compact = [](const Version&) { return false; };
+    std::function<bool(std::string_view name_space)> compact = [](std::string_view) { return false; };
   };
 
   // A relay that nobody is waiting for displaces only one that has been idle this long. Otherwise, with more
@@ -66,7 +66,7 @@ class RelayShelf {
   };
 
   std::shared_ptr<Relay> Take(const Version& version, const Relay* only);
-  bool TakePages(const Version& version, size_t count, std::vector<PageNumber>& pages);
+  bool TakePages(std::string_view name_space, size_t count, std::vector<PageNumber>& pages);
 
   const std::shared_ptr<Arena> arena_;
   const Hooks hooks_;

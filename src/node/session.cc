@@ -13,6 +13,9 @@ constexpr uint64_t kLargestPacket = 64 * kKiB;  // As the kernel joins them.
 // A receipt that travels alone costs about as much as sending 100 KB, which matters only beside a short
 // answer.
 constexpr uint64_t kPromptReceiptFrom = 1 * kMiB;
+// What an answer keeps in the socket and in TLS, more or less, if its reader stalls.
+constexpr size_t kMostUnsent = 64 * kKiB;
+constexpr size_t kStalledAnswerBytes = 2 * kMostUnsent;
 constexpr char kNoRoom[] = "its memory is taken by transfers under way";
 
 }  // namespace
@@ -33,19 +36,22 @@ Session::~Session() {
   if (!written_.expired()) worker_.store().Withdraw(written_version_, written_);
 }
 
+io::Callback Session::InTurn(void (Session::*step)()) {
+  return lifetime_.Guard([this, step] {
+    worker_.turns().Run(peer_.tenant, lifetime_.Guard([this, step] { (this->*step)(); }));
+  });
+}
+
 void Session::AwaitMessage() {
-  if (reader_.has_buffered()) {
-    loop_.Post(lifetime_.Guard([this] { ReceiveMessage(); }));
-  } else {
-    stream_->WhenReadable([this] { ReceiveMessage(); });
-  }
+  io::Callback receive = InTurn(&Session::ReceiveMessage);
+  reader_.has_buffered() ? loop_.Post(std::move(receive)) : stream_->WhenReadable(std::move(receive));
 }
 
 void Session::ReceiveMessage() {
   wire::Request request;
   switch (reader_.Next(*stream_, peer_, request)) {
     case wire::Progress::kWait:
-      return stream_->WhenReadable([this] { ReceiveMessage(); });
+      return stream_->WhenReadable(InTurn(&Session::ReceiveMessage));
     case wire::Progress::kFailed:
       return view_ && stream_->denied() ? AwaitEndOfView() : Close();
     case wire::Progress::kDone:
@@ -57,6 +63,13 @@ void Session::Handle(wire::Message& message) {
   if (write_) return message.has_seal() ? Seal(*message.mutable_seal()) : Close();
   if (answer_) return message.has_receipt() ? Received(message.receipt()) : Close();
   written_.reset();
+  if (peer_.is_tenant() && !std::exchange(limited_unsent_, true)) stream_->LimitUnsent(kMostUnsent);
+  const wire::VersionId& asked_about = message.has_withdraw()  ? message.withdraw().version()
+                                       : message.has_recheck() ? message.recheck().version()
+                                                               : message.get_manifest();
+  if (!message.has_read() && !message.has_write() &&
+      IsOfAnotherNamespace(worker_.store(), wire::VersionOf(asked_about), peer_.grant))
+    return Reply(wire::VerdictMessage(wire::MISS));
   switch (message.body_case()) {
     case wire::Message::kRead:
       return StartRead(message.read());
@@ -91,20 +104,23 @@ void Session::StartRead(const wire::Read& read) {
   // The reader has already given up on a request that waited this long for a processor.
   if (stream_->since_arrival() >= time_left) return RefuseRead(wire::BUSY);
   Version version = wire::VersionOf(read.version());
-  // A read is one use of its object, however many requests it makes. A repair is none, since it copies an
-  // object whether or not anybody wants it.
+  // A read counts once, however many requests it makes. A repair is no use of the object, since it copies
+  // that whether or not anybody wants it.
   RecentReads& recent_reads = worker_.outflow().reads();
   const bool for_repair = read.copy() && read.relay_depth() == 0;
   stream_->MarkAsBackground(for_repair);
-  const bool is_use = !recent_reads.Contains(read.read_id()) && !for_repair;
-  Pin replica = is_use ? worker_.store().Use(version) : worker_.store().Peek(version);
+  Pin replica = for_repair ? worker_.store().Peek(version)
+                           : worker_.store().Use(version, !recent_reads.Contains(read.read_id()));
   auto relay = replica ? nullptr : worker_.store().relays().Peek(version);
   if (relay && read.relay_depth() != 0 && read.relay_depth() <= relay->terms().depth) relay.reset();
   if (!replica && !relay) return RefuseRead(wire::MISS);
+  if (!peer_.grant.AllowsReadingIn(replica ? replica->name_space() : NamespaceOf(relay->terms().key)))
+    return RefuseRead(wire::MISS);
   auto extents = wire::DecodeExtents(read, replica ? replica->size() : relay->parts().object_size());
   if (!extents) return RefuseRead(wire::INVALID);
-  if (!Charge(extents->capacity() * sizeof(Extent))) return RefuseRead(wire::BUSY);
   const uint64_t bytes = BytesIn(*extents);
+  const size_t if_stalled = bytes > kMostUnsent && !local_ ? kStalledAnswerBytes : 0;
+  if (!Charge(extents->capacity() * sizeof(Extent) + if_stalled)) return RefuseRead(wire::BUSY);
   if (read.viewer() != 0) {
     if (auto refusal = OpenView(read.viewer(), replica.get())) return RefuseRead(*refusal);
   }
@@ -118,11 +134,12 @@ void Session::StartRead(const wire::Read& read) {
     recent_reads.Add(read.read_id());
   }
   sending_ = replica.get();
+  if (replica) preemptions_before_ = replica->preemptions();
   std::unique_ptr<SpanSource> source =
       relay ? SupplyFrom(std::move(relay), read, *extents, header) : SpanSource::Of(std::move(replica));
   if (!source) return RefuseRead(read.insist() ? wire::MISS : wire::LOADED);
   // A relay that is still filling may fail midway, and would then let go of pages that its reader is using.
-  if ((view_ || WorthLending(*extents, *stream_)) && !header.filling() && source->MayLend())
+  if ((view_ || WorthLending(*extents, *stream_)) && !header.filling() && MayLend(*source))
     header.flags |= wire::ReadHeader::kLent;
   // An honest reader may take bytes from lent pages until its deadline, so they must not be preempted.
   if (header.lent() && time_left <= kLongestRequest) {
@@ -157,6 +174,14 @@ std::unique_ptr<SpanSource> Session::SupplyFrom(std::shared_ptr<Relay> relay, co
   return SpanSource::Of(std::move(relay), std::move(*supply));
 }
 
+// A tenant's socket could keep pages that have long been replaced, and nobody could be charged for those.
+bool Session::MayLend(const SpanSource& source) {
+  if (!source.MayLend()) return false;
+  if (!peer_.is_tenant() || view_) return true;
+  if (local_ && sending_ != nullptr) loan_ = local_->sharing->AdmitLoan(peer_.tenant, *sending_);
+  return loan_ != nullptr;
+}
+
 // Gives a reason if it cannot.
 std::optional<wire::Answer> Session::OpenView(uint64_t viewer, const StoredObject* replica) {
   if (!local_ || replica == nullptr || !replica->MayLend()) return wire::UNAVAILABLE;
@@ -176,6 +201,8 @@ void Session::AwaitEndOfView() {
 
 void Session::RefuseRead(wire::Answer answer) {
   transfer_.reset();
+  view_.reset();
+  sending_ = nullptr;
   ++worker_.traffic().refusals[answer];
   answer_ = std::make_unique<ReadAnswer>(wire::ReadHeader{.answer = static_cast<uint8_t>(answer)});
   SendAnswer();
@@ -197,7 +224,7 @@ void Session::SendAnswer() {
   if (transfer_) transfer_->Sent(loop_.Now());
   switch (answer_->Send(*stream_)) {
     case wire::Progress::kWait:
-      return answer_->WhenSendable(loop_, *stream_, lifetime_.Guard([this] { SendAnswer(); }));
+      return answer_->WhenSendable(loop_, *stream_, InTurn(&Session::SendAnswer));
     case wire::Progress::kFailed:
       return Close();
     case wire::Progress::kDone:
@@ -243,7 +270,7 @@ void Session::ReceiveWrite() {
     AddReceipt(write_->received());
     SendWhileReading();
   }
-  stream_->WhenReadable([this] { ReceiveWrite(); });
+  stream_->WhenReadable(InTurn(&Session::ReceiveWrite));
 }
 
 // What the writer will surely send before it waits for a receipt.
@@ -294,7 +321,7 @@ void Session::DiscardInput() {
   std::array<char, 16 * kKiB> scratch;
   iovec buffer{scratch.data(), scratch.size()};
   if (stream_->Read({&buffer, 1}).closed) return Close();
-  stream_->WhenReadable([this] { DiscardInput(); });
+  stream_->WhenReadable(InTurn(&Session::DiscardInput));
 }
 
 // A peer that stops reading makes the node keep this memory until the deadline.
@@ -330,6 +357,7 @@ void Session::CountWait() {
 void Session::EndAnswer() {
   if (answer_ && answer_->header().answer == wire::OK) CountWait();
   view_.reset();
+  loan_.reset();
   answer_.reset();
   sending_ = nullptr;
   lent_until_ = kLongAgo;
@@ -354,15 +382,18 @@ void Session::CloseAt(Time deadline) {
 }
 
 void Session::CloseIfPreempted() {
-  const StoredObject* held = write_ ? &write_->object() : sending_;
-  if (held == nullptr || !held->preempted() || view_) return;
+  const bool of_lost_relay = answer_ && answer_->header().answer == wire::OK && !answer_->header().lent() &&
+                             answer_->source().ended();
+  const bool preempted = write_ ? write_->object().preemptions() > 0
+                                : sending_ != nullptr && sending_->preemptions() != preemptions_before_;
+  if (!(preempted || of_lost_relay) || view_) return;
   stream_->DiscardOnClose();
   Close();
 }
 
 void Session::Close() {
   if (lent_until_ != kLongAgo && !(local_ && local_->socket->closed_by_peer())) {
-    for (const auto& pages : answer_->source().Pins()) worker_.lent_pages().Keep(pages, lent_until_);
+    for (const auto& pages : answer_->source().Pins()) worker_.lent_pages().Keep(pages, lent_until_, loan_);
   }
   EndAnswer();
   worker_.Close(*this);

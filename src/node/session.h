@@ -26,6 +26,9 @@ class Session {
   void CloseIfPreempted();
 
  private:
+  // A callback that takes that step when the token's turn comes.
+  io::Callback InTurn(void (Session::*step)());
+
   // Each of these ends by waiting for the stream, or by closing the session.
   void AwaitMessage();
   void ReceiveMessage();
@@ -35,6 +38,7 @@ class Session {
   std::unique_ptr<SpanSource> SupplyFrom(std::shared_ptr<Relay> relay, const wire::Read& read,
                                          std::span<const Extent> extents, wire::ReadHeader& header);
   std::optional<wire::Answer> OpenView(uint64_t viewer, const StoredObject* replica);
+  bool MayLend(const SpanSource& source);
   void AwaitEndOfView();
   void RefuseRead(wire::Answer answer);
   void SendAnswer();
@@ -73,6 +77,9 @@ class Session {
 
   std::unique_ptr<ReadAnswer> answer_;
   const StoredObject* sending_ = nullptr;  // The replica that `answer_` pins, if the pin may be preempted.
+  uint32_t preemptions_before_ = 0;        // Of `sending_`.
+  bool limited_unsent_ = false;
+  std::shared_ptr<void> loan_;  // What a tenant pays for the pages that `answer_` lends.
   Time lent_until_ = kLongAgo;  // Until when the reader may take bytes from the pages of `answer_`.
   std::shared_ptr<void> view_;  // Set if `answer_` is for a view, and so must last until the client says.
   std::optional<Outflow::Transfer> transfer_;

@@ -1,12 +1,15 @@
 #include "node/sharing.h"
 
 #include "base/ids.h"
+#include "node/store.h"
 
 namespace rangewell::node {
 namespace {
 
 // A connection that is refused a ring sends its puts through the socket.
 constexpr uint64_t kMaxRings = 1024;
+
+constexpr uint64_t kLoans = 0;  // In the place of a client, since no viewer has that number.
 
 }  // namespace
 
@@ -16,7 +19,8 @@ Sharing::Sharing(std::shared_ptr<const Arena> arena, uint64_t run)
       run_(run),
       rings_(kMaxRings),
       viewed_by_clients_(arena_->page_count() / 2),
-      viewed_by_tenants_(arena_->page_count() * 2 / 3) {}
+      viewed_by_tenants_(arena_->page_count() * 2 / 3),
+      viewed_overhead_(Store::MaxOverhead(arena_->page_count() * arena_->page_size()) * 2 / 3) {}
 
 wire::Message Sharing::ListSlabs(const access::Grant& grant) const {
   wire::Message answer;
@@ -26,14 +30,31 @@ wire::Message Sharing::ListSlabs(const access::Grant& grant) const {
 }
 
 std::shared_ptr<void> Sharing::AdmitView(uint64_t tenant, uint64_t client, const StoredObject& object) {
-  const Viewer viewer{tenant, client};
+  std::shared_ptr<void> charge = Admit({tenant, client}, object);
+  if (!charge) return nullptr;
+  ++views, ++object.views;
+  return {charge.get(), [this, charge, &object](void*) { --views, --object.views; }};
+}
+
+std::shared_ptr<void> Sharing::AdmitLoan(uint64_t tenant, const StoredObject& object) {
+  return Admit({tenant, kLoans}, object);
+}
+
+std::shared_ptr<void> Sharing::Admit(Viewer viewer, const StoredObject& object) {
   std::lock_guard lock(mutex_);
   Charge& charge = objects_[{viewer, &object}];
-  ++views;
-  if (charge.users++ == 0 && !(arena_->keeps_namespaces_apart() ? PayForSlabs(viewer, object, charge)
-                                                                : Pay(viewer, object.page_count(), charge))) {
-    EndView(viewer, &object);
-    return nullptr;
+  if (charge.users++ == 0) {
+    charge.overhead = {viewed_overhead_, viewer.first};
+    const bool paid = charge.overhead.Grow(object.Overhead() + object.manifest()->bytes().size()) &&
+                      (arena_->keeps_namespaces_apart() ? PayForSlabs(viewer, object, charge)
+                                                        : Pay(viewer, object.page_count(), charge));
+    const auto first = objects_.lower_bound({viewer, nullptr});
+    const bool only_loan = viewer.second == kLoans &&
+                           (std::next(first) == objects_.end() || std::next(first)->first.first != viewer);
+    if (!paid && !only_loan) {
+      EndView(viewer, &object);
+      return nullptr;
+    }
   }
   return {&charge, [this, viewer, viewed = &object](void*) {
             std::lock_guard lock(mutex_);
@@ -61,7 +82,6 @@ bool Sharing::PayForSlabs(Viewer viewer, const StoredObject& object, Charge& cha
 }
 
 void Sharing::EndView(Viewer viewer, const StoredObject* object) {
-  --views;
   const auto entry = objects_.find({viewer, object});
   if (--entry->second.users > 0) return;
   for (const size_t slab : entry->second.slabs) {

@@ -29,8 +29,11 @@ class Sharing {
   // A view has no deadline, and keeps its whole object in memory. Where namespaces are kept apart, it also
   // keeps the object's slabs from every other. So what one client's views hold may come to a quarter of the
   // node, one token's to a third, and all together to less than half. The result is null beyond that, and
-  // otherwise counts the view for as long as it exists.
+  // otherwise counts the view for as long as it exists. Its attributes and checksums are limited likewise.
   std::shared_ptr<void> AdmitView(uint64_t tenant, uint64_t client, const StoredObject& object);
+  // Pages that are lent for a read cannot be taken back before its deadline. So all of a token's count as the
+  // views of one more client. One object may be of any size. Results for one token and object compare equal.
+  std::shared_ptr<void> AdmitLoan(uint64_t tenant, const StoredObject& object);
 
   std::atomic<uint64_t> views = 0;
   std::atomic<uint64_t> bytes_lent = 0;
@@ -44,9 +47,11 @@ class Sharing {
     size_t users = 0;
     Budget::Reservation of_client;
     Budget::Reservation of_tenant;
-    std::vector<size_t> slabs;  // Of an object, if those are what is paid for.
+    Budget::Reservation overhead;  // Of an object.
+    std::vector<size_t> slabs;     // Of an object, if those are what is paid for.
   };
 
+  std::shared_ptr<void> Admit(Viewer viewer, const StoredObject& object);
   bool Pay(Viewer viewer, size_t pages, Charge& charge) const;
   bool PayForSlabs(Viewer viewer, const StoredObject& object, Charge& charge);
   void EndView(Viewer viewer, const StoredObject* object);
@@ -56,6 +61,7 @@ class Sharing {
   const Budget rings_;
   const Budget viewed_by_clients_;
   const Budget viewed_by_tenants_;
+  const Budget viewed_overhead_;
 
   std::mutex mutex_;
   std::map<std::pair<Viewer, const StoredObject*>, Charge> objects_;

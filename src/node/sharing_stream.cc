@@ -10,12 +10,29 @@ constexpr size_t kRingBytes = 1 * kMiB;
 
 }  // namespace
 
+// The peer may keep the ring's descriptor, and its pages would then stay charged to this process.
+SharingStream::~SharingStream() {
+  if (ring_) io::DiscardSharedMemory(ring_->bytes());
+}
+
+bool SharingStream::HasSentAll() {
+  if (!MayWrite()) return false;
+  unsent_descriptors_.Release();
+  return true;
+}
+
+// A copy stays open here until the socket takes it, which a peer that does not read can put off.
+bool SharingStream::ChargeForDescriptor() {
+  if (unsent_descriptors_.amount() == 0) unsent_descriptors_ = peer_.Descriptors();
+  return unsent_descriptors_.Grow(1);
+}
+
 io::Moved SharingStream::Write(std::span<const iovec> from) {
-  return Wrote(MayWrite() ? QueueInline(from, kMaxInlinePerWrite) : 0);
+  return Wrote(HasSentAll() ? QueueInline(from, kMaxInlinePerWrite) : 0);
 }
 
 io::Moved SharingStream::Lend(std::span<const iovec> from) {
-  if (!MayWrite()) return Wrote(0);
+  if (!HasSentAll()) return Wrote(0);
   size_t referenced = 0;
   size_t copied = 0;
   attached_ = 0;
@@ -38,14 +55,16 @@ io::Moved SharingStream::Lend(std::span<const iovec> from) {
     if (!left.empty()) break;
   }
   sharing_.bytes_lent += referenced;
-  return Wrote(referenced + copied);
+  const io::Moved moved = Wrote(referenced + copied);
+  HasSentAll();
+  return moved;
 }
 
-// False if this process is out of descriptors.
+// False if this process, or the peer, has no descriptor to spare.
 bool SharingStream::HandOver(const Arena::SharedSlab& slab) {
   uint64_t& handed = handed_over_[slab.index];
   if (handed == slab.serial) return true;
-  io::Descriptor copy = slab.descriptor->Duplicate();
+  io::Descriptor copy = ChargeForDescriptor() ? slab.descriptor->Duplicate() : io::Descriptor();
   if (!copy) return false;
   handed = slab.serial;
   inner().Attach(std::move(copy));
@@ -71,7 +90,7 @@ ConstBuffer SharingStream::Handle(const StreamRecord& record) {
 // The node makes the ring, so that it never has to touch a descriptor of a client's choosing.
 void SharingStream::OfferRing() {
   ring_reservation_ = {sharing_.rings(), peer_.tenant};
-  if (ring_reservation_.Grow(1)) ring_ = io::MappedRange::Reserve(kRingBytes);
+  if (ring_reservation_.Grow(1) && ChargeForDescriptor()) ring_ = io::MappedRange::Reserve(kRingBytes);
   io::Descriptor memory;
   if (ring_)
     memory = io::PlaceSharedMemory(ring_->bytes(), "rangewell-ring", io::MappedRange::Access::kWrite);
@@ -85,6 +104,7 @@ void SharingStream::OfferRing() {
 }
 
 void SharingStream::Consumed(size_t bytes) {
+  if (unsent_descriptors_.amount() > 0) HasSentAll();
   sharing_.bytes_from_rings += bytes;
   uncredited_ += bytes;
   // Each credit may wake the client, so it gets half the ring at a time.

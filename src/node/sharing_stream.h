@@ -18,6 +18,8 @@ class SharingStream final : public wire::RecordStream {
                 Sharing& sharing)
       : RecordStream(loop, std::move(inner)), peer_(peer), sharing_(sharing) {}
 
+  ~SharingStream() override;
+
   io::Moved Write(std::span<const iovec> from) override;
   // Of buffers that lie in the arena it sends only the place, and hands the peer their slabs for good.
   io::Moved Lend(std::span<const iovec> from) override;
@@ -27,11 +29,14 @@ class SharingStream final : public wire::RecordStream {
   void Consumed(size_t bytes) override;
   bool HandOver(const Arena::SharedSlab& slab);
   void OfferRing();
+  bool ChargeForDescriptor();
+  bool HasSentAll();
 
   const wire::Principal& peer_;
   Sharing& sharing_;
   std::map<size_t, uint64_t> handed_over_;  // For each slab's index, its serial number then.
-  size_t attached_ = 0;                     // In this Lend.
+  Budget::Reservation unsent_descriptors_;
+  size_t attached_ = 0;  // In this Lend.
 
   bool ring_asked_for_ = false;
   Budget::Reservation ring_reservation_;

@@ -5,9 +5,6 @@
 namespace rangewell::node {
 namespace {
 
-// Keys, manifests and tables live outside the arena. They have an allowance of their own, past which
-// objects are evicted even if pages are free.
-size_t MaxOverhead(uint64_t capacity) { return capacity / 32 + 32 * kMiB; }
 constexpr size_t kOverheadPerReplica = 480;  // Its places in the containers, and the allocator's headers.
 constexpr size_t kMostUsedReported = 4;
 constexpr size_t kReplicasPerLock = 1024;  // In a pass over all of them. Readers wait for the lock meanwhile.
@@ -29,9 +26,10 @@ Store::Store(std::shared_ptr<Arena> arena, Hooks hooks)
                      std::lock_guard lock(mutex_);
                      NoteLoss({.key = relay.terms().key, .version = relay.terms().version, .relay = true});
                    },
-               .compact = [this](const Version& version) { return Compact(version); }}) {}
+               .compact = [this](std::string_view name_space) { return Compact(name_space); }}) {}
 
-bool Store::MakeRoom(const Arrival& arrival, size_t page_count, std::vector<PageNumber>& pages) {
+bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t page_count,
+                     std::vector<PageNumber>& pages) {
   std::lock_guard making_room(room_mutex_);
   if (!CouldFit(page_count)) return false;
   if (arrival.cause == Arrival::kRepair && room().free < page_count * arena_->page_size()) return false;
@@ -44,14 +42,18 @@ bool Store::MakeRoom(const Arrival& arrival, size_t page_count, std::vector<Page
     bool shed = relays_.pages() > reserve && relays_.Shed();
     if (!shed && !EvictOne(arrival)) break;
   }
-  return AllocateOrCompact(arrival, page_count, pages);
+  return AllocateOrCompact(arrival, name_space, page_count, pages);
 }
 
 Pin Store::Begin(const std::string& key, const Version& version, uint64_t size, Arrival::Cause cause) {
   const size_t page_count = arena_->PagesFor(size);
   if (!CouldFit(page_count)) Preempt({version, cause}, page_count);
-  if (!CouldFit(page_count)) return nullptr;
-  auto object = std::make_shared<StoredObject>(arena_, std::vector<PageNumber>(), size);
+  if (!CouldFit(page_count)) {
+    EvictInUse({version, cause}, page_count);
+    return nullptr;
+  }
+  auto object =
+      std::make_shared<StoredObject>(arena_, std::vector<PageNumber>(), size, std::string(NamespaceOf(key)));
   std::lock_guard lock(mutex_);
   // Writes that could not all finish would starve each other halfway. But only a writer's own namespace is
   // counted, since the sizes that others have announced may be lies.
@@ -71,9 +73,13 @@ Pin Store::Begin(const std::string& key, const Version& version, uint64_t size, 
 bool Store::Grow(const Version& version, StoredObject& object, uint64_t bytes, Arrival::Cause cause) {
   const size_t page_count = arena_->PagesFor(bytes) - object.page_count();
   std::vector<PageNumber> pages;
-  if (!MakeRoom({version, cause}, page_count, pages)) {
-    Preempt({version, cause}, arena_->PagesFor(object.size()) - object.page_count());
-    if (!MakeRoom({version, cause}, page_count, pages)) return false;
+  if (const Arrival arrival{version, cause}; !MakeRoom(arrival, object.name_space(), page_count, pages)) {
+    const size_t pages_to_come = arena_->PagesFor(object.size()) - object.page_count();
+    Preempt(arrival, pages_to_come);
+    if (!MakeRoom(arrival, object.name_space(), page_count, pages)) {
+      EvictInUse(arrival, pages_to_come);
+      return false;
+    }
   }
   object.AddPages(pages);
   std::lock_guard lock(mutex_);
@@ -103,7 +109,8 @@ bool Store::CouldFit(size_t page_count) const {
 }
 
 // Sealed replicas give their memory up at once. The rest do when their connections have been closed, which is
-// in time for the writer's next attempt.
+// in time for the writer's next attempt. A published replica stays: it can then be moved, or evicted in its
+// turn.
 void Store::Preempt(const Arrival& arrival, size_t page_count) {
   if (arrival.cause == Arrival::kRepair) return;
   std::vector<Pin> objects;  // Freed after the lock is released.
@@ -112,9 +119,9 @@ void Store::Preempt(const Arrival& arrival, size_t page_count) {
   if (std::max(page_count, own != unpublished_.end() ? own->second.pages : 0) > arena_->page_count() / 2)
     return;
   std::vector<Hold> holds;
-  for (const auto& [hold, lingering, overhead] : lingering_) {
-    if (Pin object = lingering.lock(); object && !object->preempted()) {
-      holds.push_back(hold);
+  for (const Lingering& lingering : lingering_) {
+    if (Pin object = lingering.object.lock(); object && object->preemptions() == 0) {
+      holds.push_back(lingering.hold);
       objects.push_back(std::move(object));
     }
   }
@@ -131,12 +138,45 @@ void Store::Preempt(const Arrival& arrival, size_t page_count) {
     objects[i]->Preempt();
     ++stats_.preemptions;
     const auto listed = replicas_.find(holds[i].version);
-    if (listed == replicas_.end() || listed->second.object != objects[i]) continue;
-    const bool published = listed->second.holding.stage == Stage::kPublished;
-    stats_.evictions += published ? 1 : 0;
-    published ? Lose(listed, ReplicaEvent::kEvicted, arrival) : Unlist(listed);
+    if (listed != replicas_.end() && listed->second.object == objects[i] &&
+        listed->second.holding.stage != Stage::kPublished)
+      Unlist(listed);
   }
   if (!chosen.empty()) hooks_.on_preempted();
+}
+
+// Overlapping reads keep an object pinned for as long as they go on, and must not keep puts out. So readers
+// lose what has gone already, and then the least read replicas. The memory comes in time for the writer's
+// next attempt.
+void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
+  if (arrival.cause == Arrival::kRepair) return;
+  std::vector<Pin> objects;  // Freed after the lock is released.
+  std::lock_guard lock(mutex_);
+  const Time now = hooks_.now();
+  size_t coming = arena_->free_pages();
+  if (coming >= page_count) return;
+  for (Lingering& lingering : lingering_) {
+    const Pin& object = objects.emplace_back(lingering.object.lock());
+    if (!object || object->views > 0) continue;
+    if (lingering.preempted_at == kNever) object->Preempt();
+    lingering.preempted_at = std::min(lingering.preempted_at, now);
+    if (now < lingering.preempted_at + kLongestRequest) coming += lingering.hold.pages;
+  }
+  size_t evictable = 0;
+  const auto viewed = [&](const Version& version) { return replicas_.at(version).object->views > 0; };
+  std::vector<Version> victims;
+  for (const Version& version : order_.LeastReadFirst(now)) {
+    if (coming + evictable >= page_count) break;
+    if (viewed(version)) continue;
+    victims.push_back(version);
+    evictable += replicas_.at(version).pages;
+  }
+  if (coming + evictable < page_count) victims.clear();  // The put would be refused all the same.
+  for (const Version& version : victims) {
+    ++stats_.evictions;
+    objects.emplace_back(Lose(replicas_.find(version), ReplicaEvent::kEvicted, arrival))->Preempt();
+  }
+  hooks_.on_preempted();  // Also for the readers of relays that have been given up.
 }
 
 // The replica is not published, so this memory cannot be evicted. A namespace may therefore have only as much
@@ -221,13 +261,13 @@ Store::Replica* Store::FindPublished(const Version& version) {
                                                                                       : nullptr;
 }
 
-Pin Store::Use(const Version& version) {
+Pin Store::Use(const Version& version, bool first) {
   std::lock_guard lock(mutex_);
-  most_used_.Add(version);  // Even if it is not here, since a relay may have it.
+  if (first) most_used_.Add(version);  // Even if it is not here, since a relay may have it.
   Replica* replica = FindPublished(version);
   if (replica == nullptr) return nullptr;
-  order_.Read(replica->place, 1, hooks_.now());
-  if (replica->unreported_reads++ == 0) unreported_.push_back(version);
+  order_.Read(replica->place, first ? 1 : 0, hooks_.now());
+  if (first && replica->unreported_reads++ == 0) unreported_.push_back(version);
   return replica->object;
 }
 

@@ -11,6 +11,7 @@
 
 #include "base/histogram.h"
 #include "base/ids.h"
+#include "base/limits.h"
 #include "base/replica_set.h"
 #include "node/eviction_order.h"
 #include "node/heavy_hitters.h"
@@ -88,12 +89,16 @@ class Store {
   struct Hooks {
     std::function<void()> on_loss;                  // TakeLosses has something new.
     std::function<void(const Version&)> on_wanted;  // A relay has parts to be pulled.
-    std::function<void()> on_preempted = [] {};     // Some objects are now preempted().
+    std::function<void()> on_preempted = [] {};     // Some objects have been preempted.
     ReplicaObserver observer = {};
     std::function<void()> on_turnover = [] {};  // So much has been written that it is time to exchange uses.
     std::function<Time()> now = [] { return Time(); };
   };
   Store(std::shared_ptr<Arena> arena, Hooks hooks);
+
+  // Keys, manifests and tables live outside the arena. They have an allowance of their own, past which
+  // objects are evicted even if pages are free.
+  static size_t MaxOverhead(uint64_t capacity) { return capacity / 32 + 32 * kMiB; }
 
   RelayShelf& relays() { return relays_; }
 
@@ -117,7 +122,8 @@ class Store {
                const ReplicaSet& replica_set);
 
   // A published replica, or null. Use counts as a use of it, and Peek does not.
-  Pin Use(const Version& version);
+  // A further request of a read that has been counted is not `first`.
+  Pin Use(const Version& version, bool first = true);
   Pin Peek(const Version& version);
 
   // Use at any copy counts for the object. So a node reports its own with TakeUsage, and is told of the rest.
@@ -190,18 +196,22 @@ class Store {
     Hold hold;
     std::weak_ptr<StoredObject> object;
     size_t overhead = 0;
+    Time preempted_at = kNever;
   };
 
   bool CouldFit(size_t page_count) const;
   void Preempt(const Arrival& arrival, size_t page_count);
+  void EvictInUse(const Arrival& arrival, size_t page_count);
   bool HasAllowance();
   void SweepLingering();
   bool SetOverhead(Replica& replica, size_t overhead);
   void EndUnpublished(const Replica& replica);
-  bool MakeRoom(const Arrival& arrival, size_t page_count, std::vector<PageNumber>& pages);
-  // Tries to empty a slab for that version's use, and says whether it did. See store_compaction.cc.
-  bool Compact(const Version& version);
-  bool AllocateOrCompact(const Arrival& arrival, size_t page_count, std::vector<PageNumber>& pages);
+  bool MakeRoom(const Arrival& arrival, std::string_view name_space, size_t page_count,
+                std::vector<PageNumber>& pages);
+  // Tries to empty a slab for that namespace's use, and says whether it did. See store_compaction.cc.
+  bool Compact(std::string_view name_space);
+  bool AllocateOrCompact(const Arrival& arrival, std::string_view name_space, size_t page_count,
+                         std::vector<PageNumber>& pages);
   struct Unpinned;
   Unpinned FindUnpinned() const;
   void MoveOut(const Version& version, size_t slab);

@@ -7,6 +7,7 @@ namespace rangewell::node {
 namespace {
 
 constexpr size_t kBytesMovedPerLock = 256 * kKiB;  // Readers wait for the store's lock meanwhile.
+constexpr int kAttemptsToCompact = 3;              // A read may pin an object in mid-move.
 
 // For a Pin that is copied only under a lock which the caller holds. Taking and dropping a copy orders what
 // follows after whatever the last user of another copy did, which use_count alone does not.
@@ -40,30 +41,24 @@ Store::Unpinned Store::FindUnpinned() const {
   return found;
 }
 
-// Looking for a slab to empty walks every replica. So after a look that finds none, the next waits until
-// another slab's worth of pages is free.
-bool Store::AllocateOrCompact(const Arrival& arrival, size_t page_count, std::vector<PageNumber>& pages) {
-  const Version& version = arrival.version;
-  size_t next_look_at = 0;
-  while (!arena_->Allocate(version, page_count, pages)) {
-    if (arena_->free_pages() >= next_look_at && !arena_->SlabsToVacate(version).empty()) {
-      if (Compact(version)) continue;
-      // One pinned page keeps a whole slab from another namespace, and then evicting the rest gains nothing.
-      if (arena_->RoomAfterFreeing(version, FindUnpinned().pages) < page_count) {
-        if (!relays_.Shed()) return false;
-        while (relays_.Shed()) {
-        }
-        continue;
+// If some slab's pages would fit in others, there is room enough, and only a pin can be in the way. Evicting
+// would then cost any number of objects, so the write is refused instead.
+bool Store::AllocateOrCompact(const Arrival& arrival, std::string_view name_space, size_t page_count,
+                              std::vector<PageNumber>& pages) {
+  for (int attempts = 0; !arena_->Allocate(name_space, page_count, pages);) {
+    if (arena_->SlabsToVacate(name_space).empty()) {
+      if (!relays_.Shed() && !EvictOne(arrival)) return false;
+    } else if (!Compact(name_space) && ++attempts >= kAttemptsToCompact) {
+      if (!relays_.Shed()) return false;
+      while (relays_.Shed()) {
       }
-      next_look_at = arena_->free_pages() + arena_->pages_blocked_by_one();
     }
-    if (!relays_.Shed() && !EvictOne(arrival)) return false;
   }
   return true;
 }
 
-bool Store::Compact(const Version& version) {
-  const std::vector<Arena::Occupancy> candidates = arena_->SlabsToVacate(version);
+bool Store::Compact(std::string_view name_space) {
+  const std::vector<Arena::Occupancy> candidates = arena_->SlabsToVacate(name_space);
   if (candidates.empty()) return false;
   const Unpinned unpinned = FindUnpinned();
   const auto chosen = std::ranges::find_if(candidates, [&](const Arena::Occupancy& candidate) {

@@ -13,8 +13,10 @@ int MarkShift(uint64_t size) { return size < 1 * kMiB ? 8 : size < 16 * kMiB ? 1
 
 }  // namespace
 
-StoredObject::StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber> pages, uint64_t size)
+StoredObject::StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber> pages, uint64_t size,
+                           std::string name_space)
     : PagedBytes(std::move(arena), std::move(pages), size),
+      name_space_(std::move(name_space)),
       parts_(size),
       mark_shift_(MarkShift(size)),
       marks_(std::make_unique_for_overwrite<uint32_t[]>((size >> mark_shift_) + 1)) {}

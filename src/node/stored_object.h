@@ -14,8 +14,10 @@ namespace rangewell::node {
 // it.
 class StoredObject : public PagedBytes {
  public:
-  StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber> pages, uint64_t size);
+  StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber> pages, uint64_t size,
+               std::string name_space = "");
 
+  const std::string& name_space() const { return name_space_; }
   const Parts& parts() const { return parts_; }
 
   // Notes the running checksum through a part that has been filled, and returns the part's checksum.
@@ -35,9 +37,13 @@ class StoredObject : public PagedBytes {
   // Whether the manifest is still as it was set.
   bool ManifestIntact() const;
 
-  // Set when its memory is wanted for another namespace. Whoever has a Pin should then give it up.
-  bool preempted() const { return preempted_; }
-  void Preempt() { preempted_ = true; }
+  // This rises when its memory is wanted for a put. Whoever has had a Pin since before should then give it
+  // up.
+  uint32_t preemptions() const { return preemptions_; }
+  void Preempt() { ++preemptions_; }
+
+  // A view lasts for as long as its client likes, so evicting its object gains nothing.
+  mutable std::atomic<uint32_t> views = 0;
 
   // The memory that it takes outside the arena so far, not counting its manifest.
   size_t Overhead() const;
@@ -47,13 +53,14 @@ class StoredObject : public PagedBytes {
   uint64_t MarkBefore(uint64_t offset) const { return offset >> mark_shift_ << mark_shift_; }
   uint64_t MarkAfter(uint64_t offset) const { return MarkBefore(offset + mark_bytes() - 1); }
 
+  const std::string name_space_;
   Parts parts_;
   // For every run of 2^mark_shift_ bytes, the CRC state from the start of its part to its end.
   int mark_shift_;
   std::unique_ptr<uint32_t[]> marks_;
   Manifest::Ptr manifest_;
   uint32_t manifest_checksum_ = 0;
-  std::atomic<bool> preempted_ = false;
+  std::atomic<uint32_t> preemptions_ = 0;
 };
 
 // While any Pin exists, the object's memory is not reused.

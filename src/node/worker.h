@@ -11,6 +11,7 @@
 #include "node/store.h"
 #include "node/traffic.h"
 #include "wire/door.h"
+#include "wire/fair_queue.h"
 
 namespace rangewell::node {
 
@@ -26,7 +27,7 @@ class Worker {
   // For a connection from this host, with which memory is shared.
   void ServeLocally(std::unique_ptr<io::Stream> socket, Sharing& sharing);
 
-  // Closes the connections that hold an object whose memory is wanted for another namespace.
+  // Closes the connections that hold memory which is wanted for a put.
   void ClosePreempted();
 
   // For sessions.
@@ -36,6 +37,7 @@ class Worker {
   Store& store() const { return store_; }
   Traffic& traffic() const { return traffic_; }
   Outflow& outflow() const { return outflow_; }
+  wire::FairQueue& turns() { return turns_; }
   LentPages& lent_pages() { return lent_pages_; }
 
  private:
@@ -46,6 +48,7 @@ class Worker {
   Traffic& traffic_;
   Outflow& outflow_;
   LentPages lent_pages_{loop_};
+  wire::FairQueue turns_{loop_};
   wire::Door door_;
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;
   uint64_t last_session_ = 0;

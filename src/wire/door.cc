@@ -108,7 +108,8 @@ class Door::CheckingStream final : public GreetingStream {
     if (!grant.Allows(access::Right::kServer)) {
       principal_.tenant = std::hash<std::string>()(claims_);
       principal_.buffers = &door_.budgets_.buffers;
-      connection_ = {door_.budgets_.connections, principal_.tenant};
+      principal_.descriptors = &door_.budgets_.connections;
+      connection_ = principal_.Descriptors();
     }
     if (!connection_.Grow(1)) {
       TurnAway({Code::kBusy, "its token has its share of this server's connections already"});

@@ -16,9 +16,15 @@ struct Principal {
   // The memory for large frames, which all of a server's connections share. A principal's tenant is its
   // token. Servers trust each other, so for them it is null.
   const Budget* buffers = nullptr;
+  const Budget* descriptors = nullptr;  // Likewise. A connection is one.
   uint64_t tenant = 0;
 
-  // Empty so far.
+  bool is_tenant() const { return buffers != nullptr; }
+
+  // These two are empty so far.
+  Budget::Reservation Descriptors() const {
+    return descriptors != nullptr ? Budget::Reservation(*descriptors, tenant) : Budget::Reservation();
+  }
   Budget::Reservation Buffers() const {
     return buffers != nullptr ? Budget::Reservation(*buffers, tenant) : Budget::Reservation();
   }

@@ -1,14 +1,17 @@
 """Nodes are drained and every process is restarted, while clients notice nothing."""
 
+import concurrent.futures
 import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import rangewell
+from cluster.raw_peer import RawPeer, greeting
 from cluster.secured import make_token
 from cluster.workload import assert_readable, fill, holders, reading, writing
 from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually
+from security.attacker import new_version, write_header
 
 
 def drain(cluster: LocalPool, node: str, *flags: str):
@@ -156,3 +159,20 @@ def test_a_rolling_restart_of_a_full_pool_needs_room_and_then_loses_nothing(star
         cluster.restart(name)
         cluster.await_page(name, "/readyz")
     assert_readable(cluster, objects)
+
+
+def test_python_does_not_overrule_a_cancel_while_it_waits_for_a_drain(start_pool):
+    cluster = start_pool(nodes=3, metas=1)
+    node = cluster.processes["node:0"]["listen"]
+    with cluster.connect() as pool, concurrent.futures.ThreadPoolExecutor() as threads:
+        pool.put("k", b"x", timeout=PATIENCE)
+        # A write that is never finished keeps the node from being empty.
+        with RawPeer(node) as writer:
+            writer.send(greeting() + write_header("unfinished", new_version(), 100))
+            eventually(lambda: "rangewell_node_incoming_replicas 1" in cluster.get("node:0", "/metrics")[1])
+            waiting = threads.submit(pool.drain, node, PATIENCE)
+            eventually(lambda: any(one["draining"] for one in pool.status()["nodes"]))
+            concurrent.futures.wait([waiting], 3)  # It used to begin again every 5 s.
+            pool.cancel_drain(node, PATIENCE)
+            assert isinstance(waiting.exception(2 * PATIENCE), rangewell.Unavailable)
+        assert not any(one["draining"] for one in pool.status()["nodes"])

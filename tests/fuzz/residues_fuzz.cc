@@ -32,7 +32,7 @@ struct Object {
 
     const std::shared_ptr arena = std::move(*node::Arena::Reserve(size + 4096));
     std::vector<node::PageNumber> pages;
-    arena->Allocate({}, arena->PagesFor(size), pages);
+    arena->Allocate("", arena->PagesFor(size), pages);
     std::shuffle(pages.begin(), pages.end(), random);
     stored = std::make_unique<node::StoredObject>(arena, pages, size);
     const std::byte* next = data.data();

@@ -439,8 +439,8 @@ BUGS = [
     Bug(
         "shared memory: slabs take new objects after a revocation",
         "src/node/arena.cc",
-        "own{MarkOf(version), credentials_->revocations()}",
-        "own{MarkOf(version), 0}",
+        "own{std::string(name_space), credentials_->revocations()}",
+        "own{std::string(name_space), 0}",
     ),
     Bug(
         "shared memory: pages are moved into another namespace's slab",

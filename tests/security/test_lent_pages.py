@@ -7,7 +7,7 @@ import struct
 
 import pytest
 
-from cluster.raw_peer import OK, RawPeer, field, frame, version_id
+from cluster.raw_peer import OK, RawPeer, field, frame, greeting, version_id
 from cluster.secured import make_token
 from cluster.test_shared_memory import metric, used
 from local_pool import PATIENCE, LocalPool, eventually
@@ -26,6 +26,12 @@ def cluster(start_pool) -> LocalPool:
     return start_pool(metas=1, nodes=1, replicas=1, secure=True, memory="32MiB")
 
 
+@pytest.fixture
+def open_cluster(start_pool) -> LocalPool:
+    """Only a pool without a secret lends pages to its clients' sockets."""
+    return start_pool(metas=1, nodes=1, replicas=1, memory="32MiB")
+
+
 def request(version: str, length: int, seconds: float = 10) -> bytes:
     extents = bytes([0]) + field(1, length)[1:] + bytes([0, 1])
     return frame(
@@ -34,8 +40,12 @@ def request(version: str, length: int, seconds: float = 10) -> bytes:
 
 
 def dial(cluster: LocalPool, kind: type[RawPeer]) -> RawPeer:
-    node, token = cluster.processes["node:0"]["listen"], make_token(cluster, "read", "ours", name="spy")
-    return LocalPeer(node, token) if kind is LocalPeer else RawPeer(node).log_in(token)
+    node = cluster.processes["node:0"]["listen"]
+    if kind is LocalPeer:
+        return LocalPeer(node, make_token(cluster, "read", "ours", name="spy"))
+    peer = RawPeer(node)
+    peer.send(greeting())
+    return peer
 
 
 def reset(reader: RawPeer) -> None:
@@ -50,12 +60,14 @@ def await_end_of_answer(cluster: LocalPool) -> None:
 @pytest.mark.parametrize(
     ("ending", "length"), [("reset", MIB), ("reset", SIZE), ("hang up", MIB), ("nonsense", MIB)]
 )
-def test_pages_in_a_socket_outlast_its_connection(cluster, ending, length):
+def test_pages_in_a_socket_outlast_its_connection(open_cluster, ending, length):
     """The bytes wait in a pipe, as they do in a proxy that splices. They are still the node's own pages."""
+    cluster = open_cluster
     out_of_pipe, into_pipe = os.pipe()
     with cluster.connect("ours") as writer, dial(cluster, RawPeer) as reader:
         writer.put("k", b"A" * SIZE, PATIENCE)
         reader.send(request(writer.stat("k", PATIENCE).version, length))
+        reader.hear_hello()
         answer, flags = reader.hear_read_header()
         assert answer == OK and flags & LENT
         reader.socket.setblocking(True)
@@ -88,14 +100,16 @@ def test_pages_in_shared_memory_outlast_a_connection_that_the_node_ends(cluster,
         assert used(cluster) >= SIZE
 
 
-def test_such_pages_are_freed_at_the_deadline(cluster):
+def test_such_pages_are_freed_at_the_deadline(open_cluster):
+    cluster = open_cluster
     with cluster.connect("ours") as writer, contextlib.ExitStack() as stack:
         writer.put("k", b"A" * SIZE, PATIENCE)
         version = writer.stat("k", PATIENCE).version
         for seconds in 1, 600:  # Nothing is promised to a request that asks for longer than a client would.
             reader = stack.enter_context(dial(cluster, RawPeer))
             reader.send(request(version, SIZE, seconds))
-            reader.hear_read_header()
+            reader.hear_hello()
+            assert reader.hear_read_header()[1] & LENT
             reset(reader)
         assert writer.remove("k", PATIENCE)
         eventually(lambda: used(cluster) == 0)

@@ -16,9 +16,9 @@ from security.attacker import (
     peak_mib,
     write_header,
 )
+from security.local_peer import LocalPeer
 
 MEMORY = 32 * MIB
-LENT = 32  # A flag in the header of a read's answer.
 
 
 @pytest.fixture
@@ -85,14 +85,14 @@ def test_pages_that_are_lent_to_a_slow_reader_are_not_taken_from_it(cluster):
         writer.put("k", b"k" * size, timeout=PATIENCE)
         version = version_id(writer.stat("k", timeout=PATIENCE).version)
         whole = field(2, bytes([0]) + field(1, size)[1:] + bytes([0, 1]))
-        reader = slow.dial(slow.nodes[0])
-        reader.send(frame(field(READ, field(1, version) + whole + field(3, 10_000_000))))
-        answer, flags = reader.hear_read_header()
-        assert answer == OK and flags & LENT
+        reader = slow.enter_context(LocalPeer(slow.nodes[0], slow.token))  # No tenant's socket is lent pages.
+        reader.send_inline(frame(field(READ, field(1, version) + whole + field(3, 10_000_000))))
+        assert reader.receive_answer(size) == OK
         with pytest.raises(rangewell.Busy):
             other.put("large", bytes(MEMORY // 2), timeout=PATIENCE)
         assert metric(cluster, "preemptions_total") > 0
-        assert reader.receive(size) == b"k" * size
+        assert reader.everything_visible().count(b"k") == size
+        assert metric(cluster, "used_bytes") >= size
 
 
 def test_a_stalled_page_in_every_slab(cluster):

@@ -57,6 +57,28 @@ TEST_F(EvictionOrderTest, WhatIsBeingReadOutlivesAnyFloodOfWritesUntilItsReadsSt
   EXPECT_FALSE(Read(3));
 }
 
+TEST_F(EvictionOrderTest, TwoReadsASecondAreEnoughAtEveryMoment) {
+  Write(1);
+  Read(0);
+  now_ += 500ms;
+  for (int i = 0; i < 40; ++i) {
+    ASSERT_TRUE(Read(0)) << i;
+    now_ += 500ms;
+    Write(2 * kCapacity);
+  }
+}
+
+TEST_F(EvictionOrderTest, ALongReadKeepsItsObjectBetweenItsRequests) {
+  Write(1);
+  Read(0);
+  for (int request = 0; request < 100; ++request) {
+    ASSERT_TRUE(held_.contains(0)) << request;
+    order_.Read(held_[0], 0, now_);
+    now_ += 100ms;
+    Write(2 * kCapacity);
+  }
+}
+
 TEST_F(EvictionOrderTest, AFirstReadMayComeLateHoweverMuchElseIsRead) {
   constexpr uint64_t kDelay = kCapacity / 2;
   Write(kDelay);

@@ -56,7 +56,7 @@ class Lending : public testing::Test {
   // It takes the whole arena, so each object lies where the last one did.
   Pin Fill(char letter, std::string_view key) {
     std::vector<PageNumber> pages;
-    EXPECT_TRUE(arena_->Allocate(NewVersion(key, {}), arena_->page_count(), pages));
+    EXPECT_TRUE(arena_->Allocate(NamespaceOf(key), arena_->page_count(), pages));
     auto object = std::make_shared<StoredObject>(arena_, std::move(pages), kSize);
     object->ForEachBuffer(0, kSize, [&](Buffer room) { std::memset(room.data(), letter, room.size()); });
     for (size_t part = 0; part < object->parts().count(); ++part) object->Mark(part);

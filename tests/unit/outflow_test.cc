@@ -92,5 +92,16 @@ TEST_F(OutflowTest, OneReaderIsNeitherACrowdNorHeatButASecondReaderIsTurnedAway)
   EXPECT_EQ(AnswerTo(NewRead({2, 2})), wire::OK);
 }
 
+TEST_F(OutflowTest, EmptyReadsSayNothingOfTheLink) {
+  const auto read_nothing = [&] {
+    Outflow::Transfer transfer(outflow, NewRead({1, 1}, 0), 0);
+    clock.now += 1ms;
+    transfer.Delivered(0s);
+  };
+  for (int i = 0; i < 30'000; ++i) read_nothing();
+  const Outflow::Transfer first(outflow, NewRead({2, 2}, 100), 100);
+  EXPECT_EQ(AnswerTo(NewRead({2, 2})), wire::OK);
+}
+
 }  // namespace
 }  // namespace rangewell::node

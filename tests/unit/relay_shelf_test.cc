@@ -13,7 +13,7 @@ class FullShelf : public testing::Test {
   static constexpr Time kLastUsed{1h};
 
   void SetUp() override {
-    ASSERT_TRUE(arena_->Allocate({}, arena_->page_count() - shelf_.reserve(), replicas_));
+    ASSERT_TRUE(arena_->Allocate("", arena_->page_count() - shelf_.reserve(), replicas_));
     const uint64_t size = shelf_.reserve() * arena_->page_size();
     const auto manifest = Manifest::Make(size, std::vector<uint32_t>(Parts(size).count()), "");
     const Extent whole{0, size};

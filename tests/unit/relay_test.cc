@@ -31,7 +31,7 @@ class Relayed : public testing::Test {
     const ConstBuffer whole = data_;
     manifest_ = ManifestBuilder({&whole, 1}, size, "").Finish();
     std::vector<PageNumber> pages;
-    ASSERT_TRUE(arena_->Allocate({}, arena_->PagesFor(size), pages));
+    ASSERT_TRUE(arena_->Allocate("", arena_->PagesFor(size), pages));
     replica_ = std::make_shared<StoredObject>(arena_, std::move(pages), size);
     const std::byte* next = data_.data();
     replica_->ForEachBuffer(0, size, [&](Buffer room) {
@@ -179,7 +179,7 @@ TEST_F(Relayed, LendsAReadOnlyIfEveryExcerptInItMayBeLent) {
   std::vector<std::shared_ptr<Excerpt>> excerpts;
   for (const char* key : {"first/k", "second/k", "one-too-many/k"}) {
     std::vector<PageNumber> pages;
-    ASSERT_TRUE(arena->Allocate(NewVersion(key, {}), 1, pages));
+    ASSERT_TRUE(arena->Allocate(NamespaceOf(key), 1, pages));
     excerpts.push_back(std::make_shared<Excerpt>(arena, pages, manifest_, Extents{{0, 100}}));
   }
   const auto may_lend = [&](size_t one, size_t other) {

@@ -15,7 +15,7 @@ using io::MappedRange;
 
 class SharedSlabs : public testing::Test {
  protected:
-  void SetUp() override { ASSERT_TRUE(arena_->Allocate(NewVersion("ours/key", {}), 1, pages_)); }
+  void SetUp() override { ASSERT_TRUE(arena_->Allocate(NamespaceOf("ours/key"), 1, pages_)); }
 
   std::optional<Arena::SharedSlab> SlabFor(const std::string& name_space) {
     return arena_->SharedSlabAt(arena_->Address(pages_[0]), {access::Right::kRead, {name_space}});

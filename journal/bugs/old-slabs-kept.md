@@ -1,0 +1,16 @@
+# A tenant kept memory that the node had given up
+
+**How it showed.** A review of `d553a18` left 4 KiB of each huge page unread in a socket, even with `--sockets-only`, or kept the descriptors of
+slabs. The node took new memory, and the old stayed charged to it.
+
+**The cause.** Pages that have been shown to a reader cannot be taken back.
+
+**The fix.** No page is lent to a tenant's socket. A pool with a secret shares memory only on nodes that are given `--share-memory`, and `deploy/`
+leaves that off.
+
+**The test.** `test_no_page_is_lent_to_a_tenants_socket` and `test_a_pool_with_a_secret_shares_memory_only_if_it_is_told_to`, which failed before. The
+tests of pages in a socket now use a pool without a secret, and that of a slow reader uses shared memory.
+
+**The cost.** With a secret, clients on a node's host use sockets and have no views, unless the operator says otherwise.
+
+**What is left.** With `--share-memory`, mapped slabs can still be kept. It is a known issue.
