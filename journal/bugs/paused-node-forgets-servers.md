@@ -7,6 +7,6 @@ survivor and never rejoined, so their objects were misses.
 
 **Fix.** It forgets one only when a list of servers that came over 60 s after the last mention still lacks it.
 
-**Test.** The story `ANodeThatWakesFromALongPauseStillKnowsTheServersThatItLearnedOf` failed on 8 of 8 seeds before.
+**Test.** The story `ANodeThatWakesFromALongPauseStillKnowsTheServersThatItLearnedOf` failed on 8 of 8 seeds before. The tester's script, run once afterwards, saw no miss.
 
 **Cost.** None.

@@ -40,7 +40,7 @@ BUGS = [
         "an early acknowledgement, before the replicas are published",
         "src/meta/puts.cc",
         "entry.phase = Entry::kPublishing;",
-        "entry.phase = Entry::kPublishing; respond(wire::VerdictMessage(wire::OK));",
+        "entry.phase = Entry::kPublishing; put->respond(wire::VerdictMessage(wire::OK));",
     ),
     Bug(
         "an early acknowledgement, although a replica was not published",
@@ -217,8 +217,8 @@ BUGS = [
     Bug(
         "a publication that is counted when its stream closes",
         "src/meta/puts.cc",
-        "done(counts);",
-        "done(counts || verdict == nullptr);",
+        "complete = published && StreamsOf(*put) == streams &&",
+        "complete = (published || StreamsOf(*put) != streams) &&",
     ),
     Bug(
         "a read whose later requests are refused once its node has evicted something else",

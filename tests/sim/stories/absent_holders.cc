@@ -112,7 +112,7 @@ TEST_P(Story, AWriterThatDiesAsItReplacesALostObjectLeavesOneOfTheTwo) {
   Put("k", /*replicas=*/1);
   Program& holder = *Holders("k")[0];
   sim->Pause(holder);
-  sim->RunFor(30s);
+  sim->RunFor(15s);  // Any longer, and it could not be attached again without a write to the ledger.
   const bool lands = GetParam() % 2 == 0;
   bool recording = false;
   sim->ledger().fate = [&](const ledger::Transaction& transaction) -> LedgerService::Fate {
@@ -121,7 +121,7 @@ TEST_P(Story, AWriterThatDiesAsItReplacesALostObjectLeavesOneOfTheTwo) {
     recording = true;
     return {lands ? LedgerService::Mishap::kLate : LedgerService::Mishap::kDropped, 500ms};
   };
-  sim->Put(0, "k", kSize);
+  sim->Put(0, "k", kSize, 30s);
   Until([&] { return recording; });
   sim->Kill(Client(0));
   sim->Resume(holder);

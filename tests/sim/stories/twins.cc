@@ -4,9 +4,13 @@
 namespace rangewell::sim {
 namespace {
 
+Program& Another(Simulation& sim, const Program& node) {
+  return sim.nodes()[&node == &sim.nodes()[0] ? 1 : 0];
+}
+
 // Restarts a node that does not hold the key, under the address of the one that does.
 Program& StartTwinOf(Simulation& sim, const Program& holder) {
-  Program& twin = sim.nodes()[&holder == &sim.nodes()[0] ? 1 : 0];
+  Program& twin = Another(sim, holder);
   sim.Kill(twin);
   twin.advertise = holder.address;
   sim.Start(twin);
@@ -45,6 +49,8 @@ TEST_P(Story, ARemoveTakesNoTwinsWordForADrop) {
   Begin();
   Put("k", /*replicas=*/1);
   Program& holder = *Holders("k")[0];
+  sim->Kill(Another(*sim, holder));
+  sim->RunFor(40s);  // A new owner would wait for it under its old address, while that is in a registry.
   EXPECT_CODE(Read("k", 1), kOk);
   for (const Program& meta : sim->metas()) Cut(Client(1), meta);
   CutFromMetas(holder);
