@@ -31,6 +31,7 @@ double CpuSecondsOf(const PoolThreads& pool) {
 }
 
 void PinAll(const PoolThreads& pool, std::span<const int> cores, std::span<const int> cores_of_spared) {
+  Pin(pool.sleeper, cores);
   for (const pid_t process : pool.processes) {
     for (const pid_t thread : ThreadsOf(process))
       Pin(thread, std::ranges::count(pool.spared, thread) > 0 ? cores_of_spared : cores);

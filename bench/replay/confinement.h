@@ -15,6 +15,7 @@ struct PoolThreads {
   // Threads of those processes that are the benchmark's own. They keep to the other cores meanwhile, so that
   // the load goes on at its rate.
   std::vector<pid_t> spared;
+  pid_t sleeper = 0;  // A thread of this process, which is confined with them.
 };
 
 // Measures how many cores are in use, confines, and returns after the release. `zero` is when the workload's

@@ -17,6 +17,7 @@
 #include "replay/confinement.h"
 #include "replay/faults.h"
 #include "replay/monitor.h"
+#include "replay/sleeper.h"
 #include "replay/worker.h"
 #include "workload/lines.h"
 #include "workload/replica_logs.h"
@@ -222,10 +223,11 @@ class Driver {
       }
       AwaitTime(until);
     };
+    const Sleeper sleeper;
     std::future<Confinement> confined;
     if (workload_.confinement)
-      confined =
-          std::async(std::launch::async, Confine, *workload_.confinement, control_.zero.load(), Threads());
+      confined = std::async(std::launch::async, Confine, *workload_.confinement, control_.zero.load(),
+                            Threads(sleeper));
     pass_time(workload_.warm_up);
     AddUsage(-1);
     pass_time(workload_.end);
@@ -236,13 +238,14 @@ class Driver {
     record_.costs.seconds =
         (workload_.end > workload_.warm_up ? workload_.end : Now() - control_.zero) - workload_.warm_up;
     AddUsage(+1);
+    record_.usage["sleeper_worst_late_ms"] = 1000 * sleeper.worst_lateness();
     record_.usage["warnings"] = MachineWarnings(control_.zero, "the load");
     NoteMemory();
     for (const pid_t worker : workers_) waitpid(worker, nullptr, 0);
   }
 
-  PoolThreads Threads() const {
-    PoolThreads threads{.processes = pool_->Pids()};
+  PoolThreads Threads(const Sleeper& sleeper) const {
+    PoolThreads threads{.processes = pool_->Pids(), .sleeper = sleeper.id()};
     std::ranges::copy(workers_, back_inserter(threads.processes));
     for (const WorkerState& worker : shared_.workers) {
       for (const pid_t thread : worker.own_threads) {

@@ -11,10 +11,10 @@ CopyQueue::CopyQueue(io::Loop& loop, std::vector<std::unique_ptr<Stream>> stream
   }
 }
 
-void CopyQueue::Submit(std::vector<Piece> pieces, std::function<void(Status)> done) {
+void CopyQueue::Submit(std::vector<Piece> pieces, Time deadline, std::function<void(Status)> done) {
   {
     const std::lock_guard lock(mutex_);
-    jobs_.push_back({std::move(pieces), std::move(done)});
+    jobs_.push_back({std::move(pieces), deadline, std::move(done)});
   }
   submitted_.notify_one();
 }
@@ -27,7 +27,9 @@ void CopyQueue::Serve(Stream& stream, const std::stop_token& stop) {
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
     lock.unlock();
-    Status status = stream.Copy(job.pieces);
+    Status status = loop_.Now() < job.deadline
+                        ? stream.Copy(job.pieces)
+                        : Status(Code::kTimeout, "the transfer did not finish in time");
     loop_.Post([done = std::move(job.done), status = std::move(status)] { done(status); });
   }
 }

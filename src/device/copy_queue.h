@@ -19,12 +19,14 @@ class CopyQueue {
   // Results are delivered on `loop`.
   CopyQueue(io::Loop& loop, std::vector<std::unique_ptr<Stream>> streams);
 
-  // Copies start in the order given, and may end in any. When `done` runs, none of these is under way.
-  void Submit(std::vector<Piece> pieces, std::function<void(Status)> done);
+  // Copies start in the order given, and may end in any. When `done` runs, none of these is under way. Those
+  // that have not begun by the deadline are dropped.
+  void Submit(std::vector<Piece> pieces, Time deadline, std::function<void(Status)> done);
 
  private:
   struct Job {
     std::vector<Piece> pieces;
+    Time deadline;
     std::function<void(Status)> done;
   };
 

@@ -57,8 +57,10 @@ bool StreamedRead::Advance(bool may_take_slots) {
   const size_t window = (path().ring().slots() + 1) / 2;
   while (versions_ == Versions::kKnown && failure().ok() && next_ < chunks_.size() && in_window_ < window) {
     if (wanted(chunks_[next_])) {
-      if (!may_take_slots || path().ring().free_slots() == 0) return false;
-      Request(chunks_[next_]);
+      // Reads that wait for a silent node may have all of the ring. So each can have one chunk outside it.
+      const bool in_ring = may_take_slots && path().ring().free_slots() > 0;
+      if (!in_ring && in_window_ > 0) return false;
+      Request(chunks_[next_], in_ring);
     }
     ++next_;
   }
@@ -105,14 +107,15 @@ void StreamedRead::FindVersions() {
                     }));
 }
 
-void StreamedRead::Request(Chunk& chunk) {
+void StreamedRead::Request(Chunk& chunk, bool in_ring) {
   const std::shared_ptr<Client> client = LockClient();
   if (!client) return;
   Object& object = objects_[chunk.object];
   chunk.size = std::min<uint64_t>(terms().chunk_bytes, object.size - chunk.number * terms().chunk_bytes);
   chunk.ranges = object.ranges.Next(chunk.size);
   chunk.into = object.into.Next(chunk.size);
-  chunk.slot = path().ring().Take();
+  if (!in_ring) chunk.own_slot.reset(new std::byte[chunk.size]);
+  chunk.slot = in_ring ? path().ring().Take() : chunk.own_slot.get();
   ++in_window_;
   // A view passes over empty ranges, where a read checks that they lie within the object.
   const bool viewable = std::ranges::all_of(chunk.ranges, &Range::length);
@@ -174,7 +177,7 @@ void StreamedRead::Landed(const Chunk& chunk) {
 }
 
 void StreamedRead::Retire(Chunk& chunk) {
-  path().ring().GiveBack(chunk.slot);
+  if (!chunk.own_slot) path().ring().GiveBack(chunk.slot);
   chunk = {chunk.object, chunk.number};  // This releases its view.
   --in_window_;
 }

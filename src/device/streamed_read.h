@@ -49,7 +49,8 @@ class StreamedRead final : public Transfer {
     std::vector<Range> ranges = {};
     std::vector<Buffer> into = {};
     std::byte* slot = nullptr;  // Taken even for a view, so that a chunk can always fall back on the ring.
-    std::vector<ConstBuffer> source = {};  // The verified bytes: in the slot, or under `view`.
+    std::shared_ptr<std::byte[]> own_slot = {};  // If the ring had none for it.
+    std::vector<ConstBuffer> source = {};        // The verified bytes: in the slot, or under `view`.
     std::shared_ptr<void> view = {};
   };
 
@@ -58,7 +59,7 @@ class StreamedRead final : public Transfer {
   size_t ChunkCount(const Object& object) const;
 
   void FindVersions();
-  void Request(Chunk& chunk);
+  void Request(Chunk& chunk, bool in_ring);
   void OpenView(Client& client, Chunk& chunk);
   void ReadIntoSlot(Chunk& chunk);
   void CopyToDevice(Chunk& chunk);

@@ -69,12 +69,13 @@ std::shared_ptr<Client> Transfer::LockClient() {
 
 void Transfer::Copy(std::vector<Piece> pieces, std::function<void(bool)> then) {
   ++under_way_;
-  path_.copies().Submit(std::move(pieces), [this, then = std::move(then)](const Status& status) {
-    --under_way_;
-    if (!status.ok()) Fail(status);
-    then(status.ok());
-    path_.Advance();
-  });
+  path_.copies().Submit(std::move(pieces), terms_.deadline,
+                        [this, then = std::move(then)](const Status& status) {
+                          --under_way_;
+                          if (!status.ok()) Fail(status);
+                          then(status.ok());
+                          path_.Advance();
+                        });
 }
 
 }  // namespace rangewell::device

@@ -287,6 +287,30 @@ def test_a_load_that_times_out_keeps_its_first_objects_and_leaves_no_copy_under_
         assert np.array_equal(device.fetch(tensor), landed)
 
 
+def test_loads_from_a_silent_node_hold_up_none_from_another(start_pool, device, monkeypatch):
+    monkeypatch.setenv("RANGEWELL_SHARED_MEMORY", "0")
+    cluster = start_pool(nodes=2, replicas=1)
+    data = contents(20 * CHUNK_BYTES, "held")
+    with concurrent.futures.ThreadPoolExecutor() as threads, cluster.connect() as pool:
+        keys: dict[str, str] = {}
+        for key in map(str, range(200)):
+            if len(keys) < 2:
+                pool.put(key, data, timeout=PATIENCE)
+                keys[pool.stat(key, timeout=PATIENCE).holders[0]] = key
+        (silent, stuck), (_, healthy) = keys.items()
+        cluster.pause(cluster.name_at(silent))
+        buffers = [as_buffer(device, np.zeros(len(data), np.uint8)) for _ in range(4)]
+        waiting = [
+            threads.submit(pool.read, stuck, [(0, len(data))], into=into, timeout=PATIENCE)
+            for _, into in buffers[1:]
+        ]
+        concurrent.futures.wait(waiting, 0.3)  # In which they take the ring.
+        pool.read(healthy, [(0, len(data))], into=buffers[0][1], timeout=PATIENCE)
+        assert not any(read.done() for read in waiting)
+        assert device.fetch(buffers[0][0]).tobytes() == data
+        cluster.resume(cluster.name_at(silent))
+
+
 def test_a_load_goes_on_when_a_holder_dies_in_the_middle(start_pool, device):
     cluster = start_pool(nodes=2)
     with cluster.connect() as pool:
