@@ -19,7 +19,8 @@ Result<Reach> ReachOf(const std::string& address) {
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &found); error != 0) {
-    return Status(Code::kInvalid, fmt::format("cannot listen on '{}': {}", address, gai_strerror(error)));
+    // The name may be right, and its name server not yet up.
+    return Status(Code::kUnavailable, fmt::format("cannot listen on '{}': {}", address, gai_strerror(error)));
   }
   Reach reach = Reach::kLoopback;
   for (const addrinfo* entry = found; entry != nullptr; entry = entry->ai_next) {

@@ -81,6 +81,9 @@ class Connection {
             "CREATE TABLE IF NOT EXISTS revision AS SELECT 1 AS number; COMMIT");
       });
     } catch (const Failure& failure) {
+      if (failure.locked)
+        return {Code::kUnavailable,
+                "the ledger '" + path + "' stays locked: resume or stop the process that is writing to it"};
       return {Code::kInvalid, "cannot use '" + path + "' as a ledger (" + failure.what() +
                                   "); name a file in a folder that exists and can be written"};
     }

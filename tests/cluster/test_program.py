@@ -1,8 +1,10 @@
 """The rangewell program: its output, exit codes and cluster.json."""
 
+import contextlib
 import json
 import signal
 import socket
+import sqlite3
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -216,3 +218,12 @@ def test_no_secret_or_authority_is_overwritten_unasked(tmp_path):
     assert run_program("certs", tmp_path).returncode == BAD_INPUT
     LocalPool(tmp_path, secure=True, tls=True).stop()
     assert {file: file.read_bytes() for file in before} == before
+
+
+def test_a_server_whose_trouble_may_pass_does_not_blame_its_settings(tmp_path):
+    ledger = f"--ledger=sqlite:{tmp_path}/ledger.db"
+    assert run_program("meta", "--listen=not-yet.invalid:7400", ledger).returncode == FAILURE
+    assert run_program("init", ledger).returncode == DONE
+    with contextlib.closing(sqlite3.connect(tmp_path / "ledger.db", isolation_level=None)) as writer:
+        writer.execute("BEGIN IMMEDIATE")
+        assert run_program("meta", "--listen=127.0.0.1:0", ledger).returncode == FAILURE

@@ -99,6 +99,48 @@ def test_the_systemd_units_start_a_pool(host, monkeypatch):
         assert pool.counters()["shared_bytes_received"] > 0
 
 
+@pytest.mark.parametrize("role", ["meta", "node"])
+def test_systemd_restarts_a_server_whatever_its_exit_code(role):
+    unit = (DEPLOY / "systemd" / f"rangewell-{role}.service").read_text()
+    assert "\nRestart=always\n" in unit and "RestartPreventExitStatus" not in unit
+
+
+def test_etcd_lets_no_stranger_in_at_either_port(host):
+    client, peer = free_address(), free_address()
+    text = re.sub(",etcd-2=.*", "", (DEPLOY / "etcd" / "etcd.env").read_text())
+    text = (
+        text.replace("10.0.0.1:2379", client)
+        .replace("10.0.0.1:2380", peer)
+        .replace("/etc/etcd", str(host.folder))
+    )
+    variables = dict(re.findall("^(ETCD_[A-Z_]+)=(.*)", text, re.M))
+    host.start(["etcd", f"--data-dir={host.folder}/etcd"], variables)
+    tls = [f"--tls-{name}={host.folder}/{name}.pem" for name in ("ca", "cert", "key")]
+    output_of("init", f"--ledger=etcd:{client}", f"--timeout={PATIENCE}", *tls)
+
+    def lists_keys(url: str, *flags: str) -> bool:
+        command = [
+            "etcdctl",
+            f"--endpoints={url}",
+            f"--cacert={host.folder}/ca.pem",
+            *flags,
+            "get",
+            "",
+            "--from-key",
+        ]
+        listing = subprocess.run(command, capture_output=True, env=NATIVE_ENVIRONMENT | {"ETCDCTL_API": "3"})
+        return b"rangewell/" in listing.stdout
+
+    server = (
+        f"--cert={host.folder}/cert.pem",
+        f"--key={host.folder}/key.pem",
+        f"--command-timeout={PATIENCE}s",
+    )
+    assert lists_keys(f"https://{client}", *server)
+    for url in f"https://{client}", f"http://{client}", f"https://{peer}", f"http://{peer}":
+        assert not lists_keys(url, "--command-timeout=1s"), url
+
+
 def test_the_dockerfile_passes_its_linter():
     subprocess.run([Path(sys.executable).with_name("hadolint"), DEPLOY / "Dockerfile"], check=True)
 
