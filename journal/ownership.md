@@ -18,7 +18,7 @@ second in an idle pool, and a takeover of a whole server does not fit in etcd's 
   the counter says whether the first copy landed. A late copy can never land twice.
 - **No table of leases.** Each sync to a standby is a lease on everything, so tracking who was granted what would gain
   nothing. A node counts as named until 11 s after it was last listed.
-- **An empty ledger is taken to be a wiped one**, and the pool waits 13 s, unless `rangewell init` has declared it new. A
+- **An empty ledger is taken to be a wiped one**, and the pool waits 13 s, unless [its launcher has just created it](bugs/init-skips-the-wait.md). A
   restored ledger is noticed by its revision being lower than one that a server or a node has seen.
 
 The holes that the simulator found in the first version of this are in [simulator.md](simulator.md).

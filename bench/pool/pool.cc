@@ -80,7 +80,7 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
   for (uint32_t i = 0; i < shape.etcds; ++i) Start(servers_[IndexOf({Role::kEtcd, i})]);
   {
     const auto visit = VisitOwnHost();
-    launch::Argv argv = {program, "init", "--ledger", ledger};
+    launch::Argv argv = {program, "init", "--just-created", "--ledger", ledger};
     std::ranges::copy(keys_.TlsFlags(), back_inserter(argv));
     auto init = Must(launch::Process::Start(argv, {folder_ / "init.log"}));
     while (init.Running()) SleepFor(0.01);

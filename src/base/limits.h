@@ -18,6 +18,7 @@ inline constexpr size_t kMaxAttributeBytes = 256 * kKiB;
 inline constexpr uint64_t kMaxObjectBytes = 64 * kGiB;
 // An object's size, a checksum for each part of 64 KiB, and its attributes.
 inline constexpr size_t kMaxManifestBytes = 8 + 4 * (kMaxObjectBytes / (64 * kKiB)) + kMaxAttributeBytes;
+inline constexpr uint32_t kDefaultReplicas = 2;
 inline constexpr uint32_t kMaxReplicas = 16;
 inline constexpr uint32_t kMaxShards = 4096;
 inline constexpr size_t kMaxNodes = 65536;

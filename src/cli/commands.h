@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "access/key_sources.h"
+#include "base/limits.h"
 #include "meta/config.h"
 #include "node/config.h"
 #include "rangewell/status.h"
@@ -19,8 +20,8 @@ struct UpOptions {
   uint32_t nodes = 3;
   uint32_t metas = 2;
   uint64_t memory = uint64_t{256} << 20;
-  uint32_t replicas = meta::Config{}.replicas;
-  bool shedding = meta::Config{}.shedding;
+  uint32_t replicas = kDefaultReplicas;
+  bool shedding = true;
   std::string ledger = "sqlite";
   std::string dir;  // Empty means the default.
   bool detach = false;
@@ -62,6 +63,7 @@ struct InitOptions {
   std::string ledger;
   uint32_t shards = meta::Config{}.shards;
   bool replace = false;
+  bool just_created = false;
   double timeout = 30;
   io::TlsFiles tls = {};
 };

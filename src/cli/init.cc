@@ -20,12 +20,14 @@ Status FoundPool(const InitOptions& options, const std::function<Status()>& keep
   if (!ledger.ok()) return ledger.status();
   threads.Start();
 
+  using enum meta::Ground;
+  const meta::Ground ground = options.replace ? kReplace : options.just_created ? kJustCreated : kEmpty;
   const Time deadline = loop.Now() + FromSeconds(options.timeout);
   Status status;
   for (bool first = true;; first = false) {
     auto done = std::make_shared<std::promise<Status>>();
     loop.Post([&, done] {
-      meta::FoundPool(loop, **ledger, options.shards, options.replace,
+      meta::FoundPool(loop, **ledger, options.shards, ground,
                       [done](Status outcome) { done->set_value(std::move(outcome)); });
     });
     status = done->get_future().get();

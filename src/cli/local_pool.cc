@@ -80,7 +80,8 @@ class LocalPool {
     cluster_ = plan->cluster;
 
     if (Status status = Launch("etcd:"); !status.ok()) return status;
-    const InitOptions init{.ledger = plan->ledger, .timeout = Seconds(kStartLimit), .tls = keys_.tls};
+    const InitOptions init{
+        .ledger = plan->ledger, .just_created = true, .timeout = Seconds(kStartLimit), .tls = keys_.tls};
     if (Status status = FoundPool(init, [this] { return CheckStartup(); }); !status.ok()) return status;
     if (Status status = Launch("meta:"); !status.ok()) return status;
     if (Status status = Launch("node:"); !status.ok()) return status;

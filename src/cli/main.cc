@@ -234,18 +234,22 @@ class CommandLine {
     AddLedger(meta, meta_.ledger, meta_.config.shards);
     AddTls(meta, "--ledger-tls", meta_.ledger_tls, " for etcd, if not the server's own");
     meta->add_option("--replicas", meta_.config.replicas, "Copies of each object, unless a put says")
-        ->check(kCount);
-    AddShedding(meta, meta_.config.shedding);
+        ->check(kCount)
+        ->default_str("the pool's, at first 2");
+    AddShedding(meta, meta_.config.shedding)->default_str("the pool's, at first on");
 
     CLI::App* init = Add(group, "init", "Found a pool in an empty ledger", [this] { return Init(init_); });
     AddLedger(init, init_.ledger, init_.shards);
     AddTls(init, "--tls", init_.tls, " for etcd");
     init->add_flag("--replace", init_.replace,
                    "After restoring the ledger from a backup: forget every object");
+    init->add_flag(
+            "--just-created", init_.just_created,
+            "For a launcher that has just made the ledger, at an address where no pool was: serve at once")
+        ->excludes("--replace");
     init->add_option("--timeout", init_.timeout, "Seconds to wait for the ledger")->check(kSeconds);
     init->footer(
-        "Without this, the first meta server must assume that the ledger was wiped, and waits out a "
-        "lease.\n");
+        "An empty ledger may be a wiped one, so the pool serves 13 s after its first meta server starts.\n");
 
     for (CLI::App* command : {node, meta, init}) MakeConfigurable(command);
   }
@@ -287,8 +291,8 @@ class CommandLine {
     command->add_option(prefix + "-key", files.key, "TLS: that certificate's key");
   }
 
-  static void AddShedding(CLI::App* command, bool& shedding) {
-    command
+  static CLI::Option* AddShedding(CLI::App* command, auto& shedding) {
+    return command
         ->add_option("--shedding", shedding,
                      "Whether full nodes give up the extra copies of older objects before any last copy")
         ->type_name("on|off")

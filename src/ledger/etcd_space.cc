@@ -16,6 +16,8 @@ constexpr Duration kWatchTimeout = 1s;
 constexpr Duration kReadQuotaEvery = 1min;
 constexpr Duration kWaitForCompaction = 10s;  // At one member, before asking the next.
 constexpr int kCompactionsToTry = 3;
+constexpr Duration kShortestTrial = 20s;
+constexpr Duration kGuessQuotaAfter = 10s;
 constexpr Duration kWaitForDefragmenting = 2min;
 
 const std::string kCompactionMark = "rangewell/compacted";
@@ -34,7 +36,6 @@ asio::awaitable<void> SpaceKeeper::Watch() {
   const Request status = StatusRequest();
   const Request metrics = MetricsRequest();
   Deadline quota_due = Clock::now();
-  Deadline had_room = Clock::now();
   for (size_t next = 0;; co_await Sleep(kWatchInterval)) {
     Member& member = members_[next % members_.size()];
     const Exchange size = co_await member.Call(status, Clock::now() + kWatchTimeout);
@@ -42,25 +43,42 @@ asio::awaitable<void> SpaceKeeper::Watch() {
       ++next;
       continue;
     }
-    used_ = size.reply->bytes_in_use;
-    if (space().share_used() < Space::kCompactFrom) {
-      had_room = Clock::now();
-      fruitless_compactions_ = 0;
+    if (Clock::now() >= quota_due) {
+      const Exchange quota = co_await member.Call(metrics, Clock::now() + kWatchTimeout);
+      if (quota.reply) {
+        space_.quota = quota.reply->quota;
+        space_.quota_guessed = false;
+        quota_due = Clock::now() + kReadQuotaEvery;
+      } else if (++next; space_.quota == Space().quota && Clock::now() > quota_due + kGuessQuotaAfter) {
+        spdlog::warn(
+            "cannot read etcd's quota at {}/metrics. Until it can be, puts are refused as if it were 2 GiB, "
+            "and "
+            "no record is evicted",
+            member.name());
+        space_.quota = Space::kDefaultQuota;
+        space_.quota_guessed = true;
+      }
     }
-    // Time in which etcd was away, and could compact nothing, shows nothing.
-    compacting_for_ = fruitless_compactions_ >= kCompactionsToTry ? Clock::now() - had_room : 0s;
+    NoteUse(size.reply->bytes_in_use);
     if (!size.reply->members_out_of_space.empty()) co_await ClearAlarms(*size.reply);
-    if (Clock::now() < quota_due) continue;
-    const Exchange quota = co_await member.Call(metrics, Clock::now() + kWatchTimeout);
-    if (quota.reply) {
-      quota_ = quota.reply->quota;
-    } else if (quota_ == Space().quota) {
-      spdlog::warn("cannot read etcd's quota at {}/metrics, so its default of 2 GiB is assumed",
-                   member.name());
-      quota_ = Space::kDefaultQuota;
-    }
-    quota_due = Clock::now() + kReadQuotaEvery;
   }
+}
+
+void SpaceKeeper::NoteUse(uint64_t bytes) {
+  space_.used = bytes;
+  least_in_trial_ = std::min(least_in_trial_, bytes);
+  const bool crowded = space_.share_used() >= Space::kCrowded;
+  // Time in which etcd was away, and could compact nothing, shows nothing.
+  if (!crowded ||
+      (compactions_in_trial_ >= kCompactionsToTry && Clock::now() > trial_began_ + kShortestTrial)) {
+    space_.incompressible = crowded ? least_in_trial_ : 0;
+    space_.trial += crowded ? 1 : 0;
+    trial_began_ = Clock::now();
+    least_in_trial_ = UINT64_MAX;
+    compactions_in_trial_ = 0;
+  }
+  const std::lock_guard lock(mutex_);
+  published_ = space_;
 }
 
 // A compaction costs etcd a pass over every key, and those that are asked for meanwhile queue up without
@@ -80,7 +98,7 @@ asio::awaitable<void> SpaceKeeper::CompactRegularly() {
     }
     const Cell mark = seen->page.cells.empty() ? Cell{kCompactionMark} : seen->page.cells.front();
     if (mark.value) co_await Compact(*mark.value);
-    ++fruitless_compactions_;
+    ++compactions_in_trial_;
     const Deadline due = Clock::now() + period_;
     do {
       co_await Sleep(step);
@@ -103,7 +121,7 @@ asio::awaitable<void> SpaceKeeper::ClearAlarms(Reply status) {
   const Request defragment = DefragmentRequest();
   for (Member& member : members_) {
     const Exchange own = co_await member.Call(ask, Clock::now() + kWatchTimeout);
-    if (own.reply && Space{quota_, own.reply->file_bytes}.share_used() > Space::kNearlyFull)
+    if (own.reply && Space{space_.quota, own.reply->file_bytes}.share_used() > Space::kNearlyFull)
       co_await member.Call(defragment, Clock::now() + kWaitForDefragmenting);
   }
   for (const std::string& id : status.members_out_of_space) {

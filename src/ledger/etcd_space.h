@@ -4,8 +4,8 @@
 // the quota. Nothing here reads history, so any revision is safe to compact to.
 #pragma once
 
-#include <atomic>
 #include <deque>
+#include <mutex>
 
 #include "ledger/etcd_cluster.h"
 
@@ -18,10 +18,14 @@ class SpaceKeeper {
               Duration compaction_period);
 
   // May be called on any thread.
-  Space space() const { return {quota_, used_, compacting_for_}; }
+  Space space() const {
+    const std::lock_guard lock(mutex_);
+    return published_;
+  }
 
  private:
   boost::asio::awaitable<void> Watch();
+  void NoteUse(uint64_t bytes);
   boost::asio::awaitable<void> CompactRegularly();
   boost::asio::awaitable<void> Compact(std::string revision);
   boost::asio::awaitable<void> ClearAlarms(Reply status);
@@ -30,10 +34,12 @@ class SpaceKeeper {
   const Duration period_;
   std::deque<Member>
       members_;  // For the calls that are slow, or need no quorum, and would mislead `cluster_`.
-  std::atomic<uint64_t> quota_ = Space().quota;
-  std::atomic<uint64_t> used_ = 0;
-  std::atomic<Duration> compacting_for_{};
-  int fruitless_compactions_ = 0;  // Since there was last room.
+  Space space_;
+  Deadline trial_began_ = std::chrono::steady_clock::now();
+  uint64_t least_in_trial_ = UINT64_MAX;
+  int compactions_in_trial_ = 0;
+  mutable std::mutex mutex_;
+  Space published_;
 };
 
 }  // namespace rangewell::ledger::etcd

@@ -63,11 +63,16 @@ struct Space {
   static constexpr uint64_t kDefaultQuota = uint64_t{2} << 30;  // etcd's
   // These are shares of the quota.
   static constexpr double kCompactFrom = 0.7;
+  static constexpr double kCrowded = 0.75;
   static constexpr double kNearlyFull = 0.95;
 
   uint64_t quota = UINT64_MAX;  // Until it is known.
   uint64_t used = 0;
-  Duration compacting_for{};  // Since it was last below kCompactFrom.
+  bool quota_guessed = false;
+  // Set while it is crowded and compaction has stopped helping: the least that was in use in the latest trial
+  // of that. Each trial lasts long enough to show the effect of what was deleted after the one before.
+  uint64_t incompressible = 0;
+  uint64_t trial = 0;
 
   double share_used() const { return static_cast<double>(used) / static_cast<double>(quota); }
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "access/credentials.h"
@@ -8,10 +9,11 @@
 namespace rangewell::meta {
 
 struct Config {
-  std::string listen;                 // HOST:PORT
-  std::string advertise;              // The address that others use. Empty means the one it listens on.
-  uint32_t replicas = 2;              // For puts that name no count.
-  bool shedding = true;               // Whether those replicas, but for one, are made spares.
+  std::string listen;     // HOST:PORT
+  std::string advertise;  // The address that others use. Empty means the one it listens on.
+  // These two are wishes: see settings.h.
+  std::optional<uint32_t> replicas = {};  // For puts that name no count.
+  std::optional<bool> shedding = {};      // Whether those replicas, but for one, are made spares.
   uint32_t shards = 256;              // Used only if this server finds the ledger empty and founds the pool.
   size_t max_connections = SIZE_MAX;  // If the process has too few descriptors for the usual limit.
   access::CredentialsPtr credentials = nullptr;

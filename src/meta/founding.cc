@@ -17,6 +17,7 @@ ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shar
   map.set_version(1);
   map.set_settled(settled);
   for (uint32_t i = 0; i < shards; ++i) map.add_shards();
+  if (old.map && old.map->has_settings()) *map.mutable_settings() = old.map->settings();
   ledger::Transaction transaction{.urgent = true};
   old.Replace(map, transaction);
   if (old.map) {
@@ -26,7 +27,7 @@ ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shar
   return transaction;
 }
 
-void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, bool replace,
+void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, Ground ground,
                const std::function<void(Status)>& done) {
   if (shards == 0 || shards > kMaxShards) {
     return done({Code::kInvalid, fmt::format("a pool has 1 to {} shards", kMaxShards)});
@@ -35,14 +36,15 @@ void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, bool rep
     const Status no_answer(Code::kUnavailable, "the ledger does not answer: check that it is running");
     if (!page) return done(no_answer);
     const StoredMap old = StoredMap::In(*page);
-    if (!old.absent() && !replace) {
+    if (!old.absent() && ground != Ground::kReplace) {
       return done({Code::kInvalid,
                    "the ledger already holds a pool: start meta servers on it, or add --replace to forget "
                    "every object"});
     }
-    ledger.Apply(Founding(loop, old, shards, /*settled=*/!replace), kTimeout, [=](ledger::Commit commit) {
-      done(commit.outcome == ledger::Outcome::kCommitted ? Status() : no_answer);
-    });
+    ledger.Apply(Founding(loop, old, shards, /*settled=*/ground == Ground::kJustCreated), kTimeout,
+                 [=](ledger::Commit commit) {
+                   done(commit.outcome == ledger::Outcome::kCommitted ? Status() : no_answer);
+                 });
   });
 }
 

@@ -10,11 +10,12 @@
 
 namespace rangewell::meta {
 
-// Declares that an empty ledger has never held a pool, so that the pool can serve at once. Without this the
-// first meta server has to assume that the ledger was wiped, and waits for the old pool's leases to run out.
-// With `replace`, begins a new pool in place of any that is there, and that wait does apply.
-// Gives kInvalid if there is a pool and `replace` is false, and kUnavailable if it is worth trying again.
-void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, bool replace,
+// What the founder knows of the ledger. Except in the first case, the pool waits for the leases of any
+// earlier one to run out, since an empty ledger may be a wiped one.
+enum class Ground { kJustCreated, kEmpty, kReplace };
+
+// Gives kInvalid if there is a pool that is not to be replaced, and kUnavailable if it is worth trying again.
+void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, Ground ground,
                const std::function<void(Status)>& done);
 
 // The transaction that does it. `old` is what the ledger holds now.

@@ -32,7 +32,8 @@ inline uint64_t MemberOfRegistry(const std::string& key) {
   return std::strtoull(key.c_str() + kRegistries.size(), nullptr, 16);
 }
 
-inline std::string Records(uint32_t shard) { return fmt::format("rangewell/records/{:04x}/", shard); }
+inline const std::string kRecords = "rangewell/records/";
+inline std::string Records(uint32_t shard) { return fmt::format("{}{:04x}/", kRecords, shard); }
 
 // Everything under a prefix that ends in a slash.
 inline ledger::Scan Under(const std::string& prefix) {

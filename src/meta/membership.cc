@@ -5,6 +5,7 @@
 #include "base/limits.h"
 #include "meta/founding.h"
 #include "meta/ledger_keys.h"
+#include "meta/settings.h"
 
 namespace rangewell::meta {
 namespace {
@@ -26,12 +27,12 @@ std::string BeatOf(uint64_t count, size_t nodes) {
 
 }  // namespace
 
-Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, std::string address,
-                       uint32_t shards_if_founding, io::Callback on_change)
+Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& config, io::Callback on_change)
     : loop_(loop),
       ledger_(ledger),
-      address_(std::move(address)),
-      shards_if_founding_(shards_if_founding),
+      address_(config.advertise),
+      shards_if_founding_(config.shards),
+      wishes_(WishesOf(config)),
       on_change_(std::move(on_change)),
       id_(loop.Random() | 1),
       last_poll_(loop.Now()),
@@ -212,10 +213,12 @@ void Membership::Adopt(wire::PoolMap map) {
     return;
   }
   map_ = std::move(map);
+  if (map_.has_settings()) last_settings_ = map_.settings();
   bool member = wire::FindMember(map_, id_) != nullptr;
   if (joined_ && !member) return StartOver();
   if (!joined_ && member) {
-    joined_ = true;
+    joined_ = ever_joined_ = true;
+    WarnOfUngrantedWishes(map_, wishes_);
     Beat();
   }
   on_change_();
@@ -287,6 +290,9 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
     member.set_id(id_);
     member.set_address(address_);
     member.set_cut_off(outdone);
+    *member.mutable_wishes() = wishes_;
+    if (!next.has_settings()) *next.mutable_settings() = last_settings_;
+    if (!ever_joined_) GrantCommonWishes(next);
     transaction.writes.push_back({keys::Membership(id_), keys::kPresent});
     transaction.writes.push_back({keys::WriteCount(id_), "0"});
     transaction.writes.push_back({keys::Beat(id_), BeatOf(++beats_, 0)});

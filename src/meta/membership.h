@@ -14,6 +14,7 @@
 #include "base/lifetime.h"
 #include "io/loop.h"
 #include "ledger/ledger.h"
+#include "meta/config.h"
 #include "meta/reception.h"
 #include "meta/stored_map.h"
 #include "wire/pool_map.h"
@@ -23,8 +24,7 @@ namespace rangewell::meta {
 class Membership {
  public:
   // `on_change` is called when the map, the id or confirmed() may have changed.
-  Membership(io::Loop& loop, ledger::Ledger& ledger, std::string address, uint32_t shards_if_founding,
-             io::Callback on_change);
+  Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& config, io::Callback on_change);
 
   // Changes when this server finds itself expelled, after which it owns nothing and joins afresh.
   uint64_t id() const { return id_; }
@@ -96,10 +96,12 @@ class Membership {
   ledger::Ledger& ledger_;
   const std::string address_;
   const uint32_t shards_if_founding_;
+  const wire::PoolMap::Settings wishes_;
   io::Callback on_change_;
 
   uint64_t id_ = 0;
   bool joined_ = false;
+  bool ever_joined_ = false;
   uint64_t beats_ = 0;
   Time last_answer_ = kLongAgo;  // Of the ledger's, to any call that had not timed out.
   size_t nodes_up_ = 0;
@@ -113,6 +115,7 @@ class Membership {
   io::Callback on_left_;
 
   wire::PoolMap map_;
+  wire::PoolMap::Settings last_settings_;  // They outlast a wipe.
   Time pool_first_seen_;
   std::set<uint64_t> dead_pools_;  // If the ledger holds one of these, it has gone back in time.
   uint64_t revision_ = 0;

@@ -35,7 +35,7 @@ std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
   if (entry == nullptr || catalog_.StandingOf(*entry) == Catalog::Standing::kLost) {
     if (entry != nullptr && services_.loop.Now() < retirements_.EndLeases(*entry))
       return wire::VerdictMessage(wire::RETRY, "leases on the key's lost version are running out");
-    if (catalog_.budget().Admits(key)) return std::nullopt;
+    if (services_.records.Admits(key)) return std::nullopt;
     EvictRecordsFor(key);
     return wire::VerdictMessage(
         wire::BUSY,

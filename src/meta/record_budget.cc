@@ -1,23 +1,19 @@
 #include "meta/record_budget.h"
 
+#include <cmath>
+
 #include "base/ids.h"
 #include "meta/entry.h"
 
 namespace rangewell::meta {
 namespace {
 
-// These are shares of the ledger's quota. What the records leave is for the history of their changes.
+// Shares of the ledger's quota. What the records leave is for the history of their changes.
 constexpr double kForRecords = 0.6;
-// As history fills the ledger, the namespace with the most records is refused first, and a new one last.
-constexpr double kRefuseLargestFrom = 0.75;
-constexpr double kRefuseAllFrom = 0.9;
-static_assert(ledger::Space::kCompactFrom < kRefuseLargestFrom &&
-              kRefuseAllFrom < ledger::Space::kNearlyFull);
 // Records that were written at different times leave half-empty pages between them, which no compaction
-// frees. Without a lower budget for that case, a ledger could refuse every put for good.
-constexpr double kForRecordsWhenStuck = 0.2;
-// A burst of history, which any tenant can make, must not pass for that.
-constexpr Duration kStuckAfter = 20s;
+// frees. Unless some went in that case too, a ledger could stay crowded for good.
+constexpr double kAimWhenIncompressible = 0.72;
+static_assert(kForRecords < kAimWhenIncompressible && kAimWhenIncompressible < ledger::Space::kCrowded);
 
 }  // namespace
 
@@ -51,21 +47,19 @@ void RecordBudget::NoteUse(Entry& entry) {
   order.splice(order.end(), order, entry.in_budget.in_order);
 }
 
-bool RecordBudget::Admits(std::string_view key) const {
-  const auto tenant = tenants_.find(NamespaceOf(key));
-  const double share =
-      tenant != tenants_.end() ? static_cast<double>(tenant->second.bytes) / static_cast<double>(bytes_) : 0;
-  return ledger_.space().share_used() < kRefuseAllFrom - share * (kRefuseAllFrom - kRefuseLargestFrom);
-}
-
-double RecordBudget::Budget() const {
+double RecordBudget::Budget() {
   const ledger::Space space = ledger_.space();
-  const bool stuck = space.share_used() >= kRefuseLargestFrom && space.compacting_for > kStuckAfter;
-  const double share = stuck ? kForRecordsWhenStuck : kForRecords;
-  return share * static_cast<double>(space.quota) / static_cast<double>(shard_count_);
+  if (space.quota_guessed) return HUGE_VAL;
+  const auto quota = static_cast<double>(space.quota);
+  const double usual = kForRecords * quota / static_cast<double>(shard_count_);
+  if (space.incompressible == 0) return usual;
+  if (std::exchange(trial_, space.trial) != space.trial)
+    lowered_ = static_cast<double>(bytes_) * kAimWhenIncompressible * quota /
+               static_cast<double>(space.incompressible);
+  return std::min(usual, lowered_);
 }
 
-Entry* RecordBudget::Victim() const {
+Entry* RecordBudget::Victim() {
   if (static_cast<double>(bytes_) <= Budget()) return nullptr;
   return tenants_.find(by_size_.rbegin()->second)->second.by_last_use.front();
 }

@@ -41,23 +41,22 @@ class RecordBudget {
   void Remove(Entry& entry);
   static void NoteUse(Entry& entry);
 
-  // False while the ledger is too full to take a record for this key.
-  bool Admits(std::string_view key) const;
-
   // The next object to evict, or null if the records are within their budget.
-  Entry* Victim() const;
+  Entry* Victim();
 
   // About how much of the ledger a record takes.
   static uint64_t CostOf(std::string_view key, size_t replicas);
 
  private:
-  double Budget() const;
+  double Budget();
   void Resize(Tenants::iterator tenant, uint64_t bytes);
 
   const ledger::Ledger& ledger_;
   const size_t shard_count_;
   uint64_t last_sequence_ = 0;
   uint64_t bytes_ = 0;
+  uint64_t trial_ = 0;  // The ledger's, for which `lowered_` was worked out.
+  double lowered_ = 0;
   Tenants tenants_;
   std::set<std::pair<uint64_t, std::string_view>> by_size_;
 };

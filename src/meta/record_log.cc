@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "meta/cell_checksum.h"
 #include "meta/ledger_keys.h"
+#include "meta/record_budget.h"
 
 namespace rangewell::meta {
 namespace {
@@ -53,11 +54,17 @@ bool RecordLog::full(const std::string& key) const {
   return writes_.size() + (own != queued_by_namespace_.end() ? own->second.writes : 0) >= kMaxQueuedWrites;
 }
 
+bool RecordLog::Admits(const std::string& key) {
+  return history_.Admits(NamespaceOf(key), ledger_.space(), member_count_, loop_.Now());
+}
+
 bool RecordLog::stalled() const { return group_size_ > 0 && loop_.Now() - group_started_ > kStalledAfter; }
 
 void RecordLog::Put(uint32_t shard, const std::string& key, wire::Record record, io::Callback landed,
                     io::Callback rejected) {
   record.set_pool_id(pool_id_);
+  // Twice, for the deletion that it may lead to, whether of itself or of a record that makes room for it.
+  history_.NoteWrite(NamespaceOf(key), 2 * RecordBudget::CostOf(key, record.replica_set_size()), loop_.Now());
   Enqueue(key, {.cell = CheckedCell(keys::Records(shard) + key, record),
                 .landed = std::move(landed),
                 .rejected = std::move(rejected)});

@@ -9,6 +9,7 @@
 #include "base/lifetime.h"
 #include "io/loop.h"
 #include "ledger/ledger.h"
+#include "meta/history_budget.h"
 #include "wire/messages.pb.h"
 
 namespace rangewell::meta {
@@ -34,6 +35,8 @@ class RecordLog {
 
   // Whether the key's namespace has its share of the queue, so that it should begin no further change.
   bool full(const std::string& key) const;
+  // False while the ledger is too full to take a record for this key.
+  bool Admits(const std::string& key);
   // Whether a group has been failing for longer than any election or overload explains.
   bool stalled() const;
 
@@ -77,6 +80,7 @@ class RecordLog {
   size_t group_size_ = 0;         // The first this many writes are on their way.
   bool may_have_landed_ = false;  // A copy of the group got no answer.
   std::map<std::string, Queued, std::less<>> queued_by_namespace_;
+  HistoryBudget history_;
   Time complained_ = kLongAgo;
   size_t group_limit_ = ledger::kMaxCells;
   uint64_t groups_landed_ = 0;

@@ -18,7 +18,7 @@ constexpr size_t kMaxManifestBytesPerAnswer = kMaxFrameBytes / 2;
 }  // namespace
 
 Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& ledger, Config config) {
-  if (config.replicas == 0 || config.replicas > kMaxReplicas || config.shards == 0 ||
+  if (config.replicas == 0u || config.replicas > kMaxReplicas || config.shards == 0 ||
       config.shards > kMaxShards) {
     return Status(Code::kInvalid,
                   fmt::format("a pool has 1 to {} replicas and 1 to {} shards", kMaxReplicas, kMaxShards));
@@ -35,9 +35,8 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
                      wire::ServerIdentity{self.address(), loop.Now(), /*redirects=*/true},
                      wire::ConnectionBudgets(std::min(self.config_.max_connections, kMaxPeers)),
                      [&self] { ++self.stats_.turned_away; });
-  self.membership_.emplace(loop, ledger, self.address(), self.config_.shards, [&self] { self.FollowMap(); });
-  self.shards_.emplace(loop, self.config_.credentials, ledger, *self.membership_, self.roster_, self.stats_,
-                       self.config_.replicas, self.config_.shedding);
+  self.membership_.emplace(loop, ledger, self.config_, [&self] { self.FollowMap(); });
+  self.shards_.emplace(loop, self.config_.credentials, ledger, *self.membership_, self.roster_, self.stats_);
   return server;
 }
 
@@ -316,7 +315,7 @@ wire::Description Server::Describe() {
 wire::Description Server::DescribeAfresh() {
   wire::Description description;
   *description.mutable_map() = membership_->map();
-  description.set_default_replicas(config_.replicas);
+  description.set_default_replicas(wire::ReplicasOf(membership_->map()));
   description.set_repairs(stats_.repairs);
   description.set_lookups(stats_.lookups);
   shards_->RefreshCensuses();

@@ -27,8 +27,8 @@ struct Services {
   Feed& feed;
   Standby& standby;
   Stats& stats;
-  uint32_t default_replicas;
-  bool shedding;
+  uint32_t default_replicas = 0;  // These two follow the map.
+  bool shedding = false;
   // For the manifests that no stored bytes pay for: see Catalog::KeepManifest.
   Budget unbacked_manifests{64 * kMiB};
   RepairQueue repairs{loop};

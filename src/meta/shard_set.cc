@@ -30,15 +30,12 @@ constexpr Duration kUnregisterCheckInterval = 2s;
 }  // namespace
 
 ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::Ledger& ledger,
-                   Membership& membership, Roster& roster, Stats& stats, uint32_t default_replicas,
-                   bool shedding)
+                   Membership& membership, Roster& roster, Stats& stats)
     : loop_(loop),
       ledger_(ledger),
       membership_(membership),
       roster_(roster),
       stats_(stats),
-      default_replicas_(default_replicas),
-      shedding_(shedding),
       feed_(loop, {.keys = [this](uint32_t index) -> std::optional<std::vector<std::string>> {
                      Shard* shard = Find(index);
                      if (shard == nullptr || !shard->loaded()) return std::nullopt;
@@ -65,8 +62,7 @@ void ShardSet::FollowMap() {
     registry_ = std::make_unique<NodeRegistry>(roster_, *records_, member_, [this] { AttachSoon(0s); });
     registries_ = std::make_unique<RegistryReader>(loop_, ledger_, membership_, *records_);
     services_ = std::make_unique<Services>(Services{loop_, ledger_, membership_, roster_, *records_, *loader_,
-                                                    *registries_, feed_, standby_, stats_, default_replicas_,
-                                                    shedding_});
+                                                    *registries_, feed_, standby_, stats_});
     UnregisterDepartedNodes();
   }
   const bool joined = wire::FindMember(map, member_) != nullptr;
@@ -75,6 +71,8 @@ void ShardSet::FollowMap() {
     feed_.AnswerNow();
   }
   records_->set_member_count(map.members_size());
+  services_->default_replicas = wire::ReplicasOf(map);
+  services_->shedding = wire::Sheds(map);
   int started = 0;
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
@@ -83,6 +81,7 @@ void ShardSet::FollowMap() {
     End(index);
     slot.last_epoch = assigned.epoch();
     slot.shard = std::make_unique<Shard>(*services_, index, assigned.epoch(), [this] { AttachWhenLoaded(); });
+    if (index == 0) slot.sweeper = std::make_unique<RecordSweeper>(loop_, ledger_, *records_, slots_.size());
     stats_.takeovers += assigned.epoch() > 1 ? 1 : 0;
     ++started;
   }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "meta/node_registry.h"
+#include "meta/record_sweeper.h"
 #include "meta/shard.h"
 
 namespace rangewell::meta {
@@ -12,7 +13,7 @@ namespace rangewell::meta {
 class ShardSet {
  public:
   ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::Ledger& ledger, Membership& membership,
-           Roster& roster, Stats& stats, uint32_t default_replicas, bool shedding);
+           Roster& roster, Stats& stats);
 
   void FollowMap();
 
@@ -45,6 +46,7 @@ class ShardSet {
  private:
   struct Slot {
     std::unique_ptr<Shard> shard;
+    std::unique_ptr<RecordSweeper> sweeper;  // The first shard's owner has one.
     uint64_t last_epoch = 0;  // A shard is never started twice at one epoch: its release may yet land.
     Time unwanted_since = kNever;
     Time closing_since = kNever;
@@ -65,8 +67,6 @@ class ShardSet {
   Membership& membership_;
   Roster& roster_;
   Stats& stats_;
-  const uint32_t default_replicas_;
-  const bool shedding_;
   Feed feed_;
   Standby standby_;
 

@@ -1,6 +1,7 @@
 // What everyone works out from a PoolMap in the same way, so that it need not be agreed on.
 #pragma once
 
+#include "base/limits.h"
 #include "wire/messages.pb.h"
 
 namespace rangewell::wire {
@@ -21,6 +22,11 @@ uint64_t EvenestSeed(const PoolMap& map, const std::string& address);
 
 // The member that would own the shard next, which is why it keeps a mirror of it.
 const Member* StandbyOf(const PoolMap& map, uint32_t shard);
+
+inline uint32_t ReplicasOf(const PoolMap& map) {
+  return map.settings().replicas() != 0 ? map.settings().replicas() : kDefaultReplicas;
+}
+inline bool Sheds(const PoolMap& map) { return map.settings().shedding() != PoolMap::Settings::OFF; }
 
 // Differs for any two maps that a client could confuse.
 inline uint64_t Fingerprint(const PoolMap& map) { return map.pool_id() + map.version(); }

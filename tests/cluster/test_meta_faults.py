@@ -8,7 +8,7 @@ import time
 import pytest
 
 import rangewell
-from cluster.workload import assert_readable, assert_readable_again, await_miss, fill, reading
+from cluster.workload import assert_readable, assert_readable_again, await_miss, fill, holders, reading
 from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually, run_program
 
 
@@ -200,3 +200,39 @@ def test_a_restored_ledger_brings_back_no_old_data(start_pool, tmp_path, declare
         await_miss(pool, "k")
         assert eventually(lambda: pool.put("k", b"newest", timeout=PATIENCE), despite=TRANSIENT)
         assert pool.read("k") == b"newest"
+
+
+def restart_with(cluster: LocalPool, name: str, *flags: str) -> None:
+    """In place of its --replicas and --shedding."""
+    argv = cluster.processes[name]["argv"]
+    cluster.terminate(name)
+    argv[argv.index("--ledger") + 2 :] = flags
+    cluster.restart(name)
+    cluster.await_page(name, "/readyz")
+    cluster.await_ready()
+
+
+def test_the_number_of_replicas_changes_only_when_the_meta_servers_agree(start_pool):
+    cluster = start_pool(nodes=4, replicas=3)
+
+    def counts(prefix: str) -> set[int]:
+        return set(map(len, holders(cluster, fill(cluster, prefix=prefix)).values()))
+
+    restart_with(cluster, "meta:0")
+    assert counts("forgotten") == {3}
+    restart_with(cluster, "meta:0", "--replicas=1")
+    assert counts("mistaken") == {3}
+    assert "--replicas" in (cluster.directory / "meta-0.log").read_text()
+    restart_with(cluster, "meta:1", "--replicas=1")
+    assert counts("meant") == {1}
+
+
+def test_shedding_stays_off_when_meta_servers_are_restarted_without_the_flag(start_pool):
+    cluster = start_pool(shedding="off", memory="16MiB")
+    for name in cluster.names("meta"):
+        restart_with(cluster, name)
+    with cluster.connect() as pool:
+        for i in range(200):
+            eventually(lambda i=i: [pool.put(f"k{i}", bytes(400_000))], despite=TRANSIENT)
+        eventually(lambda: all(node["evictions"] for node in pool.status()["nodes"]))
+        assert not any(node["sheds"] for node in pool.status()["nodes"])

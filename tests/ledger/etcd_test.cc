@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+
 #include "fixtures.h"
 
 namespace rangewell::ledger {
@@ -110,6 +114,32 @@ TEST(EtcdLedger, HistoryIsCompactedEvenIfAllCallsAreUrgent) {
     return etcd.Control(0, "get a --rev=" + std::to_string(old)).find("compacted") != std::string::npos;
   }));
   EXPECT_EQ(ledger.Get("a"), "2");
+}
+
+TEST(EtcdLedger, AQuotaThatCouldNotBeReadIsAskedForAgainAtOnce) {
+  namespace http = boost::beast::http;
+  using boost::asio::ip::tcp;
+  boost::asio::io_context context;
+  tcp::acceptor acceptor(context, {boost::asio::ip::address_v4::loopback(), 0});
+  const auto ledger =
+      std::move(*OpenEtcd({{"127.0.0.1:" + std::to_string(acceptor.local_endpoint().port())}}));
+  // Plays a member whose metrics fail the first time, for as long as it takes to ask for its status ten
+  // times.
+  for (int statuses = 0, metrics = 0;
+       statuses < 10 && (metrics < 2 || ledger->space().quota != 8000000000);) {
+    tcp::socket socket = acceptor.accept();
+    boost::beast::flat_buffer buffer;
+    boost::beast::error_code ignored;
+    http::request<http::string_body> request;
+    http::read(socket, buffer, request, ignored);
+    http::response<http::string_body> response(http::status::ok, 10);
+    response.body() = R"({"header":{"cluster_id":"1","raft_term":"1","revision":"1"}})";
+    statuses += request.target() == "/v3/maintenance/status" ? 1 : 0;
+    if (request.target() == "/metrics" && metrics++ > 0)
+      response.body() = "\netcd_server_quota_backend_bytes 8e9\n";
+    http::write(socket, response, ignored);
+  }
+  EXPECT_EQ(ledger->space().quota, 8000000000);
 }
 
 TEST(EtcdLedger, ManyServersCompactNoMoreOftenThanOne) {

@@ -132,4 +132,23 @@ TEST_P(Story, APutJustAfterALongOutageWaitsForTheRecordThatItCaught) {
   EXPECT_TRUE(Put("k").yes);
 }
 
+TEST_P(Story, APoolThatAnOperatorFoundsInAWipedLedgerWaitsForOldLeases) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Read("k", 1);
+  CutFromMetas(*Holders("k")[0]);
+  for (Program& meta : sim->metas()) Cut(Client(1), meta);
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  sim->ReplaceLedger({});
+  sim->Found(meta::Ground::kEmpty, [&] { sim->Start(sim->metas()[0]); });
+  for (Program& node : sim->nodes()) {
+    if (!node.node->store().List().empty()) continue;
+    sim->Kill(node);
+    sim->Start(node);  // So that it joins any pool at once.
+  }
+
+  EXPECT_TRUE(Put("k").yes);
+  EXPECT_FALSE(Read("k", 1).ok());
+}
+
 }  // namespace rangewell::sim

@@ -1,0 +1,49 @@
+// A ledger that is filling up refuses those who fill it, and keeps nothing that belongs to no shard.
+#include "base/limits.h"
+#include "meta/ledger_keys.h"
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+constexpr uint64_t kQuota = 4 * kMiB;
+
+// How many of them were stored.
+int Flood(Simulation& sim, int count) {
+  std::vector<const Call*> puts;
+  for (int i = 0; i < count; ++i, sim.RunFor(2ms))
+    puts.push_back(&sim.Put(0, std::to_string(i) + std::string(900, 'x'), 1));
+  return std::ranges::count_if(puts, [&](const Call* put) { return sim.Await(*put).yes; });
+}
+
+}  // namespace
+
+TEST_P(Story, HistoryThatAnotherTenantMadeRefusesNoQuietWriter) {
+  Begin({.shards = 1});
+  Put("k");
+  sim->ledger().space = {.quota = kQuota, .used = kQuota * 85 / 100};
+  for (int i = 0; i < 5; ++i, sim->RunFor(1s)) EXPECT_TRUE(Put("k" + std::to_string(i)).yes);
+  EXPECT_LT(Flood(*sim, 50), 5);
+  sim->ledger().space = {};
+}
+
+TEST_P(Story, AFloodIsRefusedBeforeTheLedgerReportsIt) {
+  Begin({.metas = 1, .shards = 1});
+  sim->ledger().space = {.quota = kQuota / 2, .used = kQuota / 2 * 74 / 100};
+  const int stored = Flood(*sim, 300);
+  EXPECT_GT(stored, 50);
+  EXPECT_LT(stored, 150);  // Each, with its deletion, takes over a thousandth of the quota.
+  sim->ledger().space = {};
+}
+
+TEST_P(Story, RecordsOfShardsThatAnEarlierPoolHadAreSwept) {
+  Begin();
+  LedgerService::Contents backup = sim->ledger().contents();
+  for (int i = 0; i < 2500; ++i)
+    backup.cells[meta::keys::Records(sim->shape().shards + i % 300) + "other/" + std::to_string(i)] = "old";
+  sim->RestoreLedger(std::move(backup));
+  sim->RunFor(15s);
+  Until([&] { return sim->ledger().contents().cells.size() < 50; });
+}
+
+}  // namespace rangewell::sim
