@@ -24,7 +24,7 @@ class Catalog {
       : services_(services),
         shard_(shard),
         taken_over_(services.loop.Now()),
-        budget_(services.ledger, services.membership.map().shards_size()) {}
+        budget_(services.ledger, services.membership.map().shards_size(), services.record_totals) {}
 
   Services& services() const { return services_; }
   uint32_t shard() const { return shard_; }

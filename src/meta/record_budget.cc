@@ -37,6 +37,7 @@ void RecordBudget::Remove(Entry& entry) {
 
 void RecordBudget::Resize(Tenants::iterator tenant, uint64_t bytes) {
   by_size_.erase({tenant->second.bytes, tenant->first});
+  totals_.bytes += bytes - tenant->second.bytes;
   bytes_ += bytes - std::exchange(tenant->second.bytes, bytes);
   bytes > 0 ? void(by_size_.emplace(bytes, tenant->first)) : void(tenants_.erase(tenant));
 }
@@ -51,7 +52,12 @@ double RecordBudget::Budget() {
   const ledger::Space space = ledger_.space();
   if (space.quota_guessed) return HUGE_VAL;
   const auto quota = static_cast<double>(space.quota);
-  const double usual = kForRecords * quota / static_cast<double>(shard_count_);
+  const double share = kForRecords * quota / static_cast<double>(shard_count_);
+  // Keys need not fall evenly, so a shard may have more than its share while the ledger, or this server's
+  // part of it, has room. SQLite does not say how much is in use.
+  const bool room = (space.used > 0 && space.share_used() < kForRecords) ||
+                    static_cast<double>(totals_.bytes) <= share * static_cast<double>(totals_.shards);
+  const double usual = room ? HUGE_VAL : share;
   if (space.incompressible == 0) return usual;
   if (std::exchange(trial_, space.trial) != space.trial)
     lowered_ = static_cast<double>(bytes_) * kAimWhenIncompressible * quota /

@@ -30,8 +30,21 @@ class RecordBudget {
     std::list<Entry*>::iterator in_order;
   };
 
-  RecordBudget(const ledger::Ledger& ledger, size_t shard_count)
-      : ledger_(ledger), shard_count_(shard_count) {}
+  // Over all of a server's shards.
+  struct Totals {
+    uint64_t bytes = 0;
+    size_t shards = 0;
+  };
+
+  RecordBudget(const ledger::Ledger& ledger, size_t shard_count, Totals& totals)
+      : ledger_(ledger), shard_count_(shard_count), totals_(totals) {
+    ++totals_.shards;
+  }
+  RecordBudget(const RecordBudget&) = delete;
+  ~RecordBudget() {
+    --totals_.shards;
+    totals_.bytes -= bytes_;
+  }
 
   // Uses are forgotten at a takeover, so each record has a number by which the next owner can order them.
   uint64_t NextSequence() { return ++last_sequence_; }
@@ -53,6 +66,7 @@ class RecordBudget {
 
   const ledger::Ledger& ledger_;
   const size_t shard_count_;
+  Totals& totals_;
   uint64_t last_sequence_ = 0;
   uint64_t bytes_ = 0;
   uint64_t trial_ = 0;  // The ledger's, for which `lowered_` was worked out.

@@ -6,6 +6,7 @@
 #include "base/budget.h"
 #include "meta/feed.h"
 #include "meta/membership.h"
+#include "meta/record_budget.h"
 #include "meta/record_loader.h"
 #include "meta/record_log.h"
 #include "meta/registry_reader.h"
@@ -29,6 +30,7 @@ struct Services {
   Stats& stats;
   uint32_t default_replicas = 0;  // These two follow the map.
   bool shedding = false;
+  RecordBudget::Totals record_totals = {};
   // For the manifests that no stored bytes pay for: see Catalog::KeepManifest.
   Budget unbacked_manifests{64 * kMiB};
   RepairQueue repairs{loop};

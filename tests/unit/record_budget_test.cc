@@ -35,7 +35,8 @@ class RecordBudgetTest : public testing::Test, ledger::Ledger {
   std::vector<std::string> addresses() const override { return {}; }
 
   std::deque<Entry> entries_;
-  RecordBudget budget_{*this, 1};
+  RecordBudget::Totals totals_;
+  RecordBudget budget_{*this, 1, totals_};
 };
 
 TEST_F(RecordBudgetTest, HistoryEvictsNothing) {
