@@ -153,6 +153,11 @@ struct NodeStatus {
   uint64_t write_rate = 0;
   uint64_t incoming = 0;  // Replicas that are being written or copied to it.
   uint64_t stranded = 0;  // Replicas that its drain has nowhere to put.
+
+  // A meta server's word can be seconds old. With these, a drain tells a report from an earlier one.
+  uint64_t incarnation = 0;  // New for every run of the node.
+  int64_t clock_ns = 0;      // The node's own, when it reported.
+  uint64_t drain_order = 0;  // The last order to drain, or to cancel a drain, that it obeyed.
 };
 
 struct MetaStatus {

@@ -26,7 +26,17 @@ NodeStatus StatusOf(const wire::Description::Node& node) {
           .bytes_written = pulse.bytes_written(),
           .read_rate = pulse.read_rate(),
           .write_rate = pulse.write_rate(),
-          .incoming = pulse.incoming()};
+          .incoming = pulse.incoming(),
+          .incarnation = pulse.incarnation(),
+          .clock_ns = pulse.clock_ns(),
+          .drain_order = pulse.drain_order()};
+}
+
+bool Supersedes(const wire::Description::Node& node, const NodeStatus& known) {
+  if (!known.up || !node.up()) return !known.up;
+  if (node.pulse().incarnation() == known.incarnation) return node.pulse().clock_ns() > known.clock_ns;
+  // One server's stale word must not make a node that is back in service look safe to stop.
+  return known.draining && !node.pulse().draining();
 }
 
 bool Balanced(const wire::PoolMap& map) {
@@ -93,9 +103,9 @@ PoolStatus DescribeOperation::Combine() const {
     std::set<std::string_view> up;
     for (const auto& node : description->nodes()) {
       NodeStatus& known = nodes[node.pulse().address()];
-      // One server's stale word must not make a node that is back in service look safe to stop.
-      if (!known.up || (known.draining && node.up() && !node.pulse().draining())) known = StatusOf(node);
-      known.stranded += node.stranded();
+      const uint64_t stranded = known.stranded + node.stranded();
+      if (Supersedes(node, known)) known = StatusOf(node);
+      known.stranded = stranded;
       if (node.up()) up.insert(node.pulse().address());
     }
     views_of_nodes_up.insert(std::move(up));

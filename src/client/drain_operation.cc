@@ -30,6 +30,7 @@ Status CheckRoomWithout(const std::string& leaver, const PoolStatus& pool) {
 }  // namespace
 
 void DrainOperation::Start() {
+  order_ = loop().Random() | 1;
   look_timer_ = loop().NewTimer();
   Look();
 }
@@ -50,7 +51,7 @@ void DrainOperation::LookSoon() {
 void DrainOperation::Saw(const PoolStatus& pool) {
   auto node =
       std::ranges::find_if(pool.nodes, [&](const NodeStatus& listed) { return listed.address == node_; });
-  if (node == pool.nodes.end() && pool.serving && !begun_) {
+  if (node == pool.nodes.end() && pool.serving && !obeyed_) {
     return End(
         {Code::kInvalid,
          fmt::format("the pool has no node at '{}'. `rangewell status` lists their addresses", node_)});
@@ -60,23 +61,29 @@ void DrainOperation::Saw(const PoolStatus& pool) {
                                                          "has a replica elsewhere is repaired by itself",
                                                          node_)});
   }
-  if (cancel_) return node->draining ? Tell(pool) : End({});
-  if (node->draining) return Follow(*node);
-  if (begun_) {
-    return EndIfItLasts(
-        {Code::kUnavailable,
-         fmt::format("{} was restarted, or its drain cancelled, before it was empty", node_)});
+  // Only a report that shows this call's order is known to be newer than the call.
+  if (!obeyed_ && node->drain_order == order_) obeyed_ = *node;
+  if (!obeyed_) {
+    Status room = cancel_ || node->draining ? Status() : CheckRoomWithout(node_, pool);
+    return room.ok() ? Tell(pool, *node) : EndIfItLasts(std::move(room));
   }
-  if (Status room = CheckRoomWithout(node_, pool); !room.ok()) return EndIfItLasts(std::move(room));
-  Tell(pool);
+  if (cancel_) return End({});
+  const bool same_run = node->incarnation == obeyed_->incarnation;
+  if (same_run && node->clock_ns < obeyed_->clock_ns) return LookSoon();
+  if (same_run && node->draining) return Follow(*node);
+  EndIfItLasts(
+      {Code::kUnavailable, fmt::format("{} was restarted, or its drain cancelled, before it was empty", node_)});
 }
 
 // Through every meta server, since some may be out of touch with the node. Its pulse is the confirmation.
-void DrainOperation::Tell(const PoolStatus& pool) {
+// Even a node that is draining is told, since that voids any older order to cancel that is on its way.
+void DrainOperation::Tell(const PoolStatus& pool, const NodeStatus& node) {
   for (const MetaStatus& meta : pool.metas) {
     wire::Message call;
     call.mutable_drain()->set_node(node_);
     call.mutable_drain()->set_cancel(cancel_);
+    call.mutable_drain()->set_id(order_);
+    call.mutable_drain()->set_follows(node.drain_order);
     context_.router.Call(context_.router.CallerFor(meta.address), call, kCallTimeout,
                          lifetime_.Guard([this](wire::Message* answer) {
                            if (answer != nullptr && answer->verdict().answer() == wire::DENIED) {
@@ -89,7 +96,6 @@ void DrainOperation::Tell(const PoolStatus& pool) {
 
 // A draining node takes nothing new, so once it says that it is empty it stays so.
 void DrainOperation::Follow(const NodeStatus& node) {
-  begun_ = true;
   progress_.replicas_left = node.replicas + node.incoming;
   progress_.bytes_left = node.object_bytes;
   progress_.replicas = std::max(progress_.replicas, progress_.replicas_left);

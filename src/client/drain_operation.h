@@ -24,7 +24,7 @@ class DrainOperation final : public Operation {
   void Look();
   void LookSoon();
   void Saw(const PoolStatus& pool);
-  void Tell(const PoolStatus& pool);
+  void Tell(const PoolStatus& pool, const NodeStatus& node);
   void Follow(const NodeStatus& node);
   void EndIfItLasts(Status obstacle);
 
@@ -34,7 +34,8 @@ class DrainOperation final : public Operation {
   const DrainOptions options_;
   const CallPtr<Status> call_;
 
-  bool begun_ = false;
+  uint64_t order_ = 0;
+  std::optional<NodeStatus> obeyed_;  // The first report that showed the order.
   DrainProgress progress_;
   Time obstructed_since_ = kNever;
   Duration pause_ = 10ms;

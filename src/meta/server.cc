@@ -232,6 +232,8 @@ wire::Message Server::Drain(const wire::Drain& drain) {
   wire::Message order;
   order.mutable_drain()->set_node(node->address());
   order.mutable_drain()->set_cancel(drain.cancel());
+  order.mutable_drain()->set_id(drain.id());
+  order.mutable_drain()->set_follows(drain.follows());
   node->channel->Send(order);
   return wire::VerdictMessage(wire::OK);
 }

@@ -136,6 +136,7 @@ void OwnerLinks::SendPulse(Link& link) {
   pulse.set_replicas(stats.replicas);
   pulse.set_incoming(stats.unpublished);
   pulse.set_draining(stats.draining);
+  pulse.set_drain_order(drain_order_);
   pulse.set_relay_bytes(stats.relay_bytes);
   pulse.set_evictions(stats.evictions);
   pulse.set_sheds(stats.sheds);
@@ -201,10 +202,14 @@ void OwnerLinks::HandleUses(const wire::Uses& uses) {
 
 // The owners see it in the pulse, and move the replicas. Relays are not worth moving.
 void OwnerLinks::HandleDrain(const wire::Drain& drain) {
-  if (store_.draining() != drain.cancel()) return;
-  spdlog::info(drain.cancel() ? "the drain is cancelled" : "draining: nothing new is taken until a restart");
-  store_.SetDraining(!drain.cancel());
-  repairer_.Cancel([](const Repairer::Job&) { return true; });  // They were for a node that stays, or leaves.
+  if (drain.follows() != 0 && drain.follows() != drain_order_) return;
+  if (drain.id() != 0) drain_order_ = drain.id();
+  if (store_.draining() == drain.cancel()) {
+    spdlog::info(drain.cancel() ? "the drain is cancelled" : "draining: nothing new is taken until a restart");
+    store_.SetDraining(!drain.cancel());
+    // They were for a node that stays, or for one that leaves.
+    repairer_.Cancel([](const Repairer::Job&) { return true; });
+  }
   if (store_.draining()) {
     for (const auto& relay : store_.relays().List()) store_.relays().Lose(*relay);
   }

@@ -84,6 +84,7 @@ class OwnerLinks {
 
   const Incarnation incarnation_;
   const Time started_;
+  uint64_t drain_order_ = incarnation_;  // The last that it obeyed. See wire::Drain.
   Allegiance allegiance_;
   uint64_t revision_ = 0;
   std::vector<Attachment> shards_;

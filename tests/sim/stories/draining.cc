@@ -89,4 +89,40 @@ TEST_P(Story, ADrainDoesNotDropWhatHasBecomeTheLastReplica) {
   EXPECT_CODE(Read("k"), kOk);
 }
 
+TEST_P(Story, AnOrderToCancelThatWasHeldUpDoesNotUndoALaterDrain) {
+  Begin();
+  Program& node = sim->nodes()[0];
+  sim->Drain(1, node, 30s, [](const Status&) {});
+  Until([&] { return node.node->stats().draining; });
+  sim->RunFor(1s);
+  const auto late = sim->network().Add({sim->metas()[0].id(), node.id()});
+  sim->CancelDrain(0, node, 1s);
+  Until([&] { return !node.node->stats().draining; });
+  sim->RunFor(100ms);
+  std::optional<Status> drained;
+  sim->Drain(1, node, 30s, [&](const Status& status) { drained = status; });
+  Until([&] { return drained.has_value(); });
+  EXPECT_TRUE(drained->ok()) << drained->ToString();
+  sim->network().Remove(late);
+  EXPECT_FALSE(sim->RunUntil([&] { return !node.node->stats().draining; }, 3s));
+}
+
+// The only server that answers the operator last heard the node when it was empty, before it restarted.
+TEST_P(Story, ADrainDoesNotEndOnAReportFromBeforeARestart) {
+  Begin({.nodes = 3, .shards = 16});
+  Program& node = sim->nodes()[0];
+  sim->Drain(1, node, 30s, [](const Status&) {});
+  sim->RunFor(1s);
+  Cut(node, sim->metas()[0]);
+  sim->Kill(node);
+  sim->Start(node);
+  sim->RunFor(100ms);
+  for (int i = 0; i < 100 && node.node->stats().replicas == 0; ++i) Put(std::to_string(i));
+  ASSERT_GT(node.node->stats().replicas, 0);
+  Cut(Client(1), sim->metas()[1]);
+  bool ended = false;
+  sim->Drain(1, node, 10s, [&](const Status&) { ended = true; });  // It checks what a success claims.
+  Until([&] { return ended; });
+}
+
 }  // namespace rangewell::sim
