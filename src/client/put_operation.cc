@@ -102,7 +102,8 @@ void PutOperation::Placed(const wire::Verdict& verdict) {
   if (verdict.answer() != wire::OK) return RetryOrFail(verdict, [this] { Place(); });
   if (doubt_) return ClearDoubt();
   placing_ = false;
-  for (const std::string& node : verdict.nodes()) StartUpload(node);
+  for (int i = 0; i < std::min(verdict.nodes_size(), verdict.incarnations_size()); ++i)
+    StartUpload(verdict.nodes(i), verdict.incarnations(i));
   Proceed();
 }
 
@@ -112,7 +113,7 @@ Lane& PutOperation::LaneForUpload() const {
   return idlest.load() == 0 ? idlest : lane();
 }
 
-void PutOperation::StartUpload(const std::string& node) {
+void PutOperation::StartUpload(const std::string& node, uint64_t incarnation) {
   transfer::UploadRequest request{
       .node = node,
       .key = key_,
@@ -125,6 +126,7 @@ void PutOperation::StartUpload(const std::string& node) {
       .idle_timeout = kFirstIdleTimeout * (1 << std::min(silences_, kMostIdleDoublings))};
   if (options_.on_progress) request.on_progress = [this] { ReportProgress(); };
   auto replica = replicas_.emplace(replicas_.end());
+  replica->incarnation = incarnation;
   request.on_overdue = [this, replica] {
     replica->overdue = choosy_;
     Proceed();
@@ -174,7 +176,10 @@ void PutOperation::Commit() {
   wire::SetVersion(commit.mutable_version(), version_);
   commit.set_manifest(source_->manifest.Finish()->bytes());
   commit.set_exact_replicas(options_.replicas != 0);
-  for (const Replica& replica : replicas_) commit.add_holders(replica.upload->node());
+  for (const Replica& replica : replicas_) {
+    commit.add_holders(replica.upload->node());
+    commit.add_incarnations(replica.incarnation);
+  }
   AskOwner(std::move(call), [this](const wire::Verdict& verdict, bool heard) { Committed(verdict, heard); });
 }
 

@@ -25,6 +25,7 @@ class PutOperation final : public ChangeOperation {
  private:
   struct Replica {
     std::unique_ptr<ReplicaUpload> upload;
+    uint64_t incarnation = 0;  // Of its node.
     bool sealed = false;
     bool overdue = false;  // It goes on only until another node has been found.
   };
@@ -51,7 +52,7 @@ class PutOperation final : public ChangeOperation {
   void Replace(const std::vector<std::string>& overdue, const wire::Verdict& verdict);
   void Placed(const wire::Verdict& verdict);
   Lane& LaneForUpload() const;
-  void StartUpload(const std::string& node);
+  void StartUpload(const std::string& node, uint64_t incarnation);
   void Uploaded(std::list<Replica>::iterator replica, wire::Answer answer, const std::string& reason);
   bool SoughtRoomEnough();  // Counts a refusal.
   void Proceed();

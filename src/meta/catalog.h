@@ -73,6 +73,7 @@ class Catalog {
 
   // Takes the hashes of all the nodes that a lease from an earlier owner could name.
   void ExpectInventories(std::set<uint64_t> nodes);
+  bool AllReported() const { return unreported_ && unreported_->empty(); }
 
   // Until when a lease from an earlier owner could reach a copy that is not among the entry's `copies`.
   Time UnknownCopiesNamedUntil(const Entry& entry) const;
@@ -87,7 +88,6 @@ class Catalog {
 
  private:
   bool HeardWithinALease(const NodeInfo& node) const;
-  bool AllReported() const { return unreported_ && unreported_->empty(); }
   Time InheritedLeasesEnd(const Entry& entry) const;
 
   Services& services_;

@@ -89,7 +89,10 @@ wire::Message Puts::Place(const wire::Place& place, const std::string& writer_ho
                              .allowed = allowed});
   if (kept.size() + chosen.size() < replicas) return WhyTooFewNodes(place, replicas);
   wire::Message targets = wire::VerdictMessage(wire::OK);
-  for (const NodeInfo* node : chosen) targets.mutable_verdict()->add_nodes(node->address());
+  for (const NodeInfo* node : chosen) {
+    targets.mutable_verdict()->add_nodes(node->address());
+    targets.mutable_verdict()->add_incarnations(node->incarnation());
+  }
   return targets;
 }
 
@@ -149,6 +152,9 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, const Re
   record.set_size(manifest->size());
   record.set_digest(manifest->Digest());
   for (NodeId node : holders) record.add_replica_set(services_.roster[node].incarnation());
+  // If the record named a holder's next run, a later owner would take the missing replica for evicted.
+  if (!commit.incarnations().empty() && !std::ranges::equal(commit.incarnations(), record.replica_set()))
+    return respond(wire::VerdictMessage(wire::RETRY, "a node has restarted since it was written to"));
   record.set_may_shed(!commit.exact_replicas());
   const auto put = std::make_shared<Put>(
       Put{commit.key(), std::move(record), std::move(manifest), std::move(holders), writer_host, respond});

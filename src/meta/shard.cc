@@ -26,6 +26,7 @@ Shard::Shard(Services& services, uint32_t index, uint64_t epoch, io::Callback on
                         });
   services_.registries.Read(lifetime_.Guard([this](const std::set<uint64_t>& nodes) {
     catalog_.ExpectInventories(nodes);
+    if (loaded_ && catalog_.AllReported()) upkeep_.ReviewAll();
     retirements_.AdvanceAll();
   }));
 }

@@ -152,12 +152,14 @@ Time Upkeep::SilenceCountsFrom() const {
   return std::min(in_touch_since, services_.loop.Now()) + Roster::kReconnectTime;
 }
 
-// When the members of the replica set that have shown no inventory may be taken to have failed.
+// When the members of the replica set that have shown no inventory may be taken to have failed. Once every
+// node has reported, one that is unknown here has restarted or has long been gone, and needs no grace.
 Time Upkeep::FailuresCertainAt(const Entry& entry) const {
-  Time certain = entry.inherited ? catalog_.taken_over() + kGrace : kLongAgo;
+  const bool all_known = !entry.inherited || catalog_.AllReported();
+  Time certain = all_known ? kLongAgo : catalog_.taken_over() + kGrace;
   for (Incarnation member : entry.replica_set) {
     const NodeInfo* node = services_.roster.FindIncarnation(member);
-    if (node != nullptr && catalog_.attached(node->id)) continue;
+    if (node != nullptr ? catalog_.attached(node->id) : all_known) continue;
     if (node != nullptr && node->up()) return kNever;  // The end of its inventory leads to a review.
     certain =
         std::max({certain, SilenceCountsFrom(), node != nullptr ? node->down_since + kGrace : kLongAgo});

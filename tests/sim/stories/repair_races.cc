@@ -63,4 +63,48 @@ TEST_P(Story, RepairsAreNotPutOffByANodeThatRestartsAgainAndAgain) {
   EXPECT_EQ(node.node->stats().replicas, kObjects);
 }
 
+// A holder restarts between the seal and the commit, and the owner dies before it can abort the put.
+TEST_P(Story, AReplicaThatIsLostBeforeItsCommitIsNotTakenForEvicted) {
+  Begin();
+  const Call& put = sim->Put(0, "k", kSize, 30s, 2);
+  Until([&] { return NodeWith(*sim, "k", node::Stage::kFilling) || NodeWith(*sim, "k", node::Stage::kSealed); });
+  Cut(Client(0), Owner("k"));
+  sim->RunFor(50ms);
+  Program* holder = NodeWith(*sim, "k", node::Stage::kSealed);
+  ASSERT_NE(holder, nullptr);
+  sim->Kill(*holder);
+  sim->Start(*holder);
+  sim->RunFor(50ms);
+  Heal();
+  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
+  sim->Kill(Owner("k"));
+  sim->Await(put);
+}
+
+TEST_P(Story, ANewOwnerDoesNotWaitToRebuildWhatARestartedNodeHeld) {
+  Begin();
+  Put("k");
+  Program& holder = *Holders("k")[0];
+  for (Program& meta : sim->metas()) sim->Kill(meta), sim->Start(meta);
+  sim->Kill(holder);
+  sim->Start(holder);
+  sim->AwaitServing();
+  EXPECT_TRUE(sim->RunUntil([&] { return Holders("k").size() == 2; }, 1s));
+}
+
+// Without prompt repairs, each object would lose its second replica before it had its first back.
+TEST_P(Story, NodesThatRestartInTurnLoseNothingThoughTheMetaServersRestartToo) {
+  Begin({.nodes = 6});
+  for (int i = 0; i < 60; ++i) Put(std::to_string(i));
+  for (int turn = 0; turn < 6; ++turn) {
+    if (turn % 2 == 1) sim->Leave(sim->metas()[turn / 2 % 2]);
+    sim->Kill(sim->nodes()[turn]);
+    sim->RunFor(1s);
+    sim->Start(sim->nodes()[turn]);
+    for (Program& meta : sim->metas()) sim->Start(meta);
+    sim->RunFor(3s);
+  }
+  for (int i = 0; i < 60; ++i) EXPECT_CODE(Read(std::to_string(i)), kOk);
+}
+
 }  // namespace rangewell::sim
