@@ -197,13 +197,13 @@ class LocalPool:
     def await_page(self, name: str, path: str) -> None:
         eventually(lambda: self.get(name, path)[0] == 200, despite=(OSError,))
 
-    def add_node(self, name: str, memory: int | None = None) -> None:
+    def add_node(self, name: str, memory: int | None = None, flags: tuple[str, ...] = ()) -> None:
         """Like "node:0", in a failure domain of its own."""
         model, node = self.processes["node:0"], {"listen": free_address(), "http": free_address()}
         changes = {model["listen"]: node["listen"], model["http"]: node["http"], "node:0": name}
         if memory is not None:
             changes[model["argv"][model["argv"].index("--memory") + 1]] = str(memory)
-        self.processes[name] = node | {"argv": [changes.get(word, word) for word in model["argv"]]}
+        self.processes[name] = node | {"argv": [changes.get(word, word) for word in model["argv"]] + [*flags]}
         self.restart(name)
 
     def restart(self, *names: str) -> None:

@@ -71,8 +71,8 @@ void DrainOperation::Saw(const PoolStatus& pool) {
   const bool same_run = node->incarnation == obeyed_->incarnation;
   if (same_run && node->clock_ns < obeyed_->clock_ns) return LookSoon();
   if (same_run && node->draining) return Follow(*node);
-  EndIfItLasts(
-      {Code::kUnavailable, fmt::format("{} was restarted, or its drain cancelled, before it was empty", node_)});
+  EndIfItLasts({Code::kUnavailable,
+                fmt::format("{} was restarted, or its drain cancelled, before it was empty", node_)});
 }
 
 // Through every meta server, since some may be out of touch with the node. Its pulse is the confirmation.

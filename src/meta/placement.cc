@@ -149,8 +149,8 @@ class Chooser {
 }  // namespace
 
 bool CanTake(const NodeInfo& node, uint64_t size) {
-  return node.up() && !node.displaced && !node.draining() && node.pulse.memory() > 0 &&
-         node.pulse.largest_object() >= size;
+  return node.up() && !node.displaced && node.reach != NodeInfo::kUnreachable && !node.draining() &&
+         node.pulse.memory() > 0 && node.pulse.largest_object() >= size;
 }
 
 std::vector<NodeInfo*> ChooseNodes(io::Loop& loop, Roster& roster, int meta_servers, Vacancies vacancies) {

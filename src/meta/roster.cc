@@ -133,6 +133,7 @@ void Roster::Pulsed(NodeInfo& node, wire::NodePulse pulse) {
     by_incarnation_.erase(node.incarnation());
     heard_elsewhere_.erase(node.incarnation());
     by_incarnation_[pulse.incarnation()] = node.id;
+    node.reach = NodeInfo::kUntried;
   }
   pulse.set_address(node.address());
   pulse.set_seat(node.pulse.seat());

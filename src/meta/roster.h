@@ -22,8 +22,12 @@ struct NodeInfo {
   // Is given null if the stream closed first, in which case the next inventory tells what happened.
   using OnVerdict = std::function<void(wire::Verdict*)>;
 
+  // Whether this run of it has answered at its address. See AddressChecks.
+  enum Reach : uint8_t { kUntried, kReached, kUnreachable };
+
   NodeId id = 0;
   uint64_t name_hash = 0;  // What the ledger knows it by, since ids differ from server to server.
+  Reach reach = kUntried;
   wire::NodePulse pulse;
   std::string host;  // Where its stream comes from. A client that comes from there too shares its link.
   wire::Channel* channel = nullptr;  // Null while the node is down.

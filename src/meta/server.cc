@@ -259,6 +259,7 @@ void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
     membership_->NoteDomain(pulse.domain());
     bool drain_begins = pulse.draining() && !self.node->draining();
     roster_.Pulsed(*self.node, std::move(pulse));
+    address_checks_.Check(*self.node);
     if (drain_begins) shards_->ForEach([&](Shard& shard) { shard.ReviewAll(); });
   }
   SendPulse(peer);
@@ -277,6 +278,7 @@ void Server::SendPulse(uint64_t peer) {
   }
   if (const NodeInfo* node = peers_.at(peer).node) {
     for (uint32_t shard : shards_->ShardsOfferedTo(node->id)) reply.add_shards(shard);
+    reply.set_unreachable(node->reach == NodeInfo::kUnreachable);
     reply.set_node_clock_ns(node->pulse.clock_ns());
     // Any of the nodes may be the keeper of a spare. So the lease ends when the most silent one would count
     // as down, whether or not the news of that gets through.

@@ -8,6 +8,7 @@
 
 #include "io/loop.h"
 #include "ledger/ledger.h"
+#include "meta/address_checks.h"
 #include "meta/config.h"
 #include "meta/shard_set.h"
 #include "rangewell/status.h"
@@ -77,6 +78,7 @@ class Server {
   wire::Description description_;
   Time description_good_until_ = kLongAgo;
   Roster roster_;
+  AddressChecks address_checks_{loop_, config_.credentials};
   std::optional<Membership> membership_;
   std::optional<ShardSet> shards_;
   std::unique_ptr<io::Listener> listener_;

@@ -73,6 +73,7 @@ Response Health(const std::vector<io::Loop*>& loops) {
 Site NodeSite(node::Node& node, std::vector<io::Loop*> loops) {
   auto ready = [&node](const Request&) {
     if (node.stats().draining) return Verdict("it is being drained, or has been");
+    if (node.traffic().unreachable) return Verdict("a meta server cannot reach it at its advertised address");
     return Verdict(node.traffic().unattached_shards > 0 ? "it is not in touch with every shard's owner" : "");
   };
   return {{"/metrics", [&node](const Request&) { return Scrape(node); }},

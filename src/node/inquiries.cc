@@ -28,6 +28,12 @@ bool IsOfAnotherNamespace(Store& store, const Version& version, const access::Gr
          (relay && !grant.Allows(access::Right::kRead, relay->terms().key));
 }
 
+wire::Message AnswerIdentify(Incarnation incarnation) {
+  wire::Message reply = wire::VerdictMessage(wire::OK);
+  reply.mutable_verdict()->add_incarnations(incarnation);
+  return reply;
+}
+
 wire::Message AnswerWithdraw(Store& store, const Version& version) {
   return wire::VerdictMessage(store.WithdrawSealed(version) ? wire::OK : wire::MISS);
 }

@@ -14,6 +14,7 @@ wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& v
 bool IsOfAnotherNamespace(Store& store, const Version& version, const access::Grant& grant);
 
 // OK shows the writer that the replica was never published, and now never will be.
+wire::Message AnswerIdentify(Incarnation incarnation);
 wire::Message AnswerWithdraw(Store& store, const Version& version);
 
 // A reader found a part wrong. The copy is dropped if the fault lies in this node's memory.

@@ -43,6 +43,7 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
       dispatcher_(loop.Random()),
       repairer_(connections_, dispatcher_, store),
       relay_puller_(connections_, dispatcher_, store.relays()) {
+  traffic_.incarnation = incarnation_;
   for (const std::string& address : config_.metas) AddLink(address);
   pulse_timer_->Set(loop_.Now() + kPulseInterval, [this] { Pulse(); });
 }
@@ -83,6 +84,7 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
   }
   link.channel.reset();
   link.inventory = {};
+  NoteReach(link, /*unreachable=*/false);
   Detach([&](uint32_t shard) { return shards_[shard].link == &link; });
   bool configured = std::ranges::count(config_.metas, link.address) > 0;
   bool others_answer = std::ranges::any_of(links_, [](auto& other) { return other.second.answered; });
@@ -174,6 +176,7 @@ void OwnerLinks::HandlePulse(Link& link, const wire::MetaPulse& pulse) {
     metas_last_listed_ = loop_.Now();
     for (const std::string& address : pulse.metas()) AddLink(address);
   }
+  NoteReach(link, pulse.unreachable());
   link.spare_lease_ends = Time(Duration(pulse.node_clock_ns())) + wire::FromMicros(pulse.spare_lease_us());
   const std::set<uint32_t> owned(pulse.shards().begin(), pulse.shards().end());
   Detach([&](uint32_t shard) { return shards_[shard].link == &link && !owned.contains(shard); });
@@ -193,6 +196,16 @@ void OwnerLinks::TakeStance(Link& link) {
   SendPulse(link);
 }
 
+void OwnerLinks::NoteReach(Link& link, bool unreachable) {
+  if (std::exchange(link.unreachable, unreachable) == unreachable) return;
+  traffic_.unreachable = std::ranges::any_of(links_, [](auto& other) { return other.second.unreachable; });
+  if (!unreachable) return;
+  spdlog::error(
+      "the meta server {} cannot reach this node at {}, and gives it nothing to store. Correct --listen or "
+      "--advertise, or let the meta servers through to that port",
+      link.address, config_.advertise);
+}
+
 void OwnerLinks::HandleUses(const wire::Uses& uses) {
   for (const wire::Uses::Use& use : uses.uses()) {
     store_.NoteUseElsewhere(wire::VersionOf(use.version()), use.reads(),
@@ -205,7 +218,8 @@ void OwnerLinks::HandleDrain(const wire::Drain& drain) {
   if (drain.follows() != 0 && drain.follows() != drain_order_) return;
   if (drain.id() != 0) drain_order_ = drain.id();
   if (store_.draining() == drain.cancel()) {
-    spdlog::info(drain.cancel() ? "the drain is cancelled" : "draining: nothing new is taken until a restart");
+    spdlog::info(drain.cancel() ? "the drain is cancelled"
+                                : "draining: nothing new is taken until a restart");
     store_.SetDraining(!drain.cancel());
     // They were for a node that stays, or for one that leaves.
     repairer_.Cancel([](const Repairer::Job&) { return true; });

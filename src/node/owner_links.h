@@ -40,8 +40,9 @@ class OwnerLinks {
     Time last_named;       // When a meta server last listed this one.
     bool resting = false;  // It is waiting longer than usual to dial again.
     bool answered = false;
-    std::string claims;     // Those that it was dialed with.
-    std::string last_fate;  // Why it closed last time.
+    bool unreachable = false;  // It cannot reach this node.
+    std::string claims;        // Those that it was dialed with.
+    std::string last_fate;     // Why it closed last time.
     Time spare_lease_ends = kLongAgo;
     InventoryStream inventory;
     wire::MetaPulse pulse;                           // The latest.
@@ -63,6 +64,7 @@ class OwnerLinks {
   void Handle(Link& link, wire::Message& message);
   void HandlePulse(Link& link, const wire::MetaPulse& pulse);
   void TakeStance(Link& link);
+  void NoteReach(Link& link, bool unreachable);
   void HandleUses(const wire::Uses& uses);
   void HandleDrain(const wire::Drain& drain);
   void Detach(const std::function<bool(uint32_t shard)>& chosen);

@@ -82,6 +82,8 @@ void Session::Handle(wire::Message& message) {
       return Reply(AnswerWithdraw(worker_.store(), wire::VersionOf(message.withdraw().version())));
     case wire::Message::kRecheck:
       return Reply(AnswerRecheck(worker_.store(), worker_.traffic(), message.recheck()));
+    case wire::Message::kIdentify:
+      return Reply(AnswerIdentify(worker_.traffic().incarnation));
     case wire::Message::kListSlabs:
       return Reply(local_ ? local_->sharing->ListSlabs(peer_.grant)
                           : wire::VerdictMessage(wire::UNAVAILABLE));

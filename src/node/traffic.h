@@ -25,6 +25,8 @@ struct Traffic {
   Histogram read_waits;
   Histogram write_waits;
   std::atomic<uint32_t> unattached_shards = 1;  // Never 0 before the node has joined a pool.
+  std::atomic<bool> unreachable = false;        // Some meta server cannot reach it at its advertised address.
+  std::atomic<uint64_t> incarnation = 0;
 };
 
 }  // namespace rangewell::node

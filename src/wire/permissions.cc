@@ -39,7 +39,8 @@ constexpr FieldLimit kPlace[] = {Key(Place::kKeyFieldNumber),
                                  Repeated(kMaxNodesAvoided, Address(Place::kAvoidFieldNumber))};
 constexpr FieldLimit kCommit[] = {Key(Commit::kKeyFieldNumber), Nested(Commit::kVersionFieldNumber),
                                   ManifestBytes(Commit::kManifestFieldNumber),
-                                  Repeated(kMaxReplicas, Address(Commit::kHoldersFieldNumber)), Bytes(Commit::kIncarnationsFieldNumber, sizeof(uint64_t) * kMaxReplicas)};
+                                  Repeated(kMaxReplicas, Address(Commit::kHoldersFieldNumber)),
+                                  Bytes(Commit::kIncarnationsFieldNumber, sizeof(uint64_t) * kMaxReplicas)};
 constexpr FieldLimit kRemove[] = {Key(Remove::kKeyFieldNumber), Nested(Remove::kVersionFieldNumber)};
 constexpr FieldLimit kTouchKey[] = {Key(Touch::Key::kKeyFieldNumber)};
 constexpr FieldLimit kTouch[] = {Repeated(kMaxKeysPerLookup, Nested(Touch::kKeysFieldNumber, kTouchKey))};
@@ -63,8 +64,10 @@ constexpr FieldLimit kLoss[] = {Key(Losses::Loss::kKeyFieldNumber),
 constexpr FieldLimit kLosses[] = {Repeated(kMaxItemsPerReport, Nested(Losses::kLossesFieldNumber, kLoss))};
 constexpr FieldLimit kUse[] = {Key(Uses::Use::kKeyFieldNumber), Nested(Uses::Use::kVersionFieldNumber)};
 constexpr FieldLimit kUses[] = {Repeated(kMaxItemsPerReport, Nested(Uses::kUsesFieldNumber, kUse))};
-constexpr FieldLimit kVerdict[] = {Text(Verdict::kReasonFieldNumber), Nested(Verdict::kVersionFieldNumber),
-                                   Nested(Verdict::kNodeRoomFieldNumber), Bytes(Verdict::kIncarnationsFieldNumber, sizeof(uint64_t) * kMaxReplicas),
+constexpr FieldLimit kVerdict[] = {Text(Verdict::kReasonFieldNumber),
+                                   Nested(Verdict::kVersionFieldNumber),
+                                   Nested(Verdict::kNodeRoomFieldNumber),
+                                   Bytes(Verdict::kIncarnationsFieldNumber, sizeof(uint64_t) * kMaxReplicas),
                                    Repeated(kMaxReplicas, Address(Verdict::kNodesFieldNumber)),
                                    ManifestBytes(Verdict::kManifestFieldNumber)};
 constexpr FieldLimit kSync[] = {Bytes(Sync::kShardsFieldNumber, size_t{2} * kMaxShards),
@@ -145,6 +148,8 @@ const Rule* RuleFor(Message::BodyCase type) {
       RW_RULE(Right::kServer, kUses, Unscoped(grant, message))
     case Message::kVerdict:
       RW_RULE(Right::kServer, kVerdict, Unscoped(grant, message))
+    case Message::kIdentify:
+      RW_RULE(Right::kServer, {}, Unscoped(grant, message))
     case Message::kSync:
       RW_RULE(Right::kServer, kSync, Unscoped(grant, message))
 

@@ -176,3 +176,14 @@ def test_python_does_not_overrule_a_cancel_while_it_waits_for_a_drain(start_pool
             pool.cancel_drain(node, PATIENCE)
             assert isinstance(waiting.exception(2 * PATIENCE), rangewell.Unavailable)
         assert not any(one["draining"] for one in pool.status()["nodes"])
+
+
+def test_a_node_that_does_not_answer_at_its_address_is_given_no_copies(start_pool):
+    cluster = start_pool()
+    objects = fill(cluster, count=48, replicas=1) | fill(cluster, count=48, prefix="pair")
+    cluster.add_node("node:3", flags=("--advertise", "127.0.0.1:1"))
+    eventually(lambda: "advertised address" in cluster.get("node:3", "/readyz")[1], despite=(OSError,))
+    eventually(lambda: b"Correct --listen or --advertise" in (cluster.directory / "node-3.log").read_bytes())
+    assert drain(cluster, "node:0").returncode == 0
+    cluster.kill("node:0", "node:3")
+    assert_readable(cluster, objects)

@@ -67,7 +67,9 @@ TEST_P(Story, RepairsAreNotPutOffByANodeThatRestartsAgainAndAgain) {
 TEST_P(Story, AReplicaThatIsLostBeforeItsCommitIsNotTakenForEvicted) {
   Begin();
   const Call& put = sim->Put(0, "k", kSize, 30s, 2);
-  Until([&] { return NodeWith(*sim, "k", node::Stage::kFilling) || NodeWith(*sim, "k", node::Stage::kSealed); });
+  Until([&] {
+    return NodeWith(*sim, "k", node::Stage::kFilling) || NodeWith(*sim, "k", node::Stage::kSealed);
+  });
   Cut(Client(0), Owner("k"));
   sim->RunFor(50ms);
   Program* holder = NodeWith(*sim, "k", node::Stage::kSealed);

@@ -1,0 +1,29 @@
+// Finds out whether each node answers at the address that it advertises.
+//
+// A node dials the meta servers and fetches its copies, so nothing else would show that nobody can read them.
+#pragma once
+
+#include <map>
+
+#include "access/credentials.h"
+#include "meta/roster.h"
+
+namespace rangewell::meta {
+
+class AddressChecks {
+ public:
+  AddressChecks(io::Loop& loop, access::CredentialsPtr credentials)
+      : loop_(loop), credentials_(std::move(credentials)) {}
+
+  // To be called with each of the node's pulses. It asks until each run of the node has answered once.
+  void Check(NodeInfo& node);
+
+ private:
+  void Conclude(NodeInfo& node, Incarnation asked, bool answered);
+
+  io::Loop& loop_;
+  access::CredentialsPtr credentials_;
+  std::map<NodeId, std::unique_ptr<wire::Channel>> under_way_;
+};
+
+}  // namespace rangewell::meta
