@@ -71,6 +71,14 @@ class CommandLine {
       return kBadInput;
     }
     CLI::App* command = app_.get_subcommands().front();
+    // The parser takes [a,b] for a list, which would give a tenant named [*] a token for every namespace.
+    const auto in_brackets = [](std::string_view word) {
+      return word.starts_with('[') && word.ends_with(']');
+    };
+    if (command->get_name() == "token" && std::any_of(argv + 1, argv + argc, in_brackets)) {
+      Remark("rangewell: a token cannot be made for a namespace in square brackets\n");
+      return kBadInput;
+    }
     Status status = configurable_.contains(command) ? Configure(*command) : Status();
     if (status.ok()) status = actions_.at(command)();
     if (status.ok()) status = FlushOutput();

@@ -28,7 +28,7 @@ Result<Settings> ReadSettings(const std::vector<std::string>& names, const std::
   Settings settings;
   std::string line;
   for (int number = 1; std::getline(file, line); ++number) {
-    line = Stripped(line);
+    line = Stripped(line.substr(0, std::min(line.find(" #"), line.find("\t#"))));
     if (line.empty() || line.starts_with('#')) continue;
     const std::string origin = fmt::format("{}, line {}", path, number);
     const size_t equals = line.find('=');

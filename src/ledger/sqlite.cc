@@ -69,6 +69,9 @@ class Connection {
       : lock_poll_(lock_poll), stopping_(stopping) {}
 
   Status Open(const std::string& path) {
+    // The file holds every key, and SQLite would let all users read it. Its other files take this one's mode.
+    // Closing a descriptor of our own would release SQLite's locks, so none is opened.
+    mknod(path.c_str(), S_IFREG | 0600, 0);
     sqlite3* db = nullptr;
     const int code = sqlite3_open(path.c_str(), &db);
     db_.reset(db);

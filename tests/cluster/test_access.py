@@ -132,6 +132,12 @@ def test_no_client_can_act_as_a_server(cluster):
     assert run_program("token", "--allow=server", "*", env={"RANGEWELL_SECRET": "s" * 32}).returncode == 2
 
 
+@pytest.mark.parametrize("namespace", ["[*]", "[alice,bob]"])
+def test_a_name_in_brackets_gives_no_token_for_other_namespaces(namespace):
+    result = run_program("token", namespace, env={"RANGEWELL_SECRET": "s" * 32})
+    assert result.returncode == 2 and not result.stdout
+
+
 def test_only_an_administrator_can_drain(start_pool):
     cluster = start_pool(secure=True)
     node = cluster.processes["node:0"]["listen"]

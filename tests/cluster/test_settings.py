@@ -25,8 +25,8 @@ def running(log, *arguments, **environment):
 def test_flags_then_the_environment_then_the_file(tmp_path):
     config, log = tmp_path / "node.conf", tmp_path / "log"
     config.write_text(
-        "# A comment\nlisten = 127.0.0.1:0\nadvertise = from-file:1\nmemory = 16MiB\nthreads = 1\n"
-        "pool = 127.0.0.1:1,127.0.0.1:2\n"
+        "# A comment\nlisten = 127.0.0.1:0\nadvertise = from-file:1  # Another\nmemory = 16MiB\n"
+        "threads = 1\npool = 127.0.0.1:1,127.0.0.1:2\n"
     )
     environment = {"RANGEWELL_MEMORY": "32MiB", "RANGEWELL_THREADS": "2", "RANGEWELL_MEMROY": "1"}
     with running(log, "node", "--config", config, "--threads=3", **environment):

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 #include <sqlite3.h>
+#include <sys/stat.h>
 
 #include "fixtures.h"
 
@@ -18,6 +19,15 @@ TEST_F(SqliteLedger, KeepsCellsAndRevisionWhenReopened) {
   BlockingLedger reopened(address_);
   EXPECT_EQ(reopened.Get("a"), "1");
   EXPECT_EQ(reopened.Read({"a", "b"})->revision, commit.revision);
+}
+
+TEST_F(SqliteLedger, OnlyItsOwnerCanReadTheKeys) {
+  const mode_t mask = umask(0);
+  BlockingLedger ledger(address_);
+  ASSERT_EQ(ledger.Apply({{}, {{"a", "1"}}}).outcome, Outcome::kCommitted);
+  umask(mask);
+  for (const char* suffix : {"", "-wal", "-shm"})
+    EXPECT_EQ(std::filesystem::status(path_ + suffix).permissions(), std::filesystem::perms{0600});
 }
 
 TEST_F(SqliteLedger, ManyMayCreateItAtOnce) {

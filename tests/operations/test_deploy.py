@@ -74,14 +74,16 @@ def host(tmp_path):
         process.wait()
 
 
-def test_the_systemd_units_start_a_pool(host, monkeypatch):
+@pytest.mark.parametrize("sharing", [{}, {"RANGEWELL_SHARE_MEMORY": "true"}], ids=["as given", "sharing"])
+def test_the_systemd_units_start_a_pool(host, monkeypatch, sharing):
     monkeypatch.delenv("RANGEWELL_SHARED_MEMORY", raising=False)
     meta = free_address()
     output_of("init", "--ledger", host.ledger)
     # The environment outranks the settings files.
     for role, variables in {
         "meta": {"RANGEWELL_LISTEN": meta, "RANGEWELL_LEDGER": host.ledger},
-        "node": {"RANGEWELL_LISTEN": free_address(), "RANGEWELL_POOL": meta, "RANGEWELL_MEMORY": "8MiB"},
+        "node": {"RANGEWELL_LISTEN": free_address(), "RANGEWELL_POOL": meta, "RANGEWELL_MEMORY": "8MiB"}
+        | sharing,
     }.items():
         unit = host.folder / f"rangewell-{role}.service"
         for file in unit, host.folder / f"{role}.conf":
@@ -96,7 +98,7 @@ def test_the_systemd_units_start_a_pool(host, monkeypatch):
         assert pool.read("k", timeout=PATIENCE) == b"data"
         pool.put("large", bytes(1 << 20), PATIENCE, replicas=1)
         assert pool.read("large", timeout=PATIENCE) == bytes(1 << 20)
-        assert pool.counters()["shared_bytes_received"] > 0
+        assert (pool.counters()["shared_bytes_received"] > 0) == bool(sharing)
 
 
 @pytest.mark.parametrize("role", ["meta", "node"])
