@@ -4,6 +4,8 @@ project(Rangewell VERSION 0.1.0 LANGUAGES CXX)
 option(RANGEWELL_SERVERS "Build the servers and the rangewell program" ON)
 option(RANGEWELL_BENCH "Build rangewell-bench" ON)
 option(RANGEWELL_TESTS "Build the tests" ON)
+# Gives the Python package; there is no figure. It is off so that a C++ build needs neither Python nor
+# nanobind. Turn it on to use Python, as `make` and `pip install` do. See journal/python-binding.md.
 option(RANGEWELL_PYTHON "Build the Python package (needs nanobind)" OFF)
 
 set(CMAKE_CXX_STANDARD 20)

@@ -29,6 +29,9 @@ struct Arguments {
   std::string share = "0/1";
   double late_ms = kLateAfter * 1000;
   double skew_ms = 0;
+  // Lets a run be judged without the shares that were lost with their machines; there is no figure. It is off
+  // because a missing share could hide a broken promise. Turn it on if faults took load generators too
+  // (journal/separate-machines.md).
   bool some_lost = false;
 
   Tolerances tolerances() const { return {late_ms / 1000, skew_ms / 1000}; }

@@ -12,11 +12,14 @@
 namespace rangewell::bench {
 
 struct Options {
-  bool json = false;
+  bool json = false;  // Only chooses what is printed.
   double scale = 1;
   std::optional<double> seconds;  // How long to measure, if not as long as the scenario prescribes.
   uint64_t seed = 1;              // Chooses sizes, keys and times. Contents are new in every run regardless.
   std::vector<std::string> against;
+  // These measure a pool with a secret, or with TLS. They are off because the recorded results are of open
+  // pools. Turn them on if yours is not: tokens cost too little to measure, and TLS took three times the
+  // processor time when it was added (journal/access.md).
   bool tokens = false;
   bool tls = false;
 

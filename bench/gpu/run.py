@@ -67,6 +67,8 @@ def main() -> None:
     parser.add_argument("--program", type=pathlib.Path, default=ROOT / "build/bin/rangewell")
     parser.add_argument("--output", type=pathlib.Path, default=ROOT / "bench/results/gpu.json")
     parser.add_argument("--rounds", type=int, default=5, help="of each transfer; the model gets three")
+    # Checks this program where there is no GPU; it gains nothing else. It is off because its figures mean
+    # nothing. Turn it on before spending a GPU's time (journal/into-the-gpu.md).
     parser.add_argument("--rehearse", action="store_true")
     args = parser.parse_args()
     if not args.rehearse and not torch.cuda.is_available():

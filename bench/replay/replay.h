@@ -21,8 +21,11 @@ struct RunningPool {
 
 struct ReplayOptions {
   std::optional<RunningPool> running;  // Otherwise the replay starts a pool of its own.
-  bool loopback = false;               // Even if each server could have a host of its own.
-  std::filesystem::path logs;          // Where to keep the servers' logs.
+  // Even if each server could have a host of its own. That gained nothing that we could see, and it is off
+  // because links can then be neither capped nor cut. Turn it on to rule out the namespaces
+  // (journal/capped-links.md).
+  bool loopback = false;
+  std::filesystem::path logs;  // Where to keep the servers' logs.
 
   // For a scenario that depends on where the set-up's objects landed. May point timed reads at other keys.
   std::function<void(const Workload& workload, Client& client, std::span<Op> timed)> aim;

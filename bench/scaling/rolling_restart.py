@@ -110,6 +110,8 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=500, help="puts a second, in all")
     parser.add_argument("--size", type=int, default=200_000)
     parser.add_argument("--seconds", type=float, default=8, help="of each phase")
+    # Adds a figure, and gains nothing else. It is off because it lengthens the run. Turn it on to check
+    # journal/removing-after-a-takeover.md.
     parser.add_argument("--removes", action="store_true", help="time removes after the last restart")
     options = parser.parse_args()
     shape = {"nodes": options.nodes, "metas": options.metas, "ledger": options.ledger, "memory": "512MiB"}

@@ -8,6 +8,8 @@ namespace rangewell::bench {
 struct ChatOptions {
   std::filesystem::path trace;
   std::filesystem::path record_to;  // Where to save the record, if anywhere.
+  // Sends a request to the host that holds most of it, which took `local_share` from 0.07 to 0.88. It is off
+  // because the target is for a pool with no router. Turn it on if you have one (journal/shedding.md).
   bool routed = false;
   double memory_share = 0.08;  // Of the distinct bytes.
   double link_share = 0.4;     // What the hits and writes of an ideal cache with one replica would use.

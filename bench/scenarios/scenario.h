@@ -16,11 +16,21 @@ struct Tuning {
   std::optional<uint64_t> node_bytes;
   std::optional<double> warm_up;
   uint32_t clients_per_host = 1;
+  // The switches below are off because the targets and the recorded results are for the scenarios as
+  // prescribed. Each changes what is measured, and gains nothing unless a figure is given.
+  // Turn it on to see what the faults cost (journal/shedding.md).
   bool no_faults = false;
+  // Turn it on to see what keeping every replica costs in hits, which has no usable run
+  // (journal/shedding.md).
   bool no_shedding = false;
+  // Turn it on for a shorter run of `zones`, without its idle part (journal/distance-and-sickness.md).
   bool no_idle = false;
+  // Turn it on to see small reads beside large ones (journal/scheduler.md).
   bool vary_prefix = false;
+  // Turn it on if your switches have a priority queue. In the model, letting small packets skip the queues
+  // took the p99 from 29.1 ms to 24.2 (journal/placement.md).
   bool priority = false;
+  // Turn it on to see reads of 100 objects in a call (journal/fewer-rules.md).
   bool chains = false;
   std::optional<uint32_t> readers;
   uint64_t read_bytes = 4'000'000;  // Of each reader in a crowd.

@@ -49,13 +49,16 @@ struct ReadOptions {
   Duration timeout = std::chrono::seconds(5);
 
   // Use a cached placement even after its lease has run out, and so read on through an outage of the
-  // metadata. The read may then return a version that has been removed: this suits keys that name their
-  // content.
+  // metadata, where other reads fail within 10 s. The gain in hits was not measured. It is off because the
+  // read may then return a version that has been removed. Turn it on for keys that name their content. See
+  // journal/engines-prefix-layer.md.
   bool accept_expired = false;
 
   // Fail as kUnavailable at once, instead of waiting for the pool to recover, when nobody can say yet whether
   // the object exists: its meta server is being replaced and the standby does not know the key, all its
-  // holders are down, or it is being removed. This suits a caller that would rather compute than wait.
+  // holders are down, or it is being removed. In the simulator, such a call ends within 50 ms during a
+  // takeover, and not after 2 to 3.5 s. It is off because it gives up hits that waiting would get. Turn it on
+  // if you would rather compute than wait. See journal/failing-fast.md.
   bool fail_fast = false;
 
   // Called, on a library thread, whenever more has arrived: the first `bytes` bytes that `object` (an index
@@ -88,7 +91,9 @@ struct PutManyOptions {
 
 struct StatOptions {
   Duration timeout = std::chrono::seconds(5);
-  bool cached = false;          // Has no effect, since a cache cannot know of a remove.
+  // Gains nothing: it has no effect, since a cache cannot know of a remove. It remains so that callers
+  // compile, and there is no reason to turn it on. See journal/bugs/stale-stat.md.
+  bool cached = false;
   bool accept_expired = false;  // As in ReadOptions. Any cached placement then saves the lookup.
   bool fail_fast = false;       // As in ReadOptions.
 };

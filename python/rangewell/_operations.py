@@ -139,6 +139,11 @@ def put_many(
     return call.result()
 
 
+# Two switches are off by default, here and in the calls below. `accept_expired` reads on through an outage of
+# the metadata, for a gain that was not measured, but may return a removed version: turn it on for keys that
+# name their content (journal/engines-prefix-layer.md). `fail_fast` ends within 50 ms where a takeover takes 2
+# to 3.5 s, but gives up hits: turn it on if you would rather compute than wait (journal/failing-fast.md). A
+# stat's `cached` gains nothing, so leave it off (journal/bugs/stale-stat.md).
 def read(
     client: _native.Caller,
     key: Key,

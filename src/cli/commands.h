@@ -24,9 +24,16 @@ struct UpOptions {
   bool shedding = true;
   std::string ledger = "sqlite";
   std::string dir;  // Empty means the default.
+  // Gives the shell back once the pool serves: after 0.3 s with SQLite, in one run. It is off so that Ctrl-C
+  // ends a trial and leaves nothing behind. Turn it on in scripts. See journal/local-pools.md.
   bool detach = false;
+  // Keeps out the host's other users, at a cost too small to measure in reads. It is off because every client
+  // then needs the token. Turn it on where the host is shared. See journal/access.md.
   bool secure = false;
   bool share_memory = false;  // As in node::Config.
+  // Encrypts every connection. It is off because a local pool's bytes cross no network, and reads took three
+  // times the processor time when it was added. Turn it on to try clients with TLS. See journal/access.md,
+  // and journal/costs-of-the-fixes.md for today's cost.
   bool tls = false;
 };
 Status Up(const UpOptions& options);
@@ -35,8 +42,16 @@ Status Down(const std::string& dir);
 // servers.cc
 
 struct ServerOptions {
+  // Serves metrics and health checks, at a cost that was not measured. It is off because it opens a port that
+  // asks for no token. Set it wherever the pool is monitored. See journal/hostile-peers.md.
   std::string http;
+  // Lets a server without a secret listen beyond loopback. That saves handing out tokens, and 22 us for each
+  // new connection. It is off because whoever can connect may then read, write and remove anything. Turn it
+  // on only in a network that you wholly trust. See journal/access.md.
   bool insecure = false;
+  // Tokens keep strangers and tenants apart, and TLS keeps the bytes from those who can see the network. Both
+  // are off until they are given files, which only an operator can make, and TLS costs processor time. Use a
+  // secret beyond loopback, and TLS where the network is not trusted. See journal/access.md.
   std::string secret_file;
   io::TlsFiles tls;
 };
@@ -45,6 +60,9 @@ struct NodeOptions {
   node::Config config = {.listen = "127.0.0.1:7410"};
   ServerOptions server;
   int threads = 0;  // 0 picks a number.
+  // Lets a checker tell an eviction from a loss: in 100,000 random records it found 64,438 more violations.
+  // It is off because it writes a line for each replica, without bound. Set it for a fault test. See
+  // journal/exact-checker.md.
   std::string replica_log;
 };
 Status RunNode(const NodeOptions& options);
@@ -62,6 +80,9 @@ Status RunMeta(const MetaOptions& options);
 struct InitOptions {
   std::string ledger;
   uint32_t shards = meta::Config{}.shards;
+  // Founds a new pool in a ledger that has one, so that no removed version comes back from a backup. There is
+  // no figure to give. It is off because every object is forgotten. Turn it on only after restoring the
+  // ledger. See journal/new-user.md.
   bool replace = false;
   bool just_created = false;
   double timeout = 30;
@@ -80,12 +101,18 @@ struct TokenCommand {
 };
 Status MakeSecret(const std::string& output);
 Status MakeToken(const TokenCommand& command);
+// `replace` overwrites files that exist, which saves deleting them, and has no figure. It is off because all
+// who trust the old authority are locked out. Turn it on to replace them on purpose. See
+// journal/bugs/keys-overwritten.md.
 Status MakeCertificates(const std::string& dir, const std::vector<std::string>& hosts, bool replace);
 
 // The file if there is one, and otherwise RANGEWELL_SECRET.
 access::Source SecretSource(const std::string& file);
 
 // objects.cc
+
+// `progress`, `json` and `watch` below only choose what is printed, and a drain's `cancel` what is done. They
+// have no gain to measure, and no journal entry.
 
 struct PoolOptions {
   std::string address;  // Empty means the pool in the default folder.

@@ -18,11 +18,14 @@ struct Config {
   // that does so has therefore outlived the one that did before. Empty means that this cannot be known.
   std::string network_stack = {};
   uint64_t memory = 0;
-  bool sockets_only = false;  // It shares no memory with the clients on its host.
-  // Off by default. In a pool with a secret, it lets this host's clients read and put without a copy through
-  // sockets, and use views. It is off because a mapping cannot be taken back, so such a client could keep
-  // memory that the node has given up. Turn it on for hosts whose clients you trust. journal/shared-memory.md
-  // has the gain, and journal/bugs/old-slabs-kept.md the risk.
+  // It shares no memory with the clients on its host, so none of them can keep any. It is off because a read
+  // or a put through shared memory costs 0.6 of the processor time. Turn it on in a pool without a secret if
+  // you don't trust this host's clients, or to compare. See journal/shared-memory.md.
+  bool sockets_only = false;
+  // In a pool with a secret, lets this host's clients use views, and read and put at 0.6 of the processor
+  // time that sockets take. It is off because a mapping cannot be taken back, so such a client could keep
+  // memory that the node has given up. Turn it on for hosts whose clients you trust. See
+  // journal/shared-memory.md for the gain, and journal/bugs/old-slabs-kept.md for the risk.
   bool share_memory = false;
   size_t max_connections = SIZE_MAX;  // If the process has too few descriptors for the usual limit.
   access::CredentialsPtr credentials = nullptr;

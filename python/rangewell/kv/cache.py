@@ -64,6 +64,9 @@ class PrefixCache:
         It reads metadata alone, and counts as no use, so a router can ask before it chooses a host. A host
         is named by the address of its nodes without the port. With `by_node`, the keys are whole addresses.
         """
+        # `by_node` tells apart the nodes of one host, for a gain that was not measured. It is off because any
+        # node of its host is near to an engine. Turn it on if several nodes stand for hosts on one address.
+        # journal/shedding.md has what routing gains.
         tokens: collections.Counter[str] = collections.Counter()
         for piece in self.match(prompt, timeout=timeout).pieces:
             for place in set(piece.holders if by_node else map(host_of, piece.holders)):

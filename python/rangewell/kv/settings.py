@@ -37,6 +37,9 @@ class Settings:
 
 def refuse_unknown_release(engine: str, version: str, known: Sequence[str]) -> None:
     """`known` has releases such as "0.36", each of which stands for its patches too."""
+    # RANGEWELL_UNTESTED_ENGINE=1 lets a newer engine use the pool before Rangewell knows it. No gain was
+    # measured. It is off because a changed interface can give wrong tokens. Turn it on only to try a release
+    # while you check its answers. See journal/engines-identity.md.
     if ".".join(version.split(".")[:2]) not in known and os.environ.get("RANGEWELL_UNTESTED_ENGINE") != "1":
         raise RuntimeError(
             f"Rangewell's connector knows {engine} {' and '.join(known)}, but this is {version}. Install a "
