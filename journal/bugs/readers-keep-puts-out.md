@@ -11,6 +11,7 @@ relays that have been given up. The writer's next attempt gets the memory.
 
 **The cost.** Those readers get a miss.
 
-**What failed.** Evicting any pinned replica also took those of puts that were just being acknowledged, on 10 of 1,000 seeds.  **What is left.** With
-`--share-memory` and a secret, readers of one object that lies in most slabs still had another namespace's put refused seven times. It is a known
-issue.
+**What failed.** Evicting any pinned replica also took those of puts that were just being acknowledged, on 10 of 1,000 seeds.
+
+**What is left.** Pages that were lent to a connection which then closed are kept until that read's deadline, so on the node's own host such
+readers still had puts refused for about 3 s, in 6 of 8 runs. It is a [known issue](../../README.md#known-issues).

@@ -74,7 +74,8 @@ void PutOperation::Place() {
              }
              if (!avoided_slow || verdict.answer() == wire::EXISTS) return Placed(verdict);
              // A slow node is better than none, and better than waiting for an owner that is away.
-             choosy_ = placing_ = false;
+             placing_ = false;
+             SettleForSlowNodes();
              for (Replica& replica : replicas_) replica.overdue = false;
              replicas_.empty() ? Place() : Proceed();
            });
@@ -85,10 +86,30 @@ void PutOperation::Replace(const std::vector<std::string>& overdue, const wire::
     if (std::ranges::count(overdue, replica.upload->node()) == 0) return false;
     if (!replica.sealed) context_.tallies.Add(&Counters::bytes_sent, replica.upload->sent());
     // A second node that is slow shows that the trouble is more likely at this end.
-    choosy_ = ++replacements_ < kMostReplacements;
+    if (++replacements_ >= kMostReplacements) SettleForSlowNodes();
     return true;
   });
   Placed(verdict);
+}
+
+void PutOperation::SettleForSlowNodes() {
+  choosy_ = false;
+  if (!look_again_) look_again_ = loop().NewTimer();
+  look_again_->Set(loop().Now() + kFirstIdleTimeout, [this] { LookAgain(); });
+}
+
+// Uploads take turns at a node that is distrusted, and each would sit out its silence. One that has sent
+// nothing yet loses nothing by moving, so it keeps asking for another node.
+void PutOperation::LookAgain() {
+  SettleForSlowNodes();
+  if (placing_) return;
+  const std::vector<std::string> slow = context_.dispatcher.DistrustedPeers(kMostSlowAvoided, loop().Now());
+  bool moving = false;
+  for (Replica& replica : replicas_) {
+    const bool waiting = !replica.sealed && replica.upload->sent() == 0;
+    if (waiting && std::ranges::count(slow, replica.upload->node()) > 0) moving = replica.overdue = true;
+  }
+  if (moving) Proceed();
 }
 
 void PutOperation::Placed(const wire::Verdict& verdict) {

@@ -50,6 +50,8 @@ class PutOperation final : public ChangeOperation {
   bool in_doubt() const override { return may_have_record_; }
   void Place();
   void Replace(const std::vector<std::string>& overdue, const wire::Verdict& verdict);
+  void SettleForSlowNodes();
+  void LookAgain();
   void Placed(const wire::Verdict& verdict);
   Lane& LaneForUpload() const;
   void StartUpload(const std::string& node, uint64_t incarnation);
@@ -73,6 +75,7 @@ class PutOperation final : public ChangeOperation {
   std::list<Replica> replicas_;
   bool placing_ = false;
   bool choosy_ = true;  // It avoids nodes that are slow, until that leaves too few.
+  std::unique_ptr<io::Timer> look_again_;
   uint64_t reported_ = 0;
 
   std::vector<std::string> failed_nodes_;

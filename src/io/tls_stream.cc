@@ -136,9 +136,10 @@ OpeningStream::Need TlsStream::FailHandshake() {
     return Fail(inner().error().empty() ? Status(Code::kUnavailable, "the peer ended its TLS session")
                                         : Status());
   }
-  // Every record begins with its type and then 3, and one wrong bit cannot change both.
-  const bool plain_peer =
-      first_bytes_.size() >= 2 && first_bytes_[0] != kTlsHandshakeRecord && first_bytes_[1] != 3;
+  // Every record begins with its type and then 3, and one wrong bit cannot change both. But an alert repeats
+  // the version that it was sent.
+  const bool plain_peer = first_bytes_.size() >= 2 && first_bytes_[0] != kTlsHandshakeRecord &&
+                          first_bytes_[0] != SSL3_RT_ALERT && first_bytes_[1] != 3;
   // Anything else may be damage on the way, so a dialer should try again. A server only counts its refusals.
   Status why(SSL_is_server(session_.get()) == 1 ? Code::kDenied : Code::kUnavailable,
              "TLS failed: " + TakeOpenSslError());

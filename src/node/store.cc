@@ -153,25 +153,34 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
   std::vector<Pin> objects;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   const Time now = hooks_.now();
-  size_t coming = arena_->free_pages();
-  if (coming >= page_count) return;
+  size_t pages = arena_->free_pages(), overhead = overhead_ + lingering_overhead_;  // As they will be.
+  const auto enough = [&] { return pages >= page_count && overhead < max_overhead_; };
+  if (enough()) return;
   for (Lingering& lingering : lingering_) {
     const Pin& object = objects.emplace_back(lingering.object.lock());
+    if (!object) overhead -= lingering.overhead;
     if (!object || object->views > 0) continue;
     if (lingering.preempted_at == kNever) object->Preempt();
     lingering.preempted_at = std::min(lingering.preempted_at, now);
-    if (now < lingering.preempted_at + kLongestRequest) coming += lingering.hold.pages;
+    if (now < lingering.preempted_at + kLongestRequest)
+      pages += lingering.hold.pages, overhead -= lingering.overhead;
   }
-  size_t evictable = 0;
-  const auto viewed = [&](const Version& version) { return replicas_.at(version).object->views > 0; };
+  // What is not pinned goes first, and in the usual way, as the writer's bytes arrive.
+  std::set<Version> unpinned;
+  for (const auto& [version, replica] : replicas_) {
+    if (replica.holding.stage != Stage::kPublished || replica.object.use_count() > 1) continue;
+    unpinned.insert(unpinned.end(), version);
+    pages += replica.pages, overhead -= replica.overhead;
+  }
   std::vector<Version> victims;
   for (const Version& version : order_.LeastReadFirst(now)) {
-    if (coming + evictable >= page_count) break;
-    if (viewed(version)) continue;
+    if (enough()) break;
+    const Replica& replica = replicas_.at(version);
+    if (unpinned.contains(version) || replica.object->views > 0) continue;
     victims.push_back(version);
-    evictable += replicas_.at(version).pages;
+    pages += replica.pages, overhead -= replica.overhead;
   }
-  if (coming + evictable < page_count) victims.clear();  // The put would be refused all the same.
+  if (!enough()) victims.clear();  // The put would be refused all the same.
   for (const Version& version : victims) {
     ++stats_.evictions;
     objects.emplace_back(Lose(replicas_.find(version), ReplicaEvent::kEvicted, arrival))->Preempt();

@@ -41,17 +41,46 @@ Store::Unpinned Store::FindUnpinned() const {
   return found;
 }
 
-// If some slab's pages would fit in others, there is room enough, and only a pin can be in the way. Evicting
-// would then cost any number of objects, so the write is refused instead.
+// The replicas in the emptiest slab that could be vacated but for reads. Views and writes may last for long,
+// so a slab that has one is not counted on.
+std::vector<Pin> Store::FindBehindReads(std::string_view name_space) const {
+  const std::vector<Arena::Occupancy> candidates = arena_->SlabsToVacate(name_space);
+  if (candidates.empty()) return {};
+  std::vector<size_t> pages(arena_->slab_count());
+  std::vector<std::vector<const Pin*>> objects(arena_->slab_count());
+  std::lock_guard lock(mutex_);
+  for (const auto& [version, replica] : replicas_) {
+    if (replica.holding.stage != Stage::kPublished || replica.object->views > 0) continue;
+    for (const PageNumber page : replica.object->pages()) {
+      const size_t slab = arena_->SlabOf(page);
+      ++pages[slab];
+      if (objects[slab].empty() || objects[slab].back() != &replica.object)
+        objects[slab].push_back(&replica.object);
+    }
+  }
+  std::vector<Pin> found;
+  for (const Arena::Occupancy& candidate : candidates) {
+    if (pages[candidate.slab] != candidate.used_pages) continue;
+    for (const Pin* object : objects[candidate.slab]) found.push_back(*object);
+    break;
+  }
+  return found;
+}
+
+// Where only reads are in the way there is room enough, and evicting could cost any number of objects. Those
+// reads are cut off instead, in time for the writer's next attempt, and can be made again.
 bool Store::AllocateOrCompact(const Arrival& arrival, std::string_view name_space, size_t page_count,
                               std::vector<PageNumber>& pages) {
   for (int attempts = 0; !arena_->Allocate(name_space, page_count, pages);) {
-    if (arena_->SlabsToVacate(name_space).empty()) {
+    if (Compact(name_space)) continue;
+    const std::vector<Pin> behind_reads = FindBehindReads(name_space);
+    if (behind_reads.empty()) {
       if (!relays_.Shed() && !EvictOne(arrival)) return false;
-    } else if (!Compact(name_space) && ++attempts >= kAttemptsToCompact) {
-      if (!relays_.Shed()) return false;
-      while (relays_.Shed()) {
-      }
+    } else if (++attempts >= kAttemptsToCompact) {
+      if (arrival.cause == Arrival::kRepair) return false;
+      for (const Pin& object : behind_reads) object->Preempt();
+      hooks_.on_preempted();
+      return false;
     }
   }
   return true;

@@ -74,6 +74,7 @@ class ProvingStream final : public GreetingStream {
     if (!theirs) return Need::kInput;
     if (!theirs->refusal().empty()) return Fail({Code::kDenied, theirs->refusal()});
     if (theirs->challenge().empty()) {
+      if (dials_ == 1) return DialAgain(address_);  // A server also says this to a greeting that was damaged.
       return Fail({Code::kDenied,
                    "the server has no secret, so it cannot prove that it is of the token's "
                    "pool: check the address, or connect without a token"});
@@ -95,10 +96,13 @@ class ProvingStream final : public GreetingStream {
       return Fail({Code::kUnavailable, "the answer came from the server that advertises " + server.address() +
                                            ": use that address, or look for an impostor at " + address_});
     }
-    std::unique_ptr<io::Stream> socket =
-        local_ ? loop().ConnectLocally(address_) : loop().Connect(server.address());
+    return DialAgain(server.address());
+  }
+
+  Need DialAgain(std::string address) {
+    std::unique_ptr<io::Stream> socket = local_ ? loop().ConnectLocally(address_) : loop().Connect(address);
     if (!socket) return Fail({Code::kUnavailable, "the server has stopped listening"});
-    Begin(local_ ? address_ : server.address(), std::move(socket));
+    Begin(local_ ? address_ : std::move(address), std::move(socket));
     return Need::kRoom;
   }
 

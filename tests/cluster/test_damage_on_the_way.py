@@ -98,6 +98,19 @@ def test_a_damaged_greeting_is_not_a_denial(start_pool):
             assert flip.done
 
 
+@pytest.mark.parametrize(
+    ("kind", "start", "indexes"), [("secure", b"RNGW", range(6)), ("tls", b"\x16\x03\x01", range(12))]
+)
+def test_damage_to_a_clients_opening_is_not_a_denial(start_pool, kind, start, indexes):
+    cluster = start_pool(nodes=1, replicas=1, metas=1, **{kind: True})
+    with put_behind_proxy(cluster, "node:0") as proxy:
+        for index in indexes:
+            with cluster.connect() as pool:
+                proxy.up = flip = FlipOnce(start, index)
+                assert pool.put(f"k{index}", b"the bytes", timeout=PATIENCE)
+                assert flip.done
+
+
 def test_a_damaged_tls_handshake_is_not_a_denial(start_pool):
     cluster = start_pool(nodes=1, replicas=1, metas=1, tls=True)
     with put_behind_proxy(cluster, "node:0") as proxy:

@@ -7,6 +7,7 @@ import struct
 
 import pytest
 
+import rangewell
 from cluster.raw_peer import OK, RawPeer, field, frame, greeting, version_id
 from cluster.secured import make_token
 from cluster.test_shared_memory import metric, used
@@ -113,3 +114,18 @@ def test_such_pages_are_freed_at_the_deadline(open_cluster):
             reset(reader)
         assert writer.remove("k", PATIENCE)
         eventually(lambda: used(cluster) == 0)
+
+
+def test_a_slow_reader_of_lent_pages_gets_to_the_end_whoever_wants_its_room(open_cluster):
+    size = 30 * MIB
+    with open_cluster.connect("ours") as writer, open_cluster.connect("theirs") as other:
+        writer.put("k", b"k" * size, timeout=PATIENCE)
+        with dial(open_cluster, RawPeer) as reader:
+            reader.send(request(writer.stat("k", timeout=PATIENCE).version, size))
+            reader.hear_hello()
+            answer, flags = reader.hear_read_header()
+            assert answer == OK and flags & LENT
+            with pytest.raises(rangewell.Busy):
+                other.put("large", bytes(16 * MIB), timeout=PATIENCE)
+            assert metric(open_cluster, "preemptions_total") > 0
+            assert reader.receive(size) == b"k" * size

@@ -19,7 +19,7 @@ class Slabs : public testing::Test {
   static constexpr uint64_t kMemory = 32 * kMiB;  // Sixteen slabs.
   static constexpr uint64_t kSize = 100 * kKiB;
 
-  Version Put(const std::string& name_space, uint64_t size = kSize) {
+  Version Put(const std::string& name_space, uint64_t size = kSize, std::string_view attributes = "") {
     const std::string key = name_space + "/key";
     const Version version = NewVersion(key, {0, ++puts_});
     const Pin object = store_.Begin(key, version, size);
@@ -31,7 +31,7 @@ class Slabs : public testing::Test {
                           [&](Buffer room) { std::memset(room.data(), FillOf(version), room.size()); });
     std::vector<uint32_t> checksums;
     for (size_t part = 0; part < object->parts().count(); ++part) checksums.push_back(object->Mark(part));
-    const Manifest::Ptr manifest = Manifest::Make(size, checksums, "");
+    const Manifest::Ptr manifest = Manifest::Make(size, checksums, attributes);
     EXPECT_TRUE(store_.Seal(version, *object, manifest) &&
                 store_.Publish(key, version, manifest->Digest(), {}));
     return version;
@@ -97,6 +97,53 @@ TEST_F(Slabs, AWriteThatPinnedSlabsKeepOutEvictsHardlyAnything) {
   const Pin next = store_.Begin("second/key", version, 4 * kMiB);
   EXPECT_FALSE(store_.Grow(version, *next, 4 * kMiB));
   EXPECT_GT(store_.stats().object_bytes, kMemory * 2 / 3);
+}
+
+TEST_F(Slabs, ViewsInNearlyEmptySlabsKeepNoPutOut) {
+  std::vector<Pin> viewed;
+  std::vector<Version> padding;
+  for (int i = 0; i < 2; ++i) {
+    ++viewed.emplace_back(store_.Peek(Put("first", 4096)))->views;
+    padding.push_back(Put("first", 2 * kMiB));
+  }
+  for (const Version& version : padding) store_.Drop("first/key", version);
+  for (size_t i = 0; i < kMemory / kSize && !HasFailure(); ++i) Put("second");
+  EXPECT_GT(store_.stats().object_bytes, kMemory * 3 / 4);
+}
+
+TEST_F(Slabs, ReadsThatKeepASlabFromAnotherNamespaceAreCutOffAndNothingIsEvicted) {
+  std::vector<Pin> reads;
+  for (const Version& version : FillAndThin("first")) reads.push_back(store_.Use(version));
+  credentials_->Replace(ServerKeys("revoke someone"));
+  const Version version = NewVersion("first/key", {});
+  const Pin next = store_.Begin("first/key", version, 2 * kMiB);
+  ASSERT_FALSE(store_.Grow(version, *next, 2 * kMiB));
+  std::erase_if(reads, [](const Pin& read) { return read->preemptions() > 0; });
+  EXPECT_TRUE(store_.Grow(version, *next, 2 * kMiB));
+  EXPECT_EQ(store_.stats().evictions, 0U);
+}
+
+TEST_F(Slabs, APutThatWaitsForARemovedObjectsReaderEvictsNothingThatIsRead) {
+  const Version removed = Put("first", kMemory / 2), hot = Put("first", kMemory / 8);
+  Put("first", kMemory / 4);
+  const Pin slow_read = store_.Use(removed);
+  store_.Drop("first/key", removed);
+  store_.Use(hot);
+  ASSERT_FALSE(store_.Begin("first/key", NewVersion("first/key", {}), kMemory * 3 / 4));
+  EXPECT_GT(slow_read->preemptions(), 0U);
+  EXPECT_TRUE(store_.Peek(hot));
+}
+
+TEST_F(Slabs, ReadersOfLargeAttributesKeepNoPutOut) {
+  const std::string attributes(256 * kKiB, 'a');
+  std::vector<Pin> reads;
+  while (reads.size() * attributes.size() < Store::MaxOverhead(kMemory))
+    reads.push_back(store_.Use(Put("first", 1, attributes)));
+  const Version version = NewVersion("first/key", {});
+  const Pin next = store_.Begin("first/key", version, 1);
+  ASSERT_FALSE(store_.Grow(version, *next, 1));
+  std::erase_if(reads, [](const Pin& read) { return read->preemptions() > 0; });
+  EXPECT_TRUE(store_.Grow(version, *next, 1));
 }
 
 TEST_F(Slabs, ASlabHoldsNothingOfItsLastNamespace) {

@@ -36,6 +36,21 @@ TEST_P(Story, PutsThatWaitForTheirOwnClientsCreditBlameNoNode) {
   for (const Call* put : puts) EXPECT_CODE(*put, kOk);
 }
 
+TEST_P(Story, PutsDoNotQueueForAPausedNodeAfterAnotherOnesHiccup) {
+  Begin({.nodes = 3, .clients = 4});
+  for (int i = 0; i < 10; ++i)
+    EXPECT_CODE(sim->Await(sim->Put(3, "warm" + std::to_string(i), 1000, 5s)), kOk);
+  sim->Pause(sim->nodes()[0]);
+  sim->Pause(sim->nodes()[1]);
+  std::vector<const Call*> puts;
+  for (int i = 0; i < 300; ++i) {
+    puts.push_back(&sim->Put(3, std::to_string(i), 10'000, 3s));
+    sim->RunFor(1ms);
+  }
+  sim->Resume(sim->nodes()[1]);
+  for (const Call* put : puts) EXPECT_CODE(sim->Await(*put), kOk);
+}
+
 TEST_P(Story, AFloodOfReadsOpensOnlySoManyConnectionsToSilentHolders) {
   Begin();
   Put("k");
