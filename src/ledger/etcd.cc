@@ -17,6 +17,8 @@ namespace asio = boost::asio;
 // However slow etcd has been, beats must leave a frozen member while their server is still confirmed.
 constexpr Duration kLongestUrgentWait = 200ms;
 constexpr Duration kLongestBulkWait = 500ms;
+// A restore keeps the revision, and may keep the cluster's id, but it begins the Raft log afresh.
+constexpr uint64_t kEntriesInANewLog = 64;
 
 std::optional<etcd::Address> ParseAddress(const std::string& text) {
   const size_t colon = text.rfind(':');
@@ -48,8 +50,13 @@ class Etcd final : public Backend {
 
   void Read(Scan scan, Deadline deadline, std::function<void(std::optional<Page>)> done) override {
     Lane& lane = scan.urgent ? urgent_ : bulk_;
-    lane.Call(etcd::ScanRequest(scan), deadline, [done](std::optional<etcd::Reply> reply) {
-      done(reply ? std::optional(std::move(reply->page)) : std::nullopt);
+    lane.Call(etcd::ScanRequest(scan), deadline, [=, &lane](std::optional<etcd::Reply> reply) {
+      if (!reply || !scan.with_age) return done(reply ? std::optional(std::move(reply->page)) : std::nullopt);
+      lane.Call(etcd::StatusRequest(), deadline,
+                [done, page = std::move(reply->page)](std::optional<etcd::Reply> status) mutable {
+                  page.new_log = status && status->log_entries < kEntriesInANewLog;
+                  done(status ? std::optional(std::move(page)) : std::nullopt);
+                });
     });
   }
 

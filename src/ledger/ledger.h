@@ -50,12 +50,16 @@ struct Scan {
   std::string end;    // The first key that is not wanted.
   uint32_t limit = 1000;
   bool urgent = false;
+  bool with_age = false;
 };
 
 struct Page {
   std::vector<Cell> cells;  // In key order.
   bool more = false;        // The limit cut it short.
   uint64_t revision = 0;
+  // If its age was asked for: it has only just been made, whether empty or from a backup. A ledger that has
+  // gone back in time without that has lost writes by accident.
+  bool new_log = false;
 };
 
 // How full the ledger is, in bytes. It keeps the history of changes too, until that is compacted.

@@ -138,6 +138,7 @@ void Catalog::set_attached(NodeId node, bool attached) {
   attached_[node] = attached;
   if (!attached) return;
   ever_attached_.insert(node);
+  named_early_.erase(node);
   if (unreported_) unreported_->erase(services_.roster[node].name_hash);
 }
 
@@ -146,13 +147,18 @@ void Catalog::ExpectInventories(std::set<uint64_t> nodes) {
   unreported_ = std::move(nodes);
 }
 
+void Catalog::NoteEarlyLease(NodeId node) {
+  last_early_lease_ = services_.loop.Now();
+  if (!ever_attached_.contains(node)) named_early_.insert(node);
+}
+
 Time Catalog::InheritedLeasesEnd(const Entry& entry) const {
-  return entry.inherited ? taken_over_ + kLeaseWait : kLongAgo;
+  return entry.inherited ? std::max(taken_over_, last_early_lease_) + kLeaseWait : kLongAgo;
 }
 
 // From its inventory on, a node obeys no earlier owner, so it gets no copy that this one does not know of.
 Time Catalog::UnknownCopiesNamedUntil(const Entry& entry) const {
-  return AllReported() ? kLongAgo : InheritedLeasesEnd(entry);
+  return AllReported() && named_early_.empty() ? kLongAgo : InheritedLeasesEnd(entry);
 }
 
 wire::Order Catalog::OrderFor(wire::Order::Kind kind, const std::string& key, const Version& version) {

@@ -29,6 +29,8 @@ class Catalog {
   Services& services() const { return services_; }
   uint32_t shard() const { return shard_; }
   Time taken_over() const { return taken_over_; }
+  // A lease that this owner grants from its mirror counts as one of an earlier owner's.
+  void NoteEarlyLease(NodeId node);
   size_t size() const { return entries_.size(); }
   RecordBudget& budget() { return budget_; }  // Of the entries that are live.
 
@@ -93,6 +95,8 @@ class Catalog {
   Services& services_;
   const uint32_t shard_;
   const Time taken_over_;
+  Time last_early_lease_ = kLongAgo;
+  std::set<NodeId> named_early_;  // By such leases, and never attached.
   RecordBudget budget_;
   // By the key's hash and then the key, so that a search seldom has to look at a key.
   absl::btree_map<std::pair<uint64_t, std::string_view>, std::unique_ptr<Entry>> entries_;

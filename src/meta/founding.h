@@ -19,6 +19,7 @@ void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, Ground g
                const std::function<void(Status)>& done);
 
 // The transaction that does it. `old` is what the ledger holds now.
-ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shards, bool settled);
+ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shards, bool settled,
+                             bool inherit = false);
 
 }  // namespace rangewell::meta

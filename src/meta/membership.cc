@@ -103,12 +103,13 @@ void Membership::PollNow() {
   if (poll_again_) return;
   ledger::Scan scan = keys::Under(keys::kWatched);
   scan.urgent = true;
-  auto polled = [this, began = loop_.Now(),
+  scan.with_age = map_.pool_id() == 0 && !dead_pools_.empty();
+  auto polled = [this, with_age = scan.with_age, began = loop_.Now(),
                  expected = std::max(revision_, witnessed_)](std::optional<ledger::Page> page) {
     failed_polls_ = page ? 0 : failed_polls_ + 1;
     if (failed_polls_ == 4) spdlog::warn("the ledger does not answer: puts and removes fail until it does");
     if (page) Answered();
-    if (page) Polled(*page, expected);
+    if (page) Polled(*page, expected, with_age);
     last_poll_began_ = began;
     polling_ = false;
     if (poll_again_ && page) PollNow();
@@ -116,7 +117,7 @@ void Membership::PollNow() {
   ledger_.Read(std::move(scan), kCallTimeout, lifetime_.Guard(polled));
 }
 
-void Membership::Polled(const ledger::Page& page, uint64_t expected_revision) {
+void Membership::Polled(const ledger::Page& page, uint64_t expected_revision, bool with_age) {
   StoredMap stored = StoredMap::In(page);
   if (!stored.map && map_.pool_id() != 0 && stored.stamp == StoredMap::Of(map_).stamp) stored.map = map_;
   if (!stored.map && !stored.absent()) {
@@ -134,7 +135,8 @@ void Membership::Polled(const ledger::Page& page, uint64_t expected_revision) {
   if (!stored.map || dead_pools_.contains(stored.map->pool_id())) {
     last_poll_ = loop_.Now();
     uint32_t shards = stored.map ? stored.map->shards_size() : shards_if_founding_;
-    return Swap(Founding(loop_, stored, shards, /*settled=*/false));
+    if (stored.map && !with_age) return PollNow();
+    return Swap(Founding(loop_, stored, shards, /*settled=*/false, /*inherit=*/stored.map && !page.new_log));
   }
   Adopt(*stored.map);
   revision_ = std::max(revision_, page.revision);
@@ -143,8 +145,9 @@ void Membership::Polled(const ledger::Page& page, uint64_t expected_revision) {
 }
 
 void Membership::Condemn(uint64_t pool_id) {
-  spdlog::error("the ledger was wiped or restored: pool {:016x} is over, and a new one starts empty",
-                pool_id);
+  spdlog::error(
+      "the ledger was wiped or restored, or has lost writes: pool {:016x} is over, and a new one begins",
+      pool_id);
   dead_pools_.insert(pool_id);
   map_.Clear();
   revision_ = witnessed_ = 0;
@@ -252,6 +255,7 @@ void Membership::Amend(const StoredMap& stored) {
   next.set_most_domains(std::max<uint32_t>(next.most_domains(), domains_.size()));
   ExpelSilent(next, transaction);
   UpdateSelf(next, transaction);
+  ClaimInheritance(next);
   AssignShards(next);
   // It also differs if it was damaged, and is then written again.
   if (const StoredMap wanted = StoredMap::Of(next);
@@ -315,6 +319,17 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
   if (!OwnsShards(next)) {
     members.erase(self);
     keys::Expel(id_, transaction);
+  }
+}
+
+void Membership::ClaimInheritance(wire::PoolMap& next) const {
+  if (next.settled() || next.inherits() != offer_.first || wire::FindMember(next, id_) == nullptr) return;
+  for (const auto& [index, tenure] : offer_.second) {
+    wire::PoolMap::Shard& shard = *next.mutable_shards(static_cast<int>(index));
+    if (shard.epoch() != 0) continue;
+    shard.set_owner(id_);
+    shard.set_epoch(1);
+    shard.set_inherited_tenure(tenure);
   }
 }
 

@@ -46,6 +46,11 @@ class Membership {
   // The shard is no longer served here and its writes have landed, so it may go to whoever should have it.
   void Release(uint32_t shard, uint64_t epoch);
 
+  // If a new pool inherits from that one, this server will claim these shards, each with its tenure.
+  void Offer(uint64_t pool_id, std::map<uint32_t, uint64_t> tenures) {
+    offer_ = {pool_id, std::move(tenures)};
+  }
+
   // Asks for no shards from now on, and leaves the map once it has none. `done` is called then.
   void Leave(io::Callback done);
   bool leaving() const { return leaving_; }
@@ -82,12 +87,13 @@ class Membership {
   bool OwnsShards(const wire::PoolMap& map) const;
   size_t UsableNodes() const { return confirmed() ? nodes_up_ : 0; }
   bool Outdone(const wire::PoolMap& map) const;
-  void Polled(const ledger::Page& page, uint64_t expected_revision);
+  void Polled(const ledger::Page& page, uint64_t expected_revision, bool with_age);
   void Adopt(wire::PoolMap map);
   void WatchBeats(const ledger::Page& page);
   void Amend(const StoredMap& stored);
   void ExpelSilent(wire::PoolMap& next, ledger::Transaction& transaction) const;
   void UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction);
+  void ClaimInheritance(wire::PoolMap& next) const;
   void AssignShards(wire::PoolMap& next) const;
   void Swap(ledger::Transaction transaction);
   void Condemn(uint64_t pool_id);
@@ -111,6 +117,7 @@ class Membership {
   Time confirmed_since_ = kNever;
   Time confirmed_until_ = kLongAgo;
   std::map<uint32_t, uint64_t> released_;  // Shard to epoch.
+  std::pair<uint64_t, std::map<uint32_t, uint64_t>> offer_;
   bool leaving_ = false;
   io::Callback on_left_;
 

@@ -33,6 +33,7 @@ class Server {
   bool Owns(const std::string& key) const { return shards_->ForKey(key) != nullptr; }
   // The ledger takes no records from this server, although it takes its beats.
   bool records_stalled() const { return shards_->records_stalled(); }
+  bool mirrors_caught_up() const { return shards_->mirrors_caught_up(); }
   wire::Description Describe();
 
  private:

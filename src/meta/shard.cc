@@ -202,6 +202,20 @@ std::vector<std::string> Shard::Keys() {
   return keys;
 }
 
+Legacy::Records Shard::LiveRecords() {
+  Legacy::Records records;
+  catalog_.ForEach([&](const Entry& entry) {
+    if (entry.phase != Entry::kLive) return;
+    wire::Record& record = records.emplace_back(entry.key, wire::Record()).second;
+    wire::SetVersion(record.mutable_version(), entry.version);
+    record.set_size(entry.size);
+    record.set_digest(entry.digest);
+    record.set_may_shed(entry.may_shed);
+    record.mutable_replica_set()->Assign(entry.replica_set.begin(), entry.replica_set.end());
+  });
+  return records;
+}
+
 void Shard::Describe(const std::string& key, wire::Changes::Change& change) {
   change.set_key(key);
   const Entry* entry = catalog_.Peek(key);

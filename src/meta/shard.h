@@ -4,6 +4,7 @@
 #include <map>
 
 #include "meta/catalog.h"
+#include "meta/legacy.h"
 #include "meta/node_reports.h"
 #include "meta/puts.h"
 #include "meta/relays.h"
@@ -59,6 +60,11 @@ class Shard {
   // For the standby's feed.
   std::vector<std::string> Keys();
   void Describe(const std::string& key, wire::Changes::Change& change);
+
+  Legacy::Records LiveRecords();
+
+  // A lease on an inherited entry, which names the node, has just been granted from the mirror.
+  void NoteEarlyLease(NodeId node) { catalog_.NoteEarlyLease(node); }
 
   bool Retiring(const std::string& key);
 

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "base/limits.h"
+#include "wire/fields.h"
 
 namespace rangewell::meta {
 namespace {
@@ -17,6 +18,10 @@ constexpr Duration kAwaitRevisionFor = 10ms;
 // An heir that has a mirror answers lookups while it takes over, and one that the nodes have reached can take
 // puts straight afterwards. So a handover waits for both, but not for long.
 constexpr Duration kLongestWaitForHeir = 2s;
+// Copying a million entries takes longer, and a server that can go on serving is in no hurry.
+constexpr Duration kLongestWaitForMirror = 5min;
+// It ends before a node that has gone silent can be taken out of the registry, whatever the clocks' rates.
+constexpr Duration kEarlyLease = kLease / 2;
 // A change that is cut off leaves its client waiting and in doubt. But one may be waiting for a silent node.
 constexpr Duration kLongestWaitForChanges = 250ms;
 constexpr Duration kHandoverCheckInterval = 5ms;
@@ -45,6 +50,7 @@ ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::L
                                       auto& change) { Find(index)->Describe(key, change); },
                    .confirmed = [this] { return membership_.confirmed(); }}),
       standby_(loop, std::move(credentials), membership, roster, [this] { return registry_->CountUp(); }),
+      inherited_timer_(loop.NewTimer()),
       attach_timer_(loop.NewTimer()),
       handover_timer_(loop.NewTimer()),
       unregister_timer_(loop.NewTimer()) {}
@@ -52,10 +58,12 @@ ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::L
 void ShardSet::FollowMap() {
   const wire::PoolMap& map = membership_.map();
   if (member_ != membership_.id() || slots_.size() != static_cast<size_t>(map.shards_size())) {
+    KeepLegacy();
     for (uint32_t index = 0; index < slots_.size(); ++index) End(index);
     slots_ = std::vector<Slot>(map.shards_size());
     standby_.ForgetAll();
     member_ = membership_.id();
+    pool_id_ = map.pool_id();
     records_ = std::make_unique<RecordLog>(loop_, ledger_, map.pool_id(), member_,
                                            [this] { membership_.StartOver(); });
     loader_ = std::make_unique<RecordLoader>(loop_, ledger_, membership_);
@@ -78,23 +86,50 @@ void ShardSet::FollowMap() {
     Slot& slot = slots_[index];
     const wire::PoolMap::Shard& assigned = map.shards(static_cast<int>(index));
     if (assigned.owner() != member_ || assigned.epoch() == slot.last_epoch) continue;
+    if (!InheritanceWritten(index) || !map.settled()) continue;
     End(index);
+    standby_.Inherit(index);
     slot.last_epoch = assigned.epoch();
     slot.shard = std::make_unique<Shard>(*services_, index, assigned.epoch(), [this] { AttachWhenLoaded(); });
     if (index == 0) slot.sweeper = std::make_unique<RecordSweeper>(loop_, ledger_, *records_, slots_.size());
     stats_.takeovers += assigned.epoch() > 1 ? 1 : 0;
     ++started;
   }
+  if (legacy_ && joined && map.settled() && !legacy_->writing()) legacy_.reset();
   if (started > 0) spdlog::info("taking over {} of the pool's {} shards", started, slots_.size());
   standby_.FollowMap();
   AttachWhenLoaded();
   HandOverUnwanted();
 }
 
+void ShardSet::KeepLegacy() {
+  if (legacy_ && legacy_->writing()) legacy_.reset();  // Its log is about to go.
+  bool first = true;
+  for (uint32_t index = 0; index < slots_.size(); ++index) {
+    Shard* shard = Find(index);
+    if (shard == nullptr || !shard->loaded()) continue;
+    if (std::exchange(first, false)) legacy_ = std::make_unique<Legacy>(pool_id_);
+    legacy_->Add(index, wire::Tenure(member_, shard->epoch()), shard->LiveRecords());
+  }
+  membership_.Offer(legacy_ ? legacy_->pool_id() : 0,
+                    legacy_ ? legacy_->Tenures() : std::map<uint32_t, uint64_t>());
+}
+
+// A shard that is this server's before the pool has settled is one that it has claimed.
+bool ShardSet::InheritanceWritten(uint32_t index) {
+  const wire::PoolMap& map = membership_.map();
+  const wire::PoolMap::Shard& shard = map.shards(static_cast<int>(index));
+  if (!legacy_ || map.inherits() != legacy_->pool_id() || shard.inherited_tenure() == 0 || shard.epoch() != 1)
+    return true;
+  return legacy_->Write(index, *records_,
+                        [this] { inherited_timer_->Set(loop_.Now(), [this] { FollowMap(); }); });
+}
+
 void ShardSet::End(uint32_t index) {
   Slot& slot = slots_[index];
   if (slot.shard) last_shard_ended_ = loop_.Now();
   feed_.ShardEnded(index);
+  standby_.Disinherit(index);
   slot = {.last_epoch = slot.last_epoch};
 }
 
@@ -130,7 +165,11 @@ bool ShardSet::ReadyForHandover(uint32_t index, const wire::Member* heir, size_t
     const bool never_served = shard.objects() == 0 && (!shard.loaded() || nodes == 0);
     const bool heir_ready = heir == nullptr || never_served ||
                             (shard.HeardFromAllNodes() && feed_.ReadyToInherit(index, heir->id(), nodes));
-    if (!heir_ready && now < slot.unwanted_since + kLongestWaitForHeir) return false;
+    const bool may_wait = !membership_.leaving() && !membership_.cut_off();
+    const bool mirrored =
+        heir_ready || (shard.HeardFromAllNodes() && feed_.ReadyToInherit(index, heir->id(), 0));
+    const Duration patience = may_wait && !mirrored ? kLongestWaitForMirror : kLongestWaitForHeir;
+    if (!heir_ready && now < slot.unwanted_since + patience) return false;
     shard.set_closing(true);
     slot.closing_since = now;
   }
@@ -167,11 +206,35 @@ void ShardSet::Lookup(const wire::Lookup::Key& wanted, const std::string& reader
   // Holders that have not reached a new owner may well be within the client's reach.
   bool unheard = placement.answer() == wire::UNAVAILABLE && !Find(index)->Retiring(wanted.key());
   if (placement.answer() != wire::RETRY && !unheard) return;
-  if (standby_.Lookup(index, wanted.key(), placement)) {
+  if (standby_.Lookup(index, wanted.key(), placement) || LendFromMirror(index, wanted.key(), placement)) {
     ++stats_.standby_answers;
   } else if (membership_.ledger_lost()) {
     placement.set_answer(wire::NO_LEDGER);
   }
+}
+
+// With millions of objects, a takeover outlasts the mirror's own lease. As with any lease of an owner's, this
+// one names only registered nodes, and holds back a remove.
+bool ShardSet::LendFromMirror(uint32_t index, const std::string& key, wire::Placement& placement) {
+  Shard* shard = Find(index);
+  const wire::Changes::Change* entry =
+      shard != nullptr && membership_.confirmed() ? standby_.Inherited(index, key) : nullptr;
+  if (entry == nullptr) return false;
+  wire::Placement lent;
+  for (const std::string& holder : entry->holders()) {
+    const NodeInfo* node = roster_.Find(holder);
+    if (node == nullptr || !node->up() || !registry_->Registered(node->id)) continue;
+    shard->NoteEarlyLease(node->id);
+    lent.add_holders(holder);
+  }
+  if (lent.holders().empty()) return false;
+  lent.set_answer(wire::OK);
+  lent.set_lease_us(wire::ToMicros(kEarlyLease));
+  *lent.mutable_version() = entry->version();
+  lent.set_digest(entry->digest());
+  lent.set_more_holders(true);
+  placement = std::move(lent);
+  return true;
 }
 
 void ShardSet::RefreshCensuses() {
@@ -195,7 +258,10 @@ void ShardSet::TakeInventory(NodeId node, const wire::Inventory& inventory) {
     if (found != listed.end()) found->second->TakeItem(node, item);
   }
   if (inventory.more()) return;
-  for (const auto& [index, shard] : listed) shard->EndInventory(node);
+  for (const auto& [index, shard] : listed) {
+    shard->EndInventory(node);
+    if (shard->HeardFromAllNodes()) standby_.Disinherit(index);
+  }
 }
 
 std::vector<uint32_t> ShardSet::ShardsOfferedTo(NodeId node) const {
@@ -250,6 +316,12 @@ void ShardSet::Attach() {
     }
     if (!message.has_attach()) continue;
     message.mutable_attach()->set_pool_id(membership_.map().pool_id());
+    message.mutable_attach()->set_member(member_);
+    if (const wire::PoolMap& map = membership_.map();
+        map.inherits() != 0 && map.inherits() == node.pulse.pool_id()) {
+      for (const auto& shard : map.shards())
+        message.mutable_attach()->add_inherited_tenures(shard.inherited_tenure());
+    }
     message.mutable_attach()->set_shard_count(static_cast<uint32_t>(slots_.size()));
     message.mutable_attach()->set_node_clock_ns(node.pulse.clock_ns());
     node.channel->Send(message);

@@ -40,6 +40,7 @@ class ShardSet {
   // The shards that the node has been asked to attach on its present stream, and that are still owned here.
   std::vector<uint32_t> ShardsOfferedTo(NodeId node) const;
   void NodeDown(NodeId node);
+  bool mirrors_caught_up() const { return standby_.caught_up(); }
   Feed& feed() { return feed_; }
   bool records_stalled() const { return membership_.confirmed() && records_ && records_->stalled(); }
 
@@ -53,6 +54,9 @@ class ShardSet {
     std::vector<bool> attach_sent;  // By node.
   };
 
+  bool LendFromMirror(uint32_t index, const std::string& key, wire::Placement& placement);
+  void KeepLegacy();
+  bool InheritanceWritten(uint32_t index);
   void End(uint32_t index);
   void HandOverUnwanted();
   bool ReadyForHandover(uint32_t index, const wire::Member* heir, size_t nodes);
@@ -72,6 +76,7 @@ class ShardSet {
 
   // These last for one membership.
   uint64_t member_ = 0;
+  uint64_t pool_id_ = 0;
   std::unique_ptr<RecordLog> records_;
   std::unique_ptr<RecordLoader> loader_;
   std::unique_ptr<NodeRegistry> registry_;
@@ -79,9 +84,11 @@ class ShardSet {
   std::unique_ptr<Services> services_;
 
   std::vector<Slot> slots_;
+  std::unique_ptr<Legacy> legacy_;
   size_t next_census_ = 0;
   Time last_shard_ended_ = kLongAgo;
   uint64_t followed_map_ = 0;  // Its fingerprint.
+  std::unique_ptr<io::Timer> inherited_timer_;
   std::unique_ptr<io::Timer> attach_timer_;
   std::unique_ptr<io::Timer> handover_timer_;
   std::unique_ptr<io::Timer> unregister_timer_;

@@ -37,7 +37,7 @@ void Standby::FollowMap() {
 // Freeing a large one takes a while, so only one goes in each turn of the loop.
 void Standby::Tidy() {
   const auto unfollowed = std::ranges::find_if(mirrors_, [](const Mirror& mirror) {
-    return mirror.owner == 0 && (mirror.incoming || !mirror.entries.empty());
+    return mirror.owner == 0 && !mirror.inherited && (mirror.incoming || !mirror.entries.empty());
   });
   if (!handed_over_.empty()) {
     handed_over_.erase(handed_over_.begin());
@@ -59,7 +59,25 @@ void Standby::Forget(uint32_t shard, const std::string& key) {
   if (auto kept = handed_over_.find(shard); kept != handed_over_.end()) kept->second.entries.erase(key);
 }
 
+void Standby::Disinherit(uint32_t shard) {
+  if (shard < mirrors_.size() && std::exchange(mirrors_[shard].inherited, false))
+    tidy_timer_->Set(loop_.Now() + kLease, [this] { Tidy(); });
+}
+
+const wire::Changes::Change* Standby::Inherited(uint32_t shard, const std::string& key) const {
+  const Mirror& mirror = mirrors_[shard];
+  const auto found = mirror.entries.find(key);
+  return mirror.inherited && found != mirror.entries.end() ? &found->second : nullptr;
+}
+
+bool Standby::caught_up() const {
+  return caught_up_ |= std::ranges::all_of(mirrors_, [&](const Mirror& mirror) {
+           return mirror.owner == 0 || loop_.Now() < mirror.good_until;
+         });
+}
+
 void Standby::ForgetAll() {
+  caught_up_ = false;
   links_.clear();
   handed_over_.clear();
   mirrors_ = std::vector<Mirror>(membership_.map().shards_size());

@@ -37,6 +37,15 @@ class Standby {
   void Forget(uint32_t shard, const std::string& key);
   void ForgetAll();
 
+  // For the shard's new owner. A mirror that is still good at the takeover lacks no removal that its holders
+  // have not carried out, and no other can be made without the new owner. So that may go on using it.
+  void Inherit(uint32_t shard) { mirrors_[shard].inherited = loop_.Now() < mirrors_[shard].good_until; }
+  void Disinherit(uint32_t shard);
+  const wire::Changes::Change* Inherited(uint32_t shard, const std::string& key) const;
+
+  // Whether it has every mirror that it should, or has had since it joined.
+  bool caught_up() const;
+
   // False if it has nothing to offer. `placement` then keeps its answer, and may gain `absent_from_mirror`.
   bool Lookup(uint32_t shard, const std::string& key, wire::Placement& placement) const;
 
@@ -46,6 +55,7 @@ class Standby {
     Entries entries;
     std::optional<Entries> incoming;  // A fresh copy, which replaces `entries` when it is whole.
     Time good_until = kLongAgo;
+    bool inherited = false;
   };
   struct Link {
     std::unique_ptr<wire::Caller> caller;
@@ -64,6 +74,7 @@ class Standby {
   const Roster& roster_;
   std::function<size_t()> count_nodes_;
   uint64_t pool_id_ = 0;
+  mutable bool caught_up_ = false;
   std::vector<Mirror> mirrors_;
   std::map<uint32_t, Mirror> handed_over_;
   std::map<uint64_t, Link> links_;

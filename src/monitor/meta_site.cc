@@ -95,7 +95,8 @@ std::string WhyNotReady(meta::Server& server) {
   if (server.records_stalled()) return "the ledger takes none of its records, so puts and removes fail";
   const Ownership shards = OwnershipOf(membership);
   const bool whole = shards.owned >= shards.due && server.Describe().shards_served() == shards.owned;
-  return whole ? "" : "it is still taking over its shards";
+  if (!whole) return "it is still taking over its shards";
+  return server.mirrors_caught_up() ? "" : "it is still copying the shards that it stands by for";
 }
 
 std::optional<access::Grant> GrantOf(const Request& request, const access::CredentialsPtr& credentials) {

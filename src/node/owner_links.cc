@@ -5,6 +5,7 @@
 #include "node/inquiries.h"
 #include "wire/dial.h"
 #include "wire/fields.h"
+#include "wire/pool_map.h"
 
 namespace rangewell::node {
 namespace {
@@ -180,6 +181,10 @@ void OwnerLinks::HandlePulse(Link& link, const wire::MetaPulse& pulse) {
   link.spare_lease_ends = Time(Duration(pulse.node_clock_ns())) + wire::FromMicros(pulse.spare_lease_us());
   const std::set<uint32_t> owned(pulse.shards().begin(), pulse.shards().end());
   Detach([&](uint32_t shard) { return shards_[shard].link == &link && !owned.contains(shard); });
+  if (!pulse.confirmed() || pulse.pool_id() != allegiance_.pool_id()) return;
+  for (Attachment& shard : shards_) {
+    if (shard.link == &link) shard.confirmed_at = Time(Duration(pulse.node_clock_ns()));
+  }
 }
 
 void OwnerLinks::TakeStance(Link& link) {
@@ -274,7 +279,8 @@ void OwnerLinks::HandleAttach(Link& link, const wire::Attach& attach) {
       epochs[shard.index()] = shard.epoch();
   }
   Detach([&](uint32_t shard) { return epochs.contains(shard); });
-  for (const auto& [shard, epoch] : epochs) shards_[shard] = {epoch, &link};
+  for (const auto& [shard, epoch] : epochs)
+    shards_[shard] = {epoch, &link, wire::Tenure(attach.member(), epoch)};
   AttachmentsChanged();
   if (auto first = link.inventory.Add(epochs, store_, shards_.size())) link.channel->Send(*first);
   SendPulse(link);  // The server may not have been confirmed at the last one, and then granted no lease.
@@ -285,15 +291,36 @@ bool OwnerLinks::JoinPool(const Link& link, const wire::Attach& attach) {
   bool fresh = Time(Duration(attach.node_clock_ns())) > loop_.Now() - kFreshAttach;
   if (!fresh || attach.shard_count() == 0 || attach.shard_count() > kMaxShards) return false;
   if (allegiance_.pool_id() != 0) {
-    spdlog::warn("the ledger was wiped or restored, so this is a new pool: dropping every object");
+    std::set<uint32_t> kept;
+    for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
+      if (Inherits(attach, shard)) kept.insert(shard);
+    }
+    spdlog::warn("the ledger was wiped or restored, so this is a new pool: {}",
+                 kept.empty()
+                     ? "dropping every object"
+                     : fmt::format("keeping the objects of {} shards, whose owners stayed up", kept.size()));
+    Detach([](uint32_t) { return true; });
     repairer_.Cancel([](const Repairer::Job&) { return true; });
     for (const auto& relay : store_.relays().List()) relay_puller_.Drop(relay->terms().version);
     provisional_.clear();
-    store_.Clear();
+    // What is dropped singly is listed as failed, so that an heir makes it good.
+    if (attach.inherited_tenures().empty()) store_.Clear();
+    for (const Holding& holding : store_.List()) {
+      if (!kept.contains(ShardOf(StableHash(holding.key), shards_.size())))
+        store_.Drop(holding.key, holding.version);
+    }
   }
   revision_ = 0;
   shards_.assign(attach.shard_count(), {});
   return true;
+}
+
+// The shard's records come from the memory of its last owner that this node knew. If a later one removed an
+// object, it had either to attach this node, which was in the registry, or to wait for longer than a lease.
+bool OwnerLinks::Inherits(const wire::Attach& attach, uint32_t shard) const {
+  return std::ssize(shards_) == attach.inherited_tenures_size() &&
+         attach.inherited_tenures(static_cast<int>(shard)) == shards_[shard].tenure &&
+         allegiance_.FirstHeardOf(attach.pool_id()) < shards_[shard].confirmed_at + kLease;
 }
 
 void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) {

@@ -51,6 +51,9 @@ class OwnerLinks {
   struct Attachment {
     uint64_t epoch = 0;
     Link* link = nullptr;
+    uint64_t tenure = 0;
+    Time confirmed_at =
+        kLongAgo;  // That owner was confirmed, and had this node attached, at this time or later.
   };
 
   void AddLink(const std::string& address);
@@ -71,6 +74,7 @@ class OwnerLinks {
   void AttachmentsChanged();
   void HandleAttach(Link& link, const wire::Attach& attach);
   bool JoinPool(const Link& link, const wire::Attach& attach);
+  bool Inherits(const wire::Attach& attach, uint32_t shard) const;
   void HandleOrder(Link& link, uint64_t id, const wire::Order& order);
   void Answer(Link& link, uint64_t id, wire::Message verdict);
   Link* LinkFor(const std::string& key) const;

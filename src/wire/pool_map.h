@@ -28,6 +28,9 @@ inline uint32_t ReplicasOf(const PoolMap& map) {
 }
 inline bool Sheds(const PoolMap& map) { return map.settings().shedding() != PoolMap::Settings::OFF; }
 
+// Names one member's ownership of a shard. An epoch alone may be used twice, if the ledger goes back in time.
+inline uint64_t Tenure(uint64_t member, uint64_t epoch) { return member + epoch; }
+
 // Differs for any two maps that a client could confuse.
 inline uint64_t Fingerprint(const PoolMap& map) { return map.pool_id() + map.version(); }
 

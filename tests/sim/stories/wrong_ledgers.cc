@@ -152,5 +152,62 @@ TEST_P(LedgerStory, AFlippedBitInARecordCostsNothing) {
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
+// As when an etcd member votes with an old disk.
+TEST_P(LedgerStory, ALedgerThatForgetsItsLatestWritesCostsNoObjectAndBringsNoneBack) {
+  Begin();
+  for (const char* key : {"old", "removed", "replaced"}) Put(key, /*replicas=*/4);
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  Program& sleeper = sim->nodes()[GetParam() % 4];
+  sim->Pause(sleeper);
+  Remove("removed");
+  Remove("replaced");
+  Put("replaced");
+  Put("new");
+
+  sim->ledger().Close();
+  sim->RunFor(GetParam() * 500ms);
+  sim->ledger().new_log = false;
+  sim->ReplaceLedger(earlier);
+  sim->ledger().Reopen();
+  sim->Resume(sleeper);
+  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("removed", 1, 100ms).ok());
+  for (const char* key : {"old", "replaced", "new"}) EXPECT_CODE(Read(key, 1, 10s), kOk);
+  EXPECT_CODE(Read("removed", 1, 10s), kMiss);
+}
+
+TEST_P(LedgerStory, AnOwnerThatSleptThroughARemoveBringsNothingBackAfterTheLedgerForgetsIt) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  Program& owner = Owner("k");
+  Program& heir = Standby("k");
+  Program& holder = *Holders("k")[0];
+  sim->RunFor(2s);
+  sim->Pause(owner);
+  sim->Pause(holder);
+  EXPECT_TRUE(Remove("k").ok());
+  sim->Kill(heir);
+  sim->ledger().new_log = false;
+  sim->ReplaceLedger(earlier);
+  sim->Resume(owner);
+  sim->Resume(holder);
+  for (int i = 0; i < 60; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
+}
+
+// A known issue. When it is fixed this fails, and should then expect the object.
+TEST_P(LedgerStory, ALedgerThatForgetsAfterALongOutageStillCostsItsObjects) {
+  Begin();
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  sim->RunFor(2s);
+  Put("k");
+  sim->ledger().Close();
+  sim->RunFor(15s);
+  sim->ledger().new_log = false;
+  sim->ReplaceLedger(earlier);
+  sim->ledger().Reopen();
+  sim->RunFor(30s);
+  EXPECT_CODE(Read("k", 1, 10s), kMiss);
+}
+
 }  // namespace
 }  // namespace rangewell::sim

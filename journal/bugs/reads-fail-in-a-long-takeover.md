@@ -1,0 +1,13 @@
+# With a million objects, a rolling restart of the meta servers failed reads
+
+**How it showed.** In a review of `d553a18`, reads of intact objects failed for 30 s and more during the documented restart.
+
+**The cause.** A mirror is good for one lease, and loading a million records and their inventories took longer. A handover also waited only 2 s for its heir to have a mirror at all.
+
+**The fix.** A mirror that is still good at the takeover stays in use until every node has reported: no removal can be made without the new owner. The leases that it grants from it last 5 s, name only
+registered nodes, and hold back a remove as an earlier owner's do. A server that is not leaving waits up to 5 minutes for its heir's mirror. And a restarted server is not ready until it has its
+mirrors, so the next one is not stopped too soon.
+
+**The tests.** The three stories in `tests/sim/stories/slow_takeovers.cc` failed on all eight seeds before.
+
+**The cost.** `/readyz` comes later in a large pool. Not measured. While a takeover is slow, a remove may wait 11 s from the last such lease if a node is silent.
