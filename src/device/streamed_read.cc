@@ -12,6 +12,8 @@ namespace {
 // node that has stalled gets only this long.
 constexpr Duration kViewTimeout = 100ms;
 
+using Answers = std::vector<Result<ObjectInfo>>;
+
 }  // namespace
 
 StreamedRead::StreamedRead(Path& path, Terms terms, NodeMemory& node_memory, std::vector<ObjectRead> objects,
@@ -29,7 +31,8 @@ StreamedRead::StreamedRead(Path& path, Terms terms, NodeMemory& node_memory, std
             fmt::format("the ranges come to {} bytes, but the destination holds {}", *size, room)});
     }
     if (!failure().ok()) return;
-    objects_.push_back({std::move(read.key), read.version, *size, RangeCursor(std::move(read.ranges)),
+    auto choice = std::make_shared<Choice>(Choice{read.version, read.version.has_value()});
+    objects_.push_back({std::move(read.key), std::move(choice), *size, RangeCursor(std::move(read.ranges)),
                         BufferCursor(std::move(read.into))});
     for (size_t number = 0; number < ChunkCount(objects_.back()); ++number) {
       chunks_.push_back({objects_.size() - 1, number});
@@ -69,35 +72,35 @@ bool StreamedRead::Advance(bool may_take_slots) {
 
 // Every chunk must name the same version, or a key that is written again meanwhile would give a mixture.
 void StreamedRead::FindVersions() {
-  std::map<std::string_view, Version> named;
+  std::map<std::string_view, std::shared_ptr<Choice>> named;
   for (const Object& object : objects_) {
-    if (object.version) named.emplace(object.key, *object.version);
+    if (object.choice->settled) named.emplace(object.key, object.choice);
   }
   std::vector<std::vector<size_t>> unnamed;  // For each key, since one may be read more than once.
   std::vector<std::string> keys;
   std::map<std::string_view, size_t> places;
   for (size_t index = 0; index < objects_.size(); ++index) {
     Object& object = objects_[index];
-    if (object.version) continue;
+    if (object.choice->settled) continue;
     if (const auto other = named.find(object.key); other != named.end()) {
-      object.version = other->second;
+      object.choice = other->second;
       continue;
     }
     const auto [place, is_new] = places.try_emplace(object.key, keys.size());
     if (is_new) keys.push_back(object.key), unnamed.emplace_back();
     unnamed[place->second].push_back(index);
+    object.choice = objects_[unnamed[place->second].front()].choice;
   }
   versions_ = keys.empty() ? Versions::kKnown : Versions::kAsked;
   const std::shared_ptr<Client> client = keys.empty() ? nullptr : LockClient();
   if (!client) return;
-  using Answers = std::vector<Result<ObjectInfo>>;
   const StatOptions options{
       .timeout = time_left(), .accept_expired = options_.accept_expired, .fail_fast = options_.fail_fast};
   client->StatAsync(std::move(keys), options, Expect<Answers>([this, unnamed](const Answers& answers) {
                       for (size_t i = 0; i < answers.size(); ++i) {
                         for (const size_t index : unnamed[i]) {
                           if (answers[i].ok()) {
-                            objects_[index].version = answers[i]->version;
+                            objects_[index].choice->version = answers[i]->version;
                           } else {
                             ObjectFailed(index, answers[i].status());
                           }
@@ -125,14 +128,15 @@ void StreamedRead::Request(Chunk& chunk, bool in_ring) {
 // Whatever a view fails for, a read can recover from it or has the last word on it.
 void StreamedRead::OpenView(Client& client, Chunk& chunk) {
   Object& object = objects_[chunk.object];
-  const ViewOptions options{std::min(time_left(), kViewTimeout), object.version, options_.accept_expired,
+  chunk.version = object.choice->version;
+  const ViewOptions options{std::min(time_left(), kViewTimeout), chunk.version, options_.accept_expired,
                             options_.fail_fast};
   auto opened = Expect<Result<View>>([this, &chunk, &object](Result<View> view) {
     if (view.ok()) {
       for (const View::Span& span : view->spans) chunk.source.push_back(span.bytes);
       chunk.view = node_memory_.Use(std::move(*view));
     }
-    if (chunk.view) return verified_.push_back(&chunk);
+    if (chunk.view) return Verified(chunk);
     // If the memory is only not registered yet, later chunks go on asking, so that all of it soon is.
     if (!view.ok()) object.try_views = false;
     ReadIntoSlot(chunk);
@@ -145,17 +149,46 @@ void StreamedRead::ReadIntoSlot(Chunk& chunk) {
   if (!client) return Retire(chunk);
   const Object& object = objects_[chunk.object];
   const Buffer slot(chunk.slot, chunk.size);
+  chunk.version = object.choice->version;
   chunk.source = {slot};
+  chunk.view = nullptr;
   ReadOptions options = options_;
   options.timeout = time_left();
   options.on_progress = nullptr;
   auto read = Expect<Status>([this, &chunk](Status status) {
-    if (status.ok()) return verified_.push_back(&chunk);
-    ObjectFailed(chunk.object, std::move(status));
-    Retire(chunk);
+    if (status.ok()) return Verified(chunk);
+    // A range past the end may be so only for the version that has gone.
+    const bool may_be_replaced = status.code() == Code::kMiss || status.code() == Code::kInvalid;
+    if (may_be_replaced && !objects_[chunk.object].choice->settled)
+      return ChooseAgain(chunk, std::move(status));
+    NotRead(chunk, std::move(status));
   });
-  client->ReadAsync({{object.key, std::move(chunk.ranges), {slot}, object.version}}, std::move(options),
-                    std::move(read));
+  client->ReadAsync({{object.key, chunk.ranges, {slot}, chunk.version}}, std::move(options), std::move(read));
+}
+
+void StreamedRead::Verified(Chunk& chunk) {
+  if (outdated(chunk)) return ReadIntoSlot(chunk);
+  objects_[chunk.object].choice->settled = true;
+  verified_.push_back(&chunk);
+}
+
+void StreamedRead::ChooseAgain(Chunk& chunk, Status why) {
+  const std::shared_ptr<Client> client = wanted(chunk) ? LockClient() : nullptr;
+  if (!client) return Retire(chunk);
+  auto answered = Expect<Answers>([this, &chunk, why = std::move(why)](const Answers& answers) {
+    if (!answers[0].ok()) return NotRead(chunk, answers[0].status());
+    Choice& choice = *objects_[chunk.object].choice;
+    if (!choice.settled && !outdated(chunk)) choice.version = answers[0]->version;
+    NotRead(chunk, why);
+  });
+  client->StatAsync({objects_[chunk.object].key}, {.timeout = time_left(), .fail_fast = options_.fail_fast},
+                    std::move(answered));
+}
+
+void StreamedRead::NotRead(Chunk& chunk, Status why) {
+  if (outdated(chunk)) return ReadIntoSlot(chunk);
+  ObjectFailed(chunk.object, std::move(why));
+  Retire(chunk);
 }
 
 void StreamedRead::CopyToDevice(Chunk& chunk) {

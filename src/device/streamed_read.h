@@ -31,9 +31,16 @@ class StreamedRead final : public Transfer {
   void End() override;
 
  private:
+  // The version that a key's chunks ask for. A stat may have given one that has gone, so it can change until
+  // the caller or a verified chunk has settled it.
+  struct Choice {
+    std::optional<Version> version;
+    bool settled = false;
+  };
+
   struct Object {
     std::string key;
-    std::optional<Version> version;
+    std::shared_ptr<Choice> choice;
     uint64_t size;
     RangeCursor ranges;
     BufferCursor into;
@@ -46,6 +53,7 @@ class StreamedRead final : public Transfer {
     size_t object;
     size_t number;  // Within the object.
     uint64_t size = 0;
+    std::optional<Version> version = {};  // The one that it last asked for.
     std::vector<Range> ranges = {};
     std::vector<Buffer> into = {};
     std::byte* slot = nullptr;  // Taken even for a view, so that a chunk can always fall back on the ring.
@@ -56,12 +64,16 @@ class StreamedRead final : public Transfer {
 
   bool has_work() const override { return next_ < chunks_.size() || in_window_ > 0; }
   bool wanted(const Chunk& chunk) const { return failure().ok() && chunk.object < first_failed_; }
+  bool outdated(const Chunk& chunk) const { return chunk.version != objects_[chunk.object].choice->version; }
   size_t ChunkCount(const Object& object) const;
 
   void FindVersions();
   void Request(Chunk& chunk, bool in_ring);
   void OpenView(Client& client, Chunk& chunk);
   void ReadIntoSlot(Chunk& chunk);
+  void Verified(Chunk& chunk);
+  void ChooseAgain(Chunk& chunk, Status why);
+  void NotRead(Chunk& chunk, Status why);
   void CopyToDevice(Chunk& chunk);
   void Landed(const Chunk& chunk);
   void Retire(Chunk& chunk);

@@ -390,6 +390,62 @@ def test_a_read_never_mixes_two_versions(shared_pool, namespace, pool, device):
             assert read.exception() is None
 
 
+def twice(device, tensor, versions=(None, None)) -> list[rangewell.ObjectRead]:
+    """Reads of "k" into each of the two pages of `tensor`."""
+    size = tensor.shape[-1]
+    state, layout = device.pages(device.memory(tensor), [0, 1]), kv.Layout("flat", "uint8", 1, size, 1)
+    return [
+        rangewell.ObjectRead("k", [(0, size)], state.buffers(layout, page, page + 1), version)
+        for page, version in enumerate(versions)
+    ]
+
+
+def test_a_read_that_names_a_key_twice_gets_one_version_of_it(shared_pool, namespace, device, monkeypatch):
+    monkeypatch.setenv("RANGEWELL_SHARED_MEMORY", "0")
+    size = READ_SLOTS // 2 * CHUNK_BYTES
+    first, second = contents(size, "first"), contents(size, "second")
+    tensor, source = (device.tensor(np.zeros((1, 2, size), np.uint8)) for _ in range(2))
+    with shared_pool.connect(namespace) as pool, concurrent.futures.ThreadPoolExecutor() as threads:
+        pool.put("k", first, PATIENCE)
+        # The first entry fills the read's share of the ring, so the second is asked for only afterwards.
+        with device.late_write(tensor, source):
+            read = threads.submit(pool.read_many, twice(device, tensor), timeout=PATIENCE)
+            eventually(lambda: pool.counters()["bytes_received"] >= size)
+            pool.remove("k", PATIENCE)
+            pool.put("k", second, PATIENCE)
+        if not isinstance(read.exception(), rangewell.Miss):
+            assert read.exception() is None
+            assert device.fetch(tensor).tobytes() in (2 * first, 2 * second)
+
+
+def test_the_version_that_one_entry_names_holds_for_the_other(pool, device):
+    size = 2 * CHUNK_BYTES
+    pool.put("k", contents(size, "first"), PATIENCE)
+    gone = pool.stat("k", timeout=PATIENCE).version
+    pool.remove("k", PATIENCE)
+    pool.put("k", contents(size, "second"), PATIENCE)
+    tensor = device.tensor(np.zeros((1, 2, size), np.uint8))
+    with pytest.raises(rangewell.Miss) as miss:
+        pool.read_many(twice(device, tensor, (None, gone)), timeout=PATIENCE)
+    assert miss.value.complete_objects == 0
+    assert not device.fetch(tensor).any()
+
+
+@pytest.mark.parametrize("old_size", [10, 5 * CHUNK_BYTES])
+def test_a_stale_placement_makes_no_miss_of_a_key_that_was_written_again(
+    shared_pool, namespace, pool, device, old_size
+):
+    data = contents(5 * CHUNK_BYTES, "new")
+    pool.put("k", contents(old_size, "old"), PATIENCE)
+    pool.read("k", timeout=PATIENCE)
+    with shared_pool.connect(namespace) as writer:
+        writer.remove("k", PATIENCE)
+        writer.put("k", data, PATIENCE)
+    tensor = device.tensor(np.zeros((1, 2, len(data)), np.uint8))
+    pool.read_many(twice(device, tensor), timeout=PATIENCE, accept_expired=True)
+    assert device.fetch(tensor).tobytes() == 2 * data
+
+
 @pytest.mark.parametrize("order", [(0, 1, 2, 3), (1, 0, 2, 3), (2, 1, 0, 3), (3, 2, 1, 0)], ids=str)
 def test_pages_may_lie_in_any_order_of_dimensions(pool, device, order):
     """The dimensions are the layer, the page, keys or values, and the byte."""
