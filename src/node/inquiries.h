@@ -13,8 +13,9 @@ wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& v
 // Whether this node has the version, in any stage or as a relay, under a name that `grant` does not open.
 bool IsOfAnotherNamespace(Store& store, const Version& version, const access::Grant& grant);
 
-// OK shows the writer that the replica was never published, and now never will be.
 wire::Message AnswerIdentify(Incarnation incarnation);
+
+// OK shows the writer that the replica was never published, and now never will be.
 wire::Message AnswerWithdraw(Store& store, const Version& version);
 
 // A reader found a part wrong. The copy is dropped if the fault lies in this node's memory.

@@ -1,0 +1,100 @@
+"""Faults that cost more than they should."""
+
+import contextlib
+import sqlite3
+import time
+
+import rangewell
+from cluster.proxy import put_behind_proxy
+from cluster.secured import make_token
+from cluster.workload import fill, holders
+from known.harm import known_issue, promise
+from local_pool import PATIENCE, TRANSIENT, eventually
+
+LEASE_AND_MORE = 16  # A node counts as down after 3 s, and a lease is 10.
+
+
+def is_readable(pool: rangewell.Pool, key: str) -> bool:
+    """Waits for any answer that is not an error."""
+    try:
+        return bool(eventually(lambda: pool.read(key), despite=TRANSIENT))
+    except rangewell.Miss:
+        return False
+
+
+@known_issue()
+def test_stopping_a_node_after_a_drain_that_found_no_room_loses_nothing(start_pool):
+    """Kubernetes stops a pod whatever its hook returns."""
+    cluster = start_pool(nodes=2, replicas=1, memory="8MiB")
+    keys = list(fill(cluster, count=60))
+    with cluster.connect() as pool:
+        address = cluster.processes["node:0"]["listen"]
+        on_it = [
+            key
+            for key, info in zip(keys, pool.stat_many(keys, PATIENCE), strict=True)
+            if info and address in info.holders
+        ]
+        assert on_it and cluster.run("drain", address).returncode != 0
+        cluster.terminate("node:0")
+        cluster.restart("node:0")
+        lost = [key for key in on_it if not is_readable(pool, key)]
+    promise(not lost, f"{len(lost)} of {len(on_it)} objects were lost")
+
+
+@known_issue()
+def test_two_flipped_bits_in_a_record_do_not_cost_its_object(start_pool):
+    cluster = start_pool(metas=1)
+    objects = fill(cluster, count=1)
+    assert len(holders(cluster, objects)["k0"]) == 2
+    cluster.kill("meta:0")
+    with (
+        contextlib.closing(sqlite3.connect(cluster.directory / "rangewell-ledger/ledger.db")) as ledger,
+        ledger,
+    ):
+        [(key, value)] = [
+            cell for cell in ledger.execute("SELECT key, value FROM cells") if cell[0].endswith(b"/k0")
+        ]
+        ledger.execute("UPDATE cells SET value = ? WHERE key = ?", (value[:-1] + bytes([value[-1] ^ 3]), key))
+    cluster.restart("meta:0")
+    cluster.await_ready()
+    with cluster.connect() as pool:
+        promise(is_readable(pool, "k0"), "it is a miss, though both its holders are up")
+
+
+@known_issue()
+def test_an_object_becomes_a_miss_when_every_node_is_dead(start_pool):
+    cluster = start_pool(nodes=1, replicas=1)
+    fill(cluster, count=1)
+    with cluster.connect() as pool:
+        cluster.kill("node:0")
+        until, missed = time.monotonic() + LEASE_AND_MORE, False
+        while not missed and time.monotonic() < until:
+            try:
+                pool.read("k0", timeout=1)
+            except rangewell.Miss:
+                missed = True
+            except TRANSIENT:
+                time.sleep(0.1)
+            else:
+                raise AssertionError("it was read from a dead node")
+    promise(missed, "it is still unavailable")
+
+
+@known_issue(certain=False)  # A stall of the machine can move the shards too.
+def test_a_meta_server_that_only_clients_cannot_reach_gives_its_shards_up(start_pool):
+    cluster = start_pool(secure=True)
+
+    def keep_clients_out(data: bytes) -> bytes:
+        if b"the-client" in data:  # Its token's name, in its greeting.
+            raise OSError
+        return data
+
+    with put_behind_proxy(cluster, "meta:0") as proxy:
+        with cluster.connect() as pool:
+            eventually(lambda: all(meta["shards"] for meta in pool.status()["metas"]), despite=TRANSIENT)
+        proxy.up, token = keep_clients_out, make_token(cluster, "write", "default", name="the-client")
+        with rangewell.connect(cluster.address, token=token, timeout=PATIENCE) as pool:
+            outcomes = pool.put_many({f"k{i}": b"data" for i in range(64)}, timeout=LEASE_AND_MORE)
+    failed = [outcome for outcome in outcomes if outcome is not True]
+    assert len(failed) < len(outcomes)
+    promise(not failed, f"{len(failed)} of 64 puts failed")

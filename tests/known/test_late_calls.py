@@ -1,0 +1,99 @@
+"""Calls that end more than 50 ms past their deadlines."""
+
+import subprocess
+from pathlib import Path
+
+from known.harm import GRACE, known_issue, promise
+from local_pool import NATIVE_ENVIRONMENT, run_python, start_python
+
+# Prints how late a stat of a paused pool ended. The lines in `{meanwhile}` run on another thread.
+STAT = """
+import os, sys, threading, time, rangewell
+pool = rangewell.connect(sys.argv[1], timeout=60)
+print("connected", flush=True)
+while not os.path.exists(sys.argv[2]):
+    time.sleep(0.01)
+def meanwhile():
+    time.sleep(0.95)
+    {meanwhile}
+threading.Thread(target=meanwhile).start()
+deadline = time.monotonic() + 1
+try:
+    pool.stat("k", timeout=1)
+except (rangewell.Timeout, rangewell.Unavailable):
+    print(time.monotonic() - deadline)
+"""
+
+# Sparse memory has the page tables of a large process, and takes next to nothing else.
+GROW = """
+import ctypes, mmap
+memory = mmap.mmap(-1, 32 << 30, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | 0x4000)  # MAP_NORESERVE
+memory.madvise(mmap.MADV_NOHUGEPAGE)
+memory[0] = 1
+memory.madvise(22)  # MADV_POPULATE_READ
+libc = ctypes.CDLL(None)  # Unlike os.fork, it lets go of the interpreter.
+"""
+
+
+@known_issue(certain=False)
+def test_a_call_ends_in_time_while_a_large_process_forks(start_pool, tmp_path):
+    cluster = start_pool(nodes=1, replicas=1, metas=1)
+    code = GROW + STAT.format(meanwhile="libc.fork() or libc._exit(0)")
+    with start_python(code, cluster.address, tmp_path / "paused") as client:
+        assert client.stdout.readline() == "connected\n"
+        cluster.pause("meta:0")
+        (tmp_path / "paused").touch()
+        late = float(client.stdout.readline())
+        cluster.resume("meta:0")
+    promise(late <= GRACE, f"it ended {late:.3f} s late")
+
+
+@known_issue(certain=False)
+def test_a_call_ends_in_time_in_a_process_that_gets_no_processor(start_pool, tmp_path):
+    cluster = start_pool(nodes=1, replicas=1, metas=1)
+    stall = "os.system(f'kill -STOP {os.getpid()}; sleep 0.5; kill -CONT {os.getpid()}')"
+    with start_python(STAT.format(meanwhile=stall), cluster.address, tmp_path / "paused") as client:
+        assert client.stdout.readline() == "connected\n"
+        cluster.pause("meta:0")
+        (tmp_path / "paused").touch()
+        late = float(client.stdout.readline())
+        cluster.resume("meta:0")
+    promise(late <= GRACE, f"it ended {late:.3f} s late")
+
+
+LOAD = """
+import ctypes, sys, time
+driver = ctypes.CDLL(sys.argv[2])
+import numpy as np, rangewell
+
+class OnGpu:
+    array = np.ones(1 << 20, np.uint8)
+    def __dlpack_device__(self):
+        return 2, 0
+    def __dlpack__(self, **_):
+        capsule, pointer_of = self.array.__dlpack__(), ctypes.pythonapi.PyCapsule_GetPointer
+        pointer_of.restype, pointer_of.argtypes = ctypes.c_void_p, [ctypes.py_object, ctypes.c_char_p]
+        ctypes.c_int.from_address(pointer_of(capsule, b"dltensor") + 8).value = 2
+        return capsule
+
+with rangewell.connect(sys.argv[1], "gpu", timeout=60) as pool:
+    pool.put("k", bytes(1 << 20), timeout=60)
+    pool.read("k", into=OnGpu(), timeout=60)
+    assert not OnGpu.array.any()
+    ctypes.c_int.in_dll(driver, "busy_seconds").value = 3
+    deadline = time.monotonic() + 2
+    try:
+        pool.read("k", into=OnGpu(), timeout=2)
+    except rangewell.Timeout:
+        pass
+    print(time.monotonic() - deadline)
+"""
+
+
+@known_issue()
+def test_a_load_ends_in_time_though_its_copy_waits_on_the_gpu(shared_pool, tmp_path):
+    driver, source = tmp_path / "libcuda.so.1", Path(__file__).with_name("busy_gpu.c")
+    command = ["cc", source, "-shared", "-fPIC", f"-Wl,-soname,{driver.name}", "-o", driver]
+    subprocess.run(command, check=True, env=NATIVE_ENVIRONMENT)
+    late = float(run_python(LOAD, shared_pool.address, driver))
+    promise(late <= GRACE, f"it ended {late:.3f} s late")

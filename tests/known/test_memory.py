@@ -1,0 +1,55 @@
+"""Readers who keep a node's memory."""
+
+import contextlib
+import os
+
+import rangewell
+from cluster.raw_peer import OK, RawPeer, greeting
+from cluster.secured import make_token
+from known.harm import known_issue, promise
+from local_pool import PATIENCE, eventually
+from security.local_peer import LocalPeer
+from security.test_lent_pages import LENT, MIB, await_end_of_answer, request, reset
+
+ONE_NODE = {"nodes": 1, "metas": 1, "replicas": 1, "memory": "32MiB"}
+
+
+@known_issue()
+def test_a_client_cannot_keep_the_slabs_that_a_node_has_given_up(start_pool):
+    cluster = start_pool(**ONE_NODE, secure=True, share_memory=True)
+    node, token = cluster.processes["node:0"]["listen"], make_token(cluster, "read", "ours")
+    with (
+        cluster.connect("ours") as ours,
+        cluster.connect("theirs") as theirs,
+        contextlib.ExitStack() as peers,
+    ):
+        slabs = []
+        for key in "abc":
+            eventually(lambda key=key: ours.put(key, bytes(28 * MIB), PATIENCE), despite=(rangewell.Busy,))
+            peer = peers.enter_context(LocalPeer(node, token))
+            assert peer.ask(ours.stat(key, PATIENCE).version, 28 * MIB) == OK
+            slabs += peer.descriptors
+            eventually(lambda key=key: theirs.put(key, bytes(28 * MIB), PATIENCE), despite=(rangewell.Busy,))
+        kept = 512 * sum({os.fstat(slab).st_ino: os.fstat(slab).st_blocks for slab in slabs}.values())
+    promise(kept <= 32 * MIB, f"it holds {kept // MIB} MiB of a node of 32")
+
+
+@known_issue()
+def test_a_reader_that_hangs_up_keeps_no_put_out(start_pool):
+    cluster = start_pool(**ONE_NODE)
+    with cluster.connect() as pool, RawPeer(cluster.processes["node:0"]["listen"]) as reader:
+        pool.put("old", bytes(28 * MIB), PATIENCE)
+        reader.send(greeting() + request(pool.stat("old", PATIENCE).version, 28 * MIB))
+        reader.hear_hello()
+        answer, flags = reader.hear_read_header()
+        assert answer == OK and flags & LENT
+        reset(reader)
+        await_end_of_answer(cluster)
+        refusals = 0
+        while refusals < 5:
+            try:
+                assert pool.put("new", bytes(16 * MIB), PATIENCE)
+                break
+            except rangewell.Busy:
+                refusals += 1
+    promise(refusals < 5, "every put was refused")
