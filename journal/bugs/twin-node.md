@@ -7,7 +7,7 @@ a new node took the address of one that was cut off, a removed version was read 
 
 **Fix.** A node is its address and its *seat*: the port that it has bound, in one network namespace of one boot of a kernel. Two running processes cannot share a seat, so
 a new one in the same seat proves the old one dead. Any other is another node, and the first one's copies are only away. The registries know nodes in the same way.
-While both are up, the address belongs to the one that has run longer. The other is given nothing, and the meta servers log what to mend.
+The address belongs to [the one that answers there](twin-wins-the-address.md). The other is given nothing, and the meta servers log what to mend.
 
 Telling nodes apart by incarnation alone would be simpler. But every plain restart would then hold up misses for a lease, and removes for 11 s.
 

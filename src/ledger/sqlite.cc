@@ -81,7 +81,9 @@ class Connection {
         Execute(
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; BEGIN IMMEDIATE;"
             "CREATE TABLE IF NOT EXISTS cells (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;"
-            "CREATE TABLE IF NOT EXISTS revision AS SELECT 1 AS number; COMMIT");
+            "CREATE TABLE IF NOT EXISTS revision AS SELECT 1 AS number;"
+            "CREATE TABLE IF NOT EXISTS revision_copies AS "
+            "SELECT number FROM revision UNION ALL SELECT number FROM revision; COMMIT");
       });
     } catch (const Failure& failure) {
       if (failure.locked)
@@ -114,8 +116,8 @@ class Connection {
   Commit Transact(const Transaction& transaction) {
     Execute("BEGIN IMMEDIATE");
     const bool allowed = Hold(transaction.guards);
-    if (allowed && Write(transaction.writes)) Execute("UPDATE revision SET number = number + 1");
-    const Commit commit{allowed ? Outcome::kCommitted : Outcome::kRefused, Revision()};
+    Commit commit{allowed ? Outcome::kCommitted : Outcome::kRefused, Revision()};
+    if (allowed && Write(transaction.writes)) SetRevision(++commit.revision);
     Execute("COMMIT");
     return commit;
   }
@@ -151,10 +153,18 @@ class Connection {
     return page;
   }
 
+  // The middle one of three copies. A revision that went back through damage would be taken for a restore.
   uint64_t Revision() {
-    Statement revision(db_.get(), "SELECT number FROM revision");
+    Statement revision(db_.get(),
+                       "SELECT number FROM revision UNION ALL SELECT number FROM revision_copies "
+                       "ORDER BY number LIMIT 1 OFFSET 1");
     revision.Next();
     return revision.Number(0);
+  }
+
+  void SetRevision(uint64_t revision) {
+    Execute(fmt::format("UPDATE revision SET number = {0}; UPDATE revision_copies SET number = {0}", revision)
+                .c_str());
   }
 
   // The files are checked again afterwards: an answer counts only if it came from the ledger that every

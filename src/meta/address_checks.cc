@@ -1,7 +1,5 @@
 #include "meta/address_checks.h"
 
-#include <spdlog/spdlog.h>
-
 #include "wire/dial.h"
 
 namespace rangewell::meta {
@@ -22,13 +20,7 @@ void AddressChecks::Check(NodeInfo& node) {
 }
 
 void AddressChecks::Conclude(NodeInfo& node, Incarnation asked, bool answered) {
-  if (node.up() && asked == node.incarnation()) {
-    if (!answered && node.reach != NodeInfo::kUnreachable) {
-      spdlog::error("the node on {} does not answer at {}, and is given nothing to store until it does",
-                    node.host, node.address());
-    }
-    node.reach = answered ? NodeInfo::kReached : NodeInfo::kUnreachable;
-  }
+  if (node.up() && asked == node.incarnation()) roster_.Checked(node, answered);
   under_way_.erase(node.id);
 }
 

@@ -12,8 +12,8 @@ namespace rangewell::meta {
 
 class AddressChecks {
  public:
-  AddressChecks(io::Loop& loop, access::CredentialsPtr credentials)
-      : loop_(loop), credentials_(std::move(credentials)) {}
+  AddressChecks(io::Loop& loop, access::CredentialsPtr credentials, Roster& roster)
+      : loop_(loop), credentials_(std::move(credentials)), roster_(roster) {}
 
   // To be called with each of the node's pulses. It asks until each run of the node has answered once.
   void Check(NodeInfo& node);
@@ -23,6 +23,7 @@ class AddressChecks {
 
   io::Loop& loop_;
   access::CredentialsPtr credentials_;
+  Roster& roster_;
   std::map<NodeId, std::unique_ptr<wire::Channel>> under_way_;
 };
 

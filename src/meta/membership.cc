@@ -85,8 +85,9 @@ void Membership::Beat() {
   auto landed = [this, id = id_, sent = loop_.Now(), expected = revision_](ledger::Commit commit) {
     beat_waits_.Add(loop_.Now() - sent);
     if (id != id_ || commit.outcome == ledger::Outcome::kUnknown) return;
-    if (commit.revision < expected) return Condemn(map_.pool_id());
-    if (commit.outcome == ledger::Outcome::kRefused) return StartOver();
+    const bool refused = commit.outcome == ledger::Outcome::kRefused;
+    if (commit.revision < expected) return Condemn(map_.pool_id(), refused ? id : 0);
+    if (refused) return StartOver();
     revision_ = std::max(revision_, commit.revision);
     bool was_confirmed = confirmed();
     confirmed_until_ = std::max(confirmed_until_, sent + kConfirmedFor);
@@ -103,7 +104,7 @@ void Membership::PollNow() {
   if (poll_again_) return;
   ledger::Scan scan = keys::Under(keys::kWatched);
   scan.urgent = true;
-  scan.with_age = map_.pool_id() == 0 && !dead_pools_.empty();
+  scan.with_age = map_.pool_id() == 0 && !past_pools_.empty();
   auto polled = [this, with_age = scan.with_age, began = loop_.Now(),
                  expected = std::max(revision_, witnessed_)](std::optional<ledger::Page> page) {
     failed_polls_ = page ? 0 : failed_polls_ + 1;
@@ -132,7 +133,11 @@ void Membership::Polled(const ledger::Page& page, uint64_t expected_revision, bo
       (!stored.map || stored.map->pool_id() != map_.pool_id() || page.revision < expected_revision)) {
     Condemn(map_.pool_id());
   }
-  if (!stored.map || dead_pools_.contains(stored.map->pool_id())) {
+  if (past_pools_.Saw(stored.map ? *stored.map : wire::PoolMap::default_instance(), page.revision)) {
+    spdlog::warn("pool {:016x} is not over after all: another ledger had answered in its ledger's place",
+                 stored.map->pool_id());
+  }
+  if (!stored.map || past_pools_.Contains(stored.map->pool_id())) {
     last_poll_ = loop_.Now();
     uint32_t shards = stored.map ? stored.map->shards_size() : shards_if_founding_;
     if (stored.map && !with_age) return PollNow();
@@ -144,11 +149,11 @@ void Membership::Polled(const ledger::Page& page, uint64_t expected_revision, bo
   Amend(stored);
 }
 
-void Membership::Condemn(uint64_t pool_id) {
+void Membership::Condemn(uint64_t pool_id, uint64_t missing_member) {
   spdlog::error(
       "the ledger was wiped or restored, or has lost writes: pool {:016x} is over, and a new one begins",
       pool_id);
-  dead_pools_.insert(pool_id);
+  past_pools_.Add(pool_id, std::max(revision_, witnessed_), missing_member);
   map_.Clear();
   revision_ = witnessed_ = 0;
   watches_.clear();
@@ -180,6 +185,7 @@ void Membership::set_nodes_up(size_t count) {
 }
 
 void Membership::set_reception(Reception::Count count) {
+  if (count.joined > count.refusing) past_pools_.NodesJoinedALaterPool();
   if (!std::exchange(reception_, count).disowned() && disowned()) {
     spdlog::error(
         "the nodes belong to another pool than the one in this server's ledger, so it serves nothing: mend "

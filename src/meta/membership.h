@@ -15,6 +15,7 @@
 #include "io/loop.h"
 #include "ledger/ledger.h"
 #include "meta/config.h"
+#include "meta/past_pools.h"
 #include "meta/reception.h"
 #include "meta/stored_map.h"
 #include "wire/pool_map.h"
@@ -96,7 +97,7 @@ class Membership {
   void ClaimInheritance(wire::PoolMap& next) const;
   void AssignShards(wire::PoolMap& next) const;
   void Swap(ledger::Transaction transaction);
-  void Condemn(uint64_t pool_id);
+  void Condemn(uint64_t pool_id, uint64_t missing_member = 0);
 
   io::Loop& loop_;
   ledger::Ledger& ledger_;
@@ -124,7 +125,7 @@ class Membership {
   wire::PoolMap map_;
   wire::PoolMap::Settings last_settings_;  // They outlast a wipe.
   Time pool_first_seen_;
-  std::set<uint64_t> dead_pools_;  // If the ledger holds one of these, it has gone back in time.
+  PastPools past_pools_;
   uint64_t revision_ = 0;
   uint64_t witnessed_ = 0;
   std::map<uint64_t, Watch> watches_;

@@ -93,23 +93,36 @@ NodeInfo* Roster::Enrol(const wire::NodePulse& pulse, const std::string& host) {
   return node;
 }
 
-// To the one that has been running longest, so that all servers agree, and a newcomer's mistake changes
-// nothing. If none is up, it stays with the one that was up last.
+// To the one that last answered at it, even while that is down, since it may only have stalled. Until one
+// has, to the one that has been running longest, or else that was up last.
 void Roster::AwardAddress(const std::string& address) {
   const std::vector<NodeId>& claimants = by_address_.at(address);
   const NodeId winner = std::ranges::max(claimants, {}, [&](NodeId id) {
     const NodeInfo& node = nodes_[id];
-    return std::pair(node.up(), node.up() ? loop_.Now() - node.started : node.down_since.time_since_epoch());
+    return std::tuple(node.reach == NodeInfo::kReached, node.up(), node.reach == NodeInfo::kUntried,
+                      node.up() ? loop_.Now() - node.started : node.down_since.time_since_epoch());
   });
-  for (NodeId id : claimants) {
-    NodeInfo& node = nodes_[id];
-    node.displaced = id != winner;
-    if (!node.displaced || !node.up()) continue;
-    spdlog::error(
-        "two nodes advertise {}. The newer one, on {}, is given nothing while the one on {} is up: stop one "
-        "of them, or correct its --advertise",
-        address, node.host, nodes_[winner].host);
+  for (NodeId id : claimants) nodes_[id].displaced = id != winner;
+}
+
+void Roster::Checked(NodeInfo& node, bool answered) {
+  const NodeInfo::Reach reach = answered ? NodeInfo::kReached : NodeInfo::kUnreachable;
+  if (std::exchange(node.reach, reach) == reach) return;
+  if (!answered) {
+    spdlog::error("the node on {} does not answer at {}, and is given nothing to store until it does",
+                  node.host, node.address());
   }
+  for (NodeId id : by_address_.at(node.address())) {
+    NodeInfo& other = nodes_[id];
+    if (id == node.id) continue;
+    if (answered && other.reach == NodeInfo::kReached) other.reach = NodeInfo::kUntried;
+    if (!other.up() || (!answered && other.reach != NodeInfo::kReached)) continue;
+    spdlog::error(
+        "two nodes advertise {}, and the one on {} answers there. Stop the one on {}, or correct its "
+        "--advertise",
+        node.address(), (answered ? node : other).host, (answered ? other : node).host);
+  }
+  AwardAddress(node.address());
 }
 
 const std::vector<NodeInfo*>& Roster::OnHost(const std::string& host) const {
@@ -134,6 +147,7 @@ void Roster::Pulsed(NodeInfo& node, wire::NodePulse pulse) {
     heard_elsewhere_.erase(node.incarnation());
     by_incarnation_[pulse.incarnation()] = node.id;
     node.reach = NodeInfo::kUntried;
+    AwardAddress(node.address());
   }
   pulse.set_address(node.address());
   pulse.set_seat(node.pulse.seat());

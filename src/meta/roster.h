@@ -99,6 +99,8 @@ class Roster {
   void Connected(NodeInfo& node, wire::Channel& channel, const std::string& host);
   void Pulsed(NodeInfo& node, wire::NodePulse pulse);
   void Disconnected(NodeInfo& node);
+  // This run of the node has, or has not, answered at its address.
+  void Checked(NodeInfo& node, bool answered);
 
   // The node is up. It sends no verdict unless there is an `on_verdict`.
   void Send(NodeInfo& node, wire::Order order, NodeInfo::OnVerdict on_verdict);

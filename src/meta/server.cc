@@ -229,6 +229,9 @@ Respond Server::Measured(const wire::Message& change, Respond respond) {
 wire::Message Server::Drain(const wire::Drain& drain) {
   const NodeInfo* node = roster_.Find(drain.node());
   if (node == nullptr || !node->up()) return wire::VerdictMessage(wire::UNAVAILABLE, "the node is not up");
+  // It may be a twin, whose empty drain would pass for that of the node at the address.
+  if (node->reach != NodeInfo::kReached)
+    return wire::VerdictMessage(wire::UNAVAILABLE, "the node does not answer at its address");
   wire::Message order;
   order.mutable_drain()->set_node(node->address());
   order.mutable_drain()->set_cancel(drain.cancel());

@@ -21,6 +21,21 @@ TEST_F(SqliteLedger, KeepsCellsAndRevisionWhenReopened) {
   EXPECT_EQ(reopened.Read({"a", "b"})->revision, commit.revision);
 }
 
+TEST_F(SqliteLedger, AFlippedBitDoesNotMoveTheRevision) {
+  BlockingLedger ledger(address_);
+  sqlite3* disk = nullptr;
+  sqlite3_open(path_.c_str(), &disk);
+  for (int bit = 0; bit < 64; ++bit) {
+    const uint64_t revision = ledger.Apply({{}, {{"a", "1"}}}).revision;
+    const std::string flip =
+        "UPDATE revision SET number = " + std::to_string(static_cast<int64_t>(revision ^ uint64_t{1} << bit));
+    EXPECT_EQ(sqlite3_exec(disk, flip.c_str(), nullptr, nullptr, nullptr), SQLITE_OK);
+    EXPECT_EQ(ledger.Read({"a", "b"})->revision, revision);
+    EXPECT_EQ(ledger.Apply({{}, {{"a", "2"}}}).revision, revision + 1);
+  }
+  sqlite3_close(disk);
+}
+
 TEST_F(SqliteLedger, OnlyItsOwnerCanReadTheKeys) {
   const mode_t mask = umask(0);
   BlockingLedger ledger(address_);

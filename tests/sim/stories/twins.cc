@@ -45,6 +45,42 @@ TEST_P(Story, ATwinOfALiveNodeCostsItNothing) {
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
+TEST_P(Story, ATwinTakesNoDrainThatIsMeantForAStalledNode) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  Program& twin = StartTwinOf(*sim, holder);
+  sim->RunFor(3s);
+  sim->Pause(holder);
+  sim->RunFor(4s);
+  if (GetParam() % 2 == 0) {  // These have never heard from the holder.
+    for (Program& meta : sim->metas()) sim->Kill(meta);
+    for (Program& meta : sim->metas()) sim->Start(meta);
+  }
+  std::optional<Status> drained;
+  sim->Drain(0, holder, 5s, [&](const Status& status) { drained = status; });
+  Until([&] { return drained.has_value(); });
+
+  EXPECT_FALSE(drained->ok());
+  EXPECT_FALSE(twin.node->store().draining());
+  sim->Resume(holder);
+  Stop(*sim, twin);
+}
+
+TEST_P(Story, ANodeThatRestartsKeepsItsAddressFromAnOlderTwin) {
+  Begin();
+  Program& node = sim->nodes()[0];
+  Program& twin = StartTwinOf(*sim, node);
+  sim->RunFor(3s);
+  sim->Kill(node, /*lose_power=*/GetParam() % 2 == 0);
+  sim->RunFor(1s);
+  sim->Start(node);
+  sim->RunFor(5s);
+
+  EXPECT_TRUE(Put("k", /*replicas=*/3).yes);
+  Stop(*sim, twin);
+}
+
 TEST_P(Story, ARemoveTakesNoTwinsWordForADrop) {
   Begin();
   Put("k", /*replicas=*/1);

@@ -105,6 +105,57 @@ TEST_P(LedgerStory, AnEmptyLedgerAtTheSameAddressIsNoWipeWhileThePoolLives) {
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 
+// As when a server names one etcd member, which is started as a cluster of its own and later replaced.
+TEST_P(LedgerStory, AServerThatWasShownAnEmptyLedgerForAWhileRejoinsItsPool) {
+  Begin();
+  Put("k");
+  const uint64_t pool = sim->Map().pool_id();
+  LedgerService& other = OtherLedger();
+  const bool all = GetParam() % 2 == 0;
+  sim->ledger().impostor = [&](Place from) {
+    return all || from.id == sim->metas()[1].id() ? &other : nullptr;
+  };
+  sim->RunFor(all ? 5s : 20s);
+  sim->ledger().impostor = nullptr;
+  sim->RunFor(20s);
+
+  EXPECT_EQ(sim->Map().pool_id(), pool);
+  EXPECT_EQ(sim->Map().members_size(), 2);
+  EXPECT_CODE(Read("k", 1), kOk);
+}
+
+// As when that member is behind a load balancer.
+TEST_P(LedgerStory, AnEmptyLedgerThatAnswersSomeCallsCostsNothing) {
+  Begin();
+  Put("k");
+  const uint64_t pool = sim->Map().pool_id();
+  LedgerService& other = OtherLedger();
+  sim->ledger().impostor = [&](Place) { return sim->dice().Percent(4 * GetParam()) ? &other : nullptr; };
+  sim->RunFor(30s);
+  sim->ledger().impostor = nullptr;
+  sim->RunFor(20s);
+
+  EXPECT_EQ(sim->Map().pool_id(), pool);
+  EXPECT_CODE(Read("k", 1), kOk);
+}
+
+TEST_P(LedgerStory, APoolThatTheNodesHaveLeftDoesNotComeBack) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Program& sleeper = *Holders("k")[0];
+  sim->Pause(sleeper);
+  const LedgerService::Contents last = sim->ledger().contents();
+  const uint64_t pool = sim->Map().pool_id();
+  sim->ReplaceLedger({});
+  EXPECT_TRUE(Put("other").yes);
+  sim->ReplaceLedger(last);
+  sim->Resume(sleeper);
+  sim->RunFor(20s);
+
+  EXPECT_NE(sim->Map().pool_id(), pool);
+  EXPECT_CODE(Read("k", 1, 10s), kMiss);
+}
+
 TEST_P(LedgerStory, AClientAndANodeThatSleepThroughTwoWipesJoinTheThirdPool) {
   Begin();
   Put("k", /*replicas=*/1);
