@@ -84,8 +84,8 @@ struct InitOptions {
   // no figure to give. It is off because every object is forgotten. Turn it on only after restoring the
   // ledger. See journal/new-user.md.
   bool replace = false;
-  // Lets the pool serve at once, and not after 13 s. It is off because an empty ledger may be a wiped one, whose
-  // leases still run. Turn it on only in a launcher that has just made the ledger. See
+  // Lets the pool serve at once, and not after 13 s. It is off because an empty ledger may be a wiped one,
+  // whose leases still run. Turn it on only in a launcher that has just made the ledger. See
   // journal/bugs/init-skips-the-wait.md.
   bool just_created = false;
   double timeout = 30;

@@ -1,6 +1,9 @@
 """What the connector can't do stops the engine at its start, and says what to do."""
 
 import dataclasses
+import logging
+import queue
+import types
 
 import pytest
 import torch
@@ -11,6 +14,11 @@ from vllm.config import KVTransferConfig, PoolerConfig, set_current_vllm_config
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.v1 import kv_cache_interface as specs
+
+from rangewell.kv.weights import Weights
+from rangewell.vllm.identity import model_of
+from rangewell.vllm.settings import Settings
+from rangewell.vllm.worker import WorkerSide
 
 SHAPE = {"block_size": 128, "num_kv_heads": 2, "head_size": 64, "dtype": torch.float32}
 FULL = specs.FullAttentionSpec(**SHAPE)
@@ -96,6 +104,21 @@ def test_an_engine_that_does_not_name_images_by_their_content_is_refused(llama, 
         start(config_of(tmp_path, mm_processor_cache_gb=0, enable_prefix_caching=False))
     start(config_of(tmp_path, mm_processor_cache_gb=0))
     start(config_of(tmp_path, enable_prefix_caching=False))
+
+
+def test_a_processor_that_changes_under_an_engine_takes_it_off_the_pool(llama, tmp_path, monkeypatch):
+    write_llava(llama, tmp_path)
+    config = config_of(tmp_path)
+    monkeypatch.setattr("rangewell.kv.weights._way_to", lambda path: [])  # So only the later change counts.
+    weights = Weights(logging.getLogger())
+    model_of(config, Settings(model_id="llava"), weights)
+    worker = types.SimpleNamespace(_weights=weights, _ended_saves=queue.SimpleQueue(), _rank=0)
+    save = types.SimpleNamespace(request_id="request", ranks=[])
+    WorkerSide.start_save(worker, save)
+    assert weights.trusted
+    (tmp_path / "processor_config.json").write_text("{}")
+    WorkerSide.start_save(worker, save)
+    assert not weights.trusted
 
 
 def test_an_eviction_fails_no_request_whether_the_connector_is_alone_or_one_of_several(llama):

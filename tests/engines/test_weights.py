@@ -97,6 +97,35 @@ def test_nor_are_those_below_a_folder_that_was_swapped_and_then_given_an_entry(t
     assert not is_trusted(tmp_path, "run/model", "rm -r run && mv next run && touch run/READY")
 
 
+@pytest.mark.parametrize(
+    "change", ["none", "before this process", "later", "later, and undone", "a new file"]
+)
+def test_nor_is_a_processor_that_changed_after_the_engines_first_process_began(tmp_path, monkeypatch, change):
+    def edit(name: str, text: str) -> None:
+        time.sleep(0.02)  # A file's times move in ticks.
+        (tmp_path / name).write_text(text)
+        time.sleep(0.02)
+
+    edit("processor_config.json", "old")
+    began = time.time()
+    if change == "before this process":
+        edit("processor_config.json", "new")
+    monkeypatch.setattr("rangewell.kv.weights._process_start", time.time)
+    monkeypatch.setattr(
+        "rangewell.kv.weights._way_to", lambda path: [path]
+    )  # Other tests change its parents.
+    weights = Weights(logging.getLogger())
+    weights.watch_processor(str(tmp_path), began)
+    if change.startswith("later"):
+        edit("processor_config.json", "new")
+    if change.endswith("undone"):
+        edit("processor_config.json", "old")
+    if change == "a new file":
+        edit("preprocessor_config.json", "new")
+    weights.check_processor()
+    assert weights.trusted == (change == "none")
+
+
 def is_trusted(folder, model: str, change: str) -> bool:
     """By an engine that starts in `folder`, where the shell command `change` runs before it names `model`."""
     engine = f"""

@@ -6,6 +6,7 @@ hold state from the old weights, and nothing tells us which of its pages those a
 
 import concurrent.futures
 import logging
+import math
 import os
 import pathlib
 import re
@@ -33,6 +34,7 @@ class Weights:
         self.trusted = True
         self._log = log
         self._digests: dict[tuple[int, ...], str] = {}  # Several settings may lead to one file.
+        self._watched: dict[pathlib.Path, dict[str, tuple[int, ...]] | None] = {}
 
     def distrust(self, reason: str) -> None:
         if self.trusted:
@@ -74,6 +76,18 @@ class Weights:
         files = _files_at(pathlib.Path(setting))
         return self._digest(files) if files else None
 
+    def watch_processor(self, model: str, since: float) -> None:
+        """Another process reads what prepares a model's images, at any time after `since`."""
+        folder = pathlib.Path(model).absolute()
+        if settings := _settings_in(folder):
+            self._watched[folder] = settings
+            self._distrust_if_replaced([folder / name for name in settings], since)
+
+    def check_processor(self) -> None:
+        for folder, settings in self._watched.items():
+            if self.trusted and _settings_in(folder) != settings:
+                self.distrust(f"a file in {folder} has changed, and the engine may have read it again")
+
     def _digest(self, files: dict[str, pathlib.Path]) -> str:
         with concurrent.futures.ThreadPoolExecutor(_HASHING_THREADS) as threads:
             digests = sorted(zip(files, threads.map(self._digest_once, files.values()), strict=True))
@@ -104,9 +118,9 @@ class Weights:
         self._distrust_if_replaced([ref])
         return commit
 
-    def _distrust_if_replaced(self, files: list[pathlib.Path]) -> None:
+    def _distrust_if_replaced(self, files: list[pathlib.Path], since: float = math.inf) -> None:
         """The engine read these files some time before we did, and may have found something else in them."""
-        began = _process_start()
+        began = min(since, _process_start())
         folders = {file.resolve().parent for file in files}
         for path in {path for file in files for path in _way_to(file.absolute())}:
             status = path.lstat()
@@ -140,6 +154,16 @@ def _files_at(path: pathlib.Path) -> dict[str, pathlib.Path]:
             ):
                 files[str(file.relative_to(path))] = file
     return files
+
+
+def _settings_in(folder: pathlib.Path) -> dict[str, tuple[int, ...]] | None:
+    """What tells each file of settings or code in the folder from any other, and from its own past."""
+    try:
+        names = [name for name in os.listdir(folder) if name.endswith((".json", ".py", ".yaml"))]
+        found = {name: (folder / name).stat() for name in names if not name.startswith(_ONLY_FOR_TEXT)}
+    except OSError:
+        return None
+    return {name: (status.st_ino, status.st_ctime_ns) for name, status in found.items()}
 
 
 def _way_to(path: pathlib.Path) -> Iterator[pathlib.Path]:

@@ -9,8 +9,9 @@ def register() -> None:
     """The entry point that lets `kv_connector` name the connector without a module path."""
     from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 
-    from rangewell.vllm import embeddings
+    from rangewell.vllm import began, embeddings
 
+    began.note()
     KVConnectorFactory.register_connector("RangewellConnector", __name__, "RangewellConnector")
     embeddings.install()
 

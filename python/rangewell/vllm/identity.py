@@ -16,6 +16,7 @@ from vllm.platforms import current_platform
 from rangewell import kv
 from rangewell.kv import identity
 from rangewell.kv.weights import Weights
+from rangewell.vllm import began
 from rangewell.vllm.releases import CacheGroup
 from rangewell.vllm.settings import RECURRENT, WINDOW, Settings
 
@@ -106,6 +107,8 @@ def model_of(config: VllmConfig, settings: Settings, weights: Weights, sources: 
             download_dir=config.load_config.download_dir,
         )
 
+    if model.multimodal_config is not None:
+        weights.watch_processor(model.model, began.when())
     everything = {
         **vars(config),
         "environment": {

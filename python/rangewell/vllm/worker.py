@@ -48,6 +48,7 @@ class WorkerSide:
         self._ended_saves: queue.SimpleQueue[str] = queue.SimpleQueue()
 
     def start_load(self, load: Load) -> None:
+        self._weights.check_processor()
         if self._weights.trusted:
             with self._warnings.guard(_LOAD_FAILED):
                 self._loaders.submit(self._load, load, self._states(load.page_ids), time.monotonic())
@@ -55,6 +56,7 @@ class WorkerSide:
         self._end_load(load, load.start)
 
     def start_save(self, save: Save) -> None:
+        self._weights.check_processor()
         # A save that has begun may go on when the weights change, since its pages were computed before.
         if self._weights.trusted and self._rank in save.ranks:
             with self._warnings.guard(_SAVE_FAILED):
