@@ -13,3 +13,5 @@ gives the latest reason that it has.
 **What is left.** The fork of a large process still makes calls late, by 256 ms at 8 GiB. It is a known issue.
 
 **The cost.** A thread stays for as long as the file blocks.
+
+**What went wrong.** Our first watcher took the gate while it held its own lock, and a closing client takes the two the other way round. TSan reported that. The gate now comes first.

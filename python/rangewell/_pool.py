@@ -47,7 +47,7 @@ def _local_pool_address() -> str:
     try:
         if folder.lstat().st_uid == os.getuid():
             return str(json.loads((folder / "cluster.json").read_text())["address"])
-    except FileNotFoundError:
+    except (FileNotFoundError, ValueError, KeyError, TypeError):
         pass
     raise Unavailable(
         "no local pool is running; give an address, or start one with `rangewell up`. "

@@ -64,11 +64,12 @@ void KeyWatcher::Watch(const std::shared_ptr<Shared>& shared, const KeySources& 
     shared->reading = true;
     lock.unlock();
     std::vector<std::string> contents = ContentsOfFiles(sources);
+    std::optional<io::ForkGuard> guard;  // Before the lock, since whoever stops this thread may hold one.
+    if (std::exchange(seen, contents) != contents) guard.emplace();
     lock.lock();
     shared->reading = false;
     if (shared->stopped) return;
-    if (std::exchange(seen, contents) == contents) continue;
-    const io::ForkGuard guard;
+    if (!guard) continue;
     // One by one, so that a certificate that cannot be used holds up no revocation.
     Result<Keys> keys = LoadKeys({.token = sources.token, .secrets = sources.secrets});
     const Result<Keys> tls = LoadKeys({.tls = sources.tls});

@@ -47,12 +47,11 @@ void Repairer::StartNext() {
 
 void Repairer::Vacate() {
   const Job& job = jobs_.front();
-  copy_->roll_call.emplace(connections_, job.version, job.digest, job.sources,
-                           [this, &job](bool all_present) {
-                             if (!all_present) return GiveUpOnSources();
-                             store_.Drop(job.key, job.version);
-                             Finish(true);
-                           });
+  copy_->roll_call.emplace(connections_, job.version, job.digest, job.sources, [this](bool all_present) {
+    if (!all_present) return GiveUpOnSources();
+    store_.Drop(jobs_.front().key, jobs_.front().version);  // Cancel may have moved `job`.
+    Finish(true);
+  });
 }
 
 void Repairer::Allocate(Manifest::Ptr manifest) {

@@ -4,6 +4,7 @@ import array
 import asyncio
 import gc
 import mmap
+import os
 import weakref
 from concurrent.futures import ThreadPoolExecutor
 
@@ -218,3 +219,14 @@ while pool.counters()["reads"] < 50:
     pool.read("k")
 """
     run_python(script, shared_pool.address, namespace)
+
+
+@pytest.mark.parametrize("text", ["", "{}", "[]"])
+def test_a_damaged_description_of_the_local_pool_is_no_pool(tmp_path, monkeypatch, text):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    monkeypatch.delenv("RANGEWELL_POOL", raising=False)
+    folder = tmp_path / f"rangewell-{os.getuid()}"
+    folder.mkdir()
+    (folder / "cluster.json").write_text(text)
+    with pytest.raises(rangewell.Unavailable, match="no local pool"):
+        rangewell.connect()

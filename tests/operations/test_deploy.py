@@ -206,3 +206,8 @@ def test_the_kubernetes_containers_make_a_pool_whose_nodes_drain_themselves(host
         (holder,) = pool.stat("k", timeout=PATIENCE).holders
         next(pod for pod in nodes if pod.addresses["pool"] == holder).delete()
         assert pool.read("k", timeout=PATIENCE) == b"data"
+
+
+def test_the_program_is_hardened():
+    listing = subprocess.check_output(["readelf", "--wide", "--dynamic", "--dyn-syms", PROGRAM], text=True)
+    assert "BIND_NOW" in listing and "__stack_chk_fail" in listing

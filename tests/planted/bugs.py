@@ -445,7 +445,7 @@ BUGS = [
     Bug(
         "shared memory: pages are moved into another namespace's slab",
         "src/node/arena.cc",
-        "used > 0 && audience.mark == other.audience.mark &&",
+        "used > 0 && audience.name_space == other.audience.name_space &&",
         "used > 0 &&",
     ),
     Bug(

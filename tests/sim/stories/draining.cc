@@ -16,6 +16,22 @@ TEST_P(Story, TheOnlyHolderIsDrainedAndStoppedUnderACachedPlacement) {
   EXPECT_EQ(Holders("k").size(), 1);
 }
 
+// Each remove takes a job from the middle of the draining node's queue, while the first is under way.
+TEST_P(Story, ADrainEndsThoughObjectsAreRemovedMeanwhile) {
+  Begin({.nodes = 3});
+  constexpr int kKeys = 150;
+  for (int i = 0; i < kKeys; ++i) sim->Await(sim->Put(0, std::to_string(i), 100));
+  Program& node = sim->nodes()[0];
+  for (Program& other : sim->nodes()) {
+    if (&other != &node) Slow(node.id(), other.id(), 10ms);
+  }
+  std::optional<Status> drained;
+  sim->Drain(1, node, 20s, [&](const Status& status) { drained = status; });
+  for (int i = 0; i < kKeys; i += 2, sim->RunFor(10ms)) sim->Remove(0, std::to_string(i), 30s);
+  Until([&] { return drained.has_value(); });
+  EXPECT_TRUE(drained->ok()) << drained->ToString();
+}
+
 TEST_P(Story, TheOwnerDiesAsADrainDropsAReplica) {
   Begin();
   Put("k", /*replicas=*/1);
