@@ -11,6 +11,6 @@ sooner if its own writes would take etcd past 85% before the next report. The re
 compactions all the same, the budget falls by just the excess over 72%, and not again until another such trial has ended.
 
 **The tests.** `HistoryThatAnotherTenantMadeRefusesNoQuietWriter` and `AFloodIsRefusedBeforeTheLedgerReportsIt` failed before. `RecordBudgetTest` covers the steps.
-In the review's first script the pool now falls from 33,641 objects to 30,327 at the least.
+In the review's first script the pool now falls from 33,641 objects to 30,327 at the least. In the second, none of the victim's puts is refused, and none of its objects evicted.
 
 **The cost.** A writer that outruns compaction is told *busy* more, where it used to make room by eviction: that script had 58,607 of 500,000 puts taken.

@@ -14,7 +14,7 @@ When the third member comes back with the history that the others lost, [it is n
 We also weighed a guard around etcd that would keep such a member from voting. It needs a witness outside etcd, and must still let a wiped or restored cluster start. We did not build it.
 
 **The tests.** `ALedgerThatForgetsItsLatestWritesCostsNoObjectAndBringsNoneBack` failed on all eight seeds before.
-`AnOwnerThatSleptThroughARemoveBringsNothingBackAfterTheLedgerForgetsIt` holds the node's rule.
+`AnOwnerThatSleptThroughARemoveBringsNothingBackAfterTheLedgerForgetsIt` holds the node's rule. The audit's `old_disk_votes` and `ledger_disks` had no violation, in one run each.
 
 **The cost.** Puts wait 13 s, and reads fail for the last few of them. A server that loses its shards first copies their records, which takes a pass over them. Not measured.
 

@@ -25,6 +25,11 @@ std::string BeatOf(uint64_t count, size_t nodes) {
   return beat.SerializeAsString();
 }
 
+bool Continues(const wire::PoolMap& map, const wire::PoolMap& earlier) {
+  if (map.pool_id() != earlier.pool_id()) return false;
+  return map.version() > earlier.version() || map.SerializeAsString() == earlier.SerializeAsString();
+}
+
 }  // namespace
 
 Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& config, io::Callback on_change)
@@ -129,8 +134,9 @@ void Membership::Polled(const ledger::Page& page, uint64_t expected_revision, bo
         "it, "
         "`rangewell init --replace` begins a new, empty pool");
   }
+  // Writes whose answers were lost can bring a restored ledger's revision up again, but not its map.
   if (map_.pool_id() != 0 &&
-      (!stored.map || stored.map->pool_id() != map_.pool_id() || page.revision < expected_revision)) {
+      (!stored.map || !Continues(*stored.map, map_) || page.revision < expected_revision)) {
     Condemn(map_.pool_id());
   }
   if (past_pools_.Saw(stored.map ? *stored.map : wire::PoolMap::default_instance(), page.revision)) {

@@ -151,4 +151,16 @@ TEST_P(Story, APoolThatAnOperatorFoundsInAWipedLedgerWaitsForOldLeases) {
   EXPECT_FALSE(Read("k", 1).ok());
 }
 
+TEST_P(Story, ARestoreIsNoticedByItsMapIfTheRevisionHasCaughtUp) {
+  Begin({.spare_metas = 1});
+  LedgerService::Contents backup = sim->ledger().contents();
+  sim->Start(sim->metas().back());
+  sim->RunFor(3s);
+  backup.revision = sim->ledger().contents().revision;  // As when beats land whose answers are cut off.
+  sim->ReplaceLedger(std::move(backup));
+  sim->RunFor(1s);
+  sim->AwaitServing();
+  EXPECT_TRUE(Put("k").yes);
+}
+
 }  // namespace rangewell::sim

@@ -67,13 +67,15 @@ TEST_P(Story, AServerThatIsBackAtOnceFromAPowerCutFailsNoRead) {
   sim->RunFor(sim->dice().Between(11s, 12s));
   sim->Await(sim->Stat(1, "k0"));
   Program& meta = Owner("k0");
+  // The others hear a little late, so it is the new run that expels the old one.
+  sim->ledger().answer_delay = [&](Place to) { return to.id == meta.id() ? 0ms : 400ms; };
   sim->Kill(meta, /*lose_power=*/true);
-  sim->RunFor(sim->dice().Magnitude(1ms, 3s));
   sim->Start(meta);
   std::vector<const Call*> reads;
-  for (int i = 0; i < 160; ++i, sim->RunFor(i < 40 ? 150ms : 50ms))
-    reads.push_back(&sim->Read(i % 2, {{"k" + std::to_string(i), {{0, 100}}}}));
+  for (int i = 0; i < 160; ++i, sim->RunFor(i < 10 ? 200ms : 20ms))
+    reads.push_back(&sim->Read(i % 2, {{"k" + std::to_string(i), {{0, 100}}}}, 500ms));
   for (const Call* read : reads) EXPECT_CODE(sim->Await(*read), kOk);
+  sim->ledger().answer_delay = nullptr;
 }
 
 }  // namespace rangewell::sim
