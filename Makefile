@@ -75,9 +75,10 @@ test-asan-starved: test-deps
 	scripts/sanitized.sh asan-starved $(PYTEST) tests/cluster/test_descriptors.py
 
 SEEDS ?= 150000
-test-seeds: configure ## Run the simulator on SEEDS seeds (150,000 take about 2 core-hours)
+test-seeds: configure ## Run the simulator on SEEDS seeds, and a quarter as many hard ones (150,000 take about 3 core-hours)
 	cmake --build build -j $(JOBS) --target rangewell-sim
 	build/bin/rangewell-sim --seeds $(SEEDS) --jobs $(JOBS)
+	build/bin/rangewell-sim --first 10000000 --seeds $$(($(SEEDS) / 4)) --jobs $(JOBS)
 
 test-planted: all ## Plant bugs in a copy of the tree, one at a time, and show that the tests catch each
 	$(VENV_PYTHON) tests/planted/plant.py --jobs $(JOBS)

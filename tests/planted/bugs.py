@@ -322,6 +322,37 @@ BUGS = [
     LOST_OBJECT,
     NEEDLESS_REPAIR,
     Bug(
+        "a repair that evicts any replica in place of a spare",
+        "src/node/store_repairs.cc",
+        "victim = Lose(found, ReplicaEvent::kShed,",
+        """const auto any = FindPublished(replicas_.begin()->first) ? replicas_.begin() : found;
+        victim = Lose(any, ReplicaEvent::kEvicted,""",
+    ),
+    Bug(
+        "a repair that sheds, and a drain that drops, without an answer from the other holders",
+        "src/node/roll_call.cc",
+        "(present && loop_.Now() < began_ + kAnswersGoodFor)",
+        "(true)",
+    ),
+    Bug(
+        "a drain that an old order can cancel",
+        "src/node/owner_links.cc",
+        "drain.follows() != 0 && drain.follows() != drain_order_",
+        "false",
+    ),
+    Bug(
+        "a drain that ends on an old report",
+        "src/client/drain_operation.cc",
+        "node->drain_order == order_",
+        "(node->drain_order == order_ || node->draining != cancel_)",
+    ),
+    Bug(
+        "a missing repair: a record names a holder's next run",
+        "src/meta/puts.cc",
+        "!commit.incarnations().empty() &&",
+        "false &&",
+    ),
+    Bug(
         "a missing repair: a new owner rebuilds nothing that was lost before it took over",
         "src/meta/upkeep.cc",
         "return holders.empty() || !holders.front()->up() ? kNever",

@@ -10,6 +10,10 @@
 
 namespace rangewell::sim {
 
+// A node asks the other holders before it gives up a replica for a repair or a drain, and acts on no answer
+// that is older than 500 ms by its own clock.
+inline constexpr Duration kRollCall = 530ms;
+
 class ReplicaWatch {
  public:
   ReplicaWatch(Pool& pool, Deliveries& deliveries, Violations& violations)

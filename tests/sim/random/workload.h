@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "random/variant.h"
 #include "simulation.h"
 
 namespace rangewell::sim {
@@ -20,7 +21,7 @@ class Workload {
  public:
   static constexpr size_t kLargestObject = 160 << 10;
 
-  Workload(Simulation& simulation, Theme theme);
+  Workload(Simulation& simulation, Theme theme, Variant variant);
 
   // Stores more than the pool can hold, one object after another, under keys that no other call uses.
   void Fill();
@@ -46,6 +47,7 @@ class Workload {
   Simulation& simulation_;
   Dice& dice_;
   const Theme theme_;
+  const Variant variant_;
   // Every version of a key has at least this many bytes, so reads within them are always valid.
   std::map<std::string, size_t> least_sizes_;
   std::map<std::string, size_t> fillers_;

@@ -1,0 +1,63 @@
+// Holds every miss, drop and acknowledgement against the replicas that really existed.
+//
+// Unlike a Tenure's, its excuses do not last, and only a node's own trouble is one: a holder that is healthy
+// again protects its object again, whatever has happened to the meta servers.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "check/call.h"
+#include "check/violations.h"
+#include "pool.h"
+
+namespace rangewell::sim {
+
+class Truth;
+struct Tenure;
+
+class SurvivorWatch {
+ public:
+  static constexpr Duration kPollInterval = 250ms;
+
+  SurvivorWatch(Pool& pool, Truth& truth, Violations& violations)
+      : pool_(pool), truth_(truth), violations_(violations) {}
+
+  void Poll();
+  void Observe(Program& node, const node::ReplicaEvent& event);
+  void Killed(Program& node);
+  void LedgerReplaced() { ledger_replaced_ = pool_.now(); }
+  void Ended(const Call& call, bool wire_damage);
+
+  // Whether `node` has lost a replica of this version since then.
+  bool LostSince(const Program& node, const Version& version, Instant since);
+
+  // In a run with one fault, which struck this server, a replica on any other node must stay readable.
+  void OnlyFaultStrikes(const Program& server) { only_victim_ = &server; }
+
+ private:
+  struct Replica {
+    Program* node;
+    const Process* process;
+    Instant from;
+    Instant until = kForever;
+  };
+
+  const Tenure* Kept(const std::string& key, const Version& version);
+  bool Replaced(const Tenure& tenure);
+  std::vector<const Replica*> SoundThroughout(const Tenure& tenure, Instant since);
+  Duration TroubleOf(const Program& node, Instant from, Instant to);
+  void CheckDrop(const Replica& dropped, const Tenure& tenure);
+  void CheckAcknowledgement(const Call& put);
+  void CheckMiss(const Call& call, const Tenure& tenure);
+
+  Pool& pool_;
+  Truth& truth_;
+  Violations& violations_;
+  std::map<Version, std::vector<Replica>> replicas_;
+  std::map<int, std::vector<Instant>> troubles_;  // The polls at which each node was paused or cut off.
+  Instant ledger_replaced_ = -kForever;
+  const Program* only_victim_ = nullptr;
+};
+
+}  // namespace rangewell::sim

@@ -1,0 +1,40 @@
+// Ways to make a run harder. They have seeds of their own, so that the ordinary seeds keep their faults.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+namespace rangewell::sim {
+
+struct Variant {
+  bool full = false;   // The pool is full,
+  bool plain = false;  // or it has no theme.
+  bool aim = false;    // Faults strike in the middle of commits and repairs.
+  bool dense = false;  // There are three times as many.
+  bool drains = false;
+  bool three_replicas = false;
+  bool network = false;      // Links flap, the pool splits in two, and reads of the ledger are lost.
+  bool drift = false;        // Clocks are as far apart as leases allow.
+  bool long_faults = false;  // Of up to 12 minutes.
+  bool for_good = false;     // Some servers never return.
+  bool one_fault = false;    // And then every read of a survivor must succeed.
+};
+
+inline constexpr uint64_t kFirstHardSeed = 10'000'000;
+
+inline Variant VariantOf(uint64_t seed) {
+  constexpr std::array<Variant, 9> kVariants = {{
+      {.full = true, .aim = true},
+      {.plain = true, .aim = true},
+      {.full = true, .dense = true, .drains = true},
+      {.full = true, .dense = true, .three_replicas = true, .network = true},
+      {.plain = true, .dense = true, .drains = true, .network = true},
+      {.network = true, .drift = true},
+      {.long_faults = true},
+      {.for_good = true},
+      {.one_fault = true},
+  }};
+  return seed < kFirstHardSeed ? Variant() : kVariants[(seed - kFirstHardSeed) % kVariants.size()];
+}
+
+}  // namespace rangewell::sim
