@@ -58,6 +58,7 @@ Report Conclude(Record record, const Scenario* scenario, const Arguments& argume
   if (!saved_already) findings.KeepRecord(arguments.record_to, report);
   if (scenario != nullptr) scenario->add_fields(findings, report);
   if (!arguments.records.empty() && !report.contains("passed")) AddVerdict(findings, report);
+  if (scenario == nullptr) report["passed"] = findings.judgement().violations.empty();
   return report;
 }
 

@@ -12,6 +12,7 @@ namespace {
 
 // Allows for rounding, and for setting the clock of another machine's replica log against the workload's.
 constexpr double kLogError = 0.001;
+constexpr double kLease = 10;
 
 // These answers promise that nothing was changed.
 bool Refused(const Outcome& outcome) {
@@ -300,6 +301,13 @@ bool KeyHistory::MayBeGone(const Version& version, OpId call, bool read_later) c
   in_logs.span.to += kLogError;
   return std::ranges::any_of(ReplicasOf(version), [&](const bench::Replicas* replicas) {
     question.evicted = CountEvictions(*replicas, in_logs.span.to) > 0;
+    // A relay outlives a holder that is killed, and serves those whose placements still name it.
+    const auto killed = [&](const Replica& replica) {
+      return outages_.KilledAfter(replica.node, replica.held.from) <= std::min(replica.held.to, End(call));
+    };
+    const bool by_relay =
+        version.exists_after <= End(call) + kLease && std::ranges::any_of(*replicas, killed);
+    question.read_later = read_later && !by_relay;
     return MayHaveLost(question) && replicas_->AccountsFor(*replicas, in_logs);
   });
 }

@@ -39,12 +39,14 @@ bool ReplicaHistory::AccountsFor(const Replicas& replicas, const Outages::Questi
   const double now = question.span.to;
   return std::ranges::all_of(replicas, [&](const Replica& replica) {
     if (replica.held.from > now || replica.EvictedBy(now)) return true;
-    // A node that was given up for lost is told to drop its replica when it returns, if the pool has lost
-    // the other replicas meanwhile.
     const Interval held = {replica.held.from, std::min(replica.held.to, now)};
-    const double silent_since = replica.fate == ReplicaEvent::kDropped
-                                    ? std::min(question.silent_since, held.to)
-                                    : question.silent_since;
+    double silent_since = question.silent_since;
+    // A node that was given up for lost is told to drop its replica when it returns, but only if a put has
+    // replaced the version meanwhile, or the record has expired.
+    if (replica.fate == ReplicaEvent::kDropped && replica.held.to <= now) {
+      const bool replaced = PublishedDuring({FirstPublished(replicas), held.to}).size() > 1;
+      silent_since = replaced ? std::min(silent_since, held.to) : kForever;
+    }
     return outages_.KilledAfter(replica.node, held.from) <= held.to ||
            outages_.LongSilent(replica.node, held, silent_since);
   });

@@ -250,6 +250,27 @@ TEST_F(JudgeTest, TheSilenceOfTheLastHolderExcusesAMissUntilItReturns) {
   EXPECT_EQ(VerdictOn(Miss(40)), Verdict::kFailure);
 }
 
+TEST_F(JudgeTest, AHolderThatReturnsMayDropTheLastReplicaOnlyIfItWasReplaced) {
+  LoggedPut(0), Log(1, ReplicaEvent::kShed, 0), Node(2, Action::kPause, 1), Node(20, Action::kResume, 1);
+  Log(20.1, ReplicaEvent::kDropped, 1);
+  const OpId miss = Miss(40);
+  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  Put(15, Code::kTimeout);
+  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  Log(15.005, ReplicaEvent::kPublished, 2, 2);
+  EXPECT_EQ(VerdictOn(miss), Verdict::kMiss);
+}
+
+TEST_F(JudgeTest, ARelayMayServeAnObjectForALeaseAfterItsHoldersWereKilled) {
+  const OpId put = LoggedPut(0), miss = Miss(3);
+  Node(1, Action::kRestart, 0), Read(4, put);
+  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  Node(2, Action::kRestart, 1);
+  EXPECT_EQ(VerdictOn(miss), Verdict::kMiss);
+  Read(13.1, put);
+  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+}
+
 TEST_F(JudgeTest, TheEvictionOfOneVersionDoesNotExcuseTheLossOfTheNext) {
   LoggedPut(0), Log(1, ReplicaEvent::kEvicted, 0), Log(1, ReplicaEvent::kEvicted, 1), LoggedPut(2, 2);
   EXPECT_THAT(Broken(), IsEmpty());

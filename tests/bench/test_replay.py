@@ -158,7 +158,9 @@ def test_a_run_that_breaks_a_promise_names_its_kind_and_keeps_its_record(tmp_pat
     assert "record" not in finish(start("run", workload, *PATIENT))
 
     impossible = "--late-ms=-100000"
-    out, errors = start("run", workload, impossible).communicate()
+    run = start("run", workload, impossible)
+    out, errors = run.communicate()
+    assert run.returncode == 1
     report = json.loads(out)
     assert report["broken_promises"] == {"on_time": 2}
     assert "on_time" in errors
