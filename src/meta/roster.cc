@@ -50,13 +50,22 @@ bool Roster::StrangerHeardElsewhere() const {
   });
 }
 
-Duration Roster::LongestSilence() const {
+// Until the most silent of the others would count as down, whether or not the news of that gets through.
+Roster::Liveness Roster::AssessLiveness() const {
+  constexpr size_t kMostListed = 64;
   const Time now = loop_.Now();
-  Time earliest = now;
+  Liveness liveness{kSilenceLimit, {}};
   for (const NodeInfo& node : nodes_) {
-    if (node.up()) earliest = std::min(earliest, node.channel->last_heard());
+    // One that is down is listed while the orders to keep its spares may still be on their way.
+    if (!node.up() && now > node.down_since + kLease) continue;
+    const Duration silence = node.up() ? now - node.channel->last_heard() : kSilenceLimit;
+    if (silence > kPulseInterval * 3 / 2 && liveness.silent.size() < kMostListed) {
+      liveness.silent.push_back(StableHash(node.address()));
+    } else if (node.up()) {
+      liveness.good_for = std::clamp(kSilenceLimit - silence, Duration(), liveness.good_for);
+    }
   }
-  return now - earliest;
+  return liveness;
 }
 
 const NodeInfo* Roster::FindIncarnation(Incarnation incarnation) const {

@@ -78,8 +78,12 @@ class Roster {
   // Whether another server has, within a lease, heard a node that this one does not know.
   bool StrangerHeardElsewhere() const;
 
-  // Of all the nodes that are up.
-  Duration LongestSilence() const;
+  // For how long the nodes can be relied on to keep their replicas, but for a few that have fallen silent.
+  struct Liveness {
+    Duration good_for;
+    std::vector<uint64_t> silent;  // The hashes of their addresses.
+  };
+  Liveness AssessLiveness() const;
 
   // Null if the node has restarted since, or this server has never heard from it.
   const NodeInfo* FindIncarnation(Incarnation incarnation) const;

@@ -283,11 +283,11 @@ void Server::SendPulse(uint64_t peer) {
     for (uint32_t shard : shards_->ShardsOfferedTo(node->id)) reply.add_shards(shard);
     reply.set_unreachable(node->reach == NodeInfo::kUnreachable);
     reply.set_node_clock_ns(node->pulse.clock_ns());
-    // Any of the nodes may be the keeper of a spare. So the lease ends when the most silent one would count
-    // as down, whether or not the news of that gets through.
-    if (membership_->confirmed())
-      reply.set_spare_lease_us(
-          wire::ToMicros(std::max(kSilenceLimit - roster_.LongestSilence(), Duration())));
+    if (membership_->confirmed()) {
+      const Roster::Liveness keepers = roster_.AssessLiveness();
+      reply.set_spare_lease_us(wire::ToMicros(keepers.good_for));
+      reply.mutable_silent_nodes()->Assign(keepers.silent.begin(), keepers.silent.end());
+    }
   }
   Send(peer, 0, std::move(answer));
 }

@@ -178,7 +178,10 @@ void OwnerLinks::HandlePulse(Link& link, const wire::MetaPulse& pulse) {
     for (const std::string& address : pulse.metas()) AddLink(address);
   }
   NoteReach(link, pulse.unreachable());
-  link.spare_lease_ends = Time(Duration(pulse.node_clock_ns())) + wire::FromMicros(pulse.spare_lease_us());
+  store_.RenewSpareLease(
+      link.address,
+      {.until = Time(Duration(pulse.node_clock_ns())) + wire::FromMicros(pulse.spare_lease_us()),
+       .silent_nodes = {pulse.silent_nodes().begin(), pulse.silent_nodes().end()}});
   const std::set<uint32_t> owned(pulse.shards().begin(), pulse.shards().end());
   Detach([&](uint32_t shard) { return shards_[shard].link == &link && !owned.contains(shard); });
   if (!pulse.confirmed() || pulse.pool_id() != allegiance_.pool_id()) return;
@@ -255,15 +258,8 @@ void OwnerLinks::Detach(const std::function<bool(uint32_t)>& chosen) {
   AttachmentsChanged();
 }
 
-// One time for the whole store keeps the order of eviction simple. While it has passed, the node evicts by
-// age alone, and it catches up with shedding afterwards.
 void OwnerLinks::AttachmentsChanged() {
   if (shards_.empty()) return;
-  Time leases_end = kNever;
-  for (const Attachment& shard : shards_) {
-    if (shard.link != nullptr) leases_end = std::min(leases_end, shard.link->spare_lease_ends);
-  }
-  store_.AllowSheddingUntil(leases_end);
   traffic_.unattached_shards = std::ranges::count(shards_, nullptr, &Attachment::link);
 }
 
@@ -343,7 +339,7 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
       if (order.provisional()) provisional_[{order.key(), version}] = store_.Peek(version);
       return answer(true);
     case wire::Order::SPARE:
-      return answer(order.sources_size() == 1 && store_.MakeSpare(version, order.sources(0)));
+      return answer(order.sources_size() == 1 && store_.MakeSpare(version, order.sources(0), link.address));
     case wire::Order::KEEP:
       return answer(store_.Keep(version));
     case wire::Order::RELAY:

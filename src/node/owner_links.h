@@ -43,7 +43,6 @@ class OwnerLinks {
     bool unreachable = false;  // It cannot reach this node.
     std::string claims;        // Those that it was dialed with.
     std::string last_fate;     // Why it closed last time.
-    Time spare_lease_ends = kLongAgo;
     InventoryStream inventory;
     wire::MetaPulse pulse;                           // The latest.
     std::pair<uint64_t, Allegiance::Stance> told{};  // What it was last told about its pool.

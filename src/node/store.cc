@@ -216,12 +216,15 @@ bool Store::EvictOne(const Arrival& arrival) {
   std::lock_guard lock(mutex_);
   // Evicting what is being sent would free nothing.
   const Time now = hooks_.now();
-  const bool may_shed = now < may_shed_until_;
-  auto chosen = order_.Choose(
-      [&](const Version& version) { return replicas_.at(version).object.use_count() > 1; }, may_shed, now);
+  std::optional<Version> chosen = ChooseSpare(now);
+  if (!chosen) {
+    chosen =
+        order_.Choose([&](const Version& version) { return replicas_.at(version).object.use_count() > 1; },
+                      /*spares_first=*/false, now);
+  }
   if (!chosen) return false;
   auto replica = replicas_.find(*chosen);
-  const bool spare = may_shed && replica->second.place.spare();
+  const bool spare = MayShed(replica->second, now);
   ++(spare ? stats_.sheds : stats_.evictions);
   if (!spare) eviction_ages_.Add(now - replica->second.place.last_used());
   victim = Lose(replica, spare ? ReplicaEvent::kShed : ReplicaEvent::kEvicted, arrival);
@@ -302,11 +305,13 @@ void Store::NoteUseElsewhere(const Version& version, uint32_t reads, std::option
   if (followers) order_.Touch(replica->place, *followers, hooks_.now());
 }
 
-bool Store::MakeSpare(const Version& version, const std::string& keeper) {
+bool Store::MakeSpare(const Version& version, const std::string& keeper, const std::string& owner) {
   std::lock_guard lock(mutex_);
   Replica* replica = FindPublished(version);
-  if (replica != nullptr) SetKeeper(*replica, &*keepers_.insert(keeper).first);
-  return replica != nullptr;
+  if (replica == nullptr) return false;
+  SetKeeper(*replica, &*keepers_.insert(keeper).first);
+  replica->lease = &leases_[owner];
+  return true;
 }
 
 bool Store::Keep(const Version& version) {
@@ -317,21 +322,43 @@ bool Store::Keep(const Version& version) {
 }
 
 void Store::SetKeeper(Replica& replica, const std::string* keeper) {
-  if (replica.place.spare()) stats_.spare_bytes -= replica.object->size();
+  if (replica.keeper != nullptr) stats_.spare_bytes -= replica.object->size();
   replica.keeper = keeper;
   order_.SetSpare(replica.place, keeper != nullptr);
-  if (replica.place.spare()) stats_.spare_bytes += replica.object->size();
+  if (replica.keeper != nullptr) stats_.spare_bytes += replica.object->size();
 }
 
-void Store::AllowSheddingUntil(Time until) {
+void Store::RenewSpareLease(const std::string& owner, SpareLease lease) {
   std::lock_guard lock(mutex_);
-  may_shed_until_ = until;
+  last_lease_ends_ = std::max(last_lease_ends_, lease.until);
+  leases_[owner] = std::move(lease);
+  for (const Version& version : std::exchange(uncovered_, {})) {
+    if (Replica* replica = FindPublished(version))
+      order_.SetSpare(replica->place, replica->keeper != nullptr);
+  }
+}
+
+bool Store::MayShed(const Replica& replica, Time now) {
+  return replica.keeper != nullptr && now < replica.lease->until &&
+         !replica.lease->silent_nodes.contains(StableHash(*replica.keeper));
+}
+
+// Spares that no lease covers step aside, so that one silent server keeps no others from being shed.
+std::optional<Version> Store::ChooseSpare(Time now) {
+  const auto pinned = [&](const Version& version) { return replicas_.at(version).object.use_count() > 1; };
+  while (now < last_lease_ends_) {
+    const std::optional<Version> chosen = order_.ChooseOnlySpare(pinned, now);
+    if (!chosen || MayShed(replicas_.at(*chosen), now)) return chosen;
+    order_.SetSpare(replicas_.at(*chosen).place, false);
+    uncovered_.push_back(*chosen);
+  }
+  return std::nullopt;
 }
 
 bool Store::IsSpare(const Version& version) const {
   std::lock_guard lock(mutex_);
   const auto found = replicas_.find(version);
-  return found != replicas_.end() && found->second.place.spare() && hooks_.now() < may_shed_until_;
+  return found != replicas_.end() && MayShed(found->second, hooks_.now());
 }
 
 void Store::KeepSpares(const std::function<bool(uint64_t)>& chosen) {
@@ -339,7 +366,7 @@ void Store::KeepSpares(const std::function<bool(uint64_t)>& chosen) {
     std::lock_guard lock(mutex_);
     auto next = replicas_.lower_bound(from);
     for (size_t left = kReplicasPerLock; left > 0 && next != replicas_.end(); --left, ++next) {
-      if (next->second.place.spare() && chosen(next->second.holding.key_hash))
+      if (next->second.keeper != nullptr && chosen(next->second.holding.key_hash))
         SetKeeper(next->second, nullptr);
     }
     if (next == replicas_.end()) return;

@@ -59,6 +59,12 @@ struct Room {
   uint64_t with_spares = 0;
 };
 
+// An owner's leave to shed the spares that it has made.
+struct SpareLease {
+  Time until = kLongAgo;
+  std::set<uint64_t> silent_nodes;  // It does not cover spares whose keepers' addresses have these hashes.
+};
+
 struct Spare {
   Version version;
   std::string digest;
@@ -132,10 +138,10 @@ class Store {
 
   // A spare is a replica that may be shed before all others, because another node keeps its own. False if the
   // version is not published here.
-  bool MakeSpare(const Version& version, const std::string& keeper);
+  bool MakeSpare(const Version& version, const std::string& keeper, const std::string& owner);
   bool Keep(const Version& version);
-  // After this time no replica counts as a spare, until a later time is given.
-  void AllowSheddingUntil(Time until);
+  // A replica counts as a spare only while its owner's lease covers it.
+  void RenewSpareLease(const std::string& owner, SpareLease lease);
   bool IsSpare(const Version& version) const;
   void KeepSpares(const std::function<bool(uint64_t key_hash)>& chosen);
 
@@ -179,7 +185,8 @@ class Store {
     size_t overhead = 0;
     size_t pages = 0;                     // Those that it has so far.
     EvictionOrder::Entry place = {};      // If published.
-    const std::string* keeper = nullptr;  // If it is a spare.
+    const std::string* keeper = nullptr;  // If it is a spare,
+    const SpareLease* lease = nullptr;    // with its owner's.
     uint32_t unreported_reads = 0;
   };
   using Replicas = std::map<Version, Replica>;
@@ -223,6 +230,8 @@ class Store {
              const Arrival& room_for = {});
   Pin Lose(Replicas::iterator replica, ReplicaEvent::Kind why, const Arrival& room_for = {});
   void SetKeeper(Replica& replica, const std::string* keeper);
+  static bool MayShed(const Replica& replica, Time now);
+  std::optional<Version> ChooseSpare(Time now);
   Replica* FindPublished(const Version& version);
 
   const std::shared_ptr<Arena> arena_;
@@ -246,8 +255,10 @@ class Store {
   size_t sweep_lingering_at_ = 0;
   std::vector<Loss> losses_;
   std::deque<Holding> failures_;
-  std::set<std::string> keepers_;  // Every address that a spare has named.
-  Time may_shed_until_ = kLongAgo;
+  std::set<std::string> keepers_;             // Every address that a spare has named.
+  std::map<std::string, SpareLease> leases_;  // By owner.
+  Time last_lease_ends_ = kLongAgo;
+  std::vector<Version> uncovered_;  // Spares that are out of the order of spares until a lease is renewed.
   StoreStats stats_;
   std::atomic<bool> draining_ = false;  // Changed under `mutex_`.
   std::vector<Version> unreported_;     // Those with unreported reads.

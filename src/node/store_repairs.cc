@@ -9,7 +9,7 @@ Room Store::room() {
   // The next put would evict to get the relays' reserve back.
   const size_t reserve = order_.size() > 0 ? relays_.reserve() : 0;
   const size_t unused = allowance_left ? arena_->free_pages() + relays_.pages() : reserve;
-  const size_t spares = hooks_.now() < may_shed_until_ ? order_.PagesOfOldSpares() : 0;
+  const size_t spares = hooks_.now() < last_lease_ends_ ? order_.PagesOfOldSpares() : 0;
   const auto bytes_in = [&](size_t pages) {
     return (pages - std::min(pages, reserve)) * arena_->page_size();
   };
@@ -18,8 +18,7 @@ Room Store::room() {
 
 std::optional<Spare> Store::NextSpare() {
   std::lock_guard lock(mutex_);
-  const auto chosen = order_.ChooseOnlySpare(
-      [&](const Version& version) { return replicas_.at(version).object.use_count() > 1; }, hooks_.now());
+  const std::optional<Version> chosen = ChooseSpare(hooks_.now());
   if (!chosen) return std::nullopt;
   const Replica& replica = replicas_.at(*chosen);
   return Spare{*chosen, replica.holding.digest, *replica.keeper};
@@ -29,7 +28,7 @@ void Store::ShedForRepair(const Spare& spare, const Version& repaired) {
   Pin victim;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   const auto found = replicas_.find(spare.version);
-  if (found == replicas_.end() || !found->second.place.spare() || hooks_.now() >= may_shed_until_) return;
+  if (found == replicas_.end() || !MayShed(found->second, hooks_.now())) return;
   ++stats_.sheds;
   victim = Lose(found, ReplicaEvent::kShed, {repaired, Arrival::kRepair});
 }

@@ -402,9 +402,9 @@ BUGS = [
     ),
     Bug(
         "a spare that outlasts its lease",
-        "src/node/owner_links.cc",
-        "store_.AllowSheddingUntil(leases_end);",
-        "store_.AllowSheddingUntil(kNever);",
+        "src/node/store.cc",
+        "replica.keeper != nullptr && now < replica.lease->until",
+        "replica.keeper != nullptr && now < kNever",
     ),
     Bug(
         "a spare of a put that named its number of replicas",

@@ -46,6 +46,26 @@ TEST_P(Story, AFullPoolShedsSparesBeforeAnyLastCopy) {
   EXPECT_EQ(Holders("exact").size(), 2);
 }
 
+TEST_P(Story, OneSilentServerDoesNotMakeAPoolEvictWhileItHasSpares) {
+  Begin({.nodes = 6, .metas = 3, .shards = 16, .node_memory = 3 * kSmallNode});
+  for (Program& node : sim->nodes()) {  // So that their pulses are out of step.
+    sim->Kill(node), sim->Start(node);
+    sim->RunFor(160ms);
+  }
+  int objects = 0;
+  while (objects < 10 * static_cast<int>(kObjectsPerNode)) Put(std::to_string(objects++));
+  sim->RunFor(1s);
+  sim->Pause(GetParam() % 2 == 0 ? sim->nodes()[5] : sim->metas()[0]);
+  sim->RunFor(1500ms);
+  const uint64_t sheds = sim->truth().sheds();
+  for (int i = 0; i < 30; ++i) {
+    sim->Put(0, std::to_string(objects++), kSize);
+    sim->RunFor(80ms);
+  }
+  EXPECT_GT(sim->truth().sheds(), sheds);
+  EXPECT_EQ(sim->truth().evictions(), 0);
+}
+
 TEST_P(Story, APoolWithSheddingOffMakesNoSpares) {
   Begin({.shedding = false, .node_memory = kSmallNode});
   for (uint64_t i = 0; i < 3 * kObjectsPerNode; ++i) Put(std::to_string(i));
