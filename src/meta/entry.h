@@ -87,6 +87,7 @@ struct Entry {
   bool inherited = false;        // Earlier owners may have granted leases on it.
   bool unknown_holders = false;  // Inherited, and its holders have not all turned up.
   bool manifest_asked = false;
+  bool seen_together = false;        // This owner knows that all its replicas have existed at one time.
   bool replica_set_known = true;     // False for an inherited entry, until a holder has reported.
   bool holders_out_of_date = false;  // One of them may have another replica set.
 

@@ -47,8 +47,25 @@ std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
   }
   wire::Message exists = wire::VerdictMessage(wire::EXISTS);
   wire::SetVersion(exists.mutable_verdict()->mutable_version(), entry->version);
-  exists.mutable_verdict()->set_complete(CountDomains(holders) >= entry->replicas);
+  exists.mutable_verdict()->set_complete(CountDomains(holders) >= entry->replicas &&
+                                         SeenTogether(*entry, holders));
   return exists;
+}
+
+// Inventories and repairs show replicas one at a time, and the first may have died before the last was made.
+// So the holders are asked again, and a writer that is in doubt comes back for the answer.
+bool Puts::SeenTogether(Entry& entry, const std::vector<NodeInfo*>& holders) {
+  if (entry.seen_together || holders.size() == 1) return true;
+  if (std::ranges::any_of(holders, &NodeInfo::backlogged)) return false;
+  const auto count = WhenAll(holders.size(), [this, key = entry.key, serial = entry.serial](bool present) {
+    Entry* asked = catalog_.Find(key);
+    if (asked != nullptr && asked->serial == serial) asked->seen_together |= present;
+  });
+  for (const NodeInfo* holder : holders) {
+    catalog_.Order(holder->id, wire::Order::PUBLISH, entry,
+                   [count](Entry*, wire::Verdict* verdict) { count(Confirms(verdict)); });
+  }
+  return false;
 }
 
 // Only a put evicts, so that no takeover or change of the quota costs an idle pool anything. It frees more
@@ -257,6 +274,7 @@ void Puts::GoLive(Entry& entry, const PutPtr& put, bool complete) {
     return put->respond(wire::VerdictMessage(
         wire::UNAVAILABLE, "it was stored, but a node failed and not all its replicas are complete"));
   }
+  entry.seen_together = true;
   upkeep_.spares().Published(entry, put->writer_host);
   // So that the object stays readable even if this server dies the next moment.
   services_.feed.WhenMirrored(catalog_.shard(),

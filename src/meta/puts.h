@@ -33,6 +33,7 @@ class Puts {
   using PutPtr = std::shared_ptr<Put>;
 
   std::optional<wire::Message> ObstacleTo(const std::string& key);
+  bool SeenTogether(Entry& entry, const std::vector<NodeInfo*>& holders);
   void EvictRecordsFor(const std::string& key);
   wire::Message WhyTooFewNodes(const wire::Place& place, size_t replicas);
   std::vector<uint32_t> StreamsOf(const Put& put) const;

@@ -83,6 +83,23 @@ TEST_P(Story, AReplicaThatIsLostBeforeItsCommitIsNotTakenForEvicted) {
   sim->Await(put);
 }
 
+// The put never hears of its commit, and waits for a repair. The source loses power with its bytes on the
+// way.
+TEST_P(Story, APutInDoubtDoesNotCountARepairWhoseSourceHasJustDied) {
+  Begin();
+  const Call& put = sim->Put(0, "k", 100, 30s);
+  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
+  sim->Kill(Owner("k"));
+  Program& restarted = *NodeWith(*sim, "k", node::Stage::kSealed);
+  sim->Kill(restarted), sim->Start(restarted);
+  Program& source = *NodeWith(*sim, "k", node::Stage::kSealed);
+  for (const Program& node : sim->nodes()) Slow(source.id(), node.id(), 100ms);
+  Until([&] { return NodeWith(*sim, "k", node::Stage::kFilling) != nullptr; });
+  sim->RunFor(10ms);
+  sim->Kill(source, /*lose_power=*/true);
+  sim->Await(put);
+}
+
 TEST_P(Story, ANewOwnerDoesNotWaitToRebuildWhatARestartedNodeHeld) {
   Begin();
   Put("k");
