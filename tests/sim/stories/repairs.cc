@@ -26,6 +26,8 @@ size_t CountReplicas(Simulation& sim) {
 
 void ExpectNoChangeFrom(Simulation& sim, const std::function<void()>& fault) {
   Fill(sim);
+  sim.AddNode();  // Without room, a needless repair would only wait.
+  sim.AwaitServing();
   const size_t replicas = CountReplicas(sim);
   fault();
   sim.RunFor(25s);
