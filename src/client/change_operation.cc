@@ -38,7 +38,7 @@ void ChangeOperation::RetryOrFail(const wire::Verdict& verdict, io::Callback aga
     case wire::DENIED:
       return End({Code::kDenied, verdict.reason()});
     case wire::CORRUPT:
-      return End({Code::kCorrupt, verdict.reason()});
+      return End({in_doubt() ? Code::kUnavailable : Code::kCorrupt, verdict.reason()});
     default:
       return End({Code::kUnavailable, verdict.reason()});
   }

@@ -170,4 +170,16 @@ TEST_P(Story, APutWhoseNodeDiesBeforePublishingIsMadeAgainByItsWriterAndNotRepai
   EXPECT_EQ(sim->truth().repairs(), 0);
 }
 
+TEST_P(Story, APutThatMayHaveBeenStoredDoesNotEndAsCorrupt) {
+  Begin();
+  NextRecordWrite(LedgerService::Mishap::kNone, 200ms);
+  const Call& put = sim->Put(0, "k", kSize, 30s);
+  sim->RunFor(150ms);
+  const auto sealed = [](const Program& node) { return node.node->stats().unpublished > 0; };
+  sim->Kill(*std::ranges::find_if(sim->nodes(), sealed));
+  sim->DamageTransfers(100);
+  EXPECT_CODE(sim->Await(put), kUnavailable);
+  sim->DamageTransfers(-100);
+}
+
 }  // namespace rangewell::sim
