@@ -11,3 +11,6 @@ mirrors, so the next one is not stopped too soon.
 **The tests.** The three stories in `tests/sim/stories/slow_takeovers.cc` failed on all eight seeds before.
 
 **The cost.** `/readyz` comes later in a large pool. Not measured. While a takeover is slow, a remove may wait 11 s from the last such lease if a node is silent.
+
+**Still open.** The review's script has not been seen to pass. With 600,000 objects, on a machine whose load average was about 60, 151 of 20,250 reads failed, between 14 and 80 s after
+the first SIGTERM. We did not find out how much of that was the load. With a million objects the run did not end in the time that it was given.
