@@ -210,6 +210,9 @@ class Driver {
   }
 
   void RunTimed() {
+    // Without a warm-up, the load must not begin before the counters are read, however late this thread runs.
+    const bool count_from_now = workload_.warm_up == 0 && !agreed_zero_;
+    if (count_from_now) AddUsage(-1);
     control_.zero = agreed_zero_.value_or(Now() + 0.05);
     record_.zero = control_.zero + unix_offset_;
     Progress(
@@ -229,7 +232,7 @@ class Driver {
       confined = std::async(std::launch::async, Confine, *workload_.confinement, control_.zero.load(),
                             Threads(sleeper));
     pass_time(workload_.warm_up);
-    AddUsage(-1);
+    if (!count_from_now) AddUsage(-1);
     pass_time(workload_.end);
     if (confined.valid()) record_.workload.confinement = confined.get();
     AwaitOps(workload_.ops.size());

@@ -1,6 +1,6 @@
 # A drain never ended if objects were removed meanwhile
 
-**How it showed.** A tester of our fix to [repairs that evicted](repairs-evicted.md) drained a node beside removes. About 30 of 4,000 replicas stayed
+**How it showed.** A tester of our fix to [repairs that evicted](repairs-evict-last-copies.md) drained a node beside removes. About 30 of 4,000 replicas stayed
 on it, though their owner had been told that they were gone. The audit saw the same.
 
 **The cause.** That fix kept a reference to the first job of a queue while it asked the other holders. A remove takes a job from the middle, which
