@@ -26,7 +26,7 @@ wire::Caller& Router::CallerFor(const std::string& address) {
   auto& caller = callers_[address];
   if (caller) return *caller;
   caller = std::make_unique<wire::Caller>(loop_, credentials_, address, [this](wire::Message& news) {
-    if (news.has_map() && news.map().pool_id() == map_.pool_id()) Adopt(std::move(*news.mutable_map()));
+    if (news.has_map() && news.map().pool_id() == map_.pool_id()) Adopt(news);
   });
   return *caller;
 }
@@ -69,7 +69,7 @@ void Router::WatchOwner(const std::shared_ptr<Commit>& commit) {
     const auto commit = weak.lock();
     if (!commit || !commit->done) return;
     if (answer != nullptr && answer->map().pool_id() == map_.pool_id() && !answer->unconfirmed()) {
-      Adopt(std::move(*answer->mutable_map()));
+      Adopt(*answer);
       if (RouteFor(commit->key).owner == &commit->server) return WatchOwner(commit);
     }
     commit->Finish(nullptr);
@@ -146,7 +146,7 @@ void Router::CheckForNewOwner(const std::string& key, const wire::Caller* owner,
 void Router::Refresh() {
   if (!MayFetchMap()) return;
   std::vector<std::string> servers = KnownServers();
-  if (routes_.empty()) {
+  if (!proven_) {
     for (const std::string& address : servers) FetchMap(CallerFor(address), kCallTimeout, [](bool) {});
     return;
   }
@@ -163,20 +163,31 @@ void Router::Reach(Duration timeout, std::function<void(Status)> done) {
   struct Attempt {
     size_t waiting;
     std::function<void(Status)> done;
+    std::unique_ptr<io::Timer> patience = nullptr;  // Set once there is an answer, but no proven map.
     std::string errors = {};
     bool denied = false;
+
+    void Succeed() {
+      if (done) std::exchange(done, nullptr)(Status());
+    }
   };
   std::vector<std::string> servers = KnownServers();
   auto attempt = std::make_shared<Attempt>(Attempt{servers.size(), std::move(done)});
   for (const std::string& address : servers) {
     wire::Caller& server = CallerFor(address);
-    FetchMap(server, timeout, [attempt, &server](bool answered) {
+    FetchMap(server, timeout, [this, attempt, &server](bool answered) {
       if (!attempt->done) return;
-      if (answered) return std::exchange(attempt->done, nullptr)(Status());
+      const bool last = --attempt->waiting == 0;
+      if (answered && !attempt->patience) {
+        attempt->patience = loop_.NewTimer();
+        attempt->patience->Set(loop_.Now() + kSecondOpinionTimeout,
+                               [self = attempt.get()] { self->Succeed(); });
+      }
+      if (attempt->patience) return proven_ || last ? attempt->Succeed() : void();
       std::string error = server.last_error().empty() ? "it is not a meta server" : server.last_error();
       attempt->errors += (attempt->errors.empty() ? "" : "; ") + server.address() + ": " + error;
       attempt->denied |= server.denied();
-      if (--attempt->waiting > 0) return;
+      if (!last) return;
       if (attempt->denied) return attempt->done({Code::kDenied, attempt->errors});
       attempt->done({Code::kUnavailable, "no pool answers (" + attempt->errors +
                                              "). Check the address, or start one with `rangewell up`, "
@@ -201,10 +212,10 @@ void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void
     // Even if this fetch failed, since the server that had the newer map may be gone.
     newer_map_exists_ = false;
     if (!answered) return done(false);
-    if (routes_.empty() || answer->map().pool_id() == map_.pool_id()) {
-      Adopt(std::move(*answer->mutable_map()));
-    } else if (!answer->unconfirmed()) {
-      return ChangePool(std::move(*answer->mutable_map()), [done] { done(true); });
+    if (!proven_ || answer->map().pool_id() == map_.pool_id()) {
+      Adopt(*answer);
+    } else if (!answer->unconfirmed() && !answer->unproven()) {
+      return ChangePool(*answer, [done] { done(true); });
     }
     done(true);
   });
@@ -212,16 +223,16 @@ void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void
 
 // The other pool may have replaced this one, or be that of one server with a wrong ledger, which would call
 // every object a miss. A pool that has been replaced has no confirmed server.
-void Router::ChangePool(wire::PoolMap other, io::Callback done) {
+void Router::ChangePool(wire::Message& other, io::Callback done) {
   if (!map_.settled() || map_.members().empty()) {
-    Adopt(std::move(other));
+    Adopt(other);
     return done();
   }
-  if (!other.settled()) return done();
+  if (!other.map().settled()) return done();
   waiting_for_change_.push_back(std::move(done));
   if (waiting_for_change_.size() > 1) return;
   struct Inquiry {
-    wire::PoolMap other;
+    wire::Message other;
     uint64_t own;
     int unanswered;
   };
@@ -235,14 +246,18 @@ void Router::ChangePool(wire::PoolMap other, io::Callback done) {
           answer != nullptr && !answer->unconfirmed() && answer->map().pool_id() == inquiry->own;
       inquiry->unanswered = lives ? 0 : inquiry->unanswered - 1;
       if (inquiry->unanswered > 0) return;
-      Adopt(std::move(lives ? *answer->mutable_map() : inquiry->other));
+      Adopt(lives ? *answer : inquiry->other);
       for (const io::Callback& waiting : std::exchange(waiting_for_change_, {})) waiting();
     });
   }
 }
 
-void Router::Adopt(wire::PoolMap map) {
-  if (map.shards().empty() || (map.pool_id() == map_.pool_id() && map.version() <= map_.version())) return;
+// A map that is not proven may come from a copy of the ledger, where its version can be anything.
+void Router::Adopt(wire::Message& message) {
+  wire::PoolMap& map = *message.mutable_map();
+  if (map.shards().empty() || (proven_ && message.unproven())) return;
+  const bool first_proven = !message.unproven() && !std::exchange(proven_, true);
+  if (!first_proven && map.pool_id() == map_.pool_id() && map.version() <= map_.version()) return;
   map_ = std::move(map);
   auto caller = [&](const wire::Member* member) { return member ? &CallerFor(member->address()) : nullptr; };
   KeepInTouch();

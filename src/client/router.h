@@ -37,7 +37,8 @@ class Router {
   // Fetches the map soon, from the next server in turn. Cheap to call often.
   void Refresh();
 
-  // Fetches the map from whichever known server answers first.
+  // Fetches the map from whichever known server answers first. If that is not proven, it waits a moment for
+  // the rest.
   void Reach(Duration timeout, std::function<void(Status)> done);
 
   wire::Caller& CallerFor(const std::string& address);
@@ -53,16 +54,17 @@ class Router {
   void WatchOwner(const std::shared_ptr<Commit>& commit);
   std::vector<std::string> KnownServers() const;
   void FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done);
-  void ChangePool(wire::PoolMap other, io::Callback done);
+  void ChangePool(wire::Message& other, io::Callback done);
   void KeepInTouch();
   bool MayFetchMap();
-  void Adopt(wire::PoolMap map);
+  void Adopt(wire::Message& message);
 
   io::Loop& loop_;
   const access::CredentialsPtr credentials_;
   const std::vector<std::string> seeds_;
   std::map<std::string, std::unique_ptr<wire::Caller>> callers_;
   wire::PoolMap map_;
+  bool proven_ = false;        // See wire::Message.
   std::vector<Route> routes_;  // By shard.
   bool newer_map_exists_ = false;
   Time last_fetch_ = kLongAgo;

@@ -3,9 +3,18 @@
 #include "wire/dial.h"
 
 namespace rangewell::meta {
+namespace {
+
+// Each check is a new connection, so a large pool's nodes are asked more rarely.
+constexpr Duration kLeastTimeBetweenChecks = 2s;
+constexpr Duration kTimePerNode = 20ms;
+
+}  // namespace
 
 void AddressChecks::Check(NodeInfo& node) {
-  if (node.reach == NodeInfo::kReached || under_way_.contains(node.id)) return;
+  const Duration pause = std::max(kLeastTimeBetweenChecks, kTimePerNode * std::ssize(roster_.nodes()));
+  if ((node.answering() && loop_.Now() < node.checked + pause) || under_way_.contains(node.id)) return;
+  node.checked = loop_.Now();
   const Incarnation asked = node.incarnation();
   auto& channel = under_way_[node.id] = std::make_unique<wire::Channel>(
       loop_, wire::Dial(loop_, credentials_, node.address()),

@@ -15,7 +15,8 @@ class AddressChecks {
   AddressChecks(io::Loop& loop, access::CredentialsPtr credentials, Roster& roster)
       : loop_(loop), credentials_(std::move(credentials)), roster_(roster) {}
 
-  // To be called with each of the node's pulses. It asks until each run of the node has answered once.
+  // To be called with each of the node's pulses. It asks again now and then, since a certificate or a
+  // firewall may change.
   void Check(NodeInfo& node);
 
  private:

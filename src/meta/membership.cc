@@ -191,6 +191,7 @@ void Membership::set_nodes_up(size_t count) {
 }
 
 void Membership::set_reception(Reception::Count count) {
+  if (count.welcome()) proven_pool_ = map_.pool_id();
   if (count.joined > count.refusing) past_pools_.NodesJoinedALaterPool();
   if (!std::exchange(reception_, count).disowned() && disowned()) {
     spdlog::error(
@@ -204,10 +205,22 @@ void Membership::set_reception(Reception::Count count) {
 bool Membership::Outdone(const wire::PoolMap& map) const {
   return std::ranges::any_of(map.members(), [&](const wire::Member& other) {
     const auto watch = watches_.find(other.id());
-    wire::Beat beat;
     return other.id() != id_ && !other.leaving() && !other.cut_off() && watch != watches_.end() &&
-           beat.ParseFromString(watch->second.beat) && beat.nodes() > 2 * UsableNodes();
+           watch->second.nodes > 2 * UsableNodes();
   });
+}
+
+// Another member with this server's address: an earlier run, or a twin.
+const wire::Member* Membership::Namesake(const wire::PoolMap& map) const {
+  const auto found = std::ranges::find_if(map.members(), [&](const wire::Member& other) {
+    return other.id() != id_ && other.address() == address_;
+  });
+  return found != map.members().end() ? &*found : nullptr;
+}
+
+const Membership::Watch* Membership::LiveWatchOf(const wire::Member* member) const {
+  const auto watch = member != nullptr ? watches_.find(member->id()) : watches_.end();
+  return watch != watches_.end() && watch->second.lives() ? &watch->second : nullptr;
 }
 
 bool Membership::OwnsShards(const wire::PoolMap& map) const {
@@ -227,6 +240,7 @@ void Membership::Adopt(wire::PoolMap map) {
   } else if (map.version() <= map_.version()) {
     return;
   }
+  WarnOfChanges(map_, map);
   map_ = std::move(map);
   if (map_.has_settings()) last_settings_ = map_.settings();
   bool member = wire::FindMember(map_, id_) != nullptr;
@@ -250,10 +264,15 @@ void Membership::WatchBeats(const ledger::Page& page) {
         page.cells, [key = keys::Beat(member.id())](const ledger::Cell& c) { return c.key == key; });
     if (cell == page.cells.end()) continue;  // It joined after this page was read.
     Watch& watch = watches[member.id()] = {*cell->value};
-    auto before = watches_.find(member.id());
-    if (before != watches_.end() && before->second.beat == watch.beat) {
-      watch.unchanged_for = before->second.unchanged_for + watched;
-    }
+    if (wire::Beat beat; beat.ParseFromString(watch.beat)) watch.nodes = beat.nodes();
+    const auto found = watches_.find(member.id());
+    if (found == watches_.end()) continue;
+    const Watch& before = found->second;
+    watch.watched_for = before.watched_for + watched;
+    if (before.beat == watch.beat) watch.unchanged_for = before.unchanged_for + watched;
+    if (watch.nodes > 0) continue;
+    watch.without_nodes_for = before.without_nodes_for + watched;
+    if (watch.without_nodes_for < kTakeoverWait) watch.nodes = before.nodes;
   }
   watches_ = std::move(watches);
 }
@@ -298,8 +317,19 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
   const bool outdone = Outdone(next);
   outdone_since_ = outdone ? std::min(outdone_since_, loop_.Now()) : kNever;
   auto& members = *next.mutable_members();
-  auto self = std::ranges::find_if(members, [&](auto& m) { return m.address() == address_; });
-  if (self == members.end() && !leaving_ && members.size() < kMaxMembers) {
+  auto self = std::ranges::find_if(members, [&](auto& m) { return m.id() == id_; });
+  // An earlier run at this address has to be expelled like anyone else. A twin keeps beating, so there the
+  // nodes decide: the one that they reach joins, and the other makes way.
+  const Watch* twin = LiveWatchOf(Namesake(next));
+  const bool may_join = Namesake(next) == nullptr || (twin != nullptr && twin->nodes == 0 && nodes_up_ > 0);
+  const bool make_way = twin != nullptr && twin->nodes > 0 && nodes_up_ == 0;
+  if (make_way && loop_.Now() >= next_complaint_) {
+    next_complaint_ = loop_.Now() + kComplainEvery;
+    spdlog::error(
+        "another meta server answers at {}, so this one is kept out: stop it, or correct its --advertise",
+        address_);
+  }
+  if (self == members.end() && may_join && !leaving_ && members.size() < kMaxMembers) {
     const uint64_t seed = wire::EvenestSeed(next, address_);
     wire::Member& member = *members.Add();
     member.set_seed(seed);
@@ -314,8 +344,7 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
     transaction.writes.push_back({keys::Beat(id_), BeatOf(++beats_, 0)});
     return;
   }
-  // An earlier run at this address has to be expelled like anyone else.
-  if (self == members.end() || self->id() != id_) return;
+  if (self == members.end()) return;
   self->set_cut_off(outdone && (self->cut_off() || loop_.Now() >= outdone_since_ + kCutOffAfter));
   if (self->cut_off() && loop_.Now() >= outdone_since_ + kCutOffAfter && loop_.Now() >= next_complaint_) {
     next_complaint_ = loop_.Now() + kComplainEvery;
@@ -326,9 +355,8 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
                                     nodes_up_, address_)
                       : "the ledger does not answer its beats in time");
   }
-  if (!leaving_) return;
-  self->set_leaving(true);
-  if (!OwnsShards(next)) {
+  self->set_leaving(leaving_);
+  if ((leaving_ || make_way) && !OwnsShards(next)) {
     members.erase(self);
     keys::Expel(id_, transaction);
   }

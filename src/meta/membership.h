@@ -12,6 +12,7 @@
 
 #include "base/histogram.h"
 #include "base/lifetime.h"
+#include "base/limits.h"
 #include "io/loop.h"
 #include "ledger/ledger.h"
 #include "meta/config.h"
@@ -66,6 +67,8 @@ class Membership {
   // A new pool begins to serve only once nodes would join it, and one that they disown serves nothing.
   void set_reception(Reception::Count count);
   bool disowned() const { return reception_.disowned(); }
+  // Until a node has come for this server's pool, its ledger may be an old one that no node knows of.
+  bool unproven() const { return proven_pool_ == 0 || proven_pool_ != map_.pool_id(); }
 
   // Of a node that has been heard from.
   void NoteDomain(const std::string& domain);
@@ -78,6 +81,12 @@ class Membership {
   struct Watch {
     std::string beat;
     Duration unchanged_for{};
+    Duration watched_for{};
+    Duration without_nodes_for{};
+    uint32_t nodes = 0;  // By its beats. A moment with none, as after a stall of the ledger, does not count.
+
+    // It has beaten well after this server first saw it, so it is no earlier run of this one.
+    bool lives() const { return watched_for > unchanged_for + kTakeoverWait / 2; }
   };
 
   void Tick();
@@ -88,6 +97,8 @@ class Membership {
   bool OwnsShards(const wire::PoolMap& map) const;
   size_t UsableNodes() const { return confirmed() ? nodes_up_ : 0; }
   bool Outdone(const wire::PoolMap& map) const;
+  const wire::Member* Namesake(const wire::PoolMap& map) const;
+  const Watch* LiveWatchOf(const wire::Member* member) const;
   void Polled(const ledger::Page& page, uint64_t expected_revision, bool with_age);
   void Adopt(wire::PoolMap map);
   void WatchBeats(const ledger::Page& page);
@@ -113,6 +124,7 @@ class Membership {
   Time last_answer_ = kLongAgo;  // Of the ledger's, to any call that had not timed out.
   size_t nodes_up_ = 0;
   Reception::Count reception_;
+  uint64_t proven_pool_ = 0;
   Time outdone_since_ = kNever;
   Histogram beat_waits_;
   Time confirmed_since_ = kNever;

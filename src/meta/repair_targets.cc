@@ -17,7 +17,7 @@ enum class Fit {
 
 // `promised` bytes are on their way already.
 Fit FitOn(const NodeInfo& node, uint64_t size, uint64_t promised) {
-  if (node.reach != NodeInfo::kReached) return Fit::kNone;  // A put tries the address, and a copy does not.
+  if (!node.answering()) return Fit::kNone;  // A put tries the address, and a copy does not.
   const uint64_t needed = std::max<uint64_t>(size, 1) + promised;
   const wire::Room& room = node.pulse.room();
   if (needed + node.pulse.memory() / 10 <= room.free()) return Fit::kAmple;

@@ -8,6 +8,8 @@ namespace rangewell::meta {
 namespace {
 
 constexpr uint64_t kLongestUptimeMicros = uint64_t{1} << 50;  // Decades. More could overflow.
+// Copies stop at the first check that is missed, but a hiccup, as while a secret changes, must not stop puts.
+constexpr int kMostChecksMissed = 5;
 
 }  // namespace
 
@@ -115,6 +117,8 @@ void Roster::AwardAddress(const std::string& address) {
 }
 
 void Roster::Checked(NodeInfo& node, bool answered) {
+  node.checks_missed = answered ? 0 : std::min(node.checks_missed + 1, kMostChecksMissed);
+  if (node.reach == NodeInfo::kReached && node.checks_missed < kMostChecksMissed) return;
   const NodeInfo::Reach reach = answered ? NodeInfo::kReached : NodeInfo::kUnreachable;
   if (std::exchange(node.reach, reach) == reach) return;
   if (!answered) {

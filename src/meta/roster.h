@@ -28,6 +28,8 @@ struct NodeInfo {
   NodeId id = 0;
   uint64_t name_hash = 0;  // What the ledger knows it by, since ids differ from server to server.
   Reach reach = kUntried;
+  int checks_missed = 0;  // In a row.
+  Time checked = kLongAgo;
   wire::NodePulse pulse;
   std::string host;  // Where its stream comes from. A client that comes from there too shares its link.
   wire::Channel* channel = nullptr;  // Null while the node is down.
@@ -46,6 +48,7 @@ struct NodeInfo {
   PendingUses pending_uses;
 
   bool up() const { return channel != nullptr; }
+  bool answering() const { return reach == kReached && checks_missed == 0; }
   bool congested() const { return up() && channel->queued_bytes() > kMiB; }
   // Orders that readers cause, and can do without, are then not sent. Otherwise readers could fill the
   // stream, in either direction, until the pulses in it were late.

@@ -8,6 +8,8 @@
 namespace rangewell::meta {
 namespace {
 
+constexpr char kUnproven[] =
+    "no node has come to the key's meta server: start one, or check that server's --ledger";
 constexpr size_t kMaxPeers = wire::ConnectionBudgets::kMaxConnections;
 constexpr Duration kMaxIdleTime = 120s;
 constexpr Duration kListDownNodesFor = 10min;
@@ -60,6 +62,7 @@ wire::Message Server::MapMessage() const {
   wire::Message message;
   *message.mutable_map() = membership_->map();
   message.set_unconfirmed(!membership_->confirmed());
+  message.set_unproven(membership_->unproven());
   return message;
 }
 
@@ -160,6 +163,10 @@ wire::Message Server::Lookup(const wire::Lookup& lookup, const std::string& read
   for (const wire::Lookup::Key& wanted : lookup.keys()) {
     wire::Placement& placement = *placements.add_placements();
     shards_->Lookup(wanted, reader_host, /*with_manifest=*/reader != nullptr, placement);
+    if (placement.answer() == wire::MISS && membership_->unproven()) {
+      placement.set_answer(wire::RETRY);
+      placement.set_reason(kUnproven);
+    }
     for (const auto* sources : {&placement.holders(), &placement.relays()}) {
       for (const std::string& source : *sources) {
         const NodeInfo* node = roster_.Find(source);
@@ -212,6 +219,7 @@ void Server::HandleChange(wire::Message& message, const std::string& writer_host
     return respond(wire::VerdictMessage(wire::RETRY, "the key's shard is being handed over"));
   if (message.has_place()) return respond(shard->Place(message.place(), writer_host));
   if (message.has_commit()) return shard->Commit(*message.mutable_commit(), writer_host, respond);
+  if (membership_->unproven()) return respond(wire::VerdictMessage(wire::RETRY, kUnproven));
   shard->Remove(message.remove(), respond);
 }
 

@@ -21,11 +21,20 @@ void GrantCommonWishes(wire::PoolMap& map) {
   std::set<uint32_t> replicas;
   std::set<Settings::Shedding> shedding;
   for (const wire::Member& member : map.members()) {
-    if (member.wishes().replicas() != 0) replicas.insert(member.wishes().replicas());
-    if (member.wishes().shedding() != Settings::UNSET) shedding.insert(member.wishes().shedding());
+    replicas.insert(member.wishes().replicas());
+    shedding.insert(member.wishes().shedding());
   }
-  if (replicas.size() == 1) map.mutable_settings()->set_replicas(*replicas.begin());
-  if (shedding.size() == 1) map.mutable_settings()->set_shedding(*shedding.begin());
+  if (replicas.size() == 1 && !replicas.contains(0)) map.mutable_settings()->set_replicas(*replicas.begin());
+  if (shedding.size() == 1 && !shedding.contains(Settings::UNSET))
+    map.mutable_settings()->set_shedding(*shedding.begin());
+}
+
+void WarnOfChanges(const wire::PoolMap& before, const wire::PoolMap& after) {
+  if (!before.has_settings()) return;
+  if (wire::ReplicasOf(before) == wire::ReplicasOf(after) && wire::Sheds(before) == wire::Sheds(after))
+    return;
+  spdlog::warn("the pool has changed to --replicas {} --shedding {}, as every meta server in it asks",
+               wire::ReplicasOf(after), wire::Sheds(after) ? "on" : "off");
 }
 
 void WarnOfUngrantedWishes(const wire::PoolMap& map, const Settings& wishes) {

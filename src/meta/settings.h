@@ -1,8 +1,7 @@
 // The number of replicas, and whether spares are shed, belong to the pool and are in its map.
 //
-// A server's flags are only wishes. When it starts, a setting changes if every member that has a wish has the
-// same one. So a flag that is forgotten or mistaken on one server changes nothing, and a rolling restart
-// does.
+// A server's flags are only wishes. When it starts, a setting changes if every member has the same wish. So a
+// flag that is forgotten or mistaken on one server changes nothing, and a rolling restart does.
 #pragma once
 
 #include "meta/config.h"
@@ -14,6 +13,7 @@ wire::PoolMap::Settings WishesOf(const Config& config);
 
 void GrantCommonWishes(wire::PoolMap& map);
 
+void WarnOfChanges(const wire::PoolMap& before, const wire::PoolMap& after);
 void WarnOfUngrantedWishes(const wire::PoolMap& map, const wire::PoolMap::Settings& wishes);
 
 }  // namespace rangewell::meta

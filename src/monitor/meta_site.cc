@@ -92,6 +92,7 @@ std::string WhyNotReady(meta::Server& server) {
   if (membership.disowned()) return "the nodes belong to another pool: check its --ledger";
   if (membership.cut_off())
     return "too few nodes reach it: check its --advertise, its secret and its network";
+  if (membership.unproven()) return "no node has come to it: start one, or check its --ledger";
   if (server.records_stalled()) return "the ledger takes none of its records, so puts and removes fail";
   const Ownership shards = OwnershipOf(membership);
   const bool whole = shards.owned >= shards.due && server.Describe().shards_served() == shards.owned;

@@ -227,6 +227,14 @@ def test_the_number_of_replicas_changes_only_when_the_meta_servers_agree(start_p
     assert counts("meant") == {1}
 
 
+def test_one_meta_server_does_not_change_a_setting_that_the_others_leave_to_the_pool(start_pool):
+    cluster = start_pool(nodes=3, replicas=3)
+    restart_with(cluster, "meta:0")
+    restart_with(cluster, "meta:1", "--replicas=1")
+    assert set(map(len, holders(cluster, fill(cluster)).values())) == {3}
+    assert "--replicas 1 is ignored" in (cluster.directory / "meta-1.log").read_text()
+
+
 def test_shedding_stays_off_when_meta_servers_are_restarted_without_the_flag(start_pool):
     cluster = start_pool(shedding="off", memory="16MiB")
     for name in cluster.names("meta"):

@@ -37,6 +37,21 @@ void ExpectNoChangeFrom(Simulation& sim, const std::function<void()>& fault) {
 
 }  // namespace
 
+TEST_P(Story, NoRepairGoesToANodeThatHasStoppedAnsweringAtItsAddress) {
+  Begin();
+  for (int i = 0; i < 20; ++i) Put(std::to_string(i));
+  const Program& hidden = sim->nodes()[3];
+  const size_t replicas = hidden.node->stats().replicas;
+  sim->network().firewalled = {hidden.address};
+  sim->RunFor(4s);
+  sim->Kill(sim->nodes()[1]);
+  sim->RunFor(20s);
+
+  EXPECT_GT(sim->truth().repairs(), 0);
+  EXPECT_EQ(hidden.node->stats().replicas, replicas);
+  sim->network().firewalled = {};
+}
+
 TEST_P(Story, KillingEveryMetaServerChangesNothingInAFullPool) {
   Begin(kSmall);
   ExpectNoChangeFrom(*sim, [&] { KillAndStartAllMetas(*sim); });

@@ -1,6 +1,7 @@
 // A meta server that beats, but that cannot serve, gets no shards and keeps none.
 #include "meta/ledger_keys.h"
 #include "stories/story.h"
+#include "wire/pool_map.h"
 
 namespace rangewell::sim {
 
@@ -45,6 +46,45 @@ TEST_P(Story, AServerThatNoNodeReachesGetsNoShard) {
     EXPECT_NE(&Standby(key), &newcomer);
   }
   EXPECT_EQ(sim->Map().members_size(), 3);
+}
+
+TEST_P(Story, AStallOfTheLedgerGivesNoShardToAServerThatFewNodesReach) {
+  Begin({.spare_metas = 1, .shards = 16});
+  Program& newcomer = sim->metas().back();
+  for (int i = GetParam() % 2; i < 4; ++i) Cut(sim->nodes()[i], newcomer);
+  sim->Start(newcomer);
+  sim->RunFor(10s);
+  const uint64_t version = sim->Map().version();
+  for (int stalls = 0; stalls < 10; ++stalls) {
+    sim->ledger().Close();
+    sim->RunFor(2s + stalls * 110ms);
+    sim->ledger().Reopen();
+    sim->RunFor(3s);
+  }
+  EXPECT_EQ(sim->Map().version(), version);
+}
+
+TEST_P(Story, AMetaServerThatRestartsGetsItsAddressBackFromATwin) {
+  const int metas = 1 + GetParam() % 2;
+  Begin({.metas = metas, .spare_metas = 1});
+  Put("k");
+  Program& real = sim->metas()[0];
+  Program& twin = sim->metas().back();
+  twin.advertise = real.address;
+  sim->Start(twin);
+  sim->RunFor(3s);
+  sim->Kill(real);
+  sim->RunFor(5s);
+  ASSERT_NE(wire::FindMember(sim->Map(), twin.meta->membership().id()), nullptr);
+  sim->Start(real);
+  sim->RunFor(10s);
+
+  EXPECT_EQ(sim->Map().members_size(), metas);
+  if (metas == 2) sim->Kill(sim->metas()[1]);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+  EXPECT_TRUE(Put("new").yes);
+  sim->Kill(twin);
+  twin.advertise.clear();
 }
 
 TEST_P(Story, AnOwnerThatMostNodesCannotReachGivesItsShardsUpUntilTheyCan) {

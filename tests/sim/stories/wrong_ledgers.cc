@@ -91,6 +91,29 @@ TEST_P(LedgerStory, AServerIsStartedWithAnOldCopyOfTheLedger) {
   EXPECT_CODE(Read("k"), kOk);
 }
 
+TEST_P(LedgerStory, AStrayServerThatNoNodeDialsMisleadsNoClient) {
+  Begin();
+  LedgerService& copy = OtherLedger();
+  copy.Replace(sim->ledger().contents());
+  if (GetParam() % 2 == 0) sim->ReplaceLedger({});  // The copy is then of an earlier pool.
+  sim->RunFor(20s);
+  ASSERT_TRUE(Put("k").yes && Put("untouched").yes);
+  Program& stray = sim->metas()[1];
+  for (const Program& node : sim->nodes()) Cut(node, stray);
+  for (int i = 0; i < 5; ++i, sim->RunFor(3s)) RestartWith(stray, &copy);  // Its map's version gets ahead.
+  sim->RunFor(15s);
+  for (int i = 0; i < 20; ++i) {
+    sim->Kill(Client(1));
+    sim->Start(Client(1));
+    EXPECT_CODE(Read("k", 1), kOk);
+  }
+
+  sim->Kill(sim->metas()[0]);
+  for (int i = 0; i < 5; ++i) EXPECT_NE(Read("untouched", 1).status.code(), Code::kMiss);
+  sim->Start(sim->metas()[0]);
+  EXPECT_CODE(Read("untouched", 1, 10s), kOk);
+}
+
 // As when two hosts each have a SQLite file at one path, or a volume is missing on one of them.
 TEST_P(LedgerStory, AnEmptyLedgerAtTheSameAddressIsNoWipeWhileThePoolLives) {
   Begin();

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -64,6 +65,9 @@ class Network {
   bool IsObstructed(int from, int to) const;
   // Whether an obstacle that names `place` lies between it and `other`, either way.
   bool IsCutOff(int place, int other) const;
+
+  // Addresses to which new connections are refused. Those that are open go on.
+  std::set<std::string> firewalled;
 
   // A default Sickness heals the host.
   void SetSickness(int host, Sickness sickness) { sicknesses_[host] = sickness; }
