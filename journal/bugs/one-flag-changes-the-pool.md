@@ -4,10 +4,12 @@
 
 **The cause.** A setting changed if all the members *that named it* agreed, and one agrees with itself.
 
-**The fix.** Every member must name it. Each server logs a change.
+**The fix.** Every member must name it. Each server logs a change. Another tester found the opposite fault: where each new server started before an old one stopped,
+the setting never changed, since wishes were counted only at a start. Two or more members that agree now count at any time.
 
-**The test.** `test_one_meta_server_does_not_change_a_setting_that_the_others_leave_to_the_pool` failed before. The tester's script now shows no harm.
+**The tests.** `test_one_meta_server_does_not_change_a_setting_that_the_others_leave_to_the_pool` and `test_a_setting_changes_when_the_last_meta_server_that_differs_has_left` failed before.
+The testers' scripts now show no harm.
 
 **The cost.** None is known.
 
-**Not covered.** A server that starts while no other is in the pool is every member, so its flag counts.
+**Not covered.** A server that starts while no other is in the pool is every member, so its flag counts. One that was overruled and is then left alone must be restarted for its flag to count.

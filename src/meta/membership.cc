@@ -196,8 +196,8 @@ void Membership::set_reception(Reception::Count count) {
   if (!std::exchange(reception_, count).disowned() && disowned()) {
     spdlog::error(
         "the nodes belong to another pool than the one in this server's ledger, so it serves nothing: mend "
-        "its "
-        "--ledger. If the pool is meant to begin again in this ledger, restart the nodes");
+        "its --ledger, or go back to the old one if the ledger was moved. Restart the nodes only if the pool "
+        "is meant to begin again in this ledger, without its objects");
   }
 }
 
@@ -286,6 +286,7 @@ void Membership::Amend(const StoredMap& stored) {
   next.set_most_domains(std::max<uint32_t>(next.most_domains(), domains_.size()));
   ExpelSilent(next, transaction);
   UpdateSelf(next, transaction);
+  if (next.members_size() > 1) GrantCommonWishes(next);
   ClaimInheritance(next);
   AssignShards(next);
   // It also differs if it was damaged, and is then written again.

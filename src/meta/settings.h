@@ -1,7 +1,8 @@
 // The number of replicas, and whether spares are shed, belong to the pool and are in its map.
 //
-// A server's flags are only wishes. When it starts, a setting changes if every member has the same wish. So a
-// flag that is forgotten or mistaken on one server changes nothing, and a rolling restart does.
+// A server's flags are only wishes. A setting changes if every member has the same wish, but a lone
+// member's counts only as it starts. So a flag that is forgotten or mistaken on one server changes nothing,
+// even if the others then fail, and a rolling restart does.
 #pragma once
 
 #include "meta/config.h"

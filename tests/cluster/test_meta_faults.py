@@ -235,6 +235,15 @@ def test_one_meta_server_does_not_change_a_setting_that_the_others_leave_to_the_
     assert "--replicas 1 is ignored" in (cluster.directory / "meta-1.log").read_text()
 
 
+def test_a_setting_changes_when_the_last_meta_server_that_differs_has_left(start_pool):
+    cluster = start_pool(nodes=3, metas=3, replicas=2)
+    restart_with(cluster, "meta:0", "--replicas=3")
+    restart_with(cluster, "meta:1", "--replicas=3")
+    cluster.terminate("meta:2")
+    with cluster.connect() as pool:
+        eventually(lambda: pool.status()["replicas"] == 3, despite=TRANSIENT)
+
+
 def test_shedding_stays_off_when_meta_servers_are_restarted_without_the_flag(start_pool):
     cluster = start_pool(shedding="off", memory="16MiB")
     for name in cluster.names("meta"):
