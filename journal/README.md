@@ -81,3 +81,117 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [access.md](access.md), [drain.md](drain.md) | Tokens and TLS, and emptying a node |
 | [hostile-peers.md](hostile-peers.md) | Eight holes, and the classes that they belonged to |
 | [new-user.md](new-user.md) | Every documented command, on a bare Debian |
+
+## Bugs
+
+One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the-fixes.md](costs-of-the-fixes.md) has what they cost together, and
+[tests-changed-by-the-fixes.md](tests-changed-by-the-fixes.md) the tests that had to change. The README has [those that are still open](../README.md#known-issues).
+
+- [asyncio-executor.md](bugs/asyncio-executor.md): Under asyncio, four calls waited for the program's executor
+- [attributes-pinned.md](bugs/attributes-pinned.md): Stalled reads of objects with large attributes kept their namespace's puts out
+- [binding-crashed-the-interpreter.md](bugs/binding-crashed-the-interpreter.md): The binding could crash or hang the interpreter
+- [checkers-excused-losses.md](bugs/checkers-excused-losses.md): The checkers excused losses
+- [client-could-kill-a-vision-server.md](bugs/client-could-kill-a-vision-server.md): Any client could kill a vision model's server
+- [close-beside-status.md](bugs/close-beside-status.md): `close()` ended no calls while a `status()` ran
+- [comment-in-a-setting.md](bugs/comment-in-a-setting.md): A comment after a setting became part of its value
+- [corrupt-put-had-a-record.md](bugs/corrupt-put-had-a-record.md): A put ended as *corrupt* although an earlier attempt had been stored
+- [corrupt-with-a-sound-holder.md](bugs/corrupt-with-a-sound-holder.md): A read said *corrupt* during a takeover, though a holder had the object sound
+- [damage-tests-raced-their-own-save.md](bugs/damage-tests-raced-their-own-save.md): The tests of damaged state raced a save of their own
+- [damaged-cluster-file.md](bugs/damaged-cluster-file.md): A damaged `cluster.json` made `connect()` raise `JSONDecodeError`
+- [damaged-ledger-value.md](bugs/damaged-ledger-value.md): One flipped bit in the ledger's map emptied the pool, and one in a record wedged its key
+- [damaged-manifest.md](bugs/damaged-manifest.md): A replica whose checksums were damaged was never dropped
+- [damaged-opening-denied.md](bugs/damaged-opening-denied.md): One flipped bit in a client's opening was reported as *denied*
+- [damaged-requests.md](bugs/damaged-requests.md): One flipped bit in a request read the wrong bytes
+- [damaged-revision.md](bugs/damaged-revision.md): One flipped bit in a SQLite ledger's revision emptied the pool
+- [dead-pool-stalled-engines.md](bugs/dead-pool-stalled-engines.md): A dead or paused pool stalled its engines
+- [deaf-owner-says-miss.md](bugs/deaf-owner-says-miss.md): An owner that heard no node said *miss* for healthy objects
+- [descriptors.md](bugs/descriptors.md): A read token used up a node's descriptors
+- [drain-drops-last-replica.md](bugs/drain-drops-last-replica.md): A drain could drop what had become the last replica
+- [drain-used-freed-job.md](bugs/drain-used-freed-job.md): A drain never ended if objects were removed meanwhile
+- [early-layers-test-raced-the-damage.md](bugs/early-layers-test-raced-the-damage.md): The test of early layers raced the damage that it had planted
+- [empty-reads-overflow.md](bugs/empty-reads-overflow.md): Empty reads overflowed a node's estimate of its link
+- [etcd-peer-port.md](bugs/etcd-peer-port.md): etcd, set up as the documents said, was open to strangers on its peer port
+- [evicted-while-read.md](bugs/evicted-while-read.md): An object was evicted while it was being read
+- [evictions-without-a-lease.md](bugs/evictions-without-a-lease.md): One silent node made the others evict last copies while they held spares
+- [failed-load-hung-vllm.md](bugs/failed-load-hung-vllm.md): One failed load hung vLLM for good
+- [failed-put-destroys.md](bugs/failed-put-destroys.md): A put that took no effect destroyed the key's object
+- [file-size-limit.md](bugs/file-size-limit.md): Under `ulimit -f` a node died at its first put
+- [forgotten-holder.md](bugs/forgotten-holder.md): A node that came back was told to drop an object's only replica
+- [full-disk.md](bugs/full-disk.md): Commands reported success on a full disk
+- [gave-up-on-a-healthy-holder.md](bugs/gave-up-on-a-healthy-holder.md): A read gave up on an intact replica
+- [gpu-copies-past-the-deadline.md](bugs/gpu-copies-past-the-deadline.md): A load into a GPU ended several kernels late
+- [gpu-loads-starved-others.md](bugs/gpu-loads-starved-others.md): Two loads from a silent node held up every other load into that GPU
+- [gpu-read-missed-a-rewritten-key.md](bugs/gpu-read-missed-a-rewritten-key.md): A read into a GPU said miss for a key that had been written again
+- [guessed-quota.md](bugs/guessed-quota.md): One failed read of etcd's metrics could evict records
+- [hand-written-tls.md](bugs/hand-written-tls.md): The hand-written TLS records were not TLS 1.3
+- [history-evicts-records.md](bugs/history-evicts-records.md): History in etcd, and puts that were refused, evicted most of a pool
+- [hit-killed-an-embedding-server.md](bugs/hit-killed-an-embedding-server.md): A hit killed an embedding server
+- [hot-evicted-before-idle.md](bugs/hot-evicted-before-idle.md): A large put evicted objects that were being read, and kept idle ones
+- [hybrid-load-of-a-miss-raised.md](bugs/hybrid-load-of-a-miss-raised.md): `HybridCache.load` of a miss raised `KeyError`
+- [identity-left-out-files.md](bugs/identity-left-out-files.md): An engine's identity left out files that its state depends on
+- [idle-client-loses-the-pool.md](bugs/idle-client-loses-the-pool.md): An idle client lost the pool when the only meta server that it knew left
+- [init-skips-the-wait.md](bugs/init-skips-the-wait.md): `rangewell init` let a new pool serve while the old one's leases ran
+- [instructions-that-failed.md](bugs/instructions-that-failed.md): Four instructions did not work
+- [int32-page-ids-wrapped.md](bugs/int32-page-ids-wrapped.md): `kv.Pages` saved and loaded the wrong pages for ids of 32 bits
+- [keys-overwritten.md](bugs/keys-overwritten.md): `up` and `certs` overwrote a secret or an authority
+- [late-answers-keep-shards.md](bugs/late-answers-keep-shards.md): A meta server that heard the ledger late kept its shards, and served none
+- [late-calls.md](bugs/late-calls.md): Calls ended late when their I/O thread was busy
+- [late-in-untouched-memory.md](bugs/late-in-untouched-memory.md): A read into untouched memory ended seconds late
+- [late-when-preempted.md](bugs/late-when-preempted.md): Calls ended late when processors were short
+- [ledger-file-readable.md](bugs/ledger-file-readable.md): Every user of a host could read the keys in a SQLite ledger
+- [lent-pages-block-puts.md](bugs/lent-pages-block-puts.md): A read token kept all puts out with lent pages
+- [lmcache-keys-named-no-weights.md](bugs/lmcache-keys-named-no-weights.md): LMCache's keys named no weights
+- [load-of-many-objects-raised.md](bugs/load-of-many-objects-raised.md): A load of a long chain of small objects raised `ValueError`
+- [mended-etcd-member.md](bugs/mended-etcd-member.md): Mending a stray etcd member emptied the pool
+- [no-hardening-flags.md](bugs/no-hardening-flags.md): The build lacked the distribution's hardening flags
+- [old-disk-votes.md](bugs/old-disk-votes.md): An etcd member that voted with an old disk had the nodes drop everything
+- [old-slabs-kept.md](bugs/old-slabs-kept.md): A tenant kept memory that the node had given up
+- [one-key-two-versions.md](bugs/one-key-two-versions.md): A read that named a key twice mixed two versions of it
+- [paused-node-forgets-servers.md](bugs/paused-node-forgets-servers.md): A node that woke from a long pause forgot a healthy meta server
+- [preempted-while-read.md](bugs/preempted-while-read.md): Another namespace's put evicted the one object that was being read
+- [processor-changed-under-vllm.md](bugs/processor-changed-under-vllm.md): vLLM saved one processor's state under another's name
+- [put-in-doubt-counts-a-dead-replica.md](bugs/put-in-doubt-counts-a-dead-replica.md): A put in doubt returned true with replicas that never existed together
+- [put-true-with-a-dead-replica.md](bugs/put-true-with-a-dead-replica.md): A put returned true with a replica that was dead
+- [puts-queued-for-a-paused-node.md](bugs/puts-queued-for-a-paused-node.md): Puts queued for a paused node, and timed out
+- [python-drain-overrules-cancel.md](bugs/python-drain-overrules-cancel.md): Python's `drain` overruled a cancel
+- [queued-puts-blame-nodes.md](bugs/queued-puts-blame-nodes.md): Puts that waited for their own client blamed healthy nodes
+- [reader-freezes-node.md](bugs/reader-freezes-node.md): A read token dropped a node out of the pool
+- [readers-keep-puts-out.md](bugs/readers-keep-puts-out.md): Readers kept every put out
+- [reads-fail-in-a-long-takeover.md](bugs/reads-fail-in-a-long-takeover.md): With a million objects, a rolling restart of the meta servers failed reads
+- [records-of-vanished-shards.md](bugs/records-of-vanished-shards.md): After `init --replace` with fewer shards, the old records blocked all puts
+- [repairs-evict-last-copies.md](bugs/repairs-evict-last-copies.md): Repairs and drains destroyed other objects' last copies
+- [repairs-missed-or-late.md](bugs/repairs-missed-or-late.md): Repairs were missed, made twice, or too late to save objects
+- [replicas-differ-between-servers.md](bugs/replicas-differ-between-servers.md): A meta server restarted without `--replicas 3` acknowledged puts with two replicas
+- [restore-with-a-caught-up-revision.md](bugs/restore-with-a-caught-up-revision.md): An undeclared restore could stop the pool for good
+- [revocation-ignored.md](bugs/revocation-ignored.md): A revocation was ignored while a TLS file was unusable
+- [revocations-evict.md](bugs/revocations-evict.md): Revocations made nodes evict that had room
+- [rings-outlive-charge.md](bugs/rings-outlive-charge.md): Rings outlived their charge
+- [rounded-record.md](bugs/rounded-record.md): A record could be judged differently from its file
+- [same-hash.md](bugs/same-hash.md): Two namespaces with one hash read each other's bytes
+- [server-back-at-once-from-a-power-cut.md](bugs/server-back-at-once-from-a-power-cut.md): A meta server that was back at once from a power cut failed reads for a second
+- [server-exits-for-good.md](bugs/server-exits-for-good.md): A meta server that met a locked ledger was never started again
+- [slow-holder.md](bugs/slow-holder.md): A long read stuck to a slow holder, and timed out
+- [slow-put-after-takeover.md](bugs/slow-put-after-takeover.md): After a takeover, a key with no replica left was unavailable for 10 s
+- [stale-drain-orders.md](bugs/stale-drain-orders.md): An old order to cancel undid a finished drain, and an old report ended one
+- [stale-stat.md](bugs/stale-stat.md): `stat` described a removed version
+- [stalled-reads-memory.md](bugs/stalled-reads-memory.md): Stalled reads made a node hold gigabytes
+- [stop-string-saved-nothing.md](bugs/stop-string-saved-nothing.md): A vLLM request that ended on a stop string saved nothing
+- [stranger-key-exchange.md](bugs/stranger-key-exchange.md): A stranger stopped a TLS pool with 30 packets a second
+- [stray-etcd-member.md](bugs/stray-etcd-member.md): One etcd member that was started as a cluster of its own emptied the pool
+- [stuck-token-file.md](bugs/stuck-token-file.md): A token file that blocked hung `close()` and held up forks
+- [token-for-brackets.md](bugs/token-for-brackets.md): A token for the namespace `[*]` opened every namespace
+- [torch-tensors-stored-wrongly.md](bugs/torch-tensors-stored-wrongly.md): Some torch tensors were stored wrongly, or crashed the process
+- [touch-queue.md](bugs/touch-queue.md): Touches queued without limit
+- [transformers-example-ignored-the-configuration.md](bugs/transformers-example-ignored-the-configuration.md): The transformers example ignored the model's configuration
+- [twin-node.md](bugs/twin-node.md): A second process under a node's address destroyed its last copies, and let a removed version be read
+- [twin-wins-the-address.md](bugs/twin-wins-the-address.md): A twin won a node's address whenever that node stalled or restarted
+- [uneven-shards-evict.md](bugs/uneven-shards-evict.md): A shard with more than its share of the keys evicted them from an almost empty ledger
+- [unreachable-meta-server.md](bugs/unreachable-meta-server.md): A meta server with a wrong secret or address took a share of the shards, for good
+- [unreachable-node.md](bugs/unreachable-node.md): Copies went to a node that nobody could reach
+- [views-block-puts.md](bugs/views-block-puts.md): Views of tiny objects emptied a node and kept all puts out
+- [views-kept-puts-out.md](bugs/views-kept-puts-out.md): Two small views kept every put out of a full node
+- [vllm-in-process-could-not-sleep.md](bugs/vllm-in-process-could-not-sleep.md): vLLM in the caller's process could not sleep, and never saved its last requests
+- [whole-read-refused-for-an-old-size.md](bugs/whole-read-refused-for-an-old-size.md): A read of a whole object was refused for a removed version's size
+- [whole-read-truncated.md](bugs/whole-read-truncated.md): A read of a whole object returned only its first bytes
+- [wire-bytes-counted-late.md](bugs/wire-bytes-counted-late.md): `test_a_capped_link_is_no_faster_than_its_cap` failed by chance
+- [wrong-ledger.md](bugs/wrong-ledger.md): One meta server with the wrong `--ledger` emptied the pool, and left it stuck

@@ -12,6 +12,9 @@ time slice ends. In four runs of the same case, none of 1,822 reads was late. Th
 no late call in the review's trial. We did not use it: by reading, a thread that is inside a page fault cannot be called back, and would
 crash the process if the caller had unmapped its buffer meanwhile.
 
+**What is left.** In two runs of the audit's `starved`, 13 and 9 reads were still late, by up to about 250 ms, where its controls were far less so. We take this
+for the cause, and have not shown it.
+
 **The test.** `Step.YieldsOnlyAsTheDeadlineNears`. The case itself measures time, so it is the audit's `starved`.
 
 **The cost.** On a host with no processor to spare, a call gets less of one in its last 200 ms. [The costs of the fixes](../costs-of-the-fixes.md) has the measurements.

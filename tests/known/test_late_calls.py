@@ -61,6 +61,44 @@ def test_a_call_ends_in_time_in_a_process_that_gets_no_processor(start_pool, tmp
     promise(late <= GRACE, f"it ended {late:.3f} s late")
 
 
+def library(source: str, path: Path) -> Path:
+    command = [
+        "cc",
+        Path(__file__).with_name(source),
+        "-shared",
+        "-fPIC",
+        f"-Wl,-soname,{path.name}",
+        "-o",
+        path,
+    ]
+    subprocess.run(command, check=True, env=NATIVE_ENVIRONMENT)
+    return path
+
+
+READ = """
+import ctypes, mmap, sys, time, rangewell
+hold, into = ctypes.CDLL(sys.argv[2]), mmap.mmap(-1, 1 << 20)
+with rangewell.connect(sys.argv[1], "held", timeout=60) as pool:
+    pool.put("k", bytes(1 << 20), timeout=60, replicas=3)
+    pool.read("k", into=into, timeout=60)
+    hold.SlowDown(ctypes.byref(ctypes.c_char.from_buffer(into, 1 << 19)))
+    deadline = time.monotonic() + 2
+    try:
+        pool.read("k", [(0, 1 << 20)], into=into, timeout=2)
+    except rangewell.Timeout:
+        pass
+    assert ctypes.c_int.in_dll(hold, "touched").value
+    print(time.monotonic() - deadline)
+"""
+
+
+@known_issue()
+def test_a_read_ends_in_time_though_its_thread_is_held_up_in_mid_copy(shared_pool, tmp_path):
+    hold = library("slow_page.c", tmp_path / "hold.so")
+    late = float(run_python(READ, shared_pool.address, hold, RANGEWELL_SHARED_MEMORY="1"))
+    promise(late <= GRACE, f"it ended {late:.3f} s late")
+
+
 LOAD = """
 import ctypes, sys, time
 driver = ctypes.CDLL(sys.argv[2])
@@ -92,8 +130,6 @@ with rangewell.connect(sys.argv[1], "gpu", timeout=60) as pool:
 
 @known_issue()
 def test_a_load_ends_in_time_though_its_copy_waits_on_the_gpu(shared_pool, tmp_path):
-    driver, source = tmp_path / "libcuda.so.1", Path(__file__).with_name("busy_gpu.c")
-    command = ["cc", source, "-shared", "-fPIC", f"-Wl,-soname,{driver.name}", "-o", driver]
-    subprocess.run(command, check=True, env=NATIVE_ENVIRONMENT)
+    driver = library("busy_gpu.c", tmp_path / "libcuda.so.1")
     late = float(run_python(LOAD, shared_pool.address, driver))
     promise(late <= GRACE, f"it ended {late:.3f} s late")
