@@ -10,7 +10,7 @@
 | `tls_peer_test.cc` | [OpenSSL makes the records](bugs/hand-written-tls.md) | As strict. The test of our cipher code went with it | |
 | `test_lent_pages.py` | A pool with a secret lends no page to a socket | As strict, on a pool without one | |
 | `test_pages_that_are_lent_to_a_slow_reader_are_not_taken_from_it` | The same | Weaker: no stalled socket had to finish | A second test has that |
-| `test_the_systemd_units_start_a_pool` | `deploy/` leaves sharing off | VERDICT_UNITS | |
+| `test_the_systemd_units_start_a_pool` | `deploy/` leaves sharing off | As strict | |
 | `test_up_explains_a_server_that_cannot_start` | Too little memory is now bad input | As strict | |
 | The engines' `heal()`, and the tests of transformers, LMCache and vLLM in process | They follow the fixes | As strict, or stricter | |
 | `recovery.cc`, and three tests that demanded a repair with no room | [A repair never evicts](bugs/repairs-evict-last-copies.md), so they add room first | As strict as the promise now allows | |

@@ -14,4 +14,6 @@ before each load and save. After any change the engine stops using the pool.
 
 **The cost.** For a multimodal model, a listing of its folder with each load and save. Not measured.
 
-**Not covered.** Workers that Ray starts do not learn when the first process began.
+A second tester deleted the file during the start, and got wrong tokens again. So any entry that comes or goes in the folder meanwhile counts too.
+
+**Not covered.** A model that is named by its place on the hub is not watched. Workers that Ray starts do not learn when the first process began.

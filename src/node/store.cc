@@ -81,8 +81,8 @@ bool Store::Grow(const Version& version, StoredObject& object, uint64_t bytes, A
       return false;
     }
   }
-  object.AddPages(pages);
   std::lock_guard lock(mutex_);
+  object.AddPages(pages);
   auto found = replicas_.find(version);
   if (found == replicas_.end() || found->second.object.get() != &object) return false;
   found->second.pages = object.page_count();

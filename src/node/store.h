@@ -221,7 +221,7 @@ class Store {
                          std::vector<PageNumber>& pages);
   struct Unpinned;
   Unpinned FindUnpinned() const;
-  std::vector<Pin> FindBehindReads(std::string_view name_space) const;
+  std::optional<std::vector<Pin>> FindReadsInTheWay(std::string_view name_space) const;
   void MoveOut(const Version& version, size_t slab);
   bool EvictOne(const Arrival& arrival);
   void NoteLoss(Loss loss);

@@ -41,44 +41,44 @@ Store::Unpinned Store::FindUnpinned() const {
   return found;
 }
 
-// The replicas in the emptiest slab that could be vacated but for reads. Views and writes may last for long,
-// so a slab that has one is not counted on.
-std::vector<Pin> Store::FindBehindReads(std::string_view name_space) const {
+// Nothing if evicting is the way to room. Otherwise the node has room enough once some transfers have ended,
+// and evicting could cost any number of objects. The reads among those transfers are returned. A view may
+// last for ever, so its slab is given up, unless that would be most of the node.
+std::optional<std::vector<Pin>> Store::FindReadsInTheWay(std::string_view name_space) const {
   const std::vector<Arena::Occupancy> candidates = arena_->SlabsToVacate(name_space);
-  if (candidates.empty()) return {};
+  if (candidates.empty()) return std::nullopt;
+  std::vector<Pin> objects;  // Freed after the lock is released.
   std::vector<size_t> pages(arena_->slab_count());
-  std::vector<std::vector<const Pin*>> objects(arena_->slab_count());
+  std::vector<std::vector<Pin>> read(arena_->slab_count());
   std::lock_guard lock(mutex_);
-  for (const auto& [version, replica] : replicas_) {
-    if (replica.holding.stage != Stage::kPublished || replica.object->views > 0) continue;
-    for (const PageNumber page : replica.object->pages()) {
+  const auto count = [&](const Pin& object, bool being_read) {
+    if (!object || object->views > 0) return;
+    for (const PageNumber page : object->pages()) {
       const size_t slab = arena_->SlabOf(page);
       ++pages[slab];
-      if (objects[slab].empty() || objects[slab].back() != &replica.object)
-        objects[slab].push_back(&replica.object);
+      if (being_read && (read[slab].empty() || read[slab].back() != object)) read[slab].push_back(object);
     }
-  }
-  std::vector<Pin> found;
+  };
+  for (const auto& [version, replica] : replicas_)
+    count(replica.object, replica.holding.stage == Stage::kPublished && replica.object.use_count() > 1);
+  for (const Lingering& lingering : lingering_) count(objects.emplace_back(lingering.object.lock()), true);
   for (const Arena::Occupancy& candidate : candidates) {
-    if (pages[candidate.slab] != candidate.used_pages) continue;
-    for (const Pin* object : objects[candidate.slab]) found.push_back(*object);
-    break;
+    if (pages[candidate.slab] == candidate.used_pages) return std::move(read[candidate.slab]);
   }
-  return found;
+  return candidates.size() > arena_->slab_count() / 2 ? std::optional(std::vector<Pin>()) : std::nullopt;
 }
 
-// Where only reads are in the way there is room enough, and evicting could cost any number of objects. Those
-// reads are cut off instead, in time for the writer's next attempt, and can be made again.
+// Reads that are cut off can be made again, and have ended in time for the writer's next attempt.
 bool Store::AllocateOrCompact(const Arrival& arrival, std::string_view name_space, size_t page_count,
                               std::vector<PageNumber>& pages) {
   for (int attempts = 0; !arena_->Allocate(name_space, page_count, pages);) {
     if (Compact(name_space)) continue;
-    const std::vector<Pin> behind_reads = FindBehindReads(name_space);
-    if (behind_reads.empty()) {
+    const std::optional<std::vector<Pin>> reads = FindReadsInTheWay(name_space);
+    if (!reads) {
       if (!relays_.Shed() && !EvictOne(arrival)) return false;
-    } else if (++attempts >= kAttemptsToCompact) {
+    } else if (++attempts >= kAttemptsToCompact && !relays_.Shed()) {
       if (arrival.cause == Arrival::kRepair) return false;
-      for (const Pin& object : behind_reads) object->Preempt();
+      for (const Pin& object : *reads) object->Preempt();
       hooks_.on_preempted();
       return false;
     }

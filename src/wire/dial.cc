@@ -74,7 +74,8 @@ class ProvingStream final : public GreetingStream {
     if (!theirs) return Need::kInput;
     if (!theirs->refusal().empty()) return Fail({Code::kDenied, theirs->refusal()});
     if (theirs->challenge().empty()) {
-      if (dials_ == 1) return DialAgain(address_);  // A server also says this to a greeting that was damaged.
+      if (!std::exchange(heard_no_secret_, true))
+        return DialAgain(address_);  // A server also says this to a greeting that was damaged.
       return Fail({Code::kDenied,
                    "the server has no secret, so it cannot prove that it is of the token's "
                    "pool: check the address, or connect without a token"});
@@ -92,7 +93,7 @@ class ProvingStream final : public GreetingStream {
       Say(proofs.of_dialer);
       return Need::kNothing;
     }
-    if (dials_ == kMaxDials || (server.address() != address_ && !server.redirects())) {
+    if (dials_ >= kMaxDials || (server.address() != address_ && !server.redirects())) {
       return Fail({Code::kUnavailable, "the answer came from the server that advertises " + server.address() +
                                            ": use that address, or look for an impostor at " + address_});
     }
@@ -111,6 +112,7 @@ class ProvingStream final : public GreetingStream {
   std::string address_;
   Time dialed_at_;
   int dials_ = 0;
+  bool heard_no_secret_ = false;
   Hello ours_;
 };
 

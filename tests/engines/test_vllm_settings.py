@@ -16,6 +16,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.v1 import kv_cache_interface as specs
 
 from rangewell.kv.weights import Weights
+from rangewell.vllm import began
 from rangewell.vllm.identity import model_of
 from rangewell.vllm.settings import Settings
 from rangewell.vllm.worker import WorkerSide
@@ -109,7 +110,8 @@ def test_an_engine_that_does_not_name_images_by_their_content_is_refused(llama, 
 def test_a_processor_that_changes_under_an_engine_takes_it_off_the_pool(llama, tmp_path, monkeypatch):
     write_llava(llama, tmp_path)
     config = config_of(tmp_path)
-    monkeypatch.setattr("rangewell.kv.weights._way_to", lambda path: [])  # So only the later change counts.
+    began.note()  # These two, so that only the later change counts.
+    monkeypatch.setattr("rangewell.kv.weights._way_to", lambda path: [])
     weights = Weights(logging.getLogger())
     model_of(config, Settings(model_id="llava"), weights)
     worker = types.SimpleNamespace(_weights=weights, _ended_saves=queue.SimpleQueue(), _rank=0)

@@ -98,7 +98,7 @@ def test_nor_are_those_below_a_folder_that_was_swapped_and_then_given_an_entry(t
 
 
 @pytest.mark.parametrize(
-    "change", ["none", "before this process", "later", "later, and undone", "a new file"]
+    "change", ["none", "before this process", "later", "later, and undone", "a new file", "removed"]
 )
 def test_nor_is_a_processor_that_changed_after_the_engines_first_process_began(tmp_path, monkeypatch, change):
     def edit(name: str, text: str) -> None:
@@ -106,10 +106,14 @@ def test_nor_is_a_processor_that_changed_after_the_engines_first_process_began(t
         (tmp_path / name).write_text(text)
         time.sleep(0.02)
 
+    (tmp_path / "dangling.json").symlink_to("nothing")
     edit("processor_config.json", "old")
     began = time.time()
     if change == "before this process":
         edit("processor_config.json", "new")
+    if change == "removed":
+        time.sleep(0.02)
+        (tmp_path / "processor_config.json").unlink()
     monkeypatch.setattr("rangewell.kv.weights._process_start", time.time)
     monkeypatch.setattr(
         "rangewell.kv.weights._way_to", lambda path: [path]

@@ -6,7 +6,7 @@
 #include <string.h>
 #include <unistd.h>
 
-volatile int busy_seconds;
+volatile int busy_seconds, waits;
 
 #define OK(name) int name() { return 0; }
 OK(cuInit) OK(cuGetErrorString) OK(cuDeviceGet) OK(cuDevicePrimaryCtxRetain) OK(cuCtxPushCurrent_v2) OK(cuCtxPopCurrent_v2)
@@ -19,6 +19,7 @@ int cuMemcpyHtoDAsync_v2(void* to, void* from, size_t size) { memcpy(to, from, s
 int cuMemcpyDtoHAsync_v2(void* to, void* from, size_t size) { memcpy(to, from, size); return 0; }
 int cuLaunchKernel(void* f, unsigned count, unsigned y, unsigned z, unsigned a, unsigned b, unsigned c, unsigned d, void* s, void** arguments) {
   struct { void *to, *from; uint64_t size; } *list = *(void**)arguments[0];
+  waits += busy_seconds > 0;
   sleep(busy_seconds);
   for (unsigned i = 0; i < count; ++i) memcpy(list[i].to, list[i].from, list[i].size);
   return 0;

@@ -34,7 +34,8 @@ def test_stopping_a_node_after_a_drain_that_found_no_room_loses_nothing(start_po
             for key, info in zip(keys, pool.stat_many(keys, PATIENCE), strict=True)
             if info and address in info.holders
         ]
-        assert on_it and cluster.run("drain", address).returncode != 0
+        drain = cluster.run("drain", address)
+        assert on_it and drain.returncode == 3 and b"nowhere to go" in drain.stderr, drain.stderr
         cluster.terminate("node:0")
         cluster.restart("node:0")
         lost = [key for key in on_it if not is_readable(pool, key)]
@@ -82,10 +83,11 @@ def test_an_object_becomes_a_miss_when_every_node_is_dead(start_pool):
 
 @known_issue(certain=False)  # A stall of the machine can move the shards too.
 def test_a_meta_server_that_only_clients_cannot_reach_gives_its_shards_up(start_pool):
-    cluster = start_pool(secure=True)
+    cluster, cut = start_pool(secure=True), []
 
     def keep_clients_out(data: bytes) -> bytes:
         if b"the-client" in data:  # Its token's name, in its greeting.
+            cut.append(True)
             raise OSError
         return data
 
@@ -96,5 +98,5 @@ def test_a_meta_server_that_only_clients_cannot_reach_gives_its_shards_up(start_
         with rangewell.connect(cluster.address, token=token, timeout=PATIENCE) as pool:
             outcomes = pool.put_many({f"k{i}": b"data" for i in range(64)}, timeout=LEASE_AND_MORE)
     failed = [outcome for outcome in outcomes if outcome is not True]
-    assert len(failed) < len(outcomes)
+    assert cut and len(failed) < len(outcomes)
     promise(not failed, f"{len(failed)} of 64 puts failed")

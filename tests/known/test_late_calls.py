@@ -6,22 +6,27 @@ from pathlib import Path
 from known.harm import GRACE, known_issue, promise
 from local_pool import NATIVE_ENVIRONMENT, run_python, start_python
 
-# Prints how late a stat of a paused pool ended. The lines in `{meanwhile}` run on another thread.
+# Prints for how long a stat of a paused pool was overdue while another thread ran the line `{meanwhile}`.
 STAT = """
 import os, sys, threading, time, rangewell
 pool = rangewell.connect(sys.argv[1], timeout=60)
 print("connected", flush=True)
 while not os.path.exists(sys.argv[2]):
     time.sleep(0.01)
+span = []
 def meanwhile():
     time.sleep(0.95)
+    span.append(time.monotonic())
     {meanwhile}
-threading.Thread(target=meanwhile).start()
+    span.append(time.monotonic())
+(thread := threading.Thread(target=meanwhile)).start()
 deadline = time.monotonic() + 1
 try:
     pool.stat("k", timeout=1)
 except (rangewell.Timeout, rangewell.Unavailable):
-    print(time.monotonic() - deadline)
+    ended = time.monotonic()
+thread.join()
+print(min(ended, span[1]) - max(deadline, span[0]))
 """
 
 # Sparse memory has the page tables of a large process, and takes next to nothing else.
@@ -38,7 +43,7 @@ libc = ctypes.CDLL(None)  # Unlike os.fork, it lets go of the interpreter.
 @known_issue(certain=False)
 def test_a_call_ends_in_time_while_a_large_process_forks(start_pool, tmp_path):
     cluster = start_pool(nodes=1, replicas=1, metas=1)
-    code = GROW + STAT.format(meanwhile="libc.fork() or libc._exit(0)")
+    code = GROW + STAT.format(meanwhile="assert (libc.fork() or libc._exit(0)) > 0")
     with start_python(code, cluster.address, tmp_path / "paused") as client:
         assert client.stdout.readline() == "connected\n"
         cluster.pause("meta:0")
@@ -82,12 +87,12 @@ with rangewell.connect(sys.argv[1], "held", timeout=60) as pool:
     pool.put("k", bytes(1 << 20), timeout=60, replicas=3)
     pool.read("k", into=into, timeout=60)
     hold.SlowDown(ctypes.byref(ctypes.c_char.from_buffer(into, 1 << 19)))
-    deadline = time.monotonic() + 2
-    try:
-        pool.read("k", [(0, 1 << 20)], into=into, timeout=2)
-    except rangewell.Timeout:
-        pass
-    assert ctypes.c_int.in_dll(hold, "touched").value
+    while not ctypes.c_int.in_dll(hold, "touched").value:  # On a stalled machine, no copy may begin in time.
+        deadline = time.monotonic() + 2
+        try:
+            pool.read("k", [(0, 1 << 20)], into=into, timeout=2)
+        except (rangewell.Timeout, rangewell.Unavailable):
+            pass
     print(time.monotonic() - deadline)
 """
 
@@ -119,11 +124,12 @@ with rangewell.connect(sys.argv[1], "gpu", timeout=60) as pool:
     pool.read("k", into=OnGpu(), timeout=60)
     assert not OnGpu.array.any()
     ctypes.c_int.in_dll(driver, "busy_seconds").value = 3
-    deadline = time.monotonic() + 2
-    try:
-        pool.read("k", into=OnGpu(), timeout=2)
-    except rangewell.Timeout:
-        pass
+    while not ctypes.c_int.in_dll(driver, "waits").value:  # On a stalled machine, no copy may begin in time.
+        deadline = time.monotonic() + 2
+        try:
+            pool.read("k", into=OnGpu(), timeout=2)
+        except (rangewell.Timeout, rangewell.Unavailable):
+            pass
     print(time.monotonic() - deadline)
 """
 

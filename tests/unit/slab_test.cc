@@ -123,6 +123,26 @@ TEST_F(Slabs, ReadsThatKeepASlabFromAnotherNamespaceAreCutOffAndNothingIsEvicted
   EXPECT_EQ(store_.stats().evictions, 0U);
 }
 
+// Evicting could empty no slab.
+TEST_F(Slabs, OneObjectInUseInEverySlabCostsTheOthersNothing) {
+  for (const std::string use : {"written", "removed", "viewed"}) {
+    store_.Clear();
+    const std::vector<Version> kept = FillAndThin("first");
+    const Version large = NewVersion("first/key", {1, ++puts_});
+    const uint64_t size = kMemory * 45 / 100;
+    const Pin pin =
+        use == "written" ? store_.Begin("first/key", large, size) : store_.Use(Put("first", size));
+    ASSERT_TRUE(use != "written" || store_.Grow(large, *pin, size));
+    if (use == "removed") store_.Drop("first/key", NewVersion("first/key", {0, puts_}));
+    pin->views = use == "viewed" ? 1 : 0;
+    for (size_t i = 0; i < kept.size(); i += 2) store_.Drop("first/key", kept[i]);
+    const Version version = NewVersion("second/key", {0, ++puts_});
+    const Pin next = store_.Begin("second/key", version, 4 * kMiB);
+    EXPECT_FALSE(store_.Grow(version, *next, 4 * kMiB));
+    EXPECT_EQ(store_.stats().evictions, 0U) << use;
+  }
+}
+
 TEST_F(Slabs, APutThatWaitsForARemovedObjectsReaderEvictsNothingThatIsRead) {
   const Version removed = Put("first", kMemory / 2), hot = Put("first", kMemory / 8);
   Put("first", kMemory / 4);

@@ -79,8 +79,10 @@ class Weights:
     def watch_processor(self, model: str, since: float) -> None:
         """Another process reads what prepares a model's images, at any time after `since`."""
         folder = pathlib.Path(model).absolute()
-        if settings := _settings_in(folder):
+        if (settings := _settings_in(folder)) is not None:
             self._watched[folder] = settings
+            if folder.stat().st_mtime > since:
+                self.distrust(f"a file came or went in {folder} while the engine was starting")
             self._distrust_if_replaced([folder / name for name in settings], since)
 
     def check_processor(self) -> None:
@@ -160,6 +162,7 @@ def _settings_in(folder: pathlib.Path) -> dict[str, tuple[int, ...]] | None:
     """What tells each file of settings or code in the folder from any other, and from its own past."""
     try:
         names = [name for name in os.listdir(folder) if name.endswith((".json", ".py", ".yaml"))]
+        names = [name for name in names if (folder / name).exists()]
         found = {name: (folder / name).stat() for name in names if not name.startswith(_ONLY_FOR_TEXT)}
     except OSError:
         return None
