@@ -43,6 +43,8 @@ class Server:
         """Runs Python. Returns at once, so that several can start together: call `wait_until_ready` next."""
         self._log = log
         self._http = http
+        # A server closes a connection that has been idle for 5 s, and could do so just as it was used again.
+        self._http.headers["Connection"] = "close"
         self._ready = ready
         with log.open("wb") as output:
             self._process = subprocess.Popen(
