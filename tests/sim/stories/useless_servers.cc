@@ -101,6 +101,21 @@ TEST_P(Story, AnOwnerThatMostNodesCannotReachGivesItsShardsUpUntilTheyCan) {
 }
 
 // The nodes' and the clients' streams to its earlier run are dead, and none of them knows it yet.
+TEST_P(Story, AServerThatIsBackSoonAfterAPowerCutFailsNoRead) {
+  Begin({.shards = 8});
+  for (int i = 0; i < 160; ++i) sim->Await(sim->Put(0, "k" + std::to_string(i), 100));
+  sim->RunFor(sim->dice().Between(11s, 12s));
+  sim->Await(sim->Stat(1, "k0"));
+  Program& meta = Owner("k0");
+  sim->Kill(meta, /*lose_power=*/true);
+  sim->RunFor(sim->dice().Magnitude(1ms, 3s));
+  sim->Start(meta);
+  std::vector<const Call*> reads;
+  for (int i = 0; i < 160; ++i, sim->RunFor(i < 40 ? 150ms : 50ms))
+    reads.push_back(&sim->Read(i % 2, {{"k" + std::to_string(i), {{0, 100}}}}));
+  for (const Call* read : reads) EXPECT_CODE(sim->Await(*read), kOk);
+}
+
 TEST_P(Story, AServerThatIsBackAtOnceFromAPowerCutFailsNoRead) {
   Begin({.shards = 8});
   for (int i = 0; i < 160; ++i) sim->Await(sim->Put(0, "k" + std::to_string(i), 100));
