@@ -11,7 +11,8 @@
 
 namespace rangewell::meta::keys {
 
-// Every meta server reads these a few times a second: the PoolMap, and each member's count of beats.
+// Every meta server reads these a few times a second: the PoolMap, and each member's counts of beats and
+// of record writes.
 inline const std::string kWatched = "rangewell/watched/";
 inline const std::string kMap = kWatched + "map";
 // It names the map's pool and version, and guards changes to it. Guarded by its own bytes, a map that was
@@ -22,8 +23,15 @@ inline std::string Beat(uint64_t member) { return fmt::format("{}beat/{:016x}", 
 // These two exist while the member does. The first guards its beats, and never changes. The second guards
 // its record writes, and counts them.
 inline std::string Membership(uint64_t member) { return fmt::format("rangewell/member/{:016x}", member); }
-inline std::string WriteCount(uint64_t member) { return fmt::format("rangewell/writes/{:016x}", member); }
+inline std::string WriteCount(uint64_t member) { return fmt::format("{}writes/{:016x}", kWatched, member); }
 inline const std::string kPresent = "present";
+
+// A count is written twice over, so that a damaged one is never taken for a lower one.
+inline std::string Count(uint64_t count) { return fmt::format("{0}.{0}", count); }
+inline bool CountIsBelow(const std::string& value, uint64_t least) {
+  const uint64_t count = std::strtoull(value.c_str(), nullptr, 10);
+  return count < least && value == Count(count);
+}
 
 // Each member's wire::Registry. It outlives the member by a lease.
 inline const std::string kRegistries = "rangewell/registry/";

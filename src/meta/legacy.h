@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <map>
 
+#include "meta/membership.h"
 #include "meta/record_log.h"
 
 namespace rangewell::meta {
@@ -17,51 +18,52 @@ class Legacy {
  public:
   using Records = std::vector<std::pair<std::string, wire::Record>>;
 
-  explicit Legacy(uint64_t pool_id) : pool_id_(pool_id) {}
+  Legacy(uint64_t pool_id, uint64_t member) : offer_{pool_id, member, {}} {}
 
-  uint64_t pool_id() const { return pool_id_; }
-  void Add(uint32_t shard, uint64_t tenure, Records records) {
-    shards_[shard] = {tenure, std::move(records)};
-  }
-
-  std::map<uint32_t, uint64_t> Tenures() const {
-    std::map<uint32_t, uint64_t> tenures;
-    for (const auto& [index, shard] : shards_) tenures[index] = shard.tenure;
-    return tenures;
+  const Membership::Offer& offer() const { return offer_; }
+  void Add(uint32_t shard, uint64_t epoch, Records records) {
+    offer_.epochs[shard] = epoch;
+    shards_[shard] = {std::move(records)};
   }
 
   bool writing() const {
-    return std::ranges::any_of(shards_, [](const auto& shard) { return shard.second.writing; });
+    return std::ranges::any_of(shards_, [](const auto& shard) { return shard.second.state == kWriting; });
   }
 
   // Whether the shard's records are all in the ledger. If not, `on_written` is called when they are.
   bool Write(uint32_t index, RecordLog& log, const io::Callback& on_written) {
     const auto shard = shards_.find(index);
-    if (shard == shards_.end()) return true;
-    if (!std::exchange(shard->second.writing, true)) WriteSome(index, log, on_written);
+    if (shard == shards_.end() || shard->second.state == kWritten) return true;
+    if (std::exchange(shard->second.state, kWriting) == kUnwritten) WriteSome(index, 0, log, on_written);
     return false;
   }
 
+  // The log is about to go, and perhaps the new pool with it. The next one will need every record again.
+  void Rewind() {
+    for (auto& [index, shard] : shards_) shard.state = kUnwritten;
+  }
+
  private:
+  enum State { kUnwritten, kWriting, kWritten };
   struct Shard {
-    uint64_t tenure = 0;
     Records records;
-    bool writing = false;
+    State state = kUnwritten;
   };
 
   // A few at a time, since the log's queue is not made for millions.
-  void WriteSome(uint32_t index, RecordLog& log, const io::Callback& on_written) {
-    Records& records = shards_.at(index).records;
-    for (size_t i = 0; i < ledger::kMaxCells / 4 && !records.empty(); ++i, records.pop_back())
-      log.Put(index, records.back().first, std::move(records.back().second), [] {});
-    log.WhenWritten(lifetime_.Guard([this, index, &log, on_written] {
-      if (!shards_.at(index).records.empty()) return WriteSome(index, log, on_written);
-      shards_.erase(index);
+  void WriteSome(uint32_t index, size_t next, RecordLog& log, const io::Callback& on_written) {
+    const Records& records = shards_.at(index).records;
+    for (const size_t end = std::min(records.size(), next + ledger::kMaxCells / 4); next < end; ++next)
+      log.Put(index, records[next].first, records[next].second, [] {});
+    log.WhenWritten(lifetime_.Guard([this, index, next, &log, on_written] {
+      Shard& shard = shards_.at(index);
+      if (next < shard.records.size()) return WriteSome(index, next, log, on_written);
+      shard.state = kWritten;
       on_written();
     }));
   }
 
-  const uint64_t pool_id_;
+  Membership::Offer offer_;
   std::map<uint32_t, Shard> shards_;
   Lifetime lifetime_;
 };

@@ -30,6 +30,18 @@ bool Continues(const wire::PoolMap& map, const wire::PoolMap& earlier) {
   return map.version() > earlier.version() || map.SerializeAsString() == earlier.SerializeAsString();
 }
 
+// No node joins a pool before it settles, though the ledger may have lost the news that it did. A wrong guess
+// costs objects, and gives no wrong answer.
+uint64_t PoolOfTheNodes(const wire::PoolMap& map, uint64_t last_settled_pool) {
+  const bool settled = map.settled() || map.pool_id() == last_settled_pool;
+  return settled || map.inherits() == 0 ? map.pool_id() : map.inherits();
+}
+
+bool LacksGroups(const ledger::Page& page, uint64_t member, uint64_t groups) {
+  const auto count = std::ranges::find(page.cells, keys::WriteCount(member), &ledger::Cell::key);
+  return count != page.cells.end() && keys::CountIsBelow(*count->value, groups);
+}
+
 }  // namespace
 
 Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& config, io::Callback on_change)
@@ -110,11 +122,13 @@ void Membership::PollNow() {
   ledger::Scan scan = keys::Under(keys::kWatched);
   scan.urgent = true;
   scan.with_age = map_.pool_id() == 0 && !past_pools_.empty();
-  auto polled = [this, with_age = scan.with_age, began = loop_.Now(),
+  auto polled = [this, with_age = scan.with_age, began = loop_.Now(), id = id_, groups = groups_landed_,
                  expected = std::max(revision_, witnessed_)](std::optional<ledger::Page> page) {
     failed_polls_ = page ? 0 : failed_polls_ + 1;
     if (failed_polls_ == 4) spdlog::warn("the ledger does not answer: puts and removes fail until it does");
     if (page) Answered();
+    // Others' writes soon hide a short loss from the revision. But only this server moves its count on.
+    if (page && id == id_ && LacksGroups(*page, id, groups)) Condemn(map_.pool_id());
     if (page) Polled(*page, expected, with_age);
     last_poll_began_ = began;
     polling_ = false;
@@ -147,7 +161,9 @@ void Membership::Polled(const ledger::Page& page, uint64_t expected_revision, bo
     last_poll_ = loop_.Now();
     uint32_t shards = stored.map ? stored.map->shards_size() : shards_if_founding_;
     if (stored.map && !with_age) return PollNow();
-    return Swap(Founding(loop_, stored, shards, /*settled=*/false, /*inherit=*/stored.map && !page.new_log));
+    const uint64_t inherits =
+        stored.map && !page.new_log ? PoolOfTheNodes(*stored.map, last_settled_pool_) : 0;
+    return Swap(Founding(loop_, stored, shards, /*settled=*/false, inherits));
   }
   Adopt(*stored.map);
   revision_ = std::max(revision_, page.revision);
@@ -172,6 +188,7 @@ void Membership::StartOver() {
   id_ = loop_.Random() | 1;
   joined_ = false;
   confirmed_until_ = kLongAgo;
+  groups_landed_ = 0;
   released_.clear();
   on_change_();
 }
@@ -242,6 +259,7 @@ void Membership::Adopt(wire::PoolMap map) {
   }
   WarnOfChanges(map_, map);
   map_ = std::move(map);
+  if (map_.settled()) last_settled_pool_ = map_.pool_id();
   if (map_.has_settings()) last_settings_ = map_.settings();
   bool member = wire::FindMember(map_, id_) != nullptr;
   if (joined_ && !member) return StartOver();
@@ -341,7 +359,7 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
     if (!next.has_settings()) *next.mutable_settings() = last_settings_;
     if (!ever_joined_) GrantCommonWishes(next);
     transaction.writes.push_back({keys::Membership(id_), keys::kPresent});
-    transaction.writes.push_back({keys::WriteCount(id_), "0"});
+    transaction.writes.push_back({keys::WriteCount(id_), keys::Count(0)});
     transaction.writes.push_back({keys::Beat(id_), BeatOf(++beats_, 0)});
     return;
   }
@@ -363,14 +381,18 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
   }
 }
 
+// A server may have been replaced without knowing it, and the nodes keep only what its successor claims. So
+// each first shows its epoch, and claims only when a successor that stayed up has had time to do the same.
 void Membership::ClaimInheritance(wire::PoolMap& next) const {
-  if (next.settled() || next.inherits() != offer_.first || wire::FindMember(next, id_) == nullptr) return;
-  for (const auto& [index, tenure] : offer_.second) {
+  if (next.settled() || next.inherits() != offer_.pool_id || wire::FindMember(next, id_) == nullptr) return;
+  for (const auto& [index, epoch] : offer_.epochs) {
     wire::PoolMap::Shard& shard = *next.mutable_shards(static_cast<int>(index));
-    if (shard.epoch() != 0) continue;
+    if (shard.epoch() != 0 || epoch < shard.best_offer()) continue;
+    shard.set_best_offer(epoch);
+    if (loop_.Now() < pool_first_seen_ + kTakeoverWait) continue;
     shard.set_owner(id_);
     shard.set_epoch(1);
-    shard.set_inherited_tenure(tenure);
+    shard.set_inherited_tenure(wire::Tenure(offer_.member, epoch));
   }
 }
 

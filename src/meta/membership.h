@@ -48,10 +48,13 @@ class Membership {
   // The shard is no longer served here and its writes have landed, so it may go to whoever should have it.
   void Release(uint32_t shard, uint64_t epoch);
 
-  // If a new pool inherits from that one, this server will claim these shards, each with its tenure.
-  void Offer(uint64_t pool_id, std::map<uint32_t, uint64_t> tenures) {
-    offer_ = {pool_id, std::move(tenures)};
-  }
+  // If a new pool inherits from the offer's, this server will claim those shards.
+  struct Offer {
+    uint64_t pool_id = 0;
+    uint64_t member = 0;
+    std::map<uint32_t, uint64_t> epochs;  // By shard.
+  };
+  void set_offer(Offer offer) { offer_ = std::move(offer); }
 
   // Asks for no shards from now on, and leaves the map once it has none. `done` is called then.
   void Leave(io::Callback done);
@@ -59,6 +62,9 @@ class Membership {
 
   // A node has heard of this revision. If the ledger turns out to be behind it, it was restored.
   void Witness(uint64_t pool_id, uint64_t revision);
+
+  // How many groups of records this member has written. A ledger that shows fewer has lost writes.
+  void set_groups_landed(uint64_t count) { groups_landed_ = count; }
 
   // Whether it is kept from owning shards, since far fewer nodes reach it than reach another member.
   bool cut_off() const;
@@ -121,6 +127,7 @@ class Membership {
   bool joined_ = false;
   bool ever_joined_ = false;
   uint64_t beats_ = 0;
+  uint64_t groups_landed_ = 0;
   Time last_answer_ = kLongAgo;  // Of the ledger's, to any call that had not timed out.
   size_t nodes_up_ = 0;
   Reception::Count reception_;
@@ -130,13 +137,14 @@ class Membership {
   Time confirmed_since_ = kNever;
   Time confirmed_until_ = kLongAgo;
   std::map<uint32_t, uint64_t> released_;  // Shard to epoch.
-  std::pair<uint64_t, std::map<uint32_t, uint64_t>> offer_;
+  Offer offer_;
   bool leaving_ = false;
   io::Callback on_left_;
 
   wire::PoolMap map_;
   wire::PoolMap::Settings last_settings_;  // They outlast a wipe.
   Time pool_first_seen_;
+  uint64_t last_settled_pool_ = 0;
   PastPools past_pools_;
   uint64_t revision_ = 0;
   uint64_t witnessed_ = 0;

@@ -40,13 +40,14 @@ constexpr size_t kLeastGroupLimit = 32;
 }  // namespace
 
 RecordLog::RecordLog(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, uint64_t member,
-                     io::Callback on_expelled)
+                     io::Callback on_expelled, std::function<void(uint64_t)> on_landed)
     : loop_(loop),
       ledger_(ledger),
       pool_id_(pool_id),
       membership_key_(keys::Membership(member)),
       count_key_(keys::WriteCount(member)),
       on_expelled_(std::move(on_expelled)),
+      on_landed_(std::move(on_landed)),
       write_timer_(loop.NewTimer()) {}
 
 bool RecordLog::full(const std::string& key) const {
@@ -139,8 +140,8 @@ void RecordLog::StartGroup() {
 
 void RecordLog::SendGroup() {
   ledger::Transaction group{
-      .guards = {{count_key_, std::to_string(groups_landed_)}, {membership_key_, keys::kPresent}},
-      .writes = {{count_key_, std::to_string(groups_landed_ + 1)}}};
+      .guards = {{count_key_, keys::Count(groups_landed_)}, {membership_key_, keys::kPresent}},
+      .writes = {{count_key_, keys::Count(groups_landed_ + 1)}}};
   for (size_t i = 0; i < group_size_; ++i) {
     if (writes_[i].cell) group.writes.push_back(*writes_[i].cell);
   }
@@ -177,13 +178,16 @@ void RecordLog::TooLarge() {
   write.rejected();
 }
 
-// Either an earlier copy of the group landed, or this member has been expelled.
+// Either an earlier copy of the group landed, or this member has been expelled, or the ledger has lost an
+// earlier group. Then the member must stay, with what it knows, until its next poll ends the pool.
 void RecordLog::FindOut() {
   ledger_.Read(keys::Only(count_key_), Timeout(), lifetime_.Guard([this](std::optional<ledger::Page> page) {
     if (!page) return write_timer_->Set(loop_.Now() + kRetryAfter, [this] { FindOut(); });
-    if (!page->cells.empty() && page->cells.front().value == std::to_string(groups_landed_ + 1)) {
+    if (!page->cells.empty() && page->cells.front().value == keys::Count(groups_landed_ + 1)) {
       return GroupLanded();
     }
+    if (!page->cells.empty() && keys::CountIsBelow(*page->cells.front().value, groups_landed_))
+      return Retry();
     std::exchange(on_expelled_, nullptr)();
   }));
 }
@@ -196,6 +200,7 @@ void RecordLog::Learn(Duration group_took) {
 
 void RecordLog::GroupLanded() {
   ++groups_landed_;
+  if (on_landed_) on_landed_(groups_landed_);
   Learn(loop_.Now() - group_started_);
   std::vector<io::Callback> callbacks;
   while (group_size_ > 0) callbacks.push_back(Dequeue().landed);

@@ -19,9 +19,9 @@ namespace rangewell::meta {
 // can ever land. It is guarded by the membership too, which an expulsion or a new pool deletes.
 class RecordLog {
  public:
-  // `on_expelled` may destroy the log.
+  // `on_expelled` may destroy the log. `on_landed` is told the count after each group.
   RecordLog(io::Loop& loop, ledger::Ledger& ledger, uint64_t pool_id, uint64_t member,
-            io::Callback on_expelled);
+            io::Callback on_expelled, std::function<void(uint64_t)> on_landed = {});
 
   // These keep trying, so `landed` means success. A namespace's writes land in order. A record that the
   // ledger will never take is given up, so that it holds up no other.
@@ -75,6 +75,7 @@ class RecordLog {
   const std::string membership_key_;
   const std::string count_key_;
   io::Callback on_expelled_;
+  std::function<void(uint64_t)> on_landed_;
 
   std::deque<Write> writes_;
   size_t group_size_ = 0;         // The first this many writes are on their way.

@@ -64,8 +64,9 @@ void ShardSet::FollowMap() {
     standby_.ForgetAll();
     member_ = membership_.id();
     pool_id_ = map.pool_id();
-    records_ = std::make_unique<RecordLog>(loop_, ledger_, map.pool_id(), member_,
-                                           [this] { membership_.StartOver(); });
+    records_ = std::make_unique<RecordLog>(
+        loop_, ledger_, map.pool_id(), member_, [this] { membership_.StartOver(); },
+        [this](uint64_t groups) { membership_.set_groups_landed(groups); });
     loader_ = std::make_unique<RecordLoader>(loop_, ledger_, membership_);
     registry_ = std::make_unique<NodeRegistry>(roster_, *records_, member_, [this] { AttachSoon(0s); });
     registries_ = std::make_unique<RegistryReader>(loop_, ledger_, membership_, *records_);
@@ -103,23 +104,23 @@ void ShardSet::FollowMap() {
 }
 
 void ShardSet::KeepLegacy() {
-  if (legacy_ && legacy_->writing()) legacy_.reset();  // Its log is about to go.
+  if (legacy_) legacy_->Rewind();
   bool first = true;
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     Shard* shard = Find(index);
     if (shard == nullptr || !shard->loaded()) continue;
-    if (std::exchange(first, false)) legacy_ = std::make_unique<Legacy>(pool_id_);
-    legacy_->Add(index, wire::Tenure(member_, shard->epoch()), shard->LiveRecords());
+    if (std::exchange(first, false)) legacy_ = std::make_unique<Legacy>(pool_id_, member_);
+    legacy_->Add(index, shard->epoch(), shard->LiveRecords());
   }
-  membership_.Offer(legacy_ ? legacy_->pool_id() : 0,
-                    legacy_ ? legacy_->Tenures() : std::map<uint32_t, uint64_t>());
+  membership_.set_offer(legacy_ ? legacy_->offer() : Membership::Offer());
 }
 
 // A shard that is this server's before the pool has settled is one that it has claimed.
 bool ShardSet::InheritanceWritten(uint32_t index) {
   const wire::PoolMap& map = membership_.map();
   const wire::PoolMap::Shard& shard = map.shards(static_cast<int>(index));
-  if (!legacy_ || map.inherits() != legacy_->pool_id() || shard.inherited_tenure() == 0 || shard.epoch() != 1)
+  if (!legacy_ || map.inherits() != legacy_->offer().pool_id || shard.inherited_tenure() == 0 ||
+      shard.epoch() != 1)
     return true;
   return legacy_->Write(index, *records_,
                         [this] { inherited_timer_->Set(loop_.Now(), [this] { FollowMap(); }); });

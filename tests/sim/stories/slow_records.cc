@@ -18,7 +18,7 @@ class PacedLog {
         ledger_(service_.Open(*sim.clients()[0].process, *sim.clients()[0].loops[0])),
         log_(*sim.clients()[0].loops[0], *ledger_, /*pool_id=*/1, kMember, [] { ADD_FAILURE(); }) {
     service_.Replace({.cells = {{meta::keys::Membership(kMember), meta::keys::kPresent},
-                                {meta::keys::WriteCount(kMember), "0"}}});
+                                {meta::keys::WriteCount(kMember), meta::keys::Count(0)}}});
   }
   ~PacedLog() { sim_.RunFor(5s); }  // Calls that were given up on are still on their way to the service.
 

@@ -42,6 +42,17 @@ class LedgerStory : public Story {
     sim->ledger().Replace(std::move(contents));
   }
 
+  void Forget(LedgerService::Contents earlier) {
+    sim->ledger().new_log = false;
+    sim->ReplaceLedger(std::move(earlier));
+  }
+
+  // As when the loss is so short that other writes have made up for it before anyone looks.
+  void ForgetUnseen(LedgerService::Contents earlier) {
+    earlier.revision = sim->ledger().contents().revision;
+    Forget(std::move(earlier));
+  }
+
   void RestartMetas() {
     for (Program& meta : sim->metas()) RestartWith(meta, nullptr);
   }
@@ -226,6 +237,17 @@ TEST_P(LedgerStory, AFlippedBitInARecordCostsNothing) {
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
+TEST_P(LedgerStory, AFlippedBitInACountOfWritesEndsNoPool) {
+  Begin();
+  Put("k");
+  const wire::PoolMap map = sim->Map();
+  for (const wire::Member& member : map.members())
+    Damage(meta::keys::WriteCount(member.id()), GetParam() % 2 * 2, 1 << (GetParam() - 1) / 2);
+  sim->RunFor(1s);
+  EXPECT_TRUE(Put("new").ok());
+  EXPECT_EQ(sim->Map().pool_id(), map.pool_id());
+}
+
 // As when an etcd member votes with an old disk.
 TEST_P(LedgerStory, ALedgerThatForgetsItsLatestWritesCostsNoObjectAndBringsNoneBack) {
   Begin();
@@ -266,6 +288,100 @@ TEST_P(LedgerStory, AnOwnerThatSleptThroughARemoveBringsNothingBackAfterTheLedge
   sim->Resume(owner);
   sim->Resume(holder);
   for (int i = 0; i < 60; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
+}
+
+TEST_P(LedgerStory, ALossOfWritesThatTheRevisionDoesNotShowCostsNoObjectAndBringsNoneBack) {
+  Begin();
+  Put("removed", /*replicas=*/1);
+  Program& sleeper = *Holders("removed")[0];
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  sim->Pause(sleeper);
+  Remove("removed");
+  Put("new");
+  ForgetUnseen(earlier);
+  if (GetParam() % 2 == 0) sim->Put(0, "new", 100);  // In the others, the owner writes nothing more.
+  sim->RunFor(20s);
+  RestartMetas();
+  sim->Resume(sleeper);
+  sim->RunFor(15s);
+  EXPECT_CODE(Read("new", 1, 10s), kOk);
+  EXPECT_CODE(Read("removed", 1, 10s), kMiss);
+}
+
+TEST_P(LedgerStory, AReplacedOwnerThatWakesAsTheLedgerForgetsTakesNothingFromItsSuccessor) {
+  Begin();
+  Put("k");
+  Program& sleeper = Owner("k");
+  Program& successor = Standby("k");
+  sim->Pause(sleeper);
+  Until([&] { return sim->OwnerOf("k") == &successor; });
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  sim->RunFor(GetParam() * 1s);
+  sim->Pause(successor);  // So that the sleeper is the first to join the new pool.
+  const uint64_t pool = sim->Map().pool_id();
+  LedgerService::Contents forgetful = earlier;
+  forgetful.revision = 1;
+  Forget(std::move(forgetful));
+  sim->Resume(sleeper);
+  Until([&] { return sim->Map().pool_id() != pool && sim->Map().members_size() == 1; });
+  sim->Resume(successor);
+  sim->RunFor(20s);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
+TEST_P(LedgerStory, ALedgerThatForgetsAgainWhileTheNewPoolWaitsCostsNoObject) {
+  Begin();
+  Put("k");
+  LedgerService::Contents earlier = sim->ledger().contents();
+  sim->RunFor(3s);
+  Forget(earlier);
+  sim->RunFor(1s);
+  if (GetParam() % 2 == 0) earlier = sim->ledger().contents();  // In the others, it forgets the new pool.
+  sim->RunFor(1s + GetParam() * 500ms);
+  Forget(earlier);
+  sim->RunFor(20s);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
+TEST_P(LedgerStory, ALedgerThatForgetsThatTheNewPoolHasSettledCostsNoObject) {
+  Begin();
+  Put("k");
+  LedgerService::Contents earlier = sim->ledger().contents();
+  sim->RunFor(3s);
+  Forget(earlier);
+  sim->RunFor(GetParam() * 1s);
+  earlier = sim->ledger().contents();
+  sim->RunFor(20s);
+  Forget(earlier);
+  sim->RunFor(20s);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
+// A known issue. When it is fixed this fails, and should then expect the object.
+TEST_P(LedgerStory, ALedgerThatForgetsAgainJustBeforeTheNewPoolSettlesStillCostsItsObjects) {
+  Begin();
+  Put("k");
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  sim->RunFor(3s);
+  Forget(earlier);
+  sim->RunFor(11s);
+  Forget(earlier);
+  sim->RunFor(20s);
+  EXPECT_CODE(Read("k", 1, 10s), kMiss);
+}
+
+// A known issue. When it is fixed this fails, and should then expect the object.
+TEST_P(LedgerStory, ALossOfWritesThatOnlyADeadOwnerCouldNoticeStillCostsItsObjects) {
+  Begin();
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  Put("k");
+  Program& owner = Owner("k");
+  sim->Kill(owner);
+  const uint64_t pool = sim->Map().pool_id();
+  ForgetUnseen(earlier);
+  sim->RunFor(20s);
+  EXPECT_EQ(sim->Map().pool_id(), pool);
+  EXPECT_CODE(Read("k", 1, 10s), kMiss);
 }
 
 // A known issue. When it is fixed this fails, and should then expect the object.
