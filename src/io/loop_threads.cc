@@ -1,6 +1,7 @@
 #include "io/loop_threads.h"
 
 #include <pthread.h>
+#include <semaphore.h>
 
 #include "io/epoll_loop.h"
 #include "io/fork_guard.h"
@@ -22,12 +23,20 @@ std::vector<Loop*> LoopThreads::loops() const {
 void LoopThreads::Start() {
   constexpr size_t kMaxThreadName = 15;
   for (const auto& loop : loops_) {
+    // A thread that is starting may hold the allocator's locks, and cannot yet hold a ForkGuard. So it is
+    // waited for, under the caller's.
+    sem_t started;
+    sem_init(&started, 0, 0);
     std::string name = ("rw-" + name_ + "-" + std::to_string(threads_.size())).substr(0, kMaxThreadName);
-    threads_.emplace_back([&loop = *loop, name] {
+    threads_.emplace_back([&loop = *loop, name, &started] {
       pthread_setname_np(pthread_self(), name.c_str());
+      sem_post(&started);
       loop.Run();
       FreeOpenSslThreadState();
     });
+    while (sem_wait(&started) != 0) {
+    }
+    sem_destroy(&started);
   }
 }
 
