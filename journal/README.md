@@ -110,6 +110,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [drain-used-freed-job.md](bugs/drain-used-freed-job.md): A drain never ended if objects were removed meanwhile
 - [early-layers-test-raced-the-damage.md](bugs/early-layers-test-raced-the-damage.md): The test of early layers raced the damage that it had planted
 - [empty-reads-overflow.md](bugs/empty-reads-overflow.md): Empty reads overflowed a node's estimate of its link
+- [engine-tests-reused-a-closing-connection.md](bugs/engine-tests-reused-a-closing-connection.md): An engine's test failed by chance with "connection reset"
 - [etcd-peer-port.md](bugs/etcd-peer-port.md): etcd, set up as the documents said, was open to strangers on its peer port
 - [evicted-while-read.md](bugs/evicted-while-read.md): An object was evicted while it was being read
 - [evictions-without-a-lease.md](bugs/evictions-without-a-lease.md): One silent node made the others evict last copies while they held spares
@@ -117,6 +118,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [failed-put-destroys.md](bugs/failed-put-destroys.md): A put that took no effect destroyed the key's object
 - [file-size-limit.md](bugs/file-size-limit.md): Under `ulimit -f` a node died at its first put
 - [forgotten-holder.md](bugs/forgotten-holder.md): A node that came back was told to drop an object's only replica
+- [fork-during-a-threads-start.md](bugs/fork-during-a-threads-start.md): A child that was forked just after a connect could hang, under ASan
 - [full-disk.md](bugs/full-disk.md): Commands reported success on a full disk
 - [gave-up-on-a-healthy-holder.md](bugs/gave-up-on-a-healthy-holder.md): A read gave up on an intact replica
 - [gpu-copies-past-the-deadline.md](bugs/gpu-copies-past-the-deadline.md): A load into a GPU ended several kernels late
@@ -143,9 +145,12 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [lmcache-keys-named-no-weights.md](bugs/lmcache-keys-named-no-weights.md): LMCache's keys named no weights
 - [load-of-many-objects-raised.md](bugs/load-of-many-objects-raised.md): A load of a long chain of small objects raised `ValueError`
 - [mended-etcd-member.md](bugs/mended-etcd-member.md): Mending a stray etcd member emptied the pool
+- [moved-ledger.md](bugs/moved-ledger.md): Moving a ledger, with one meta server left on the old one, takes the pool down
 - [no-hardening-flags.md](bugs/no-hardening-flags.md): The build lacked the distribution's hardening flags
+- [node-becomes-unreachable.md](bugs/node-becomes-unreachable.md): Repairs went to a node that had stopped answering at its address
 - [old-disk-votes.md](bugs/old-disk-votes.md): An etcd member that voted with an old disk had the nodes drop everything
 - [old-slabs-kept.md](bugs/old-slabs-kept.md): A tenant kept memory that the node had given up
+- [one-flag-changes-the-pool.md](bugs/one-flag-changes-the-pool.md): One meta server with `--replicas 1` changed the pool for good
 - [one-key-two-versions.md](bugs/one-key-two-versions.md): A read that named a key twice mixed two versions of it
 - [paused-node-forgets-servers.md](bugs/paused-node-forgets-servers.md): A node that woke from a long pause forgot a healthy meta server
 - [preempted-while-read.md](bugs/preempted-while-read.md): Another namespace's put evicted the one object that was being read
@@ -168,21 +173,27 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [rings-outlive-charge.md](bugs/rings-outlive-charge.md): Rings outlived their charge
 - [rounded-record.md](bugs/rounded-record.md): A record could be judged differently from its file
 - [same-hash.md](bugs/same-hash.md): Two namespaces with one hash read each other's bytes
+- [second-loss-of-writes.md](bugs/second-loss-of-writes.md): A second loss of the ledger's writes, while the new pool waited, dropped everything
 - [server-back-at-once-from-a-power-cut.md](bugs/server-back-at-once-from-a-power-cut.md): A meta server that was back at once from a power cut failed reads for a second
 - [server-exits-for-good.md](bugs/server-exits-for-good.md): A meta server that met a locked ledger was never started again
+- [short-loss-of-writes.md](bugs/short-loss-of-writes.md): A short loss of the ledger's writes went unnoticed, lost puts and undid a remove
 - [slow-holder.md](bugs/slow-holder.md): A long read stuck to a slow holder, and timed out
 - [slow-put-after-takeover.md](bugs/slow-put-after-takeover.md): After a takeover, a key with no replica left was unavailable for 10 s
+- [stale-claim.md](bugs/stale-claim.md): A replaced server claimed its old shards in a new pool, and their objects were dropped
 - [stale-drain-orders.md](bugs/stale-drain-orders.md): An old order to cancel undid a finished drain, and an old report ended one
 - [stale-stat.md](bugs/stale-stat.md): `stat` described a removed version
+- [stall-readmits-a-cut-off-server.md](bugs/stall-readmits-a-cut-off-server.md): Every stall of the ledger gave shards to a meta server that no node reached
 - [stalled-reads-memory.md](bugs/stalled-reads-memory.md): Stalled reads made a node hold gigabytes
 - [stop-string-saved-nothing.md](bugs/stop-string-saved-nothing.md): A vLLM request that ended on a stop string saved nothing
 - [stranger-key-exchange.md](bugs/stranger-key-exchange.md): A stranger stopped a TLS pool with 30 packets a second
 - [stray-etcd-member.md](bugs/stray-etcd-member.md): One etcd member that was started as a cluster of its own emptied the pool
+- [stray-server-that-no-node-dials.md](bugs/stray-server-that-no-node-dials.md): A meta server with an old ledger, which no node dialed, told clients "miss"
 - [stuck-token-file.md](bugs/stuck-token-file.md): A token file that blocked hung `close()` and held up forks
 - [token-for-brackets.md](bugs/token-for-brackets.md): A token for the namespace `[*]` opened every namespace
 - [torch-tensors-stored-wrongly.md](bugs/torch-tensors-stored-wrongly.md): Some torch tensors were stored wrongly, or crashed the process
 - [touch-queue.md](bugs/touch-queue.md): Touches queued without limit
 - [transformers-example-ignored-the-configuration.md](bugs/transformers-example-ignored-the-configuration.md): The transformers example ignored the model's configuration
+- [twin-meta-server.md](bugs/twin-meta-server.md): A twin of a meta server took its place at its next restart
 - [twin-node.md](bugs/twin-node.md): A second process under a node's address destroyed its last copies, and let a removed version be read
 - [twin-wins-the-address.md](bugs/twin-wins-the-address.md): A twin won a node's address whenever that node stalled or restarted
 - [uneven-shards-evict.md](bugs/uneven-shards-evict.md): A shard with more than its share of the keys evicted them from an almost empty ledger

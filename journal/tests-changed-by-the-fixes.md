@@ -18,9 +18,9 @@
 | `answers.cc`, `replica_watch.cc`, `replica_history.cc`, `judge_test.cc` | [They excused losses](bugs/checkers-excused-losses.md) | Stricter | |
 | `bench/check/repairs.cc` | No repair may evict | Stricter, though a repair into free memory now counts as a case | |
 | `bench/check/key_history.cc` | It blamed a fair miss when a relay served a later read | A little wider than it needs: it does not know that there was a relay | Nothing: relays are not in the logs |
-| `truth.cc`, for a pool that inherits | [Its records are written again](bugs/old-disk-votes.md) | Weaker: no version could be committed twice in that pool's life | DONE_TRUTH |
-| `AServerThatIsBackAtOnceFromAPowerCutFailsNoRead` | It did not reach its case | Narrower | DONE_BACK |
-| `AParentOutlivesItsChildren` | With 20 objects in a node, it failed on 1 seed of 300 before the fixes and 7 after | Easier, with smaller objects | DONE_PARENT |
+| `truth.cc`, for a pool that inherits | [Its records are written again](bugs/old-disk-votes.md) | Weaker: no version could be committed twice in that pool's life | Only the inheriting write is excused now |
+| `AServerThatIsBackAtOnceFromAPowerCutFailsNoRead` | It did not reach its case | Narrower | The earlier form runs beside it |
+| `AParentOutlivesItsChildren` | With 20 objects in a node, it failed on 1 seed of 300 before the fixes and 7 after | Easier, with smaller objects | The earlier form runs beside it |
 | `test_the_metrics_count_what_clients_did` | It could stop putting before anything was evicted | VERDICT_METRICS | |
 
 Most tests of pools with a secret run with `--share-memory`, which is not the default. The default has a few tests of its own, and the audit.

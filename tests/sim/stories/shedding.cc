@@ -216,9 +216,18 @@ TEST_P(Story, ReadsAtRelaysKeepTheOnlyReplicaThoughThePoolTurnsOverBetweenReport
   EXPECT_TRUE(holder.Holds(Latest("k").version));
 }
 
-// Its lead is a share of a node's memory. With only twenty objects in a node, placement's dice can use that
-// up.
+// Its lead is a share of a node's memory. With only twenty objects in a node, placement's dice use that up on
+// about one seed in 40, so the next story has more.
 TEST_P(Story, AParentOutlivesItsChildren) {
+  Begin({.node_memory = kSmallNode});
+  const std::vector<std::string> chain = {"a", "b", "c", "d", "e", "f", "g", "h"};
+  for (const std::string& key : chain) Put(key);
+  ASSERT_TRUE(Client(0).client->Touch(chain).ok());
+  for (int i = 0; !Holders("h").empty(); ++i) Put(std::to_string(i));
+  EXPECT_FALSE(Holders("a").empty());
+}
+
+TEST_P(Story, AParentOutlivesItsChildrenAmongManyObjects) {
   Begin({.node_memory = kSmallNode});
   const std::vector<std::string> chain = {"a", "b", "c", "d", "e", "f", "g", "h"};
   const auto put = [&](const std::string& key) { sim->Await(sim->Put(0, key, kSize / 5)); };
