@@ -462,6 +462,7 @@ void Store::Clear() {
 
 void Store::SetDraining(bool draining) {
   std::lock_guard lock(mutex_);
+  if (draining && !draining_) ++drains_begun_;
   draining_ = draining;
 }
 

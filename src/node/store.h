@@ -161,6 +161,7 @@ class Store {
   // While it is draining, Begin gives null. So stats() that show it draining and empty are final.
   void SetDraining(bool draining);
   bool draining() const { return draining_; }
+  uint64_t drains_begun() const { return drains_begun_; }
 
   // The versions used most since the last call.
   std::vector<HeavyHitters::Count> TakeMostUsed();
@@ -261,7 +262,8 @@ class Store {
   std::vector<Version> uncovered_;  // Spares that are out of the order of spares until a lease is renewed.
   StoreStats stats_;
   std::atomic<bool> draining_ = false;  // Changed under `mutex_`.
-  std::vector<Version> unreported_;     // Those with unreported reads.
+  std::atomic<uint64_t> drains_begun_ = 0;
+  std::vector<Version> unreported_;  // Those with unreported reads.
   uint64_t written_at_report_ = 0;
   HeavyHitters most_used_;
   Histogram eviction_ages_;
