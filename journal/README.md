@@ -49,6 +49,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [chaos.md](chaos.md) | Real processes under faults |
 | [exact-checker.md](exact-checker.md) | Telling an eviction from a loss |
 | [two-false-alarms.md](two-false-alarms.md) | A drain's drop that crosses a report of damage, and a link's queue with no bound |
+| [two-more-false-alarms.md](two-more-false-alarms.md) | A put that timed out before its owner heard from the ledger, and a very short drain |
 | [needless-repairs.md](needless-repairs.md) | A repair that evicts needs a real loss, and a last copy may be a spare for 3 s |
 | [unexplained-broken-promises.md](unexplained-broken-promises.md) | A step of the wall clock, and logs that were read from a pool at work |
 | [changed-tests.md](changed-tests.md) | Which changed fault tests were as strict as before, and which were not |
@@ -185,6 +186,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [stall-readmits-a-cut-off-server.md](bugs/stall-readmits-a-cut-off-server.md): Every stall of the ledger gave shards to a meta server that no node reached
 - [stalled-reads-memory.md](bugs/stalled-reads-memory.md): Stalled reads made a node hold gigabytes
 - [stop-string-saved-nothing.md](bugs/stop-string-saved-nothing.md): A vLLM request that ended on a stop string saved nothing
+- [stranded-reads-refuse-others.md](bugs/stranded-reads-refuse-others.md): Reads that waited for one failed node got a client's other reads refused
 - [stranger-key-exchange.md](bugs/stranger-key-exchange.md): A stranger stopped a TLS pool with 30 packets a second
 - [stray-etcd-member.md](bugs/stray-etcd-member.md): One etcd member that was started as a cluster of its own emptied the pool
 - [stray-server-that-no-node-dials.md](bugs/stray-server-that-no-node-dials.md): A meta server with an old ledger, which no node dialed, told clients "miss"

@@ -91,4 +91,11 @@ void Admission::Finished(const Ticket& ticket, bool served, Time now) {
   costs_ -= ticket.cost;
 }
 
+void Admission::Withdraw(const Ticket& ticket, Time now) {
+  const std::lock_guard lock(mutex_);
+  Advance(now);
+  --reads_;
+  costs_ -= ticket.cost;
+}
+
 }  // namespace rangewell::client

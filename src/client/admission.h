@@ -25,11 +25,13 @@ class Admission {
     bool unqueued = false;
   };
 
-  // Every ticket must be given to Finished.
+  // Every ticket must be given to Finished or to Withdraw.
   std::optional<Ticket> Admit(uint64_t bytes, Duration timeout, Time now);
   // Tells it that a library thread has taken the read up.
   void Started(const Ticket& ticket, Time now);
   void Finished(const Ticket& ticket, bool served, Time now);
+  // For a read that waits for a fault to end. It is in no queue, so its wait says nothing about the load.
+  void Withdraw(const Ticket& ticket, Time now);
 
  private:
   void Advance(Time now);

@@ -70,9 +70,10 @@ void ObjectReader::Resolved(Result<PlacementPtr> placement) {
   if (ending_) return;
   // The meta servers may be away while a holder is only slow.
   const bool can_wait = download_ && download_->has_sources() && !terms_.fail_fast;
-  if (can_wait && placement.status().code() == Code::kUnavailable) return;
+  if (can_wait && placement.status().code() == Code::kUnavailable) return terms_.on_stranded();
   if (!placement.ok()) return Stop(failures_.Explain(placement.status()));
   if (terms_.fail_fast && (*placement)->holders_down) return Stop(HoldersDown());
+  if ((*placement)->holders_down) terms_.on_stranded();
   if (Status unsuitable = Unsuitable(**placement); !unsuitable.ok()) {
     // The answer may be older than the read, and about a version that has since been replaced.
     if (!fresh_) return LookUpAgainAfter(0s);

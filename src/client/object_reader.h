@@ -23,6 +23,8 @@ class ObjectReader final : transfer::Download::Observer {
     uint64_t call_bytes = 0;      // That its call reads, from all objects.
     Revocable* access = nullptr;  // To the caller's memory.
     std::function<void(uint64_t bytes)> on_progress = {};
+    // Called whenever a lookup shows that the read can only wait for a server that has failed.
+    std::function<void()> on_stranded;
     // Called once, after which nothing writes to the caller's memory. It may destroy the reader.
     std::function<void(Status)> done;
   };

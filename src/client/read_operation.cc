@@ -32,6 +32,7 @@ void ReadOperation::StartMore() {
                               .fail_fast = options_.fail_fast,
                               .call_bytes = bytes_,
                               .access = call_.get(),
+                              .on_stranded = [this] { Withdraw(); },
                               .done = [this, reader](const Status& status) { ObjectDone(reader, status); }};
     if (options_.on_progress)
       terms.on_progress = [this, index](uint64_t bytes) { options_.on_progress(index, bytes); };
@@ -54,9 +55,13 @@ void ReadOperation::Fail(const Status& why) {
   for (auto& reader : readers_) reader->Stop(why);
 }
 
+void ReadOperation::Withdraw() {
+  if (!std::exchange(withdrawn_, true)) context_.admission.Withdraw(ticket_, loop().Now());
+}
+
 void ReadOperation::End(Status status) {
-  context_.admission.Finished(ticket_, status.code() != Code::kTimeout && status.code() != Code::kBusy,
-                              loop().Now());
+  const bool served = status.code() != Code::kTimeout && status.code() != Code::kBusy;
+  if (!withdrawn_) context_.admission.Finished(ticket_, served, loop().Now());
   Finish(*call_, std::move(status));
 }
 

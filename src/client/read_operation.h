@@ -29,12 +29,14 @@ class ReadOperation final : public Operation {
   void StartMore();
   void ObjectDone(Readers::iterator reader, const Status& status);
   void Fail(const Status& why);
+  void Withdraw();
 
   Context& context_;
   std::vector<ObjectPlan> objects_;  // Until they go to their readers.
   ReadOptions options_;
   const Admission::Ticket ticket_;
   const CallPtr<Status> call_;
+  bool withdrawn_ = false;  // It no longer counts as load.
   uint64_t bytes_ = 0;
   size_t started_ = 0;
   Readers readers_;          // Those that are under way,

@@ -70,6 +70,47 @@ TEST_P(Story, AFloodOfReadsOpensOnlySoManyConnectionsToSilentHolders) {
   for (const Call* read : reads) EXPECT_CODE(sim->Await(*read), kOk);
 }
 
+// A client reads an object whose one holder has been paused, and now and then one that is on other nodes.
+class StrandedReads : public Story {
+ protected:
+  void PauseHolder() {
+    Begin();
+    Put("stranded", /*replicas=*/1);
+    Put("k", /*replicas=*/3);
+    Read("stranded");
+    Read("k");
+    sim->Pause(*Holders("stranded")[0]);
+  }
+
+  int RefusalsOfOtherReads() {
+    int refusals = 0;
+    for (int round = 0; round < 10; ++round) {
+      for (int i = 0; i < 20; ++i, sim->RunFor(10ms)) sim->Read(0, {{"stranded", {{0, 8}}}}, 1s);
+      refusals += Read("k").status.code() == Code::kBusy;
+    }
+    return refusals;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, StrandedReads, testing::Range(1, 9), testing::PrintToStringParamName());
+
+TEST_P(StrandedReads, OfAHolderThatIsDownGetNoOtherReadRefused) {
+  PauseHolder();
+  sim->RunFor(4s);
+  EXPECT_EQ(RefusalsOfOtherReads(), 0);
+}
+
+TEST_P(StrandedReads, OfAnObjectThatIsBeingRemovedGetNoOtherReadRefused) {
+  PauseHolder();
+  sim->Remove(1, "stranded", 30s);
+  EXPECT_EQ(RefusalsOfOtherReads(), 0);
+}
+
+// A known issue. When it is fixed this fails, and should then expect none.
+TEST_P(StrandedReads, OfAHolderThatIsNotYetDownStillGetOtherReadsRefused) {
+  PauseHolder();
+  EXPECT_GT(RefusalsOfOtherReads(), 0);
+}
+
 TEST_P(Story, AReadGoesBackToASlowHolderWhileTheOtherIsJammed) {
   Begin({.nodes = 2});
   Put("k");
