@@ -21,6 +21,6 @@
 | `truth.cc`, for a pool that inherits | [Its records are written again](bugs/old-disk-votes.md) | Weaker: no version could be committed twice in that pool's life | Only the inheriting write is excused now |
 | `AServerThatIsBackAtOnceFromAPowerCutFailsNoRead` | It did not reach its case | Narrower | The earlier form runs beside it |
 | `AParentOutlivesItsChildren` | With 20 objects in a node, it failed on 1 seed of 300 before the fixes and 7 after | Easier, with smaller objects | The earlier form runs beside it |
-| `test_the_metrics_count_what_clients_did` | It could stop putting before anything was evicted | VERDICT_METRICS | |
+| `test_the_metrics_count_what_clients_did` | It could stop putting before anything was evicted | Weaker: the loop ended on the very counter that it checks | It ends on the number of misses |
 
 Most tests of pools with a secret run with `--share-memory`, which is not the default. The default has a few tests of its own, and the audit.

@@ -304,7 +304,7 @@ void Membership::Amend(const StoredMap& stored) {
   next.set_most_domains(std::max<uint32_t>(next.most_domains(), domains_.size()));
   ExpelSilent(next, transaction);
   UpdateSelf(next, transaction);
-  if (next.members_size() > 1) GrantCommonWishes(next);
+  if (next.members_size() > 1) GrantSaferWishes(next);
   ClaimInheritance(next);
   AssignShards(next);
   // It also differs if it was damaged, and is then written again.

@@ -117,6 +117,11 @@ void Roster::AwardAddress(const std::string& address) {
 }
 
 void Roster::Checked(NodeInfo& node, bool answered) {
+  // The fault may be this server's own, so a further miss counts only if another node has answered meanwhile.
+  answers_ += answered ? 1 : 0;
+  if (std::exchange(node.answers_at_check, answers_) == answers_ && node.reach == NodeInfo::kReached &&
+      node.checks_missed > 0)
+    return;
   node.checks_missed = answered ? 0 : std::min(node.checks_missed + 1, kMostChecksMissed);
   if (node.reach == NodeInfo::kReached && node.checks_missed < kMostChecksMissed) return;
   const NodeInfo::Reach reach = answered ? NodeInfo::kReached : NodeInfo::kUnreachable;

@@ -29,6 +29,7 @@ struct NodeInfo {
   uint64_t name_hash = 0;  // What the ledger knows it by, since ids differ from server to server.
   Reach reach = kUntried;
   int checks_missed = 0;  // In a row.
+  uint64_t answers_at_check = 0;
   Time checked = kLongAgo;
   wire::NodePulse pulse;
   std::string host;  // Where its stream comes from. A client that comes from there too shares its link.
@@ -124,6 +125,7 @@ class Roster {
   std::unordered_map<Incarnation, NodeId> by_incarnation_;
   std::unordered_map<Incarnation, Time> heard_elsewhere_;  // Of those that were not up here.
   std::unordered_map<std::string, std::vector<NodeId>> by_address_;
+  uint64_t answers_ = 0;                                             // To the checks of all nodes' addresses.
   std::unordered_map<std::string, std::vector<NodeInfo*>> by_host_;  // Those that are up.
   uint64_t most_memory_ = 0;
   uint64_t last_order_ = 0;

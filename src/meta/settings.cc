@@ -29,6 +29,14 @@ void GrantCommonWishes(wire::PoolMap& map) {
     map.mutable_settings()->set_shedding(*shedding.begin());
 }
 
+void GrantSaferWishes(wire::PoolMap& map) {
+  wire::PoolMap wished = map;
+  GrantCommonWishes(wished);
+  if (wire::ReplicasOf(wished) > wire::ReplicasOf(map))
+    map.mutable_settings()->set_replicas(wire::ReplicasOf(wished));
+  if (wire::Sheds(map) && !wire::Sheds(wished)) map.mutable_settings()->set_shedding(Settings::OFF);
+}
+
 void WarnOfChanges(const wire::PoolMap& before, const wire::PoolMap& after) {
   if (!before.has_settings()) return;
   if (wire::ReplicasOf(before) == wire::ReplicasOf(after) && wire::Sheds(before) == wire::Sheds(after))

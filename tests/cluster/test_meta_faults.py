@@ -244,6 +244,16 @@ def test_a_setting_changes_when_the_last_meta_server_that_differs_has_left(start
         eventually(lambda: pool.status()["replicas"] == 3, despite=TRANSIENT)
 
 
+def test_no_meta_servers_absence_lowers_the_number_of_replicas(start_pool):
+    cluster = start_pool(nodes=3, metas=3, replicas=2)
+    restart_with(cluster, "meta:0", "--replicas=1")
+    restart_with(cluster, "meta:1", "--replicas=1")
+    cluster.terminate("meta:2")
+    with cluster.connect() as pool:
+        eventually(lambda: len(pool.status()["metas"]) == 2, despite=TRANSIENT)
+        assert pool.status()["replicas"] == 2
+
+
 def test_shedding_stays_off_when_meta_servers_are_restarted_without_the_flag(start_pool):
     cluster = start_pool(shedding="off", memory="16MiB")
     for name in cluster.names("meta"):

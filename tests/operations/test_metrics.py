@@ -130,8 +130,9 @@ def test_the_metrics_count_what_clients_did(start_pool):
         # Placement is random, so one of its holders may not have had enough yet.
         with cluster.connect() as other:
             for i in range(12, 200):
-                evictions = scrape(cluster, *cluster.names("node"))["node_evictions_total"]
-                if other.stat_many(["unread"], timeout=PATIENCE) == [None] and evictions > len(objects):
+                keys = ["unread", *objects.keys() - {"k0"}, *(f"large{n}" for n in range(i))]
+                infos = other.stat_many(keys, timeout=PATIENCE)
+                if infos[0] is None and infos.count(None) > len(objects):
                     break
                 other.put(f"large{i}", contents(4 << 20, i), timeout=PATIENCE)
         with pytest.raises(rangewell.Miss):

@@ -52,6 +52,24 @@ TEST_P(Story, NoRepairGoesToANodeThatHasStoppedAnsweringAtItsAddress) {
   sim->network().firewalled = {};
 }
 
+// As when it is out of descriptors.
+TEST_P(Story, AMetaServerThatCanOpenNoConnectionBlamesNoNode) {
+  Begin();
+  sim->RunFor(3s);
+  for (const Program& node : sim->nodes()) sim->network().firewalled.insert(node.address);
+  sim->RunFor(20s);
+  for (const Program& node : sim->nodes()) EXPECT_FALSE(node.node->traffic().unreachable);
+  sim->network().firewalled = {};
+}
+
+TEST_P(Story, ANodeThatAloneStopsAnsweringAtItsAddressIsTold) {
+  Begin();
+  sim->RunFor(3s);
+  sim->network().firewalled = {sim->nodes()[0].address};
+  Until([&] { return sim->nodes()[0].node->traffic().unreachable.load(); });
+  sim->network().firewalled = {};
+}
+
 TEST_P(Story, KillingEveryMetaServerChangesNothingInAFullPool) {
   Begin(kSmall);
   ExpectNoChangeFrom(*sim, [&] { KillAndStartAllMetas(*sim); });
