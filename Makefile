@@ -9,7 +9,7 @@ VENV_PYTHON := .venv/bin/python
 PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS)
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
-.PHONY: all demo bench bench-lmcache test test-engines test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
+.PHONY: all demo bench bench-lmcache test test-engines test-large test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
 .PHONY: audit test-gpu bench-gpu gpu-deps
 .NOTPARALLEL:
 
@@ -42,6 +42,9 @@ test-engines: configure ## Test with real engines, which it installs in .venv-en
 	cmake --build build -j $(JOBS) --target src/cli/all python/all
 	@scripts/install-engines.sh
 	.venv-engines/bin/python -m pytest -n $(ENGINE_JOBS) --dist loadgroup tests/engines
+
+test-large: test-deps all ## Show the known issue that needs a million objects (4 minutes, 6 GB)
+	$(VENV_PYTHON) -m pytest tests/known/large
 
 # It needs root and measures time, so .ci/run has only its self-test.
 audit: configure ## Check a pool of real processes under faults against every promise (as root; 10 minutes on 8 cores)

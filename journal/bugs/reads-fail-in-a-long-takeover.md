@@ -14,3 +14,7 @@ mirrors, so the next one is not stopped too soon.
 
 **Still open.** The review's script has not been seen to pass. With 600,000 objects, on a machine whose load average was about 60, 151 of 20,250 reads failed, between 14 and 80 s after
 the first SIGTERM. We did not find out how much of that was the load. With a million objects the run did not end in the time that it was given.
+
+Two later runs with a million objects failed 420 of 26,100 reads on a busy machine, and 67 of 29,300 on a quieter one. In the second, nearly all failed while the first restarted
+server was taking its shards back, because no meta server answered within the read's second. We have not found what held them up.
+`test_a_rolling_restart_of_the_meta_servers_fails_no_read` is expected to fail.
