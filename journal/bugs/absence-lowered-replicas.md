@@ -10,3 +10,6 @@ for 4 s. From then on puts had one replica.
 **The test.** `test_no_meta_servers_absence_lowers_the_number_of_replicas`.
 
 **The cost.** Where new servers start before the old ones stop, fewer replicas take one more restart.
+
+**Still open.** A tester then showed that an absence can still raise the number, and that a server which is the first back after all have stopped can lower it.
+Both are known issues. Nothing has been tried for them yet.

@@ -13,3 +13,5 @@ With the fix, that seed passes at `03b51be`, and only reads with timeouts under 
 A client could go by the silence alone, but an overloaded node is silent too, so that would weaken admission when it is needed. It was not tried. Reads that wait for a meta server to answer also still count.
 
 **The cost.** More reads may wait for a failed node, up to the limit on a client's calls. Not measured.
+
+A tester then saw up to 37 of 120 healthy reads refused after the holder counted as down, at 500 to 1,000 stranded reads a second. By reading, a read with a cached placement makes no lookup.

@@ -1,8 +1,8 @@
 // The number of replicas, and whether spares are shed, belong to the pool and are in its map.
 //
-// A server's flags are only wishes. A setting changes if every member has the same wish. One that keeps fewer
-// replicas counts only as a server starts. So a flag that is forgotten or mistaken changes nothing, even if
-// the other servers then fail, and a rolling restart does.
+// A server's flags are only wishes. A setting changes if every member has the same wish, and to fewer
+// replicas only as a server starts. So a rolling restart changes it, and one mistaken flag does not while the
+// other servers are up. The README's known issues have what happens when they are not.
 #pragma once
 
 #include "meta/config.h"
