@@ -88,6 +88,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the-fixes.md](costs-of-the-fixes.md) has what they cost together, and
 [tests-changed-by-the-fixes.md](tests-changed-by-the-fixes.md) the tests that had to change. The README has [those that are still open](../README.md#known-issues).
 
+- [absence-lowered-replicas.md](bugs/absence-lowered-replicas.md): A meta server's pause lowered the pool's number of replicas for good
 - [asyncio-executor.md](bugs/asyncio-executor.md): Under asyncio, four calls waited for the program's executor
 - [attributes-pinned.md](bugs/attributes-pinned.md): Stalled reads of objects with large attributes kept their namespace's puts out
 - [binding-crashed-the-interpreter.md](bugs/binding-crashed-the-interpreter.md): The binding could crash or hang the interpreter
@@ -175,7 +176,9 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [rounded-record.md](bugs/rounded-record.md): A record could be judged differently from its file
 - [same-hash.md](bugs/same-hash.md): Two namespaces with one hash read each other's bytes
 - [second-loss-of-writes.md](bugs/second-loss-of-writes.md): A second loss of the ledger's writes, while the new pool waited, dropped everything
+- [seeds-that-still-fail.md](bugs/seeds-that-still-fail.md): Four of 162,000 seeds still fail
 - [server-back-at-once-from-a-power-cut.md](bugs/server-back-at-once-from-a-power-cut.md): A meta server that was back at once from a power cut failed reads for a second
+- [server-blamed-nodes-for-its-own-dials.md](bugs/server-blamed-nodes-for-its-own-dials.md): A meta server that was out of descriptors called every node unreachable
 - [server-exits-for-good.md](bugs/server-exits-for-good.md): A meta server that met a locked ledger was never started again
 - [short-loss-of-writes.md](bugs/short-loss-of-writes.md): A short loss of the ledger's writes went unnoticed, lost puts and undid a remove
 - [slow-holder.md](bugs/slow-holder.md): A long read stuck to a slow holder, and timed out
@@ -204,6 +207,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [views-block-puts.md](bugs/views-block-puts.md): Views of tiny objects emptied a node and kept all puts out
 - [views-kept-puts-out.md](bugs/views-kept-puts-out.md): Two small views kept every put out of a full node
 - [vllm-in-process-could-not-sleep.md](bugs/vllm-in-process-could-not-sleep.md): vLLM in the caller's process could not sleep, and never saved its last requests
+- [waiting-uploads-halved-chat.md](bugs/waiting-uploads-halved-chat.md): Our fix for queued puts halved the hits in `chat`
 - [whole-read-refused-for-an-old-size.md](bugs/whole-read-refused-for-an-old-size.md): A read of a whole object was refused for a removed version's size
 - [whole-read-truncated.md](bugs/whole-read-truncated.md): A read of a whole object returned only its first bytes
 - [wire-bytes-counted-late.md](bugs/wire-bytes-counted-late.md): `test_a_capped_link_is_no_faster_than_its_cap` failed by chance

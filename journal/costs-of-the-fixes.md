@@ -2,7 +2,7 @@
 
 **The question.** A round of bug fixes followed `d553a18`. A fix stays even if it costs speed or availability, so we measured what they cost together.
 
-**The figure.** `chat` gets about half the hits that it did, and `slice` with TLS takes 1.4 times the processor time per GB. `kestrel` and `storm` wait as long as before.
+**The figure.** `chat` got about half the hits that it did, which [has since been mended](bugs/waiting-uploads-halved-chat.md), by one run on another machine. `slice` with TLS takes 1.4 times the processor time per GB. `kestrel` and `storm` wait as long as before.
 `starved` has far fewer late calls, but still has some. No run gave a wrong answer.
 
 ## How it was run
@@ -108,7 +108,7 @@ Only `starved` had late calls, and they were the only broken promises. No read f
 
 None of these runs had a late call or a broken promise.
 
-- **`chat` is much worse in every run.** It gets about half the hits, five to nine times as many puts fail, and reads fail where none did. We did not find which fix does this, nor run it with all 32 cores.
+- **`chat` is much worse in every run.** It gets about half the hits, five to nine times as many puts fail, and reads fail where none did. The cause was found afterwards, and this table was not run again.
 - **`failover`** fails fewer reads. Each failed read, old or new, came with a meta server that was paused or cut off. The affected reads' p99 is 4 ms higher at the median, and well within its target of 100.
   Rebuilding misses its target of 15 s on both commits. The scenario brings the node back after 18 s, so these times may show its return and not the speed of repairs.
 - **`chaos`** took 4% more CPU per GB at the median, and failed about as many calls.

@@ -144,7 +144,8 @@ void PutOperation::StartUpload(const std::string& node, uint64_t incarnation) {
       .manifest = &source_->manifest,
       .data_access = source_->access.get(),
       .deadline = deadline_,
-      .idle_timeout = kFirstIdleTimeout * (1 << std::min(silences_, kMostIdleDoublings))};
+      .idle_timeout = kFirstIdleTimeout * (1 << std::min(silences_, kMostIdleDoublings)),
+      .waits_for_credit = silences_ > 0};
   if (options_.on_progress) request.on_progress = [this] { ReportProgress(); };
   auto replica = replicas_.emplace(replicas_.end());
   replica->incarnation = incarnation;

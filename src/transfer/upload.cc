@@ -78,7 +78,8 @@ void Upload::Announce() {
 
 // Grants for one job come in the order of their offsets, but one that was posted may be overtaken.
 void Upload::Obey(Dispatcher::Orders orders) {
-  if (chunks_.empty() && !orders.grants.empty()) contact_.Heard(loop_.Now());  // Its silence counts from now.
+  // Its silence counts from now.
+  if (request_.waits_for_credit && chunks_.empty() && !orders.grants.empty()) contact_.Heard(loop_.Now());
   for (Grant& grant : orders.grants) {
     const auto begins = [](const Unacknowledged& chunk) { return chunk.grant.chunk.begin; };
     const auto place = std::ranges::upper_bound(chunks_, grant.chunk.begin, {}, begins);
@@ -102,7 +103,7 @@ void Upload::Send() {
   if (sent() < request_.size) {
     const size_t room = granted_ - sent();
     if (room == 0) {  // The next grant brings it back here. The header goes now, or the node would hang up.
-      if (contact_->writer.Flush(stream) == wire::Progress::kWait)
+      if (request_.waits_for_credit && contact_->writer.Flush(stream) == wire::Progress::kWait)
         stream.WhenWritable(lifetime_.Guard([this] { Send(); }));
       return;
     }
@@ -210,7 +211,8 @@ void Upload::WatchForSilence() {
   timer_->Set(contact_.last_heard() + request_.idle_timeout, [this] {
     contact_.CatchUp();
     // A node that has been sent nothing more, for lack of this process's own credit, has nothing to answer.
-    if (job_ && chunks_.empty() && granted_ < request_.size) contact_.Heard(loop_.Now());
+    if (request_.waits_for_credit && job_ && chunks_.empty() && granted_ < request_.size)
+      contact_.Heard(loop_.Now());
     auto silent = [this] { return loop_.Now() - contact_.last_heard() >= request_.idle_timeout; };
     // The silence may be ours: this thread could have been too busy to look.
     auto alive = lifetime_.Watch();
