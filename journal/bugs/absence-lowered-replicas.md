@@ -11,5 +11,4 @@ for 4 s. From then on puts had one replica.
 
 **The cost.** Where new servers start before the old ones stop, fewer replicas take one more restart.
 
-**Still open.** A tester then showed that an absence can still raise the number, and that a server which is the first back after all have stopped can lower it.
-Both are known issues. Nothing has been tried for them yet.
+A tester then found [two more ways](first-server-back-changed-the-pool.md).

@@ -5,7 +5,6 @@
 #include "base/limits.h"
 #include "meta/founding.h"
 #include "meta/ledger_keys.h"
-#include "meta/settings.h"
 
 namespace rangewell::meta {
 namespace {
@@ -302,6 +301,7 @@ void Membership::Amend(const StoredMap& stored) {
   if (loop_.Now() - pool_first_seen_ >= kTakeoverWait + kLeaseWait && reception_.welcome())
     next.set_settled(true);
   next.set_most_domains(std::max<uint32_t>(next.most_domains(), domains_.size()));
+  departures_.ForgetOld(next, loop_.Now());
   ExpelSilent(next, transaction);
   UpdateSelf(next, transaction);
   if (next.members_size() > 1) GrantSaferWishes(next);
@@ -328,6 +328,7 @@ void Membership::ExpelSilent(wire::PoolMap& next, ledger::Transaction& transacti
     }
     transaction.guards.push_back({keys::Beat(member->id()), watch->second.beat});
     keys::Expel(member->id(), transaction);
+    NoteDeparture(next, *member);
     member = next.mutable_members()->erase(member);
   }
 }
@@ -356,6 +357,7 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
     member.set_address(address_);
     member.set_cut_off(outdone);
     *member.mutable_wishes() = wishes_;
+    TakeDepartedPlace(next, member);
     if (!next.has_settings()) *next.mutable_settings() = last_settings_;
     if (!ever_joined_) GrantCommonWishes(next);
     transaction.writes.push_back({keys::Membership(id_), keys::kPresent});
@@ -376,6 +378,7 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
   }
   self->set_leaving(leaving_);
   if ((leaving_ || make_way) && !OwnsShards(next)) {
+    NoteDeparture(next, *self);
     members.erase(self);
     keys::Expel(id_, transaction);
   }

@@ -18,6 +18,7 @@
 #include "meta/config.h"
 #include "meta/past_pools.h"
 #include "meta/reception.h"
+#include "meta/settings.h"
 #include "meta/stored_map.h"
 #include "wire/pool_map.h"
 
@@ -143,6 +144,7 @@ class Membership {
 
   wire::PoolMap map_;
   wire::PoolMap::Settings last_settings_;  // They outlast a wipe.
+  DepartureClock departures_;
   Time pool_first_seen_;
   uint64_t last_settled_pool_ = 0;
   PastPools past_pools_;

@@ -1,20 +1,39 @@
 // The number of replicas, and whether spares are shed, belong to the pool and are in its map.
 //
 // A server's flags are only wishes. A setting changes if every member has the same wish, and to fewer
-// replicas only as a server starts. So a rolling restart changes it, and one mistaken flag does not while the
-// other servers are up. The README's known issues have what happens when they are not.
+// replicas only as a server starts. So a rolling restart changes it, and one mistaken flag does not.
+//
+// A server that has gone may be about to come back, so it keeps its say over any change that could cost
+// objects or stop puts. It loses that when another takes its place, or after kDepartedCountFor.
 #pragma once
 
+#include <map>
+
+#include "base/time.h"
 #include "meta/config.h"
 #include "wire/messages.pb.h"
 
 namespace rangewell::meta {
+
+inline constexpr Duration kDepartedCountFor = 10min;
 
 wire::PoolMap::Settings WishesOf(const Config& config);
 
 void GrantCommonWishes(wire::PoolMap& map);
 // Only those for more replicas, or no shedding.
 void GrantSaferWishes(wire::PoolMap& map);
+
+void NoteDeparture(wire::PoolMap& map, const wire::PoolMap::Member& member);
+void TakeDepartedPlace(wire::PoolMap& map, const wire::PoolMap::Member& newcomer);
+
+// The map holds no times, so each server counts from when it first saw a departure there.
+class DepartureClock {
+ public:
+  void ForgetOld(wire::PoolMap& map, Time now);
+
+ private:
+  std::map<uint64_t, Time> first_seen_;
+};
 
 void WarnOfChanges(const wire::PoolMap& before, const wire::PoolMap& after);
 void WarnOfUngrantedWishes(const wire::PoolMap& map, const wire::PoolMap::Settings& wishes);

@@ -254,6 +254,39 @@ def test_no_meta_servers_absence_lowers_the_number_of_replicas(start_pool):
         assert pool.status()["replicas"] == 2
 
 
+def replicas_with(cluster: LocalPool, metas: int) -> int:
+    """The pool's number, once it has that many meta servers."""
+
+    def replicas() -> int:
+        with cluster.connect() as pool:
+            status = pool.status()
+        return status["serving"] and len(status["metas"]) == metas and status["replicas"]
+
+    return eventually(replicas, despite=TRANSIENT)
+
+
+def test_an_overruled_flag_stays_overruled_when_its_server_is_the_first_back(start_pool):
+    cluster = start_pool(replicas=2)
+    restart_with(cluster, "meta:0", "--replicas=1")
+    assert replicas_with(cluster, metas=2) == 2
+    cluster.terminate("meta:0")
+    cluster.terminate("meta:1")
+    cluster.restart("meta:0")
+    cluster.await_page("meta:0", "/readyz")
+    cluster.restart("meta:1")
+    assert replicas_with(cluster, metas=2) == 2
+
+
+def test_an_overruled_flag_stays_overruled_when_the_other_server_is_away_for_a_while(start_pool):
+    cluster = start_pool(nodes=2, metas=3, replicas=2)
+    restart_with(cluster, "meta:0", "--replicas=3")
+    restart_with(cluster, "meta:1", "--replicas=3")
+    cluster.kill("meta:2")
+    replicas_with(cluster, metas=2)
+    cluster.restart("meta:2")
+    assert replicas_with(cluster, metas=3) == 2
+
+
 def test_shedding_stays_off_when_meta_servers_are_restarted_without_the_flag(start_pool):
     cluster = start_pool(shedding="off", memory="16MiB")
     for name in cluster.names("meta"):
