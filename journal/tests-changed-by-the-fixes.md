@@ -22,7 +22,7 @@
 | `AServerThatIsBackAtOnceFromAPowerCutFailsNoRead` | It did not reach its case | Narrower | The earlier form runs beside it |
 | `AParentOutlivesItsChildren` | With 20 objects in a node, it failed on 1 seed of 300 before the fixes and 7 after | Easier, with smaller objects | The earlier form runs beside it |
 | `test_the_metrics_count_what_clients_did` | It could stop putting before anything was evicted | Weaker: the loop ended on the very counter that it checks | It ends on the number of misses |
-| `recovery.cc`, for a put that timed out | [It demanded what is not promised](two-more-false-alarms.md) | Wider, for unacknowledged puts alone. It excuses the miss even if a client has seen that version, and its wait delays the later reads | Nothing yet |
+| `recovery.cc`, for a put that timed out | [It demanded what is not promised](two-more-false-alarms.md) | Wider, for unacknowledged puts alone. It excuses the miss even if a client has seen that version, and its wait delays the later reads | No miss is excused once a client has seen the version |
 | `repair_watch.cc`, for a very short drain | The same | As strict | |
 | The engines' HTTP client | [It reused a closing connection](bugs/engine-tests-reused-a-closing-connection.md) | As strict | |
 
