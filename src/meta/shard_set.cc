@@ -81,7 +81,8 @@ void ShardSet::FollowMap() {
   }
   records_->set_member_count(map.members_size());
   services_->default_replicas = wire::ReplicasOf(map);
-  services_->shedding = wire::Sheds(map);
+  if (std::exchange(services_->shedding, wire::Sheds(map)) != wire::Sheds(map))
+    ForEach([](Shard& shard) { shard.ReviewAll(); });
   int started = 0;
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];

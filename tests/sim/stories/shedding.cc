@@ -73,6 +73,27 @@ TEST_P(Story, APoolWithSheddingOffMakesNoSpares) {
   EXPECT_EQ(sim->truth().sheds(), 0);
 }
 
+TEST_P(Story, TurningSheddingOffTakesEverySpareBack) {
+  Begin({.metas = 3, .shards = 16});
+  for (int i = 0; i < 20; ++i) Put(std::to_string(i));
+  const auto spare_bytes = [&] {
+    uint64_t bytes = 0;
+    for (const Program& node : sim->nodes()) bytes += node.node->stats().spare_bytes;
+    return bytes;
+  };
+  sim->set_shedding(false);
+  for (Program& meta : sim->metas()) {
+    ASSERT_GT(spare_bytes(), 0);
+    sim->Leave(meta);
+    ASSERT_TRUE(sim->RunUntil([&] { return !meta.running(); }));
+    sim->RunFor(2s);
+    sim->Start(meta);
+    sim->RunFor(3s);
+  }
+  ASSERT_FALSE(wire::Sheds(sim->Map()));
+  EXPECT_EQ(spare_bytes(), 0);
+}
+
 TEST_P(Story, ASpareStopsBeingOneWhenItsKeeperDies) {
   Begin(kTwoNodes);
   Put("k");
