@@ -11,12 +11,30 @@ confirmed, less than a lease before the node heard of the new pool. A successor 
 A restore from a backup still drops everything, as promised. It is told apart by etcd's Raft log, which a restore begins afresh, and a mistake either way gives no wrong answer.
 When the third member comes back with the history that the others lost, [it is not believed](stray-etcd-member.md).
 
-We also weighed a guard around etcd that would keep such a member from voting. It needs a witness outside etcd, and must still let a wiped or restored cluster start. We did not build it.
-
 **The tests.** `ALedgerThatForgetsItsLatestWritesCostsNoObjectAndBringsNoneBack` failed on all eight seeds before.
 `AnOwnerThatSleptThroughARemoveBringsNothingBackAfterTheLedgerForgetsIt` holds the node's rule. The audit's `old_disk_votes` and `ledger_disks` had no violation, in one run each.
 
 **The cost.** Puts wait 13 s, and reads fail for the last few of them. A server that loses its shards first copies their records, which takes a pass over them. Not measured.
 
-**Still open.** The member does vote. If the ledger was without a quorum for more than about 8 s before that, or a shard's owner did not stay up, those objects are still dropped:
-nothing is left that could show that no version was removed meanwhile. `ALedgerThatForgetsAfterALongOutageStillCostsItsObjects` shows it.
+## After a longer outage
+
+**How it showed.** The member still voted. If the ledger had been without a quorum for more than about 8 s, or a shard's owner did not stay up, the objects were still dropped: 75 of 75 in the
+audit's `old_disk_votes_later`.
+
+**Why the pool cannot mend that.** An owner and its nodes see the same thing whether the ledger was down, or they were cut off from it while a new meta server with a new node took over and removed a key.
+If those two then die, and the ledger forgets them, nobody is left who knows. Keeping the objects would bring that key back.
+
+**The fix.** The ledger must not forget, so the member must not vote. `rangewell guard` holds it back until a majority of the others each answer a linearizable read, and so have everything that it may have
+forgotten. With no such majority it waits for all the members. They then start in the order of their logs, which the guards read from etcd's files, until they are just a quorum, so the latest log wins.
+That also starts a new, wiped or restored cluster. A disk that is provably as etcd left it, in the same boot, starts at once, so a majority that only crashed resumes as before.
+`rangewell up` and `deploy/etcd` use it. [docs/operations.md](../../docs/operations.md#etcds-guard) has its use.
+
+We weighed letting the member vote after a timeout, which only moves the bug, and asking the meta servers how far the ledger had gone, which fails when they restart too.
+
+**The tests.** `test_a_member_with_an_old_disk_waits_for_the_one_that_has_the_latest_writes` restarts the only meta server as well, with and without reboots. Both cases fail if the guard lets the member start. `GuardRule` has the rule's cases.
+
+**The cost.** Availability. While one member of three is down, a reboot of another, or a new container for it, stops the ledger until the first is back or an operator overrules the guard. Before, two were enough.
+A disk that was rolled back looks just like one that was not, so nothing on that machine can avoid this. A cluster's first start needs every member too.
+
+**Still open.** A ledger that forgets all the same costs these objects: an etcd without the guard, old disks on most members at once, or a virtual machine that is resumed from a snapshot of its memory, in which no guard starts.
+`ALedgerThatForgetsAfterALongOutageStillCostsItsObjects` shows it.

@@ -45,7 +45,11 @@ class FolderLock {
 std::vector<pid_t> Running(const Cluster& cluster, bool etcd) {
   std::vector<launch::Argv> command_lines;
   for (const Member& member : cluster.processes) {
-    if (IsEtcd(member) == etcd) command_lines.push_back(member.argv);
+    if (IsEtcd(member) != etcd) continue;
+    command_lines.push_back(member.argv);
+    // A guard turns into the command that it was given.
+    const auto dashes = std::ranges::find(member.argv, "--");
+    if (dashes != member.argv.end()) command_lines.emplace_back(dashes + 1, member.argv.end());
   }
   return launch::FindProcesses(command_lines);
 }

@@ -15,6 +15,7 @@
 #include "cli/remark.h"
 #include "cli/settings.h"
 #include "cli/units.h"
+#include "guard/guard.h"
 
 namespace rangewell::cli {
 namespace {
@@ -259,6 +260,12 @@ class CommandLine {
     init->footer(
         "An empty ledger may be a wiped one, so the pool serves 13 s after its first meta server starts.\n");
 
+    CLI::App* guard = Add(group, "guard", "Start an etcd member once it cannot vote with an old disk",
+                          [this] { return guard::RunEtcd(etcd_command_, note_); });
+    guard->add_option("--note", note_, "A file of its own, which no backup includes: put it in /run")
+        ->required();
+    guard->add_option("COMMAND", etcd_command_, "After --, etcd and its flags")->required()->default_str("");
+
     for (CLI::App* command : {node, meta, init}) MakeConfigurable(command);
   }
 
@@ -341,6 +348,8 @@ class CommandLine {
   NodeOptions node_;
   MetaOptions meta_;
   InitOptions init_;
+  std::vector<std::string> etcd_command_;
+  std::string note_;
   PoolOptions pool_;
   PutCommand put_;
   ReadCommand read_;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "launch/etcd.h"
 
 namespace rangewell::cli {
@@ -42,7 +44,12 @@ Result<std::string> PlanEtcd(std::vector<Member>& members, const fs::path& folde
   }
   const auto commands = launch::EtcdCommands(etcd, tls);
   if (!commands.ok()) return commands.status();
-  for (size_t i = 0; i < members.size(); ++i) members[i].argv = (*commands)[i];
+  for (size_t i = 0; i < members.size(); ++i) {
+    const fs::path note = fs::path(members[i].log).replace_extension("note");
+    std::ofstream(note) << "vote\n";  // The cluster is new, so there is nothing to forget.
+    members[i].argv = {launch::ThisProgram(), "guard", "--note", note, "--"};
+    std::ranges::copy((*commands)[i], std::back_inserter(members[i].argv));
+  }
   return launch::EtcdLedgerAddress(etcd);
 }
 

@@ -107,6 +107,23 @@ def test_systemd_restarts_a_server_whatever_its_exit_code(role):
     assert "\nRestart=always\n" in unit and "RestartPreventExitStatus" not in unit
 
 
+def test_the_drop_in_starts_etcd_through_its_guard(host):
+    client, peer = free_address(), free_address()
+    [command] = re.findall("^ExecStart=(.+) .DAEMON_ARGS", (DEPLOY / "etcd" / "guard.conf").read_text(), re.M)
+    command = command.replace("/usr/local/bin/rangewell", str(PROGRAM)).replace(
+        "/run/etcd-guard", str(host.folder)
+    )
+    variables = {
+        "ETCD_DATA_DIR": f"{host.folder}/etcd",
+        "ETCD_INITIAL_CLUSTER": f"default=http://{peer}",
+        **dict.fromkeys(["ETCD_LISTEN_CLIENT_URLS", "ETCD_ADVERTISE_CLIENT_URLS"], f"http://{client}"),
+        **dict.fromkeys(["ETCD_LISTEN_PEER_URLS", "ETCD_INITIAL_ADVERTISE_PEER_URLS"], f"http://{peer}"),
+    }
+    host.start(command.split(), variables)
+    output_of("init", f"--ledger=etcd:{client}", f"--timeout={PATIENCE}")
+    assert (host.folder / "note").exists()
+
+
 def test_etcd_lets_no_stranger_in_at_either_port(host):
     client, peer = free_address(), free_address()
     text = re.sub(",etcd-2=.*", "", (DEPLOY / "etcd" / "etcd.env").read_text())

@@ -1,0 +1,24 @@
+// What the guard needs of an etcd member's settings, from its flags and its environment as etcd reads them.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "io/tls_context.h"
+#include "rangewell/status.h"
+
+namespace rangewell::guard {
+
+struct EtcdSettings {
+  static Result<EtcdSettings> From(const std::vector<std::string>& command);
+
+  std::filesystem::path log_folder;
+  std::string listen;  // These three are peer URLs.
+  std::string self;
+  std::vector<std::string> others;
+  io::TlsContext::Ptr peer_tls;
+  io::TlsContext::Ptr client_tls;
+};
+
+}  // namespace rangewell::guard
