@@ -14,7 +14,7 @@ enum class Code {
   kBusy,         // Refused at once because of load. Nothing changed.
   kTimeout,      // The deadline passed. A put or a remove may still take effect.
   kUnavailable,  // A server that the call needs is away. A put or a remove may still take effect.
-  kCorrupt,      // Every copy that could be reached failed its checksums.
+  kCorrupt,      // Every replica is damaged in its holder's memory, or a put's bytes failed their check.
   kDenied,       // The token does not allow the call.
   kInvalid,      // Bad input. Nothing changed.
 };

@@ -25,7 +25,7 @@ class Unavailable(Error):
 
 
 class Corrupt(Error):
-    """Every copy that could be reached failed its checksums."""
+    """Every replica is damaged in its holder's memory, or a put's bytes failed their check."""
 
 
 class Denied(Error):

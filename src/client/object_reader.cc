@@ -71,7 +71,12 @@ void ObjectReader::Resolved(Result<PlacementPtr> placement) {
   // The meta servers may be away while a holder is only slow.
   const bool can_wait = download_ && download_->has_sources() && !terms_.fail_fast;
   if (can_wait && placement.status().code() == Code::kUnavailable) return terms_.on_stranded();
-  if (!placement.ok()) return Stop(failures_.Explain(placement.status()));
+  if (placement.status().code() == Code::kMiss && download_) {
+    // A miss that comes of the damage which this read has met is reported as that.
+    if (failures_.AwaitsRecheck()) return LookUpAgainAfter(backoff_.Next(loop_));
+    if (failures_.AllDamaged(*placement_, loop_.Now())) return Stop(Corrupt());
+  }
+  if (!placement.ok()) return Stop(placement.status());
   if (terms_.fail_fast && (*placement)->holders_down) return Stop(HoldersDown());
   if ((*placement)->holders_down) terms_.on_stranded();
   if (Status unsuitable = Unsuitable(**placement); !unsuitable.ok()) {
@@ -149,7 +154,7 @@ void ObjectReader::OnOutOfSources() {
     return OfferSources();
   }
   if (resolving_) return;
-  if (Status failure = failures_.StartOver(*placement_, terms_.fail_fast); !failure.ok())
+  if (Status failure = failures_.StartOver(*placement_, terms_.fail_fast, loop_.Now()); !failure.ok())
     return Stop(std::move(failure));
   LookUpAgainAfter(failures_.refreshes() == 1 ? 0s : backoff_.Next(loop_));
 }

@@ -52,6 +52,7 @@ class ObjectReader final : transfer::Download::Observer {
   void SpreadAnswered(PlacementPtr placement);
 
   void OnFetched(const std::string& node, const transfer::FetchResult& result) override;
+  void OnRechecked(const std::string& node, bool damaged) override { failures_.NoteRecheck(node, damaged); }
   void OnOutOfSources() override;
   void OnEnd(transfer::Download::Ending ending) override;
   void OnStalled() override;

@@ -12,8 +12,6 @@ using transfer::FetchResult;
 constexpr int kMostRefreshes = 7;
 constexpr int kMostRefreshesToFailFast = 2;
 
-Status Corrupt() { return {Code::kCorrupt, "every replica failed its checksums"}; }
-
 }  // namespace
 
 void SourceFailures::Note(const std::string& node, const FetchResult& result) {
@@ -21,13 +19,20 @@ void SourceFailures::Note(const std::string& node, const FetchResult& result) {
   std::string what = result.error;
   if (result.outcome == FetchResult::kLacks) what = "it no longer holds the object";
   if (result.outcome == FetchResult::kCorrupt) what = "its bytes failed their checksums";
-  if (result.outcome == FetchResult::kCorrupt) damaged_.insert(node);
+  if (result.outcome == FetchResult::kCorrupt) rechecks_.try_emplace(node, Recheck::kAwaited);
   last_error_ = node + ": " + what;
+}
+
+// A node drops a damaged replica, so it finds nothing when it is asked again.
+void SourceFailures::NoteRecheck(const std::string& node, bool damaged) {
+  Recheck& recheck = rechecks_[node];
+  if (recheck != Recheck::kDamaged) recheck = damaged ? Recheck::kDamaged : Recheck::kNothingFound;
 }
 
 void SourceFailures::NoteProgress() {
   refreshes_ = 0;
-  damaged_.clear();
+  // Those replicas may have been rebuilt since.
+  std::erase_if(rechecks_, [](const auto& recheck) { return recheck.second == Recheck::kDamaged; });
 }
 
 bool SourceFailures::ForgetRedirections() {
@@ -44,24 +49,30 @@ bool SourceFailures::Any(FetchResult::Outcome how) const {
   return std::ranges::any_of(by_node_, [&](const auto& failure) { return failure.second == how; });
 }
 
-Status SourceFailures::StartOver(const Placement& placement, bool fail_fast) {
+Status SourceFailures::StartOver(const Placement& placement, bool fail_fast, Time now) {
   if (Any(FetchResult::kDenied))
     return Status(Code::kDenied, "a holder denied the read (" + last_error_ + ")");
   if (Any(FetchResult::kBusy)) return Status(Code::kBusy, "its holders are too busy to answer in time");
-  if (refreshes_++ == (fail_fast ? kMostRefreshesToFailFast : kMostRefreshes)) {
-    const bool all_damaged =
-        !placement.more_holders && std::ranges::all_of(placement.sources, [&](const Source& source) {
-          return source.relay || damaged_.contains(source.address);
-        });
-    return all_damaged ? Corrupt()
-                       : Status(Code::kUnavailable, "none of its holders can be read (" + last_error_ + ")");
+  if (refreshes_++ >= (fail_fast ? kMostRefreshesToFailFast : kMostRefreshes) && !AwaitsRecheck()) {
+    if (AllDamaged(placement, now)) return Corrupt();
+    return {Code::kUnavailable, "none of its holders can be read (" + last_error_ + ")"};
   }
   by_node_.clear();  // Even those whose bytes were damaged, since that may have happened on the way.
   return {};
 }
 
-Status SourceFailures::Explain(Status lookup) const {
-  return lookup.code() == Code::kMiss && !damaged_.empty() ? Corrupt() : std::move(lookup);
+bool SourceFailures::AwaitsRecheck() const {
+  return std::ranges::any_of(rechecks_,
+                             [](const auto& recheck) { return recheck.second == Recheck::kAwaited; });
+}
+
+// Since an expired placement was granted, another holder may have come and been given up for silent.
+bool SourceFailures::AllDamaged(const Placement& placement, Time now) const {
+  if (placement.more_holders || now >= placement.expires) return false;
+  return std::ranges::all_of(placement.Holders(), [&](const std::string& holder) {
+    const auto recheck = rechecks_.find(holder);
+    return recheck != rechecks_.end() && recheck->second == Recheck::kDamaged;
+  });
 }
 
 }  // namespace rangewell::client

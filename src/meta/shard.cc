@@ -106,10 +106,9 @@ void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::stri
   placement.set_holders_down(!holders.front()->up());
   for (const NodeInfo* relay : relays_.Offer(entry, reader_host)) placement.add_relays(relay->address());
   // A holder that came back after its replica was rebuilt is in no replica set, and may be the sound one.
-  const bool unheard = entry.Count(Copy::kHeld) > holders.size() ||
+  const bool unheard = entry.Count(Copy::kHeld) > holders.size() || entry.Count(Copy::kAway) > 0 ||
                        services_.loop.Now() < catalog_.UnknownCopiesNamedUntil(entry);
-  const bool absent = entry.Count(Copy::kAway) > 0 || entry.unknown_holders;
-  placement.set_more_holders(unheard || (absent && holders.size() < entry.wanted()));
+  placement.set_more_holders(unheard || (entry.unknown_holders && holders.size() < entry.wanted()));
   placement.set_relay_count(static_cast<uint32_t>(entry.Count(Copy::kRelay)));
   placement.set_demand(relays_.NoteLookup(entry));
   if (!with_manifest || wire::VersionOf(wanted.known()) == entry.version) return;

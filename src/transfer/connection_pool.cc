@@ -89,11 +89,16 @@ ConnectionPool::ConnectionPool(io::Loop& loop, access::CredentialsPtr credential
 
 ConnectionPool::~ConnectionPool() = default;
 
-void ConnectionPool::Tell(const std::string& node, wire::Message message) {
-  if (told_.size() >= kMaxTold) return;
+void ConnectionPool::Tell(const std::string& node, wire::Message message,
+                          const std::function<void(wire::Answer)>& answered) {
+  if (told_.size() >= kMaxTold) return loop_.Post([answered] { answered(wire::UNAVAILABLE); });
   const auto place = told_.emplace(told_.end());
-  *place = std::make_unique<Inquiry>(*this, node, std::move(message), kTellTimeout,
-                                     [this, place](wire::Verdict*) { told_.erase(place); });
+  *place = std::make_unique<Inquiry>(
+      *this, node, std::move(message), kTellTimeout, [this, place, answered](wire::Verdict* verdict) {
+        const wire::Answer answer = verdict != nullptr ? verdict->answer() : wire::UNAVAILABLE;
+        told_.erase(place);
+        answered(answer);
+      });
 }
 
 bool ConnectionPool::HasIdle(const std::string& node) const {

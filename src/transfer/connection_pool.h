@@ -83,8 +83,11 @@ class ConnectionPool {
 
   io::Loop& loop() const { return loop_; }
 
-  // Sends a message whose answer nobody waits for, unless very many are under way.
-  void Tell(const std::string& node, wire::Message message);
+  // Sends a message that is to arrive even if its sender has gone by then, unless very many are under way.
+  // `answered` is called later in any case, with UNAVAILABLE if no answer came.
+  void Tell(
+      const std::string& node, wire::Message message,
+      const std::function<void(wire::Answer)>& answered = [](wire::Answer) {});
 
   // Whether a transfer to `node` should Wait, instead of calling Take.
   bool MustWait(const std::string& node) const;

@@ -122,8 +122,12 @@ void Download::Fetched(Requests::iterator request, const FetchResult& result) {
   requests_.erase(request);
   advanced_ |= result.verified_to > 0;
   // The node looks for itself, since the damage may have been done on the way.
-  if (result.outcome == FetchResult::kCorrupt)
-    connections_.Tell(grant.node, wire::RecheckMessage(terms_.version, result.failed_part));
+  if (result.outcome == FetchResult::kCorrupt) {
+    connections_.Tell(grant.node, wire::RecheckMessage(terms_.version, result.failed_part),
+                      lifetime_.Guard([this, node = grant.node](wire::Answer answer) {
+                        observer_.OnRechecked(node, answer == wire::CORRUPT);
+                      }));
+  }
   // The observer hears first, so that the sources that it then sets are those for the chunk's rest.
   observer_.OnFetched(grant.node, result);
   if (terms_.report_progress)

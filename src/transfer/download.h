@@ -44,6 +44,8 @@ class Download {
 
     // A chunk is overdue, and no source is healthy. The download goes on waiting, and says this again later.
     virtual void OnStalled() {}
+    // Follows a part that failed its check: whether the node has found the damage in its own memory.
+    virtual void OnRechecked(const std::string& /*node*/, bool /*damaged*/) {}
     // With `report_progress`: every piece's bytes before `offset` are verified.
     virtual void OnVerified(uint64_t /*offset*/) {}
     // With `keep_residues`: a partly read part has passed its check.

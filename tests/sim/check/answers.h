@@ -22,7 +22,6 @@ class Answers {
   void CheckHadNoEffect(const Call& put);
 
   void AllowCorruption() { corruption_allowed_ = true; }
-  void ExpectWireDamageUntil(Instant until) { wire_damage_until_ = until; }
 
  private:
   void CheckDeadline(const Call& call);
@@ -36,7 +35,6 @@ class Answers {
   Truth& truth_;
   Violations& violations_;
   bool corruption_allowed_ = false;
-  Instant wire_damage_until_ = -kForever;
 };
 
 }  // namespace rangewell::sim

@@ -122,7 +122,7 @@ void SurvivorWatch::CheckMiss(const Call& call, const Tenure& tenure) {
   }
 }
 
-void SurvivorWatch::Ended(const Call& call, bool wire_damage) {
+void SurvivorWatch::Ended(const Call& call) {
   if (call.kind == Call::Kind::kPut && call.ok() && call.yes) CheckAcknowledgement(call);
   if (call.ok() || call.kind == Call::Kind::kPut || call.kind == Call::Kind::kRemove ||
       call.pieces.size() > 1)
@@ -134,7 +134,7 @@ void SurvivorWatch::Ended(const Call& call, bool wire_damage) {
     if (call.status.code() == Code::kMiss) CheckMiss(call, tenure);
     if (tenure.until != kForever) continue;
     for (const Replica* replica : SoundThroughout(tenure, call.start)) {
-      const bool corrupt = call.status.code() == Code::kCorrupt && !wire_damage;
+      const bool corrupt = call.status.code() == Code::kCorrupt;
       const bool due = only_victim_ != nullptr && only_victim_ != replica->node &&
                        call.kind == Call::Kind::kRead && !call.fail_fast && call.timeout >= 1s;
       if (corrupt || due) violations_.Add("{}, though {} has it sound", call.ToString(), replica->node->name);

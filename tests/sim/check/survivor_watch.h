@@ -27,7 +27,7 @@ class SurvivorWatch {
   void Observe(Program& node, const node::ReplicaEvent& event);
   void Killed(Program& node);
   void LedgerReplaced() { ledger_replaced_ = pool_.now(); }
-  void Ended(const Call& call, bool wire_damage);
+  void Ended(const Call& call);
 
   // Whether `node` has lost a replica of this version since then.
   bool LostSince(const Program& node, const Version& version, Instant since);

@@ -16,6 +16,45 @@ TEST_P(Story, NothingIsCalledCorruptWhileASoundHolderIsUnheard) {
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
+TEST_P(Story, TheReadThatFindsTheLastReplicaDamagedSaysCorrupt) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  ASSERT_TRUE(sim->DamageReplica(holder, Latest("k").version, 500));
+  // The owner hears of it before the reader does.
+  Slow(holder.id(), Client(1).id(), 5ms);
+  EXPECT_CODE(sim->Await(sim->Read(1, {{"k", {{490, 20}}}})), kCorrupt);
+  EXPECT_CODE(Read("k", 1), kMiss);
+}
+
+TEST_P(Story, NorIsItCorruptOnceASoundHolderHasBeenSilentForALease) {
+  Begin({.nodes = GetParam() % 2 == 0 ? 2 : 3});  // With a third node, its replica is rebuilt meanwhile.
+  Put("k");
+  Program& sound = *Holders("k")[0];
+  sim->Pause(sound);
+  sim->RunFor(20s);
+  for (Program* holder : Holders("k")) {
+    if (holder != &sound) sim->DamageReplica(*holder, Latest("k").version, 500);
+  }
+  EXPECT_NE(sim->Await(sim->Read(1, {{"k", {{490, 20}}}})).status.code(), Code::kCorrupt);
+  sim->Resume(sound);
+}
+
+TEST_P(Story, DamageOnTheWireIsNotCalledCorruption) {
+  Begin({.clients = 5});  // The last shares its host with no node.
+  Put("k");
+  sim->DamageTransfers(100);
+  EXPECT_CODE(sim->Await(sim->Read(4, {{"k", {{0, 20}}}}, 5s)), kUnavailable);
+
+  // Nor if the object is removed just then.
+  const uint64_t failed = Client(4).client->counters().failed_checks;
+  const Call& read = sim->Read(4, {{"k", {{0, 20}}}}, 5s);
+  Until([&] { return Client(4).client->counters().failed_checks > failed; });
+  EXPECT_TRUE(Remove("k").yes);
+  EXPECT_CODE(sim->Await(read), kMiss);
+  sim->DamageTransfers(-100);
+}
+
 // A node pins an object for each request. The first read is one request, and overflows the socket's buffer,
 // so it must be served to its end. The second is several, and those that come after the remove rightly find
 // nothing.
