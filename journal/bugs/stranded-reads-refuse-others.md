@@ -9,9 +9,17 @@ With the fix, that seed passes at `03b51be`, and only reads with timeouts under 
 
 **The tests.** The stories `StrandedReads.OfAHolderThatIsDownGetNoOtherReadRefused` and `OfAnObjectThatIsBeingRemovedGetNoOtherReadRefused`. Each failed on all 8 seeds before.
 
-**What is left.** For 3 s a silent holder does not count as down, and reads that wait for it still count as load: `OfAHolderThatIsNotYetDownStillGetOtherReadsRefused`.
-A client could go by the silence alone, but an overloaded node is silent too, so that would weaken admission when it is needed. It was not tried. Reads that wait for a meta server to answer also still count.
-
 **The cost.** More reads may wait for a failed node, up to the limit on a client's calls. Not measured.
 
-A tester then saw up to 37 of 120 healthy reads refused after the holder counted as down, at 500 to 1,000 stranded reads a second. By reading, a read with a cached placement makes no lookup.
+## Without a lookup
+
+**How it showed.** For 3 s a silent holder does not count as down. And a tester saw up to 37 of 120 healthy reads refused even after that, at 500 to 1,000 stranded
+reads a second: a read with a cached placement that waits for its turn at the node makes no lookup.
+
+**The fix.** The client also goes by silence. A read stops counting once every node that it could ask is suspect, and has sent this client no byte for 0.5 s, or for half the
+read's timeout. An overloaded node is late, but goes on sending.
+
+**The tests.** Four more stories of `StrandedReads`: a holder that is not yet down, one that was killed, impatient reads, and reads that queue behind others. Each failed on all
+8 seeds before. `ReadsThatOverloadALinkAreStillRefused` has 101 to 115 of its 200 reads refused, and had 91 to 115.
+
+**The cost.** One more timer for each read. Reads that wait for a meta server to answer still count as load.

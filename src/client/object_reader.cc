@@ -126,6 +126,14 @@ void ObjectReader::OfferSources() {
   if (sources.empty()) OnOutOfSources();
 }
 
+Duration ObjectReader::Silence() const {
+  if (!placement_) return 0s;
+  Duration least = Duration::max();
+  for (const Source& source : placement_->sources)
+    least = std::min(least, context_.dispatcher.Silence(source.address, loop_.Now()));
+  return least;
+}
+
 transfer::FetchThread* ObjectReader::SpareThread() {
   Lane& lane = context_.IdlestLane();
   return &lane != &home_ ? &lane : nullptr;

@@ -36,6 +36,8 @@ class ObjectReader final : transfer::Download::Observer {
   void Stop(Status why);
 
   const Plan& plan() const { return object_.plan; }
+  // For how long every node that it could ask has been silent to this client.
+  Duration Silence() const;
 
  private:
   Resolver::Request LookupRequest(bool fresh);

@@ -30,6 +30,7 @@ void CircuitBreaker::OnLate(Time sent, Time now) {
     episodes_ = std::min(kMostEpisodes, episodes_ + 1);
     episode_began_ = now;
   }
+  if (!suspect_) OnHeard(now);
   suspect_ = true;
   trial_due_ = now + Backoff();
 }

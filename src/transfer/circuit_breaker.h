@@ -2,6 +2,8 @@
 // lets a single trial through now and then to find out whether it has healed.
 #pragma once
 
+#include <algorithm>
+
 #include "base/time.h"
 
 namespace rangewell::transfer {
@@ -16,7 +18,11 @@ class CircuitBreaker {
   bool Open(Time now) const { return suspect_ && now < trial_due_; }
   // Whether it has been in trouble lately and has not yet passed a trial. A put should not be the trial.
   bool Distrusted(Time now) const { return suspect_ && now < trial_due_ + Backoff(); }
+  // For how long it has been suspect and has sent nothing at all. A peer that is only overloaded sends
+  // something.
+  Duration Silence(Time now) const { return suspect_ ? now - heard_ : 0s; }
 
+  void OnHeard(Time when) { heard_ = std::max(heard_, when); }
   void OnRequest(Time now);
   // `sent` is when the request that these report on was sent.
   void OnLate(Time sent, Time now);
@@ -29,6 +35,7 @@ class CircuitBreaker {
   double episodes_ = 0;  // Good deliveries wear the count down.
   Time episode_began_ = kLongAgo;
   Time trial_due_ = kLongAgo;
+  Time heard_ = kLongAgo;  // Or when it became suspect, if that was later.
 };
 
 }  // namespace rangewell::transfer

@@ -62,6 +62,11 @@ uint64_t Dispatcher::UploadedIn(Duration time) {
   return scheduler_.UploadedIn(time);
 }
 
+Duration Dispatcher::Silence(std::string_view peer, Time now) {
+  const std::lock_guard lock(mutex_);
+  return scheduler_.peers().Silence(peer, now);
+}
+
 std::vector<std::string> Dispatcher::DistrustedPeers(size_t most, Time now) {
   const std::lock_guard lock(mutex_);
   return scheduler_.peers().Distrusted(most, now);

@@ -51,6 +51,7 @@ class Dispatcher {
   // These are as in Scheduler and PeerTable.
   Duration LinkTime(uint64_t bytes);
   uint64_t UploadedIn(Duration time);
+  Duration Silence(std::string_view peer, Time now);
   std::vector<std::string> DistrustedPeers(size_t most, Time now);
 
  private:

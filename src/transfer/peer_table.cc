@@ -35,6 +35,11 @@ Duration PeerTable::Distance(const Peer& peer) const {
   return std::min(measured.least(), usual_distance_.value_or(Duration::max()));
 }
 
+Duration PeerTable::Silence(std::string_view address, Time now) const {
+  const auto found = peers_.find(address);
+  return found == peers_.end() ? 0s : found->second->breaker.Silence(now);
+}
+
 std::vector<std::string> PeerTable::Distrusted(size_t most, Time now) const {
   std::vector<std::string> addresses;
   for (const auto& [address, peer] : peers_) {

@@ -47,6 +47,9 @@ class PeerTable {
   // queue, so it is taken to be no further than the others.
   Duration Distance(const Peer& peer) const;
 
+  // As in CircuitBreaker.
+  Duration Silence(std::string_view address, Time now) const;
+
   // The addresses of up to `most` peers that a put should avoid.
   std::vector<std::string> Distrusted(size_t most, Time now) const;
 

@@ -39,7 +39,10 @@ void Scheduler::OnReply(Job& job, uint64_t grant, const Reply& reply, Time now) 
   InFlight chunk = std::move(*found);
   job.in_flight.erase(found);
   Peer& peer = *chunk.source.peer;
-  if (reply.bytes > 0) Learn(job, chunk, reply, now);
+  if (reply.bytes > 0) {
+    peer.breaker.OnHeard(reply.last_byte);
+    Learn(job, chunk, reply, now);
+  }
   if (reply.outcome == Reply::kUnreachable) peer.breaker.OnLate(chunk.granted, now);
   if (reply.outcome == Reply::kUnreachable || reply.outcome == Reply::kRefused) {
     const auto failed = [&](const Candidate& source) { return source.peer.get() == &peer; };
@@ -131,6 +134,7 @@ Ruling Scheduler::OnTick(Job& job, uint64_t grant, const Progress& progress, Tim
   InFlight& chunk = *FindChunk(job, grant);
   if (job.spec.upload()) return RuleOnUpload(job, chunk, progress, now);
   Peer& peer = *chunk.source.peer;
+  if (progress.bytes > 0) peer.breaker.OnHeard(progress.last_byte);
   const Duration timeout = Timeout(job, chunk);
   const Duration late = now - chunk.expected - progress.excused;
   if (late < timeout) return {.check_at = now + timeout - late};

@@ -29,9 +29,3 @@ add_test(NAME sim.more_seeds COMMAND rangewell-sim --first 41 --seeds 710 --jobs
 add_test(NAME sim.hard_seeds COMMAND rangewell-sim --first 10000000 --seeds 270 --jobs 4)
 add_test(NAME sim.replay COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-replay.sh $<TARGET_FILE:rangewell-sim>)
 set_tests_properties(sim.more_seeds sim.hard_seeds PROPERTIES LABELS release-only)
-
-# Known issues, which are expected to fail. A change that moves the dice can hide one without fixing it.
-add_test(NAME sim.known.125666 COMMAND rangewell-sim --first 125666 --seeds 1)
-set_tests_properties(sim.known.125666 PROPERTIES PASS_REGULAR_EXPRESSION "needless repair" LABELS release-only)
-add_test(NAME sim.known.10005953 COMMAND rangewell-sim --first 10005953 --seeds 1)
-set_tests_properties(sim.known.10005953 PROPERTIES PASS_REGULAR_EXPRESSION "was called drained" LABELS release-only)

@@ -82,11 +82,12 @@ class StrandedReads : public Story {
     sim->Pause(*Holders("stranded")[0]);
   }
 
-  int RefusalsOfOtherReads() {
+  int RefusalsOfOtherReads(Duration every = 10ms, Duration timeout = 1s) {
     int refusals = 0;
     for (int round = 0; round < 10; ++round) {
-      for (int i = 0; i < 20; ++i, sim->RunFor(10ms)) sim->Read(0, {{"stranded", {{0, 8}}}}, 1s);
-      refusals += Read("k").status.code() == Code::kBusy;
+      for (int i = 0; i < 200ms / every; ++i, sim->RunFor(every))
+        sim->Read(0, {{"stranded", {{0, 8}}}}, timeout);
+      refusals += Read("k", 0, timeout).status.code() == Code::kBusy;
     }
     return refusals;
   }
@@ -105,10 +106,39 @@ TEST_P(StrandedReads, OfAnObjectThatIsBeingRemovedGetNoOtherReadRefused) {
   EXPECT_EQ(RefusalsOfOtherReads(), 0);
 }
 
-// A known issue. When it is fixed this fails, and should then expect none.
-TEST_P(StrandedReads, OfAHolderThatIsNotYetDownStillGetOtherReadsRefused) {
+TEST_P(StrandedReads, OfAHolderThatIsNotYetDownGetNoOtherReadRefused) {
   PauseHolder();
-  EXPECT_GT(RefusalsOfOtherReads(), 0);
+  EXPECT_EQ(RefusalsOfOtherReads(), 0);
+}
+
+TEST_P(StrandedReads, ThatAreImpatientGetNoOtherReadRefused) {
+  PauseHolder();
+  EXPECT_EQ(RefusalsOfOtherReads(2ms, /*timeout=*/100ms), 0);
+}
+
+// They never get a turn to ask the node, and so make no lookup that would say that it is down.
+TEST_P(StrandedReads, ThatQueueBehindOthersGetNoOtherReadRefused) {
+  PauseHolder();
+  for (uint64_t i = 0; i < 100; ++i) sim->Read(0, {{"stranded", {{i, 8}}}}, 10s);
+  sim->RunFor(4s);
+  EXPECT_EQ(RefusalsOfOtherReads(), 0);
+}
+
+TEST_P(StrandedReads, OfAHolderThatWasKilledGetNoOtherReadRefused) {
+  PauseHolder();
+  Program& holder = *Holders("stranded")[0];
+  CutFromMetas(holder);
+  sim->Kill(holder);
+  EXPECT_EQ(RefusalsOfOtherReads(2ms, /*timeout=*/200ms), 0);
+}
+
+TEST_P(Story, ReadsThatOverloadALinkAreStillRefused) {
+  Begin({.nodes = 2, .clients = 3, .network = {.link_bytes_per_second = 2'000'000}});
+  Put("k");
+  std::vector<const Call*> reads;
+  for (int i = 0; i < 200; ++i, sim->RunFor(25ms)) reads.push_back(&sim->Read(2, {{"k", {{0, kSize}}}}, 1s));
+  const auto busy = [](const Call* read) { return read->status.code() == Code::kBusy; };
+  EXPECT_GT(std::ranges::count_if(reads, busy), 50);
 }
 
 TEST_P(Story, AReadGoesBackToASlowHolderWhileTheOtherIsJammed) {
