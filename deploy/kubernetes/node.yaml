@@ -19,7 +19,8 @@ spec:
       # same network namespace. So engines should use this too.
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
-      terminationGracePeriodSeconds: 630
+      # A year. Kubernetes stops the pod when its hook ends or this runs out, whatever the node still holds.
+      terminationGracePeriodSeconds: 31536000
       containers:
         - name: node
           image: rangewell:0.1.0
@@ -40,12 +41,21 @@ spec:
             preStop:
               exec:
                 command:
-                  - sh
+                  - bash
                   - -c
-                  - >-
-                    RANGEWELL_TOKEN=$(rangewell token --secret-file=/etc/rangewell/secret --allow=admin '*')
-                    rangewell drain --timeout=600 "$RANGEWELL_LISTEN"
-          livenessProbe: {httpGet: {path: /healthz, port: http}, timeoutSeconds: 5}
+                  - |
+                    drain() {
+                      RANGEWELL_TOKEN=$(rangewell token --secret-file=/etc/rangewell/secret --allow=admin '*') \
+                        rangewell drain --timeout=600 "$RANGEWELL_LISTEN"
+                    }
+                    # A node with a wrong setting never joins the pool, and so can't be drained.
+                    is_empty() (
+                      exec 3<>"/dev/tcp/${RANGEWELL_HTTP/://}"
+                      printf 'GET /metrics HTTP/1.0\r\n\r\n' >&3
+                      grep -qx 'rangewell_node_replicas 0' <&3
+                    )
+                    until drain || is_empty; do sleep 1; done
+          livenessProbe: {httpGet: {path: /healthz, port: http}, timeoutSeconds: 5, terminationGracePeriodSeconds: 30}
           readinessProbe: {httpGet: {path: /readyz, port: http}, timeoutSeconds: 5, periodSeconds: 2}
           resources: {requests: {cpu: "2", memory: 17Gi}, limits: {memory: 17Gi}}
           securityContext:

@@ -23,4 +23,4 @@ The five scripts that showed the loss (crash, pause, drain, an owner cut off in 
 | Shedding off | 0 | 246 |
 
 So with shedding off, a third of the objects have one copy until the node is back. A full pool cannot be drained without another node.
-Kubernetes' hook can neither add one nor stop the restart, so in a full pool it loses what only that node held. Speed was not measured.
+Kubernetes' hook [waits for it](rollout-outran-the-drain.md). Speed was not measured.

@@ -23,26 +23,6 @@ def is_readable(pool: rangewell.Pool, key: str) -> bool:
 
 
 @known_issue()
-def test_stopping_a_node_after_a_drain_that_found_no_room_loses_nothing(start_pool):
-    """Kubernetes stops a pod whatever its hook returns."""
-    cluster = start_pool(nodes=2, replicas=1, memory="8MiB")
-    keys = list(fill(cluster, count=60))
-    with cluster.connect() as pool:
-        address = cluster.processes["node:0"]["listen"]
-        on_it = [
-            key
-            for key, info in zip(keys, pool.stat_many(keys, PATIENCE), strict=True)
-            if info and address in info.holders
-        ]
-        drain = cluster.run("drain", address)
-        assert on_it and drain.returncode == 3 and b"nowhere to go" in drain.stderr, drain.stderr
-        cluster.terminate("node:0")
-        cluster.restart("node:0")
-        lost = [key for key in on_it if not is_readable(pool, key)]
-    promise(not lost, f"{len(lost)} of {len(on_it)} objects were lost")
-
-
-@known_issue()
 def test_two_flipped_bits_in_a_record_do_not_cost_its_object(start_pool):
     cluster = start_pool(metas=1)
     objects = fill(cluster, count=1)

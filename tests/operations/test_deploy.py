@@ -41,11 +41,11 @@ class Host:
             "/usr/local/bin/rangewell", str(PROGRAM)
         )
 
-    def start(self, command: list[str], variables: dict[str, str]) -> subprocess.Popen:
+    def start(self, command: list[str], variables: dict[str, str], **options) -> subprocess.Popen:
         path = {"PATH": f"{PROGRAM.parent}:{NATIVE_ENVIRONMENT['PATH']}"}
         command = ["setpriv", "--pdeathsig=KILL", *map(self.localise, command)]
         variables = {name: self.localise(value) for name, value in variables.items()}
-        self.processes.append(subprocess.Popen(command, env=NATIVE_ENVIRONMENT | path | variables))
+        self.processes.append(subprocess.Popen(command, env=NATIVE_ENVIRONMENT | path | variables, **options))
         return self.processes[-1]
 
     def connect(self, address: str) -> rangewell.Pool:
@@ -196,9 +196,13 @@ class Pod:
             url = f"http://{self.addresses[get['port']]}{get['path']}"
             eventually(lambda url=url: DIRECT.open(url, timeout=PATIENCE).read(), despite=(OSError,))
 
-    def delete(self) -> None:
-        hook = self.container["lifecycle"]["preStop"]["exec"]["command"]
-        assert self.host.start(hook, self.variables).wait(PATIENCE) == 0
+    def start_hook(self, **options) -> subprocess.Popen:
+        return self.host.start(
+            self.container["lifecycle"]["preStop"]["exec"]["command"], self.variables, **options
+        )
+
+    def delete(self, hook: subprocess.Popen | None = None) -> None:
+        assert (hook or self.start_hook()).wait(PATIENCE) == 0
         self.process.terminate()
         assert self.process.wait(PATIENCE) == 0
 
@@ -223,6 +227,40 @@ def test_the_kubernetes_containers_make_a_pool_whose_nodes_drain_themselves(host
         (holder,) = pool.stat("k", timeout=PATIENCE).holders
         next(pod for pod in nodes if pod.addresses["pool"] == holder).delete()
         assert pool.read("k", timeout=PATIENCE) == b"data"
+
+
+@pytest.mark.parametrize(
+    ("nodes", "count", "complaint"), [(2, 4, b"failure domain"), (3, 90, b"nowhere to go")]
+)
+def test_a_pod_that_cannot_be_drained_waits_for_another_node(host, nodes, count, complaint):
+    settings = {"ledger": host.ledger, "memory": "8MiB"}
+    meta = Pod(host, "StatefulSet", settings)
+    settings["pool"] = meta.addresses["pool"]
+    pods = [Pod(host, "DaemonSet", settings, RANGEWELL_DOMAIN=f"host{i}") for i in range(nodes)]
+    for pod in (meta, *pods):
+        pod.await_probes()
+    with host.connect(settings["pool"]) as pool:
+        keys = [f"k{i}" for i in range(count)]
+        for key in keys:
+            eventually(lambda key=key: [pool.put(key, bytes(400_000), replicas=1)], despite=TRANSIENT)
+        held = {
+            key: info.holders for key, info in zip(keys, pool.stat_many(keys, PATIENCE), strict=True) if info
+        }
+        pod = next(pod for pod in pods if pod.addresses["pool"] in held[keys[-1]])
+
+        hook = pod.start_hook(stderr=subprocess.PIPE)
+        assert any(complaint in line for line in hook.stderr), "no drain failed"
+        assert any(complaint in line for line in hook.stderr), "the hook gave up"
+        Pod(host, "DaemonSet", settings | {"memory": "32MiB"}, RANGEWELL_DOMAIN="added")
+        pod.delete(hook)
+        for key in [key for key, holders in held.items() if pod.addresses["pool"] in holders]:
+            assert pool.read(key, timeout=PATIENCE) == bytes(400_000)
+
+
+def test_a_pod_that_never_joined_a_pool_can_be_deleted(host):
+    pod = Pod(host, "DaemonSet", {"memory": "8MiB", "pool": free_address()})
+    eventually(lambda: DIRECT.open(f"http://{pod.addresses['http']}/healthz").read(), despite=(OSError,))
+    pod.delete()
 
 
 def test_the_program_is_hardened():
