@@ -10,4 +10,18 @@
 
 **The cost.** Up to 50 new connections a second from each meta server. Not measured.
 
-**Not covered.** The replicas that such a node already has still count, so no others are made in their place. They are not lost, and can be read again once it is mended.
+## Its replicas still counted
+
+That fix left the replicas that such a node already had. None was made in their place, so the other holder's crash left the object unreadable. The other
+holder's replica could also stay a spare, and be shed.
+
+**The fix.** From the fifth missed check on, the node is treated as a draining one is (`NodeInfo::stays`), but drops nothing: its replicas are made good, keep
+no spare, and show in `under_replicated`. A miss now counts only if another node has answered since the last, also for a node that has never answered.
+Otherwise a new meta server that could open no connection would have blamed every node, and begun repairs as they answered one by one.
+
+**The tests.** `ReplicasOnANodeThatHasStoppedAnsweringAtItsAddressAreMadeGood` and `NoSpareReliesOnANodeThatHasStoppedAnsweringAtItsAddress` failed on all eight
+seeds before. `ANewMetaServerThatCanOpenNoConnectionRepairsNothing` guards against the needless repairs.
+
+**The cost.** A node that only one meta server cannot dial has that server's share of its replicas copied. Not measured.
+
+**What remains.** Copies are pulled, so an object whose only replica is on such a node is *unavailable* until the node is mended.

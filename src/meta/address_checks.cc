@@ -29,7 +29,9 @@ void AddressChecks::Check(NodeInfo& node) {
 }
 
 void AddressChecks::Conclude(NodeInfo& node, Incarnation asked, bool answered) {
+  const bool was_out_of_reach = node.out_of_reach();
   if (node.up() && asked == node.incarnation()) roster_.Checked(node, answered);
+  if (node.out_of_reach() != was_out_of_reach) on_change_();
   under_way_.erase(node.id);
 }
 

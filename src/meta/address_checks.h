@@ -12,8 +12,9 @@ namespace rangewell::meta {
 
 class AddressChecks {
  public:
-  AddressChecks(io::Loop& loop, access::CredentialsPtr credentials, Roster& roster)
-      : loop_(loop), credentials_(std::move(credentials)), roster_(roster) {}
+  // `on_change` is called when a node has gone out of reach, or come back.
+  AddressChecks(io::Loop& loop, access::CredentialsPtr credentials, Roster& roster, io::Callback on_change)
+      : loop_(loop), credentials_(std::move(credentials)), roster_(roster), on_change_(std::move(on_change)) {}
 
   // To be called with each of the node's pulses. It asks again now and then, since a certificate or a
   // firewall may change.
@@ -25,6 +26,7 @@ class AddressChecks {
   io::Loop& loop_;
   access::CredentialsPtr credentials_;
   Roster& roster_;
+  io::Callback on_change_;
   std::map<NodeId, std::unique_ptr<wire::Channel>> under_way_;
 };
 

@@ -13,7 +13,7 @@ std::vector<NodeInfo*> Departures::Staying(const Entry& entry) const {
   bool one_keeps = false;
   for (const Copy& copy : entry.copies) {
     NodeInfo& node = services_.roster[copy.node];
-    if (copy.state != Copy::kHeld || copy.vacating || !catalog_.attached(copy.node) || node.draining())
+    if (copy.state != Copy::kHeld || copy.vacating || !catalog_.attached(copy.node) || !node.stays())
       continue;
     staying.push_back(&node);
     one_keeps |= copy.role == Copy::kKeeps;

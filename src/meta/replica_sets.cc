@@ -42,7 +42,7 @@ bool ReplicaSets::HasEvicted(const Entry& entry, Incarnation member) const {
 
 bool ReplicaSets::IsSound(const Entry& entry, Incarnation member) const {
   const NodeInfo* node = roster_.FindIncarnation(member);
-  if (node == nullptr || !catalog_.attached(node->id) || node->draining()) return false;
+  if (node == nullptr || !catalog_.attached(node->id) || !node->stays()) return false;
   const Copy* copy = entry.CopyOn(node->id);
   return copy != nullptr && copy->state == Copy::kHeld;
 }
@@ -56,7 +56,7 @@ void ReplicaSets::Admit(Entry& entry, const NodeInfo& holder) const {
            (sound(member) && roster_.FindIncarnation(member)->pulse.domain() == holder.pulse.domain());
   };
   // A draining node counts only if it has the last replica, which the drain must then move.
-  if (std::ranges::any_of(members, makes_it_redundant) || (holder.draining() && !members.empty())) return;
+  if (std::ranges::any_of(members, makes_it_redundant) || (!holder.stays() && !members.empty())) return;
   if (const auto place = std::ranges::find_if_not(members, sound); place != members.end()) {
     *place = holder.incarnation();
   } else if (members.size() < entry.replicas) {

@@ -8,8 +8,6 @@ namespace rangewell::meta {
 namespace {
 
 constexpr uint64_t kLongestUptimeMicros = uint64_t{1} << 50;  // Decades. More could overflow.
-// Copies stop at the first check that is missed, but a hiccup, as while a secret changes, must not stop puts.
-constexpr int kMostChecksMissed = 5;
 
 }  // namespace
 
@@ -119,11 +117,11 @@ void Roster::AwardAddress(const std::string& address) {
 void Roster::Checked(NodeInfo& node, bool answered) {
   // The fault may be this server's own, so a further miss counts only if another node has answered meanwhile.
   answers_ += answered ? 1 : 0;
-  if (std::exchange(node.answers_at_check, answers_) == answers_ && node.reach == NodeInfo::kReached &&
+  if (std::exchange(node.answers_at_check, answers_) == answers_ && node.reach != NodeInfo::kUntried &&
       node.checks_missed > 0)
     return;
-  node.checks_missed = answered ? 0 : std::min(node.checks_missed + 1, kMostChecksMissed);
-  if (node.reach == NodeInfo::kReached && node.checks_missed < kMostChecksMissed) return;
+  node.checks_missed = answered ? 0 : std::min(node.checks_missed + 1, NodeInfo::kMostChecksMissed);
+  if (node.reach == NodeInfo::kReached && !node.out_of_reach()) return;
   const NodeInfo::Reach reach = answered ? NodeInfo::kReached : NodeInfo::kUnreachable;
   if (std::exchange(node.reach, reach) == reach) return;
   if (!answered) {
@@ -165,6 +163,7 @@ void Roster::Pulsed(NodeInfo& node, wire::NodePulse pulse) {
     heard_elsewhere_.erase(node.incarnation());
     by_incarnation_[pulse.incarnation()] = node.id;
     node.reach = NodeInfo::kUntried;
+    node.checks_missed = 0;
     AwardAddress(node.address());
   }
   pulse.set_address(node.address());

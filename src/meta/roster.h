@@ -24,6 +24,9 @@ struct NodeInfo {
 
   // Whether this run of it has answered at its address. See AddressChecks.
   enum Reach : uint8_t { kUntried, kReached, kUnreachable };
+  // Copies stop at the first check that is missed, but a hiccup, as while a secret changes, must neither stop
+  // puts nor start repairs.
+  static constexpr int kMostChecksMissed = 5;
 
   NodeId id = 0;
   uint64_t name_hash = 0;  // What the ledger knows it by, since ids differ from server to server.
@@ -50,6 +53,10 @@ struct NodeInfo {
 
   bool up() const { return channel != nullptr; }
   bool answering() const { return reach == kReached && checks_missed == 0; }
+  // Nobody can read its replicas, so they are made good as if it had failed. It keeps them all the same.
+  bool out_of_reach() const { return checks_missed == kMostChecksMissed; }
+  // Whether the pool can go on relying on its replicas.
+  bool stays() const { return !draining() && !out_of_reach(); }
   bool congested() const { return up() && channel->queued_bytes() > kMiB; }
   // Orders that readers cause, and can do without, are then not sent. Otherwise readers could fill the
   // stream, in either direction, until the pulses in it were late.

@@ -271,7 +271,7 @@ void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
     bool drain_begins = pulse.draining() && !self.node->draining();
     roster_.Pulsed(*self.node, std::move(pulse));
     address_checks_.Check(*self.node);
-    if (drain_begins) shards_->ForEach([&](Shard& shard) { shard.ReviewAll(); });
+    if (drain_begins) shards_->ReviewAll();
   }
   SendPulse(peer);
 }

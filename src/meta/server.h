@@ -79,7 +79,7 @@ class Server {
   wire::Description description_;
   Time description_good_until_ = kLongAgo;
   Roster roster_;
-  AddressChecks address_checks_{loop_, config_.credentials, roster_};
+  AddressChecks address_checks_{loop_, config_.credentials, roster_, [this] { shards_->ReviewAll(); }};
   std::optional<Membership> membership_;
   std::optional<ShardSet> shards_;
   std::unique_ptr<io::Listener> listener_;

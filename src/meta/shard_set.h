@@ -35,6 +35,10 @@ class ShardSet {
   // As many as there is time for in one turn of the loop, beginning with the oldest.
   void RefreshCensuses();
 
+  void ReviewAll() const {
+    ForEach([](Shard& shard) { shard.ReviewAll(); });
+  }
+
   void NodeUp();
   void TakeInventory(NodeId node, const wire::Inventory& inventory);
   // The shards that the node has been asked to attach on its present stream, and that are still owned here.

@@ -23,7 +23,7 @@ double ShareOfMemory(const NodeInfo& node, uint64_t bytes) {
 
 bool Spares::CanKeep(const Copy& copy) const {
   return copy.state == Copy::kHeld && copy.role == Copy::kKeeps && !copy.vacating &&
-         catalog_.attached(copy.node) && !services_.roster[copy.node].draining();
+         catalog_.attached(copy.node) && services_.roster[copy.node].stays();
 }
 
 bool Spares::MayMakeSpares(const Entry& entry) const {

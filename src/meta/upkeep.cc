@@ -139,7 +139,7 @@ std::vector<NodeInfo*> Upkeep::Counted(const Entry& entry) const {
   for (const Copy& copy : entry.copies) {
     NodeInfo& node = services_.roster[copy.node];
     const bool present = node.up() || services_.loop.Now() < GraceEnds(entry, node);
-    if (copy.expected() && present && !node.draining()) counted.push_back(&node);
+    if (copy.expected() && present && node.stays()) counted.push_back(&node);
   }
   return counted;
 }
@@ -184,7 +184,8 @@ Time Upkeep::Repair(Entry& entry) {
 Time Upkeep::RepairDueAt(const Entry& entry) const {
   // With no source, the return of a holder leads to a review.
   const std::vector<NodeInfo*> holders = catalog_.Holders(entry);
-  return holders.empty() || !holders.front()->up() ? kNever : FailuresCertainAt(entry);
+  const auto readable = [](const NodeInfo* holder) { return holder->up() && !holder->out_of_reach(); };
+  return std::ranges::any_of(holders, readable) ? FailuresCertainAt(entry) : kNever;
 }
 
 // Much may have changed while it waited, and the review that this calls for may not have come yet.
@@ -211,7 +212,7 @@ void Upkeep::OrderRepair(Entry& entry, NodeId target) {
   // A draining node is the last resort, or its link would carry the whole drain.
   for (bool draining : {false, true}) {
     for (const NodeInfo* holder : catalog_.Holders(entry)) {
-      if (holder->draining() == draining) order.add_sources(holder->address());
+      if (holder->draining() == draining && !holder->out_of_reach()) order.add_sources(holder->address());
     }
   }
   catalog_.Set(entry, target, Copy::kRepairing);
@@ -249,7 +250,8 @@ Time Upkeep::TidyAway(Entry& entry) {
 bool Upkeep::UnderReplicated(const Entry& entry) const {
   if (entry.phase != Entry::kLive) return false;
   size_t up = std::ranges::count_if(entry.copies, [&](const Copy& copy) {
-    return copy.state == Copy::kHeld && services_.roster[copy.node].up();
+    const NodeInfo& node = services_.roster[copy.node];
+    return copy.state == Copy::kHeld && node.up() && !node.out_of_reach();
   });
   return up > 0 && up < entry.wanted();
 }

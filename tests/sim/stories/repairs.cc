@@ -52,6 +52,42 @@ TEST_P(Story, NoRepairGoesToANodeThatHasStoppedAnsweringAtItsAddress) {
   sim->network().firewalled = {};
 }
 
+TEST_P(Story, ReplicasOnANodeThatHasStoppedAnsweringAtItsAddressAreMadeGood) {
+  Begin();
+  Put("k");
+  const std::vector<Program*> holders = Holders("k");
+  sim->network().firewalled = {holders[0]->address};
+  sim->RunFor(15s);
+  EXPECT_EQ(Holders("k").size(), 3);
+  EXPECT_TRUE(holders[0]->Holds(Latest("k").version));
+
+  sim->Kill(*holders[1]);
+  EXPECT_CODE(Read("k", 1), kOk);
+  sim->network().firewalled = {};
+}
+
+TEST_P(Story, NoSpareReliesOnANodeThatHasStoppedAnsweringAtItsAddress) {
+  Begin({.nodes = 2});
+  for (int i = 0; i < 20; ++i) Put(std::to_string(i));
+  const node::Node& other = *sim->nodes()[1].node;
+  Until([&] { return other.stats().spare_bytes > 0; });
+  sim->network().firewalled = {sim->nodes()[0].address};
+  EXPECT_TRUE(sim->RunUntil([&] { return other.stats().spare_bytes == 0; }, 15s));
+  sim->network().firewalled = {};
+}
+
+// When it can dial again, the nodes answer one after another.
+TEST_P(Story, ANewMetaServerThatCanOpenNoConnectionRepairsNothing) {
+  Begin({.nodes = 6, .metas = 1});
+  for (int i = 0; i < 20; ++i) Put(std::to_string(i));
+  for (const Program& node : sim->nodes()) sim->network().firewalled.insert(node.address);
+  sim->Kill(sim->metas()[0]), sim->Start(sim->metas()[0]);
+  sim->RunFor(20s);
+  sim->network().firewalled = {};
+  sim->RunFor(10s);
+  EXPECT_EQ(sim->truth().repairs(), 0);
+}
+
 // As when it is out of descriptors.
 TEST_P(Story, AMetaServerThatCanOpenNoConnectionBlamesNoNode) {
   Begin();
