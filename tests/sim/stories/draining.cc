@@ -88,6 +88,25 @@ TEST_P(Story, ADrainDoesNotCountOnAHolderThatHasJustLostPower) {
   EXPECT_EQ(Holders("k").size(), 2);
 }
 
+// The cancel comes when the news is already on its way, which no protocol could prevent. Here that takes a
+// second, since the caller also waits for a server that it cannot reach.
+TEST_P(Story, ADrainThatEmptiedItsNodeSucceedsThoughACancelOvertakesTheNews) {
+  Begin();
+  Program& drained = sim->nodes()[3];
+  Cut(Client(1), sim->metas()[1]);
+  std::optional<Status> outcome;
+  sim->Drain(1, drained, 30s, [&](const Status& status) { outcome = status; });
+  Until([&] { return drained.node->stats().draining; });
+  sim->RunFor(300ms);
+  sim->CancelDrain(0, drained, 30s);
+  Until([&] { return !drained.node->stats().draining; });
+  sim->RunFor(10ms);
+  Put("k", /*replicas=*/4);
+  ASSERT_FALSE(outcome);
+  Until([&] { return outcome.has_value(); });
+  EXPECT_TRUE(outcome.value_or(Status(Code::kTimeout, "")).ok());
+}
+
 // The order to drop is on its way when the node that took the copy dies.
 TEST_P(Story, ADrainDoesNotDropWhatHasBecomeTheLastReplica) {
   Begin();
