@@ -14,7 +14,10 @@ class AddressChecks {
  public:
   // `on_change` is called when a node has gone out of reach, or come back.
   AddressChecks(io::Loop& loop, access::CredentialsPtr credentials, Roster& roster, io::Callback on_change)
-      : loop_(loop), credentials_(std::move(credentials)), roster_(roster), on_change_(std::move(on_change)) {}
+      : loop_(loop),
+        credentials_(std::move(credentials)),
+        roster_(roster),
+        on_change_(std::move(on_change)) {}
 
   // To be called with each of the node's pulses. It asks again now and then, since a certificate or a
   // firewall may change.

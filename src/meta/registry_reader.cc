@@ -56,11 +56,18 @@ void RegistryReader::DeleteIfAbandoned(uint64_t member) {
       // It may have left since, and then the read that its leaving set off has passed it over.
       return timer_->Set(loop_.Now() + kRetryAfter, [this] { StartRead(); });
     }
-    timer.Set(loop_.Now() + kLeaseWait, [this, member] {
-      records_.Set({keys::Registry(member)}, lifetime_.Guard([this, member] { deletions_.erase(member); }));
-    });
+    timer.Set(loop_.Now() + kLeaseWait, [this, member] { DeleteOnceSuperseded(member); });
   };
   ledger_.Read(keys::Only(keys::Membership(member)), kTimeout, lifetime_.Guard(std::move(answered)));
+}
+
+// A new owner takes a holder that is in no registry for dead. So this server's own must first have had time
+// to gain every node that is alive.
+void RegistryReader::DeleteOnceSuperseded(uint64_t member) {
+  const Time now = loop_.Now();
+  if (const Time due = std::min(roster_.connected_since(), now) + Roster::kReconnectTime; now < due)
+    return deletions_.at(member)->Set(due, [this, member] { DeleteOnceSuperseded(member); });
+  records_.Set({keys::Registry(member)}, lifetime_.Guard([this, member] { deletions_.erase(member); }));
 }
 
 }  // namespace rangewell::meta

@@ -8,6 +8,7 @@
 
 #include "meta/membership.h"
 #include "meta/record_log.h"
+#include "meta/roster.h"
 
 namespace rangewell::meta {
 
@@ -17,8 +18,14 @@ class RegistryReader {
   // Is given the name hashes of all the nodes in any registry.
   using Done = std::function<void(const std::set<uint64_t>& nodes)>;
 
-  RegistryReader(io::Loop& loop, ledger::Ledger& ledger, const Membership& membership, RecordLog& records)
-      : loop_(loop), ledger_(ledger), membership_(membership), records_(records), timer_(loop.NewTimer()) {}
+  RegistryReader(io::Loop& loop, ledger::Ledger& ledger, const Membership& membership, const Roster& roster,
+                 RecordLog& records)
+      : loop_(loop),
+        ledger_(ledger),
+        membership_(membership),
+        roster_(roster),
+        records_(records),
+        timer_(loop.NewTimer()) {}
 
   // The read begins after this call, and is tried until the ledger answers. `done` is not called if a
   // registry cannot be understood.
@@ -28,10 +35,12 @@ class RegistryReader {
   void StartRead();
   void TakePage(const ledger::Page& page, const std::vector<Done>& waiting);
   void DeleteIfAbandoned(uint64_t member);
+  void DeleteOnceSuperseded(uint64_t member);
 
   io::Loop& loop_;
   ledger::Ledger& ledger_;
   const Membership& membership_;
+  const Roster& roster_;
   RecordLog& records_;
   std::vector<Done> waiting_;  // For the next read.
   std::unique_ptr<io::Timer> timer_;

@@ -51,13 +51,22 @@ bool ReplicaSets::IsSound(const Entry& entry, Incarnation member) const {
 void ReplicaSets::Admit(Entry& entry, const NodeInfo& holder) const {
   ReplicaSet& members = entry.replica_set;
   const auto sound = [&](Incarnation member) { return IsSound(entry, member); };
-  const auto makes_it_redundant = [&](Incarnation member) {
-    return member == holder.incarnation() ||
-           (sound(member) && roster_.FindIncarnation(member)->pulse.domain() == holder.pulse.domain());
+  const auto in_domain_of = [&](const NodeInfo& node) {
+    return [&](Incarnation member) {
+      return sound(member) && roster_.FindIncarnation(member)->pulse.domain() == node.pulse.domain();
+    };
   };
+  if (std::ranges::count(members, holder.incarnation()) > 0 ||
+      std::ranges::any_of(members, in_domain_of(holder)))
+    return;
   // A draining node counts only if it has the last replica, which the drain must then move.
-  if (std::ranges::any_of(members, makes_it_redundant) || (!holder.stays() && !members.empty())) return;
-  if (const auto place = std::ranges::find_if_not(members, sound); place != members.end()) {
+  if (!holder.stays() && !members.empty()) return;
+  // A member that was away may have come back to find that its domain has another.
+  const auto needed = [&](const Incarnation& member) {
+    return sound(member) && std::none_of(std::as_const(members).data(), &member,
+                                         in_domain_of(*roster_.FindIncarnation(member)));
+  };
+  if (const auto place = std::ranges::find_if_not(members, needed); place != members.end()) {
     *place = holder.incarnation();
   } else if (members.size() < entry.replicas) {
     members.push_back(holder.incarnation());

@@ -69,7 +69,7 @@ void ShardSet::FollowMap() {
         [this](uint64_t groups) { membership_.set_groups_landed(groups); });
     loader_ = std::make_unique<RecordLoader>(loop_, ledger_, membership_);
     registry_ = std::make_unique<NodeRegistry>(roster_, *records_, member_, [this] { AttachSoon(0s); });
-    registries_ = std::make_unique<RegistryReader>(loop_, ledger_, membership_, *records_);
+    registries_ = std::make_unique<RegistryReader>(loop_, ledger_, membership_, roster_, *records_);
     services_ = std::make_unique<Services>(Services{loop_, ledger_, membership_, roster_, *records_, *loader_,
                                                     *registries_, feed_, standby_, stats_});
     UnregisterDepartedNodes();

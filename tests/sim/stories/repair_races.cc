@@ -111,6 +111,55 @@ TEST_P(Story, ANewOwnerDoesNotWaitToRebuildWhatARestartedNodeHeld) {
   EXPECT_TRUE(sim->RunUntil([&] { return Holders("k").size() == 2; }, 1s));
 }
 
+// The nodes know only the first server, so the second hears none of them until the first is back.
+TEST_P(Story, AnOwnerThatNoNodeHadFoundDoesNotRepairWhatTheLastOneToComeHolds) {
+  Begin({.metas = 1, .spare_metas = 1});
+  Put("k");
+  Program& first = sim->metas()[0];
+  sim->Leave(first);
+  Until([&] { return !first.running(); });
+  sim->Start(sim->metas()[1]);
+  sim->RunFor(15s);
+  CutFromMetas(*Holders("k")[0]);
+  sim->Start(first);
+  sim->RunFor(2s);
+  Heal();
+  sim->RunFor(20s);
+  EXPECT_EQ(sim->truth().repairs(), 0);
+}
+
+// A holder that was replaced has come back, and reports to a new owner before either member of the set.
+TEST_P(Story, AHolderThatCameBackDoesNotPushTheOtherDomainOutOfTheReplicaSet) {
+  Begin({.metas = 1, .domains = 2});
+  Put("k");
+  const auto set_on = [](const Program& node) { return node.node->store().List().at(0).replica_set; };
+  std::vector<Program*> holders = Holders("k");
+  if (set_on(*holders[0])[0] != holders[0]->node->traffic().incarnation) std::swap(holders[0], holders[1]);
+  Program& other_domain = *holders[0];
+  Program& returner = *holders[1];
+  CutFromMetas(returner);
+  Until([&] { return Holders("k").size() == 3; });
+  Heal();
+  sim->RunFor(5s);
+
+  Program& meta = sim->metas()[0];
+  sim->Leave(meta);
+  Until([&] { return !meta.running(); });
+  for (Program* holder : Holders("k")) {
+    if (holder != &returner) Cut(*holder, meta);
+  }
+  sim->Start(meta);
+  sim->RunFor(1s);
+  Heal();
+  Cut(other_domain, meta);
+  sim->RunFor(2s);
+  Heal();
+  sim->RunFor(5s);
+
+  // Otherwise its replica would be made again each time that it was shed.
+  EXPECT_EQ(std::ranges::count(set_on(returner), other_domain.node->traffic().incarnation.load()), 1);
+}
+
 // Without prompt repairs, each object would lose its second replica before it had its first back.
 TEST_P(Story, NodesThatRestartInTurnLoseNothingThoughTheMetaServersRestartToo) {
   Begin({.nodes = 6});
