@@ -20,27 +20,35 @@ void Feed::Sync(uint64_t stream, const wire::Sync& sync, std::function<void(wire
     subscriber.patience_timer = loop_.NewTimer();
   }
   subscriber.acknowledged = subscriber.sent;
+  for (auto& [shard, progress] : subscriber.shards) {
+    if (progress == Progress::kVouchedFor) progress = Progress::kMirrored;
+  }
   subscriber.member = sync.member();
   subscriber.nodes = sync.nodes();
   subscriber.lagging = false;
   Release(subscriber, subscriber.acknowledged);
   Subscribe(subscriber, sync);
   subscriber.respond = std::move(respond);
-  AnswerBy(subscriber, loop_.Now() + (subscriber.sent < subscriber.urgent ? 0s : kHoldFor));
+  AnswerBy(subscriber,
+           loop_.Now() + (subscriber.behind || subscriber.sent < subscriber.urgent ? 0s : kHoldFor));
 }
 
 void Feed::Subscribe(Subscriber& subscriber, const wire::Sync& sync) {
   std::erase_if(subscriber.shards,
                 [&](const auto& shard) { return std::ranges::count(sync.shards(), shard.first) == 0; });
+  // Only an answer that empties the queue vouches for the copies so far, so no more are begun until one has.
+  if (subscriber.behind) return;
+  const size_t queued_before = subscriber.queue.size();
   for (uint32_t shard : sync.shards()) {
     // The rest wait for a later call. Listing millions of keys at once would hold up this server's beats.
-    if (subscriber.queue.size() >= kChangesPerAnswer) return;
+    if (subscriber.queue.size() >= queued_before + kChangesPerAnswer) return;
     if (subscriber.shards.contains(shard)) continue;
     auto keys = source_.keys(shard);
     if (!keys) continue;
-    keys->emplace_back();  // So that even an empty shard has a last change to acknowledge.
+    keys->emplace_back();  // So that even an empty shard is answered at once.
     for (std::string& key : *keys) subscriber.queue.emplace_back(shard, std::move(key));
-    subscriber.urgent = subscriber.shards[shard] = subscriber.queued();
+    subscriber.urgent = subscriber.queued();
+    subscriber.shards[shard] = Progress::kCopying;
     subscriber.restarted.push_back(shard);
   }
 }
@@ -66,8 +74,12 @@ void Feed::Answer(Subscriber& subscriber) {
   }
   // This is a lease on everything in these shards, which is why a copy stays named for a whole lease after
   // it is taken off the list, whether or not anyone looked it up.
-  if (subscriber.queue.empty() && source_.confirmed()) {
-    for (const auto& [shard, last_of_copy] : subscriber.shards) changes.add_current(shard);
+  subscriber.behind = !subscriber.queue.empty();
+  if (!subscriber.behind && source_.confirmed()) {
+    for (auto& [shard, progress] : subscriber.shards) {
+      changes.add_current(shard);
+      progress = std::max(progress, Progress::kVouchedFor);
+    }
   }
   std::exchange(subscriber.respond, nullptr)(std::move(message));
 }
@@ -117,7 +129,7 @@ bool Feed::ReadyToInherit(uint32_t shard, uint64_t member, size_t nodes) const {
   return std::ranges::any_of(subscribers_, [&](const auto& entry) {
     auto found = entry.second.shards.find(shard);
     return entry.second.member == member && entry.second.nodes >= nodes &&
-           found != entry.second.shards.end() && entry.second.acknowledged >= found->second;
+           found != entry.second.shards.end() && found->second == Progress::kMirrored;
   });
 }
 

@@ -38,16 +38,18 @@ class Feed {
   // learns at once that a shard has become its own.
   void AnswerNow();
 
-  // Whether that member has acknowledged a whole copy of the shard, and has at least so many nodes to serve
-  // it with.
+  // Whether that member has acknowledged a copy of the shard that it may answer from, and has at least so
+  // many nodes to serve it with.
   bool ReadyToInherit(uint32_t shard, uint64_t member, size_t nodes) const;
 
  private:
+  enum class Progress { kCopying, kVouchedFor, kMirrored };
+
   // Changes are numbered in the order in which they were queued.
   struct Subscriber {
     uint64_t member = 0;
     uint32_t nodes = 0;
-    std::map<uint32_t, uint64_t> shards;  // Each with the number of the last change of its first copy.
+    std::map<uint32_t, Progress> shards;
     std::vector<uint32_t> restarted;
     std::deque<std::pair<uint32_t, std::string>> queue;
     uint64_t sent = 0;
@@ -58,6 +60,7 @@ class Feed {
     std::deque<std::pair<uint64_t, io::Callback>> waiting;
     std::unique_ptr<io::Timer> patience_timer;
     bool lagging = false;
+    bool behind = false;  // The last answer left changes in the queue.
 
     uint64_t queued() const { return sent + queue.size(); }
   };

@@ -41,6 +41,9 @@ class Standby {
   // have not carried out, and no other can be made without the new owner. So that may go on using it.
   void Inherit(uint32_t shard) { mirrors_[shard].inherited = loop_.Now() < mirrors_[shard].good_until; }
   void Disinherit(uint32_t shard);
+  bool HasInherited(uint32_t shard) const {
+    return mirrors_[shard].inherited && !mirrors_[shard].entries.empty();
+  }
   const wire::Changes::Change* Inherited(uint32_t shard, const std::string& key) const;
 
   // Whether it has every mirror that it should, or has had since it joined.

@@ -35,6 +35,18 @@ TEST_P(Story, ALeaseFromAnOwnerThatIsStillLoadingHoldsBackARemove) {
   EXPECT_FALSE(Read("k", 1).ok());
 }
 
+// Only the owner that is still loading has a mirror, so it must not pass the shard straight on.
+TEST_P(Story, ReadsGoOnWhenAServerReturnsBeforeItsHeirHasLoadedItsShards) {
+  Begin();
+  Put("k");
+  Program& returner = Owner("k");
+  StallLoads(*sim, 30s);
+  sim->Leave(returner);
+  sim->RunFor(15s);
+  sim->Start(returner);
+  for (int i = 0; i < 30; ++i, sim->RunFor(1s)) EXPECT_CODE(Read("k", 1), kOk);
+}
+
 TEST_P(Story, AShardIsNotHandedToAnHeirThatHasNoMirrorOfIt) {
   Begin();
   Put("k");
