@@ -6,10 +6,24 @@
 
 **The fix.** The map, the records and the registries end in a CRC32C of their key and value. Refusing a damaged value would still lose its object, so one flipped bit
 is put right from the checksum. A map that is worse off is no answer, and a server that has that very version in memory writes it again. For that, changes to the map are
-guarded by a small stamp beside it, and not by its own bytes. A record that is worse off is retired like an object with no replica, so its key can be put again.
+guarded by a small stamp beside it, and not by its own bytes.
 
 **The tests.** Three stories in `tests/sim/stories/wrong_ledgers.cc` failed before, and `CellChecksum` tries every bit and every pair. The review's script now shows no harm.
 
 **The cost.** Five bytes for each record. The ledger's format has changed: one that an earlier release wrote needs `rangewell init --replace`.
 
-**Not covered.** Damage to a record's key, or to more than one bit of its value, costs that one object at the next takeover.
+## Worse damage to a record
+
+**How it showed.** The fix above left it open: two wrong bits in a record, or one in its key, made its object a miss at the next takeover, though both holders were up.
+
+**The fix.** The new owner rebuilds the record from a node's inventory (`meta/salvage`). It believes the node only if the damaged bytes still show that very version and pool, to within 10 bits, so a node
+that slept through a remove brings nothing back. The rest of the value, and the object's key, may be anything. Until each damaged record is mended, or its leases are over and no node has claimed it, the shard says no "miss" and takes no change.
+We weighed mending two bits from the checksum, which would leave three.
+
+**The tests.** `tests/cluster/test_damaged_records.py`. All its cases failed before. `ADamagedRecordIsNotRebuiltFromANodeThatSleptThroughARemove` holds the other side.
+
+**The cost.** An inventory has the digest and size of each replica, about 22 bytes more. Not measured. A record that no node claims holds up its shard's puts, removes and misses for 11 s, where it held up one key's.
+A rebuilt object is never shed.
+
+**Still open.** A record that has lost its version, or that damage has moved out of its shard's range of keys, costs its object. The second looks just like one that was deleted, and a copy on a node just like one that missed the remove.
+To tell them apart, each shard would need a sum of its records, written with every change. We did not build that. `test_damage_to_the_shard_in_a_records_key_does_not_cost_its_object` is expected to fail.

@@ -32,6 +32,7 @@ That also starts a new, wiped or restored cluster. A disk that is provably as et
 We weighed letting the member vote after a timeout, which only moves the bug, and asking the meta servers how far the ledger had gone, which fails when they restart too.
 
 **The tests.** `test_a_member_with_an_old_disk_waits_for_the_one_that_has_the_latest_writes` restarts the only meta server as well, with and without reboots. Both cases fail if the guard lets the member start. `GuardRule` has the rule's cases.
+A copy of the audit that starts etcd through the guard had no violation in `old_disk_votes`, `old_disk_votes_later` and `ledger_disks`, in one run each.
 
 **The cost.** Availability. While one member of three is down, a reboot of another, or a new container for it, stops the ledger until the first is back or an operator overrules the guard. Before, two were enough.
 A disk that was rolled back looks just like one that was not, so nothing on that machine can avoid this. A cluster's first start needs every member too.

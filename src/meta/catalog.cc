@@ -44,6 +44,13 @@ Entry& Catalog::Add(const std::string& key, const wire::Record& record) {
   return *place->second;
 }
 
+Entry& Catalog::Inherit(const std::string& key, const wire::Record& record) {
+  Entry& entry = Add(key, record);
+  entry.inherited = entry.unknown_holders = true;
+  entry.replica_set_known = false;
+  return entry;
+}
+
 void Catalog::Erase(Entry& entry) { entries_.erase(entries_.find({StableHash(entry.key), entry.key})); }
 
 void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {

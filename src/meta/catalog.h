@@ -41,6 +41,7 @@ class Catalog {
   // The entry that follows `key` in the order of ForEach, or the first if there is no key. Null at the end.
   Entry* Next(const std::optional<std::string>& key);
   Entry& Add(const std::string& key, const wire::Record& record);
+  Entry& Inherit(const std::string& key, const wire::Record& record);  // From an earlier owner.
   void Erase(Entry& entry);
 
   // `visit` neither adds nor erases.
@@ -77,6 +78,7 @@ class Catalog {
   void ExpectInventories(std::set<uint64_t> nodes);
   bool AllReported() const { return unreported_ && unreported_->empty(); }
 
+  Time InheritedLeasesEnd(const Entry& entry) const;
   // Until when a lease from an earlier owner could reach a copy that is not among the entry's `copies`.
   Time UnknownCopiesNamedUntil(const Entry& entry) const;
 
@@ -90,7 +92,6 @@ class Catalog {
 
  private:
   bool HeardWithinALease(const NodeInfo& node) const;
-  Time InheritedLeasesEnd(const Entry& entry) const;
 
   Services& services_;
   const uint32_t shard_;

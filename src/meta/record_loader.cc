@@ -1,7 +1,5 @@
 #include "meta/record_loader.h"
 
-#include <spdlog/spdlog.h>
-
 #include "meta/cell_checksum.h"
 #include "meta/ledger_keys.h"
 
@@ -47,9 +45,7 @@ void RecordLoader::PageLoaded(const std::shared_ptr<Loading>& loading, std::opti
   for (const ledger::Cell& cell : page->cells) {
     wire::Record record;
     if (!ParseChecked(cell, record)) {
-      // Leases may name its version, whatever that was. So it is retired like any object that has no replica.
-      spdlog::error("a record in the ledger is damaged beyond repair, so its object is lost");
-      loading->records.current.emplace_back(cell.key.substr(prefix), wire::Record());
+      loading->records.damaged.push_back({cell.key.substr(prefix), cell.value});
     } else if (record.pool_id() == membership_.map().pool_id()) {
       loading->records.current.emplace_back(cell.key.substr(prefix), std::move(record));
     } else {

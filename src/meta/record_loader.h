@@ -17,6 +17,7 @@ class RecordLoader {
   struct Records {
     std::vector<std::pair<std::string, wire::Record>> current;
     std::vector<std::string> leftovers;  // Keys with a record from the pool that this one replaced.
+    std::vector<ledger::Cell> damaged;
   };
 
   RecordLoader(io::Loop& loop, ledger::Ledger& ledger, const Membership& membership)

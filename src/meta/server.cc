@@ -215,6 +215,8 @@ void Server::HandleChange(wire::Message& message, const std::string& writer_host
   if (shard == nullptr || !shard->loaded() || !membership_->confirmed()) {
     return respond(wire::VerdictMessage(wire::RETRY, "the key's shard has no confirmed owner"));
   }
+  if (shard->salvaging())
+    return respond(wire::VerdictMessage(wire::RETRY, "damaged records of the key's shard are being rebuilt"));
   if (shard->closing())
     return respond(wire::VerdictMessage(wire::RETRY, "the key's shard is being handed over"));
   if (message.has_place()) return respond(shard->Place(message.place(), writer_host));

@@ -35,12 +35,8 @@ void Shard::Load(const RecordLoader::Records& records) {
   for (const std::string& key : records.leftovers)
     services_.records.DeleteAtLeisure(catalog_.shard(), key, [] {});
   std::vector<std::pair<uint64_t, Entry*>> by_age;
-  for (const auto& [key, record] : records.current) {
-    Entry& entry = catalog_.Add(key, record);
-    entry.inherited = entry.unknown_holders = true;
-    entry.replica_set_known = false;
-    by_age.emplace_back(record.sequence(), &entry);
-  }
+  for (const auto& [key, record] : records.current)
+    by_age.emplace_back(record.sequence(), &catalog_.Inherit(key, record));
   std::ranges::stable_sort(by_age, {}, [](const auto& aged) { return aged.first; });
   int64_t younger = std::ssize(by_age);
   for (const auto& [sequence, entry] : by_age) {
@@ -49,6 +45,7 @@ void Shard::Load(const RecordLoader::Records& records) {
     // Uses are forgotten, so age stands in for them, in a way that compares from shard to shard.
     entry->last_used = kLongAgo - Duration(1s) * --younger / std::ssize(by_age);
   }
+  salvage_.Begin(records.damaged);
   upkeep_.ReviewAll();
   loaded_ = true;
 }
@@ -64,6 +61,7 @@ void Shard::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_ho
                    wire::Placement& placement) {
   if (!loaded_) return Refuse(placement, wire::RETRY, "its shard is being rebuilt");
   Entry* entry = catalog_.Find(wanted.key());
+  if (entry == nullptr && salvaging()) return Refuse(placement, wire::RETRY, "its shard is being rebuilt");
   bool acknowledged = entry != nullptr && entry->phase >= Entry::kLive;
   auto standing = acknowledged ? catalog_.StandingOf(*entry) : Catalog::Standing::kLost;
   if (standing == Catalog::Standing::kReadable)

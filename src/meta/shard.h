@@ -9,6 +9,7 @@
 #include "meta/puts.h"
 #include "meta/relays.h"
 #include "meta/retirements.h"
+#include "meta/salvage.h"
 #include "meta/upkeep.h"
 
 namespace rangewell::meta {
@@ -20,6 +21,7 @@ class Shard {
 
   uint64_t epoch() const { return epoch_; }
   bool loaded() const { return loaded_; }
+  bool salvaging() const { return salvage_.under_way(); }
   bool HeardFromAllNodes() const;
 
   // Answers RETRY if it cannot say, in which case a mirror of the shard may be able to.
@@ -46,7 +48,10 @@ class Shard {
   void Remove(const wire::Remove& remove, const Respond& respond);
 
   // These two are called only while the shard is loaded.
-  void TakeItem(NodeId node, const wire::Inventory::Item& item) { reports_.TakeItem(node, item); }
+  void TakeItem(NodeId node, const wire::Inventory::Item& item) {
+    salvage_.Offer(item);
+    reports_.TakeItem(node, item);
+  }
   void EndInventory(NodeId node) { reports_.EndInventory(node); }
 
   void TakeLoss(NodeId node, const wire::Losses::Loss& loss) { reports_.TakeLoss(node, loss); }
@@ -100,6 +105,7 @@ class Shard {
   Retirements retirements_{catalog_};
   Upkeep upkeep_{catalog_, retirements_};
   Puts puts_{catalog_, retirements_, upkeep_};
+  Salvage salvage_{catalog_};
   Relays relays_{catalog_};
   NodeReports reports_{catalog_, retirements_, upkeep_, puts_};
   Lifetime lifetime_;

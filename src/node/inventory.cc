@@ -60,9 +60,10 @@ std::optional<wire::Message> InventoryStream::Next(Store& store, size_t shard_co
     if (holding.stage == Stage::kSealed) {
       AddItem(inventory, holding.key, holding.version, wire::Inventory::SEALED).set_digest(holding.digest);
     } else {
-      AddItem(inventory, holding.key, holding.version, wire::Inventory::PUBLISHED)
-          .mutable_replica_set()
-          ->Assign(holding.replica_set.begin(), holding.replica_set.end());
+      auto& item = AddItem(inventory, holding.key, holding.version, wire::Inventory::PUBLISHED);
+      item.mutable_replica_set()->Assign(holding.replica_set.begin(), holding.replica_set.end());
+      item.set_digest(holding.digest);
+      item.set_size(holding.size);
     }
   }
   unanswered_ = true;

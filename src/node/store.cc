@@ -239,6 +239,7 @@ bool Store::Seal(const Version& version, const StoredObject& object, Manifest::P
   Replica& replica = found->second;
   if (!SetOverhead(replica, replica.overhead + manifest->bytes().size())) return false;
   replica.holding.digest = std::move(digest);
+  replica.holding.size = manifest->size();
   replica.object->set_manifest(std::move(manifest));
   replica.holding.stage = Stage::kSealed;
   return true;

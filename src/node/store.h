@@ -50,6 +50,7 @@ struct Holding {
   Stage stage = Stage::kFilling;
   std::string digest = {};      // Of its manifest, once sealed.
   ReplicaSet replica_set = {};  // Once published. The node only keeps it, for the next owner.
+  uint64_t size = 0;            // Once sealed.
 };
 
 // The bytes that a repair could have. It takes nothing that would make a put evict sooner for the relays'

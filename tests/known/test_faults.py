@@ -1,13 +1,12 @@
 """Faults that cost more than they should."""
 
-import contextlib
-import sqlite3
 import time
 
 import rangewell
+from cluster.damaged_records import damage_record, flipped
 from cluster.proxy import put_behind_proxy
 from cluster.secured import make_token
-from cluster.workload import fill, holders
+from cluster.workload import fill
 from known.harm import known_issue, promise
 from local_pool import PATIENCE, TRANSIENT, eventually
 
@@ -23,21 +22,10 @@ def is_readable(pool: rangewell.Pool, key: str) -> bool:
 
 
 @known_issue()
-def test_two_flipped_bits_in_a_record_do_not_cost_its_object(start_pool):
+def test_damage_to_the_shard_in_a_records_key_does_not_cost_its_object(start_pool):
     cluster = start_pool(metas=1)
-    objects = fill(cluster, count=1)
-    assert len(holders(cluster, objects)["k0"]) == 2
-    cluster.kill("meta:0")
-    with (
-        contextlib.closing(sqlite3.connect(cluster.directory / "rangewell-ledger/ledger.db")) as ledger,
-        ledger,
-    ):
-        [(key, value)] = [
-            cell for cell in ledger.execute("SELECT key, value FROM cells") if cell[0].endswith(b"/k0")
-        ]
-        ledger.execute("UPDATE cells SET value = ? WHERE key = ?", (value[:-1] + bytes([value[-1] ^ 3]), key))
-    cluster.restart("meta:0")
-    cluster.await_ready()
+    fill(cluster, count=1)
+    damage_record(cluster, "k0", lambda key, value: (flipped(key, len(b"rangewell/records/"), 1), value))
     with cluster.connect() as pool:
         promise(is_readable(pool, "k0"), "it is a miss, though both its holders are up")
 

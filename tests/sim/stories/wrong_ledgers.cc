@@ -237,6 +237,24 @@ TEST_P(LedgerStory, AFlippedBitInARecordCostsNothing) {
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
+TEST_P(LedgerStory, ADamagedRecordIsNotRebuiltFromANodeThatSleptThroughARemove) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Program& sleeper = *Holders("k")[0];
+  sim->Pause(sleeper);
+  Remove("k");
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  sim->Kill(holder);
+  sim->Start(holder);
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  Damage(RecordKey("k"), 7 * GetParam(), 3);
+  sim->Resume(sleeper);
+  RestartMetas();
+  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
+  EXPECT_TRUE(Put("k").yes);
+}
+
 TEST_P(LedgerStory, AFlippedBitInACountOfWritesEndsNoPool) {
   Begin();
   Put("k");
