@@ -8,6 +8,7 @@ namespace rangewell::meta {
 namespace {
 
 constexpr uint64_t kLongestUptimeMicros = uint64_t{1} << 50;  // Decades. More could overflow.
+constexpr size_t kMostListed = 64;  // In a lease, of silent nodes and again of restarted ones.
 
 }  // namespace
 
@@ -52,7 +53,6 @@ bool Roster::StrangerHeardElsewhere() const {
 
 // Until the most silent of the others would count as down, whether or not the news of that gets through.
 Roster::Liveness Roster::AssessLiveness() const {
-  constexpr size_t kMostListed = 64;
   const Time now = loop_.Now();
   Liveness liveness{kSilenceLimit, {}};
   for (const NodeInfo& node : nodes_) {
@@ -60,10 +60,13 @@ Roster::Liveness Roster::AssessLiveness() const {
     if (!node.up() && now > node.down_since + kLease) continue;
     const Duration silence = node.up() ? now - node.channel->last_heard() : kSilenceLimit;
     if (silence > kPulseInterval * 3 / 2 && liveness.silent.size() < kMostListed) {
-      liveness.silent.push_back(StableHash(node.address()));
+      liveness.silent.push_back(node.incarnation());
     } else if (node.up()) {
       liveness.good_for = std::clamp(kSilenceLimit - silence, Duration(), liveness.good_for);
     }
+  }
+  for (const auto& [ended, incarnation] : ended_runs_) {
+    if (now <= ended + kLease) liveness.silent.push_back(incarnation);
   }
   return liveness;
 }
@@ -159,7 +162,9 @@ void Roster::Pulsed(NodeInfo& node, wire::NodePulse pulse) {
   connected_since_ = std::min(connected_since(), loop_.Now());
   last_pulse_ = loop_.Now();
   if (pulse.incarnation() != node.incarnation()) {
-    by_incarnation_.erase(node.incarnation());
+    if (by_incarnation_.erase(node.incarnation()) > 0)
+      ended_runs_.emplace_back(loop_.Now(), node.incarnation());
+    if (ended_runs_.size() > kMostListed) ended_runs_.pop_front();
     heard_elsewhere_.erase(node.incarnation());
     by_incarnation_[pulse.incarnation()] = node.id;
     node.reach = NodeInfo::kUntried;

@@ -92,7 +92,7 @@ class Roster {
   // For how long the nodes can be relied on to keep their replicas, but for a few that have fallen silent.
   struct Liveness {
     Duration good_for;
-    std::vector<uint64_t> silent;  // The hashes of their addresses.
+    std::vector<Incarnation> silent;
   };
   Liveness AssessLiveness() const;
 
@@ -130,6 +130,7 @@ class Roster {
   Time last_pulse_ = kLongAgo;
   std::deque<NodeInfo> nodes_;
   std::unordered_map<Incarnation, NodeId> by_incarnation_;
+  std::deque<std::pair<Time, Incarnation>> ended_runs_;    // Of the nodes that restarted last.
   std::unordered_map<Incarnation, Time> heard_elsewhere_;  // Of those that were not up here.
   std::unordered_map<std::string, std::vector<NodeId>> by_address_;
   uint64_t answers_ = 0;                                             // To the checks of all nodes' addresses.

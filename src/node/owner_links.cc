@@ -339,7 +339,8 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
       if (order.provisional()) provisional_[{order.key(), version}] = store_.Peek(version);
       return answer(true);
     case wire::Order::SPARE:
-      return answer(order.sources_size() == 1 && store_.MakeSpare(version, order.sources(0), link.address));
+      return answer(order.sources_size() == 1 &&
+                    store_.MakeSpare(version, {order.sources(0), order.keeper()}, link.address));
     case wire::Order::KEEP:
       return answer(store_.Keep(version));
     case wire::Order::RELAY:

@@ -306,11 +306,12 @@ void Store::NoteUseElsewhere(const Version& version, uint32_t reads, std::option
   if (followers) order_.Touch(replica->place, *followers, hooks_.now());
 }
 
-bool Store::MakeSpare(const Version& version, const std::string& keeper, const std::string& owner) {
+bool Store::MakeSpare(const Version& version, const Keeper& keeper, const std::string& owner) {
   std::lock_guard lock(mutex_);
   Replica* replica = FindPublished(version);
   if (replica == nullptr) return false;
-  SetKeeper(*replica, &*keepers_.insert(keeper).first);
+  SetKeeper(*replica, &*keepers_.insert(keeper.address).first);
+  replica->keepers_run = keeper.incarnation;
   replica->lease = &leases_[owner];
   return true;
 }
@@ -341,7 +342,7 @@ void Store::RenewSpareLease(const std::string& owner, SpareLease lease) {
 
 bool Store::MayShed(const Replica& replica, Time now) {
   return replica.keeper != nullptr && now < replica.lease->until &&
-         !replica.lease->silent_nodes.contains(StableHash(*replica.keeper));
+         !replica.lease->silent_nodes.contains(replica.keepers_run);
 }
 
 // Spares that no lease covers step aside, so that one silent server keeps no others from being shed.

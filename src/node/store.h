@@ -63,7 +63,13 @@ struct Room {
 // An owner's leave to shed the spares that it has made.
 struct SpareLease {
   Time until = kLongAgo;
-  std::set<uint64_t> silent_nodes;  // It does not cover spares whose keepers' addresses have these hashes.
+  std::set<Incarnation> silent_nodes;  // It does not cover the spares that rely on them.
+};
+
+// The run of a node that a spare relies on.
+struct Keeper {
+  std::string address;
+  Incarnation incarnation = 0;
 };
 
 struct Spare {
@@ -139,7 +145,7 @@ class Store {
 
   // A spare is a replica that may be shed before all others, because another node keeps its own. False if the
   // version is not published here.
-  bool MakeSpare(const Version& version, const std::string& keeper, const std::string& owner);
+  bool MakeSpare(const Version& version, const Keeper& keeper, const std::string& owner);
   bool Keep(const Version& version);
   // A replica counts as a spare only while its owner's lease covers it.
   void RenewSpareLease(const std::string& owner, SpareLease lease);
@@ -187,8 +193,9 @@ class Store {
     size_t overhead = 0;
     size_t pages = 0;                     // Those that it has so far.
     EvictionOrder::Entry place = {};      // If published.
-    const std::string* keeper = nullptr;  // If it is a spare,
-    const SpareLease* lease = nullptr;    // with its owner's.
+    const std::string* keeper = nullptr;  // Its address, if this is a spare.
+    Incarnation keepers_run = 0;
+    const SpareLease* lease = nullptr;  // Its owner's.
     uint32_t unreported_reads = 0;
   };
   using Replicas = std::map<Version, Replica>;

@@ -103,6 +103,22 @@ TEST_P(Story, ASpareStopsBeingOneWhenItsKeeperDies) {
   EXPECT_FALSE(IsSpare(spare, Latest("k")));
 }
 
+// With a million objects, the orders to keep the spares take seconds to go out. Only the lease is in time.
+TEST_P(Story, TheLeaseLeavesOutAKeeperThatRestartedAtOnce) {
+  Begin(kTwoNodes);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  const Incarnation first_run = keeper->node->traffic().incarnation;
+  sim->Kill(*keeper), sim->Start(*keeper);
+  ASSERT_TRUE(sim->RunUntil([&] { return Holders("k").size() == 2; }));
+  sim->RunFor(2s);
+  // As if that order had not come yet.
+  ASSERT_TRUE(spare->node->store().MakeSpare(Latest("k").version, {keeper->address, first_run},
+                                             sim->OwnerOf("k")->address));
+  EXPECT_FALSE(IsSpare(spare, Latest("k")));
+  spare->node->store().Keep(Latest("k").version);
+}
+
 TEST_P(Story, ASpareStopsBeingOneWhenItsKeeperDrains) {
   Begin();
   Put("k");
