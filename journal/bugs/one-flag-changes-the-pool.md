@@ -12,4 +12,4 @@ The testers' scripts now show no harm.
 
 **The cost.** None is known.
 
-**Not covered.** A server that [starts while the others are away](first-server-back-changed-the-pool.md) was fixed later. One that was overruled and is then left alone must be restarted for its flag to count.
+**Not covered.** A server that [starts while the others are away](first-server-back-changed-the-pool.md) was fixed later.

@@ -304,7 +304,7 @@ void Membership::Amend(const StoredMap& stored) {
   departures_.ForgetOld(next, loop_.Now());
   ExpelSilent(next, transaction);
   UpdateSelf(next, transaction);
-  if (next.members_size() > 1) GrantSaferWishes(next);
+  if (next.members_size() > 0) GrantSaferWishes(next);
   ClaimInheritance(next);
   AssignShards(next);
   // It also differs if it was damaged, and is then written again.

@@ -244,6 +244,13 @@ def test_a_setting_changes_when_the_last_meta_server_that_differs_has_left(start
         eventually(lambda: pool.status()["replicas"] == 3, despite=TRANSIENT)
 
 
+def test_the_only_meta_server_that_is_left_gets_the_replicas_that_it_asks_for(start_pool):
+    cluster = start_pool(nodes=3, replicas=2)
+    restart_with(cluster, "meta:0", "--replicas=3")
+    cluster.terminate("meta:1")
+    eventually(lambda: replicas_with(cluster, metas=1) == 3)
+
+
 def test_no_meta_servers_absence_lowers_the_number_of_replicas(start_pool):
     cluster = start_pool(nodes=3, metas=3, replicas=2)
     restart_with(cluster, "meta:0", "--replicas=1")
