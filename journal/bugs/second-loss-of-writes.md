@@ -11,6 +11,21 @@ The tester's case lost nothing afterwards.
 
 **The cost.** The copy of the records stays in memory for the whole wait. Not measured.
 
-**Still open.** A node keeps a shard only if it hears of the pool within a lease of its owner's last confirmation. So a second loss in the last 4 s or so of the wait still drops everything.
-Counting from the second pool instead would be wrong: a node that slept cannot tell that that pool never served a remove.
-`ALedgerThatForgetsAgainJustBeforeTheNewPoolSettlesStillCostsItsObjects` shows it.
+## Late in the wait
+
+**How it showed.** The fix above left it open. A node keeps a shard only if it hears of a pool within a lease of its owner's last confirmation, so a second loss 9 to 13 s after the first still dropped everything.
+So did one just after the new pool had settled, before the nodes joined it.
+
+**The fix.** An owner's tenure now goes on when it inherits its shard. Once the shard's records are written and a node is in its registry, any successor is bound as in the old pool: it must attach that node, or wait 11 s, before it removes
+anything. So from then on the heir's pulses count as the owner's, though the node has not joined. A legacy is kept for each shard until that is loaded.
+A pool no longer names the one that it inherits from, which was a guess. The tenure decides alone, and a count of such pools ranks the offers.
+
+Simply counting from the second pool would be wrong: a node that slept cannot tell that that pool never served a remove. Our first try still failed when a node joined the second pool just as it ended, since joining made it forget its last confirmation.
+
+**The tests.** `ALedgerThatForgetsAgainJustBeforeTheNewPoolSettlesCostsNoObject` and `ALedgerThatForgetsAgainAsTheNodesJoinTheNewPoolCostsNoObject` failed on all eight seeds before.
+`AnHeirThatSleptThroughARemoveBringsNothingBackAfterASecondLoss` holds the other side.
+
+**The cost.** The map, `Attach` and the pulse have changed. Until a node joins the new pool, each pulse to it has 8 bytes for each shard. Not measured.
+
+**Still open.** A throw-away story made random losses, 1 s or more apart, on 1,600 seeds. The 1,200 with pauses, restarts and removes as well gave no wrong answer. Of the other 400, one lost two shards,
+which were changing hands as the ledger forgot. Such a shard has no owner that knows its records, as when [its owner has failed](old-disk-votes.md).

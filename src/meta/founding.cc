@@ -12,12 +12,12 @@ constexpr Duration kTimeout = 2s;
 }  // namespace
 
 ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shards, bool settled,
-                             uint64_t inherits) {
+                             uint32_t generation) {
   wire::PoolMap map;
   map.set_pool_id(loop.Random() | 1);
   map.set_version(1);
   map.set_settled(settled);
-  map.set_inherits(inherits);
+  map.set_generation(generation);
   for (uint32_t i = 0; i < shards; ++i) map.add_shards();
   if (old.map && old.map->has_settings()) *map.mutable_settings() = old.map->settings();
   ledger::Transaction transaction{.urgent = true};

@@ -18,16 +18,24 @@ class Legacy {
  public:
   using Records = std::vector<std::pair<std::string, wire::Record>>;
 
-  Legacy(uint64_t pool_id, uint64_t member) : offer_{pool_id, member, {}} {}
-
-  const Membership::Offer& offer() const { return offer_; }
-  void Add(uint32_t shard, uint64_t epoch, Records records) {
-    offer_.epochs[shard] = epoch;
-    shards_[shard] = {std::move(records)};
+  void Add(uint32_t index, Membership::Offer offer, Records records) {
+    shards_[index] = {offer, std::move(records)};
   }
 
-  bool writing() const {
-    return std::ranges::any_of(shards_, [](const auto& shard) { return shard.second.state == kWriting; });
+  template <typename Predicate>
+  void ForgetIf(Predicate spent) {
+    std::erase_if(shards_,
+                  [&](const auto& shard) { return shard.second.state != kWriting && spent(shard.first); });
+  }
+
+  std::map<uint32_t, Membership::Offer> Offers() const {
+    std::map<uint32_t, Membership::Offer> offers;
+    for (const auto& [index, shard] : shards_) offers[index] = shard.offer;
+    return offers;
+  }
+
+  bool written(uint32_t index) const {
+    return shards_.contains(index) && shards_.at(index).state == kWritten;
   }
 
   // Whether the shard's records are all in the ledger. If not, `on_written` is called when they are.
@@ -46,6 +54,7 @@ class Legacy {
  private:
   enum State { kUnwritten, kWriting, kWritten };
   struct Shard {
+    Membership::Offer offer;
     Records records;
     State state = kUnwritten;
   };
@@ -63,7 +72,6 @@ class Legacy {
     }));
   }
 
-  Membership::Offer offer_;
   std::map<uint32_t, Shard> shards_;
   Lifetime lifetime_;
 };

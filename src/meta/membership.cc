@@ -29,13 +29,6 @@ bool Continues(const wire::PoolMap& map, const wire::PoolMap& earlier) {
   return map.version() > earlier.version() || map.SerializeAsString() == earlier.SerializeAsString();
 }
 
-// No node joins a pool before it settles, though the ledger may have lost the news that it did. A wrong guess
-// costs objects, and gives no wrong answer.
-uint64_t PoolOfTheNodes(const wire::PoolMap& map, uint64_t last_settled_pool) {
-  const bool settled = map.settled() || map.pool_id() == last_settled_pool;
-  return settled || map.inherits() == 0 ? map.pool_id() : map.inherits();
-}
-
 bool LacksGroups(const ledger::Page& page, uint64_t member, uint64_t groups) {
   const auto count = std::ranges::find(page.cells, keys::WriteCount(member), &ledger::Cell::key);
   return count != page.cells.end() && keys::CountIsBelow(*count->value, groups);
@@ -160,9 +153,9 @@ void Membership::Polled(const ledger::Page& page, uint64_t expected_revision, bo
     last_poll_ = loop_.Now();
     uint32_t shards = stored.map ? stored.map->shards_size() : shards_if_founding_;
     if (stored.map && !with_age) return PollNow();
-    const uint64_t inherits =
-        stored.map && !page.new_log ? PoolOfTheNodes(*stored.map, last_settled_pool_) : 0;
-    return Swap(Founding(loop_, stored, shards, /*settled=*/false, inherits));
+    const uint32_t generation =
+        stored.map && !page.new_log ? std::max(stored.map->generation(), last_generation_) + 1 : 0;
+    return Swap(Founding(loop_, stored, shards, /*settled=*/false, generation));
   }
   Adopt(*stored.map);
   revision_ = std::max(revision_, page.revision);
@@ -258,7 +251,7 @@ void Membership::Adopt(wire::PoolMap map) {
   }
   WarnOfChanges(map_, map);
   map_ = std::move(map);
-  if (map_.settled()) last_settled_pool_ = map_.pool_id();
+  last_generation_ = map_.generation();
   if (map_.has_settings()) last_settings_ = map_.settings();
   bool member = wire::FindMember(map_, id_) != nullptr;
   if (joined_ && !member) return StartOver();
@@ -385,17 +378,18 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
 }
 
 // A server may have been replaced without knowing it, and the nodes keep only what its successor claims. So
-// each first shows its epoch, and claims only when a successor that stayed up has had time to do the same.
+// each first shows its rank, and claims only when a successor that stayed up has had time to do the same.
 void Membership::ClaimInheritance(wire::PoolMap& next) const {
-  if (next.settled() || next.inherits() != offer_.pool_id || wire::FindMember(next, id_) == nullptr) return;
-  for (const auto& [index, epoch] : offer_.epochs) {
+  if (next.settled() || next.generation() == 0 || wire::FindMember(next, id_) == nullptr) return;
+  for (const auto& [index, offer] : offers_) {
+    if (offer.shard_count != next.shards_size()) continue;
     wire::PoolMap::Shard& shard = *next.mutable_shards(static_cast<int>(index));
-    if (shard.epoch() != 0 || epoch < shard.best_offer()) continue;
-    shard.set_best_offer(epoch);
+    if (shard.epoch() != 0 || offer.rank < shard.best_offer()) continue;
+    shard.set_best_offer(offer.rank);
     if (loop_.Now() < pool_first_seen_ + kTakeoverWait) continue;
     shard.set_owner(id_);
     shard.set_epoch(1);
-    shard.set_inherited_tenure(wire::Tenure(offer_.member, epoch));
+    shard.set_inherited_tenure(offer.tenure);
   }
 }
 

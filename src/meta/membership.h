@@ -49,13 +49,17 @@ class Membership {
   // The shard is no longer served here and its writes have landed, so it may go to whoever should have it.
   void Release(uint32_t shard, uint64_t epoch);
 
-  // If a new pool inherits from the offer's, this server will claim those shards.
+  // If a new pool inherits, this server will claim these shards.
   struct Offer {
-    uint64_t pool_id = 0;
-    uint64_t member = 0;
-    std::map<uint32_t, uint64_t> epochs;  // By shard.
+    static Offer Of(const wire::PoolMap& map, const wire::PoolMap::Shard& shard) {
+      return {wire::Tenure(shard), uint64_t{map.generation()} << 32 | shard.epoch(), map.shards_size()};
+    }
+
+    uint64_t tenure = 0;
+    uint64_t rank = 0;  // A later owner's is higher.
+    int shard_count = 0;
   };
-  void set_offer(Offer offer) { offer_ = std::move(offer); }
+  void set_offers(std::map<uint32_t, Offer> offers) { offers_ = std::move(offers); }
 
   // Asks for no shards from now on, and leaves the map once it has none. `done` is called then.
   void Leave(io::Callback done);
@@ -138,7 +142,7 @@ class Membership {
   Time confirmed_since_ = kNever;
   Time confirmed_until_ = kLongAgo;
   std::map<uint32_t, uint64_t> released_;  // Shard to epoch.
-  Offer offer_;
+  std::map<uint32_t, Offer> offers_;
   bool leaving_ = false;
   io::Callback on_left_;
 
@@ -146,7 +150,7 @@ class Membership {
   wire::PoolMap::Settings last_settings_;  // They outlast a wipe.
   DepartureClock departures_;
   Time pool_first_seen_;
-  uint64_t last_settled_pool_ = 0;
+  uint32_t last_generation_ = 0;
   PastPools past_pools_;
   uint64_t revision_ = 0;
   uint64_t witnessed_ = 0;

@@ -63,7 +63,6 @@ void ShardSet::FollowMap() {
     slots_ = std::vector<Slot>(map.shards_size());
     standby_.ForgetAll();
     member_ = membership_.id();
-    pool_id_ = map.pool_id();
     records_ = std::make_unique<RecordLog>(
         loop_, ledger_, map.pool_id(), member_, [this] { membership_.StartOver(); },
         [this](uint64_t groups) { membership_.set_groups_landed(groups); });
@@ -92,12 +91,16 @@ void ShardSet::FollowMap() {
     End(index);
     standby_.Inherit(index);
     slot.last_epoch = assigned.epoch();
-    slot.shard = std::make_unique<Shard>(*services_, index, assigned.epoch(), [this] { AttachWhenLoaded(); });
+    slot.shard = std::make_unique<Shard>(*services_, index, assigned.epoch(), [this] {
+      ForgetSpentLegacy();
+      AttachWhenLoaded();
+    });
+    slot.offer = Membership::Offer::Of(map, assigned);
     if (index == 0) slot.sweeper = std::make_unique<RecordSweeper>(loop_, ledger_, *records_, slots_.size());
     stats_.takeovers += assigned.epoch() > 1 ? 1 : 0;
     ++started;
   }
-  if (legacy_ && joined && map.settled() && !legacy_->writing()) legacy_.reset();
+  if (joined && (map.settled() || map.generation() == 0)) ForgetSpentLegacy();
   if (started > 0) spdlog::info("taking over {} of the pool's {} shards", started, slots_.size());
   standby_.FollowMap();
   AttachWhenLoaded();
@@ -105,26 +108,45 @@ void ShardSet::FollowMap() {
 }
 
 void ShardSet::KeepLegacy() {
-  if (legacy_) legacy_->Rewind();
-  bool first = true;
+  legacy_.Rewind();
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     Shard* shard = Find(index);
-    if (shard == nullptr || !shard->loaded()) continue;
-    if (std::exchange(first, false)) legacy_ = std::make_unique<Legacy>(pool_id_, member_);
-    legacy_->Add(index, shard->epoch(), shard->LiveRecords());
+    if (shard != nullptr && shard->loaded()) legacy_.Add(index, slots_[index].offer, shard->LiveRecords());
   }
-  membership_.set_offer(legacy_ ? legacy_->offer() : Membership::Offer());
+  membership_.set_offers(legacy_.Offers());
 }
 
-// A shard that is this server's before the pool has settled is one that it has claimed.
-bool ShardSet::InheritanceWritten(uint32_t index) {
+// The ledger may lose writes again, so a shard's legacy is kept until the shard is loaded, and no longer.
+void ShardSet::ForgetSpentLegacy() {
+  legacy_.ForgetIf(
+      [&](uint32_t index) { return !IsHeirOf(index) || (Find(index) != nullptr && Find(index)->loaded()); });
+  membership_.set_offers(legacy_.Offers());
+}
+
+// Until it has given the shard up.
+bool ShardSet::IsHeirOf(uint32_t index) const {
+  if (index >= slots_.size()) return false;
+  const wire::PoolMap::Shard& shard = membership_.map().shards(static_cast<int>(index));
+  return shard.owner() == member_ && wire::IsWithItsHeir(shard) &&
+         (slots_[index].last_epoch == 0 || Find(index) != nullptr);
+}
+
+// Whoever follows this server in a shard will find its records, and the node in the registry, just as in the
+// earlier pool. So the node may count this server as its owner still, in case this pool ends before it joins.
+void ShardSet::ListInheritedTenures(const NodeInfo& node, wire::MetaPulse& pulse) const {
   const wire::PoolMap& map = membership_.map();
-  const wire::PoolMap::Shard& shard = map.shards(static_cast<int>(index));
-  if (!legacy_ || map.inherits() != legacy_->offer().pool_id || shard.inherited_tenure() == 0 ||
-      shard.epoch() != 1)
-    return true;
-  return legacy_->Write(index, *records_,
-                        [this] { inherited_timer_->Set(loop_.Now(), [this] { FollowMap(); }); });
+  if (map.generation() == 0 || node.pulse.pool_id() == map.pool_id() || !registry_->Registered(node.id))
+    return;
+  for (uint32_t index = 0; index < slots_.size(); ++index) {
+    const bool carried_on = IsHeirOf(index) && (Find(index) != nullptr || legacy_.written(index));
+    pulse.add_inherited_tenures(carried_on ? wire::Tenure(map.shards(static_cast<int>(index))) : 0);
+  }
+}
+
+bool ShardSet::InheritanceWritten(uint32_t index) {
+  return !IsHeirOf(index) || legacy_.Write(index, *records_, [this] {
+    inherited_timer_->Set(loop_.Now(), [this] { FollowMap(); });
+  });
 }
 
 void ShardSet::End(uint32_t index) {
@@ -316,12 +338,12 @@ void ShardSet::Attach() {
       wire::Attach::Shard& shard = *message.mutable_attach()->add_shards();
       shard.set_index(index);
       shard.set_epoch(slot.last_epoch);
+      shard.set_tenure(slot.offer.tenure);
     }
     if (!message.has_attach()) continue;
     message.mutable_attach()->set_pool_id(membership_.map().pool_id());
-    message.mutable_attach()->set_member(member_);
     if (const wire::PoolMap& map = membership_.map();
-        map.inherits() != 0 && map.inherits() == node.pulse.pool_id()) {
+        map.generation() != 0 && map.pool_id() != node.pulse.pool_id()) {
       for (const auto& shard : map.shards())
         message.mutable_attach()->add_inherited_tenures(shard.inherited_tenure());
     }

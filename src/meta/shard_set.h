@@ -43,6 +43,7 @@ class ShardSet {
   void TakeInventory(NodeId node, const wire::Inventory& inventory);
   // The shards that the node has been asked to attach on its present stream, and that are still owned here.
   std::vector<uint32_t> ShardsOfferedTo(NodeId node) const;
+  void ListInheritedTenures(const NodeInfo& node, wire::MetaPulse& pulse) const;
   void NodeDown(NodeId node);
   bool mirrors_caught_up() const { return standby_.caught_up(); }
   Feed& feed() { return feed_; }
@@ -53,6 +54,7 @@ class ShardSet {
     std::unique_ptr<Shard> shard;
     std::unique_ptr<RecordSweeper> sweeper;  // The first shard's owner has one.
     uint64_t last_epoch = 0;  // A shard is never started twice at one epoch: its release may yet land.
+    Membership::Offer offer;
     Time unwanted_since = kNever;
     Time closing_since = kNever;
     std::vector<bool> attach_sent;  // By node.
@@ -60,6 +62,8 @@ class ShardSet {
 
   bool LendFromMirror(uint32_t index, const std::string& key, wire::Placement& placement);
   void KeepLegacy();
+  void ForgetSpentLegacy();
+  bool IsHeirOf(uint32_t index) const;
   bool InheritanceWritten(uint32_t index);
   void End(uint32_t index);
   void HandOverUnwanted();
@@ -80,7 +84,6 @@ class ShardSet {
 
   // These last for one membership.
   uint64_t member_ = 0;
-  uint64_t pool_id_ = 0;
   std::unique_ptr<RecordLog> records_;
   std::unique_ptr<RecordLoader> loader_;
   std::unique_ptr<NodeRegistry> registry_;
@@ -88,7 +91,7 @@ class ShardSet {
   std::unique_ptr<Services> services_;
 
   std::vector<Slot> slots_;
-  std::unique_ptr<Legacy> legacy_;
+  Legacy legacy_;
   size_t next_census_ = 0;
   Time last_shard_ended_ = kLongAgo;
   uint64_t followed_map_ = 0;  // Its fingerprint.

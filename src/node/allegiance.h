@@ -22,8 +22,10 @@ class Allegiance {
   void Heard(const wire::MetaPulse& pulse, Time now);
   // Towards the pool of the server whose latest pulse this is.
   Stance StanceTo(const wire::MetaPulse& pulse, Time now) const;
-  // Of a pool that it is willing to join. Its own pool's ledger was gone by then.
-  Time FirstHeardOf(uint64_t pool_id) const { return others_.at(pool_id).first_heard; }
+  // If that pool is a successor, its own pool's ledger was gone by then.
+  Time FirstHeardOf(uint64_t pool_id) const {
+    return others_.contains(pool_id) ? others_.at(pool_id).first_heard : kNever;
+  }
   // That server has attached shards, so its pool is the node's from now on.
   void Follow(const wire::MetaPulse& pulse, Time now);
 

@@ -24,6 +24,10 @@ constexpr size_t kMaxIdleConnections = 16;
 constexpr Duration kFreshAttach = 5s;
 static_assert(kFreshAttach + kConfirmedFor < kLease);
 
+std::span<const uint64_t> Span(const google::protobuf::RepeatedField<uint64_t>& numbers) {
+  return {numbers.data(), static_cast<size_t>(numbers.size())};
+}
+
 void SetRoom(wire::Room* message, const Room& room) {
   message->set_free(room.free);
   message->set_with_spares(room.with_spares);
@@ -184,9 +188,12 @@ void OwnerLinks::HandlePulse(Link& link, const wire::MetaPulse& pulse) {
        .silent_nodes = {pulse.silent_nodes().begin(), pulse.silent_nodes().end()}});
   const std::set<uint32_t> owned(pulse.shards().begin(), pulse.shards().end());
   Detach([&](uint32_t shard) { return shards_[shard].link == &link && !owned.contains(shard); });
-  if (!pulse.confirmed() || pulse.pool_id() != allegiance_.pool_id()) return;
-  for (Attachment& shard : shards_) {
-    if (shard.link == &link) shard.confirmed_at = Time(Duration(pulse.node_clock_ns()));
+  if (!pulse.confirmed()) return;
+  const bool own_pool = pulse.pool_id() == allegiance_.pool_id();
+  for (uint32_t index = 0; index < shards_.size(); ++index) {
+    if (own_pool ? shards_[index].link == &link
+                 : Inherits(pulse.pool_id(), Span(pulse.inherited_tenures()), index))
+      shards_[index].confirmed_at = Time(Duration(pulse.node_clock_ns()));
   }
 }
 
@@ -275,8 +282,10 @@ void OwnerLinks::HandleAttach(Link& link, const wire::Attach& attach) {
       epochs[shard.index()] = shard.epoch();
   }
   Detach([&](uint32_t shard) { return epochs.contains(shard); });
-  for (const auto& [shard, epoch] : epochs)
-    shards_[shard] = {epoch, &link, wire::Tenure(attach.member(), epoch)};
+  for (const auto& shard : attach.shards()) {
+    if (epochs.contains(shard.index()))
+      shards_[shard.index()] = {shard.epoch(), &link, shard.tenure(), Time(Duration(attach.node_clock_ns()))};
+  }
   AttachmentsChanged();
   if (auto first = link.inventory.Add(epochs, store_, shards_.size())) link.channel->Send(*first);
   SendPulse(link);  // The server may not have been confirmed at the last one, and then granted no lease.
@@ -286,10 +295,11 @@ bool OwnerLinks::JoinPool(const Link& link, const wire::Attach& attach) {
   if (allegiance_.StanceTo(link.pulse, loop_.Now()) != wire::NodePulse::WILLING) return false;
   bool fresh = Time(Duration(attach.node_clock_ns())) > loop_.Now() - kFreshAttach;
   if (!fresh || attach.shard_count() == 0 || attach.shard_count() > kMaxShards) return false;
+  std::vector<Attachment> attachments(attach.shard_count());
   if (allegiance_.pool_id() != 0) {
     std::set<uint32_t> kept;
-    for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
-      if (Inherits(attach, shard)) kept.insert(shard);
+    for (uint32_t shard = 0; shard < std::min(shards_.size(), attachments.size()); ++shard) {
+      if (Inherits(attach.pool_id(), Span(attach.inherited_tenures()), shard)) kept.insert(shard);
     }
     spdlog::warn("the ledger was wiped or restored, so this is a new pool: {}",
                  kept.empty()
@@ -299,6 +309,8 @@ bool OwnerLinks::JoinPool(const Link& link, const wire::Attach& attach) {
     repairer_.Cancel([](const Repairer::Job&) { return true; });
     for (const auto& relay : store_.relays().List()) relay_puller_.Drop(relay->terms().version);
     provisional_.clear();
+    for (uint32_t shard : kept)
+      attachments[shard] = {.tenure = shards_[shard].tenure, .confirmed_at = shards_[shard].confirmed_at};
     // What is dropped singly is listed as failed, so that an heir makes it good.
     if (attach.inherited_tenures().empty()) store_.Clear();
     for (const Holding& holding : store_.List()) {
@@ -307,16 +319,15 @@ bool OwnerLinks::JoinPool(const Link& link, const wire::Attach& attach) {
     }
   }
   revision_ = 0;
-  shards_.assign(attach.shard_count(), {});
+  shards_ = std::move(attachments);
   return true;
 }
 
 // The shard's records come from the memory of its last owner that this node knew. If a later one removed an
 // object, it had either to attach this node, which was in the registry, or to wait for longer than a lease.
-bool OwnerLinks::Inherits(const wire::Attach& attach, uint32_t shard) const {
-  return std::ssize(shards_) == attach.inherited_tenures_size() &&
-         attach.inherited_tenures(static_cast<int>(shard)) == shards_[shard].tenure &&
-         allegiance_.FirstHeardOf(attach.pool_id()) < shards_[shard].confirmed_at + kLease;
+bool OwnerLinks::Inherits(uint64_t pool_id, std::span<const uint64_t> tenures, uint32_t shard) const {
+  return tenures.size() == shards_.size() && tenures[shard] == shards_[shard].tenure &&
+         allegiance_.FirstHeardOf(pool_id) < shards_[shard].confirmed_at + kLease;
 }
 
 void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) {

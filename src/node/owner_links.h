@@ -73,7 +73,7 @@ class OwnerLinks {
   void AttachmentsChanged();
   void HandleAttach(Link& link, const wire::Attach& attach);
   bool JoinPool(const Link& link, const wire::Attach& attach);
-  bool Inherits(const wire::Attach& attach, uint32_t shard) const;
+  bool Inherits(uint64_t pool_id, std::span<const uint64_t> tenures, uint32_t shard) const;
   void HandleOrder(Link& link, uint64_t id, const wire::Order& order);
   void Answer(Link& link, uint64_t id, wire::Message verdict);
   Link* LinkFor(const std::string& key) const;

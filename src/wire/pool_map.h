@@ -28,8 +28,16 @@ inline uint32_t ReplicasOf(const PoolMap& map) {
 }
 inline bool Sheds(const PoolMap& map) { return map.settings().shedding() != PoolMap::Settings::OFF; }
 
-// Names one member's ownership of a shard. An epoch alone may be used twice, if the ledger goes back in time.
-inline uint64_t Tenure(uint64_t member, uint64_t epoch) { return member + epoch; }
+// Whether the shard is still with the server that brought it along from an earlier pool.
+inline bool IsWithItsHeir(const PoolMap::Shard& shard) {
+  return shard.inherited_tenure() != 0 && shard.epoch() == 1;
+}
+
+// Names one server's unbroken ownership of a shard, which goes on if it inherits the shard. An epoch alone
+// may be used twice, if the ledger goes back in time.
+inline uint64_t Tenure(const PoolMap::Shard& shard) {
+  return IsWithItsHeir(shard) ? shard.inherited_tenure() : shard.owner() + shard.epoch();
+}
 
 // Differs for any two maps that a client could confuse.
 inline uint64_t Fingerprint(const PoolMap& map) { return map.pool_id() + map.version(); }

@@ -375,17 +375,53 @@ TEST_P(LedgerStory, ALedgerThatForgetsThatTheNewPoolHasSettledCostsNoObject) {
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 
-// A known issue. When it is fixed this fails, and should then expect the object.
-TEST_P(LedgerStory, ALedgerThatForgetsAgainJustBeforeTheNewPoolSettlesStillCostsItsObjects) {
+TEST_P(LedgerStory, ALedgerThatForgetsAgainJustBeforeTheNewPoolSettlesCostsNoObject) {
   Begin();
   Put("k");
   const LedgerService::Contents earlier = sim->ledger().contents();
   sim->RunFor(3s);
   Forget(earlier);
-  sim->RunFor(11s);
+  sim->RunFor(9s + GetParam() * 500ms);
   Forget(earlier);
   sim->RunFor(20s);
-  EXPECT_CODE(Read("k", 1, 10s), kMiss);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
+TEST_P(LedgerStory, ALedgerThatForgetsAgainAsTheNodesJoinTheNewPoolCostsNoObject) {
+  Begin();
+  Put("k");
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  sim->RunFor(3s);
+  Forget(earlier);
+  Until([&] { return !sim->Map().settled(); });
+  Until([&] { return sim->Map().settled(); });
+  for (Program& node : sim->nodes()) sim->Pause(node);
+  sim->RunFor((1 << GetParam()) * 4ms);
+  Forget(earlier);
+  sim->RunFor(500ms);
+  for (Program& node : sim->nodes()) sim->Resume(node);
+  sim->RunFor(20s);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
+TEST_P(LedgerStory, AnHeirThatSleptThroughARemoveBringsNothingBackAfterASecondLoss) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Program& heir = Owner("k");
+  Program& successor = Standby("k");
+  Program& holder = *Holders("k")[0];
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  sim->RunFor(3s);
+  Forget(earlier);
+  sim->RunFor(4s + GetParam() * 1s);
+  sim->Pause(heir);
+  sim->Pause(holder);
+  EXPECT_TRUE(Remove("k").ok());
+  sim->Kill(successor);
+  Forget(earlier);
+  sim->Resume(heir);
+  sim->Resume(holder);
+  for (int i = 0; i < 60; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
 }
 
 // A known issue. When it is fixed this fails, and should then expect the object.
