@@ -14,6 +14,7 @@
 #include "meta/roster.h"
 #include "meta/standby.h"
 #include "meta/stats.h"
+#include "wire/fair_queue.h"
 
 namespace rangewell::meta {
 
@@ -34,6 +35,7 @@ struct Services {
   // For the manifests that no stored bytes pay for: see Catalog::KeepManifest.
   Budget unbacked_manifests{64 * kMiB};
   RepairQueue repairs{loop};
+  wire::FairQueue upkeep_turns{loop};
 };
 
 // Answers one call. It may be kept, and does nothing if the caller has gone.

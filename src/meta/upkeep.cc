@@ -49,23 +49,29 @@ void Upkeep::Review(Entry& entry, Time when) {
   entry.in_agenda.unlink();
   entry.review_at = when;
   if (const auto added = agenda_.insert(entry); added == agenda_.begin())
-    timer_->Set(when, [this] { ReviewDue(); });
+    timer_->Set(when, InTurn(&Upkeep::ReviewDue));
+}
+
+// If a hundred shards each took a step in every turn of the loop, lookups would wait for them all, and the
+// nodes' verdicts would pile up in front of their pulses.
+io::Callback Upkeep::InTurn(void (Upkeep::*step)()) {
+  return [this, step] { services_.upkeep_turns.Run(0, lifetime_.Guard([this, step] { (this->*step)(); })); };
 }
 
 void Upkeep::ReviewDue() {
   const Time now = services_.loop.Now();
   for (int i = 0; i < kReviewsPerTurn && !agenda_.empty() && agenda_.begin()->review_at <= now; ++i)
     ReviewNow(*agenda_.begin());
-  if (!agenda_.empty()) timer_->Set(agenda_.begin()->review_at, [this] { ReviewDue(); });
+  if (!agenda_.empty()) timer_->Set(agenda_.begin()->review_at, InTurn(&Upkeep::ReviewDue));
 }
 
 // After a takeover it waits a moment for the nodes' inventories, which would otherwise each begin a pass. But
 // only a pass notes the evictions that they show, and until then a node that fails takes that news along.
 void Upkeep::ReviewAll() {
   pass_again_ = passed_.has_value();
-  if (!pass_timer_->pending())
+  if (!std::exchange(passing_, true))
     pass_timer_->Set(std::max(services_.loop.Now(), catalog_.taken_over() + kAwaitInventories),
-                     [this] { ContinuePass(); });
+                     InTurn(&Upkeep::ContinuePass));
 }
 
 void Upkeep::ContinuePass() {
@@ -73,13 +79,14 @@ void Upkeep::ContinuePass() {
     Entry* entry = catalog_.Next(passed_);
     if (entry == nullptr) {
       passed_.reset();
-      if (!std::exchange(pass_again_, false)) return;
+      passing_ = std::exchange(pass_again_, false);
+      if (!passing_) return;
     } else {
       passed_ = entry->key;
       ReviewNow(*entry);
     }
   }
-  pass_timer_->Set(services_.loop.Now(), [this] { ContinuePass(); });
+  pass_timer_->Set(services_.loop.Now(), InTurn(&Upkeep::ContinuePass));
 }
 
 void Upkeep::ReviewNow(Entry& entry) {

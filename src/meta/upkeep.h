@@ -37,6 +37,7 @@ class Upkeep {
     bool operator()(const Entry& a, const Entry& b) const { return a.review_at < b.review_at; }
   };
 
+  io::Callback InTurn(void (Upkeep::*step)());
   void ReviewDue();
   void ContinuePass();
   void ReviewNow(Entry& entry);
@@ -64,8 +65,10 @@ class Upkeep {
   std::unique_ptr<io::Timer> timer_;
   Time last_retry_ = kLongAgo;
   std::optional<std::string> passed_;  // The last key that the pass under way has looked at.
+  bool passing_ = false;
   bool pass_again_ = false;
   std::unique_ptr<io::Timer> pass_timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace rangewell::meta
