@@ -13,4 +13,4 @@ The review's script now has 90 of 90 reads and puts succeed, with either mistake
 
 **The cost.** A server that joins makes one more change to the map before it gets shards. Not measured. The map and the beats have new fields.
 
-**Not covered.** A server that nodes reach and clients do not.
+**A server that nodes reach and clients do not** is [another bug](meta-server-that-clients-cannot-reach.md).

@@ -15,6 +15,9 @@ constexpr Duration kCommitTimeout = 5s;
 constexpr Duration kSecondOpinionTimeout = 200ms;
 constexpr Duration kKeepInTouchEvery = 50s;  // A server closes a connection that is idle for 120 s.
 constexpr Duration kLeastTimeBetweenFetches = 50ms;
+// A server that has been silent this long would have been replaced if it had failed, unless the ledger is
+// away.
+constexpr Duration kForwardAfter = 2 * kTakeoverWait;
 
 }  // namespace
 
@@ -31,7 +34,28 @@ wire::Caller& Router::CallerFor(const std::string& address) {
   return *caller;
 }
 
-void Router::Call(wire::Caller& server, wire::Message& call, Duration timeout, wire::Caller::Done done) {
+wire::Caller& Router::WayTo(wire::Caller& server, wire::Message& call) {
+  const Time now = loop_.Now();
+  const bool unreachable = server.silent_since() < now - kForwardAfter &&
+                           server.last_failed() > now - 2 * kCallTimeout && !server.denied();
+  if (!unreachable || !(call.has_lookup() || call.has_place() || call.has_commit() || call.has_remove()))
+    return server;
+  uint64_t target = 0;
+  std::vector<wire::Caller*> others;
+  for (const wire::Member& member : map_.members()) {
+    wire::Caller& caller = CallerFor(member.address());
+    if (&caller == &server) target = member.id();
+    if (caller.silent_since() > now - kCallTimeout) others.push_back(&caller);
+  }
+  if (target == 0 || others.empty()) return server;
+  if (probing_.insert(&server).second)
+    FetchMap(server, kCallTimeout, [this, &server](bool) { probing_.erase(&server); });
+  call.set_forward_to(target);
+  return *others[loop_.Random() % others.size()];
+}
+
+void Router::Call(wire::Caller& addressee, wire::Message& call, Duration timeout, wire::Caller::Done done) {
+  wire::Caller& server = WayTo(addressee, call);
   server.Call(call, timeout, [this, &server, done = std::move(done)](wire::Message* answer) {
     if (answer != nullptr && answer->map_version() != wire::Fingerprint(map_)) {
       // A later map is fetched at once, since calls may be going to a server that has handed their shard
@@ -40,7 +64,7 @@ void Router::Call(wire::Caller& server, wire::Message& call, Duration timeout, w
           wire::IsLaterVersion(answer->map_version(), map_) && !std::exchange(newer_map_exists_, true);
       if (news || MayFetchMap()) FetchMap(server, kCallTimeout, [](bool) {});
     }
-    done(answer);
+    done(answer != nullptr && answer->body_case() != wire::Message::BODY_NOT_SET ? answer : nullptr);
   });
 }
 
@@ -89,29 +113,23 @@ void Router::AskOwner(const std::string& key, wire::Message& call,
     verdict.set_reason(std::move(reason));
     done(std::move(verdict), false);
   };
-  Route route = RouteFor(key);
-  // An owner that has been silent this long would have been replaced, unless the ledger is away too. Its
-  // standby can tell us, so it gets every other call.
-  bool ask_standby = route.owner != nullptr && route.standby != nullptr &&
-                     loop_.Now() - route.owner->silent_since() > 2 * kTakeoverWait && loop_.Random() % 2 == 0;
-  wire::Caller* server = ask_standby ? route.standby : route.owner;
+  wire::Caller* server = RouteFor(key).owner;
   if (server == nullptr) return unheard("no meta server is known to own the key");
-  CallAboutKey(key, *server, call,
-               [this, key, server, owner = route.owner, unheard, done](wire::Message* answer) {
-                 if (answer == nullptr) {
-                   const std::string& error = server->last_error();
-                   std::string reason = "the meta server " + server->address() + ": " +
-                                        (error.empty() ? "it may no longer own the key" : error);
-                   return server->denied() ? done(wire::VerdictMessage(wire::DENIED, reason).verdict(), true)
-                                           : unheard(reason);
-                 }
-                 if (answer->verdict().answer() != wire::NO_LEDGER)
-                   return done(std::move(*answer->mutable_verdict()), true);
-                 CheckForNewOwner(key, owner, [done, verdict = answer->verdict()](bool moved) mutable {
-                   if (moved) verdict.set_answer(wire::RETRY);
-                   done(std::move(verdict), true);
-                 });
-               });
+  CallAboutKey(key, *server, call, [this, key, server, unheard, done](wire::Message* answer) {
+    if (answer == nullptr) {
+      const std::string& error = server->last_error();
+      std::string reason = "the meta server " + server->address() + ": " +
+                           (error.empty() ? "it may no longer own the key" : error);
+      return server->denied() ? done(wire::VerdictMessage(wire::DENIED, reason).verdict(), true)
+                              : unheard(reason);
+    }
+    if (answer->verdict().answer() != wire::NO_LEDGER)
+      return done(std::move(*answer->mutable_verdict()), true);
+    CheckForNewOwner(key, server, [done, verdict = answer->verdict()](bool moved) mutable {
+      if (moved) verdict.set_answer(wire::RETRY);
+      done(std::move(verdict), true);
+    });
+  });
 }
 
 // An idle client would otherwise not hear of new servers, and all that it knows might leave.

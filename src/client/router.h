@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "rangewell/status.h"
@@ -22,8 +23,9 @@ class Router {
   };
   Route RouteFor(const std::string& key) const;
 
-  // Caller::Call, which also notices when the server has a different map.
-  void Call(wire::Caller& server, wire::Message& call, Duration timeout, wire::Caller::Done done);
+  // Caller::Call, which also notices when the server has a different map, and goes through another server if
+  // this one has long been out of reach.
+  void Call(wire::Caller& addressee, wire::Message& call, Duration timeout, wire::Caller::Done done);
 
   // Calls the key's owner once. If no verdict comes, `done` is given one that says RETRY and is not `heard`.
   void AskOwner(const std::string& key, wire::Message& call,
@@ -49,6 +51,7 @@ class Router {
  private:
   struct Commit;
 
+  wire::Caller& WayTo(wire::Caller& server, wire::Message& call);
   void CallAboutKey(const std::string& key, wire::Caller& server, wire::Message& call,
                     wire::Caller::Done done);
   void WatchOwner(const std::shared_ptr<Commit>& commit);
@@ -69,6 +72,7 @@ class Router {
   bool newer_map_exists_ = false;
   Time last_fetch_ = kLongAgo;
   std::unique_ptr<io::Timer> in_touch_timer_;
+  std::set<const wire::Caller*> probing_;  // Whether they can be reached again.
   size_t next_server_ = 0;
   int unanswered_by_all_ = 0;
   std::vector<io::Callback> waiting_for_all_;

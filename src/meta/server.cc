@@ -118,16 +118,21 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
   // A client takes that as it would a server that is down, and turns to the others.
   if (membership_->disowned() && !message.has_node_pulse() && peers_.at(peer).node == nullptr)
     return Close(peer, "this server is of another pool");
+  wire::Channel* channel = peers_.at(peer).channel.get();
+  // While the ledger is away nobody replaces a dead owner, and this server's own answer says so.
+  if (message.forward_to() != 0 && !membership_->ledger_lost())
+    return forwarder_.Forward(membership_->map(), message, channel->tenant(), respond);
+  const std::string host = message.forwarded() ? "" : peers_.at(peer).host;
   wire::Message answer;
   switch (message.body_case()) {
     case wire::Message::kLookup:
-      return respond(Lookup(message.lookup(), peers_.at(peer).host, peers_.at(peer).channel.get()));
+      return respond(Lookup(message.lookup(), host, message.forwarded() ? nullptr : channel));
     case wire::Message::kSpread:
-      return Spread(message.spread(), peers_.at(peer).host, respond);
+      return Spread(message.spread(), host, respond);
     case wire::Message::kPlace:
     case wire::Message::kCommit:
     case wire::Message::kRemove:
-      return HandleChange(message, peers_.at(peer).host, Measured(message, respond));
+      return HandleChange(message, host, Measured(message, respond));
     case wire::Message::kTouch:
       for (const wire::Touch::Key& touched : message.touch().keys()) {
         if (Shard* shard = shards_->ForKey(touched.key())) shard->Touch(touched);

@@ -10,6 +10,7 @@
 #include "ledger/ledger.h"
 #include "meta/address_checks.h"
 #include "meta/config.h"
+#include "meta/forwarder.h"
 #include "meta/shard_set.h"
 #include "rangewell/status.h"
 #include "wire/door.h"
@@ -80,6 +81,7 @@ class Server {
   Time description_good_until_ = kLongAgo;
   Roster roster_;
   AddressChecks address_checks_{loop_, config_.credentials, roster_, [this] { shards_->ReviewAll(); }};
+  Forwarder forwarder_{loop_, config_.credentials};
   std::optional<Membership> membership_;
   std::optional<ShardSet> shards_;
   std::unique_ptr<io::Listener> listener_;

@@ -40,6 +40,7 @@ class Channel {
   // Closes the channel whenever nothing has arrived for this long.
   void LimitSilence(Duration limit);
 
+  uint64_t tenant() const { return peer_->tenant; }  // At the end that accepted.
   Time last_heard() const { return last_heard_; }
   size_t queued_bytes() const { return writer_.queued(); }
   const io::Stream& stream() const { return *stream_; }

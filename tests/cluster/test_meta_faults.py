@@ -8,6 +8,8 @@ import time
 import pytest
 
 import rangewell
+from cluster.proxy import put_behind_proxy
+from cluster.secured import make_token
 from cluster.workload import assert_readable, assert_readable_again, await_miss, fill, holders, reading
 from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually, run_program
 
@@ -303,3 +305,24 @@ def test_shedding_stays_off_when_meta_servers_are_restarted_without_the_flag(sta
             eventually(lambda i=i: [pool.put(f"k{i}", bytes(400_000))], despite=TRANSIENT)
         eventually(lambda: all(node["evictions"] for node in pool.status()["nodes"]))
         assert not any(node["sheds"] for node in pool.status()["nodes"])
+
+
+def test_a_client_that_cannot_reach_one_meta_server_is_served_through_the_other(start_pool):
+    cluster, cut = start_pool(secure=True), []
+
+    def keep_the_client_out(data: bytes) -> bytes:
+        if b"the-client" in data:  # Its token's name, in its greeting.
+            cut.append(True)
+            raise OSError
+        return data
+
+    with put_behind_proxy(cluster, "meta:0") as proxy:
+        eventually(lambda: all(shards_owned(cluster, m) for m in cluster.names("meta")), despite=TRANSIENT)
+        proxy.up, token = keep_the_client_out, make_token(cluster, "write", "default", name="the-client")
+        objects = {f"k{i}": b"data" for i in range(64)}
+        with rangewell.connect(cluster.address, token=token, timeout=PATIENCE) as pool:
+            assert pool.put_many(objects, timeout=PATIENCE) == [True] * len(objects)
+            for key in objects:
+                pool.remove(key, timeout=PATIENCE)
+                await_miss(pool, key)
+    assert cut

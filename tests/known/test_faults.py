@@ -4,11 +4,9 @@ import time
 
 import rangewell
 from cluster.damaged_records import damage_record, flipped
-from cluster.proxy import put_behind_proxy
-from cluster.secured import make_token
 from cluster.workload import fill
 from known.harm import known_issue, promise
-from local_pool import PATIENCE, TRANSIENT, eventually
+from local_pool import TRANSIENT, eventually
 
 LEASE_AND_MORE = 16  # A node counts as down after 3 s, and a lease is 10.
 
@@ -47,24 +45,3 @@ def test_an_object_becomes_a_miss_when_every_node_is_dead(start_pool):
             else:
                 raise AssertionError("it was read from a dead node")
     promise(missed, "it is still unavailable")
-
-
-@known_issue(certain=False)  # A stall of the machine can move the shards too.
-def test_a_meta_server_that_only_clients_cannot_reach_gives_its_shards_up(start_pool):
-    cluster, cut = start_pool(secure=True), []
-
-    def keep_clients_out(data: bytes) -> bytes:
-        if b"the-client" in data:  # Its token's name, in its greeting.
-            cut.append(True)
-            raise OSError
-        return data
-
-    with put_behind_proxy(cluster, "meta:0") as proxy:
-        with cluster.connect() as pool:
-            eventually(lambda: all(meta["shards"] for meta in pool.status()["metas"]), despite=TRANSIENT)
-        proxy.up, token = keep_clients_out, make_token(cluster, "write", "default", name="the-client")
-        with rangewell.connect(cluster.address, token=token, timeout=PATIENCE) as pool:
-            outcomes = pool.put_many({f"k{i}": b"data" for i in range(64)}, timeout=LEASE_AND_MORE)
-    failed = [outcome for outcome in outcomes if outcome is not True]
-    assert cut and len(failed) < len(outcomes)
-    promise(not failed, f"{len(failed)} of 64 puts failed")

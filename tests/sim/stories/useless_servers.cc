@@ -100,6 +100,24 @@ TEST_P(Story, AnOwnerThatMostNodesCannotReachGivesItsShardsUpUntilTheyCan) {
   Until([&] { return sim->OwnerOf("k") == &owner; });
 }
 
+TEST_P(Story, AClientThatCannotReachAnOwnerIsServedThroughAnotherServer) {
+  Begin({.tokens = GetParam() % 2 == 0});
+  Program& owner = Owner("k");
+  Cut(Client(0), owner);
+  EXPECT_CODE(Read("k", 0, 10s), kMiss);
+  EXPECT_TRUE(sim->Await(sim->Put(0, "k", kSize, 1s, /*replicas=*/3)).yes);
+  EXPECT_EQ(Holders("k").size(), 3);
+  EXPECT_CODE(Read("k"), kOk);
+  EXPECT_TRUE(Remove("k").yes);
+  EXPECT_CODE(Read("k"), kMiss);
+
+  Heal();
+  EXPECT_CODE(Read("k"), kMiss);
+  sim->RunFor(2s);
+  Cut(Client(0), Standby("k"));
+  EXPECT_TRUE(sim->Await(sim->Put(0, "k", kSize, 500ms)).yes);
+}
+
 // The nodes' and the clients' streams to its earlier run are dead, and none of them knows it yet.
 TEST_P(Story, AServerThatIsBackSoonAfterAPowerCutFailsNoRead) {
   Begin({.shards = 8});

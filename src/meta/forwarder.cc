@@ -1,0 +1,63 @@
+#include "meta/forwarder.h"
+
+#include "wire/fields.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr Duration kTimeout = 2s;
+// The other server gives no turns to a server's calls, so a tenant may have only about a hundred under way.
+constexpr size_t kChargePerCall = 64 * kKiB;
+
+void CopyVersion(const wire::VersionId& from, wire::VersionId* to) {
+  wire::SetVersion(to, wire::VersionOf(from));
+}
+
+// Value by value, so that nothing which has not been checked travels under this server's name.
+wire::Message CopyOf(const wire::Message& call) {
+  wire::Message copy;
+  copy.set_forwarded(true);
+  for (const wire::Lookup::Key& wanted : call.lookup().keys())
+    copy.mutable_lookup()->add_keys()->set_key(wanted.key());
+  if (call.has_place()) {
+    wire::Place& place = *copy.mutable_place();
+    place.set_key(call.place().key());
+    place.set_size(call.place().size());
+    place.set_replicas(call.place().replicas());
+    *place.mutable_keep() = call.place().keep();
+    *place.mutable_avoid() = call.place().avoid();
+  } else if (call.has_commit()) {
+    wire::Commit& commit = *copy.mutable_commit();
+    commit.set_key(call.commit().key());
+    CopyVersion(call.commit().version(), commit.mutable_version());
+    commit.set_manifest(call.commit().manifest());
+    *commit.mutable_holders() = call.commit().holders();
+    *commit.mutable_incarnations() = call.commit().incarnations();
+    commit.set_exact_replicas(call.commit().exact_replicas());
+  } else if (call.has_remove()) {
+    copy.mutable_remove()->set_key(call.remove().key());
+    if (call.remove().has_version())
+      CopyVersion(call.remove().version(), copy.mutable_remove()->mutable_version());
+  }
+  return copy;
+}
+
+}  // namespace
+
+void Forwarder::Forward(const wire::PoolMap& map, const wire::Message& call, uint64_t tenant,
+                        const Respond& respond) {
+  std::erase_if(callers_, [&](const auto& caller) { return wire::FindMember(map, caller.first) == nullptr; });
+  const wire::Member* member = wire::FindMember(map, call.forward_to());
+  wire::Message copy = CopyOf(call);
+  const auto charge = std::make_shared<Budget::Reservation>(under_way_, tenant);
+  if (member == nullptr || copy.body_case() == wire::Message::BODY_NOT_SET ||
+      !charge->Grow(kChargePerCall + copy.ByteSizeLong()))
+    return respond({});
+  wire::Caller& caller =
+      callers_.try_emplace(member->id(), loop_, credentials_, member->address()).first->second;
+  caller.Call(copy, kTimeout, [charge, respond](wire::Message* answer) {
+    respond(answer != nullptr ? std::move(*answer) : wire::Message());
+  });
+}
+
+}  // namespace rangewell::meta
