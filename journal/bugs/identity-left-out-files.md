@@ -18,7 +18,8 @@ and a folder above the model's that is swapped while the engine starts. A tester
 share. A word such as "llama" is taken for a path if the working directory has a folder of that name, which costs time and hits. An
 engine stays off the pool if two nested folders above its model both change while it starts. None of this was measured.
 
-**Still open.** A folder above the model's own, directly in one like `/tmp`, that is swapped during the start and then given an entry. The
-entry erases the only trace of the move, and such a parent changes all the time, so the new rule would keep most models below it off the
-pool. An exact answer needs a look at the folder before the engine reads it, which is before any connector is made. Its test is marked
-as expected to fail.
+**A folder directly in one like `/tmp`.** The rule at first spared these, since their parent changes all the time. So one that was swapped during the start
+and then given an entry went unnoticed. The exception is gone, and `test_nor_are_those_below_a_folder_that_was_swapped_and_then_given_an_entry` passes.
+Its cost is that an engine whose model is in `/tmp/a/model` stays off the pool, and says so, if both `/tmp` and `/tmp/a` get an entry while it starts.
+The engines' tests now keep their models out of pytest's shared folder for that reason. A look at the folder before the engine reads it would be
+exact for one swap, but would miss a swap and its undoing, and no connector exists that early. It was not built.

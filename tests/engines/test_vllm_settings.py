@@ -123,6 +123,30 @@ def test_a_processor_that_changes_under_an_engine_takes_it_off_the_pool(llama, t
     assert not weights.trusted
 
 
+@pytest.mark.parametrize(
+    "parallel",
+    [
+        {"distributed_executor_backend": "ray"},
+        {"data_parallel_backend": "ray"},
+        {"nnodes": 2},
+        {"data_parallel_master_ip": "10.0.0.1"},
+    ],
+    ids=str,
+)
+def test_a_processor_that_another_host_may_read_must_be_named_by_the_user(llama, tmp_path, parallel):
+    write_llava(llama, tmp_path)
+    (tmp_path / "model.safetensors").touch()
+    config, weights = config_of(tmp_path), Weights(logging.getLogger())
+    began.note()
+    model_of(config, Settings(), weights)
+    vars(config.parallel_config).update(parallel)
+    with pytest.raises(ValueError, match='can\'t watch .* another host .* Set "model_id"'):
+        model_of(config, Settings(), weights)
+    model_of(config, Settings(model_id="llava"), weights)
+    config.model_config.multimodal_config.language_model_only = True
+    model_of(config, Settings(), weights)
+
+
 def test_an_eviction_fails_no_request_whether_the_connector_is_alone_or_one_of_several(llama):
     alone = config_of(llama, {"kv_connector_module_path": "rangewell.vllm"})
     start(alone)

@@ -1,5 +1,6 @@
 """How weights are named at an engine's start."""
 
+import hashlib
 import logging
 import subprocess
 import sys
@@ -9,6 +10,8 @@ import pytest
 from huggingface_hub import constants
 
 from rangewell.kv.weights import Weights
+
+COMMIT = "a" * 40
 
 
 def name(model, model_id="", **options) -> str:
@@ -48,6 +51,57 @@ def test_a_model_from_the_hub_by_the_commit_that_was_downloaded(tmp_path, monkey
     assert name("some/model") != name("some/model", revision="a" * 40)
 
 
+def download(cache, file: str, contents: bytes):
+    """Lays a file out as the hub does, and returns its link."""
+    large = file.endswith(".safetensors")
+    digest = hashlib.sha256(contents) if large else hashlib.sha1(b"blob %d\0%s" % (len(contents), contents))
+    folder = cache / "models--some--model"
+    for below in ("blobs", "refs", f"snapshots/{COMMIT}"):
+        (folder / below).mkdir(parents=True, exist_ok=True)
+    (folder / "blobs" / digest.hexdigest()).write_bytes(contents)
+    (folder / "snapshots" / COMMIT / file).symlink_to(f"../../blobs/{digest.hexdigest()}")
+    return folder / "snapshots" / COMMIT / file
+
+
+@pytest.mark.parametrize("file", ["model.safetensors", "processor_config.json"])
+@pytest.mark.parametrize("edit", ["in place", "replaced"])
+def test_and_by_each_of_its_files_that_was_edited_since(tmp_path, monkeypatch, file, edit):
+    monkeypatch.setattr(constants, "HF_HUB_CACHE", tmp_path)
+    link = download(tmp_path, file, b"as published")
+    weights = Weights(logging.getLogger())
+    names = {weights.name("some/model", model_id="", revision=COMMIT)}
+    assert names == {f"some/model@{COMMIT}"} and weights.trusted  # Though it came during the start.
+    for contents in ("edited", "edited again"):
+        if edit == "replaced":
+            link.unlink()
+        link.write_text(contents)
+        names.add(name("some/model", revision=COMMIT))
+    assert len(names) == 3
+
+
+@pytest.mark.parametrize("change", ["another download", "an edit", "a new file", "removed", "another commit"])
+def test_its_processor_is_watched_like_a_folders(tmp_path, monkeypatch, change):
+    monkeypatch.setattr(constants, "HF_HUB_CACHE", tmp_path)
+    monkeypatch.setattr("rangewell.kv.weights._way_to", lambda path: [])  # Only later changes are to count.
+    link = download(tmp_path, "processor_config.json", b"as published")
+    branch = tmp_path / "models--some--model/refs/main"
+    branch.write_text(COMMIT)
+    weights = Weights(logging.getLogger())
+    weights.watch_processor("some/model", 0)
+    weights.check_processor()
+    assert weights.trusted
+    time.sleep(0.02)  # A file's times move in ticks.
+    {
+        "another download": lambda: download(tmp_path, "preprocessor_config.json", b"also published"),
+        "an edit": lambda: link.write_text("edited"),
+        "a new file": lambda: link.with_name("preprocessor_config.json").write_text("the user's"),
+        "removed": link.unlink,
+        "another commit": lambda: branch.write_text("b" * 40),
+    }[change]()
+    weights.check_processor()
+    assert weights.trusted == (change == "another download")
+
+
 def test_those_that_cannot_be_read_only_by_the_user(llama, tmp_path):
     (tmp_path / "modeling.py").touch()  # An engine keeps this much of a model that it streams from S3.
     for model, loader in [(tmp_path, "runai_streamer"), ("s3://some/model", "auto"), (llama, "model_share")]:
@@ -78,17 +132,7 @@ def test_files_that_were_replaced_while_the_engine_started_are_not_trusted(tmp_p
     assert is_trusted(tmp_path, "run/latest", change) == trusted
 
 
-@pytest.mark.parametrize(
-    "mode",
-    [
-        pytest.param(0o755, id="in an ordinary folder"),
-        pytest.param(
-            0o1777,
-            id="in a folder like tmp",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("mode", [0o755, 0o1777], ids=["in an ordinary folder", "in a folder like tmp"])
 def test_nor_are_those_below_a_folder_that_was_swapped_and_then_given_an_entry(tmp_path, mode):
     tmp_path.chmod(mode)
     for folder in ("run", "next"):

@@ -5,6 +5,7 @@ hold state from the old weights, and nothing tells us which of its pages those a
 """
 
 import concurrent.futures
+import dataclasses
 import logging
 import math
 import os
@@ -12,9 +13,12 @@ import pathlib
 import re
 import stat
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
 
 from blake3 import blake3  # Both engines depend on it, and it is several times as fast as SHA-256.
+
+from rangewell.kv import hub
 
 # The loaders that read the model's own files. Others copy from a running engine, a daemon or a cache.
 _FILE_LOADERS = """auto hf safetensors fastsafetensors instanttensor pt mistral gguf bitsandbytes layered
@@ -27,14 +31,23 @@ _HUB_NAME = re.compile(r"([\w.-]{1,96}/)?[\w.-]{1,96}", re.ASCII)
 _HASHING_THREADS = 16
 
 
+@dataclasses.dataclass
+class _Processor:
+    """The files that say how a model's images are prepared."""
+
+    folder: pathlib.Path
+    settings: dict[str, tuple[int, ...]]
+    branch: pathlib.Path | None  # Where the hub's cache says which commit is meant, if that can change.
+
+
 class Weights:
     """While `trusted` is false, nothing may be loaded or saved. It never becomes true again."""
 
     def __init__(self, log: logging.Logger) -> None:
         self.trusted = True
         self._log = log
-        self._digests: dict[tuple[int, ...], str] = {}  # Several settings may lead to one file.
-        self._watched: dict[pathlib.Path, dict[str, tuple[int, ...]] | None] = {}
+        self._read: dict[tuple[object, ...], Any] = {}  # Several settings may lead to one file.
+        self._processor: _Processor | None = None
 
     def distrust(self, reason: str) -> None:
         if self.trusted:
@@ -58,8 +71,8 @@ class Weights:
             files = _files_at(path)
             if any(file.name.endswith(_WEIGHTS) for file in files.values()):
                 return self._digest(files)
-            if not path.exists() and (commit := self._commit_of(model, revision or "main", download_dir)):
-                return f"{model}@{commit}"
+            if not path.exists() and (download := self._download(model, revision or "main", download_dir)):
+                return f"{model}@{download}"
         if not model_id:
             raise ValueError(
                 f"Rangewell can't read the weights of {model} (load format {loader}) to name them. Set "
@@ -72,67 +85,102 @@ class Weights:
         if not any(map(str.isalnum, setting)):  # "", "." and "/" are likelier to be separators than folders.
             return None
         if not os.path.exists(setting):
-            return self._commit_of(setting, "main", None) if _HUB_NAME.fullmatch(setting) else None
+            return self._download(setting, "main", None) if _HUB_NAME.fullmatch(setting) else None
         files = _files_at(pathlib.Path(setting))
         return self._digest(files) if files else None
 
-    def watch_processor(self, model: str, since: float) -> None:
-        """Another process reads what prepares a model's images, at any time after `since`."""
-        folder = pathlib.Path(model).absolute()
-        if (settings := _settings_in(folder)) is not None:
-            self._watched[folder] = settings
-            if folder.stat().st_mtime > since:
-                self.distrust(f"a file came or went in {folder} while the engine was starting")
-            self._distrust_if_replaced([folder / name for name in settings], since)
+    def watch_processor(self, model: str, since: float, revision: str | None = None) -> bool:
+        """Another process reads what prepares a model's images, at any time after `since`.
+
+        False if those files are not to be found.
+        """
+        folder, revision, branch = pathlib.Path(model).absolute(), revision or "main", None
+        if is_download := not folder.exists():
+            if (commit := self._commit_of(model, revision, None, since)) is None:
+                return False
+            folder = hub.folder_of(model) / "snapshots" / commit
+            branch = None if commit == revision else hub.folder_of(model) / "refs" / revision
+        if (settings := _settings_in(folder)) is None:
+            return False
+        self._processor = _Processor(folder, settings, branch)
+        files = [folder / name for name in settings]
+        if is_download:  # It may have come just now.
+            files = [file for file in files if not self._once(hub.is_as_downloaded, file)]
+        elif folder.stat().st_mtime > since:
+            self.distrust(f"a file came or went in {folder} while the engine was starting")
+        self._distrust_if_replaced(files, since)
+        return True
 
     def check_processor(self) -> None:
-        for folder, settings in self._watched.items():
-            if self.trusted and _settings_in(folder) != settings:
-                self.distrust(f"a file in {folder} has changed, and the engine may have read it again")
+        if self.trusted and (processor := self._processor) and not self._is_unchanged(processor):
+            self.distrust(f"a file in {processor.folder} has changed, and the engine may have read it again")
+
+    def _is_unchanged(self, processor: _Processor) -> bool:
+        settings = _settings_in(processor.folder)
+        if settings is None or not processor.settings.items() <= settings.items():
+            return False
+        added = (processor.folder / name for name in settings.keys() - processor.settings.keys())
+        processor.settings = settings
+        try:  # The hub's files come when they are first wanted.
+            moved = processor.branch and processor.branch.read_text() != processor.folder.name
+            return not moved and all(map(hub.is_as_downloaded, added))
+        except OSError:
+            return False
 
     def _digest(self, files: dict[str, pathlib.Path]) -> str:
-        with concurrent.futures.ThreadPoolExecutor(_HASHING_THREADS) as threads:
-            digests = sorted(zip(files, threads.map(self._digest_once, files.values()), strict=True))
+        digests = sorted(zip(files, self._each(_digest_file, files.values()), strict=True))
         self._distrust_if_replaced(list(files.values()))
         return blake3(repr(digests).encode()).hexdigest()
 
-    def _digest_once(self, path: pathlib.Path) -> str:
+    def _each(self, read: Callable[[pathlib.Path], Any], files: Iterable[pathlib.Path]) -> list[Any]:
+        with concurrent.futures.ThreadPoolExecutor(_HASHING_THREADS) as threads:
+            return list(threads.map(lambda file: self._once(read, file), files))
+
+    def _once(self, read: Callable[[pathlib.Path], Any], path: pathlib.Path) -> Any:
         try:
             status = path.stat()
-            key = status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns
-            if key not in self._digests:
-                self._digests[key] = _digest_file(path)
+            key = read, status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns
+            if key not in self._read:
+                self._read[key] = read(path)
         except OSError as error:
             raise ValueError(f"Rangewell must read {path} to name the model, but can't: {error}") from error
-        return self._digests[key]
+        return self._read[key]
 
-    def _commit_of(self, model: str, revision: str, download_dir: str | None) -> str | None:
-        """For a model from Hugging Face's hub, the commit that was downloaded for a branch or tag."""
-        if re.fullmatch("[0-9a-f]{40}", revision):
+    def _download(self, model: str, revision: str, download_dir: str | None) -> str | None:
+        """Names a model from Hugging Face's hub by its commit, and by the files that are no longer that's."""
+        if (commit := self._commit_of(model, revision, download_dir)) is None:
+            return None
+        files = {}
+        for cache in {None, download_dir}:  # The second is only for the weights.
+            found = _files_at(hub.folder_of(model, cache) / "snapshots" / commit)
+            untouched = self._each(hub.is_as_downloaded, found.values())
+            for (name, file), is_untouched in zip(found.items(), untouched, strict=True):
+                if not is_untouched:
+                    files[f"download_dir/{name}" if cache else name] = file
+        return f"{commit}+{self._digest(files)}" if files else commit
+
+    def _commit_of(
+        self, model: str, revision: str, download_dir: str | None, since: float = math.inf
+    ) -> str | None:
+        """The commit that was downloaded for a branch or tag."""
+        if hub.is_commit(revision):
             return revision
-        from huggingface_hub import constants
-
-        folder = "models--" + model.replace("/", "--")
-        ref = pathlib.Path(download_dir or constants.HF_HUB_CACHE, folder, "refs", revision)
+        ref = hub.folder_of(model, download_dir) / "refs" / revision
         if not os.path.isfile(ref):
             return None
         commit = ref.read_text()
-        self._distrust_if_replaced([ref])
+        self._distrust_if_replaced([ref], since)
         return commit
 
     def _distrust_if_replaced(self, files: list[pathlib.Path], since: float = math.inf) -> None:
         """The engine read these files some time before we did, and may have found something else in them."""
         began = min(since, _process_start())
-        folders = {file.resolve().parent for file in files}
         for path in {path for file in files for path in _way_to(file.absolute())}:
             status = path.lstat()
             # A new entry in a folder, which is harmless, sets both of its times. Moving it sets only one, but
             # an entry made afterwards hides that. So the folder needs an unchanged parent too.
             unmoved = stat.S_ISDIR(status.st_mode) and status.st_ctime_ns == status.st_mtime_ns
-            parent = path.parent.stat()
-            # A parent such as /tmp changes all the time, and would cost every model below it the pool.
-            telling = path in folders or not parent.st_mode & stat.S_ISVTX
-            if telling and parent.st_mtime > began and not os.path.ismount(path):
+            if path.parent.stat().st_mtime > began and not os.path.ismount(path):
                 unmoved = False
             if status.st_ctime > began and not unmoved:
                 self.distrust(f"{path} changed while the engine was starting")

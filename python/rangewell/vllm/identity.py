@@ -102,13 +102,13 @@ def model_of(config: VllmConfig, settings: Settings, weights: Weights, sources: 
         return weights.name(
             path,
             model_id=settings.model_id,
-            revision=getattr(revision, "resolved", revision),  # vLLM pins the model's own branch to a commit.
+            revision=_pinned(revision),
             loader=config.load_config.load_format,
             download_dir=config.load_config.download_dir,
         )
 
     if model.multimodal_config is not None:
-        weights.watch_processor(model.model, began.when())
+        _watch_processor(config, settings, weights)
     everything = {
         **vars(config),
         "environment": {
@@ -122,3 +122,26 @@ def model_of(config: VllmConfig, settings: Settings, weights: Weights, sources: 
         "model_id": settings.model_id,
     }
     return identity.name_model(everything, _LEFT_OUT, settings.ignore_settings, weights.contents, _log)
+
+
+def _pinned(revision: str | None) -> str | None:
+    """vLLM pins the model's own branch to a commit."""
+    return getattr(revision, "resolved", revision)
+
+
+def _watch_processor(config: VllmConfig, settings: Settings, weights: Weights) -> None:
+    """vLLM's front end prepares images as the model's files say, but names them by their raw bytes."""
+    model = config.model_config
+    found = weights.watch_processor(model.model, began.when(), _pinned(model.revision))
+    if settings.model_id or model.multimodal_config.language_model_only:
+        return
+    if not found:
+        reason = "they are neither in a folder nor in the hub's cache"
+    elif not began.is_known(config.parallel_config):
+        reason = "vLLM may read them on another host or through Ray, or VLLM_PLUGINS leaves Rangewell out"
+    else:
+        return
+    raise ValueError(
+        f"Rangewell can't watch the files that prepare the images, video and sound of {model.model}: "
+        f'{reason}. Set "model_id" to a name for exactly those files, and never use that name for others'
+    )
