@@ -71,6 +71,13 @@ def test_what_is_unsupported_is_refused_in_our_words(llama, options, spec, featu
         start(config_of(llama, **options), spec)
 
 
+def test_so_is_returning_routed_experts(llama):
+    config = config_of(llama)
+    config.aux_output_config.enable_return_routed_experts = True  # vLLM itself refuses the flag on a CPU.
+    with pytest.raises(ValueError, match="does not support --enable-return-routed-experts"):
+        start(config)
+
+
 def write_llava(llama, folder) -> None:
     text = transformers.AutoConfig.from_pretrained(llama)
     llava = transformers.LlavaConfig(text_config=text, architectures=["LlavaForConditionalGeneration"])

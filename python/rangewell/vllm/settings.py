@@ -50,6 +50,8 @@ def refuse_unsupported(config: VllmConfig, groups: list[CacheGroup]) -> None:
         == "external_launcher"
         and parallel.tensor_parallel_size * parallel.data_parallel_size > 1,
         "speculative decoding": config.speculative_config is not None,
+        # The pool does not keep the experts that a prefix was routed to, and in 0.32 a hit ends the engine.
+        "--enable-return-routed-experts": config.aux_output_config.enabled,
         "a model that keeps no state between tokens": not groups,
         "attention that is not causal": config.attention_config.use_non_causal
         or any(isinstance(layer, PrefillPrefixLMAttention) for layer in layers),
