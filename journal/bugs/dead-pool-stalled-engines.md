@@ -22,5 +22,8 @@ connectors have resumed.
 **Cost.** One more lookup for each save. One timeout costs at least half a second of that kind of call. Saves are dropped during a meta
 server's takeover, and when more than half of vLLM's cache finishes at once. The hits that this loses were not measured.
 
+**The bound did not quite hold.** A later reading found that it counted only the pages that the newest request still owned, and not those of its windows and recurrent
+states, which the save takes from vLLM's cache. They are counted now (`test_the_pages_that_they_take_from_vllms_cache_count_too`).
+
 **What is left.** Saves that were under way when the pool fell silent keep their pages for up to `save_timeout`. So do those that begin before a meta
 server has noticed that the nodes are silent, which took 4.3 s in one trial. A vLLM request that needs over half of the cache can wait for them, once.

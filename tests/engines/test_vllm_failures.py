@@ -2,6 +2,7 @@
 
 import logging
 
+import pytest
 import torch
 from vllm import SamplingParams
 from vllm.v1.core.block_pool import BlockPool
@@ -72,4 +73,33 @@ def test_saves_that_are_stuck_leave_the_engine_half_of_its_pages():
     assert is_held("with a shared prefix", range(15, 33))
     scheduler.saves_ended(["first", "second", "with a shared prefix"])
     assert is_held("long, but alone", range(1, 60))
+    scheduler.close()
+
+
+def test_the_pages_that_they_take_from_vllms_cache_count_too(monkeypatch):
+    blocks = BlockPool(64, True, 16)
+    cached = iter(blocks.blocks[10:])
+    monkeypatch.setattr(blocks, "get_cached_block", lambda _hash, _groups: [next(cached)])
+    scheduler = SchedulerSide(MALFORMED, [(kv.Group(GROUP.layout, 16, reach=16 * 20),)], blocks, Recorder())
+    for name, own_page in [("first", 1), ("second", 2)]:
+        request = Request(name, [0] * (16 * 21 + 1), SamplingParams(), None)
+        request.block_hashes = [b"%d" % block for block in range(21)]
+        request.num_computed_tokens, request.status = request.num_tokens, RequestStatus.FINISHED_STOPPED
+        held = scheduler.start_save(request, [[blocks.null_block.block_id] * 20 + [own_page]])
+        assert held == (name == "first")
+    assert blocks.get_num_free_blocks() >= 32
+    scheduler.close()
+
+
+@pytest.mark.parametrize("resumed", [True, False])
+def test_a_preempted_request_that_ends_on_a_stop_string_is_saved_once_it_has_run_again(resumed):
+    """Until then, another connector may be loading its pages."""
+    scheduler = SchedulerSide(MALFORMED, [(GROUP,)], BlockPool(8, True, 16), Recorder())
+    request = Request("stopped", [0] * 40, SamplingParams(stop=["."]), None)
+    request.append_output_token_ids([1])
+    request.block_hashes, request.num_computed_tokens, request.num_preemptions = [b"a", b"b"], 40, 1
+    scheduler.note_step([], ["stopped"])
+    scheduler.note_step(["stopped"], ["stopped"] if resumed else [])
+    request.status = RequestStatus.FINISHED_ABORTED
+    assert scheduler.start_save(request, [[1, 2, 3]]) == resumed
     scheduler.close()

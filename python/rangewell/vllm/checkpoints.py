@@ -26,15 +26,12 @@ class Checkpoints:
         """The requests whose pages are being kept."""
         return len(self._held)
 
-    def has_room(self, tables: Sequence[list[int]]) -> bool:
-        """Saves leave the engine half of its pages. One alone may have more, so that any can be saved."""
-        pages = set().union(*tables, *self._page_ids.values())
-        return not self._held or len(pages) <= self._blocks.num_gpu_blocks // 2
-
-    def hold(self, request: Request, tables: Sequence[list[int]]) -> tuple[list[int], list[list[int]]]:
+    def find(
+        self, request: Request, tables: Sequence[list[int]]
+    ) -> tuple[list[int], list[list[int]], list[KVCacheBlock]]:
         """Returns the tokens at which every group has its state, and each group's pages for those.
 
-        If there are any, `release` must follow. `tables` has the pages that the request still owns.
+        `tables` has the pages that the request still owns. The others, from vLLM's cache, are returned last.
         """
         computed = min(request.num_computed_tokens - request.num_in_flight_tokens, request.num_tokens - 1)
         wanted = [computed]
@@ -62,11 +59,19 @@ class Checkpoints:
                 held += cached.values()
                 for (index, block), page in cached.items():
                     page_ids[index][block] = page.block_id
-        if checkpoints:
-            self._blocks.touch(held)
-            self._held[request.request_id] = held
-            self._page_ids[request.request_id] = set().union(*tables, *page_ids)
-        return checkpoints, page_ids
+        return checkpoints, page_ids, held
+
+    def hold(self, request_id: str, tables: Sequence[list[int]], cached: list[KVCacheBlock]) -> bool:
+        """Saves leave the engine half of its pages. One alone may have more, so that any can be saved.
+
+        If there was room, `release` must follow.
+        """
+        pages = {page.block_id for page in cached}.union(*tables)
+        if self._held and len(pages.union(*self._page_ids.values())) > self._blocks.num_gpu_blocks // 2:
+            return False
+        self._blocks.touch(cached)
+        self._held[request_id], self._page_ids[request_id] = cached, pages
+        return True
 
     def release(self, request_id: str) -> None:
         self._page_ids.pop(request_id, None)

@@ -115,13 +115,16 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
     def request_finished_all_groups(
         self, request: Request, block_ids: tuple[list[int], ...]
     ) -> tuple[bool, None]:
+        saves = self._kv_transfer_config.is_kv_producer and self._scheduler.start_save(request, block_ids)
         self._scheduler.forget(request)
         self._pauses.forget(request)
-        saves = self._kv_transfer_config.is_kv_producer
-        return saves and self._scheduler.start_save(request, block_ids), None
+        return saves, None
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Transfers:
         self._admission.step_ended()
+        self._scheduler.note_step(
+            scheduler_output.preempted_req_ids or (), scheduler_output.num_scheduled_tokens
+        )
         return self._scheduler.take_transfers()
 
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:

@@ -30,16 +30,6 @@ _COMPLETED = (RequestStatus.FINISHED_STOPPED, RequestStatus.FINISHED_LENGTH_CAPP
 _MATCH_FAILED = "Rangewell could not match a prompt, so it will be computed"
 
 
-def _completed(request: Request) -> bool:
-    """False for one that was aborted, whose pages may be in mid-load."""
-    if request.status != RequestStatus.FINISHED_ABORTED:
-        return request.status in _COMPLETED
-    # vLLM finds stop strings in its front end, which then aborts the request. No load is under way for one
-    # that has given a token, unless it has been preempted since.
-    has_stop_strings = request.sampling_params is not None and bool(request.sampling_params.stop)
-    return has_stop_strings and request.num_output_tokens > 0 and request.num_preemptions == 0
-
-
 @dataclasses.dataclass
 class _Lookup:
     began: float
@@ -70,6 +60,7 @@ class SchedulerSide:
         self._threads = concurrent.futures.ThreadPoolExecutor(settings.threads, "rangewell-match")
         self._random = random.Random()  # vLLM seeds the global one.
         self._lookups: dict[str, _Lookup] = {}
+        self._running: set[str] = set()
         self._next = Transfers()
         self._stopped = False
 
@@ -116,24 +107,30 @@ class SchedulerSide:
         timeout = self._policy.timeout(tokens)
         self._next.loads.append(Load(request.request_id, hit, list(page_ids), start, timeout))
 
+    def note_step(self, preempted: Iterable[str], scheduled: Iterable[str]) -> None:
+        self._running.difference_update(preempted)
+        self._running.update(scheduled)
+
     def forget(self, request: Request) -> None:
         self._lookups.pop(request.request_id, None)
+        self._running.discard(request.request_id)
 
     def start_save(self, request: Request, tables: Sequence[list[int]]) -> bool:
         """Returns whether the finished request's pages must be kept until the workers have saved them."""
-        if not _completed(request) or not self._may_use_pool(request):
+        if not self._completed(request) or not self._may_use_pool(request):
             return False
         with self._warnings.guard("Rangewell could not begin a save"):
+            checkpoints, page_ids, cached = self._checkpoints.find(request, tables)
+            if not checkpoints:
+                return False
+            prompt = self._prompt_of(request, request.num_tokens - 1)
+            ranks = [self._random.choice(equals) for equals in self._ranks_by_state.values()]
             # A slow pool must not hold all the engine's pages.
-            if len(self._checkpoints) < self._settings.max_pending_saves and self._checkpoints.has_room(
-                tables
+            if len(self._checkpoints) < self._settings.max_pending_saves and self._checkpoints.hold(
+                request.request_id, tables, cached
             ):
-                prompt = self._prompt_of(request, request.num_tokens - 1)
-                ranks = [self._random.choice(equals) for equals in self._ranks_by_state.values()]
-                checkpoints, page_ids = self._checkpoints.hold(request, tables)
-                if checkpoints:
-                    self._next.saves.append(Save(request.request_id, prompt, page_ids, checkpoints, ranks))
-                return bool(checkpoints)
+                self._next.saves.append(Save(request.request_id, prompt, page_ids, checkpoints, ranks))
+                return True
         self._recorder.record(failed_saves=1)
         return False
 
@@ -157,6 +154,15 @@ class SchedulerSide:
     def close(self) -> None:
         self._threads.shutdown(cancel_futures=True)
         self._link.close()
+
+    def _completed(self, request: Request) -> bool:
+        """False for one that was aborted, whose pages may be in mid-load."""
+        if request.status != RequestStatus.FINISHED_ABORTED:
+            return request.status in _COMPLETED
+        # vLLM finds stop strings in its front end, which then aborts the request. No connector is loading for
+        # one that has run since it was last preempted.
+        has_stop_strings = request.sampling_params is not None and bool(request.sampling_params.stop)
+        return has_stop_strings and request.num_output_tokens > 0 and request.request_id in self._running
 
     def _may_use_pool(self, request: Request) -> bool:
         if request.lora_request is not None:
