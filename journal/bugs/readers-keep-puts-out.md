@@ -7,11 +7,21 @@
 **The fix.** When nothing else can go, the least read replicas are evicted although they are pinned, and their readers are cut off, as are those of
 relays that have been given up. The writer's next attempt gets the memory.
 
-**The test.** `test_readers_who_pin_every_object_cannot_keep_their_own_namespaces_puts_out`, which failed before. The readers of relays have no test.
+**The test.** `test_readers_who_pin_every_object_cannot_keep_their_own_namespaces_puts_out`, which failed before.
 
 **The cost.** Those readers get a miss.
 
 **What failed.** Evicting any pinned replica also took those of puts that were just being acknowledged, on 10 of 1,000 seeds.
 
-**What is left.** Pages that were lent to a connection which then closed are kept until that read's deadline, so on the node's own host such
-readers still had puts refused for about 3 s, in 6 of 8 runs. It is a [known issue](../../README.md#known-issues).
+**Readers who hang up.** Pages that were lent to a socket which then closed are kept until that read's deadline, so the review's readers still had puts refused for about
+3 s, in 6 of 8 runs. Two things were wrong. A pool without a secret could lend all of a node, and a put waited for a lent object that it had evicted, though others could have gone at once.
+Now the objects and relays that are lent to sockets come to half of the node at most, and a put counts on them last. The tests are `test_readers_that_hang_up_leave_half_of_the_node_to_puts`
+and `Slabs.WhatIsLentToASocketIsCountedOnLast`. Past that half, answers are copied, and a lent read takes one more lock. Neither was measured. When everything is
+being read, the least read object that is not lent goes first.
+
+**Stalled readers of relays** had no test, and the one that we wrote found a gap: only relays that were already given up lost their readers. Now a put that needs their
+memory gives up every relay, before any replica that is being read (`test_a_reader_that_stalls_at_a_relay`).
+
+**What is left.** A put that needs over half of a node can still wait out those 10 s, in a pool without a secret. It is a [known issue](../../README.md#known-issues).
+The pages can't be reused, since a socket that was reset still gives them out, nor exchanged for new ones, since a slab's seal forbids holes. Never lending to a socket
+would close it, and [cost 40% of the rate of whole reads](../sending.md). We chose not to.

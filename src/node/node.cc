@@ -48,7 +48,7 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
   if (shares) {
     auto local = first_loop.ListenLocally(
         config.advertise, loops, [self = node.get()](size_t worker, std::unique_ptr<io::Stream> stream) {
-          self->workers_[worker]->ServeLocally(std::move(stream), self->sharing_);
+          self->workers_[worker]->ServeLocally(std::move(stream));
         });
     if (local.ok()) {
       node->local_listener_ = std::move(*local);
@@ -64,7 +64,8 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
       /*buffer_bytes=*/config.memory / 128, loops.size());
   for (io::Loop* loop : loops) {
     node->workers_.push_back(std::make_unique<Worker>(*loop, config.credentials, identity, budgets,
-                                                      node->store_, node->traffic_, node->outflow_));
+                                                      node->store_, node->sharing_, node->traffic_,
+                                                      node->outflow_));
   }
   node->owner_links_ =
       std::make_unique<OwnerLinks>(first_loop, std::move(config), node->store_, node->traffic_);

@@ -76,6 +76,12 @@ void RelayShelf::Lose(const Relay& lost) {
   if (auto relay = Take(lost.terms().version, &lost)) relay->End();
 }
 
+size_t RelayShelf::LoseAll() {
+  const std::vector<std::shared_ptr<Relay>> relays = List();
+  for (const auto& relay : relays) Lose(*relay);
+  return relays.empty() ? 0 : pages();
+}
+
 bool RelayShelf::Shed(Time idle_since) {
   std::shared_ptr<Relay>
       shed;  // Freed after the lock is released. Nobody else has it, so nobody waits on it.

@@ -41,6 +41,7 @@ class RelayShelf {
 
   void Drop(const Version& version);
   void Lose(const Relay& lost);
+  size_t LoseAll();  // Even those that are being read. Gives the pages that they had.
   // Gives up the relay that has been idle longest, if that is since before `idle_since`.
   bool Shed(Time idle_since = kNever);
 

@@ -85,7 +85,7 @@ void Session::Handle(wire::Message& message) {
     case wire::Message::kIdentify:
       return Reply(AnswerIdentify(worker_.traffic().incarnation));
     case wire::Message::kListSlabs:
-      return Reply(local_ ? local_->sharing->ListSlabs(peer_.grant)
+      return Reply(local_ ? worker_.sharing().ListSlabs(peer_.grant)
                           : wire::VerdictMessage(wire::UNAVAILABLE));
     default:
       return Reply(
@@ -179,15 +179,20 @@ std::unique_ptr<SpanSource> Session::SupplyFrom(std::shared_ptr<Relay> relay, co
 // A tenant's socket could keep pages that have long been replaced, and nobody could be charged for those.
 bool Session::MayLend(const SpanSource& source) {
   if (!source.MayLend()) return false;
-  if (!peer_.is_tenant() || view_) return true;
-  if (local_ && sending_ != nullptr) loan_ = local_->sharing->AdmitLoan(peer_.tenant, *sending_);
-  return loan_ != nullptr;
+  if (view_ || (local_ && !peer_.is_tenant())) return true;
+  if (!peer_.is_tenant()) {
+    for (const auto& pages : source.Pins()) loans_.push_back(worker_.sharing().AdmitLoanToSocket(*pages));
+  } else if (local_ && sending_ != nullptr) {
+    loans_.push_back(worker_.sharing().AdmitLoan(peer_.tenant, *sending_));
+  }
+  if (std::ranges::count(loans_, nullptr) > 0) loans_.clear();
+  return !loans_.empty();
 }
 
 // Gives a reason if it cannot.
 std::optional<wire::Answer> Session::OpenView(uint64_t viewer, const StoredObject* replica) {
   if (!local_ || replica == nullptr || !replica->MayLend()) return wire::UNAVAILABLE;
-  view_ = local_->sharing->AdmitView(peer_.tenant, viewer, *replica);
+  view_ = worker_.sharing().AdmitView(peer_.tenant, viewer, *replica);
   return view_ ? std::nullopt : std::optional(wire::BUSY);
 }
 
@@ -359,7 +364,7 @@ void Session::CountWait() {
 void Session::EndAnswer() {
   if (answer_ && answer_->header().answer == wire::OK) CountWait();
   view_.reset();
-  loan_.reset();
+  loans_.clear();
   answer_.reset();
   sending_ = nullptr;
   lent_until_ = kLongAgo;
@@ -395,7 +400,9 @@ void Session::CloseIfPreempted() {
 
 void Session::Close() {
   if (lent_until_ != kLongAgo && !(local_ && local_->socket->closed_by_peer())) {
-    for (const auto& pages : answer_->source().Pins()) worker_.lent_pages().Keep(pages, lent_until_, loan_);
+    const auto pins = answer_->source().Pins();
+    loans_.resize(pins.size());
+    for (size_t i = 0; i < pins.size(); ++i) worker_.lent_pages().Keep(pins[i], lent_until_, loans_[i]);
   }
   EndAnswer();
   worker_.Close(*this);

@@ -15,7 +15,6 @@ class Session {
  public:
   // What a connection that shares memory has besides.
   struct Local {
-    Sharing* sharing;
     io::Stream* socket;  // The bottom of the entrant's stream.
   };
 
@@ -79,7 +78,7 @@ class Session {
   const StoredObject* sending_ = nullptr;  // The replica that `answer_` pins, if the pin may be preempted.
   uint32_t preemptions_before_ = 0;        // Of `sending_`.
   bool limited_unsent_ = false;
-  std::shared_ptr<void> loan_;  // What a tenant pays for the pages that `answer_` lends.
+  std::vector<std::shared_ptr<void>> loans_;  // What is paid, if anything, for each pin that `answer_` lends.
   Time lent_until_ = kLongAgo;  // Until when the reader may take bytes from the pages of `answer_`.
   std::shared_ptr<void> view_;  // Set if `answer_` is for a view, and so must last until the client says.
   std::optional<Outflow::Transfer> transfer_;

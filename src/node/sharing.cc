@@ -40,6 +40,19 @@ std::shared_ptr<void> Sharing::AdmitLoan(uint64_t tenant, const StoredObject& ob
   return Admit({tenant, kLoans}, object);
 }
 
+std::shared_ptr<void> Sharing::AdmitLoanToSocket(const PagedBytes& bytes) {
+  std::lock_guard lock(mutex_);
+  if (bytes.loans_to_sockets == 0) {
+    if (pages_lent_to_sockets_ + bytes.page_count() > arena_->page_count() / 2) return nullptr;
+    pages_lent_to_sockets_ += bytes.page_count();
+  }
+  ++bytes.loans_to_sockets;
+  return {&bytes.loans_to_sockets, [this, &bytes](void*) {
+            std::lock_guard lock(mutex_);
+            if (--bytes.loans_to_sockets == 0) pages_lent_to_sockets_ -= bytes.page_count();
+          }};
+}
+
 std::shared_ptr<void> Sharing::Admit(Viewer viewer, const StoredObject& object) {
   std::lock_guard lock(mutex_);
   Charge& charge = objects_[{viewer, &object}];

@@ -6,9 +6,11 @@
 namespace rangewell::node {
 
 Worker::Worker(io::Loop& loop, access::CredentialsPtr credentials, wire::ServerIdentity identity,
-               wire::ConnectionBudgets budgets, Store& store, Traffic& traffic, Outflow& outflow)
+               wire::ConnectionBudgets budgets, Store& store, Sharing& sharing, Traffic& traffic,
+               Outflow& outflow)
     : loop_(loop),
       store_(store),
+      sharing_(sharing),
       traffic_(traffic),
       outflow_(outflow),
       door_(loop, std::move(credentials), std::move(identity), std::move(budgets),
@@ -23,12 +25,12 @@ void Worker::Serve(std::unique_ptr<io::Stream> stream) {
   sessions_[id] = std::make_unique<Session>(*this, id, door_.Admit(std::move(stream)));
 }
 
-void Worker::ServeLocally(std::unique_ptr<io::Stream> socket, Sharing& sharing) {
+void Worker::ServeLocally(std::unique_ptr<io::Stream> socket) {
   if (sessions_.size() >= wire::ConnectionBudgets::kMaxConnections) return;
-  const Session::Local local{&sharing, socket.get()};
+  const Session::Local local{socket.get()};
   wire::Door::Entrant entrant = door_.Admit(std::move(socket));
   entrant.stream =
-      std::make_unique<SharingStream>(loop_, std::move(entrant.stream), *entrant.principal, sharing);
+      std::make_unique<SharingStream>(loop_, std::move(entrant.stream), *entrant.principal, sharing_);
   uint64_t id = ++last_session_;
   sessions_[id] = std::make_unique<Session>(*this, id, std::move(entrant), local);
 }

@@ -20,12 +20,12 @@ class Session;
 class Worker {
  public:
   Worker(io::Loop& loop, access::CredentialsPtr credentials, wire::ServerIdentity identity,
-         wire::ConnectionBudgets budgets, Store& store, Traffic& traffic, Outflow& outflow);
+         wire::ConnectionBudgets budgets, Store& store, Sharing& sharing, Traffic& traffic, Outflow& outflow);
   ~Worker();
 
   void Serve(std::unique_ptr<io::Stream> stream);
   // For a connection from this host, with which memory is shared.
-  void ServeLocally(std::unique_ptr<io::Stream> socket, Sharing& sharing);
+  void ServeLocally(std::unique_ptr<io::Stream> socket);
 
   // Closes the connections that hold memory which is wanted for a put.
   void ClosePreempted();
@@ -35,6 +35,7 @@ class Worker {
   void WithdrawAt(Time deadline, const Version& version, std::weak_ptr<StoredObject> object);
   io::Loop& loop() const { return loop_; }
   Store& store() const { return store_; }
+  Sharing& sharing() const { return sharing_; }
   Traffic& traffic() const { return traffic_; }
   Outflow& outflow() const { return outflow_; }
   wire::FairQueue& turns() { return turns_; }
@@ -45,6 +46,7 @@ class Worker {
 
   io::Loop& loop_;
   Store& store_;
+  Sharing& sharing_;
   Traffic& traffic_;
   Outflow& outflow_;
   LentPages lent_pages_{loop_};

@@ -5,12 +5,12 @@ import os
 import time
 
 import rangewell
-from cluster.raw_peer import OK, RawPeer, greeting
+from cluster.raw_peer import OK
 from cluster.secured import make_token
 from known.harm import known_issue, promise
 from local_pool import PATIENCE, eventually, start_python
 from security.local_peer import LocalPeer
-from security.test_lent_pages import LENT, MIB, await_end_of_answer, request, reset
+from security.test_lent_pages import MIB, hang_up_in_mid_answer
 
 ONE_NODE = {"nodes": 1, "metas": 1, "replicas": 1, "memory": "32MiB"}
 
@@ -36,20 +36,15 @@ def test_a_client_cannot_keep_the_slabs_that_a_node_has_given_up(start_pool):
 
 
 @known_issue(certain=False)  # A stall of the machine can outlast the 10 s.
-def test_a_reader_that_hangs_up_keeps_no_put_out(start_pool):
+def test_a_reader_that_hangs_up_keeps_out_no_put_of_over_half_the_node(start_pool):
     cluster = start_pool(**ONE_NODE)
-    with cluster.connect() as pool, RawPeer(cluster.processes["node:0"]["listen"]) as reader:
-        pool.put("old", bytes(28 * MIB), PATIENCE)
-        reader.send(greeting() + request(pool.stat("old", PATIENCE).version, 28 * MIB))
-        reader.hear_hello()
-        answer, flags = reader.hear_read_header()
-        assert answer == OK and flags & LENT
-        reset(reader)
-        await_end_of_answer(cluster)
+    with cluster.connect() as pool:
+        pool.put("old", bytes(16 * MIB), PATIENCE)
+        assert hang_up_in_mid_answer(cluster, pool.stat("old", PATIENCE).version, 16 * MIB)
         refusals = 0
         while refusals < 5:
             try:
-                assert pool.put("new", bytes(16 * MIB), PATIENCE)
+                assert pool.put("new", bytes(24 * MIB), PATIENCE)
                 break
             except rangewell.Busy:
                 refusals += 1

@@ -116,8 +116,33 @@ def test_such_pages_are_freed_at_the_deadline(open_cluster):
         eventually(lambda: used(cluster) == 0)
 
 
+def hang_up_in_mid_answer(cluster: LocalPool, version: str, length: int) -> bool:
+    """Says whether pages were lent."""
+    with dial(cluster, RawPeer) as reader:
+        reader.send(request(version, length))
+        reader.hear_hello()
+        answer, flags = reader.hear_read_header()
+        assert answer == OK
+        reset(reader)
+    await_end_of_answer(cluster)
+    return bool(flags & LENT)
+
+
+@pytest.mark.parametrize(("count", "lent"), [(1, 0), (4, 2), (28, 16)])
+def test_readers_that_hang_up_leave_half_of_the_node_to_puts(open_cluster, count, lent):
+    size = 28 * MIB // count
+    with open_cluster.connect() as pool:
+        keys = [f"old{i}" for i in range(count)]
+        for key in keys:
+            pool.put(key, bytes(size), PATIENCE)
+        versions = [info.version for info in pool.stat_many(keys, PATIENCE)]
+        loans = sum(hang_up_in_mid_answer(open_cluster, version, size) for version in versions)
+        assert pool.put("new", bytes(16 * MIB), PATIENCE)
+    assert loans >= lent
+
+
 def test_a_slow_reader_of_lent_pages_gets_to_the_end_whoever_wants_its_room(open_cluster):
-    size = 30 * MIB
+    size = 16 * MIB
     with open_cluster.connect("ours") as writer, open_cluster.connect("theirs") as other:
         writer.put("k", b"k" * size, timeout=PATIENCE)
         with dial(open_cluster, RawPeer) as reader:
@@ -126,6 +151,6 @@ def test_a_slow_reader_of_lent_pages_gets_to_the_end_whoever_wants_its_room(open
             answer, flags = reader.hear_read_header()
             assert answer == OK and flags & LENT
             with pytest.raises(rangewell.Busy):
-                other.put("large", bytes(16 * MIB), timeout=PATIENCE)
-            assert metric(open_cluster, "preemptions_total") > 0
+                other.put("large", bytes(24 * MIB), timeout=PATIENCE)
+            assert metric(open_cluster, "replicas") == 0  # It was evicted, and its readers were told to go.
             assert reader.receive(size) == b"k" * size

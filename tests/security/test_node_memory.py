@@ -3,14 +3,16 @@
 import pytest
 
 import rangewell
-from cluster.raw_peer import OK, field, frame, version_id
+from cluster.raw_peer import OK, field, fields, frame, version_id
 from local_pool import PATIENCE, TRANSIENT, contents, eventually
 from security.attacker import (
     EMPTY_MANIFEST,
     MIB,
     READ,
     SEAL,
+    SPREAD,
     TEN_MINUTES_US,
+    VERDICT,
     Attacker,
     new_version,
     peak_mib,
@@ -19,6 +21,7 @@ from security.attacker import (
 from security.local_peer import LocalPeer
 
 MEMORY = 32 * MIB
+BUSY = 3
 
 
 @pytest.fixture
@@ -73,6 +76,38 @@ def test_a_reader_that_stalls(cluster, removed):
         if removed:
             assert writer.remove("k", timeout=PATIENCE)
         assert_victim_gets_room(cluster)
+
+
+@pytest.mark.parametrize("removed", [False, True])
+def test_a_reader_that_stalls_at_a_relay(start_pool, removed):
+    cluster, size = start_pool(secure=True, metas=1, nodes=2, replicas=1, memory=MEMORY), 7 * MIB
+    with cluster.connect("evil") as writer, Attacker(cluster) as attacker:
+        writer.put("k", bytes(size), timeout=PATIENCE)
+        version = version_id(writer.stat("k", timeout=PATIENCE).version)
+        holds = metric(cluster, "used_bytes") > 0
+        relay = attacker.nodes[1 if holds else 0]
+        whole = field(1, version) + field(2, bytes([0]) + field(1, size)[1:] + bytes([0, 1]))
+        meta = attacker.dial(attacker.metas[0], source="127.0.0.2")  # A host that has no copy.
+
+        def stalls() -> bool:
+            meta.call(SPREAD, field(1, "evil/k") + field(2, whole))
+            reader = attacker.dial(relay)
+            reader.send(frame(field(READ, whole + field(3, TEN_MINUTES_US) + field(4, 1))))
+            return reader.receive(1)[0] == OK
+
+        def finds_room() -> bool:
+            """Its checksums are wrong, but the node looks at those last."""
+            with attacker.dial(relay) as peer:
+                peer.send(write_header("x", new_version(), MEMORY - MIB) + bytes(MEMORY - MIB))
+                peer.send(frame(field(SEAL, field(1, EMPTY_MANIFEST))))
+                while VERDICT not in (message := peer.hear()):  # Receipts may come first.
+                    pass
+            return fields(message[VERDICT])[1] != BUSY
+
+        eventually(stalls)
+        if removed:
+            assert writer.remove("k", timeout=PATIENCE)
+        eventually(finds_room)
 
 
 def test_pages_that_are_lent_to_a_slow_reader_are_not_taken_from_it(cluster):
