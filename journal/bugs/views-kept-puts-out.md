@@ -11,8 +11,11 @@ as usual.
 **What went wrong.** Our first form also gave up slabs that a write or a removed object's reader held. With one such object in every slab, a tester saw a half-empty node evict all
 124 of its objects. Only views count as lasting now, and only while they hold half of the slabs or fewer (`Slabs.OneObjectInUseInEverySlabCostsTheOthersNothing`).
 
-**What is left.** Readers who are cut off come back before the writer does. So one object in every slab that is read without a break still keeps other namespaces' puts out. It is a
-[known issue](../../README.md#known-issues).
+**Readers who came back.** Those who were cut off came back before the writer did, so one object in every slab that was read without a break kept other namespaces' puts out.
+Now the node copies that slab's pages while they are being read, and lists an heir that has the copies and shares the other pages. New readers get the heir, and the old pages go with
+their last reader. The write waits up to 25 ms for that, since a large one needs many slabs and has only a few attempts. Nobody is refused or waits in order to read.
+The tests are `test_readers_of_a_scattered_object_keep_no_other_namespaces_puts_out` and two of `Slabs`: `ReadersWhoComeBackAtOnceKeepNoSlabFromAnotherNamespace` and
+`AMovedObjectsPagesAreFreedOnceAndOnlyAfterItsLastReader`. Such a put may be refused 25 ms later than before. A reader who stalls on mapped pages still holds them until its deadline.
 
 **The test.** `Slabs.ViewsInNearlyEmptySlabsKeepNoPutOut` and `Slabs.ReadsThatKeepASlabFromAnotherNamespaceAreCutOffAndNothingIsEvicted`.
 

@@ -207,7 +207,7 @@ std::vector<Arena::Occupancy> Arena::SlabsToVacate(std::string_view name_space) 
   return found;
 }
 
-std::optional<PageNumber> Arena::Move(PageNumber page) {
+std::optional<PageNumber> Arena::Copy(PageNumber page) {
   std::vector<PageNumber> copy;
   {
     std::lock_guard lock(mutex_);
@@ -217,7 +217,6 @@ std::optional<PageNumber> Arena::Move(PageNumber page) {
   }
   if (copy.empty()) return std::nullopt;
   std::memcpy(Address(copy.front()), Address(page), page_size());
-  Free({&page, 1});
   return copy.front();
 }
 

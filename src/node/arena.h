@@ -61,9 +61,8 @@ class Arena {
     size_t used_pages;
   };
   std::vector<Occupancy> SlabsToVacate(std::string_view name_space) const;
-  // Copies a page that nobody is using to another slab, frees it, and gives the copy. Nothing if none has
-  // room.
-  std::optional<PageNumber> Move(PageNumber page);
+  // Copies a page that nobody is writing to another slab, and gives the copy. Nothing if none has room.
+  std::optional<PageNumber> Copy(PageNumber page);
   bool IsEmpty(size_t slab) const;
 
   std::byte* Address(PageNumber page) const { return memory_.bytes().data() + (size_t{page} << page_shift_); }

@@ -11,6 +11,7 @@ constexpr size_t kBytesPerTurn = 512 * kKiB;
 }  // namespace
 
 wire::Progress IncomingWrite::Receive(wire::FrameReader& reader, io::Stream& stream) {
+  out_of_room_ = false;
   if (received_ == 0) {
     if (wire::Progress progress = Start(reader, stream); progress != wire::Progress::kDone) return progress;
   }
@@ -32,12 +33,15 @@ wire::Progress IncomingWrite::Receive(wire::FrameReader& reader, io::Stream& str
 // A header alone takes nothing. The first byte is usually in the reader's buffer already.
 wire::Progress IncomingWrite::Start(wire::FrameReader& reader, io::Stream& stream) {
   if (complete()) return TakePages() ? wire::Progress::kDone : wire::Progress::kFailed;
-  std::byte first{};
-  const iovec room{&first, 1};
-  const io::Moved moved = reader.ReadRaw(stream, {&room, 1});
-  if (moved.bytes == 0) return moved.closed ? wire::Progress::kFailed : wire::Progress::kWait;
+  if (!first_) {
+    std::byte first{};
+    const iovec room{&first, 1};
+    const io::Moved moved = reader.ReadRaw(stream, {&room, 1});
+    if (moved.bytes == 0) return moved.closed ? wire::Progress::kFailed : wire::Progress::kWait;
+    first_ = first;
+  }
   if (!TakePages()) return wire::Progress::kFailed;
-  object_->At(0, 1)[0] = first;
+  object_->At(0, 1)[0] = *first_;
   Arrived(1);
   return wire::Progress::kDone;
 }
@@ -45,7 +49,10 @@ wire::Progress IncomingWrite::Start(wire::FrameReader& reader, io::Stream& strea
 // Each step at most doubles what the write has, so the steps are few, and its pages lie in long runs.
 bool IncomingWrite::TakePages() {
   const uint64_t step = std::max({received_, store_.advance(), uint64_t{1}});
-  out_of_room_ = !store_.Grow(version_, *object_, std::min(object_->size(), received_ + step));
+  const uint64_t bytes = std::min(object_->size(), received_ + step);
+  std::erase_if(awaited_, [](const auto& object) { return object.expired(); });
+  out_of_room_ = !awaited_.empty() || !store_.Grow(version_, *object_, bytes, Arrival::kPut, &awaited_);
+  waits_ = out_of_room_ ? waits_ + 1 : 0;
   return !out_of_room_;
 }
 

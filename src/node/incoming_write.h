@@ -20,6 +20,9 @@ class IncomingWrite {
   wire::Progress Receive(wire::FrameReader& reader, io::Stream& stream);
   // Whether Receive failed for lack of memory. Otherwise the stream closed.
   bool out_of_room() const { return out_of_room_; }
+  // Then, whether the room is only waiting for some readers to go, and Receive may soon be called again.
+  bool AwaitsReaders() const { return !awaited_.empty() && waits_ < kMostWaits; }
+  static constexpr Duration kWait = 1ms;
 
   uint64_t received() const { return received_; }
   bool complete() const { return received_ == object_->size(); }
@@ -27,6 +30,8 @@ class IncomingWrite {
   const StoredObject& object() const { return *object_; }
 
  private:
+  static constexpr int kMostWaits = 25;  // For each step. A refusal must be quick.
+
   wire::Progress Start(wire::FrameReader& reader, io::Stream& stream);
   bool TakePages();
   void Arrived(size_t bytes);
@@ -35,6 +40,9 @@ class IncomingWrite {
   const Version version_;
   Pin object_;
   bool out_of_room_ = false;
+  Store::Awaited awaited_;
+  int waits_ = 0;
+  std::optional<std::byte> first_;  // Until there is a page for it.
   io::BufferList buffers_;
   uint64_t received_ = 0;
   std::vector<uint32_t> checksums_;

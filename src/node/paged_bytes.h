@@ -57,13 +57,21 @@ class PagedBytes {
   // Moves one of its pages to another slab, if one has room. Nobody else may be using any of its bytes.
   bool MovePage(size_t index);
 
+  // Gives `heir` these pages, which are its own but for some copies. It then frees only those that were
+  // copied, and pins the heir for the rest. Its readers may go on meanwhile.
+  void Bequeath(const std::shared_ptr<PagedBytes>& heir, std::vector<PageNumber> pages);
+  std::span<const PageNumber> owned_pages() const { return heir_ ? left_behind_ : pages_; }
+
  protected:
+  const std::shared_ptr<Arena>& arena() const { return arena_; }
   void NoteFilled(uint64_t offset) { arena_->NoteFilled(pages_[offset >> arena_->page_shift()]); }
 
  private:
   const std::shared_ptr<Arena> arena_;
   std::vector<PageNumber> pages_;
   const uint64_t size_;
+  std::shared_ptr<const PagedBytes> heir_;
+  std::vector<PageNumber> left_behind_;
   mutable std::atomic<bool> known_lendable_ = false;
 };
 

@@ -267,8 +267,12 @@ void Session::ReceiveWrite() {
   uint64_t before = write_->received();
   wire::Progress progress = write_->Receive(reader_, *stream_);
   stream_->WakeOnlyFor(progress == wire::Progress::kWait ? BytesToNextStep() : 1);
-  if (progress == wire::Progress::kFailed)
-    return write_->out_of_room() ? Refuse(wire::BUSY, kNoRoom) : Close();
+  if (progress == wire::Progress::kFailed) {
+    if (!write_->out_of_room()) return Close();
+    if (!write_->AwaitsReaders()) return Refuse(wire::BUSY, kNoRoom);
+    if (!wait_for_room_) wait_for_room_ = loop_.NewTimer();
+    return wait_for_room_->Set(loop_.Now() + IncomingWrite::kWait, InTurn(&Session::ReceiveWrite));
+  }
   if (progress == wire::Progress::kDone) return AwaitMessage();
   // A writer that reads no receipts gets no more of them.
   if (write_->received() / write_step_ != before / write_step_ && writer_.queued() < 4 * kKiB &&

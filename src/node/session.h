@@ -83,6 +83,7 @@ class Session {
   std::shared_ptr<void> view_;  // Set if `answer_` is for a view, and so must last until the client says.
   std::optional<Outflow::Transfer> transfer_;
   std::unique_ptr<IncomingWrite> write_;
+  std::unique_ptr<io::Timer> wait_for_room_;
   Time began_;               // Of the read or write.
   uint64_t write_step_ = 1;  // As in wire::Write.
   Duration receipt_interval_{};

@@ -29,7 +29,7 @@ Store::Store(std::shared_ptr<Arena> arena, Hooks hooks)
                .compact = [this](std::string_view name_space) { return Compact(name_space); }}) {}
 
 bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t page_count,
-                     std::vector<PageNumber>& pages) {
+                     std::vector<PageNumber>& pages, InTheWay* in_the_way) {
   std::lock_guard making_room(room_mutex_);
   if (!CouldFit(page_count)) return false;
   if (arrival.cause == Arrival::kRepair && room().free < page_count * arena_->page_size()) return false;
@@ -42,7 +42,7 @@ bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t
     bool shed = relays_.pages() > reserve && relays_.Shed();
     if (!shed && !EvictOne(arrival)) break;
   }
-  return AllocateOrCompact(arrival, name_space, page_count, pages);
+  return AllocateOrCompact(arrival, name_space, page_count, pages, in_the_way);
 }
 
 Pin Store::Begin(const std::string& key, const Version& version, uint64_t size, Arrival::Cause cause) {
@@ -70,14 +70,17 @@ Pin Store::Begin(const std::string& key, const Version& version, uint64_t size, 
   return object;
 }
 
-bool Store::Grow(const Version& version, StoredObject& object, uint64_t bytes, Arrival::Cause cause) {
+bool Store::Grow(const Version& version, StoredObject& object, uint64_t bytes, Arrival::Cause cause,
+                 Awaited* awaited) {
   const size_t page_count = arena_->PagesFor(bytes) - object.page_count();
   std::vector<PageNumber> pages;
   if (const Arrival arrival{version, cause}; !MakeRoom(arrival, object.name_space(), page_count, pages)) {
     const size_t pages_to_come = arena_->PagesFor(object.size()) - object.page_count();
     Preempt(arrival, pages_to_come);
-    if (!MakeRoom(arrival, object.name_space(), page_count, pages)) {
+    if (InTheWay in_the_way; !MakeRoom(arrival, object.name_space(), page_count, pages, &in_the_way)) {
       EvictInUse(arrival, pages_to_come);
+      Awaited leaving = ClearTheWay(in_the_way);
+      if (awaited != nullptr) *awaited = std::move(leaving);
       return false;
     }
   }
@@ -160,7 +163,7 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
   for (Lingering& lingering : lingering_) {
     const Pin& object = objects.emplace_back(lingering.object.lock());
     if (!object) overhead -= lingering.overhead;
-    if (!object || object->views > 0) continue;
+    if (!object || object->viewed()) continue;
     if (lingering.preempted_at == kNever) object->Preempt();
     lingering.preempted_at = std::min(lingering.preempted_at, now);
     if (now >= lingering.preempted_at + kLongestRequest) continue;
@@ -190,7 +193,7 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
   };
   for (const Version& version : order_.LeastReadFirst(now)) {
     const Pin& object = replicas_.at(version).object;
-    if (unpinned.contains(version) || object->views > 0) continue;
+    if (unpinned.contains(version) || object->viewed()) continue;
     object->loans_to_sockets > 0 ? lent.push_back(version) : choose(version);
   }
   pages += lent_pages, overhead -= std::min(overhead, lent_overhead);

@@ -122,8 +122,10 @@ class Store {
 
   // Makes room for the first `bytes` of a filling object, and gives it the pages. False if there is no room.
   // For a repair it gives up no replica: see NextSpare.
+  // If it fills `awaited`, there should be room once all of those have gone.
+  using Awaited = std::vector<std::weak_ptr<StoredObject>>;
   bool Grow(const Version& version, StoredObject& object, uint64_t bytes,
-            Arrival::Cause cause = Arrival::kPut);
+            Arrival::Cause cause = Arrival::kPut, Awaited* awaited = nullptr);
   // How much a write may take before it has sent anything like it. All such advances together stay small.
   uint64_t advance() const { return capacity() / 256 / (1 + unpublished_count_); }
 
@@ -215,6 +217,12 @@ class Store {
     Time preempted_at = kNever;
   };
 
+  // The objects whose readers keep a slab from being emptied.
+  struct InTheWay {
+    size_t slab = 0;
+    std::vector<std::pair<Version, Pin>> objects;
+  };
+
   bool CouldFit(size_t page_count) const;
   void Preempt(const Arrival& arrival, size_t page_count);
   void EvictInUse(const Arrival& arrival, size_t page_count);
@@ -223,15 +231,17 @@ class Store {
   bool SetOverhead(Replica& replica, size_t overhead);
   void EndUnpublished(const Replica& replica);
   bool MakeRoom(const Arrival& arrival, std::string_view name_space, size_t page_count,
-                std::vector<PageNumber>& pages);
+                std::vector<PageNumber>& pages, InTheWay* in_the_way = nullptr);
   // Tries to empty a slab for that namespace's use, and says whether it did. See store_compaction.cc.
   bool Compact(std::string_view name_space);
   bool AllocateOrCompact(const Arrival& arrival, std::string_view name_space, size_t page_count,
-                         std::vector<PageNumber>& pages);
+                         std::vector<PageNumber>& pages, InTheWay* in_the_way);
   struct Unpinned;
   Unpinned FindUnpinned() const;
-  std::optional<std::vector<Pin>> FindReadsInTheWay(std::string_view name_space) const;
+  std::optional<InTheWay> FindReadsInTheWay(std::string_view name_space) const;
   void MoveOut(const Version& version, size_t slab);
+  void MoveFromUnderReaders(const Version& version, const Pin& object, size_t slab);
+  Awaited ClearTheWay(const InTheWay& in_the_way);
   bool EvictOne(const Arrival& arrival);
   void NoteLoss(Loss loss);
   void Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arrival& arrival) const;

@@ -44,46 +44,85 @@ Store::Unpinned Store::FindUnpinned() const {
 // Nothing if evicting is the way to room. Otherwise the node has room enough once some transfers have ended,
 // and evicting could cost any number of objects. The reads among those transfers are returned. A view may
 // last for ever, so its slab is given up, unless that would be most of the node.
-std::optional<std::vector<Pin>> Store::FindReadsInTheWay(std::string_view name_space) const {
+std::optional<Store::InTheWay> Store::FindReadsInTheWay(std::string_view name_space) const {
   const std::vector<Arena::Occupancy> candidates = arena_->SlabsToVacate(name_space);
   if (candidates.empty()) return std::nullopt;
   std::vector<Pin> objects;  // Freed after the lock is released.
   std::vector<size_t> pages(arena_->slab_count());
-  std::vector<std::vector<Pin>> read(arena_->slab_count());
+  std::vector<std::vector<std::pair<Version, Pin>>> read(arena_->slab_count());
   std::lock_guard lock(mutex_);
-  const auto count = [&](const Pin& object, bool being_read) {
-    if (!object || object->views > 0) return;
-    for (const PageNumber page : object->pages()) {
+  const auto count = [&](const Version& version, const Pin& object, bool being_read) {
+    if (!object || object->viewed()) return;
+    for (const PageNumber page : object->owned_pages()) {
       const size_t slab = arena_->SlabOf(page);
       ++pages[slab];
-      if (being_read && (read[slab].empty() || read[slab].back() != object)) read[slab].push_back(object);
+      if (being_read && (read[slab].empty() || read[slab].back().second != object))
+        read[slab].emplace_back(version, object);
     }
   };
-  for (const auto& [version, replica] : replicas_)
-    count(replica.object, replica.holding.stage == Stage::kPublished && replica.object.use_count() > 1);
-  for (const Lingering& lingering : lingering_) count(objects.emplace_back(lingering.object.lock()), true);
-  for (const Arena::Occupancy& candidate : candidates) {
-    if (pages[candidate.slab] == candidate.used_pages) return std::move(read[candidate.slab]);
+  for (const auto& [version, replica] : replicas_) {
+    count(version, replica.object,
+          replica.holding.stage == Stage::kPublished && replica.object.use_count() > 1);
   }
-  return candidates.size() > arena_->slab_count() / 2 ? std::optional(std::vector<Pin>()) : std::nullopt;
+  for (const Lingering& lingering : lingering_)
+    count(lingering.hold.version, objects.emplace_back(lingering.object.lock()), true);
+  for (const Arena::Occupancy& candidate : candidates) {
+    if (pages[candidate.slab] == candidate.used_pages)
+      return InTheWay{candidate.slab, std::move(read[candidate.slab])};
+  }
+  return candidates.size() > arena_->slab_count() / 2 ? std::optional(InTheWay()) : std::nullopt;
 }
 
-// Reads that are cut off can be made again, and have ended in time for the writer's next attempt.
 bool Store::AllocateOrCompact(const Arrival& arrival, std::string_view name_space, size_t page_count,
-                              std::vector<PageNumber>& pages) {
+                              std::vector<PageNumber>& pages, InTheWay* in_the_way) {
   for (int attempts = 0; !arena_->Allocate(name_space, page_count, pages);) {
     if (Compact(name_space)) continue;
-    const std::optional<std::vector<Pin>> reads = FindReadsInTheWay(name_space);
+    std::optional<InTheWay> reads = FindReadsInTheWay(name_space);
     if (!reads) {
       if (!relays_.Shed() && !EvictOne(arrival)) return false;
     } else if (++attempts >= kAttemptsToCompact && !relays_.Shed()) {
-      if (arrival.cause == Arrival::kRepair) return false;
-      for (const Pin& object : *reads) object->Preempt();
-      hooks_.on_preempted();
+      if (in_the_way != nullptr && arrival.cause != Arrival::kRepair) *in_the_way = std::move(*reads);
       return false;
     }
   }
   return true;
+}
+
+// Reads that are cut off are made again at once, so by then their objects must lie elsewhere.
+Store::Awaited Store::ClearTheWay(const InTheWay& in_the_way) {
+  if (in_the_way.objects.empty()) return {};
+  Awaited leaving;
+  std::lock_guard making_room(room_mutex_);
+  for (const auto& [version, object] : in_the_way.objects) {
+    // While the last move's readers remain, another would only take more memory.
+    if (!object->has_predecessor()) MoveFromUnderReaders(version, object, in_the_way.slab);
+    object->Preempt();
+    leaving.push_back(object);
+  }
+  hooks_.on_preempted();
+  return leaving;
+}
+
+// Lists an heir in the object's place, with copies of the pages that lie in the slab.
+void Store::MoveFromUnderReaders(const Version& version, const Pin& object, size_t slab) {
+  if (Peek(version) != object) return;
+  std::vector<PageNumber> pages(object->pages().begin(), object->pages().end()), copies;
+  for (PageNumber& page : pages) {
+    if (arena_->SlabOf(page) != slab) continue;
+    const std::optional<PageNumber> copy = arena_->Copy(page);
+    if (!copy) return arena_->Free(copies);
+    copies.push_back(page = *copy);
+  }
+  Pin heir = StoredObject::HeirOf(object);
+  std::lock_guard lock(mutex_);
+  Replica* replica = FindPublished(version);
+  if (replica == nullptr || replica->object != object) return arena_->Free(copies);
+  object->Bequeath(heir, std::move(pages));
+  replica->object = std::move(heir);
+  lingering_.push_back({{version, copies.size()}, object, object->Overhead()});
+  lingering_overhead_ += object->Overhead();
+  if (lingering_.size() > sweep_lingering_at_) SweepLingering();
+  stats_.moved_bytes += copies.size() * arena_->page_size();
 }
 
 bool Store::Compact(std::string_view name_space) {

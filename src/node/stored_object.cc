@@ -21,6 +21,22 @@ StoredObject::StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber>
       mark_shift_(MarkShift(size)),
       marks_(std::make_unique_for_overwrite<uint32_t[]>((size >> mark_shift_) + 1)) {}
 
+// Nothing is worked out afresh, so that any damage still shows.
+Pin StoredObject::HeirOf(const Pin& object) {
+  Pin heir = std::make_shared<StoredObject>(object->arena(), std::vector<PageNumber>(), object->size(),
+                                            object->name_space_);
+  std::copy_n(object->marks_.get(), heir->MarkAfter(heir->size()) >> heir->mark_shift_, heir->marks_.get());
+  heir->manifest_ = object->manifest_;
+  heir->manifest_checksum_ = object->manifest_checksum_;
+  heir->predecessor_ = object;
+  return heir;
+}
+
+bool StoredObject::viewed() const {
+  const auto predecessor = predecessor_.lock();
+  return views > 0 || (predecessor && predecessor->views > 0);
+}
+
 size_t StoredObject::Overhead() const {
   return sizeof(StoredObject) + (bytes_with_pages() >> mark_shift_) * sizeof(uint32_t) +
          page_count() * sizeof(PageNumber);

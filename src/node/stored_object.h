@@ -17,6 +17,11 @@ class StoredObject : public PagedBytes {
   StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber> pages, uint64_t size,
                std::string name_space = "");
 
+  // A complete object's like, which has no pages until they are bequeathed to it.
+  static std::shared_ptr<StoredObject> HeirOf(const std::shared_ptr<StoredObject>& object);
+  // Whether it is an heir, and the object that it took over from is still in use.
+  bool has_predecessor() const { return !predecessor_.expired(); }
+
   const std::string& name_space() const { return name_space_; }
   const Parts& parts() const { return parts_; }
 
@@ -44,6 +49,7 @@ class StoredObject : public PagedBytes {
 
   // A view lasts for as long as its client likes, so evicting its object gains nothing.
   mutable std::atomic<uint32_t> views = 0;
+  bool viewed() const;  // Itself, or its predecessor.
 
   // The memory that it takes outside the arena so far, not counting its manifest.
   size_t Overhead() const;
@@ -58,6 +64,7 @@ class StoredObject : public PagedBytes {
   // For every run of 2^mark_shift_ bytes, the CRC state from the start of its part to its end.
   int mark_shift_;
   std::unique_ptr<uint32_t[]> marks_;
+  std::weak_ptr<const StoredObject> predecessor_;
   Manifest::Ptr manifest_;
   uint32_t manifest_checksum_ = 0;
   std::atomic<uint32_t> preemptions_ = 0;

@@ -2,13 +2,12 @@
 
 import contextlib
 import os
-import time
 
 import rangewell
 from cluster.raw_peer import OK
 from cluster.secured import make_token
 from known.harm import known_issue, promise
-from local_pool import PATIENCE, eventually, start_python
+from local_pool import PATIENCE, eventually
 from security.local_peer import LocalPeer
 from security.test_lent_pages import MIB, hang_up_in_mid_answer
 
@@ -49,49 +48,3 @@ def test_a_reader_that_hangs_up_keeps_out_no_put_of_over_half_the_node(start_poo
             except rangewell.Busy:
                 refusals += 1
     promise(refusals < 5, "every put was refused")
-
-
-READER = """
-import sys, threading, rangewell
-pool = rangewell.connect(sys.argv[1], "ours", token=sys.argv[2], timeout=60)
-def read():
-    into = bytearray(int(sys.argv[3]))
-    while True:
-        try:
-            pool.read("large", into=into, timeout=2)
-        except rangewell.Error:
-            pass
-pool.read("large", timeout=60)
-for _ in range(12):
-    threading.Thread(target=read).start()
-print("reading", flush=True)
-"""
-
-
-@known_issue(certain=False)
-def test_readers_of_a_scattered_object_keep_no_other_namespaces_puts_out(start_pool):
-    cluster = start_pool(**ONE_NODE | {"memory": "64MiB"}, secure=True, share_memory=True)
-    small, keys = bytes(MIB // 4), [f"k{i}" for i in range(245)]
-    size, token = len(small) * len(keys[::4]), make_token(cluster, "read", "ours")
-    with cluster.connect("ours") as ours, cluster.connect("theirs") as theirs:
-        for key in keys:
-            ours.put(key, small, PATIENCE)
-        for key in keys[::4]:
-            ours.remove(key, PATIENCE)
-        ours.put("large", bytes(size), PATIENCE)
-        for key in keys[1::2]:
-            ours.remove(key, PATIENCE)
-        with start_python(READER, cluster.address, token, size, RANGEWELL_SHARED_MEMORY="0") as reader:
-            try:
-                assert reader.stdout.readline() == "reading\n"
-                refusals = 0
-                for key in keys[:40]:
-                    try:
-                        theirs.put(key, small, PATIENCE)
-                        refusals = 0
-                    except rangewell.Busy:
-                        refusals += 1
-                        time.sleep(0.05)
-                    promise(refusals < 10, "ten puts in a row were refused")
-            finally:
-                reader.kill()

@@ -21,7 +21,8 @@ from security.attacker import (
 from security.local_peer import LocalPeer
 
 MEMORY = 32 * MIB
-BUSY = 3
+CORRUPT = 8
+FILLING = 8  # A flag in the header of a read's answer.
 
 
 @pytest.fixture
@@ -29,8 +30,8 @@ def cluster(start_pool):
     return start_pool(secure=True, metas=1, nodes=1, replicas=1, memory=MEMORY)
 
 
-def metric(cluster, name: str) -> float:
-    lines = cluster.get("node:0", "/metrics")[1].splitlines()
+def metric(cluster, name: str, node: str = "node:0") -> float:
+    lines = cluster.get(node, "/metrics")[1].splitlines()
     return sum(float(line.split()[-1]) for line in lines if line.startswith(f"rangewell_node_{name}"))
 
 
@@ -84,8 +85,8 @@ def test_a_reader_that_stalls_at_a_relay(start_pool, removed):
     with cluster.connect("evil") as writer, Attacker(cluster) as attacker:
         writer.put("k", bytes(size), timeout=PATIENCE)
         version = version_id(writer.stat("k", timeout=PATIENCE).version)
-        holds = metric(cluster, "used_bytes") > 0
-        relay = attacker.nodes[1 if holds else 0]
+        relay_name = "node:1" if metric(cluster, "used_bytes") > 0 else "node:0"
+        relay = cluster.processes[relay_name]["listen"]
         whole = field(1, version) + field(2, bytes([0]) + field(1, size)[1:] + bytes([0, 1]))
         meta = attacker.dial(attacker.metas[0], source="127.0.0.2")  # A host that has no copy.
 
@@ -93,7 +94,10 @@ def test_a_reader_that_stalls_at_a_relay(start_pool, removed):
             meta.call(SPREAD, field(1, "evil/k") + field(2, whole))
             reader = attacker.dial(relay)
             reader.send(frame(field(READ, whole + field(3, TEN_MINUTES_US) + field(4, 1))))
-            return reader.receive(1)[0] == OK
+            answer, flags = reader.hear_read_header()
+            if flags & FILLING:  # It would end by itself with the relay.
+                reader.socket.close()
+            return answer == OK and not flags & FILLING
 
         def finds_room() -> bool:
             """Its checksums are wrong, but the node looks at those last."""
@@ -102,11 +106,12 @@ def test_a_reader_that_stalls_at_a_relay(start_pool, removed):
                 peer.send(frame(field(SEAL, field(1, EMPTY_MANIFEST))))
                 while VERDICT not in (message := peer.hear()):  # Receipts may come first.
                     pass
-            return fields(message[VERDICT])[1] != BUSY
+            return fields(message[VERDICT])[1] == CORRUPT
 
         eventually(stalls)
         if removed:
             assert writer.remove("k", timeout=PATIENCE)
+        assert metric(cluster, "used_bytes", relay_name) >= size
         eventually(finds_room)
 
 

@@ -12,7 +12,7 @@ import pytest
 import rangewell
 from cluster.raw_peer import OK, READ_HEADER_BYTES, RawPeer, _varint, field, frame, version_id
 from cluster.secured import make_token
-from local_pool import PATIENCE, TRANSIENT, eventually
+from local_pool import PATIENCE, TRANSIENT, eventually, start_python
 from security.attacker import GET_MANIFEST, MIB, READ, TEN_MINUTES_US, Attacker, assert_serves
 from security.local_peer import RECORD, REFERENCE, WANT_RING, LocalPeer
 
@@ -208,3 +208,48 @@ def test_a_token_with_many_busy_connections_takes_turns_with_the_others(start_po
             if answers_to_one_peer() - before < 10:
                 return
         pytest.fail("the victim never got ahead")
+
+
+READER = """
+import sys, threading, rangewell
+pool = rangewell.connect(sys.argv[1], "ours", token=sys.argv[2], timeout=60)
+def read():
+    into = bytearray(int(sys.argv[3]))
+    while True:
+        try:
+            pool.read("large", into=into, timeout=2)
+        except rangewell.Error:
+            pass
+pool.read("large", timeout=60)
+for _ in range(12):
+    threading.Thread(target=read).start()
+print("reading", flush=True)
+"""
+
+
+def test_readers_of_a_scattered_object_keep_no_other_namespaces_puts_out(start_pool):
+    cluster = start_pool(**ONE_NODE | {"memory": "64MiB"}, share_memory=True)
+    small, keys = bytes(MIB // 4), [f"k{i}" for i in range(245)]
+    size, token = len(small) * len(keys[::4]), make_token(cluster, "read", "ours")
+    with cluster.connect("ours") as ours, cluster.connect("theirs") as theirs:
+        for key in keys:
+            ours.put(key, small, PATIENCE)
+        for key in keys[::4]:
+            ours.remove(key, PATIENCE)
+        ours.put("large", bytes(size), PATIENCE)
+        for key in keys[1::2]:
+            ours.remove(key, PATIENCE)
+        with start_python(READER, cluster.address, token, size, RANGEWELL_SHARED_MEMORY="0") as reader:
+            try:
+                assert reader.stdout.readline() == "reading\n"
+                refusals = 0
+                for key in keys[:40]:
+                    try:
+                        theirs.put(key, small, PATIENCE)
+                        refusals = 0
+                    except rangewell.Busy:
+                        refusals += 1
+                        time.sleep(0.05)
+                    assert refusals < 10
+            finally:
+                reader.kill()

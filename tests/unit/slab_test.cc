@@ -123,6 +123,44 @@ TEST_F(Slabs, ReadsThatKeepASlabFromAnotherNamespaceAreCutOffAndNothingIsEvicted
   EXPECT_EQ(store_.stats().evictions, 0U);
 }
 
+TEST_F(Slabs, ReadersWhoComeBackAtOnceKeepNoSlabFromAnotherNamespace) {
+  const std::vector<Version> kept = FillAndThin("first");
+  const Version large = Put("first", kMemory * 45 / 100);
+  for (size_t i = 0; i < kept.size(); i += 2) store_.Drop("first/key", kept[i]);
+  const Version version = NewVersion("second/key", {});
+  const Pin next = store_.Begin("second/key", version, 6 * kMiB);
+  Pin read = store_.Use(large);
+  for (int slabs = 0; !store_.Grow(version, *next, 6 * kMiB); ++slabs) {
+    ASSERT_LT(slabs, 16);
+    Put("first");  // It must not be given the pages that the slow reader has.
+    for (size_t part = 0; part < read->parts().count(); ++part) ASSERT_TRUE(read->Intact(part));
+    read = store_.Use(large);
+  }
+  EXPECT_EQ(store_.stats().evictions, 0U);
+  store_.Drop("second/key", version);
+  ExpectIntactAndApart();
+}
+
+TEST_F(Slabs, AMovedObjectsPagesAreFreedOnceAndOnlyAfterItsLastReader) {
+  const std::vector<Version> kept = FillAndThin("first");
+  const Version large = Put("first", kMemory * 45 / 100);
+  for (const Version& version : kept) store_.Drop("first/key", version);
+  Pin read = store_.Use(large);
+  const Version version = NewVersion("second/key", {});
+  const Pin next = store_.Begin("second/key", version, 6 * kMiB);
+  ASSERT_FALSE(store_.Grow(version, *next, 6 * kMiB));
+  ASSERT_NE(store_.Peek(large), read);
+  const uint64_t moved = store_.stats().moved_bytes;
+  EXPECT_FALSE(store_.Grow(version, *next, 6 * kMiB));
+  EXPECT_EQ(store_.stats().moved_bytes, moved);
+  store_.Drop("first/key", large);
+  Put("first", kMemory * 45 / 100);
+  for (size_t part = 0; part < read->parts().count(); ++part) ASSERT_TRUE(read->Intact(part));
+  read.reset();
+  store_.Clear();
+  EXPECT_EQ(arena_->free_pages(), arena_->page_count());
+}
+
 // Evicting could empty no slab.
 TEST_F(Slabs, OneObjectInUseInEverySlabCostsTheOthersNothing) {
   for (const std::string use : {"written", "removed", "viewed"}) {
