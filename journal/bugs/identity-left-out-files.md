@@ -23,3 +23,11 @@ and then given an entry went unnoticed. The exception is gone, and `test_nor_are
 Its cost is that an engine whose model is in `/tmp/a/model` stays off the pool, and says so, if both `/tmp` and `/tmp/a` get an entry while it starts.
 The engines' tests now keep their models out of pytest's shared folder for that reason. A look at the folder before the engine reads it would be
 exact for one swap, but would miss a swap and its undoing, and no connector exists that early. It was not built.
+
+**A file that was removed.** A tester of `26227ae` removed `model.safetensors` from beside an older `pytorch_model.bin`, just after vLLM had read it, and the next engine gave 16
+wrong tokens of 16. Only files that still exist were looked at. Now any entry that comes or goes in the model's folders during the start takes the engine off the pool
+(`test_files_that_were_replaced_while_the_engine_started_are_not_trusted`). The cost is that a harmless new file there does so too.
+
+**Still open.** The hub's cache is spared that rule, since an engine fills it as it starts. So a file there that was edited, read by the engine and then downloaded again before
+the connector is made leaves just what a first download does. Distrusting both would keep every engine with an empty cache off the pool for its whole life, and we did not do that.
+It is a [known issue](../../README.md#known-issues).

@@ -9,6 +9,7 @@ import time
 import pytest
 from huggingface_hub import constants
 
+from known.harm import known_issue, promise
 from rangewell.kv.weights import Weights
 
 COMMIT = "a" * 40
@@ -79,6 +80,18 @@ def test_and_by_each_of_its_files_that_was_edited_since(tmp_path, monkeypatch, f
     assert len(names) == 3
 
 
+@known_issue()
+def test_an_edit_that_a_download_undoes_while_the_engine_starts_is_noticed(tmp_path, monkeypatch):
+    monkeypatch.setattr(constants, "HF_HUB_CACHE", tmp_path)
+    link = download(tmp_path, "model.safetensors", b"as published")
+    link.write_text("edited, and read by the engine")
+    weights = Weights(logging.getLogger())
+    link.unlink()
+    download(tmp_path, "model.safetensors", b"as published")
+    weights.name("some/model", model_id="", revision=COMMIT)
+    promise(not weights.trusted, "the edited weights have the published ones' name")
+
+
 @pytest.mark.parametrize("change", ["another download", "an edit", "a new file", "removed", "another commit"])
 def test_its_processor_is_watched_like_a_folders(tmp_path, monkeypatch, change):
     monkeypatch.setattr(constants, "HF_HUB_CACHE", tmp_path)
@@ -113,7 +126,9 @@ def test_those_that_cannot_be_read_only_by_the_user(llama, tmp_path):
 @pytest.mark.parametrize(
     ("change", "trusted"),
     [
-        ("touch run/old/notes.txt", True),
+        ("touch run/old/notes.txt", False),  # That looks just like the next.
+        ("rm run/old/tuned.safetensors", False),
+        ("rm run/old/encoder/model.bin", False),
         ("touch run/notes.txt", True),
         ("touch run/old/notes.txt run/notes.txt", False),  # That looks just like the next.
         ("mv run/old run/older && mv run/new run/old && touch run/old/READY", False),
@@ -125,8 +140,9 @@ def test_those_that_cannot_be_read_only_by_the_user(llama, tmp_path):
 )
 def test_files_that_were_replaced_while_the_engine_started_are_not_trusted(tmp_path, change, trusted):
     for folder in ("old", "new"):
-        (tmp_path / "run" / folder).mkdir(parents=True)
-        (tmp_path / "run" / folder / "model.bin").write_text(folder)
+        (tmp_path / "run" / folder / "encoder").mkdir(parents=True)
+        for file in ("model.bin", "tuned.safetensors", "encoder/model.bin"):
+            (tmp_path / "run" / folder / file).write_text(folder)
     (tmp_path / "run/current").symlink_to("old")
     (tmp_path / "run/latest").symlink_to("current")
     assert is_trusted(tmp_path, "run/latest", change) == trusted

@@ -70,7 +70,7 @@ class Weights:
             path = pathlib.Path(model)
             files = _files_at(path)
             if any(file.name.endswith(_WEIGHTS) for file in files.values()):
-                return self._digest(files)
+                return self._digest(files, path)
             if not path.exists() and (download := self._download(model, revision or "main", download_dir)):
                 return f"{model}@{download}"
         if not model_id:
@@ -87,7 +87,7 @@ class Weights:
         if not os.path.exists(setting):
             return self._download(setting, "main", None) if _HUB_NAME.fullmatch(setting) else None
         files = _files_at(pathlib.Path(setting))
-        return self._digest(files) if files else None
+        return self._digest(files, pathlib.Path(setting)) if files else None
 
     def watch_processor(self, model: str, since: float, revision: str | None = None) -> bool:
         """Another process reads what prepares a model's images, at any time after `since`.
@@ -127,9 +127,13 @@ class Weights:
         except OSError:
             return False
 
-    def _digest(self, files: dict[str, pathlib.Path]) -> str:
+    def _digest(self, files: dict[str, pathlib.Path], all_of: pathlib.Path | None = None) -> str:
         digests = sorted(zip(files, self._each(_digest_file, files.values()), strict=True))
         self._distrust_if_replaced(list(files.values()))
+        # A file that the engine read may have gone since, and leaves no other trace.
+        for folder, _ in _folders_at(all_of) if all_of else ():
+            if os.stat(folder).st_mtime > _process_start():
+                self.distrust(f"a file came or went in {folder} while the engine was starting")
         return blake3(repr(digests).encode()).hexdigest()
 
     def _each(self, read: Callable[[pathlib.Path], Any], files: Iterable[pathlib.Path]) -> list[Any]:
@@ -190,11 +194,8 @@ def _files_at(path: pathlib.Path) -> dict[str, pathlib.Path]:
     """A file itself, or all that an engine may read of a folder and those below it, by their names there."""
     if path.is_file():
         return {path.name: path}
-    files, seen = {}, set()
-    for folder, below, names in os.walk(path, followlinks=True):
-        seen.add(os.path.realpath(folder))  # Links may go in a circle.
-        # Hidden folders have git's and the hub's own records, which differ from one download to the next.
-        below[:] = sorted(b for b in below if b[0] != "." and os.path.realpath(f"{folder}/{b}") not in seen)
+    files = {}
+    for folder, names in _folders_at(path):
         for file in (pathlib.Path(folder, name) for name in names):
             wanted = file.name.endswith(_WEIGHTS + _BESIDE_WEIGHTS)
             if (
@@ -204,6 +205,21 @@ def _files_at(path: pathlib.Path) -> dict[str, pathlib.Path]:
             ):
                 files[str(file.relative_to(path))] = file
     return files
+
+
+def _folders_at(path: pathlib.Path) -> Iterator[tuple[str, list[str]]]:
+    """A folder and those below it, each with the names of its files."""
+    seen = set()
+    for folder, below, names in os.walk(path, followlinks=True):
+        seen.add(os.path.realpath(folder))  # Links may go in a circle.
+        # Hidden folders have git's and the hub's own records, which differ from one download to the next.
+        # Python writes its own as it imports a model's code.
+        below[:] = sorted(
+            b
+            for b in below
+            if b[0] != "." and b != "__pycache__" and os.path.realpath(f"{folder}/{b}") not in seen
+        )
+        yield folder, names
 
 
 def _settings_in(folder: pathlib.Path) -> dict[str, tuple[int, ...]] | None:
