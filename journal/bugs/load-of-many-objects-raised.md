@@ -9,3 +9,6 @@
 **Test.** `test_a_load_may_have_more_buffers_than_one_call_can`.
 
 **Cost.** A load of over 65,536 buffers announces its layers only during its last read.
+
+**What went wrong.** A tester of `26227ae` loaded 60,000 scattered pages of 80 layers, and it raised again: a call also has at most 4,194,304 stretches of memory. A load is now divided by
+those too, within an object if need be (`test_a_load_may_have_more_stretches_of_memory_than_one_call_can`).

@@ -173,6 +173,7 @@ void BindDeviceMemory(nb::module_& module) {
       .def_prop_ro("device", &PageTable::device)
       .def_prop_ro("layers", &PageTable::layer_count)
       .def_prop_ro("page_bytes", &PageTable::page_bytes)
+      .def_prop_ro("page_runs", &PageTable::page_runs)
       .def_prop_ro("packing", &PageTable::packing);
 
   nb::class_<PageList>(module, "PageList")

@@ -34,6 +34,12 @@ class PageTable {
   size_t layer_count() const { return layers_.size(); }
   size_t page_bytes() const { return page_bytes_; }
   std::string packing() const;
+  // The most stretches of memory that one page of a layer has.
+  size_t page_runs() const {
+    size_t most = 0;
+    for (const Layer& layer : layers_) most = std::max(most, layer.run_offsets.size());
+    return most;
+  }
 
   // Raises ValueError unless the pages exist.
   void Check(const std::vector<int64_t>& pages) const;

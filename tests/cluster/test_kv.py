@@ -336,6 +336,19 @@ def test_page_ids_of_32_bits_reach_past_4_gib():
     assert pieces.ranges == [(65541 << 16, 1 << 16)]
 
 
+@pytest.mark.parametrize("object_blocks", [100, 1100])
+def test_a_load_may_have_more_stretches_of_memory_than_one_call_can(pool, object_blocks):
+    layout, blocks = kv.Layout("model", "uint8", layers=2, bytes_per_token=2000, block_tokens=1), 1100
+    cache = kv.PrefixCache(pool, layout, max_object_bytes=object_blocks * layout.block_bytes)
+    prompt = kv.Prompt.from_tokens(range(blocks), 1)
+    state = np.frombuffer(contents(blocks * layout.block_bytes, "runs"), np.uint8).reshape(2, blocks, -1)
+    assert cache.save(prompt, kv.Tensors(list(state)), timeout=PATIENCE) == blocks
+    into = np.zeros((2, blocks, 4000), np.uint8)[:, :, ::2]  # Each byte is a stretch of its own.
+    pages = kv.PagedMemory(list(into)).pages(range(blocks))
+    assert cache.load(cache.match(prompt, timeout=PATIENCE), pages, timeout=4 * PATIENCE) == blocks
+    assert np.array_equal(into, state)
+
+
 def test_a_load_may_have_more_buffers_than_one_call_can(pool):
     layout, blocks = kv.Layout("model", "uint8", layers=2000, bytes_per_token=1, block_tokens=1), 66
     cache = kv.PrefixCache(pool, layout, max_object_bytes=layout.block_bytes)

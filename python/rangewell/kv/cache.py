@@ -4,8 +4,10 @@ import collections
 import functools
 import logging
 import operator
+import sys
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
 
 import rangewell
 from rangewell.kv.layout import Layout
@@ -14,7 +16,7 @@ from rangewell.kv.policy import LoadPolicy
 from rangewell.kv.progress import LayerProgress
 from rangewell.kv.prompt import ID_BYTES, Prompt
 from rangewell.kv.sizing import ObjectSize
-from rangewell.kv.state import Lent, State
+from rangewell.kv.state import Lent, State, Tensors
 from rangewell.kv.throttle import ThrottledLog
 from rangewell.kv.tree import Boundaries, LookAhead, Match, Piece, host_of, shared_blocks
 
@@ -25,7 +27,13 @@ _MAX_REMEMBERED_BLOCKS = 1 << 20
 _MAX_FRUITLESS_PUTS = 3
 _MAX_TOUCHED = 4096
 _MAX_BUFFERS_IN_A_READ = 1 << 16  # Within a call's limits on both objects and buffers.
+_MAX_RUNS_IN_A_READ = 1 << 22  # A call's limit on the stretches of memory in those buffers.
 _BASE_LOAD_TIMEOUT = 5.0
+
+
+class _Read(NamedTuple):
+    read: rangewell.ObjectRead
+    share: float  # Of the stretches of memory that one call may have.
 
 
 class PrefixCache:
@@ -99,13 +107,17 @@ class PrefixCache:
             raise ValueError(f"tokens {start} to {stop} are not whole blocks of the {match.tokens} matched")
         if timeout is None:
             timeout = LoadPolicy(self.layout.block_bytes // size, _BASE_LOAD_TIMEOUT).timeout(stop - start)
+        # Pages may be scattered, and in several runs each.
+        runs = self.layout.layers * (into.table.page_runs if isinstance(into, PagedState) else 1)
+        most_blocks = sys.maxsize if isinstance(into, Tensors) else max(1, _MAX_RUNS_IN_A_READ // runs)
         reads, starts, layer_bytes = [], [], []
         for piece in match.pieces:
-            first, end = max(piece.start, start // size), min(piece.stop, stop // size)
-            if first < end:
-                reads.append(self._read_of(piece, first, end, into))
+            end = min(piece.stop, stop // size)
+            for first in range(max(piece.start, start // size), end, most_blocks):
+                blocks = min(end - first, most_blocks)
+                reads.append(_Read(self._read_of(piece, first, first + blocks, into), blocks / most_blocks))
                 starts.append(first * size)
-                layer_bytes.append((end - first) * self.layout.page_bytes)
+                layer_bytes.append(blocks * self.layout.page_bytes)
         layers = LayerProgress(layer_bytes, on_layer) if on_layer else None
         good = start
         try:
@@ -249,9 +261,7 @@ class PrefixCache:
         # The version is named because the key may by now hold another continuation.
         return rangewell.ObjectRead(piece.key, ranges, into.buffers(self.layout, first, end), piece.version)
 
-    def _read_in_order(
-        self, reads: Sequence[rangewell.ObjectRead], deadline: float, layers: LayerProgress | None
-    ) -> int:
+    def _read_in_order(self, reads: Sequence[_Read], deadline: float, layers: LayerProgress | None) -> int:
         """Returns how many of `reads`, counted from the first, are complete."""
         done = self._try_read(reads, deadline, layers) if reads else 0
         # Reading again would write over layers that the engine has been told it may use.
@@ -268,14 +278,12 @@ class PrefixCache:
                 count = len(tried) // 2
         return done
 
-    def _try_read(
-        self, reads: Sequence[rangewell.ObjectRead], deadline: float, layers: LayerProgress | None = None
-    ) -> int:
+    def _try_read(self, reads: Sequence[_Read], deadline: float, layers: LayerProgress | None = None) -> int:
         count = max(1, _MAX_BUFFERS_IN_A_READ // self.layout.layers)  # An object has one for each layer.
-        for first in range(0, len(reads), count):
+        for first, call in _in_calls(reads, count):
             try:
                 self._pool.read_many(
-                    reads[first : first + count],
+                    call,
                     accept_expired=True,
                     fail_fast=True,
                     timeout=_left(deadline),
@@ -315,6 +323,17 @@ class PrefixCache:
         if stored:
             self._boundaries.remember(listed)
         return stored
+
+
+def _in_calls(reads: Sequence[_Read], count: int) -> Iterator[tuple[int, list[rangewell.ObjectRead]]]:
+    """Each call has at most `count` of them, and comes with the index of its first."""
+    first, share = 0, 0.0
+    for index, read in enumerate(reads):
+        if index - first == count or share + read.share > 1:
+            yield first, [each.read for each in reads[first:index]]
+            first, share = index, 0.0
+        share += read.share
+    yield first, [each.read for each in reads[first:]]
 
 
 def _is_failure(answer: rangewell.ObjectInfo | rangewell.Error) -> bool:
