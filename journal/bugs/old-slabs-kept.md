@@ -13,4 +13,11 @@ tests of pages in a socket now use a pool without a secret, and that of a slow r
 
 **The cost.** With a secret, clients on a node's host use sockets and have no views, unless the operator says otherwise.
 
-**What is left.** With `--share-memory`, mapped slabs can still be kept. It is a known issue.
+**What is left.** With `--share-memory`, mapped slabs can still be kept. It is a known issue, and a trial on Linux 7.3 showed that the node can neither take them back nor count them:
+
+- The seals that keep clients from writing also refuse the node's own `ftruncate`, `fallocate` and `MADV_REMOVE`. Without the seal against shrinking the node could empty an old slab, but
+  so could a client a live one. As root, a read-only descriptor was enough, through `/proc/self/fd`.
+- `inotify` does tell when a slab's last descriptor and mapping have gone. But a client that had spliced 1 MiB of it into a pipe still read all of that after the event. So a count would
+  miss just the hostile client that it is for, and it was not built.
+
+What remains is never to give up a slab that a client has seen, and then memory could not pass between namespaces or past a revocation. So the only fix is to share nothing with such a client, which is the default.

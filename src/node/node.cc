@@ -6,6 +6,15 @@
 #include "node/worker.h"
 
 namespace rangewell::node {
+namespace {
+
+// Tenants' connections get an allowance of memory, since the limit on open files may be far above it.
+size_t MostTenantConnections(uint64_t memory) {
+  constexpr size_t kBytesEach = 24 * kKiB;  // What an idle one takes with TLS.
+  return std::max(128 * kMiB, memory / 64) / kBytesEach;
+}
+
+}  // namespace
 
 Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, ReplicaObserver observer)
     : sharing_(arena, first_loop.Random()),
@@ -59,9 +68,10 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
     }
   }
   const wire::ServerIdentity identity{config.advertise, first_loop.Now()};
-  const wire::ConnectionBudgets budgets(
-      std::min(config.max_connections, loops.size() * wire::ConnectionBudgets::kMaxConnections),
-      /*buffer_bytes=*/config.memory / 128, loops.size());
+  const size_t connections =
+      std::min(config.max_connections, loops.size() * wire::ConnectionBudgets::kMaxConnections);
+  wire::ConnectionBudgets budgets(connections, /*buffer_bytes=*/config.memory / 128, loops.size());
+  budgets.connections = Budget(std::min(connections, MostTenantConnections(config.memory)));
   for (io::Loop* loop : loops) {
     node->workers_.push_back(std::make_unique<Worker>(*loop, config.credentials, identity, budgets,
                                                       node->store_, node->sharing_, node->traffic_,

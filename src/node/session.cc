@@ -16,6 +16,7 @@ constexpr uint64_t kPromptReceiptFrom = 1 * kMiB;
 // What an answer keeps in the socket and in TLS, more or less, if its reader stalls.
 constexpr size_t kMostUnsent = 64 * kKiB;
 constexpr size_t kStalledAnswerBytes = 2 * kMostUnsent;
+constexpr size_t kMostKeptIdle = 2 * kKiB;  // For each direction. Node::Start counts on it.
 constexpr char kNoRoom[] = "its memory is taken by transfers under way";
 
 }  // namespace
@@ -377,7 +378,12 @@ void Session::EndAnswer() {
 void Session::BecomeIdle() {
   EndAnswer();
   transfer_.reset();
-  if (charge_.amount() > 0) writer_.FreeBuffer();
+  if (peer_.is_tenant()) {
+    reader_.FreeBufferOver(kMostKeptIdle);
+    writer_.FreeBufferOver(kMostKeptIdle);
+  } else if (charge_.amount() > 0) {
+    writer_.FreeBufferOver(0);
+  }
   charge_.Release();
   CloseAt(loop_.Now() + kMaxIdleTime);
   AwaitMessage();

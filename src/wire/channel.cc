@@ -49,7 +49,7 @@ void Channel::Flush() {
   switch (writer_.Flush(*stream_)) {
     case Progress::kDone:
       flushing_ = false;
-      if (answers_.amount() > 0) writer_.FreeBuffer();
+      if (answers_.amount() > 0) writer_.FreeBufferOver(0);
       answers_.Release();
       if (std::exchange(paused_, false)) loop_.Post(lifetime_.Guard([this] { Receive(); }));
       return;

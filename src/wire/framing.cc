@@ -117,6 +117,12 @@ void FrameReader::Consume(uint32_t length) {
   reservation_.Release();
 }
 
+void FrameReader::FreeBufferOver(size_t bytes) {
+  if (buffer_.capacity() <= bytes || end_ - begin_ > bytes) return;
+  buffer_.substr(begin_, end_ - begin_).swap(buffer_);
+  end_ -= std::exchange(begin_, 0);
+}
+
 // Grows only as bytes arrive, so that announcing a long frame costs the sender as much as it costs us.
 void FrameReader::MakeRoom(size_t frame_bytes) {
   bool was_full = end_ == buffer_.size();
@@ -150,8 +156,8 @@ void FrameWriter::Add(const Message& message) {
   std::memcpy(&buffer_[begin], &header, sizeof header);
 }
 
-void FrameWriter::FreeBuffer() {
-  if (queued() > 0) return;
+void FrameWriter::FreeBufferOver(size_t bytes) {
+  if (queued() > 0 || buffer_.capacity() <= bytes) return;
   std::string().swap(buffer_);
   sent_ = end_ = 0;
 }

@@ -43,6 +43,7 @@ class FrameReader {
   io::Moved ReadRaw(io::Stream& stream, std::span<const iovec> into);
 
   bool has_buffered() const { return begin_ != end_; }
+  void FreeBufferOver(size_t bytes);  // Keeps the bytes that it has read ahead.
 
  private:
   Progress Fill(io::Stream& stream, size_t bytes);
@@ -71,7 +72,7 @@ class FrameWriter {
   // Sends what is queued and then the raw bytes that follow it, in one write if the stream takes them. The
   // result counts only the latter.
   io::Moved FlushBefore(io::Stream& stream, std::span<const iovec> raw);
-  void FreeBuffer();  // Does nothing while bytes are queued.
+  void FreeBufferOver(size_t bytes);  // Does nothing while bytes are queued.
   size_t queued() const { return end_ - sent_; }
 
  private:

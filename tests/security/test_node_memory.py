@@ -1,5 +1,8 @@
 """A tenant gets a node's memory only for bytes that it sends, and cannot keep it from others by stalling."""
 
+import contextlib
+import resource
+
 import pytest
 
 import rangewell
@@ -8,6 +11,7 @@ from local_pool import PATIENCE, TRANSIENT, contents, eventually
 from security.attacker import (
     EMPTY_MANIFEST,
     MIB,
+    MISS,
     READ,
     SEAL,
     SPREAD,
@@ -157,3 +161,22 @@ def test_attributes_that_await_a_commit(cluster):
         assert victim.put("new", b"x", timeout=PATIENCE)
         assert victim.read("old", timeout=PATIENCE) == b"x"
         assert peak_mib(cluster, "node:0") < 100
+
+
+def test_idle_connections_are_small_and_their_number_goes_by_the_nodes_memory(cluster):
+    hard = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    if hard < 8000:
+        pytest.skip("the limit on open files would be reached first")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+    large = field(1, version_id(new_version())) + field(2, bytes([0, 1, 0, 1]) * 15_000) + field(3, 10**7)
+    with Attacker(cluster, "read") as attacker:
+        before, admitted = peak_mib(cluster, "node:0"), 0
+        with contextlib.suppress(ConnectionError, ValueError):
+            while admitted < 3000:
+                peer = attacker.dial(attacker.nodes[0])
+                peer.send(frame(field(READ, large)))
+                assert peer.hear_read_header()[0] == MISS
+                admitted += 1
+        assert peak_mib(cluster, "node:0") - before < 64
+        assert 2000 < admitted < 3000
+        assert_victim_gets_room(cluster)
