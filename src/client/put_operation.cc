@@ -145,7 +145,7 @@ void PutOperation::StartUpload(const std::string& node, uint64_t incarnation) {
       .data_access = source_->access.get(),
       .deadline = deadline_,
       .idle_timeout = kFirstIdleTimeout * (1 << std::min(silences_, kMostIdleDoublings)),
-      .waits_for_credit = silences_ > 0};
+      .waits_for_credit = !last_failure_.reason().empty()};
   if (options_.on_progress) request.on_progress = [this] { ReportProgress(); };
   auto replica = replicas_.emplace(replicas_.end());
   replica->incarnation = incarnation;
@@ -165,14 +165,15 @@ void PutOperation::Uploaded(std::list<Replica>::iterator replica, wire::Answer a
     replica->sealed = true;
     return Proceed();
   }
-  failed_nodes_.push_back(replica->upload->node());
+  // A lack of credit is no fault of the node's.
+  if (answer != wire::RETRY) failed_nodes_.push_back(replica->upload->node());
   // A node's first silence may be just a connection that died while idle, so it is never the last chance.
   if (answer == wire::UNAVAILABLE) {
     ++silences_;
     if (silent_nodes_.insert(failed_nodes_.back()).second) --second_chances_;
   }
   last_failure_.set_answer(answer == wire::RETRY ? wire::UNAVAILABLE : answer);
-  last_failure_.set_reason("the node " + failed_nodes_.back() + " did not take its replica: " + reason);
+  last_failure_.set_reason("the node " + replica->upload->node() + " did not take its replica: " + reason);
   replicas_.erase(replica);
   if (answer == wire::DENIED) return End({Code::kDenied, last_failure_.reason()});
   if (answer == wire::BUSY && SoughtRoomEnough()) return RetryOrFail(last_failure_, nullptr);

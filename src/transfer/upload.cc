@@ -79,7 +79,7 @@ void Upload::Announce() {
 // Grants for one job come in the order of their offsets, but one that was posted may be overtaken.
 void Upload::Obey(Dispatcher::Orders orders) {
   // Its silence counts from now.
-  if (request_.waits_for_credit && chunks_.empty() && !orders.grants.empty()) contact_.Heard(loop_.Now());
+  if (chunks_.empty() && !orders.grants.empty()) contact_.Heard(loop_.Now());
   for (Grant& grant : orders.grants) {
     const auto begins = [](const Unacknowledged& chunk) { return chunk.grant.chunk.begin; };
     const auto place = std::ranges::upper_bound(chunks_, grant.chunk.begin, {}, begins);
@@ -211,8 +211,10 @@ void Upload::WatchForSilence() {
   timer_->Set(contact_.last_heard() + request_.idle_timeout, [this] {
     contact_.CatchUp();
     // A node that has been sent nothing more, for lack of this process's own credit, has nothing to answer.
-    if (request_.waits_for_credit && job_ && chunks_.empty() && granted_ < request_.size)
+    if (job_ && chunks_.empty() && granted_ < request_.size) {
+      if (!request_.waits_for_credit) return Finish(wire::RETRY, "this client had no credit for it");
       contact_.Heard(loop_.Now());
+    }
     auto silent = [this] { return loop_.Now() - contact_.last_heard() >= request_.idle_timeout; };
     // The silence may be ours: this thread could have been too busy to look.
     auto alive = lifetime_.Watch();

@@ -25,7 +25,7 @@ struct UploadRequest {
   Revocable* data_access = nullptr;
   Time deadline;
   Duration idle_timeout;  // How long the node may take nothing and say nothing.
-  // Otherwise a wait for this process's own credit ends it too, and the put can try another node.
+  // Otherwise a wait for this process's own credit ends it with RETRY, and the put is placed again.
   bool waits_for_credit = true;
   io::Callback on_progress = {};
   // Is called at most once, if starting afresh with another node would probably be quicker. The Upload goes

@@ -36,6 +36,19 @@ TEST_P(Story, PutsThatWaitForTheirOwnClientsCreditBlameNoNode) {
   for (const Call* put : puts) EXPECT_CODE(*put, kOk);
 }
 
+// The link alone would take 2 s.
+TEST_P(Story, PutsThatWaitedForCreditStillLeaveAPausedNodeSoon) {
+  Begin({.nodes = 3, .clients = 4, .network = {.link_bytes_per_second = 4'000'000}});
+  std::vector<const Call*> puts;
+  for (int i = 0; i < 40; ++i) puts.push_back(&sim->Put(3, std::to_string(i), 100'000, 30s));
+  const Instant start = sim->now();
+  sim->RunFor(200ms);
+  sim->Pause(sim->nodes()[0]);
+  Until([&] { return std::ranges::all_of(puts, &Call::ended); });
+  for (const Call* put : puts) EXPECT_CODE(*put, kOk);
+  EXPECT_LT(sim->now() - start, 3500ms);
+}
+
 TEST_P(Story, PutsDoNotQueueForAPausedNodeAfterAnotherOnesHiccup) {
   Begin({.nodes = 3, .clients = 4});
   for (int i = 0; i < 10; ++i)
