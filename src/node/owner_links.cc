@@ -258,7 +258,7 @@ void OwnerLinks::Detach(const std::function<bool(uint32_t)>& chosen) {
     };
     // No owner would hear of these finishing, and a copy that no owner knows of must not exist.
     repairer_.Cancel([&](const Repairer::Job& job) { return is_detached(StableHash(job.key)); });
-    store_.KeepSpares(is_detached);
+    store_.KeepSpares(detached);
     std::erase_if(provisional_, [&](const auto& held) { return is_detached(StableHash(held.first.first)); });
     for (uint32_t shard : detached) shards_[shard].link = nullptr;
   }
@@ -351,7 +351,8 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
       return answer(true);
     case wire::Order::SPARE:
       return answer(order.sources_size() == 1 &&
-                    store_.MakeSpare(version, {order.sources(0), order.keeper()}, link.address));
+                    store_.MakeSpare(version, {order.sources(0), order.keeper()}, link.address,
+                                     ShardOf(StableHash(order.key()), shards_.size())));
     case wire::Order::KEEP:
       return answer(store_.Keep(version));
     case wire::Order::RELAY:

@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kOverheadPerReplica = 480;  // Its places in the containers, and the allocator's headers.
 constexpr size_t kMostUsedReported = 4;
-constexpr size_t kReplicasPerLock = 1024;  // In a pass over all of them. Readers wait for the lock meanwhile.
+constexpr size_t kReplicasPerLock = 1024;  // In a pass over many. Readers wait for the lock meanwhile.
 // Uses are exchanged at least this often while the node turns over once. A report and its delivery then take
 // less time than a spare stays young.
 constexpr size_t kReportsPerTurnover = 32;
@@ -324,11 +324,13 @@ void Store::NoteUseElsewhere(const Version& version, uint32_t reads, std::option
   if (followers) order_.Touch(replica->place, *followers, hooks_.now());
 }
 
-bool Store::MakeSpare(const Version& version, const Keeper& keeper, const std::string& owner) {
+bool Store::MakeSpare(const Version& version, const Keeper& keeper, const std::string& owner,
+                      uint32_t shard) {
   std::lock_guard lock(mutex_);
   Replica* replica = FindPublished(version);
   if (replica == nullptr) return false;
   SetKeeper(*replica, &*keepers_.insert(keeper.address).first);
+  spares_[shard].push_back(*replica);
   replica->keepers_run = keeper.incarnation;
   replica->lease = &leases_[owner];
   return true;
@@ -343,6 +345,7 @@ bool Store::Keep(const Version& version) {
 
 void Store::SetKeeper(Replica& replica, const std::string* keeper) {
   if (replica.keeper != nullptr) stats_.spare_bytes -= replica.object->size();
+  replica.among_spares.unlink();
   replica.keeper = keeper;
   order_.SetSpare(replica.place, keeper != nullptr);
   if (replica.keeper != nullptr) stats_.spare_bytes += replica.object->size();
@@ -381,16 +384,13 @@ bool Store::IsSpare(const Version& version) const {
   return found != replicas_.end() && MayShed(found->second, hooks_.now());
 }
 
-void Store::KeepSpares(const std::function<bool(uint64_t)>& chosen) {
-  for (Version from;;) {
+void Store::KeepSpares(const std::set<uint32_t>& shards) {
+  for (auto shard = shards.begin(); shard != shards.end();) {
     std::lock_guard lock(mutex_);
-    auto next = replicas_.lower_bound(from);
-    for (size_t left = kReplicasPerLock; left > 0 && next != replicas_.end(); --left, ++next) {
-      if (next->second.keeper != nullptr && chosen(next->second.holding.key_hash))
-        SetKeeper(next->second, nullptr);
-    }
-    if (next == replicas_.end()) return;
-    from = next->first;
+    Spares& spares = spares_[*shard];
+    for (size_t left = kReplicasPerLock; left > 0 && !spares.empty(); --left)
+      SetKeeper(spares.front(), nullptr);
+    if (spares.empty()) ++shard;
   }
 }
 

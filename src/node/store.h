@@ -1,6 +1,7 @@
 // What a node holds: its replicas, in each stage of their lives.
 #pragma once
 
+#include <boost/intrusive/list.hpp>
 #include <deque>
 #include <functional>
 #include <map>
@@ -147,12 +148,12 @@ class Store {
 
   // A spare is a replica that may be shed before all others, because another node keeps its own. False if the
   // version is not published here.
-  bool MakeSpare(const Version& version, const Keeper& keeper, const std::string& owner);
+  bool MakeSpare(const Version& version, const Keeper& keeper, const std::string& owner, uint32_t shard);
   bool Keep(const Version& version);
   // A replica counts as a spare only while its owner's lease covers it.
   void RenewSpareLease(const std::string& owner, SpareLease lease);
   bool IsSpare(const Version& version) const;
-  void KeepSpares(const std::function<bool(uint64_t key_hash)>& chosen);
+  void KeepSpares(const std::set<uint32_t>& shards);
 
   // A repair may not cost an object its last copy, so it sheds a spare only once the keeper has answered.
   Room room();
@@ -199,7 +200,13 @@ class Store {
     Incarnation keepers_run = 0;
     const SpareLease* lease = nullptr;  // Its owner's.
     uint32_t unreported_reads = 0;
+    boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
+        among_spares = {};
   };
+  using Spares = boost::intrusive::list<
+      Replica,
+      boost::intrusive::member_hook<Replica, decltype(Replica::among_spares), &Replica::among_spares>,
+      boost::intrusive::constant_time_size<false>>;
   using Replicas = std::map<Version, Replica>;
 
   // What one namespace's unpublished replicas come to, at their announced sizes.
@@ -263,6 +270,9 @@ class Store {
 
   mutable std::mutex mutex_;
   Replicas replicas_;
+  // By shard. A handover moves a few shards at a time, and a pass over all replicas for each would stall
+  // reads.
+  std::map<uint32_t, Spares> spares_;
   EvictionOrder order_;
   size_t published_pages_ = 0;
   size_t overhead_ = 0;

@@ -391,8 +391,8 @@ BUGS = [
     Bug(
         "a spare that a node brings along to a new owner",
         "src/node/owner_links.cc",
-        "store_.KeepSpares(is_detached);",
-        "if (!shards_[*detached.begin()].link->channel) store_.KeepSpares(is_detached);",
+        "store_.KeepSpares(detached);",
+        "if (!shards_[*detached.begin()].link->channel) store_.KeepSpares(detached);",
     ),
     Bug(
         "a spare that outlasts its owner's ownership",

@@ -114,7 +114,7 @@ TEST_P(Story, TheLeaseLeavesOutAKeeperThatRestartedAtOnce) {
   sim->RunFor(2s);
   // As if that order had not come yet.
   ASSERT_TRUE(spare->node->store().MakeSpare(Latest("k").version, {keeper->address, first_run},
-                                             sim->OwnerOf("k")->address));
+                                             sim->OwnerOf("k")->address, /*shard=*/0));
   EXPECT_FALSE(IsSpare(spare, Latest("k")));
   spare->node->store().Keep(Latest("k").version);
 }
