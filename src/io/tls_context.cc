@@ -36,7 +36,6 @@ TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   SSL_CTX_set_num_tickets(context, 0);  // Connections are kept, not resumed.
   // Most of a process's connections are idle at any moment. The chain is sent just as the file has it.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_clear_mode(context, SSL_MODE_AUTO_RETRY);  // See TlsStream::Decrypt.
   // An encrypted key fails, instead of asking for its password on a terminal that nobody watches.
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });
 }

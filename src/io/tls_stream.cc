@@ -71,6 +71,7 @@ TlsStream::TlsStream(Loop& loop, std::unique_ptr<Stream> inner, const TlsContext
   SSL* session = session_.get();
   BIO* bio = BIO_new(Transport());
   RW_CHECK(session != nullptr && bio != nullptr);
+  SSL_clear_mode(session, SSL_MODE_AUTO_RETRY);  // See Decrypt. Only here, since Asio's streams need it.
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(session, bio, bio);

@@ -45,9 +45,12 @@ class Proxy:
             self._pump(near, far, "up")
             answers.join()
 
+    def _receive(self, source: socket.socket) -> bytes:
+        return source.recv(1 << 18)
+
     def _pump(self, source: socket.socket, sink: socket.socket, way: str) -> None:
         with contextlib.suppress(OSError):
-            while data := source.recv(1 << 18):
+            while data := self._receive(source):
                 change = getattr(self, way)
                 sink.sendall(change(data) if change else data)
         for end in (source, sink):

@@ -2,12 +2,15 @@
 
 import os
 import select
+import socket
 import ssl
+import time
 import urllib.request
 
 import pytest
 
 import rangewell
+from cluster.proxy import Proxy
 from cluster.raw_peer import RawPeer, greeting
 from cluster.secured import connect_to, logs, output_of, pass_on, serving
 from local_pool import NATIVE_ENVIRONMENT, PATIENCE, TRANSIENT, LocalPool, contents, eventually, run_program
@@ -131,6 +134,19 @@ def test_etcd_and_the_meta_servers_check_each_other(cluster, tmp_path):
     output_of("certs", tmp_path)
     init = ["init", f"--ledger=etcd:{address}", f"--tls-ca={tmp_path}/ca.pem", "--timeout=0.1"]
     assert b"certificate verify failed" in run_program(*init).stderr
+
+
+def test_etcds_first_answer_may_come_together_with_its_session_ticket(cluster):
+    class Gathering(Proxy):
+        def _receive(self, source: socket.socket) -> bytes:
+            source.recv(1, socket.MSG_PEEK)
+            time.sleep(0.1)
+            return super()._receive(source)
+
+    with Gathering(cluster.processes["etcd:0"]["listen"]) as proxy:
+        tls = [f"--tls-{name}={cluster.directory}/{name}.pem" for name in ("ca", "cert", "key")]
+        refusal = run_program("init", f"--ledger=etcd:{proxy.address}", f"--timeout={PATIENCE / 2}", *tls)
+    assert b"already holds a pool" in refusal.stderr
 
 
 def test_certificates_are_replaced_without_a_restart(start_pool, tmp_path):
