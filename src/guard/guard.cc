@@ -102,7 +102,7 @@ class Survey {
 };
 
 Status HoldBack(const EtcdSettings& settings, const Note& note, const std::filesystem::path& note_path) {
-  const std::optional<LogEnd> end = ReadLogEnd(settings.log_folder);
+  const std::optional<LogEnd> end = LogReader(settings.log_folder).ReadToEnd();
   if (note.VouchesFor(end)) return {};
   const Position own = end ? end->position : Position();
   spdlog::info("this member's disk may be an old one, so it starts when the others make that safe");

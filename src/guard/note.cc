@@ -14,6 +14,7 @@ namespace rangewell::guard {
 namespace {
 
 constexpr int kLookForLogEveryMs = 10;
+constexpr int kFollowLogEveryMs = 100;
 
 Status Failure(const std::string& what) {
   return {Code::kUnavailable, "cannot " + what + ": " + std::generic_category().message(errno)};
@@ -25,18 +26,26 @@ std::string Text(const LogEnd& end) {
   return fmt::format("{} {} {} {}\n", boot, end.position.term, end.position.index, end.checksum);
 }
 
-// The folder is held open, so that one which takes its place is never mistaken for it.
+bool Write(int note, const std::string& text) {
+  return pwrite(note, text.data(), text.size(), 0) == std::ssize(text) &&
+         ftruncate(note, std::ssize(text)) == 0;
+}
+
+// It stays in the folder, so that one which takes its place is never mistaken for it. And it follows the log
+// as that grows, since the files may be overwritten with old ones before etcd is stopped.
 [[noreturn]] void WriteWhenEnded(int lifeline, const std::filesystem::path& log_folder, int note) {
   setsid();
   for (const int signal : {SIGTERM, SIGINT, SIGHUP}) std::signal(signal, SIG_IGN);
-  int folder = -1;
-  for (pollfd ended{.fd = lifeline, .events = POLLIN}; ended.revents == 0;) {
-    if (folder < 0) folder = open(log_folder.c_str(), O_RDONLY | O_DIRECTORY);
-    poll(&ended, 1, folder < 0 ? kLookForLogEveryMs : -1);
+  pollfd ended{.fd = lifeline, .events = POLLIN};
+  while (chdir(log_folder.c_str()) != 0) {
+    if (poll(&ended, 1, kLookForLogEveryMs) > 0) _exit(0);
   }
-  const auto end = folder >= 0 && fchdir(folder) == 0 ? ReadLogEnd(".") : std::nullopt;
-  const std::string text = end ? Text(*end) : "";
-  _exit(pwrite(note, text.data(), text.size(), 0) == std::ssize(text) ? 0 : 1);
+  LogReader follower(".");
+  do {
+    if (const auto end = follower.ReadToEnd()) Write(note, "running: " + Text(*end));
+  } while (poll(&ended, 1, kFollowLogEveryMs) <= 0);
+  const auto end = LogReader(".").ReadToEnd();
+  _exit(Write(note, end && end == follower.ReadToEnd() ? Text(*end) : "") ? 0 : 1);
 }
 
 }  // namespace

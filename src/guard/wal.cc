@@ -5,6 +5,7 @@
 #include <array>
 #include <fstream>
 #include <set>
+#include <utility>
 
 #include "base/crc.h"
 
@@ -48,36 +49,40 @@ std::optional<Fields> NextRecord(std::istream& file) {
   return file ? Parse(record) : std::nullopt;
 }
 
+}  // namespace
+
 // It stops at a record that was torn by a crash, as etcd will.
-void ReadSegment(const fs::path& path, LogEnd& end) {
-  std::ifstream file(path, std::ios::binary);
+void LogReader::ReadSegment() {
+  std::ifstream file(segment_, std::ios::binary);
+  file.seekg(offset_);
   while (const std::optional<Fields> record = NextRecord(file)) {
     const uint64_t type = record->numbers[1];
     const auto checksum = static_cast<uint32_t>(record->numbers[2]);
-    if (type != kChecksum && checksum != ~crc::Extend(~end.checksum, std::as_bytes(std::span(record->bytes))))
+    if (type != kChecksum &&
+        checksum != ~crc::Extend(~end_.checksum, std::as_bytes(std::span(record->bytes))))
       return;
-    end.checksum = checksum;
+    end_.checksum = checksum;
+    offset_ = file.tellg();
     const auto body = type == kEntry || type == kSnapshot ? Parse(record->bytes) : std::nullopt;
     if (!body) continue;
     // An entry replaces any at or after its index. A snapshot is past the end if it came from the leader.
-    end.position = type == kEntry ? Position{body->numbers[2], body->numbers[3]}
-                                  : std::max(end.position, Position{body->numbers[2], body->numbers[1]});
+    end_.position = type == kEntry ? Position{body->numbers[2], body->numbers[3]}
+                                   : std::max(end_.position, Position{body->numbers[2], body->numbers[1]});
   }
 }
 
-}  // namespace
-
-std::optional<LogEnd> ReadLogEnd(const fs::path& folder) {
+std::optional<LogEnd> LogReader::ReadToEnd() {
   std::set<fs::path> segments;
   std::error_code absent;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder, absent)) {
-    if (entry.path().extension() == ".wal") segments.insert(entry.path());
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder_, absent)) {
+    if (entry.path().extension() == ".wal" && entry.path() >= segment_) segments.insert(entry.path());
   }
-  if (segments.empty()) return std::nullopt;
   while (segments.size() > 2) segments.erase(segments.begin());  // The last may have no entry yet.
-  LogEnd end;
-  for (const fs::path& segment : segments) ReadSegment(segment, end);
-  return end;
+  for (const fs::path& segment : segments) {
+    if (std::exchange(segment_, segment) != segment) offset_ = 0;
+    ReadSegment();
+  }
+  return segment_.empty() ? std::nullopt : std::optional(end_);
 }
 
 }  // namespace rangewell::guard

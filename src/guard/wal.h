@@ -11,9 +11,24 @@ namespace rangewell::guard {
 struct LogEnd {
   Position position;
   uint32_t checksum = 0;  // Of every record so far, votes included.
+
+  bool operator==(const LogEnd&) const = default;
 };
 
-// None if the folder has no log.
-std::optional<LogEnd> ReadLogEnd(const std::filesystem::path& folder);
+class LogReader {
+ public:
+  explicit LogReader(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  // Goes on from where it stopped last time. None if the folder has never had a log.
+  std::optional<LogEnd> ReadToEnd();
+
+ private:
+  void ReadSegment();
+
+  std::filesystem::path folder_;
+  std::filesystem::path segment_;
+  std::streamoff offset_ = 0;
+  LogEnd end_;
+};
 
 }  // namespace rangewell::guard

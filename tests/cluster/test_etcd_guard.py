@@ -85,6 +85,29 @@ def test_a_member_with_an_old_disk_waits_for_the_one_that_has_the_latest_writes(
     eventually(lambda: all(is_etcd(cluster, member) for member in cluster.names("etcd")))
 
 
+def test_files_that_were_put_back_while_etcd_ran_are_not_trusted(start_pool, tmp_path):
+    cluster = start_pool(ledger="etcd", metas=1)
+    log = disk(cluster, "etcd:1") / "member" / "wal"
+    eventually(log.exists)
+    cluster.pause("etcd:1")
+    [segment] = log.glob("*.wal")
+    shutil.copy(segment, tmp_path / "old")
+    cluster.resume("etcd:1")
+    cluster.kill("etcd:0")
+    put_once_it_serves(cluster, "later")
+    for _ in range(2):  # Until the guard has seen more than the copy has.
+        seen = note(cluster, "etcd:1").read_text()
+        eventually(lambda seen=seen: note(cluster, "etcd:1").read_text() != seen)
+
+    cluster.pause("etcd:1")
+    shutil.copyfile(tmp_path / "old", segment)
+    cluster.kill("etcd:1")
+    remove_log(cluster, "etcd:1")
+    cluster.restart("etcd:1")
+    await_decision(cluster, "etcd:1")
+    assert not is_etcd(cluster, "etcd:1")
+
+
 def test_an_operator_can_let_a_member_vote_when_another_is_gone_for_good(start_pool):
     cluster = start_pool(ledger="etcd", metas=1)
     objects = fill(cluster, count=2)
