@@ -25,23 +25,23 @@ bool BeginsMuchLike(const std::string& value, const std::string& head) {
 void Salvage::Begin(std::vector<ledger::Cell> damaged) {
   if (damaged.empty()) return;
   spdlog::error("{} records in the ledger are damaged: they are rebuilt from the nodes", damaged.size());
-  for (ledger::Cell& cell : damaged) {
-    cells_.push_back(std::move(cell.key));
-    unclaimed_.push_back(cell.value.value_or(""));
-  }
+  for (const ledger::Cell& cell : damaged) cells_.push_back(cell.key);
+  unclaimed_ = std::move(damaged);
   Advance();
 }
 
-void Salvage::Offer(const wire::Inventory::Item& item) {
+void Salvage::Offer(const wire::Inventory::Item& item, bool in_step) {
   if (unclaimed_.empty() || item.state() != wire::Inventory::PUBLISHED ||
       catalog_.Peek(item.key()) != nullptr)
     return;
   wire::Record record;
   record.set_pool_id(services_.membership.map().pool_id());
   wire::SetVersion(record.mutable_version(), wire::VersionOf(item.version()));
-  const auto claimed = std::ranges::find_if(
-      unclaimed_,
-      [head = record.SerializeAsString()](const auto& value) { return BeginsMuchLike(value, head); });
+  const auto claimed =
+      std::ranges::find_if(unclaimed_, [&, head = record.SerializeAsString()](const auto& cell) {
+        // A record with a damaged key is not deleted when its object is removed.
+        return (cell.key == item.key() || in_step) && BeginsMuchLike(cell.value.value_or(""), head);
+      });
   if (claimed == unclaimed_.end()) return;
   unclaimed_.erase(claimed);
 

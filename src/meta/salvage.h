@@ -20,15 +20,15 @@ class Salvage {
   bool under_way() const { return !cells_.empty(); }
 
   // Makes the item's entry, if it is of a damaged record.
-  void Offer(const wire::Inventory::Item& item);
+  void Offer(const wire::Inventory::Item& item, bool in_step);
 
  private:
   void Advance();
 
   Catalog& catalog_;
   Services& services_;
-  std::vector<std::string> cells_;      // Their keys.
-  std::vector<std::string> unclaimed_;  // Their values.
+  std::vector<std::string> cells_;  // Their keys.
+  std::vector<ledger::Cell> unclaimed_;
   std::unique_ptr<io::Timer> timer_;
   Lifetime lifetime_;
 };

@@ -48,8 +48,8 @@ class Shard {
   void Remove(const wire::Remove& remove, const Respond& respond);
 
   // These two are called only while the shard is loaded.
-  void TakeItem(NodeId node, const wire::Inventory::Item& item) {
-    salvage_.Offer(item);
+  void TakeItem(NodeId node, const wire::Inventory::Item& item, bool in_step) {
+    salvage_.Offer(item, in_step);
     reports_.TakeItem(node, item);
   }
   void EndInventory(NodeId node) { reports_.EndInventory(node); }

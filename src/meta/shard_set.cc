@@ -273,14 +273,16 @@ void ShardSet::NodeUp() { AttachSoon(0s); }
 
 void ShardSet::TakeInventory(NodeId node, const wire::Inventory& inventory) {
   std::map<uint32_t, Shard*> listed;
+  std::set<uint32_t> in_step;
   for (const wire::Attach::Shard& asked : inventory.shards()) {
     Shard* shard = Find(asked.index());
     if (shard != nullptr && shard->loaded() && shard->epoch() == asked.epoch()) listed[asked.index()] = shard;
+    if (asked.in_step()) in_step.insert(asked.index());
   }
   if (listed.empty()) return;
   for (const wire::Inventory::Item& item : inventory.items()) {
     const auto found = listed.find(ShardOf(StableHash(item.key()), slots_.size()));
-    if (found != listed.end()) found->second->TakeItem(node, item);
+    if (found != listed.end()) found->second->TakeItem(node, item, in_step.contains(found->first));
   }
   if (inventory.more()) return;
   for (const auto& [index, shard] : listed) {

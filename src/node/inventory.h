@@ -20,6 +20,8 @@ class InventoryStream {
                                    size_t shard_count);
   std::optional<wire::Message> Answered(Store& store, size_t shard_count);
 
+  bool idle() const { return !unanswered_; }
+
  private:
   std::optional<wire::Message> Next(Store& store, size_t shard_count);
 

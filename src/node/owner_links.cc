@@ -165,7 +165,7 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
   if (message.has_meta_pulse()) HandlePulse(link, message.meta_pulse());
   if (message.has_attach()) HandleAttach(link, message.attach());
   if (message.has_verdict()) {
-    if (auto next = link.inventory.Answered(store_, shards_.size())) link.channel->Send(*next);
+    if (auto next = link.inventory.Answered(store_, shards_.size())) SendInventory(link, *next);
   }
   if (message.has_uses()) HandleUses(message.uses());
   if (message.has_drain()) HandleDrain(message.drain());
@@ -194,6 +194,8 @@ void OwnerLinks::HandlePulse(Link& link, const wire::MetaPulse& pulse) {
     if (own_pool ? shards_[index].link == &link
                  : Inherits(pulse.pool_id(), Span(pulse.inherited_tenures()), index))
       shards_[index].confirmed_at = Time(Duration(pulse.node_clock_ns()));
+    if (own_pool && shards_[index].link == &link && link.inventory.idle())
+      shards_[index].in_step_at = shards_[index].confirmed_at;
   }
 }
 
@@ -284,11 +286,20 @@ void OwnerLinks::HandleAttach(Link& link, const wire::Attach& attach) {
   Detach([&](uint32_t shard) { return epochs.contains(shard); });
   for (const auto& shard : attach.shards()) {
     if (epochs.contains(shard.index()))
-      shards_[shard.index()] = {shard.epoch(), &link, shard.tenure(), Time(Duration(attach.node_clock_ns()))};
+      shards_[shard.index()] = {shard.epoch(), &link, shard.tenure(), Time(Duration(attach.node_clock_ns())),
+                                shards_[shard.index()].in_step_at};
   }
   AttachmentsChanged();
-  if (auto first = link.inventory.Add(epochs, store_, shards_.size())) link.channel->Send(*first);
+  if (auto first = link.inventory.Add(epochs, store_, shards_.size())) SendInventory(link, *first);
   SendPulse(link);  // The server may not have been confirmed at the last one, and then granted no lease.
+}
+
+// A remove that began later has had to wait for this node's answer, or for longer than a lease.
+void OwnerLinks::SendInventory(Link& link, wire::Message& message) {
+  for (wire::Attach::Shard& shard : *message.mutable_inventory()->mutable_shards())
+    shard.set_in_step(shard.index() < shards_.size() &&
+                      loop_.Now() < shards_[shard.index()].in_step_at + kLease);
+  link.channel->Send(message);
 }
 
 bool OwnerLinks::JoinPool(const Link& link, const wire::Attach& attach) {

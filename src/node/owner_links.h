@@ -53,6 +53,7 @@ class OwnerLinks {
     uint64_t tenure = 0;
     Time confirmed_at =
         kLongAgo;  // That owner was confirmed, and had this node attached, at this time or later.
+    Time in_step_at = kLongAgo;  // The same for any owner, once it had answered the whole inventory.
   };
 
   void AddLink(const std::string& address);
@@ -72,6 +73,7 @@ class OwnerLinks {
   void Detach(const std::function<bool(uint32_t shard)>& chosen);
   void AttachmentsChanged();
   void HandleAttach(Link& link, const wire::Attach& attach);
+  void SendInventory(Link& link, wire::Message& message);
   bool JoinPool(const Link& link, const wire::Attach& attach);
   bool Inherits(uint64_t pool_id, std::span<const uint64_t> tenures, uint32_t shard) const;
   void HandleOrder(Link& link, uint64_t id, const wire::Order& order);

@@ -255,6 +255,22 @@ TEST_P(LedgerStory, ADamagedRecordIsNotRebuiltFromANodeThatSleptThroughARemove) 
   EXPECT_TRUE(Put("k").yes);
 }
 
+TEST_P(LedgerStory, ARecordThatARemoveMissedSinceItsKeyWasDamagedIsNotRebuilt) {
+  Begin({.metas = 1});
+  Put("k", /*replicas=*/1 + GetParam() % 2);
+  LedgerService::Contents contents = sim->ledger().contents();
+  auto record = contents.cells.extract(RecordKey("k"));
+  record.key().back() ^= 1;
+  contents.cells.insert(std::move(record));
+  sim->ledger().Replace(std::move(contents));
+  Program& sleeper = *Holders("k")[0];
+  sim->Pause(sleeper);
+  Remove("k");
+  RestartMetas();
+  sim->Resume(sleeper);
+  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
+}
+
 TEST_P(LedgerStory, AFlippedBitInACountOfWritesEndsNoPool) {
   Begin();
   Put("k");
