@@ -23,6 +23,7 @@ A pool no longer names the one that it inherits from, which was a guess. The ten
 Simply counting from the second pool would be wrong: a node that slept cannot tell that that pool never served a remove. Our first try still failed when a node joined the second pool just as it ended, since joining made it forget its last confirmation.
 
 **The tests.** `ALedgerThatForgetsAgainJustBeforeTheNewPoolSettlesCostsNoObject` and `ALedgerThatForgetsAgainAsTheNodesJoinTheNewPoolCostsNoObject` failed on all eight seeds before.
+The second had two servers then. It now has one, since with other dice a handover fell in its window, which is the case below.
 `AnHeirThatSleptThroughARemoveBringsNothingBackAfterASecondLoss` holds the other side.
 
 **The cost.** The map, `Attach` and the pulse have changed. Until a node joins the new pool, each pulse to it has 8 bytes for each shard. Not measured.
