@@ -6,13 +6,16 @@ been away for some seconds.
 
 **The cause.** Only members had a say, and a server that has stopped is no member.
 
-**The fix.** The map keeps the wishes of servers that have gone. They count against fewer replicas, against shedding, and against more replicas than
-the pool has failure domains. A server that joins takes the place of one of them, and the rest are forgotten after 10 minutes. More replicas that the
-pool can make are still granted as soon as every running server asks, since a put must not be acknowledged with fewer than all of them were told.
+**The fix.** The map keeps the wishes of servers that have gone, for 10 minutes or until one starts at that address, and a change needs them too. Meanwhile puts
+get more replicas, or no shedding, if every running server asks for that and the pool has had the failure domains. That is not stored, so it ends when the other server is back.
+
+**What failed.** At first a higher number was stored at once, and a newcomer took any departed server's place. Testers showed that one mistaken `--replicas 3` then won at a routine
+restart of the other server, and a mistaken 1 if its server came back at a new address. `test_a_mistaken_higher_number_lasts_only_while_the_other_server_is_away` and
+`NorByOneWhoseLastRunHasNotBeenExpelledYet` failed on that version.
 
 **The test.** `test_an_overruled_flag_stays_overruled_when_its_server_is_the_first_back` and `..._when_the_other_server_is_away_for_a_while` were
 expected failures, and now pass. `StoppedPool.*` has the rules.
 
-**The cost.** The map has a new field. To lower the number and take a meta server away for good at once, wait 10 minutes and restart one more.
+**The cost.** The map has a new field. To lower the number while servers move or leave for good, wait 10 minutes and restart one more.
 
-**Not covered.** A server that starts when the others have been gone for 10 minutes is the pool's only one, and its flags count.
+**Not covered.** Once the others have been gone for 10 minutes, a server is the pool's only one, and its flags count.

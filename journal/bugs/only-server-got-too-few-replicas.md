@@ -5,9 +5,8 @@ good.
 
 **The cause.** Outside a start, a wish was granted only if two or more members had it.
 
-**The fix.** That rule is gone, since [servers that have stopped keep their say](first-server-back-changed-the-pool.md) where a change could do harm.
+**The fix.** That rule is gone. Puts get what [every running server asks for](first-server-back-changed-the-pool.md), if that is more.
 
 **The test.** `test_the_only_meta_server_that_is_left_gets_the_replicas_that_it_asks_for` failed before.
 
-**The cost.** Of two servers, one with a mistaken higher number, or `--shedding off`, gets its way when the other stops, if the pool has the failure
-domains. That takes memory, and is logged.
+**The cost.** Of two servers, one with a mistaken higher number, or `--shedding off`, gets its way while the other is away. That takes memory, and fails puts if too few nodes are up.

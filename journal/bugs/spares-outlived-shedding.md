@@ -11,3 +11,5 @@ shed, so nothing is shed during a long review either.
 **The test.** `TurningSheddingOffTakesEverySpareBack` failed before. Both testers' scripts now show no harm.
 
 **The cost.** One pass over the records when the setting changes.
+
+**A slip.** The first version of this fix also ignored the nodes' answers to those orders. A tester found that by reading, and no test shows it.

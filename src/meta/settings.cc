@@ -11,9 +11,10 @@ namespace {
 
 using Settings = wire::PoolMap::Settings;
 
-bool AllWish(const auto& members, auto setting, auto value) {
-  return std::ranges::all_of(
-      members, [&](const wire::Member& member) { return (member.wishes().*setting)() == value; });
+Settings UnanimousWishes(const wire::PoolMap& map) {
+  auto servers = map.members();
+  servers.MergeFrom(map.departed());
+  return wire::CommonWishes(servers);
 }
 
 }  // namespace
@@ -25,39 +26,25 @@ Settings WishesOf(const Config& config) {
   return wishes;
 }
 
-void GrantCommonWishes(wire::PoolMap& map) {
-  const auto replicas = &Settings::replicas;
-  if (const uint32_t wish = map.members(0).wishes().replicas();
-      wish != 0 && AllWish(map.members(), replicas, wish)) {
-    const bool harmless = wish >= wire::ReplicasOf(map) && wish <= map.most_domains();
-    if (harmless || AllWish(map.departed(), replicas, wish)) map.mutable_settings()->set_replicas(wish);
-  }
-  const auto shedding = &Settings::shedding;
-  if (const auto wish = map.members(0).wishes().shedding();
-      wish != Settings::UNSET && AllWish(map.members(), shedding, wish)) {
-    if (wish == Settings::OFF || AllWish(map.departed(), shedding, wish))
-      map.mutable_settings()->set_shedding(wish);
-  }
-}
+void GrantCommonWishes(wire::PoolMap& map) { map.mutable_settings()->MergeFrom(UnanimousWishes(map)); }
 
 void GrantSaferWishes(wire::PoolMap& map) {
-  wire::PoolMap wished = map;
-  GrantCommonWishes(wished);
-  if (wire::ReplicasOf(wished) > wire::ReplicasOf(map))
-    map.mutable_settings()->set_replicas(wire::ReplicasOf(wished));
-  if (wire::Sheds(map) && !wire::Sheds(wished)) map.mutable_settings()->set_shedding(Settings::OFF);
+  Settings wishes = UnanimousWishes(map);
+  if (wishes.replicas() < wire::ReplicasOf(map)) wishes.clear_replicas();
+  if (wishes.shedding() == Settings::ON) wishes.clear_shedding();
+  map.mutable_settings()->MergeFrom(wishes);
 }
 
 void NoteDeparture(wire::PoolMap& map, const wire::Member& member) { *map.add_departed() = member; }
 
-// A server may come back at a new address. Its wishes then tell which place was its own, so that restarts
-// alone never silence one that disagrees.
+// One with the same wishes may stand in for a server at another address, since that silences nobody.
 void TakeDepartedPlace(wire::PoolMap& map, const wire::Member& newcomer) {
   auto& departed = *map.mutable_departed();
-  const auto place = std::ranges::max_element(departed, {}, [&](const wire::Member& member) {
-    return std::pair(member.address() == newcomer.address(),
-                     member.wishes().SerializeAsString() == newcomer.wishes().SerializeAsString());
-  });
+  auto place = std::ranges::find(departed, newcomer.address(), &wire::Member::address);
+  if (place == departed.end()) {
+    place = std::ranges::find(departed, newcomer.wishes().SerializeAsString(),
+                              [](const wire::Member& member) { return member.wishes().SerializeAsString(); });
+  }
   if (place != departed.end()) departed.erase(place);
 }
 
@@ -75,7 +62,7 @@ void WarnOfChanges(const wire::PoolMap& before, const wire::PoolMap& after) {
   if (!before.has_settings()) return;
   if (wire::ReplicasOf(before) == wire::ReplicasOf(after) && wire::Sheds(before) == wire::Sheds(after))
     return;
-  spdlog::warn("the pool has changed to --replicas {} --shedding {}, as every meta server in it asks",
+  spdlog::warn("the pool has changed to --replicas {} --shedding {}, since its meta servers have changed",
                wire::ReplicasOf(after), wire::Sheds(after) ? "on" : "off");
 }
 

@@ -1,10 +1,10 @@
 // The number of replicas, and whether spares are shed, belong to the pool and are in its map.
 //
-// A server's flags are only wishes. A setting changes if every member has the same wish, and to fewer
+// A server's flags are only wishes. A setting changes if every server has the same wish, and to fewer
 // replicas only as a server starts. So a rolling restart changes it, and one mistaken flag does not.
 //
-// A server that has gone may be about to come back, so it keeps its say over any change that could cost
-// objects or stop puts. It loses that when another takes its place, or after kDepartedCountFor.
+// A server that has gone may be about to come back, so it keeps its say until it does, or for
+// kDepartedCountFor. Meanwhile puts get more replicas if all the rest ask for that: see wire::ReplicasOf.
 #pragma once
 
 #include <map>

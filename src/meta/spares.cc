@@ -76,7 +76,7 @@ void Spares::OrderToKeep(Entry& entry, Copy& copy, bool then_spare_the_rest) {
   catalog_.Order(copy.node, wire::Order::KEEP, entry,
                  [this, node = copy.node, then_spare_the_rest](Entry* kept, wire::Verdict* verdict) {
                    Copy* keeper = kept != nullptr ? kept->CopyOn(node) : nullptr;
-                   if (!services_.shedding || keeper == nullptr || keeper->role != Copy::kAskedToKeep) return;
+                   if (keeper == nullptr || keeper->role != Copy::kAskedToKeep) return;
                    // A node that has lost the replica says so before it answers, and one that has turned to
                    // a newer owner obeys no more orders from here. So only a closed stream is left, after
                    // which the node's next inventory is the confirmation.

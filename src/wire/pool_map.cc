@@ -67,4 +67,24 @@ const Member* StandbyOf(const PoolMap& map, uint32_t shard) {
   return PreferredFor(map, shard, map.shards(static_cast<int>(shard)).owner());
 }
 
+uint32_t ReplicasOf(const PoolMap& map) {
+  const uint32_t own = map.settings().replicas() != 0 ? map.settings().replicas() : kDefaultReplicas;
+  const uint32_t wish = CommonWishes(map.members()).replicas();
+  return wish <= map.most_domains() ? std::max(own, wish) : own;
+}
+
+bool Sheds(const PoolMap& map) {
+  return map.settings().shedding() != PoolMap::Settings::OFF &&
+         CommonWishes(map.members()).shedding() != PoolMap::Settings::OFF;
+}
+
+PoolMap::Settings CommonWishes(const google::protobuf::RepeatedPtrField<Member>& servers) {
+  PoolMap::Settings common = servers.empty() ? PoolMap::Settings() : servers[0].wishes();
+  for (const Member& server : servers) {
+    if (server.wishes().replicas() != common.replicas()) common.clear_replicas();
+    if (server.wishes().shedding() != common.shedding()) common.clear_shedding();
+  }
+  return common;
+}
+
 }  // namespace rangewell::wire

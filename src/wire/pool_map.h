@@ -23,10 +23,11 @@ uint64_t EvenestSeed(const PoolMap& map, const std::string& address);
 // The member that would own the shard next, which is why it keeps a mirror of it.
 const Member* StandbyOf(const PoolMap& map, uint32_t shard);
 
-inline uint32_t ReplicasOf(const PoolMap& map) {
-  return map.settings().replicas() != 0 ? map.settings().replicas() : kDefaultReplicas;
-}
-inline bool Sheds(const PoolMap& map) { return map.settings().shedding() != PoolMap::Settings::OFF; }
+// The pool's settings, or safer ones for as long as every member asks for them. See meta/settings.h.
+uint32_t ReplicasOf(const PoolMap& map);
+bool Sheds(const PoolMap& map);
+// Each is unset unless all of them name the same.
+PoolMap::Settings CommonWishes(const google::protobuf::RepeatedPtrField<Member>& servers);
 
 // Whether the shard is still with the server that brought it along from an earlier pool.
 inline bool IsWithItsHeir(const PoolMap::Shard& shard) {

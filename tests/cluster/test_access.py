@@ -4,6 +4,7 @@ import contextlib
 import os
 import resource
 import select
+import subprocess
 import threading
 from pathlib import Path
 
@@ -12,7 +13,7 @@ import pytest
 import rangewell
 from cluster.raw_peer import DENIED, OK, RawPeer, field, frame, greeting, proof, version_id
 from cluster.secured import await_reloaded, connect_to, logs, make_token, output_of, pass_on, replace, serving
-from local_pool import PATIENCE, LocalPool, contents, eventually, run_program
+from local_pool import NATIVE_ENVIRONMENT, PATIENCE, PROGRAM, LocalPool, contents, eventually, run_program
 
 DATA = contents(300_000, "alice's")
 GET_MAP = 15
@@ -92,6 +93,14 @@ def test_the_program_takes_a_token_from_a_file_or_the_environment(cluster, tmp_p
     without = run_program(*read)
     assert (without.returncode, without.stdout) == (3, b"")
     assert b"denied" in without.stderr.lower()
+
+
+def test_a_secret_that_is_appended_to_a_file_gets_a_line_of_its_own(tmp_path):
+    secrets = tmp_path / "secret"
+    secrets.write_text("revoke bob")
+    with secrets.open("a") as appended:
+        subprocess.run([PROGRAM, "secret"], stdout=appended, env=NATIVE_ENVIRONMENT, check=True)
+    assert secrets.read_text().splitlines()[0] == "revoke bob"
 
 
 def test_a_version_in_hand_opens_nothing(cluster, alices):

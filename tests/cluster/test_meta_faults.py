@@ -253,6 +253,15 @@ def test_the_only_meta_server_that_is_left_gets_the_replicas_that_it_asks_for(st
     eventually(lambda: replicas_with(cluster, metas=1) == 3)
 
 
+def test_a_mistaken_higher_number_lasts_only_while_the_other_server_is_away(start_pool):
+    cluster = start_pool(nodes=3, replicas=2)
+    restart_with(cluster, "meta:0", "--replicas=3")
+    cluster.terminate("meta:1")
+    eventually(lambda: replicas_with(cluster, metas=1) == 3)
+    cluster.restart("meta:1")
+    assert replicas_with(cluster, metas=2) == 2
+
+
 def test_no_meta_servers_absence_lowers_the_number_of_replicas(start_pool):
     cluster = start_pool(nodes=3, metas=3, replicas=2)
     restart_with(cluster, "meta:0", "--replicas=1")

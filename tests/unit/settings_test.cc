@@ -43,7 +43,7 @@ TEST_F(StoppedPool, LowersItsSettingsOnlyOnceEveryServerIsBackWithThem) {
   Start("a", {.replicas = 1, .shedding = true});
   EXPECT_EQ(wire::ReplicasOf(map_), 2);
   EXPECT_FALSE(wire::Sheds(map_));
-  Start("elsewhere", {.replicas = 1, .shedding = true});
+  Start("b", {.replicas = 1, .shedding = true});
   EXPECT_EQ(wire::ReplicasOf(map_), 1);
   EXPECT_TRUE(wire::Sheds(map_));
 }
@@ -53,6 +53,12 @@ TEST_F(StoppedPool, IsNotChangedByOneServerThatKeepsComingBackElsewhere) {
     Start(address, {.replicas = 1});
     StopAll();
   }
+  EXPECT_EQ(wire::ReplicasOf(map_), 2);
+}
+
+TEST_F(StoppedPool, NorByOneWhoseLastRunHasNotBeenExpelledYet) {
+  Start("a", {.replicas = 1});
+  Start("elsewhere", {.replicas = 1});
   EXPECT_EQ(wire::ReplicasOf(map_), 2);
 }
 

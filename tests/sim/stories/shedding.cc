@@ -81,17 +81,25 @@ TEST_P(Story, TurningSheddingOffTakesEverySpareBack) {
     for (const Program& node : sim->nodes()) bytes += node.node->stats().spare_bytes;
     return bytes;
   };
+  ASSERT_GT(spare_bytes(), 0);
+  const auto restart_metas = [&] {
+    for (Program& meta : sim->metas()) {
+      sim->Leave(meta);
+      ASSERT_TRUE(sim->RunUntil([&] { return !meta.running(); }));
+      sim->RunFor(2s);
+      sim->Start(meta);
+      sim->RunFor(3s);
+    }
+  };
   sim->set_shedding(false);
-  for (Program& meta : sim->metas()) {
-    ASSERT_GT(spare_bytes(), 0);
-    sim->Leave(meta);
-    ASSERT_TRUE(sim->RunUntil([&] { return !meta.running(); }));
-    sim->RunFor(2s);
-    sim->Start(meta);
-    sim->RunFor(3s);
-  }
+  restart_metas();
   ASSERT_FALSE(wire::Sheds(sim->Map()));
   EXPECT_EQ(spare_bytes(), 0);
+
+  // And turning it on again makes them again.
+  sim->set_shedding(true);
+  restart_metas();
+  EXPECT_EQ(spare_bytes(), 20 * kSize);
 }
 
 TEST_P(Story, ASpareStopsBeingOneWhenItsKeeperDies) {
