@@ -12,4 +12,4 @@ shed, so nothing is shed during a long review either.
 
 **The cost.** One pass over the records when the setting changes.
 
-**A slip.** The first version of this fix also ignored the nodes' answers to those orders. A tester found that by reading, and no test shows it.
+**A slip.** The first version of this fix also ignored the nodes' answers to those orders. A tester showed that drains then never ended, so the story now ends with one.

@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "meta/ledger_keys.h"
+#include "meta/settings.h"
 #include "wire/messages.pb.h"
 
 namespace rangewell::meta {
@@ -19,7 +20,7 @@ ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shar
   map.set_settled(settled);
   map.set_generation(generation);
   for (uint32_t i = 0; i < shards; ++i) map.add_shards();
-  if (old.map && old.map->has_settings()) *map.mutable_settings() = old.map->settings();
+  if (old.map) InheritSettings(map, *old.map);
   ledger::Transaction transaction{.urgent = true};
   old.Replace(map, transaction);
   if (old.map) {

@@ -252,7 +252,7 @@ void Membership::Adopt(wire::PoolMap map) {
   WarnOfChanges(map_, map);
   map_ = std::move(map);
   last_generation_ = map_.generation();
-  if (map_.has_settings()) last_settings_ = map_.settings();
+  if (map_.has_settings()) last_with_settings_ = map_;
   bool member = wire::FindMember(map_, id_) != nullptr;
   if (joined_ && !member) return StartOver();
   if (!joined_ && member) {
@@ -350,8 +350,8 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
     member.set_address(address_);
     member.set_cut_off(outdone);
     *member.mutable_wishes() = wishes_;
+    if (!next.has_settings()) InheritSettings(next, last_with_settings_);
     TakeDepartedPlace(next, member);
-    if (!next.has_settings()) *next.mutable_settings() = last_settings_;
     if (!ever_joined_) GrantCommonWishes(next);
     transaction.writes.push_back({keys::Membership(id_), keys::kPresent});
     transaction.writes.push_back({keys::WriteCount(id_), keys::Count(0)});

@@ -147,7 +147,7 @@ class Membership {
   io::Callback on_left_;
 
   wire::PoolMap map_;
-  wire::PoolMap::Settings last_settings_;  // They outlast a wipe.
+  wire::PoolMap last_with_settings_;  // They outlast a wipe.
   DepartureClock departures_;
   Time pool_first_seen_;
   uint32_t last_generation_ = 0;

@@ -35,6 +35,12 @@ void GrantSaferWishes(wire::PoolMap& map) {
   map.mutable_settings()->MergeFrom(wishes);
 }
 
+void InheritSettings(wire::PoolMap& map, const wire::PoolMap& earlier) {
+  *map.mutable_settings() = earlier.settings();
+  *map.mutable_departed() = earlier.departed();
+  map.mutable_departed()->MergeFrom(earlier.members());
+}
+
 void NoteDeparture(wire::PoolMap& map, const wire::Member& member) { *map.add_departed() = member; }
 
 // One with the same wishes may stand in for a server at another address, since that silences nobody.

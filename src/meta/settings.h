@@ -23,6 +23,9 @@ void GrantCommonWishes(wire::PoolMap& map);
 // Only those for more replicas, or no shedding.
 void GrantSaferWishes(wire::PoolMap& map);
 
+// For a pool that replaces `earlier`, whose servers keep their say.
+void InheritSettings(wire::PoolMap& map, const wire::PoolMap& earlier);
+
 void NoteDeparture(wire::PoolMap& map, const wire::PoolMap::Member& member);
 void TakeDepartedPlace(wire::PoolMap& map, const wire::PoolMap::Member& newcomer);
 

@@ -262,6 +262,17 @@ def test_a_mistaken_higher_number_lasts_only_while_the_other_server_is_away(star
     assert replicas_with(cluster, metas=2) == 2
 
 
+def test_an_overruled_flag_stays_overruled_when_its_server_is_the_first_into_a_wiped_ledger(start_pool):
+    cluster = start_pool(nodes=2, replicas=2, ledger="etcd")
+    restart_with(cluster, "meta:0", "--replicas=3")
+    members = cluster.names("etcd")
+    cluster.kill(*members, "meta:1")
+    shutil.rmtree(cluster.directory / "rangewell-ledger")
+    cluster.restart(*members)
+    eventually(lambda: "this is a new pool" in (cluster.directory / "meta-0.log").read_text())
+    assert replicas_with(cluster, metas=1) == 2
+
+
 def test_no_meta_servers_absence_lowers_the_number_of_replicas(start_pool):
     cluster = start_pool(nodes=3, metas=3, replicas=2)
     restart_with(cluster, "meta:0", "--replicas=1")

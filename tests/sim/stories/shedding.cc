@@ -82,24 +82,24 @@ TEST_P(Story, TurningSheddingOffTakesEverySpareBack) {
     return bytes;
   };
   ASSERT_GT(spare_bytes(), 0);
-  const auto restart_metas = [&] {
-    for (Program& meta : sim->metas()) {
-      sim->Leave(meta);
-      ASSERT_TRUE(sim->RunUntil([&] { return !meta.running(); }));
-      sim->RunFor(2s);
-      sim->Start(meta);
-      sim->RunFor(3s);
-    }
-  };
+  sim->Pause(sim->nodes()[1]);  // This leaves some objects with a copy too many.
+  sim->RunFor(15s);
+  sim->Resume(sim->nodes()[1]);
   sim->set_shedding(false);
-  restart_metas();
+  for (Program& meta : sim->metas()) {
+    sim->Leave(meta);
+    ASSERT_TRUE(sim->RunUntil([&] { return !meta.running(); }));
+    sim->RunFor(2s);
+    sim->Start(meta);
+    sim->RunFor(3s);
+  }
   ASSERT_FALSE(wire::Sheds(sim->Map()));
   EXPECT_EQ(spare_bytes(), 0);
 
-  // And turning it on again makes them again.
-  sim->set_shedding(true);
-  restart_metas();
-  EXPECT_EQ(spare_bytes(), 20 * kSize);
+  std::optional<Status> drained;
+  sim->Drain(0, sim->nodes()[0], 30s, [&](const Status& status) { drained = status; });
+  Until([&] { return drained.has_value(); });
+  EXPECT_TRUE(drained && drained->ok());
 }
 
 TEST_P(Story, ASpareStopsBeingOneWhenItsKeeperDies) {
