@@ -11,7 +11,7 @@ the rule that sent every other call to the standby to learn whether the ledger w
 **Rejected on paper: moving the shards when clients complain.** Any token could then have left the pool with one server and no standby. And it would not have helped a client
 that alone has the trouble.
 
-**The tests.** `AClientThatCannotReachAnOwnerIsServedThroughAnotherServer`, and on real processes `test_a_client_that_cannot_reach_one_meta_server_is_served_through_the_other`.
+**The tests.** `AClientThatCannotReachAnOwnerIsServedThroughAnotherServer`, and on real processes `test_a_client_that_cannot_reach_one_meta_server_is_served_through_the_other`. Both fail without the fix.
 
 **The cost.** `Message` has two new fields. Each such client still waits the first 4 s, so one that lives for a single call with a shorter timeout is not helped. Forwarded calls take a second hop, lose
 the preference for the client's own host, and get manifests from the holders. Touches and requests for relays are not forwarded. Not measured.

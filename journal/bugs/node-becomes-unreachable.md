@@ -20,7 +20,8 @@ no spare, and show in `under_replicated`. A miss now counts only if another node
 Otherwise a new meta server that could open no connection would have blamed every node, and begun repairs as they answered one by one.
 
 **The tests.** `ReplicasOnANodeThatHasStoppedAnsweringAtItsAddressAreMadeGood` and `NoSpareReliesOnANodeThatHasStoppedAnsweringAtItsAddress` failed on all eight
-seeds before. `ANewMetaServerThatCanOpenNoConnectionRepairsNothing` guards against the needless repairs.
+seeds before. `ANewMetaServerThatCanOpenNoConnectionRepairsNothing` fails without the second part.
+Another tester's script, with a firewall rule on one node's port, had left 50 of 100 objects unreadable, or 35 after a crash. It now leaves none.
 
 **The cost.** A node that only one meta server cannot dial has that server's share of its replicas copied. Not measured.
 

@@ -7,7 +7,7 @@
 **Fix.** Each meta server dials each run of a node at its address until that run answers (`meta/address_checks`). Until then it gets no
 copy, and after a failure no put either. The node says what to correct, in its log and at `/readyz`.
 
-**Test.** `test_a_node_that_does_not_answer_at_its_address_is_given_no_copies`, which was not run without the fix. The script that showed the loss now loses 0.
+**Test.** `test_a_node_that_does_not_answer_at_its_address_is_given_no_copies`, which fails without the fix: the copies go to that node, and the drain, which cannot call on it, never ends. The script that showed the loss now loses 0.
 
 **Cost.** Meta servers must be able to reach the nodes' port. An address that only a meta server's own host can reach passes that server's check. A drain
 still loses nothing then, since the draining node tries the address too.

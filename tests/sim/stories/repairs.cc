@@ -83,6 +83,8 @@ TEST_P(Story, ANewMetaServerThatCanOpenNoConnectionRepairsNothing) {
   for (const Program& node : sim->nodes()) sim->network().firewalled.insert(node.address);
   sim->Kill(sim->metas()[0]), sim->Start(sim->metas()[0]);
   sim->RunFor(20s);
+  for (int i = 0; i < 3; ++i) sim->network().firewalled.erase(sim->nodes()[i].address);
+  sim->RunFor(1500ms);
   sim->network().firewalled = {};
   sim->RunFor(10s);
   EXPECT_EQ(sim->truth().repairs(), 0);
