@@ -16,7 +16,7 @@ relays that have been given up. The writer's next attempt gets the memory.
 **Readers who hang up.** Pages that were lent to a socket which then closed are kept until that read's deadline, so the review's readers still had puts refused for about
 3 s, in 6 of 8 runs. Two things were wrong. A pool without a secret could lend all of a node, and a put waited for a lent object that it had evicted, though others could have gone at once.
 Now the objects and relays that are lent to sockets come to half of the node at most, and a put counts on them last. The tests are `test_readers_that_hang_up_leave_half_of_the_node_to_puts`
-and `Slabs.WhatIsLentToASocketIsCountedOnLast`. The review's script then had no put refused in 6 runs. Past that half, answers are copied, and a lent read takes one more lock. Neither was measured. When everything is
+and `Slabs.WhatIsLentToASocketIsCountedOnLast`. The review's script then showed no harm in 7 runs. Past that half, answers are copied, and a lent read takes one more lock. Neither was measured. When everything is
 being read, the least read object that is not lent goes first.
 
 **Stalled readers of relays** had no test, and the one that we wrote found a gap: only relays that were already given up lost their readers. Now a put that needs their
