@@ -24,6 +24,7 @@ Simply counting from the second pool would be wrong: a node that slept cannot te
 
 **The tests.** `ALedgerThatForgetsAgainJustBeforeTheNewPoolSettlesCostsNoObject` and `ALedgerThatForgetsAgainAsTheNodesJoinTheNewPoolCostsNoObject` failed on all eight seeds before.
 The second had two servers then. It now has one, since with other dice a handover fell in its window, which is the case below.
+A slip in a merge made the fix depend on `--shedding on`, so the first now runs with both settings.
 `AnHeirThatSleptThroughARemoveBringsNothingBackAfterASecondLoss` holds the other side.
 
 **The cost.** The map, `Attach` and the pulse have changed. Until a node joins the new pool, each pulse to it has 8 bytes for each shard. Not measured.

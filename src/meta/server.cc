@@ -298,8 +298,8 @@ void Server::SendPulse(uint64_t peer) {
     for (uint32_t shard : shards_->ShardsOfferedTo(node->id)) reply.add_shards(shard);
     reply.set_unreachable(node->reach == NodeInfo::kUnreachable);
     reply.set_node_clock_ns(node->pulse.clock_ns());
+    if (membership_->confirmed()) shards_->ListInheritedTenures(*node, reply);
     if (membership_->confirmed() && wire::Sheds(membership_->map())) {
-      shards_->ListInheritedTenures(*node, reply);
       const Roster::Liveness keepers = roster_.AssessLiveness();
       reply.set_spare_lease_us(wire::ToMicros(keepers.good_for));
       reply.mutable_silent_nodes()->Assign(keepers.silent.begin(), keepers.silent.end());

@@ -392,7 +392,7 @@ TEST_P(LedgerStory, ALedgerThatForgetsThatTheNewPoolHasSettledCostsNoObject) {
 }
 
 TEST_P(LedgerStory, ALedgerThatForgetsAgainJustBeforeTheNewPoolSettlesCostsNoObject) {
-  Begin();
+  Begin({.shedding = GetParam() % 2 == 0});
   Put("k");
   const LedgerService::Contents earlier = sim->ledger().contents();
   sim->RunFor(3s);
