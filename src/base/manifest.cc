@@ -45,11 +45,19 @@ void ManifestBuilder::AdvanceTo(uint64_t offset) {
     Checksum(std::min(offset, position_ + 2 * kMiB));
 }
 
-void ManifestBuilder::Checksum(uint64_t end) {
+bool ManifestBuilder::AdvanceThrough(uint64_t offset, ConstBuffer copy) {
+  const std::lock_guard lock(mutex_);
+  if (position_ < offset) return false;
+  Checksum(offset + copy.size(), copy.data() + copy.size());
+  return true;
+}
+
+void ManifestBuilder::Checksum(uint64_t end, const std::byte* copy_end) {
   while (position_ < end) {
     uint64_t part_end = parts_.End(checksums_.size());
-    size_t length = std::min<uint64_t>(data_.front().size() - taken_, part_end - position_);
-    state_ = crc::Extend(state_, data_.front().subspan(taken_, length));
+    size_t length = std::min<uint64_t>(data_.front().size() - taken_, std::min(part_end, end) - position_);
+    const std::byte* bytes = copy_end != nullptr ? copy_end - (end - position_) : data_.front().data() + taken_;
+    state_ = crc::Extend(state_, {bytes, length});
     position_ += length;
     taken_ += length;
     if (taken_ == data_.front().size()) {

@@ -57,10 +57,13 @@ class ManifestBuilder {
 
   // Does nothing if another thread is at it, so threads that send the same bytes share the work.
   void AdvanceTo(uint64_t offset);
+  // The same up to the end of `copy`, which is of the bytes from `offset` on, without reading the data. False,
+  // and nothing is done, if some bytes before it are not yet checksummed.
+  bool AdvanceThrough(uint64_t offset, ConstBuffer copy);
   const Manifest::Ptr& Finish();
 
  private:
-  void Checksum(uint64_t end);
+  void Checksum(uint64_t end, const std::byte* copy_end = nullptr);
 
   std::mutex mutex_;
   std::span<const ConstBuffer> data_;  // What is not yet checksummed, but for `taken_` bytes of the first.

@@ -23,7 +23,7 @@ class Revocable {
 
     explicit operator bool() const { return granted_; }
     void End() {
-      if (held_ != nullptr && held_->state_.fetch_sub(kOneUse) == kRevoked + kOneUse) held_->OnUnused();
+      if (held_ != nullptr) held_->Release();
       held_ = nullptr;
     }
 
@@ -32,11 +32,23 @@ class Revocable {
     Revocable* held_ = nullptr;
   };
 
+  // The two halves of a Use, for one that another thread may end.
+  bool Acquire() {
+    for (uint32_t state = state_; (state & kRevoked) == 0;) {
+      if (state_.compare_exchange_weak(state, state + kOneUse)) return true;
+    }
+    return false;
+  }
+  void Release() {
+    if (state_.fetch_sub(kOneUse) == kRevoked + kOneUse) OnUnused();
+  }
+
   // No use begins after this. It may be called more than once.
   void Revoke() {
     if (state_.fetch_or(kRevoked) == 0) OnUnused();
   }
   bool revoked() const { return (state_ & kRevoked) != 0; }
+  bool in_use() const { return state_ >= kOneUse; }
 
  protected:
   virtual ~Revocable() = default;
@@ -46,13 +58,6 @@ class Revocable {
  private:
   static constexpr uint32_t kRevoked = 1;
   static constexpr uint32_t kOneUse = 2;
-
-  bool Acquire() {
-    for (uint32_t state = state_; (state & kRevoked) == 0;) {
-      if (state_.compare_exchange_weak(state, state + kOneUse)) return true;
-    }
-    return false;
-  }
 
   std::atomic<uint32_t> state_ = 0;
 };

@@ -1,6 +1,13 @@
 #include "client/call_table.h"
 
+#include "io/kernel_copier.h"
+
 namespace rangewell::client {
+namespace {
+
+constexpr Duration kLookAtHeldEvery = 2ms;
+
+}  // namespace
 
 void Call::OnUnused() {
   const std::shared_ptr<Call> self = table_ != nullptr ? table_->Remove(*this) : nullptr;
@@ -50,7 +57,22 @@ void CallTable::OnTimer() {
 // It does not tell their operations, which would take the locks of their loops. They have timers of their
 // own.
 void CallTable::EndDue(Time now) {
-  while (const std::shared_ptr<Call> call = TakeDue(now)) call->Revoke();
+  while (const std::shared_ptr<Call> call = TakeDue(now)) {
+    call->Revoke();
+    if (call->in_use()) held_.push_back(call);
+  }
+  LookAtHeld();
+}
+
+// A copy that is under way may yet be done, and its thread then lose its processor before it can say so.
+void CallTable::LookAtHeld() {
+  for (const std::shared_ptr<Call>& call : held_) {
+    for (io::Loop* worker : workers_) {
+      if (io::KernelCopier* copier = worker->copier()) copier->EndIfDone(*call);
+    }
+  }
+  std::erase_if(held_, [](const std::shared_ptr<Call>& call) { return !call->in_use(); });
+  if (!held_.empty()) held_timer_->Set(loop_.Now() + kLookAtHeldEvery, [this] { LookAtHeld(); });
 }
 
 }  // namespace rangewell::client

@@ -12,7 +12,9 @@ namespace rangewell::client {
 // processor. So nothing that can sleep, allocate or wake a thread is done while that is held.
 class CallTable {
  public:
-  explicit CallTable(io::Loop& timer_loop) : loop_(timer_loop), timer_(timer_loop.NewTimer()) {}
+  // `workers` are the loops that use the callers' memory.
+  CallTable(io::Loop& timer_loop, std::vector<io::Loop*> workers)
+      : loop_(timer_loop), timer_(timer_loop.NewTimer()), workers_(std::move(workers)), held_timer_(timer_loop.NewTimer()) {}
 
   void Add(const std::shared_ptr<Call>& call);
   // Ends a call that has no operation, at once. Its `done` does not run inside this.
@@ -33,9 +35,15 @@ class CallTable {
   std::shared_ptr<Call> TakeDue(Time now);
   void OnTimer();
   void EndDue(Time now);
+  void LookAtHeld();
 
   io::Loop& loop_;
   const std::unique_ptr<io::Timer> timer_;
+
+  // Calls that are past their deadlines, and wait for a use to end. Only the timer's loop has these.
+  const std::vector<io::Loop*> workers_;
+  std::vector<std::shared_ptr<Call>> held_;
+  const std::unique_ptr<io::Timer> held_timer_;
 
   std::mutex mutex_;
   boost::intrusive::multiset<Call, Hook, boost::intrusive::compare<SoonerFirst>> calls_;

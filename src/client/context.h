@@ -20,7 +20,7 @@ namespace rangewell::client {
 struct Context {
   Context(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::vector<std::string> metas,
           const access::CredentialsPtr& credentials, bool shared_memory)
-      : calls(timer_loop),
+      : calls(timer_loop, loops),
         dispatcher(loops.front()->Random()),
         local_nodes(shared_memory ? std::make_unique<transfer::LocalNodes>(*loops.front(), credentials)
                                   : nullptr),

@@ -199,7 +199,8 @@ void ObjectReader::OnEnd(Download::Ending ending) {
 
 // There may be gigabytes of repeats, so other reads get turns.
 void ObjectReader::Deliver() {
-  if (const Revocable::Use use = transfer::BeginStep(loop_, terms_.access, terms_.deadline); !use) {
+  transfer::PrepareStep(loop_, terms_.access, terms_.deadline);
+  if (const Revocable::Use use(terms_.access); !use) {
     ending_ = {Code::kTimeout, ""};
   } else if (ending_->ok() && !object_.plan.FillRepeats(kRepeatBytesPerTurn)) {
     return timer_->Set(loop_.Now(), [this] { Deliver(); });

@@ -19,6 +19,11 @@ namespace {
 constexpr Duration kLongestFollowUp = 100us;
 // Well within the kernel's shortest time slice, which is 0.7 ms.
 constexpr Duration kYieldEvery = 500us;
+// Where one wait for a processor is this long, another may be long enough to make a call late.
+constexpr Duration kLongWait = 30ms;
+constexpr Duration kShortageLasts = 5s;
+
+std::atomic<Time> shortage_until = kLongAgo;
 
 }  // namespace
 
@@ -89,10 +94,14 @@ Time EpollLoop::Now() const {
 }
 
 void EpollLoop::YieldFirst() {
-  if (Now() - yielded_ < kYieldEvery) return;
+  const Time before = Now();
+  if (before - yielded_ < kYieldEvery) return;
   sched_yield();
   yielded_ = Now();
+  if (yielded_ - before > kLongWait) shortage_until = yielded_ + kShortageLasts;
 }
+
+bool EpollLoop::short_of_processors() const { return Now() < shortage_until.load(); }
 
 // From the kernel, because versions and nonces must be unguessable as well as distinct.
 uint64_t EpollLoop::Random() {

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "io/kernel_copier.h"
 #include "io/loop.h"
 #include "io/name_resolver.h"
 #include "io/poller.h"
@@ -27,6 +28,8 @@ class EpollLoop final : public Loop {
   Time Now() const override;
   void Post(Callback callback) override;
   void YieldFirst() override;
+  bool short_of_processors() const override;
+  KernelCopier* copier() override { return KernelCopier::kSupported ? &copier_ : nullptr; }
   uint64_t Random() override;
   std::unique_ptr<Timer> NewTimer() override { return timers_.NewTimer(); }
   std::unique_ptr<Stream> Connect(const std::string& address) override;
@@ -43,6 +46,7 @@ class EpollLoop final : public Loop {
 
   Poller poller_;
   TimerQueue timers_;
+  KernelCopier copier_;
   NameResolver names_{*this};
   std::set<std::string> distant_addresses_;
   std::atomic<bool> stopped_ = false;

@@ -22,6 +22,8 @@
 
 namespace rangewell::io {
 
+class KernelCopier;
+
 using Callback = std::function<void()>;
 
 class Timer {
@@ -131,6 +133,10 @@ class Loop {
   // For just before a short step in which this thread had better not lose its processor. If it has had that
   // for a while and others are waiting, they get it first.
   virtual void YieldFirst() {}
+  // Whether a thread of this process has lately waited long to get its processor back from that.
+  virtual bool short_of_processors() const { return false; }
+  // Null if there is none. It may be asked for from any thread.
+  virtual KernelCopier* copier() { return nullptr; }
 
   virtual uint64_t Random() = 0;
   virtual std::unique_ptr<Timer> NewTimer() = 0;

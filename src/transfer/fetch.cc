@@ -133,9 +133,13 @@ void Fetch::Receive() {
     opening_took_ = contact_.last_heard() - began_;
   }
   for (size_t this_turn = 0; this_turn < kBytesPerTurn;) {
-    Revocable::Use use = BeginStep(loop_, request_.access, request_.deadline);
+    io::KernelCopier* const copier = PrepareStep(loop_, request_.access, request_.deadline);
+    if (copier != nullptr && request_.access->revoked()) return;
+    Revocable::Use use(copier == nullptr ? request_.access : nullptr);
     if (!use) return;
-    io::Moved moved = contact_->stream->Read(buffers_.next());
+    const Buffer scratch = copier != nullptr ? copier->Scratch(buffers_.bytes()) : Buffer();
+    const iovec aside{scratch.data(), scratch.size()};
+    io::Moved moved = contact_->stream->Read(copier != nullptr ? std::span(&aside, 1) : buffers_.next());
     if (moved.closed) return Broke();
     if (moved.bytes == 0) break;
     timing.last_byte = loop_.Now();
@@ -143,7 +147,8 @@ void Fetch::Receive() {
     if (timing.bytes == 0) timing.first_held = timing.last_held - (timing.last_byte - timing.first_byte);
     contact_.Heard(timing.last_byte);
     this_turn += moved.bytes;
-    if (!Absorb(moved.bytes)) return;
+    if (copier != nullptr && !copier->Scatter(scratch.first(moved.bytes), buffers_.next(), *request_.access)) return;
+    if (!Absorb(moved.bytes, copier != nullptr ? scratch.data() + moved.bytes : nullptr)) return;
     use.End();
     if (!buffers_.empty()) break;
     if (walk_.done()) return Finish(FetchResult::kDone);
@@ -152,8 +157,8 @@ void Fetch::Receive() {
   SendAndWait();
 }
 
-// False if the Fetch has finished.
-bool Fetch::Absorb(size_t bytes) {
+// False if the Fetch has finished. Given the end of a copy of the new bytes, it does not look at the pieces.
+bool Fetch::Absorb(size_t bytes, const std::byte* copy_end) {
   buffers_.Consume(bytes);
   result_.timing.bytes += bytes;
   unchecked_bytes_ += bytes;
@@ -167,9 +172,18 @@ bool Fetch::Absorb(size_t bytes) {
   }
   uint64_t verified_before = result_.verified_to;
   for (; checked_ < batch_.size(); ++checked_) {
-    const auto& [span, data, residue] = batch_[checked_];
+    auto& [span, place, residue] = batch_[checked_];
+    const std::byte* data = copy_end != nullptr && span.length > 0 ? copy_end - unchecked_bytes_ : place;
     size_t size = span.length + (span.needs_residue ? sizeof residue : 0);
-    if (unchecked_bytes_ < size) break;
+    if (unchecked_bytes_ < size) {
+      const auto length = static_cast<uint32_t>(std::min<size_t>(span.length, unchecked_bytes_));
+      if (length > 0) checker_.Check({.part = span.part, .offset = span.offset, .length = length}, data, 0);
+      span.offset += length;
+      span.length -= length;
+      place += length;
+      unchecked_bytes_ -= length;
+      break;
+    }
     unchecked_bytes_ -= size;
     if (!checker_.Check(span, data, residue)) {
       result_.failed_part = span.part;

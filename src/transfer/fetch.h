@@ -78,6 +78,7 @@ class Fetch {
   void Cancel() { Finish(FetchResult::kCancelled); }
 
  private:
+  // What is left to check of a span.
   struct Expected {
     Span span;
     const std::byte* bytes;
@@ -88,7 +89,7 @@ class Fetch {
   void SendAndWait();
   void Receive();
   void ExpectMore();
-  bool Absorb(size_t bytes);
+  bool Absorb(size_t bytes, const std::byte* copy_end);
   bool AbsorbHeader();
   void Broke();
   void CheckAt(Time when);
@@ -110,7 +111,7 @@ class Fetch {
   io::BufferList buffers_;       // Where the next bytes go.
   std::vector<Expected> batch_;  // What they are.
   size_t checked_ = 0;           // How many of `batch_`.
-  size_t unchecked_bytes_ = 0;   // Received, but not yet a whole span.
+  size_t unchecked_bytes_ = 0;   // Received, but not yet a whole header or residue.
 
   bool shaking_hands_ = false;
   bool asked_ = false;  // The whole request has been written.

@@ -8,16 +8,22 @@
 
 #include "base/limits.h"
 #include "base/revocable.h"
+#include "io/kernel_copier.h"
 #include "io/loop.h"
 
 namespace rangewell::transfer {
 
 // A thread that loses its processor in mid-step waits for a whole round of the host's other work. So as the
-// deadline nears it gives the processor up between steps, before the kernel would take it.
-inline Revocable::Use BeginStep(io::Loop& loop, Revocable* access, Time deadline) {
+// deadline nears it gives the processor up between steps, before the kernel would take it. Where that shows
+// rounds to be long, it returns a copier, which is then to make the step's only use of the caller's memory.
+// That costs two more copies.
+inline io::KernelCopier* PrepareStep(io::Loop& loop, const Revocable* access, Time deadline) {
   constexpr Duration kLongRound = 200ms;
-  if (access != nullptr && deadline - loop.Now() < kLongRound) loop.YieldFirst();
-  return Revocable::Use(access);
+  constexpr Duration kLongestRound = 1s;
+  if (access == nullptr) return nullptr;
+  const Duration left = deadline - loop.Now();
+  if (left < kLongRound) loop.YieldFirst();
+  return left < kLongestRound && loop.short_of_processors() ? loop.copier() : nullptr;
 }
 
 // Bounds the page faults of a step that writes few bytes, but to many places. A huge page that has never been

@@ -11,6 +11,7 @@ namespace {
 
 // Checksummed and then sent while still in the processor's cache. Other transfers get a turn in between.
 constexpr size_t kBatchBytes = 512 * kKiB;
+constexpr size_t kCopiedBatchBytes = 128 * kKiB;  // Each upload keeps one in memory.
 // Chunks end on multiples of a step that takes about this long to send. On a fast link the node then wakes,
 // and sends a receipt, once for each step instead of for each packet.
 constexpr Duration kStepTime = 200us;
@@ -94,8 +95,7 @@ void Upload::Obey(Dispatcher::Orders orders) {
 
 // A stream that failed is readable, so Receive deals with that.
 void Upload::Send() {
-  const Revocable::Use use = BeginStep(loop_, request_.data_access, request_.deadline);
-  if (!use) return;  // It is about to be destroyed.
+  if (request_.data_access != nullptr && request_.data_access->revoked()) return;  // It is about to be destroyed.
   io::Stream& stream = *contact_->stream;
   contact_->CheckOpened();
   if (!std::exchange(announced_, true)) Announce();
@@ -107,11 +107,10 @@ void Upload::Send() {
         stream.WhenWritable(lifetime_.Guard([this] { Send(); }));
       return;
     }
-    if (buffers_.empty()) QueueMore();
-    io::Moved moved = contact_->writer.FlushBefore(stream, buffers_.next(room));
-    if (moved.closed) return;
-    if (moved.bytes > 0) {
-      buffers_.Consume(moved.bytes);
+    const std::optional<io::Moved> moved = SendData(room);
+    if (!moved || moved->closed) return;
+    if (moved->bytes > 0) {
+      buffers_.Consume(moved->bytes);
       contact_.Heard(loop_.Now());
       // A chunk is timed from its last byte, so that this thread's copying does not pass for a queue.
       for (Unacknowledged& chunk : chunks_) {
@@ -121,12 +120,14 @@ void Upload::Send() {
       if (request_.on_progress) request_.on_progress();
     }
     if (sent() < request_.size) {
-      if (moved.bytes == room) return;
+      if (moved->bytes == room) return;
       progress = wire::Progress::kWait;
     }
   }
   if (progress == wire::Progress::kDone) {
     if (!std::exchange(sealed_, true)) {
+      const Revocable::Use use(request_.data_access);  // The checksums may have some way to catch up.
+      if (!use) return;
       wire::Message seal;
       seal.mutable_seal()->set_manifest(request_.manifest->Finish()->bytes());
       contact_->writer.Add(seal);
@@ -136,11 +137,36 @@ void Upload::Send() {
   if (progress == wire::Progress::kWait) stream.WhenWritable(lifetime_.Guard([this] { Send(); }));
 }
 
-void Upload::QueueMore() {
-  while (queued_ < request_.size && buffers_.bytes() < kBatchBytes &&
+// Null if the data may no longer be read.
+std::optional<io::Moved> Upload::SendData(size_t most) {
+  io::KernelCopier* const copier = PrepareStep(loop_, request_.data_access, request_.deadline);
+  const bool new_batch = buffers_.empty();
+  if (new_batch) {
+    QueueMore(copier != nullptr ? kCopiedBatchBytes : kBatchBytes);
+    copy_.resize(copier != nullptr ? buffers_.bytes() : 0);
+    if (copier != nullptr && !CopyBatch(*copier)) return std::nullopt;
+  }
+  const Revocable::Use use(copy_.empty() ? request_.data_access : nullptr);
+  if (!use) return std::nullopt;
+  if (new_batch && copy_.empty()) request_.manifest->AdvanceTo(queued_);
+  return contact_->writer.FlushBefore(*contact_->stream, buffers_.next(most));
+}
+
+bool Upload::CopyBatch(io::KernelCopier& copier) {
+  if (!copier.Gather(buffers_.next(), copy_, *request_.data_access)) return false;
+  buffers_ = {};
+  buffers_.Add(copy_.data(), copy_.size());
+  if (request_.manifest->AdvanceThrough(sent(), copy_)) return true;
+  const Revocable::Use use(request_.data_access);
+  if (use) request_.manifest->AdvanceTo(queued_);
+  return static_cast<bool>(use);
+}
+
+void Upload::QueueMore(size_t most) {
+  while (queued_ < request_.size && buffers_.bytes() < most &&
          buffers_.count() < io::Stream::kMaxBuffers) {
     ConstBuffer rest = request_.data[next_buffer_].subspan(next_offset_);
-    size_t length = std::min(rest.size(), kBatchBytes - buffers_.bytes());
+    size_t length = std::min(rest.size(), most - buffers_.bytes());
     buffers_.Add(rest.data(), length);
     queued_ += length;
     next_offset_ += length;
@@ -149,7 +175,6 @@ void Upload::QueueMore() {
       next_offset_ = 0;
     }
   }
-  request_.manifest->AdvanceTo(queued_);
 }
 
 void Upload::Receive() {

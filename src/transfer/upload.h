@@ -9,6 +9,7 @@
 #include "base/manifest.h"
 #include "base/revocable.h"
 #include "io/buffer_list.h"
+#include "io/kernel_copier.h"
 #include "transfer/contact.h"
 #include "transfer/dispatcher.h"
 
@@ -61,7 +62,9 @@ class Upload {
   void Announce();
   void Obey(Dispatcher::Orders orders);
   void Send();
-  void QueueMore();
+  std::optional<io::Moved> SendData(size_t most);
+  void QueueMore(size_t most);
+  bool CopyBatch(io::KernelCopier& copier);
   void Receive();
   void Acknowledged(const wire::Receipt& receipt);
   void CheckAt(Time when);
@@ -75,6 +78,7 @@ class Upload {
   Contact contact_;
 
   io::BufferList buffers_;
+  std::vector<std::byte> copy_;  // Unless it is empty, `buffers_` is in here and not in the data.
   uint64_t queued_ = 0;     // How much of the object has been put in `buffers_`,
   size_t next_buffer_ = 0;  // which is up to this buffer of the data,
   size_t next_offset_ = 0;  // and this far into it.

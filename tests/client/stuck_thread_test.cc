@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 #include <sys/mman.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
@@ -9,6 +10,8 @@
 #include <thread>
 
 #include "base/limits.h"
+#include "io/kernel_copier.h"
+#include "kernel_hooks.h"
 #include "launch/certificates.h"
 #include "launch/ports.h"
 #include "launch/process.h"
@@ -105,6 +108,7 @@ class StuckThread : public testing::TestWithParam<std::string> {
   std::optional<launch::Process> node_;
   std::atomic<bool> blocked_ = false;
   std::atomic<bool> released_ = false;
+  std::optional<KernelHooks> hooks_;
   std::unique_ptr<Client> client_;
 };
 
@@ -226,6 +230,93 @@ TEST_P(StuckThread, TouchesDoNotPileUp) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Over, StuckThread, testing::Values("tcp", "tls", "shared"),
+                         [](const auto& info) { return info.param; });
+
+class ShortOfProcessors : public StuckThread {
+ protected:
+  static constexpr Duration kTimeout = 300ms;
+
+  void SetUp() override {
+    if (!io::KernelCopier::kSupported) GTEST_SKIP() << "threads copy for themselves on this processor";
+    StuckThread::SetUp();
+  }
+
+  Answer<Code> Begin(bool put) {
+    KernelHooks::ShowShortage();
+    Answer<Code> answer;
+    const auto done = answer.done();
+    if (put) {
+      client_->PutAsync("new" + std::to_string(puts_++), {memory_}, {.timeout = kTimeout},
+                        [done](const Result<bool>& result) { done(result.status().code()); });
+    } else {
+      client_->ReadAsync(Whole(), {.timeout = kTimeout}, [done](const Status& status) { done(status.code()); });
+    }
+    return answer;
+  }
+
+  // On a slow machine a call may end before its first copy.
+  Answer<Code> BeginUntilBlocked(bool put) {
+    Answer<Code> answer;
+    EXPECT_TRUE(Eventually([&] {
+      answer = Begin(put);
+      return Eventually([&] { return blocked_ || answer.came(0s); }) && blocked_;
+    }));
+    return answer;
+  }
+
+  void EndsThoughItsThreadIsStoppedAfterACopy(bool put) {
+    hooks_.emplace(memory_, [] { return true; }, [this] { Block(); });
+    EXPECT_EQ(BeginUntilBlocked(put).get(), Code::kTimeout);
+    mprotect(memory_.data(), kSize, PROT_NONE);
+    Unstick();
+    EXPECT_TRUE(ReadAll().ok());
+  }
+
+  void WaitsForACopyThatIsYetToBeMade(bool put) {
+    hooks_.emplace(memory_, [this] { return Block(), true; }, [] {});
+    Answer<Code> answer = BeginUntilBlocked(put);
+    EXPECT_EQ(client_->Stat("k", {.timeout = kTimeout + 20ms}).status().code(), Code::kTimeout);
+    EXPECT_FALSE(answer.came(0s));
+    Unstick();
+    EXPECT_EQ(answer.get(), Code::kTimeout);
+  }
+
+  int puts_ = 0;
+};
+
+TEST_P(ShortOfProcessors, AReadEndsThoughItsThreadIsStoppedAfterACopy) { EndsThoughItsThreadIsStoppedAfterACopy(false); }
+TEST_P(ShortOfProcessors, APutEndsThoughItsThreadIsStoppedAfterACopy) { EndsThoughItsThreadIsStoppedAfterACopy(true); }
+TEST_P(ShortOfProcessors, AReadWaitsForACopyThatIsYetToBeMade) { WaitsForACopyThatIsYetToBeMade(false); }
+TEST_P(ShortOfProcessors, APutWaitsForACopyThatIsYetToBeMade) { WaitsForACopyThatIsYetToBeMade(true); }
+
+TEST_P(ShortOfProcessors, BytesAreExactWhetherOrNotTheKernelCopiesThem) {
+  constexpr size_t kPiece = 7001, kPieces = 100, kFrom = 3, kRun = 2500;
+  const auto calls = std::make_shared<std::atomic<int>>(0);
+  hooks_.emplace(memory_, [calls] { return ++*calls % 3 != 0; }, [] {});
+  std::vector<ConstBuffer> data;
+  for (size_t i = 0; i < 2 * kPiece * kPieces; ++i) memory_[i] = static_cast<std::byte>(i % 251);
+  for (size_t i = 0; i < kPieces; ++i) data.emplace_back(memory_.subspan(2 * i * kPiece, kPiece));
+  ASSERT_TRUE(Eventually([&] {
+    KernelHooks::ShowShortage();
+    return client_->Put("new", data, {.timeout = 900ms}).ok();
+  }));
+  const int calls_of_put = *calls;
+  EXPECT_GE(calls_of_put, 3);
+
+  const Buffer whole = memory_.subspan(kSize / 2, kPiece * kPieces), runs = memory_.last(kRun * kPieces);
+  ASSERT_TRUE(Eventually([&] {
+    KernelHooks::ShowShortage();
+    return client_->Read({{"new", {{0, whole.size()}}, {whole}}, {"new", {{kFrom, kRun, kPiece, kPieces}}, {runs}}}, {.timeout = 900ms}).ok();
+  }));
+  EXPECT_GE(*calls, calls_of_put + 3);
+  for (size_t i = 0; i < kPieces; ++i) {
+    ASSERT_TRUE(std::ranges::equal(whole.subspan(i * kPiece, kPiece), data[i]));
+    ASSERT_TRUE(std::ranges::equal(runs.subspan(i * kRun, kRun), data[i].subspan(kFrom, kRun)));
+  }
+  EXPECT_EQ(client_->counters().failed_checks, 0u);
+}
+
+INSTANTIATE_TEST_SUITE_P(Over, ShortOfProcessors, testing::Values("tcp", "tls", "shared"),
                          [](const auto& info) { return info.param; });
 
 }  // namespace

@@ -14,10 +14,10 @@ struct Permission final : Revocable {
 TEST(Step, YieldsOnlyAsTheDeadlineNears) {
   ManualLoop loop;
   Permission permission;
-  EXPECT_TRUE(BeginStep(loop, &permission, loop.now + 1s));
-  EXPECT_TRUE(BeginStep(loop, nullptr, loop.now + 50ms));  // No caller waits for a node's own copy.
+  EXPECT_FALSE(PrepareStep(loop, &permission, loop.now + 1s));
+  EXPECT_FALSE(PrepareStep(loop, nullptr, loop.now + 50ms));  // No caller waits for a node's own copy.
   EXPECT_EQ(loop.yields, 0);
-  EXPECT_TRUE(BeginStep(loop, &permission, loop.now + 50ms));
+  EXPECT_FALSE(PrepareStep(loop, &permission, loop.now + 50ms));
   EXPECT_EQ(loop.yields, 1);
 }
 
