@@ -111,7 +111,7 @@ struct Client::Impl {
         engine(threads.loops(), *timer.loops().front(), std::move(metas), std::move(name_space),
                keys.credentials(), shared_memory) {
     threads.Start();
-    timer.Start();
+    timer.Start(io::StopLastForForks);
   }
   ~Impl() { Stop(); }
 

@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <cstdlib>
 #include <ctime>
@@ -21,11 +22,13 @@ namespace {
 // Only a thread that is stuck, say in a callback that waits for the thread that forks, takes this long.
 constexpr time_t kLongestWaitSeconds = 2;
 
-// Guards read it, and a fork or the exit writes it. Busy loops would starve a writer of std::shared_mutex.
+// Guards read them, and a fork or the exit writes them. Busy loops would starve a writer of std::shared_mutex.
 constexpr pthread_rwlock_t kUnlocked = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP;
-pthread_rwlock_t gate = kUnlocked;
+// They close in this order.
+std::array<pthread_rwlock_t, 2> gates = {kUnlocked, kUnlocked};
+thread_local size_t own_gate = 0;
 thread_local int guards = 0;
-thread_local bool closed_gate = false;
+thread_local std::array<bool, 2> closed_gates = {};
 std::atomic<bool> frozen = false;
 
 // It is never destroyed, since threads use it during the exit.
@@ -36,25 +39,27 @@ struct Private {
 std::mutex private_mutex;
 Private* private_to_process = nullptr;
 
-// The gate also closes while this thread has a guard, so a callback may fork or exit.
-void CloseGate() {
-  if (guards++ > 0) pthread_rwlock_unlock(&gate);
+// The gates also close while this thread has a guard, so a callback may fork or exit.
+void CloseGates() {
+  if (guards++ > 0) pthread_rwlock_unlock(&gates[own_gate]);
   timespec deadline{};
   clock_gettime(CLOCK_REALTIME, &deadline);
   deadline.tv_sec += kLongestWaitSeconds;
-  closed_gate = pthread_rwlock_timedwrlock(&gate, &deadline) == 0;
+  for (size_t i = 0; i < gates.size(); ++i) closed_gates[i] = pthread_rwlock_timedwrlock(&gates[i], &deadline) == 0;
 }
 
 void BeforeFork() {
-  if (!frozen) CloseGate();
+  if (!frozen) CloseGates();
   private_mutex.lock();
 }
 
 void AfterFork() {
   private_mutex.unlock();
   if (frozen) return;
-  if (closed_gate) pthread_rwlock_unlock(&gate);
-  if (--guards > 0) pthread_rwlock_rdlock(&gate);
+  for (size_t i = 0; i < gates.size(); ++i) {
+ if (closed_gates[i]) pthread_rwlock_unlock(&gates[i]);
+}
+  if (--guards > 0) pthread_rwlock_rdlock(&gates[own_gate]);
 }
 
 void AfterForkInChild() {
@@ -66,8 +71,8 @@ void AfterForkInChild() {
   for (const auto& [address, bytes] : private_to_process->ranges)
     mmap(address, bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1, 0);
   *private_to_process = {};
-  gate = kUnlocked;  // It counts waiters that do not exist here.
-  closed_gate = false;
+  gates = {kUnlocked, kUnlocked};  // They count waiters that do not exist here.
+  closed_gates = {};
   AfterFork();
 }
 
@@ -82,12 +87,14 @@ void AfterForkInChild() {
 }  // namespace
 
 ForkGuard::ForkGuard() {
-  if (guards++ == 0) pthread_rwlock_rdlock(&gate);
+  if (guards++ == 0) pthread_rwlock_rdlock(&gates[own_gate]);
 }
 
 ForkGuard::~ForkGuard() {
-  if (--guards == 0) pthread_rwlock_unlock(&gate);
+  if (--guards == 0) pthread_rwlock_unlock(&gates[own_gate]);
 }
+
+void StopLastForForks() { own_gate = 1; }
 
 void FreeOpenSslThreadState() {
   const ForkGuard guard;
@@ -95,7 +102,7 @@ void FreeOpenSslThreadState() {
 }
 
 void FreezeForExit() {
-  if (!frozen.exchange(true)) CloseGate();
+  if (!frozen.exchange(true)) CloseGates();
 }
 
 bool FrozenForExit() { return frozen; }

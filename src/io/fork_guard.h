@@ -18,6 +18,9 @@ class ForkGuard {
   ~ForkGuard();
 };
 
+// From now on this thread, which holds no guard, goes on while a fork or the exit waits for the others.
+void StopLastForForks();
+
 // The library's own threads call this before they end. Otherwise OpenSSL takes a lock as they do, unguarded.
 void FreeOpenSslThreadState();
 

@@ -20,7 +20,7 @@ std::vector<Loop*> LoopThreads::loops() const {
   return loops;
 }
 
-void LoopThreads::Start() {
+void LoopThreads::Start(void (*prepare)()) {
   constexpr size_t kMaxThreadName = 15;
   for (const auto& loop : loops_) {
     // A thread that is starting may hold the allocator's locks, and cannot yet hold a ForkGuard. So it is
@@ -28,8 +28,9 @@ void LoopThreads::Start() {
     sem_t started;
     sem_init(&started, 0, 0);
     std::string name = ("rw-" + name_ + "-" + std::to_string(threads_.size())).substr(0, kMaxThreadName);
-    threads_.emplace_back([&loop = *loop, name, &started] {
+    threads_.emplace_back([&loop = *loop, name, prepare, &started] {
       pthread_setname_np(pthread_self(), name.c_str());
+      if (prepare != nullptr) prepare();
       sem_post(&started);
       loop.Run();
       FreeOpenSslThreadState();

@@ -25,7 +25,8 @@ class LoopThreads {
   ~LoopThreads();
 
   std::vector<Loop*> loops() const;
-  void Start();
+  // Each thread first runs `prepare`, if that is given.
+  void Start(void (*prepare)() = nullptr);
   void Stop();  // Waits for the threads. Callbacks that have not run by then never do.
 
  private:

@@ -204,6 +204,26 @@ TEST_P(StuckThread, ACallbackThatWaitsForAnotherCallDoesNotHang) {
   EXPECT_EQ(inner, Code::kTimeout);
 }
 
+// A fork waits 2 s for the stuck thread, which is time for these calls unless the machine stalls.
+TEST_P(StuckThread, CallsEndWhileAForkWaitsForIt) {
+  static std::atomic<bool> forking;
+  pthread_atfork([] { forking = true; }, [] { forking = false; }, nullptr);
+  Stick();
+  std::jthread forker;
+  EXPECT_TRUE(Eventually([&] {
+    forker = {};
+    forker = std::jthread([] {
+      const pid_t child = fork();
+      if (child == 0) raise(SIGKILL);
+      waitpid(child, nullptr, 0);
+    });
+    Eventually([] { return forking.load(); });
+    for (int i = 0; i < 10; ++i) EXPECT_FALSE(client_->Stat("k", {.timeout = 20ms}).ok());
+    return forking.load();
+  }));
+  Unstick();
+}
+
 // Each page that has never been touched costs a fault, and a step cannot be cut short.
 TEST_P(StuckThread, AStepTouchesFewHugePages) {
   constexpr size_t kPieces = 256, kPiece = 512, kApart = 2 * kMiB;
