@@ -37,6 +37,6 @@ unevenly: between 22 and 641 core-seconds in each group of runs. So the rows can
 
 In the three rows of the second rule we noted which thread ended each late call. It was the timer thread 958, 7 and 1 times, and an I/O thread 315, 14 and 5 times. So both
 can lose their processors for over 50 ms. The old rule refused on a small lag of its threads, which kept the run queues short, and the new one does not.
-The short slice (`sched_setattr`) was not kept, since these runs do not show that it helps. It and the earlier limit are the things to try on a quiet machine.
+The short slice (`sched_setattr`) was not kept [until later](bugs/late-when-preempted.md), since these runs do not show that it helps. It and the earlier limit are the things to try on a quiet machine.
 
 `storm --seconds 5` served 15,910 reads a second, against 16,170 before.

@@ -12,9 +12,42 @@ time slice ends. In four runs of the same case, none of 1,822 reads was late. Th
 no late call in the review's trial. We did not use it: by reading, a thread that is inside a page fault cannot be called back, and would
 crash the process if the caller had unmapped its buffer meanwhile.
 
-**What is left.** In two runs of the audit's `starved`, 13 and 9 reads were still late, by up to about 250 ms, where its controls were far less so. We take this
-for the cause, and have not shown it.
+**What is left.** In two runs of the audit's `starved`, 13 and 9 reads were still late, by up to about 250 ms, where its controls were far less so. The second fix, below, is for those.
 
 **The test.** `Step.YieldsOnlyAsTheDeadlineNears`. The case itself measures time, so it is the audit's `starved`.
 
 **The cost.** On a host with no processor to spare, a call gets less of one in its last 200 ms. [The costs of the fixes](../costs-of-the-fixes.md) has the measurements.
+
+## The second fix
+
+**The causes, traced.** We noted who ended each call that was over 30 ms late. In the audit's `starved` it was always an I/O thread that had been stopped in a read's step; the timer
+had come within 15 ms. In `rangewell-bench starved` it was nearly always the timer thread, and mostly it had waited for a processor after waking.
+
+**The copy.** A yield shows how long a round of the host's other work takes. If three such rounds would make the call late, a read receives into memory of its own, and a put
+sends from it, and both take their checksums there. The one use of the caller's memory is a `recvmmsg` or `sendmmsg` on a pair of sockets (`io/kernel_copier`). The kernel seldom stops a thread
+inside those, and stores their result before it returns. The timer thread ends the use when it sees that result, and never sooner. If the kernel refuses, and on ARM, the thread copies as before.
+
+That alone left 7 reads late against 10: 44 of 45 stacks showed the kernel zeroing a huge page, where it does stop a thread. So those pages are faulted in first (`MADV_POPULATE_WRITE`), outside the use.
+That reads and changes no byte and raises no signal, but it may still be giving the buffer a page just after the call has ended.
+
+**The timer thread** asks for a time slice of 0.1 ms, which from Linux 6.12 on puts it first when it wakes, and gives it no larger share. Beside 60 busy threads on one core, bare sleepers
+woke over 50 ms late 18 times in 2,798 (99 ms at worst), and with the short slice never in 2,901 (8 ms).
+
+| The audit's `starved`, each run | Over 50 ms later than the controls | Late, but not by 50 ms more than the controls |
+| --- | --- | --- |
+| Before | 8, 10 | 17, 65 |
+| After | 0, 0 | 82, 66 |
+
+In the second column the library had ended the call, and its caller's thread had no processor: in the runs after the fix, it ended none over 37 ms late.
+`rangewell-bench starved --scale 0.125 --seconds 18 --warm-up 3` on four cores of a busy machine, seeds 1 to 3, had 0, 6 and 0 late calls without both changes, and none with them. Its sleeper was at most 10 ms late.
+
+**Not built.** A blocking caller that copies for itself would be stopped in mid-copy just as often, and would do nothing for asynchronous calls.
+
+**What is left.** A thread that is stopped before any yield has shown a shortage, in a page fault that waits, in an `on_progress`, or while it fills in bytes that were asked for twice. A kernel that preempts system calls
+(`preempt=full`) was not tried, and should gain little. A *busy* is decided on the caller's thread, so it is as late as that thread; we did not trace the one of 56 ms in the audit's `access`.
+
+**The tests.** `ShortOfProcessors.*` stop the thread just after a copy, when the call must end, and just before one, when it must not, over TCP, TLS and shared memory.
+`CallsAreEndedByAThreadThatGoesFirstWhenItWakes` checks the slice.
+
+**The cost.** Two more copies of each byte, only in those steps, and then two descriptors and about 300 KiB for each I/O thread, and 128 KiB for each upload. Those runs of `starved` served 0.43, 0.06 and 0.61 of the reads
+while confined without the changes, and 0.29, 0.36 and 0.14 with them. The machine was too noisy to rank these: before the confinement they served between 0.32 and 1.0.

@@ -56,7 +56,8 @@ void ManifestBuilder::Checksum(uint64_t end, const std::byte* copy_end) {
   while (position_ < end) {
     uint64_t part_end = parts_.End(checksums_.size());
     size_t length = std::min<uint64_t>(data_.front().size() - taken_, std::min(part_end, end) - position_);
-    const std::byte* bytes = copy_end != nullptr ? copy_end - (end - position_) : data_.front().data() + taken_;
+    const std::byte* bytes =
+        copy_end != nullptr ? copy_end - (end - position_) : data_.front().data() + taken_;
     state_ = crc::Extend(state_, {bytes, length});
     position_ += length;
     taken_ += length;

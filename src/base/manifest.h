@@ -57,8 +57,8 @@ class ManifestBuilder {
 
   // Does nothing if another thread is at it, so threads that send the same bytes share the work.
   void AdvanceTo(uint64_t offset);
-  // The same up to the end of `copy`, which is of the bytes from `offset` on, without reading the data. False,
-  // and nothing is done, if some bytes before it are not yet checksummed.
+  // The same up to the end of `copy`, which is of the bytes from `offset` on, without reading the data.
+  // False, and nothing is done, if some bytes before it are not yet checksummed.
   bool AdvanceThrough(uint64_t offset, ConstBuffer copy);
   const Manifest::Ptr& Finish();
 

@@ -14,7 +14,10 @@ class CallTable {
  public:
   // `workers` are the loops that use the callers' memory.
   CallTable(io::Loop& timer_loop, std::vector<io::Loop*> workers)
-      : loop_(timer_loop), timer_(timer_loop.NewTimer()), workers_(std::move(workers)), held_timer_(timer_loop.NewTimer()) {}
+      : loop_(timer_loop),
+        timer_(timer_loop.NewTimer()),
+        workers_(std::move(workers)),
+        held_timer_(timer_loop.NewTimer()) {}
 
   void Add(const std::shared_ptr<Call>& call);
   // Ends a call that has no operation, at once. Its `done` does not run inside this.

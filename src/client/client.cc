@@ -111,7 +111,10 @@ struct Client::Impl {
         engine(threads.loops(), *timer.loops().front(), std::move(metas), std::move(name_space),
                keys.credentials(), shared_memory) {
     threads.Start();
-    timer.Start(io::StopLastForForks);
+    timer.Start([] {
+      io::StopLastForForks();
+      io::AskForShortTimeSlices();
+    });
   }
   ~Impl() { Stop(); }
 

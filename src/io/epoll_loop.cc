@@ -19,11 +19,11 @@ namespace {
 constexpr Duration kLongestFollowUp = 100us;
 // Well within the kernel's shortest time slice, which is 0.7 ms.
 constexpr Duration kYieldEvery = 500us;
-// Where one wait for a processor is this long, another may be long enough to make a call late.
-constexpr Duration kLongWait = 30ms;
-constexpr Duration kShortageLasts = 5s;
+constexpr Duration kHalfLifeOfRound = 5s;
 
-std::atomic<Time> shortage_until = kLongAgo;
+// An update that is lost in a race does no harm.
+std::atomic<Duration> longest_yield{};
+std::atomic<Time> longest_yield_ended = kLongAgo;
 
 }  // namespace
 
@@ -98,10 +98,15 @@ void EpollLoop::YieldFirst() {
   if (before - yielded_ < kYieldEvery) return;
   sched_yield();
   yielded_ = Now();
-  if (yielded_ - before > kLongWait) shortage_until = yielded_ + kShortageLasts;
+  if (yielded_ - before <= longest_round()) return;
+  longest_yield = yielded_ - before;
+  longest_yield_ended = yielded_;
 }
 
-bool EpollLoop::short_of_processors() const { return Now() < shortage_until.load(); }
+Duration EpollLoop::longest_round() const {
+  const Time ended = longest_yield_ended;
+  return Duration(longest_yield.load().count() >> std::min<int64_t>((Now() - ended) / kHalfLifeOfRound, 63));
+}
 
 // From the kernel, because versions and nonces must be unguessable as well as distinct.
 uint64_t EpollLoop::Random() {

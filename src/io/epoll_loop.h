@@ -28,7 +28,7 @@ class EpollLoop final : public Loop {
   Time Now() const override;
   void Post(Callback callback) override;
   void YieldFirst() override;
-  bool short_of_processors() const override;
+  Duration longest_round() const override;
   KernelCopier* copier() override { return KernelCopier::kSupported ? &copier_ : nullptr; }
   uint64_t Random() override;
   std::unique_ptr<Timer> NewTimer() override { return timers_.NewTimer(); }

@@ -22,7 +22,8 @@ namespace {
 // Only a thread that is stuck, say in a callback that waits for the thread that forks, takes this long.
 constexpr time_t kLongestWaitSeconds = 2;
 
-// Guards read them, and a fork or the exit writes them. Busy loops would starve a writer of std::shared_mutex.
+// Guards read them, and a fork or the exit writes them. Busy loops would starve a writer of
+// std::shared_mutex.
 constexpr pthread_rwlock_t kUnlocked = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP;
 // They close in this order.
 std::array<pthread_rwlock_t, 2> gates = {kUnlocked, kUnlocked};
@@ -45,7 +46,8 @@ void CloseGates() {
   timespec deadline{};
   clock_gettime(CLOCK_REALTIME, &deadline);
   deadline.tv_sec += kLongestWaitSeconds;
-  for (size_t i = 0; i < gates.size(); ++i) closed_gates[i] = pthread_rwlock_timedwrlock(&gates[i], &deadline) == 0;
+  for (size_t i = 0; i < gates.size(); ++i)
+    closed_gates[i] = pthread_rwlock_timedwrlock(&gates[i], &deadline) == 0;
 }
 
 void BeforeFork() {
@@ -57,8 +59,8 @@ void AfterFork() {
   private_mutex.unlock();
   if (frozen) return;
   for (size_t i = 0; i < gates.size(); ++i) {
- if (closed_gates[i]) pthread_rwlock_unlock(&gates[i]);
-}
+    if (closed_gates[i]) pthread_rwlock_unlock(&gates[i]);
+  }
   if (--guards > 0) pthread_rwlock_rdlock(&gates[own_gate]);
 }
 

@@ -15,8 +15,8 @@ namespace {
 constexpr size_t kBytesPerCall = 128 * kKiB;
 constexpr unsigned kNoResult = ~0U;
 
-// The kernel does stop a thread that is zeroing a huge page. So that is done first, under no use: it reads and
-// changes no byte, and merely fails if the memory has gone. Before Linux 5.14 it always fails.
+// The kernel does stop a thread that is zeroing a huge page. So that is done first, under no use: it reads
+// and changes no byte, and merely fails if the memory has gone. Before Linux 5.14 it always fails.
 void FaultInHugePages(std::span<const iovec> buffers, const Revocable& access) {
   constexpr int kPopulateWrite = 23;  // MADV_POPULATE_WRITE, which older headers lack.
   constexpr uintptr_t kPage = 4 * kKiB, kHugePage = 2 * kMiB;

@@ -1,8 +1,8 @@
 // Copies to and from a caller's memory, so that a thread which loses its processor holds up no call.
 //
 // A thread that copies for itself may be stopped at any instruction, and its call must then wait for it. In a
-// system call it is seldom stopped before the return. So the bytes go through a pair of sockets, by calls that
-// store their result in memory when they are done. Any thread that sees the result can end the use.
+// system call it is seldom stopped before the return. So the bytes go through a pair of sockets, by calls
+// that store their result in memory when they are done. Any thread that sees the result can end the use.
 #pragma once
 
 #include <sys/socket.h>

@@ -133,8 +133,8 @@ class Loop {
   // For just before a short step in which this thread had better not lose its processor. If it has had that
   // for a while and others are waiting, they get it first.
   virtual void YieldFirst() {}
-  // Whether a thread of this process has lately waited long to get its processor back from that.
-  virtual bool short_of_processors() const { return false; }
+  // The longest that a thread of this process has lately waited to get its processor back from that.
+  virtual Duration longest_round() const { return {}; }
   // Null if there is none. It may be asked for from any thread.
   virtual KernelCopier* copier() { return nullptr; }
 

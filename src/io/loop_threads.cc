@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 #include <semaphore.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include "io/epoll_loop.h"
 #include "io/fork_guard.h"
@@ -45,6 +47,21 @@ void LoopThreads::Stop() {
   for (auto& loop : loops_) loop->Stop();
   for (auto& thread : threads_) thread.join();
   threads_.clear();
+}
+
+void AskForShortTimeSlices() {
+  struct {  // The kernel's sched_attr, whose header clashes with libc's.
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime_ns, deadline, period;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0 ||
+      attributes.policy != SCHED_OTHER)
+    return;
+  attributes.runtime_ns = 100'000;  // The least that it allows.
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace rangewell::io

@@ -35,4 +35,8 @@ class LoopThreads {
   std::vector<std::thread> threads_;
 };
 
+// For a thread that works for moments only. When it wakes it then goes ahead of others that wait for a
+// processor, but gets no larger share of one. Kernels before Linux 6.12 ignore it.
+void AskForShortTimeSlices();
+
 }  // namespace rangewell::io

@@ -147,7 +147,8 @@ void Fetch::Receive() {
     if (timing.bytes == 0) timing.first_held = timing.last_held - (timing.last_byte - timing.first_byte);
     contact_.Heard(timing.last_byte);
     this_turn += moved.bytes;
-    if (copier != nullptr && !copier->Scatter(scratch.first(moved.bytes), buffers_.next(), *request_.access)) return;
+    if (copier != nullptr && !copier->Scatter(scratch.first(moved.bytes), buffers_.next(), *request_.access))
+      return;
     if (!Absorb(moved.bytes, copier != nullptr ? scratch.data() + moved.bytes : nullptr)) return;
     use.End();
     if (!buffers_.empty()) break;

@@ -14,16 +14,17 @@
 namespace rangewell::transfer {
 
 // A thread that loses its processor in mid-step waits for a whole round of the host's other work. So as the
-// deadline nears it gives the processor up between steps, before the kernel would take it. Where that shows
-// rounds to be long, it returns a copier, which is then to make the step's only use of the caller's memory.
-// That costs two more copies.
+// deadline nears it gives the processor up between steps, before the kernel would take it. If a round
+// could still make the call late, this returns a copier, which is to make the step's only use of the caller's
+// memory. That costs two more copies.
 inline io::KernelCopier* PrepareStep(io::Loop& loop, const Revocable* access, Time deadline) {
   constexpr Duration kLongRound = 200ms;
-  constexpr Duration kLongestRound = 1s;
+  constexpr Duration kGrace = 50ms;
+  constexpr int kRoomForLongerRounds = 3;
   if (access == nullptr) return nullptr;
   const Duration left = deadline - loop.Now();
   if (left < kLongRound) loop.YieldFirst();
-  return left < kLongestRound && loop.short_of_processors() ? loop.copier() : nullptr;
+  return left + kGrace < kRoomForLongerRounds * loop.longest_round() ? loop.copier() : nullptr;
 }
 
 // Bounds the page faults of a step that writes few bytes, but to many places. A huge page that has never been

@@ -95,7 +95,8 @@ void Upload::Obey(Dispatcher::Orders orders) {
 
 // A stream that failed is readable, so Receive deals with that.
 void Upload::Send() {
-  if (request_.data_access != nullptr && request_.data_access->revoked()) return;  // It is about to be destroyed.
+  if (request_.data_access != nullptr && request_.data_access->revoked())
+    return;  // It is about to be destroyed.
   io::Stream& stream = *contact_->stream;
   contact_->CheckOpened();
   if (!std::exchange(announced_, true)) Announce();
@@ -163,8 +164,7 @@ bool Upload::CopyBatch(io::KernelCopier& copier) {
 }
 
 void Upload::QueueMore(size_t most) {
-  while (queued_ < request_.size && buffers_.bytes() < most &&
-         buffers_.count() < io::Stream::kMaxBuffers) {
+  while (queued_ < request_.size && buffers_.bytes() < most && buffers_.count() < io::Stream::kMaxBuffers) {
     ConstBuffer rest = request_.data[next_buffer_].subspan(next_offset_);
     size_t length = std::min(rest.size(), most - buffers_.bytes());
     buffers_.Add(rest.data(), length);

@@ -79,9 +79,9 @@ class Upload {
 
   io::BufferList buffers_;
   std::vector<std::byte> copy_;  // Unless it is empty, `buffers_` is in here and not in the data.
-  uint64_t queued_ = 0;     // How much of the object has been put in `buffers_`,
-  size_t next_buffer_ = 0;  // which is up to this buffer of the data,
-  size_t next_offset_ = 0;  // and this far into it.
+  uint64_t queued_ = 0;          // How much of the object has been put in `buffers_`,
+  size_t next_buffer_ = 0;       // which is up to this buffer of the data,
+  size_t next_offset_ = 0;       // and this far into it.
   bool sealed_ = false;
   bool announced_ = false;
 

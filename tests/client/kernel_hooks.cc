@@ -21,7 +21,8 @@ long Hooked(const msghdr& message, Call call) {
   const auto watched = [&](const iovec& buffer) {
     return buffer.iov_base >= set->memory.data() && buffer.iov_base < set->memory.data() + set->memory.size();
   };
-  if (set == nullptr || std::none_of(message.msg_iov, message.msg_iov + message.msg_iovlen, watched)) return call();
+  if (set == nullptr || std::none_of(message.msg_iov, message.msg_iov + message.msg_iovlen, watched))
+    return call();
   if (!set->before()) return errno = EPERM, -1;
   const long result = call();
   if (result > 0) set->after();
@@ -51,7 +52,7 @@ int __real_sched_yield();
 long __real_syscall(long number, ...);
 
 int __wrap_sched_yield() {
-  if (slow_yields) std::this_thread::sleep_for(40ms);
+  if (slow_yields) std::this_thread::sleep_for(400ms);
   return __real_sched_yield();
 }
 

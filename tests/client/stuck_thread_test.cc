@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -55,7 +56,7 @@ class StuckThread : public testing::TestWithParam<std::string> {
       return std::move(*launch::Process::Start(argv, {}));
     };
     const std::string ledger = "sqlite:" + folder_ + "/ledger";
-    auto init = launch::Process::Start({RANGEWELL_PROGRAM, "init", "--ledger", ledger}, {});
+    auto init = launch::Process::Start({RANGEWELL_PROGRAM, "init", "--ledger", ledger, "--just-created"}, {});
     ASSERT_TRUE(Eventually([&] { return !init->Running(); }));
     const std::string address = *ports_.Reserve();
     meta_ = start({"meta", "--listen", address, "--ledger", ledger, "--replicas", "1"});
@@ -224,6 +225,20 @@ TEST_P(StuckThread, CallsEndWhileAForkWaitsForIt) {
   Unstick();
 }
 
+TEST_P(StuckThread, CallsAreEndedByAThreadThatGoesFirstWhenItWakes) {
+  const auto time_slice = [] {
+    std::array<uint64_t, 6> attributes{};  // A sched_attr.
+    syscall(SYS_sched_getattr, 0, attributes.data(), sizeof attributes, 0);
+    return attributes[3];
+  };
+  if (time_slice() <= 100'000 || sched_getscheduler(0) != SCHED_OTHER)
+    GTEST_SKIP() << "no shorter time slice can be had";
+  Stick();
+  Answer<uint64_t> slice;
+  client_->StatAsync({"k"}, {.timeout = 20ms}, [&, done = slice.done()](auto) { done(time_slice()); });
+  EXPECT_LT(slice.get(), time_slice());
+}
+
 // Each page that has never been touched costs a fault, and a step cannot be cut short.
 TEST_P(StuckThread, AStepTouchesFewHugePages) {
   constexpr size_t kPieces = 256, kPiece = 512, kApart = 2 * kMiB;
@@ -269,7 +284,8 @@ class ShortOfProcessors : public StuckThread {
       client_->PutAsync("new" + std::to_string(puts_++), {memory_}, {.timeout = kTimeout},
                         [done](const Result<bool>& result) { done(result.status().code()); });
     } else {
-      client_->ReadAsync(Whole(), {.timeout = kTimeout}, [done](const Status& status) { done(status.code()); });
+      client_->ReadAsync(Whole(), {.timeout = kTimeout},
+                         [done](const Status& status) { done(status.code()); });
     }
     return answer;
   }
@@ -285,7 +301,8 @@ class ShortOfProcessors : public StuckThread {
   }
 
   void EndsThoughItsThreadIsStoppedAfterACopy(bool put) {
-    hooks_.emplace(memory_, [] { return true; }, [this] { Block(); });
+    hooks_.emplace(
+        memory_, [] { return true; }, [this] { Block(); });
     EXPECT_EQ(BeginUntilBlocked(put).get(), Code::kTimeout);
     mprotect(memory_.data(), kSize, PROT_NONE);
     Unstick();
@@ -293,7 +310,8 @@ class ShortOfProcessors : public StuckThread {
   }
 
   void WaitsForACopyThatIsYetToBeMade(bool put) {
-    hooks_.emplace(memory_, [this] { return Block(), true; }, [] {});
+    hooks_.emplace(
+        memory_, [this] { return Block(), true; }, [] {});
     Answer<Code> answer = BeginUntilBlocked(put);
     EXPECT_EQ(client_->Stat("k", {.timeout = kTimeout + 20ms}).status().code(), Code::kTimeout);
     EXPECT_FALSE(answer.came(0s));
@@ -304,15 +322,20 @@ class ShortOfProcessors : public StuckThread {
   int puts_ = 0;
 };
 
-TEST_P(ShortOfProcessors, AReadEndsThoughItsThreadIsStoppedAfterACopy) { EndsThoughItsThreadIsStoppedAfterACopy(false); }
-TEST_P(ShortOfProcessors, APutEndsThoughItsThreadIsStoppedAfterACopy) { EndsThoughItsThreadIsStoppedAfterACopy(true); }
+TEST_P(ShortOfProcessors, AReadEndsThoughItsThreadIsStoppedAfterACopy) {
+  EndsThoughItsThreadIsStoppedAfterACopy(false);
+}
+TEST_P(ShortOfProcessors, APutEndsThoughItsThreadIsStoppedAfterACopy) {
+  EndsThoughItsThreadIsStoppedAfterACopy(true);
+}
 TEST_P(ShortOfProcessors, AReadWaitsForACopyThatIsYetToBeMade) { WaitsForACopyThatIsYetToBeMade(false); }
 TEST_P(ShortOfProcessors, APutWaitsForACopyThatIsYetToBeMade) { WaitsForACopyThatIsYetToBeMade(true); }
 
 TEST_P(ShortOfProcessors, BytesAreExactWhetherOrNotTheKernelCopiesThem) {
   constexpr size_t kPiece = 7001, kPieces = 100, kFrom = 3, kRun = 2500;
   const auto calls = std::make_shared<std::atomic<int>>(0);
-  hooks_.emplace(memory_, [calls] { return ++*calls % 3 != 0; }, [] {});
+  hooks_.emplace(
+      memory_, [calls] { return ++*calls % 3 != 0; }, [] {});
   std::vector<ConstBuffer> data;
   for (size_t i = 0; i < 2 * kPiece * kPieces; ++i) memory_[i] = static_cast<std::byte>(i % 251);
   for (size_t i = 0; i < kPieces; ++i) data.emplace_back(memory_.subspan(2 * i * kPiece, kPiece));
@@ -326,7 +349,10 @@ TEST_P(ShortOfProcessors, BytesAreExactWhetherOrNotTheKernelCopiesThem) {
   const Buffer whole = memory_.subspan(kSize / 2, kPiece * kPieces), runs = memory_.last(kRun * kPieces);
   ASSERT_TRUE(Eventually([&] {
     KernelHooks::ShowShortage();
-    return client_->Read({{"new", {{0, whole.size()}}, {whole}}, {"new", {{kFrom, kRun, kPiece, kPieces}}, {runs}}}, {.timeout = 900ms}).ok();
+    return client_
+        ->Read({{"new", {{0, whole.size()}}, {whole}}, {"new", {{kFrom, kRun, kPiece, kPieces}}, {runs}}},
+               {.timeout = 900ms})
+        .ok();
   }));
   EXPECT_GE(*calls, calls_of_put + 3);
   for (size_t i = 0; i < kPieces; ++i) {

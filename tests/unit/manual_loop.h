@@ -15,6 +15,8 @@ class ManualLoop final : public io::Loop {
   Time now{1h};
   std::vector<io::Callback> posted;
   int yields = 0;
+  Duration round{};
+  io::KernelCopier* own_copier = nullptr;
   std::function<std::unique_ptr<io::Stream>()> connect;
 
   void RunFor(Duration duration) {
@@ -35,6 +37,8 @@ class ManualLoop final : public io::Loop {
   Time Now() const override { return now; }
   void Post(io::Callback callback) override { posted.push_back(std::move(callback)); }
   void YieldFirst() override { ++yields; }
+  Duration longest_round() const override { return round; }
+  io::KernelCopier* copier() override { return own_copier; }
   uint64_t Random() override { return 0; }
   std::unique_ptr<io::Timer> NewTimer() override { return timers_.NewTimer(); }
   std::unique_ptr<io::Stream> Connect(const std::string&) override { return connect(); }

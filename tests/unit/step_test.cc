@@ -21,5 +21,18 @@ TEST(Step, YieldsOnlyAsTheDeadlineNears) {
   EXPECT_EQ(loop.yields, 1);
 }
 
+TEST(Step, PaysForTheKernelsCopyOnlyIfARoundCouldMakeTheCallLate) {
+  ManualLoop loop;
+  Permission permission;
+  io::KernelCopier copier;
+  loop.own_copier = &copier;
+  loop.round = 5ms;
+  EXPECT_EQ(PrepareStep(loop, &permission, loop.now + 1ms), nullptr);
+  loop.round = 100ms;
+  EXPECT_EQ(PrepareStep(loop, &permission, loop.now + 100ms), &copier);
+  EXPECT_EQ(PrepareStep(loop, &permission, loop.now + 1s), nullptr);
+  EXPECT_EQ(PrepareStep(loop, nullptr, loop.now + 100ms), nullptr);
+}
+
 }  // namespace
 }  // namespace rangewell::transfer
