@@ -43,8 +43,8 @@ test-engines: configure ## Test with real engines, which it installs in .venv-en
 	@scripts/install-engines.sh
 	.venv-engines/bin/python -m pytest -n $(ENGINE_JOBS) --dist loadgroup tests/engines
 
-test-large: test-deps all ## Show the known issue that needs a million objects (4 minutes, 6 GB)
-	$(VENV_PYTHON) -m pytest tests/known/large
+test-large: test-deps all ## Restart the meta servers of a pool of a million objects (6 minutes, 6 GB)
+	$(VENV_PYTHON) -m pytest tests/large
 
 # It needs root and measures time, so .ci/run has only its self-test.
 audit: configure ## Check a pool of real processes under faults against every promise (as root; 10 minutes on 8 cores)

@@ -1,4 +1,4 @@
-"""This takes about 4 minutes and 6 GB, so `make test` leaves it to `make test-large`."""
+"""For `make test-large`. It needs minutes and 6 GB, and each read has 1 s, so `.ci/run` leaves it out."""
 
 import contextlib
 import random
@@ -8,14 +8,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from known.harm import known_issue, promise
 from local_pool import TRANSIENT
 
 OBJECTS, WRITERS, READERS = 1_000_000, 4, 16
 
 
 @pytest.mark.timeout(1800)
-@known_issue(certain=False)
 def test_a_rolling_restart_of_the_meta_servers_fails_no_read(start_pool):
     cluster, over = start_pool(nodes=4, memory="16GiB", ledger="etcd"), threading.Event()
 
@@ -62,4 +60,4 @@ def test_a_rolling_restart_of_the_meta_servers_fails_no_read(start_pool):
             over.set()
         outcomes = [outcome for reader in readers for outcome in reader]
     assert any(outcomes)
-    promise(all(outcomes), f"{outcomes.count(False)} of {len(outcomes)} reads failed")
+    assert all(outcomes), f"{outcomes.count(False)} of {len(outcomes)} reads failed"
