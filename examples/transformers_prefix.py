@@ -35,6 +35,9 @@ def name_of(model: transformers.PreTrainedModel, folder: pathlib.Path, weights: 
         sys.exit(
             "This model's rotary scaling depends on a prompt's length, so prompts share no state: drop --pool"
         )
+    layers = transformers.DynamicCache(config=model.config).layers
+    if any(type(layer) is not transformers.DynamicLayer for layer in layers):
+        sys.exit("Some of this model's layers do not attend to every token: drop --pool")
     everything = {
         "weights": weights.name(str(folder), model_id=""),
         "config": model.config.to_dict(),
@@ -85,6 +88,9 @@ def generate(
     state: transformers.DynamicCache | None,
     count: int,
 ) -> list[int]:
+    # A model's own settings may ask for beams, guesses or no cache, which all leave other state behind.
+    ends = model.generation_config.eos_token_id
+    model.generation_config = transformers.GenerationConfig(eos_token_id=ends, use_cache=True)
     prompt = torch.tensor([tokens], device=model.device)
     out = model.generate(
         prompt,

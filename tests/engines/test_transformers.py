@@ -49,6 +49,29 @@ def test_rotary_scaling_that_depends_on_the_length_is_refused(llama, tmp_path):
         name_of(scaled(llama, tmp_path / "dynamic", rope_type="dynamic", factor=4.0))
 
 
+def test_so_are_sliding_windows(llama, tmp_path):
+    config = json.loads((shutil.copytree(llama, tmp_path / "windows") / "config.json").read_text())
+    config |= {"model_type": "mistral", "architectures": ["MistralForCausalLM"], "sliding_window": 215}
+    (tmp_path / "windows/config.json").write_text(json.dumps(config))
+    with pytest.raises(SystemExit, match="every token"):
+        name_of(tmp_path / "windows")
+
+
+@pytest.mark.parametrize(
+    "setting", [{"use_cache": False}, {"num_beams": 2}, {"prompt_lookup_num_tokens": 4}], ids=str
+)
+def test_a_models_own_way_of_generating_does_not_spoil_its_state(
+    llama, tmp_path, shared_pool, namespace, setting
+):
+    file = shutil.copytree(llama, tmp_path / "own") / "generation_config.json"
+    file.write_text(json.dumps(json.loads(file.read_text()) | setting))
+    options, tokens = ["--pool", shared_pool.address, "--namespace", namespace], random_tokens("own", 200)
+    expected = run_example(llama, tokens)["tokens"]  # First, so that the copy is plainly older than the runs.
+    first, second = (run_example(file.parent, tokens, *options) for _ in range(2))
+    assert second["loaded"] == 192
+    assert first["tokens"] == second["tokens"] == expected
+
+
 def test_a_second_process_loads_the_shared_prefix_and_damaged_state_would_show(
     llama, shared_pool, pool, namespace
 ):
