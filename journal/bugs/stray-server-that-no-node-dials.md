@@ -12,4 +12,4 @@ another, whatever the versions, and waits up to 200 ms for another when it conne
 
 **The cost.** If no node has been up since the meta servers started, a read or remove of an absent key waits out its timeout and fails, where it was a miss. Maps come with a new field.
 
-**Not covered.** A stray server that has nodes of its own is a second live pool.
+**Not covered.** A stray server that has nodes of its own is [a second live pool](two-pools-in-one-list.md).

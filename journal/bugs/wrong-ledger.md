@@ -17,4 +17,4 @@ We weighed having each pool name its predecessors. But after a wipe with every s
 **The cost.** If a pool begins again in a ledger at wholly new addresses, its nodes must be restarted, and their logs say so. A new pool with no node says *unavailable* and not *miss*. Pulses have new fields.
 
 **Not covered.** If the only meta servers start while their SQLite file is missing from a folder that exists, that is a wipe, for all that anyone can tell.
-A new client that is given servers of two live pools may connect to either, and any such client may move to the other while its own pool's servers are all down.
+A client that is given servers of two live pools has [a file of its own](two-pools-in-one-list.md).

@@ -1,5 +1,7 @@
 #include "client/router.h"
 
+#include <fmt/format.h>
+
 #include "base/ids.h"
 #include "base/limits.h"
 #include "wire/fields.h"
@@ -18,6 +20,10 @@ constexpr Duration kLeastTimeBetweenFetches = 50ms;
 // A server that has been silent this long would have been replaced if it had failed, unless the ledger is
 // away.
 constexpr Duration kForwardAfter = 2 * kTakeoverWait;
+
+bool ShareALedger(const wire::PoolMap& one, const wire::PoolMap& other) {
+  return std::ranges::find_first_of(one.ledger(), other.ledger()) != one.ledger().end();
+}
 
 }  // namespace
 
@@ -179,9 +185,9 @@ void Router::Refresh() {
 
 void Router::Reach(Duration timeout, std::function<void(Status)> done) {
   struct Attempt {
-    size_t waiting;
+    std::vector<std::string> waiting;
     std::function<void(Status)> done;
-    std::unique_ptr<io::Timer> patience = nullptr;  // Set once there is an answer, but no proven map.
+    std::unique_ptr<io::Timer> patience = nullptr;  // Set once there is an answer.
     std::string errors = {};
     bool denied = false;
 
@@ -190,18 +196,29 @@ void Router::Reach(Duration timeout, std::function<void(Status)> done) {
     }
   };
   std::vector<std::string> servers = KnownServers();
-  auto attempt = std::make_shared<Attempt>(Attempt{servers.size(), std::move(done)});
+  auto attempt = std::make_shared<Attempt>(Attempt{servers, std::move(done)});
   for (const std::string& address : servers) {
     wire::Caller& server = CallerFor(address);
     FetchMap(server, timeout, [this, attempt, &server](bool answered) {
       if (!attempt->done) return;
-      const bool last = --attempt->waiting == 0;
+      if (stranger_ != 0) {
+        return std::exchange(attempt->done, nullptr)(
+            {Code::kInvalid,
+             fmt::format(
+                 "the meta servers {} are of different pools: name only one pool's, or mend their --ledger",
+                 fmt::join(seeds_, ","))});
+      }
+      attempt->waiting.erase(std::ranges::find(attempt->waiting, server.address()));
+      const bool last = attempt->waiting.empty();
+      const bool rest_are_members = std::ranges::all_of(attempt->waiting, [&](const std::string& address) {
+        return std::ranges::count(map_.members(), address, &wire::Member::address) > 0;
+      });
       if (answered && !attempt->patience) {
         attempt->patience = loop_.NewTimer();
         attempt->patience->Set(loop_.Now() + kSecondOpinionTimeout,
                                [self = attempt.get()] { self->Succeed(); });
       }
-      if (attempt->patience) return proven_ || last ? attempt->Succeed() : void();
+      if (attempt->patience) return (proven_ && rest_are_members) || last ? attempt->Succeed() : void();
       std::string error = server.last_error().empty() ? "it is not a meta server" : server.last_error();
       attempt->errors += (attempt->errors.empty() ? "" : "; ") + server.address() + ": " + error;
       attempt->denied |= server.denied();
@@ -239,10 +256,11 @@ void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void
   });
 }
 
-// The other pool may have replaced this one, or be that of one server with a wrong ledger, which would call
-// every object a miss. A pool that has been replaced has no confirmed server.
+// The other pool may have replaced this one, or have nothing to do with it, and would then call every object
+// a miss. A successor never lives beside this pool. And it is in the same ledger, or else it has taken the
+// place of every server that the client was given.
 void Router::ChangePool(wire::Message& other, io::Callback done) {
-  if (!map_.settled() || map_.members().empty()) {
+  if (!map_.settled()) {
     Adopt(other);
     return done();
   }
@@ -252,21 +270,32 @@ void Router::ChangePool(wire::Message& other, io::Callback done) {
   struct Inquiry {
     wire::Message other;
     uint64_t own;
-    int unanswered;
+    size_t unanswered;
+    size_t seeds_in_other = 0;
   };
-  auto inquiry = std::make_shared<Inquiry>(Inquiry{std::move(other), map_.pool_id(), map_.members_size()});
-  for (const wire::Member& member : map_.members()) {
+  const std::vector<std::string> servers = KnownServers();
+  auto inquiry = std::make_shared<Inquiry>(Inquiry{std::move(other), map_.pool_id(), servers.size()});
+  for (size_t i = 0; i < servers.size(); ++i) {
     wire::Message call;
     call.mutable_get_map();
-    CallerFor(member.address()).Call(call, kCallTimeout, [this, inquiry](wire::Message* answer) {
-      if (inquiry->unanswered == 0) return;
-      const bool lives =
-          answer != nullptr && !answer->unconfirmed() && answer->map().pool_id() == inquiry->own;
-      inquiry->unanswered = lives ? 0 : inquiry->unanswered - 1;
-      if (inquiry->unanswered > 0) return;
-      Adopt(lives ? *answer : inquiry->other);
-      for (const io::Callback& waiting : std::exchange(waiting_for_change_, {})) waiting();
-    });
+    CallerFor(servers[i])
+        .Call(call, kCallTimeout, [this, inquiry, seed = i < seeds_.size()](wire::Message* answer) {
+          if (inquiry->unanswered == 0) return;
+          const wire::PoolMap& other = inquiry->other.map();
+          const uint64_t pool = answer != nullptr ? answer->map().pool_id() : 0;
+          const bool lives = pool == inquiry->own && !answer->unconfirmed();
+          inquiry->seeds_in_other += seed && pool == other.pool_id() ? 1 : 0;
+          inquiry->unanswered = lives ? 0 : inquiry->unanswered - 1;
+          if (inquiry->unanswered > 0) return;
+          if (lives) {
+            if (!answer->unproven()) stranger_ = other.pool_id();
+            Adopt(*answer);
+          } else if (other.pool_id() != stranger_ &&
+                     (ShareALedger(map_, other) || inquiry->seeds_in_other == seeds_.size())) {
+            Adopt(inquiry->other);
+          }
+          for (const io::Callback& waiting : std::exchange(waiting_for_change_, {})) waiting();
+        });
   }
 }
 

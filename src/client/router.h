@@ -39,8 +39,8 @@ class Router {
   // Fetches the map soon, from the next server in turn. Cheap to call often.
   void Refresh();
 
-  // Fetches the map from whichever known server answers first. If that is not proven, it waits a moment for
-  // the rest.
+  // Fetches the map from whichever known server answers first. If that is not proven, or does not list
+  // the rest, it waits a moment for them.
   void Reach(Duration timeout, std::function<void(Status)> done);
 
   wire::Caller& CallerFor(const std::string& address);
@@ -68,6 +68,7 @@ class Router {
   std::map<std::string, std::unique_ptr<wire::Caller>> callers_;
   wire::PoolMap map_;
   bool proven_ = false;        // See wire::Message.
+  uint64_t stranger_ = 0;      // A pool that has been seen to live beside the client's.
   std::vector<Route> routes_;  // By shard.
   bool newer_map_exists_ = false;
   Time last_fetch_ = kLongAgo;

@@ -77,6 +77,7 @@ class Membership {
 
   // A new pool begins to serve only once nodes would join it, and one that they disown serves nothing.
   void set_reception(Reception::Count count);
+  size_t nodes_joined() const { return reception_.joined; }
   bool disowned() const { return reception_.disowned(); }
   // Until a node has come for this server's pool, its ledger may be an old one that no node knows of.
   bool unproven() const { return proven_pool_ == 0 || proven_pool_ != map_.pool_id(); }

@@ -14,7 +14,7 @@ class Reception {
  public:
   struct Count {
     size_t joined = 0;
-    size_t willing = 0;  // Those that have no pool yet are among these.
+    size_t willing = 0;  // Those that have no pool yet are among these, unless they prefer another.
     size_t refusing = 0;
 
     // The nodes belong to another pool, so this server's answers would be wrong for their clients.
@@ -34,8 +34,10 @@ class Reception {
     Count count;
     for (const auto& [peer, view] : views_) {
       count.joined += view.pool_id != 0 && view.pool_id == pool_id ? 1 : 0;
-      count.willing += view.pool_id == 0 || view.Takes(wire::NodePulse::WILLING, pool_id) ? 1 : 0;
-      count.refusing += view.Takes(wire::NodePulse::REFUSES, pool_id) ? 1 : 0;
+      const bool refuses = view.Takes(wire::NodePulse::REFUSES, pool_id);
+      count.willing +=
+          (view.pool_id == 0 && !refuses) || view.Takes(wire::NodePulse::WILLING, pool_id) ? 1 : 0;
+      count.refusing += refuses ? 1 : 0;
     }
     return count;
   }

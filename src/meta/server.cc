@@ -61,6 +61,7 @@ void Server::FollowMap() {
 wire::Message Server::MapMessage() const {
   wire::Message message;
   *message.mutable_map() = membership_->map();
+  for (const std::string& place : ledger_.addresses()) message.mutable_map()->add_ledger(StableHash(place));
   message.set_unconfirmed(!membership_->confirmed());
   message.set_unproven(membership_->unproven());
   return message;
@@ -257,6 +258,7 @@ wire::Message Server::Drain(const wire::Drain& drain) {
 }
 
 void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
+  if (pulse.choosing()) return SendPulse(peer);
   membership_->Witness(pulse.pool_id(), pulse.revision());
   if (reception_.Note(peer, pulse)) CountReception();
   Peer& self = peers_.at(peer);
@@ -290,6 +292,7 @@ void Server::SendPulse(uint64_t peer) {
   reply.set_revision(membership_->revision());
   reply.set_confirmed(membership_->confirmed());
   for (const std::string& place : ledger_.addresses()) reply.add_ledger(StableHash(place));
+  reply.set_nodes(static_cast<uint32_t>(membership_->nodes_joined()));
   reply.add_metas(address());
   for (const wire::Member& member : membership_->map().members()) {
     if (member.address() != address()) reply.add_metas(member.address());

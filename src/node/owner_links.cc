@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "node/inquiries.h"
 #include "wire/dial.h"
 #include "wire/fields.h"
@@ -89,6 +91,7 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
   }
   link.channel.reset();
   link.inventory = {};
+  if (choosing_ && ReadyToChoose()) Choose();
   NoteReach(link, /*unreachable=*/false);
   Detach([&](uint32_t shard) { return shards_[shard].link == &link; });
   bool configured = std::ranges::count(config_.metas, link.address) > 0;
@@ -105,6 +108,7 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
 
 void OwnerLinks::Pulse() {
   activity_.Tick(loop_.Now());
+  if (choosing_) Choose();
   ReportUses();
   for (auto& [address, link] : links_) {
     if (!link.channel) continue;
@@ -152,6 +156,7 @@ void OwnerLinks::SendPulse(Link& link) {
   pulse.set_clock_ns(loop_.Now().time_since_epoch().count());
   pulse.set_pool_id(allegiance_.pool_id());
   pulse.set_other_pool(link.told.first);
+  pulse.set_choosing(choosing_);
   pulse.set_stance(link.told.second);
   pulse.set_revision(revision_);
   pulse.set_dialed(link.address);
@@ -175,12 +180,13 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
 void OwnerLinks::HandlePulse(Link& link, const wire::MetaPulse& pulse) {
   link.pulse = pulse;
   allegiance_.Heard(pulse, loop_.Now());
-  TakeStance(link);
+  if (!choosing_) TakeStance(link);
   if (pulse.pool_id() == allegiance_.pool_id()) revision_ = std::max(revision_, pulse.revision());
   if (link.told.second != wire::NodePulse::REFUSES) {
     metas_last_listed_ = loop_.Now();
     for (const std::string& address : pulse.metas()) AddLink(address);
   }
+  if (choosing_ && ReadyToChoose()) Choose();
   NoteReach(link, pulse.unreachable());
   store_.RenewSpareLease(
       link.address,
@@ -199,11 +205,46 @@ void OwnerLinks::HandlePulse(Link& link, const wire::MetaPulse& pulse) {
   }
 }
 
+// One of the servers that a new node is given may have the wrong ledger, and with a node it would serve. So
+// the node first looks for a pool that has nodes, or hears every server out, for up to one pulse's time.
+bool OwnerLinks::ReadyToChoose() const {
+  const auto links = std::views::values(links_);
+  const auto has_nodes = [](const Link& link) { return link.pulse.confirmed() && link.pulse.nodes() > 0; };
+  const auto heard = [](const Link& link) { return link.pulse.pool_id() != 0; };
+  const auto awaited = [&](const Link& link) { return !heard(link) && link.last_fate.empty(); };
+  return std::ranges::any_of(links, has_nodes) ||
+         (std::ranges::any_of(links, heard) && std::ranges::none_of(links, awaited));
+}
+
+void OwnerLinks::Choose() {
+  choosing_ = false;
+  for (auto& [address, link] : links_) {
+    if (!link.channel) continue;
+    TakeStance(link);
+    SendPulse(link);
+  }
+}
+
+// Nodes that start together make the same choice.
+bool OwnerLinks::PrefersAnotherPool(const wire::MetaPulse& pulse) const {
+  const auto rank = [](const wire::MetaPulse& of) {
+    return std::tuple(of.nodes(), of.metas_size(), of.pool_id());
+  };
+  std::optional<decltype(rank(pulse))> best;
+  for (const auto& [address, link] : links_) {
+    if (link.answered && link.pulse.confirmed()) best = std::max(best, std::optional(rank(link.pulse)));
+  }
+  return pulse.pool_id() != 0 && best && std::get<2>(*best) != pulse.pool_id();
+}
+
 void OwnerLinks::TakeStance(Link& link) {
-  const bool other = allegiance_.pool_id() != 0 && link.pulse.pool_id() != allegiance_.pool_id();
   decltype(link.told) told{};
-  if (other) told = {link.pulse.pool_id(), allegiance_.StanceTo(link.pulse, loop_.Now())};
-  if (std::exchange(link.told, told) == told || !other) return;
+  if (allegiance_.pool_id() == 0) {
+    if (PrefersAnotherPool(link.pulse)) told = {link.pulse.pool_id(), wire::NodePulse::REFUSES};
+  } else if (link.pulse.pool_id() != allegiance_.pool_id()) {
+    told = {link.pulse.pool_id(), allegiance_.StanceTo(link.pulse, loop_.Now())};
+  }
+  if (std::exchange(link.told, told) == told || told.first == 0) return;
   if (told.second == wire::NodePulse::REFUSES) {
     spdlog::error(
         "the meta server {} is of another pool, and is ignored: mend its --ledger, or this node's --pool. To "
@@ -304,6 +345,7 @@ void OwnerLinks::SendInventory(Link& link, wire::Message& message) {
 
 bool OwnerLinks::JoinPool(const Link& link, const wire::Attach& attach) {
   if (allegiance_.StanceTo(link.pulse, loop_.Now()) != wire::NodePulse::WILLING) return false;
+  if (allegiance_.pool_id() == 0 && PrefersAnotherPool(link.pulse)) return false;
   bool fresh = Time(Duration(attach.node_clock_ns())) > loop_.Now() - kFreshAttach;
   if (!fresh || attach.shard_count() == 0 || attach.shard_count() > kMaxShards) return false;
   std::vector<Attachment> attachments(attach.shard_count());

@@ -66,6 +66,9 @@ class OwnerLinks {
 
   void Handle(Link& link, wire::Message& message);
   void HandlePulse(Link& link, const wire::MetaPulse& pulse);
+  bool ReadyToChoose() const;
+  void Choose();
+  bool PrefersAnotherPool(const wire::MetaPulse& pulse) const;
   void TakeStance(Link& link);
   void NoteReach(Link& link, bool unreachable);
   void HandleUses(const wire::Uses& uses);
@@ -92,6 +95,7 @@ class OwnerLinks {
   const Incarnation incarnation_;
   const Time started_;
   uint64_t drain_order_ = incarnation_;  // The last that it obeyed. See wire::Drain.
+  bool choosing_ = true;                 // Its first pool.
   Allegiance allegiance_;
   uint64_t revision_ = 0;
   std::vector<Attachment> shards_;

@@ -125,6 +125,24 @@ TEST_P(LedgerStory, AStrayServerThatNoNodeDialsMisleadsNoClient) {
   EXPECT_CODE(Read("untouched", 1, 10s), kOk);
 }
 
+TEST_P(LedgerStory, ANewNodeIsNotTakenByAStrayServerThatAnswersFirst) {
+  Begin({.metas = 3});
+  LedgerService& earlier_pool = OtherLedger();
+  earlier_pool.Replace(sim->ledger().contents());
+  sim->ReplaceLedger({});
+  sim->RunFor(20s);
+  ASSERT_TRUE(Put("k").yes);
+  Program& stray = sim->metas()[2];
+  for (const Program& node : sim->nodes()) Cut(node, stray);
+  RestartWith(stray, &earlier_pool);
+  sim->RunFor(5s);
+  Program& node = sim->AddNode();
+  for (int i = 0; i < 2; ++i) Slow(sim->metas()[i].id(), node.id(), GetParam() * 20ms);
+  sim->RunFor(3s);
+  ReadByNewClients("k", 10s);
+  EXPECT_TRUE(Put("new", /*replicas=*/5).yes);
+}
+
 // As when two hosts each have a SQLite file at one path, or a volume is missing on one of them.
 TEST_P(LedgerStory, AnEmptyLedgerAtTheSameAddressIsNoWipeWhileThePoolLives) {
   Begin();

@@ -1,0 +1,50 @@
+"""A list of meta servers that names another pool's by mistake misleads no client and no node."""
+
+import pytest
+
+import rangewell
+from cluster.workload import fill
+from local_pool import PATIENCE, TRANSIENT, eventually
+
+SMALL = {"nodes": 1, "replicas": 1, "metas": 1}
+
+
+def test_a_client_that_is_given_two_pools_does_not_connect(start_pool):
+    ours, theirs = start_pool(**SMALL), start_pool(**SMALL)
+
+    def refused() -> bool:
+        try:
+            rangewell.connect(f"{ours.address},{theirs.address}", timeout=PATIENCE).close()
+        except ValueError as error:
+            return "different pools" in str(error)
+        return False
+
+    eventually(refused)  # A server that is very slow to answer is not waited for.
+
+
+@pytest.mark.parametrize("stop", ["kill", "terminate"])
+def test_a_client_stays_with_its_pool_while_that_is_down(start_pool, stop):
+    ours, theirs = start_pool(**SMALL), start_pool(**SMALL)
+    objects = fill(ours, count=1)
+    theirs.pause("meta:0")
+    with rangewell.connect(f"{ours.address},{theirs.address}", timeout=PATIENCE) as pool:
+        theirs.resume("meta:0")
+        theirs.await_ready()
+        getattr(ours, stop)("meta:0")
+        for _ in range(8):
+            with pytest.raises(TRANSIENT):
+                pool.read("k0", timeout=0.25)
+        ours.restart("meta:0")
+        assert eventually(lambda: pool.read("k0"), despite=TRANSIENT) == objects["k0"]
+
+
+def test_a_client_follows_its_servers_to_a_pool_in_another_ledger(start_pool):
+    cluster = start_pool(**SMALL)
+    with cluster.connect() as pool:
+        cluster.kill("meta:0", "node:0")
+        ledger = f"sqlite:{cluster.directory}/other.db"
+        assert cluster.run("init", "--just-created", "--ledger", ledger).returncode == 0
+        argv = cluster.processes["meta:0"]["argv"]
+        argv[argv.index("--ledger") + 1] = ledger
+        cluster.restart("meta:0", "node:0")
+        assert eventually(lambda: pool.put("k", b"x"), despite=TRANSIENT)
