@@ -20,6 +20,7 @@ namespace asio = boost::asio;
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kBetweenRounds = 50ms;
+constexpr Duration kReadAgainEvery = 1s;
 constexpr Duration kComplainAfter = 5s;
 constexpr Duration kComplainEvery = 1min;
 // At its peer port, a member that is held back answers with this word and where its log ends.
@@ -101,9 +102,10 @@ class Survey {
   std::vector<std::string> silent_;
 };
 
-Status HoldBack(const EtcdSettings& settings, const Note& note, const std::filesystem::path& note_path) {
-  const std::optional<LogEnd> end = LogReader(settings.log_folder).ReadToEnd();
-  if (note.VouchesFor(end)) return {};
+// Says whether the member may start, with a log that has this end. It gives up if the log changes.
+Result<bool> HoldBack(const EtcdSettings& settings, const std::optional<LogEnd>& end, const Note& note,
+                      const std::filesystem::path& note_path) {
+  if (note.VouchesFor(end)) return true;
   const Position own = end ? end->position : Position();
   spdlog::info("this member's disk may be an old one, so it starts when the others make that safe");
 
@@ -116,8 +118,13 @@ Status HoldBack(const EtcdSettings& settings, const Note& note, const std::files
                 fmt::format("{} {} {}\n", kHeldBack, own.term, own.index)),
       asio::detached);
   Survey survey(settings);
+  auto read_again_at = Clock::now() + kReadAgainEvery;
   for (auto complain_at = Clock::now() + kComplainAfter;; context.run_for(kBetweenRounds)) {
-    if (MayStart(own, survey.Take(context)) || note.VouchesFor(end)) return {};
+    if (MayStart(own, survey.Take(context)) || note.VouchesFor(end)) return true;
+    if (Clock::now() >= read_again_at) {
+      if (LogReader(settings.log_folder).ReadToEnd() != end) return false;
+      read_again_at = Clock::now() + kReadAgainEvery;
+    }
     if (Clock::now() < complain_at) continue;
     complain_at = Clock::now() + kComplainEvery;
     spdlog::warn(
@@ -135,7 +142,13 @@ Status RunEtcd(const std::vector<std::string>& command, const std::filesystem::p
   if (!settings.ok()) return settings.status();
   const auto note = Note::Open(note_path);
   if (!note.ok()) return note.status();
-  if (Status status = HoldBack(*settings, *note, note_path); !status.ok()) return status;
+  // An operator may replace the disk while its member waits.
+  for (bool cleared = false; !cleared;) {
+    const std::optional<LogEnd> end = LogReader(settings->log_folder).ReadToEnd();
+    const Result<bool> may_start = HoldBack(*settings, end, *note, note_path);
+    if (!may_start.ok()) return may_start.status();
+    cleared = *may_start && LogReader(settings->log_folder).ReadToEnd() == end;
+  }
   if (Status status = note->Renew(settings->log_folder); !status.ok()) return status;
 
   std::vector<char*> arguments;

@@ -1,11 +1,12 @@
 """An etcd member with an old or empty disk does not vote until that can do no harm."""
 
 import shutil
+import urllib.error
 
 import pytest
 
 from cluster.workload import assert_readable_again, fill
-from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually
+from local_pool import DIRECT, PATIENCE, TRANSIENT, LocalPool, eventually
 
 
 def disk(cluster: LocalPool, member: str):
@@ -106,6 +107,23 @@ def test_files_that_were_put_back_while_etcd_ran_are_not_trusted(start_pool, tmp
     cluster.restart("etcd:1")
     await_decision(cluster, "etcd:1")
     assert not is_etcd(cluster, "etcd:1")
+
+
+def test_a_disk_that_is_replaced_while_the_guard_waits_is_judged_afresh(start_pool):
+    cluster = start_pool(ledger="etcd", metas=1)
+    eventually((disk(cluster, "etcd:1") / "member" / "wal").exists)
+    cluster.kill("etcd:0", "etcd:1")
+    reboot(cluster, "etcd:1")
+    [peer] = [word.partition("=")[2] for word in cluster.processes["etcd:1"]["argv"] if "listen-peer" in word]
+
+    def claim() -> bytes:
+        with pytest.raises(urllib.error.HTTPError) as refusal:
+            DIRECT.open(f"{peer}/members", timeout=PATIENCE)
+        return refusal.value.read()
+
+    assert eventually(claim, despite=(OSError,)).startswith(b"held-back")
+    shutil.rmtree(disk(cluster, "etcd:1"))
+    eventually(lambda: claim() == b"held-back 0 0\n", despite=(OSError,))
 
 
 def test_an_operator_can_let_a_member_vote_when_another_is_gone_for_good(start_pool):
