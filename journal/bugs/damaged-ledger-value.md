@@ -22,11 +22,13 @@ We weighed mending two bits from the checksum, which would leave three.
 
 **The tests.** `tests/cluster/test_damaged_records.py`. All its cases failed before. `ADamagedRecordIsNotRebuiltFromANodeThatSleptThroughARemove` holds the other side.
 
-**A bug in that fix.** A review found that a remove does not delete a record whose key is damaged. If a holder slept through the remove, the next owner rebuilt the record, and the object came back.
+**Two bugs in that fix.** A review found that a remove does not delete a record whose key is damaged. If a holder slept through the remove, the next owner rebuilt the record, and the object came back.
 A record under another key is now rebuilt only from a node that an owner had attached within the last lease, which no acknowledged remove can have passed by.
 `ARecordThatARemoveMissedSinceItsKeyWasDamagedIsNotRebuilt` failed on five of eight seeds before.
+A tester found that a record was also given up after 11 s, though its only holder was merely away. It now keeps a blank entry for the usual 10 minutes, which a remove or a put of its key ends.
+`test_a_damaged_record_waits_for_a_holder_that_is_away` failed before.
 
-**The cost.** An inventory has the digest and size of each replica, about 22 bytes more. Not measured. A record that no node claims holds up its shard's puts, removes and misses for 11 s, where it held up one key's.
+**The cost.** An inventory has the digest and size of each replica, about 22 bytes more. Not measured. A record that no node claims holds up its shard's puts, removes and misses for 11 s after each takeover in that time, where it held up one key's.
 A rebuilt object is never shed.
 
 **Still open.** A record that has lost its version, or that damage has moved out of its shard's range of keys, costs its object. So does a damaged key, if its shard had no owner for 10 s. A record that has moved looks just like one that was deleted, and a copy on a node just like one that missed the remove.

@@ -25,54 +25,56 @@ bool BeginsMuchLike(const std::string& value, const std::string& head) {
 void Salvage::Begin(std::vector<ledger::Cell> damaged) {
   if (damaged.empty()) return;
   spdlog::error("{} records in the ledger are damaged: they are rebuilt from the nodes", damaged.size());
-  for (const ledger::Cell& cell : damaged) cells_.push_back(cell.key);
+  for (const ledger::Cell& cell : damaged) catalog_.budget().Add(catalog_.Inherit(cell.key, {}));
   unclaimed_ = std::move(damaged);
-  Advance();
+  AwaitHolders();
+}
+
+Entry* Salvage::BlankAt(const std::string& key) {
+  Entry* entry = catalog_.Find(key, Version());
+  return entry != nullptr && entry->phase == Entry::kLive ? entry : nullptr;
 }
 
 void Salvage::Offer(const wire::Inventory::Item& item, bool in_step) {
-  if (unclaimed_.empty() || item.state() != wire::Inventory::PUBLISHED ||
-      catalog_.Peek(item.key()) != nullptr)
-    return;
+  if (unclaimed_.empty() || item.state() != wire::Inventory::PUBLISHED) return;
+  Entry* blank = BlankAt(item.key());
+  if (blank == nullptr && catalog_.Peek(item.key()) != nullptr) return;
   wire::Record record;
   record.set_pool_id(services_.membership.map().pool_id());
   wire::SetVersion(record.mutable_version(), wire::VersionOf(item.version()));
   const auto claimed =
       std::ranges::find_if(unclaimed_, [&, head = record.SerializeAsString()](const auto& cell) {
         // A record with a damaged key is not deleted when its object is removed.
-        return (cell.key == item.key() || in_step) && BeginsMuchLike(cell.value.value_or(""), head);
+        const bool not_removed = cell.key == item.key() ? blank != nullptr : under_way_ && in_step;
+        return not_removed && BeginsMuchLike(cell.value.value_or(""), head);
       });
   if (claimed == unclaimed_.end()) return;
-  unclaimed_.erase(claimed);
 
+  if (blank != nullptr) {
+    catalog_.budget().Remove(*blank);
+    catalog_.Erase(*blank);
+  }
   record.set_size(item.size());
   record.set_digest(item.digest());
   *record.mutable_replica_set() = item.replica_set();
   record.set_sequence(catalog_.budget().NextSequence());
   catalog_.budget().Add(catalog_.Inherit(item.key(), record));
-  services_.records.Put(catalog_.shard(), item.key(), std::move(record), [] {});
-  if (unclaimed_.empty()) Advance();
+  services_.records.Put(catalog_.shard(), item.key(), std::move(record),
+                        lifetime_.Guard([this, key = claimed->key] {
+                          if (Entry* misplaced = BlankAt(key)) retirements_.Retire(*misplaced);
+                        }));
+  unclaimed_.erase(claimed);
 }
 
-void Salvage::Advance() {
-  // Like any inherited entry, an unclaimed record may have a holder that is yet to report, and leases.
+// As for any inherited entry, a holder may be yet to report, and leases may name it.
+void Salvage::AwaitHolders() {
+  if (unclaimed_.empty()) return;
   Entry unknown;
   unknown.inherited = true;
   const Time now = services_.loop.Now();
-  if (!unclaimed_.empty() &&
-      (now < catalog_.InheritedLeasesEnd(unknown) || catalog_.InventoryAwaited(unknown)))
-    return timer_->Set(now + kBeatInterval, [this] { Advance(); });
-
-  timer_->Cancel();
-  if (!unclaimed_.empty()) spdlog::error("{} damaged records fit no object of any node", unclaimed_.size());
-  unclaimed_.clear();
-  // The new records land first. A damaged one must not outlast a remove, or it would bring its version back.
-  services_.records.WhenWritten(lifetime_.Guard([this] {
-    for (const std::string& key : cells_) {
-      if (catalog_.Peek(key) == nullptr) services_.records.Delete(catalog_.shard(), key, [] {});
-    }
-    services_.records.WhenWritten(lifetime_.Guard([this] { cells_.clear(); }));
-  }));
+  under_way_ = now < catalog_.InheritedLeasesEnd(unknown) || catalog_.InventoryAwaited(unknown);
+  if (under_way_) return timer_->Set(now + kBeatInterval, [this] { AwaitHolders(); });
+  spdlog::error("{} damaged records fit no object of any node that is up", unclaimed_.size());
 }
 
 }  // namespace rangewell::meta

@@ -105,7 +105,7 @@ class Shard {
   Retirements retirements_{catalog_};
   Upkeep upkeep_{catalog_, retirements_};
   Puts puts_{catalog_, retirements_, upkeep_};
-  Salvage salvage_{catalog_};
+  Salvage salvage_{catalog_, retirements_};
   Relays relays_{catalog_};
   NodeReports reports_{catalog_, retirements_, upkeep_, puts_};
   Lifetime lifetime_;

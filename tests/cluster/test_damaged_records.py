@@ -2,9 +2,10 @@
 
 import pytest
 
+import rangewell
 from cluster.damaged_records import damage_record, flipped
-from cluster.workload import assert_readable_again, fill
-from local_pool import PATIENCE
+from cluster.workload import assert_readable_again, fill, holders
+from local_pool import PATIENCE, TRANSIENT, eventually
 
 VERSION_ENDS = 29  # In a record's value.
 
@@ -28,3 +29,15 @@ def test_a_damaged_record_costs_no_object(start_pool, what):
     damage_record(cluster, "k0", lambda key, value: (key, value))  # It has been written again.
     assert_readable_again(cluster, objects)
     assert (cluster.directory / "meta-0.log").read_text().count("are damaged") == 1
+
+
+def test_a_damaged_record_waits_for_a_holder_that_is_away(start_pool):
+    cluster = start_pool(metas=1)
+    objects = fill(cluster, count=1, replicas=1)
+    [holder] = holders(cluster, objects)["k0"]
+    cluster.pause(holder)
+    damage_record(cluster, "k0", DAMAGE["two bits"])
+    eventually(lambda: "fit no object" in (cluster.directory / "meta-0.log").read_text())
+    cluster.resume(holder)
+    with cluster.connect() as pool:
+        assert eventually(lambda: pool.read("k0"), despite=(rangewell.Miss, *TRANSIENT)) == objects["k0"]
