@@ -7,4 +7,9 @@
 **Still open.** No fix was built. Ignoring the nodes' revision when it comes from a ledger at another address would let a server serve from an old copy, and so give wrong answers.
 Going back to the old file recovers everything. The server's log used to advise restarting the nodes, which would lose it all, and now says to go back.
 
-**The test.** `test_a_pool_serves_again_once_every_meta_server_names_the_moved_ledger` is expected to fail.
+**Why the new file alone cannot mend it.** It lacks the later records, so they would have to come from the nodes. But suppose that one more meta server was started on the old file, with a new node, and out of the others' reach. It takes
+the shards over, waits 11 s, and acknowledges a remove. The servers on the new file and the old nodes see exactly what they see without it. Only the old file could stop that server, or tell of it, and they no longer read that.
+So serving the nodes' objects can bring a removed one back. Serving an empty pool is safe, but would destroy, unasked, what one more copy of the file recovers. An operator who wants that restarts the nodes.
+
+**The tests.** `test_a_pool_serves_again_once_every_meta_server_names_the_moved_ledger` is expected to fail. `test_copying_the_old_ledger_again_mends_a_move_that_went_wrong` holds
+the [way out](../../docs/operations.md#moving-a-sqlite-ledger).

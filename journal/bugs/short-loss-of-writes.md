@@ -17,4 +17,6 @@ The tester's two cases did no harm afterwards.
 
 **Still open.** If the owner also fails before its next poll, and nobody else saw a revision that was lost, no server knows of the loss, and those puts and removes are undone.
 Only a witness outside the ledger could tell, such as the nodes, if each publish and drop carried the count and successors checked it. We did not build that.
+It would not be enough to notice the loss: the dead owner's shards would then be dropped whole, where now a few puts are. And no node hears of a delete, which is a remove's last step, so each remove would need one more round.
+[The guard](old-disk-votes.md) now takes away the one way in which etcd loses writes by accident. What is left is an etcd without it, or a ledger that is rolled back by hand.
 `ALossOfWritesThatOnlyADeadOwnerCouldNoticeStillCostsItsObjects` shows the lost put.

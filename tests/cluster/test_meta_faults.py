@@ -1,8 +1,10 @@
 """Meta servers and the ledger fail, come back, join and leave."""
 
+import contextlib
 import shutil
 import signal
 import socket
+import sqlite3
 import time
 
 import pytest
@@ -157,6 +159,40 @@ def test_without_a_quorum_calls_fail_and_then_all_resumes(start_pool):
 def ledger_address(cluster: LocalPool) -> str:
     argv = cluster.processes["meta:0"]["argv"]
     return argv[argv.index("--ledger") + 1]
+
+
+def test_copying_the_old_ledger_again_mends_a_move_that_went_wrong(start_pool):
+    cluster = start_pool(metas=1)
+    old, new = cluster.directory / "rangewell-ledger/ledger.db", cluster.directory / "moved.db"
+
+    def copy() -> None:
+        cluster.terminate("meta:0")
+        with (
+            contextlib.closing(sqlite3.connect(old)) as source,
+            contextlib.closing(sqlite3.connect(new)) as to,
+        ):
+            source.backup(to)
+
+    def start_on(path) -> None:
+        argv = cluster.processes["meta:0"]["argv"]
+        argv[argv.index("--ledger") + 1] = f"sqlite:{path}"
+        cluster.restart("meta:0")
+
+    copy()
+    start_on(old)
+    cluster.await_ready()
+    objects = fill(cluster, count=40)
+    log = cluster.directory / "meta-0.log"
+    cluster.terminate("meta:0")
+    cluster.restart("meta:0")  # The nodes hear of the latest revision as they meet it.
+    cluster.await_ready()
+    cluster.terminate("meta:0")
+    start_on(new)
+    eventually(lambda: "the nodes belong to another pool" in log.read_text())
+
+    copy()
+    start_on(new)
+    assert_readable_again(cluster, objects)
 
 
 def test_a_wiped_ledger_starts_a_new_pool(start_pool, ledger):
