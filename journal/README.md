@@ -86,7 +86,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 ## Bugs
 
 One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the-fixes.md](costs-of-the-fixes.md) has what they cost together, and
-[tests-changed-by-the-fixes.md](tests-changed-by-the-fixes.md) the tests that had to change. The README has [those that are still open](../README.md#known-issues).
+[tests-changed-by-the-fixes.md](tests-changed-by-the-fixes.md) the tests that had to change. [old-doubts.md](old-doubts.md) settles what earlier entries left open. The README has [those that are still open](../README.md#known-issues).
 
 - [absence-lowered-replicas.md](bugs/absence-lowered-replicas.md): A meta server's pause lowered the pool's number of replicas for good
 - [asyncio-executor.md](bugs/asyncio-executor.md): Under asyncio, four calls waited for the program's executor

@@ -33,6 +33,10 @@ void GrantSaferWishes(wire::PoolMap& map) {
   if (wishes.replicas() < wire::ReplicasOf(map)) wishes.clear_replicas();
   if (wishes.shedding() == Settings::ON) wishes.clear_shedding();
   map.mutable_settings()->MergeFrom(wishes);
+  // What two servers ask for is no slip, and those that are gone may be their own earlier runs.
+  if (map.members_size() < 2) return;
+  map.mutable_settings()->set_replicas(wire::ReplicasOf(map));
+  if (!wire::Sheds(map)) map.mutable_settings()->set_shedding(Settings::OFF);
 }
 
 void InheritSettings(wire::PoolMap& map, const wire::PoolMap& earlier) {

@@ -4,7 +4,8 @@
 // replicas only as a server starts. So a rolling restart changes it, and one mistaken flag does not.
 //
 // A server that has gone may be about to come back, so it keeps its say until it does, or for
-// kDepartedCountFor. Meanwhile puts get more replicas if all the rest ask for that: see wire::ReplicasOf.
+// kDepartedCountFor. Meanwhile puts get more replicas if all the rest ask for that (wire::ReplicasOf), and
+// that is stored if they are two or more.
 #pragma once
 
 #include <map>

@@ -70,6 +70,14 @@ TEST_F(StoppedPool, TakesMoreReplicasAtOnceOnlyIfItHasTheDomains) {
   EXPECT_EQ(wire::ReplicasOf(map_), 3);
 }
 
+TEST_F(StoppedPool, KeepsMoreReplicasThatTwoServersAtNewAddressesAskedFor) {
+  Start("c", {.replicas = 3});
+  Start("d", {.replicas = 3});
+  GrantSaferWishes(map_);
+  Start("e", {});
+  EXPECT_EQ(wire::ReplicasOf(map_), 3);
+}
+
 TEST_F(StoppedPool, ForgetsAServerThatStaysAway) {
   Start("a", {.replicas = 1});
   DepartureClock clock;
