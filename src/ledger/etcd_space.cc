@@ -59,19 +59,38 @@ asio::awaitable<void> SpaceKeeper::Watch() {
         space_.quota_guessed = true;
       }
     }
-    NoteUse(size.reply->bytes_in_use);
+    space_.used = size.reply->bytes_in_use;
+    uint64_t used = space_.used;
+    const bool trial_is_over = space_.share_used() >= Space::kCrowded && TrialIsOver();
+    if (trial_is_over) used = co_await UsedByMost();
+    NoteUse(used, trial_is_over);
     if (!size.reply->members_out_of_space.empty()) co_await ClearAlarms(*size.reply);
   }
 }
 
-void SpaceKeeper::NoteUse(uint64_t bytes) {
-  space_.used = bytes;
+// A member reuses no page while a snapshot of it is being read. That is no reason to evict records.
+asio::awaitable<uint64_t> SpaceKeeper::UsedByMost() {
+  const Request status = StatusRequest();
+  std::vector<uint64_t> sizes;
+  for (Member& member : members_) {
+    const Exchange size = co_await member.Call(status, Clock::now() + kWatchTimeout);
+    sizes.push_back(size.reply ? size.reply->bytes_in_use : 0);
+  }
+  std::ranges::sort(sizes);
+  co_return sizes[(sizes.size() - 1) / 2];
+}
+
+// Time in which etcd was away, and could compact nothing, shows nothing.
+bool SpaceKeeper::TrialIsOver() const {
+  return compactions_in_trial_ >= kCompactionsToTry && Clock::now() > trial_began_ + kShortestTrial;
+}
+
+void SpaceKeeper::NoteUse(uint64_t bytes, bool trial_is_over) {
   least_in_trial_ = std::min(least_in_trial_, bytes);
   const bool crowded = space_.share_used() >= Space::kCrowded;
-  // Time in which etcd was away, and could compact nothing, shows nothing.
-  if (!crowded ||
-      (compactions_in_trial_ >= kCompactionsToTry && Clock::now() > trial_began_ + kShortestTrial)) {
-    space_.incompressible = crowded ? least_in_trial_ : 0;
+  if (!crowded || trial_is_over) {
+    const bool stays_crowded = Space{space_.quota, least_in_trial_}.share_used() >= Space::kCrowded;
+    space_.incompressible = stays_crowded ? least_in_trial_ : 0;
     space_.trial += crowded ? 1 : 0;
     trial_began_ = Clock::now();
     least_in_trial_ = UINT64_MAX;

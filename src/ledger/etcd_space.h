@@ -25,7 +25,9 @@ class SpaceKeeper {
 
  private:
   boost::asio::awaitable<void> Watch();
-  void NoteUse(uint64_t bytes);
+  boost::asio::awaitable<uint64_t> UsedByMost();
+  bool TrialIsOver() const;
+  void NoteUse(uint64_t bytes, bool trial_is_over);
   boost::asio::awaitable<void> CompactRegularly();
   boost::asio::awaitable<void> Compact(std::string revision);
   boost::asio::awaitable<void> ClearAlarms(Reply status);

@@ -5,6 +5,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
+#include <thread>
 
 #include "fixtures.h"
 
@@ -140,6 +141,59 @@ TEST(EtcdLedger, AQuotaThatCouldNotBeReadIsAskedForAgainAtOnce) {
     http::write(socket, response, ignored);
   }
   EXPECT_EQ(ledger->space().quota, 8000000000);
+}
+
+// Plays a member with a quota of 100 bytes, of which so many stay in use.
+class MemberOfSize {
+ public:
+  explicit MemberOfSize(int in_use) : thread_([this, in_use] { Serve(in_use); }) {}
+  ~MemberOfSize() { shutdown(acceptor_.native_handle(), SHUT_RDWR); }
+
+  std::string address() const { return "127.0.0.1:" + std::to_string(acceptor_.local_endpoint().port()); }
+
+ private:
+  void Serve(int in_use) {
+    namespace http = boost::beast::http;
+    for (boost::beast::error_code closed, ignored;;) {
+      boost::asio::ip::tcp::socket socket = acceptor_.accept(closed);
+      if (closed) return;
+      boost::beast::flat_buffer buffer;
+      http::request<http::string_body> request;
+      http::read(socket, buffer, request, ignored);
+      http::response<http::string_body> response(http::status::ok, 10);
+      response.body() = R"({"header":{"cluster_id":"1","raft_term":"1","revision":"1"},"dbSizeInUse":")" +
+                        std::to_string(in_use) + R"("})";
+      if (request.target() == "/metrics") response.body() = "\netcd_server_quota_backend_bytes 100\n";
+      http::write(socket, response, ignored);
+    }
+  }
+
+  boost::asio::io_context context_;
+  boost::asio::ip::tcp::acceptor acceptor_{context_, {boost::asio::ip::address_v4::loopback(), 0}};
+  std::jthread thread_;
+};
+
+// As when a snapshot of that member has stalled, and it can reuse no page.
+TEST(EtcdLedger, WhatOnlyOneMemberCannotFreeIsNotIncompressible) {
+  const MemberOfSize full(90), also_full(90), roomy(30), also_roomy(30);
+  // Which member a ledger watches is a matter of chance.
+  const auto watching_a_full_one = [](std::vector<std::string> members) {
+    std::unique_ptr<Backend> ledger;
+    EXPECT_TRUE(Eventually([&] {
+      if (ledger && ledger->space().used != 30) return ledger->space().used == 90;
+      std::ranges::rotate(members, members.begin() + 1);
+      ledger = std::move(*OpenEtcd({members}));
+      return false;
+    }));
+    return ledger;
+  };
+  const auto one = watching_a_full_one({roomy.address(), also_roomy.address(), full.address()});
+  const auto most = watching_a_full_one({full.address(), roomy.address(), also_full.address()});
+  // If a slow answer turns it to another member, its trial never ends, and nothing is evicted either.
+  const auto judged = [](const Space& space) { return space.trial > 0 || space.used == 30; };
+  ASSERT_TRUE(Eventually([&] { return judged(one->space()) && judged(most->space()); }));
+  EXPECT_EQ(one->space().incompressible, 0);
+  EXPECT_TRUE(Eventually([&] { return most->space().incompressible == 90 || most->space().used == 30; }));
 }
 
 TEST(EtcdLedger, ManyServersCompactNoMoreOftenThanOne) {
