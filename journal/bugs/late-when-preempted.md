@@ -41,13 +41,16 @@ woke over 50 ms late 18 times in 2,798 (99 ms at worst), and with the short slic
 In the second column the library had ended the call, and its caller's thread had no processor: in the runs after the fix, it ended none over 37 ms late.
 `rangewell-bench starved --scale 0.125 --seconds 18 --warm-up 3` on four cores of a busy machine, seeds 1 to 3, had 0, 6 and 0 late calls without both changes, and none with them. Its sleeper was at most 10 ms late.
 
+The review's case of 48 busy threads, which protects each buffer as its read ends, had none of 503 reads late.
+
 **Not built.** A blocking caller that copies for itself would be stopped in mid-copy just as often, and would do nothing for asynchronous calls.
 
 **What is left.** A thread that is stopped before any yield has shown a shortage, in a page fault that waits, in an `on_progress`, or while it fills in bytes that were asked for twice. A kernel that preempts system calls
 (`preempt=full`) was not tried, and should gain little. A *busy* is decided on the caller's thread, so it is as late as that thread; we did not trace the one of 56 ms in the audit's `access`.
 
-**The tests.** `ShortOfProcessors.*` stop the thread just after a copy, when the call must end, and just before one, when it must not, over TCP, TLS and shared memory.
+**The tests.** `ShortOfProcessors.*` stop the thread just after a copy, when the call must end, and just before one, when it must not, over TCP, TLS and shared memory. The first kind fail with the copier off.
 `CallsAreEndedByAThreadThatGoesFirstWhenItWakes` checks the slice.
 
 **The cost.** Two more copies of each byte, only in those steps, and then two descriptors and about 300 KiB for each I/O thread, and 128 KiB for each upload. Those runs of `starved` served 0.43, 0.06 and 0.61 of the reads
 while confined without the changes, and 0.29, 0.36 and 0.14 with them. The machine was too noisy to rank these: before the confinement they served between 0.32 and 1.0.
+`chat --scale 0.25 --seconds 25` on the same cores, twice in turns with `26227ae`, had `hit_vs_lru` of 0.59 and 0.64 against 0.43 and 0.51, and took 22 against 23 processor-seconds for each GB.

@@ -207,20 +207,21 @@ TEST_P(StuckThread, ACallbackThatWaitsForAnotherCallDoesNotHang) {
 
 // A fork waits 2 s for the stuck thread, which is time for these calls unless the machine stalls.
 TEST_P(StuckThread, CallsEndWhileAForkWaitsForIt) {
-  static std::atomic<bool> forking;
-  pthread_atfork([] { forking = true; }, [] { forking = false; }, nullptr);
+  static std::atomic<int> begun, ended;
+  pthread_atfork([] { ++begun; }, [] { ++ended; }, nullptr);
   Stick();
   std::jthread forker;
   EXPECT_TRUE(Eventually([&] {
     forker = {};
+    const int before = ended;
     forker = std::jthread([] {
       const pid_t child = fork();
       if (child == 0) raise(SIGKILL);
       waitpid(child, nullptr, 0);
     });
-    Eventually([] { return forking.load(); });
+    Eventually([&] { return begun > before; });
     for (int i = 0; i < 10; ++i) EXPECT_FALSE(client_->Stat("k", {.timeout = 20ms}).ok());
-    return forking.load();
+    return ended == before;
   }));
   Unstick();
 }
@@ -339,22 +340,23 @@ TEST_P(ShortOfProcessors, BytesAreExactWhetherOrNotTheKernelCopiesThem) {
   std::vector<ConstBuffer> data;
   for (size_t i = 0; i < 2 * kPiece * kPieces; ++i) memory_[i] = static_cast<std::byte>(i % 251);
   for (size_t i = 0; i < kPieces; ++i) data.emplace_back(memory_.subspan(2 * i * kPiece, kPiece));
-  ASSERT_TRUE(Eventually([&] {
-    KernelHooks::ShowShortage();
-    return client_->Put("new", data, {.timeout = 900ms}).ok();
+  const auto by_the_kernel = [&](const std::function<bool()>& call) {
+    return Eventually([&] {
+      KernelHooks::ShowShortage();
+      const int before = *calls;
+      return call() && *calls >= before + 3;
+    });
+  };
+  std::string key;
+  ASSERT_TRUE(by_the_kernel([&] {
+    key = "new" + std::to_string(puts_++);
+    return client_->Put(key, data, {.timeout = 900ms}).ok();
   }));
-  const int calls_of_put = *calls;
-  EXPECT_GE(calls_of_put, 3);
 
   const Buffer whole = memory_.subspan(kSize / 2, kPiece * kPieces), runs = memory_.last(kRun * kPieces);
-  ASSERT_TRUE(Eventually([&] {
-    KernelHooks::ShowShortage();
-    return client_
-        ->Read({{"new", {{0, whole.size()}}, {whole}}, {"new", {{kFrom, kRun, kPiece, kPieces}}, {runs}}},
-               {.timeout = 900ms})
-        .ok();
-  }));
-  EXPECT_GE(*calls, calls_of_put + 3);
+  const std::vector<ObjectRead> reads = {{key, {{0, whole.size()}}, {whole}},
+                                         {key, {{kFrom, kRun, kPiece, kPieces}}, {runs}}};
+  ASSERT_TRUE(by_the_kernel([&] { return client_->Read(reads, {.timeout = 900ms}).ok(); }));
   for (size_t i = 0; i < kPieces; ++i) {
     ASSERT_TRUE(std::ranges::equal(whole.subspan(i * kPiece, kPiece), data[i]));
     ASSERT_TRUE(std::ranges::equal(runs.subspan(i * kRun, kRun), data[i].subspan(kFrom, kRun)));
