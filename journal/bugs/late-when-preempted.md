@@ -31,7 +31,8 @@ That alone left 7 reads late against 10: 44 of 45 stacks showed the kernel zeroi
 That reads and changes no byte and raises no signal, but it may still be giving the buffer a page just after the call has ended.
 
 **The timer thread** asks for a time slice of 0.1 ms, which from Linux 6.12 on puts it first when it wakes, and gives it no larger share. Beside 60 busy threads on one core, bare sleepers
-woke over 50 ms late 18 times in 2,798 (99 ms at worst), and with the short slice never in 2,901 (8 ms).
+woke over 50 ms late 18 times in 2,798 (99 ms at worst), and with the short slice never in 2,901 (8 ms). A tester found that asking killed every client under systemd's
+`SystemCallFilter=~@resources`. So a process with any seccomp filter, as in most Docker containers, does without (`ShortTimeSlices.AreNotAskedForWhereThatCouldKillTheProcess`, which failed before).
 
 | The audit's `starved`, each run | Over 50 ms later than the controls | Late, but not by 50 ms more than the controls |
 | --- | --- | --- |

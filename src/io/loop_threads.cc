@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <semaphore.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -50,7 +51,8 @@ void LoopThreads::Stop() {
 }
 
 void AskForShortTimeSlices() {
-  struct {  // The kernel's sched_attr, whose header clashes with libc's.
+  if (prctl(PR_GET_SECCOMP) > 0) return;  // A filter may kill whoever asks, as systemd's do.
+  struct {                                // The kernel's sched_attr, whose header clashes with libc's.
     uint32_t size, policy;
     uint64_t flags;
     int32_t nice;

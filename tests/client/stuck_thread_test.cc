@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -232,7 +233,7 @@ TEST_P(StuckThread, CallsAreEndedByAThreadThatGoesFirstWhenItWakes) {
     syscall(SYS_sched_getattr, 0, attributes.data(), sizeof attributes, 0);
     return attributes[3];
   };
-  if (time_slice() <= 100'000 || sched_getscheduler(0) != SCHED_OTHER)
+  if (prctl(PR_GET_SECCOMP) > 0 || time_slice() <= 100'000 || sched_getscheduler(0) != SCHED_OTHER)
     GTEST_SKIP() << "no shorter time slice can be had";
   Stick();
   Answer<uint64_t> slice;
