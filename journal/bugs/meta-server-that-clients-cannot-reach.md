@@ -13,5 +13,9 @@ that alone has the trouble.
 
 **The tests.** `AClientThatCannotReachAnOwnerIsServedThroughAnotherServer`, and on real processes `test_a_client_that_cannot_reach_one_meta_server_is_served_through_the_other`. Both fail without the fix.
 
+**A tester broke the first version twice.** It forwarded only within 2 s of a failed call, so a client that called every 3.5 s with a timeout under 1 s was never helped. That
+condition is gone, and the story now has such a pause. And a token that read no answers made the go-between keep 1.5 MiB for each connection. An answer is now dropped if its
+client is 128 KiB behind (`ForwardedAnswersDoNotPileUpForAClientThatReadsNone`).
+
 **The cost.** `Message` has two new fields. Each such client still waits the first 4 s, so one that lives for a single call with a shorter timeout is not helped. Forwarded calls take a second hop, lose
 the preference for the client's own host, and get manifests from the holders. Touches and requests for relays are not forwarded. Not measured.

@@ -33,7 +33,7 @@ with each failure's reason, a log of long turns of the loop, and `perf`. There w
 | With 3 too | 8 of 55,200, and 9 of 33,450 with one restart | 0.98 s, 0.99 s |
 | With all four | 0 of 61,250, and 0 of 54,300 | 0.67 s, 0.42 s |
 
-The whole pool and its readers had four cores, which they shared with others' compiles. The machine's load average was between 35 and 135.
+The test itself then passed, in the one run that it was given. The whole pool and its readers had four cores, which they shared with others' compiles. The machine's load average was between 35 and 135.
 
 **The tests.** `Feed.AnHeirIsReadyForAShardOnlyOnceItMayAnswerFromItsMirror` fails without the first fix, and `ReadsGoOnWhenAServerReturnsBeforeItsHeirHasLoadedItsShards` on all eight seeds without the second.
 The other two are a matter of processor time, so only `make test-large` shows them. It measures time, and is no longer part of `.ci/run`.

@@ -42,8 +42,7 @@ wire::Caller& Router::CallerFor(const std::string& address) {
 
 wire::Caller& Router::WayTo(wire::Caller& server, wire::Message& call) {
   const Time now = loop_.Now();
-  const bool unreachable = server.silent_since() < now - kForwardAfter &&
-                           server.last_failed() > now - 2 * kCallTimeout && !server.denied();
+  const bool unreachable = server.silent_since() < now - kForwardAfter && !server.denied();
   if (!unreachable || !(call.has_lookup() || call.has_place() || call.has_commit() || call.has_remove()))
     return server;
   uint64_t target = 0;

@@ -14,6 +14,7 @@ constexpr size_t kMaxPeers = wire::ConnectionBudgets::kMaxConnections;
 constexpr Duration kMaxIdleTime = 120s;
 constexpr Duration kListDownNodesFor = 10min;
 constexpr int kReuseDescriptionPerWork = 20;
+constexpr size_t kMostQueuedToForward = 2 * wire::kLargeFrameBytes;
 // Manifests beyond this are left out of an answer, and the client gets them from the holders.
 constexpr size_t kMaxManifestBytesPerAnswer = kMaxFrameBytes / 2;
 
@@ -121,8 +122,7 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
     return Close(peer, "this server is of another pool");
   wire::Channel* channel = peers_.at(peer).channel.get();
   // While the ledger is away nobody replaces a dead owner, and this server's own answer says so.
-  if (message.forward_to() != 0 && !membership_->ledger_lost())
-    return forwarder_.Forward(membership_->map(), message, channel->tenant(), respond);
+  if (message.forward_to() != 0 && !membership_->ledger_lost()) return Forward(peer, message, respond);
   const std::string host = message.forwarded() ? "" : peers_.at(peer).host;
   wire::Message answer;
   switch (message.body_case()) {
@@ -158,6 +158,17 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
       return respond(
           wire::VerdictMessage(wire::INVALID, "this is a meta server, and that message is for a node"));
   }
+}
+
+// A client that reads no answers has no more calls read, but those that are under way are answered later.
+void Server::Forward(uint64_t peer, const wire::Message& call, const Respond& respond) {
+  forwarder_.Forward(membership_->map(), call, peers_.at(peer).channel->tenant(),
+                     [this, peer, respond](wire::Message answer) {
+                       const auto found = peers_.find(peer);
+                       const bool behind = found == peers_.end() ||
+                                           found->second.channel->queued_bytes() > kMostQueuedToForward;
+                       respond(behind ? wire::Message() : std::move(answer));
+                     });
 }
 
 // The manifests in the answer are charged to `reader`. Without one, the answer has none.

@@ -56,6 +56,7 @@ class Server {
   void Close(uint64_t peer, const std::string& why);
   void Send(uint64_t peer, uint64_t call, wire::Message message);
   void Handle(uint64_t peer, wire::Request& request);
+  void Forward(uint64_t peer, const wire::Message& call, const Respond& respond);
   void HandleChange(wire::Message& message, const std::string& writer_host, const Respond& respond);
   Respond Measured(const wire::Message& change, Respond respond);
   wire::Message Drain(const wire::Drain& drain);

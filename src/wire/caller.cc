@@ -40,14 +40,12 @@ void Caller::TimedOut(uint64_t id) {
     return HangUp("it does not answer");
   }
   last_error_ = "it does not answer";
-  last_failed_ = loop_.Now();
   denied_ = false;
   waiting_.extract(id).mapped().done(nullptr);
 }
 
 void Caller::HangUp(const std::string& why) {
   last_error_ = why;
-  last_failed_ = loop_.Now();
   denied_ = channel_ && channel_->stream().denied();
   channel_.reset();
   auto alive = lifetime_.Watch();

@@ -31,7 +31,6 @@ class Caller {
 
   // Since when the server has left every call unanswered, or kNever.
   Time silent_since() const { return silent_since_; }
-  Time last_failed() const { return last_failed_; }
   const std::string& address() const { return address_; }
   const std::string& last_error() const { return last_error_; }
   // Whether the last calls to fail did so over credentials. Then they were not carried out.
@@ -54,7 +53,6 @@ class Caller {
   std::map<uint64_t, Waiting> waiting_;
   uint64_t last_id_ = 0;
   Time silent_since_ = kNever;
-  Time last_failed_ = kLongAgo;
   std::string last_error_;
   bool denied_ = false;
   Lifetime lifetime_;

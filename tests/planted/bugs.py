@@ -355,8 +355,8 @@ BUGS = [
     Bug(
         "a missing repair: a new owner rebuilds nothing that was lost before it took over",
         "src/meta/upkeep.cc",
-        "return holders.empty() || !holders.front()->up() ? kNever",
-        "return holders.empty() || !holders.front()->up() || entry.unknown_holders ? kNever",
+        "return std::ranges::any_of(holders, readable) ?",
+        "return std::ranges::any_of(holders, readable) && !entry.unknown_holders ?",
     ),
     Bug(
         "a missing repair: a node that has restarted is taken to have evicted its replicas",

@@ -1,4 +1,6 @@
 // A meta server that beats, but that cannot serve, gets no shards and keeps none.
+#include <numeric>
+
 #include "meta/ledger_keys.h"
 #include "stories/story.h"
 #include "wire/pool_map.h"
@@ -110,12 +112,46 @@ TEST_P(Story, AClientThatCannotReachAnOwnerIsServedThroughAnotherServer) {
   EXPECT_CODE(Read("k"), kOk);
   EXPECT_TRUE(Remove("k").yes);
   EXPECT_CODE(Read("k"), kMiss);
+  sim->RunFor(20s);
+  EXPECT_CODE(Read("k", 0, 100ms), kMiss);
 
   Heal();
   EXPECT_CODE(Read("k"), kMiss);
   sim->RunFor(2s);
   Cut(Client(0), Standby("k"));
   EXPECT_TRUE(sim->Await(sim->Put(0, "k", kSize, 500ms)).yes);
+}
+
+TEST_P(Story, ForwardedAnswersDoNotPileUpForAClientThatReadsNone) {
+  constexpr int kCalls = 100;
+  Begin();
+  Program& between = Standby("k");
+  wire::Message lookup;
+  lookup.set_forward_to(Owner("k").meta->membership().id());
+  for (size_t i = 0; i < kMaxKeysPerLookup; ++i) lookup.mutable_lookup()->add_keys()->set_key("sim/k");
+  std::optional<wire::Caller> caller;
+  std::vector<size_t> answers;
+  const auto call = [&](int times) {
+    Client(0).process->After(0s, [&, times] {
+      if (!caller) caller.emplace(*Client(0).loops[0], nullptr, between.address);
+      for (int i = 0; i < times; ++i)
+        caller->Call(lookup, 30s, [&](wire::Message* answer) { answers.push_back(answer->ByteSizeLong()); });
+    });
+  };
+  call(1);
+  Until([&] { return answers.size() == 1; });
+  ASSERT_GT(answers[0] * kCalls, kMiB);
+
+  // The owner's answers come only when every call has been read.
+  const auto held = sim->network().Add({Owner("k").id(), between.id()});
+  const auto unread = sim->network().Add({between.id(), Client(0).id()});
+  call(kCalls);
+  sim->RunFor(100ms);
+  sim->network().Remove(held);
+  sim->RunFor(1s);
+  sim->network().Remove(unread);
+  Until([&] { return answers.size() == 1 + kCalls; });
+  EXPECT_LT(std::reduce(answers.begin(), answers.end()), 512 * kKiB);
 }
 
 // The nodes' and the clients' streams to its earlier run are dead, and none of them knows it yet.
