@@ -4,7 +4,7 @@ import contextlib
 import sqlite3
 from collections.abc import Callable
 
-from local_pool import LocalPool
+from local_pool import PATIENCE, LocalPool
 
 Change = Callable[[bytes, bytes], tuple[bytes, bytes]]
 
@@ -15,12 +15,21 @@ def flipped(data: bytes, offset: int, bits: int) -> bytes:
     return bytes(changed)
 
 
-def damage_record(cluster: LocalPool, name: str, change: Change) -> None:
+def _ledger(cluster: LocalPool) -> contextlib.closing[sqlite3.Connection]:
+    return contextlib.closing(sqlite3.connect(cluster.directory / "rangewell-ledger/ledger.db", PATIENCE))
+
+
+def cells(cluster: LocalPool) -> list[tuple[bytes, bytes]]:
+    with _ledger(cluster) as ledger:
+        return ledger.execute("SELECT key, value FROM cells").fetchall()
+
+
+def damage_record(cluster: LocalPool, name: str, change: Change) -> tuple[bytes, bytes]:
     """Changes the record's key and value while the only meta server is down, and starts that again."""
     cluster.kill("meta:0")
-    path = cluster.directory / "rangewell-ledger/ledger.db"
-    with contextlib.closing(sqlite3.connect(path)) as ledger, ledger:
-        cells = ledger.execute("SELECT key, value FROM cells")
-        [(key, value)] = [cell for cell in cells if cell[0].endswith(f"/{name}".encode())]
-        ledger.execute("UPDATE cells SET key = ?, value = ? WHERE key = ?", (*change(key, value), key))
+    [(key, value)] = [cell for cell in cells(cluster) if cell[0].endswith(f"/{name}".encode())]
+    damaged = change(key, value)
+    with _ledger(cluster) as ledger, ledger:
+        ledger.execute("UPDATE cells SET key = ?, value = ? WHERE key = ?", (*damaged, key))
     cluster.restart("meta:0")
+    return damaged

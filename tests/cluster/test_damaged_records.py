@@ -3,7 +3,7 @@
 import pytest
 
 import rangewell
-from cluster.damaged_records import damage_record, flipped
+from cluster.damaged_records import cells, damage_record, flipped
 from cluster.workload import assert_readable_again, fill, holders
 from local_pool import PATIENCE, TRANSIENT, eventually
 
@@ -21,11 +21,12 @@ DAMAGE = {
 def test_a_damaged_record_costs_no_object(start_pool, what):
     cluster = start_pool(metas=1)
     objects = fill(cluster, count=1)
-    damage_record(cluster, "k0", DAMAGE[what])
+    damaged = damage_record(cluster, "k0", DAMAGE[what])
     assert_readable_again(cluster, objects)
     with cluster.connect() as pool:
         assert not pool.put("k0", b"other", timeout=PATIENCE)
 
+    eventually(lambda: damaged not in cells(cluster))
     damage_record(cluster, "k0", lambda key, value: (key, value))  # It has been written again.
     assert_readable_again(cluster, objects)
     assert (cluster.directory / "meta-0.log").read_text().count("are damaged") == 1
