@@ -30,6 +30,22 @@ bool WasASpareBetween(Simulation& sim, Program& node, const Tenure& tenure, Dura
   return sim.RunUntil([&] { return IsSpare(&node, tenure); }, until - from);
 }
 
+uint64_t SpareBytes(Simulation& sim) {
+  uint64_t bytes = 0;
+  for (const Program& node : sim.nodes()) bytes += node.node->stats().spare_bytes;
+  return bytes;
+}
+
+void RestartMetasInTurn(Simulation& sim) {
+  for (Program& meta : sim.metas()) {
+    sim.Leave(meta);
+    ASSERT_TRUE(sim.RunUntil([&] { return !meta.running(); }));
+    sim.RunFor(2s);
+    sim.Start(meta);
+    sim.RunFor(3s);
+  }
+}
+
 // So that no repair makes the spare a spare again.
 const PoolShape kTwoNodes = {.nodes = 2};
 
@@ -76,30 +92,29 @@ TEST_P(Story, APoolWithSheddingOffMakesNoSpares) {
 TEST_P(Story, TurningSheddingOffTakesEverySpareBack) {
   Begin({.metas = 3, .shards = 16});
   for (int i = 0; i < 20; ++i) Put(std::to_string(i));
-  const auto spare_bytes = [&] {
-    uint64_t bytes = 0;
-    for (const Program& node : sim->nodes()) bytes += node.node->stats().spare_bytes;
-    return bytes;
-  };
-  ASSERT_GT(spare_bytes(), 0);
+  ASSERT_GT(SpareBytes(*sim), 0);
   sim->Pause(sim->nodes()[1]);  // This leaves some objects with a copy too many.
   sim->RunFor(15s);
   sim->Resume(sim->nodes()[1]);
   sim->set_shedding(false);
-  for (Program& meta : sim->metas()) {
-    sim->Leave(meta);
-    ASSERT_TRUE(sim->RunUntil([&] { return !meta.running(); }));
-    sim->RunFor(2s);
-    sim->Start(meta);
-    sim->RunFor(3s);
-  }
+  RestartMetasInTurn(*sim);
   ASSERT_FALSE(wire::Sheds(sim->Map()));
-  EXPECT_EQ(spare_bytes(), 0);
+  EXPECT_EQ(SpareBytes(*sim), 0);
 
   std::optional<Status> drained;
   sim->Drain(0, sim->nodes()[0], 30s, [&](const Status& status) { drained = status; });
   Until([&] { return drained.has_value(); });
   EXPECT_TRUE(drained && drained->ok());
+}
+
+TEST_P(Story, TurningSheddingOnAgainMakesSparesOfOlderObjectsToo) {
+  Begin({.metas = 3, .shards = 16});
+  for (int i = 0; i < 20; ++i) Put(std::to_string(i));
+  sim->set_shedding(false);
+  RestartMetasInTurn(*sim);
+  sim->set_shedding(true);
+  RestartMetasInTurn(*sim);
+  EXPECT_EQ(SpareBytes(*sim), 20 * kSize);
 }
 
 TEST_P(Story, ASpareStopsBeingOneWhenItsKeeperDies) {
