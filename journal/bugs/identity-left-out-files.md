@@ -28,6 +28,4 @@ exact for one swap, but would miss a swap and its undoing, and no connector exis
 wrong tokens of 16. Only files that still exist were looked at. Now any entry that comes or goes in the model's folders during the start takes the engine off the pool
 (`test_files_that_were_replaced_while_the_engine_started_are_not_trusted`). The cost is that a harmless new file there does so too.
 
-**Still open.** The hub's cache is spared that rule, since an engine fills it as it starts. So a file there that was edited, read by the engine and then downloaded again before
-the connector is made leaves just what a first download does. Distrusting both would keep every engine with an empty cache off the pool for its whole life, and we did not do that.
-It is a [known issue](../../README.md#known-issues).
+**The hub's cache** was spared that rule at first, and [no longer is](hub-cache-was-trusted.md).

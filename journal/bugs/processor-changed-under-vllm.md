@@ -16,10 +16,8 @@ before each load and save. After any change the engine stops using the pool.
 
 A second tester deleted the file during the start, and got wrong tokens again. So any entry that comes or goes in the folder meanwhile counts too.
 
-**A model from the hub** was not watched, and was named by its commit alone, though users edit the files in the hub's cache. We found both by reading. Each
-file there is now compared with the digest that names its blob. Those that differ are part of the name, and the commit's folder is watched like any other, except that
-a download is no change. `test_and_by_each_of_its_files_that_was_edited_since` and `test_its_processor_is_watched_like_a_folders` show it, on a cache that they lay out
-themselves. No real download was tried. Each rank now takes the SHA-256 of the weights as it starts, which was not measured.
+**A model from the hub** was not watched, and was named by its commit alone, though users edit the files in the hub's cache. We found both by reading. Our first
+fix spared the files that matched the digest that names their blob, and [that was not enough](hub-cache-was-trusted.md). The commit's folder is now named and watched like any other.
 
 **Workers that Ray starts** do not learn when the first process began. Passing them the time would not do: that process may be on a host with another clock and other files,
 as it may with `--nnodes` or remote data-parallel ranks. A multimodal model is refused in all those cases, unless it has a `model_id` or `--language-model-only`

@@ -76,6 +76,8 @@ def test_so_does_the_commit_of_another_repository_and_one_that_cannot_be_read_is
     config, seen = config_of(llama), set()
     for commit in ("a" * 40, "b" * 40):
         branch.write_text(commit)
+        (snapshot := tmp_path / "models--some--tower/snapshots" / commit).mkdir(parents=True)
+        (snapshot / "model.safetensors").write_text("the same in both")
         seen.add(identity(llama, hf_overrides={"text_model_id": "some/tower"}))
         seen.add(model_of(config, Settings(), WEIGHTS, [DefaultModelLoader.Source("some/tower", None)]))
     assert len(seen) == 4

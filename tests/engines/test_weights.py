@@ -2,6 +2,7 @@
 
 import hashlib
 import logging
+import shutil
 import subprocess
 import sys
 import time
@@ -9,10 +10,9 @@ import time
 import pytest
 from huggingface_hub import constants
 
-from known.harm import known_issue, promise
 from rangewell.kv.weights import Weights
 
-COMMIT = "a" * 40
+COMMIT, OTHER_COMMIT = "a" * 40, "b" * 40
 
 
 def name(model, model_id="", **options) -> str:
@@ -44,34 +44,46 @@ def test_and_by_what_lies_beside_and_below_them(tmp_path, file):
 
 def test_a_model_from_the_hub_by_the_commit_that_was_downloaded(tmp_path, monkeypatch):
     monkeypatch.setattr(constants, "HF_HUB_CACHE", tmp_path)
+    for commit in (COMMIT, OTHER_COMMIT):
+        download(tmp_path, "model.safetensors", b"as published", commit)
     branch = tmp_path / "models--some--model/refs/main"
-    branch.parent.mkdir(parents=True)
-    branch.write_text("a" * 40)
-    assert name("some/model") == name("some/model", revision="a" * 40)
-    branch.write_text("b" * 40)
-    assert name("some/model") != name("some/model", revision="a" * 40)
+    branch.write_text(COMMIT)
+    assert name("some/model") == name("some/model", revision=COMMIT)
+    branch.write_text(OTHER_COMMIT)
+    assert name("some/model") != name("some/model", revision=COMMIT)
 
 
-def download(cache, file: str, contents: bytes):
+def download(cache, file: str, contents: bytes, commit: str = COMMIT):
     """Lays a file out as the hub does, and returns its link."""
     large = file.endswith(".safetensors")
     digest = hashlib.sha256(contents) if large else hashlib.sha1(b"blob %d\0%s" % (len(contents), contents))
     folder = cache / "models--some--model"
-    for below in ("blobs", "refs", f"snapshots/{COMMIT}"):
+    for below in ("blobs", "refs", f"snapshots/{commit}"):
         (folder / below).mkdir(parents=True, exist_ok=True)
     (folder / "blobs" / digest.hexdigest()).write_bytes(contents)
-    (folder / "snapshots" / COMMIT / file).symlink_to(f"../../blobs/{digest.hexdigest()}")
-    return folder / "snapshots" / COMMIT / file
+    (folder / "snapshots" / commit / file).symlink_to(f"../../blobs/{digest.hexdigest()}")
+    return folder / "snapshots" / commit / file
+
+
+def start_engine(monkeypatch) -> float:
+    """All that has happened so far was before the engine's start, which this returns."""
+    time.sleep(0.02)  # A file's times move in ticks.
+    began = time.time()
+    monkeypatch.setattr("rangewell.kv.weights._process_start", lambda: began)
+    time.sleep(0.02)
+    return began
 
 
 @pytest.mark.parametrize("file", ["model.safetensors", "processor_config.json"])
 @pytest.mark.parametrize("edit", ["in place", "replaced"])
 def test_and_by_each_of_its_files_that_was_edited_since(tmp_path, monkeypatch, file, edit):
     monkeypatch.setattr(constants, "HF_HUB_CACHE", tmp_path)
+    download(tmp_path, "first.safetensors", b"never edited")
     link = download(tmp_path, file, b"as published")
+    start_engine(monkeypatch)
     weights = Weights(logging.getLogger())
     names = {weights.name("some/model", model_id="", revision=COMMIT)}
-    assert names == {f"some/model@{COMMIT}"} and weights.trusted  # Though it came during the start.
+    assert weights.trusted
     for contents in ("edited", "edited again"):
         if edit == "replaced":
             link.unlink()
@@ -80,31 +92,64 @@ def test_and_by_each_of_its_files_that_was_edited_since(tmp_path, monkeypatch, f
     assert len(names) == 3
 
 
-@known_issue()
-def test_an_edit_that_a_download_undoes_while_the_engine_starts_is_noticed(tmp_path, monkeypatch):
+@pytest.mark.parametrize("file", ["model.safetensors", "processor_config.json"])
+def test_or_that_now_links_to_another_commits(tmp_path, monkeypatch, file):
+    names = []
+    for host in ("here", "there", "relinked"):
+        monkeypatch.setattr(constants, "HF_HUB_CACHE", tmp_path / host)
+        download(tmp_path / host, "first.safetensors", b"never edited")
+        link = download(tmp_path / host, file, b"as published")
+        other = download(tmp_path / host, file, b"retrained", OTHER_COMMIT)
+        if host == "relinked":
+            other.replace(link)
+        names.append(name("some/model", revision=COMMIT))
+    assert names[0] == names[1] != names[2]
+
+
+def test_one_whose_weights_have_left_the_cache_only_by_the_user(tmp_path, monkeypatch):
     monkeypatch.setattr(constants, "HF_HUB_CACHE", tmp_path)
-    link = download(tmp_path, "model.safetensors", b"as published")
+    download(tmp_path, "config.json", b"as published")
+    with pytest.raises(ValueError, match='Set "model_id"'):
+        name("some/model", revision=COMMIT)
+
+
+@pytest.mark.parametrize("file", ["model.safetensors", "processor_config.json"])
+@pytest.mark.parametrize("removed", ["its link", "nothing", "the repository"])
+def test_an_edit_that_a_download_undoes_while_the_engine_starts_is_noticed(
+    tmp_path, monkeypatch, file, removed
+):
+    monkeypatch.setattr(constants, "HF_HUB_CACHE", tmp_path)
+    link = download(tmp_path, file, b"as published")
     link.write_text("edited, and read by the engine")
+    began = start_engine(monkeypatch)
     weights = Weights(logging.getLogger())
-    link.unlink()
-    download(tmp_path, "model.safetensors", b"as published")
-    weights.name("some/model", model_id="", revision=COMMIT)
-    promise(not weights.trusted, "the edited weights have the published ones' name")
+    if removed == "nothing":
+        link.write_text("as published")
+    else:
+        link.unlink() if removed == "its link" else shutil.rmtree(tmp_path / "models--some--model")
+        download(tmp_path, file, b"as published")
+    if file == "model.safetensors":
+        weights.name("some/model", model_id="", revision=COMMIT)
+    else:
+        weights.watch_processor("some/model", began, COMMIT)
+    assert not weights.trusted
 
 
-@pytest.mark.parametrize("change", ["another download", "an edit", "a new file", "removed", "another commit"])
+@pytest.mark.parametrize(
+    "change", ["none", "another download", "an edit", "a new file", "removed", "another commit"]
+)
 def test_its_processor_is_watched_like_a_folders(tmp_path, monkeypatch, change):
     monkeypatch.setattr(constants, "HF_HUB_CACHE", tmp_path)
-    monkeypatch.setattr("rangewell.kv.weights._way_to", lambda path: [])  # Only later changes are to count.
     link = download(tmp_path, "processor_config.json", b"as published")
     branch = tmp_path / "models--some--model/refs/main"
     branch.write_text(COMMIT)
     weights = Weights(logging.getLogger())
-    weights.watch_processor("some/model", 0)
+    weights.watch_processor("some/model", start_engine(monkeypatch))
     weights.check_processor()
     assert weights.trusted
     time.sleep(0.02)  # A file's times move in ticks.
     {
+        "none": lambda: None,
         "another download": lambda: download(tmp_path, "preprocessor_config.json", b"also published"),
         "an edit": lambda: link.write_text("edited"),
         "a new file": lambda: link.with_name("preprocessor_config.json").write_text("the user's"),
@@ -112,7 +157,7 @@ def test_its_processor_is_watched_like_a_folders(tmp_path, monkeypatch, change):
         "another commit": lambda: branch.write_text("b" * 40),
     }[change]()
     weights.check_processor()
-    assert weights.trusted == (change == "another download")
+    assert weights.trusted == (change == "none")
 
 
 def test_those_that_cannot_be_read_only_by_the_user(llama, tmp_path):

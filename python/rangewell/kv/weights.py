@@ -13,8 +13,7 @@ import pathlib
 import re
 import stat
 import time
-from collections.abc import Callable, Iterable, Iterator
-from typing import Any
+from collections.abc import Iterable, Iterator
 
 from blake3 import blake3  # Both engines depend on it, and it is several times as fast as SHA-256.
 
@@ -46,7 +45,7 @@ class Weights:
     def __init__(self, log: logging.Logger) -> None:
         self.trusted = True
         self._log = log
-        self._read: dict[tuple[object, ...], Any] = {}  # Several settings may lead to one file.
+        self._read: dict[tuple[int, ...], str] = {}  # Several settings may lead to one file.
         self._processor: _Processor | None = None
 
     def distrust(self, reason: str) -> None:
@@ -68,11 +67,10 @@ class Weights:
         """Call this once the weights are loaded. A path is no name: it outlives a retraining."""
         if loader in _FILE_LOADERS.split():
             path = pathlib.Path(model)
-            files = _files_at(path)
-            if any(file.name.endswith(_WEIGHTS) for file in files.values()):
-                return self._digest(files, path)
-            if not path.exists() and (download := self._download(model, revision or "main", download_dir)):
-                return f"{model}@{download}"
+            places = [path] if path.exists() else self._snapshots(model, revision or "main", download_dir)
+            if any(name.endswith(_WEIGHTS) for place in places for name in _files_at(place)):
+                digest = "+".join(map(self._digest, places))
+                return digest if places == [path] else f"{model}@{places[0].name}+{digest}"
         if not model_id:
             raise ValueError(
                 f"Rangewell can't read the weights of {model} (load format {loader}) to name them. Set "
@@ -84,10 +82,10 @@ class Weights:
         """Names what a setting's value leads to, if that is a file, a folder or a download from the hub."""
         if not any(map(str.isalnum, setting)):  # "", "." and "/" are likelier to be separators than folders.
             return None
-        if not os.path.exists(setting):
-            return self._download(setting, "main", None) if _HUB_NAME.fullmatch(setting) else None
-        files = _files_at(pathlib.Path(setting))
-        return self._digest(files, pathlib.Path(setting)) if files else None
+        if os.path.exists(setting):
+            return self._digest(path) if _files_at(path := pathlib.Path(setting)) else None
+        snapshots = self._snapshots(setting, "main", None) if _HUB_NAME.fullmatch(setting) else []
+        return f"{snapshots[0].name}+{self._digest(snapshots[0])}" if snapshots else None
 
     def watch_processor(self, model: str, since: float, revision: str | None = None) -> bool:
         """Another process reads what prepares a model's images, at any time after `since`.
@@ -95,7 +93,7 @@ class Weights:
         False if those files are not to be found.
         """
         folder, revision, branch = pathlib.Path(model).absolute(), revision or "main", None
-        if is_download := not folder.exists():
+        if not folder.exists():
             if (commit := self._commit_of(model, revision, None, since)) is None:
                 return False
             folder = hub.folder_of(model) / "snapshots" / commit
@@ -103,12 +101,9 @@ class Weights:
         if (settings := _settings_in(folder)) is None:
             return False
         self._processor = _Processor(folder, settings, branch)
-        files = [folder / name for name in settings]
-        if is_download:  # It may have come just now.
-            files = [file for file in files if not self._once(hub.is_as_downloaded, file)]
-        elif folder.stat().st_mtime > since:
-            self.distrust(f"a file came or went in {folder} while the engine was starting")
-        self._distrust_if_replaced(files, since)
+        if folder.stat().st_mtime > since:
+            self._distrust_new_entries(folder)
+        self._distrust_if_replaced([folder / name for name in settings], since)
         return True
 
     def check_processor(self) -> None:
@@ -116,52 +111,52 @@ class Weights:
             self.distrust(f"a file in {processor.folder} has changed, and the engine may have read it again")
 
     def _is_unchanged(self, processor: _Processor) -> bool:
-        settings = _settings_in(processor.folder)
-        if settings is None or not processor.settings.items() <= settings.items():
-            return False
-        added = (processor.folder / name for name in settings.keys() - processor.settings.keys())
-        processor.settings = settings
-        try:  # The hub's files come when they are first wanted.
+        try:
             moved = processor.branch and processor.branch.read_text() != processor.folder.name
-            return not moved and all(map(hub.is_as_downloaded, added))
         except OSError:
             return False
+        return not moved and _settings_in(processor.folder) == processor.settings
 
-    def _digest(self, files: dict[str, pathlib.Path], all_of: pathlib.Path | None = None) -> str:
-        digests = sorted(zip(files, self._each(_digest_file, files.values()), strict=True))
-        self._distrust_if_replaced(list(files.values()))
+    def _digest(self, path: pathlib.Path) -> str:
+        files = _files_at(path)
+        digests = sorted(zip(files, self._digests(files.values()), strict=True))
         # A file that the engine read may have gone since, and leaves no other trace.
-        for folder, _ in _folders_at(all_of) if all_of else ():
+        for folder, _ in _folders_at(path):
             if os.stat(folder).st_mtime > _process_start():
-                self.distrust(f"a file came or went in {folder} while the engine was starting")
+                self._distrust_new_entries(folder)
+        self._distrust_if_replaced(list(files.values()))
         return blake3(repr(digests).encode()).hexdigest()
 
-    def _each(self, read: Callable[[pathlib.Path], Any], files: Iterable[pathlib.Path]) -> list[Any]:
-        with concurrent.futures.ThreadPoolExecutor(_HASHING_THREADS) as threads:
-            return list(threads.map(lambda file: self._once(read, file), files))
+    def _distrust_new_entries(self, folder: str | pathlib.Path) -> None:
+        self.distrust(
+            f"a file came or went in {folder} while the engine was starting "
+            "(a model must be downloaded before its engine starts)"
+        )
 
-    def _once(self, read: Callable[[pathlib.Path], Any], path: pathlib.Path) -> Any:
+    def _digests(self, files: Iterable[pathlib.Path]) -> list[str]:
+        with concurrent.futures.ThreadPoolExecutor(_HASHING_THREADS) as threads:
+            return list(threads.map(self._digest_once, files))
+
+    def _digest_once(self, path: pathlib.Path) -> str:
         try:
             status = path.stat()
-            key = read, status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns
+            key = status.st_dev, status.st_ino, status.st_size, status.st_ctime_ns
             if key not in self._read:
-                self._read[key] = read(path)
+                self._read[key] = _digest_file(path)
         except OSError as error:
             raise ValueError(f"Rangewell must read {path} to name the model, but can't: {error}") from error
         return self._read[key]
 
-    def _download(self, model: str, revision: str, download_dir: str | None) -> str | None:
-        """Names a model from Hugging Face's hub by its commit, and by the files that are no longer that's."""
+    def _snapshots(self, model: str, revision: str, download_dir: str | None) -> list[pathlib.Path]:
+        """The folders of a model from Hugging Face's hub. That in `download_dir` is only for the weights.
+
+        They are named and watched like any other. A commit alone says nothing: users edit these files and
+        move their links, and a download that undoes an edit leaves just what a first download does.
+        """
         if (commit := self._commit_of(model, revision, download_dir)) is None:
-            return None
-        files = {}
-        for cache in {None, download_dir}:  # The second is only for the weights.
-            found = _files_at(hub.folder_of(model, cache) / "snapshots" / commit)
-            untouched = self._each(hub.is_as_downloaded, found.values())
-            for (name, file), is_untouched in zip(found.items(), untouched, strict=True):
-                if not is_untouched:
-                    files[f"download_dir/{name}" if cache else name] = file
-        return f"{commit}+{self._digest(files)}" if files else commit
+            return []
+        caches = [None, download_dir] if download_dir else [None]
+        return [hub.folder_of(model, cache) / "snapshots" / commit for cache in caches]
 
     def _commit_of(
         self, model: str, revision: str, download_dir: str | None, since: float = math.inf
