@@ -12,3 +12,6 @@
 
 **What went wrong.** A tester of `26227ae` loaded 60,000 scattered pages of 80 layers, and it raised again: a call also has at most 4,194,304 stretches of memory. A load is now divided by
 those too, within an object if need be (`test_a_load_may_have_more_stretches_of_memory_than_one_call_can`).
+
+**A save raised it too**, as a tester found, when one object had more stretches than that. A save is now divided in the same way (`test_and_so_may_a_save`).
+It then makes more objects, and each costs a lookup.

@@ -349,6 +349,18 @@ def test_a_load_may_have_more_stretches_of_memory_than_one_call_can(pool, object
     assert np.array_equal(into, state)
 
 
+def test_and_so_may_a_save(pool):
+    layout, blocks = kv.Layout("model", "uint8", layers=2, bytes_per_token=2000, block_tokens=1), 1100
+    cache, prompt = kv.PrefixCache(pool, layout), kv.Prompt.from_tokens(range(blocks), 1)
+    spread = np.frombuffer(contents(2 * blocks * layout.block_bytes, "runs"), np.uint8).copy()
+    state = spread.reshape(2, blocks, -1)[:, :, ::2]  # Each byte is a stretch of its own.
+    pages = kv.PagedMemory(list(state)).pages(range(blocks))
+    assert cache.save(prompt, pages, timeout=4 * PATIENCE) == blocks
+    match, into = cache.match(prompt, timeout=PATIENCE), np.zeros(state.shape, np.uint8)
+    assert cache.load(match, kv.Tensors(list(into)), timeout=PATIENCE) == blocks
+    assert np.array_equal(into, state)
+
+
 def test_a_load_may_have_more_buffers_than_one_call_can(pool):
     layout, blocks = kv.Layout("model", "uint8", layers=2000, bytes_per_token=1, block_tokens=1), 66
     cache = kv.PrefixCache(pool, layout, max_object_bytes=layout.block_bytes)

@@ -27,7 +27,7 @@ _MAX_REMEMBERED_BLOCKS = 1 << 20
 _MAX_FRUITLESS_PUTS = 3
 _MAX_TOUCHED = 4096
 _MAX_BUFFERS_IN_A_READ = 1 << 16  # Within a call's limits on both objects and buffers.
-_MAX_RUNS_IN_A_READ = 1 << 22  # A call's limit on the stretches of memory in those buffers.
+_MAX_RUNS_IN_A_CALL = 1 << 22  # A call's limit on the stretches of memory in those buffers.
 _BASE_LOAD_TIMEOUT = 5.0
 
 
@@ -107,9 +107,7 @@ class PrefixCache:
             raise ValueError(f"tokens {start} to {stop} are not whole blocks of the {match.tokens} matched")
         if timeout is None:
             timeout = LoadPolicy(self.layout.block_bytes // size, _BASE_LOAD_TIMEOUT).timeout(stop - start)
-        # Pages may be scattered, and in several runs each.
-        runs = self.layout.layers * (into.table.page_runs if isinstance(into, PagedState) else 1)
-        most_blocks = sys.maxsize if isinstance(into, Tensors) else max(1, _MAX_RUNS_IN_A_READ // runs)
+        most_blocks = self._most_blocks_in_a_call(into)
         reads, starts, layer_bytes = [], [], []
         for piece in match.pieces:
             end = min(piece.stop, stop // size)
@@ -188,6 +186,13 @@ class PrefixCache:
         # memory never reads it.
         self._pool.touch(chain[:_MAX_TOUCHED])
         return stored * self.layout.block_tokens
+
+    def _most_blocks_in_a_call(self, state: State) -> int:
+        if isinstance(state, Tensors):
+            return sys.maxsize
+        # Pages may be scattered, and in several runs each.
+        runs = self.layout.layers * (state.table.page_runs if isinstance(state, PagedState) else 1)
+        return max(1, _MAX_RUNS_IN_A_CALL // runs)
 
     def _check(self, prompt: Prompt, layout: Layout) -> None:
         if layout != self.layout:
@@ -296,7 +301,8 @@ class PrefixCache:
 
     def _put_next(self, prompt: Prompt, state: Lent, start: int, deadline: float) -> int:
         """Stores as many blocks from `start` as suit one object. Returns how many, or 0 if its key exists."""
-        blocks = min(self._object_blocks(deadline), len(prompt.ids) - start)
+        most_blocks = self._most_blocks_in_a_call(state.borrowed)
+        blocks = min(self._object_blocks(deadline), most_blocks, len(prompt.ids) - start)
         try:
             return blocks if self._put(prompt, state, start, start + blocks, deadline) else 0
         except ValueError:

@@ -47,14 +47,14 @@ class Lent:
     """State that a save has borrowed. Once it is given back the engine may change it, so it can't be read."""
 
     def __init__(self, state: State, on_given_back: Callable[[], object] | None) -> None:
-        self._state = state
+        self.borrowed = state
         self._on_given_back = on_given_back
         self.given_back = False
 
     def buffers(self, layout: Layout, start: int, stop: int) -> list[rangewell.Buffers]:
         if self.given_back:
             raise rangewell.Unavailable("the pool refused state whose pages the engine has taken back since")
-        return self._state.buffers(layout, start, stop)
+        return self.borrowed.buffers(layout, start, stop)
 
     def give_back(self) -> None:
         """Does nothing unless someone is waiting for it, so that the state stays readable for a retry."""
