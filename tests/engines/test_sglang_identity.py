@@ -1,6 +1,8 @@
 """Which of SGLang's settings keep two engines from sharing state, on its real configuration."""
 
+import contextlib
 import logging
+import types
 
 import pytest
 import torch
@@ -10,15 +12,22 @@ from sglang.srt.server_args import ServerArgs
 
 from rangewell.kv.weights import Weights
 from rangewell.sglang.host import model_of
+from rangewell.sglang.storage import RangewellStorage
 
 
-def identity(model, **options) -> str:
+@contextlib.contextmanager
+def published(model, **options):
     arguments = ServerArgs(model_path=str(model), device="cpu", skip_tokenizer_init=True, **options)
     runtime_context.publish(arguments, role="test")
     try:
-        return model_of("", [], Weights(logging.getLogger()))
+        yield
     finally:
         runtime_context.reset_context()
+
+
+def identity(model, **options) -> str:
+    with published(model, **options):
+        return model_of("", [], Weights(logging.getLogger()))
 
 
 @pytest.mark.parametrize(
@@ -63,3 +72,12 @@ def test_where_and_how_fast_an_engine_runs_does_not(llama, monkeypatch):
     expected = identity(llama)
     monkeypatch.setenv("SGLANG_LOG_MS", "1")
     assert identity(llama, port=31000, log_level="debug", max_running_requests=7) == expected
+
+
+@pytest.mark.parametrize("flag", ["enable_return_routed_experts", "enable_return_indexer_topk"])
+def test_what_sglang_keeps_for_each_token_beside_its_state_is_refused(llama, flag):
+    config = types.SimpleNamespace(
+        extra_config={"pool": "127.0.0.1:1"}, pp_size=1, attn_cp_size=1, dcp_size=1
+    )
+    with published(llama, **{flag: True}), pytest.raises(ValueError, match=flag.replace("_", "-")):
+        RangewellStorage(config, {})

@@ -42,6 +42,12 @@ class RangewellStorage(HiCacheStorage):
         self._settings = Settings.parse(given, "--hicache-storage-backend-extra-config")
         if config.pp_size * config.attn_cp_size * config.dcp_size > 1:
             raise host.refuse("pipeline or context parallelism")
+        # SGLang keeps these by a token's slot, and a load would leave there those of an earlier request.
+        features = runtime_context.get_exec().features
+        if features.enable_return_routed_experts:
+            raise host.refuse("--enable-return-routed-experts")
+        if features.enable_return_indexer_topk:
+            raise host.refuse("--enable-return-indexer-topk")
         if runtime_context.get_memory().hicache_storage_backend is None:
             raise host.refuse("being attached to a running engine, whose weights may have changed unseen")
         self._weights = watched_weights()
