@@ -42,6 +42,19 @@ def test_and_by_what_lies_beside_and_below_them(tmp_path, file):
     assert name(tmp_path) != old
 
 
+def test_a_split_gguf_by_all_of_its_shards(tmp_path):
+    first, second = (tmp_path / f"model-0000{number}-of-00002.gguf" for number in (1, 2))
+    first.write_text("first")
+    with pytest.raises(ValueError, match=f"must read {second}"):
+        name(first)
+    second.write_text("old")
+    old = name(first)
+    (tmp_path / "another-00002-of-00002.gguf").write_text("harmless")
+    assert name(first) == old
+    second.write_text("new")
+    assert name(first) != old
+
+
 def test_a_model_from_the_hub_by_the_commit_that_was_downloaded(tmp_path, monkeypatch):
     monkeypatch.setattr(constants, "HF_HUB_CACHE", tmp_path)
     for commit in (COMMIT, OTHER_COMMIT):

@@ -17,7 +17,7 @@ from collections.abc import Iterable, Iterator
 
 from blake3 import blake3  # Both engines depend on it, and it is several times as fast as SHA-256.
 
-from rangewell.kv import hub
+from rangewell.kv import hub, remote_code
 
 # The loaders that read the model's own files. Others copy from a running engine, a daemon or a cache.
 _FILE_LOADERS = """auto hf safetensors fastsafetensors instanttensor pt mistral gguf bitsandbytes layered
@@ -27,6 +27,7 @@ _WEIGHTS = (".safetensors", ".bin", ".pt", ".pth", ".gguf")
 _BESIDE_WEIGHTS = (".py", ".json", ".yaml", ".npy", ".npz", ".ckpt", ".onnx")
 _ONLY_FOR_TEXT = ("tokenizer", "generation_config.")  # State depends on the tokens, however they came about.
 _HUB_NAME = re.compile(r"([\w.-]{1,96}/)?[\w.-]{1,96}", re.ASCII)
+_GGUF_SHARD = re.compile(r"(.*)-\d{5}-of-(\d{5})\.gguf", re.ASCII)
 _HASHING_THREADS = 16
 
 
@@ -86,6 +87,23 @@ class Weights:
             return self._digest(path) if _files_at(path := pathlib.Path(setting)) else None
         snapshots = self._snapshots(setting, "main", None) if _HUB_NAME.fullmatch(setting) else []
         return f"{snapshots[0].name}+{self._digest(snapshots[0])}" if snapshots else None
+
+    def remote_code(self, config: object) -> str:
+        """Names the code that came with the model and `config`. Call this once the model is loaded."""
+        try:
+            files = remote_code.imported_files()
+        except OSError as error:
+            raise ValueError(
+                f"Rangewell must read the model's code to name it, but can't: {error}"
+            ) from error
+        digests = sorted(zip((file.name for file in files), self._digests(files), strict=True))
+        self._distrust_if_replaced([file for file, unchanged in files.items() if not unchanged])
+        return blake3(repr((digests, remote_code.commits_of(config))).encode()).hexdigest()
+
+    def processor_borrows_code(self) -> bool:
+        """Whether the files that `watch_processor` found name code in another repository."""
+        found = self._processor
+        return found is not None and any(remote_code.is_borrowed_by(found.folder / n) for n in found.settings)
 
     def watch_processor(self, model: str, since: float, revision: str | None = None) -> bool:
         """Another process reads what prepares a model's images, at any time after `since`.
@@ -188,7 +206,10 @@ class Weights:
 def _files_at(path: pathlib.Path) -> dict[str, pathlib.Path]:
     """A file itself, or all that an engine may read of a folder and those below it, by their names there."""
     if path.is_file():
-        return {path.name: path}
+        names = [path.name]
+        if shard := _GGUF_SHARD.fullmatch(path.name):  # One shard stands for them all.
+            names += [f"{shard[1]}-{n + 1:05}-of-{shard[2]}.gguf" for n in range(int(shard[2]))]
+        return {name: path.with_name(name) for name in names}
     files = {}
     for folder, names in _folders_at(path):
         for file in (pathlib.Path(folder, name) for name in names):

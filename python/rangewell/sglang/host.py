@@ -92,6 +92,7 @@ def model_of(model_id: str, ignore_settings: Sequence[str], weights: Weights) ->
             loader=model.load_format if model.weight_cache_mode == "off" else "ipc_cache",
             download_dir=model.download_dir,
         ),
+        "code": weights.remote_code(runtime_context.process_model_config().hf_config),
         # The keys of their pages name these adapters only by name and path.
         "adapters": [
             weights.name(adapter.lora_path, model_id=model_id)

@@ -117,6 +117,7 @@ def model_of(config: VllmConfig, settings: Settings, weights: Weights, sources: 
         "release": vllm.__version__,
         "weights": name(model.model, model.revision),
         "other weights": [name(source.model_or_path, source.revision) for source in sources],
+        "code": weights.remote_code(model.hf_config),
         # Settings say only "fp8", which is e4m3fnuz on some of AMD's GPUs and e4m3fn everywhere else.
         "fp8": str(current_platform.fp8_dtype()),
         "model_id": settings.model_id,
@@ -139,6 +140,8 @@ def _watch_processor(config: VllmConfig, settings: Settings, weights: Weights) -
         reason = "they are neither in a folder nor in the hub's cache"
     elif not began.is_known(config.parallel_config):
         reason = "vLLM may read them on another host or through Ray, or VLLM_PLUGINS leaves Rangewell out"
+    elif model.trust_remote_code and (model.code_revision or weights.processor_borrows_code()):
+        reason = "their code may come from another repository or revision"
     else:
         return
     raise ValueError(

@@ -1,0 +1,104 @@
+"""Code that transformers imports for a model is part of the model's identity, wherever it came from."""
+
+import json
+import logging
+import sys
+
+import pytest
+from huggingface_hub import constants
+from transformers import dynamic_module_utils
+
+from engines import test_sglang_identity, test_vllm_identity
+from engines.test_vllm_settings import write_llava
+from engines.test_weights import COMMIT, OTHER_COMMIT, download, start_engine
+from rangewell.kv.weights import Weights
+from rangewell.vllm import began
+from rangewell.vllm.identity import model_of
+from rangewell.vllm.settings import Settings
+
+
+def forget_imports() -> None:
+    for name in [name for name in sys.modules if name.startswith("transformers_modules")]:
+        del sys.modules[name]
+
+
+@pytest.fixture
+def modules(tmp_path, monkeypatch):
+    """Where transformers copies code to. A repository in the hub's cache has two commits of it."""
+    monkeypatch.setattr(constants, "HF_HUB_CACHE", str(tmp_path / "hub"))
+    monkeypatch.setattr(dynamic_module_utils, "HF_MODULES_CACHE", str(tmp_path / "modules"))
+    monkeypatch.syspath_prepend(tmp_path / "modules")
+    for commit in (COMMIT, OTHER_COMMIT):
+        download(tmp_path / "hub", "modeling.py", b"from .layers import SCALE\nclass Model: pass\n", commit)
+        download(tmp_path / "hub", "layers.py", f"SCALE = {commit!r}\n".encode(), commit)
+    yield tmp_path / "modules"
+    forget_imports()
+
+
+def import_model(commit: str) -> type:
+    """As an engine does for an `auto_map` that names another repository."""
+    forget_imports()
+    return dynamic_module_utils.get_class_from_dynamic_module(
+        "some/model--modeling.Model", "another/model", code_revision=commit, local_files_only=True
+    )
+
+
+def edit_copy(modules) -> None:
+    """transformers never looks at its copy's source again."""
+    next(modules.glob(f"**/{COMMIT}/layers.py")).write_text("SCALE = 'edited'\n")
+
+
+@pytest.mark.parametrize("engine", [test_vllm_identity, test_sglang_identity], ids=["vllm", "sglang"])
+def test_another_commit_of_it_or_an_edit_changes_the_identity(llama, modules, engine):
+    seen = []
+    for commit in (COMMIT, OTHER_COMMIT, COMMIT):
+        import_model(commit)
+        seen.append(engine.identity(llama))
+    edit_copy(modules)
+    import_model(COMMIT)
+    assert engine.identity(llama) != seen[0] == seen[2] != seen[1]
+
+
+def test_so_does_the_commit_of_a_configurations_class_that_another_process_imported(modules):
+    configs = [import_model(commit)() for commit in (COMMIT, OTHER_COMMIT)]
+    forget_imports()
+    first, second = map(Weights(logging.getLogger()).remote_code, configs)
+    assert first != second
+
+
+@pytest.mark.parametrize("edited", [False, True])
+def test_it_is_trusted_unless_it_changed_after_its_import(modules, monkeypatch, edited):
+    start_engine(monkeypatch)
+    import_model(COMMIT)
+    if edited:
+        edit_copy(modules)
+    weights = Weights(logging.getLogger())
+    weights.remote_code(None)
+    assert weights.trusted != edited
+
+
+def test_an_engine_is_refused_if_it_has_gone(llama, modules):
+    import_model(COMMIT)
+    next(modules.glob("**/layers.py")).unlink()
+    with pytest.raises(ValueError, match="must read the model's code"):
+        test_vllm_identity.identity(llama)
+
+
+@pytest.mark.parametrize("source", ["another repository", "another revision"])
+def test_or_if_such_code_prepares_its_images_and_the_user_has_not_named_it(llama, tmp_path, source):
+    write_llava(llama, tmp_path)
+    (tmp_path / "model.safetensors").touch()
+    config, weights = test_vllm_identity.config_of(tmp_path), Weights(logging.getLogger())
+    began.note()
+    config.model_config.trust_remote_code = True
+    model_of(config, Settings(), weights)
+    if source == "another revision":
+        config.model_config.code_revision = "newest"
+    else:
+        auto_map = {"AutoVideoProcessor": "some/model--processing.Processor"}
+        (tmp_path / "video_preprocessor_config.json").write_text(json.dumps({"auto_map": auto_map}))
+    with pytest.raises(ValueError, match='another repository or revision. Set "model_id"'):
+        model_of(config, Settings(), weights)
+    model_of(config, Settings(model_id="llava"), weights)
+    config.model_config.trust_remote_code = False
+    model_of(config, Settings(), weights)
