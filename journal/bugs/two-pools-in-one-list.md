@@ -11,6 +11,9 @@ It then joins the pool with the most nodes, or failing that the most servers, an
 
 **The tests.** Three of the four in `tests/cluster/test_two_pools.py` failed before, and the fourth holds the other side. `ANewNodeIsNotTakenByAStrayServerThatAnswersFirst` failed on all eight seeds before.
 
+**A bug in that fix.** A tester found that a connected client which had once heard the other pool refused `status()` and `drain()` for ever, since those reach the servers just as connecting does.
+Now only a client that has no map yet refuses. `test_a_connected_client_still_gives_its_status_once_it_has_heard_another_pool` failed before.
+
 **The cost.** A node starts one round trip later, or up to 1 s if no pool has a node yet and a server is silent. A client connects up to 200 ms later if it was given a silent server that is not in the map.
 If a pool begins again in a ledger at wholly new addresses, and a server that a client was given is gone, that client must connect anew. Pulses and maps have new fields. Not measured.
 

@@ -60,6 +60,7 @@ wire::Caller& Router::WayTo(wire::Caller& server, wire::Message& call) {
 }
 
 void Router::Call(wire::Caller& addressee, wire::Message& call, Duration timeout, wire::Caller::Done done) {
+  call.set_for_pool(map_.pool_id());
   wire::Caller& server = WayTo(addressee, call);
   server.Call(call, timeout, [this, &server, done = std::move(done)](wire::Message* answer) {
     if (answer != nullptr && answer->map_version() != wire::Fingerprint(map_)) {
@@ -196,11 +197,12 @@ void Router::Reach(Duration timeout, std::function<void(Status)> done) {
   };
   std::vector<std::string> servers = KnownServers();
   auto attempt = std::make_shared<Attempt>(Attempt{servers, std::move(done)});
+  const bool connecting = routes_.empty();  // Afterwards the client knows which pool is its own.
   for (const std::string& address : servers) {
     wire::Caller& server = CallerFor(address);
-    FetchMap(server, timeout, [this, attempt, &server](bool answered) {
+    FetchMap(server, timeout, [this, attempt, &server, connecting](bool answered) {
       if (!attempt->done) return;
-      if (stranger_ != 0) {
+      if (connecting && stranger_ != 0) {
         return std::exchange(attempt->done, nullptr)(
             {Code::kInvalid,
              fmt::format(

@@ -17,6 +17,7 @@ void CopyVersion(const wire::VersionId& from, wire::VersionId* to) {
 wire::Message CopyOf(const wire::Message& call) {
   wire::Message copy;
   copy.set_forwarded(true);
+  copy.set_for_pool(call.for_pool());
   for (const wire::Lookup::Key& wanted : call.lookup().keys())
     copy.mutable_lookup()->add_keys()->set_key(wanted.key());
   if (call.has_place()) {

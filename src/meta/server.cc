@@ -120,6 +120,9 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
   // A client takes that as it would a server that is down, and turns to the others.
   if (membership_->disowned() && !message.has_node_pulse() && peers_.at(peer).node == nullptr)
     return Close(peer, "this server is of another pool");
+  // A server that has yet to read a map has no shards, and says what it is waiting for.
+  const uint64_t pool = membership_->map().pool_id();
+  if (message.for_pool() != 0 && pool != 0 && message.for_pool() != pool) return respond({});
   wire::Channel* channel = peers_.at(peer).channel.get();
   // While the ledger is away nobody replaces a dead owner, and this server's own answer says so.
   if (message.forward_to() != 0 && !membership_->ledger_lost()) return Forward(peer, message, respond);

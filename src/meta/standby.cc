@@ -85,6 +85,7 @@ void Standby::ForgetAll() {
 
 void Standby::Ask(uint64_t owner) {
   wire::Message call;
+  call.set_for_pool(membership_.map().pool_id());
   wire::Sync& sync = *call.mutable_sync();
   sync.set_member(membership_.id());
   sync.set_nodes(static_cast<uint32_t>(count_nodes_()));

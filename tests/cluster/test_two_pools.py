@@ -48,3 +48,38 @@ def test_a_client_follows_its_servers_to_a_pool_in_another_ledger(start_pool):
         argv[argv.index("--ledger") + 1] = ledger
         cluster.restart("meta:0", "node:0")
         assert eventually(lambda: pool.put("k", b"x"), despite=TRANSIENT)
+
+
+def test_a_server_that_comes_back_in_another_pool_serves_none_of_its_old_clients(start_pool):
+    ours, theirs = start_pool(nodes=1, replicas=1, metas=2), start_pool(nodes=2, replicas=1, metas=1)
+    keys = [f"k{i}" for i in range(24)]  # One in four is the server's in both pools.
+    with theirs.connect() as pool:
+        for key in keys:
+            eventually(lambda key=key: [pool.put(key, b"theirs")], despite=TRANSIENT)
+    with ours.connect() as pool, theirs.connect() as other:
+        ours.pause("meta:0")  # So the client gets no newer map.
+        ours.kill("meta:1")
+        argv, other_argv = ours.processes["meta:1"]["argv"], theirs.processes["meta:0"]["argv"]
+        argv[argv.index("--ledger") + 1] = other_argv[other_argv.index("--ledger") + 1]
+        ours.restart("meta:1")
+        eventually(
+            lambda: sum(meta["shards"] > 0 for meta in other.status()["metas"]) == 2, despite=TRANSIENT
+        )
+        for key in keys:
+            with pytest.raises(TRANSIENT):
+                pool.read(key, timeout=0.05)
+            with pytest.raises(TRANSIENT):
+                pool.put(f"new-{key}", b"ours", timeout=0.05)
+        ours.resume("meta:0")
+
+
+def test_a_connected_client_still_gives_its_status_once_it_has_heard_another_pool(start_pool):
+    ours, theirs = start_pool(**SMALL), start_pool(**SMALL)
+    with ours.connect() as pool:
+        own = eventually(pool.status, despite=TRANSIENT)["pool_id"]
+    theirs.pause("meta:0")
+    with rangewell.connect(f"{ours.address},{theirs.address}", timeout=PATIENCE) as pool:
+        theirs.resume("meta:0")
+        theirs.await_ready()
+        for _ in range(5):  # Each asks every server.
+            assert eventually(pool.status, despite=TRANSIENT)["pool_id"] == own
