@@ -25,6 +25,8 @@ We weighed mending two bits from the checksum, which would leave three.
 **Two bugs in that fix.** A review found that a remove does not delete a record whose key is damaged. If a holder slept through the remove, the next owner rebuilt the record, and the object came back.
 A record under another key is now rebuilt only from a node that an owner had attached within the last lease, which no acknowledged remove can have passed by.
 `ARecordThatARemoveMissedSinceItsKeyWasDamagedIsNotRebuilt` failed on five of eight seeds before.
+A tester then found a node that a remove did pass by: one that had finished a repair, and was cut off before it could say so. A remove now waits for a repair's target as for a holder, so up to 11 s if that is silent.
+`ARemovedRecordIsNotRebuiltFromARepairThatItsOwnerNeverHeardOf` failed on all eight seeds before, and the tester's case gave a miss afterwards.
 A tester found that a record was also given up after 11 s, though its only holder was merely away. It now keeps a blank entry for the usual 10 minutes, which a remove or a put of its key ends.
 `test_a_damaged_record_waits_for_a_holder_that_is_away` failed before.
 

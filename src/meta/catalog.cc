@@ -56,7 +56,11 @@ void Catalog::Erase(Entry& entry) { entries_.erase(entries_.find({StableHash(ent
 void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
   RW_CHECK(entry.phase != Entry::kRetiring || state == Copy::kGone);
   Copy& copy = entry.AddCopyOn(node);
-  if (copy.named() && entry.phase >= Entry::kLive) copy.named_until = services_.loop.Now() + kLeaseWait;
+  // No lease names a copy that is being made. But it may be complete, and Salvage relies on no remove passing
+  // by a node that is in touch.
+  const bool maybe_made = copy.state == Copy::kRepairing && entry.phase == Entry::kRetiring;
+  if ((copy.named() && entry.phase >= Entry::kLive) || maybe_made)
+    copy.named_until = services_.loop.Now() + kLeaseWait;
   // An earlier owner may have named any node, even one that lost the version and is only now given it again.
   copy.named_until = std::max(copy.named_until, InheritedLeasesEnd(entry));
   bool was_held = std::exchange(copy.state, state) == Copy::kHeld;

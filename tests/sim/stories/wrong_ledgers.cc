@@ -42,6 +42,14 @@ class LedgerStory : public Story {
     sim->ledger().Replace(std::move(contents));
   }
 
+  void DamageKeyOfRecord(const std::string& key) {
+    LedgerService::Contents contents = sim->ledger().contents();
+    auto record = contents.cells.extract(RecordKey(key));
+    record.key().back() ^= 1;
+    contents.cells.insert(std::move(record));
+    sim->ledger().Replace(std::move(contents));
+  }
+
   void Forget(LedgerService::Contents earlier) {
     sim->ledger().new_log = false;
     sim->ReplaceLedger(std::move(earlier));
@@ -276,17 +284,32 @@ TEST_P(LedgerStory, ADamagedRecordIsNotRebuiltFromANodeThatSleptThroughARemove) 
 TEST_P(LedgerStory, ARecordThatARemoveMissedSinceItsKeyWasDamagedIsNotRebuilt) {
   Begin({.metas = 1});
   Put("k", /*replicas=*/1 + GetParam() % 2);
-  LedgerService::Contents contents = sim->ledger().contents();
-  auto record = contents.cells.extract(RecordKey("k"));
-  record.key().back() ^= 1;
-  contents.cells.insert(std::move(record));
-  sim->ledger().Replace(std::move(contents));
+  DamageKeyOfRecord("k");
   Program& sleeper = *Holders("k")[0];
   sim->Pause(sleeper);
   Remove("k");
   RestartMetas();
   sim->Resume(sleeper);
   for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
+}
+
+TEST_P(LedgerStory, ARemovedRecordIsNotRebuiltFromARepairThatItsOwnerNeverHeardOf) {
+  Begin({.metas = 1, .network = {.link_bytes_per_second = 1'000'000}});
+  Put("k");
+  const Version version = Latest("k").version;
+  DamageKeyOfRecord("k");
+  sim->Drain(1, *Holders("k")[0], 100ms, [](const Status&) {});
+  const auto copying = [](Program& node) { return node.node->stats().unpublished > 0; };
+  Until([&] { return std::ranges::any_of(sim->nodes(), copying); });
+  Program& target = *std::ranges::find_if(sim->nodes(), copying);
+  CutFromMetas(target);
+  sim->RunFor(500ms);  // The copy takes 200 ms.
+  ASSERT_TRUE(target.Holds(version));
+  EXPECT_TRUE(Remove("k").yes);
+  RestartMetas();
+  sim->RunFor(4s);  // Until the node has hung up, or the order to drop the copy would still arrive.
+  Heal();
+  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1).ok());
 }
 
 TEST_P(LedgerStory, AFlippedBitInACountOfWritesEndsNoPool) {
