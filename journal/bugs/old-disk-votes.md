@@ -37,10 +37,12 @@ A copy of the audit that starts etcd through the guard had no violation in `old_
 **The cost.** Availability. While one member of three is down, a reboot of another, or a new container for it, stops the ledger until the first is back or an operator overrules the guard. Before, two were enough.
 A disk that was rolled back looks just like one that was not, so nothing on that machine can avoid this. A cluster's first start needs every member too.
 
-**Two holes in the guard.** A tester copied old files over a member's own while it ran, and then restarted it. The note was written from those files, the member voted, and 60 of 60 objects were lost. The process that writes the note
+**Three holes in the guard.** A tester copied old files over a member's own while it ran, and then restarted it. The note was written from those files, the member voted, and 60 of 60 objects were lost. The process that writes the note
 now follows the log ten times a second, and vouches only for a log that ends where it has got to. `test_files_that_were_put_back_while_etcd_ran_are_not_trusted` shows it.
 Another tester replaced the disk while its guard waited, and the guard went on claiming the first disk's log: 60 of 60 again. It now reads the log each second, and once more before it starts etcd.
 `test_a_disk_that_is_replaced_while_the_guard_waits_is_judged_afresh` shows that.
+A third renamed a copy of the log over the log itself. etcd wrote on to the file that had lost its name, while the guard followed the copy, and vouched for it: 60 of 60. The guard now keeps the file open, as etcd does.
+`test_a_copy_that_was_renamed_over_the_log_while_etcd_ran_is_not_trusted` failed before, and the tester's case lost nothing afterwards.
 
 **Still open.** A ledger that forgets all the same costs these objects: an etcd without the guard, old disks on most members at once, or a virtual machine that is resumed from a snapshot of its memory, in which no guard starts.
 `ALedgerThatForgetsAfterALongOutageStillCostsItsObjects` shows it.

@@ -3,7 +3,6 @@
 #include <google/protobuf/io/coded_stream.h>
 
 #include <array>
-#include <fstream>
 #include <set>
 #include <utility>
 
@@ -53,16 +52,16 @@ std::optional<Fields> NextRecord(std::istream& file) {
 
 // It stops at a record that was torn by a crash, as etcd will.
 void LogReader::ReadSegment() {
-  std::ifstream file(segment_, std::ios::binary);
-  file.seekg(offset_);
-  while (const std::optional<Fields> record = NextRecord(file)) {
+  file_.clear();
+  file_.seekg(offset_);
+  while (const std::optional<Fields> record = NextRecord(file_)) {
     const uint64_t type = record->numbers[1];
     const auto checksum = static_cast<uint32_t>(record->numbers[2]);
     if (type != kChecksum &&
         checksum != ~crc::Extend(~end_.checksum, std::as_bytes(std::span(record->bytes))))
       return;
     end_.checksum = checksum;
-    offset_ = file.tellg();
+    offset_ = file_.tellg();
     const auto body = type == kEntry || type == kSnapshot ? Parse(record->bytes) : std::nullopt;
     if (!body) continue;
     // An entry replaces any at or after its index. A snapshot is past the end if it came from the leader.
@@ -79,7 +78,10 @@ std::optional<LogEnd> LogReader::ReadToEnd() {
   }
   while (segments.size() > 2) segments.erase(segments.begin());  // The last may have no entry yet.
   for (const fs::path& segment : segments) {
-    if (std::exchange(segment_, segment) != segment) offset_ = 0;
+    if (std::exchange(segment_, segment) != segment) {
+      file_ = std::ifstream(segment, std::ios::binary);
+      offset_ = 0;
+    }
     ReadSegment();
   }
   return segment_.empty() ? std::nullopt : std::optional(end_);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <fstream>
 #include <optional>
 
 #include "guard/rule.h"
@@ -27,6 +28,7 @@ class LogReader {
 
   std::filesystem::path folder_;
   std::filesystem::path segment_;
+  std::ifstream file_;  // Kept open, as etcd keeps it, since another file may be given its name.
   std::streamoff offset_ = 0;
   LogEnd end_;
 };

@@ -126,6 +126,24 @@ def test_a_disk_that_is_replaced_while_the_guard_waits_is_judged_afresh(start_po
     eventually(lambda: claim() == b"held-back 0 0\n", despite=(OSError,))
 
 
+def test_a_copy_that_was_renamed_over_the_log_while_etcd_ran_is_not_trusted(start_pool):
+    cluster = start_pool(ledger="etcd", metas=1)
+    eventually(lambda: note(cluster, "etcd:1").read_text().startswith("running"))
+    cluster.pause("etcd:1")
+    [segment] = (disk(cluster, "etcd:1") / "member" / "wal").glob("*.wal")
+    shutil.copy(segment, segment.with_suffix(".new"))
+    segment.with_suffix(".new").rename(segment)
+    cluster.resume("etcd:1")  # It writes on to a file that has no name.
+    cluster.kill("etcd:0")
+    put_once_it_serves(cluster, "later")
+
+    cluster.kill("etcd:1")
+    remove_log(cluster, "etcd:1")
+    cluster.restart("etcd:1")
+    await_decision(cluster, "etcd:1")
+    assert not is_etcd(cluster, "etcd:1")
+
+
 def test_an_operator_can_let_a_member_vote_when_another_is_gone_for_good(start_pool):
     cluster = start_pool(ledger="etcd", metas=1)
     objects = fill(cluster, count=2)
