@@ -23,11 +23,26 @@ A pool no longer names the one that it inherits from, which was a guess. The ten
 Simply counting from the second pool would be wrong: a node that slept cannot tell that that pool never served a remove. Our first try still failed when a node joined the second pool just as it ended, since joining made it forget its last confirmation.
 
 **The tests.** `ALedgerThatForgetsAgainJustBeforeTheNewPoolSettlesCostsNoObject` and `ALedgerThatForgetsAgainAsTheNodesJoinTheNewPoolCostsNoObject` failed on all eight seeds before.
-The second had two servers then. It now has one, since with other dice a handover fell in its window, which is the case below.
 A slip in a merge made the fix depend on `--shedding on`, so the first now runs with both settings.
 `AnHeirThatSleptThroughARemoveBringsNothingBackAfterASecondLoss` holds the other side.
 
 **The cost.** The map, `Attach` and the pulse have changed. Until a node joins the new pool, each pulse to it has 8 bytes for each shard. Not measured.
 
-**Still open.** A throw-away story made random losses, 1 s or more apart, on 1,600 seeds. The 1,200 with pauses, restarts and removes as well gave no wrong answer. Of the other 400, one lost two shards,
-which were changing hands as the ledger forgot. Such a shard has no owner that knows its records, as when [its owner has failed](old-disk-votes.md).
+A throw-away story made random losses, 1 s or more apart, on 1,600 seeds. The 1,200 with pauses, restarts and removes as well gave no wrong answer. Of the other 400, one lost two shards,
+which were changing hands as the ledger forgot.
+
+## As the new pool settles
+
+**How it showed.** With other dice, `ALedgerThatForgetsAgainAsTheNodesJoinTheNewPoolCostsNoObject` failed. Of 199 seeds it failed on 9.
+
+**The cause.** A shard that is not loaded yet has no objects, so an heir took it for one that had never served, and handed it over at once if another server was preferred. The nodes knew only the heir's tenure.
+
+**The fix.** An heir hands a shard over as any owner does: once the nodes have reported, and the next owner has a mirror.
+
+**The tests.** That story now passes on all 199 seeds. `AnHeirKeepsItsShardsUntilTheNodesHaveJoinedTheNewPool` failed on all eight before.
+
+**The cost.** Such a handover comes a little later. Not measured.
+
+**Still open.** A loss in the moment of any other handover, from when the old owner lets go until the new one has attached the nodes, costs that shard's objects, as when [its owner has failed](old-disk-votes.md).
+To close that, the old owner would have to keep the records, and the nodes accept a successor's offer under its predecessor's tenure. We did not try that.
+`ALedgerThatForgetsAsAShardChangesHandsStillCostsItsObjects` expects the loss.

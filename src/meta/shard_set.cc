@@ -186,8 +186,10 @@ bool ShardSet::ReadyForHandover(uint32_t index, const wire::Member* heir, size_t
   const Time now = loop_.Now();
   if (!shard.closing()) {
     slot.unwanted_since = std::min(slot.unwanted_since, now);
-    const bool never_served =
-        shard.objects() == 0 && !standby_.HasInherited(index) && (!shard.loaded() || nodes == 0);
+    // The nodes know a shard that comes from an earlier pool only by this server's tenure, until they have
+    // joined.
+    const bool never_served = !IsHeirOf(index) && shard.objects() == 0 && !standby_.HasInherited(index) &&
+                              (!shard.loaded() || nodes == 0);
     const bool heir_ready = heir == nullptr || never_served ||
                             (shard.HeardFromAllNodes() && feed_.ReadyToInherit(index, heir->id(), nodes));
     const bool may_wait = !membership_.leaving() && !membership_.cut_off();

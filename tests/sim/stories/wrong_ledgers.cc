@@ -445,7 +445,7 @@ TEST_P(LedgerStory, ALedgerThatForgetsAgainJustBeforeTheNewPoolSettlesCostsNoObj
 }
 
 TEST_P(LedgerStory, ALedgerThatForgetsAgainAsTheNodesJoinTheNewPoolCostsNoObject) {
-  Begin({.metas = 1});  // With more, shards may be changing hands just then, which is a known issue.
+  Begin();
   Put("k");
   const LedgerService::Contents earlier = sim->ledger().contents();
   sim->RunFor(3s);
@@ -459,6 +459,30 @@ TEST_P(LedgerStory, ALedgerThatForgetsAgainAsTheNodesJoinTheNewPoolCostsNoObject
   for (Program& node : sim->nodes()) sim->Resume(node);
   sim->RunFor(20s);
   EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
+TEST_P(LedgerStory, AnHeirKeepsItsShardsUntilTheNodesHaveJoinedTheNewPool) {
+  Begin();
+  Program& newcomer = sim->metas()[1];
+  sim->Kill(newcomer);
+  constexpr int kKeys = 16;
+  for (int i = 0; i < kKeys; ++i) Put(std::to_string(i));
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  sim->RunFor(3s);
+  Forget(earlier);
+  sim->RunFor(5s);
+  sim->Start(newcomer);  // Half of the shards are due to be its own.
+  Until([&] { return sim->Map().settled(); });
+  ASSERT_EQ(sim->Map().members_size(), 2);
+  for (Program& node : sim->nodes()) sim->Pause(node);
+  const Instant latest = sim->now() + GetParam() * 100ms;
+  const auto handed_over = [](const wire::PoolMap::Shard& shard) { return shard.epoch() > 1; };
+  Until([&] { return sim->now() >= latest || std::ranges::any_of(sim->Map().shards(), handed_over); });
+  Forget(earlier);
+  sim->RunFor(500ms);
+  for (Program& node : sim->nodes()) sim->Resume(node);
+  sim->RunFor(20s);
+  for (int i = 0; i < kKeys; ++i) EXPECT_CODE(Read(std::to_string(i), 1, 10s), kOk);
 }
 
 TEST_P(LedgerStory, AnHeirThatSleptThroughARemoveBringsNothingBackAfterASecondLoss) {
@@ -492,6 +516,23 @@ TEST_P(LedgerStory, ALossOfWritesThatOnlyADeadOwnerCouldNoticeStillCostsItsObjec
   ForgetUnseen(earlier);
   sim->RunFor(20s);
   EXPECT_EQ(sim->Map().pool_id(), pool);
+  EXPECT_CODE(Read("k", 1, 10s), kMiss);
+}
+
+// A known issue. When it is fixed this fails, and should then expect the object.
+TEST_P(LedgerStory, ALedgerThatForgetsAsAShardChangesHandsStillCostsItsObjects) {
+  Begin();
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  sim->RunFor(3s);
+  Put("k");
+  Program& newcomer = Owner("k");
+  sim->Leave(newcomer);
+  Until([&] { return !newcomer.running(); });
+  sim->RunFor(1s);
+  sim->Start(newcomer);
+  Until([&] { return sim->OwnerOf("k") == &newcomer; });
+  Forget(earlier);  // One server has given the shard up, and the other has yet to read its records.
+  sim->RunFor(30s);
   EXPECT_CODE(Read("k", 1, 10s), kMiss);
 }
 
