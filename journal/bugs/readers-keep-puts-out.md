@@ -16,11 +16,15 @@ relays that have been given up. The writer's next attempt gets the memory.
 **Readers who hang up.** Pages that were lent to a socket which then closed are kept until that read's deadline, so the review's readers still had puts refused for about
 3 s, in 6 of 8 runs. Two things were wrong. A pool without a secret could lend all of a node, and a put waited for a lent object that it had evicted, though others could have gone at once.
 Now the objects and relays that are lent to sockets come to half of the node at most, and a put counts on them last. The tests are `test_readers_that_hang_up_leave_half_of_the_node_to_puts`
-and `Slabs.WhatIsLentToASocketIsCountedOnLast`. The review's script then showed no harm in 7 runs. Past that half, answers are copied, and a lent read takes one more lock. Neither was measured. When everything is
+and `Slabs.WhatIsLentIsCountedOnLast`. The review's script then showed no harm in 7 runs. Past that half, answers are copied, and a lent read takes one more lock. Neither was measured. When everything is
 being read, the least read object that is not lent goes first.
 
 **Stalled readers of relays** had no test, and the one that we wrote found a gap: only relays that were already given up lost their readers. Now a put that needs their
 memory gives up every relay, before any replica that is being read (`test_a_reader_that_stalls_at_a_relay`).
+
+**Paused readers on the node's own host.** A tester of `a5e3f87` paused three ordinary clients in mid-read, and a put of 12 MiB on a node of 64 was refused for 9.8 s. The limit of half a node
+had left out what a pool without a secret lends to a mapping. Now it covers that too (`test_stalled_readers_on_the_nodes_host_leave_half_of_it_to_puts`). So each such read takes a lock twice more, and an
+object of over half a node is copied through the socket. Neither cost was measured.
 
 **What is left.** A put that needs over half of a node can still wait out those 10 s, in a pool without a secret. It is a [known issue](../../README.md#known-issues).
 The pages can't be reused, since a socket that was reset still gives them out, nor exchanged for new ones, since a slab's seal forbids holes. Never lending to a socket

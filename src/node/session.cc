@@ -180,9 +180,9 @@ std::unique_ptr<SpanSource> Session::SupplyFrom(std::shared_ptr<Relay> relay, co
 // A tenant's socket could keep pages that have long been replaced, and nobody could be charged for those.
 bool Session::MayLend(const SpanSource& source) {
   if (!source.MayLend()) return false;
-  if (view_ || (local_ && !peer_.is_tenant())) return true;
+  if (view_) return true;
   if (!peer_.is_tenant()) {
-    for (const auto& pages : source.Pins()) loans_.push_back(worker_.sharing().AdmitLoanToSocket(*pages));
+    for (const auto& pages : source.Pins()) loans_.push_back(worker_.sharing().AdmitCommonLoan(*pages));
   } else if (local_ && sending_ != nullptr) {
     loans_.push_back(worker_.sharing().AdmitLoan(peer_.tenant, *sending_));
   }

@@ -40,16 +40,16 @@ std::shared_ptr<void> Sharing::AdmitLoan(uint64_t tenant, const StoredObject& ob
   return Admit({tenant, kLoans}, object);
 }
 
-std::shared_ptr<void> Sharing::AdmitLoanToSocket(const PagedBytes& bytes) {
+std::shared_ptr<void> Sharing::AdmitCommonLoan(const PagedBytes& bytes) {
   std::lock_guard lock(mutex_);
-  if (bytes.loans_to_sockets == 0) {
-    if (pages_lent_to_sockets_ + bytes.page_count() > arena_->page_count() / 2) return nullptr;
-    pages_lent_to_sockets_ += bytes.page_count();
+  if (bytes.common_loans == 0) {
+    if (pages_in_common_loans_ + bytes.page_count() > arena_->page_count() / 2) return nullptr;
+    pages_in_common_loans_ += bytes.page_count();
   }
-  ++bytes.loans_to_sockets;
-  return {&bytes.loans_to_sockets, [this, &bytes](void*) {
+  ++bytes.common_loans;
+  return {&bytes.common_loans, [this, &bytes](void*) {
             std::lock_guard lock(mutex_);
-            if (--bytes.loans_to_sockets == 0) pages_lent_to_sockets_ -= bytes.page_count();
+            if (--bytes.common_loans == 0) pages_in_common_loans_ -= bytes.page_count();
           }};
 }
 

@@ -36,9 +36,9 @@ class Sharing {
   // views of one more client. One object may be of any size. Results for one token and object compare equal.
   std::shared_ptr<void> AdmitLoan(uint64_t tenant, const StoredObject& object);
 
-  // Nor can pages that are lent to a socket, even if the reader hangs up. So the objects that they are of may
-  // come to half of the node, and the rest is always to be had for a put. The result is as above.
-  std::shared_ptr<void> AdmitLoanToSocket(const PagedBytes& bytes);
+  // Peers that are no tenants have one allowance in common, for loans to mappings and to sockets alike. The
+  // objects may come to half of the node, so the rest is always to be had for a put. The result is as above.
+  std::shared_ptr<void> AdmitCommonLoan(const PagedBytes& bytes);
 
   std::atomic<uint64_t> views = 0;
   std::atomic<uint64_t> bytes_lent = 0;
@@ -71,7 +71,7 @@ class Sharing {
   std::mutex mutex_;
   std::map<std::pair<Viewer, const StoredObject*>, Charge> objects_;
   std::map<std::pair<Viewer, size_t>, Charge> slabs_;
-  size_t pages_lent_to_sockets_ = 0;
+  size_t pages_in_common_loans_ = 0;
 };
 
 }  // namespace rangewell::node

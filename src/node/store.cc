@@ -150,7 +150,7 @@ void Store::Preempt(const Arrival& arrival, size_t page_count) {
 
 // Overlapping reads keep an object pinned for as long as they go on, and must not keep puts out. So readers
 // lose what has gone already, then relays, and then the least read replicas. The memory comes in time for the
-// writer's next attempt, unless it is lent to a socket. Such memory is counted on last.
+// writer's next attempt, unless it is in a common loan. Such memory is counted on last.
 void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
   if (arrival.cause == Arrival::kRepair) return;
   std::vector<Pin> objects;  // Freed after the lock is released.
@@ -167,7 +167,7 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
     if (lingering.preempted_at == kNever) object->Preempt();
     lingering.preempted_at = std::min(lingering.preempted_at, now);
     if (now >= lingering.preempted_at + kLongestRequest) continue;
-    if (object->loans_to_sockets > 0) {
+    if (object->common_loans > 0) {
       lent_pages += lingering.hold.pages, lent_overhead += lingering.overhead;
     } else {
       pages += lingering.hold.pages, overhead -= lingering.overhead;
@@ -194,7 +194,7 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
   for (const Version& version : order_.LeastReadFirst(now)) {
     const Pin& object = replicas_.at(version).object;
     if (unpinned.contains(version) || object->viewed()) continue;
-    object->loans_to_sockets > 0 ? lent.push_back(version) : choose(version);
+    object->common_loans > 0 ? lent.push_back(version) : choose(version);
   }
   pages += lent_pages, overhead -= std::min(overhead, lent_overhead);
   std::ranges::for_each(lent, choose);

@@ -4,7 +4,17 @@ import os
 import socket
 import struct
 
-from cluster.raw_peer import OK, READ_HEADER_BYTES, RawPeer, _varint, field, frame, proof, version_id
+from cluster.raw_peer import (
+    OK,
+    READ_HEADER_BYTES,
+    RawPeer,
+    _varint,
+    field,
+    frame,
+    greeting,
+    proof,
+    version_id,
+)
 
 RECORD = struct.Struct("<IIQQ")
 INLINE, REFERENCE, SLAB, WANT_RING, RING, CREDIT = range(6)
@@ -24,10 +34,13 @@ def read_request(version: str, length: int, viewer: int = 0) -> bytes:
 class LocalPeer(RawPeer):
     """Keeps every descriptor that it is given."""
 
-    def __init__(self, address: str, token: str) -> None:
+    def __init__(self, address: str, token: str | None) -> None:
         super().__init__(socket.socket(socket.AF_UNIX))
         self.descriptors: list[int] = []
         self.socket.connect(socket_name(address))
+        if token is None:  # For a pool without a secret.
+            self.send(greeting())
+            return
         (cookie,) = struct.unpack("<Q", self.socket.getsockopt(socket.SOL_SOCKET, SO_NETNS_COOKIE, 8))
         nonces, _ = self.challenge(token)
         self.send(proof(token, "dialer", f"unix/{cookie:016x}".encode() + nonces))

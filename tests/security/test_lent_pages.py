@@ -13,7 +13,7 @@ from cluster.secured import make_token
 from cluster.test_shared_memory import metric, used
 from local_pool import PATIENCE, LocalPool, eventually
 from security.attacker import READ
-from security.local_peer import LocalPeer
+from security.local_peer import RECORD, LocalPeer
 from security.test_shared_memory import revoke_spy
 
 MIB = 1 << 20
@@ -154,3 +154,22 @@ def test_a_slow_reader_of_lent_pages_gets_to_the_end_whoever_wants_its_room(open
                 other.put("large", bytes(24 * MIB), timeout=PATIENCE)
             assert metric(open_cluster, "replicas") == 0  # It was evicted, and its readers were told to go.
             assert reader.receive(size) == b"k" * size
+
+
+@pytest.mark.parametrize(("count", "lent"), [(1, 0), (4, 2)])
+def test_stalled_readers_on_the_nodes_host_leave_half_of_it_to_puts(open_cluster, count, lent):
+    size, loans = 28 * MIB // count, 0
+    with open_cluster.connect() as pool, contextlib.ExitStack() as stack:
+        keys = [f"old{i}" for i in range(count)]
+        for key in keys:
+            pool.put(key, bytes(size), PATIENCE)
+        for info in pool.stat_many(keys, PATIENCE):
+            reader = stack.enter_context(LocalPeer(open_cluster.processes["node:0"]["listen"], None))
+            reader.send_inline(request(info.version, size))
+            reader.hear_hello()
+            reader.receive(RECORD.size)
+            answer, flags = reader.hear_read_header()
+            assert answer == OK
+            loans += bool(flags & LENT)
+        assert pool.put("new", bytes(16 * MIB), PATIENCE)
+    assert loans >= lent

@@ -192,12 +192,12 @@ TEST_F(Slabs, APutThatWaitsForARemovedObjectsReaderEvictsNothingThatIsRead) {
   EXPECT_TRUE(store_.Peek(hot));
 }
 
-TEST_F(Slabs, WhatIsLentToASocketIsCountedOnLast) {
+TEST_F(Slabs, WhatIsLentIsCountedOnLast) {
   for (const bool removed : {false, true}) {
     store_.Clear();
     const Version lent = Put("first", kMemory * 4 / 10), copied = Put("first", kMemory * 4 / 10);
     const Pin loan = store_.Peek(lent), read = store_.Use(copied);
-    loan->loans_to_sockets = 1;
+    loan->common_loans = 1;
     if (removed) store_.Drop("first/key", lent);
     const Version version = NewVersion("first/key", {0, ++puts_});
     const Pin next = store_.Begin("first/key", version, kMemory / 2);
