@@ -6,11 +6,11 @@ gave the same identity for both. No server was run.
 **Cause.** Only the code beside the weights was read. That also left out a `--code-revision` whose branch has moved, and edits to the copy that transformers makes of a file and then runs.
 
 **Fix.** The identity has a digest of the copies that the process has imported, and the commit of its configuration's class (`kv/remote_code.py`). If a copy has changed since its import the
-engine stays off the pool, and if it can't be read the engine is refused. vLLM prepares images in another process, so a multimodal model whose code may come from another repository or revision
+engine stays off the pool, and if it can't be read the engine is refused. vLLM prepares images in another process, so a multimodal model whose code may come from the hub
 needs a `model_id`.
 
 **Tests.** `tests/engines/test_remote_code.py`.
 
 **Cost.** Every identity changes once, and those multimodal models are refused until they are named. Not measured.
 
-**Not covered.** An edit to transformers' copy of a module that only vLLM's first process imports. Nor is any installed package's code named, other than by the engine's release.
+**Not covered.** The code of installed packages is named only by the engine's release.

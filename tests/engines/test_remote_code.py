@@ -97,8 +97,23 @@ def test_or_if_such_code_prepares_its_images_and_the_user_has_not_named_it(llama
     else:
         auto_map = {"AutoVideoProcessor": "some/model--processing.Processor"}
         (tmp_path / "video_preprocessor_config.json").write_text(json.dumps({"auto_map": auto_map}))
-    with pytest.raises(ValueError, match='another repository or revision. Set "model_id"'):
+    with pytest.raises(ValueError, match='from the hub.* Set "model_id"'):
         model_of(config, Settings(), weights)
     model_of(config, Settings(model_id="llava"), weights)
     config.model_config.trust_remote_code = False
+    model_of(config, Settings(), weights)
+
+
+def test_so_too_if_the_model_is_from_the_hub_since_another_process_runs_copies_of_its_code(
+    llama, tmp_path, modules
+):
+    write_llava(llama, tmp_path)
+    download(tmp_path / "hub", "model.safetensors", b"weights")
+    config, weights = test_vllm_identity.config_of(tmp_path), Weights(logging.getLogger())
+    began.note()
+    vars(config.model_config).update(model="some/model", revision=COMMIT, trust_remote_code=True)
+    with pytest.raises(ValueError, match='from the hub.* Set "model_id"'):
+        model_of(config, Settings(), weights)
+    for code in (tmp_path / "hub").glob("**/*.py"):
+        code.unlink()
     model_of(config, Settings(), weights)

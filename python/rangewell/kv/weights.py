@@ -37,6 +37,7 @@ class _Processor:
 
     folder: pathlib.Path
     settings: dict[str, tuple[int, ...]]
+    is_download: bool
     branch: pathlib.Path | None  # Where the hub's cache says which commit is meant, if that can change.
 
 
@@ -100,10 +101,13 @@ class Weights:
         self._distrust_if_replaced([file for file, unchanged in files.items() if not unchanged])
         return blake3(repr((digests, remote_code.commits_of(config))).encode()).hexdigest()
 
-    def processor_borrows_code(self) -> bool:
-        """Whether the files that `watch_processor` found name code in another repository."""
-        found = self._processor
-        return found is not None and any(remote_code.is_borrowed_by(found.folder / n) for n in found.settings)
+    def processor_has_code_from_hub(self) -> bool:
+        """transformers runs its own copy of such code, which `watch_processor` does not see."""
+        if (found := self._processor) is None:
+            return False
+        files = [found.folder / name for name in found.settings]
+        has_own = found.is_download and any(file.suffix == ".py" for file in files)
+        return has_own or any(map(remote_code.is_borrowed_by, files))
 
     def watch_processor(self, model: str, since: float, revision: str | None = None) -> bool:
         """Another process reads what prepares a model's images, at any time after `since`.
@@ -111,14 +115,14 @@ class Weights:
         False if those files are not to be found.
         """
         folder, revision, branch = pathlib.Path(model).absolute(), revision or "main", None
-        if not folder.exists():
+        if is_download := not folder.exists():
             if (commit := self._commit_of(model, revision, None, since)) is None:
                 return False
             folder = hub.folder_of(model) / "snapshots" / commit
             branch = None if commit == revision else hub.folder_of(model) / "refs" / revision
         if (settings := _settings_in(folder)) is None:
             return False
-        self._processor = _Processor(folder, settings, branch)
+        self._processor = _Processor(folder, settings, is_download, branch)
         if folder.stat().st_mtime > since:
             self._distrust_new_entries(folder)
         self._distrust_if_replaced([folder / name for name in settings], since)

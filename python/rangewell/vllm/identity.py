@@ -140,8 +140,8 @@ def _watch_processor(config: VllmConfig, settings: Settings, weights: Weights) -
         reason = "they are neither in a folder nor in the hub's cache"
     elif not began.is_known(config.parallel_config):
         reason = "vLLM may read them on another host or through Ray, or VLLM_PLUGINS leaves Rangewell out"
-    elif model.trust_remote_code and (model.code_revision or weights.processor_borrows_code()):
-        reason = "their code may come from another repository or revision"
+    elif model.trust_remote_code and (model.code_revision or weights.processor_has_code_from_hub()):
+        reason = "their code may come from the hub, and another process runs a copy of it"
     else:
         return
     raise ValueError(
