@@ -6,8 +6,22 @@
 
 **The fix.** Before it calls any space incompressible, it asks every member, and goes by the size that most of them reach.
 
-**The test.** `EtcdLedger.WhatOnlyOneMemberCannotFreeIsNotIncompressible` failed before. Its members are played by the test. We did not run the tester's script again.
+**The test.** `EtcdLedger.WhatOnlyOneMemberCannotFreeIsNotIncompressible` failed before. Its members are played by the test.
 
 **The cost.** One more call to each member every 20 s, while the ledger is crowded.
 
-**Not covered.** That member still fills. Puts may be told *busy* by a server that watches it, and its alarm stops all writes until the snapshot ends. A cluster of one member still evicts.
+## The member still filled up
+
+**How it showed.** Run again, the tester's case lost nothing. But the member reached its quota, and 14 puts timed out. With one meta server, no put succeeded for a minute, when the test gave up.
+
+**The cause.** The member's alarm stops all writes, and a server waited 2 min for it to defragment before it cleared that. A defragmentation waits for the snapshot.
+
+**The fix.** It waits 2 s. A member applies no write while it defragments, so it raises no new alarm, and the others serve without it. And a server that finds the member that it watches to be crowded alone turns to another, so that it refuses no puts on its account.
+
+**The tests.** `test_writes_resume_though_a_stalled_snapshot_keeps_one_member_full` failed before, and so did the line that the test above has gained.
+In the tester's case, of about 5,700 puts 1 then timed out, and 42 were told *busy* before their server's trial of 20 s ended and it turned to another member.
+
+**The cost.** If several members are full, and take over 2 s each, they now defragment side by side. Not measured. Writes still stop for some seconds at the alarm, and the member answers nothing until its snapshot ends.
+
+**Still open.** If snapshots of most members stall, records are evicted, by reading. If those of all do, or that of the only one, writes stop until they end. etcd gives a client no way to end another's snapshot.
+`test_writes_resume_though_snapshots_of_all_members_have_stalled` is expected to fail. It did in three runs of six: in the others a put got through. In the one run that we looked into, only one member had raised the alarm.

@@ -18,7 +18,9 @@ constexpr Duration kWaitForCompaction = 10s;  // At one member, before asking th
 constexpr int kCompactionsToTry = 3;
 constexpr Duration kShortestTrial = 20s;
 constexpr Duration kGuessQuotaAfter = 10s;
-constexpr Duration kWaitForDefragmenting = 2min;
+// A member goes on by itself, and applies no write until it has finished. That is never, while a snapshot of
+// it has stalled, and the others can serve without it.
+constexpr Duration kWaitForDefragmenting = 2s;
 
 const std::string kCompactionMark = "rangewell/compacted";
 
@@ -31,7 +33,7 @@ SpaceKeeper::SpaceKeeper(asio::io_context& context, Cluster& cluster, const std:
   asio::co_spawn(context, CompactRegularly(), asio::detached);
 }
 
-// All members hold the same data, so it stays with one for as long as that answers.
+// All members hold the same data, so it stays with one for as long as that answers, and is not crowded alone.
 asio::awaitable<void> SpaceKeeper::Watch() {
   const Request status = StatusRequest();
   const Request metrics = MetricsRequest();
@@ -63,6 +65,7 @@ asio::awaitable<void> SpaceKeeper::Watch() {
     uint64_t used = space_.used;
     const bool trial_is_over = space_.share_used() >= Space::kCrowded && TrialIsOver();
     if (trial_is_over) used = co_await UsedByMost();
+    if (trial_is_over && Space{space_.quota, used}.share_used() < Space::kCrowded) ++next;
     NoteUse(used, trial_is_over);
     if (!size.reply->members_out_of_space.empty()) co_await ClearAlarms(*size.reply);
   }

@@ -1,23 +1,8 @@
 """etcd goes over its quota, and raises the alarm that stops all writes."""
 
-import base64
-import json
-import urllib.error
-
+from cluster.full_etcd import QUOTA, filled_by_snapshots, overfill
 from cluster.workload import assert_readable_again, fill
-from local_pool import DIRECT, TRANSIENT, LocalPool, eventually
-
-
-def overfill(cluster: LocalPool) -> bool:
-    """Adds a MiB to etcd's history, and says whether that was refused for want of space."""
-    cell = {"key": base64.b64encode(b"junk").decode(), "value": base64.b64encode(bytes(2**20)).decode()}
-    try:
-        DIRECT.open(
-            f"http://{cluster.processes['etcd:0']['listen']}/v3/kv/put", json.dumps(cell).encode()
-        ).close()
-    except urllib.error.HTTPError as refusal:
-        return b"space exceeded" in refusal.read()
-    return False
+from local_pool import NATIVE_ENVIRONMENT, TRANSIENT, eventually
 
 
 def test_several_meta_servers_clear_the_alarm_and_lose_nothing(start_pool):
@@ -35,3 +20,15 @@ def test_several_meta_servers_clear_the_alarm_and_lose_nothing(start_pool):
     with eventually(cluster.connect, despite=TRANSIENT) as pool:
         eventually(lambda: [pool.put("new", b"x")], despite=TRANSIENT)
     assert_readable_again(cluster, objects)
+
+
+def test_writes_resume_though_a_stalled_snapshot_keeps_one_member_full(start_pool, monkeypatch):
+    monkeypatch.setitem(NATIVE_ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(QUOTA))
+    cluster = start_pool(ledger="etcd", metas=1)
+    objects = fill(cluster, count=2)
+    cluster.kill("meta:0")  # So that the alarm stands until it is seen.
+    with filled_by_snapshots(cluster, "etcd:1"):
+        cluster.restart("meta:0")
+        with eventually(cluster.connect, despite=TRANSIENT) as pool:
+            eventually(lambda: [pool.put("new", b"x")], despite=TRANSIENT)
+        assert_readable_again(cluster, objects)

@@ -193,6 +193,7 @@ TEST(EtcdLedger, WhatOnlyOneMemberCannotFreeIsNotIncompressible) {
   const auto judged = [](const Space& space) { return space.trial > 0 || space.used == 30; };
   ASSERT_TRUE(Eventually([&] { return judged(one->space()) && judged(most->space()); }));
   EXPECT_EQ(one->space().incompressible, 0);
+  EXPECT_TRUE(Eventually([&] { return one->space().used == 30; }));  // Or puts would be refused.
   EXPECT_TRUE(Eventually([&] { return most->space().incompressible == 90 || most->space().used == 30; }));
 }
 

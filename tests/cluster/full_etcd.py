@@ -1,0 +1,64 @@
+"""Ways to take etcd over its quota."""
+
+import base64
+import contextlib
+import json
+import socket
+import urllib.error
+from collections.abc import Iterator
+
+from local_pool import DIRECT, LocalPool, eventually
+
+QUOTA = 48 << 20  # For `filled_by_snapshots`.
+
+
+def call(cluster: LocalPool, member: str, path: str, **request) -> dict:
+    url = f"http://{cluster.processes[member]['listen']}/v3/{path}"
+    with DIRECT.open(url, json.dumps(request).encode()) as answer:
+        return json.load(answer)
+
+
+def overfill(cluster: LocalPool, key: bytes = b"junk") -> bool:
+    """Adds a MiB to etcd's history, and says whether that was refused for want of space."""
+    cell = {"key": base64.b64encode(key).decode(), "value": base64.b64encode(bytes(2**20)).decode()}
+    try:
+        call(cluster, "etcd:0", "kv/put", **cell)
+    except urllib.error.HTTPError as refusal:
+        return b"space exceeded" in refusal.read()
+    return False
+
+
+@contextlib.contextmanager
+def filled_by_snapshots(cluster: LocalPool, *members: str) -> Iterator[None]:
+    """Leaves snapshots of those members unread, and writes until they raise the alarm."""
+
+    def status(member: str) -> dict:
+        return eventually(lambda: call(cluster, member, "maintenance/status"), despite=(OSError,))
+
+    def alarmed() -> bool:
+        refused = overfill(cluster)
+        with contextlib.suppress(urllib.error.HTTPError):
+            call(
+                cluster,
+                "etcd:0",
+                "kv/compaction",
+                revision=status("etcd:0")["header"]["revision"],
+                physical=True,
+            )
+        return refused
+
+    for i in range(12):  # More than the sockets on a snapshot's way can hold.
+        eventually(lambda i=i: [overfill(cluster, b"ballast%d" % i)], despite=(OSError,))
+    with contextlib.ExitStack() as snapshots:
+        for member in members:
+            eventually(lambda member=member: int(status(member)["dbSizeInUse"]) > 12 << 20)
+            host, port = cluster.processes[member]["listen"].split(":")
+            snapshot = snapshots.enter_context(socket.create_connection((host, int(port))))
+            snapshot.sendall(
+                b"POST /v3/maintenance/snapshot HTTP/1.1\r\nHost: etcd\r\nContent-Length: 2\r\n\r\n{}"
+            )
+            assert snapshot.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
+        eventually(alarmed, despite=(OSError,))
+        for other in set(cluster.names("etcd")) - set(members):
+            assert int(status(other)["dbSize"]) < 0.9 * QUOTA
+        yield
