@@ -89,6 +89,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 [tests-changed-by-the-fixes.md](tests-changed-by-the-fixes.md) the tests that had to change. [old-doubts.md](old-doubts.md) settles what earlier entries left open. The README has [those that are still open](../README.md#known-issues).
 
 - [absence-lowered-replicas.md](bugs/absence-lowered-replicas.md): A meta server's pause lowered the pool's number of replicas for good
+- [appended-secret-undid-a-revocation.md](bugs/appended-secret-undid-a-revocation.md): Appending a secret undid a revocation
 - [asyncio-executor.md](bugs/asyncio-executor.md): Under asyncio, four calls waited for the program's executor
 - [attributes-pinned.md](bugs/attributes-pinned.md): Stalled reads of objects with large attributes kept their namespace's puts out
 - [binding-crashed-the-interpreter.md](bugs/binding-crashed-the-interpreter.md): The binding could crash or hang the interpreter
@@ -98,6 +99,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [comment-in-a-setting.md](bugs/comment-in-a-setting.md): A comment after a setting became part of its value
 - [corrupt-put-had-a-record.md](bugs/corrupt-put-had-a-record.md): A put ended as *corrupt* although an earlier attempt had been stored
 - [corrupt-with-a-sound-holder.md](bugs/corrupt-with-a-sound-holder.md): A read said *corrupt* during a takeover, though a holder had the object sound
+- [credit-passed-for-silence.md](bugs/credit-passed-for-silence.md): Puts that had waited for credit were slow to leave a paused node
 - [damage-tests-raced-their-own-save.md](bugs/damage-tests-raced-their-own-save.md): The tests of damaged state raced a save of their own
 - [damaged-cluster-file.md](bugs/damaged-cluster-file.md): A damaged `cluster.json` made `connect()` raise `JSONDecodeError`
 - [damaged-ledger-value.md](bugs/damaged-ledger-value.md): One flipped bit in the ledger's map emptied the pool, and one in a record wedged its key
@@ -109,6 +111,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [deaf-owner-says-miss.md](bugs/deaf-owner-says-miss.md): An owner that heard no node said *miss* for healthy objects
 - [descriptors.md](bugs/descriptors.md): A read token used up a node's descriptors
 - [drain-drops-last-replica.md](bugs/drain-drops-last-replica.md): A drain could drop what had become the last replica
+- [drain-overtaken-by-a-cancel.md](bugs/drain-overtaken-by-a-cancel.md): The simulator blamed a drain for a cancel that overtook its answer
 - [drain-used-freed-job.md](bugs/drain-used-freed-job.md): A drain never ended if objects were removed meanwhile
 - [early-layers-test-raced-the-damage.md](bugs/early-layers-test-raced-the-damage.md): The test of early layers raced the damage that it had planted
 - [empty-reads-overflow.md](bugs/empty-reads-overflow.md): Empty reads overflowed a node's estimate of its link
@@ -119,6 +122,8 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [failed-load-hung-vllm.md](bugs/failed-load-hung-vllm.md): One failed load hung vLLM for good
 - [failed-put-destroys.md](bugs/failed-put-destroys.md): A put that took no effect destroyed the key's object
 - [file-size-limit.md](bugs/file-size-limit.md): Under `ulimit -f` a node died at its first put
+- [first-server-back-changed-the-pool.md](bugs/first-server-back-changed-the-pool.md): A mistaken `--replicas` won if its server was the first back
+- [first-tls-call-to-etcd-hung.md](bugs/first-tls-call-to-etcd-hung.md): With TLS, a new connection to etcd could hang until its timeout
 - [forgotten-holder.md](bugs/forgotten-holder.md): A node that came back was told to drop an object's only replica
 - [fork-during-a-threads-start.md](bugs/fork-during-a-threads-start.md): A child that was forked just after a connect could hang, under ASan
 - [full-disk.md](bugs/full-disk.md): Commands reported success on a full disk
@@ -130,9 +135,13 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [hand-written-tls.md](bugs/hand-written-tls.md): The hand-written TLS records were not TLS 1.3
 - [history-evicts-records.md](bugs/history-evicts-records.md): History in etcd, and puts that were refused, evicted most of a pool
 - [hit-killed-an-embedding-server.md](bugs/hit-killed-an-embedding-server.md): A hit killed an embedding server
+- [hit-with-another-requests-experts.md](bugs/hit-with-another-requests-experts.md): After a hit, SGLang returned another request's routed experts
+- [hit-without-routed-experts.md](bugs/hit-without-routed-experts.md): A hit would end a vLLM server that returns routed experts
 - [hot-evicted-before-idle.md](bugs/hot-evicted-before-idle.md): A large put evicted objects that were being read, and kept idle ones
+- [hub-cache-was-trusted.md](bugs/hub-cache-was-trusted.md): Weights in the hub's cache had a published commit's name, though they were not that commit's
 - [hybrid-load-of-a-miss-raised.md](bugs/hybrid-load-of-a-miss-raised.md): `HybridCache.load` of a miss raised `KeyError`
 - [identity-left-out-files.md](bugs/identity-left-out-files.md): An engine's identity left out files that its state depends on
+- [identity-left-out-remote-code.md](bugs/identity-left-out-remote-code.md): An engine's identity left out code from another repository
 - [idle-client-loses-the-pool.md](bugs/idle-client-loses-the-pool.md): An idle client lost the pool when the only meta server that it knew left
 - [init-skips-the-wait.md](bugs/init-skips-the-wait.md): `rangewell init` let a new pool serve while the old one's leases ran
 - [instructions-that-failed.md](bugs/instructions-that-failed.md): Four instructions did not work
@@ -140,6 +149,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [keys-overwritten.md](bugs/keys-overwritten.md): `up` and `certs` overwrote a secret or an authority
 - [late-answers-keep-shards.md](bugs/late-answers-keep-shards.md): A meta server that heard the ledger late kept its shards, and served none
 - [late-calls.md](bugs/late-calls.md): Calls ended late when their I/O thread was busy
+- [late-in-a-fork.md](bugs/late-in-a-fork.md): Calls ended late while their process forked
 - [late-in-untouched-memory.md](bugs/late-in-untouched-memory.md): A read into untouched memory ended seconds late
 - [late-when-preempted.md](bugs/late-when-preempted.md): Calls ended late when processors were short
 - [ledger-file-readable.md](bugs/ledger-file-readable.md): Every user of a host could read the keys in a SQLite ledger
@@ -147,13 +157,17 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [lmcache-keys-named-no-weights.md](bugs/lmcache-keys-named-no-weights.md): LMCache's keys named no weights
 - [load-of-many-objects-raised.md](bugs/load-of-many-objects-raised.md): A load of a long chain of small objects raised `ValueError`
 - [mended-etcd-member.md](bugs/mended-etcd-member.md): Mending a stray etcd member emptied the pool
+- [meta-server-that-clients-cannot-reach.md](bugs/meta-server-that-clients-cannot-reach.md): A client that could not reach one meta server could not put or remove its keys
 - [moved-ledger.md](bugs/moved-ledger.md): Moving a ledger, with one meta server left on the old one, takes the pool down
 - [no-hardening-flags.md](bugs/no-hardening-flags.md): The build lacked the distribution's hardening flags
+- [no-miss-without-nodes.md](bugs/no-miss-without-nodes.md): With no node up at all, an object never becomes a miss
 - [node-becomes-unreachable.md](bugs/node-becomes-unreachable.md): Repairs went to a node that had stopped answering at its address
 - [old-disk-votes.md](bugs/old-disk-votes.md): An etcd member that voted with an old disk had the nodes drop everything
 - [old-slabs-kept.md](bugs/old-slabs-kept.md): A tenant kept memory that the node had given up
+- [one-domain-twice-in-a-replica-set.md](bugs/one-domain-twice-in-a-replica-set.md): A replica set named one failure domain twice, so a shed replica was made again
 - [one-flag-changes-the-pool.md](bugs/one-flag-changes-the-pool.md): One meta server with `--replicas 1` changed the pool for good
 - [one-key-two-versions.md](bugs/one-key-two-versions.md): A read that named a key twice mixed two versions of it
+- [only-server-got-too-few-replicas.md](bugs/only-server-got-too-few-replicas.md): A pool's only meta server asked for three replicas, and puts got two
 - [paused-node-forgets-servers.md](bugs/paused-node-forgets-servers.md): A node that woke from a long pause forgot a healthy meta server
 - [preempted-while-read.md](bugs/preempted-while-read.md): Another namespace's put evicted the one object that was being read
 - [processor-changed-under-vllm.md](bugs/processor-changed-under-vllm.md): vLLM saved one processor's state under another's name
@@ -166,6 +180,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [readers-keep-puts-out.md](bugs/readers-keep-puts-out.md): Readers kept every put out
 - [reads-fail-in-a-long-takeover.md](bugs/reads-fail-in-a-long-takeover.md): With a million objects, a rolling restart of the meta servers failed reads
 - [records-of-vanished-shards.md](bugs/records-of-vanished-shards.md): After `init --replace` with fewer shards, the old records blocked all puts
+- [registry-deleted-too-soon.md](bugs/registry-deleted-too-soon.md): A server that no node had found deleted the registry, and healthy replicas were then repaired
 - [repairs-evict-last-copies.md](bugs/repairs-evict-last-copies.md): Repairs and drains destroyed other objects' last copies
 - [repairs-missed-or-late.md](bugs/repairs-missed-or-late.md): Repairs were missed, made twice, or too late to save objects
 - [replicas-differ-between-servers.md](bugs/replicas-differ-between-servers.md): A meta server restarted without `--replicas 3` acknowledged puts with two replicas
@@ -173,21 +188,27 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [revocation-ignored.md](bugs/revocation-ignored.md): A revocation was ignored while a TLS file was unusable
 - [revocations-evict.md](bugs/revocations-evict.md): Revocations made nodes evict that had room
 - [rings-outlive-charge.md](bugs/rings-outlive-charge.md): Rings outlived their charge
+- [rollout-outran-the-drain.md](bugs/rollout-outran-the-drain.md): A Kubernetes rollout stopped nodes whose drains had failed
 - [rounded-record.md](bugs/rounded-record.md): A record could be judged differently from its file
 - [same-hash.md](bugs/same-hash.md): Two namespaces with one hash read each other's bytes
 - [second-loss-of-writes.md](bugs/second-loss-of-writes.md): A second loss of the ledger's writes, while the new pool waited, dropped everything
-- [seeds-that-still-fail.md](bugs/seeds-that-still-fail.md): Four of 162,000 seeds still fail
+- [seeds-that-still-fail.md](bugs/seeds-that-still-fail.md): Four of 162,000 seeds failed
 - [server-back-at-once-from-a-power-cut.md](bugs/server-back-at-once-from-a-power-cut.md): A meta server that was back at once from a power cut failed reads for a second
 - [server-blamed-nodes-for-its-own-dials.md](bugs/server-blamed-nodes-for-its-own-dials.md): A meta server that was out of descriptors called every node unreachable
+- [server-comes-back-in-another-pool.md](bugs/server-comes-back-in-another-pool.md): A meta server that came back in another pool answered its old pool's clients
 - [server-exits-for-good.md](bugs/server-exits-for-good.md): A meta server that met a locked ledger was never started again
 - [short-loss-of-writes.md](bugs/short-loss-of-writes.md): A short loss of the ledger's writes went unnoticed, lost puts and undid a remove
 - [slow-holder.md](bugs/slow-holder.md): A long read stuck to a slow holder, and timed out
 - [slow-put-after-takeover.md](bugs/slow-put-after-takeover.md): After a takeover, a key with no replica left was unavailable for 10 s
+- [spares-outlived-a-restarted-keeper.md](bugs/spares-outlived-a-restarted-keeper.md): Last copies could be shed for seconds after their keeper had restarted
+- [spares-outlived-shedding.md](bugs/spares-outlived-shedding.md): Spares were still shed after `--shedding off`
+- [split-gguf-named-by-one-shard.md](bugs/split-gguf-named-by-one-shard.md): A split GGUF was named by one of its shards
 - [stale-claim.md](bugs/stale-claim.md): A replaced server claimed its old shards in a new pool, and their objects were dropped
 - [stale-drain-orders.md](bugs/stale-drain-orders.md): An old order to cancel undid a finished drain, and an old report ended one
 - [stale-stat.md](bugs/stale-stat.md): `stat` described a removed version
 - [stall-readmits-a-cut-off-server.md](bugs/stall-readmits-a-cut-off-server.md): Every stall of the ledger gave shards to a meta server that no node reached
 - [stalled-reads-memory.md](bugs/stalled-reads-memory.md): Stalled reads made a node hold gigabytes
+- [stalled-snapshot-evicts.md](bugs/stalled-snapshot-evicts.md): A stalled snapshot of one etcd member made puts evict records
 - [stop-string-saved-nothing.md](bugs/stop-string-saved-nothing.md): A vLLM request that ended on a stop string saved nothing
 - [stranded-reads-refuse-others.md](bugs/stranded-reads-refuse-others.md): Reads that waited for one failed node got a client's other reads refused
 - [stranger-key-exchange.md](bugs/stranger-key-exchange.md): A stranger stopped a TLS pool with 30 packets a second
@@ -197,10 +218,12 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [token-for-brackets.md](bugs/token-for-brackets.md): A token for the namespace `[*]` opened every namespace
 - [torch-tensors-stored-wrongly.md](bugs/torch-tensors-stored-wrongly.md): Some torch tensors were stored wrongly, or crashed the process
 - [touch-queue.md](bugs/touch-queue.md): Touches queued without limit
+- [transformers-example-followed-the-models-settings.md](bugs/transformers-example-followed-the-models-settings.md): The transformers example gave wrong tokens for some models' own settings
 - [transformers-example-ignored-the-configuration.md](bugs/transformers-example-ignored-the-configuration.md): The transformers example ignored the model's configuration
 - [twin-meta-server.md](bugs/twin-meta-server.md): A twin of a meta server took its place at its next restart
 - [twin-node.md](bugs/twin-node.md): A second process under a node's address destroyed its last copies, and let a removed version be read
 - [twin-wins-the-address.md](bugs/twin-wins-the-address.md): A twin won a node's address whenever that node stalled or restarted
+- [two-pools-in-one-list.md](bugs/two-pools-in-one-list.md): With another pool's meta server in their list, clients and new nodes went over to it
 - [uneven-shards-evict.md](bugs/uneven-shards-evict.md): A shard with more than its share of the keys evicted them from an almost empty ledger
 - [unreachable-meta-server.md](bugs/unreachable-meta-server.md): A meta server with a wrong secret or address took a share of the shards, for good
 - [unreachable-node.md](bugs/unreachable-node.md): Copies went to a node that nobody could reach

@@ -112,3 +112,31 @@ None of these runs had a late call or a broken promise.
 - **`failover`** fails fewer reads. Each failed read, old or new, came with a meta server that was paused or cut off. The affected reads' p99 is 4 ms higher at the median, and well within its target of 100.
   Rebuilding misses its target of 15 s on both commits. The scenario brings the node back after 18 s, so these times may show its return and not the speed of repairs.
 - **`chaos`** took 4% more CPU per GB at the median, and failed about as many calls.
+
+## The later fixes
+
+`26227ae` and `63b7ee9` took turns in the same way, with the first table's commands. The host was busier: its virtual processors waited for 14, 253 and 11 s in all in the old commit's
+runs, and for 138, 231 and 934 s in the new one's. So the second runs are the fairest pair.
+
+| Scenario | Figure | `26227ae` | `63b7ee9` |
+| --- | --- | --- | --- |
+| `kestrel` | p50 | 4.2, 5.4, 4.3 | 4.5, 5.9, 4.2 |
+| | p99 | 20.2, 23.9, 20.4 | 20.5, 25.3, 20.1 |
+| | Median put | 39, 49, 40 | 40, 53, 38 |
+| | CPU seconds per GB | 29.9, 30.2, 28.6 | 28.9, 30.3, 29.6 |
+| `storm` | Reads/s | 22,180, 19,120, 23,390 | 20,510, 20,750, 19,270 |
+| | CPU seconds per GB | 1.13, 1.25, 1.07 | 1.21, 1.19, 1.26 |
+| `starved` | Late calls | 100, 33, 63 | 2, 14, 67 |
+| | `sleeper_worst_late_ms` | 12, 13, 18 | 63, 20, 70 |
+| | Failures, in thousands, of 3 million | 1,186, 1,430, 1,192 | **1,682, 1,713,** 1,304 |
+| | CPU seconds per GB | 28.8, 37.3, 27.9 | **61.3, 61.5,** 34.8 |
+
+No read failed or was late in `kestrel` or `storm`, and no run gave a wrong answer.
+
+- **`starved` still misses its target of no late call.** In two runs the sleeper was over 50 ms late too, but in the second it was not.
+- **A starved machine serves fewer reads,** and in two runs took twice the CPU per GB. We take that for [the kernel's copy](bugs/late-when-preempted.md), and have not shown it.
+- **`storm`** served 8% fewer reads at the median, which is within the old commit's range.
+- In three runs each of `chat`, `c7dda65` had a `hit_vs_lru` of 1.21 to 1.32 and no failed read, so the loss in the second table is mended. That was before the kernel's copy.
+
+Other fixes cost availability, and their entries say how: [etcd's guard](bugs/old-disk-votes.md), [the Kubernetes hook](bugs/rollout-outran-the-drain.md), and
+[engines that download their model as they start](bugs/hub-cache-was-trusted.md). The protocol's version is 5.

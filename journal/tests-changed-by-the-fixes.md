@@ -25,5 +25,15 @@
 | `recovery.cc`, for a put that timed out | [It demanded what is not promised](two-more-false-alarms.md) | Wider, for unacknowledged puts alone. It excuses the miss even if a client has seen that version, and its wait delays the later reads | No miss is excused once a client has seen the version |
 | `repair_watch.cc`, for a very short drain | The same | As strict | |
 | The engines' HTTP client | [It reused a closing connection](bugs/engine-tests-reused-a-closing-connection.md) | As strict | |
+| The simulator's check of a drain | [A cancel can overtake the answer](bugs/drain-overtaken-by-a-cancel.md) | Fair: it excuses only a drain that has ended, and now demands that there was one | |
+| The simulator's check of *corrupt*, and the stories of stranded reads | They follow the fixes | Stricter | |
+| `sim.known.*` | The dice moved, and each cause got a story | Gone | |
+| The expected failures of the settings, and of two wrong bits in a record | They pass now | As strict, or stricter | |
+| That of a rollout in a full pool | [It ran the old hook by hand](bugs/rollout-outran-the-drain.md) | As strict about loss. It no longer covers a forced stop | |
+| That of a meta server which only clients cannot reach | [It passes now](bugs/meta-server-that-clients-cannot-reach.md) | It adds removes and misses, but allows 60 s where it allowed 16 | Nothing: a story holds the time |
+| That of a million objects | [It passes now](bugs/reads-fail-in-a-long-takeover.md), but measures time | Its load and limits are the same | `.ci/run` no longer has it |
+| `test_a_slow_reader_of_lent_pages_gets_to_the_end_whoever_wants_its_room` | [Only half a node is lent](bugs/readers-keep-puts-out.md) | Slightly weaker: 16 MiB in place of 30, and it checks eviction in place of preemption | Nothing |
+| `ALedgerThatForgetsAgainAsTheNodesJoinTheNewPoolCostsNoObject` | It failed with two servers | Weaker, with one | The system was fixed, and it has two again |
+| `CallsAreEndedByAThreadThatGoesFirstWhenItWakes` | No short slice is asked for under a seccomp filter | It checks nothing there | Nothing |
 
 Most tests of pools with a secret run with `--share-memory`, which is not the default. The default has a few tests of its own, and the audit.

@@ -27,8 +27,11 @@ had come within 15 ms. In `rangewell-bench starved` it was nearly always the tim
 sends from it, and both take their checksums there. The one use of the caller's memory is a `recvmmsg` or `sendmmsg` on a pair of sockets (`io/kernel_copier`). The kernel seldom stops a thread
 inside those, and stores their result before it returns. The timer thread ends the use when it sees that result, and never sooner. If the kernel refuses, and on ARM, the thread copies as before.
 
-That alone left 7 reads late against 10: 44 of 45 stacks showed the kernel zeroing a huge page, where it does stop a thread. So those pages are faulted in first (`MADV_POPULATE_WRITE`), outside the use.
-That reads and changes no byte and raises no signal, but it may still be giving the buffer a page just after the call has ended.
+That alone left 7 reads late against 10: 44 of 45 stacks showed the kernel zeroing a huge page, where it does stop a thread.
+
+**What we undid.** We then faulted those pages in first (`MADV_POPULATE_WRITE`), outside the use. That changed no byte, but could come just after the call had ended. A tester mapped a sparse file in the buffer's place,
+and it gained blocks and a new time in 6 of about 31,000 reads. A late call is better than a touched buffer, so that is gone. **The figures below are from before it went,** and
+[the audit's results](../../tests/audit/results/) have later ones.
 
 **The timer thread** asks for a time slice of 0.1 ms, which from Linux 6.12 on puts it first when it wakes, and gives it no larger share. Beside 60 busy threads on one core, bare sleepers
 woke over 50 ms late 18 times in 2,798 (99 ms at worst), and with the short slice never in 2,901 (8 ms). A tester found that asking killed every client under systemd's

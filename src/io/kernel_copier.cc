@@ -1,6 +1,5 @@
 #include "io/kernel_copier.h"
 
-#include <sys/mman.h>
 #include <sys/syscall.h>
 
 #include <cstring>
@@ -14,21 +13,6 @@ namespace {
 // A socket takes this much at once, and it stays in the processor's cache.
 constexpr size_t kBytesPerCall = 128 * kKiB;
 constexpr unsigned kNoResult = ~0U;
-
-// The kernel does stop a thread that is zeroing a huge page. So that is done first, under no use: it reads
-// and changes no byte, and merely fails if the memory has gone. Before Linux 5.14 it always fails.
-void FaultInHugePages(std::span<const iovec> buffers, const Revocable& access) {
-  constexpr int kPopulateWrite = 23;  // MADV_POPULATE_WRITE, which older headers lack.
-  constexpr uintptr_t kPage = 4 * kKiB, kHugePage = 2 * kMiB;
-  uintptr_t last = ~uintptr_t{0};
-  for (const iovec& buffer : buffers) {
-    const auto begin = reinterpret_cast<uintptr_t>(buffer.iov_base);
-    for (uintptr_t at = begin; at < begin + buffer.iov_len; at += kHugePage - at % kHugePage) {
-      if (std::exchange(last, at / kHugePage) != at / kHugePage && !access.revoked())
-        madvise(reinterpret_cast<void*>(at - at % kPage), kPage, kPopulateWrite);  // NOLINT(*-no-int-to-ptr)
-    }
-  }
-}
 
 }  // namespace
 
@@ -81,7 +65,6 @@ bool KernelCopier::Open() {
 
 ssize_t KernelCopier::CopySome(Way way, Buffer ours, std::span<const iovec> theirs, Revocable& access) {
   if (way == Way::kToTheirs) {
-    FaultInHugePages(theirs, access);
     const ssize_t sent = send(sender_.number(), ours.data(), ours.size(), MSG_NOSIGNAL);
     return sent > 0 && Touch(way, theirs, access) == sent ? sent : -1;
   }
