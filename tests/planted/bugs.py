@@ -168,8 +168,8 @@ BUGS = [
     Bug(
         "a remove that doesn't wait for relays",
         "src/meta/catalog.cc",
-        "if (copy.named() && entry.phase",
-        "if (copy.state == Copy::kHeld && entry.phase",
+        "if ((copy.named() && entry.phase",
+        "if ((copy.state == Copy::kHeld && entry.phase",
     ),
     Bug(
         "an unguarded ledger write",
