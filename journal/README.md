@@ -88,6 +88,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the-fixes.md](costs-of-the-fixes.md) has what they cost together, and
 [tests-changed-by-the-fixes.md](tests-changed-by-the-fixes.md) the tests that had to change. [old-doubts.md](old-doubts.md) settles what earlier entries left open. The README has [those that are still open](../README.md#known-issues).
 
+- [aborted-put-gives-up.md](bugs/aborted-put-gives-up.md): A put that was aborted unheard gives up before its deadline
 - [absence-lowered-replicas.md](bugs/absence-lowered-replicas.md): A meta server's pause lowered the pool's number of replicas for good
 - [appended-secret-undid-a-revocation.md](bugs/appended-secret-undid-a-revocation.md): Appending a secret undid a revocation
 - [asyncio-executor.md](bugs/asyncio-executor.md): Under asyncio, four calls waited for the program's executor

@@ -100,6 +100,20 @@ TEST_P(Story, APutInDoubtDoesNotCountARepairWhoseSourceHasJustDied) {
   sim->Await(put);
 }
 
+// A known issue. When it is fixed this fails, and should then expect the put to succeed.
+TEST_P(Story, APutThatWasAbortedUnheardStillGivesUpBeforeItsDeadline) {
+  Begin();
+  const Call& put = sim->Put(0, "k", 100, 60s);
+  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
+  Cut(Client(0), Owner("k"));
+  Program& restarted = *NodeWith(*sim, "k", node::Stage::kSealed);
+  sim->Kill(restarted), sim->Start(restarted);
+  EXPECT_CODE(sim->Await(put), kUnavailable);
+  EXPECT_LT(put.end - put.start, 30s);
+  Heal();
+  EXPECT_TRUE(Put("k").yes);
+}
+
 TEST_P(Story, ANewOwnerDoesNotWaitToRebuildWhatARestartedNodeHeld) {
   Begin();
   Put("k");
