@@ -38,6 +38,10 @@ def name_of(model: transformers.PreTrainedModel, folder: pathlib.Path, weights: 
     layers = transformers.DynamicCache(config=model.config).layers
     if any(type(layer) is not transformers.DynamicLayer for layer in layers):
         sys.exit("Some of this model's layers do not attend to every token: drop --pool")
+    if not getattr(model.config, "is_causal", True) or getattr(
+        model.config, "use_bidirectional_attention", False
+    ):
+        sys.exit("This model's attention is not causal, so prompts share no state: drop --pool")
     everything = {
         "weights": weights.name(str(folder), model_id=""),
         "config": model.config.to_dict(),

@@ -103,6 +103,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [credit-passed-for-silence.md](bugs/credit-passed-for-silence.md): Puts that had waited for credit were slow to leave a paused node
 - [damage-tests-raced-their-own-save.md](bugs/damage-tests-raced-their-own-save.md): The tests of damaged state raced a save of their own
 - [damaged-cluster-file.md](bugs/damaged-cluster-file.md): A damaged `cluster.json` made `connect()` raise `JSONDecodeError`
+- [damaged-key-out-of-order.md](bugs/damaged-key-out-of-order.md): One flipped bit in a SQLite ledger's file lost a shard, stopped the pool, or undid removes
 - [damaged-ledger-value.md](bugs/damaged-ledger-value.md): One flipped bit in the ledger's map emptied the pool, and one in a record wedged its key
 - [damaged-manifest.md](bugs/damaged-manifest.md): A replica whose checksums were damaged was never dropped
 - [damaged-opening-denied.md](bugs/damaged-opening-denied.md): One flipped bit in a client's opening was reported as *denied*

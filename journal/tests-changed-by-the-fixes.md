@@ -31,9 +31,12 @@
 | The expected failures of the settings, and of two wrong bits in a record | They pass now | As strict, or stricter | |
 | That of a rollout in a full pool | [It ran the old hook by hand](bugs/rollout-outran-the-drain.md) | As strict about loss. It no longer covers a forced stop | |
 | That of a meta server which only clients cannot reach | [It passes now](bugs/meta-server-that-clients-cannot-reach.md) | It adds removes and misses, but allows 60 s where it allowed 16 | Nothing: a story holds the time |
-| That of a million objects | [It passes now](bugs/reads-fail-in-a-long-takeover.md), but measures time | Its load and limits are the same | `.ci/run` no longer has it |
+| That of a million objects | [It passes now](bugs/reads-fail-in-a-long-takeover.md), but measures time | The same load and limits, and now a hard assertion. But CI is weaker: two of its four fixes have no test there | Nothing |
 | `test_a_slow_reader_of_lent_pages_gets_to_the_end_whoever_wants_its_room` | [Only half a node is lent](bugs/readers-keep-puts-out.md) | Slightly weaker: 16 MiB in place of 30, and it checks eviction in place of preemption | Nothing |
 | `ALedgerThatForgetsAgainAsTheNodesJoinTheNewPoolCostsNoObject` | It failed with two servers | Weaker, with one | The system was fixed, and it has two again |
 | `CallsAreEndedByAThreadThatGoesFirstWhenItWakes` | No short slice is asked for under a seccomp filter | It checks nothing there | Nothing |
+| The audit's `becomes_miss` | It blamed `fail_fast`'s *unavailable* | Weaker, but within the promise | |
+| The audit's `old_disk_votes` scenarios | etcd starts through its guard | As strict: the old forms run beside them | |
+| The tests of models from the hub | [A download is no longer trusted](bugs/hub-cache-was-trusted.md) | Stricter about wrong state | |
 
 Most tests of pools with a secret run with `--share-memory`, which is not the default. The default has a few tests of its own, and the audit.

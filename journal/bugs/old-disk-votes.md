@@ -36,6 +36,7 @@ A copy of the audit that starts etcd through the guard had no violation in `old_
 
 **The cost.** Availability. While one member of three is down, a reboot of another, or a new container for it, stops the ledger until the first is back or an operator overrules the guard. Before, two were enough.
 A disk that was rolled back looks just like one that was not, so nothing on that machine can avoid this. A cluster's first start needs every member too.
+After a power cut they start in turn: once, with TLS on a busy machine, puts still failed 5.2 s after all three were back.
 
 **Three holes in the guard.** A tester copied old files over a member's own while it ran, and then restarted it. The note was written from those files, the member voted, and 60 of 60 objects were lost. The process that writes the note
 now follows the log ten times a second, and vouches only for a log that ends where it has got to. `test_files_that_were_put_back_while_etcd_ran_are_not_trusted` shows it.

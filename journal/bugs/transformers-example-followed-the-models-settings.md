@@ -10,4 +10,6 @@ Nothing refused windows.
 
 **The test.** `test_a_models_own_way_of_generating_does_not_spoil_its_state` and `test_so_are_sliding_windows` failed before.
 
+**A second tester** got wrong tokens from models whose attention is not causal. Those are refused too (`test_and_attention_that_looks_ahead`, which failed before).
+
 **The cost.** It ignores all of `generation_config.json` but the end token.

@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <boost/asio/post.hpp>
+#include <set>
 #include <stdexcept>
 #include <utility>
 
@@ -21,6 +22,9 @@ constexpr Duration kOpenTimeout = 10s;
 // SQLite has one write lock and no queue for it, so whoever asks most often gets it first.
 constexpr Duration kUrgentLockPoll = 100us;
 constexpr Duration kBulkLockPoll = 1ms;
+
+constexpr char kCreateCells[] =
+    "CREATE TABLE IF NOT EXISTS cells (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID";
 
 struct Failure : std::runtime_error {
   explicit Failure(sqlite3* db)
@@ -62,6 +66,24 @@ class Statement {
   sqlite3_stmt* statement_ = nullptr;
 };
 
+// Damage may have given a cell another's key. The one that is out of place gets a longer key, and is kept,
+// since its value may still be made out.
+std::vector<Cell> WithDistinctKeys(std::vector<Cell> cells) {
+  std::multiset<std::string> keys;
+  for (const Cell& cell : cells) keys.insert(cell.key);
+  const auto misplaced = [&](size_t i) {
+    const std::string before = i > 0 ? cells[i - 1].key : "";
+    if (i + 1 == cells.size()) return cells[i].key <= before;
+    return before < cells[i + 1].key && (cells[i].key <= before || cells[i].key >= cells[i + 1].key);
+  };
+  for (size_t i = 0; i < cells.size(); ++i) {
+    if (keys.count(cells[i].key) == 1 || !misplaced(i)) continue;
+    keys.erase(keys.find(cells[i].key));
+    cells[i].key += '\0';
+  }
+  return cells;
+}
+
 // Used by one thread at a time.
 class Connection {
  public:
@@ -78,9 +100,9 @@ class Connection {
     try {
       if (code != SQLITE_OK) throw Failure(db);
       RetryWhileLocked(std::chrono::steady_clock::now() + kOpenTimeout, [&] {
+        Execute("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; BEGIN IMMEDIATE");
+        Execute(kCreateCells);
         Execute(
-            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; BEGIN IMMEDIATE;"
-            "CREATE TABLE IF NOT EXISTS cells (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;"
             "CREATE TABLE IF NOT EXISTS revision AS SELECT 1 AS number;"
             "CREATE TABLE IF NOT EXISTS revision_copies AS "
             "SELECT number FROM revision UNION ALL SELECT number FROM revision; COMMIT");
@@ -99,14 +121,26 @@ class Connection {
 
   const std::string& path() const { return path_; }
 
+  // A key that is damaged in the file is out of order in SQLite's tree. Scans then stop short, and searches
+  // for its neighbours go astray, all without an error.
+  void RestoreOrder(Deadline deadline) {
+    Run(deadline, [&] {
+      if (InOrder()) return;
+      Execute("BEGIN IMMEDIATE");
+      Rebuild();
+      Execute("COMMIT");
+    });
+  }
+
   Commit Apply(const Transaction& transaction, Deadline deadline) {
     Commit commit;
     return Run(deadline, [&] { commit = Transact(transaction); }) ? commit : Commit{};
   }
 
   std::optional<Page> Read(const Scan& scan, Deadline deadline) {
-    Page page;
+    std::optional<Page> page;
     if (!Run(deadline, [&] { page = Select(scan); })) return std::nullopt;
+    if (!page) RestoreOrder(deadline);
     return page;
   }
 
@@ -115,11 +149,19 @@ class Connection {
 
   Commit Transact(const Transaction& transaction) {
     Execute("BEGIN IMMEDIATE");
+    if (DeletesWhatIsNotFound(transaction) && !InOrder()) Rebuild();
     const bool allowed = Hold(transaction.guards);
     Commit commit{allowed ? Outcome::kCommitted : Outcome::kRefused, Revision()};
     if (allowed && Write(transaction.writes)) SetRevision(++commit.revision);
     Execute("COMMIT");
     return commit;
+  }
+
+  // That is rare, unless the search went astray. A removed object's record must not be left behind.
+  bool DeletesWhatIsNotFound(const Transaction& transaction) {
+    Statement find(db_.get(), "SELECT 1 FROM cells WHERE key = ?");
+    return std::ranges::any_of(transaction.writes,
+                               [&](const Cell& cell) { return !cell.value && !find.With(cell.key).Next(); });
   }
 
   bool Hold(const std::vector<Cell>& guards) {
@@ -139,18 +181,46 @@ class Connection {
     return sqlite3_total_changes64(db_.get()) != before;
   }
 
-  Page Select(const Scan& scan) {
+  // None if the keys are out of order. It looks two rows past the end, since the first may be damaged.
+  std::optional<Page> Select(const Scan& scan) {
     Execute("BEGIN");
     Page page{.revision = Revision()};
+    bool in_order = true;
     {
-      Statement rows(db_.get(), "SELECT key, value FROM cells WHERE key >= ? AND key < ? ORDER BY key");
-      rows.With(scan.begin, scan.end);
-      while ((page.more = rows.Next()) && page.cells.size() < scan.limit) {
-        page.cells.push_back({rows.Blob(0), rows.Blob(1)});
+      Statement rows(db_.get(), "SELECT key, value FROM cells WHERE key >= ? ORDER BY key");
+      rows.With(scan.begin);
+      std::string least = scan.begin;
+      for (int beyond = 0; in_order && beyond < 2 && rows.Next();) {
+        std::string key = rows.Blob(0);
+        in_order = key >= std::exchange(least, key + '\0');
+        if (key < scan.end && page.cells.size() < scan.limit) {
+          page.cells.push_back({std::move(key), rows.Blob(1)});
+        } else {
+          page.more |= key < scan.end;
+          ++beyond;
+        }
       }
     }
     Execute("COMMIT");
-    return page;
+    return in_order ? std::optional(std::move(page)) : std::nullopt;
+  }
+
+  bool InOrder() {
+    Statement rows(db_.get(), "SELECT key FROM cells");
+    for (std::string least; rows.Next(); least = rows.Blob(0) + '\0') {
+      if (rows.Blob(0) < least) return false;
+    }
+    return true;
+  }
+
+  void Rebuild() {
+    spdlog::error("a key in the ledger {} is damaged, so its table is sorted again", path_);
+    std::vector<Cell> cells;
+    for (Statement rows(db_.get(), "SELECT key, value FROM cells"); rows.Next();)
+      cells.push_back({rows.Blob(0), rows.Blob(1)});
+    Execute("DROP TABLE cells");
+    Execute(kCreateCells);
+    Write(WithDistinctKeys(std::move(cells)));
   }
 
   // The middle one of three copies. A revision that went back through damage would be taken for a restore.
@@ -230,7 +300,9 @@ class Sqlite final : public Backend {
 
   Status Open(const std::string& path) {
     Status status = urgent_.connection.Open(path);
-    return status.ok() ? bulk_.connection.Open(path) : status;
+    if (status.ok()) status = bulk_.connection.Open(path);
+    if (status.ok()) bulk_.connection.RestoreOrder(std::chrono::steady_clock::now() + kOpenTimeout);
+    return status;
   }
 
   void Apply(Transaction transaction, Deadline deadline, std::function<void(Commit)> done) override {

@@ -1,5 +1,7 @@
 """A record that its checksum cannot mend is rebuilt from the nodes."""
 
+import itertools
+
 import pytest
 
 import rangewell
@@ -42,3 +44,35 @@ def test_a_damaged_record_waits_for_a_holder_that_is_away(start_pool):
     cluster.resume(holder)
     with cluster.connect() as pool:
         assert eventually(lambda: pool.read("k0"), despite=(rangewell.Miss, *TRANSIENT)) == objects["k0"]
+
+
+@pytest.mark.parametrize("where", ["its shard", "its name", "its name, which becomes another's"])
+def test_a_key_that_is_damaged_in_the_file_costs_no_other_object(start_pool, where):
+    """Unlike an UPDATE, that leaves the row out of order in SQLite's tree."""
+    cluster = start_pool(metas=1)
+    objects = {f"item{i:04}": b"%d" % i for i in range(2000)}
+    with cluster.connect() as pool:
+        eventually(lambda: all(isinstance(o, bool) for o in pool.put_many(objects, PATIENCE)))
+    cluster.kill("meta:0")
+    records = dict(cells(cluster))  # Closing the last connection moves them all into the file.
+    path = cluster.directory / "rangewell-ledger/ledger.db"
+    data = path.read_bytes()
+    shards = itertools.groupby(sorted(key for key in records if b"item" in key), lambda key: key[:-8])
+    keys = next(
+        keys
+        for keys in (list(group) for _, group in shards)
+        if len(keys) > 6 and data.count(keys[1] + records[keys[1]]) == 1
+    )
+    damaged = {
+        "its shard": flipped(keys[1], len(b"rangewell/records/"), 1),
+        "its name": flipped(keys[1], -4, 0x40),
+    }.get(where, keys[-1])
+    path.write_bytes(data.replace(keys[1] + records[keys[1]], damaged + records[keys[1]]))
+    neighbours = [key[-8:].decode() for key in keys if key != keys[1]]
+
+    cluster.restart("meta:0")
+    assert_readable_again(cluster, {name: objects[name] for name in neighbours})
+    with cluster.connect() as pool:
+        for name in neighbours:
+            eventually(lambda name=name: [pool.remove(name, timeout=PATIENCE)], despite=TRANSIENT)
+    assert not {key for key, _ in cells(cluster)} & (set(keys) - {keys[1]})

@@ -57,6 +57,14 @@ def test_so_are_sliding_windows(llama, tmp_path):
         name_of(tmp_path / "windows")
 
 
+@pytest.mark.parametrize("setting", [{"is_causal": False}, {"use_bidirectional_attention": True}], ids=str)
+def test_and_attention_that_looks_ahead(llama, tmp_path, setting):
+    file = shutil.copytree(llama, tmp_path / "ahead") / "config.json"
+    file.write_text(json.dumps(json.loads(file.read_text()) | setting))
+    with pytest.raises(SystemExit, match="not causal"):
+        name_of(file.parent)
+
+
 @pytest.mark.parametrize(
     "setting", [{"use_cache": False}, {"num_beams": 2}, {"prompt_lookup_num_tokens": 4}], ids=str
 )

@@ -2,6 +2,8 @@
 #include <sqlite3.h>
 #include <sys/stat.h>
 
+#include <fstream>
+
 #include "fixtures.h"
 
 namespace rangewell::ledger {
@@ -34,6 +36,40 @@ TEST_F(SqliteLedger, AFlippedBitDoesNotMoveTheRevision) {
     EXPECT_EQ(ledger.Apply({{}, {{"a", "2"}}}).revision, revision + 1);
   }
   sqlite3_close(disk);
+}
+
+// In the file, and after it was opened. Every search goes by the middle row first.
+class SqliteLedgerOutOfOrder : public SqliteLedger {
+ protected:
+  void SetUp() override {
+    sqlite3* disk = nullptr;
+    sqlite3_open(path_.c_str(), &disk);
+    for (int i = 1; i <= 7; ++i) {
+      const std::string row =
+          "INSERT INTO cells VALUES (CAST('key" + std::to_string(i) + "' AS BLOB), x'00')";
+      ASSERT_EQ(sqlite3_exec(disk, row.c_str(), nullptr, nullptr, nullptr), SQLITE_OK);
+    }
+    ASSERT_EQ(sqlite3_exec(disk, "PRAGMA wal_checkpoint(TRUNCATE)", nullptr, nullptr, nullptr), SQLITE_OK);
+    sqlite3_close(disk);
+    file_.open(path_, std::ios::in | std::ios::out | std::ios::binary);
+    const std::string bytes(std::istreambuf_iterator<char>(file_), {});
+    file_.seekp(static_cast<std::streamoff>(bytes.find("key4"))).put('o').flush();
+  }
+
+  std::fstream file_;  // Closing it would release SQLite's locks.
+  BlockingLedger ledger_{address_};
+};
+
+TEST_F(SqliteLedgerOutOfOrder, NoDeleteGoesAstray) {
+  EXPECT_EQ(ledger_.Apply({{}, {{"key6"}}}).outcome, Outcome::kCommitted);
+  ledger_.Read({"key", "kez"});
+  EXPECT_EQ(ledger_.Read({"key", "kez"})->cells.size(), 5);
+}
+
+TEST_F(SqliteLedgerOutOfOrder, NoScanStopsShort) {
+  std::optional<Page> page = ledger_.Read({"key", "kez"});
+  if (!page) page = ledger_.Read({"key", "kez"});
+  EXPECT_EQ(page->cells.size(), 6);
 }
 
 TEST_F(SqliteLedger, OnlyItsOwnerCanReadTheKeys) {
