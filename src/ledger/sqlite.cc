@@ -59,6 +59,9 @@ class Statement {
     const char* bytes = static_cast<const char*>(sqlite3_column_blob(statement_, column));
     return {bytes, bytes + sqlite3_column_bytes(statement_, column)};
   }
+  bool IsBlob(int column) {
+    return sqlite3_column_type(statement_, column) == SQLITE_BLOB;
+  }  // Ask before Blob().
   uint64_t Number(int column) { return sqlite3_column_int64(statement_, column); }
 
  private:
@@ -149,7 +152,10 @@ class Connection {
 
   Commit Transact(const Transaction& transaction) {
     Execute("BEGIN IMMEDIATE");
-    if (DeletesWhatIsNotFound(transaction) && !InOrder()) Rebuild();
+    // A removed object's record must not be left behind.
+    for (const Cell& cell : transaction.writes) {
+      if (!cell.value && !InOrderAround(cell.key)) Rebuild();
+    }
     const bool allowed = Hold(transaction.guards);
     Commit commit{allowed ? Outcome::kCommitted : Outcome::kRefused, Revision()};
     if (allowed && Write(transaction.writes)) SetRevision(++commit.revision);
@@ -157,11 +163,18 @@ class Connection {
     return commit;
   }
 
-  // That is rare, unless the search went astray. A removed object's record must not be left behind.
-  bool DeletesWhatIsNotFound(const Transaction& transaction) {
-    Statement find(db_.get(), "SELECT 1 FROM cells WHERE key = ?");
-    return std::ranges::any_of(transaction.writes,
-                               [&](const Cell& cell) { return !cell.value && !find.With(cell.key).Next(); });
+  // A search that a damaged key misleads ends just beside that key.
+  bool InOrderAround(const std::string& key) {
+    std::vector<std::string> keys;
+    for (const char* side : {"SELECT key FROM cells WHERE key < ? ORDER BY key DESC LIMIT 2",
+                             "SELECT key FROM cells WHERE key >= ? ORDER BY key LIMIT 2"}) {
+      std::ranges::reverse(keys);
+      Statement rows(db_.get(), side);
+      for (rows.With(key); rows.Next(); keys.push_back(rows.Blob(0))) {
+        if (!rows.IsBlob(0)) return false;
+      }
+    }
+    return std::ranges::adjacent_find(keys, std::greater_equal()) == keys.end();
   }
 
   bool Hold(const std::vector<Cell>& guards) {
@@ -185,14 +198,15 @@ class Connection {
   std::optional<Page> Select(const Scan& scan) {
     Execute("BEGIN");
     Page page{.revision = Revision()};
-    bool in_order = true;
+    bool in_order = InOrderAround(scan.begin);
     {
       Statement rows(db_.get(), "SELECT key, value FROM cells WHERE key >= ? ORDER BY key");
       rows.With(scan.begin);
       std::string least = scan.begin;
       for (int beyond = 0; in_order && beyond < 2 && rows.Next();) {
+        in_order = rows.IsBlob(0);
         std::string key = rows.Blob(0);
-        in_order = key >= std::exchange(least, key + '\0');
+        in_order &= key >= std::exchange(least, key + '\0');
         if (key < scan.end && page.cells.size() < scan.limit) {
           page.cells.push_back({std::move(key), rows.Blob(1)});
         } else {
@@ -208,7 +222,7 @@ class Connection {
   bool InOrder() {
     Statement rows(db_.get(), "SELECT key FROM cells");
     for (std::string least; rows.Next(); least = rows.Blob(0) + '\0') {
-      if (rows.Blob(0) < least) return false;
+      if (!rows.IsBlob(0) || rows.Blob(0) < least) return false;
     }
     return true;
   }

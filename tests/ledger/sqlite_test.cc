@@ -41,7 +41,7 @@ TEST_F(SqliteLedger, AFlippedBitDoesNotMoveTheRevision) {
 // In the file, and after it was opened. Every search goes by the middle row first.
 class SqliteLedgerOutOfOrder : public SqliteLedger {
  protected:
-  void SetUp() override {
+  void Damage(int offset, char bits) {
     sqlite3* disk = nullptr;
     sqlite3_open(path_.c_str(), &disk);
     for (int i = 1; i <= 7; ++i) {
@@ -53,7 +53,14 @@ class SqliteLedgerOutOfOrder : public SqliteLedger {
     sqlite3_close(disk);
     file_.open(path_, std::ios::in | std::ios::out | std::ios::binary);
     const std::string bytes(std::istreambuf_iterator<char>(file_), {});
-    file_.seekp(static_cast<std::streamoff>(bytes.find("key4"))).put('o').flush();
+    const size_t at = bytes.find("key4") + offset;
+    file_.seekp(static_cast<std::streamoff>(at)).put(static_cast<char>(bytes[at] ^ bits)).flush();
+  }
+
+  // The first scan may only find the damage.
+  size_t CountFrom(const std::string& begin) {
+    const std::optional<Page> page = ledger_.Read({begin, "kez"});
+    return (page ? page : ledger_.Read({begin, "kez"}))->cells.size();
   }
 
   std::fstream file_;  // Closing it would release SQLite's locks.
@@ -61,15 +68,30 @@ class SqliteLedgerOutOfOrder : public SqliteLedger {
 };
 
 TEST_F(SqliteLedgerOutOfOrder, NoDeleteGoesAstray) {
+  Damage(0, 'k' ^ 'o');
   EXPECT_EQ(ledger_.Apply({{}, {{"key6"}}}).outcome, Outcome::kCommitted);
-  ledger_.Read({"key", "kez"});
-  EXPECT_EQ(ledger_.Read({"key", "kez"})->cells.size(), 5);
+  EXPECT_EQ(CountFrom("key"), 5);
+}
+
+TEST_F(SqliteLedgerOutOfOrder, NoDeleteLeavesATwinOfItsKey) {
+  Damage(3, '4' ^ '5');
+  EXPECT_EQ(ledger_.Apply({{}, {{"key5"}}}).outcome, Outcome::kCommitted);
+  EXPECT_EQ(ledger_.Get("key5"), std::nullopt);
 }
 
 TEST_F(SqliteLedgerOutOfOrder, NoScanStopsShort) {
-  std::optional<Page> page = ledger_.Read({"key", "kez"});
-  if (!page) page = ledger_.Read({"key", "kez"});
-  EXPECT_EQ(page->cells.size(), 6);
+  Damage(0, 'k' ^ 'o');
+  EXPECT_EQ(CountFrom("key"), 6);
+}
+
+TEST_F(SqliteLedgerOutOfOrder, NoScanBeginsLate) {
+  Damage(0, 'k' ^ 'c');
+  EXPECT_EQ(CountFrom("key"), 6);
+}
+
+TEST_F(SqliteLedgerOutOfOrder, NorWhenAKeyHasBecomeText) {
+  Damage(-2, 1);  // The row's header has the key's type, and then the value's.
+  EXPECT_EQ(CountFrom("key"), 7);
 }
 
 TEST_F(SqliteLedger, OnlyItsOwnerCanReadTheKeys) {
