@@ -62,6 +62,11 @@ asio::awaitable<void> Refuse(tcp::socket socket, io::TlsContext::Ptr tls, std::s
 
 }  // namespace
 
+std::string WithHostOf(const std::string& model, const std::string& url) {
+  const std::string authority = AuthorityOf(model);
+  return url.substr(0, url.find("//") + 2) + authority.substr(0, authority.rfind(':') + 1) + PortIn(url);
+}
+
 asio::awaitable<std::optional<Answer>> Ask(std::string url, io::TlsContext::Ptr tls, std::string path,
                                            std::string body) {
   http::request<http::string_body> request(body.empty() ? http::verb::get : http::verb::post, path, 11, body);

@@ -15,6 +15,9 @@ struct Answer {
   std::string body;
 };
 
+// `url`, with the host of `model` in the place of its own.
+std::string WithHostOf(const std::string& model, const std::string& url);
+
 // A GET, or with a body a POST. None if no answer comes in time.
 boost::asio::awaitable<std::optional<Answer>> Ask(std::string url, io::TlsContext::Ptr tls, std::string path,
                                                   std::string body);

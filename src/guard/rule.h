@@ -32,12 +32,14 @@ struct Sighting {
   bool wins_ties = false;  // Against the member that asks.
 };
 
+inline ptrdiff_t Quorum(ptrdiff_t other_voters) { return (other_voters + 1) / 2 + 1; }
+
 // `others` has one for each of the other voters.
 inline bool MayStart(Position own, const std::vector<Sighting>& others) {
   const auto count = [&](Sighting::State state) {
     return std::ranges::count(others, state, &Sighting::state);
   };
-  const auto quorum = (std::ssize(others) + 1) / 2 + 1;
+  const auto quorum = Quorum(std::ssize(others));
   if (count(Sighting::kCurrent) >= quorum) return true;
   // Any one member may have the only copy of an entry. So all must be there, and they start in the order of
   // their logs until they are just a quorum. Each of those then has a say in who leads.

@@ -92,6 +92,7 @@ std::optional<Reply> ParseReply(std::string_view body) {
     const json& header = answer.at("header");
     // Fields that are false or empty are left out.
     Reply reply{.cluster = Number(header.at("cluster_id")),
+                .member = Number(header.value("member_id", json("0"))),
                 .term = Number(header.at("raft_term")),
                 .succeeded = answer.value("succeeded", false),
                 .page = {.more = answer.value("more", false)},

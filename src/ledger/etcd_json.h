@@ -31,6 +31,7 @@ Request ProbeRequest();    // Only a member that is in touch with a quorum answe
 // The answer to any of these. The fields that a request does not have stay as they are here.
 struct Reply {
   uint64_t cluster = 0;
+  uint64_t member = 0;
   uint64_t term = 0;  // Rises with every election.
   bool succeeded = false;
   bool too_large = false;       // Of a transaction. Nothing else is then set.

@@ -1,0 +1,102 @@
+#include "guard/survey.h"
+
+#include <boost/asio/co_spawn.hpp>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "guard/http.h"
+#include "ledger/etcd_json.h"
+
+namespace rangewell::guard {
+namespace {
+
+namespace asio = boost::asio;
+using nlohmann::json;
+using Urls = std::vector<std::string>;
+
+bool IsAt(const json& member, const std::string& url) {
+  return std::ranges::count(member.at("peerURLs").get<Urls>(), url) > 0;
+}
+
+// A member may advertise `localhost`, as etcd does by default, and yet listen where its peers reach it.
+Urls WaysTo(const json& member, const std::string& peer_url) {
+  const Urls advertised = member.value("clientURLs", Urls());
+  Urls ways = advertised;
+  for (const std::string& url : advertised) {
+    if (const std::string moved = WithHostOf(peer_url, url); std::ranges::count(ways, moved) == 0)
+      ways.push_back(moved);
+  }
+  return ways;
+}
+
+}  // namespace
+
+std::optional<std::vector<Sighting>> Survey::Take() {
+  const Urls asked = voters_;
+  others_.clear();
+  for (const std::string& url : asked) others_.push_back({url});
+  AskAll(&Survey::Look);
+  // Until it has had a quorum, etcd accepts a read and never answers. So none is sent unless it can matter.
+  const bool voters_differ = std::ranges::any_of(others_, [&](const Other& other) {
+    return other.sighting.state == Sighting::kRunning && !std::ranges::is_permutation(other.voters, asked);
+  });
+  if (voters_differ || std::ssize(Those(Sighting::kRunning)) >= Quorum(std::ssize(asked)))
+    AskAll(&Survey::Read);
+  if (!std::ranges::is_permutation(asked, voters_)) return std::nullopt;
+  std::vector<Sighting> sightings;
+  for (const Other& other : others_) sightings.push_back(other.sighting);
+  return sightings;
+}
+
+Urls Survey::Those(Sighting::State state) const {
+  Urls urls;
+  for (const Other& other : others_) {
+    if (other.sighting.state == state) urls.push_back(other.url);
+  }
+  return urls;
+}
+
+void Survey::AskAll(asio::awaitable<void> (Survey::*question)(Other&)) {
+  size_t unanswered = others_.size();
+  for (Other& other : others_)
+    asio::co_spawn(context_, (this->*question)(other), [&](const std::exception_ptr&) { --unanswered; });
+  while (unanswered > 0) context_.run_one();
+}
+
+asio::awaitable<void> Survey::Look(Other& other) {
+  const std::optional<Answer> answer = co_await Ask(other.url, settings_.peer_tls, "/members", "");
+  if (!answer) co_return;
+  Sighting& sighting = other.sighting;
+  std::istringstream words(answer->body);
+  if (std::string word; words >> word >> sighting.log.term >> sighting.log.index && word == kHeldBack) {
+    sighting.state = Sighting::kHeldBack;
+    sighting.wins_ties = other.url < settings_.self;
+    co_return;
+  }
+  bool ours = false;
+  for (const json& member : json::parse(answer->body)) {
+    ours |= IsAt(member, settings_.self);
+    if (!IsAt(member, settings_.self) && !member.value("isLearner", false))
+      other.voters.push_back(member.at("peerURLs").at(0));
+    if (!IsAt(member, other.url)) continue;
+    other.id = member.at("id");
+    other.client_urls = WaysTo(member, other.url);
+  }
+  if (ours) sighting.state = Sighting::kRunning;
+}
+
+asio::awaitable<void> Survey::Read(Other& other) {
+  if (other.sighting.state != Sighting::kRunning) co_return;
+  const ledger::etcd::Request probe = ledger::etcd::ProbeRequest();
+  for (const std::string& url : other.client_urls) {
+    const std::optional<Answer> read = co_await Ask(url, settings_.client_tls, probe.path, probe.body);
+    // From here, its URL may lead to some other etcd.
+    const auto reply = read && read->ok ? ledger::etcd::ParseReply(read->body) : std::nullopt;
+    if (!reply || reply->member != other.id) continue;
+    other.sighting.state = Sighting::kCurrent;
+    voters_ = other.voters;  // Members may have been replaced since --initial-cluster was written.
+    co_return;
+  }
+}
+
+}  // namespace rangewell::guard

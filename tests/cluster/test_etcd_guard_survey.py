@@ -1,0 +1,107 @@
+"""What a guard asks of the other members, in clusters that `rangewell up` does not make."""
+
+import http.server
+import json
+import select
+import socket
+import subprocess
+import threading
+from pathlib import Path
+
+import pytest
+
+from local_pool import DIRECT, NATIVE_ENVIRONMENT, PROGRAM, eventually, free_address, run_program
+
+
+@pytest.fixture
+def play():
+    """Gives the URL of a server that answers everything with `answer()`."""
+    servers = []
+
+    def start(answer) -> str:
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                self.wfile.write(b"HTTP/1.0 200 OK\r\n\r\n" + answer().encode())
+
+            do_POST = do_GET
+
+        servers.append(server := http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        threading.Thread(target=server.serve_forever, args=(0.05,)).start()
+        return f"http://127.0.0.1:{server.server_port}"
+
+    yield start
+    for server in servers:
+        server.shutdown()
+        server.server_close()
+
+
+def guard_of_last(folder: Path, peers: list[str]) -> list[str]:
+    """Its arguments. The command that it guards ends at once."""
+    members = ",".join(f"m{i}={url}" for i, url in enumerate(peers))
+    flags = [f"--name=m{len(peers) - 1}", f"--initial-cluster={members}", f"--listen-peer-urls={peers[-1]}"]
+    return ["guard", f"--note={folder}/note", "--", "true", f"--data-dir={folder}/disk", *flags]
+
+
+def member_list(peers: list[str], client_url: str) -> str:
+    return json.dumps(
+        [{"id": i + 1, "peerURLs": [url], "clientURLs": [client_url]} for i, url in enumerate(peers)]
+    )
+
+
+def test_the_second_member_to_start_waits_for_no_read_that_the_first_cannot_answer(play, tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as client_port:  # As etcd's is, until it has had a quorum.
+        first = play(lambda: member_list(peers, f"http://127.0.0.1:{client_port.getsockname()[1]}"))
+        peers = [
+            first,
+            play(lambda: "held-back 0 0").replace("127.0.0.1", "localhost"),
+            f"http://{free_address()}",
+        ]
+        assert run_program(*guard_of_last(tmp_path, peers)).returncode == 0
+        assert not select.select([client_port], [], [], 0)[0]
+
+
+def test_a_read_that_another_etcd_answers_lets_no_member_go(play, tmp_path):
+    stranger = play(
+        lambda: json.dumps(
+            {"header": dict.fromkeys(["cluster_id", "member_id", "raft_term", "revision"], "9")}
+        )
+    )
+    peers = [*(play(lambda: member_list(peers, stranger)) for _ in range(2)), f"http://{free_address()}"]
+    command = [PROGRAM, *guard_of_last(tmp_path, peers)]
+    with subprocess.Popen(command, env=NATIVE_ENVIRONMENT, stderr=subprocess.PIPE, text=True) as guard:
+        held_back = any("Not heard from" in line for line in guard.stderr)
+        guard.kill()
+    assert held_back
+
+
+@pytest.mark.parametrize(("count", "advertised"), [(3, "localhost"), (5, None)])
+def test_every_member_serves_after_a_first_start_and_after_a_power_cut(tmp_path, count, advertised):
+    hosts = [f"127.0.0.{2 + i}" for i in range(count)]
+    client, peer = (free_address().partition(":")[2] for _ in range(2))
+    members = ",".join(f"{host}=http://{host}:{peer}" for host in hosts)
+
+    def start(host: str, boot: int) -> subprocess.Popen:
+        flags = {
+            "name": host,
+            "data-dir": tmp_path / host,
+            "initial-cluster": members,
+            "listen-peer-urls": f"http://{host}:{peer}",
+            "initial-advertise-peer-urls": f"http://{host}:{peer}",
+            "listen-client-urls": f"http://{host}:{client}",
+            "advertise-client-urls": f"http://{advertised or host}:{client}",
+        }
+        guard = ["setpriv", "--pdeathsig=KILL", PROGRAM, "guard", f"--note={tmp_path}/{host}.{boot}", "--"]
+        etcd = ["etcd", *(f"--{name}={value}" for name, value in flags.items())]
+        return subprocess.Popen([*guard, *etcd], env=NATIVE_ENVIRONMENT)
+
+    for boot in range(2):
+        processes = [start(host, boot) for host in hosts]
+        try:
+            for host in hosts:
+                url = f"http://{host}:{client}/health"
+                eventually(lambda url=url: DIRECT.open(url, timeout=2).read(), despite=(OSError,))
+        finally:
+            for process in processes:
+                process.kill()
+                process.wait()
