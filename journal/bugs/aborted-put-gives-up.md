@@ -5,4 +5,11 @@
 **The cause.** A writer that hears no answer to its commit, and then finds the key empty, cannot tell an aborted put from one that was stored, read and removed. Putting it again would undo that remove.
 So it goes on only if every holder shows that it never published the version, and a holder that has published it, or restarted, cannot.
 
-**Still open.** No fix has been tried. The owner would have to remember the versions that it aborted. `APutThatWasAbortedUnheardStillGivesUpBeforeItsDeadline` expects the error.
+**Fix.** The writer names that version when it asks again, and an owner remembers the last 256 that it aborted in each shard. If the owner died before it had deleted the record,
+the next one has the writer [make that version good](put-in-doubt-waited-for-no-repair.md). `APutThatWasAbortedUnheardStartsAgain` failed on all 8 seeds before.
+
+**Cost.** A field in `Verdict`, and up to 4 KB for each shard.
+
+**Still open.** If the key has no record, a holder cannot vouch, and no owner remembers an abort, the put still ends as *unavailable*: the owner has died too, or the commit never reached it.
+Nothing that is left then differs from a put that was read and removed. Only a trace of each remove in the ledger would tell them apart, and I did not try that.
+`APutThatADeadOwnerAbortedUnheardStillGivesUpBeforeItsDeadline` expects the error.

@@ -12,5 +12,5 @@ writer that died just then would leave the key with neither version. A holder th
 **Tests.** The stories `APutThatFailsLeavesALostObjectAsItWas` (8 of 8 seeds failed before) and
 `AWriterThatDiesAsItReplacesALostObjectLeavesOneOfTheTwo` (4 of 8). The review's script now loses nothing.
 
-**Cost.** None that I know of: a replacement takes one write to the ledger in place of two. If a node fails during that write, the put says
-*unavailable* though it took effect, where it used to start again. Not measured.
+**Cost.** None that I know of: a replacement takes one write to the ledger in place of two. If a node fails during that write, the put
+[makes that replica good](put-in-doubt-waited-for-no-repair.md). Not measured.

@@ -21,7 +21,6 @@ constexpr int kMostReplacements = 2;
 // Sending this much takes a thread many times as long as waking another does.
 constexpr uint64_t kWorthAnotherThread = 2 * kMiB;
 constexpr Duration kWithdrawalTimeout = 2s;
-constexpr Duration kLongestWaitForRepair = 8s;
 
 }  // namespace
 
@@ -53,6 +52,7 @@ void PutOperation::Place() {
   wire::Place& place = *call.mutable_place();
   place.set_key(key_);
   place.set_size(size_);
+  if (doubt_) wire::SetVersion(place.mutable_in_doubt(), doubt_->version);
   place.set_replicas(replicas_.empty() ? options_.replicas : static_cast<uint32_t>(replica_count_));
   for (const std::string& node : failed_nodes_) place.add_avoid(node);
   std::vector<std::string> replaced;
@@ -121,7 +121,14 @@ void PutOperation::Placed(const wire::Verdict& verdict) {
     return Pause(last_failure_.reason(), [this] { Place(); });
   }
   if (verdict.answer() != wire::OK) return RetryOrFail(verdict, [this] { Place(); });
-  if (doubt_) return ClearDoubt();
+  if (doubt_ && verdict.has_version()) {
+    doubt_->stored = true;
+    version_ = doubt_->version;
+  } else if (doubt_ && verdict.aborted()) {
+    doubt_.reset();
+  } else if (doubt_) {
+    return ClearDoubt();
+  }
   placing_ = false;
   for (int i = 0; i < std::min(verdict.nodes_size(), verdict.incarnations_size()); ++i)
     StartUpload(verdict.nodes(i), verdict.incarnations(i));
@@ -199,6 +206,7 @@ void PutOperation::Commit() {
   wire::SetVersion(commit.mutable_version(), version_);
   commit.set_manifest(source_->manifest.Finish()->bytes());
   commit.set_exact_replicas(options_.replicas != 0);
+  commit.set_completes(doubt_.has_value());
   for (const Replica& replica : replicas_) {
     commit.add_holders(replica.upload->node());
     commit.add_incarnations(replica.incarnation);
@@ -209,9 +217,9 @@ void PutOperation::Commit() {
 void PutOperation::Committed(const wire::Verdict& verdict, bool heard) {
   bool stored = verdict.answer() == wire::OK;
   const bool aborted = verdict.answer() == wire::MISS;
-  may_have_record_ |= !heard || aborted;
-  // The next attempt is told "exists" if it was stored.
-  if (!heard) doubt_.emplace(version_, std::exchange(replicas_, {}));
+  const bool incomplete = verdict.answer() == wire::EXISTS && wire::VersionOf(verdict.version()) == version_;
+  may_have_record_ |= !heard || aborted || incomplete;
+  if (!doubt_ && (!heard || incomplete)) doubt_.emplace(version_, std::exchange(replicas_, {}));
   for (Replica& replica : replicas_) {
     if (stored) replica.upload->Release();
   }
@@ -236,17 +244,14 @@ void PutOperation::Exists(const wire::Verdict& verdict) {
     context_.tallies.Add(&Counters::puts);
     return Conclude(true);
   }
-  replicas_.clear();
-  const std::string reason = "it was stored, but a node failed and not all its replicas are complete";
-  waiting_for_repair_since_ = std::min(waiting_for_repair_since_, loop().Now());
-  if (loop().Now() - waiting_for_repair_since_ > kLongestWaitForRepair)
-    return End({Code::kUnavailable, reason});
-  Pause(reason, [this] { Begin(); });
+  Pause("it was stored, but not all its replicas are complete", [this] { Begin(); });
 }
 
 // The key is empty, but the attempt in doubt may have been stored, read and removed. Storing the bytes again
 // would then undo the remove. So the put goes on only if every holder shows that it was never published.
 void PutOperation::ClearDoubt() {
+  if (doubt_->stored)
+    return End({Code::kUnavailable, "it was stored, and then removed or evicted before it was complete"});
   wire::Message question;
   question.mutable_withdraw()->set_key(key_);
   wire::SetVersion(question.mutable_withdraw()->mutable_version(), doubt_->version);

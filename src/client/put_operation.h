@@ -11,8 +11,8 @@
 
 namespace rangewell::client {
 
-// Each attempt has a version of its own and at most one commit, so that a late message from one attempt
-// can never be mistaken for part of another.
+// Each attempt has a version of its own and at most one commit that can write a record, so that a late
+// message from one attempt can never be mistaken for part of another.
 class PutOperation final : public ChangeOperation {
  public:
   // `data_access` is the call that lent `data`, which for one put of many is not `call`. Such a put has no
@@ -44,6 +44,7 @@ class PutOperation final : public ChangeOperation {
     std::list<Replica> holders;
     std::vector<std::unique_ptr<transfer::Inquiry>> withdrawals;
     size_t withdrawn = 0;
+    bool stored = false;  // An owner has had it, so no sealed replica shows anything any more.
   };
 
   void Begin() override;
@@ -88,7 +89,6 @@ class PutOperation final : public ChangeOperation {
   Time first_refused_ = kNever;
   std::optional<Doubt> doubt_;
   bool may_have_record_ = false;  // Even a withdrawn attempt may have been in the ledger for a while.
-  Time waiting_for_repair_since_ = kNever;
 };
 
 }  // namespace rangewell::client

@@ -77,7 +77,7 @@ struct Entry {
   Time review_at = kNever;
   boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> in_agenda;
   std::unique_ptr<RepairQueue::Ticket> repair_ticket;
-  Time last_used = kLongAgo;  // It only orders repairs.
+  Time last_used = kLongAgo;  // It orders repairs. Until the entry is live, it is when the commit came.
   Time lost_since = kNever;
   Time may_grow_at = kLongAgo;  // For the sake of heat alone: see Relays.
   FadingCount lookups;

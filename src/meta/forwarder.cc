@@ -27,6 +27,7 @@ wire::Message CopyOf(const wire::Message& call) {
     place.set_replicas(call.place().replicas());
     *place.mutable_keep() = call.place().keep();
     *place.mutable_avoid() = call.place().avoid();
+    if (call.place().has_in_doubt()) CopyVersion(call.place().in_doubt(), place.mutable_in_doubt());
   } else if (call.has_commit()) {
     wire::Commit& commit = *copy.mutable_commit();
     commit.set_key(call.commit().key());
@@ -35,6 +36,7 @@ wire::Message CopyOf(const wire::Message& call) {
     *commit.mutable_holders() = call.commit().holders();
     *commit.mutable_incarnations() = call.commit().incarnations();
     commit.set_exact_replicas(call.commit().exact_replicas());
+    commit.set_completes(call.commit().completes());
   } else if (call.has_remove()) {
     copy.mutable_remove()->set_key(call.remove().key());
     if (call.remove().has_version())

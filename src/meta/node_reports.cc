@@ -42,7 +42,8 @@ void NodeReports::TakeCopy(Entry& entry, NodeId node, const wire::Inventory::Ite
       if (!of_live_object) return;
       // An owner died between the record and the publication.
       catalog_.Set(entry, node, Copy::kRepairing);
-      puts_.Publish(entry, node, [](bool) {});
+      puts_.Publish(
+          entry, node, [](bool) {}, Puts::Publication::kListed);
       return;
     case wire::Inventory::RELAY:
       if (listed_already) return;

@@ -11,8 +11,12 @@ namespace {
 // By this long after a takeover, or after its stream closed, every node that is up has been heard from.
 constexpr Duration kNodesKnownAfter = 1s;
 
-// Returns a function to be called `count` times, after which `done` is told whether all said true.
-std::function<void(bool)> WhenAll(size_t count, std::function<void(bool)> done) {
+// A writer that is in doubt asks within seconds, and a failure aborts only the puts that are under way.
+constexpr size_t kAbortsRemembered = 256;
+
+}  // namespace
+
+std::function<void(bool)> Puts::WhenAll(size_t count, std::function<void(bool)> done) {
   struct Tally {
     size_t waiting;
     bool all_published = true;
@@ -23,7 +27,12 @@ std::function<void(bool)> WhenAll(size_t count, std::function<void(bool)> done) 
   };
 }
 
-}  // namespace
+wire::Message Puts::Exists(const Entry& entry, bool complete) {
+  wire::Message exists = wire::VerdictMessage(wire::EXISTS);
+  wire::SetVersion(exists.mutable_verdict()->mutable_version(), entry.version);
+  exists.mutable_verdict()->set_complete(complete);
+  return exists;
+}
 
 // A lost version is no obstacle once its leases are over. It stays until a put's record takes its place.
 std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
@@ -45,27 +54,7 @@ std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
   if (holders.empty() || !holders.front()->up()) {
     return wire::VerdictMessage(wire::RETRY, "the key exists, but its holders are silent");
   }
-  wire::Message exists = wire::VerdictMessage(wire::EXISTS);
-  wire::SetVersion(exists.mutable_verdict()->mutable_version(), entry->version);
-  exists.mutable_verdict()->set_complete(CountDomains(holders) >= entry->replicas &&
-                                         SeenTogether(*entry, holders));
-  return exists;
-}
-
-// Inventories and repairs show replicas one at a time, and the first may have died before the last was made.
-// So the holders are asked again, and a writer that is in doubt comes back for the answer.
-bool Puts::SeenTogether(Entry& entry, const std::vector<NodeInfo*>& holders) {
-  if (entry.seen_together || holders.size() == 1) return true;
-  if (std::ranges::any_of(holders, &NodeInfo::backlogged)) return false;
-  const auto count = WhenAll(holders.size(), [this, key = entry.key, serial = entry.serial](bool present) {
-    Entry* asked = catalog_.Find(key);
-    if (asked != nullptr && asked->serial == serial) asked->seen_together |= present;
-  });
-  for (const NodeInfo* holder : holders) {
-    catalog_.Order(holder->id, wire::Order::PUBLISH, entry,
-                   [count](Entry*, wire::Verdict* verdict) { count(Confirms(verdict)); });
-  }
-  return false;
+  return Exists(*entry);
 }
 
 // Only a put evicts, so that no takeover or change of the quota costs an idle pool anything. It frees more
@@ -86,9 +75,19 @@ wire::Message Puts::Place(const wire::Place& place, const std::string& writer_ho
     return wire::VerdictMessage(wire::INVALID,
                                 fmt::format("an object has at most {} replicas", kMaxReplicas));
   }
+  const Version in_doubt = wire::VersionOf(place.in_doubt());
+  Entry* own = place.has_in_doubt() ? catalog_.Find(place.key(), in_doubt) : nullptr;
+  if (own != nullptr && own->phase == Entry::kLive) return PlaceMissing(*own, place, writer_host);
   if (auto obstacle = ObstacleTo(place.key())) return std::move(*obstacle);
+  wire::Message targets = Choose(place, replicas, writer_host);
+  targets.mutable_verdict()->set_aborted(place.has_in_doubt() && std::ranges::count(aborted_, in_doubt) > 0);
+  return targets;
+}
 
-  std::vector<NodeInfo*> kept;
+// Chooses nodes until there are enough, with those that the writer keeps and those that have `entry`.
+wire::Message Puts::Choose(const wire::Place& place, size_t replicas, const std::string& writer_host,
+                           const Entry* entry) {
+  std::vector<NodeInfo*> kept = entry != nullptr ? Present(*entry) : std::vector<NodeInfo*>();
   for (const std::string& address : place.keep()) {
     NodeInfo* node = services_.roster.Find(address);
     if (node == nullptr)
@@ -96,15 +95,17 @@ wire::Message Puts::Place(const wire::Place& place, const std::string& writer_ho
     kept.push_back(node);
   }
   auto allowed = [&](const NodeInfo& node) {
-    return catalog_.attached(node.id) && std::ranges::count(place.avoid(), node.address()) == 0;
+    return catalog_.attached(node.id) && std::ranges::count(place.avoid(), node.address()) == 0 &&
+           (entry == nullptr || !HasPartIn(*entry, node.id));
   };
+  const size_t missing = replicas - std::min(replicas, entry != nullptr ? CountDomains(kept) : kept.size());
   auto chosen = ChooseNodes(services_.loop, services_.roster, services_.membership.map().members_size(),
                             {.size = place.size(),
-                             .count = replicas - kept.size(),
+                             .count = missing,
                              .beside = kept,
                              .writer_host = writer_host,
                              .allowed = allowed});
-  if (kept.size() + chosen.size() < replicas) return WhyTooFewNodes(place, replicas);
+  if (chosen.size() < missing) return WhyTooFewNodes(place, replicas);
   wire::Message targets = wire::VerdictMessage(wire::OK);
   for (const NodeInfo* node : chosen) {
     targets.mutable_verdict()->add_nodes(node->address());
@@ -113,20 +114,25 @@ wire::Message Puts::Place(const wire::Place& place, const std::string& writer_ho
   return targets;
 }
 
+bool Puts::NodesAreAttaching() const {
+  const Time now = services_.loop.Now();
+  return now < catalog_.taken_over() + kNodesKnownAfter ||
+         std::ranges::any_of(services_.roster.nodes(), [&](const NodeInfo& node) {
+           return node.up() ? !catalog_.attached(node.id) : now < node.down_since + kNodesKnownAfter;
+         });
+}
+
 wire::Message Puts::WhyTooFewNodes(const wire::Place& place, size_t replicas) {
   std::set<std::string_view> domains;
   std::set<std::string_view> large_enough;
   uint64_t largest = 0;
-  bool attaching = services_.loop.Now() < catalog_.taken_over() + kNodesKnownAfter;
   for (const NodeInfo& node : services_.roster.nodes()) {
     domains.insert(node.pulse.domain());
     if (node.pulse.largest_object() >= place.size()) large_enough.insert(node.pulse.domain());
     largest = std::max(largest, node.pulse.largest_object());
-    attaching |=
-        node.up() ? !catalog_.attached(node.id) : services_.loop.Now() < node.down_since + kNodesKnownAfter;
   }
   size_t ever_seen = std::max<size_t>(domains.size(), services_.membership.map().most_domains());
-  if (attaching || (domains.size() < ever_seen && services_.roster.young()))
+  if (NodesAreAttaching() || (domains.size() < ever_seen && services_.roster.young()))
     return wire::VerdictMessage(wire::RETRY, "nodes are still reporting to the key's owner");
   if (ever_seen < replicas) {
     // Unless the caller asked for that many, it is the pool that is at fault.
@@ -152,6 +158,7 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, const Re
   if (!manifest || commit.holders().empty()) {
     return respond(wire::VerdictMessage(wire::INVALID, "the commit is malformed"));
   }
+  if (commit.completes()) return AddReplicas(commit, respond);
   if (auto obstacle = ObstacleTo(commit.key())) return respond(std::move(*obstacle));
 
   std::vector<NodeId> holders;
@@ -260,7 +267,9 @@ void Puts::PublishAll(Entry& entry, const PutPtr& put, int rounds) {
         complete || put->published_ahead ? GoLive(entry, put, complete) : Abort(entry, put->respond);
       });
   for (NodeId node : put->holders)
-    catalog_.attached(node) ? Publish(entry, node, count, /*provisional=*/rounds > 1) : count(false);
+    catalog_.attached(node)
+        ? Publish(entry, node, count, rounds > 1 ? Publication::kProvisional : Publication::kFinal)
+        : count(false);
 }
 
 void Puts::GoLive(Entry& entry, const PutPtr& put, bool complete) {
@@ -270,10 +279,7 @@ void Puts::GoLive(Entry& entry, const PutPtr& put, bool complete) {
   catalog_.KeepManifest(entry, entry.manifest);
   services_.feed.Changed(catalog_.shard(), entry.key, /*urgent=*/true);
   upkeep_.Review(entry);
-  if (!complete) {
-    return put->respond(wire::VerdictMessage(
-        wire::UNAVAILABLE, "it was stored, but a node failed and not all its replicas are complete"));
-  }
+  if (!complete) return put->respond(Exists(entry));  // The writer then makes good what is missing.
   entry.seen_together = true;
   upkeep_.spares().Published(entry, put->writer_host);
   // So that the object stays readable even if this server dies the next moment.
@@ -287,13 +293,15 @@ void Puts::Abort(Entry& entry, const Respond& respond) {
   for (const Copy& copy : entry.copies) catalog_.Set(entry, copy.node, Copy::kGone);
   entry.phase = Entry::kLive;
   catalog_.budget().Add(entry);
-  retirements_.Retire(entry, [respond] {
+  retirements_.Retire(entry, [this, respond, version = entry.version] {
+    if (aborted_.size() == kAbortsRemembered) aborted_.pop_front();
+    aborted_.push_back(version);
     respond(wire::VerdictMessage(wire::MISS, "a node did not have its replica when it was to be published"));
   });
 }
 
-void Puts::Publish(Entry& entry, NodeId node, std::function<void(bool)> done, bool provisional) {
-  auto answered = [this, node, done = std::move(done),
+void Puts::Publish(Entry& entry, NodeId node, std::function<void(bool)> done, Publication kind) {
+  auto answered = [this, node, listed = kind == Publication::kListed, done = std::move(done),
                    drop = Catalog::OrderFor(wire::Order::DROP, entry.key, entry.version)](
                       Entry* published, wire::Verdict* verdict) {
     bool counts = Confirms(verdict) && published != nullptr && published->phase != Entry::kRetiring;
@@ -305,7 +313,7 @@ void Puts::Publish(Entry& entry, NodeId node, std::function<void(bool)> done, bo
     } else if (verdict != nullptr && published != nullptr) {
       Copy* copy = published->CopyOn(node);
       if (copy != nullptr && copy->expected()) {
-        copy->failed |= copy->state == Copy::kRepairing;  // It was sealed when the node listed it.
+        copy->failed |= listed;
         catalog_.Set(*published, node, Copy::kGone);
       }
       upkeep_.Review(*published);
@@ -315,7 +323,7 @@ void Puts::Publish(Entry& entry, NodeId node, std::function<void(bool)> done, bo
   // The node refuses unless the replica was written for this key and manifest. A commit is only the writer's
   // word.
   wire::Order order = Catalog::OrderFor(wire::Order::PUBLISH, entry);
-  order.set_provisional(provisional);
+  order.set_provisional(kind == Publication::kProvisional);
   catalog_.Order(node, std::move(order), std::move(answered));
 }
 

@@ -1,6 +1,8 @@
 // The owner's part in a put: choosing nodes, and then committing, publishing and acknowledging.
 #pragma once
 
+#include <deque>
+
 #include "meta/catalog.h"
 #include "meta/retirements.h"
 #include "meta/upkeep.h"
@@ -16,8 +18,13 @@ class Puts {
   wire::Message Place(const wire::Place& place, const std::string& writer_host);
   void Commit(wire::Commit& commit, const std::string& writer_host, const Respond& respond);
 
+  enum class Publication {
+    kProvisional,
+    kFinal,
+    kListed,  // The node's own inventory showed the replica, so if it is gone by now, it has failed.
+  };
   // Publishes a sealed replica that the ledger names, and counts it if that works.
-  void Publish(Entry& entry, NodeId node, std::function<void(bool published)> done, bool provisional = false);
+  void Publish(Entry& entry, NodeId node, std::function<void(bool published)> done, Publication kind);
 
  private:
   // A commit, from when it has been checked until it is answered.
@@ -32,8 +39,13 @@ class Puts {
   };
   using PutPtr = std::shared_ptr<Put>;
 
+  // Returns a function to be called `count` times, after which `done` is told whether all said true.
+  static std::function<void(bool)> WhenAll(size_t count, std::function<void(bool)> done);
+  static wire::Message Exists(const Entry& entry, bool complete = false);
   std::optional<wire::Message> ObstacleTo(const std::string& key);
-  bool SeenTogether(Entry& entry, const std::vector<NodeInfo*>& holders);
+  wire::Message Choose(const wire::Place& place, size_t replicas, const std::string& writer_host,
+                       const Entry* entry = nullptr);
+  bool NodesAreAttaching() const;
   void EvictRecordsFor(const std::string& key);
   wire::Message WhyTooFewNodes(const wire::Place& place, size_t replicas);
   std::vector<uint32_t> StreamsOf(const Put& put) const;
@@ -44,10 +56,18 @@ class Puts {
   void GoLive(Entry& entry, const PutPtr& put, bool complete);
   void Abort(Entry& entry, const Respond& respond);
 
+  // See puts_in_doubt.cc.
+  wire::Message PlaceMissing(Entry& entry, const wire::Place& place, const std::string& writer_host);
+  void AddReplicas(const wire::Commit& commit, const Respond& respond);
+  bool IsComplete(Entry& entry);
+  std::vector<NodeInfo*> Present(const Entry& entry) const;
+  static bool HasPartIn(const Entry& entry, NodeId node);
+
   Catalog& catalog_;
   Retirements& retirements_;
   Upkeep& upkeep_;
   Services& services_;
+  std::deque<Version> aborted_;  // The latest, once their records are gone.
   Lifetime lifetime_;
 };
 

@@ -5,6 +5,10 @@
 namespace rangewell::meta {
 namespace {
 
+// Until then a put that is being published may count as one that has yet to happen. After it, the writer
+// may have given up, and the object will be there all the same.
+constexpr Duration kPutOverdueAfter = 50ms;
+
 void Refuse(wire::Placement& placement, wire::Answer answer, const char* reason) {
   placement.set_answer(answer);
   placement.set_reason(reason);
@@ -62,6 +66,9 @@ void Shard::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_ho
   if (!loaded_) return Refuse(placement, wire::RETRY, "its shard is being rebuilt");
   Entry* entry = catalog_.Find(wanted.key());
   if (entry == nullptr && salvaging()) return Refuse(placement, wire::RETRY, "its shard is being rebuilt");
+  if (entry != nullptr && entry->phase == Entry::kPublishing &&
+      services_.loop.Now() >= entry->last_used + kPutOverdueAfter)
+    return Refuse(placement, wire::RETRY, "it is being written, and a node is slow to confirm its replica");
   bool acknowledged = entry != nullptr && entry->phase >= Entry::kLive;
   auto standing = acknowledged ? catalog_.StandingOf(*entry) : Catalog::Standing::kLost;
   if (standing == Catalog::Standing::kReadable)
@@ -171,7 +178,7 @@ void Shard::Remove(const wire::Remove& remove, const Respond& uncounted) {
 
 void Shard::NoteUse(Entry& entry) const {
   RecordBudget::NoteUse(entry);
-  entry.last_used = services_.loop.Now();
+  if (entry.phase >= Entry::kLive) entry.last_used = services_.loop.Now();
 }
 
 void Shard::TakeUse(NodeId node, const wire::Uses::Use& use) {

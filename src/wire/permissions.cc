@@ -34,7 +34,7 @@ constexpr FieldLimit kLookupKey[] = {Key(Lookup::Key::kKeyFieldNumber),
                                      Nested(Lookup::Key::kKnownFieldNumber)};
 constexpr FieldLimit kLookup[] = {Repeated(kMaxKeysPerLookup, Nested(Lookup::kKeysFieldNumber, kLookupKey))};
 constexpr FieldLimit kSpread[] = {Key(Spread::kKeyFieldNumber), Nested(Spread::kReadFieldNumber, kRead)};
-constexpr FieldLimit kPlace[] = {Key(Place::kKeyFieldNumber),
+constexpr FieldLimit kPlace[] = {Key(Place::kKeyFieldNumber), Nested(Place::kInDoubtFieldNumber),
                                  Repeated(kMaxReplicas, Address(Place::kKeepFieldNumber)),
                                  Repeated(kMaxNodesAvoided, Address(Place::kAvoidFieldNumber))};
 constexpr FieldLimit kCommit[] = {Key(Commit::kKeyFieldNumber), Nested(Commit::kVersionFieldNumber),

@@ -83,13 +83,14 @@ TEST_P(Story, AReplicaThatIsLostBeforeItsCommitIsNotTakenForEvicted) {
   sim->Await(put);
 }
 
-// The put never hears of its commit, and waits for a repair. The source loses power with its bytes on the
-// way.
+// The put never hears of its commit, and asks just after a repair. The source has lost power with its bytes
+// on the way.
 TEST_P(Story, APutInDoubtDoesNotCountARepairWhoseSourceHasJustDied) {
   Begin();
   const Call& put = sim->Put(0, "k", 100, 30s);
   Until([&] { return !sim->truth().TenuresOf("k").empty(); });
   sim->Kill(Owner("k"));
+  sim->Pause(Client(0));
   Program& restarted = *NodeWith(*sim, "k", node::Stage::kSealed);
   sim->Kill(restarted), sim->Start(restarted);
   Program& source = *NodeWith(*sim, "k", node::Stage::kSealed);
@@ -97,21 +98,9 @@ TEST_P(Story, APutInDoubtDoesNotCountARepairWhoseSourceHasJustDied) {
   Until([&] { return NodeWith(*sim, "k", node::Stage::kFilling) != nullptr; });
   sim->RunFor(10ms);
   sim->Kill(source, /*lose_power=*/true);
+  Until([&] { return !Holders("k").empty(); });
+  sim->Resume(Client(0));
   sim->Await(put);
-}
-
-// A known issue. When it is fixed this fails, and should then expect the put to succeed.
-TEST_P(Story, APutThatWasAbortedUnheardStillGivesUpBeforeItsDeadline) {
-  Begin();
-  const Call& put = sim->Put(0, "k", 100, 60s);
-  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
-  Cut(Client(0), Owner("k"));
-  Program& restarted = *NodeWith(*sim, "k", node::Stage::kSealed);
-  sim->Kill(restarted), sim->Start(restarted);
-  EXPECT_CODE(sim->Await(put), kUnavailable);
-  EXPECT_LT(put.end - put.start, 30s);
-  Heal();
-  EXPECT_TRUE(Put("k").yes);
 }
 
 TEST_P(Story, ANewOwnerDoesNotWaitToRebuildWhatARestartedNodeHeld) {
