@@ -13,6 +13,9 @@ all without an error.
 **What failed.** The first version passed over the whole table whenever a delete found nothing. A tester showed that this happens after every meta server's death, and stopped puts for 4 s in a large ledger. It also
 missed keys that had become too low, or had turned into text, and a twin of the deleted key. `SqliteLedgerOutOfOrder` has those three.
 
+The second version checked only around deletes. A tester showed that puts then go astray, and hide the damaged key among rows that are in order: 24 and 53
+sound objects were dropped. Every write is now checked, at two more searches each, and `SqliteLedgerOutOfOrder.NoWritesGoAstrayAndHideTheDamage` failed before.
+
 **The test.** `test_a_key_that_is_damaged_in_the_file_costs_no_other_object` failed in all three cases before, and
 `SqliteLedgerOutOfOrder.NoDeleteGoesAstray` without the last check. The tester's cases now lose nothing, but for the one object whose record left its
 shard.

@@ -152,9 +152,9 @@ class Connection {
 
   Commit Transact(const Transaction& transaction) {
     Execute("BEGIN IMMEDIATE");
-    // A removed object's record must not be left behind.
+    // A delete that went astray would leave its record behind, and a write would hide the damage.
     for (const Cell& cell : transaction.writes) {
-      if (!cell.value && !InOrderAround(cell.key)) Rebuild();
+      if (!InOrderAround(cell.key)) Rebuild();
     }
     const bool allowed = Hold(transaction.guards);
     Commit commit{allowed ? Outcome::kCommitted : Outcome::kRefused, Revision()};

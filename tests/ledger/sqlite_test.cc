@@ -89,6 +89,13 @@ TEST_F(SqliteLedgerOutOfOrder, NoScanBeginsLate) {
   EXPECT_EQ(CountFrom("key"), 6);
 }
 
+TEST_F(SqliteLedgerOutOfOrder, NoWritesGoAstrayAndHideTheDamage) {
+  Damage(0, 'k' ^ 'c');
+  for (const char* key : {"key0a", "key0b", "key0c", "key0d"})
+    EXPECT_EQ(ledger_.Apply({{}, {{key, "1"}}}).outcome, Outcome::kCommitted);
+  EXPECT_EQ(CountFrom("key0c"), 8);
+}
+
 TEST_F(SqliteLedgerOutOfOrder, NorWhenAKeyHasBecomeText) {
   Damage(-2, 1);  // The row's header has the key's type, and then the value's.
   EXPECT_EQ(CountFrom("key"), 7);
