@@ -40,6 +40,7 @@ Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& con
     : loop_(loop),
       ledger_(ledger),
       address_(config.advertise),
+      whereabouts_(WhereaboutsOf(ledger.addresses())),
       shards_if_founding_(config.shards),
       wishes_(WishesOf(config)),
       on_change_(std::move(on_change)),
@@ -160,7 +161,7 @@ void Membership::Polled(const ledger::Page& page, uint64_t expected_revision, bo
   Adopt(*stored.map);
   revision_ = std::max(revision_, page.revision);
   WatchBeats(page);
-  Amend(stored);
+  Amend(stored, page.revision);
 }
 
 void Membership::Condemn(uint64_t pool_id, uint64_t missing_member) {
@@ -185,8 +186,8 @@ void Membership::StartOver() {
   on_change_();
 }
 
-void Membership::Witness(uint64_t pool_id, uint64_t revision) {
-  if (pool_id == map_.pool_id()) witnessed_ = std::max(witnessed_, revision);
+void Membership::Witness(uint64_t pool_and_site, uint64_t revision) {
+  if (pool_and_site == wire::PoolAndSite(map_)) witnessed_ = std::max(witnessed_, revision);
 }
 
 bool Membership::cut_off() const {
@@ -200,13 +201,18 @@ void Membership::set_nodes_up(size_t count) {
 }
 
 void Membership::set_reception(Reception::Count count) {
-  if (count.welcome()) proven_pool_ = map_.pool_id();
+  if (count.welcome() && std::exchange(proven_pool_, wire::PoolAndSite(map_)) != wire::PoolAndSite(map_)) {
+    proven_from_ = count.revision;
+    if (unproven()) PollNow();
+  }
   if (count.joined > count.refusing) past_pools_.NodesJoinedALaterPool();
   if (!std::exchange(reception_, count).disowned() && disowned()) {
     spdlog::error(
-        "the nodes belong to another pool than the one in this server's ledger, so it serves nothing: mend "
-        "its --ledger, or go back to the old one if the ledger was moved. Restart the nodes only if the pool "
-        "is meant to begin again in this ledger, without its objects");
+        "the nodes belong to another pool than the one in this server's ledger, or follow another copy of "
+        "that "
+        "ledger, so it serves nothing: mend its --ledger. Restart the nodes only if the pool is meant to "
+        "begin "
+        "again in this ledger, without its objects");
   }
 }
 
@@ -230,6 +236,11 @@ const wire::Member* Membership::Namesake(const wire::PoolMap& map) const {
 const Membership::Watch* Membership::LiveWatchOf(const wire::Member* member) const {
   const auto watch = member != nullptr ? watches_.find(member->id()) : watches_.end();
   return watch != watches_.end() && watch->second.lives() ? &watch->second : nullptr;
+}
+
+const Membership::Watch* Membership::SilentWatchOf(const wire::Member& member) const {
+  const auto watch = watches_.find(member.id());
+  return watch != watches_.end() && watch->second.unchanged_for >= kTakeoverWait ? &watch->second : nullptr;
 }
 
 bool Membership::OwnsShards(const wire::PoolMap& map) const {
@@ -287,9 +298,19 @@ void Membership::WatchBeats(const ledger::Page& page) {
   watches_ = std::move(watches);
 }
 
-void Membership::Amend(const StoredMap& stored) {
+void Membership::Amend(const StoredMap& stored, uint64_t revision) {
   if (wire::Fingerprint(*stored.map) != wire::Fingerprint(map_)) return;
   wire::PoolMap next = map_;
+  // A member that beats here shows that this is only another name for the same ledger.
+  const auto lives = [&](const wire::Member& member) { return LiveWatchOf(&member) != nullptr; };
+  const auto gone = [&](const wire::Member& member) { return SilentWatchOf(member) != nullptr; };
+  if (!joined_ && !IsAtHome(map_, whereabouts_)) {
+    if (std::ranges::all_of(map_.members(), gone)) {
+      NoteMove(next, whereabouts_, revision, loop_.Random());
+    } else if (std::ranges::none_of(map_.members(), lives)) {
+      return;
+    }
+  }
   ledger::Transaction transaction{.urgent = true};
   if (loop_.Now() - pool_first_seen_ >= kTakeoverWait + kLeaseWait && reception_.welcome())
     next.set_settled(true);
@@ -313,13 +334,12 @@ void Membership::Amend(const StoredMap& stored) {
 
 void Membership::ExpelSilent(wire::PoolMap& next, ledger::Transaction& transaction) const {
   for (auto member = next.mutable_members()->begin(); member != next.mutable_members()->end();) {
-    auto watch = watches_.find(member->id());
-    if (member->id() == id_ || watch == watches_.end() || watch->second.unchanged_for < kTakeoverWait ||
-        transaction.guards.size() > kMaxExpulsionsAtOnce) {
+    const Watch* watch = SilentWatchOf(*member);
+    if (member->id() == id_ || watch == nullptr || transaction.guards.size() > kMaxExpulsionsAtOnce) {
       ++member;
       continue;
     }
-    transaction.guards.push_back({keys::Beat(member->id()), watch->second.beat});
+    transaction.guards.push_back({keys::Beat(member->id()), watch->beat});
     keys::Expel(member->id(), transaction);
     NoteDeparture(next, *member);
     member = next.mutable_members()->erase(member);
@@ -351,6 +371,7 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
     member.set_cut_off(outdone);
     *member.mutable_wishes() = wishes_;
     if (!next.has_settings()) InheritSettings(next, last_with_settings_);
+    if (IsAtHome(next, whereabouts_)) SetHome(next, whereabouts_);
     TakeDepartedPlace(next, member);
     if (!ever_joined_) GrantCommonWishes(next);
     transaction.writes.push_back({keys::Membership(id_), keys::kPresent});

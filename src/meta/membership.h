@@ -16,6 +16,7 @@
 #include "io/loop.h"
 #include "ledger/ledger.h"
 #include "meta/config.h"
+#include "meta/moves.h"
 #include "meta/past_pools.h"
 #include "meta/reception.h"
 #include "meta/settings.h"
@@ -66,7 +67,7 @@ class Membership {
   bool leaving() const { return leaving_; }
 
   // A node has heard of this revision. If the ledger turns out to be behind it, it was restored.
-  void Witness(uint64_t pool_id, uint64_t revision);
+  void Witness(uint64_t pool_and_site, uint64_t revision);
 
   // How many groups of records this member has written. A ledger that shows fewer has lost writes.
   void set_groups_landed(uint64_t count) { groups_landed_ = count; }
@@ -78,9 +79,13 @@ class Membership {
   // A new pool begins to serve only once nodes would join it, and one that they disown serves nothing.
   void set_reception(Reception::Count count);
   size_t nodes_joined() const { return reception_.joined; }
+  bool nodes_are_moving() const { return reception_.moving > 0; }
   bool disowned() const { return reception_.disowned(); }
-  // Until a node has come for this server's pool, its ledger may be an old one that no node knows of.
-  bool unproven() const { return proven_pool_ == 0 || proven_pool_ != map_.pool_id(); }
+  // Until a node has come for this server's pool, its ledger may be an old one that no node knows of. So it
+  // may while it is behind what that node had heard.
+  bool unproven() const {
+    return proven_pool_ == 0 || proven_pool_ != wire::PoolAndSite(map_) || revision_ < proven_from_;
+  }
 
   // Of a node that has been heard from.
   void NoteDomain(const std::string& domain);
@@ -111,10 +116,11 @@ class Membership {
   bool Outdone(const wire::PoolMap& map) const;
   const wire::Member* Namesake(const wire::PoolMap& map) const;
   const Watch* LiveWatchOf(const wire::Member* member) const;
+  const Watch* SilentWatchOf(const wire::Member& member) const;
   void Polled(const ledger::Page& page, uint64_t expected_revision, bool with_age);
   void Adopt(wire::PoolMap map);
   void WatchBeats(const ledger::Page& page);
-  void Amend(const StoredMap& stored);
+  void Amend(const StoredMap& stored, uint64_t revision);
   void ExpelSilent(wire::PoolMap& next, ledger::Transaction& transaction) const;
   void UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction);
   void ClaimInheritance(wire::PoolMap& next) const;
@@ -125,6 +131,7 @@ class Membership {
   io::Loop& loop_;
   ledger::Ledger& ledger_;
   const std::string address_;
+  const Whereabouts whereabouts_;
   const uint32_t shards_if_founding_;
   const wire::PoolMap::Settings wishes_;
   io::Callback on_change_;
@@ -138,6 +145,7 @@ class Membership {
   size_t nodes_up_ = 0;
   Reception::Count reception_;
   uint64_t proven_pool_ = 0;
+  uint64_t proven_from_ = 0;  // A revision.
   Time outdone_since_ = kNever;
   Histogram beat_waits_;
   Time confirmed_since_ = kNever;

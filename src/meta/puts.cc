@@ -132,7 +132,8 @@ wire::Message Puts::WhyTooFewNodes(const wire::Place& place, size_t replicas) {
     largest = std::max(largest, node.pulse.largest_object());
   }
   size_t ever_seen = std::max<size_t>(domains.size(), services_.membership.map().most_domains());
-  if (NodesAreAttaching() || (domains.size() < ever_seen && services_.roster.young()))
+  if (NodesAreAttaching() || services_.membership.nodes_are_moving() ||
+      (domains.size() < ever_seen && services_.roster.young()))
     return wire::VerdictMessage(wire::RETRY, "nodes are still reporting to the key's owner");
   if (ever_seen < replicas) {
     // Unless the caller asked for that many, it is the pool that is at fault.

@@ -16,49 +16,72 @@ class Reception {
     size_t joined = 0;
     size_t willing = 0;  // Those that have no pool yet are among these, unless they prefer another.
     size_t refusing = 0;
+    size_t rivals = 0;      // Those of the refusing that follow another copy of the same ledger.
+    size_t moving = 0;      // Those that have yet to follow the ledger here.
+    uint64_t revision = 0;  // The furthest that any had heard the ledger go when it came.
 
-    // The nodes belong to another pool, so this server's answers would be wrong for their clients.
-    bool disowned() const { return joined == 0 && refusing > 0 && refusing >= willing; }
+    // The nodes belong to another pool, so this server's answers would be wrong for their clients. Of two
+    // copies of one ledger, only that with most of the nodes may serve.
+    bool disowned() const {
+      return (joined == 0 && refusing > 0 && refusing >= willing) || (rivals > 0 && rivals >= joined);
+    }
     bool welcome() const { return joined + willing > 0 && !disowned(); }
   };
 
   // These two say whether anything has changed.
   bool Note(uint64_t peer, const wire::NodePulse& pulse) {
-    const View view{pulse.pool_id(), pulse.other_pool(), pulse.stance()};
-    const auto [known, added] = views_.try_emplace(peer, view);
-    return added || std::exchange(known->second, view) != view;
+    const View view{pulse.pool_id(), pulse.site(), pulse.other_pool(), pulse.stance()};
+    const auto [known, added] = peers_.try_emplace(peer);
+    if (!added && known->second.view == view) return false;
+    known->second = {view, pulse.revision()};
+    return true;
   }
-  bool Forget(uint64_t peer) { return views_.erase(peer) > 0; }
+  bool Forget(uint64_t peer) { return peers_.erase(peer) > 0; }
 
-  Count Of(uint64_t pool_id) const {
+  Count Of(const wire::PoolMap& map) const {
     Count count;
-    for (const auto& [peer, view] : views_) {
-      count.joined += view.pool_id != 0 && view.pool_id == pool_id ? 1 : 0;
-      const bool refuses = view.Takes(wire::NodePulse::REFUSES, pool_id);
-      count.willing +=
-          (view.pool_id == 0 && !refuses) || view.Takes(wire::NodePulse::WILLING, pool_id) ? 1 : 0;
+    for (const auto& [id, peer] : peers_) {
+      const View& view = peer.view;
+      count.joined += view.Follows(map) ? 1 : 0;
+      if (view.Follows(map)) count.revision = std::max(count.revision, peer.revision);
+      const bool refuses = view.Takes(wire::NodePulse::REFUSES, map);
+      count.willing += (view.pool_id == 0 && !refuses) || view.Takes(wire::NodePulse::WILLING, map) ? 1 : 0;
       count.refusing += refuses ? 1 : 0;
+      if (view.IsElsewhere(map)) ++(refuses ? count.rivals : count.moving);
     }
     return count;
   }
 
-  bool Refuses(uint64_t peer, uint64_t pool_id) const {
-    return views_.at(peer).Takes(wire::NodePulse::REFUSES, pool_id);
+  // It refuses the pool, or has not followed its ledger's move.
+  bool IsStranger(uint64_t peer, const wire::PoolMap& map) const {
+    const View& view = peers_.at(peer).view;
+    return view.Takes(wire::NodePulse::REFUSES, map) || view.IsElsewhere(map);
   }
 
  private:
   struct View {
     uint64_t pool_id;
+    uint64_t site;
     uint64_t other_pool;
     wire::NodePulse::Stance stance;
 
     bool operator==(const View&) const = default;
-    bool Takes(wire::NodePulse::Stance taken, uint64_t towards) const {
-      return stance == taken && other_pool == towards && pool_id != towards;
+    bool Follows(const wire::PoolMap& map) const {
+      return pool_id != 0 && pool_id == map.pool_id() && site == map.site();
+    }
+    bool IsElsewhere(const wire::PoolMap& map) const {
+      return pool_id != 0 && pool_id == map.pool_id() && site != map.site();
+    }
+    bool Takes(wire::NodePulse::Stance taken, const wire::PoolMap& towards) const {
+      return stance == taken && other_pool == towards.pool_id() && other_pool != 0 && !Follows(towards);
     }
   };
+  struct Peer {
+    View view;
+    uint64_t revision;
+  };
 
-  std::map<uint64_t, View> views_;  // By peer.
+  std::map<uint64_t, Peer> peers_;
 };
 
 }  // namespace rangewell::meta

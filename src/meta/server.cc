@@ -44,9 +44,9 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
 }
 
 void Server::FollowMap() {
-  const bool new_pool = announced_pool_ != membership_->map().pool_id();
-  announced_pool_ = membership_->map().pool_id();
-  if (new_pool) membership_->set_reception(reception_.Of(announced_pool_));
+  const bool new_pool = announced_pool_ != wire::PoolAndSite(membership_->map());
+  announced_pool_ = wire::PoolAndSite(membership_->map());
+  if (new_pool) membership_->set_reception(reception_.Of(membership_->map()));
   shards_->FollowMap();
   // Nodes and clients hear of a new server at once. By the time they ask, all the servers they know may have
   // left.
@@ -70,7 +70,7 @@ wire::Message Server::MapMessage() const {
 
 void Server::CountReception() {
   const bool was_disowned = membership_->disowned();
-  membership_->set_reception(reception_.Of(membership_->map().pool_id()));
+  membership_->set_reception(reception_.Of(membership_->map()));
   if (was_disowned && !membership_->disowned()) shards_->NodeUp();
 }
 
@@ -273,11 +273,12 @@ wire::Message Server::Drain(const wire::Drain& drain) {
 
 void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
   if (pulse.choosing()) return SendPulse(peer);
-  membership_->Witness(pulse.pool_id(), pulse.revision());
+  membership_->Witness(wire::PoolAndSite(pulse), pulse.revision());
   if (reception_.Note(peer, pulse)) CountReception();
   Peer& self = peers_.at(peer);
-  const bool stranger = reception_.Refuses(peer, membership_->map().pool_id());
-  if (self.node != nullptr && stranger) return Close(peer, "it belongs to another pool");
+  const bool stranger = reception_.IsStranger(peer, membership_->map());
+  if (self.node != nullptr && stranger)
+    return Close(peer, "it belongs to another pool, or follows another ledger");
   if (self.node == nullptr && !stranger && pulse.dialed() == address()) {
     NodeInfo* node = roster_.Enrol(pulse, self.host);
     if (node == nullptr) return Close(peer, "it cannot be enrolled");
@@ -306,6 +307,9 @@ void Server::SendPulse(uint64_t peer) {
   reply.set_revision(membership_->revision());
   reply.set_confirmed(membership_->confirmed());
   for (const std::string& place : ledger_.addresses()) reply.add_ledger(StableHash(place));
+  reply.set_site(membership_->map().site());
+  *reply.mutable_moves() = membership_->map().moves();
+  reply.set_disowned(membership_->disowned());
   reply.set_nodes(static_cast<uint32_t>(membership_->nodes_joined()));
   reply.add_metas(address());
   for (const wire::Member& member : membership_->map().members()) {

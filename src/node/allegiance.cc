@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kLongestOverlap = kConfirmedFor + kPulseInterval;
 // A new pool waits longer than this anyway.
 constexpr Duration kOverAfter = kLease;
+// If servers start on both copies, the nodes should all have heard the old one's by then.
+constexpr Duration kFollowMoveAfter = 2 * kPulseInterval;
 constexpr size_t kMaxRemembered = 256;
 
 }  // namespace
@@ -20,14 +22,27 @@ void Allegiance::Heard(const wire::MetaPulse& pulse, Time now) {
   if (pulse.pool_id() != pool_id_) {
     if (others_.size() >= kMaxRemembered) others_.erase(others_.begin());
     others_.try_emplace(pulse.pool_id(), Other{now});
+  } else if (pulse.site() != site_) {
+    if (copies_.size() >= kMaxRemembered) copies_.erase(copies_.begin());
+    copies_.try_emplace(pulse.site(), now);
   } else if (pulse.confirmed()) {
+    if (!pulse.disowned()) served_to_ = std::max(served_to_, pulse.revision());
     alive_at_ = std::max(alive_at_, Time(Duration(pulse.node_clock_ns())));
     for (auto& [id, other] : others_) other.stranger |= alive_at_ > other.first_heard + kLongestOverlap;
   }
 }
 
 Allegiance::Stance Allegiance::StanceTo(const wire::MetaPulse& pulse, Time now) const {
-  if (pool_id_ == 0 || pulse.pool_id() == pool_id_) return wire::NodePulse::WILLING;
+  if (pool_id_ == 0 || Follows(pulse)) return wire::NodePulse::WILLING;
+  if (pulse.pool_id() == pool_id_) {
+    const auto lacks_nothing = [&](const wire::Move& move) {
+      return move.from() == site_ && move.revision() >= served_to_;
+    };
+    if (std::ranges::none_of(pulse.moves(), lacks_nothing)) return wire::NodePulse::REFUSES;
+    const auto copy = copies_.find(pulse.site());
+    const bool waited = copy != copies_.end() && now >= copy->second + kFollowMoveAfter;
+    return waited ? wire::NodePulse::WILLING : wire::NodePulse::UNDECIDED;
+  }
   const auto other = others_.find(pulse.pool_id());
   if (other == others_.end()) return wire::NodePulse::UNDECIDED;
   const bool same_ledger =
@@ -37,8 +52,13 @@ Allegiance::Stance Allegiance::StanceTo(const wire::MetaPulse& pulse, Time now) 
 }
 
 void Allegiance::Follow(const wire::MetaPulse& pulse, Time now) {
-  if (std::exchange(pool_id_, pulse.pool_id()) != pulse.pool_id()) {
+  if (!Follows(pulse)) {
+    if (pulse.pool_id() == pool_id_) ledger_.clear();  // What happens in the old copy is no wipe.
+    pool_id_ = pulse.pool_id();
+    site_ = pulse.site();
+    served_to_ = pulse.revision();
     others_.erase(pool_id_);
+    copies_.clear();
     alive_at_ = now;
   }
   if (ledger_.size() >= kMaxRemembered) ledger_.clear();

@@ -155,6 +155,7 @@ void OwnerLinks::SendPulse(Link& link) {
   pulse.set_bytes_written(traffic_.bytes_written);
   pulse.set_clock_ns(loop_.Now().time_since_epoch().count());
   pulse.set_pool_id(allegiance_.pool_id());
+  pulse.set_site(allegiance_.site());
   pulse.set_other_pool(link.told.first);
   pulse.set_choosing(choosing_);
   pulse.set_stance(link.told.second);
@@ -180,8 +181,9 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
 void OwnerLinks::HandlePulse(Link& link, const wire::MetaPulse& pulse) {
   link.pulse = pulse;
   allegiance_.Heard(pulse, loop_.Now());
+  FollowMove(link);
   if (!choosing_) TakeStance(link);
-  if (pulse.pool_id() == allegiance_.pool_id()) revision_ = std::max(revision_, pulse.revision());
+  if (allegiance_.Follows(pulse)) revision_ = std::max(revision_, pulse.revision());
   if (link.told.second != wire::NodePulse::REFUSES) {
     metas_last_listed_ = loop_.Now();
     for (const std::string& address : pulse.metas()) AddLink(address);
@@ -203,6 +205,18 @@ void OwnerLinks::HandlePulse(Link& link, const wire::MetaPulse& pulse) {
     if (own_pool && shards_[index].link == &link && link.inventory.idle())
       shards_[index].in_step_at = shards_[index].confirmed_at;
   }
+}
+
+void OwnerLinks::FollowMove(const Link& link) {
+  if (link.pulse.pool_id() != allegiance_.pool_id() || allegiance_.Follows(link.pulse) ||
+      !link.pulse.confirmed() || allegiance_.StanceTo(link.pulse, loop_.Now()) != wire::NodePulse::WILLING) {
+    return;
+  }
+  spdlog::info("the pool's ledger has moved, to where the meta server {} has it", link.address);
+  Detach([](uint32_t) { return true; });
+  allegiance_.Follow(link.pulse, loop_.Now());
+  revision_ = 0;
+  Choose();
 }
 
 // One of the servers that a new node is given may have the wrong ledger, and with a node it would serve. So
@@ -228,26 +242,27 @@ void OwnerLinks::Choose() {
 // Nodes that start together make the same choice.
 bool OwnerLinks::PrefersAnotherPool(const wire::MetaPulse& pulse) const {
   const auto rank = [](const wire::MetaPulse& of) {
-    return std::tuple(of.nodes(), of.metas_size(), of.pool_id());
+    return std::tuple(of.nodes(), of.metas_size(), wire::PoolAndSite(of));
   };
   std::optional<decltype(rank(pulse))> best;
   for (const auto& [address, link] : links_) {
     if (link.answered && link.pulse.confirmed()) best = std::max(best, std::optional(rank(link.pulse)));
   }
-  return pulse.pool_id() != 0 && best && std::get<2>(*best) != pulse.pool_id();
+  return pulse.pool_id() != 0 && best && std::get<2>(*best) != wire::PoolAndSite(pulse);
 }
 
 void OwnerLinks::TakeStance(Link& link) {
   decltype(link.told) told{};
   if (allegiance_.pool_id() == 0) {
     if (PrefersAnotherPool(link.pulse)) told = {link.pulse.pool_id(), wire::NodePulse::REFUSES};
-  } else if (link.pulse.pool_id() != allegiance_.pool_id()) {
+  } else if (!allegiance_.Follows(link.pulse)) {
     told = {link.pulse.pool_id(), allegiance_.StanceTo(link.pulse, loop_.Now())};
   }
   if (std::exchange(link.told, told) == told || told.first == 0) return;
   if (told.second == wire::NodePulse::REFUSES) {
     spdlog::error(
-        "the meta server {} is of another pool, and is ignored: mend its --ledger, or this node's --pool. To "
+        "the meta server {} is of another pool, or has an old copy of the ledger, and is ignored: mend its "
+        "--ledger, or this node's --pool. To "
         "move this node to that pool, without its objects, restart it",
         link.address);
   }
@@ -315,7 +330,8 @@ void OwnerLinks::AttachmentsChanged() {
 
 void OwnerLinks::HandleAttach(Link& link, const wire::Attach& attach) {
   if (attach.pool_id() != link.pulse.pool_id() ||
-      (attach.pool_id() != allegiance_.pool_id() && !JoinPool(link, attach))) {
+      (attach.pool_id() == allegiance_.pool_id() ? !allegiance_.Follows(link.pulse)
+                                                 : !JoinPool(link, attach))) {
     return Closed(link, "it spoke for another pool");
   }
   allegiance_.Follow(link.pulse, loop_.Now());

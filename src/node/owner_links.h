@@ -66,6 +66,7 @@ class OwnerLinks {
 
   void Handle(Link& link, wire::Message& message);
   void HandlePulse(Link& link, const wire::MetaPulse& pulse);
+  void FollowMove(const Link& link);
   bool ReadyToChoose() const;
   void Choose();
   bool PrefersAnotherPool(const wire::MetaPulse& pulse) const;

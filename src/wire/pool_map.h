@@ -40,6 +40,9 @@ inline uint64_t Tenure(const PoolMap::Shard& shard) {
   return IsWithItsHeir(shard) ? shard.inherited_tenure() : shard.owner() + shard.epoch();
 }
 
+// Of a map or a pulse. It differs between pools, and between copies of one pool's ledger.
+inline uint64_t PoolAndSite(const auto& message) { return message.pool_id() + message.site(); }
+
 // Differs for any two maps that a client could confuse.
 inline uint64_t Fingerprint(const PoolMap& map) { return map.pool_id() + map.version(); }
 

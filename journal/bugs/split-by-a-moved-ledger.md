@@ -1,0 +1,25 @@
+# A slip while a SQLite ledger was moved split the pool, or emptied it
+
+**How it showed.** A tester of `7113815` found three cases.
+
+1. One of two servers kept the old file. Both served, under one pool id, for as long as their revisions stayed level. A put that one acknowledged was a miss at the other.
+2. After a correct move, the only server was started once with its former setting. The nodes dropped every object.
+3. A server on an out-of-date copy said *miss*, and acknowledged removes, until its next poll.
+
+**The cause.** Nothing but the revision told a ledger from its copy, and beats move that on in both. A node also counted every address that its ledger had ever had
+as its own, so a new pool in the old file passed for a wipe. And a node's first pulse proved a server's ledger, even if that pulse showed it to be behind.
+
+**The fix.** The map says where its ledger is. A server that finds it elsewhere, with nobody beating, gives it a new *site*, and records the revision at which it left the old
+one (`meta/moves.h`). A node follows only if no server has served beyond that, and then forgets the old addresses. Revisions count only within a site, so neither
+file is spoiled by a new pool once both have sites. If the nodes are divided, a server needs most of them. A server says no *miss* until its ledger has reached the revision that its first node had heard of.
+
+The documented cure, to copy the old file again, destroyed the only good ledger if the nodes had already followed. It now says which file to keep.
+
+**The tests.** The stories in `moved_ledgers.cc`. Four failed before, on some seeds or all. The two others hold what must not break: a node that sleeps through
+two moves, and two names for one ledger. The tester's scripts now show no harm, and in the first case one server lets no client connect.
+
+**The cost.** The map and the pulses have new fields, and older nodes do not know them, so upgrade the nodes before a move. A move takes up to 3 s longer. So does a restart of all servers whose `--ledger`
+shares no address with the last one, and such a server joins living ones 1 s later. A backup from before a move, restored without `rangewell init --replace`, is refused, where it used to begin a new pool.
+A node that slept through a move, and first hears a server on the old file, may stay with it until it is restarted.
+
+**Not covered.** A copy at the same path on another host is still told apart by its revision alone.
