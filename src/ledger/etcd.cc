@@ -23,10 +23,9 @@ constexpr uint64_t kEntriesInANewLog = 64;
 std::optional<etcd::Address> ParseAddress(const std::string& text) {
   const size_t colon = text.rfind(':');
   if (colon == std::string::npos || colon == 0 || text.find('/') != std::string::npos) return std::nullopt;
-  etcd::Address address{std::string(HostOf(text)), text.substr(colon + 1)};
   uint32_t port = 0;
-  if (!absl::SimpleAtoi(address.port, &port) || port == 0 || port > UINT16_MAX) return std::nullopt;
-  return address;
+  if (!absl::SimpleAtoi(text.substr(colon + 1), &port) || port == 0 || port > UINT16_MAX) return std::nullopt;
+  return etcd::Address{{std::string(HostOf(text)), static_cast<uint16_t>(port)}};
 }
 
 class Etcd final : public Backend {
@@ -36,7 +35,7 @@ class Etcd final : public Backend {
         bulk_(members, kLongestBulkWait),
         space_(bulk_.worker.context(), bulk_.cluster, members, compaction_period),
         vetting_(bulk_.worker.context(), members) {
-    for (const etcd::Address& member : members) addresses_.push_back(member.host + ":" + member.port);
+    for (const etcd::Address& member : members) addresses_.push_back(member.name.WithPort());
   }
   ~Etcd() override { bulk_.worker.Stop(); }
 

@@ -6,8 +6,8 @@
 #include <array>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
-#include <boost/asio/steady_timer.hpp>
-#include <boost/asio/use_awaitable.hpp>
+
+#include "ledger/sleep.h"
 
 namespace rangewell::ledger::etcd {
 namespace {
@@ -32,11 +32,6 @@ bool SaysTooLarge(const std::string& error) {
 }
 
 }  // namespace
-
-asio::awaitable<void> Sleep(Duration duration) {
-  asio::steady_timer timer(co_await asio::this_coro::executor, duration);
-  co_await timer.async_wait(asio::use_awaitable);
-}
 
 Cluster::Cluster(asio::io_context& context, const std::vector<Address>& addresses,
                  Duration longest_usual_wait)

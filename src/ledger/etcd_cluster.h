@@ -46,6 +46,4 @@ class Cluster {
   bool failing_ = false;
 };
 
-boost::asio::awaitable<void> Sleep(Duration duration);
-
 }  // namespace rangewell::ledger::etcd

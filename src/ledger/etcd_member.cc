@@ -62,7 +62,7 @@ asio::awaitable<Exchange> Member::Call(const Request& request, Deadline deadline
   bool reusable = false;
   try {
     connection->expires_at(deadline);
-    if (!connection->socket().is_open()) co_await Connect(*connection, deadline + kFirstCallMayOverrun);
+    if (!connection->socket().is_open()) co_await Connect(*connection, deadline);
     exchange.sent = true;
     Response response;
     if (connection->tls) {
@@ -90,16 +90,16 @@ asio::awaitable<Exchange> Member::Call(const Request& request, Deadline deadline
   co_return exchange;
 }
 
-asio::awaitable<void> Member::Connect(Connection& connection, Deadline once_accepted) {
-  tcp::resolver resolver(connection.get_executor());
-  const auto endpoints = co_await resolver.async_resolve(address_.host, address_.port, asio::use_awaitable);
+asio::awaitable<void> Member::Connect(Connection& connection, Deadline deadline) {
+  const HostName::Endpoints endpoints = co_await address_.name.Resolve(deadline);
+  if (endpoints.empty()) throw boost::system::system_error(asio::error::host_not_found);
   co_await connection.async_connect(endpoints, asio::use_awaitable);
   connection.socket().set_option(tcp::no_delay(true));
-  connection.expires_at(once_accepted);
+  connection.expires_at(deadline + kFirstCallMayOverrun);
   const io::TlsContext::Ptr tls = access::KeysOf(address_.credentials)->tls;
   if (!tls) co_return;
   connection.tls.emplace(connection, SSL_new(tls->native()));
-  io::ExpectHost(connection.tls->native_handle(), address_.host);
+  io::ExpectHost(connection.tls->native_handle(), address_.name.host());
   co_await connection.tls->async_handshake(asio::ssl::stream_base::client, asio::use_awaitable);
 }
 

@@ -12,6 +12,7 @@
 #include "access/credentials.h"
 #include "ledger/backend.h"
 #include "ledger/etcd_json.h"
+#include "ledger/host_name.h"
 
 namespace rangewell::ledger::etcd {
 
@@ -22,8 +23,7 @@ struct Standing {
 };
 
 struct Address {
-  std::string host;
-  std::string port;
+  HostName name;
   access::CredentialsPtr credentials = nullptr;
   std::shared_ptr<Standing> standing = nullptr;  // Null if whatever it says is believed.
 };
@@ -45,7 +45,7 @@ class Member {
   void HangUp();
 
   bool vetted() const { return !address_.standing || address_.standing->cluster != 0; }
-  std::string name() const { return address_.host + ":" + address_.port; }
+  std::string name() const { return address_.name.WithPort(); }
 
  private:
   struct Connection : boost::beast::tcp_stream {
@@ -53,7 +53,7 @@ class Member {
     std::optional<boost::asio::ssl::stream<boost::beast::tcp_stream&>> tls;
   };
 
-  boost::asio::awaitable<void> Connect(Connection& connection, Deadline once_accepted);
+  boost::asio::awaitable<void> Connect(Connection& connection, Deadline deadline);
 
   Address address_;
   std::list<Connection> idle_;

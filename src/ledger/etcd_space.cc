@@ -5,6 +5,8 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 
+#include "ledger/sleep.h"
+
 namespace rangewell::ledger::etcd {
 namespace {
 

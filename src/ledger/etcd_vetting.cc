@@ -6,7 +6,7 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 
-#include "ledger/etcd_cluster.h"
+#include "ledger/sleep.h"
 
 namespace rangewell::ledger::etcd {
 namespace {
@@ -25,7 +25,7 @@ const Scan kBusiestCells = {"rangewell/watched/", "rangewell/watched0"};
 
 Vetting::Vetting(asio::io_context& context, const std::vector<Address>& addresses) : context_(context) {
   for (const Address& address : addresses)
-    candidates_.push_back({Member({address.host, address.port, address.credentials}), address.standing});
+    candidates_.push_back({Member({address.name, address.credentials}), address.standing});
   if (candidates_.size() > 1) asio::co_spawn(context, Run(), asio::detached);
 }
 
