@@ -145,7 +145,11 @@ TEST_P(StrandedReads, OfAHolderThatWasKilledGetNoOtherReadRefused) {
   EXPECT_EQ(RefusalsOfOtherReads(2ms, /*timeout=*/200ms), 0);
 }
 
-TEST_P(Story, ReadsThatOverloadALinkAreStillRefused) {
+// On more seeds than the other stories, since abandoned answers jammed the link for good on only 1 in 15.
+class OverloadedLink : public Story {};
+INSTANTIATE_TEST_SUITE_P(, OverloadedLink, testing::Range(1, 65), testing::PrintToStringParamName());
+
+TEST_P(OverloadedLink, ReadsThatOverloadALinkAreStillRefused) {
   Begin({.nodes = 2, .clients = 3, .network = {.link_bytes_per_second = 2'000'000}});
   Put("k");
   std::vector<const Call*> reads;
