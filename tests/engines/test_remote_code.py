@@ -2,8 +2,10 @@
 
 import json
 import logging
+import subprocess
 import sys
 
+import cloudpickle
 import pytest
 from huggingface_hub import constants
 from transformers import dynamic_module_utils
@@ -64,6 +66,31 @@ def test_so_does_the_commit_of_a_configurations_class_that_another_process_impor
     forget_imports()
     first, second = map(Weights(logging.getLogger()).remote_code, configs)
     assert first != second
+
+
+def test_and_an_edit_of_that_class_though_the_worker_has_no_file_of_it(modules, tmp_path):
+    code = b"""from transformers import LlamaConfig
+from .layers import SCALE
+class Model(LlamaConfig):
+    KINDS = {"in", "any", "order", "at", "all"}
+    @property
+    def scale(self): return [SCALE for _ in range(2)]
+"""
+    next((tmp_path / "hub").glob(f"**/{COMMIT}/modeling.py")).write_bytes(code)
+    name = """import logging, pickle, sys
+from rangewell.kv.weights import Weights
+print(Weights(logging.getLogger()).remote_code(pickle.load(sys.stdin.buffer)))"""
+
+    def name_in_worker() -> bytes:
+        config = import_model(COMMIT)()
+        cloudpickle.register_pickle_by_value(package := sys.modules["transformers_modules"])
+        sent = cloudpickle.dumps(config)
+        cloudpickle.unregister_pickle_by_value(package)
+        return subprocess.check_output([sys.executable, "-c", name], input=sent)
+
+    first, again = name_in_worker(), name_in_worker()
+    edit_copy(modules)
+    assert name_in_worker() != first == again
 
 
 @pytest.mark.parametrize("edited", [False, True])

@@ -9,7 +9,8 @@ import re
 import sys
 from types import ModuleType
 
-_PACKAGE = "transformers_modules."
+from rangewell.kv.carried_code import PACKAGE
+
 _IN_ANOTHER_REPOSITORY = re.compile(rb'"[^"\s]+--\w+\.\w+"')  # An `auto_map` has "repository--module.Class".
 
 
@@ -19,7 +20,7 @@ def imported_files() -> dict[pathlib.Path, bool]:
 
     files: dict[pathlib.Path, bool] = {}
     for name, module in sys.modules.copy().items():
-        if name.startswith(_PACKAGE) and not hasattr(module, "__path__") and _file_of(module):
+        if name.startswith(PACKAGE) and not hasattr(module, "__path__") and _file_of(module):
             own = pathlib.Path(_file_of(module))
             needed = [own, *sorted(map(pathlib.Path, get_relative_import_files(own)))]
             # transformers notes this digest as it imports a module that a configuration names.

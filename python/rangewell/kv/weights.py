@@ -17,7 +17,7 @@ from collections.abc import Iterable, Iterator
 
 from blake3 import blake3  # Both engines depend on it, and it is several times as fast as SHA-256.
 
-from rangewell.kv import hub, remote_code
+from rangewell.kv import carried_code, hub, remote_code
 
 # The loaders that read the model's own files. Others copy from a running engine, a daemon or a cache.
 _FILE_LOADERS = """auto hf safetensors fastsafetensors instanttensor pt mistral gguf bitsandbytes layered
@@ -99,7 +99,8 @@ class Weights:
             ) from error
         digests = sorted(zip((file.name for file in files), self._digests(files), strict=True))
         self._distrust_if_replaced([file for file, unchanged in files.items() if not unchanged])
-        return blake3(repr((digests, remote_code.commits_of(config))).encode()).hexdigest()
+        everything = digests, remote_code.commits_of(config), carried_code.describe(config)
+        return blake3(repr(everything).encode()).hexdigest()
 
     def processor_has_code_from_hub(self) -> bool:
         """transformers runs its own copy of such code, which `watch_processor` does not see."""

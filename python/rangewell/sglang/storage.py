@@ -14,9 +14,10 @@ from sglang.srt.mem_cache.hicache_storage import (
     PoolName,
 )
 from sglang.srt.mem_cache.pool_host import HostKVCache
+from sglang.srt.model_loader.utils import get_resolved_model_impl
 
 from rangewell import kv
-from rangewell.kv import settings
+from rangewell.kv import rotary, settings
 from rangewell.kv.link import Link, seconds_until
 from rangewell.kv.throttle import ThrottledLog
 from rangewell.sglang import host
@@ -48,6 +49,10 @@ class RangewellStorage(HiCacheStorage):
             raise host.refuse("--enable-return-routed-experts")
         if features.enable_return_indexer_topk:
             raise host.refuse("--enable-return-indexer-topk")
+        model = runtime_context.process_model_config()
+        fixed = rotary.fixed_up_to(model.hf_config, dynamic=get_resolved_model_impl(model) == "transformers")
+        if model.context_len > fixed:
+            raise host.refuse(f"this model's rotary scaling with --context-length above {fixed}")
         if runtime_context.get_memory().hicache_storage_backend is None:
             raise host.refuse("being attached to a running engine, whose weights may have changed unseen")
         self._weights = watched_weights()

@@ -5,7 +5,7 @@ import dataclasses
 from vllm.config import VllmConfig, get_current_vllm_config_or_none
 from vllm.model_executor.layers.attention.prefill_prefix_lm_attention import PrefillPrefixLMAttention
 
-from rangewell.kv import settings
+from rangewell.kv import rotary, settings
 from rangewell.vllm import embeddings
 from rangewell.vllm.releases import CacheGroup
 
@@ -42,6 +42,9 @@ def refuse_unsupported(config: VllmConfig, groups: list[CacheGroup]) -> None:
     kinds = {group.manager for group in groups}
     unknown = sorted(kinds - {FULL, WINDOW, RECURRENT})
     model, media = config.model_config, config.model_config.multimodal_config
+    # vLLM's own layers choose a scaling once, at the start.
+    fixed = rotary.fixed_up_to(model.hf_config)
+    scaling_changes = model.max_model_len > fixed and model.using_transformers_backend()
     features = {
         "pipeline parallelism": parallel.pipeline_parallel_size > 1,
         "context parallelism": context_ranks > 1,
@@ -52,6 +55,7 @@ def refuse_unsupported(config: VllmConfig, groups: list[CacheGroup]) -> None:
         "speculative decoding": config.speculative_config is not None,
         # The pool does not keep the experts that a prefix was routed to, and in 0.32 a hit ends the engine.
         "--enable-return-routed-experts": config.aux_output_config.enabled,
+        f"this model's rotary scaling with --max-model-len above {fixed}": scaling_changes,
         "a model that keeps no state between tokens": not groups,
         "attention that is not causal": config.attention_config.use_non_causal
         or any(isinstance(layer, PrefillPrefixLMAttention) for layer in layers),
