@@ -170,6 +170,9 @@ void Resolver::Granted(Entry& entry, wire::Placement& answer) {
       std::vector<std::string>(answer.holders().begin(), answer.holders().end()), timeout,
       [this, &entry, answer, gives_up = loop_.Now() + timeout](Manifest::Ptr found) {
         if (found) return Settle(entry, Keep(entry.first, answer, std::move(found), entry.second.asked));
+        // The server that answered will hear of that, and then say "miss" or name another holder.
+        if (entry.second.manifest_search->all_lack_it())
+          return RetryLater(entry, "the nodes that its meta server names no longer hold it");
         if (loop_.Now() < gives_up) return Unavailable(entry, "none of its holders can give its checksums");
         // A holder that is silent may only be slow, as when many connections open at once.
         ++entry.second.silences;

@@ -53,7 +53,12 @@ Status SourceFailures::StartOver(const Placement& placement, bool fail_fast, Tim
   if (Any(FetchResult::kDenied))
     return Status(Code::kDenied, "a holder denied the read (" + last_error_ + ")");
   if (Any(FetchResult::kBusy)) return Status(Code::kBusy, "its holders are too busy to answer in time");
-  if (refreshes_++ >= (fail_fast ? kMostRefreshesToFailFast : kMostRefreshes) && !AwaitsRecheck()) {
+  // Its owner will hear of that, and then say "miss" or name another holder.
+  const bool all_lack_it = rechecks_.empty() && std::ranges::all_of(by_node_, [](const auto& failure) {
+                             return failure.second == FetchResult::kLacks;
+                           });
+  const bool waits = AwaitsRecheck() || (all_lack_it && !fail_fast);
+  if (refreshes_++ >= (fail_fast ? kMostRefreshesToFailFast : kMostRefreshes) && !waits) {
     if (AllDamaged(placement, now)) return Corrupt();
     return {Code::kUnavailable, "none of its holders can be read (" + last_error_ + ")"};
   }

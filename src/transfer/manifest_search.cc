@@ -8,7 +8,7 @@ namespace rangewell::transfer {
 ManifestSearch::ManifestSearch(ConnectionPool& pool, const Version& version, std::string digest,
                                const std::vector<std::string>& holders, Duration timeout,
                                std::function<void(Manifest::Ptr)> done)
-    : digest_(std::move(digest)), unanswered_(holders.size()), done_(std::move(done)) {
+    : digest_(std::move(digest)), holders_(holders.size()), unanswered_(holders_), done_(std::move(done)) {
   RW_CHECK(!holders.empty());
   wire::Message question;
   wire::SetVersion(question.mutable_get_manifest(), version);
@@ -22,6 +22,7 @@ void ManifestSearch::Answered(wire::Verdict* verdict) {
   Manifest::Ptr manifest = verdict != nullptr
                                ? Manifest::ParseIfDigest(std::move(*verdict->mutable_manifest()), digest_)
                                : nullptr;
+  lacking_ += verdict != nullptr && verdict->answer() == wire::MISS ? 1 : 0;
   if (--unanswered_ > 0 && !manifest) return;
   inquiries_.clear();
   std::exchange(done_, nullptr)(std::move(manifest));

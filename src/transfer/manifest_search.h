@@ -17,11 +17,16 @@ class ManifestSearch {
                  const std::vector<std::string>& holders, Duration timeout,
                  std::function<void(Manifest::Ptr)> done);
 
+  // Whether every holder has answered that it no longer has the version.
+  bool all_lack_it() const { return lacking_ == holders_; }
+
  private:
   void Answered(wire::Verdict* verdict);
 
   std::string digest_;
+  const size_t holders_;
   size_t unanswered_;
+  size_t lacking_ = 0;
   std::function<void(Manifest::Ptr)> done_;
   std::vector<std::unique_ptr<Inquiry>> inquiries_;
 };

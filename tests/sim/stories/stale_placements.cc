@@ -91,4 +91,26 @@ TEST_P(Story, AnIdleClientKeepsThePoolWhenTheOnlyServerThatItKnewLeaves) {
   EXPECT_CODE(Read("k"), kOk);
 }
 
+// The node's news of the eviction is held up, as behind a full link. Meanwhile the owner names it.
+TEST_P(Story, AReadOfAnObjectWhoseEvictionIsNotYetKnownIsAMiss) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = 1 << 20});
+  Put("k");
+  Program& node = sim->nodes()[0];
+  Slow(node.id(), Owner("k").id(), 1500ms);
+  for (int i = 0; i < 8; ++i) sim->Put(0, std::to_string(i), kSize);
+  Until([&] { return Holders("k").empty(); });
+  EXPECT_CODE(Read("k", 1, 5s), kMiss);
+}
+
+// The owner is slow, and its standby has yet to hear of the eviction.
+TEST_P(Story, AStatOfAnObjectWhoseEvictionIsNotYetKnownIsAMiss) {
+  Begin({.nodes = 1, .replicas = 1, .node_memory = 1 << 20});
+  Put("k");
+  Slow(Owner("k").id(), Standby("k").id(), 1500ms);
+  Slow(Owner("k").id(), Client(1).id(), 400ms);
+  for (int i = 0; i < 8; ++i) sim->Put(0, std::to_string(i), kSize);
+  Until([&] { return Holders("k").empty(); });
+  EXPECT_CODE(sim->Await(sim->Stat(1, "k", 5s)), kMiss);
+}
+
 }  // namespace rangewell::sim

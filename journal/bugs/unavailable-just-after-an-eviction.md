@@ -1,0 +1,12 @@
+# An object that had just been evicted was *unavailable*, and not a miss
+
+**Found by** a review's script for another bug, whose last stat failed in 3 runs of 20 on a busy machine: "none of its holders can give its checksums".
+
+**Cause.** A meta server names a holder until the news of the eviction reaches it, and a standby hears that up to 250 ms after the owner. The client asked the holder, was told that it had
+nothing, and gave up after about 100 ms. A read did the same. I inferred this from the code and the stories: with logging added, the script's 14 runs showed no failure.
+
+**Fix.** While every holder says that it lacks the version, the client keeps asking the meta servers until its deadline.
+
+**Tests.** `AStatOfAnObjectWhoseEvictionIsNotYetKnownIsAMiss` and `AReadOfAnObjectWhoseEvictionIsNotYetKnownIsAMiss` each failed on all 8 seeds before, the first with that very message.
+
+**Cost.** Such a call waits for the news, or for the takeover if the owner has died. With `fail_fast` it is *unavailable*, as before. Not measured.
