@@ -17,13 +17,6 @@ constexpr size_t kMaxExpulsionsAtOnce = 32;
 // Nodes that start, or that come back, reach all the servers within this time of each other.
 constexpr Duration kCutOffAfter = kLongestRedialPause + kPulseInterval;
 
-std::string BeatOf(uint64_t count, size_t nodes) {
-  wire::Beat beat;
-  beat.set_count(count);
-  beat.set_nodes(static_cast<uint32_t>(nodes));
-  return beat.SerializeAsString();
-}
-
 bool Continues(const wire::PoolMap& map, const wire::PoolMap& earlier) {
   if (map.pool_id() != earlier.pool_id()) return false;
   return map.version() > earlier.version() || map.SerializeAsString() == earlier.SerializeAsString();
@@ -36,13 +29,15 @@ bool LacksGroups(const ledger::Page& page, uint64_t member, uint64_t groups) {
 
 }  // namespace
 
-Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& config, io::Callback on_change)
+Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& config, Roster& roster,
+                       io::Callback on_change)
     : loop_(loop),
       ledger_(ledger),
       address_(config.advertise),
       whereabouts_(WhereaboutsOf(ledger.addresses())),
       shards_if_founding_(config.shards),
       wishes_(WishesOf(config)),
+      hearsay_(roster),
       on_change_(std::move(on_change)),
       id_(loop.Random() | 1),
       last_poll_(loop.Now()),
@@ -87,10 +82,18 @@ void Membership::Answered() {
   if (joined_ && !was_beating && MayBeat()) Beat();
 }
 
+std::string Membership::NextBeat(size_t nodes) {
+  wire::Beat beat;
+  beat.set_count(++beats_);
+  beat.set_nodes(static_cast<uint32_t>(nodes));
+  hearsay_.AddTo(beat);
+  return beat.SerializeAsString();
+}
+
 // Beats don't wait for each other, so one that is stuck at a frozen ledger member delays no other.
 void Membership::Beat() {
   ledger::Transaction beat{.guards = {{keys::Membership(id_), keys::kPresent}},
-                           .writes = {{keys::Beat(id_), BeatOf(++beats_, UsableNodes())}},
+                           .writes = {{keys::Beat(id_), NextBeat(UsableNodes())}},
                            .urgent = true};
   auto landed = [this, id = id_, sent = loop_.Now(), expected = revision_](ledger::Commit commit) {
     beat_waits_.Add(loop_.Now() - sent);
@@ -280,12 +283,16 @@ void Membership::WatchBeats(const ledger::Page& page) {
   Time now = loop_.Now();
   Duration watched = std::min(now - std::exchange(last_poll_, now), 2 * kBeatInterval);
   std::map<uint64_t, Watch> watches;
+  std::vector<wire::Beat> others;
   for (const wire::Member& member : map_.members()) {
     auto cell = std::ranges::find_if(
         page.cells, [key = keys::Beat(member.id())](const ledger::Cell& c) { return c.key == key; });
     if (cell == page.cells.end()) continue;  // It joined after this page was read.
     Watch& watch = watches[member.id()] = {*cell->value};
-    if (wire::Beat beat; beat.ParseFromString(watch.beat)) watch.nodes = beat.nodes();
+    if (wire::Beat beat; beat.ParseFromString(watch.beat)) {
+      watch.nodes = beat.nodes();
+      if (member.id() != id_) others.push_back(std::move(beat));
+    }
     const auto found = watches_.find(member.id());
     if (found == watches_.end()) continue;
     const Watch& before = found->second;
@@ -296,6 +303,7 @@ void Membership::WatchBeats(const ledger::Page& page) {
     if (watch.without_nodes_for < kTakeoverWait) watch.nodes = before.nodes;
   }
   watches_ = std::move(watches);
+  hearsay_.Take(others);
 }
 
 void Membership::Amend(const StoredMap& stored, uint64_t revision) {
@@ -376,7 +384,7 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
     if (!ever_joined_) GrantCommonWishes(next);
     transaction.writes.push_back({keys::Membership(id_), keys::kPresent});
     transaction.writes.push_back({keys::WriteCount(id_), keys::Count(0)});
-    transaction.writes.push_back({keys::Beat(id_), BeatOf(++beats_, 0)});
+    transaction.writes.push_back({keys::Beat(id_), NextBeat(0)});
     return;
   }
   if (self == members.end()) return;

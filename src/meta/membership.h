@@ -16,6 +16,7 @@
 #include "io/loop.h"
 #include "ledger/ledger.h"
 #include "meta/config.h"
+#include "meta/hearsay.h"
 #include "meta/moves.h"
 #include "meta/past_pools.h"
 #include "meta/reception.h"
@@ -28,7 +29,8 @@ namespace rangewell::meta {
 class Membership {
  public:
   // `on_change` is called when the map, the id or confirmed() may have changed.
-  Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& config, io::Callback on_change);
+  Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& config, Roster& roster,
+             io::Callback on_change);
 
   // Changes when this server finds itself expelled, after which it owns nothing and joins afresh.
   uint64_t id() const { return id_; }
@@ -108,6 +110,7 @@ class Membership {
 
   void Tick();
   void Beat();
+  std::string NextBeat(size_t nodes);
   void Probe();
   void Answered();
   bool MayBeat() const;
@@ -134,6 +137,7 @@ class Membership {
   const Whereabouts whereabouts_;
   const uint32_t shards_if_founding_;
   const wire::PoolMap::Settings wishes_;
+  Hearsay hearsay_;
   io::Callback on_change_;
 
   uint64_t id_ = 0;

@@ -18,12 +18,22 @@ Time Roster::connected_since() const {
   return loop_.Now() < last_pulse_ + 2 * kPulseInterval ? connected_since_ : kNever;
 }
 
+// Since when the other members' beats have been read without a gap, or now if there is one.
+Time Roster::informed_since() const {
+  return loop_.Now() < beats_read_ + kSilenceLimit ? informed_since_ : loop_.Now();
+}
+
+void Roster::BeatsWereRead() {
+  informed_since_ = informed_since();
+  beats_read_ = loop_.Now();
+}
+
 Time Roster::SilentForALeaseAt(const NodeInfo& node) const {
   const Time now = loop_.Now();
   const auto elsewhere = heard_elsewhere_.find(node.incarnation());
-  return std::max({node.up() ? now : node.down_since, std::min(connected_since(), now),
-                   elsewhere != heard_elsewhere_.end() ? elsewhere->second : kLongAgo}) +
-         kLease;
+  const Time silent_since = std::max({node.up() ? now : node.down_since, std::min(connected_since(), now),
+                                      elsewhere != heard_elsewhere_.end() ? elsewhere->second : kLongAgo});
+  return std::max(silent_since + kLease, informed_since() + kSilenceLimit);
 }
 
 std::vector<Incarnation> Roster::Heard() const {

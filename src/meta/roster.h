@@ -80,12 +80,14 @@ class Roster {
   Time connected_since() const;
 
   // When the node will have been silent for a whole lease, at the earliest. A server that hears no node may
-  // itself be cut off, so that time does not count. Nor is a node silent while another server hears it.
+  // itself be cut off, so that time does not count. Nor is a node silent while another server hears it,
+  // or before the others have had time to say so.
   Time SilentForALeaseAt(const NodeInfo& node) const;
 
   // The nodes that this server hears, for it to tell the others, and what one of them has told it.
   std::vector<Incarnation> Heard() const;
   void HeardElsewhere(std::span<const Incarnation> nodes);
+  void BeatsWereRead();
   // Whether another server has, within a lease, heard a node that this one does not know.
   bool StrangerHeardElsewhere() const;
 
@@ -122,12 +124,15 @@ class Roster {
   void Answered(NodeInfo& node, uint64_t order, wire::Verdict& verdict);
 
  private:
+  Time informed_since() const;
   void AwardAddress(const std::string& address);
 
   io::Loop& loop_;
   const Time started_;
   Time connected_since_ = kNever;
   Time last_pulse_ = kLongAgo;
+  Time informed_since_ = kNever;
+  Time beats_read_ = kLongAgo;
   std::deque<NodeInfo> nodes_;
   std::unordered_map<Incarnation, NodeId> by_incarnation_;
   std::deque<std::pair<Time, Incarnation>> ended_runs_;    // Of the nodes that restarted last.

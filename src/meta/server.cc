@@ -38,7 +38,7 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
                      wire::ServerIdentity{self.address(), loop.Now(), /*redirects=*/true},
                      wire::ConnectionBudgets(std::min(self.config_.max_connections, kMaxPeers)),
                      [&self] { ++self.stats_.turned_away; });
-  self.membership_.emplace(loop, ledger, self.config_, [&self] { self.FollowMap(); });
+  self.membership_.emplace(loop, ledger, self.config_, self.roster_, [&self] { self.FollowMap(); });
   self.shards_.emplace(loop, self.config_.credentials, ledger, *self.membership_, self.roster_, self.stats_);
   return server;
 }

@@ -73,6 +73,36 @@ TEST_P(Story, AHolderThatAnotherServerHearsIsNotLost) {
   EXPECT_TRUE(ReadsAsPut(*sim, put));
 }
 
+// As when the link between two racks fails, while the ledger and the client reach both.
+TEST_P(Story, AHolderIsNotLostWhenTheServerThatHearsItIsCutOffFromItsOwnerToo) {
+  Begin();
+  const Call& put = Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  Program &owner = Owner("k"), &standby = Standby("k");
+  Cut(owner, holder), Cut(owner, standby);
+  sim->RunFor(25s);
+  ASSERT_EQ(&Owner("k"), &owner);
+  EXPECT_TRUE(ReadsAsPut(*sim, put));
+  EXPECT_FALSE(sim->Await(sim->Put(0, "k", kSize, 15s, /*replicas=*/1)).yes);
+}
+
+// The owner is back in touch with the ledger a second before the server that has heard the holder all along.
+TEST_P(Story, AHolderIsNotLostBeforeTheOtherServersCanSayThatTheyHearIt) {
+  Begin();
+  const Call& put = Put("k", /*replicas=*/1);
+  Program &owner = Owner("k"), &standby = Standby("k");
+  Cut(owner, *Holders("k")[0]), Cut(owner, standby);
+  const auto owners_cut = sim->network().Add({owner.id(), sim->ledger().place().id});
+  const auto standbys_cut = sim->network().Add({standby.id(), sim->ledger().place().id});
+  sim->RunFor(25s);
+  sim->network().Remove(owners_cut);
+  sim->RunFor(1s);
+  EXPECT_NE(Read("k", 0, 100ms).status.code(), Code::kMiss);
+  sim->network().Remove(standbys_cut);
+  sim->RunFor(15s);
+  EXPECT_TRUE(ReadsAsPut(*sim, put));
+}
+
 TEST_P(Story, ANodeThatWakesFromALongPauseStillKnowsTheServersThatItLearnedOf) {
   Begin({.metas = 1, .spare_metas = 1});
   sim->Start(sim->metas()[1]);

@@ -1,0 +1,44 @@
+// Tells the other members, in this server's beats, which nodes it hears, and takes in theirs.
+//
+// A standby tells its owners too, but the cut that hides a node from an owner may hide the standby as well.
+// Every server that may say "miss" reaches the ledger. Mostly all hear the same nodes, and a digest shows
+// that.
+#pragma once
+
+#include <numeric>
+#include <vector>
+
+#include "meta/roster.h"
+
+namespace rangewell::meta {
+
+class Hearsay {
+ public:
+  explicit Hearsay(Roster& roster) : roster_(roster) {}
+
+  void AddTo(wire::Beat& beat) const {
+    const std::vector<Incarnation> heard = roster_.Heard();
+    const uint64_t digest = std::accumulate(heard.begin(), heard.end(), uint64_t{0});
+    beat.set_heard_digest(digest);
+    if (std::ranges::any_of(digests_, [&](uint64_t other) { return other != digest; }))
+      beat.mutable_heard()->Assign(heard.begin(), heard.end());
+  }
+
+  // The other members' beats, as a poll has just found them.
+  void Take(const std::vector<wire::Beat>& beats) {
+    digests_.clear();
+    std::vector<Incarnation> heard;
+    for (const wire::Beat& beat : beats) {
+      digests_.push_back(beat.heard_digest());
+      heard.insert(heard.end(), beat.heard().begin(), beat.heard().end());
+    }
+    roster_.HeardElsewhere(heard);
+    roster_.BeatsWereRead();
+  }
+
+ private:
+  Roster& roster_;
+  std::vector<uint64_t> digests_;
+};
+
+}  // namespace rangewell::meta
