@@ -47,7 +47,9 @@ Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& con
 }
 
 bool Membership::ledger_lost() const {
-  return !confirmed() && failed_polls_ >= 2 && loop_.Now() - last_poll_ > kLongestElection;
+  const Time last_beat = confirmed_until_ - kConfirmedFor;
+  return !confirmed() && failed_polls_ >= 2 &&
+         loop_.Now() > std::max(last_poll_, last_beat) + kLongestElection;
 }
 
 bool Membership::waking() const {

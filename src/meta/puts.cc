@@ -135,6 +135,10 @@ wire::Message Puts::WhyTooFewNodes(const wire::Place& place, size_t replicas) {
   if (NodesAreAttaching() || services_.membership.nodes_are_moving() ||
       (domains.size() < ever_seen && services_.roster.young()))
     return wire::VerdictMessage(wire::RETRY, "nodes are still reporting to the key's owner");
+  // If this server was the one that was away, the nodes are still looking for it.
+  if (ever_seen >= replicas && !std::ranges::all_of(services_.roster.nodes(), &NodeInfo::up) &&
+      services_.loop.Now() - Roster::kReconnectTime < services_.membership.confirmed_since())
+    return wire::VerdictMessage(wire::RETRY, "nodes are still looking for the key's owner");
   if (ever_seen < replicas) {
     // Unless the caller asked for that many, it is the pool that is at fault.
     return wire::VerdictMessage(

@@ -1,0 +1,16 @@
+# A meta server whose link flapped refused puts for reasons that were false of the pool
+
+**How it showed.** In the audit of `7113815`, one meta server was cut off for 1.6 s and back for 0.5 s, over and over. Puts with seconds to spare
+ended as *unavailable*: two because "the ledger has lost its quorum", and one because too few nodes could take a replica. etcd and the nodes were
+well.
+
+**The cause.** The server took the ledger for lost once no poll had been answered for 4 s, though its beats had landed meanwhile. And it gave nodes
+only 1 s to come back, even when it was the one that had been away.
+
+**The fix.** A beat that lands counts as an answer. For 6 s after a server has been confirmed anew, a put that lacks nodes is told to try again.
+
+**The test.** The stories `AnOwnerWhoseBeatsStillLandDoesNotSayThatTheLedgerIsLost` and `AnOwnerThatWasCutOffWaitsForItsNodesToComeBack` each failed
+on all 8 seeds before.
+
+**The cost.** In those 6 s, a put for which nodes are truly lacking waits in place of failing at once. Such a server still keeps its shards, so its
+puts get through only in the gaps.

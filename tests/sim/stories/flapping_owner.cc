@@ -1,0 +1,36 @@
+// A meta server's own trouble is no reason to refuse a put that has time to outlast it.
+#include "stories/story.h"
+
+namespace rangewell::sim {
+
+TEST_P(Story, AnOwnerWhoseBeatsStillLandDoesNotSayThatTheLedgerIsLost) {
+  Begin({.metas = 1});
+  sim->ledger().loses_read = [] { return true; };
+  std::vector<const Call*> puts;
+  for (int round = 0; round < 4; ++round) {
+    Cut(Owner("k").id(), sim->ledger().place().id);
+    sim->RunFor(1900ms);
+    puts.push_back(&sim->Put(0, std::to_string(round), 100, 20s));
+    sim->RunFor(100ms);
+    Heal();
+    sim->RunFor(1200ms);
+  }
+  sim->ledger().loses_read = nullptr;
+  for (const Call* put : puts) EXPECT_CODE(sim->Await(*put), kOk);
+}
+
+TEST_P(Story, AnOwnerThatWasCutOffWaitsForItsNodesToComeBack) {
+  Begin({.nodes = 2, .metas = 1});
+  Program& owner = Owner("k");
+  Cut(owner.id());
+  sim->RunFor(8s);
+  Heal();
+  Cut(owner, sim->nodes()[0]);  // Its next try to connect is the last to come.
+  Until([&] { return owner.meta->membership().confirmed(); });
+  const Call& put = sim->Put(0, "k", 100, 20s);
+  sim->RunFor(2s);
+  Heal();
+  EXPECT_CODE(sim->Await(put), kOk);
+}
+
+}  // namespace rangewell::sim
