@@ -154,8 +154,10 @@ Ruling Scheduler::OnTick(Job& job, uint64_t grant, const Progress& progress, Tim
       return source.peer.get() != &peer && silence >= std::min({theirs, kMostTimeout, time_left});
     };
     ruling.stalled = std::ranges::all_of(job.sources, shunned);
-    ruling.abort =
-        std::ranges::any_of(job.sources, another) || silence >= std::max(kMostTimeout, 2 * timeout);
+    // If every source is late, the link may be full, and the bytes of abandoned chunks would keep it so.
+    const bool worth_moving = !ruling.stalled || chunk.aborts_before == 0;
+    ruling.abort = (worth_moving && std::ranges::any_of(job.sources, another)) ||
+                   silence >= std::max(kMostTimeout, 2 * timeout);
     if (ruling.abort) {
       job.aborts = std::min(chunk.aborts_before + 1, kMostDoublings);
       job.last_abandoned = &peer;
