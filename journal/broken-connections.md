@@ -1,5 +1,7 @@
 # Lent pages wait for the reader's deadline when its connection breaks
 
+**This has been [undone](bugs/loans-outlasted-their-connections.md),** since it kept puts out. Sockets get copies, and a reader of shared memory checks its connection after each copy.
+
 **The problem.** A node let go of the pages that it had lent as soon as their connection ended, on the theory that a reader which has
 closed takes nothing more. But the reader may not be the one who ended it. A review reset a connection under a lagging reader on the node's
 host. Its socket still held references to the node's pages, another object was put there, and only the checksum was left to notice.
@@ -23,5 +25,3 @@ reset after it, a half close, and a malformed message. In the simulator, a read 
 A reader that cancels a chunk over TCP looks just like a reset, so its object cannot be evicted or freed until that request's deadline. A read that
 ends normally pays for one more assignment. In four turns each of `kestrel --hosts 32 --rate 2700 --seconds 12`, the p99 was 18.6-19.1 ms before
 and 18.3-19.0 ms after, with no failed read. Most of those answers are too small to be lent, and the cost on a small node with large objects was not measured.
-
-Repeat it with `.venv/bin/pytest tests/security/test_lent_pages.py` and `build/bin/sim_stories --gtest_filter='*BreaksAtTheNode*'`.

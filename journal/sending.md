@@ -1,5 +1,7 @@
 # Copying sends against page-lending sends
 
+**Pages are [no longer lent to sockets](bugs/loans-outlasted-their-connections.md).** This page says what that had gained.
+
 ## The problem
 
 Under `storm`, the floor spent 33% of its time copying out of sockets, 28% copying into them, and 12% clearing the

@@ -12,3 +12,5 @@ put.
 **The cost.** In a pool with a secret, large answers over plain TCP are copied, as are relays' in shared memory. Not measured.
 
 **What failed.** With no exception for a single object, one of over a quarter of the node was never shared, and several tests lost their case.
+
+**Since then** [a loan can be taken back](loans-outlasted-their-connections.md), so this budget and its test have gone.

@@ -26,6 +26,4 @@ memory gives up every relay, before any replica that is being read (`test_a_read
 had left out what a pool without a secret lends to a mapping. Now it covers that too (`test_stalled_readers_on_the_nodes_host_leave_half_of_it_to_puts`). So each such read takes a lock twice more, and an
 object of over half a node is copied through the socket. Neither cost was measured.
 
-**What is left.** A put that needs over half of a node can still wait out those 10 s, in a pool without a secret. It is a [known issue](../../README.md#known-issues).
-The pages can't be reused, since a socket that was reset still gives them out, nor exchanged for new ones, since a slab's seal forbids holes. Never lending to a socket
-would close it, and [cost 40% of the rate of whole reads](../sending.md). We chose not to.
+**What was left.** A put that needed over half of a node could still wait out those 10 s. [That is now fixed](loans-outlasted-their-connections.md), and the limit of half a node has gone, with its tests.

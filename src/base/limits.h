@@ -40,8 +40,7 @@ inline constexpr size_t kMaxFrameBytes = 16 * kMiB;
 // No server holds anything for a call longer than this, whatever the call's deadline.
 inline constexpr Duration kMaxCallTime = 10min;
 
-// A reader gives each request at most this long. A node promises the pages that it lends only to a request
-// that keeps to that, so that nobody can hold its memory for minutes.
+// A reader gives each request at most this long, so one that stalls pins no object for minutes.
 inline constexpr Duration kLongestRequest = 10s;
 
 // A placement may start reads for kLease from when the client asked for it. An owner waits kLeaseWait for

@@ -52,13 +52,9 @@ class Stream {
   virtual Moved Read(std::span<const iovec> into) = 0;
   virtual Moved Write(std::span<const iovec> from) = 0;
 
-  // As Write, except that buffers over kMaxCopiedBytes may be sent by reference. The kernel may then read
-  // their pages at any later time, even after the stream is gone, so the peer may see whatever is written
-  // there next.
-  static constexpr size_t kMaxCopiedBytes = 64;
+  // As Write, except that a stream which shares memory may send references to the bytes. The peer then gets
+  // whatever lies there when it reads them, unless this end has been destroyed by then.
   virtual Moved Lend(std::span<const iovec> from) { return Write(from); }
-
-  // Whether bulk bytes pass through shared memory, so that lending costs the same for any length.
   virtual bool shares_memory() const { return false; }
 
   // For connections within a host. The descriptors that a server attaches, kMaxAttached at most, leave with
@@ -101,8 +97,8 @@ class Stream {
   // Whether that was because one end did not accept the other's credentials.
   virtual bool denied() const { return false; }
 
-  // For a bare connection within a host: whether it closed because the peer's own end has. TCP can never
-  // tell, since anything on the way may end a connection.
+  // For a connection within a host: whether the peer's end is gone at this instant, even if its bytes are
+  // still unread. TCP can never tell, since the news takes time and may be lost.
   virtual bool closed_by_peer() const { return false; }
 
   // Whether a handshake is still going on, in which case Write has taken nothing yet.

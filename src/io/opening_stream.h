@@ -22,6 +22,7 @@ class OpeningStream : public Stream {
   Duration since_arrival() const override { return inner_->since_arrival(); }
   std::string error() const override { return failure_.ok() ? inner_->error() : failure_.message(); }
   bool denied() const override { return failure_.code() == Code::kDenied || inner_->denied(); }
+  bool closed_by_peer() const override { return inner_->closed_by_peer(); }
   Duration held_up() const override { return inner_->held_up(); }
   bool opening() const override { return state_ == State::kOpening || (!failed() && inner_->opening()); }
 

@@ -8,8 +8,6 @@
 #include <cstring>
 #include <system_error>
 
-#include "io/page_lender.h"
-
 namespace rangewell::io {
 namespace {
 
@@ -98,12 +96,6 @@ Moved TcpStream::Write(std::span<const iovec> from) {
   if (!usable()) return {.closed = !error_.empty()};
   const msghdr message = MessageOf(from);
   return Outcome(sendmsg(socket_.number(), &message, MSG_NOSIGNAL), socket_.output);
-}
-
-Moved TcpStream::Lend(std::span<const iovec> from) {
-  static thread_local PageLender lender;
-  if (!usable() || !lender.usable()) return Write(from);
-  return Outcome(lender.Send(socket_.number(), from), socket_.output);
 }
 
 Moved TcpStream::Outcome(ssize_t result, Poller::Waiter& direction) {

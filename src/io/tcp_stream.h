@@ -16,7 +16,6 @@ class TcpStream final : public Stream {
 
   Moved Read(std::span<const iovec> into) override;
   Moved Write(std::span<const iovec> from) override;
-  Moved Lend(std::span<const iovec> from) override;
   void WhenReadable(Callback callback) override { socket_.input.When(std::move(callback)); }
   void WhenWritable(Callback callback) override { socket_.output.When(std::move(callback)); }
   void WakeOnlyFor(size_t bytes) override;

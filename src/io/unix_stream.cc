@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <sys/un.h>
 
 #include <array>
@@ -134,7 +135,12 @@ class UnixStream final : public Stream {
   std::string local_host() const override { return host_; }
   std::string peer_host() const override { return host_; }
   std::string error() const override { return error_; }
-  bool closed_by_peer() const override { return closed_by_peer_; }
+
+  // If the kernel will not say, it counts as closed.
+  bool closed_by_peer() const override {
+    pollfd end{.fd = socket_.number(), .events = POLLRDHUP};
+    return TEMP_FAILURE_RETRY(poll(&end, 1, 0)) != 0;
+  }
 
   // Within one network namespace only one process can have the server's name. So a go-between must lead to a
   // TCP port or to another namespace, and its two connections then differ in this.
@@ -185,7 +191,6 @@ class UnixStream final : public Stream {
       direction.Exhausted();
       return {};
     }
-    closed_by_peer_ = result == 0 || errno == ECONNRESET || errno == EPIPE;
     Fail(result == 0 ? "the peer closed the connection" : std::generic_category().message(errno));
     return {.closed = true};
   }
@@ -200,7 +205,6 @@ class UnixStream final : public Stream {
   const std::string host_;
   const End end_;
   bool watching_output_ = false;
-  bool closed_by_peer_ = false;
   bool lost_descriptors_ = false;  // Then no more pass, since they would be taken for the lost ones.
   std::vector<Descriptor> attached_;
   std::deque<Descriptor> arrived_;

@@ -1,9 +1,9 @@
 // A node's memory, in pages of one size, so that objects of any sizes mix without fragmenting it.
 //
-// A reader can go on seeing a page long after its read: it may have mapped the page, or left it unread in a
-// socket. Neither can be taken back. So pages are grouped in slabs, and a slab holds objects for only one
-// audience, all of whom may read all of it. A slab passes to another audience only when it is empty, and gets
-// new memory then. journal/shared-memory.md has the reasons.
+// A reader that has mapped a page can go on seeing it long after its read, and a mapping cannot be taken
+// back. So pages are grouped in slabs, and a slab holds objects for only one audience, all of whom may read
+// all of it. A slab passes to another audience only when it is empty, and gets new memory then.
+// journal/shared-memory.md has the reasons.
 #pragma once
 
 #include <atomic>

@@ -51,8 +51,6 @@ class PagedBytes {
   // Whether its bytes may be sent by Stream::Lend, after which the reader may see whatever the pages hold
   // next.
   bool MayLend() const;
-  // A loan may last until its reader's deadline, so other objects are evicted first.
-  mutable std::atomic<uint32_t> common_loans = 0;
 
   // Moves one of its pages to another slab, if one has room. Nobody else may be using any of its bytes.
   bool MovePage(size_t index);

@@ -14,19 +14,15 @@ constexpr size_t kPrefetchExtents = 4;
 
 constexpr uint64_t kBytesPerWaking = 64 * kKiB;
 
-// Lending takes more system calls than copying, and handles each page of each extent singly.
-constexpr uint64_t kLeastBytesToLend = 128 * kKiB;
-constexpr uint64_t kLeastExtentToLend = 4 * kKiB;
-// In shared memory it costs only a receipt, and a record for each extent.
+// Lending costs a receipt, and a record for each extent.
 constexpr uint64_t kLeastBytesToShare = 16 * kKiB;
 constexpr uint64_t kLeastExtentToShare = 128;
 
 }  // namespace
 
 bool WorthLending(std::span<const Extent> extents, const io::Stream& stream) {
-  if (stream.shares_memory())
-    return BytesIn(extents) >= std::max(kLeastBytesToShare, extents.size() * kLeastExtentToShare);
-  return BytesIn(extents) >= std::max(kLeastBytesToLend, extents.size() * kLeastExtentToLend);
+  return stream.shares_memory() &&
+         BytesIn(extents) >= std::max(kLeastBytesToShare, extents.size() * kLeastExtentToShare);
 }
 
 ReadAnswer::ReadAnswer(wire::ReadHeader header) : header_(header.Sealed()), walk_(Parts(0), extents_) {

@@ -141,14 +141,8 @@ void Session::StartRead(const wire::Read& read) {
   std::unique_ptr<SpanSource> source =
       relay ? SupplyFrom(std::move(relay), read, *extents, header) : SpanSource::Of(std::move(replica));
   if (!source) return RefuseRead(read.insist() ? wire::MISS : wire::LOADED);
-  // A relay that is still filling may fail midway, and would then let go of pages that its reader is using.
-  if ((view_ || WorthLending(*extents, *stream_)) && !header.filling() && MayLend(*source))
+  if ((view_ || WorthLending(*extents, *stream_)) && !header.filling() && source->MayLend())
     header.flags |= wire::ReadHeader::kLent;
-  // An honest reader may take bytes from lent pages until its deadline, so they must not be preempted.
-  if (header.lent() && time_left <= kLongestRequest) {
-    sending_ = nullptr;
-    lent_until_ = now + time_left;
-  }
   if (header.lent() || (transfer_ && transfer_->wants_receipt()))
     header.flags |= wire::ReadHeader::kWantsReceipt;
   if (header.lent() && !transfer_ && !view_ && bytes < kPromptReceiptFrom)
@@ -175,19 +169,6 @@ std::unique_ptr<SpanSource> Session::SupplyFrom(std::shared_ptr<Relay> relay, co
   worker_.store().relays().NoteUse(relay->terms().version, now);
   ++worker_.traffic().relay_reads;
   return SpanSource::Of(std::move(relay), std::move(*supply));
-}
-
-// A tenant's socket could keep pages that have long been replaced, and nobody could be charged for those.
-bool Session::MayLend(const SpanSource& source) {
-  if (!source.MayLend()) return false;
-  if (view_) return true;
-  if (!peer_.is_tenant()) {
-    for (const auto& pages : source.Pins()) loans_.push_back(worker_.sharing().AdmitCommonLoan(*pages));
-  } else if (local_ && sending_ != nullptr) {
-    loans_.push_back(worker_.sharing().AdmitLoan(peer_.tenant, *sending_));
-  }
-  if (std::ranges::count(loans_, nullptr) > 0) loans_.clear();
-  return !loans_.empty();
 }
 
 // Gives a reason if it cannot.
@@ -369,14 +350,12 @@ void Session::CountWait() {
 void Session::EndAnswer() {
   if (answer_ && answer_->header().answer == wire::OK) CountWait();
   view_.reset();
-  loans_.clear();
-  answer_.reset();
   sending_ = nullptr;
-  lent_until_ = kLongAgo;
 }
 
 void Session::BecomeIdle() {
   EndAnswer();
+  answer_.reset();
   transfer_.reset();
   if (peer_.is_tenant()) {
     reader_.FreeBufferOver(kMostKeptIdle);
@@ -399,8 +378,7 @@ void Session::CloseAt(Time deadline) {
 }
 
 void Session::CloseIfPreempted() {
-  const bool of_lost_relay = answer_ && answer_->header().answer == wire::OK && !answer_->header().lent() &&
-                             answer_->source().ended();
+  const bool of_lost_relay = answer_ && answer_->header().answer == wire::OK && answer_->source().ended();
   const bool preempted = write_ ? write_->object().preemptions() > 0
                                 : sending_ != nullptr && sending_->preemptions() != preemptions_before_;
   if (!(preempted || of_lost_relay) || view_) return;
@@ -409,11 +387,6 @@ void Session::CloseIfPreempted() {
 }
 
 void Session::Close() {
-  if (lent_until_ != kLongAgo && !(local_ && local_->socket->closed_by_peer())) {
-    const auto pins = answer_->source().Pins();
-    loans_.resize(pins.size());
-    for (size_t i = 0; i < pins.size(); ++i) worker_.lent_pages().Keep(pins[i], lent_until_, loans_[i]);
-  }
   EndAnswer();
   worker_.Close(*this);
 }

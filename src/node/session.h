@@ -37,7 +37,6 @@ class Session {
   std::unique_ptr<SpanSource> SupplyFrom(std::shared_ptr<Relay> relay, const wire::Read& read,
                                          std::span<const Extent> extents, wire::ReadHeader& header);
   std::optional<wire::Answer> OpenView(uint64_t viewer, const StoredObject* replica);
-  bool MayLend(const SpanSource& source);
   void AwaitEndOfView();
   void RefuseRead(wire::Answer answer);
   void SendAnswer();
@@ -64,6 +63,8 @@ class Session {
   Worker& worker_;
   io::Loop& loop_;
   const uint64_t id_;
+  // It outlives `stream_`, since a reader trusts what it copies from lent pages for as long as that is open.
+  std::unique_ptr<ReadAnswer> answer_;
   std::unique_ptr<io::Stream> stream_;
   const wire::Principal& peer_;
   const std::optional<Local> local_;
@@ -74,12 +75,9 @@ class Session {
 
   std::optional<bool> remote_;
 
-  std::unique_ptr<ReadAnswer> answer_;
-  const StoredObject* sending_ = nullptr;  // The replica that `answer_` pins, if the pin may be preempted.
+  const StoredObject* sending_ = nullptr;  // The replica that `answer_` pins.
   uint32_t preemptions_before_ = 0;        // Of `sending_`.
   bool limited_unsent_ = false;
-  std::vector<std::shared_ptr<void>> loans_;  // What is paid, if anything, for each pin that `answer_` lends.
-  Time lent_until_ = kLongAgo;  // Until when the reader may take bytes from the pages of `answer_`.
   std::shared_ptr<void> view_;  // Set if `answer_` is for a view, and so must last until the client says.
   std::optional<Outflow::Transfer> transfer_;
   std::unique_ptr<IncomingWrite> write_;

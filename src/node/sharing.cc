@@ -9,8 +9,6 @@ namespace {
 // A connection that is refused a ring sends its puts through the socket.
 constexpr uint64_t kMaxRings = 1024;
 
-constexpr uint64_t kLoans = 0;  // In the place of a client, since no viewer has that number.
-
 }  // namespace
 
 // A Budget gives one holder at most half of its total.
@@ -30,48 +28,24 @@ wire::Message Sharing::ListSlabs(const access::Grant& grant) const {
 }
 
 std::shared_ptr<void> Sharing::AdmitView(uint64_t tenant, uint64_t client, const StoredObject& object) {
-  std::shared_ptr<void> charge = Admit({tenant, client}, object);
-  if (!charge) return nullptr;
-  ++views, ++object.views;
-  return {charge.get(), [this, charge, &object](void*) { --views, --object.views; }};
-}
-
-std::shared_ptr<void> Sharing::AdmitLoan(uint64_t tenant, const StoredObject& object) {
-  return Admit({tenant, kLoans}, object);
-}
-
-std::shared_ptr<void> Sharing::AdmitCommonLoan(const PagedBytes& bytes) {
-  std::lock_guard lock(mutex_);
-  if (bytes.common_loans == 0) {
-    if (pages_in_common_loans_ + bytes.page_count() > arena_->page_count() / 2) return nullptr;
-    pages_in_common_loans_ += bytes.page_count();
-  }
-  ++bytes.common_loans;
-  return {&bytes.common_loans, [this, &bytes](void*) {
-            std::lock_guard lock(mutex_);
-            if (--bytes.common_loans == 0) pages_in_common_loans_ -= bytes.page_count();
-          }};
-}
-
-std::shared_ptr<void> Sharing::Admit(Viewer viewer, const StoredObject& object) {
+  const Viewer viewer{tenant, client};
   std::lock_guard lock(mutex_);
   Charge& charge = objects_[{viewer, &object}];
   if (charge.users++ == 0) {
-    charge.overhead = {viewed_overhead_, viewer.first};
+    charge.overhead = {viewed_overhead_, tenant};
     const bool paid = charge.overhead.Grow(object.Overhead() + object.manifest()->bytes().size()) &&
                       (arena_->keeps_namespaces_apart() ? PayForSlabs(viewer, object, charge)
                                                         : Pay(viewer, object.page_count(), charge));
-    const auto first = objects_.lower_bound({viewer, nullptr});
-    const bool only_loan = viewer.second == kLoans &&
-                           (std::next(first) == objects_.end() || std::next(first)->first.first != viewer);
-    if (!paid && !only_loan) {
+    if (!paid) {
       EndView(viewer, &object);
       return nullptr;
     }
   }
-  return {&charge, [this, viewer, viewed = &object](void*) {
+  ++views, ++object.views;
+  return {&charge, [this, viewer, &object](void*) {
             std::lock_guard lock(mutex_);
-            EndView(viewer, viewed);
+            --views, --object.views;
+            EndView(viewer, &object);
           }};
 }
 

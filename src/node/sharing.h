@@ -1,5 +1,4 @@
-// What a node keeps track of in order to share memory with the clients on its host, and to lend it to
-// sockets.
+// What a node keeps track of in order to share memory with the clients on its host.
 #pragma once
 
 #include <atomic>
@@ -32,13 +31,6 @@ class Sharing {
   // node, one token's to a third, and all together to less than half. The result is null beyond that, and
   // otherwise counts the view for as long as it exists. Its attributes and checksums are limited likewise.
   std::shared_ptr<void> AdmitView(uint64_t tenant, uint64_t client, const StoredObject& object);
-  // Pages that are lent for a read cannot be taken back before its deadline. So all of a token's count as the
-  // views of one more client. One object may be of any size. Results for one token and object compare equal.
-  std::shared_ptr<void> AdmitLoan(uint64_t tenant, const StoredObject& object);
-
-  // Peers that are no tenants have one allowance in common, for loans to mappings and to sockets alike. The
-  // objects may come to half of the node, so the rest is always to be had for a put. The result is as above.
-  std::shared_ptr<void> AdmitCommonLoan(const PagedBytes& bytes);
 
   std::atomic<uint64_t> views = 0;
   std::atomic<uint64_t> bytes_lent = 0;
@@ -56,7 +48,6 @@ class Sharing {
     std::vector<size_t> slabs;     // Of an object, if those are what is paid for.
   };
 
-  std::shared_ptr<void> Admit(Viewer viewer, const StoredObject& object);
   bool Pay(Viewer viewer, size_t pages, Charge& charge) const;
   bool PayForSlabs(Viewer viewer, const StoredObject& object, Charge& charge);
   void EndView(Viewer viewer, const StoredObject* object);
@@ -71,7 +62,6 @@ class Sharing {
   std::mutex mutex_;
   std::map<std::pair<Viewer, const StoredObject*>, Charge> objects_;
   std::map<std::pair<Viewer, size_t>, Charge> slabs_;
-  size_t pages_in_common_loans_ = 0;
 };
 
 }  // namespace rangewell::node

@@ -9,7 +9,6 @@ class ReplicaSource final : public SpanSource {
 
   const Parts& parts() const override { return replica_->parts(); }
   bool MayLend() const override { return replica_->MayLend(); }
-  std::vector<std::shared_ptr<const PagedBytes>> Pins() const override { return {replica_}; }
   void Expect(const Extent& extent) const override { replica_->PrefetchEdges(extent); }
 
   uint32_t Add(const Span& span, io::BufferList& buffers) override {
@@ -36,12 +35,6 @@ class RelaySource final : public SpanSource {
   bool MayLend() const override {
     return std::ranges::all_of(supply_.stretches,
                                [](const auto& stretch) { return stretch.excerpt->MayLend(); });
-  }
-
-  std::vector<std::shared_ptr<const PagedBytes>> Pins() const override {
-    std::vector<std::shared_ptr<const PagedBytes>> pins;
-    for (const auto& stretch : supply_.stretches) pins.push_back(stretch.excerpt);
-    return pins;
   }
 
   uint32_t Add(const Span& span, io::BufferList& buffers) override {

@@ -16,8 +16,6 @@ class SpanSource {
   virtual const Parts& parts() const = 0;
   // As PagedBytes has it.
   virtual bool MayLend() const = 0;
-  // Everything that its bytes lie in.
-  virtual std::vector<std::shared_ptr<const PagedBytes>> Pins() const = 0;
   // A hint that these bytes will soon be added.
   virtual void Expect(const Extent&) const {}
   // For a span whose part is ready. The result is its residue, if it needs one.

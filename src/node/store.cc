@@ -150,7 +150,7 @@ void Store::Preempt(const Arrival& arrival, size_t page_count) {
 
 // Overlapping reads keep an object pinned for as long as they go on, and must not keep puts out. So readers
 // lose what has gone already, then relays, and then the least read replicas. The memory comes in time for the
-// writer's next attempt, unless it is in a common loan. Such memory is counted on last.
+// writer's next attempt.
 void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
   if (arrival.cause == Arrival::kRepair) return;
   std::vector<Pin> objects;  // Freed after the lock is released.
@@ -159,7 +159,6 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
   size_t pages = arena_->free_pages(), overhead = overhead_ + lingering_overhead_;  // As they will be.
   const auto enough = [&] { return pages >= page_count && overhead < max_overhead_; };
   if (enough()) return;
-  size_t lent_pages = 0, lent_overhead = 0;
   for (Lingering& lingering : lingering_) {
     const Pin& object = objects.emplace_back(lingering.object.lock());
     if (!object) overhead -= lingering.overhead;
@@ -167,11 +166,7 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
     if (lingering.preempted_at == kNever) object->Preempt();
     lingering.preempted_at = std::min(lingering.preempted_at, now);
     if (now >= lingering.preempted_at + kLongestRequest) continue;
-    if (object->common_loans > 0) {
-      lent_pages += lingering.hold.pages, lent_overhead += lingering.overhead;
-    } else {
-      pages += lingering.hold.pages, overhead -= lingering.overhead;
-    }
+    pages += lingering.hold.pages, overhead -= lingering.overhead;
   }
   // What is not pinned goes first, and in the usual way, as the writer's bytes arrive.
   std::set<Version> unpinned;
@@ -185,19 +180,14 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
     pages += relays_.LoseAll();
     lock.lock();
   }
-  std::vector<Version> victims, lent;
-  const auto choose = [&](const Version& version) {
-    if (enough()) return;
-    victims.push_back(version);
-    pages += replicas_.at(version).pages, overhead -= std::min(overhead, replicas_.at(version).overhead);
-  };
+  std::vector<Version> victims;
   for (const Version& version : order_.LeastReadFirst(now)) {
-    const Pin& object = replicas_.at(version).object;
-    if (unpinned.contains(version) || object->viewed()) continue;
-    object->common_loans > 0 ? lent.push_back(version) : choose(version);
+    if (enough()) break;
+    const Replica& replica = replicas_.at(version);
+    if (unpinned.contains(version) || replica.object->viewed()) continue;
+    victims.push_back(version);
+    pages += replica.pages, overhead -= std::min(overhead, replica.overhead);
   }
-  pages += lent_pages, overhead -= std::min(overhead, lent_overhead);
-  std::ranges::for_each(lent, choose);
   if (!enough()) victims.clear();  // The put would be refused all the same.
   for (const Version& version : victims) {
     ++stats_.evictions;

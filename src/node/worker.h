@@ -5,7 +5,6 @@
 #include <memory>
 
 #include "io/loop.h"
-#include "node/lent_pages.h"
 #include "node/outflow.h"
 #include "node/sharing.h"
 #include "node/store.h"
@@ -39,7 +38,6 @@ class Worker {
   Traffic& traffic() const { return traffic_; }
   Outflow& outflow() const { return outflow_; }
   wire::FairQueue& turns() { return turns_; }
-  LentPages& lent_pages() { return lent_pages_; }
 
  private:
   void WithdrawExpired();
@@ -49,7 +47,6 @@ class Worker {
   Sharing& sharing_;
   Traffic& traffic_;
   Outflow& outflow_;
-  LentPages lent_pages_{loop_};
   wire::FairQueue turns_{loop_};
   wire::Door door_;
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;

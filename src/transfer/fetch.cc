@@ -167,10 +167,6 @@ bool Fetch::Absorb(size_t bytes, const std::byte* copy_end) {
     if (unchecked_bytes_ < sizeof header_) return true;
     if (!AbsorbHeader()) return false;
   }
-  if (header_.lent() && loop_.Now() >= request_.deadline) {
-    Finish(FetchResult::kCancelled);  // The node may have put another object in those pages by now.
-    return false;
-  }
   uint64_t verified_before = result_.verified_to;
   for (; checked_ < batch_.size(); ++checked_) {
     auto& [span, place, residue] = batch_[checked_];

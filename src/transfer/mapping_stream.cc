@@ -1,5 +1,6 @@
 #include "transfer/mapping_stream.h"
 
+#include <atomic>
 #include <cstring>
 
 namespace rangewell::transfer {
@@ -85,6 +86,13 @@ void MappingStream::Consumed(size_t bytes) {
   nodes_.bytes_received += bytes;
   unread_ -= bytes;
   if (unread_ == 0) reading_from_.reset();  // An idle connection must not keep a slab mapped.
+}
+
+bool MappingStream::ReferencesEnded() const {
+#ifndef __SANITIZE_THREAD__  // It supports no fences.
+  std::atomic_thread_fence(std::memory_order_acquire);
+#endif
+  return closed_by_peer();
 }
 
 MappingStream::InPlace MappingStream::ReadInPlace(size_t most) {

@@ -8,8 +8,9 @@
 
 namespace rangewell::transfer {
 
-// What Read copies out of the node's memory may be changing, if the node has given up on this reader. As with
-// any stream, the user checks the bytes where they end up.
+// A node that gives up on a reader closes the connection, and only then reuses its pages. So Read looks at
+// the connection after it has copied. Checksums alone would not do, since a writer can choose bytes that
+// match.
 class MappingStream final : public wire::RecordStream {
  public:
   MappingStream(io::Loop& loop, std::unique_ptr<io::Stream> inner, LocalNodes& nodes,
@@ -32,6 +33,7 @@ class MappingStream final : public wire::RecordStream {
 
   ConstBuffer Handle(const wire::StreamRecord& record) override;
   void Consumed(size_t bytes) override;
+  bool ReferencesEnded() const override;
   bool AwaitsRecord() const override;
   ConstBuffer Locate(const wire::StreamRecord& reference);
   void OpenRing(size_t bytes);

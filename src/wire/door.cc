@@ -38,10 +38,6 @@ class Door::CheckingStream final : public GreetingStream {
     CheckClaimsAgain();
     return GreetingStream::Write(from);
   }
-  io::Moved Lend(std::span<const iovec> from) override {
-    CheckClaimsAgain();
-    return GreetingStream::Lend(from);
-  }
 
   const Principal& principal() const { return principal_; }
 

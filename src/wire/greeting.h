@@ -19,7 +19,7 @@
 
 namespace rangewell::wire {
 
-inline constexpr uint16_t kProtocolVersion = 5;
+inline constexpr uint16_t kProtocolVersion = 6;
 
 struct Proofs {
   std::string of_server;
@@ -32,9 +32,6 @@ Proofs MakeProofs(std::string_view key, std::string_view binding, const Hello& d
 class GreetingStream : public io::OpeningStream {
  public:
   io::Moved Write(std::span<const iovec> from) override;
-  io::Moved Lend(std::span<const iovec> from) override {
-    return Open() && all_said() ? inner().Lend(from) : Write(from);
-  }
   void WakeOnlyFor(size_t bytes) override { inner().WakeOnlyFor(bytes); }
 
  protected:

@@ -20,8 +20,7 @@ struct ReadHeader {
   // The node is a relay that has yet to get some of the parts, so it may fall silent through no fault of its
   // own.
   static constexpr uint8_t kFilling = 8;
-  // The body refers to the node's own pages, which it may reuse once it has the receipt or the read's
-  // deadline has passed. So the reader must not accept bytes that it takes after either.
+  // The body refers to shared memory, which the node may reuse once it has the receipt or has hung up.
   static constexpr uint8_t kLent = 32;
   // The node does not time the receipt, so it may leave with the reader's next request.
   static constexpr uint8_t kReceiptMayWait = 64;

@@ -67,6 +67,7 @@ ConstBuffer RecordStream::TakeReferenced(size_t most) {
 
 io::Moved RecordStream::Read(std::span<const iovec> into) {
   size_t total = 0;
+  bool by_reference = false;
   for (const iovec& buffer : into) {
     Buffer room(static_cast<std::byte*>(buffer.iov_base), buffer.iov_len);
     // With some bytes to give, it does not ask the socket for more: there seldom are any.
@@ -80,11 +81,16 @@ io::Moved RecordStream::Read(std::span<const iovec> into) {
         const ConstBuffer bytes = TakeReferenced(room.size());
         std::memcpy(room.data(), bytes.data(), length = bytes.size());
         Consumed(length);
+        by_reference = true;
       }
       room = room.subspan(length);
       total += length;
     }
     if (!room.empty()) break;
+  }
+  if (by_reference && ReferencesEnded()) {
+    FailOn("it hung up, and may have reused its memory");
+    total = 0;
   }
   Flush();
   Await();

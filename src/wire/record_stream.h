@@ -49,6 +49,8 @@ class RecordStream : public io::OpeningStream {
   virtual ConstBuffer Handle(const StreamRecord& record) = 0;
   // The user has taken so many more of the bytes that Handle gave.
   virtual void Consumed(size_t bytes) = 0;
+  // Whether the bytes that have just been copied may have been overwritten first.
+  virtual bool ReferencesEnded() const { return false; }
   // Whether a Write can do nothing until some record arrives.
   virtual bool AwaitsRecord() const { return false; }
 

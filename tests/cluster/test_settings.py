@@ -75,7 +75,7 @@ def test_a_server_tells_another_version_its_own(start_pool):
         with RawPeer(cluster.processes[name]["listen"]) as peer:
             peer.send(greeting(protocol=77))
             assert peer.receive() == greeting()
-        assert "speaks protocol version 77 and this process 5" in logs(cluster)[name]
+        assert "speaks protocol version 77 and this process 6" in logs(cluster)[name]
 
 
 @pytest.mark.parametrize("with_token", [False, True])
@@ -87,7 +87,7 @@ def test_a_dialer_names_both_versions(tmp_path, with_token):
 
     secret = {"RANGEWELL_SECRET": output_of("secret")} if with_token else {}
     token = output_of("token", "a", env=secret) if with_token else None
-    complaint, log = "speaks protocol version 77 and this process 5: upgrade", tmp_path / "log"
+    complaint, log = "speaks protocol version 77 and this process 6: upgrade", tmp_path / "log"
     with serving(speak_the_future) as address:
         with pytest.raises(rangewell.Unavailable, match=complaint):
             rangewell.connect(address, token=token, timeout=2)

@@ -9,8 +9,8 @@ from cluster.secured import make_token
 from known.harm import known_issue, promise
 from local_pool import PATIENCE, eventually
 from security.local_peer import LocalPeer
-from security.test_lent_pages import MIB, hang_up_in_mid_answer
 
+MIB = 1 << 20
 ONE_NODE = {"nodes": 1, "metas": 1, "replicas": 1, "memory": "32MiB"}
 
 
@@ -32,19 +32,3 @@ def test_a_client_cannot_keep_the_slabs_that_a_node_has_given_up(start_pool):
             eventually(lambda key=key: theirs.put(key, bytes(28 * MIB), PATIENCE), despite=(rangewell.Busy,))
         kept = 512 * sum({os.fstat(slab).st_ino: os.fstat(slab).st_blocks for slab in slabs}.values())
     promise(kept <= 32 * MIB, f"it holds {kept // MIB} MiB of a node of 32")
-
-
-@known_issue(certain=False)  # A stall of the machine can outlast the 10 s.
-def test_a_reader_that_hangs_up_keeps_out_no_put_of_over_half_the_node(start_pool):
-    cluster = start_pool(**ONE_NODE)
-    with cluster.connect() as pool:
-        pool.put("old", bytes(16 * MIB), PATIENCE)
-        assert hang_up_in_mid_answer(cluster, pool.stat("old", PATIENCE).version, 16 * MIB)
-        refusals = 0
-        while refusals < 5:
-            try:
-                assert pool.put("new", bytes(24 * MIB), PATIENCE)
-                break
-            except rangewell.Busy:
-                refusals += 1
-    promise(refusals < 5, "every put was refused")

@@ -419,16 +419,10 @@ BUGS = [
         "if ((transfer_",
     ),
     Bug(
-        "shared memory: a reader takes bytes from lent pages after its deadline",
-        "src/transfer/fetch.cc",
-        "header_.lent() && loop_.Now() >= request_.deadline",
-        "false",
-    ),
-    Bug(
-        "shared memory: lent pages are let go as soon as their connection breaks",
-        "src/node/lent_pages.h",
-        "if (until <= loop_.Now()) return;",
-        "if (until <= kNever) return;",
+        "shared memory: a reader takes bytes from lent pages after the node has hung up",
+        "src/transfer/mapping_stream.cc",
+        "return closed_by_peer();",
+        "return false;",
     ),
     Bug(
         "shared memory: a view ends at the deadline for opening it",

@@ -77,7 +77,7 @@ def build(bug: Bug | None, jobs: int) -> None:
 def failures(jobs: int) -> list[str]:
     """What those tests have to say about the build."""
     found = []
-    units = run(BUILD / "bin/unit_tests", "--gtest_brief=1", "--gtest_filter=*Slabs.*:Lending.*")
+    units = run(BUILD / "bin/unit_tests", "--gtest_brief=1", "--gtest_filter=*Slabs.*")
     if units.returncode != 0:
         names = sorted(set(re.findall(r"FAILED  \] (\w+\.\w+)", units.stdout)))
         found.append(f"unit tests: {', '.join(names[:2]) or 'a crash'}")

@@ -1,4 +1,4 @@
-"""A reader may take bytes from lent pages until its deadline, even if the node sees its connection end."""
+"""A node may reuse its pages as soon as it has hung up on their reader, so no reader keeps a put out."""
 
 import contextlib
 import os
@@ -10,10 +10,10 @@ import pytest
 import rangewell
 from cluster.raw_peer import OK, RawPeer, field, frame, greeting, version_id
 from cluster.secured import make_token
-from cluster.test_shared_memory import metric, used
+from cluster.test_shared_memory import ending_of, metric, reader_stopped_in_mid_read, used
 from local_pool import PATIENCE, LocalPool, eventually
 from security.attacker import READ
-from security.local_peer import RECORD, LocalPeer
+from security.local_peer import LocalPeer
 from security.test_shared_memory import revoke_spy
 
 MIB = 1 << 20
@@ -29,7 +29,6 @@ def cluster(start_pool) -> LocalPool:
 
 @pytest.fixture
 def open_cluster(start_pool) -> LocalPool:
-    """Only a pool without a secret lends pages to its clients' sockets."""
     return start_pool(metas=1, nodes=1, replicas=1, memory="32MiB")
 
 
@@ -58,11 +57,9 @@ def await_end_of_answer(cluster: LocalPool) -> None:
     eventually(lambda: metric(cluster, "read_wait_seconds_count") == metric(cluster, "reads_total"))
 
 
-@pytest.mark.parametrize(
-    ("ending", "length"), [("reset", MIB), ("reset", SIZE), ("hang up", MIB), ("nonsense", MIB)]
-)
-def test_pages_in_a_socket_outlast_its_connection(open_cluster, ending, length):
-    """The bytes wait in a pipe, as they do in a proxy that splices. They are still the node's own pages."""
+@pytest.mark.parametrize(("ending", "length"), [("reset", MIB), ("reset", SIZE), ("hang up", MIB)])
+def test_bytes_in_a_socket_outlast_its_connection(open_cluster, ending, length):
+    """The bytes wait in a pipe, as they do in a proxy that splices."""
     cluster = open_cluster
     out_of_pipe, into_pipe = os.pipe()
     with cluster.connect("ours") as writer, dial(cluster, RawPeer) as reader:
@@ -70,13 +67,13 @@ def test_pages_in_a_socket_outlast_its_connection(open_cluster, ending, length):
         reader.send(request(writer.stat("k", PATIENCE).version, length))
         reader.hear_hello()
         answer, flags = reader.hear_read_header()
-        assert answer == OK and flags & LENT
+        assert answer == OK and not flags & LENT
         reader.socket.setblocking(True)
         waiting = os.splice(reader.socket.fileno(), into_pipe, 32 << 10)
         if ending == "reset":
             reset(reader)
         else:
-            reader.send(NONSENSE) if ending == "nonsense" else reader.socket.shutdown(socket.SHUT_WR)
+            reader.socket.shutdown(socket.SHUT_WR)
             reader.receive(SIZE)
         await_end_of_answer(cluster)
 
@@ -88,88 +85,76 @@ def test_pages_in_a_socket_outlast_its_connection(open_cluster, ending, length):
 
 
 @pytest.mark.parametrize("ending", ["nonsense", "revocation"])
-def test_pages_in_shared_memory_outlast_a_connection_that_the_node_ends(cluster, ending):
+def test_pages_in_shared_memory_are_freed_when_the_node_ends_the_connection(cluster, ending):
     with cluster.connect("ours") as writer, dial(cluster, LocalPeer) as reader:
         writer.put("k", b"A" * SIZE, PATIENCE)
         reader.send_inline(request(writer.stat("k", PATIENCE).version, SIZE))
         assert reader.receive_answer(SIZE) == OK
+        assert writer.remove("k", PATIENCE)
+        assert used(cluster) >= SIZE
         if ending == "revocation":
             revoke_spy(cluster)
         reader.send_inline(NONSENSE if ending == "nonsense" else b"\0")
         assert reader.receive() == b""
-        assert writer.remove("k", PATIENCE)
-        assert used(cluster) >= SIZE
-
-
-def test_such_pages_are_freed_at_the_deadline(open_cluster):
-    cluster = open_cluster
-    with cluster.connect("ours") as writer, contextlib.ExitStack() as stack:
-        writer.put("k", b"A" * SIZE, PATIENCE)
-        version = writer.stat("k", PATIENCE).version
-        for seconds in 1, 600:  # Nothing is promised to a request that asks for longer than a client would.
-            reader = stack.enter_context(dial(cluster, RawPeer))
-            reader.send(request(version, SIZE, seconds))
-            reader.hear_hello()
-            assert reader.hear_read_header()[1] & LENT
-            reset(reader)
-        assert writer.remove("k", PATIENCE)
         eventually(lambda: used(cluster) == 0)
 
 
-def hang_up_in_mid_answer(cluster: LocalPool, version: str, length: int) -> bool:
-    """Says whether pages were lent."""
-    with dial(cluster, RawPeer) as reader:
-        reader.send(request(version, length))
-        reader.hear_hello()
-        answer, flags = reader.hear_read_header()
-        assert answer == OK
-        reset(reader)
-    await_end_of_answer(cluster)
-    return bool(flags & LENT)
-
-
-@pytest.mark.parametrize(("count", "lent"), [(1, 0), (4, 2), (28, 16)])
-def test_readers_that_hang_up_leave_half_of_the_node_to_puts(open_cluster, count, lent):
-    size = 28 * MIB // count
-    with open_cluster.connect() as pool:
-        keys = [f"old{i}" for i in range(count)]
+def fill(cluster: LocalPool, count: int) -> list[tuple[str, int]]:
+    """Returns the versions and sizes."""
+    keys = [f"old{i}" for i in range(count)]
+    with cluster.connect("ours") as pool:
         for key in keys:
-            pool.put(key, bytes(size), PATIENCE)
-        versions = [info.version for info in pool.stat_many(keys, PATIENCE)]
-        loans = sum(hang_up_in_mid_answer(open_cluster, version, size) for version in versions)
-        assert pool.put("new", bytes(16 * MIB), PATIENCE)
-    assert loans >= lent
+            pool.put(key, bytes(28 * MIB // count), PATIENCE)
+        return [(info.version, info.size) for info in pool.stat_many(keys, PATIENCE)]
 
 
-def test_a_slow_reader_of_lent_pages_gets_to_the_end_whoever_wants_its_room(open_cluster):
-    size = 16 * MIB
-    with open_cluster.connect("ours") as writer, open_cluster.connect("theirs") as other:
-        writer.put("k", b"k" * size, timeout=PATIENCE)
+def assert_nearly_all_is_to_be_had(cluster: LocalPool, data: bytes = bytes(30 * MIB)) -> None:
+    """The readers are cut off by one attempt, and on a busy machine may not have gone by the next few."""
+    with cluster.connect("ours") as pool:
+        for _ in range(5):
+            with contextlib.suppress(rangewell.Busy):
+                assert pool.put("new", data, PATIENCE)
+                return
+    pytest.fail("every put was refused")
+
+
+@pytest.mark.parametrize("count", [1, 4, 28])
+def test_readers_that_hang_up_keep_no_put_out(open_cluster, count):
+    for version, size in fill(open_cluster, count):
         with dial(open_cluster, RawPeer) as reader:
-            reader.send(request(writer.stat("k", timeout=PATIENCE).version, size))
+            reader.send(request(version, size))
             reader.hear_hello()
-            answer, flags = reader.hear_read_header()
-            assert answer == OK and flags & LENT
-            with pytest.raises(rangewell.Busy):
-                other.put("large", bytes(24 * MIB), timeout=PATIENCE)
-            assert metric(open_cluster, "replicas") == 0  # It was evicted, and its readers were told to go.
-            assert reader.receive(size) == b"k" * size
+            assert reader.hear_read_header()[0] == OK
+            reset(reader)
+    await_end_of_answer(open_cluster)
+    assert_nearly_all_is_to_be_had(open_cluster)
 
 
-@pytest.mark.parametrize(("count", "lent"), [(1, 0), (4, 2)])
-def test_stalled_readers_on_the_nodes_host_leave_half_of_it_to_puts(open_cluster, count, lent):
-    size, loans = 28 * MIB // count, 0
-    with open_cluster.connect() as pool, contextlib.ExitStack() as stack:
-        keys = [f"old{i}" for i in range(count)]
-        for key in keys:
-            pool.put(key, bytes(size), PATIENCE)
-        for info in pool.stat_many(keys, PATIENCE):
-            reader = stack.enter_context(LocalPeer(open_cluster.processes["node:0"]["listen"], None))
-            reader.send_inline(request(info.version, size))
-            reader.hear_hello()
-            reader.receive(RECORD.size)
-            answer, flags = reader.hear_read_header()
-            assert answer == OK
-            loans += bool(flags & LENT)
-        assert pool.put("new", bytes(16 * MIB), PATIENCE)
-    assert loans >= lent
+@pytest.mark.parametrize("count", [1, 4])
+@pytest.mark.parametrize("secure", [False, True])
+def test_stalled_readers_on_the_nodes_host_keep_no_put_out(start_pool, secure, count):
+    cluster = start_pool(metas=1, nodes=1, replicas=1, secure=secure, memory="32MiB")
+    token = make_token(cluster, "read", "ours") if secure else None
+    with contextlib.ExitStack() as stack:
+        readers = []
+        for version, size in fill(cluster, count):
+            readers.append(
+                reader := stack.enter_context(LocalPeer(cluster.processes["node:0"]["listen"], token))
+            )
+            reader.send_inline(request(version, size))
+            if not secure:
+                reader.hear_hello()
+            assert reader.receive_answer(size) == OK and reader.descriptors
+        assert_nearly_all_is_to_be_had(cluster)
+        assert all(reader.receive() == b"" for reader in readers)
+
+
+def test_a_paused_reader_takes_nothing_from_its_pages_once_they_hold_a_forgery(open_cluster, monkeypatch):
+    """Adding CRC32C's polynomial to a part leaves its checksum as it was."""
+    monkeypatch.setenv("RANGEWELL_SHARED_MEMORY", "1")
+    forgery = b"\xf1\x76\xec\x05\x01".ljust(4096, b"\0") * (31 * MIB // 4096)
+    with open_cluster.connect() as pool:
+        pool.put("k", bytes(2 * MIB), PATIENCE)
+    with reader_stopped_in_mid_read(open_cluster, PATIENCE) as reader:
+        assert_nearly_all_is_to_be_had(open_cluster, forgery)
+        assert ending_of(reader) == "Miss 0"

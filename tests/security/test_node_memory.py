@@ -5,7 +5,6 @@ import resource
 
 import pytest
 
-import rangewell
 from cluster.raw_peer import OK, field, fields, frame, version_id
 from local_pool import PATIENCE, TRANSIENT, contents, eventually
 from security.attacker import (
@@ -22,7 +21,6 @@ from security.attacker import (
     peak_mib,
     write_header,
 )
-from security.local_peer import LocalPeer
 
 MEMORY = 32 * MIB
 CORRUPT = 8
@@ -117,26 +115,6 @@ def test_a_reader_that_stalls_at_a_relay(start_pool, removed):
             assert writer.remove("k", timeout=PATIENCE)
         assert metric(cluster, "used_bytes", relay_name) >= size
         eventually(finds_room)
-
-
-def test_pages_that_are_lent_to_a_slow_reader_are_not_taken_from_it(cluster):
-    size = MEMORY - 2 * MIB
-    with (
-        cluster.connect("evil") as writer,
-        cluster.connect("victim") as other,
-        Attacker(cluster, "read") as slow,
-    ):
-        writer.put("k", b"k" * size, timeout=PATIENCE)
-        version = version_id(writer.stat("k", timeout=PATIENCE).version)
-        whole = field(2, bytes([0]) + field(1, size)[1:] + bytes([0, 1]))
-        reader = slow.enter_context(LocalPeer(slow.nodes[0], slow.token))  # No tenant's socket is lent pages.
-        reader.send_inline(frame(field(READ, field(1, version) + whole + field(3, 10_000_000))))
-        assert reader.receive_answer(size) == OK
-        with pytest.raises(rangewell.Busy):
-            other.put("large", bytes(MEMORY // 2), timeout=PATIENCE)
-        assert metric(cluster, "preemptions_total") > 0
-        assert reader.everything_visible().count(b"k") == size
-        assert metric(cluster, "used_bytes") >= size
 
 
 def test_a_stalled_page_in_every_slab(cluster):

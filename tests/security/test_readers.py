@@ -69,20 +69,6 @@ def test_no_page_is_lent_to_a_tenants_socket(start_pool):
         assert answer == OK and not flags & LENT
 
 
-def test_a_reader_that_hangs_up_keeps_only_its_share_of_lent_pages(start_pool):
-    cluster = start_pool(**ONE_NODE)
-    versions = store(cluster, "evil", 32, 2 * MIB)
-    with Attacker(cluster, "read") as attacker, contextlib.ExitStack() as peers:
-        lent = 0
-        for version in versions:
-            peer = peers.enter_context(LocalPeer(attacker.nodes[0], attacker.token))
-            peer.send_inline(read(version, 0, 32768, 0, 1, time_left_us=10**7))
-            while RECORD.unpack(peer.receive(RECORD.size))[0] != 0:
-                pass
-            lent += bool(peer.hear_read_header()[1] & LENT)
-        assert 0 < lent <= len(versions) // 3
-
-
 def test_views_of_tiny_objects_cannot_use_up_the_memory_for_attributes(start_pool, monkeypatch):
     monkeypatch.setenv("RANGEWELL_SHARED_MEMORY", "1")
     cluster = start_pool(**ONE_NODE)

@@ -192,21 +192,6 @@ TEST_F(Slabs, APutThatWaitsForARemovedObjectsReaderEvictsNothingThatIsRead) {
   EXPECT_TRUE(store_.Peek(hot));
 }
 
-TEST_F(Slabs, WhatIsLentIsCountedOnLast) {
-  for (const bool removed : {false, true}) {
-    store_.Clear();
-    const Version lent = Put("first", kMemory * 4 / 10), copied = Put("first", kMemory * 4 / 10);
-    const Pin loan = store_.Peek(lent), read = store_.Use(copied);
-    loan->common_loans = 1;
-    if (removed) store_.Drop("first/key", lent);
-    const Version version = NewVersion("first/key", {0, ++puts_});
-    const Pin next = store_.Begin("first/key", version, kMemory / 2);
-    ASSERT_FALSE(store_.Grow(version, *next, kMemory / 2));
-    EXPECT_GT(read->preemptions(), 0U);
-    EXPECT_EQ(store_.Peek(lent) == nullptr, removed);
-  }
-}
-
 TEST_F(Slabs, ReadersOfLargeAttributesKeepNoPutOut) {
   const std::string attributes(256 * kKiB, 'a');
   std::vector<Pin> reads;

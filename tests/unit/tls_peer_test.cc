@@ -103,7 +103,7 @@ class TlsAgainstOpenSsl : public testing::TestWithParam<const char*> {
  private:
   void Send() {
     if (unsent_.empty()) return Receive();
-    const Moved moved = ++calls_ % 2 == 0 ? stream_->Write(unsent_.next()) : stream_->Lend(unsent_.next());
+    const Moved moved = stream_->Write(unsent_.next());
     if (moved.closed) return ended_.set_value("");
     if (moved.bytes > 0) unsent_.Consume(moved.bytes);
     stream_->WhenWritable([this] { Send(); });
@@ -132,7 +132,6 @@ class TlsAgainstOpenSsl : public testing::TestWithParam<const char*> {
   std::unique_ptr<Stream> stream_;
   std::string to_send_;
   BufferList unsent_;
-  int calls_ = 0;
   std::mt19937 random_;
   std::string received_;
   std::promise<std::string> ended_;

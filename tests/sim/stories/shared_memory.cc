@@ -81,6 +81,17 @@ TEST_P(Story, SharedPagesOutlastARewriteInMidRead) {
   EXPECT_EQ(Client(0).client->counters().failed_checks, 0u);
 }
 
+TEST_P(Story, APausedReaderKeepsNoPutOutAndTakesNothingFromIt) {
+  Begin(OneNode(GetParam(), /*objects=*/1));
+  const std::string first = Put("k").data;
+  const Call& read = PauseInMidRead(*sim, 8s);
+  Call& forgery = sim->Put(1, "other", kObject);
+  forgery.data = WithTheSameChecksums(first);
+  EXPECT_TRUE(sim->Await(forgery).yes);
+  sim->Resume(Client(0));
+  EXPECT_CODE(sim->Await(read), kMiss);
+}
+
 TEST_P(Story, ALateReaderTakesNothingFromReusedPagesEvenIfItsChecksumsMatch) {
   Begin(OneNode(GetParam()));
   const std::string first = Put("k").data;
@@ -97,24 +108,20 @@ TEST_P(Story, ALateReaderTakesNothingFromReusedPagesEvenIfItsChecksumsMatch) {
   EXPECT_FALSE(sim->Await(read).ok());
 }
 
-TEST_P(Story, AReaderWhoseConnectionBreaksAtTheNodeKeepsItsPagesUntilItsDeadline) {
+TEST_P(Story, AReaderWhoseConnectionBreaksAtTheNodeTakesNothingFromReusedPages) {
   Begin(OneNode(GetParam()));
   const std::string first = Put("k").data;
   const Call& read = PauseInMidRead(*sim, 8s);
   sim->Await(sim->Remove(1, "k"));
   sim->network().ResetConnections(sim->nodes()[0].id(), 100);
   sim->RunFor(3s);
-  EXPECT_GT(TheNode(*sim).stats().used, 0u);
+  EXPECT_EQ(TheNode(*sim).stats().used, 0u);
 
   Call& forgery = sim->Put(1, "other", kObject);
   forgery.data = WithTheSameChecksums(first);
   EXPECT_TRUE(sim->Await(forgery).yes);
   sim->Resume(Client(0));
-  sim->Await(read);  // The first object's bytes or a miss, which the simulation checks.
-
-  sim->Await(sim->Remove(1, "other"));
-  sim->RunFor(5s);
-  EXPECT_EQ(TheNode(*sim).stats().used, 0u);
+  EXPECT_CODE(sim->Await(read), kMiss);
 }
 
 TEST_P(Story, AReaderThatDiesInSharedMemoryFreesItsPagesAtOnce) {
