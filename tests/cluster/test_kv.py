@@ -269,6 +269,15 @@ def test_a_chat_of_many_objects_is_looked_up_in_one_batch(pool, cache, monkeypat
     assert batches == [21]
 
 
+def test_a_chat_of_more_objects_than_one_call_may_name_is_looked_up_in_several(pool, cache, monkeypatch):
+    for turn in range(1, 21):
+        save(cache, blocks(*range(turn)))
+    monkeypatch.setattr(kv.cache, "_MAX_KEYS_IN_A_STAT", 8)
+    batches = record_lookups(pool, monkeypatch)
+    assert match(cache, blocks(*range(20))).blocks == 20
+    assert batches == [8, 8, 4]
+
+
 def test_a_parent_that_is_never_loaded_outlives_its_children(start_pool):
     layout = dataclasses.replace(LAYOUT, bytes_per_token=64 * 1024)  # A block is 768 KiB.
     with start_pool(nodes=1, replicas=1, memory="16MiB").connect() as pool:

@@ -26,6 +26,7 @@ _MAX_OBJECT_BLOCKS = 256 * 1024 // ID_BYTES  # As many ids as an object's attrib
 _MAX_REMEMBERED_BLOCKS = 1 << 20
 _MAX_FRUITLESS_PUTS = 3
 _MAX_TOUCHED = 4096
+_MAX_KEYS_IN_A_STAT = 1 << 16
 _MAX_BUFFERS_IN_A_READ = 1 << 16  # Within a call's limits on both objects and buffers.
 _MAX_RUNS_IN_A_CALL = 1 << 22  # A call's limit on the stretches of memory in those buffers.
 _BASE_LOAD_TIMEOUT = 5.0
@@ -213,7 +214,7 @@ class PrefixCache:
             if start not in answers:
                 guesses = self._boundaries.guess(ids, start)
                 guesses += range(guesses[-1] + 1, len(ids))[: ahead.blocks()]
-                ask = [at for at in guesses if at not in answers]
+                ask = [at for at in guesses if at not in answers][:_MAX_KEYS_IN_A_STAT]
                 keys = [self.layout.key(ids[at]) for at in ask]
                 answers.update(zip(ask, self._look_up(keys, deadline, fail_fast), strict=True))
             info = answers[start]
