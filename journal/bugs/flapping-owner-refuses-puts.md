@@ -12,5 +12,14 @@ only 1 s to come back, even when it was the one that had been away.
 **The test.** The stories `AnOwnerWhoseBeatsStillLandDoesNotSayThatTheLedgerIsLost` and `AnOwnerThatWasCutOffWaitsForItsNodesToComeBack` each failed
 on all 8 seeds before.
 
-**The cost.** In those 6 s, a put for which nodes are truly lacking waits in place of failing at once. Such a server still keeps its shards, so its
-puts get through only in the gaps.
+**The cost.** In those 6 s, a put for which nodes are truly lacking waits in place of failing at once.
+
+## It also kept its shards
+
+**How it showed.** After that fix, 15 puts in the audit's `flapping_owner` still timed out. One beat landed in each gap, so nobody took over, while nodes and clients kept losing the server.
+
+**The fix.** A server whose beats have twice gone unanswered for over 1 s within 6 s says so in its beats, and leaves its shards to a member that does not say the same (`meta/steadiness.h`).
+
+**The tests.** `AnOwnerWhoseLinkKeepsFailingGivesItsShardsUp` failed on all 8 seeds before. `ALedgerThatKeepsStallingMovesNoShard` holds what must not change. The audit's scenario, run once on the same seed, had no violation.
+
+**The cost.** A field in each beat, and two handovers for such a spell. Its puts are still slow for the first 7 s or so.

@@ -88,6 +88,7 @@ std::string Membership::NextBeat(size_t nodes) {
   wire::Beat beat;
   beat.set_count(++beats_);
   beat.set_nodes(static_cast<uint32_t>(nodes));
+  beat.set_unsteady(!steadiness_.Steady(loop_.Now()));
   hearsay_.AddTo(beat);
   return beat.SerializeAsString();
 }
@@ -104,6 +105,7 @@ void Membership::Beat() {
     if (commit.revision < expected) return Condemn(map_.pool_id(), refused ? id : 0);
     if (refused) return StartOver();
     revision_ = std::max(revision_, commit.revision);
+    steadiness_.BeatLanded(loop_.Now());
     bool was_confirmed = confirmed();
     confirmed_until_ = std::max(confirmed_until_, sent + kConfirmedFor);
     if (was_confirmed) return;
@@ -225,8 +227,10 @@ void Membership::set_reception(Reception::Count count) {
 bool Membership::Outdone(const wire::PoolMap& map) const {
   return std::ranges::any_of(map.members(), [&](const wire::Member& other) {
     const auto watch = watches_.find(other.id());
-    return other.id() != id_ && !other.leaving() && !other.cut_off() && watch != watches_.end() &&
-           watch->second.nodes > 2 * UsableNodes();
+    if (other.id() == id_ || other.leaving() || other.cut_off() || watch == watches_.end()) return false;
+    const size_t theirs = watch->second.nodes;
+    const bool steadier = !watch->second.unsteady && !steadiness_.Steady(loop_.Now());
+    return theirs > 2 * UsableNodes() || (steadier && 2 * theirs > nodes_up_);
   });
 }
 
@@ -293,6 +297,7 @@ void Membership::WatchBeats(const ledger::Page& page) {
     Watch& watch = watches[member.id()] = {*cell->value};
     if (wire::Beat beat; beat.ParseFromString(watch.beat)) {
       watch.nodes = beat.nodes();
+      watch.unsteady = beat.unsteady();
       if (member.id() != id_) others.push_back(std::move(beat));
     }
     const auto found = watches_.find(member.id());
@@ -394,7 +399,7 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
   if (self->cut_off() && loop_.Now() >= outdone_since_ + kCutOffAfter && loop_.Now() >= next_complaint_) {
     next_complaint_ = loop_.Now() + kComplainEvery;
     spdlog::error("this server is given no shards, since {}",
-                  confirmed()
+                  confirmed() && steadiness_.Steady(loop_.Now())
                       ? fmt::format("only {} nodes reach it at {}: check its --advertise, its secret, its "
                                     "certificate and its network",
                                     nodes_up_, address_)

@@ -21,6 +21,7 @@
 #include "meta/past_pools.h"
 #include "meta/reception.h"
 #include "meta/settings.h"
+#include "meta/steadiness.h"
 #include "meta/stored_map.h"
 #include "wire/pool_map.h"
 
@@ -74,7 +75,7 @@ class Membership {
   // How many groups of records this member has written. A ledger that shows fewer has lost writes.
   void set_groups_landed(uint64_t count) { groups_landed_ = count; }
 
-  // Whether it is kept from owning shards, since far fewer nodes reach it than reach another member.
+  // Whether it is kept from owning shards, since another member is steadier, or is reached by far more nodes.
   bool cut_off() const;
   void set_nodes_up(size_t count);
 
@@ -103,6 +104,7 @@ class Membership {
     Duration watched_for{};
     Duration without_nodes_for{};
     uint32_t nodes = 0;  // By its beats. A moment with none, as after a stall of the ledger, does not count.
+    bool unsteady = false;
 
     // It has beaten well after this server first saw it, so it is no earlier run of this one.
     bool lives() const { return watched_for > unchanged_for + kTakeoverWait / 2; }
@@ -151,6 +153,7 @@ class Membership {
   uint64_t proven_pool_ = 0;
   uint64_t proven_from_ = 0;  // A revision.
   Time outdone_since_ = kNever;
+  Steadiness steadiness_;
   Histogram beat_waits_;
   Time confirmed_since_ = kNever;
   Time confirmed_until_ = kLongAgo;

@@ -33,4 +33,35 @@ TEST_P(Story, AnOwnerThatWasCutOffWaitsForItsNodesToComeBack) {
   EXPECT_CODE(sim->Await(put), kOk);
 }
 
+TEST_P(Story, AnOwnerWhoseLinkKeepsFailingGivesItsShardsUp) {
+  Begin();
+  Put("k");
+  Program& flapping = Owner("k");
+  for (int round = 0; round < 12; ++round) {
+    Cut(flapping.id());
+    sim->RunFor(1300ms);
+    Heal();
+    sim->RunFor(600ms);
+    if (round >= 6) {
+      ASSERT_NE(&Owner("k"), &flapping) << round;
+    }
+  }
+  EXPECT_CODE(Read("k", 1), kOk);
+  sim->RunFor(20s);
+  EXPECT_EQ(&Owner("k"), &flapping);
+}
+
+TEST_P(Story, ALedgerThatKeepsStallingMovesNoShard) {
+  Begin();
+  const uint64_t version = sim->Map().version();
+  for (int round = 0; round < 12; ++round) {
+    Cut(sim->ledger().place().id);
+    sim->RunFor(1300ms);
+    Heal();
+    sim->RunFor(600ms);
+  }
+  sim->RunFor(20s);
+  EXPECT_EQ(sim->Map().version(), version);
+}
+
 }  // namespace rangewell::sim

@@ -1,0 +1,29 @@
+// Notices that a meta server keeps losing touch with the ledger, though never for long enough to be expelled.
+// Its nodes and clients probably lose it too, so it should leave its shards to a server that does not.
+#pragma once
+
+#include <utility>
+
+#include "base/time.h"
+
+namespace rangewell::meta {
+
+class Steadiness {
+ public:
+  void BeatLanded(Time now) {
+    if (now <= std::exchange(last_beat_, now) + kLongestGap) return;
+    if (now < std::exchange(last_gap_ended_, now) + kRememberedFor) unsteady_until_ = now + kRememberedFor;
+  }
+
+  bool Steady(Time now) const { return now >= unsteady_until_; }
+
+ private:
+  static constexpr Duration kLongestGap = 1s;
+  static constexpr Duration kRememberedFor = 6s;
+
+  Time last_beat_ = kNever - kLongestGap;  // Its start is no gap.
+  Time last_gap_ended_ = kLongAgo;
+  Time unsteady_until_ = kLongAgo;
+};
+
+}  // namespace rangewell::meta
