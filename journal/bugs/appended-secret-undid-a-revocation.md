@@ -10,3 +10,6 @@ bob could write again.
 **The test.** `test_a_secret_that_is_appended_to_a_file_gets_a_line_of_its_own`. The tester's script showed the harm before, and shows none now.
 
 **The cost.** Such a file gains an empty line.
+
+**Through a pipe.** A tester pointed out that `rangewell secret | tee -a secret` did the same, and `test_a_secret_that_is_appended_through_a_pipe_gets_a_line_of_its_own` showed it.
+Now only a terminal or an empty file gets no new line first. So `$(rangewell secret)` begins with one, which servers ignore. Use `-o` where that would be in the way.

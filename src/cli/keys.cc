@@ -32,9 +32,10 @@ access::Source SecretSource(const std::string& file) {
 }
 
 Status MakeSecret(const std::string& output) {
-  // The file that this is appended to may lack its last newline, and an empty line does no harm.
-  if (struct stat file{};
-      output == "-" && fstat(STDOUT_FILENO, &file) == 0 && S_ISREG(file.st_mode) && file.st_size > 0)
+  // The file that this is appended to, perhaps through a pipe, may lack its last newline. An empty line does
+  // no harm.
+  if (struct stat file{}; output == "-" && fstat(STDOUT_FILENO, &file) == 0 &&
+                          (S_ISREG(file.st_mode) ? file.st_size > 0 : isatty(STDOUT_FILENO) == 0))
     fmt::print("\n");
   return Deliver(access::Secrets::NewSecret(), output, /*may_replace=*/false);
 }

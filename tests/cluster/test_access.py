@@ -103,6 +103,15 @@ def test_a_secret_that_is_appended_to_a_file_gets_a_line_of_its_own(tmp_path):
     assert secrets.read_text().splitlines()[0] == "revoke bob"
 
 
+def test_a_secret_that_is_appended_through_a_pipe_gets_a_line_of_its_own(tmp_path):
+    secrets = tmp_path / "secret"
+    secrets.write_text("revoke bob")
+    subprocess.run(
+        ["sh", "-c", '"$0" secret | tee -a "$1"', PROGRAM, secrets], env=NATIVE_ENVIRONMENT, check=True
+    )
+    assert secrets.read_text().splitlines()[0] == "revoke bob"
+
+
 def test_a_version_in_hand_opens_nothing(cluster, alices):
     version = version_id(alices.version)
     node, meta = alices.holders[0], servers(cluster)[1]
