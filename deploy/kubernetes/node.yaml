@@ -27,6 +27,7 @@ spec:
           args: [node, --secret-file=/etc/rangewell/secret]
           env:
             - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
+            - {name: NODE_PID, value: "1"}
             - {name: RANGEWELL_LISTEN, value: "$(HOST_IP):7410"}
             - {name: RANGEWELL_HTTP, value: "$(HOST_IP):7510"}
             - {name: RANGEWELL_POOL, valueFrom: {configMapKeyRef: {name: rangewell, key: pool}}}
@@ -48,13 +49,15 @@ spec:
                       RANGEWELL_TOKEN=$(rangewell token --secret-file=/etc/rangewell/secret --allow=admin '*') \
                         rangewell drain --timeout=600 "$RANGEWELL_LISTEN"
                     }
-                    # A node with a wrong setting never joins the pool, and so can't be drained.
-                    is_empty() (
+                    # A node with a wrong setting never joins the pool, and so can't be drained. The signal has
+                    # it take nothing more if it is empty, so that no put lands just before it stops.
+                    stays_empty() (
+                      kill -USR1 "$NODE_PID"
                       exec 3<>"/dev/tcp/${RANGEWELL_HTTP/://}"
                       printf 'GET /metrics HTTP/1.0\r\n\r\n' >&3
-                      grep -qx 'rangewell_node_replicas 0' <&3
+                      [ "$(grep -Ecx 'rangewell_node_(draining 1|replicas 0|incoming_replicas 0)' <&3)" = 3 ]
                     )
-                    until drain || is_empty; do sleep 1; done
+                    until drain || stays_empty; do sleep 1; done
           livenessProbe: {httpGet: {path: /healthz, port: http}, timeoutSeconds: 5, terminationGracePeriodSeconds: 30}
           readinessProbe: {httpGet: {path: /readyz, port: http}, timeoutSeconds: 5, periodSeconds: 2}
           resources: {requests: {cpu: "2", memory: 17Gi}, limits: {memory: 17Gi}}

@@ -15,3 +15,12 @@ wrong setting. They do the kubelet's part themselves: none of this has run on Ku
 
 **The cost.** A rollout of a full pool, or of one with no more nodes than replicas, waits until a node is added. Deleting a whole pool takes
 `--grace-period=1`.
+
+## The way out lost puts
+
+**How it showed.** A tester suspected it. When a drain failed and the node was empty, the hook ended, and the node took puts until Kubernetes stopped it.
+`test_an_empty_pod_that_cannot_be_drained_takes_no_put_once_its_hook_has_ended` failed: an object's only replica went there.
+
+**The fix.** The hook sends the node `SIGUSR1`, on which an empty node begins to drain, in one step with the check. The hook ends once the node is draining, and has no replica, whole or incoming.
+
+**The cost.** One more signal that a node answers to. The hook needs the node's process id, which is 1 unless the pod shares its process namespace.

@@ -34,13 +34,13 @@ struct ServerProcess {
 };
 
 Result<ServerProcess> Prepare(const std::string& listen, const std::string& advertise,
-                              const ServerOptions& options) {
+                              const ServerOptions& options, std::initializer_list<int> more_signals = {}) {
   if (Status status = CheckAddresses(listen, advertise, options); !status.ok()) return status;
   const io::TlsFiles& tls = options.tls;
   if (!tls.empty() && (tls.authority.empty() || tls.certificate.empty() || tls.key.empty())) {
     return Status(Code::kInvalid, "TLS needs all of --tls-ca, --tls-cert and --tls-key");
   }
-  const StopSignals stop;
+  const StopSignals stop(more_signals);
   launch::RaiseOpenFileLimit();
   auto keys = access::KeyWatcher::Start({.secrets = SecretSource(options.secret_file), .tls = tls});
   if (!keys.ok()) return keys.status();
@@ -67,7 +67,7 @@ Result<std::unique_ptr<monitor::HttpServer>> ServeHttp(const std::string& addres
 Status RunNode(const NodeOptions& options) {
   node::Config config = options.config;
   config.network_stack = NetworkStack();
-  const auto process = Prepare(config.listen, config.advertise, options.server);
+  const auto process = Prepare(config.listen, config.advertise, options.server, {SIGUSR1});
   if (!process.ok()) return process.status();
   config.credentials = process->keys.credentials();
   config.max_connections = sysconf(_SC_OPEN_MAX);
@@ -86,7 +86,10 @@ Status RunNode(const NodeOptions& options) {
   spdlog::info("node on {} with {} and {} threads", (*node)->address(), FormatSize(config.memory),
                thread_count);
   threads.Start();
-  process->stop.Wait();
+  // For whoever is about to stop an empty node, and can't have a meta server drain it.
+  while (process->stop.Wait() == SIGUSR1) {
+    if ((*node)->store().DrainIfEmpty()) spdlog::info("empty, and nothing new is taken until a restart");
+  }
   (*http).reset();
   threads.Stop();
   return {};

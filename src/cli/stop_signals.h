@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <ctime>
+#include <initializer_list>
 
 #include "rangewell/types.h"
 
@@ -11,8 +12,10 @@ namespace rangewell::cli {
 // Make this before any thread, so that every thread leaves these signals to it.
 class StopSignals {
  public:
-  StopSignals() {
+  // `more` are waited for as well.
+  explicit StopSignals(std::initializer_list<int> more = {}) {
     sigemptyset(&signals_);
+    for (const int number : more) sigaddset(&signals_, number);
     sigaddset(&signals_, SIGINT);
     sigaddset(&signals_, SIGTERM);
     struct sigaction hangup {};
@@ -22,8 +25,10 @@ class StopSignals {
     std::signal(SIGPIPE, SIG_IGN);  // A log reader that goes away must not end a server.
   }
 
-  void Wait() const {
-    while (sigwaitinfo(&signals_, nullptr) < 0) {
+  // Gives the one that came.
+  int Wait() const {
+    for (;;) {
+      if (const int number = sigwaitinfo(&signals_, nullptr); number > 0) return number;
     }
   }
 

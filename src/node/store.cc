@@ -476,6 +476,13 @@ void Store::SetDraining(bool draining) {
   draining_ = draining;
 }
 
+bool Store::DrainIfEmpty() {
+  std::lock_guard lock(mutex_);
+  if (!replicas_.empty()) return false;
+  if (!draining_.exchange(true)) ++drains_begun_;
+  return true;
+}
+
 std::vector<HeavyHitters::Count> Store::TakeMostUsed() {
   std::lock_guard lock(mutex_);
   return most_used_.Take(kMostUsedReported);

@@ -170,6 +170,7 @@ class Store {
 
   // While it is draining, Begin gives null. So stats() that show it draining and empty are final.
   void SetDraining(bool draining);
+  bool DrainIfEmpty();  // Says whether it was. No write can come in between.
   bool draining() const { return draining_; }
   uint64_t drains_begun() const { return drains_begun_; }
 

@@ -197,9 +197,8 @@ class Pod:
             eventually(lambda url=url: DIRECT.open(url, timeout=PATIENCE).read(), despite=(OSError,))
 
     def start_hook(self, **options) -> subprocess.Popen:
-        return self.host.start(
-            self.container["lifecycle"]["preStop"]["exec"]["command"], self.variables, **options
-        )
+        command = self.container["lifecycle"]["preStop"]["exec"]["command"]
+        return self.host.start(command, self.variables | {"NODE_PID": str(self.process.pid)}, **options)
 
     def delete(self, hook: subprocess.Popen | None = None) -> None:
         assert (hook or self.start_hook()).wait(PATIENCE) == 0
@@ -255,6 +254,20 @@ def test_a_pod_that_cannot_be_drained_waits_for_another_node(host, nodes, count,
         pod.delete(hook)
         for key in [key for key, holders in held.items() if pod.addresses["pool"] in holders]:
             assert pool.read(key, timeout=PATIENCE) == bytes(400_000)
+
+
+def test_an_empty_pod_that_cannot_be_drained_takes_no_put_once_its_hook_has_ended(host):
+    settings = {"ledger": host.ledger, "memory": "8MiB"}
+    meta = Pod(host, "StatefulSet", settings)
+    settings["pool"] = meta.addresses["pool"]
+    pods = [Pod(host, "DaemonSet", settings, RANGEWELL_DOMAIN=f"host{i}") for i in range(2)]
+    for pod in (meta, *pods):
+        pod.await_probes()
+    with host.connect(settings["pool"]) as pool:
+        assert pods[0].start_hook().wait(PATIENCE) == 0
+        for key in map(str, range(20)):
+            eventually(lambda key=key: [pool.put(key, bytes(100_000), replicas=1)], despite=TRANSIENT)
+            assert list(pool.stat(key, timeout=PATIENCE).holders) == [pods[1].addresses["pool"]]
 
 
 def test_a_pod_that_never_joined_a_pool_can_be_deleted(host):
