@@ -7,7 +7,7 @@ addresses of their own all started, at first and after a power cut.
 
 **The fix.** It tries every advertised URL, and each with the host of the member's peer URL. An answer counts only if it carries that member's id.
 
-**The tests.** `test_every_member_serves_after_a_first_start_and_after_a_power_cut[3-localhost]` and
+**The tests.** `test_every_member_serves_after_a_first_start_and_after_a_power_cut[3-localhost-False]` and
 `test_a_read_that_another_etcd_answers_lets_no_member_go` failed before.
 
 **The cost.** A member that listens for clients on loopback alone still cannot be asked, since etcd has no linearizable read over plain HTTP at its peer port.

@@ -23,5 +23,17 @@ In the tester's case, of about 5,700 puts 1 then timed out, and 42 were told *bu
 
 **The cost.** If several members are full, and take over 2 s each, they now defragment side by side. Not measured. Writes still stop for some seconds at the alarm, and the member answers nothing until its snapshot ends.
 
-**Still open.** If snapshots of most members stall, records are evicted, by reading. If those of all do, or that of the only one, writes stop until they end. etcd gives a client no way to end another's snapshot.
-`test_writes_resume_though_snapshots_of_all_members_have_stalled` is expected to fail. It did in three runs of six: in the others a put got through. In the one run that we looked into, only one member had raised the alarm.
+## Snapshots of most members, or of all
+
+**How it showed.** It was a known issue: records were evicted, and with snapshots of all members, writes stopped until those ended.
+
+**The fix.** A member whose metrics show an open snapshot does not count towards the size that most reach, so nothing is evicted on its account. And a process that
+the guard leaves beside etcd ends the snapshot once 80% of the quota is in use (`guard/snapshot_watch`). etcd has no call for that, so it borrows etcd's sockets with `pidfd_getfd`, and shuts down those at the client port.
+
+**What we did not build.** Restarting the member would end a snapshot too, but the guard cannot know that anything would start etcd again.
+
+**The tests.** `test_writes_resume_though_snapshots_of_all_members_have_stalled` was an expected failure, and failed in its new form before the fix. `EtcdLedger.WhatAnOpenSnapshotKeepsIsNotIncompressible`
+fails without the check. With three `etcdctl snapshot save` paused for 170 s and a quota of 32 MiB, the tester's case lost 262 objects before, and took no put after the first 80 s. Now it lost none, and of 5,790 puts one was told *busy*.
+
+**The cost.** A backup is cut off if its member reaches 80%, and all clients of that member connect again. Heavy writers are told *busy* between 75% and 80%. A member whose metrics cannot be read no longer counts towards evictions.
+It did not run under Yama or in a container. Without the guard, or where `pidfd_getfd` is forbidden, nothing is evicted, but writes still stop at the quota until the backups end. `test_writes_resume_though_no_guard_ends_the_stalled_snapshots` is expected to fail.

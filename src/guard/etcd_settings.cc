@@ -1,10 +1,13 @@
 #include "guard/etcd_settings.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include <map>
+
+#include "ledger/ledger.h"
 
 namespace rangewell::guard {
 namespace {
@@ -43,8 +46,15 @@ Result<EtcdSettings> EtcdSettings::From(const std::vector<std::string>& command)
                   "settings as flags or in the environment, and not in a --config-file");
   }
   EtcdSettings settings;
-  settings.log_folder =
-      Setting(command, "wal-dir", Setting(command, "data-dir", name + ".etcd") + "/member/wal");
+  const std::string data = Setting(command, "data-dir", name + ".etcd");
+  settings.log_folder = Setting(command, "wal-dir", data + "/member/wal");
+  settings.database = data + "/member/snap/db";
+  if (!absl::SimpleAtoi(Setting(command, "quota-backend-bytes"), &settings.quota) || settings.quota == 0)
+    settings.quota = ledger::Space::kDefaultQuota;
+  settings.joins = Setting(command, "initial-cluster-state") == "existing";
+  settings.client_urls = absl::StrSplit(Setting(command, "advertise-client-urls") + "," +
+                                            Setting(command, "listen-client-urls", "http://localhost:2379"),
+                                        ',', absl::SkipEmpty());
   settings.listen = Setting(command, "listen-peer-urls", "http://localhost:2380");
   settings.listen = settings.listen.substr(0, settings.listen.find(','));
   settings.self = members.extract(name).mapped();

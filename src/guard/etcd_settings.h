@@ -14,7 +14,11 @@ struct EtcdSettings {
   static Result<EtcdSettings> From(const std::vector<std::string>& command);
 
   std::filesystem::path log_folder;
-  std::string listen;  // These three are peer URLs.
+  std::filesystem::path database;
+  uint64_t quota = 0;
+  bool joins = false;                    // With an empty disk it can only join members that run.
+  std::vector<std::string> client_urls;  // Those that it advertises, and those that it listens at.
+  std::string listen;                    // These three are peer URLs.
   std::string self;
   std::vector<std::string> others;
   io::TlsContext::Ptr peer_tls;

@@ -10,6 +10,7 @@
 #include "guard/etcd_settings.h"
 #include "guard/http.h"
 #include "guard/note.h"
+#include "guard/snapshot_watch.h"
 #include "guard/survey.h"
 
 namespace rangewell::guard {
@@ -36,7 +37,8 @@ Result<bool> HoldBack(const EtcdSettings& settings, const std::optional<LogEnd>&
   asio::co_spawn(
       context,
       RefuseAll(std::move(*acceptor), settings.listen.starts_with("https:") ? settings.peer_tls : nullptr,
-                fmt::format("{} {} {}\n", kHeldBack, own.term, own.index)),
+                fmt::format("{} {} {}{}\n", kHeldBack, own.term, own.index,
+                            settings.joins ? std::string(" ") + kJoins : "")),
       asio::detached);
   Survey survey(context, settings);
   auto read_again_at = Clock::now() + kReadAgainEvery;
@@ -64,6 +66,8 @@ Result<bool> HoldBack(const EtcdSettings& settings, const std::optional<LogEnd>&
 Status RunEtcd(const std::vector<std::string>& command, const std::filesystem::path& note_path) {
   const auto settings = EtcdSettings::From(command);
   if (!settings.ok()) return settings.status();
+  // First, so that it does not hold the note's lock.
+  if (Status status = WatchSnapshots(command, *settings); !status.ok()) return status;
   const auto note = Note::Open(note_path);
   if (!note.ok()) return note.status();
   // An operator may replace the disk while its member waits.

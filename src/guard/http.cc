@@ -26,9 +26,6 @@ std::string AuthorityOf(const std::string& url) {
   return url.substr(begin, url.find('/', begin) - begin);
 }
 std::string HostIn(const std::string& url) { return std::string(HostOf(AuthorityOf(url))); }
-std::string PortIn(const std::string& url) {
-  return AuthorityOf(url).substr(AuthorityOf(url).rfind(':') + 1);
-}
 
 template <typename Stream>
 asio::awaitable<Answer> Exchange(Stream& stream, const http::request<http::string_body>& request) {
@@ -61,6 +58,10 @@ asio::awaitable<void> Refuse(tcp::socket socket, io::TlsContext::Ptr tls, std::s
 }
 
 }  // namespace
+
+std::string PortIn(const std::string& url) {
+  return AuthorityOf(url).substr(AuthorityOf(url).rfind(':') + 1);
+}
 
 std::string WithHostOf(const std::string& model, const std::string& url) {
   const std::string authority = AuthorityOf(model);

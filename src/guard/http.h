@@ -15,6 +15,7 @@ struct Answer {
   std::string body;
 };
 
+std::string PortIn(const std::string& url);
 // `url`, with the host of `model` in the place of its own.
 std::string WithHostOf(const std::string& model, const std::string& url);
 

@@ -70,7 +70,8 @@ asio::awaitable<void> Survey::Look(Other& other) {
   std::istringstream words(answer->body);
   if (std::string word; words >> word >> sighting.log.term >> sighting.log.index && word == kHeldBack) {
     sighting.state = Sighting::kHeldBack;
-    sighting.wins_ties = other.url < settings_.self;
+    const bool joins = words >> word && word == kJoins;
+    sighting.wins_ties = std::tie(joins, other.url) < std::tie(settings_.joins, settings_.self);
     co_return;
   }
   bool ours = false;

@@ -14,6 +14,7 @@ namespace rangewell::guard {
 
 // At its peer port, a member that is held back answers with this word and where its log ends.
 inline constexpr char kHeldBack[] = "held-back";
+inline constexpr char kJoins[] = "joins";  // And then this, if it cannot be the first with an empty disk.
 
 class Survey {
  public:

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <nlohmann/json.hpp>
 #include <regex>
@@ -119,14 +120,20 @@ std::optional<Reply> ParseReply(std::string_view body) {
 
 // Before etcd 3.6, its metrics are the only place where it shows its quota.
 std::optional<Reply> ParseMetrics(std::string_view body) {
-  constexpr std::string_view kName = "\netcd_server_quota_backend_bytes ";
-  const size_t found = body.find(kName);
-  if (found == std::string_view::npos) return std::nullopt;
-  body.remove_prefix(found + kName.size());
-  double quota = 0;
-  if (!absl::SimpleAtod(std::string(body.substr(0, body.find('\n'))), &quota)) return std::nullopt;
-  // A negative quota switches it off.
-  return Reply{.quota = quota >= 1 && quota < 1e18 ? static_cast<uint64_t>(quota) : Space::kDefaultQuota};
+  Reply reply;
+  for (const absl::string_view line : absl::StrSplit(absl::string_view(body.data(), body.size()), '\n')) {
+    double value = 0;
+    if (!absl::SimpleAtod(line.substr(line.rfind(' ') + 1), &value)) continue;
+    const uint64_t number = value >= 1 && value < 1e18 ? static_cast<uint64_t>(value) : 0;
+    const absl::string_view name = line.substr(0, line.find_first_of("{ "));
+    // A negative quota switches it off.
+    if (name == "etcd_server_quota_backend_bytes") reply.quota = number > 0 ? number : Space::kDefaultQuota;
+    if (name == "etcd_mvcc_db_total_size_in_use_in_bytes") reply.bytes_in_use = number;
+    if (line.find(R"(grpc_method="Snapshot")") == absl::string_view::npos) continue;
+    if (name == "grpc_server_started_total") reply.snapshots_begun += number;
+    if (name == "grpc_server_handled_total") reply.snapshots_ended += number;
+  }
+  return reply.quota > 0 ? std::optional(reply) : std::nullopt;
 }
 
 }  // namespace rangewell::ledger::etcd

@@ -43,6 +43,11 @@ struct Reply {
   uint64_t file_bytes = 0;
   std::vector<std::string> members_out_of_space;  // Their ids. While there is any, etcd takes no write.
   uint64_t quota = 0;
+  uint64_t snapshots_begun = 0;
+  uint64_t snapshots_ended = 0;
+
+  // The member reuses no page meanwhile, so what it has in use says nothing of the records.
+  bool snapshot_open() const { return snapshots_begun > snapshots_ended; }
 };
 
 // These give nothing unless `body` is a well-formed answer.

@@ -75,12 +75,20 @@ asio::awaitable<void> SpaceKeeper::Watch() {
 
 // A member reuses no page while a snapshot of it is being read. That is no reason to evict records.
 asio::awaitable<uint64_t> SpaceKeeper::UsedByMost() {
+  const Request metrics = MetricsRequest();
+  std::vector<Member*> without_snapshots;
+  for (Member& member : members_) {
+    const Exchange state = co_await member.Call(metrics, Clock::now() + kWatchTimeout);
+    if (state.reply && !state.reply->snapshot_open()) without_snapshots.push_back(&member);
+  }
+  co_await Sleep(kWatchInterval);  // A snapshot that has just ended leaves its pages in use until a commit.
   const Request status = StatusRequest();
   std::vector<uint64_t> sizes;
-  for (Member& member : members_) {
-    const Exchange size = co_await member.Call(status, Clock::now() + kWatchTimeout);
-    sizes.push_back(size.reply ? size.reply->bytes_in_use : 0);
+  for (Member* member : without_snapshots) {
+    const Exchange size = co_await member->Call(status, Clock::now() + kWatchTimeout);
+    if (size.reply) sizes.push_back(size.reply->bytes_in_use);
   }
+  sizes.resize(members_.size());  // The others count as empty.
   std::ranges::sort(sizes);
   co_return sizes[(sizes.size() - 1) / 2];
 }

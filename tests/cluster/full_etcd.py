@@ -3,9 +3,12 @@
 import base64
 import contextlib
 import json
+import os
+import signal
 import socket
 import urllib.error
 from collections.abc import Iterator
+from pathlib import Path
 
 from local_pool import DIRECT, LocalPool, eventually
 
@@ -28,9 +31,19 @@ def overfill(cluster: LocalPool, key: bytes = b"junk") -> bool:
     return False
 
 
+def signal_snapshot_watches(cluster: LocalPool, number: signal.Signals) -> None:
+    """Sends it to the process with which each member's guard ends snapshots."""
+    members = {str(cluster.processes[member]["pid"]) for member in cluster.names("etcd")}
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            pid, name, _, parent = stat.read_text().split()[:4]
+            if name == "(snapshot-watch)" and parent in members:
+                os.kill(int(pid), number)
+
+
 @contextlib.contextmanager
 def filled_by_snapshots(cluster: LocalPool, *members: str) -> Iterator[None]:
-    """Leaves snapshots of those members unread, and writes until they raise the alarm."""
+    """Leaves snapshots of those members unread, and writes until they raise the alarm. No guard steps in."""
 
     def status(member: str) -> dict:
         return eventually(lambda: call(cluster, member, "maintenance/status"), despite=(OSError,))
@@ -47,6 +60,7 @@ def filled_by_snapshots(cluster: LocalPool, *members: str) -> Iterator[None]:
             )
         return refused
 
+    signal_snapshot_watches(cluster, signal.SIGSTOP)
     for i in range(12):  # More than the sockets on a snapshot's way can hold.
         eventually(lambda i=i: [overfill(cluster, b"ballast%d" % i)], despite=(OSError,))
     with contextlib.ExitStack() as snapshots:

@@ -75,8 +75,11 @@ def test_a_read_that_another_etcd_answers_lets_no_member_go(play, tmp_path):
     assert held_back
 
 
-@pytest.mark.parametrize(("count", "advertised"), [(3, "localhost"), (5, None)])
-def test_every_member_serves_after_a_first_start_and_after_a_power_cut(tmp_path, count, advertised):
+@pytest.mark.parametrize(
+    ("count", "advertised", "replaced"), [(3, "localhost", False), (3, None, True), (5, None, False)]
+)
+def test_every_member_serves_after_a_first_start_and_after_a_power_cut(tmp_path, count, advertised, replaced):
+    """A member that was once replaced keeps its flag, and after a wipe cannot be the first to start."""
     hosts = [f"127.0.0.{2 + i}" for i in range(count)]
     client, peer = (free_address().partition(":")[2] for _ in range(2))
     members = ",".join(f"{host}=http://{host}:{peer}" for host in hosts)
@@ -86,6 +89,7 @@ def test_every_member_serves_after_a_first_start_and_after_a_power_cut(tmp_path,
             "name": host,
             "data-dir": tmp_path / host,
             "initial-cluster": members,
+            "initial-cluster-state": "existing" if replaced and host == hosts[0] else "new",
             "listen-peer-urls": f"http://{host}:{peer}",
             "initial-advertise-peer-urls": f"http://{host}:{peer}",
             "listen-client-urls": f"http://{host}:{client}",

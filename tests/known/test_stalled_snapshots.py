@@ -12,7 +12,7 @@ CLEARING_AND_MORE = 15
 
 
 @known_issue(certain=False)  # One member may raise the alarm while another still has a little room.
-def test_writes_resume_though_snapshots_of_all_members_have_stalled(start_pool, monkeypatch):
+def test_writes_resume_though_no_guard_ends_the_stalled_snapshots(start_pool, monkeypatch):
     monkeypatch.setitem(NATIVE_ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(QUOTA))
     cluster = start_pool(ledger="etcd", metas=1)
     cluster.kill("meta:0")

@@ -146,13 +146,14 @@ TEST(EtcdLedger, AQuotaThatCouldNotBeReadIsAskedForAgainAtOnce) {
 // Plays a member with a quota of 100 bytes, of which so many stay in use.
 class MemberOfSize {
  public:
-  explicit MemberOfSize(int in_use) : thread_([this, in_use] { Serve(in_use); }) {}
+  explicit MemberOfSize(int in_use, std::string more_metrics = "")
+      : thread_([=, this] { Serve(in_use, more_metrics); }) {}
   ~MemberOfSize() { shutdown(acceptor_.native_handle(), SHUT_RDWR); }
 
   std::string address() const { return "127.0.0.1:" + std::to_string(acceptor_.local_endpoint().port()); }
 
  private:
-  void Serve(int in_use) {
+  void Serve(int in_use, const std::string& more_metrics) {
     namespace http = boost::beast::http;
     for (boost::beast::error_code closed, ignored;;) {
       boost::asio::ip::tcp::socket socket = acceptor_.accept(closed);
@@ -163,7 +164,8 @@ class MemberOfSize {
       http::response<http::string_body> response(http::status::ok, 10);
       response.body() = R"({"header":{"cluster_id":"1","raft_term":"1","revision":"1"},"dbSizeInUse":")" +
                         std::to_string(in_use) + R"("})";
-      if (request.target() == "/metrics") response.body() = "\netcd_server_quota_backend_bytes 100\n";
+      if (request.target() == "/metrics")
+        response.body() = "\netcd_server_quota_backend_bytes 100\n" + more_metrics;
       http::write(socket, response, ignored);
     }
   }
@@ -195,6 +197,21 @@ TEST(EtcdLedger, WhatOnlyOneMemberCannotFreeIsNotIncompressible) {
   EXPECT_EQ(one->space().incompressible, 0);
   EXPECT_TRUE(Eventually([&] { return one->space().used == 30; }));  // Or puts would be refused.
   EXPECT_TRUE(Eventually([&] { return most->space().incompressible == 90 || most->space().used == 30; }));
+}
+
+TEST(EtcdLedger, WhatAnOpenSnapshotKeepsIsNotIncompressible) {
+  const auto snapshots = [](int begun) {
+    return R"(grpc_server_handled_total{grpc_code="OK",grpc_method="Snapshot"} 1
+grpc_server_handled_total{grpc_code="Canceled",grpc_method="Snapshot"} 1
+grpc_server_started_total{grpc_method="Snapshot"} )" +
+           std::to_string(begun);
+  };
+  const MemberOfSize stalled(90, snapshots(3)), full(90, snapshots(2));
+  const auto of_stalled = std::move(*OpenEtcd({{stalled.address()}}));
+  const auto of_full = std::move(*OpenEtcd({{full.address()}}));
+  ASSERT_TRUE(Eventually([&] { return of_stalled->space().trial > 0; }));
+  EXPECT_EQ(of_stalled->space().incompressible, 0);
+  EXPECT_TRUE(Eventually([&] { return of_full->space().incompressible == 90; }));
 }
 
 TEST(EtcdLedger, ManyServersCompactNoMoreOftenThanOne) {
