@@ -5,7 +5,7 @@ The ledger's revision goes back, the meta servers take that for a restore, and 7
 
 **The cause.** etcd trusts its disk, so the ledger did lose writes. But the owners and the nodes still knew everything, and we threw that away.
 
-**The fix.** A new pool still begins, but it *inherits* (`meta/legacy`). While it waits for the old leases, each owner that stayed up claims its shards and writes their records again from memory.
+**The fix.** A new pool still begins, but it *inherits*. (How it does that [has changed since](#with-a-meta-server-failing-too).) While it waits for the old leases, each owner that stayed up claims its shards and writes their records again from memory.
 An owner might have been replaced without knowing it, and would then bring removed versions back. So a node keeps a shard's objects only if that very owner had it attached, and was
 confirmed, less than a lease before the node heard of the new pool. A successor would have had to attach the node, or to wait 11 s, before it removed anything.
 A restore from a backup still drops everything, as promised. It is told apart by etcd's Raft log, which a restore begins afresh, and a mistake either way gives no wrong answer.
@@ -45,5 +45,23 @@ Another tester replaced the disk while its guard waited, and the guard went on c
 A third renamed a copy of the log over the log itself. etcd wrote on to the file that had lost its name, while the guard followed the copy, and vouched for it: 60 of 60. The guard now keeps the file open, as etcd does.
 `test_a_copy_that_was_renamed_over_the_log_while_etcd_ran_is_not_trusted` failed before, and the tester's case lost nothing afterwards.
 
-**Still open.** A ledger that forgets all the same costs these objects: an etcd without the guard, old disks on most members at once, or a virtual machine that is resumed from a snapshot of its memory, in which no guard starts.
-`ALedgerThatForgetsAfterALongOutageStillCostsItsObjects` shows it.
+## With a meta server failing too
+
+**How it showed.** The fixes above left it open. A shard whose owner did not stay up was dropped, however short the outage.
+
+**The fix.** The records now come from the nodes, and not from the owners' memory, which takes away the legacy, the offers and the tenures (`meta/salvage`). A node is *in step* if a confirmed owner had it attached less than a lease
+before the takeover, or before it heard of the new pool. No remove can have been acknowledged without it, so its replicas are taken for objects. Until every registered node has reported, or for 11 s, the shard says no *miss* and takes no change.
+
+An aborted put waits for no holder, so a node in step may have a replica that never was an object. Hence a put now ends by telling its holders that the version is *live*, and only those are believed.
+And just after a takeover, a remove of a key that has no record waits for the nodes like any other.
+
+**The tests.** `ALedgerThatForgetsAsEveryServerFailsCostsNoObjectAndBringsNoneBack` failed on all eight seeds before. `AReplicaOfAnAbortedPutIsNotTakenForAnObjectAfterTheLedgerForgets` and the two stories of an owner that slept through a remove hold the other side.
+A throw-away story made random losses of 50 ms to 15 s, most with a meta server failing at that moment, among puts, removes and paused nodes. On 999 seeds it gave no wrong answer, and the 249 with no pauses lost no object.
+Three stopped at the checker's rule that only an owner writes records, since the ledger had just forgotten a handover.
+
+**The cost.** Each put has one more message to each holder, and waits for the answers while it waits for the standby. Not measured. An object that is kept in this way is never shed. One whose holders all fall silent during the new pool's wait,
+and stay so for over 20 s, is now dropped, where its record used to wait for them.
+
+**Still open.** A ledger that forgets after more than about 8 s away, or with every meta server down for that long, costs every object: an etcd without the guard, old disks on most members at once, or a virtual machine that is resumed from a snapshot of its memory.
+The two histories under "After a longer outage" look the same to every process that is left, and one demands the object while the other forbids it. They would differ only if a remove had to be heard by one of the old nodes,
+and it could then wait without end, where 11 s is promised. `ALedgerThatForgetsAfterALongOutageStillCostsItsObjects` shows the loss.

@@ -43,6 +43,11 @@ which were changing hands as the ledger forgot.
 
 **The cost.** Such a handover comes a little later. Not measured.
 
-**Still open.** A loss in the moment of any other handover, from when the old owner lets go until the new one has attached the nodes, costs that shard's objects, as when [its owner has failed](old-disk-votes.md).
-To close that, the old owner would have to keep the records, and the nodes accept a successor's offer under its predecessor's tenure. We did not try that.
-`ALedgerThatForgetsAsAShardChangesHandsStillCostsItsObjects` expects the loss.
+## As any shard changes hands
+
+**How it showed.** The fix above left it open. From when the old owner let go until the new one had attached the nodes, nobody had both the records and a tenure that the nodes knew.
+
+**The fix.** The new pool now [gets its records from the nodes](old-disk-votes.md#with-a-meta-server-failing-too), whoever owned the shard. The legacies, offers and tenures of this page are gone, and its stories are unchanged.
+A node stays in step while the new pool waits, because each server tells it when the pool was last seen unsettled with the node in that server's registry.
+
+**The test.** `ALedgerThatForgetsAsAShardChangesHandsCostsNoObject` failed on all eight seeds before.

@@ -15,8 +15,18 @@ The tester's two cases did no harm afterwards.
 
 **The cost.** The count's key and value changed. A poll reads two small cells for each member instead of one. Not measured.
 
-**Still open.** If the owner also fails before its next poll, and nobody else saw a revision that was lost, no server knows of the loss, and those puts and removes are undone.
-Only a witness outside the ledger could tell, such as the nodes, if each publish and drop carried the count and successors checked it. We did not build that.
-It would not be enough to notice the loss: the dead owner's shards would then be dropped whole, where now a few puts are. And no node hears of a delete, which is a remove's last step, so each remove would need one more round.
-[The guard](old-disk-votes.md) now takes away the one way in which etcd loses writes by accident. What is left is an etcd without it, or a ledger that is rolled back by hand.
-`ALossOfWritesThatOnlyADeadOwnerCouldNoticeStillCostsItsObjects` shows the lost put.
+## When the owner fails too
+
+**How it showed.** The fix above left it open. If the owner failed before its next poll, no server knew of the loss, and its puts and removes were undone.
+
+**The fix.** The nodes are witnesses. Each order to publish, and each pulse, carries the server's count of groups, and each node tells every server the latest counts that it has heard. So the loss is found while the dead member's count
+is still in the ledger, before anyone takes its shards over. No node heard of a delete, so a retirement now ends only when one has: three are told, and three more every 50 ms (`meta/witnesses`).
+Noticing would have cost the dead owner's shards whole, so the new pool now [gets its records from the nodes](old-disk-votes.md#with-a-meta-server-failing-too).
+
+**The tests.** `ALossOfWritesThatOnlyADeadOwnerCouldNoticeCostsNoObject` failed on all eight seeds before, and `ALossOfWritesThatOnlyADeadOwnerCouldNoticeUndoesNoRemove` on five.
+
+**The cost.** A remove takes one more round trip to a node. A node's pulse has about 14 bytes for each meta server. Not measured. A loss of this kind now costs a new pool's 13 s, and every object if the servers then stay down for over 8 s.
+
+**Still open.** The ledger forgets a write, the owner dies, and every node that it had told is dead or silent for the 2 s until the takeover. For a remove, the others then see exactly what they would if it had never been finished,
+and must serve the object. More witnesses would only move that line. A witness that returns later could still end the pool, but by then the successor may have said *miss*, or taken a put of the key, so we do not listen to it.
+`ALossOfWritesThatNoLiveProcessKnowsOfStillCostsItsObjects` shows the lost put.

@@ -183,12 +183,14 @@ wire::Order Catalog::OrderFor(wire::Order::Kind kind, const std::string& key, co
 wire::Order Catalog::OrderFor(wire::Order::Kind kind, const Entry& entry) {
   wire::Order order = OrderFor(kind, entry.key, entry.version);
   order.set_digest(entry.digest);
+  order.set_live(entry.phase == Entry::kLive);
   order.mutable_replica_set()->Assign(entry.replica_set.begin(), entry.replica_set.end());
   return order;
 }
 
 void Catalog::Order(NodeId node, wire::Order order, OnVerdict on_verdict) {
   RW_CHECK(services_.roster[node].up());
+  if (order.kind() == wire::Order::PUBLISH) *order.mutable_progress() = services_.membership.progress();
   if (!on_verdict) return services_.roster.Send(services_.roster[node], std::move(order), {});
   const Entry* subject = Find(order.key(), wire::VersionOf(order.version()));
   auto answered = [this, key = order.key(), serial = subject != nullptr ? subject->serial : 0,

@@ -91,6 +91,13 @@ struct Entry {
   bool replica_set_known = true;     // False for an inherited entry, until a holder has reported.
   bool holders_out_of_date = false;  // One of them may have another replica set.
 
+  // Stands for any object of an earlier owner's.
+  static Entry Unknown() {
+    Entry entry;
+    entry.inherited = true;
+    return entry;
+  }
+
   // The replicas that were written, less those that were evicted, which are not made good.
   size_t wanted() const { return replica_set.size(); }
 

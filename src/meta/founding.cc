@@ -13,13 +13,13 @@ constexpr Duration kTimeout = 2s;
 }  // namespace
 
 ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shards, bool settled,
-                             uint32_t generation) {
+                             bool inherits) {
   wire::PoolMap map;
   map.set_pool_id(loop.Random() | 1);
   map.set_version(1);
   map.set_settled(settled);
-  map.set_generation(generation);
-  for (uint32_t i = 0; i < shards; ++i) map.add_shards();
+  map.set_inherits(inherits);
+  for (uint32_t i = 0; i < shards; ++i) map.add_shards()->set_rebuilding(inherits);
   if (old.map) InheritSettings(map, *old.map);
   ledger::Transaction transaction{.urgent = true};
   old.Replace(map, transaction);

@@ -20,6 +20,6 @@ void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, Ground g
 
 // The transaction that does it. `old` is what the ledger holds now.
 ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shards, bool settled,
-                             uint32_t generation = 0);
+                             bool inherits = false);
 
 }  // namespace rangewell::meta

@@ -22,9 +22,13 @@ bool Continues(const wire::PoolMap& map, const wire::PoolMap& earlier) {
   return map.version() > earlier.version() || map.SerializeAsString() == earlier.SerializeAsString();
 }
 
-bool LacksGroups(const ledger::Page& page, uint64_t member, uint64_t groups) {
-  const auto count = std::ranges::find(page.cells, keys::WriteCount(member), &ledger::Cell::key);
-  return count != page.cells.end() && keys::CountIsBelow(*count->value, groups);
+bool LacksGroups(const ledger::Page& page, const wire::PoolMap& map,
+                 const std::map<uint64_t, uint64_t>& groups) {
+  return std::ranges::any_of(map.members(), [&](const wire::Member& member) {
+    const auto count = std::ranges::find(page.cells, keys::WriteCount(member.id()), &ledger::Cell::key);
+    return count != page.cells.end() && groups.contains(member.id()) &&
+           keys::CountIsBelow(*count->value, groups.at(member.id()));
+  });
 }
 
 }  // namespace
@@ -122,14 +126,16 @@ void Membership::PollNow() {
   ledger::Scan scan = keys::Under(keys::kWatched);
   scan.urgent = true;
   scan.with_age = map_.pool_id() == 0 && !past_pools_.empty();
-  auto polled = [this, with_age = scan.with_age, began = loop_.Now(), id = id_, groups = groups_landed_,
+  std::map<uint64_t, uint64_t> groups = std::exchange(witnessed_groups_, {});
+  groups[id_] = groups_landed_;
+  auto polled = [this, with_age = scan.with_age, began = loop_.Now(), groups = std::move(groups),
                  expected = std::max(revision_, witnessed_)](std::optional<ledger::Page> page) {
     failed_polls_ = page ? 0 : failed_polls_ + 1;
     if (failed_polls_ == 4) spdlog::warn("the ledger does not answer: puts and removes fail until it does");
     if (page) Answered();
-    // Others' writes soon hide a short loss from the revision. But only this server moves its count on.
-    if (page && id == id_ && LacksGroups(*page, id, groups)) Condemn(map_.pool_id());
-    if (page) Polled(*page, expected, with_age);
+    // Others' writes soon hide a short loss from the revision. But only a member moves its own count on.
+    if (page && LacksGroups(*page, map_, groups)) Condemn(map_.pool_id());
+    if (page) Polled(*page, began, expected, with_age);
     last_poll_began_ = began;
     polling_ = false;
     if (poll_again_ && page) PollNow();
@@ -137,7 +143,7 @@ void Membership::PollNow() {
   ledger_.Read(std::move(scan), kCallTimeout, lifetime_.Guard(polled));
 }
 
-void Membership::Polled(const ledger::Page& page, uint64_t expected_revision, bool with_age) {
+void Membership::Polled(const ledger::Page& page, Time began, uint64_t expected_revision, bool with_age) {
   StoredMap stored = StoredMap::In(page);
   if (!stored.map && map_.pool_id() != 0 && stored.stamp == StoredMap::Of(map_).stamp) stored.map = map_;
   if (!stored.map && !stored.absent()) {
@@ -161,11 +167,10 @@ void Membership::Polled(const ledger::Page& page, uint64_t expected_revision, bo
     last_poll_ = loop_.Now();
     uint32_t shards = stored.map ? stored.map->shards_size() : shards_if_founding_;
     if (stored.map && !with_age) return PollNow();
-    const uint32_t generation =
-        stored.map && !page.new_log ? std::max(stored.map->generation(), last_generation_) + 1 : 0;
-    return Swap(Founding(loop_, stored, shards, /*settled=*/false, generation));
+    return Swap(Founding(loop_, stored, shards, /*settled=*/false, /*inherits=*/stored.map && !page.new_log));
   }
   Adopt(*stored.map);
+  map_read_at_ = began;
   revision_ = std::max(revision_, page.revision);
   WatchBeats(page);
   Amend(stored, page.revision);
@@ -190,11 +195,25 @@ void Membership::StartOver() {
   confirmed_until_ = kLongAgo;
   groups_landed_ = 0;
   released_.clear();
+  rebuilt_.clear();
   on_change_();
 }
 
-void Membership::Witness(uint64_t pool_and_site, uint64_t revision) {
-  if (pool_and_site == wire::PoolAndSite(map_)) witnessed_ = std::max(witnessed_, revision);
+void Membership::Witness(const wire::NodePulse& pulse) {
+  if (wire::PoolAndSite(pulse) != wire::PoolAndSite(map_)) return;
+  witnessed_ = std::max(witnessed_, pulse.revision());
+  for (const wire::LogPosition& heard : pulse.witnessed()) {
+    if (wire::FindMember(map_, heard.member()) == nullptr) continue;
+    uint64_t& groups = witnessed_groups_[heard.member()];
+    groups = std::max(groups, heard.groups());
+  }
+}
+
+wire::LogPosition Membership::progress() const {
+  wire::LogPosition progress;
+  progress.set_member(id_);
+  progress.set_groups(groups_landed_);
+  return progress;
 }
 
 bool Membership::cut_off() const {
@@ -271,7 +290,6 @@ void Membership::Adopt(wire::PoolMap map) {
   }
   WarnOfChanges(map_, map);
   map_ = std::move(map);
-  last_generation_ = map_.generation();
   if (map_.has_settings()) last_with_settings_ = map_;
   bool member = wire::FindMember(map_, id_) != nullptr;
   if (joined_ && !member) return StartOver();
@@ -334,7 +352,7 @@ void Membership::Amend(const StoredMap& stored, uint64_t revision) {
   ExpelSilent(next, transaction);
   UpdateSelf(next, transaction);
   if (next.members_size() > 0) GrantSaferWishes(next);
-  ClaimInheritance(next);
+  MarkRebuilt(next);
   AssignShards(next);
   // It also differs if it was damaged, and is then written again.
   if (const StoredMap wanted = StoredMap::Of(next);
@@ -413,19 +431,10 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
   }
 }
 
-// A server may have been replaced without knowing it, and the nodes keep only what its successor claims. So
-// each first shows its rank, and claims only when a successor that stayed up has had time to do the same.
-void Membership::ClaimInheritance(wire::PoolMap& next) const {
-  if (next.settled() || next.generation() == 0 || wire::FindMember(next, id_) == nullptr) return;
-  for (const auto& [index, offer] : offers_) {
-    if (offer.shard_count != next.shards_size()) continue;
+void Membership::MarkRebuilt(wire::PoolMap& next) const {
+  for (const auto& [index, epoch] : rebuilt_) {
     wire::PoolMap::Shard& shard = *next.mutable_shards(static_cast<int>(index));
-    if (shard.epoch() != 0 || offer.rank < shard.best_offer()) continue;
-    shard.set_best_offer(offer.rank);
-    if (loop_.Now() < pool_first_seen_ + kTakeoverWait) continue;
-    shard.set_owner(id_);
-    shard.set_epoch(1);
-    shard.set_inherited_tenure(offer.tenure);
+    if (shard.owner() == id_ && shard.epoch() == epoch) shard.set_rebuilding(false);
   }
 }
 
@@ -455,6 +464,11 @@ void Membership::Swap(ledger::Transaction transaction) {
 
 void Membership::Release(uint32_t shard, uint64_t epoch) {
   released_[shard] = epoch;
+  PollNow();
+}
+
+void Membership::Rebuilt(uint32_t shard, uint64_t epoch) {
+  rebuilt_[shard] = epoch;
   PollNow();
 }
 

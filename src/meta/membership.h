@@ -36,6 +36,7 @@ class Membership {
   // Changes when this server finds itself expelled, after which it owns nothing and joins afresh.
   uint64_t id() const { return id_; }
   const wire::PoolMap& map() const { return map_; }
+  Time map_read_at() const { return map_read_at_; }  // It was still the ledger's at this time, or later.
   uint64_t revision() const { return revision_; }
 
   // While confirmed, no other server can have taken the shards that the map gives to this one.
@@ -53,27 +54,19 @@ class Membership {
   // The shard is no longer served here and its writes have landed, so it may go to whoever should have it.
   void Release(uint32_t shard, uint64_t epoch);
 
-  // If a new pool inherits, this server will claim these shards.
-  struct Offer {
-    static Offer Of(const wire::PoolMap& map, const wire::PoolMap::Shard& shard) {
-      return {wire::Tenure(shard), uint64_t{map.generation()} << 32 | shard.epoch(), map.shards_size()};
-    }
-
-    uint64_t tenure = 0;
-    uint64_t rank = 0;  // A later owner's is higher.
-    int shard_count = 0;
-  };
-  void set_offers(std::map<uint32_t, Offer> offers) { offers_ = std::move(offers); }
+  // The shard has all its records again.
+  void Rebuilt(uint32_t shard, uint64_t epoch);
 
   // Asks for no shards from now on, and leaves the map once it has none. `done` is called then.
   void Leave(io::Callback done);
   bool leaving() const { return leaving_; }
 
-  // A node has heard of this revision. If the ledger turns out to be behind it, it was restored.
-  void Witness(uint64_t pool_and_site, uint64_t revision);
+  // A node has heard how far the ledger has gone, and how far each member's writes, since a member may not
+  // live to notice their loss. If the ledger turns out to be behind, it was restored, or has lost writes.
+  void Witness(const wire::NodePulse& pulse);
 
-  // How many groups of records this member has written. A ledger that shows fewer has lost writes.
   void set_groups_landed(uint64_t count) { groups_landed_ = count; }
+  wire::LogPosition progress() const;
 
   // Whether it is kept from owning shards, since another member is steadier, or is reached by far more nodes.
   bool cut_off() const;
@@ -122,13 +115,13 @@ class Membership {
   const wire::Member* Namesake(const wire::PoolMap& map) const;
   const Watch* LiveWatchOf(const wire::Member* member) const;
   const Watch* SilentWatchOf(const wire::Member& member) const;
-  void Polled(const ledger::Page& page, uint64_t expected_revision, bool with_age);
+  void Polled(const ledger::Page& page, Time began, uint64_t expected_revision, bool with_age);
   void Adopt(wire::PoolMap map);
   void WatchBeats(const ledger::Page& page);
   void Amend(const StoredMap& stored, uint64_t revision);
   void ExpelSilent(wire::PoolMap& next, ledger::Transaction& transaction) const;
   void UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction);
-  void ClaimInheritance(wire::PoolMap& next) const;
+  void MarkRebuilt(wire::PoolMap& next) const;
   void AssignShards(wire::PoolMap& next) const;
   void Swap(ledger::Transaction transaction);
   void Condemn(uint64_t pool_id, uint64_t missing_member = 0);
@@ -158,7 +151,7 @@ class Membership {
   Time confirmed_since_ = kNever;
   Time confirmed_until_ = kLongAgo;
   std::map<uint32_t, uint64_t> released_;  // Shard to epoch.
-  std::map<uint32_t, Offer> offers_;
+  std::map<uint32_t, uint64_t> rebuilt_;   // Likewise.
   bool leaving_ = false;
   io::Callback on_left_;
 
@@ -166,10 +159,11 @@ class Membership {
   wire::PoolMap last_with_settings_;  // They outlast a wipe.
   DepartureClock departures_;
   Time pool_first_seen_;
-  uint32_t last_generation_ = 0;
+  Time map_read_at_ = kLongAgo;
   PastPools past_pools_;
   uint64_t revision_ = 0;
   uint64_t witnessed_ = 0;
+  std::map<uint64_t, uint64_t> witnessed_groups_;  // By member, for the next poll to check.
   std::map<uint64_t, Watch> watches_;
   std::set<std::string> domains_;
 

@@ -7,8 +7,13 @@
 
 namespace rangewell::meta {
 
-NodeRegistry::NodeRegistry(Roster& roster, RecordLog& records, uint64_t member, io::Callback on_written)
-    : roster_(roster), records_(records), key_(keys::Registry(member)), on_written_(std::move(on_written)) {}
+NodeRegistry::NodeRegistry(io::Loop& loop, Roster& roster, RecordLog& records, uint64_t member,
+                           io::Callback on_written)
+    : loop_(loop),
+      roster_(roster),
+      records_(records),
+      key_(keys::Registry(member)),
+      on_written_(std::move(on_written)) {}
 
 size_t NodeRegistry::CountUp() const {
   return std::ranges::count_if(registered_, [&](NodeId node) { return roster_[node].up(); });
@@ -37,6 +42,7 @@ void NodeRegistry::Write(std::set<NodeId> nodes) {
   records_.Set(std::move(cell), lifetime_.Guard([this, nodes = std::move(nodes)] {
     writing_ = false;
     registered_ = nodes;
+    written_at_ = loop_.Now();
     on_written_();
   }));
 }

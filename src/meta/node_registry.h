@@ -20,8 +20,10 @@ namespace rangewell::meta {
 class NodeRegistry {
  public:
   // `on_written` is called after each write to the ledger, when more nodes may have become registered.
-  NodeRegistry(Roster& roster, RecordLog& records, uint64_t member, io::Callback on_written);
+  NodeRegistry(io::Loop& loop, Roster& roster, RecordLog& records, uint64_t member, io::Callback on_written);
 
+  // At the latest.
+  Time RegisteredSince(NodeId node) const { return Registered(node) ? written_at_ : kNever; }
   bool Registered(NodeId node) const { return registered_.contains(node); }
   const std::set<NodeId>& registered() const { return registered_; }
   size_t CountUp() const;
@@ -33,11 +35,13 @@ class NodeRegistry {
  private:
   void Write(std::set<NodeId> nodes);
 
+  io::Loop& loop_;
   Roster& roster_;
   RecordLog& records_;
   const std::string key_;
   io::Callback on_written_;
   std::set<NodeId> registered_;  // In the ledger, and also in any write that is on its way.
+  Time written_at_ = kNever;
   bool writing_ = false;
   Lifetime lifetime_;
 };

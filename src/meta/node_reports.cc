@@ -13,17 +13,24 @@ void NodeReports::TakeItem(NodeId node, const wire::Inventory::Item& item) {
   if (entry != nullptr && entry->phase != Entry::kRetiring) return TakeCopy(*entry, node, item);
   // A sealed replica's put may still be going on.
   if (item.state() == wire::Inventory::PUBLISHED || item.state() == wire::Inventory::RELAY)
-    DropStray(node, item.key(), version);
+    DropStray(node, item);
 }
 
-void NodeReports::DropStray(NodeId node, const std::string& key, const Version& version) {
-  auto drop = [this, node, order = Catalog::OrderFor(wire::Order::DROP, key, version)] {
+void NodeReports::DropStray(NodeId node, const wire::Inventory::Item& item) {
+  const Version version = wire::VersionOf(item.version());
+  auto drop = [this, node, order = Catalog::OrderFor(wire::Order::DROP, item.key(), version)] {
     if (catalog_.services().roster[node].up()) catalog_.Order(node, order, {});
   };
   // The ledger names a version that is being replaced until the new record lands, and that may never happen.
-  const Entry* successor = catalog_.Peek(key);
+  const Entry* successor = catalog_.Peek(item.key());
   if (successor == nullptr || successor->phase != Entry::kCommitting) return drop();
   catalog_.services().records.WhenWritten(lifetime_.Guard(std::move(drop)));
+  if (!item.live()) return;
+  // Nothing waits for that drop, so the node must no longer take the version for live.
+  wire::Order order = Catalog::OrderFor(wire::Order::PUBLISH, item.key(), version);
+  order.set_digest(item.digest());
+  *order.mutable_replica_set() = item.replica_set();
+  catalog_.Order(node, std::move(order), {});
 }
 
 void NodeReports::TakeCopy(Entry& entry, NodeId node, const wire::Inventory::Item& item) {
@@ -37,6 +44,7 @@ void NodeReports::TakeCopy(Entry& entry, NodeId node, const wire::Inventory::Ite
       catalog_.Set(entry, node, Copy::kHeld);
       entry.CopyOn(node)->role = Copy::kKeeps;  // A node forgets its spares before it sends an inventory.
       ReplicaSets::TakeReport(entry, {item.replica_set().begin(), item.replica_set().end()});
+      entry.holders_out_of_date |= !item.live();
       return;
     case wire::Inventory::SEALED:
       if (!of_live_object) return;

@@ -23,7 +23,7 @@ class NodeReports {
 
  private:
   void TakeCopy(Entry& entry, NodeId node, const wire::Inventory::Item& item);
-  void DropStray(NodeId node, const std::string& key, const Version& version);
+  void DropStray(NodeId node, const wire::Inventory::Item& item);
 
   Catalog& catalog_;
   Retirements& retirements_;

@@ -283,13 +283,17 @@ void Puts::GoLive(Entry& entry, const PutPtr& put, bool complete) {
   catalog_.budget().Add(entry);
   catalog_.KeepManifest(entry, entry.manifest);
   services_.feed.Changed(catalog_.shard(), entry.key, /*urgent=*/true);
+  entry.holders_out_of_date |= !complete;
   upkeep_.Review(entry);
   if (!complete) return put->respond(Exists(entry));  // The writer then makes good what is missing.
   entry.seen_together = true;
   upkeep_.spares().Published(entry, put->writer_host);
-  // So that the object stays readable even if this server dies the next moment.
-  services_.feed.WhenMirrored(catalog_.shard(),
-                              [respond = put->respond] { respond(wire::VerdictMessage(wire::OK)); });
+  // So that the object stays readable even if this server dies the next moment, and the ledger forgets it.
+  const auto count = WhenAll(put->holders.size() + 1,
+                             [respond = put->respond](bool) { respond(wire::VerdictMessage(wire::OK)); });
+  for (NodeId node : put->holders)
+    catalog_.Order(node, wire::Order::PUBLISH, entry, [count](Entry*, wire::Verdict*) { count(true); });
+  services_.feed.WhenMirrored(catalog_.shard(), [count] { count(true); });
 }
 
 // The writer may have named a node that it never wrote to, so the missing replica is not repaired. No

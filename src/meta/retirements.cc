@@ -47,7 +47,9 @@ void Retirements::Advance(Retirement& retirement) {
     return retirement.timer->Set(safe_from, [this, &retirement] { Advance(retirement); });
   }
   retirement.deleting = true;
-  auto deleted = lifetime_.Guard([this, key = entry.key] { Deleted(key); });
+  auto deleted = lifetime_.Guard([this, key = entry.key] {
+    catalog_.services().witnesses.WhenHeard(lifetime_.Guard([this, key] { Deleted(key); }));
+  });
   if (retirement.waiting.empty())
     return services.records.DeleteAtLeisure(catalog_.shard(), entry.key, deleted);
   services.records.Delete(catalog_.shard(), entry.key, deleted);

@@ -236,7 +236,7 @@ void Server::HandleChange(wire::Message& message, const std::string& writer_host
     return respond(wire::VerdictMessage(wire::RETRY, "the key's shard has no confirmed owner"));
   }
   if (shard->salvaging())
-    return respond(wire::VerdictMessage(wire::RETRY, "damaged records of the key's shard are being rebuilt"));
+    return respond(wire::VerdictMessage(wire::RETRY, "records of the key's shard are being rebuilt"));
   if (shard->closing())
     return respond(wire::VerdictMessage(wire::RETRY, "the key's shard is being handed over"));
   if (message.has_place()) return respond(shard->Place(message.place(), writer_host));
@@ -273,7 +273,8 @@ wire::Message Server::Drain(const wire::Drain& drain) {
 
 void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
   if (pulse.choosing()) return SendPulse(peer);
-  membership_->Witness(wire::PoolAndSite(pulse), pulse.revision());
+  membership_->Witness(pulse);
+  pulse.clear_witnessed();
   if (reception_.Note(peer, pulse)) CountReception();
   Peer& self = peers_.at(peer);
   const bool stranger = reception_.IsStranger(peer, membership_->map());
@@ -305,6 +306,7 @@ void Server::SendPulse(uint64_t peer) {
   wire::MetaPulse& reply = *answer.mutable_meta_pulse();
   reply.set_pool_id(membership_->map().pool_id());
   reply.set_revision(membership_->revision());
+  *reply.mutable_progress() = membership_->progress();
   reply.set_confirmed(membership_->confirmed());
   for (const std::string& place : ledger_.addresses()) reply.add_ledger(StableHash(place));
   reply.set_site(membership_->map().site());
@@ -319,7 +321,7 @@ void Server::SendPulse(uint64_t peer) {
     for (uint32_t shard : shards_->ShardsOfferedTo(node->id)) reply.add_shards(shard);
     reply.set_unreachable(node->reach == NodeInfo::kUnreachable);
     reply.set_node_clock_ns(node->pulse.clock_ns());
-    if (membership_->confirmed()) shards_->ListInheritedTenures(*node, reply);
+    shards_->TellIfAwaited(*node, reply);
     if (membership_->confirmed() && wire::Sheds(membership_->map())) {
       const Roster::Liveness keepers = roster_.AssessLiveness();
       reply.set_spare_lease_us(wire::ToMicros(keepers.good_for));

@@ -14,6 +14,7 @@
 #include "meta/roster.h"
 #include "meta/standby.h"
 #include "meta/stats.h"
+#include "meta/witnesses.h"
 #include "wire/fair_queue.h"
 
 namespace rangewell::meta {
@@ -26,6 +27,7 @@ struct Services {
   RecordLog& records;
   RecordLoader& loader;
   RegistryReader& registries;
+  Witnesses& witnesses;
   Feed& feed;
   Standby& standby;
   Stats& stats;

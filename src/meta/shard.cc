@@ -36,8 +36,6 @@ Shard::Shard(Services& services, uint32_t index, uint64_t epoch, io::Callback on
 }
 
 void Shard::Load(const RecordLoader::Records& records) {
-  for (const std::string& key : records.leftovers)
-    services_.records.DeleteAtLeisure(catalog_.shard(), key, [] {});
   std::vector<std::pair<uint64_t, Entry*>> by_age;
   for (const auto& [key, record] : records.current)
     by_age.emplace_back(record.sequence(), &catalog_.Inherit(key, record));
@@ -49,7 +47,7 @@ void Shard::Load(const RecordLoader::Records& records) {
     // Uses are forgotten, so age stands in for them, in a way that compares from shard to shard.
     entry->last_used = kLongAgo - Duration(1s) * --younger / std::ssize(by_age);
   }
-  salvage_.Begin(records.damaged);
+  salvage_.Begin(records, epoch_);
   upkeep_.ReviewAll();
   loaded_ = true;
 }
@@ -160,6 +158,9 @@ void Shard::Remove(const wire::Remove& remove, const Respond& uncounted) {
   if (entry != nullptr && entry->phase < Entry::kLive) {
     return respond(wire::VerdictMessage(wire::RETRY, "the key is being written"));
   }
+  // The ledger may have lost the key's record, and a holder that is yet to report may still be in step.
+  if (entry == nullptr && services_.loop.Now() < catalog_.UnknownCopiesNamedUntil(Entry::Unknown()))
+    return respond(wire::VerdictMessage(wire::RETRY, "nodes are still reporting to the key's owner"));
   if (remove.has_version()) {
     if (entry == nullptr || entry->version != wire::VersionOf(remove.version())) {
       return respond(wire::VerdictMessage(wire::OK));
@@ -204,20 +205,6 @@ std::vector<std::string> Shard::Keys() {
   std::vector<std::string> keys;
   catalog_.ForEach([&](const Entry& entry) { keys.push_back(entry.key); });
   return keys;
-}
-
-Legacy::Records Shard::LiveRecords() {
-  Legacy::Records records;
-  catalog_.ForEach([&](const Entry& entry) {
-    if (entry.phase != Entry::kLive) return;
-    wire::Record& record = records.emplace_back(entry.key, wire::Record()).second;
-    wire::SetVersion(record.mutable_version(), entry.version);
-    record.set_size(entry.size);
-    record.set_digest(entry.digest);
-    record.set_may_shed(entry.may_shed);
-    record.mutable_replica_set()->Assign(entry.replica_set.begin(), entry.replica_set.end());
-  });
-  return records;
 }
 
 void Shard::Describe(const std::string& key, wire::Changes::Change& change) {

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "meta/catalog.h"
-#include "meta/legacy.h"
 #include "meta/node_reports.h"
 #include "meta/puts.h"
 #include "meta/relays.h"
@@ -20,6 +19,7 @@ class Shard {
   Shard(Services& services, uint32_t index, uint64_t epoch, io::Callback on_loaded);
 
   uint64_t epoch() const { return epoch_; }
+  Time taken_over() const { return catalog_.taken_over(); }
   bool loaded() const { return loaded_; }
   bool salvaging() const { return salvage_.under_way(); }
   bool HeardFromAllNodes() const;
@@ -65,8 +65,6 @@ class Shard {
   // For the standby's feed.
   std::vector<std::string> Keys();
   void Describe(const std::string& key, wire::Changes::Change& change);
-
-  Legacy::Records LiveRecords();
 
   // A lease on an inherited entry, which names the node, has just been granted from the mirror.
   void NoteEarlyLease(NodeId node) { catalog_.NoteEarlyLease(node); }

@@ -50,7 +50,6 @@ ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::L
                                       auto& change) { Find(index)->Describe(key, change); },
                    .confirmed = [this] { return membership_.confirmed(); }}),
       standby_(loop, std::move(credentials), membership, roster, [this] { return registry_->CountUp(); }),
-      inherited_timer_(loop.NewTimer()),
       attach_timer_(loop.NewTimer()),
       handover_timer_(loop.NewTimer()),
       unregister_timer_(loop.NewTimer()) {}
@@ -58,7 +57,6 @@ ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::L
 void ShardSet::FollowMap() {
   const wire::PoolMap& map = membership_.map();
   if (member_ != membership_.id() || slots_.size() != static_cast<size_t>(map.shards_size())) {
-    KeepLegacy();
     for (uint32_t index = 0; index < slots_.size(); ++index) End(index);
     slots_ = std::vector<Slot>(map.shards_size());
     standby_.ForgetAll();
@@ -67,10 +65,12 @@ void ShardSet::FollowMap() {
         loop_, ledger_, map.pool_id(), member_, [this] { membership_.StartOver(); },
         [this](uint64_t groups) { membership_.set_groups_landed(groups); });
     loader_ = std::make_unique<RecordLoader>(loop_, ledger_, membership_);
-    registry_ = std::make_unique<NodeRegistry>(roster_, *records_, member_, [this] { AttachSoon(0s); });
+    registry_ =
+        std::make_unique<NodeRegistry>(loop_, roster_, *records_, member_, [this] { AttachSoon(0s); });
     registries_ = std::make_unique<RegistryReader>(loop_, ledger_, membership_, roster_, *records_);
+    witnesses_ = std::make_unique<Witnesses>(loop_, membership_, roster_);
     services_ = std::make_unique<Services>(Services{loop_, ledger_, membership_, roster_, *records_, *loader_,
-                                                    *registries_, feed_, standby_, stats_});
+                                                    *registries_, *witnesses_, feed_, standby_, stats_});
     UnregisterDepartedNodes();
   }
   const bool joined = wire::FindMember(map, member_) != nullptr;
@@ -87,66 +87,27 @@ void ShardSet::FollowMap() {
     Slot& slot = slots_[index];
     const wire::PoolMap::Shard& assigned = map.shards(static_cast<int>(index));
     if (assigned.owner() != member_ || assigned.epoch() == slot.last_epoch) continue;
-    if (!InheritanceWritten(index) || !map.settled()) continue;
     End(index);
     standby_.Inherit(index);
     slot.last_epoch = assigned.epoch();
-    slot.shard = std::make_unique<Shard>(*services_, index, assigned.epoch(), [this] {
-      ForgetSpentLegacy();
-      AttachWhenLoaded();
-    });
-    slot.offer = Membership::Offer::Of(map, assigned);
+    slot.shard = std::make_unique<Shard>(*services_, index, assigned.epoch(), [this] { AttachWhenLoaded(); });
     if (index == 0) slot.sweeper = std::make_unique<RecordSweeper>(loop_, ledger_, *records_, slots_.size());
     stats_.takeovers += assigned.epoch() > 1 ? 1 : 0;
     ++started;
   }
-  if (joined && (map.settled() || map.generation() == 0)) ForgetSpentLegacy();
   if (started > 0) spdlog::info("taking over {} of the pool's {} shards", started, slots_.size());
   standby_.FollowMap();
   AttachWhenLoaded();
   HandOverUnwanted();
 }
 
-void ShardSet::KeepLegacy() {
-  legacy_.Rewind();
-  for (uint32_t index = 0; index < slots_.size(); ++index) {
-    Shard* shard = Find(index);
-    if (shard != nullptr && shard->loaded()) legacy_.Add(index, slots_[index].offer, shard->LiveRecords());
-  }
-  membership_.set_offers(legacy_.Offers());
-}
-
-// The ledger may lose writes again, so a shard's legacy is kept until the shard is loaded, and no longer.
-void ShardSet::ForgetSpentLegacy() {
-  legacy_.ForgetIf(
-      [&](uint32_t index) { return !IsHeirOf(index) || (Find(index) != nullptr && Find(index)->loaded()); });
-  membership_.set_offers(legacy_.Offers());
-}
-
-// Until it has given the shard up.
-bool ShardSet::IsHeirOf(uint32_t index) const {
-  if (index >= slots_.size()) return false;
-  const wire::PoolMap::Shard& shard = membership_.map().shards(static_cast<int>(index));
-  return shard.owner() == member_ && wire::IsWithItsHeir(shard) &&
-         (slots_[index].last_epoch == 0 || Find(index) != nullptr);
-}
-
-// Whoever follows this server in a shard will find its records, and the node in the registry, just as in the
-// earlier pool. So the node may count this server as its owner still, in case this pool ends before it joins.
-void ShardSet::ListInheritedTenures(const NodeInfo& node, wire::MetaPulse& pulse) const {
+// Every owner of this pool will find the node in the registry, and so wait for it as an owner in the earlier
+// pool would have. That keeps the node in step while the pool waits, even if the ledger loses writes again.
+void ShardSet::TellIfAwaited(const NodeInfo& node, wire::MetaPulse& pulse) const {
   const wire::PoolMap& map = membership_.map();
-  if (map.generation() == 0 || node.pulse.pool_id() == map.pool_id() || !registry_->Registered(node.id))
+  if (!map.inherits() || map.settled() || registry_->RegisteredSince(node.id) >= membership_.map_read_at())
     return;
-  for (uint32_t index = 0; index < slots_.size(); ++index) {
-    const bool carried_on = IsHeirOf(index) && (Find(index) != nullptr || legacy_.written(index));
-    pulse.add_inherited_tenures(carried_on ? wire::Tenure(map.shards(static_cast<int>(index))) : 0);
-  }
-}
-
-bool ShardSet::InheritanceWritten(uint32_t index) {
-  return !IsHeirOf(index) || legacy_.Write(index, *records_, [this] {
-    inherited_timer_->Set(loop_.Now(), [this] { FollowMap(); });
-  });
+  pulse.set_awaited_at_ns(node.pulse.clock_ns() - (loop_.Now() - membership_.map_read_at()).count());
 }
 
 void ShardSet::End(uint32_t index) {
@@ -186,10 +147,8 @@ bool ShardSet::ReadyForHandover(uint32_t index, const wire::Member* heir, size_t
   const Time now = loop_.Now();
   if (!shard.closing()) {
     slot.unwanted_since = std::min(slot.unwanted_since, now);
-    // The nodes know a shard that comes from an earlier pool only by this server's tenure, until they have
-    // joined.
-    const bool never_served = !IsHeirOf(index) && shard.objects() == 0 && !standby_.HasInherited(index) &&
-                              (!shard.loaded() || nodes == 0);
+    const bool never_served =
+        shard.objects() == 0 && !standby_.HasInherited(index) && (!shard.loaded() || nodes == 0);
     const bool heir_ready = heir == nullptr || never_served ||
                             (shard.HeardFromAllNodes() && feed_.ReadyToInherit(index, heir->id(), nodes));
     const bool may_wait = !membership_.leaving() && !membership_.cut_off();
@@ -342,15 +301,11 @@ void ShardSet::Attach() {
       wire::Attach::Shard& shard = *message.mutable_attach()->add_shards();
       shard.set_index(index);
       shard.set_epoch(slot.last_epoch);
-      shard.set_tenure(slot.offer.tenure);
+      shard.set_owned_for_us(wire::ToMicros(loop_.Now() - slot.shard->taken_over()));
     }
     if (!message.has_attach()) continue;
     message.mutable_attach()->set_pool_id(membership_.map().pool_id());
-    if (const wire::PoolMap& map = membership_.map();
-        map.generation() != 0 && map.pool_id() != node.pulse.pool_id()) {
-      for (const auto& shard : map.shards())
-        message.mutable_attach()->add_inherited_tenures(shard.inherited_tenure());
-    }
+    message.mutable_attach()->set_inherits(membership_.map().inherits());
     message.mutable_attach()->set_shard_count(static_cast<uint32_t>(slots_.size()));
     message.mutable_attach()->set_node_clock_ns(node.pulse.clock_ns());
     node.channel->Send(message);

@@ -43,7 +43,7 @@ class ShardSet {
   void TakeInventory(NodeId node, const wire::Inventory& inventory);
   // The shards that the node has been asked to attach on its present stream, and that are still owned here.
   std::vector<uint32_t> ShardsOfferedTo(NodeId node) const;
-  void ListInheritedTenures(const NodeInfo& node, wire::MetaPulse& pulse) const;
+  void TellIfAwaited(const NodeInfo& node, wire::MetaPulse& pulse) const;
   void NodeDown(NodeId node);
   bool mirrors_caught_up() const { return standby_.caught_up(); }
   Feed& feed() { return feed_; }
@@ -54,17 +54,12 @@ class ShardSet {
     std::unique_ptr<Shard> shard;
     std::unique_ptr<RecordSweeper> sweeper;  // The first shard's owner has one.
     uint64_t last_epoch = 0;  // A shard is never started twice at one epoch: its release may yet land.
-    Membership::Offer offer;
     Time unwanted_since = kNever;
     Time closing_since = kNever;
     std::vector<bool> attach_sent;  // By node.
   };
 
   bool LendFromMirror(uint32_t index, const std::string& key, wire::Placement& placement);
-  void KeepLegacy();
-  void ForgetSpentLegacy();
-  bool IsHeirOf(uint32_t index) const;
-  bool InheritanceWritten(uint32_t index);
   void End(uint32_t index);
   void HandOverUnwanted();
   bool ReadyForHandover(uint32_t index, const wire::Member* heir, size_t nodes);
@@ -88,14 +83,13 @@ class ShardSet {
   std::unique_ptr<RecordLoader> loader_;
   std::unique_ptr<NodeRegistry> registry_;
   std::unique_ptr<RegistryReader> registries_;
+  std::unique_ptr<Witnesses> witnesses_;
   std::unique_ptr<Services> services_;
 
   std::vector<Slot> slots_;
-  Legacy legacy_;
   size_t next_census_ = 0;
   Time last_shard_ended_ = kLongAgo;
   uint64_t followed_map_ = 0;  // Its fingerprint.
-  std::unique_ptr<io::Timer> inherited_timer_;
   std::unique_ptr<io::Timer> attach_timer_;
   std::unique_ptr<io::Timer> handover_timer_;
   std::unique_ptr<io::Timer> unregister_timer_;

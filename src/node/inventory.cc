@@ -64,6 +64,7 @@ std::optional<wire::Message> InventoryStream::Next(Store& store, size_t shard_co
       item.mutable_replica_set()->Assign(holding.replica_set.begin(), holding.replica_set.end());
       item.set_digest(holding.digest);
       item.set_size(holding.size);
+      item.set_live(holding.live);
     }
   }
   unanswered_ = true;

@@ -26,10 +26,6 @@ constexpr size_t kMaxIdleConnections = 16;
 constexpr Duration kFreshAttach = 5s;
 static_assert(kFreshAttach + kConfirmedFor < kLease);
 
-std::span<const uint64_t> Span(const google::protobuf::RepeatedField<uint64_t>& numbers) {
-  return {numbers.data(), static_cast<size_t>(numbers.size())};
-}
-
 void SetRoom(wire::Room* message, const Room& room) {
   message->set_free(room.free);
   message->set_with_spares(room.with_spares);
@@ -160,6 +156,9 @@ void OwnerLinks::SendPulse(Link& link) {
   pulse.set_choosing(choosing_);
   pulse.set_stance(link.told.second);
   pulse.set_revision(revision_);
+  for (const auto& [address, other] : links_) {
+    if (other.witnessed.groups() > 0) *pulse.add_witnessed() = other.witnessed;
+  }
   pulse.set_dialed(link.address);
   link.channel->Send(message);
 }
@@ -180,6 +179,7 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
 
 void OwnerLinks::HandlePulse(Link& link, const wire::MetaPulse& pulse) {
   link.pulse = pulse;
+  if (pulse.progress().groups() > 0) link.witnessed = pulse.progress();
   allegiance_.Heard(pulse, loop_.Now());
   FollowMove(link);
   if (!choosing_) TakeStance(link);
@@ -196,14 +196,21 @@ void OwnerLinks::HandlePulse(Link& link, const wire::MetaPulse& pulse) {
        .silent_nodes = {pulse.silent_nodes().begin(), pulse.silent_nodes().end()}});
   const std::set<uint32_t> owned(pulse.shards().begin(), pulse.shards().end());
   Detach([&](uint32_t shard) { return shards_[shard].link == &link && !owned.contains(shard); });
-  if (!pulse.confirmed()) return;
-  const bool own_pool = pulse.pool_id() == allegiance_.pool_id();
-  for (uint32_t index = 0; index < shards_.size(); ++index) {
-    if (own_pool ? shards_[index].link == &link
-                 : Inherits(pulse.pool_id(), Span(pulse.inherited_tenures()), index))
-      shards_[index].confirmed_at = Time(Duration(pulse.node_clock_ns()));
-    if (own_pool && shards_[index].link == &link && link.inventory.idle())
-      shards_[index].in_step_at = shards_[index].confirmed_at;
+  if (pulse.confirmed()) RenewStandings(link);
+}
+
+void OwnerLinks::RenewStandings(const Link& link) {
+  const wire::MetaPulse& pulse = link.pulse;
+  const bool awaited = pulse.awaited_at_ns() != 0 && pulse.pool_id() != allegiance_.pool_id() &&
+                       link.told.second != wire::NodePulse::REFUSES;
+  // By then the ledger held that pool, so no earlier one could remove anything more.
+  const Time succeeded_at = awaited ? allegiance_.FirstHeardOf(pulse.pool_id()) : kNever;
+  for (Attachment& shard : shards_) {
+    Standing& standing = shard.standing;
+    if (allegiance_.Follows(pulse) && shard.link == &link && link.inventory.idle())
+      standing.attached_at = Time(Duration(pulse.node_clock_ns()));
+    if (succeeded_at < standing.latest() + kLease)
+      standing.awaited_at = std::max(standing.awaited_at, Time(Duration(pulse.awaited_at_ns())));
   }
 }
 
@@ -342,20 +349,20 @@ void OwnerLinks::HandleAttach(Link& link, const wire::Attach& attach) {
   }
   Detach([&](uint32_t shard) { return epochs.contains(shard); });
   for (const auto& shard : attach.shards()) {
-    if (epochs.contains(shard.index()))
-      shards_[shard.index()] = {shard.epoch(), &link, shard.tenure(), Time(Duration(attach.node_clock_ns())),
-                                shards_[shard.index()].in_step_at};
+    if (!epochs.contains(shard.index())) continue;
+    const Standing standing = shards_[shard.index()].standing;
+    // At the latest, whatever the clocks' rates.
+    const Time taken_over = loop_.Now() - wire::FromMicros(shard.owned_for_us()) / 10 * 9;
+    shards_[shard.index()] = {shard.epoch(), &link, standing, taken_over < standing.attached_at + kLease};
   }
   AttachmentsChanged();
   if (auto first = link.inventory.Add(epochs, store_, shards_.size())) SendInventory(link, *first);
   SendPulse(link);  // The server may not have been confirmed at the last one, and then granted no lease.
 }
 
-// A remove that began later has had to wait for this node's answer, or for longer than a lease.
 void OwnerLinks::SendInventory(Link& link, wire::Message& message) {
   for (wire::Attach::Shard& shard : *message.mutable_inventory()->mutable_shards())
-    shard.set_in_step(shard.index() < shards_.size() &&
-                      loop_.Now() < shards_[shard.index()].in_step_at + kLease);
+    shard.set_in_step(shard.index() < shards_.size() && shards_[shard.index()].in_step);
   link.channel->Send(message);
 }
 
@@ -366,43 +373,28 @@ bool OwnerLinks::JoinPool(const Link& link, const wire::Attach& attach) {
   if (!fresh || attach.shard_count() == 0 || attach.shard_count() > kMaxShards) return false;
   std::vector<Attachment> attachments(attach.shard_count());
   if (allegiance_.pool_id() != 0) {
-    std::set<uint32_t> kept;
-    for (uint32_t shard = 0; shard < std::min(shards_.size(), attachments.size()); ++shard) {
-      if (Inherits(attach.pool_id(), Span(attach.inherited_tenures()), shard)) kept.insert(shard);
-    }
-    spdlog::warn("the ledger was wiped or restored, so this is a new pool: {}",
-                 kept.empty()
-                     ? "dropping every object"
-                     : fmt::format("keeping the objects of {} shards, whose owners stayed up", kept.size()));
+    const bool keep = attach.inherits() && attachments.size() == shards_.size();
+    spdlog::warn(keep ? "the ledger has lost writes, so this is a new pool: its owners say which objects stay"
+                      : "the ledger was wiped or restored, so this is a new pool: dropping every object");
     Detach([](uint32_t) { return true; });
     repairer_.Cancel([](const Repairer::Job&) { return true; });
     for (const auto& relay : store_.relays().List()) relay_puller_.Drop(relay->terms().version);
     provisional_.clear();
-    for (uint32_t shard : kept)
-      attachments[shard] = {.tenure = shards_[shard].tenure, .confirmed_at = shards_[shard].confirmed_at};
-    // What is dropped singly is listed as failed, so that an heir makes it good.
-    if (attach.inherited_tenures().empty()) store_.Clear();
-    for (const Holding& holding : store_.List()) {
-      if (!kept.contains(ShardOf(StableHash(holding.key), shards_.size())))
-        store_.Drop(holding.key, holding.version);
-    }
+    for (size_t shard = 0; keep && shard < shards_.size(); ++shard)
+      attachments[shard].standing.attached_at = shards_[shard].standing.latest();
+    if (!keep) store_.Clear();
   }
   revision_ = 0;
   shards_ = std::move(attachments);
   return true;
 }
 
-// The shard's records come from the memory of its last owner that this node knew. If a later one removed an
-// object, it had either to attach this node, which was in the registry, or to wait for longer than a lease.
-bool OwnerLinks::Inherits(uint64_t pool_id, std::span<const uint64_t> tenures, uint32_t shard) const {
-  return tenures.size() == shards_.size() && tenures[shard] == shards_[shard].tenure &&
-         allegiance_.FirstHeardOf(pool_id) < shards_[shard].confirmed_at + kLease;
-}
-
 void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) {
   auto answer = [this, &link, id](bool done) {
     Answer(link, id, wire::VerdictMessage(done ? wire::OK : wire::MISS));
   };
+  if (order.progress().groups() > 0) link.witnessed = order.progress();
+  if (order.kind() == wire::Order::WITNESS) return answer(true);
   if (LinkFor(order.key()) != &link) return Answer(link, id, wire::VerdictMessage(wire::RETRY));
   Version version = wire::VersionOf(order.version());
   const ReplicaSet replica_set(order.replica_set().begin(), order.replica_set().end());
@@ -415,7 +407,8 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
       return answer(true);
     case wire::Order::PUBLISH:
       provisional_.erase({order.key(), version});
-      if (!store_.Publish(order.key(), version, order.digest(), replica_set)) return answer(false);
+      if (!store_.Publish(order.key(), version, order.digest(), replica_set, order.live()))
+        return answer(false);
       if (order.provisional()) provisional_[{order.key(), version}] = store_.Peek(version);
       return answer(true);
     case wire::Order::SPARE:

@@ -45,15 +45,23 @@ class OwnerLinks {
     std::string last_fate;     // Why it closed last time.
     InventoryStream inventory;
     wire::MetaPulse pulse;                           // The latest.
+    wire::LogPosition witnessed;                     // It outlasts the stream, and the server.
     std::pair<uint64_t, Allegiance::Stance> told{};  // What it was last told about its pool.
+  };
+  // An owner ends a live version only once its holders have dropped it, or after more than a lease. So
+  // does the next, which finds them in a registry. For a lease from these times, the node is therefore "in
+  // step": none of its live replicas has been removed, and its word can stand in for a record.
+  struct Standing {
+    Time attached_at = kLongAgo;  // A confirmed owner had answered its whole inventory.
+    Time awaited_at = kLongAgo;   // By a pool that may take the place of its own.
+
+    Time latest() const { return std::max(attached_at, awaited_at); }
   };
   struct Attachment {
     uint64_t epoch = 0;
     Link* link = nullptr;
-    uint64_t tenure = 0;
-    Time confirmed_at =
-        kLongAgo;  // That owner was confirmed, and had this node attached, at this time or later.
-    Time in_step_at = kLongAgo;  // The same for any owner, once it had answered the whole inventory.
+    Standing standing = {};
+    bool in_step = false;  // When this owner took over.
   };
 
   void AddLink(const std::string& address);
@@ -67,6 +75,7 @@ class OwnerLinks {
   void Handle(Link& link, wire::Message& message);
   void HandlePulse(Link& link, const wire::MetaPulse& pulse);
   void FollowMove(const Link& link);
+  void RenewStandings(const Link& link);
   bool ReadyToChoose() const;
   void Choose();
   bool PrefersAnotherPool(const wire::MetaPulse& pulse) const;
@@ -79,7 +88,6 @@ class OwnerLinks {
   void HandleAttach(Link& link, const wire::Attach& attach);
   void SendInventory(Link& link, wire::Message& message);
   bool JoinPool(const Link& link, const wire::Attach& attach);
-  bool Inherits(uint64_t pool_id, std::span<const uint64_t> tenures, uint32_t shard) const;
   void HandleOrder(Link& link, uint64_t id, const wire::Order& order);
   void Answer(Link& link, uint64_t id, wire::Message verdict);
   Link* LinkFor(const std::string& key) const;

@@ -254,13 +254,14 @@ bool Store::Seal(const Version& version, const StoredObject& object, Manifest::P
 }
 
 bool Store::Publish(const std::string& key, const Version& version, std::string_view digest,
-                    const ReplicaSet& replica_set) {
+                    const ReplicaSet& replica_set, bool live) {
   std::lock_guard lock(mutex_);
   auto found = replicas_.find(version);
   if (found == replicas_.end() || found->second.holding.stage == Stage::kFilling) return false;
   Replica& replica = found->second;
   if (replica.holding.key != key || replica.holding.digest != digest) return false;
   replica.holding.replica_set = replica_set;
+  replica.holding.live = live;
   if (std::exchange(replica.holding.stage, Stage::kPublished) == Stage::kSealed) {
     EndUnpublished(replica);
     std::erase_if(failures_, [&](const Holding& failure) { return failure.version == version; });

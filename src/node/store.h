@@ -52,6 +52,7 @@ struct Holding {
   std::string digest = {};      // Of its manifest, once sealed.
   ReplicaSet replica_set = {};  // Once published. The node only keeps it, for the next owner.
   uint64_t size = 0;            // Once sealed.
+  bool live = false;            // See wire::Order. It too is only kept.
 };
 
 // The bytes that a repair could have. It takes nothing that would make a put evict sooner for the relays'
@@ -135,7 +136,7 @@ class Store {
   bool Seal(const Version& version, const StoredObject& object, Manifest::Ptr manifest);
   // Or if the replica was written for another key or manifest than those that the ledger names.
   bool Publish(const std::string& key, const Version& version, std::string_view digest,
-               const ReplicaSet& replica_set);
+               const ReplicaSet& replica_set, bool live = true);
 
   // A published replica, or null. Use counts as a use of it, and Peek does not.
   // A further request of a read that has been counted is not `first`.

@@ -49,8 +49,10 @@ constexpr FieldLimit kDrain[] = {Address(Drain::kNodeFieldNumber)};
 constexpr FieldLimit kHot[] = {Key(NodePulse::Hot::kKeyFieldNumber),
                                Nested(NodePulse::Hot::kVersionFieldNumber)};
 constexpr FieldLimit kNodePulse[] = {Address(NodePulse::kAddressFieldNumber),
-                                     Text(NodePulse::kDomainFieldNumber), Nested(NodePulse::kRoomFieldNumber),
+                                     Text(NodePulse::kDomainFieldNumber),
+                                     Nested(NodePulse::kRoomFieldNumber),
                                      Address(NodePulse::kDialedFieldNumber),
+                                     Repeated(kMaxItemsPerReport, Nested(NodePulse::kWitnessedFieldNumber)),
                                      Repeated(kMaxItemsPerReport, Nested(NodePulse::kHotFieldNumber, kHot))};
 constexpr FieldLimit kItem[] = {
     Key(Inventory::Item::kKeyFieldNumber), Nested(Inventory::Item::kVersionFieldNumber),

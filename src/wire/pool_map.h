@@ -29,17 +29,6 @@ bool Sheds(const PoolMap& map);
 // Each is unset unless all of them name the same.
 PoolMap::Settings CommonWishes(const google::protobuf::RepeatedPtrField<Member>& servers);
 
-// Whether the shard is still with the server that brought it along from an earlier pool.
-inline bool IsWithItsHeir(const PoolMap::Shard& shard) {
-  return shard.inherited_tenure() != 0 && shard.epoch() == 1;
-}
-
-// Names one server's unbroken ownership of a shard, which goes on if it inherits the shard. An epoch alone
-// may be used twice, if the ledger goes back in time.
-inline uint64_t Tenure(const PoolMap::Shard& shard) {
-  return IsWithItsHeir(shard) ? shard.inherited_tenure() : shard.owner() + shard.epoch();
-}
-
 // Of a map or a pulse. It differs between pools, and between copies of one pool's ledger.
 inline uint64_t PoolAndSite(const auto& message) { return message.pool_id() + message.site(); }
 

@@ -235,6 +235,9 @@ def test_a_restored_ledger_brings_back_no_old_data(start_pool, tmp_path, declare
         assert run_program("init", "--replace", "--ledger", ledger_address(cluster)).returncode == 0
     cluster.restart(*metas)
     with cluster.connect() as pool:
+        if not declared:  # It is then a ledger that has lost writes, and the nodes know better.
+            assert eventually(lambda: pool.read("k"), despite=TRANSIENT) == b"new"
+            assert eventually(lambda: [pool.remove("k", timeout=PATIENCE)], despite=TRANSIENT)
         await_miss(pool, "k")
         assert eventually(lambda: pool.put("k", b"newest", timeout=PATIENCE), despite=TRANSIENT)
         assert pool.read("k") == b"newest"

@@ -505,22 +505,94 @@ TEST_P(LedgerStory, AnHeirThatSleptThroughARemoveBringsNothingBackAfterASecondLo
   for (int i = 0; i < 60; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
 }
 
-// A known issue. When it is fixed this fails, and should then expect the object.
-TEST_P(LedgerStory, ALossOfWritesThatOnlyADeadOwnerCouldNoticeStillCostsItsObjects) {
-  Begin();
+TEST_P(LedgerStory, ALossOfWritesThatOnlyADeadOwnerCouldNoticeCostsNoObject) {
+  Begin({.metas = 1 + GetParam() % 2});
+  Put("old");
   const LedgerService::Contents earlier = sim->ledger().contents();
   Put("k");
   Program& owner = Owner("k");
   sim->Kill(owner);
-  const uint64_t pool = sim->Map().pool_id();
   ForgetUnseen(earlier);
-  sim->RunFor(20s);
-  EXPECT_EQ(sim->Map().pool_id(), pool);
+  if (sim->metas().size() == 1) sim->Start(owner);
+  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_NE(Read("k", 1, 100ms).status.code(), Code::kMiss);
+  for (const char* key : {"old", "k"}) EXPECT_CODE(Read(key, 1, 10s), kOk);
+}
+
+TEST_P(LedgerStory, ALossOfWritesThatOnlyADeadOwnerCouldNoticeUndoesNoRemove) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Program& sleeper = *Holders("k")[0];
+  Program& owner = Owner("k");
+  sim->Pause(sleeper);
+  std::optional<LedgerService::Contents> earlier;
+  sim->ledger().fate = [&](const ledger::Transaction& transaction) {
+    if (std::ranges::any_of(transaction.writes, [](auto& cell) { return KeyOfRecord(cell.key) == "k"; }))
+      earlier = sim->ledger().contents();
+    return LedgerService::Fate{};
+  };
+  ASSERT_TRUE(Remove("k").yes);
+  sim->ledger().fate = nullptr;
+  sim->Kill(owner);
+  ForgetUnseen(earlier.value());
+  sim->Resume(sleeper);
+  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
   EXPECT_CODE(Read("k", 1, 10s), kMiss);
 }
 
-// A known issue. When it is fixed this fails, and should then expect the object.
-TEST_P(LedgerStory, ALedgerThatForgetsAsAShardChangesHandsStillCostsItsObjects) {
+TEST_P(LedgerStory, ALedgerThatForgetsAsEveryServerFailsCostsNoObjectAndBringsNoneBack) {
+  Begin();
+  for (const char* key : {"old", "removed", "replaced"}) Put(key, /*replicas=*/4);
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  Program& sleeper = sim->nodes()[GetParam() % 4];
+  sim->Pause(sleeper);
+  Remove("removed");
+  Remove("replaced");
+  Put("replaced");
+  Put("new");
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  Forget(earlier);
+  sim->RunFor(GetParam() * 500ms);
+  RestartMetas();
+  sim->Resume(sleeper);
+  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("removed", 1, 100ms).ok());
+  for (const char* key : {"old", "replaced", "new"}) EXPECT_CODE(Read(key, 1, 10s), kOk);
+  EXPECT_CODE(Read("removed", 1, 10s), kMiss);
+  EXPECT_EQ(Holders("old").size(), 4);
+}
+
+TEST_P(LedgerStory, AnOwnerThatFailsAsItRebuildsAShardCostsNoObject) {
+  Begin();
+  Put("k");
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  sim->RunFor(3s);
+  Forget(earlier);
+  Until([&] { return !sim->Map().settled(); });
+  Until([&] { return sim->Map().settled(); });
+  sim->RunFor(GetParam() * GetParam() * 2ms);
+  sim->Kill(Owner("k"));
+  EXPECT_CODE(Read("k", 1, 20s), kOk);
+}
+
+// The node has confirmed its replica, but its owner has not heard that, and does not wait for it.
+TEST_P(LedgerStory, AReplicaOfAnAbortedPutIsNotTakenForAnObjectAfterTheLedgerForgets) {
+  Begin();
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  sim->RunFor(3s);
+  const Call& put = sim->Put(0, "k", kSize, 30s);
+  Until([&] { return !sim->truth().TenuresOf("k").empty() && !Holders("k").empty(); });
+  Program& holder = *Holders("k")[0];
+  const Version aborted = Latest("k").version;
+  CutFromMetas(holder);
+  ASSERT_TRUE(sim->Await(put).yes);
+  ASSERT_TRUE(Remove("k").yes);
+  sim->RunFor(1s);  // Until the node has hung up, or the order to drop it would still arrive.
+  ASSERT_TRUE(holder.Holds(aborted));
+  Forget(earlier);
+  Heal();
+  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
+}
+
+TEST_P(LedgerStory, ALedgerThatForgetsAsAShardChangesHandsCostsNoObject) {
   Begin();
   const LedgerService::Contents earlier = sim->ledger().contents();
   sim->RunFor(3s);
@@ -533,6 +605,20 @@ TEST_P(LedgerStory, ALedgerThatForgetsAsAShardChangesHandsStillCostsItsObjects) 
   Until([&] { return sim->OwnerOf("k") == &newcomer; });
   Forget(earlier);  // One server has given the shard up, and the other has yet to read its records.
   sim->RunFor(30s);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
+// A known issue. When it is fixed this fails, and should then expect the object.
+TEST_P(LedgerStory, ALossOfWritesThatNoLiveProcessKnowsOfStillCostsItsObjects) {
+  Begin();
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  Put("k");
+  sim->Kill(Owner("k"));
+  for (Program& node : sim->nodes()) sim->Pause(node);
+  ForgetUnseen(earlier);
+  sim->RunFor(5s);
+  for (Program& node : sim->nodes()) sim->Resume(node);
+  sim->RunFor(20s);
   EXPECT_CODE(Read("k", 1, 10s), kMiss);
 }
 
