@@ -16,11 +16,31 @@ missed keys that had become too low, or had turned into text, and a twin of the 
 The second version checked only around deletes. A tester showed that puts then go astray, and hide the damaged key among rows that are in order: 24 and 53
 sound objects were dropped. Every write is now checked, at two more searches each, and `SqliteLedgerOutOfOrder.NoWritesGoAstrayAndHideTheDamage` failed before.
 
-**The test.** `test_a_key_that_is_damaged_in_the_file_costs_no_other_object` failed in all three cases before, and
+**The test.** `test_a_key_that_is_damaged_in_the_file_costs_no_object` failed in all three cases before, and
 `SqliteLedgerOutOfOrder.NoDeleteGoesAstray` without the last check. The tester's cases now lose nothing, but for the one object whose record left its
 shard.
 
 **The cost.** A pass over the keys at each start, and two more searches for each scan and delete. Not measured.
 
-**Not covered.** If a key becomes that of the row just before it, order cannot tell the two apart, and the sound record may be taken for the damaged one. A tester then lost its object, with its holders paused
-for 4 s at the restart. No test shows that. Damage to the tree's own structure was not tried.
+## A key that becomes its neighbour's
+
+**How it showed.** If a key became that of the row just before it, order could not tell the two apart, and the sound record was taken for the damaged one. A tester lost its object, with its holders paused for 4 s at the restart.
+In the audit, a remove of the neighbour cost the damaged record's object.
+
+**The fix.** Of two rows with one key, that whose checksum is right keeps it. And a record that is lost all the same now shows in [its shard's sum](damaged-ledger-value.md#a-record-that-is-moved-or-destroyed).
+
+**The test.** `AKeyThatBecomesItsNeighboursLeavesItToTheNeighbour`.
+
+**The cost.** Only when a table is sorted again.
+
+## A damaged header
+
+**How it showed.** A tester flipped a bit of a length in a row's header. SQLite called the row malformed at every try, so its shard never loaded, or every write of its server failed.
+
+**The fix.** That too has the table made again, without such rows, of which there may be 16. The sum then has their records rebuilt. Dropping the old table failed when the row's size was damaged, so it is only renamed.
+
+**The test.** `ABitInARowsHeaderCostsNoOtherRow` tries all 32 bits.
+
+**The cost.** The check at each start reads the values too. The file keeps each damaged table. Not measured.
+
+**Not covered.** Damage to the tree's own structure was not tried. Nor was a malformed row that holds the map, which only a running server can write again.

@@ -33,5 +33,22 @@ A tester found that a record was also given up after 11 s, though its only holde
 **The cost.** An inventory has the digest and size of each replica, about 22 bytes more. Not measured. A record that no node claims holds up its shard's puts, removes and misses for 11 s after each takeover in that time, where it held up one key's.
 A rebuilt object is never shed.
 
-**Still open.** A record that has lost its version, or that damage has moved out of its shard's range of keys, costs its object. So does a damaged key, if its shard had no owner for 10 s. A record that has moved looks just like one that was deleted, and a copy on a node just like one that missed the remove.
-To tell them apart, each shard would need a sum of its records, written with every change. We did not build that. `test_damage_to_the_shard_in_a_records_key_does_not_cost_its_object` is expected to fail.
+## A record that is moved or destroyed
+
+**How it showed.** The fix above left it open. A record that damage had moved out of its shard, or whose version could not be made out, cost its object. So did a damaged key, if the shard had no owner for 10 s.
+
+**The cause.** Such a record looks just like one that was deleted, and its replicas like those that missed the remove.
+
+**The fix.** Each shard has a sum of its records' keys and versions, which is written in the same transaction as each change (`meta/record_sum`). If the records that a new owner reads do not make it up, the shard closes, and
+believes the replica that would, or any node that is [in step](old-disk-votes.md#with-a-meta-server-failing-too). A remove takes its version out of the sum even if it misses the record. A damaged record beside a sum that is right is known to be rubbish, and no longer closes its shard.
+
+We weighed believing nodes in step at every takeover, with no sum. Every miss and put would then have had to wait for the inventories, and damage is most often found after a restart, when no node need be in step.
+
+**The tests.** `test_damage_that_moves_a_record_out_of_its_shard_does_not_cost_its_object`, which was an expected failure, `ARecordThatIsMovedOrMisnamedCostsNothingAfterALongOutage` and `ManyRecordsThatAreMovedCostNothingAtATakeover`.
+`AMovedRecordIsNoReasonToBelieveANodeThatSleptThroughARemove` holds the other side. Every story and seed now ends by checking the sums.
+
+**The cost.** A group of records has one more cell for each shard that it touches, so it holds as few as half as many.
+A ledger from before this change has no sums, so each shard that has records closes once for 11 s.
+
+**Still open.** Two such records in one shard, if it then has no owner for 10 s: the sum shows that some are missing, but fits no one replica. Trying sets of replicas would mean keeping every stray until all nodes have reported, and a few dozen strays
+make up any sum by chance. Or one, if its holders are all silent for the 11 s: its key is not known, so the sum must forget it before any key can be removed. `TwoRecordsOfAShardThatAreMovedStillCostTheirObjectsAfterALongOutage` expects the loss.

@@ -12,6 +12,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "ledger/checksum.h"
 #include "ledger/worker.h"
 
 namespace rangewell::ledger {
@@ -23,13 +24,20 @@ constexpr Duration kOpenTimeout = 10s;
 constexpr Duration kUrgentLockPoll = 100us;
 constexpr Duration kBulkLockPoll = 1ms;
 
+// More than this is damage to the tree itself, and leaving out rows would not mend it.
+constexpr size_t kMostMalformedRows = 16;
+constexpr Duration kRetryMendingAfter = 10s;
+
 constexpr char kCreateCells[] =
     "CREATE TABLE IF NOT EXISTS cells (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID";
 
 struct Failure : std::runtime_error {
   explicit Failure(sqlite3* db)
-      : std::runtime_error(sqlite3_errmsg(db)), locked(sqlite3_errcode(db) == SQLITE_BUSY) {}
+      : std::runtime_error(sqlite3_errmsg(db)),
+        locked(sqlite3_errcode(db) == SQLITE_BUSY),
+        malformed(sqlite3_errcode(db) == SQLITE_CORRUPT) {}
   bool locked;
+  bool malformed;
 };
 
 class Statement {
@@ -69,22 +77,48 @@ class Statement {
   sqlite3_stmt* statement_ = nullptr;
 };
 
-// Damage may have given a cell another's key. The one that is out of place gets a longer key, and is kept,
-// since its value may still be made out.
+// Damage may have given a cell another's key. It gets a longer one, and is kept, since its value may still be
+// made out. Only a checksum tells it from a twin that is just beside it.
 std::vector<Cell> WithDistinctKeys(std::vector<Cell> cells) {
   std::multiset<std::string> keys;
   for (const Cell& cell : cells) keys.insert(cell.key);
+  const auto sound = [](const Cell& cell) { return ChecksumError(cell) == 0u; };
+  std::set<std::string> with_sound_twin;
+  for (const Cell& cell : cells) {
+    if (keys.count(cell.key) > 1 && sound(cell)) with_sound_twin.insert(cell.key);
+  }
   const auto misplaced = [&](size_t i) {
     const std::string before = i > 0 ? cells[i - 1].key : "";
     if (i + 1 == cells.size()) return cells[i].key <= before;
     return before < cells[i + 1].key && (cells[i].key <= before || cells[i].key >= cells[i + 1].key);
   };
   for (size_t i = 0; i < cells.size(); ++i) {
-    if (keys.count(cells[i].key) == 1 || !misplaced(i)) continue;
+    if (keys.count(cells[i].key) == 1) continue;
+    if (with_sound_twin.contains(cells[i].key) ? sound(cells[i]) : !misplaced(i)) continue;
     keys.erase(keys.find(cells[i].key));
     cells[i].key += '\0';
   }
   return cells;
+}
+
+// All but the rows that SQLite cannot take apart. It has a connection of its own, since a transaction that
+// has met such a row may write nothing more.
+std::vector<Cell> ReadableCells(const std::string& path) {
+  sqlite3* db = nullptr;
+  const int code = sqlite3_open_v2(path.c_str(), &db, SQLITE_OPEN_READONLY, nullptr);
+  const std::unique_ptr<sqlite3, decltype(&sqlite3_close)> closer(db, &sqlite3_close);
+  if (code != SQLITE_OK) throw Failure(db);
+  std::vector<Cell> cells;
+  for (size_t skipped = 0;; ++skipped) {
+    try {
+      const std::string rest =
+          fmt::format("SELECT key, value FROM cells LIMIT -1 OFFSET {}", cells.size() + skipped);
+      for (Statement rows(db, rest.c_str()); rows.Next();) cells.push_back({rows.Blob(0), rows.Blob(1)});
+      return cells;
+    } catch (const Failure& failure) {
+      if (!failure.malformed || skipped == kMostMalformedRows) throw;
+    }
+  }
 }
 
 // Used by one thread at a time.
@@ -125,10 +159,10 @@ class Connection {
   const std::string& path() const { return path_; }
 
   // A key that is damaged in the file is out of order in SQLite's tree. Scans then stop short, and searches
-  // for its neighbours go astray, all without an error.
-  void RestoreOrder(Deadline deadline) {
+  // for its neighbours go astray, all without an error. A row with a damaged header fails them all.
+  void Mend(Deadline deadline) {
     Run(deadline, [&] {
-      if (InOrder()) return;
+      if (IsSound()) return;
       Execute("BEGIN IMMEDIATE");
       Rebuild();
       Execute("COMMIT");
@@ -143,7 +177,7 @@ class Connection {
   std::optional<Page> Read(const Scan& scan, Deadline deadline) {
     std::optional<Page> page;
     if (!Run(deadline, [&] { page = Select(scan); })) return std::nullopt;
-    if (!page) RestoreOrder(deadline);
+    if (!page) Mend(deadline);
     return page;
   }
 
@@ -219,20 +253,31 @@ class Connection {
     return in_order ? std::optional(std::move(page)) : std::nullopt;
   }
 
-  bool InOrder() {
-    Statement rows(db_.get(), "SELECT key FROM cells");
-    for (std::string least; rows.Next(); least = rows.Blob(0) + '\0') {
-      if (!rows.IsBlob(0) || rows.Blob(0) < least) return false;
+  bool IsSound() {
+    try {
+      Statement rows(db_.get(), "SELECT key, value FROM cells");
+      for (std::string least; rows.Next(); least = rows.Blob(0) + '\0') {
+        if (!rows.IsBlob(0) || rows.Blob(0) < least) return false;
+      }
+    } catch (const Failure& failure) {
+      if (!failure.malformed) throw;
+      return false;
     }
     return true;
   }
 
+  uint64_t CountTables() {
+    Statement count(db_.get(), "SELECT count(*) FROM sqlite_master");
+    count.Next();
+    return count.Number(0);
+  }
+
+  // With the write lock, and before anything else is written.
   void Rebuild() {
-    spdlog::error("a key in the ledger {} is damaged, so its table is sorted again", path_);
-    std::vector<Cell> cells;
-    for (Statement rows(db_.get(), "SELECT key, value FROM cells"); rows.Next();)
-      cells.push_back({rows.Blob(0), rows.Blob(1)});
-    Execute("DROP TABLE cells");
+    spdlog::error("a row in the ledger {} is damaged, so its table is made again", path_);
+    std::vector<Cell> cells = ReadableCells(path_);
+    // Dropping it would follow the damaged row to pages that are not its own.
+    Execute(fmt::format("ALTER TABLE cells RENAME TO damaged_{}", CountTables()).c_str());
     Execute(kCreateCells);
     Write(WithDistinctKeys(std::move(cells)));
   }
@@ -259,6 +304,10 @@ class Connection {
       RetryWhileLocked(deadline, work);
     } catch (const Failure& failure) {
       if (!std::exchange(failing_, true)) spdlog::warn("ledger {}: {}", path_, failure.what());
+      if (failure.malformed && std::chrono::steady_clock::now() >= next_mending_) {
+        next_mending_ = std::chrono::steady_clock::now() + kRetryMendingAfter;
+        Mend(deadline);
+      }
       return false;
     }
     failing_ = false;
@@ -306,6 +355,7 @@ class Connection {
   std::string path_;
   FileIds files_{};
   bool failing_ = false;
+  Deadline next_mending_{};
 };
 
 class Sqlite final : public Backend {
@@ -315,7 +365,7 @@ class Sqlite final : public Backend {
   Status Open(const std::string& path) {
     Status status = urgent_.connection.Open(path);
     if (status.ok()) status = bulk_.connection.Open(path);
-    if (status.ok()) bulk_.connection.RestoreOrder(std::chrono::steady_clock::now() + kOpenTimeout);
+    if (status.ok()) bulk_.connection.Mend(std::chrono::steady_clock::now() + kOpenTimeout);
     return status;
   }
 

@@ -1,21 +1,14 @@
 #include "meta/cell_checksum.h"
 
 #include <bit>
-#include <cstring>
 
-#include "base/crc.h"
+#include "ledger/checksum.h"
 
 namespace rangewell::meta {
 namespace {
 
 constexpr char kTag = 15 << 3 | 5;  // Field 15, of 32 bits.
-constexpr size_t kSumBytes = sizeof(uint32_t);
 constexpr uint32_t kPolynomial = 0x82f63b78;
-
-uint32_t Sum(std::string_view key, std::string_view bytes) {
-  return ~crc::Extend(crc::Extend(crc::kStart, std::as_bytes(std::span(key))),
-                      std::as_bytes(std::span(bytes)));
-}
 
 // A CRC is linear, so a flipped bit changes it by an amount that depends only on how far from the end it is.
 bool MendOneBit(std::string& bytes, uint32_t difference) {
@@ -33,18 +26,16 @@ bool MendOneBit(std::string& bytes, uint32_t difference) {
 
 ledger::Cell CheckedCell(std::string key, const google::protobuf::MessageLite& message) {
   std::string value = message.SerializeAsString() + kTag;
-  const uint32_t sum = Sum(key, value);
-  value.append(reinterpret_cast<const char*>(&sum), kSumBytes);
+  const uint32_t sum = ledger::Checksum(key, value);
+  value.append(reinterpret_cast<const char*>(&sum), ledger::kChecksumBytes);
   return {std::move(key), std::move(value)};
 }
 
 bool ParseChecked(const ledger::Cell& cell, google::protobuf::MessageLite& message) {
-  if (!cell.value || cell.value->size() <= kSumBytes) return false;
-  std::string bytes = cell.value->substr(0, cell.value->size() - kSumBytes);
-  uint32_t stored = 0;
-  std::memcpy(&stored, cell.value->data() + bytes.size(), kSumBytes);
-  const uint32_t difference = stored ^ Sum(cell.key, bytes);
-  if (difference != 0 && !MendOneBit(bytes, difference)) return false;
+  const std::optional<uint32_t> error = ledger::ChecksumError(cell);
+  if (!error) return false;
+  std::string bytes = cell.value->substr(0, cell.value->size() - ledger::kChecksumBytes);
+  if (*error != 0 && !MendOneBit(bytes, *error)) return false;
   bytes.pop_back();
   return message.ParseFromString(bytes);
 }

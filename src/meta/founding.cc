@@ -19,7 +19,7 @@ ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shar
   map.set_version(1);
   map.set_settled(settled);
   map.set_inherits(inherits);
-  for (uint32_t i = 0; i < shards; ++i) map.add_shards()->set_rebuilding(inherits);
+  for (uint32_t i = 0; i < shards; ++i) map.add_shards();
   if (old.map) InheritSettings(map, *old.map);
   ledger::Transaction transaction{.urgent = true};
   old.Replace(map, transaction);

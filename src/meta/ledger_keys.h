@@ -42,6 +42,7 @@ inline uint64_t MemberOfRegistry(const std::string& key) {
 
 inline const std::string kRecords = "rangewell/records/";
 inline std::string Records(uint32_t shard) { return fmt::format("{}{:04x}/", kRecords, shard); }
+inline std::string Sum(uint32_t shard) { return Records(shard); }  // No object's key is empty.
 
 // Everything under a prefix that ends in a slash.
 inline ledger::Scan Under(const std::string& prefix) {

@@ -195,7 +195,6 @@ void Membership::StartOver() {
   confirmed_until_ = kLongAgo;
   groups_landed_ = 0;
   released_.clear();
-  rebuilt_.clear();
   on_change_();
 }
 
@@ -352,7 +351,6 @@ void Membership::Amend(const StoredMap& stored, uint64_t revision) {
   ExpelSilent(next, transaction);
   UpdateSelf(next, transaction);
   if (next.members_size() > 0) GrantSaferWishes(next);
-  MarkRebuilt(next);
   AssignShards(next);
   // It also differs if it was damaged, and is then written again.
   if (const StoredMap wanted = StoredMap::Of(next);
@@ -431,13 +429,6 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
   }
 }
 
-void Membership::MarkRebuilt(wire::PoolMap& next) const {
-  for (const auto& [index, epoch] : rebuilt_) {
-    wire::PoolMap::Shard& shard = *next.mutable_shards(static_cast<int>(index));
-    if (shard.owner() == id_ && shard.epoch() == epoch) shard.set_rebuilding(false);
-  }
-}
-
 void Membership::AssignShards(wire::PoolMap& next) const {
   if (!next.settled()) return;
   for (int index = 0; index < next.shards_size(); ++index) {
@@ -464,11 +455,6 @@ void Membership::Swap(ledger::Transaction transaction) {
 
 void Membership::Release(uint32_t shard, uint64_t epoch) {
   released_[shard] = epoch;
-  PollNow();
-}
-
-void Membership::Rebuilt(uint32_t shard, uint64_t epoch) {
-  rebuilt_[shard] = epoch;
   PollNow();
 }
 

@@ -54,9 +54,6 @@ class Membership {
   // The shard is no longer served here and its writes have landed, so it may go to whoever should have it.
   void Release(uint32_t shard, uint64_t epoch);
 
-  // The shard has all its records again.
-  void Rebuilt(uint32_t shard, uint64_t epoch);
-
   // Asks for no shards from now on, and leaves the map once it has none. `done` is called then.
   void Leave(io::Callback done);
   bool leaving() const { return leaving_; }
@@ -121,7 +118,6 @@ class Membership {
   void Amend(const StoredMap& stored, uint64_t revision);
   void ExpelSilent(wire::PoolMap& next, ledger::Transaction& transaction) const;
   void UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction);
-  void MarkRebuilt(wire::PoolMap& next) const;
   void AssignShards(wire::PoolMap& next) const;
   void Swap(ledger::Transaction transaction);
   void Condemn(uint64_t pool_id, uint64_t missing_member = 0);
@@ -151,7 +147,6 @@ class Membership {
   Time confirmed_since_ = kNever;
   Time confirmed_until_ = kLongAgo;
   std::map<uint32_t, uint64_t> released_;  // Shard to epoch.
-  std::map<uint32_t, uint64_t> rebuilt_;   // Likewise.
   bool leaving_ = false;
   io::Callback on_left_;
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "meta/placement.h"
+#include "meta/record_sum.h"
 #include "wire/fields.h"
 
 namespace rangewell::meta {
@@ -228,7 +229,9 @@ void Puts::PublishAhead(const PutPtr& put) {
 }
 
 void Puts::WriteRecord(const PutPtr& put) {
+  uint64_t change = TermOf(put->key, wire::VersionOf(put->record.version()));
   if (Entry* lost = catalog_.Find(put->key)) {
+    change ^= TermOf(lost->key, lost->version);
     catalog_.budget().Remove(*lost);
     catalog_.Erase(*lost);
     services_.standby.Forget(catalog_.shard(), put->key);
@@ -241,15 +244,19 @@ void Puts::WriteRecord(const PutPtr& put) {
   for (NodeId node : put->holders) {
     if (put->published_ahead) catalog_.Set(entry, node, Copy::kHeld);
   }
-  const auto rejected = [this, &entry, put] {
-    if (put->published_ahead) return Abort(entry, put->respond);
+  const auto rejected = [this, &entry, put, change] {
+    if (put->published_ahead) {
+      services_.records.ChangeSum(catalog_.shard(), change,
+                                  [] {});  // The deletion will take this version out.
+      return Abort(entry, put->respond);
+    }
     catalog_.Erase(entry);
     put->respond(wire::VerdictMessage(
         wire::INVALID,
         "the key's record is too large for the ledger: use a shorter key, or raise the ledger's limit"));
   };
   // Nothing else can erase the entry until it is live.
-  services_.records.Put(catalog_.shard(), entry.key, std::move(put->record),
+  services_.records.Put(catalog_.shard(), entry.key, std::move(put->record), change,
                         lifetime_.Guard([this, &entry, put] { Committed(entry, put); }),
                         lifetime_.Guard(rejected));
 }

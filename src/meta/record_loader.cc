@@ -44,7 +44,10 @@ void RecordLoader::PageLoaded(const std::shared_ptr<Loading>& loading, std::opti
   size_t prefix = keys::Records(loading->shard).size();
   for (const ledger::Cell& cell : page->cells) {
     wire::Record record;
-    if (!ParseChecked(cell, record)) {
+    if (cell.key == keys::Sum(loading->shard)) {
+      if (wire::RecordSum sum; ParseChecked(cell, sum) && sum.pool_id() == membership_.map().pool_id())
+        loading->records.sum = sum.value();
+    } else if (!ParseChecked(cell, record)) {
       loading->records.damaged.push_back({cell.key.substr(prefix), cell.value});
     } else if (record.pool_id() == membership_.map().pool_id()) {
       loading->records.current.emplace_back(cell.key.substr(prefix), std::move(record));

@@ -18,6 +18,7 @@ class RecordLoader {
     std::vector<std::pair<std::string, wire::Record>> current;
     std::vector<std::string> leftovers;  // Keys with a record from the pool that this one replaced.
     std::vector<ledger::Cell> damaged;
+    std::optional<uint64_t> sum;  // None until this pool has written one, or if it is damaged.
   };
 
   RecordLoader(io::Loop& loop, ledger::Ledger& ledger, const Membership& membership)

@@ -9,6 +9,7 @@
 #include "meta/cell_checksum.h"
 #include "meta/ledger_keys.h"
 #include "meta/record_budget.h"
+#include "meta/record_sum.h"
 
 namespace rangewell::meta {
 namespace {
@@ -61,22 +62,36 @@ bool RecordLog::Admits(const std::string& key) {
 
 bool RecordLog::stalled() const { return group_size_ > 0 && loop_.Now() - group_started_ > kStalledAfter; }
 
-void RecordLog::Put(uint32_t shard, const std::string& key, wire::Record record, io::Callback landed,
-                    io::Callback rejected) {
+void RecordLog::Put(uint32_t shard, const std::string& key, wire::Record record, uint64_t change,
+                    io::Callback landed, io::Callback rejected) {
   record.set_pool_id(pool_id_);
   // Twice, for the deletion that it may lead to, whether of itself or of a record that makes room for it.
-  history_.NoteWrite(NamespaceOf(key), 2 * RecordBudget::CostOf(key, record.replica_set_size()), loop_.Now());
+  const uint64_t with_sum =
+      RecordBudget::CostOf(key, record.replica_set_size()) + RecordBudget::CostOf("", 0);
+  history_.NoteWrite(NamespaceOf(key), 2 * with_sum, loop_.Now());
   Enqueue(key, {.cell = CheckedCell(keys::Records(shard) + key, record),
                 .landed = std::move(landed),
+                .sum = IfAny(shard, change),
                 .rejected = std::move(rejected)});
 }
 
-void RecordLog::Delete(uint32_t shard, const std::string& key, io::Callback landed) {
-  Enqueue(key, {ledger::Cell{keys::Records(shard) + key}, std::move(landed)});
+void RecordLog::Delete(uint32_t shard, const std::string& key, uint64_t change, io::Callback landed) {
+  Enqueue(key, {ledger::Cell{keys::Records(shard) + key}, std::move(landed), /*awaited=*/true,
+                IfAny(shard, change)});
 }
 
-void RecordLog::DeleteAtLeisure(uint32_t shard, const std::string& key, io::Callback landed) {
-  Enqueue(key, {ledger::Cell{keys::Records(shard) + key}, std::move(landed), /*awaited=*/false});
+void RecordLog::DeleteAtLeisure(uint32_t shard, const std::string& key, uint64_t change,
+                                io::Callback landed) {
+  Enqueue(key, {ledger::Cell{keys::Records(shard) + key}, std::move(landed), /*awaited=*/false,
+                IfAny(shard, change)});
+}
+
+void RecordLog::ChangeSum(uint32_t shard, uint64_t change, io::Callback landed) {
+  Enqueue("", {.cell = std::nullopt, .landed = std::move(landed), .sum = SumChange{shard, change}});
+}
+
+std::optional<RecordLog::SumChange> RecordLog::IfAny(uint32_t shard, uint64_t change) {
+  return change != 0 ? std::optional(SumChange{shard, change}) : std::nullopt;
 }
 
 void RecordLog::Set(ledger::Cell cell, io::Callback landed) {
@@ -130,12 +145,23 @@ void RecordLog::StartGroup() {
   group_started_ = loop_.Now();
   may_have_landed_ = false;
   std::set<std::string_view> keys;
-  while (group_size_ < writes_.size() && keys.size() + 1 < group_limit_) {
-    const auto& cell = writes_[group_size_].cell;
-    if (cell && !keys.insert(cell->key).second) break;
-    ++group_size_;
+  std::set<uint32_t> sums;
+  for (; group_size_ < writes_.size(); ++group_size_) {
+    const Write& write = writes_[group_size_];
+    if (write.cell && !keys.insert(write.cell->key).second) break;
+    if (write.sum) sums.insert(write.sum->shard);
+    if (keys.size() + sums.size() >= group_limit_) break;  // The count takes a cell too.
   }
   SendGroup();
+}
+
+std::map<uint32_t, uint64_t> RecordLog::SumsAfterGroup() {
+  std::map<uint32_t, uint64_t> sums;
+  for (size_t i = 0; i < group_size_; ++i) {
+    if (const auto& sum = writes_[i].sum)
+      sums.try_emplace(sum->shard, sums_[sum->shard]).first->second ^= sum->change;
+  }
+  return sums;
 }
 
 void RecordLog::SendGroup() {
@@ -145,6 +171,7 @@ void RecordLog::SendGroup() {
   for (size_t i = 0; i < group_size_; ++i) {
     if (writes_[i].cell) group.writes.push_back(*writes_[i].cell);
   }
+  for (const auto& [shard, sum] : SumsAfterGroup()) group.writes.push_back(SumCell(pool_id_, shard, sum));
   ledger_.Apply(std::move(group), Timeout(), lifetime_.Guard([this](ledger::Commit commit) {
     if (commit.outcome == ledger::Outcome::kCommitted) return GroupLanded();
     if (commit.outcome == ledger::Outcome::kRefused) return FindOut();
@@ -200,6 +227,7 @@ void RecordLog::Learn(Duration group_took) {
 
 void RecordLog::GroupLanded() {
   ++groups_landed_;
+  for (const auto& [shard, sum] : SumsAfterGroup()) sums_[shard] = sum;
   if (on_landed_) on_landed_(groups_landed_);
   Learn(loop_.Now() - group_started_);
   std::vector<io::Callback> callbacks;

@@ -25,13 +25,19 @@ class RecordLog {
 
   // These keep trying, so `landed` means success. A namespace's writes land in order. A record that the
   // ledger will never take is given up, so that it holds up no other.
-  void Put(uint32_t shard, const std::string& key, wire::Record record, io::Callback landed,
+  // `change` is what each does to the shard's sum: see meta/record_sum.h.
+  void Put(uint32_t shard, const std::string& key, wire::Record record, uint64_t change, io::Callback landed,
            io::Callback rejected = {});
-  void Delete(uint32_t shard, const std::string& key, io::Callback landed);
+  void Delete(uint32_t shard, const std::string& key, uint64_t change, io::Callback landed);
   // For a deletion that nobody waits for, which can therefore wait for company.
-  void DeleteAtLeisure(uint32_t shard, const std::string& key, io::Callback landed);
+  void DeleteAtLeisure(uint32_t shard, const std::string& key, uint64_t change, io::Callback landed);
+  // After every write that is queued now. It writes the sum even if that does not change.
+  void ChangeSum(uint32_t shard, uint64_t change, io::Callback landed);
   void Set(ledger::Cell cell, io::Callback landed);  // For a cell that is not a record.
   void WhenWritten(io::Callback landed);             // After every write that is queued now.
+
+  // As the ledger has it, before this member writes to the shard.
+  void set_sum(uint32_t shard, uint64_t sum) { sums_[shard] = sum; }
 
   // Whether the key's namespace has its share of the queue, so that it should begin no further change.
   bool full(const std::string& key) const;
@@ -44,10 +50,15 @@ class RecordLog {
   void set_member_count(int count) { member_count_ = count; }
 
  private:
+  struct SumChange {
+    uint32_t shard;
+    uint64_t change;
+  };
   struct Write {
     std::optional<ledger::Cell> cell;
     io::Callback landed;
     bool awaited = true;
+    std::optional<SumChange> sum = {};
     io::Callback rejected = {};
     std::string name_space = {};
     uint64_t turn = 0;  // The queue is sorted by it.
@@ -57,11 +68,13 @@ class RecordLog {
     uint64_t last_turn = 0;
   };
 
+  static std::optional<SumChange> IfAny(uint32_t shard, uint64_t change);
   void Enqueue(std::string_view key, Write write);
   Write Dequeue();
   void ScheduleGroup();
   Duration Timeout() const;
   void StartGroup();
+  std::map<uint32_t, uint64_t> SumsAfterGroup();
   void SendGroup();
   void Retry();
   void TooLarge();
@@ -81,6 +94,7 @@ class RecordLog {
   size_t group_size_ = 0;         // The first this many writes are on their way.
   bool may_have_landed_ = false;  // A copy of the group got no answer.
   std::map<std::string, Queued, std::less<>> queued_by_namespace_;
+  std::map<uint32_t, uint64_t> sums_;  // By shard, as they have landed.
   HistoryBudget history_;
   Time complained_ = kLongAgo;
   size_t group_limit_ = ledger::kMaxCells;

@@ -1,6 +1,7 @@
 #include "meta/retirements.h"
 
 #include "base/check.h"
+#include "meta/record_sum.h"
 
 namespace rangewell::meta {
 namespace {
@@ -50,9 +51,10 @@ void Retirements::Advance(Retirement& retirement) {
   auto deleted = lifetime_.Guard([this, key = entry.key] {
     catalog_.services().witnesses.WhenHeard(lifetime_.Guard([this, key] { Deleted(key); }));
   });
+  const uint64_t term = TermOf(entry.key, entry.version);
   if (retirement.waiting.empty())
-    return services.records.DeleteAtLeisure(catalog_.shard(), entry.key, deleted);
-  services.records.Delete(catalog_.shard(), entry.key, deleted);
+    return services.records.DeleteAtLeisure(catalog_.shard(), entry.key, term, deleted);
+  services.records.Delete(catalog_.shard(), entry.key, term, deleted);
 }
 
 // Returns when no lease can reach a copy any more, unless more drops are confirmed before that.

@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "meta/record_sum.h"
 #include "wire/fields.h"
 
 namespace rangewell::meta {
@@ -12,6 +13,9 @@ namespace {
 // Of a record's first bytes, which are its pool's id and its version. Another version of the same namespace
 // comes this close about once in 8 billion times.
 constexpr int kMostWrongBits = 10;
+
+// For all shards together. The log's queue is not made for millions, and puts wait behind what is in it.
+constexpr size_t kWritesAtOnce = 1024;
 
 constexpr Duration kCheckInterval = 50ms;
 // A node that only other servers hear must not keep a shard closed for good.
@@ -26,26 +30,23 @@ bool BeginsMuchLike(const std::string& value, const std::string& head) {
 
 }  // namespace
 
-void Salvage::Begin(const RecordLoader::Records& records, uint64_t epoch) {
-  epoch_ = epoch;
-  if (rebuilding()) {
-    leftovers_ = records.leftovers;
-  } else {
-    for (const std::string& key : records.leftovers)
-      services_.records.DeleteAtLeisure(catalog_.shard(), key, [] {});
-  }
+void Salvage::Begin(const RecordLoader::Records& records) {
+  missing_ = records.sum.value_or(0);
+  services_.records.set_sum(catalog_.shard(), missing_);
+  for (const auto& [key, record] : records.current)
+    missing_ ^= TermOf(key, wire::VersionOf(record.version()));
+  inheriting_ = !records.sum && services_.membership.map().inherits();
+  incomplete_ = inheriting_ || missing_ != 0;
+  leftovers_ = records.leftovers;
   unclaimed_ = records.damaged;
-  if (!unclaimed_.empty())
+  if (!unclaimed_.empty()) {
     spdlog::error("{} records in the ledger are damaged: they are rebuilt from the nodes", unclaimed_.size());
+  } else if (incomplete_ && !inheriting_) {
+    spdlog::error("records of shard {} are missing from the ledger: they are rebuilt from the nodes",
+                  catalog_.shard());
+  }
   for (const ledger::Cell& cell : unclaimed_) catalog_.budget().Add(catalog_.Inherit(cell.key, {}));
-  AwaitHolders();
-}
-
-// Until the map says otherwise, since a successor that found it so would take the nodes' word again.
-bool Salvage::rebuilding() const {
-  const auto& shards = services_.membership.map().shards();
-  return catalog_.shard() < static_cast<size_t>(shards.size()) &&
-         shards[static_cast<int>(catalog_.shard())].rebuilding();
+  incomplete_ ? AwaitHolders() : SweepSome();
 }
 
 Entry* Salvage::BlankAt(const std::string& key) {
@@ -54,28 +55,36 @@ Entry* Salvage::BlankAt(const std::string& key) {
 }
 
 void Salvage::Offer(const wire::Inventory::Item& item, bool in_step) {
-  if ((unclaimed_.empty() && !under_way()) || item.state() != wire::Inventory::PUBLISHED) return;
-  const Entry* blank = BlankAt(item.key());
-  if (blank == nullptr && catalog_.Peek(item.key()) != nullptr) return;
-  const bool trusted = awaiting_nodes_ && in_step && item.live();
+  if ((unclaimed_.empty() && !awaiting_nodes_) || item.state() != wire::Inventory::PUBLISHED) return;
+  if (BlankAt(item.key()) == nullptr && catalog_.Peek(item.key()) != nullptr) return;
+  const uint64_t term = TermOf(item.key(), wire::VersionOf(item.version()));
+  const bool known_to_exist = awaiting_nodes_ && (term == missing_ || (in_step && item.live()));
+  if (!Claim(item, known_to_exist) && !known_to_exist) return;
+  // The sum has been put right without it, or is about to be.
+  if (!awaiting_nodes_) return services_.records.Put(catalog_.shard(), item.key(), Adopt(item), term, [] {});
+  missing_ ^= term;
+  unwritten_.emplace_back(item.key(), Adopt(item));
+}
+
+// Whether one of the damaged records is the item's.
+bool Salvage::Claim(const wire::Inventory::Item& item, bool known_to_exist) {
   wire::Record head;
   head.set_pool_id(services_.membership.map().pool_id());
   wire::SetVersion(head.mutable_version(), wire::VersionOf(item.version()));
   const auto claimed =
       std::ranges::find_if(unclaimed_, [&, head = head.SerializeAsString()](const auto& cell) {
         // A record with a damaged key is not deleted when its object is removed.
-        const bool not_removed = cell.key == item.key() ? blank != nullptr : trusted;
+        const bool not_removed = cell.key == item.key() ? BlankAt(item.key()) != nullptr : known_to_exist;
         return not_removed && BeginsMuchLike(cell.value.value_or(""), head);
       });
-  if (claimed == unclaimed_.end()) {
-    if (trusted && rebuilding()) unwritten_.emplace_back(item.key(), Adopt(item));
-    return;
+  if (claimed == unclaimed_.end()) return false;
+  if (Entry* misplaced = BlankAt(claimed->key)) {
+    catalog_.budget().Remove(*misplaced);
+    catalog_.Erase(*misplaced);
+    if (awaiting_nodes_) leftovers_.push_back(claimed->key);
   }
-  services_.records.Put(catalog_.shard(), item.key(), Adopt(item),
-                        lifetime_.Guard([this, key = claimed->key] {
-                          if (Entry* misplaced = BlankAt(key)) retirements_.Retire(*misplaced);
-                        }));
   unclaimed_.erase(claimed);
+  return true;
 }
 
 wire::Record Salvage::Adopt(const wire::Inventory::Item& item) {
@@ -106,36 +115,45 @@ void Salvage::AwaitHolders() {
   const Entry unknown = Entry::Unknown();
   const Time now = services_.loop.Now();
   const Time leases_end =
-      unclaimed_.empty() ? catalog_.UnknownCopiesNamedUntil(unknown) : catalog_.InheritedLeasesEnd(unknown);
-  awaiting_nodes_ = under_way() && (now < leases_end || (catalog_.InventoryAwaited(unknown) &&
-                                                         now < catalog_.taken_over() + kLongestWaitForNodes));
+      inheriting_ ? catalog_.UnknownCopiesNamedUntil(unknown) : catalog_.InheritedLeasesEnd(unknown);
+  const bool may_turn_up = now < leases_end || (catalog_.InventoryAwaited(unknown) &&
+                                                now < catalog_.taken_over() + kLongestWaitForNodes);
+  awaiting_nodes_ = may_turn_up && (inheriting_ || missing_ != 0);
   if (awaiting_nodes_) return timer_->Set(now + kCheckInterval, [this] { AwaitHolders(); });
-  if (!unclaimed_.empty())
-    spdlog::error("{} damaged records fit no object of any node that is up", unclaimed_.size());
-  if (rebuilding()) WriteSome();
+  if (missing_ != 0 && !inheriting_)
+    spdlog::error("damaged or missing records of shard {} fit no object of any node that is up",
+                  catalog_.shard());
+  WriteSome();
 }
 
-// A few at a time, since the log's queue is not made for millions.
+size_t Salvage::BatchSize() const {
+  return 1 + kWritesAtOnce / std::max(1, services_.membership.map().shards_size());
+}
+
+// The sum comes last, so that a successor goes on where this owner fails. It leaves out what is still
+// missing, whose key may be removed from then on.
 void Salvage::WriteSome() {
   RecordLog& log = services_.records;
-  for (size_t room = ledger::kMaxCells / 4; room > 0; --room) {
-    if (!unwritten_.empty()) {
-      auto& [key, record] = unwritten_.front();
-      const Entry* entry = catalog_.Find(key);
-      if (entry != nullptr && entry->phase == Entry::kLive)
-        log.Put(catalog_.shard(), key, std::move(record), [] {});
-      unwritten_.pop_front();
-    } else if (!leftovers_.empty()) {
-      if (catalog_.Peek(leftovers_.back()) == nullptr)
-        log.DeleteAtLeisure(catalog_.shard(), leftovers_.back(), [] {});
-      leftovers_.pop_back();
-    }
+  for (size_t room = BatchSize(); room > 0 && !unwritten_.empty(); --room, unwritten_.pop_front()) {
+    auto& [key, record] = unwritten_.front();
+    const Entry* entry = catalog_.Peek(key);
+    if (entry != nullptr && entry->phase == Entry::kLive)
+      log.Put(catalog_.shard(), key, std::move(record), /*change=*/0, [] {});
   }
-  log.WhenWritten(lifetime_.Guard([this] {
-    if (!unwritten_.empty() || !leftovers_.empty()) return WriteSome();
-    leftovers_.shrink_to_fit();
-    services_.membership.Rebuilt(catalog_.shard(), epoch_);
+  if (!unwritten_.empty()) return log.WhenWritten(lifetime_.Guard([this] { WriteSome(); }));
+  log.ChangeSum(catalog_.shard(), missing_, lifetime_.Guard([this] {
+    incomplete_ = false;
+    SweepSome();
   }));
+}
+
+void Salvage::SweepSome() {
+  if (leftovers_.empty()) return leftovers_.shrink_to_fit();
+  for (size_t room = BatchSize(); room > 0 && !leftovers_.empty(); --room, leftovers_.pop_back()) {
+    if (catalog_.Peek(leftovers_.back()) == nullptr)
+      services_.records.DeleteAtLeisure(catalog_.shard(), leftovers_.back(), /*change=*/0, [] {});
+  }
+  services_.records.WhenWritten(lifetime_.Guard([this] { SweepSome(); }));
 }
 
 }  // namespace rangewell::meta

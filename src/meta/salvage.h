@@ -1,10 +1,10 @@
-// Rebuilds a shard's records from what its nodes hold: those that are damaged, or all of them, if the pool
-// takes the place of one whose ledger lost writes.
+// Rebuilds a shard's records from what its nodes hold: those that are damaged or missing, or all of them, if
+// the pool takes the place of one whose ledger lost writes.
 //
 // A node's word alone is not enough, since one that was away may hold a version that has been removed. It
-// must be in step (see OwnerLinks::Standing), or the ledger must bear it out: a version is random, so one
-// that can still be made out in a damaged record is that record's. Until then the record has a blank entry,
-// which is kept, removed or replaced like any whose holders have not turned up.
+// must be in step (see OwnerLinks::Standing), or the ledger must bear it out. A version is random, so one
+// that makes up the shard's sum, or can still be made out in a damaged record, has not been removed. Until
+// then such a record has a blank entry, which is kept, removed or replaced like any whose holders are away.
 #pragma once
 
 #include <deque>
@@ -22,30 +22,33 @@ class Salvage {
         services_(catalog.services()),
         timer_(services_.loop.NewTimer()) {}
 
-  void Begin(const RecordLoader::Records& records, uint64_t epoch);
+  void Begin(const RecordLoader::Records& records);
 
   // Any key of the shard may exist. Meanwhile the shard says no "miss", and takes no change.
-  bool under_way() const { return rebuilding() || (awaiting_nodes_ && !unclaimed_.empty()); }
+  bool under_way() const { return incomplete_; }
 
   // Makes the item's entry, if its record is damaged or lost.
   void Offer(const wire::Inventory::Item& item, bool in_step);
 
  private:
-  bool rebuilding() const;
   Entry* BlankAt(const std::string& key);
   wire::Record Adopt(const wire::Inventory::Item& item);
+  bool Claim(const wire::Inventory::Item& item, bool known_to_exist);
   void AwaitHolders();
+  size_t BatchSize() const;
   void WriteSome();
+  void SweepSome();
 
   Catalog& catalog_;
   Retirements& retirements_;
   Services& services_;
-  uint64_t epoch_ = 0;
-  bool awaiting_nodes_ = true;
+  bool incomplete_ = false;  // The ledger's records do not make up its sum.
+  bool awaiting_nodes_ = false;
+  bool inheriting_ = false;  // Nothing tells what is missing.
+  uint64_t missing_ = 0;     // The sum, less the records that have been read or rebuilt.
   std::vector<ledger::Cell> unclaimed_;
-  // These two are for when the whole shard is rebuilt.
   std::deque<std::pair<std::string, wire::Record>> unwritten_;
-  std::vector<std::string> leftovers_;
+  std::vector<std::string> leftovers_;  // Keys whose cells are of no use, unless they are written again.
   std::unique_ptr<io::Timer> timer_;
   Lifetime lifetime_;
 };

@@ -47,7 +47,7 @@ void Shard::Load(const RecordLoader::Records& records) {
     // Uses are forgotten, so age stands in for them, in a way that compares from shard to shard.
     entry->last_used = kLongAgo - Duration(1s) * --younger / std::ssize(by_age);
   }
-  salvage_.Begin(records, epoch_);
+  salvage_.Begin(records);
   upkeep_.ReviewAll();
   loaded_ = true;
 }

@@ -16,6 +16,7 @@ DAMAGE = {
     "a byte of the version": lambda key, value: (key, flipped(value, VERSION_ENDS - 1, 0xFF)),
     "all but the version": lambda key, value: (key, value[:VERSION_ENDS].ljust(len(value), b"\0")),
     "the key": lambda key, value: (flipped(key, -1, 0x40), value),
+    "all of its value": lambda key, value: (key, bytes(len(value))),
 }
 
 
@@ -34,6 +35,16 @@ def test_a_damaged_record_costs_no_object(start_pool, what):
     assert (cluster.directory / "meta-0.log").read_text().count("are damaged") == 1
 
 
+@pytest.mark.parametrize("offset", [0, len(b"rangewell/records/"), len(b"rangewell/records/000")])
+def test_damage_that_moves_a_record_out_of_its_shard_does_not_cost_its_object(start_pool, offset):
+    cluster = start_pool(metas=1)
+    objects = fill(cluster, count=1)
+    damage_record(cluster, "k0", lambda key, value: (flipped(key, offset, 1), value))
+    with cluster.connect() as pool:
+        assert eventually(lambda: pool.read("k0"), despite=TRANSIENT) == objects["k0"]
+        assert not pool.put("k0", b"other", timeout=PATIENCE)
+
+
 def test_a_damaged_record_waits_for_a_holder_that_is_away(start_pool):
     cluster = start_pool(metas=1)
     objects = fill(cluster, count=1, replicas=1)
@@ -47,7 +58,7 @@ def test_a_damaged_record_waits_for_a_holder_that_is_away(start_pool):
 
 
 @pytest.mark.parametrize("where", ["its shard", "its name", "its name, which becomes another's"])
-def test_a_key_that_is_damaged_in_the_file_costs_no_other_object(start_pool, where):
+def test_a_key_that_is_damaged_in_the_file_costs_no_object(start_pool, where):
     """Unlike an UPDATE, that leaves the row out of order in SQLite's tree."""
     cluster = start_pool(metas=1)
     objects = {f"item{i:04}": b"%d" % i for i in range(2000)}
@@ -71,7 +82,7 @@ def test_a_key_that_is_damaged_in_the_file_costs_no_other_object(start_pool, whe
     neighbours = [key[-8:].decode() for key in keys if key != keys[1]]
 
     cluster.restart("meta:0")
-    assert_readable_again(cluster, {name: objects[name] for name in neighbours})
+    assert_readable_again(cluster, {name: objects[name] for name in [*neighbours, keys[1][-8:].decode()]})
     with cluster.connect() as pool:
         for name in neighbours:
             eventually(lambda name=name: [pool.remove(name, timeout=PATIENCE)], despite=TRANSIENT)

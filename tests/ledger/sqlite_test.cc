@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "fixtures.h"
+#include "ledger/checksum.h"
 
 namespace rangewell::ledger {
 namespace {
@@ -46,7 +47,7 @@ class SqliteLedgerOutOfOrder : public SqliteLedger {
     sqlite3_open(path_.c_str(), &disk);
     for (int i = 1; i <= 7; ++i) {
       const std::string row =
-          "INSERT INTO cells VALUES (CAST('key" + std::to_string(i) + "' AS BLOB), x'00')";
+          "INSERT OR IGNORE INTO cells VALUES (CAST('key" + std::to_string(i) + "' AS BLOB), x'00')";
       ASSERT_EQ(sqlite3_exec(disk, row.c_str(), nullptr, nullptr, nullptr), SQLITE_OK);
     }
     ASSERT_EQ(sqlite3_exec(disk, "PRAGMA wal_checkpoint(TRUNCATE)", nullptr, nullptr, nullptr), SQLITE_OK);
@@ -79,6 +80,16 @@ TEST_F(SqliteLedgerOutOfOrder, NoDeleteLeavesATwinOfItsKey) {
   EXPECT_EQ(ledger_.Get("key5"), std::nullopt);
 }
 
+TEST_F(SqliteLedgerOutOfOrder, AKeyThatBecomesItsNeighboursLeavesItToTheNeighbour) {
+  std::string value = "sound";
+  const uint32_t checksum = Checksum("key3", value);
+  value.append(reinterpret_cast<const char*>(&checksum), kChecksumBytes);
+  ASSERT_EQ(ledger_.Apply({{}, {{"key3", value}}}).outcome, Outcome::kCommitted);
+  Damage(3, '4' ^ '3');
+  EXPECT_EQ(CountFrom("key"), 7);
+  EXPECT_EQ(ledger_.Get("key3"), value);
+}
+
 TEST_F(SqliteLedgerOutOfOrder, NoScanStopsShort) {
   Damage(0, 'k' ^ 'o');
   EXPECT_EQ(CountFrom("key"), 6);
@@ -99,6 +110,23 @@ TEST_F(SqliteLedgerOutOfOrder, NoWritesGoAstrayAndHideTheDamage) {
 TEST_F(SqliteLedgerOutOfOrder, NorWhenAKeyHasBecomeText) {
   Damage(-2, 1);  // The row's header has the key's type, and then the value's.
   EXPECT_EQ(CountFrom("key"), 7);
+}
+
+// The row's size, its header's size, and the types of its key and value, which hold their lengths.
+class SqliteLedgerMalformed : public SqliteLedgerOutOfOrder, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, SqliteLedgerMalformed, testing::Range(0, 32));
+
+TEST_P(SqliteLedgerMalformed, ABitInARowsHeaderCostsNoOtherRow) {
+  Damage(-1 - GetParam() / 8, static_cast<char>(1 << GetParam() % 8));
+  const Transaction erase{{}, {{"key6"}}};
+  if (ledger_.Apply(erase).outcome != Outcome::kCommitted) {  // The first try may only find the damage.
+    EXPECT_EQ(ledger_.Apply(erase).outcome, Outcome::kCommitted);
+  }
+  ledger_.Read({"key", "kez"});
+  ASSERT_TRUE(ledger_.Read({"key", "kez"}));
+  for (const char* key : {"key1", "key2", "key3", "key5", "key7"})
+    EXPECT_EQ(ledger_.Get(key), std::string(1, '\0'));
+  EXPECT_EQ(ledger_.Get("key6"), std::nullopt);
 }
 
 TEST_F(SqliteLedger, OnlyItsOwnerCanReadTheKeys) {

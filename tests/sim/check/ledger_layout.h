@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "meta/ledger_keys.h"
+#include "meta/record_sum.h"
 #include "pool.h"
 
 namespace rangewell::sim {
@@ -16,6 +16,17 @@ inline std::optional<std::string> KeyOfRecord(const std::string& cell,
   const std::string qualified = cell.substr(first.size());
   if (!qualified.starts_with(name_space + "/")) return std::nullopt;
   return qualified.substr(name_space.size() + 1);
+}
+
+// None if that pool has written none.
+inline std::optional<uint64_t> SumIn(const LedgerService::Contents& ledger, uint64_t pool_id,
+                                     uint32_t shard) {
+  const auto cell = ledger.cells.find(meta::keys::Sum(shard));
+  wire::RecordSum sum;
+  if (cell == ledger.cells.end() || !meta::ParseChecked({cell->first, cell->second}, sum) ||
+      sum.pool_id() != pool_id)
+    return std::nullopt;
+  return sum.value();
 }
 
 }  // namespace rangewell::sim

@@ -1,5 +1,6 @@
 // A ledger that is filling up refuses those who fill it, and keeps nothing that belongs to no shard.
 #include "base/limits.h"
+#include "meta/cell_checksum.h"
 #include "meta/ledger_keys.h"
 #include "stories/story.h"
 
@@ -43,6 +44,22 @@ TEST_P(Story, RecordsOfShardsThatAnEarlierPoolHadAreSwept) {
     backup.cells[meta::keys::Records(sim->shape().shards + i % 300) + "other/" + std::to_string(i)] = "old";
   sim->RestoreLedger(std::move(backup));
   sim->RunFor(15s);
+  Until([&] { return sim->ledger().contents().cells.size() < 50; });
+}
+
+TEST_P(Story, RecordsOfAnEarlierPoolKeepNoPutOutWhileTheyAreSwept) {
+  Begin({.metas = 1, .shards = 1});
+  LedgerService::Contents backup = sim->ledger().contents();
+  for (int i = 0; i < 50'000; ++i) {
+    const ledger::Cell cell =
+        meta::CheckedCell(meta::keys::Records(0) + "other/" + std::to_string(i), wire::Record());
+    backup.cells[cell.key] = *cell.value;
+  }
+  sim->RestoreLedger(std::move(backup));
+  sim->RunFor(5s);  // The old pool is over.
+  sim->ledger().fate = [](const ledger::Transaction&) { return LedgerService::Fate{.delay = 20ms}; };
+  EXPECT_TRUE(Put("k").yes);
+  EXPECT_GT(sim->ledger().contents().cells.size(), 40'000);
   Until([&] { return sim->ledger().contents().cells.size() < 50; });
 }
 

@@ -32,7 +32,7 @@ class PacedLog {
     };
     left_ = records;
     sim_.clients()[0].loops[0]->Post([this, records] {
-      for (int i = 0; i < records; ++i) log_.Put(0, std::to_string(i), {}, [this] { --left_; });
+      for (int i = 0; i < records; ++i) log_.Put(0, std::to_string(i), {}, /*change=*/0, [this] { --left_; });
     });
     EXPECT_TRUE(sim_.RunUntil([this] { return left_ == 0; }));
     return sent_;

@@ -50,6 +50,21 @@ class LedgerStory : public Story {
     sim->ledger().Replace(std::move(contents));
   }
 
+  // To where nobody looks for it, which is as good as destroying it.
+  void MoveRecord(const std::string& key) {
+    LedgerService::Contents contents = sim->ledger().contents();
+    auto record = contents.cells.extract(RecordKey(key));
+    record.key().front() ^= 1;
+    contents.cells.insert(std::move(record));
+    sim->ledger().Replace(std::move(contents));
+  }
+
+  void RestartMetasAfter(Duration outage) {
+    for (Program& meta : sim->metas()) sim->Kill(meta);
+    sim->RunFor(outage);
+    RestartMetas();
+  }
+
   void Forget(LedgerService::Contents earlier) {
     sim->ledger().new_log = false;
     sim->ReplaceLedger(std::move(earlier));
@@ -310,6 +325,51 @@ TEST_P(LedgerStory, ARemovedRecordIsNotRebuiltFromARepairThatItsOwnerNeverHeardO
   sim->RunFor(4s);  // Until the node has hung up, or the order to drop the copy would still arrive.
   Heal();
   for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1).ok());
+}
+
+// No node is in step after that, so only the shard's sum can bear them out.
+TEST_P(LedgerStory, ARecordThatIsMovedOrMisnamedCostsNothingAfterALongOutage) {
+  Begin({.shards = 1});
+  for (const char* key : {"k", "other"}) Put(key);
+  GetParam() % 2 == 0 ? MoveRecord("k") : DamageKeyOfRecord("k");
+  RestartMetasAfter(20s);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+  EXPECT_FALSE(Put("k").yes);
+  RestartMetasAfter(20s);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
+TEST_P(LedgerStory, ManyRecordsThatAreMovedCostNothingAtATakeover) {
+  Begin({.shards = 1});
+  for (const char* key : {"a", "b", "c"}) Put(key);
+  for (const char* key : {"a", "b", "c"}) MoveRecord(key);
+  RestartMetasAfter(0s);
+  for (const char* key : {"a", "b", "c"}) EXPECT_CODE(Read(key, 1, 10s), kOk);
+}
+
+TEST_P(LedgerStory, AMovedRecordIsNoReasonToBelieveANodeThatSleptThroughARemove) {
+  Begin({.shards = 1});
+  Put("removed", /*replicas=*/1);
+  Put("k", /*replicas=*/4);
+  Program& sleeper = *Holders("removed")[0];
+  if (GetParam() % 2 == 0) MoveRecord("removed");  // The remove then leaves it behind.
+  sim->Pause(sleeper);
+  Remove("removed");
+  MoveRecord("k");
+  RestartMetasAfter(0s);
+  sim->Resume(sleeper);
+  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("removed", 1, 100ms).ok());
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
+// A known issue. When it is fixed this fails, and should then expect the objects.
+TEST_P(LedgerStory, TwoRecordsOfAShardThatAreMovedStillCostTheirObjectsAfterALongOutage) {
+  Begin({.shards = 1});
+  for (const char* key : {"a", "b"}) Put(key);
+  for (const char* key : {"a", "b"}) MoveRecord(key);
+  sim->truth().LedgerReplaced();  // So that the checks expect the loss too.
+  RestartMetasAfter(20s);
+  for (const char* key : {"a", "b"}) EXPECT_CODE(Read(key, 1, 20s), kMiss);
 }
 
 TEST_P(LedgerStory, AFlippedBitInACountOfWritesEndsNoPool) {
