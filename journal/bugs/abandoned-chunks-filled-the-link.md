@@ -8,6 +8,8 @@ Both nodes then seemed silent, and reads that wait for silent nodes [don't count
 
 **The fix.** After one move, a chunk stays where it is while all of its sources are suspect, just as if it had no other. It moves when one is due for a trial, or after 0.5 s of silence.
 
-**The tests.** `Recovery.AChunkIsNotAbandonedForASourceThatIsLateToo` fails without the fix. The story now passes on 400 seeds.
+**The tests.** `Recovery.AChunkIsNotAbandonedForASourceThatIsLateToo` fails without the fix. The story now passes on 400 seeds, and CI runs 64 of them in place of 8.
 
 **The cost.** A read that leaves one holder for being late, and finds the other silent, can wait up to 0.5 s where it waited about 30 ms. Not measured.
+
+**Another fix** was made at the same time, and passed 199 seeds: a chunk moved to a suspect only once it had waited as long as that one had been silent. One rule is enough, so it was taken out.
