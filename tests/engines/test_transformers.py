@@ -49,6 +49,14 @@ def test_rotary_scaling_that_depends_on_the_length_is_refused(llama, tmp_path):
         name_of(scaled(llama, tmp_path / "dynamic", rope_type="dynamic", factor=4.0))
 
 
+def test_so_is_an_adapter_whose_base_lies_elsewhere(llama, tmp_path):
+    model = transformers.AutoModelForCausalLM.from_pretrained(llama)
+    (tmp_path / "adapter_config.json").write_text(json.dumps({"base_model_name_or_path": str(llama)}))
+    (tmp_path / "adapter_model.safetensors").write_bytes(b"weights")
+    with pytest.raises(SystemExit, match="adapter"):
+        runpy.run_path(str(EXAMPLE))["name_of"](model, tmp_path, Weights(logging.getLogger()))
+
+
 def test_so_are_sliding_windows(llama, tmp_path):
     config = json.loads((shutil.copytree(llama, tmp_path / "windows") / "config.json").read_text())
     config |= {"model_type": "mistral", "architectures": ["MistralForCausalLM"], "sliding_window": 215}

@@ -259,3 +259,18 @@ weights.name({model!r}, model_id="")
 print(weights.trusted)"""
     time.sleep(0.05)  # The kernel records a process's start only to the last 10 ms.
     return subprocess.check_output([sys.executable, "-c", engine], cwd=folder, text=True) == "True\n"
+
+
+@pytest.mark.parametrize("shard", ["../base/model.safetensors", "part.of.the.weights"])
+def test_a_file_that_an_index_names_is_part_of_the_weights_wherever_it_lies(tmp_path, shard):
+    for folder in ("base", "model"):
+        (tmp_path / folder).mkdir()
+    (tmp_path / "model/own.safetensors").touch()
+    (tmp_path / "model/model.safetensors.index.json").write_text(
+        f'{{"weight_map": {{"lm_head": "{shard}"}}}}'
+    )
+    names = set()
+    for weights in (b"old", b"retrained", b"old"):
+        (tmp_path / "model" / shard).write_bytes(weights)
+        names.add(Weights(logging.getLogger()).name(str(tmp_path / "model"), model_id=""))
+    assert len(names) == 2

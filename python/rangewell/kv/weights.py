@@ -6,6 +6,7 @@ hold state from the old weights, and nothing tells us which of its pages those a
 
 import concurrent.futures
 import dataclasses
+import json
 import logging
 import math
 import os
@@ -225,7 +226,19 @@ def _files_at(path: pathlib.Path) -> dict[str, pathlib.Path]:
                 and file.is_file()
             ):
                 files[str(file.relative_to(path))] = file
+    for name, index in list(files.items()):
+        if name.endswith(".index.json"):
+            shards = {os.path.join(os.path.dirname(name), shard) for shard in _shards_in(index)}
+            files |= {shard: path / shard for shard in sorted(shards) if (path / shard).is_file()}
     return files
+
+
+def _shards_in(index: pathlib.Path) -> list[str]:
+    """They may have any names, and lie outside the model's folder."""
+    try:
+        return list(map(str, json.loads(index.read_bytes())["weight_map"].values()))
+    except (OSError, ValueError, LookupError, TypeError, AttributeError):
+        return []  # No engine can use it either.
 
 
 def _folders_at(path: pathlib.Path) -> Iterator[tuple[str, list[str]]]:
