@@ -1,5 +1,8 @@
 """A list of meta servers that names another pool's by mistake misleads no client and no node."""
 
+import contextlib
+import sqlite3
+
 import pytest
 
 import rangewell
@@ -71,6 +74,29 @@ def test_a_server_that_comes_back_in_another_pool_serves_none_of_its_old_clients
             with pytest.raises(TRANSIENT):
                 pool.put(f"new-{key}", b"ours", timeout=0.05)
         ours.resume("meta:0")
+
+
+def test_a_standby_mirrors_nothing_of_an_owner_that_comes_back_in_another_pool(start_pool):
+    ours, theirs = start_pool(nodes=1, replicas=1, metas=2), start_pool(nodes=2, replicas=1, metas=1)
+    keys = [f"k{i}" for i in range(64)]  # One in four is the server's in both pools.
+    with theirs.connect() as pool:
+        for key in keys:
+            eventually(lambda key=key: [pool.put(key, b"theirs")], despite=TRANSIENT)
+    argv, other_argv = ours.processes["meta:1"]["argv"], theirs.processes["meta:0"]["argv"]
+    flag = argv.index("--ledger") + 1
+    ledger = sqlite3.connect(argv[flag].removeprefix("sqlite:"), isolation_level=None, timeout=PATIENCE)
+    with contextlib.closing(ledger), ours.connect() as pool, theirs.connect() as other:
+        eventually(lambda: all(meta["shards"] > 0 for meta in pool.status()["metas"]), despite=TRANSIENT)
+        ledger.execute("BEGIN IMMEDIATE")  # So the standby cannot expel the owner, and goes on calling it.
+        ours.kill("meta:1")
+        argv[flag] = other_argv[other_argv.index("--ledger") + 1]
+        ours.restart("meta:1")
+        eventually(
+            lambda: sum(meta["shards"] > 0 for meta in other.status()["metas"]) == 2, despite=TRANSIENT
+        )
+        for key in keys:
+            with pytest.raises((rangewell.Miss, *TRANSIENT)):
+                pool.read(key, timeout=0.05)
 
 
 def test_a_connected_client_still_gives_its_status_once_it_has_heard_another_pool(start_pool):

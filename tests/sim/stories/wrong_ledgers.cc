@@ -105,6 +105,33 @@ TEST_P(LedgerStory, AServerWithAnEmptyLedgerOfItsOwnIsKeptOut) {
   EXPECT_TRUE(Put("new", /*replicas=*/4).yes);
 }
 
+// The server in between still has the member in its map, and so passes the call on to that address.
+TEST_P(LedgerStory, AForwardedCallIsNotAnsweredByAServerOfAnotherPool) {
+  Begin();
+  Program &between = Standby("k"), &owner = Owner("k");
+  wire::Message lookup;
+  lookup.set_for_pool(sim->Map().pool_id());
+  lookup.set_forward_to(owner.meta->membership().id());
+  lookup.mutable_lookup()->add_keys()->set_key("sim/k");
+  std::optional<wire::Caller> caller;
+  const auto answer = [&] {
+    std::optional<wire::Message::BodyCase> body;
+    Client(0).process->After(0s, [&] {
+      if (!caller) caller.emplace(*Client(0).loops[0], nullptr, between.address);
+      caller->Call(lookup, 5s, [&](wire::Message* said) { body = said->body_case(); });
+    });
+    Until([&] { return body.has_value(); });
+    return body;
+  };
+  EXPECT_EQ(answer(), wire::Message::kPlacements);
+
+  for (Program& node : sim->nodes()) Cut(node, owner);  // They would disown it, and it would answer nobody.
+  RestartWith(owner, &OtherLedger());
+  Until([&] { return owner.meta->membership().map().pool_id() != 0; });
+  EXPECT_EQ(answer(), wire::Message::BODY_NOT_SET);
+  EXPECT_NE(wire::FindMember(between.meta->membership().map(), lookup.forward_to()), nullptr);
+}
+
 TEST_P(LedgerStory, TheOnlyServerIsStartedWithTheWrongLedger) {
   Begin({.metas = 1});
   Put("k");
