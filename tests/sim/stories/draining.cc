@@ -160,4 +160,32 @@ TEST_P(Story, ADrainDoesNotEndOnAReportFromBeforeARestart) {
   Until([&] { return ended; });
 }
 
+TEST_P(Story, ADrainEndsThoughAnotherHoldersPortIsBlocked) {
+  Begin({.nodes = 3 + GetParam() % 2});
+  Put("k");
+  const std::vector<Program*> holders = Holders("k");
+  sim->network().firewalled = {holders[1]->address};
+  std::optional<Status> drained;
+  sim->Drain(1, *holders[0], 50s, [&](const Status& status) { drained = status; });
+  Until([&] { return drained.has_value(); });
+  // With three nodes, no two are left that can be read.
+  EXPECT_EQ(drained->code(), sim->nodes().size() == 4 ? Code::kOk : Code::kUnavailable)
+      << drained->ToString();
+  sim->network().firewalled = {};
+}
+
+TEST_P(Story, ADrainWaitsUntilItsNodeCanAskEveryOtherHolder) {
+  Begin();
+  Put("k");
+  const std::vector<Program*> holders = Holders("k");
+  Cut(*holders[0], *holders[1]);
+  std::optional<Status> drained;
+  sim->Drain(1, *holders[0], 50s, [&](const Status& status) { drained = status; });
+  sim->RunFor(15s);
+  EXPECT_EQ(Holders("k").size(), 3);
+  Heal();
+  Until([&] { return drained.has_value(); });
+  EXPECT_TRUE(drained->ok()) << drained->ToString();
+}
+
 }  // namespace rangewell::sim
