@@ -8,7 +8,7 @@ namespace {
 
 constexpr size_t kReplicasPerMessage = 1024;
 // The last message of a pass also has the failures and the relays.
-static_assert(kReplicasPerMessage + Store::kFailuresRemembered + RelayShelf::kMaxRelays <=
+static_assert(kReplicasPerMessage + 2 * Store::kFailuresRemembered + RelayShelf::kMaxRelays <=
               kMaxItemsPerReport);
 
 wire::Inventory::Item& AddItem(wire::Inventory& inventory, const std::string& key, const Version& version,

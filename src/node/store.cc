@@ -264,7 +264,8 @@ bool Store::Publish(const std::string& key, const Version& version, std::string_
   replica.holding.live = live;
   if (std::exchange(replica.holding.stage, Stage::kPublished) == Stage::kSealed) {
     EndUnpublished(replica);
-    std::erase_if(failures_, [&](const Holding& failure) { return failure.version == version; });
+    for (auto* failures : {&damaged_, &dropped_})
+      std::erase_if(*failures, [&](const Holding& failure) { return failure.version == version; });
     order_.Add(replica.place, version, replica.object->page_count(), hooks_.now());
     if (order_.written() - written_at_report_ > arena_->page_count() / kReportsPerTurnover) {
       written_at_report_ = order_.written();
@@ -399,8 +400,9 @@ Pin Store::Unlist(Replicas::iterator found, ReplicaEvent::Kind why, const Arriva
   Replica& replica = found->second;
   const bool made_room = why == ReplicaEvent::kShed || why == ReplicaEvent::kEvicted;
   if (replica.holding.stage != Stage::kFilling && !made_room) {
-    if (failures_.size() == kFailuresRemembered) failures_.pop_front();
-    failures_.push_back(replica.holding);
+    std::deque<Holding>& failures = why == ReplicaEvent::kDamaged ? damaged_ : dropped_;
+    if (failures.size() == kFailuresRemembered) failures.pop_front();
+    failures.push_back(replica.holding);
   }
   if (replica.holding.stage == Stage::kPublished) {
     Observe(why, replica, room_for);
@@ -468,7 +470,8 @@ void Store::Clear() {
   std::lock_guard lock(mutex_);
   while (!replicas_.empty()) Unlist(replicas_.begin());
   losses_.clear();
-  failures_.clear();
+  damaged_.clear();
+  dropped_.clear();
 }
 
 void Store::SetDraining(bool draining) {
@@ -517,7 +520,9 @@ std::vector<Holding> Store::List(const Version& from, size_t most) const {
 
 std::deque<Holding> Store::RecentFailures() const {
   std::lock_guard lock(mutex_);
-  return failures_;
+  std::deque<Holding> failures = dropped_;
+  failures.insert(failures.end(), damaged_.begin(), damaged_.end());
+  return failures;
 }
 
 StoreStats Store::stats() const {

@@ -98,7 +98,7 @@ struct StoreStats {
 // Safe to use from any thread.
 class Store {
  public:
-  static constexpr size_t kFailuresRemembered = 1024;
+  static constexpr size_t kFailuresRemembered = 1024;  // Of those that were damaged, and of the rest.
 
   // These are called on any thread.
   struct Hooks {
@@ -285,7 +285,9 @@ class Store {
   size_t lingering_overhead_ = 0;
   size_t sweep_lingering_at_ = 0;
   std::vector<Loss> losses_;
-  std::deque<Holding> failures_;
+  // Apart, so that a steady flow of removes does not push out the few that were damaged.
+  std::deque<Holding> dropped_;
+  std::deque<Holding> damaged_;
   std::set<std::string> keepers_;             // Every address that a spare has named.
   std::map<std::string, SpareLease> leases_;  // By owner.
   Time last_lease_ends_ = kLongAgo;

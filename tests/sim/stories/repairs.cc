@@ -229,6 +229,27 @@ TEST_P(Story, AReplicaThatIsFoundDamagedAsEveryMetaServerDiesIsMadeAgain) {
   Until([&] { return Holders("k").size() == 2; });
 }
 
+// The repair is held up until there is another owner.
+TEST_P(Story, ADamagedReplicaIsNotForgottenAmongManyRemoves) {
+  Begin({.nodes = 2});
+  Put("k");
+  Program &damaged = sim->nodes()[0], &source = sim->nodes()[1];
+  Cut(damaged, source);
+  ASSERT_TRUE(sim->DamageReplica(damaged, Latest("k").version, 100));
+  damaged.node->store().ReportDamage(Latest("k").version);
+  // Straight on the node, since a thousand checked calls would take long.
+  node::Store& store = damaged.node->store();
+  for (uint64_t i = 1; i <= node::Store::kFailuresRemembered; ++i) {
+    const Version version{1, i};
+    store.Seal(version, *store.Begin("other/k", version, 0), ManifestBuilder({}, 0, "").Finish());
+    store.Drop("other/k", version);
+  }
+  sim->Kill(Owner("k"));
+  sim->RunFor(5s);
+  Heal();
+  Until([&] { return Holders("k").size() == 2; });
+}
+
 TEST_P(Story, APutWhoseNodeDiesBeforePublishingIsMadeAgainByItsWriterAndNotRepaired) {
   Begin();
   NextRecordWrite(LedgerService::Mishap::kNone, 200ms);
