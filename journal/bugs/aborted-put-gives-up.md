@@ -7,6 +7,7 @@ So it goes on only if every holder shows that it never published the version, an
 
 **Fix.** The writer names that version when it asks again, and an owner remembers the last 256 that it aborted in each shard. If the owner died before it had deleted the record,
 the next one has the writer [make that version good](put-in-doubt-waited-for-no-repair.md). `APutThatWasAbortedUnheardStartsAgain` failed on all 8 seeds before.
+In the audit's `flapping_owner`, 10 of 519 puts had ended this way, and in one run afterwards none did.
 
 **Cost.** A field in `Verdict`, and up to 4 KB for each shard.
 

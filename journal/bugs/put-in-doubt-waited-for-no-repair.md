@@ -12,4 +12,4 @@ cannot undo a remove. Once the owner has seen all the replicas together, one tha
 **Tests.** `APutInDoubtMakesGoodAReplicaThatWasShed`, `APutInDoubtMakesGoodEveryReplicaThatItsRecordHasLost` and `APutThatReplacesALostObjectOutlastsTheLossOfAReplica` fail without it.
 `APutThatIsBeingMadeGoodDoesNotUndoARemove` guards the new path. The fix moved the dice, so the seed itself shows nothing now.
 
-**Cost.** `Place` and `Commit` each have a new field. Such a put sends its bytes again, and may evict as any put does. If the holder that it stood in for comes back, the object has a copy too many, as after a repair. Not measured.
+**Cost.** `Place` and `Commit` each have a new field, and the protocol is now version 6: a tester showed that an older client took the new answer for *false*. Such a put sends its bytes again, and may evict as any put does. If the holder that it stood in for comes back, the object has a copy too many, as after a repair. Not measured.

@@ -114,11 +114,13 @@ bool Catalog::HeardWithinALease(const NodeInfo& node) const {
 bool Catalog::InventoryAwaited(const Entry& entry) const {
   if (!entry.inherited) return false;
   Roster& roster = services_.roster;
-  // However long ago the takeover was: an owner asks for no inventories while the ledger is away.
+  // However long ago the takeover was: an owner asks for no inventories while the ledger is away. But a
+  // node that has joined since was never given anything by an earlier owner.
   const auto awaited = [&](const NodeInfo& node) {
-    return !ever_attached(node.id) && HeardWithinALease(node);
+    return !ever_attached(node.id) && node.pulse.joined_at() <= taken_over_by_ && HeardWithinALease(node);
   };
-  if (std::ranges::any_of(roster.nodes(), awaited) || roster.StrangerHeardElsewhere()) return true;
+  if (std::ranges::any_of(roster.nodes(), awaited) || roster.StrangerHeardElsewhere(taken_over_by_))
+    return true;
 
   // That leaves the nodes that no server hears. The registries have those that one has heard lately. A node
   // that is in none of them may only just have come back, and still be looking for this server.

@@ -29,6 +29,9 @@ class Catalog {
   Services& services() const { return services_; }
   uint32_t shard() const { return shard_; }
   Time taken_over() const { return taken_over_; }
+  void set_taken_over_by(uint64_t revision) {
+    taken_over_by_ = revision;
+  }  // The takeover had landed by then.
   // A lease that this owner grants from its mirror counts as one of an earlier owner's.
   void NoteEarlyLease(NodeId node);
   size_t size() const { return entries_.size(); }
@@ -96,6 +99,7 @@ class Catalog {
   Services& services_;
   const uint32_t shard_;
   const Time taken_over_;
+  uint64_t taken_over_by_ = UINT64_MAX;
   Time last_early_lease_ = kLongAgo;
   std::set<NodeId> named_early_;  // By such leases, and never attached.
   RecordBudget budget_;

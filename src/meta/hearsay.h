@@ -17,22 +17,21 @@ class Hearsay {
   explicit Hearsay(Roster& roster) : roster_(roster) {}
 
   void AddTo(wire::Beat& beat) const {
-    const std::vector<Incarnation> heard = roster_.Heard();
-    const uint64_t digest = std::accumulate(heard.begin(), heard.end(), uint64_t{0});
+    wire::Heard heard = roster_.Heard();
+    const uint64_t digest =
+        std::accumulate(heard.incarnations().begin(), heard.incarnations().end(), uint64_t{0});
     beat.set_heard_digest(digest);
     if (std::ranges::any_of(digests_, [&](uint64_t other) { return other != digest; }))
-      beat.mutable_heard()->Assign(heard.begin(), heard.end());
+      *beat.mutable_heard() = std::move(heard);
   }
 
   // The other members' beats, as a poll has just found them.
   void Take(const std::vector<wire::Beat>& beats) {
     digests_.clear();
-    std::vector<Incarnation> heard;
     for (const wire::Beat& beat : beats) {
       digests_.push_back(beat.heard_digest());
-      heard.insert(heard.end(), beat.heard().begin(), beat.heard().end());
+      roster_.HeardElsewhere(beat.heard());
     }
-    roster_.HeardElsewhere(heard);
     roster_.BeatsWereRead();
   }
 

@@ -12,6 +12,7 @@ enum class Fit {
   kAmple,  // A tenth of its memory stays free.
   kTight,  // Puts will soon have to make room there.
   kSheds,
+  kDoubtful,  // It has room, but has been failing its repairs.
   kNone,
 };
 
@@ -23,6 +24,11 @@ Fit FitOn(const NodeInfo& node, uint64_t size, uint64_t promised) {
   if (needed + node.pulse.memory() / 10 <= room.free()) return Fit::kAmple;
   if (needed <= room.free()) return Fit::kTight;
   return needed <= room.with_spares() ? Fit::kSheds : Fit::kNone;
+}
+
+Fit NextFitOn(const NodeInfo& node, uint64_t size, Time now) {
+  const Fit fit = FitOn(node, size, node.repair_bytes);
+  return now < node.fails_repairs_until ? std::max(fit, Fit::kDoubtful) : fit;
 }
 
 bool Suits(const Catalog& catalog, const NodeInfo& node, uint64_t size,
@@ -45,14 +51,15 @@ bool HasRoomFor(const Catalog& catalog, uint64_t size, const std::vector<NodeInf
 // would fill up while an empty one waited.
 NodeInfo* ChooseRepairTarget(const Catalog& catalog, uint64_t size, const std::vector<NodeInfo*>& beside) {
   Services& services = catalog.services();
+  const Time now = services.loop.Now();
   Fit best = Fit::kNone;
   for (const NodeInfo& node : services.roster.nodes()) {
-    if (Suits(catalog, node, size, beside)) best = std::min(best, FitOn(node, size, node.repair_bytes));
+    if (Suits(catalog, node, size, beside)) best = std::min(best, NextFitOn(node, size, now));
     if (best == Fit::kAmple) break;
   }
   if (best == Fit::kNone) return nullptr;
   const auto allowed = [&](const NodeInfo& node) {
-    return FitOn(node, size, node.repair_bytes) == best && catalog.attached(node.id) &&
+    return NextFitOn(node, size, now) == best && catalog.attached(node.id) &&
            node.repairs < kMaxRepairsPerNode;
   };
   const auto chosen = ChooseNodes(services.loop, services.roster, services.membership.map().members_size(),

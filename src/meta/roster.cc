@@ -8,6 +8,9 @@ namespace rangewell::meta {
 namespace {
 
 constexpr uint64_t kLongestUptimeMicros = uint64_t{1} << 50;  // Decades. More could overflow.
+// One may fail for its object's or its source's sake.
+constexpr int kMostRepairsFailed = 3;
+constexpr Duration kPassOverFailingNodeFor = 30s;
 constexpr size_t kMostListed = 64;  // In a lease, of silent nodes and again of restarted ones.
 
 }  // namespace
@@ -32,32 +35,38 @@ Time Roster::SilentForALeaseAt(const NodeInfo& node) const {
   const Time now = loop_.Now();
   const auto elsewhere = heard_elsewhere_.find(node.incarnation());
   const Time silent_since = std::max({node.up() ? now : node.down_since, std::min(connected_since(), now),
-                                      elsewhere != heard_elsewhere_.end() ? elsewhere->second : kLongAgo});
+                                      elsewhere != heard_elsewhere_.end() ? elsewhere->second.at : kLongAgo});
   return std::max(silent_since + kLease, informed_since() + kSilenceLimit);
 }
 
-std::vector<Incarnation> Roster::Heard() const {
-  std::vector<Incarnation> heard;
+wire::Heard Roster::Heard() const {
+  wire::Heard heard;
   for (const NodeInfo& node : nodes_) {
-    if (node.up() && loop_.Now() < node.channel->last_heard() + 2 * kPulseInterval)
-      heard.push_back(node.incarnation());
+    if (!node.up() || loop_.Now() >= node.channel->last_heard() + 2 * kPulseInterval) continue;
+    heard.add_incarnations(node.incarnation());
+    heard.add_joined_at(node.pulse.joined_at());
   }
   return heard;
 }
 
-void Roster::HeardElsewhere(std::span<const Incarnation> nodes) {
+void Roster::HeardElsewhere(const wire::Heard& nodes) {
   const Time now = loop_.Now();
-  std::erase_if(heard_elsewhere_, [&](const auto& heard) { return now >= heard.second + kLease; });
-  for (const Incarnation incarnation : nodes) {
-    const NodeInfo* node = FindIncarnation(incarnation);
-    if ((node == nullptr || !node->up()) && heard_elsewhere_.size() < kMaxNodes)
-      heard_elsewhere_[incarnation] = now;
+  std::erase_if(heard_elsewhere_, [&](const auto& heard) { return now >= heard.second.at + kLease; });
+  for (int i = 0; i < std::min(nodes.incarnations_size(), nodes.joined_at_size()); ++i) {
+    const NodeInfo* node = FindIncarnation(nodes.incarnations(i));
+    // The news may be older than a restart that this server has seen.
+    const bool ended = node == nullptr && std::ranges::any_of(ended_runs_, [&](const auto& run) {
+                         return run.second == nodes.incarnations(i);
+                       });
+    if (!ended && (node == nullptr || !node->up()) && heard_elsewhere_.size() < kMaxNodes)
+      heard_elsewhere_[nodes.incarnations(i)] = {now, nodes.joined_at(i)};
   }
 }
 
-bool Roster::StrangerHeardElsewhere() const {
+bool Roster::StrangerHeardElsewhere(uint64_t joined_by) const {
   return std::ranges::any_of(heard_elsewhere_, [&](const auto& heard) {
-    return loop_.Now() < heard.second + kLease && FindIncarnation(heard.first) == nullptr;
+    return loop_.Now() < heard.second.at + kLease && heard.second.joined_at <= joined_by &&
+           FindIncarnation(heard.first) == nullptr;
   });
 }
 
@@ -178,7 +187,8 @@ void Roster::Pulsed(NodeInfo& node, wire::NodePulse pulse) {
     heard_elsewhere_.erase(node.incarnation());
     by_incarnation_[pulse.incarnation()] = node.id;
     node.reach = NodeInfo::kUntried;
-    node.checks_missed = 0;
+    node.checks_missed = node.repairs_failed = 0;
+    node.fails_repairs_until = kLongAgo;
     AwardAddress(node.address());
   }
   pulse.set_address(node.address());
@@ -213,6 +223,16 @@ void Roster::Send(NodeInfo& node, wire::Order order, NodeInfo::OnVerdict on_verd
   *message.mutable_order() = std::move(order);
   node.channel->Send(message);
   if (on_verdict) node.orders.emplace(message.id(), std::move(on_verdict));
+}
+
+void Roster::Repaired(NodeInfo& node, bool made) {
+  node.repairs_failed = made ? 0 : std::min(node.repairs_failed + 1, kMostRepairsFailed);
+  if (node.repairs_failed < kMostRepairsFailed) return;
+  if (loop_.Now() >= std::exchange(node.fails_repairs_until, loop_.Now() + kPassOverFailingNodeFor)) {
+    spdlog::warn(
+        "the node {} keeps failing to copy replicas, so others are preferred. Can it reach the other nodes?",
+        node.address());
+  }
 }
 
 void Roster::Answered(NodeInfo& node, uint64_t order, wire::Verdict& verdict) {

@@ -4,7 +4,6 @@
 #include <deque>
 #include <functional>
 #include <map>
-#include <span>
 #include <unordered_map>
 
 #include "base/limits.h"
@@ -45,9 +44,11 @@ struct NodeInfo {
   double given =
       0;            // All that has been placed on it, in units of its memory. Only differences mean anything.
   double kept = 0;  // The same, without the spares.
-  uint64_t spare_bytes = 0;   // As of its last verdict.
-  int repairs = 0;            // Ordered and not finished,
-  uint64_t repair_bytes = 0;  // and their sizes.
+  uint64_t spare_bytes = 0;             // As of its last verdict.
+  int repairs = 0;                      // Ordered and not finished,
+  uint64_t repair_bytes = 0;            // and their sizes.
+  int repairs_failed = 0;               // In a row.
+  Time fails_repairs_until = kLongAgo;  // It is given only those that no other node can take.
   std::map<uint64_t, OnVerdict> orders;
   PendingUses pending_uses;
 
@@ -85,11 +86,12 @@ class Roster {
   Time SilentForALeaseAt(const NodeInfo& node) const;
 
   // The nodes that this server hears, for it to tell the others, and what one of them has told it.
-  std::vector<Incarnation> Heard() const;
-  void HeardElsewhere(std::span<const Incarnation> nodes);
+  wire::Heard Heard() const;
+  void HeardElsewhere(const wire::Heard& nodes);
   void BeatsWereRead();
-  // Whether another server has, within a lease, heard a node that this one does not know.
-  bool StrangerHeardElsewhere() const;
+  // Whether another server has, within a lease, heard a node that this one does not know, and that may have
+  // joined by this revision of the ledger.
+  bool StrangerHeardElsewhere(uint64_t joined_by) const;
 
   // For how long the nodes can be relied on to keep their replicas, but for a few that have fallen silent.
   struct Liveness {
@@ -118,12 +120,18 @@ class Roster {
   void Disconnected(NodeInfo& node);
   // This run of the node has, or has not, answered at its address.
   void Checked(NodeInfo& node, bool answered);
+  void Repaired(NodeInfo& node, bool made);
 
   // The node is up. It sends no verdict unless there is an `on_verdict`.
   void Send(NodeInfo& node, wire::Order order, NodeInfo::OnVerdict on_verdict);
   void Answered(NodeInfo& node, uint64_t order, wire::Verdict& verdict);
 
  private:
+  struct Sighting {
+    Time at;
+    uint64_t joined_at = 0;
+  };
+
   Time informed_since() const;
   void AwardAddress(const std::string& address);
 
@@ -135,8 +143,8 @@ class Roster {
   Time beats_read_ = kLongAgo;
   std::deque<NodeInfo> nodes_;
   std::unordered_map<Incarnation, NodeId> by_incarnation_;
-  std::deque<std::pair<Time, Incarnation>> ended_runs_;    // Of the nodes that restarted last.
-  std::unordered_map<Incarnation, Time> heard_elsewhere_;  // Of those that were not up here.
+  std::deque<std::pair<Time, Incarnation>> ended_runs_;        // Of the nodes that restarted last.
+  std::unordered_map<Incarnation, Sighting> heard_elsewhere_;  // Of those that were not up here.
   std::unordered_map<std::string, std::vector<NodeId>> by_address_;
   uint64_t answers_ = 0;                                             // To the checks of all nodes' addresses.
   std::unordered_map<std::string, std::vector<NodeInfo*>> by_host_;  // Those that are up.

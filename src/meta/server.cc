@@ -151,8 +151,7 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
       *answer.mutable_description() = Describe();
       return respond(std::move(answer));
     case wire::Message::kSync:
-      roster_.HeardElsewhere(
-          {message.sync().heard().data(), static_cast<size_t>(message.sync().heard_size())});
+      roster_.HeardElsewhere(message.sync().heard());
       return shards_->feed().Sync(peer, message.sync(), respond);
     case wire::Message::kNodePulse:
       return HandlePulse(peer, *message.mutable_node_pulse());

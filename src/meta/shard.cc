@@ -36,6 +36,7 @@ Shard::Shard(Services& services, uint32_t index, uint64_t epoch, io::Callback on
 }
 
 void Shard::Load(const RecordLoader::Records& records) {
+  catalog_.set_taken_over_by(services_.membership.revision());
   std::vector<std::pair<uint64_t, Entry*>> by_age;
   for (const auto& [key, record] : records.current)
     by_age.emplace_back(record.sequence(), &catalog_.Inherit(key, record));

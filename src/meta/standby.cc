@@ -94,7 +94,7 @@ void Standby::Ask(uint64_t owner) {
   }
   if (Time& told = links_.at(owner).told_of_nodes; loop_.Now() >= told + kPulseInterval) {
     told = loop_.Now();
-    for (const Incarnation node : roster_.Heard()) sync.add_heard(node);
+    *sync.mutable_heard() = roster_.Heard();
   }
   links_.at(owner).caller->Call(
       call, kSyncTimeout, [this, owner, asked = loop_.Now()](wire::Message* answer) {

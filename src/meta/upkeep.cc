@@ -230,6 +230,7 @@ void Upkeep::OrderRepair(Entry& entry, NodeId target) {
     if (verdict == nullptr) return;
     Copy* copy = repaired->CopyOn(target);
     bool made = Confirms(verdict);
+    services_.roster.Repaired(services_.roster[target], made);
     if (made || (copy != nullptr && copy->state == Copy::kRepairing))
       catalog_.Set(*repaired, target, made ? Copy::kHeld : Copy::kGone);
     repaired->holders_out_of_date |= made;  // The set may have changed since the order.

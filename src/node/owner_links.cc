@@ -159,6 +159,7 @@ void OwnerLinks::SendPulse(Link& link) {
   for (const auto& [address, other] : links_) {
     if (other.witnessed.groups() > 0) *pulse.add_witnessed() = other.witnessed;
   }
+  pulse.set_joined_at(joined_at_);
   pulse.set_dialed(link.address);
   link.channel->Send(message);
 }
@@ -222,7 +223,7 @@ void OwnerLinks::FollowMove(const Link& link) {
   spdlog::info("the pool's ledger has moved, to where the meta server {} has it", link.address);
   Detach([](uint32_t) { return true; });
   allegiance_.Follow(link.pulse, loop_.Now());
-  revision_ = 0;
+  revision_ = joined_at_ = 0;
   Choose();
 }
 
@@ -384,6 +385,7 @@ bool OwnerLinks::JoinPool(const Link& link, const wire::Attach& attach) {
       attachments[shard].standing.attached_at = shards_[shard].standing.latest();
     if (!keep) store_.Clear();
   }
+  joined_at_ = allegiance_.pool_id() == 0 ? link.pulse.revision() : 0;
   revision_ = 0;
   shards_ = std::move(attachments);
   return true;

@@ -106,6 +106,7 @@ class OwnerLinks {
   uint64_t drain_order_ = incarnation_;  // The last that it obeyed. See wire::Drain.
   bool choosing_ = true;                 // Its first pool.
   Allegiance allegiance_;
+  uint64_t joined_at_ = 0;
   uint64_t revision_ = 0;
   std::vector<Attachment> shards_;
   std::map<std::pair<std::string, Version>, Pin> provisional_;  // See wire::Order.

@@ -72,8 +72,10 @@ constexpr FieldLimit kVerdict[] = {Text(Verdict::kReasonFieldNumber),
                                    Bytes(Verdict::kIncarnationsFieldNumber, sizeof(uint64_t) * kMaxReplicas),
                                    Repeated(kMaxReplicas, Address(Verdict::kNodesFieldNumber)),
                                    ManifestBytes(Verdict::kManifestFieldNumber)};
+constexpr FieldLimit kHeard[] = {Bytes(Heard::kIncarnationsFieldNumber, sizeof(uint64_t) * kMaxNodes),
+                                 Bytes(Heard::kJoinedAtFieldNumber, size_t{10} * kMaxNodes)};
 constexpr FieldLimit kSync[] = {Bytes(Sync::kShardsFieldNumber, size_t{2} * kMaxShards),
-                                Bytes(Sync::kHeardFieldNumber, sizeof(uint64_t) * kMaxNodes)};
+                                Nested(Sync::kHeardFieldNumber, kHeard)};
 
 // --- Scopes
 

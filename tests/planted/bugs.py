@@ -279,7 +279,7 @@ BUGS = [
     Bug(
         "an absent holder: an owner takes no notice of the nodes that other servers hear",
         "src/meta/roster.cc",
-        "heard_elsewhere_[incarnation] = now;",
+        "heard_elsewhere_[nodes.incarnations(i)] = {now, nodes.joined_at(i)};",
         "continue;",
     ),
     Bug(
@@ -367,7 +367,7 @@ BUGS = [
     Bug(
         "a missing repair: a node forgets what it lost to damage",
         "src/node/store.cc",
-        "failures_.push_back(replica.holding);",
+        "failures.push_back(replica.holding);",
         "",
     ),
     Bug(

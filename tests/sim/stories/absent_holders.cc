@@ -103,6 +103,21 @@ TEST_P(Story, AHolderIsNotLostBeforeTheOtherServersCanSayThatTheyHearIt) {
   EXPECT_TRUE(ReadsAsPut(*sim, put));
 }
 
+// The owner has never heard the new node, but knows that the other server does.
+TEST_P(Story, ANodeThatJoinedAfterATakeoverHidesNoMiss) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  for (Program& meta : sim->metas()) sim->Kill(meta), sim->Start(meta);
+  sim->RunFor(15s);
+  Program& holder = *Holders("k")[0];
+  Cut(sim->AddNode(), Owner("k"));
+  sim->RunFor(5s);
+  sim->Kill(holder), sim->Start(holder);
+  sim->RunFor(1s);
+  EXPECT_CODE(Read("k"), kMiss);
+  EXPECT_TRUE(Put("k").yes);
+}
+
 TEST_P(Story, ANodeThatWakesFromALongPauseStillKnowsTheServersThatItLearnedOf) {
   Begin({.metas = 1, .spare_metas = 1});
   sim->Start(sim->metas()[1]);

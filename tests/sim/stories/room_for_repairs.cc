@@ -128,4 +128,15 @@ TEST_P(Story, RepairsWaitForAnEmptyNodeThoughTheirSourceIsSlow) {
   for (int i = 1; i < 4; ++i) EXPECT_LE(sim->nodes()[i].node->stats().used, most[i]);
 }
 
+// The meta servers reach the roomier node, but it cannot fetch from the holder that is left.
+TEST_P(Story, RepairsDoNotWaitForAnEmptyNodeThatFailsThem) {
+  Begin({.nodes = 2});
+  sim->Await(sim->Put(0, "k", kSmallNode * 9 / 10));
+  Program& tight = sim->AddNode(kSmallNode);
+  Cut(sim->AddNode(), sim->nodes()[1]);
+  sim->RunFor(3s);
+  sim->Kill(sim->nodes()[0]);
+  EXPECT_TRUE(sim->RunUntil([&] { return tight.Holds(Latest("k").version); }, 25s));
+}
+
 }  // namespace rangewell::sim
