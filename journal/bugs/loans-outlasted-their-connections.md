@@ -18,7 +18,17 @@ Before the fix, the first had every put refused in two of its three cases, and t
 `test_a_paused_reader_takes_nothing_from_its_pages_once_they_hold_a_forgery` pauses a real client, and fills its pages with bytes that have the same checksums. With the reader's
 look at the socket taken out, it failed 3 times of 3, and three stories failed on 2 to 5 of their 8 seeds.
 
-**The cost.** Every answer over TCP is copied once more, which [cost 40% of the rate of whole reads](../sending.md) when it was last tried. Each copy out of shared memory, of up to 256 KiB, takes a system call.
+**The cost.** Every large answer over plain TCP is copied once more. `7113815` and the fix took turns three times, with `--scale 0.1 --seconds 2 --rounds 1` on three cores of a very busy machine:
+
+| | Before | After |
+| --- | --- | --- |
+| `full`, reads/s | 91, 100, 80 | **69, 73, 56** |
+| `full`, CPU-s/GB | 0.43, 0.38, 0.38 | **0.56, 0.51, 0.66** |
+| `storm`, reads/s | 2,915, 3,391, 2,993 | 3,150, 3,226, 3,624 |
+| `storm`, CPU-s/GB | 0.86, 0.74, 0.83 | 0.80, 0.78, 0.69 |
+
+So whole reads lose over a quarter of their rate. On 32 idle cores, [an earlier trial](../sending.md) without lending lost 40% in `full` and 25% in `storm`.
+Each copy out of shared memory, of up to 256 KiB, takes a system call, which was not measured.
 A slow reader of shared memory can now lose its object to a put, as one on a socket always could. A read that a node had answered in full just before it died must go to another replica.
 
 **What is left.** Views have no deadline, and still keep [what their limits allow](../../docs/shared-memory.md#views).

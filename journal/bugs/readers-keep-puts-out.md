@@ -20,7 +20,8 @@ and `Slabs.WhatIsLentIsCountedOnLast`. The review's script then showed no harm i
 being read, the least read object that is not lent goes first.
 
 **Stalled readers of relays** had no test, and the one that we wrote found a gap: only relays that were already given up lost their readers. Now a put that needs their
-memory gives up every relay, before any replica that is being read (`test_a_reader_that_stalls_at_a_relay`).
+memory gives up every relay, before any replica that is being read (`test_a_reader_that_stalls_at_a_relay`). When we took that out later, the case of a relay that is still listed failed.
+That of a removed one passed, as the older code covers it.
 
 **Paused readers on the node's own host.** A tester of `a5e3f87` paused three ordinary clients in mid-read, and a put of 12 MiB on a node of 64 was refused for 9.8 s. The limit of half a node
 had left out what a pool without a secret lends to a mapping. Now it covers that too (`test_stalled_readers_on_the_nodes_host_leave_half_of_it_to_puts`). So each such read takes a lock twice more, and an
