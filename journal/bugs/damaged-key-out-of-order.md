@@ -29,7 +29,7 @@ In the audit, a remove of the neighbour cost the damaged record's object.
 
 **The fix.** Of two rows with one key, that whose checksum is right keeps it. And a record that is lost all the same now shows in [its shard's sum](damaged-ledger-value.md#a-record-that-is-moved-or-destroyed).
 
-**The test.** `AKeyThatBecomesItsNeighboursLeavesItToTheNeighbour`.
+**The test.** `AKeyThatBecomesItsNeighboursLeavesItToTheNeighbour` failed before. The tester's case and the audit's `damaged_file_adjacent` lost nothing afterwards.
 
 **The cost.** Only when a table is sorted again.
 
@@ -39,7 +39,7 @@ In the audit, a remove of the neighbour cost the damaged record's object.
 
 **The fix.** That too has the table made again, without such rows, of which there may be 16. The sum then has their records rebuilt. Dropping the old table failed when the row's size was damaged, so it is only renamed.
 
-**The test.** `ABitInARowsHeaderCostsNoOtherRow` tries all 32 bits.
+**The test.** `ABitInARowsHeaderCostsNoOtherRow` tries all 32 bits, and failed for 29 before. The tester's two cases did no harm afterwards.
 
 **The cost.** The check at each start reads the values too. The file keeps each damaged table. Not measured.
 

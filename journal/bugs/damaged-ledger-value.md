@@ -44,10 +44,12 @@ believes the replica that would, or any node that is [in step](old-disk-votes.md
 
 We weighed believing nodes in step at every takeover, with no sum. Every miss and put would then have had to wait for the inventories, and damage is most often found after a restart, when no node need be in step.
 
-**The tests.** `test_damage_that_moves_a_record_out_of_its_shard_does_not_cost_its_object`, which was an expected failure, `ARecordThatIsMovedOrMisnamedCostsNothingAfterALongOutage` and `ManyRecordsThatAreMovedCostNothingAtATakeover`.
+**The tests.** `test_damage_that_moves_a_record_out_of_its_shard_does_not_cost_its_object`, which was an expected failure, `ARecordThatIsMovedOrMisnamedCostsNothingAfterALongOutage` and `ManyRecordsThatAreMovedCostNothingAtATakeover`. Each story failed on all eight seeds before.
 `AMovedRecordIsNoReasonToBelieveANodeThatSleptThroughARemove` holds the other side. Every story and seed now ends by checking the sums.
+A throw-away story destroyed a record every few seconds, among puts, removes, pauses and takeovers, and broke no check on 1,099 seeds. The audit's `damaged_file_prefix` and `damaged_file_shard` had no violation, in one run each.
 
-**The cost.** A group of records has one more cell for each shard that it touches, so it holds as few as half as many.
+**The cost.** A group of records has one more cell for each shard that it touches, so it holds as few as half as many, and etcd keeps more history. With a whole pool and etcd on three cores of a busy machine, three runs of
+32,000 small puts made 5,700 to 6,900 a second before, and 5,100 to 6,500 after. What it costs an etcd that is the only limit was not measured.
 A ledger from before this change has no sums, so each shard that has records closes once for 11 s.
 
 **Still open.** Two such records in one shard, if it then has no owner for 10 s: the sum shows that some are missing, but fits no one replica. Trying sets of replicas would mean keeping every stray until all nodes have reported, and a few dozen strays

@@ -6,6 +6,6 @@
 
 **The fix.** They are queued about a thousand at a time, over all shards, and a key that has been put again meanwhile is left alone.
 
-**The test.** `RecordsOfAnEarlierPoolKeepNoPutOutWhileTheyAreSwept`.
+**The test.** `RecordsOfAnEarlierPoolKeepNoPutOutWhileTheyAreSwept` failed on all eight seeds before. In the tester's case, on SQLite, no put failed afterwards.
 
 **The cost.** The sweep takes longer while there are puts. Not measured.

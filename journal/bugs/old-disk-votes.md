@@ -58,6 +58,8 @@ And just after a takeover, a remove of a key that has no record waits for the no
 **The tests.** `ALedgerThatForgetsAsEveryServerFailsCostsNoObjectAndBringsNoneBack` failed on all eight seeds before. `AReplicaOfAnAbortedPutIsNotTakenForAnObjectAfterTheLedgerForgets` and the two stories of an owner that slept through a remove hold the other side.
 A throw-away story made random losses of 50 ms to 15 s, most with a meta server failing at that moment, among puts, removes and paused nodes. On 999 seeds it gave no wrong answer, and the 249 with no pauses lost no object.
 Three stopped at the checker's rule that only an owner writes records, since the ledger had just forgotten a handover.
+In one run each, the audit's `old_disk_votes`, `old_disk_votes_unguarded`, `old_disk_votes_later` and four `ledger_forgets` scenarios had no violation. `ledger_disks` had one *busy* that took 67 ms, on a loaded machine.
+`old_disk_votes_later_unguarded` lost 75 of 75, as before.
 
 **The cost.** Each put has one more message to each holder, and waits for the answers while it waits for the standby. Not measured. An object that is kept in this way is never shed. One whose holders all fall silent during the new pool's wait,
 and stay so for over 20 s, is now dropped, where its record used to wait for them.

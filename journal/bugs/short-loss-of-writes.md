@@ -24,6 +24,7 @@ is still in the ledger, before anyone takes its shards over. No node heard of a 
 Noticing would have cost the dead owner's shards whole, so the new pool now [gets its records from the nodes](old-disk-votes.md#with-a-meta-server-failing-too).
 
 **The tests.** `ALossOfWritesThatOnlyADeadOwnerCouldNoticeCostsNoObject` failed on all eight seeds before, and `ALossOfWritesThatOnlyADeadOwnerCouldNoticeUndoesNoRemove` on five.
+The audit's `ledger_forgets_unseen`, which lost 5 of 5 new objects, had no violation in one run.
 
 **The cost.** A remove takes one more round trip to a node. A node's pulse has about 14 bytes for each meta server. Not measured. A loss of this kind now costs a new pool's 13 s, and every object if the servers then stay down for over 8 s.
 

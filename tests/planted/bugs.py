@@ -449,6 +449,24 @@ BUGS = [
         "new auto(forgotten.mapped());",
     ),
     Bug(
+        "a record is rebuilt from a node that is not in step",
+        "src/meta/salvage.cc",
+        "(in_step && item.live())",
+        "((in_step || true) && item.live())",
+    ),
+    Bug(
+        "a record is rebuilt from a replica of an aborted put",
+        "src/meta/salvage.cc",
+        "(in_step && item.live())",
+        "in_step",
+    ),
+    Bug(
+        "a remove is acknowledged before a node has heard of its delete",
+        "src/meta/witnesses.cc",
+        "const uint64_t groups = membership_.progress().groups();",
+        "if (done) return done(); const uint64_t groups = membership_.progress().groups();",
+    ),
+    Bug(
         "shared memory: a client can write the arena",
         "src/io/shared_memory.cc",
         "seals |= F_SEAL_FUTURE_WRITE;",
