@@ -28,6 +28,13 @@ uint32_t OwnCrc(const FrameHeader& header) {
 
 }  // namespace
 
+FrameHeader FrameHeader::Of(std::string_view message) {
+  FrameHeader header{.length = static_cast<uint32_t>(message.size()),
+                     .message_crc = crc::Of(BytesOf(message))};
+  header.own_crc = OwnCrc(header);
+  return header;
+}
+
 Progress FrameReader::Next(io::Stream& stream, Message& message) {
   FrameHeader header;
   Progress progress = ReadHeader(stream, header);
@@ -146,13 +153,12 @@ void FrameWriter::Add(const Message& message) {
     std::memmove(buffer_.data(), buffer_.data() + sent_, queued());
     end_ -= std::exchange(sent_, 0);
   }
-  FrameHeader header{.length = static_cast<uint32_t>(message.ByteSizeLong())};
-  size_t begin = std::exchange(end_, end_ + sizeof header + header.length);
+  const size_t length = message.ByteSizeLong();
+  size_t begin = std::exchange(end_, end_ + sizeof(FrameHeader) + length);
   if (end_ > buffer_.size()) buffer_.resize(end_);
-  char* body = buffer_.data() + begin + sizeof header;
+  char* body = buffer_.data() + begin + sizeof(FrameHeader);
   message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(body));
-  header.message_crc = crc::Of(BytesOf({body, header.length}));
-  header.own_crc = OwnCrc(header);
+  const FrameHeader header = FrameHeader::Of({body, length});
   std::memcpy(&buffer_[begin], &header, sizeof header);
 }
 

@@ -24,6 +24,8 @@ struct FrameHeader {
   uint32_t length = 0;
   uint32_t message_crc = 0;
   uint32_t own_crc = 0;  // Of the two above, so that nobody waits for the rest of a damaged length.
+
+  static FrameHeader Of(std::string_view message);
 };
 
 class FrameReader {

@@ -134,6 +134,7 @@ wire::Message HostileMessages::Any() {
     wire::Place& place = *message.mutable_place();
     place.set_key(object.key);
     place.set_size(object.size);
+    if (choose_(1)) wire::SetVersion(place.mutable_in_doubt(), object.version);
     place.set_replicas(static_cast<uint32_t>(Number()));
     for (uint64_t n = choose_(3); n > 0; --n)
       choose_(1) ? place.add_keep(Address()) : place.add_avoid(Address());

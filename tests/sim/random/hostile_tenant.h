@@ -23,6 +23,7 @@ class HostileTenant {
 
   // The keys that the ledger names for it.
   std::vector<std::string> Records();
+  int denials() const { return denials_; }
 
  private:
   struct Connection {
@@ -48,6 +49,7 @@ class HostileTenant {
   Program& self_;
   std::array<std::unique_ptr<Connection>, 16> connections_;  // A new one closes the oldest.
   size_t dialed_ = 0;
+  int denials_ = 0;
   Lifetime lifetime_;
 };
 

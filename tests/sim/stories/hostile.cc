@@ -17,6 +17,7 @@ TEST_P(Story, AHostileTenantWorksBesideAnHonestOne) {
   for (int i = 0; i < 20; ++i) Put("kept" + std::to_string(i));
   HostileTenant hostile(*sim, [&](uint64_t most) { return sim->dice().Between(0, most); });
   const size_t heap_before = HeapBytes();
+  size_t most_records = 0;
   for (int round = 0; round < 20; ++round) {
     // Orders to a node that is slow to answer overtake each other.
     Program& slow = sim->dice().Pick(sim->nodes());
@@ -26,12 +27,16 @@ TEST_P(Story, AHostileTenantWorksBesideAnHonestOne) {
       sim->RunFor(2ms);
     }
     sim->Resume(slow);
+    most_records = std::max(most_records, hostile.Records().size());
     const std::string key = "k" + std::to_string(round);
     EXPECT_TRUE(Put(key).yes);
     EXPECT_CODE(Read(key, 1), kOk);
     EXPECT_CODE(Read("kept" + std::to_string(round), 1), kOk);
     EXPECT_TRUE(Remove(key).yes);
   }
+  // Or the servers may have hung up on everything that it sent.
+  EXPECT_GT(hostile.denials(), 0);
+  EXPECT_GT(most_records, 0u);
   EXPECT_EQ(sim->truth().evictions(), 0);
   EXPECT_LT(HeapBytes(), heap_before + 32 * kMiB);
 

@@ -114,6 +114,22 @@ TEST_P(Takeover, RemoveWaitsForAHolderThatOnlyTheOwnerBeforeLastKnew) {
   ExpectSafeRemove();
 }
 
+// Servers that have only just started leave every registry alone, which would hide one that goes too soon.
+TEST_P(Takeover, RemoveWaitsForAHolderThatOnlyAServerThatHasLeftKnew) {
+  Begin({.metas = 3});
+  Put("k", /*replicas=*/1);
+  Program &first = Owner("k"), &holder = *Holders("k")[0];
+  for (Program& meta : sim->metas()) {
+    if (&meta != &first) Cut(holder, meta);
+  }
+  sim->RunFor(40s);  // It leaves the others' registries.
+  LeaseToClient1();
+  StopOwner();
+  sim->RunFor(1s);
+  StopOwner();
+  ExpectSafeRemove();
+}
+
 TEST_P(Takeover, RemoveWaitsForAHolderThatReportsLateAndThenFallsSilent) {
   Begin({.network = {.latency = 3ms}});
   Put("k", /*replicas=*/1);
