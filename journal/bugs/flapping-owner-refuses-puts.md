@@ -23,3 +23,6 @@ on all 8 seeds before.
 **The tests.** `AnOwnerWhoseLinkKeepsFailingGivesItsShardsUp` failed on all 8 seeds before. `ALedgerThatKeepsStallingMovesNoShard` holds what must not change. The audit's scenario, run once on the same seed, had no violation.
 
 **The cost.** A field in each beat, and two handovers for such a spell. Its puts are still slow for the first 7 s or so.
+
+**What that broke.** A server that is given no shards was no standby either. A tester stalled one of two servers twice, and then killed the other: 54 reads failed until the takeover.
+Such a server now stands by where there is no other. `AServerThatHasGivenItsShardsUpStillStandsByForTheOnlyOther` failed on all 8 seeds before, and the tester's script shows no harm.

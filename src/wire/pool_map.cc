@@ -11,6 +11,20 @@ constexpr uint64_t kSeedsTried = 256;
 
 uint64_t Score(uint64_t seed, uint32_t shard) { return Scramble(seed + shard); }
 
+const Member* HighestFor(const PoolMap& map, uint32_t shard, uint64_t except, bool even_cut_off) {
+  const Member* best = nullptr;
+  uint64_t best_score = 0;
+  for (const Member& member : map.members()) {
+    if (member.leaving() || (member.cut_off() && !even_cut_off) || member.id() == except) continue;
+    const uint64_t score = Score(member.seed(), shard);
+    if (best == nullptr || score > best_score) {
+      best = &member;
+      best_score = score;
+    }
+  }
+  return best;
+}
+
 }  // namespace
 
 const Member* FindMember(const PoolMap& map, uint64_t id) {
@@ -25,17 +39,7 @@ const Member* OwnerOf(const PoolMap& map, uint32_t shard) {
 }
 
 const Member* PreferredFor(const PoolMap& map, uint32_t shard, uint64_t except) {
-  const Member* best = nullptr;
-  uint64_t best_score = 0;
-  for (const Member& member : map.members()) {
-    if (member.leaving() || member.cut_off() || member.id() == except) continue;
-    const uint64_t score = Score(member.seed(), shard);
-    if (best == nullptr || score > best_score) {
-      best = &member;
-      best_score = score;
-    }
-  }
-  return best;
+  return HighestFor(map, shard, except, /*even_cut_off=*/false);
 }
 
 uint64_t EvenestSeed(const PoolMap& map, const std::string& address) {
@@ -64,7 +68,10 @@ uint64_t EvenestSeed(const PoolMap& map, const std::string& address) {
 }
 
 const Member* StandbyOf(const PoolMap& map, uint32_t shard) {
-  return PreferredFor(map, shard, map.shards(static_cast<int>(shard)).owner());
+  const uint64_t owner = map.shards(static_cast<int>(shard)).owner();
+  const Member* standby = PreferredFor(map, shard, owner);
+  // One that is cut off is better than none, since its trouble may be over.
+  return standby != nullptr ? standby : HighestFor(map, shard, owner, /*even_cut_off=*/true);
 }
 
 uint32_t ReplicasOf(const PoolMap& map) {

@@ -51,6 +51,23 @@ TEST_P(Story, AnOwnerWhoseLinkKeepsFailingGivesItsShardsUp) {
   EXPECT_EQ(&Owner("k"), &flapping);
 }
 
+TEST_P(Story, AServerThatHasGivenItsShardsUpStillStandsByForTheOnlyOther) {
+  Begin();
+  Put("k");
+  Program& stalled = Owner("k");
+  for (int round = 0; round < 2; ++round) {
+    sim->Pause(stalled);
+    sim->RunFor(1200ms);
+    sim->Resume(stalled);
+    sim->RunFor(500ms);
+  }
+  Until([&] { return &Owner("k") != &stalled; });
+  sim->RunFor(1s);
+  ASSERT_TRUE(stalled.meta->membership().cut_off());
+  sim->Kill(Owner("k"));
+  EXPECT_CODE(Read("k", 1, 500ms), kOk);
+}
+
 TEST_P(Story, ALedgerThatKeepsStallingMovesNoShard) {
   Begin();
   const uint64_t version = sim->Map().version();
