@@ -23,3 +23,15 @@ shares no address with the last one, and such a server joins living ones 1 s lat
 A node that slept through a move, and first hears a server on the old file, may stay with it until it is restarted.
 
 **Not covered.** A copy at the same path on another host is still told apart by its revision alone.
+
+## The same with etcd
+
+**How it showed.** A second tester broke that fix twice. After all three members had been replaced one by one, which is no move, an empty etcd at the former addresses still passed for a wipe: 60 of 60
+objects were dropped. And a copy that kept one of three addresses counted as the same ledger, so both served.
+
+**The fix.** A node keeps only the addresses that the pool's present servers name, and a server names only the members that it believes. The map also has etcd's cluster id. Another cluster is a move, unless
+its addresses are all the same.
+
+**The tests.** `AnEmptyLedgerWhereAllTheMembersOnceWereIsNoWipe`, and the last four seeds of `ServersThatStartTogetherOnBothFilesDoNotSplitThePool`, failed before.
+
+**The cost.** After a wipe, a server whose addresses no member of the old pool shared any more is refused, until the nodes are restarted.

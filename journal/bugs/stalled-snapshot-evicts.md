@@ -37,3 +37,8 @@ fails without the check. With three `etcdctl snapshot save` paused for 170 s and
 
 **The cost.** A backup is cut off if its member reaches 80%, and all clients of that member connect again. Heavy writers are told *busy* between 75% and 80%. A member whose metrics cannot be read no longer counts towards evictions.
 It did not run under Yama or in a container. Without the guard, or where `pidfd_getfd` is forbidden, nothing is evicted, but writes still stop at the quota until the backups end. `test_writes_resume_though_no_guard_ends_the_stalled_snapshots` is expected to fail.
+
+## Members that defragment side by side
+
+A tester asked whether that breaks a promise. We filled three members to a quota of 600 MiB, over half of it live, and started three meta servers. Each member defragmented once, for 1.6 to 1.8 s.
+The first put succeeded after 3.4 s, none failed later, and nothing was lost. The alarm has stopped all writes by then, so taking turns would only make that last longer. We changed nothing.

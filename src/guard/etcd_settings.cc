@@ -55,8 +55,8 @@ Result<EtcdSettings> EtcdSettings::From(const std::vector<std::string>& command)
   settings.client_urls = absl::StrSplit(Setting(command, "advertise-client-urls") + "," +
                                             Setting(command, "listen-client-urls", "http://localhost:2379"),
                                         ',', absl::SkipEmpty());
-  settings.listen = Setting(command, "listen-peer-urls", "http://localhost:2380");
-  settings.listen = settings.listen.substr(0, settings.listen.find(','));
+  settings.listen =
+      absl::StrSplit(Setting(command, "listen-peer-urls", "http://localhost:2380"), ',', absl::SkipEmpty());
   settings.self = members.extract(name).mapped();
   for (const auto& [other, url] : members) settings.others.push_back(url);
 

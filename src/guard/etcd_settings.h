@@ -18,7 +18,7 @@ struct EtcdSettings {
   uint64_t quota = 0;
   bool joins = false;                    // With an empty disk it can only join members that run.
   std::vector<std::string> client_urls;  // Those that it advertises, and those that it listens at.
-  std::string listen;                    // These three are peer URLs.
+  std::vector<std::string> listen;       // These three are peer URLs.
   std::string self;
   std::vector<std::string> others;
   io::TlsContext::Ptr peer_tls;

@@ -25,21 +25,24 @@ constexpr Duration kComplainAfter = 5s;
 constexpr Duration kComplainEvery = 1min;
 
 // Says whether the member may start, with a log that has this end. It gives up if the log changes.
-Result<bool> HoldBack(const EtcdSettings& settings, const std::optional<LogEnd>& end, const Note& note,
+Result<bool> HoldBack(const std::vector<std::string>& command, EtcdSettings settings,
+                      const std::optional<LogEnd>& end, const Note& note,
                       const std::filesystem::path& note_path) {
   if (note.VouchesFor(end)) return true;
   const Position own = end ? end->position : Position();
   spdlog::info("this member's disk may be an old one, so it starts when the others make that safe");
 
   asio::io_context context;
-  auto acceptor = Listen(context, settings.listen);
-  if (!acceptor.ok()) return acceptor.status();
-  asio::co_spawn(
-      context,
-      RefuseAll(std::move(*acceptor), settings.listen.starts_with("https:") ? settings.peer_tls : nullptr,
-                fmt::format("{} {} {}{}\n", kHeldBack, own.term, own.index,
-                            settings.joins ? std::string(" ") + kJoins : "")),
-      asio::detached);
+  const std::string claim = fmt::format("{} {} {}{}\n", kHeldBack, own.term, own.index,
+                                        settings.joins ? std::string(" ") + kJoins : "");
+  for (const std::string& url : settings.listen) {
+    auto acceptor = Listen(context, url);
+    if (!acceptor.ok()) return acceptor.status();
+    asio::co_spawn(
+        context,
+        RefuseAll(std::move(*acceptor), url.starts_with("https:") ? &settings.peer_tls : nullptr, claim),
+        asio::detached);
+  }
   Survey survey(context, settings);
   auto read_again_at = Clock::now() + kReadAgainEvery;
   for (auto complain_at = Clock::now() + kComplainAfter;; context.run_for(kBetweenRounds)) {
@@ -47,6 +50,8 @@ Result<bool> HoldBack(const EtcdSettings& settings, const std::optional<LogEnd>&
     if ((others && MayStart(own, *others)) || note.VouchesFor(end)) return true;
     if (Clock::now() >= read_again_at) {
       if (LogReader(settings.log_folder).ReadToEnd() != end) return false;
+      if (auto renewed = EtcdSettings::From(command); renewed.ok())
+        settings = *renewed;  // For its certificates.
       read_again_at = Clock::now() + kReadAgainEvery;
     }
     if (Clock::now() < complain_at) continue;
@@ -73,7 +78,7 @@ Status RunEtcd(const std::vector<std::string>& command, const std::filesystem::p
   // An operator may replace the disk while its member waits.
   for (bool cleared = false; !cleared;) {
     const std::optional<LogEnd> end = LogReader(settings->log_folder).ReadToEnd();
-    const Result<bool> may_start = HoldBack(*settings, end, *note, note_path);
+    const Result<bool> may_start = HoldBack(command, *settings, end, *note, note_path);
     if (!may_start.ok()) return may_start.status();
     cleared = *may_start && LogReader(settings->log_folder).ReadToEnd() == end;
   }

@@ -100,10 +100,12 @@ Result<tcp::acceptor> Listen(asio::io_context& context, const std::string& url) 
   }
 }
 
-asio::awaitable<void> RefuseAll(tcp::acceptor acceptor, io::TlsContext::Ptr tls, std::string text) {
+asio::awaitable<void> RefuseAll(tcp::acceptor acceptor, const io::TlsContext::Ptr* tls, std::string text) {
   for (boost::system::error_code error;;) {
     tcp::socket socket = co_await acceptor.async_accept(asio::redirect_error(asio::use_awaitable, error));
-    if (!error) asio::co_spawn(acceptor.get_executor(), Refuse(std::move(socket), tls, text), asio::detached);
+    if (!error)
+      asio::co_spawn(acceptor.get_executor(),
+                     Refuse(std::move(socket), tls != nullptr ? *tls : nullptr, text), asio::detached);
   }
 }
 

@@ -25,8 +25,8 @@ boost::asio::awaitable<std::optional<Answer>> Ask(std::string url, io::TlsContex
 
 Result<boost::asio::ip::tcp::acceptor> Listen(boost::asio::io_context& context, const std::string& url);
 
-// Answers every request with "503 Service Unavailable" and this text.
-boost::asio::awaitable<void> RefuseAll(boost::asio::ip::tcp::acceptor acceptor, io::TlsContext::Ptr tls,
-                                       std::string text);
+// Answers every request with "503 Service Unavailable" and this text. It looks at `tls` anew each time.
+boost::asio::awaitable<void> RefuseAll(boost::asio::ip::tcp::acceptor acceptor,
+                                       const io::TlsContext::Ptr* tls, std::string text);
 
 }  // namespace rangewell::guard

@@ -36,11 +36,14 @@ std::optional<std::vector<Sighting>> Survey::Take() {
   others_.clear();
   for (const std::string& url : asked) others_.push_back({url});
   AskAll(&Survey::Look);
+  std::erase_if(others_, [](const Other& other) { return other.learner; });
+  Urls voters;
+  for (const Other& other : others_) voters.push_back(other.url);
   // Until it has had a quorum, etcd accepts a read and never answers. So none is sent unless it can matter.
   const bool voters_differ = std::ranges::any_of(others_, [&](const Other& other) {
-    return other.sighting.state == Sighting::kRunning && !std::ranges::is_permutation(other.voters, asked);
+    return other.sighting.state == Sighting::kRunning && !std::ranges::is_permutation(other.voters, voters);
   });
-  if (voters_differ || std::ssize(Those(Sighting::kRunning)) >= Quorum(std::ssize(asked)))
+  if (voters_differ || std::ssize(Those(Sighting::kRunning)) >= Quorum(std::ssize(voters)))
     AskAll(&Survey::Read);
   if (!std::ranges::is_permutation(asked, voters_)) return std::nullopt;
   std::vector<Sighting> sightings;
@@ -81,9 +84,11 @@ asio::awaitable<void> Survey::Look(Other& other) {
       other.voters.push_back(member.at("peerURLs").at(0));
     if (!IsAt(member, other.url)) continue;
     other.id = member.at("id");
+    other.learner = member.value("isLearner", false);
     other.client_urls = WaysTo(member, other.url);
   }
   if (ours) sighting.state = Sighting::kRunning;
+  other.learner &= ours;
 }
 
 asio::awaitable<void> Survey::Read(Other& other) {

@@ -33,6 +33,7 @@ class Survey {
     Sighting sighting = {};
     // These are as a member that runs gives them.
     uint64_t id = 0;
+    bool learner = false;
     std::vector<std::string> client_urls = {};
     std::vector<std::string> voters = {};
   };

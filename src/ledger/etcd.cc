@@ -34,9 +34,8 @@ class Etcd final : public Backend {
       : urgent_(members, kLongestUrgentWait),
         bulk_(members, kLongestBulkWait),
         space_(bulk_.worker.context(), bulk_.cluster, members, compaction_period),
-        vetting_(bulk_.worker.context(), members) {
-    for (const etcd::Address& member : members) addresses_.push_back(member.name.WithPort());
-  }
+        vetting_(bulk_.worker.context(), members),
+        members_(members) {}
   ~Etcd() override { bulk_.worker.Stop(); }
 
   void Apply(Transaction transaction, Deadline deadline, std::function<void(Commit)> done) override {
@@ -60,7 +59,13 @@ class Etcd final : public Backend {
   }
 
   Space space() const override { return space_.space(); }
-  std::vector<std::string> addresses() const override { return addresses_; }
+  std::vector<std::string> addresses() const override {
+    std::vector<std::string> believed;
+    for (const etcd::Address& member : members_) {
+      if (!member.standing || !member.standing->shunned) believed.push_back(member.name.WithPort());
+    }
+    return believed;
+  }
 
  private:
   struct Lane {
@@ -84,7 +89,7 @@ class Etcd final : public Backend {
   Lane bulk_;
   etcd::SpaceKeeper space_;
   etcd::Vetting vetting_;
-  std::vector<std::string> addresses_;
+  const std::vector<etcd::Address> members_;
 };
 
 }  // namespace

@@ -99,6 +99,7 @@ std::optional<Reply> ParseReply(std::string_view body) {
                 .page = {.more = answer.value("more", false)},
                 .members = answer.value("members", json::array()).size()};
     if (reply.members == 0) reply.page.revision = Number(header.at("revision"));
+    reply.page.ledger_id = reply.cluster;
     reply.log_entries = Number(answer.value("raftIndex", json("0")));
     reply.bytes_in_use = Number(answer.value("dbSizeInUse", json("0")));
     reply.file_bytes = Number(answer.value("dbSize", json("0")));

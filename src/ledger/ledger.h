@@ -60,6 +60,8 @@ struct Page {
   // If its age was asked for: it has only just been made, whether empty or from a backup. A ledger that has
   // gone back in time without that has lost writes by accident.
   bool new_log = false;
+  uint64_t ledger_id =
+      0;  // Of etcd's cluster. It outlasts its members, and a copy with other members has another.
 };
 
 // How full the ledger is, in bytes. It keeps the history of changes too, until that is compacted.

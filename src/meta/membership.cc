@@ -38,7 +38,7 @@ Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& con
     : loop_(loop),
       ledger_(ledger),
       address_(config.advertise),
-      whereabouts_(WhereaboutsOf(ledger.addresses())),
+      whereabouts_(ledger.addresses()),
       shards_if_founding_(config.shards),
       wishes_(WishesOf(config)),
       hearsay_(roster),
@@ -173,6 +173,7 @@ void Membership::Polled(const ledger::Page& page, Time began, uint64_t expected_
   map_read_at_ = began;
   revision_ = std::max(revision_, page.revision);
   WatchBeats(page);
+  whereabouts_.ledger_id = page.ledger_id;
   Amend(stored, page.revision);
 }
 

@@ -125,7 +125,7 @@ class Membership {
   io::Loop& loop_;
   ledger::Ledger& ledger_;
   const std::string address_;
-  const Whereabouts whereabouts_;
+  Whereabouts whereabouts_;
   const uint32_t shards_if_founding_;
   const wire::PoolMap::Settings wishes_;
   Hearsay hearsay_;

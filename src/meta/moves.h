@@ -13,22 +13,26 @@
 
 namespace rangewell::meta {
 
-// The hashes of a ledger's addresses.
-using Whereabouts = std::vector<uint64_t>;
+struct Whereabouts {
+  explicit Whereabouts(const std::vector<std::string>& names) {
+    for (const std::string& name : names) addresses.push_back(StableHash(name));
+  }
 
-inline Whereabouts WhereaboutsOf(const std::vector<std::string>& addresses) {
-  Whereabouts hashes;
-  for (const std::string& address : addresses) hashes.push_back(StableHash(address));
-  return hashes;
-}
+  std::vector<uint64_t> addresses;  // Their hashes.
+  uint64_t ledger_id = 0;
+};
 
-// One address in common will do, since etcd's members may be replaced one by one.
+// etcd's members may be replaced one by one, so one address in common will do, as long as the cluster is the
+// same. Another cluster at just the same addresses is a restore, which the revision shows.
 inline bool IsAtHome(const wire::PoolMap& map, const Whereabouts& here) {
-  return map.home().empty() || std::ranges::find_first_of(map.home(), here) != map.home().end();
+  if (map.home().empty() || std::ranges::is_permutation(map.home(), here.addresses)) return true;
+  return map.home_id() == here.ledger_id &&
+         std::ranges::find_first_of(map.home(), here.addresses) != map.home().end();
 }
 
 inline void SetHome(wire::PoolMap& map, const Whereabouts& here) {
-  map.mutable_home()->Assign(here.begin(), here.end());
+  map.mutable_home()->Assign(here.addresses.begin(), here.addresses.end());
+  map.set_home_id(here.ledger_id);
 }
 
 inline void NoteMove(wire::PoolMap& map, const Whereabouts& here, uint64_t revision, uint64_t new_site) {

@@ -26,6 +26,7 @@ void Allegiance::Heard(const wire::MetaPulse& pulse, Time now) {
     if (copies_.size() >= kMaxRemembered) copies_.erase(copies_.begin());
     copies_.try_emplace(pulse.site(), now);
   } else if (pulse.confirmed()) {
+    NoteLedger(pulse);
     if (!pulse.disowned()) served_to_ = std::max(served_to_, pulse.revision());
     alive_at_ = std::max(alive_at_, Time(Duration(pulse.node_clock_ns())));
     for (auto& [id, other] : others_) other.stranger |= alive_at_ > other.first_heard + kLongestOverlap;
@@ -45,15 +46,16 @@ Allegiance::Stance Allegiance::StanceTo(const wire::MetaPulse& pulse, Time now) 
   }
   const auto other = others_.find(pulse.pool_id());
   if (other == others_.end()) return wire::NodePulse::UNDECIDED;
-  const bool same_ledger =
-      std::ranges::any_of(pulse.ledger(), [&](uint64_t address) { return ledger_.contains(address); });
+  const bool same_ledger = std::ranges::any_of(ledger_, [&](const auto& of_server) {
+    return std::ranges::find_first_of(pulse.ledger(), of_server.second) != pulse.ledger().end();
+  });
   if (!same_ledger || other->second.stranger) return wire::NodePulse::REFUSES;
   return now < alive_at_ + kOverAfter ? wire::NodePulse::UNDECIDED : wire::NodePulse::WILLING;
 }
 
 void Allegiance::Follow(const wire::MetaPulse& pulse, Time now) {
   if (!Follows(pulse)) {
-    if (pulse.pool_id() == pool_id_) ledger_.clear();  // What happens in the old copy is no wipe.
+    ledger_.clear();
     pool_id_ = pulse.pool_id();
     site_ = pulse.site();
     served_to_ = pulse.revision();
@@ -61,8 +63,16 @@ void Allegiance::Follow(const wire::MetaPulse& pulse, Time now) {
     copies_.clear();
     alive_at_ = now;
   }
-  if (ledger_.size() >= kMaxRemembered) ledger_.clear();
-  ledger_.insert(pulse.ledger().begin(), pulse.ledger().end());
+  NoteLedger(pulse);
+}
+
+// A server lists itself first, and then the pool's other members.
+void Allegiance::NoteLedger(const wire::MetaPulse& pulse) {
+  if (pulse.metas().empty()) return;
+  std::erase_if(ledger_, [&](const auto& of_server) {
+    return std::ranges::count(pulse.metas(), of_server.first) == 0;
+  });
+  ledger_[pulse.metas(0)] = {pulse.ledger().begin(), pulse.ledger().end()};
 }
 
 }  // namespace rangewell::node

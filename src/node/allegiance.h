@@ -42,10 +42,13 @@ class Allegiance {
     bool stranger = false;
   };
 
+  void NoteLedger(const wire::MetaPulse& pulse);
+
   uint64_t pool_id_ = 0;
   uint64_t site_ = 0;
   uint64_t served_to_ = 0;  // The furthest revision of a server that may have served there.
-  std::set<uint64_t> ledger_;
+  // The hashes of its ledger's addresses, by the server that has them now. A former one may be anybody's.
+  std::map<std::string, std::set<uint64_t>> ledger_;
   Time alive_at_ = kLongAgo;  // A server of the pool has been confirmed at this time or later.
   std::map<uint64_t, Other> others_;
   std::map<uint64_t, Time> copies_;  // When it first heard of each other site.

@@ -1,16 +1,22 @@
 """What a guard asks of the other members, in clusters that `rangewell up` does not make."""
 
+import contextlib
 import http.server
 import json
 import select
+import shutil
 import socket
+import ssl
 import subprocess
 import threading
+import urllib.error
+import urllib.request
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from local_pool import DIRECT, NATIVE_ENVIRONMENT, PROGRAM, eventually, free_address, run_program
+from local_pool import DIRECT, NATIVE_ENVIRONMENT, PATIENCE, PROGRAM, eventually, free_address, run_program
 
 
 @pytest.fixture
@@ -36,11 +42,20 @@ def play():
         server.server_close()
 
 
-def guard_of_last(folder: Path, peers: list[str]) -> list[str]:
+def guard_of_last(folder: Path, peers: list[str], *more: str) -> list[str]:
     """Its arguments. The command that it guards ends at once."""
     members = ",".join(f"m{i}={url}" for i, url in enumerate(peers))
     flags = [f"--name=m{len(peers) - 1}", f"--initial-cluster={members}", f"--listen-peer-urls={peers[-1]}"]
-    return ["guard", f"--note={folder}/note", "--", "true", f"--data-dir={folder}/disk", *flags]
+    return ["guard", f"--note={folder}/note", "--", "true", f"--data-dir={folder}/disk", *flags, *more]
+
+
+def claim_at(url: str, context: ssl.SSLContext | None = None) -> bytes:
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+    )
+    with pytest.raises(urllib.error.HTTPError) as refusal:
+        opener.open(f"{url}/members", timeout=PATIENCE)
+    return refusal.value.read()
 
 
 def member_list(peers: list[str], client_url: str) -> str:
@@ -59,6 +74,49 @@ def test_the_second_member_to_start_waits_for_no_read_that_the_first_cannot_answ
         ]
         assert run_program(*guard_of_last(tmp_path, peers)).returncode == 0
         assert not select.select([client_port], [], [], 0)[0]
+
+
+def test_a_learner_makes_no_quorum(play, tmp_path):
+    def members() -> str:
+        return json.dumps([{"id": i, "peerURLs": [url], "isLearner": i == 0} for i, url in enumerate(peers)])
+
+    peers = [play(members), play(members), f"http://{free_address()}"]
+    assert run_program(*guard_of_last(tmp_path, peers)).returncode == 0
+
+
+@contextlib.contextmanager
+def waiting(*arguments: str) -> Iterator[None]:
+    with subprocess.Popen([PROGRAM, *arguments], env=NATIVE_ENVIRONMENT) as guard:
+        try:
+            yield
+        finally:
+            guard.kill()
+
+
+def test_a_guard_answers_wherever_its_member_listens_for_peers(tmp_path):
+    silent, first, second = (f"http://{free_address()}" for _ in range(3))
+    with waiting(*guard_of_last(tmp_path, [silent, second], f"--listen-peer-urls={first},{second}")):
+        for url in first, second:
+            assert eventually(lambda url=url: claim_at(url), despite=(OSError,)).startswith(b"held-back")
+
+
+def test_a_guard_that_waits_takes_up_renewed_certificates(tmp_path):
+    old, new = tmp_path / "old", tmp_path / "new"
+    for folder in old, new:
+        assert run_program("certs", folder, "127.0.0.1").returncode == 0
+    peers = [f"https://{free_address()}" for _ in range(2)]
+    files = {"trusted-ca": "ca", "cert": "cert", "key": "key"}
+
+    def answers_those_with(folder: Path) -> bytes:
+        context = ssl.create_default_context(cafile=folder / "ca.pem")
+        context.load_cert_chain(folder / "cert.pem", folder / "key.pem")
+        return eventually(lambda: claim_at(peers[-1], context), despite=(OSError,))
+
+    flags = [f"--peer-{flag}-file={old}/{name}.pem" for flag, name in files.items()]
+    with waiting(*guard_of_last(tmp_path, peers, *flags)):
+        assert answers_those_with(old)
+        shutil.copytree(new, old, dirs_exist_ok=True)
+        assert answers_those_with(new)
 
 
 def test_a_read_that_another_etcd_answers_lets_no_member_go(play, tmp_path):

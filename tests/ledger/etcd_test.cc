@@ -73,6 +73,12 @@ TEST(EtcdLedger, AMemberThatIsAClusterOfItsOwnIsNotBelieved) {
   etcd.AwaitServing(0);
   EXPECT_EQ(running.Get("beat"), "1");
   EXPECT_EQ(BlockingLedger(etcd.address()).Get("beat"), "1");
+  EXPECT_NE(running.Read({"a", "z"})->ledger_id, 0);
+  EXPECT_TRUE(Eventually([&] {
+    std::vector<std::string> addresses;
+    running.OnLoop([&](std::unique_ptr<Ledger>& ledger) { addresses = ledger->addresses(); });
+    return addresses == std::vector{etcd.member(1), etcd.member(2)};
+  }));
 
   etcd.Kill(1);
   etcd.Kill(2);

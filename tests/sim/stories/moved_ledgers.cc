@@ -63,7 +63,12 @@ TEST_P(MovedLedger, ServersThatStartTogetherOnBothFilesDoNotSplitThePool) {
   Begin();
   Put("old");
   StopMetas();
-  StartOn(1, &Copy());
+  LedgerService& copy = Copy();
+  if (GetParam() > 4) {  // As an etcd that is restored to other members, but for one.
+    copy.address += "," + sim->ledger().address;
+    copy.id = 2;
+  }
+  StartOn(1, &copy);
   sim->RunFor(GetParam() / 2 * 300ms);
   StartOn(0, nullptr);
   sim->RunFor(8s);
@@ -93,6 +98,27 @@ TEST_P(MovedLedger, AServerThatGoesBackToTheOldFileCostsNothing) {
   CallByNewClients(20s);
   sim->Kill(sim->metas()[0]);
   StartOn(0, nullptr);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
+TEST_P(MovedLedger, AnEmptyLedgerWhereAllTheMembersOnceWereIsNoWipe) {
+  Begin();
+  Put("k");
+  LedgerService& empty = Copy();
+  empty.Replace({});
+  empty.address = sim->ledger().address;
+  for (const std::string& members : {empty.address + ",new", std::string("new")}) {
+    sim->ledger().address = members;
+    for (Program& meta : sim->metas()) {
+      sim->Kill(meta);
+      sim->Start(meta);
+      sim->RunFor(6s);
+    }
+  }
+  StopMetas();
+  StartOn(0, &empty);
+  CallByNewClients(20s);
+  StartOn(1, nullptr);
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 
