@@ -75,6 +75,10 @@ class Call {
   // What result() returns if the outcome is None.
   void set_result(nb::object result) { result_ = std::move(result); }
 
+  // It ended as it was being made, on its caller's thread.
+  void set_refused() { refused_ = true; }
+  bool refused() const { return refused_; }
+
   bool done() const;
   void Wait();
   bool WaitForNews();  // True if the call has ended.
@@ -88,6 +92,7 @@ class Call {
   Birthplace birthplace_;
   Loans loans_;
   nb::object result_;
+  bool refused_ = false;
   std::shared_ptr<Mailbox> mailbox_;
 };
 

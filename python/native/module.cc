@@ -261,10 +261,16 @@ class Caller {
       Launch(call, pace,
              [&, shared = std::weak_ptr(Open())](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
                if (progress) options.on_progress = std::bind_front(&Mailbox::Progress, mailbox);
-               if (!fence)
-                 return client.ReadAsync(std::move(reads), std::move(options), DeliverTo<Status>(mailbox));
-               fence->pipeline->ReadAsync(shared, fence->event, std::move(reads), std::move(options),
-                                          DeliverTo<device::ReadOutcome>(mailbox));
+               if (fence) {
+                 return fence->pipeline->ReadAsync(shared, fence->event, std::move(reads), std::move(options),
+                                                   DeliverTo<device::ReadOutcome>(mailbox));
+               }
+               // A refusal must wait neither for another thread, nor to get the GIL back afterwards.
+               const auto done = DeliverTo<Status>(mailbox);
+               if (Status refusal = client.TryReadAsync(reads, std::move(options), done); !refusal.ok()) {
+                 call.set_refused();
+                 done(std::move(refusal));
+               }
              });
     });
   }
@@ -352,6 +358,7 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
       .def("take", [](BellHandle& self) { return self.bell->Take(); });
 
   nb::class_<Call>(module, "Call")
+      .def_prop_ro("refused", &Call::refused)
       .def_prop_ro("done", &Call::done)
       .def("wait", &Call::Wait)
       .def("wait_for_news", &Call::WaitForNews)

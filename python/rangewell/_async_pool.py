@@ -144,6 +144,8 @@ def _switchboard() -> _Switchboard:
 
 
 async def _finish(wait: Wait) -> None:
+    if wait.call.refused:  # That must not wait for the event loop's other tasks.
+        return
     news = _switchboard().watch(wait.call)
     try:
         ended = False

@@ -1,4 +1,4 @@
-"""The calls that manage a pool end as other calls do, whatever else their process is waiting for."""
+"""Calls end when they should, whatever else their process is waiting for."""
 
 import asyncio
 import concurrent.futures
@@ -45,3 +45,32 @@ def test_closing_a_client_ends_them(start_pool, call):
     with concurrent.futures.ThreadPoolExecutor() as threads:
         eventually(closed_in_mid_call)
     cluster.resume("meta:0")
+
+
+def test_a_refused_read_waits_for_no_other_thread_or_task(start_pool):
+    cluster = start_pool(nodes=1, replicas=1, metas=1)
+    turns, waited = 0, []
+
+    async def read(pool: rangewell.AsyncPool) -> None:
+        began = turns
+        try:
+            await pool.read("k", [(0, 8)], timeout=0.05)
+        except rangewell.Busy:
+            waited.append(turns - began)
+        except (rangewell.Timeout, rangewell.Unavailable):
+            pass
+
+    async def main() -> None:
+        nonlocal turns
+        async with await rangewell.connect_async(cluster.address, timeout=PATIENCE) as pool:
+            cluster.pause("meta:0")
+            reads = []
+            while len(waited) < 50:
+                reads.append(asyncio.create_task(read(pool)))
+                turns += 1
+                await asyncio.sleep(0)
+            await asyncio.gather(*reads)
+
+    asyncio.run(asyncio.wait_for(main(), PATIENCE))
+    cluster.resume("meta:0")
+    assert not any(waited)
