@@ -138,7 +138,7 @@ No read failed or was late in `kestrel` or `storm`, and no run gave a wrong answ
 - **`storm`** served 8% fewer reads at the median, which is within the old commit's range.
 - In three runs each of `chat`, `c7dda65` had a `hit_vs_lru` of 1.21 to 1.32 and no failed read, so the loss in the second table is mended. That was before the kernel's copy.
 
-Since those runs, [no page is lent to a socket](bugs/loans-outlasted-their-connections.md), which costs whole reads over a quarter of their rate.
+Since those runs, [no page is lent to a socket](bugs/loans-outlasted-their-connections.md), which costs whole reads 24 to 30% of their rate.
 
 Other fixes cost availability, and their entries say how: [etcd's guard](bugs/old-disk-votes.md), [the Kubernetes hook](bugs/rollout-outran-the-drain.md), and
 [engines that download their model as they start](bugs/hub-cache-was-trusted.md). The protocol's version is 6.

@@ -9,7 +9,7 @@ had to get that back. Under asyncio it also waited for two or three turns of the
 
 **What failed.** At first a coroutine skipped the wait for any call that had ended. A quick read could then not be cancelled, and `test_a_coroutine_is_ended_while_it_waits` failed. The audit's run below had that form.
 
-**The test.** `test_a_refused_read_waits_for_no_other_thread_or_task`, which failed before.
+**The test.** `test_a_refused_read_waits_for_no_other_thread_or_task`, which failed before. The audit's `chaos_tls`, on seed 20270212, had one slow refusal of 155 ms just before the fix, and none after it, in one run each.
 
 **The cost.** An `await` that is refused does not give way to other tasks, so a loop that retries should sleep.
 

@@ -58,3 +58,36 @@ The review's case of 48 busy threads, which protects each buffer as its read end
 **The cost.** Two more copies of each byte, only in those steps, and then two descriptors and about 300 KiB for each I/O thread, and 128 KiB for each upload. Those runs of `starved` served 0.43, 0.06 and 0.61 of the reads
 while confined without the changes, and 0.29, 0.36 and 0.14 with them. The machine was too noisy to rank these: before the confinement they served between 0.32 and 1.0.
 `chat --scale 0.25 --seconds 25` on the same cores, twice in turns with `26227ae`, had `hit_vs_lru` of 0.59 and 0.64 against 0.43 and 0.51, and took 22 against 23 processor-seconds for each GB.
+
+## The third fix
+
+**The cause.** With the early faulting gone, the audit's `starved` had 12 late calls at `8c48718`, and 8 and 7 when we ran it again. In the last of those runs the library ended 12 calls over 40 ms late, and 10 of them
+were waiting for the kernel's copy. The buffers there are new NumPy arrays, so we took these for the huge pages above.
+
+**The fix.** A step that gets the kernel's copy first asks `mincore`, which touches nothing, whether it would write to 2 MiB of which no page is present. If so it measures the round again, by up to four yields.
+If that could still make the call late, the step is put off (`MustPutOff`). So such a read times out on time.
+
+**What failed.** Short time slices for the I/O threads made their yields short, which hid the shortage, and more calls were late. Going by the remembered round alone also had no late call, but
+one stall would then have failed reads for many seconds.
+
+**The figures.** These are from one or two cores of a machine with a load average of 60 to 130, so they are not the scenarios' usual conditions.
+
+| The audit's `starved` | Over 50 ms later than the controls | Late, but not by 50 ms more than the controls |
+| --- | --- | --- |
+| Before: seed 20270212, on one core | 7 | 170 |
+| After: the same, and then on two cores | 0, 0 | 30, 39 |
+| After: seed 1, on one core | 1 | 57 |
+
+In the two runs on one core afterwards we traced the library, and it ended no call over 42 ms late. The one violation's own process had stalled for 86 ms near its start.
+
+`rangewell-bench starved` **still has late calls.** With `--scale 0.1 --seconds 18 --warm-up 3` on three cores, seeds 1 to 3 had 1, 2 and 0 of 90,000, and then 0, 1 and 1, by up to 105 ms. Its sleeper was at most 16 ms late, so it
+does not explain them. None was waiting for a copy. In the second three runs the timer thread itself was late each time: in five of eight cases over 40 ms it had waited that long for a processor after waking, and in one it had slept in
+mid-turn, presumably on a lock. Unlike the sleeper it has callbacks to run, and a fair scheduler gives it no more than its share for them. Only a higher priority would help, which needs a privilege. The full scale was not run.
+
+**The test.** `ShortOfProcessors.AReadTouchesNoNewHugePageUntilTheShortageIsOver`. It fails without the fix, over TCP, TLS and shared memory.
+
+**The cost.** While processors are that short, a read with little time left into untouched memory times out, though it might have finished. In the audit's `starved`, on one core, 15 reads of about 1,500 succeeded
+before, and 24 and 27 of about 2,100 afterwards. Under a seccomp filter the kernel is not asked, and nothing changes.
+
+**Ctrl-C or an exit during the kernel's copy** was a tester's lead. Beside ten busy processes on one core, 147 interrupted reads left no buffer touched, in a run with 4,161 such copies. Fifteen
+processes that exited amid such reads all exited with 0.

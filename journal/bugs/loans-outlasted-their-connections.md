@@ -27,7 +27,7 @@ look at the socket taken out, it failed 3 times of 3, and three stories failed o
 | `storm`, reads/s | 2,915, 3,391, 2,993 | 3,150, 3,226, 3,624 |
 | `storm`, CPU-s/GB | 0.86, 0.74, 0.83 | 0.80, 0.78, 0.69 |
 
-So whole reads lose over a quarter of their rate. On 32 idle cores, [an earlier trial](../sending.md) without lending lost 40% in `full` and 25% in `storm`.
+So whole reads lose 24 to 30% of their rate. On 32 idle cores, [an earlier trial](../sending.md) without lending lost 40% in `full` and 25% in `storm`.
 Each copy out of shared memory, of up to 256 KiB, takes a system call, which was not measured.
 A slow reader of shared memory can now lose its object to a put, as one on a socket always could. A read that a node had answered in full just before it died must go to another replica.
 

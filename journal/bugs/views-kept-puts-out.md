@@ -15,7 +15,7 @@ as usual.
 Now the node copies that slab's pages while they are being read, and lists an heir that has the copies and shares the other pages. New readers get the heir, and the old pages go with
 their last reader. The write waits up to 25 ms for that, since a large one needs many slabs and has only a few attempts. Nobody is refused or waits in order to read.
 The tests are `test_readers_of_a_scattered_object_keep_no_other_namespaces_puts_out` and two of `Slabs`: `ReadersWhoComeBackAtOnceKeepNoSlabFromAnotherNamespace` and
-`AMovedObjectsPagesAreFreedOnceAndOnlyAfterItsLastReader`. When we took the move out later, those two failed. **The first passed, in both of two runs,** since it allows nine refusals in a row, so it does not show this bug.
+`AMovedObjectsPagesAreFreedOnceAndOnlyAfterItsLastReader`. When we took the move out later, the two of `Slabs` failed. **The one on real processes passed, in both of two runs,** since it allows nine refusals in a row, so it does not show this bug.
 Beside eight readers of a scattered object, 38 of 96 puts were refused before over sockets and 5 in shared memory, and
 none now, with every read right, in one run each. Such a put may be refused 25 ms later than before.
 

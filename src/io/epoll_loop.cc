@@ -20,6 +20,8 @@ constexpr Duration kLongestFollowUp = 100us;
 // Well within the kernel's shortest time slice, which is 0.7 ms.
 constexpr Duration kYieldEvery = 500us;
 constexpr Duration kHalfLifeOfRound = 5s;
+// A thread that has lately had less than its share gets the processor back early from its first few.
+constexpr int kYieldsToMeasure = 4;
 
 // An update that is lost in a race does no harm.
 std::atomic<Duration> longest_yield{};
@@ -93,14 +95,25 @@ Time EpollLoop::Now() const {
   return Time(std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec));
 }
 
-void EpollLoop::YieldFirst() {
+Duration EpollLoop::Yield() {
   const Time before = Now();
-  if (before - yielded_ < kYieldEvery) return;
   sched_yield();
   yielded_ = Now();
-  if (yielded_ - before <= longest_round()) return;
-  longest_yield = yielded_ - before;
-  longest_yield_ended = yielded_;
+  if (yielded_ - before > longest_round()) {
+    longest_yield = yielded_ - before;
+    longest_yield_ended = yielded_;
+  }
+  return yielded_ - before;
+}
+
+void EpollLoop::YieldFirst() {
+  if (Now() - yielded_ >= kYieldEvery) Yield();
+}
+
+Duration EpollLoop::MeasureRound(Duration enough) {
+  Duration longest{};
+  for (int i = 0; i < kYieldsToMeasure && longest < enough; ++i) longest = std::max(longest, Yield());
+  return longest;
 }
 
 Duration EpollLoop::longest_round() const {

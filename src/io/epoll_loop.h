@@ -29,6 +29,7 @@ class EpollLoop final : public Loop {
   void Post(Callback callback) override;
   void YieldFirst() override;
   Duration longest_round() const override;
+  Duration MeasureRound(Duration enough) override;
   KernelCopier* copier() override { return KernelCopier::kSupported ? &copier_ : nullptr; }
   uint64_t Random() override;
   std::unique_ptr<Timer> NewTimer() override { return timers_.NewTimer(); }
@@ -41,6 +42,7 @@ class EpollLoop final : public Loop {
 
  private:
   void Sleep();
+  Duration Yield();
   bool RunPosted();
   void RunFollowUps();
 

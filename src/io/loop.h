@@ -131,6 +131,8 @@ class Loop {
   virtual void YieldFirst() {}
   // The longest that a thread of this process has lately waited to get its processor back from that.
   virtual Duration longest_round() const { return {}; }
+  // The same as it is just now, which takes a few more yields to find out. They stop at one of `enough`.
+  virtual Duration MeasureRound(Duration /*enough*/) { return {}; }
   // Null if there is none. It may be asked for from any thread.
   virtual KernelCopier* copier() { return nullptr; }
 

@@ -63,6 +63,7 @@ void AskForShortTimeSlices() {
       attributes.policy != SCHED_OTHER)
     return;
   attributes.runtime_ns = 100'000;  // The least that it allows.
+  attributes.flags |= 1;            // SCHED_FLAG_RESET_ON_FORK, for what a caller's callback starts.
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 

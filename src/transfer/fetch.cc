@@ -135,6 +135,7 @@ void Fetch::Receive() {
   for (size_t this_turn = 0; this_turn < kBytesPerTurn;) {
     io::KernelCopier* const copier = PrepareStep(loop_, request_.access, request_.deadline);
     if (copier != nullptr && request_.access->revoked()) return;
+    if (copier != nullptr && MustPutOff(loop_, buffers_.next(), request_.deadline)) break;
     Revocable::Use use(copier == nullptr ? request_.access : nullptr);
     if (!use) return;
     const Buffer scratch = copier != nullptr ? copier->Scratch(buffers_.bytes()) : Buffer();

@@ -8,10 +8,18 @@
 
 #include "base/limits.h"
 #include "base/revocable.h"
+#include "io/huge_pages.h"
 #include "io/kernel_copier.h"
 #include "io/loop.h"
 
 namespace rangewell::transfer {
+
+// If a round of the host's other work is no longer than this, waiting for one makes no call late.
+inline Duration HarmlessRound(Duration time_left) {
+  constexpr Duration kGrace = 50ms;
+  constexpr int kRoomForLongerRounds = 3;
+  return (time_left + kGrace) / kRoomForLongerRounds;
+}
 
 // A thread that loses its processor in mid-step waits for a whole round of the host's other work. So as the
 // deadline nears it gives the processor up between steps, before the kernel would take it. If a round
@@ -19,12 +27,19 @@ namespace rangewell::transfer {
 // memory. That costs two more copies.
 inline io::KernelCopier* PrepareStep(io::Loop& loop, const Revocable* access, Time deadline) {
   constexpr Duration kLongRound = 200ms;
-  constexpr Duration kGrace = 50ms;
-  constexpr int kRoomForLongerRounds = 3;
   if (access == nullptr) return nullptr;
   const Duration left = deadline - loop.Now();
   if (left < kLongRound) loop.YieldFirst();
-  return left + kGrace < kRoomForLongerRounds * loop.longest_round() ? loop.copier() : nullptr;
+  return loop.longest_round() > HarmlessRound(left) ? loop.copier() : nullptr;
+}
+
+// For a step that was given a copier. Not even the kernel's copy can be ended while it waits for a huge page,
+// so such a step is put off, if need be until the call times out. A shortage that has passed must not do
+// that.
+inline bool MustPutOff(io::Loop& loop, std::span<const iovec> into, Time deadline) {
+  if (!io::MayBeUntouchedHugePages(into)) return false;
+  const Duration round = loop.MeasureRound(HarmlessRound(deadline - loop.Now()));
+  return round > HarmlessRound(deadline - loop.Now());
 }
 
 // Bounds the page faults of a step that writes few bytes, but to many places. A huge page that has never been

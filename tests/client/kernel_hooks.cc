@@ -53,6 +53,7 @@ long __real_syscall(long number, ...);
 
 int __wrap_sched_yield() {
   if (slow_yields) std::this_thread::sleep_for(400ms);
+  if (const KernelHooks* set = hooks; set && set->lasting_shortage) std::this_thread::sleep_for(130ms);
   return __real_sched_yield();
 }
 

@@ -1,6 +1,7 @@
 // Lets a test stand in for the scheduler: it can hold a thread up at a system call, or refuse the call.
 #pragma once
 
+#include <atomic>
 #include <functional>
 
 #include "rangewell/types.h"
@@ -14,6 +15,8 @@ struct KernelHooks {
 
   // Has the library find that a thread waits long for its processor. It remembers that for some seconds.
   static void ShowShortage();
+  // While this is set, every thread's yields are long.
+  std::atomic<bool> lasting_shortage = false;
 
   // For a system call that sends from `memory` or receives into it. It is refused if `before` returns false.
   const ConstBuffer memory;

@@ -236,9 +236,13 @@ TEST_P(StuckThread, CallsAreEndedByAThreadThatGoesFirstWhenItWakes) {
   if (prctl(PR_GET_SECCOMP) > 0 || time_slice() <= 100'000 || sched_getscheduler(0) != SCHED_OTHER)
     GTEST_SKIP() << "no shorter time slice can be had";
   Stick();
-  Answer<uint64_t> slice;
-  client_->StatAsync({"k"}, {.timeout = 20ms}, [&, done = slice.done()](auto) { done(time_slice()); });
+  Answer<uint64_t> slice, inherited;
+  client_->StatAsync({"k"}, {.timeout = 20ms}, [&, done = slice.done(), child = inherited.done()](auto) {
+    std::thread([&] { child(time_slice()); }).join();
+    done(time_slice());
+  });
   EXPECT_LT(slice.get(), time_slice());
+  EXPECT_EQ(inherited.get(), time_slice()) << "a thread that a callback starts has the usual slice";
 }
 
 // Each page that has never been touched costs a fault, and a step cannot be cut short.
@@ -275,6 +279,7 @@ class ShortOfProcessors : public StuckThread {
 
   void SetUp() override {
     if (!io::KernelCopier::kSupported) GTEST_SKIP() << "threads copy for themselves on this processor";
+    std::ranges::fill(memory_, std::byte{0});
     StuckThread::SetUp();
   }
 
@@ -332,6 +337,24 @@ TEST_P(ShortOfProcessors, APutEndsThoughItsThreadIsStoppedAfterACopy) {
 }
 TEST_P(ShortOfProcessors, AReadWaitsForACopyThatIsYetToBeMade) { WaitsForACopyThatIsYetToBeMade(false); }
 TEST_P(ShortOfProcessors, APutWaitsForACopyThatIsYetToBeMade) { WaitsForACopyThatIsYetToBeMade(true); }
+
+TEST_P(ShortOfProcessors, AReadTouchesNoNewHugePageUntilTheShortageIsOver) {
+  if (prctl(PR_GET_SECCOMP) > 0) GTEST_SKIP() << "the library does not ask which pages are present";
+  const Buffer into = memory_.subspan(kSize / 2, 64 * kKiB);
+  const auto copies = std::make_shared<std::atomic<int>>(0);
+  hooks_.emplace(
+      memory_, [copies] { return ++*copies, true; }, [] {});
+  const auto read = [&] {
+    KernelHooks::ShowShortage();
+    return client_->Read("k", {{0, into.size()}}, into, {.timeout = kTimeout}).code();
+  };
+  madvise(memory_.data(), kSize, MADV_DONTNEED);
+  hooks_->lasting_shortage = true;
+  EXPECT_EQ(read(), Code::kTimeout);
+  EXPECT_EQ(*copies, 0);
+  hooks_->lasting_shortage = false;
+  EXPECT_TRUE(Eventually([&] { return read() == Code::kOk; }));
+}
 
 TEST_P(ShortOfProcessors, BytesAreExactWhetherOrNotTheKernelCopiesThem) {
   constexpr size_t kPiece = 7001, kPieces = 100, kFrom = 3, kRun = 2500;

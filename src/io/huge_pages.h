@@ -1,0 +1,14 @@
+// The first write to a huge page has the kernel zero 2 MiB, and it may stop the thread in the middle of that.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <span>
+
+namespace rangewell::io {
+
+// Whether a write to these buffers may be such a one. It does not touch them, and they need not be mapped.
+// False if the kernel cannot be asked.
+bool MayBeUntouchedHugePages(std::span<const iovec> buffers);
+
+}  // namespace rangewell::io
