@@ -83,6 +83,7 @@ In the two runs on one core afterwards we traced the library, and it ended no ca
 `rangewell-bench starved` **still has late calls.** With `--scale 0.1 --seconds 18 --warm-up 3` on three cores, seeds 1 to 3 had 1, 2 and 0 of 90,000, and then 0, 1 and 1, by up to 105 ms. Its sleeper was at most 16 ms late, so it
 does not explain them. None was waiting for a copy. In the second three runs the timer thread itself was late each time: in five of eight cases over 40 ms it had waited that long for a processor after waking, and in one it had slept in
 mid-turn, presumably on a lock. Unlike the sleeper it has callbacks to run, and a fair scheduler gives it no more than its share for them. Only a higher priority would help, which needs a privilege. The full scale was not run.
+One run of `chaos --scale 0.125 --seconds 30` had no late call, and neither had the review's case of 48 busy threads, which served none of its 500 reads.
 
 **The test.** `ShortOfProcessors.AReadTouchesNoNewHugePageUntilTheShortageIsOver`. It fails without the fix, over TCP, TLS and shared memory.
 
