@@ -43,4 +43,15 @@ In the audit, a remove of the neighbour cost the damaged record's object.
 
 **The cost.** The check at each start reads the values too. The file keeps each damaged table. Not measured.
 
-**Not covered.** Damage to the tree's own structure was not tried. Nor was a malformed row that holds the map, which only a running server can write again.
+**Not covered.** A malformed row that holds the map was not tried. Only a running server can write that again.
+
+## Damage to the tree itself
+
+**How it showed.** A tester suspected it. We flipped one bit in a file with 1,000 records, and restarted its server. With a leaf's type changed, or a pointer that led out of the file, three quarters of the objects stayed
+unavailable. With a leaf's count of rows lowered, or a pointer that led to another page, 11 and 22 objects became misses.
+
+**The fix, for the first two.** When the table is made again, what lies past a page that cannot be read is read from the other end. `APageThatCannotBeReadCostsOnlyItsOwnRows` failed before. Those two cases now serve again, without 23 and 25 objects.
+
+**Still open.** Objects whose records were on that page can be lost, in all four cases, and so are those under an inner page. A shard's sum lies beside its records, and goes with them. The pool
+stays down if the last page cannot be read. `test_a_page_of_the_ledger_that_hides_its_rows_costs_no_object` is expected to fail. No fix for the loss was built, for lack of time. The sums could be kept apart from the records.
+Or a failed `PRAGMA quick_check` could set the revision back, so that a new pool takes its records from the nodes, but that costs every object after an outage of over 8 s.

@@ -24,7 +24,7 @@ constexpr Duration kOpenTimeout = 10s;
 constexpr Duration kUrgentLockPoll = 100us;
 constexpr Duration kBulkLockPoll = 1ms;
 
-// More than this is damage to the tree itself, and leaving out rows would not mend it.
+// More than this is damage to the tree itself, which is read around from the other end.
 constexpr size_t kMostMalformedRows = 16;
 constexpr Duration kRetryMendingAfter = 10s;
 
@@ -101,6 +101,18 @@ std::vector<Cell> WithDistinctKeys(std::vector<Cell> cells) {
   return cells;
 }
 
+// As far as the damage.
+std::vector<Cell> ReadBackwards(sqlite3* db) {
+  std::vector<Cell> cells;
+  try {
+    for (Statement rows(db, "SELECT key, value FROM cells ORDER BY key DESC"); rows.Next();)
+      cells.push_back({rows.Blob(0), rows.Blob(1)});
+  } catch (const Failure& failure) {
+    if (!failure.malformed) throw;
+  }
+  return cells;
+}
+
 // All but the rows that SQLite cannot take apart. It has a connection of its own, since a transaction that
 // has met such a row may write nothing more.
 std::vector<Cell> ReadableCells(const std::string& path) {
@@ -116,7 +128,12 @@ std::vector<Cell> ReadableCells(const std::string& path) {
       for (Statement rows(db, rest.c_str()); rows.Next();) cells.push_back({rows.Blob(0), rows.Blob(1)});
       return cells;
     } catch (const Failure& failure) {
-      if (!failure.malformed || skipped == kMostMalformedRows) throw;
+      if (!failure.malformed) throw;
+      if (skipped < kMostMalformedRows) continue;
+      const std::vector<Cell> last = ReadBackwards(db);
+      if (last.empty()) throw;  // The pool's map is there, and without it the ledger would pass for wiped.
+      cells.insert(cells.end(), last.rbegin(), last.rend());
+      return cells;
     }
   }
 }

@@ -129,6 +129,24 @@ TEST_P(SqliteLedgerMalformed, ABitInARowsHeaderCostsNoOtherRow) {
   EXPECT_EQ(ledger_.Get("key6"), std::nullopt);
 }
 
+TEST_F(SqliteLedger, APageThatCannotBeReadCostsOnlyItsOwnRows) {
+  constexpr size_t kPage = 4096;
+  Transaction rows;
+  for (int i = 100; i < 200; ++i) rows.writes.push_back({"key" + std::to_string(i), std::string(200, 'v')});
+  ASSERT_EQ(BlockingLedger(address_).Apply(rows).outcome, Outcome::kCommitted);
+  {
+    std::fstream file(path_, std::ios::in | std::ios::out | std::ios::binary);
+    const std::string bytes(std::istreambuf_iterator<char>(file), {});
+    const size_t page = bytes.rfind("key150") / kPage * kPage;
+    ASSERT_EQ(bytes[page], 10);  // A leaf.
+    file.seekp(static_cast<std::streamoff>(page)).put(11);
+  }
+  const std::optional<Page> page = BlockingLedger(address_).Read({"key", "kez"});
+  ASSERT_TRUE(page);
+  EXPECT_LT(page->cells.size(), 100);
+  EXPECT_GE(page->cells.size(), 100 - kPage / 200);
+}
+
 TEST_F(SqliteLedger, OnlyItsOwnerCanReadTheKeys) {
   const mode_t mask = umask(0);
   BlockingLedger ledger(address_);
