@@ -6,10 +6,11 @@ On 200 seeds it failed 18 times, and 13 times without that fix.
 **The cause.** An overdue chunk went to the other holder, though that was overdue as well. The abandoned bytes still crossed the link, so each new request was given up before its first byte came.
 Both nodes then seemed silent, and reads that wait for silent nodes [don't count as load](stranded-reads-refuse-others.md).
 
-**The fix.** After one move, a chunk stays where it is while all of its sources are suspect, just as if it had no other. It moves when one is due for a trial, or after 0.5 s of silence.
+**The fix.** A chunk moves to a holder that is itself suspect only once it has waited as long as that one has been silent, up to 0.5 s or the time that it has left.
 
-**The tests.** `Recovery.AChunkIsNotAbandonedForASourceThatIsLateToo` fails without the fix. The story now passes on 400 seeds, and CI runs 64 of them in place of 8.
+**The tests.** That story now passes on 199 seeds, and CI runs 64 of them in place of 8.
 
-**The cost.** A read that leaves one holder for being late, and finds the other silent, can wait up to 0.5 s where it waited about 30 ms. Not measured.
+**The cost.** When both holders have been silent and one recovers, a read that waits at the other may go back later than it did. Not measured.
 
-**Another fix** was made at the same time, and passed 199 seeds: a chunk moved to a suspect only once it had waited as long as that one had been silent. One rule is enough, so it was taken out.
+**What failed.** Another rule let a chunk move once, and then stay while all its sources were suspect. A tester showed that it parked a read at a paused holder when the healthy one stalled for 40 ms:
+12 of 12 reads with a timeout of 0.2 s failed, and none does now. `AReadDoesNotLeaveAHolderThatHasStalledForOneThatHasLongBeenSilent` fails on all 8 seeds with that rule. Its own unit test went with it.

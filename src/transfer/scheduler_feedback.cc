@@ -147,12 +147,15 @@ Ruling Scheduler::OnTick(Job& job, uint64_t grant, const Progress& progress, Tim
   } else {
     peer.breaker.OnLate(chunk.granted, now);
     const auto shunned = [&](const Candidate& source) { return source.peer->breaker.Open(now); };
-    const auto another = [&](const Candidate& source) { return source.peer.get() != &peer; };
+    // Every abandoned answer still crosses the link. If chunks kept moving between silent sources, those
+    // answers alone could keep it jammed, and the sources silent.
+    const auto another = [&](const Candidate& source) {
+      const Duration theirs = shunned(source) ? source.peer->breaker.Silence(now) : 0s;
+      return source.peer.get() != &peer && silence >= std::min({theirs, kMostTimeout, time_left});
+    };
     ruling.stalled = std::ranges::all_of(job.sources, shunned);
-    // If every source is late, the link may be full, and the bytes of abandoned chunks would keep it so.
-    const bool worth_moving = !ruling.stalled || chunk.aborts_before == 0;
-    ruling.abort = (worth_moving && std::ranges::any_of(job.sources, another)) ||
-                   silence >= std::max(kMostTimeout, 2 * timeout);
+    ruling.abort =
+        std::ranges::any_of(job.sources, another) || silence >= std::max(kMostTimeout, 2 * timeout);
     if (ruling.abort) {
       job.aborts = std::min(chunk.aborts_before + 1, kMostDoublings);
       job.last_abandoned = &peer;

@@ -226,18 +226,6 @@ TEST_F(Recovery, AChunkWithNowhereToGoWaitsAndThenTriesANewConnection) {
   EXPECT_LT(now - sent, 1s);
 }
 
-TEST_F(Recovery, AChunkIsNotAbandonedForASourceThatIsLateToo) {
-  WarmUp(kTwo);
-  Submit("read", 32 * kKiB, kTwo);
-  ASSERT_TRUE(Tick(in_flight.begin()).abort);
-  End(in_flight.begin(), {.outcome = Reply::kAborted});
-  const Time sent = now;
-  EXPECT_FALSE(Tick(in_flight.begin()).abort);
-  while (!Tick(in_flight.begin()).abort) {
-  }
-  EXPECT_LT(now - sent, 500ms) << "the first is due for a trial by then";
-}
-
 TEST_F(Recovery, AnEpisodeCountsOnceHoweverManyChunksItCaught) {
   WarmUp(kTwo);
   Submit("caught", 100 * kKiB, {{"a"}});

@@ -158,6 +158,21 @@ TEST_P(OverloadedLink, ReadsThatOverloadALinkAreStillRefused) {
   EXPECT_GT(std::ranges::count_if(reads, busy), 50);
 }
 
+TEST_P(Story, AReadDoesNotLeaveAHolderThatHasStalledForOneThatHasLongBeenSilent) {
+  Begin({.nodes = 2, .clients = 3});
+  Put("k");
+  for (int i = 0; i < 20; ++i) Read("k", 2);
+  Program &stalls = sim->nodes()[0], &silent = sim->nodes()[1];
+  sim->Pause(silent);
+  for (int i = 0; i < 100; ++i, sim->RunFor(10ms)) sim->Await(sim->Read(2, {{"k", {{0, 1000}}}}));
+  sim->Pause(stalls);
+  const Call& read = sim->Read(2, {{"k", {{0, 1000}}}}, 150ms);
+  sim->RunFor(40ms);
+  sim->Resume(stalls);
+  EXPECT_CODE(sim->Await(read), kOk);
+  sim->Resume(silent);
+}
+
 TEST_P(Story, AReadGoesBackToASlowHolderWhileTheOtherIsJammed) {
   Begin({.nodes = 2});
   Put("k");
