@@ -12,6 +12,6 @@ nodes goes on naming them, and clients that can reach them go on reading.
 **Tests.** The stories `AnOwnerThatHasHeardNoNodeTakesNoneForLost` and `AHolderThatAnotherServerHearsIsNotLost` each failed on 8 of 8 seeds
 before. Both of the review's scripts now see no miss and no loss.
 
-**Cost.** `Sync` has a new field, of 8 bytes a node. While no node at all is up, objects are *unavailable* and not misses, since that [looks just like
+**Cost.** `Sync` has a new field, of 8 bytes a node. While no node at all is up, objects on silent nodes are *unavailable* and not misses, since that [looks just like
 a cut](no-miss-without-nodes.md). After an owner has heard nothing for 2 s, an object whose holders are away is *unavailable* for another lease. While a holder is cut off from its owner alone, puts of its
 keys wait, for as long as the cut lasts.

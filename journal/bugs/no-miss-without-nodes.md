@@ -1,18 +1,20 @@
-# With no node up at all, an object never becomes a miss
+# With no node up at all, an object never became a miss
 
-**How it shows.** Kill a pool's only node. Its objects are *unavailable* until some node is up, and a miss a lease after that at the latest. It is the price of
-[the fix for false misses](deaf-owner-says-miss.md). `test_an_object_becomes_a_miss_when_every_node_is_dead` is expected to fail.
+**How it showed.** Kill a pool's only node. Its objects were *unavailable* until some node was up. It was the price of [the fix for false misses](deaf-owner-says-miss.md).
 
-**Why it stays open.** A miss needs evidence that the holders are gone, and not merely that this server hears nobody. There are three candidates, and none is evidence.
+**Cause.** A miss needs evidence that the holders are gone, and not merely that this server hears nobody. An owner has none.
 
-| Evidence | The same is seen when |
-| --- | --- |
-| Silence | The switch between the meta servers and the nodes fails. That was the bug that made 40 of 40 healthy objects misses |
-| The node's stream was closed in good order, and its address has refused connections ever since | A proxy in front of a live node dies |
-| The reader is refused there too | The same, since readers use that address |
+**Fix.** The reader has. Once no server has heard any of an object's holders for a lease, the owner lists them, and the reader tries each. If every address refuses the
+connection, that is a miss. The owner keeps the record, and lets no put replace it.
 
-We tried the last two on real processes, with one node whose traffic went through a proxy both ways. In one run the node and the proxy were killed, and in the other only the proxy.
-In both the meta server logged "the peer closed the connection", and the address refused connections 16 s later. In the second, the object was read back once the proxy had been restarted.
-So any rule that says *miss* in the first run says it of a healthy object in the second.
+**Tests.** `test_an_object_becomes_a_miss_when_every_node_is_dead` was an expected failure, and `AnObjectIsAMissOnceEveryNodeHasStopped` fails on all 8 seeds without the fix.
+`AnObjectIsNoMissWhileOneHolderDoesNotRefuseTheReader` fails if silence is taken for a refusal.
 
-A node that is heard changes that, since it shows that the server is not cut off from all of them. And until there is one, no put could follow the miss.
+**Cost.** We first rejected this, after a trial with a node behind a proxy: with only the proxy killed, its address refused connections just as a dead node's does. So such a node's objects are now misses
+until it can be reached again. It has been silent for a lease, though, and they were misses already if any other node was up. A lookup of such an object waits up to 250 ms for holders that are silent.
+
+## What cannot be fixed
+
+`test_an_object_becomes_a_miss_when_every_node_is_silent` is expected to fail. Take two runs: in one all the nodes lose power, and in the other the switch in front of them fails.
+The meta servers, the ledger and the reader receive exactly the same in both, so any rule gives both the same answer. In the second every object is sound, and we promise no miss
+while an owner hears no node. So the answer is *unavailable* in both. The same holds for an owner that took over after the last node had gone, and has no address for a reader to try.

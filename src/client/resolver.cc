@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kGatherRenewalsFor = 100ms;
 constexpr Duration kManifestTimeout = 500ms;
 constexpr int kMostManifestDoublings = 3;
+constexpr Duration kRefusalTimeout = 250ms;
 constexpr Duration kSpreadTimeout = 500ms;
 // Long enough for a remove in progress to turn into a miss. The caller can recompute, so it waits no longer.
 constexpr Duration kWaitOutUnavailableFor = 100ms;
@@ -121,6 +122,7 @@ void Resolver::AskStandby(Entry& entry) {
 void Resolver::Answered(Entry& entry, wire::Placement& answer) {
   Search& search = entry.second;
   --search.unanswered;
+  if (!answer.silent_holders().empty() && !search.fail_fast) return TrySilentHolders(entry, answer);
   switch (answer.answer()) {
     case wire::OK:
       return Granted(entry, answer);
@@ -148,6 +150,22 @@ void Resolver::Answered(Entry& entry, wire::Placement& answer) {
     Settle(entry,
            Status(Code::kUnavailable, "the pool's ledger has lost its quorum or is too slow to reach"));
   });
+}
+
+// Silence here would show no more than it does at the owner. A refusal comes from the holder's own host.
+void Resolver::TrySilentHolders(Entry& entry, const wire::Placement& answer) {
+  Search& search = entry.second;
+  search.round = 0;
+  search.timer->Cancel();
+  search.manifest_search = std::make_unique<transfer::ManifestSearch>(
+      connections_, wire::VersionOf(answer.version()), answer.digest(),
+      std::vector<std::string>(answer.silent_holders().begin(), answer.silent_holders().end()),
+      kRefusalTimeout, [this, &entry, answer = answer](const Manifest::Ptr&) mutable {
+        if (!entry.second.manifest_search->nobody_listens())
+          return answer.answer() == wire::OK ? Granted(entry, answer) : Unavailable(entry, answer.reason());
+        cache_.Forget(entry.first);
+        Settle(entry, Status(Code::kMiss, "every node that held it has stopped"));
+      });
 }
 
 void Resolver::Granted(Entry& entry, wire::Placement& answer) {

@@ -79,6 +79,7 @@ class Resolver {
   void Answered(Entry& entry, wire::Placement& answer);
   PlacementPtr Keep(const std::string& key, const wire::Placement& answer, Manifest::Ptr manifest,
                     Time asked);
+  void TrySilentHolders(Entry& entry, const wire::Placement& answer);
   void Granted(Entry& entry, wire::Placement& answer);
   void Unavailable(Entry& entry, const std::string& reason);
   void RetryLater(Entry& entry, const std::string& reason);

@@ -94,6 +94,8 @@ class Stream {
 
   // Why the stream closed, for messages.
   virtual std::string error() const = 0;
+  // Whether it never opened because the peer's host said that nothing listens there.
+  virtual bool nobody_listens() const { return false; }
   // Whether that was because one end did not accept the other's credentials.
   virtual bool denied() const { return false; }
 

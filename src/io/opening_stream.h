@@ -21,6 +21,7 @@ class OpeningStream : public Stream {
   std::string peer_host() const override { return inner_->peer_host(); }
   Duration since_arrival() const override { return inner_->since_arrival(); }
   std::string error() const override { return failure_.ok() ? inner_->error() : failure_.message(); }
+  bool nobody_listens() const override { return inner_->nobody_listens(); }
   bool denied() const override { return failure_.code() == Code::kDenied || inner_->denied(); }
   bool closed_by_peer() const override { return inner_->closed_by_peer(); }
   Duration held_up() const override { return inner_->held_up(); }

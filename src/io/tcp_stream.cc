@@ -109,6 +109,7 @@ Moved TcpStream::Outcome(ssize_t result, Poller::Waiter& direction) {
 }
 
 void TcpStream::FailWithErrno() {
+  nobody_listens_ = errno == ECONNREFUSED;
   Fail(errno == EMFILE ? "this process is out of file descriptors: raise its limit (ulimit -n)"
                        : std::generic_category().message(errno));
 }

@@ -26,6 +26,7 @@ class TcpStream final : public Stream {
   std::string peer_host() const override;
   Duration since_arrival() const override;
   std::string error() const override { return error_; }
+  bool nobody_listens() const override { return nobody_listens_; }
 
  private:
   void ConnectTo(const Endpoint& endpoint);
@@ -36,7 +37,8 @@ class TcpStream final : public Stream {
   void Fail(std::string why);
 
   Poller::Socket socket_;  // Has no descriptor while a name is being resolved.
-  std::string error_;      // Set once the stream has closed.
+  bool nobody_listens_ = false;
+  std::string error_;                                             // Set once the stream has closed.
   std::optional<std::chrono::system_clock::time_point> arrival_;  // The kernel stamps packets by this clock.
   int low_water_mark_ = 1;
   bool marked_as_background_ = false;

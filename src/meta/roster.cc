@@ -32,9 +32,13 @@ void Roster::BeatsWereRead() {
 }
 
 Time Roster::SilentForALeaseAt(const NodeInfo& node) const {
+  return std::max(UnheardForALeaseAt(node), std::min(connected_since(), loop_.Now()) + kLease);
+}
+
+Time Roster::UnheardForALeaseAt(const NodeInfo& node) const {
   const Time now = loop_.Now();
   const auto elsewhere = heard_elsewhere_.find(node.incarnation());
-  const Time silent_since = std::max({node.up() ? now : node.down_since, std::min(connected_since(), now),
+  const Time silent_since = std::max({node.up() ? now : node.down_since,
                                       elsewhere != heard_elsewhere_.end() ? elsewhere->second.at : kLongAgo});
   return std::max(silent_since + kLease, informed_since() + kSilenceLimit);
 }

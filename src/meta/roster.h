@@ -84,6 +84,8 @@ class Roster {
   // itself be cut off, so that time does not count. Nor is a node silent while another server hears it,
   // or before the others have had time to say so.
   Time SilentForALeaseAt(const NodeInfo& node) const;
+  // The same, though this server may itself have been cut off.
+  Time UnheardForALeaseAt(const NodeInfo& node) const;
 
   // The nodes that this server hears, for it to tell the others, and what one of them has told it.
   wire::Heard Heard() const;

@@ -70,6 +70,7 @@ void Shard::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_ho
     return Refuse(placement, wire::RETRY, "it is being written, and a node is slow to confirm its replica");
   bool acknowledged = entry != nullptr && entry->phase >= Entry::kLive;
   auto standing = acknowledged ? catalog_.StandingOf(*entry) : Catalog::Standing::kLost;
+  if (standing != Catalog::Standing::kLost) ListSilentHolders(*entry, placement);
   if (standing == Catalog::Standing::kReadable)
     return Grant(*entry, wanted, reader_host, with_manifest, placement);
   if (!services_.membership.confirmed()) return Refuse(placement, wire::RETRY, "its owner is not confirmed");
@@ -86,6 +87,21 @@ void Shard::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_ho
     return Refuse(placement, wire::RETRY, "its holders have not yet reported to its new owner");
   }
   Refuse(placement, wire::UNAVAILABLE, "no node that holds it has been heard from");
+}
+
+void Shard::ListSilentHolders(const Entry& entry, wire::Placement& placement) {
+  const auto may_hold = [](const Copy& copy) { return copy.expected() || copy.state == Copy::kAway; };
+  const auto heard = [&](const Copy& copy) {
+    const NodeInfo& node = services_.roster[copy.node];
+    return may_hold(copy) && (node.up() || services_.loop.Now() < services_.roster.UnheardForALeaseAt(node));
+  };
+  if (std::ranges::any_of(entry.copies, heard) || !services_.membership.confirmed() ||
+      catalog_.InventoryAwaited(entry))
+    return;
+  for (const Copy& copy : entry.copies) {
+    if (may_hold(copy)) AddOnce(*placement.mutable_silent_holders(), services_.roster[copy.node].address());
+  }
+  wire::SetVersion(placement.mutable_version(), entry.version);
 }
 
 bool Shard::Retiring(const std::string& key) {

@@ -89,6 +89,7 @@ class Shard {
   void Load(const RecordLoader::Records& records);
   void Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::string& reader_host,
              bool with_manifest, wire::Placement& placement);
+  void ListSilentHolders(const Entry& entry, wire::Placement& placement);
   Respond Counted(Respond respond) const;
   void NoteUse(Entry& entry) const;
   void AskForManifest(Entry& entry, NodeId holder);

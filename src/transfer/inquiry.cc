@@ -35,6 +35,7 @@ void Inquiry::Receive() {
     case wire::Progress::kWait:
       return Send();
     case wire::Progress::kFailed:
+      nobody_listens_ = contact_->stream->nobody_listens();
       return contact_.Reopen() ? Ask() : Finish(nullptr);
     case wire::Progress::kDone:
       contact_.GiveBack();

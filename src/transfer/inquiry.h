@@ -15,6 +15,8 @@ class Inquiry {
 
   Inquiry(ConnectionPool& pool, const std::string& node, wire::Message question, Duration timeout, Done done);
 
+  bool nobody_listens() const { return nobody_listens_; }
+
  private:
   void Ask();
   void Send();
@@ -25,6 +27,7 @@ class Inquiry {
   Done done_;
   Contact contact_;
   std::unique_ptr<io::Timer> timer_;
+  bool nobody_listens_ = false;
   Lifetime lifetime_;
 };
 

@@ -1,5 +1,7 @@
 #include "transfer/manifest_search.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "wire/fields.h"
 
@@ -24,6 +26,7 @@ void ManifestSearch::Answered(wire::Verdict* verdict) {
                                : nullptr;
   lacking_ += verdict != nullptr && verdict->answer() == wire::MISS ? 1 : 0;
   if (--unanswered_ > 0 && !manifest) return;
+  nobody_listens_ = std::ranges::all_of(inquiries_, &Inquiry::nobody_listens);
   inquiries_.clear();
   std::exchange(done_, nullptr)(std::move(manifest));
 }

@@ -19,6 +19,7 @@ class ManifestSearch {
 
   // Whether every holder has answered that it no longer has the version.
   bool all_lack_it() const { return lacking_ == holders_; }
+  bool nobody_listens() const { return nobody_listens_; }  // At any of their addresses.
 
  private:
   void Answered(wire::Verdict* verdict);
@@ -27,6 +28,7 @@ class ManifestSearch {
   const size_t holders_;
   size_t unanswered_;
   size_t lacking_ = 0;
+  bool nobody_listens_ = false;
   std::function<void(Manifest::Ptr)> done_;
   std::vector<std::unique_ptr<Inquiry>> inquiries_;
 };

@@ -130,3 +130,13 @@ def test_a_paused_node_brings_back_nothing_that_was_removed(start_pool, ledger):
         await_miss(reader, "removed")
         with contextlib.suppress(rangewell.Error):
             assert reader.read("replaced", timeout=1) == b"new"
+
+
+def test_an_object_becomes_a_miss_when_every_node_is_dead(start_pool):
+    cluster = start_pool(nodes=1, replicas=1, metas=1)
+    fill(cluster, count=1)
+    with cluster.connect() as pool:
+        cluster.kill("node:0")
+        await_miss(pool, "k0")
+        with pytest.raises(rangewell.Miss):
+            eventually(lambda: pool.stat("k0"), despite=TRANSIENT)

@@ -273,8 +273,8 @@ BUGS = [
     Bug(
         "an absent holder: an owner counts its own deafness as the nodes' silence",
         "src/meta/roster.cc",
-        "node.down_since, std::min(connected_since(), now),",
-        "node.down_since,",
+        "std::min(connected_since(), loop_.Now()) + kLease);",
+        "kLongAgo);",
     ),
     Bug(
         "an absent holder: an owner takes no notice of the nodes that other servers hear",

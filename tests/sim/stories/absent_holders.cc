@@ -56,6 +56,31 @@ TEST_P(Story, AnOwnerThatHasHeardNoNodeTakesNoneForLost) {
   EXPECT_TRUE(ReadsAsPut(*sim, put));
 }
 
+// On every other seed the holder was lost while the owner still heard the other node.
+TEST_P(Story, AnObjectIsAMissOnceEveryNodeHasStopped) {
+  Begin({.nodes = 2, .tokens = GetParam() > 4});
+  Put("k", /*replicas=*/1);
+  EXPECT_CODE(Read("k"), kOk);
+  sim->Kill(*Holders("k")[0]);
+  if (GetParam() % 2 == 0) sim->RunFor(15s);
+  for (Program& node : sim->nodes()) sim->Kill(node);
+  sim->RunFor(13s);
+  EXPECT_CODE(Read("k"), kMiss);
+  EXPECT_CODE(sim->Await(sim->Stat(1, "k")), kMiss);
+}
+
+// No node is heard, as when all have stopped. But one holder answers the reader, or is only silent.
+TEST_P(Story, AnObjectIsNoMissWhileOneHolderDoesNotRefuseTheReader) {
+  Begin({.nodes = 2});
+  Put("k");
+  sim->Kill(sim->nodes()[0]);
+  CutFromMetas(sim->nodes()[1]);
+  sim->RunFor(20s);
+  EXPECT_CODE(Read("k"), kOk);
+  Cut(sim->nodes()[1].id());
+  EXPECT_NE(Read("k", 1, 3s).status.code(), Code::kMiss);
+}
+
 TEST_P(Story, AHolderThatAnotherServerHearsIsNotLost) {
   Begin({.metas = 3});
   const Call& put = Put("k", /*replicas=*/1);

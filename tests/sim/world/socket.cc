@@ -54,6 +54,7 @@ class Stream final : public io::Stream {
   std::string error() const override {
     return socket_->error_.empty() ? "closed by the peer" : socket_->error_;
   }
+  bool nobody_listens() const override { return socket_->error_ == "connection refused"; }
   bool closed_by_peer() const override {
     const auto peer = socket_->former_peer_.lock();
     return !peer || peer->closed();
