@@ -21,6 +21,7 @@ constexpr int kMostReplacements = 2;
 // Sending this much takes a thread many times as long as waking another does.
 constexpr uint64_t kWorthAnotherThread = 2 * kMiB;
 constexpr Duration kWithdrawalTimeout = 2s;
+constexpr Duration kAwaitRecheckFor = kPulseInterval * 3 / 2;  // Each of the node's pulses leads to one.
 
 }  // namespace
 
@@ -114,6 +115,12 @@ void PutOperation::LookAgain() {
 
 void PutOperation::Placed(const wire::Verdict& verdict) {
   if (verdict.answer() == wire::EXISTS) return Exists(verdict);
+  // The node may have been mended just before this put began.
+  if (verdict.rechecking()) {
+    rechecking_since_ = std::min(rechecking_since_, loop().Now());
+    if (loop().Now() < rechecking_since_ + kAwaitRecheckFor)
+      return Pause(verdict.reason(), [this] { Place(); });
+  }
   bool too_few = verdict.answer() == wire::UNAVAILABLE || verdict.answer() == wire::INVALID;
   if (too_few && !failed_nodes_.empty()) {
     if (second_chances_++ == kMostSecondChances) return RetryOrFail(last_failure_, [this] { Place(); });

@@ -87,6 +87,7 @@ class PutOperation final : public ChangeOperation {
   int replacements_ = 0;
   size_t refusals_ = 0;
   Time first_refused_ = kNever;
+  Time rechecking_since_ = kNever;
   std::optional<Doubt> doubt_;
   bool may_have_record_ = false;  // Even a withdrawn attempt may have been in the ledger for a while.
 };

@@ -155,8 +155,13 @@ wire::Message Puts::WhyTooFewNodes(const wire::Place& place, size_t replicas) {
                     "which holds {}: split it, or give the nodes more memory",
                     place.size(), large_enough.empty() ? "any" : "enough", largest));
   }
-  return wire::VerdictMessage(wire::UNAVAILABLE,
-                              fmt::format("fewer than {} nodes can take a replica now", replicas));
+  wire::Message too_few = wire::VerdictMessage(
+      wire::UNAVAILABLE, fmt::format("fewer than {} nodes can take a replica now", replicas));
+  too_few.mutable_verdict()->set_rechecking(
+      std::ranges::any_of(services_.roster.nodes(), [](const NodeInfo& node) {
+        return node.up() && !node.displaced && node.reach == NodeInfo::kUnreachable;
+      }));
+  return too_few;
 }
 
 void Puts::Commit(wire::Commit& commit, const std::string& writer_host, const Respond& respond) {

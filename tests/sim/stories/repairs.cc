@@ -66,6 +66,15 @@ TEST_P(Story, ReplicasOnANodeThatHasStoppedAnsweringAtItsAddressAreMadeGood) {
   sim->network().firewalled = {};
 }
 
+TEST_P(Story, APutWaitsForTheNextCheckOfANodeThatDidNotAnswerAtItsAddress) {
+  Begin({.nodes = 2});
+  sim->network().firewalled = {sim->nodes()[0].address};
+  sim->RunFor(20s);
+  EXPECT_CODE(Put("k"), kUnavailable);
+  sim->network().firewalled = {};
+  EXPECT_TRUE(Put("k").yes);
+}
+
 TEST_P(Story, NoSpareReliesOnANodeThatHasStoppedAnsweringAtItsAddress) {
   Begin({.nodes = 2});
   for (int i = 0; i < 20; ++i) Put(std::to_string(i));
