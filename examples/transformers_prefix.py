@@ -44,6 +44,8 @@ def name_of(model: transformers.PreTrainedModel, folder: pathlib.Path, weights: 
         sys.exit("This model's attention is not causal, so prompts share no state: drop --pool")
     if (folder / "adapter_config.json").exists():
         sys.exit("This folder has an adapter, whose base may lie anywhere: merge the two, or drop --pool")
+    if "transformers_weights" in json.loads((folder / "config.json").read_text()):
+        sys.exit('This model\'s "transformers_weights" may lead anywhere: take it out, or drop --pool')
     everything = {
         "weights": weights.name(str(folder), model_id=""),
         "config": model.config.to_dict(),

@@ -11,3 +11,5 @@
 before. The tester's script for the index now shows no harm. That for the adapter needs peft, and was not run again.
 
 **The cost.** The example serves an adapter only without the pool.
+
+**A second tester** found a third way out of the folder, `transformers_weights` in `config.json`. The example refuses that too, and `test_so_is_a_configuration_that_says_where_its_weights_are` failed before.

@@ -13,6 +13,7 @@ from transformers import dynamic_module_utils
 from engines import test_sglang_identity, test_vllm_identity
 from engines.test_vllm_settings import write_llava
 from engines.test_weights import COMMIT, OTHER_COMMIT, download, start_engine
+from rangewell.kv import carried_code
 from rangewell.kv.weights import Weights
 from rangewell.vllm import began
 from rangewell.vllm.identity import model_of
@@ -78,6 +79,7 @@ class Model(LlamaConfig):
 """
     next((tmp_path / "hub").glob(f"**/{COMMIT}/modeling.py")).write_bytes(code)
     name = """import logging, pickle, sys
+from rangewell.kv import carried_code
 from rangewell.kv.weights import Weights
 print(Weights(logging.getLogger()).remote_code(pickle.load(sys.stdin.buffer)))"""
 
@@ -91,6 +93,39 @@ print(Weights(logging.getLogger()).remote_code(pickle.load(sys.stdin.buffer)))""
     first, again = name_in_worker(), name_in_worker()
     edit_copy(modules)
     assert name_in_worker() != first == again
+
+
+def description_of(source: str, folder: str) -> str:
+    """Of an instance of the class `Model`, in a module that seems to have come with a model."""
+    module = {"__name__": f"transformers_modules.{folder}.configuration"}
+    exec(f"import functools, logging, re, types, numpy, torch\n{source}", module)
+    return carried_code.describe(module["Model"]())
+
+
+@pytest.mark.parametrize(
+    ("one", "other"),
+    [
+        ("types.SimpleNamespace(eps=1)", "types.SimpleNamespace(eps=2)"),
+        ("numpy.arange(3)", "numpy.arange(1, 4)"),
+        ("range(3)", "range(4)"),
+        ("functools.partial(max, 1)", "functools.partial(max, 2)"),
+        ("re.compile('a')", "re.compile('b')"),
+        ("torch.float32", "torch.float16"),
+        ("{'a': 1, 'b': 2}", "{'b': 2, 'a': 1}"),
+    ],
+)
+def test_whatever_kind_of_value_that_class_uses(one, other):
+    source = "VALUE = {}\nclass Model:\n  def value(self): return VALUE"
+    first, again, second = (description_of(source.format(value), "m") for value in (one, one, other))
+    assert first == again != second
+
+
+def test_but_neither_its_folder_nor_where_its_values_lie_in_memory():
+    source = """log = logging.getLogger(__name__)
+class Model:
+    __doc__ = repr(marker := object())
+    def name(self): log.info(type(self).__name__)"""
+    assert description_of(source, "here") == description_of(source, "there")
 
 
 @pytest.mark.parametrize("edited", [False, True])

@@ -57,6 +57,13 @@ def test_so_is_an_adapter_whose_base_lies_elsewhere(llama, tmp_path):
         runpy.run_path(str(EXAMPLE))["name_of"](model, tmp_path, Weights(logging.getLogger()))
 
 
+def test_so_is_a_configuration_that_says_where_its_weights_are(llama, tmp_path):
+    config = json.loads((shutil.copytree(llama, folder := tmp_path / "model") / "config.json").read_text())
+    (folder / "config.json").write_text(json.dumps(config | {"transformers_weights": "model.safetensors"}))
+    with pytest.raises(SystemExit, match="transformers_weights"):
+        name_of(folder)
+
+
 def test_so_are_sliding_windows(llama, tmp_path):
     config = json.loads((shutil.copytree(llama, tmp_path / "windows") / "config.json").read_text())
     config |= {"model_type": "mistral", "architectures": ["MistralForCausalLM"], "sliding_window": 215}

@@ -12,6 +12,7 @@ from engines.pool_site import SETTINGS
 from engines.server import running
 from engines.support import edit_slightly, random_tokens, write_adapter
 from engines.vllm_server import CPU_RELEASE, NEWEST_RELEASE, VllmServer, environment_for
+from known.harm import known_issue, promise
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -74,6 +75,17 @@ def test_an_engine_in_process_saves_and_sleeps_and_every_way_to_its_weights_is_n
     script = Path(__file__).with_name("vllm_in_process.py")
     environment = os.environ | environment_for(release, tmp_path)
     subprocess.run([sys.executable, "-P", script, llama, cluster.address], env=environment, check=True)
+
+
+@known_issue()
+def test_so_is_code_that_finds_the_weights_without_asking_the_worker(llama, cluster, tmp_path):
+    script = Path(__file__).with_name("vllm_in_process.py")
+    output = subprocess.check_output(
+        [sys.executable, "-P", script, llama, cluster.address, "--by-another-road"],
+        env=os.environ | environment_for(CPU_RELEASE, tmp_path),
+        text=True,
+    )
+    promise("loaded after the change: 0\n" in output, "it loaded the state of its old weights")
 
 
 def test_an_adapter_that_is_retrained_at_the_same_path(llama, settings, tmp_path):

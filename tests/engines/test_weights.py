@@ -10,6 +10,7 @@ import time
 import pytest
 from huggingface_hub import constants
 
+from known.harm import known_issue, promise
 from rangewell.kv.weights import Weights
 
 COMMIT, OTHER_COMMIT = "a" * 40, "b" * 40
@@ -252,6 +253,7 @@ def is_trusted(folder, model: str, change: str) -> bool:
     """By an engine that starts in `folder`, where the shell command `change` runs before it names `model`."""
     engine = f"""
 import logging, os
+from known.harm import known_issue, promise
 from rangewell.kv.weights import Weights
 weights = Weights(logging.getLogger())
 assert os.system({change!r}) == 0
@@ -274,3 +276,29 @@ def test_a_file_that_an_index_names_is_part_of_the_weights_wherever_it_lies(tmp_
         (tmp_path / "model" / shard).write_bytes(weights)
         names.add(Weights(logging.getLogger()).name(str(tmp_path / "model"), model_id=""))
     assert len(names) == 2
+
+
+MOUNT_DURING_START = """
+import logging, subprocess, sys, time
+from rangewell.kv import weights
+began = time.time()
+weights._process_start = lambda: began
+subprocess.run(["mount", "--bind", sys.argv[1], sys.argv[2]], check=True)
+watched = weights.Weights(logging.getLogger())
+watched.name(sys.argv[2], model_id="")
+print(watched.trusted)
+"""
+
+
+@known_issue(certain=False)  # Others' entries in the folders above may end the trust too.
+def test_a_folder_that_is_mounted_over_the_model_during_the_start_is_noticed(tmp_path):
+    own_mounts = ["unshare", "--map-root-user", "--mount"]
+    if subprocess.run([*own_mounts, "true"]).returncode != 0:
+        pytest.skip("this needs a mount namespace")
+    for folder in ("retrained", "model"):
+        (tmp_path / folder).mkdir()
+        (tmp_path / folder / "model.safetensors").write_text(folder)
+    time.sleep(0.02)  # A file's times move in ticks.
+    command = [sys.executable, "-c", MOUNT_DURING_START, tmp_path / "retrained", tmp_path / "model"]
+    trusted = subprocess.check_output([*own_mounts, *command], text=True)
+    promise(trusted == "False\n", "the weights that it had loaded go by the name of others")

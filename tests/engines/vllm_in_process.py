@@ -1,10 +1,11 @@
 """Runs vLLM in this process, as trainers do. Checks that it saves and sleeps, and which uses of it the
 connector takes for a change of weights.
 
-python -P tests/engines/vllm_in_process.py MODEL POOL
+python -P tests/engines/vllm_in_process.py MODEL POOL [--by-another-road]
 """
 
 import contextlib
+import gc
 import logging
 import os
 import sys
@@ -14,6 +15,7 @@ os.environ.update(
     VLLM_ENABLE_V1_MULTIPROCESSING="0", VLLM_CPU_OMP_THREADS_BIND="nobind", VLLM_HOST_IP="127.0.0.1"
 )
 
+import torch
 import vllm
 
 from rangewell.vllm.watch import watched_weights
@@ -53,6 +55,14 @@ def main() -> None:
         assert tokens_loaded(first) == 128
     weights, wrapper = watched_weights(), llm.llm_engine.model_executor.driver_worker
     assert weights.trusted
+
+    if "--by-another-road" in sys.argv:
+        gc.unfreeze()
+        layers = [each for each in gc.get_objects() if type(each).__name__ == "LlamaDecoderLayer"]
+        with torch.inference_mode():
+            layers[0].input_layernorm.weight.mul_(2)
+        assert llm.reset_prefix_cache()
+        return print("loaded after the change:", tokens_loaded(0))
 
     ways = {
         "a trainer that takes the model": lambda: wrapper.model_runner.model,

@@ -4,15 +4,17 @@ vLLM's front end imports such a class and sends its workers the class itself. Th
 another one, so it is described by what it holds.
 """
 
+import copyreg
 import enum
 import functools
+import pickle
 import types
 from collections.abc import Iterator, Mapping, Set
 
 PACKAGE = "transformers_modules."  # Where transformers puts the code that comes with a model.
 _PLAIN = str | bytes | int | float | complex | enum.Enum | None
-# Python adds the first to a class once it has been pickled. The second says where its file lies.
-_INCIDENTAL = ("__slotnames__", "__module__")
+# Python adds the first to a class once it has been pickled, and may make the second from addresses.
+_INCIDENTAL = ("__slotnames__", "__doc__")
 
 
 def describe(config: object) -> str:
@@ -23,16 +25,18 @@ def describe(config: object) -> str:
 
 
 def _describe(value: object, parents: frozenset[int]) -> str:
+    if isinstance(value, str) and value.startswith(PACKAGE):
+        return PACKAGE  # The rest of a module's name says where its file lies.
     if isinstance(value, _PLAIN):
         return repr(value)
     label = getattr(value, "__qualname__", type(value).__qualname__)
     parts = [] if id(value) in parents else [_describe(part, parents | {id(value)}) for part in _parts(value)]
-    return f"{label}({','.join(sorted(parts) if isinstance(value, Set | Mapping) else parts)})"
+    return f"{label}({','.join(sorted(parts) if isinstance(value, Set) else parts)})"
 
 
 def _parts(value: object) -> list[object]:
     if isinstance(value, Mapping):
-        return [item for item in value.items() if item[0] not in _INCIDENTAL]
+        return list(value.items())
     if isinstance(value, list | tuple | Set):
         return list(value)
     if isinstance(value, types.CodeType):
@@ -45,14 +49,31 @@ def _parts(value: object) -> list[object]:
         return [value.__func__]
     if isinstance(value, types.ModuleType):
         own = {name: part for name, part in vars(value).items() if not name.startswith("__")}
-        return [own if value.__name__.startswith(PACKAGE) else value.__name__]
-    if not str(getattr(value, "__module__", "")).startswith(PACKAGE):
+        return _by_name(own) if value.__name__.startswith(PACKAGE) else [value.__name__]
+    if not isinstance(value, type | types.FunctionType):
+        return _as_pickled(value)
+    if not str(value.__module__).startswith(PACKAGE):
         return []
     if isinstance(value, types.FunctionType):
         used = {name: value.__globals__[name] for name in _names(value.__code__) if name in value.__globals__}
         cells = [cell.cell_contents for cell in value.__closure__ or () if cell != types.CellType()]
-        return [value.__code__, value.__defaults__, value.__kwdefaults__, cells, used]
-    return [value.__bases__ if isinstance(value, type) else type(value), getattr(value, "__dict__", {})]
+        return [value.__code__, value.__defaults__, value.__kwdefaults__, cells, _by_name(used)]
+    return [value.__bases__, _by_name(vars(value))]
+
+
+def _by_name(scope: Mapping[str, object]) -> list[object]:
+    return [(name, scope[name]) for name in sorted(scope) if name not in _INCIDENTAL]
+
+
+def _as_pickled(value: object) -> list[object]:
+    """An instance that can't be pickled was not sent either, and Python made it anew with its class."""
+    try:
+        reduce = copyreg.dispatch_table.get(type(value))
+        recipe = reduce(value) if reduce else value.__reduce_ex__(2)
+    except (TypeError, pickle.PicklingError):
+        return []
+    steps = [recipe] if isinstance(recipe, str) else recipe
+    return [list(step) if isinstance(step, Iterator) else step for step in steps]
 
 
 def _names(code: types.CodeType) -> Iterator[str]:

@@ -1,0 +1,11 @@
+# Weights can change where a connector cannot see it
+
+**How it showed.** The audit of `7113815` read the documents against the promises, and found two ways to wrong tokens that had only a warning.
+
+**Code in the engine's own process** can reach the weights through a global variable or the garbage collector, and write to them. That makes no call that a connector could watch, and torch counts no version of a tensor
+that is written in inference mode or through `.data`. Only reading every weight again before each load and save would show it, and a thread could still write just after that. So we know of no fix.
+
+**A file system that is mounted over the model** after the engine has read it, and before the connector has, gives the old weights the new ones' name. Linux keeps no time for a mount. A plug-in could list the mounts as
+the engine starts, but one that the engine's own first read causes, as with an automounter, would then keep it from the pool at every cold start. That was not built.
+
+**Still open.** `test_so_is_code_that_finds_the_weights_without_asking_the_worker` and `test_a_folder_that_is_mounted_over_the_model_during_the_start_is_noticed` are expected to fail.
