@@ -14,3 +14,6 @@ stored some objects.
 
 **Another planted bug was missed** in that run: a registry that is deleted too soon. A later fix has a new server leave registries alone for 6 s, and
 the stories used only new servers. `RemoveWaitsForAHolderThatOnlyAServerThatHasLeftKnew` fails on all 8 seeds with it planted.
+
+**And so were two more.** A spare that outlasts its owner's ownership went unseen, since its story's heir now gives the shard back. `ASpareStopsBeingOneAfterAHandoverToAnHeirThatReachesAllButIt` is new.
+An answer that is given to a new entry of the same version needs a sequence that only `tests/security/test_commits.py` has, so that file is now run for a bug that nothing else catches. One planted bug no longer compiled.

@@ -225,7 +225,7 @@ BUGS = [
         "src/node/session.cc",
         "if (!replica && !relay) return RefuseRead(wire::MISS);",
         """if (!replica && !relay) return RefuseRead(wire::MISS);
-        if (!is_use && !read.copy() && worker_.store().stats().evictions > 0)
+        if (recent_reads.Contains(read.read_id()) && !read.copy() && worker_.store().stats().evictions > 0)
           return RefuseRead(wire::MISS);""",
     ),
     Bug(

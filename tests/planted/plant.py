@@ -93,6 +93,15 @@ def failures(jobs: int) -> list[str]:
     return found
 
 
+def fails_on_real_processes() -> list[str]:
+    """For a bug that only a hand-made sequence of messages shows."""
+    tests = ROOT / "tests/security/test_commits.py"
+    result = run("env", f"RANGEWELL_BUILD={BUILD}", sys.executable, "-m", "pytest", "-q", "-x", tests)
+    return [
+        f"real processes: {name}" for name in re.findall(r"^FAILED \S+::(\w+)", result.stdout, re.MULTILINE)
+    ]
+
+
 def checker_complaints() -> list[str]:
     """Overfills a small pool, restarts its meta servers, and reads everything back."""
     keys = [f"k{i}" for i in range(150)]
@@ -121,12 +130,12 @@ def main() -> int:
         planted(bug)
 
     build(None, arguments.jobs)
-    if found := failures(arguments.jobs) + checker_complaints():
+    if found := failures(arguments.jobs) + fails_on_real_processes() + checker_complaints():
         sys.exit(f"the tests fail with no bug planted: {found}")
     missed = 0
     for bug in bugs:
         build(bug, arguments.jobs)
-        found = failures(arguments.jobs)
+        found = failures(arguments.jobs) or fails_on_real_processes()
         if found and bug in FOR_THE_CHECKER:
             complaints = checker_complaints()
             found = complaints and found + complaints

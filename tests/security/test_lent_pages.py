@@ -118,8 +118,14 @@ def assert_nearly_all_is_to_be_had(cluster: LocalPool, data: bytes = bytes(30 * 
     pytest.fail("every put was refused")
 
 
+def assert_half_is_to_be_had_at_once(cluster: LocalPool) -> None:
+    with cluster.connect("ours") as pool:
+        assert pool.put("new", bytes(16 * MIB), PATIENCE)
+
+
+@pytest.mark.parametrize("assert_room", [assert_half_is_to_be_had_at_once, assert_nearly_all_is_to_be_had])
 @pytest.mark.parametrize("count", [1, 4, 28])
-def test_readers_that_hang_up_keep_no_put_out(open_cluster, count):
+def test_readers_that_hang_up_keep_no_put_out(open_cluster, count, assert_room):
     for version, size in fill(open_cluster, count):
         with dial(open_cluster, RawPeer) as reader:
             reader.send(request(version, size))
@@ -127,12 +133,12 @@ def test_readers_that_hang_up_keep_no_put_out(open_cluster, count):
             assert reader.hear_read_header()[0] == OK
             reset(reader)
     await_end_of_answer(open_cluster)
-    assert_nearly_all_is_to_be_had(open_cluster)
+    assert_room(open_cluster)
 
 
 @pytest.mark.parametrize("count", [1, 4])
-@pytest.mark.parametrize("secure", [False, True])
-def test_stalled_readers_on_the_nodes_host_keep_no_put_out(start_pool, secure, count):
+@pytest.mark.parametrize(("secure", "half"), [(False, True), (False, False), (True, False)])
+def test_stalled_readers_on_the_nodes_host_keep_no_put_out(start_pool, secure, half, count):
     cluster = start_pool(metas=1, nodes=1, replicas=1, secure=secure, memory="32MiB")
     token = make_token(cluster, "read", "ours") if secure else None
     with contextlib.ExitStack() as stack:
@@ -145,6 +151,8 @@ def test_stalled_readers_on_the_nodes_host_keep_no_put_out(start_pool, secure, c
             if not secure:
                 reader.hear_hello()
             assert reader.receive_answer(size) == OK and reader.descriptors
+        if half:
+            return assert_half_is_to_be_had_at_once(cluster)
         assert_nearly_all_is_to_be_had(cluster)
         assert all(reader.receive() == b"" for reader in readers)
 

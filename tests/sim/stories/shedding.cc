@@ -203,6 +203,23 @@ TEST_P(Story, ASpareStopsBeingOneAfterAHandoverToAnHeirThatCannotReachIt) {
   EXPECT_FALSE(WasASpareBetween(*sim, *spare, Latest("k"), 3s, 20s));
 }
 
+// With two nodes the heir is left with none, and gives the shard back.
+TEST_P(Story, ASpareStopsBeingOneAfterAHandoverToAnHeirThatReachesAllButIt) {
+  Begin({.nodes = 4, .shards = 1});
+  Program& heir = Owner("k");
+  sim->Leave(heir);
+  Until([&] { return sim->OwnerOf("k") != &heir; });
+  sim->RunFor(1s);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  Cut(*spare, heir);
+  sim->Start(heir);
+  Until([&] { return sim->OwnerOf("k") == &heir; });
+  sim->Kill(*keeper);
+  EXPECT_FALSE(WasASpareBetween(*sim, *spare, Latest("k"), 3s, 20s));
+  EXPECT_EQ(sim->OwnerOf("k"), &heir);
+}
+
 TEST_P(Story, ASpareIsNoneWhenItsNodeWakesFromAPauseInWhichItsKeeperDied) {
   Begin(kTwoNodes);
   Put("k");
