@@ -116,8 +116,12 @@ void Salvage::AwaitHolders() {
   const Time now = services_.loop.Now();
   const Time leases_end =
       inheriting_ ? catalog_.UnknownCopiesNamedUntil(unknown) : catalog_.InheritedLeasesEnd(unknown);
-  const bool may_turn_up = now < leases_end || (catalog_.InventoryAwaited(unknown) &&
-                                                now < catalog_.taken_over() + kLongestWaitForNodes);
+  const auto reporting = [&](const NodeInfo& node) {
+    return !catalog_.ever_attached(node.id) && (node.up() || now < node.down_since + kLease);
+  };
+  const bool may_turn_up =
+      now < leases_end || std::ranges::any_of(services_.roster.nodes(), reporting) ||
+      (catalog_.InventoryAwaited(unknown) && now < catalog_.taken_over() + kLongestWaitForNodes);
   awaiting_nodes_ = may_turn_up && (inheriting_ || missing_ != 0);
   if (awaiting_nodes_) return timer_->Set(now + kCheckInterval, [this] { AwaitHolders(); });
   if (missing_ != 0 && !inheriting_)

@@ -317,7 +317,10 @@ void Server::SendPulse(uint64_t peer) {
     if (member.address() != address()) reply.add_metas(member.address());
   }
   if (const NodeInfo* node = peers_.at(peer).node) {
-    for (uint32_t shard : shards_->ShardsOfferedTo(node->id)) reply.add_shards(shard);
+    for (uint32_t shard : shards_->ShardsOfferedTo(node->id)) {
+      reply.add_shards(shard);
+      if (shards_->Find(shard)->salvaging()) reply.add_salvaging(shard);
+    }
     reply.set_unreachable(node->reach == NodeInfo::kUnreachable);
     reply.set_node_clock_ns(node->pulse.clock_ns());
     shards_->TellIfAwaited(*node, reply);

@@ -152,6 +152,7 @@ bool ShardSet::ReadyForHandover(uint32_t index, const wire::Member* heir, size_t
     const bool heir_ready = heir == nullptr || never_served ||
                             (shard.HeardFromAllNodes() && feed_.ReadyToInherit(index, heir->id(), nodes));
     const bool may_wait = !membership_.leaving() && !membership_.cut_off();
+    if (may_wait && shard.salvaging()) return false;  // Its heir would have to begin again.
     const bool mirrored =
         heir_ready || (shard.HeardFromAllNodes() && feed_.ReadyToInherit(index, heir->id(), 0));
     const Duration patience = may_wait && !mirrored ? kLongestWaitForMirror : kLongestWaitForHeir;

@@ -210,8 +210,16 @@ void OwnerLinks::RenewStandings(const Link& link) {
     Standing& standing = shard.standing;
     if (allegiance_.Follows(pulse) && shard.link == &link && link.inventory.idle())
       standing.attached_at = Time(Duration(pulse.node_clock_ns()));
-    if (succeeded_at < standing.latest() + kLease)
-      standing.awaited_at = std::max(standing.awaited_at, Time(Duration(pulse.awaited_at_ns())));
+    const Time awaited_at{Duration(pulse.awaited_at_ns())};
+    if (succeeded_at < standing.latest() + kLease && awaited_at > standing.awaited_at) {
+      standing.awaited_at = awaited_at;
+      standing.awaited_by = pulse.pool_id();
+    }
+  }
+  // A large inventory takes longer than a lease, and its owner may not last until its end.
+  for (uint32_t index : pulse.salvaging()) {
+    if (index < shards_.size() && shards_[index].link == &link && shards_[index].in_step)
+      shards_[index].standing.attached_at = Time(Duration(pulse.node_clock_ns()));
   }
 }
 
@@ -354,7 +362,9 @@ void OwnerLinks::HandleAttach(Link& link, const wire::Attach& attach) {
     const Standing standing = shards_[shard.index()].standing;
     // At the latest, whatever the clocks' rates.
     const Time taken_over = loop_.Now() - wire::FromMicros(shard.owned_for_us()) / 10 * 9;
-    shards_[shard.index()] = {shard.epoch(), &link, standing, taken_over < standing.attached_at + kLease};
+    const bool first_owner = shard.epoch() == 1 && standing.awaited_by == attach.pool_id();
+    shards_[shard.index()] = {shard.epoch(), &link, standing,
+                              first_owner || taken_over < standing.attached_at + kLease};
   }
   AttachmentsChanged();
   if (auto first = link.inventory.Add(epochs, store_, shards_.size())) SendInventory(link, *first);
@@ -381,9 +391,16 @@ bool OwnerLinks::JoinPool(const Link& link, const wire::Attach& attach) {
     repairer_.Cancel([](const Repairer::Job&) { return true; });
     for (const auto& relay : store_.relays().List()) relay_puller_.Drop(relay->terms().version);
     provisional_.clear();
-    for (size_t shard = 0; keep && shard < shards_.size(); ++shard)
-      attachments[shard].standing.attached_at = shards_[shard].standing.latest();
+    // A pool that did not await this node may be an earlier one, whose records name removed versions.
+    for (size_t shard = 0; keep && shard < shards_.size(); ++shard) {
+      if (const Standing& standing = shards_[shard].standing; standing.awaited_by == attach.pool_id())
+        attachments[shard].standing = {.attached_at = standing.latest(), .awaited_by = standing.awaited_by};
+    }
     if (!keep) store_.Clear();
+    for (const Holding& holding : store_.List()) {
+      if (attachments[ShardOf(holding.key_hash, attachments.size())].standing.awaited_by == 0)
+        store_.Drop(holding.key, holding.version);
+    }
   }
   joined_at_ = allegiance_.pool_id() == 0 ? link.pulse.revision() : 0;
   revision_ = 0;

@@ -54,6 +54,7 @@ class OwnerLinks {
   struct Standing {
     Time attached_at = kLongAgo;  // A confirmed owner had answered its whole inventory.
     Time awaited_at = kLongAgo;   // By a pool that may take the place of its own.
+    uint64_t awaited_by = 0;      // That pool.
 
     Time latest() const { return std::max(attached_at, awaited_at); }
   };

@@ -647,6 +647,42 @@ TEST_P(LedgerStory, ALedgerThatForgetsAsEveryServerFailsCostsNoObjectAndBringsNo
   EXPECT_EQ(Holders("old").size(), 4);
 }
 
+TEST_P(LedgerStory, ANodeKeepsNothingForAnEarlierPoolThatOnceInherited) {
+  Begin({.metas = 1});
+  const LedgerService::Contents first = sim->ledger().contents();
+  sim->RunFor(3s);
+  Forget(first);
+  sim->RunFor(20s);
+  ASSERT_TRUE(Put("k", /*replicas=*/1).yes);
+  Program& sleeper = *Holders("k")[0];
+  const LedgerService::Contents second = sim->ledger().contents();
+  sim->RunFor(3s);
+  Forget(second);
+  sim->RunFor(20s);
+  sim->Pause(sleeper);
+  ASSERT_TRUE(Remove("k").yes);
+  sim->Kill(sim->metas()[0]);
+  Forget(second);
+  RestartMetas();
+  sim->Resume(sleeper);
+  for (int i = 0; i < 60; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
+}
+
+TEST_P(LedgerStory, AHolderThatIsSilentAsTheNewPoolSettlesKeepsItsObjects) {
+  Begin({.metas = 1});
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  sim->RunFor(3s);
+  Forget(earlier);
+  sim->RunFor(3s);
+  sim->Pause(holder);
+  sim->RunFor(12s);
+  sim->Resume(holder);
+  sim->RunFor(5s);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
 TEST_P(LedgerStory, AnOwnerThatFailsAsItRebuildsAShardCostsNoObject) {
   Begin();
   Put("k");
