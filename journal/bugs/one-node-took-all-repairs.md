@@ -10,3 +10,8 @@ nothing was logged, and a second crash lost objects.
 **Test.** `RepairsDoNotWaitForAnEmptyNodeThatFailsThem` fails on all 8 seeds without it. The tester's script now loses nothing.
 
 **Cost.** If the failures were the source's fault, repairs may shed old spares for 30 s while that node has free memory. Not measured.
+
+## Objects that fitted only there held up the rest
+
+A second tester found that 3,000 such objects kept that node's slots full, and the queue waited for a slot. They now step aside, as those without room do.
+`RepairsThatOnlyAFailingNodeCouldMakeHoldUpNoOther` failed on 6 of 8 seeds before, and that tester's script now loses nothing.

@@ -47,6 +47,12 @@ bool HasRoomFor(const Catalog& catalog, uint64_t size, const std::vector<NodeInf
                              [&](const NodeInfo& node) { return Suits(catalog, node, size, beside); });
 }
 
+bool OnlyFailingNodesSuit(const Catalog& catalog, uint64_t size, const std::vector<NodeInfo*>& beside) {
+  return std::ranges::none_of(catalog.services().roster.nodes(), [&](const NodeInfo& node) {
+    return catalog.services().loop.Now() >= node.fails_repairs_until && Suits(catalog, node, size, beside);
+  });
+}
+
 // A long queue is no reason to take a worse fit. It may be the sources that are slow, and the other nodes
 // would fill up while an empty one waited.
 NodeInfo* ChooseRepairTarget(const Catalog& catalog, uint64_t size, const std::vector<NodeInfo*>& beside) {

@@ -11,4 +11,6 @@ bool HasRoomFor(const Catalog& catalog, uint64_t size, const std::vector<NodeInf
 // Null if there is no room, or if the nodes that suit best have enough to do for now.
 NodeInfo* ChooseRepairTarget(const Catalog& catalog, uint64_t size, const std::vector<NodeInfo*>& beside);
 
+bool OnlyFailingNodesSuit(const Catalog& catalog, uint64_t size, const std::vector<NodeInfo*>& beside);
+
 }  // namespace rangewell::meta

@@ -206,7 +206,8 @@ RepairQueue::Outcome Upkeep::TryRepair(Entry& entry) {
   if (CountDomains(counted) < entry.wanted() && services_.loop.Now() >= RepairDueAt(entry)) {
     if (!HasRoomFor(catalog_, entry.size, counted)) return kNoRoom;
     const NodeInfo* target = ChooseRepairTarget(catalog_, entry.size, counted);
-    if (target == nullptr) return kBusy;
+    // A node that fails its repairs may be busy for ever, and the objects behind this one need not wait.
+    if (target == nullptr) return OnlyFailingNodesSuit(catalog_, entry.size, counted) ? kNoRoom : kBusy;
     OrderRepair(entry, target->id);
   }
   Review(entry);

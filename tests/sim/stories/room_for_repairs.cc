@@ -139,4 +139,19 @@ TEST_P(Story, RepairsDoNotWaitForAnEmptyNodeThatFailsThem) {
   EXPECT_TRUE(sim->RunUntil([&] { return tight.Holds(Latest("k").version); }, 25s));
 }
 
+// The newer objects can go only to the node that fails its repairs, and they keep it busy.
+TEST_P(Story, RepairsThatOnlyAFailingNodeCouldMakeHoldUpNoOther) {
+  Begin({.nodes = 3, .metas = 1});
+  Put("k", /*replicas=*/2);
+  for (int i = 0; i < 400; ++i) sim->Put(0, std::to_string(i), 1, 30s, /*replicas=*/3);
+  sim->AwaitCalls();
+  Program& failing = sim->AddNode();
+  for (Program& node : sim->nodes()) {
+    if (&node != &failing) Cut(failing, node);
+  }
+  sim->RunFor(3s);
+  sim->Kill(*Holders("k")[0]);
+  EXPECT_TRUE(sim->RunUntil([&] { return Holders("k").size() == 2; }, 16s));
+}
+
 }  // namespace rangewell::sim
