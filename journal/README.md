@@ -88,19 +88,24 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the-fixes.md](costs-of-the-fixes.md) has what they cost together, and
 [tests-changed-by-the-fixes.md](tests-changed-by-the-fixes.md) the tests that had to change. [old-doubts.md](old-doubts.md) settles what earlier entries left open. The README has [those that are still open](../README.md#known-issues).
 
+- [abandoned-chunks-filled-the-link.md](bugs/abandoned-chunks-filled-the-link.md): A client whose link was overloaded let every read time out, and refused none
 - [aborted-put-gives-up.md](bugs/aborted-put-gives-up.md): A put that was aborted unheard gives up before its deadline
 - [absence-lowered-replicas.md](bugs/absence-lowered-replicas.md): A meta server's pause lowered the pool's number of replicas for good
 - [appended-secret-undid-a-revocation.md](bugs/appended-secret-undid-a-revocation.md): Appending a secret undid a revocation
 - [asyncio-executor.md](bugs/asyncio-executor.md): Under asyncio, four calls waited for the program's executor
 - [attributes-pinned.md](bugs/attributes-pinned.md): Stalled reads of objects with large attributes kept their namespace's puts out
 - [binding-crashed-the-interpreter.md](bugs/binding-crashed-the-interpreter.md): The binding could crash or hang the interpreter
+- [busy-waited-for-other-threads.md](bugs/busy-waited-for-other-threads.md): In Python, a busy refusal waited for other threads and tasks
 - [checkers-excused-losses.md](bugs/checkers-excused-losses.md): The checkers excused losses
 - [client-could-kill-a-vision-server.md](bugs/client-could-kill-a-vision-server.md): Any client could kill a vision model's server
 - [close-beside-status.md](bugs/close-beside-status.md): `close()` ended no calls while a `status()` ran
 - [comment-in-a-setting.md](bugs/comment-in-a-setting.md): A comment after a setting became part of its value
+- [configuration-code-sent-by-value.md](bugs/configuration-code-sent-by-value.md): An edit to the code of a model's configuration left its identity as it was
 - [corrupt-put-had-a-record.md](bugs/corrupt-put-had-a-record.md): A put ended as *corrupt* although an earlier attempt had been stored
 - [corrupt-with-a-sound-holder.md](bugs/corrupt-with-a-sound-holder.md): A read said *corrupt* during a takeover, though a holder had the object sound
 - [credit-passed-for-silence.md](bugs/credit-passed-for-silence.md): Puts that had waited for credit were slow to leave a paused node
+- [cut-between-racks.md](bugs/cut-between-racks.md): A cut between two racks made misses of objects that a meta server still heard of
+- [damage-forgotten-among-removes.md](bugs/damage-forgotten-among-removes.md): A damaged replica was not rebuilt if many removes and a takeover came first
 - [damage-tests-raced-their-own-save.md](bugs/damage-tests-raced-their-own-save.md): The tests of damaged state raced a save of their own
 - [damaged-cluster-file.md](bugs/damaged-cluster-file.md): A damaged `cluster.json` made `connect()` raise `JSONDecodeError`
 - [damaged-key-out-of-order.md](bugs/damaged-key-out-of-order.md): One flipped bit in a SQLite ledger's file lost a shard, stopped the pool, or undid removes
@@ -126,6 +131,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [file-size-limit.md](bugs/file-size-limit.md): Under `ulimit -f` a node died at its first put
 - [first-server-back-changed-the-pool.md](bugs/first-server-back-changed-the-pool.md): A mistaken `--replicas` won if its server was the first back
 - [first-tls-call-to-etcd-hung.md](bugs/first-tls-call-to-etcd-hung.md): With TLS, a new connection to etcd could hang until its timeout
+- [flapping-owner-refuses-puts.md](bugs/flapping-owner-refuses-puts.md): A meta server whose link flapped refused puts for reasons that were false of the pool
 - [forgotten-holder.md](bugs/forgotten-holder.md): A node that came back was told to drop an object's only replica
 - [fork-during-a-threads-start.md](bugs/fork-during-a-threads-start.md): A child that was forked just after a connect could hang, under ASan
 - [full-disk.md](bugs/full-disk.md): Commands reported success on a full disk
@@ -133,12 +139,16 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [gpu-copies-past-the-deadline.md](bugs/gpu-copies-past-the-deadline.md): A load into a GPU ended several kernels late
 - [gpu-loads-starved-others.md](bugs/gpu-loads-starved-others.md): Two loads from a silent node held up every other load into that GPU
 - [gpu-read-missed-a-rewritten-key.md](bugs/gpu-read-missed-a-rewritten-key.md): A read into a GPU said miss for a key that had been written again
+- [guard-asked-localhost.md](bugs/guard-asked-localhost.md): A guard never let its member start if the others advertised `localhost`
+- [guard-slow-after-a-power-cut.md](bugs/guard-slow-after-a-power-cut.md): The guard added 2 s to every power cut of etcd
+- [guard-waited-for-good.md](bugs/guard-waited-for-good.md): The guard waited for good, though every member was up
 - [guessed-quota.md](bugs/guessed-quota.md): One failed read of etcd's metrics could evict records
 - [hand-written-tls.md](bugs/hand-written-tls.md): The hand-written TLS records were not TLS 1.3
 - [history-evicts-records.md](bugs/history-evicts-records.md): History in etcd, and puts that were refused, evicted most of a pool
 - [hit-killed-an-embedding-server.md](bugs/hit-killed-an-embedding-server.md): A hit killed an embedding server
 - [hit-with-another-requests-experts.md](bugs/hit-with-another-requests-experts.md): After a hit, SGLang returned another request's routed experts
 - [hit-without-routed-experts.md](bugs/hit-without-routed-experts.md): A hit would end a vLLM server that returns routed experts
+- [hostile-tenant-was-never-heard.md](bugs/hostile-tenant-was-never-heard.md): The simulator's hostile tenant had not been heard since frames got checksums
 - [hot-evicted-before-idle.md](bugs/hot-evicted-before-idle.md): A large put evicted objects that were being read, and kept idle ones
 - [hub-cache-was-trusted.md](bugs/hub-cache-was-trusted.md): Weights in the hub's cache had a published commit's name, though they were not that commit's
 - [hybrid-load-of-a-miss-raised.md](bugs/hybrid-load-of-a-miss-raised.md): `HybridCache.load` of a miss raised `KeyError`
@@ -155,25 +165,34 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [late-in-untouched-memory.md](bugs/late-in-untouched-memory.md): A read into untouched memory ended seconds late
 - [late-when-preempted.md](bugs/late-when-preempted.md): Calls ended late when processors were short
 - [ledger-file-readable.md](bugs/ledger-file-readable.md): Every user of a host could read the keys in a SQLite ledger
+- [leftovers-kept-puts-out.md](bugs/leftovers-kept-puts-out.md): After `init --replace`, puts were refused until every old record had been deleted
 - [lent-pages-block-puts.md](bugs/lent-pages-block-puts.md): A read token kept all puts out with lent pages
 - [lmcache-keys-named-no-weights.md](bugs/lmcache-keys-named-no-weights.md): LMCache's keys named no weights
 - [load-of-many-objects-raised.md](bugs/load-of-many-objects-raised.md): A load of a long chain of small objects raised `ValueError`
+- [loans-outlasted-their-connections.md](bugs/loans-outlasted-their-connections.md): A put that needed over half of a node was refused for up to 10 s
+- [match-of-too-many-objects.md](bugs/match-of-too-many-objects.md): A match raised for a prompt of over 65,536 objects
 - [mended-etcd-member.md](bugs/mended-etcd-member.md): Mending a stray etcd member emptied the pool
 - [meta-server-that-clients-cannot-reach.md](bugs/meta-server-that-clients-cannot-reach.md): A client that could not reach one meta server could not put or remove its keys
+- [miss-while-a-holder-is-slow.md](bugs/miss-while-a-holder-is-slow.md): An object whose put had timed out was a miss while a slow node confirmed it
 - [moved-ledger.md](bugs/moved-ledger.md): Moving a ledger, with one meta server left on the old one, takes the pool down
+- [name-server-kept-etcd-away.md](bugs/name-server-kept-etcd-away.md): A name server that hung kept meta servers from etcd
+- [new-node-hid-misses.md](bugs/new-node-hid-misses.md): A new node that one meta server could not hear made its evicted keys *unavailable*
 - [no-hardening-flags.md](bugs/no-hardening-flags.md): The build lacked the distribution's hardening flags
-- [no-miss-without-nodes.md](bugs/no-miss-without-nodes.md): With no node up at all, an object never becomes a miss
+- [no-miss-without-nodes.md](bugs/no-miss-without-nodes.md): With no node up at all, an object never became a miss
 - [node-becomes-unreachable.md](bugs/node-becomes-unreachable.md): Repairs went to a node that had stopped answering at its address
 - [old-disk-votes.md](bugs/old-disk-votes.md): An etcd member that voted with an old disk had the nodes drop everything
 - [old-slabs-kept.md](bugs/old-slabs-kept.md): A tenant kept memory that the node had given up
 - [one-domain-twice-in-a-replica-set.md](bugs/one-domain-twice-in-a-replica-set.md): A replica set named one failure domain twice, so a shed replica was made again
 - [one-flag-changes-the-pool.md](bugs/one-flag-changes-the-pool.md): One meta server with `--replicas 1` changed the pool for good
 - [one-key-two-versions.md](bugs/one-key-two-versions.md): A read that named a key twice mixed two versions of it
+- [one-node-took-all-repairs.md](bugs/one-node-took-all-repairs.md): The emptiest node was given every repair, though it failed them all
 - [only-server-got-too-few-replicas.md](bugs/only-server-got-too-few-replicas.md): A pool's only meta server asked for three replicas, and puts got two
 - [paused-node-forgets-servers.md](bugs/paused-node-forgets-servers.md): A node that woke from a long pause forgot a healthy meta server
 - [preempted-while-read.md](bugs/preempted-while-read.md): Another namespace's put evicted the one object that was being read
 - [processor-changed-under-vllm.md](bugs/processor-changed-under-vllm.md): vLLM saved one processor's state under another's name
 - [put-in-doubt-counts-a-dead-replica.md](bugs/put-in-doubt-counts-a-dead-replica.md): A put in doubt returned true with replicas that never existed together
+- [put-in-doubt-waited-for-no-repair.md](bugs/put-in-doubt-waited-for-no-repair.md): A put in doubt waited for a repair that never came
+- [put-refused-on-an-old-check.md](bugs/put-refused-on-an-old-check.md): A put was refused for a check of a node's address that was already out of date
 - [put-true-with-a-dead-replica.md](bugs/put-true-with-a-dead-replica.md): A put returned true with a replica that was dead
 - [puts-queued-for-a-paused-node.md](bugs/puts-queued-for-a-paused-node.md): Puts queued for a paused node, and timed out
 - [python-drain-overrules-cancel.md](bugs/python-drain-overrules-cancel.md): Python's `drain` overruled a cancel
@@ -191,6 +210,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [revocations-evict.md](bugs/revocations-evict.md): Revocations made nodes evict that had room
 - [rings-outlive-charge.md](bugs/rings-outlive-charge.md): Rings outlived their charge
 - [rollout-outran-the-drain.md](bugs/rollout-outran-the-drain.md): A Kubernetes rollout stopped nodes whose drains had failed
+- [rotary-scaling-by-length.md](bugs/rotary-scaling-by-length.md): Engines shared state whose rotary scaling depends on a prompt's length
 - [rounded-record.md](bugs/rounded-record.md): A record could be judged differently from its file
 - [same-hash.md](bugs/same-hash.md): Two namespaces with one hash read each other's bytes
 - [second-loss-of-writes.md](bugs/second-loss-of-writes.md): A second loss of the ledger's writes, while the new pool waited, dropped everything
@@ -200,10 +220,12 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [server-comes-back-in-another-pool.md](bugs/server-comes-back-in-another-pool.md): A meta server that came back in another pool answered its old pool's clients
 - [server-exits-for-good.md](bugs/server-exits-for-good.md): A meta server that met a locked ledger was never started again
 - [short-loss-of-writes.md](bugs/short-loss-of-writes.md): A short loss of the ledger's writes went unnoticed, lost puts and undid a remove
+- [short-slice-inherited.md](bugs/short-slice-inherited.md): A thread that a callback started kept the timer thread's short time slice
 - [slow-holder.md](bugs/slow-holder.md): A long read stuck to a slow holder, and timed out
 - [slow-put-after-takeover.md](bugs/slow-put-after-takeover.md): After a takeover, a key with no replica left was unavailable for 10 s
 - [spares-outlived-a-restarted-keeper.md](bugs/spares-outlived-a-restarted-keeper.md): Last copies could be shed for seconds after their keeper had restarted
 - [spares-outlived-shedding.md](bugs/spares-outlived-shedding.md): Spares were still shed after `--shedding off`
+- [split-by-a-moved-ledger.md](bugs/split-by-a-moved-ledger.md): A slip while a SQLite ledger was moved split the pool, or emptied it
 - [split-gguf-named-by-one-shard.md](bugs/split-gguf-named-by-one-shard.md): A split GGUF was named by one of its shards
 - [stale-claim.md](bugs/stale-claim.md): A replaced server claimed its old shards in a new pool, and their objects were dropped
 - [stale-drain-orders.md](bugs/stale-drain-orders.md): An old order to cancel undid a finished drain, and an old report ended one
@@ -226,6 +248,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [twin-node.md](bugs/twin-node.md): A second process under a node's address destroyed its last copies, and let a removed version be read
 - [twin-wins-the-address.md](bugs/twin-wins-the-address.md): A twin won a node's address whenever that node stalled or restarted
 - [two-pools-in-one-list.md](bugs/two-pools-in-one-list.md): With another pool's meta server in their list, clients and new nodes went over to it
+- [unavailable-just-after-an-eviction.md](bugs/unavailable-just-after-an-eviction.md): An object that had just been evicted was *unavailable*, and not a miss
 - [uneven-shards-evict.md](bugs/uneven-shards-evict.md): A shard with more than its share of the keys evicted them from an almost empty ledger
 - [unreachable-meta-server.md](bugs/unreachable-meta-server.md): A meta server with a wrong secret or address took a share of the shards, for good
 - [unreachable-node.md](bugs/unreachable-node.md): Copies went to a node that nobody could reach
@@ -233,7 +256,10 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [views-kept-puts-out.md](bugs/views-kept-puts-out.md): Two small views kept every put out of a full node
 - [vllm-in-process-could-not-sleep.md](bugs/vllm-in-process-could-not-sleep.md): vLLM in the caller's process could not sleep, and never saved its last requests
 - [waiting-uploads-halved-chat.md](bugs/waiting-uploads-halved-chat.md): Our fix for queued puts halved the hits in `chat`
+- [weights-changed-unseen.md](bugs/weights-changed-unseen.md): Weights can change where a connector cannot see it
+- [weights-outside-the-folder.md](bugs/weights-outside-the-folder.md): Weights outside a model's folder were no part of its name
 - [whole-read-refused-for-an-old-size.md](bugs/whole-read-refused-for-an-old-size.md): A read of a whole object was refused for a removed version's size
 - [whole-read-truncated.md](bugs/whole-read-truncated.md): A read of a whole object returned only its first bytes
+- [wipe-after-a-replacement.md](bugs/wipe-after-a-replacement.md): After a member had been replaced, a wiped etcd never started
 - [wire-bytes-counted-late.md](bugs/wire-bytes-counted-late.md): `test_a_capped_link_is_no_faster_than_its_cap` failed by chance
 - [wrong-ledger.md](bugs/wrong-ledger.md): One meta server with the wrong `--ledger` emptied the pool, and left it stuck

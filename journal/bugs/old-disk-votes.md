@@ -68,7 +68,7 @@ and stay so until 11 s after it has settled, is now dropped, where its record us
 A node kept its store for any pool that had ever inherited, so a copy of an earlier one brought removed objects back. It now keeps a shard only for the pool that awaited it: `ANodeKeepsNothingForAnEarlierPoolThatOnceInherited`.
 A holder that was silent for 12 s across the settling was not believed. A shard's first owner has had no predecessor, so it now is: `AHolderThatIsSilentAsTheNewPoolSettlesKeepsItsObjects`.
 And a large pool outran two clocks: the owner gave up after a minute, and nodes fell out of step during their inventories. It now waits for any node that is up, keeps it in step meanwhile, and hands no such shard over unless it must.
-The two stories failed on six and eight seeds before, and the tester's cases did no harm afterwards. The third has no test of its own. If an owner fails after reading the earlier pool's records for over 10 s, before it has attached the nodes, its shards' objects are still lost.
+The two stories failed on six and eight seeds before, and the tester's cases did no harm afterwards. `AnInventoryThatTakesOverAMinuteCostsNoObject` fails on all eight without the third. If an owner fails after reading the earlier pool's records for over 10 s, before it has attached the nodes, its shards' objects are still lost: `AnOwnerThatFailsAfterLoadingForOverALeaseStillCostsANewPoolsObjects`. No fix for that was tried.
 
 **Still open.** A ledger that forgets after more than about 8 s away, or with every meta server down for that long, costs every object: an etcd without the guard, old disks on most members at once, or a virtual machine that is resumed from a snapshot of its memory.
 The two histories under "After a longer outage" look the same to every process that is left, and one demands the object while the other forbids it. They would differ only if a remove had to be heard by one of the old nodes,

@@ -683,6 +683,58 @@ TEST_P(LedgerStory, AHolderThatIsSilentAsTheNewPoolSettlesKeepsItsObjects) {
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 
+// On even seeds the owner also fails, well over a lease into it.
+TEST_P(LedgerStory, AnInventoryThatTakesOverAMinuteCostsNoObject) {
+  Begin({.nodes = 1, .metas = 1, .replicas = 1, .shards = 1});
+  Put("k");
+  Program& node = sim->nodes()[0];
+  // Writes that have only begun are not listed, but they take their places in the messages, ahead of "k".
+  constexpr uint64_t kFillers = 48 * 1024;
+  for (uint64_t i = 1; i <= kFillers; ++i) ASSERT_TRUE(node.node->store().Begin("other/k", {0, i}, 0));
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  sim->RunFor(3s);
+  Forget(earlier);
+  Until([&] { return !sim->Map().settled(); });
+  Until([&] { return sim->Map().settled(); });
+  Slow(node.id(), sim->metas()[0].id(), 1800ms);
+  sim->RunFor(GetParam() % 2 == 0 ? 20s : 100s);
+  Heal();
+  if (GetParam() % 2 == 0) RestartMetasAfter(0s);
+  EXPECT_CODE(Read("k", 1, 20s), kOk);
+  for (uint64_t i = 1; i <= kFillers; ++i) node.node->store().Drop("other/k", {0, i});
+}
+
+// A known issue. When it is fixed this fails, and should then expect the object.
+TEST_P(LedgerStory, AnOwnerThatFailsAfterLoadingForOverALeaseStillCostsANewPoolsObjects) {
+  Begin({.metas = 1, .shards = 1});
+  Put("k");
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  sim->RunFor(3s);
+  Forget(earlier);
+  sim->ledger().ignores = [](const ledger::Scan& scan) {
+    return scan.begin.starts_with(meta::keys::kRecords);
+  };
+  sim->RunFor(30s);
+  sim->ledger().ignores = nullptr;
+  RestartMetasAfter(0s);
+  EXPECT_CODE(Read("k", 1, 20s), kMiss);
+}
+
+// A known issue. When it is fixed this fails, and should then expect the object.
+TEST_P(LedgerStory, ARecordThatIsMovedStillCostsItsObjectIfItsHolderIsSilentAtTheTakeover) {
+  Begin({.shards = 1});
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  MoveRecord("k");
+  sim->truth().LedgerReplaced();  // So that the checks expect the loss too.
+  sim->Pause(holder);
+  RestartMetasAfter(0s);
+  sim->RunFor(20s);
+  sim->Resume(holder);
+  sim->RunFor(5s);
+  EXPECT_CODE(Read("k", 1, 20s), kMiss);
+}
+
 TEST_P(LedgerStory, AnOwnerThatFailsAsItRebuildsAShardCostsNoObject) {
   Begin();
   Put("k");
