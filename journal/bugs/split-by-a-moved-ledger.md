@@ -35,3 +35,18 @@ its addresses are all the same.
 **The tests.** `AnEmptyLedgerWhereAllTheMembersOnceWereIsNoWipe`, and the last four seeds of `ServersThatStartTogetherOnBothFilesDoNotSplitThePool`, failed before.
 
 **The cost.** After a wipe, a server whose addresses no member of the old pool shared any more is refused, until the nodes are restarted.
+
+## A member that is down, and a node that has just started
+
+**How it showed.** A third tester broke both fixes. With two of three etcd members replaced and the third down, servers that started with their former `ledger` still passed for a wipe: 60 of 60 objects were dropped.
+And after a correct move, a server came back on the old file together with an empty node. If that node dialed first, new clients got *miss* for intact objects until the others arrived, and the node stayed with the old file for good.
+
+**The cause.** A server named every member that it had not shunned, so also one that it had never heard. And a node with no pool takes any ledger, yet its word proved one.
+
+**The fix.** A server names only the members that have answered for its cluster. Nodes with no pool prove a ledger, and are attached, only once the server has run for 3 s, in which all the others have dialed it. A pool that has never had a node does not wait.
+
+**The tests.** `AMemberThatHasNeverAnsweredIsNotVouchedFor` and `ANodeThatHasJustStartedDoesNotReviveTheOldFile` failed before.
+
+**The cost.** When all servers and all nodes restart together, the pool serves no sooner than 3 s after its servers start.
+
+**Not covered.** If every node that knows of the move stays away for longer than that, the empty node still proves the old file.

@@ -22,6 +22,7 @@ class Backend {
   virtual void Read(Scan scan, Deadline deadline, std::function<void(std::optional<Page>)> done) = 0;
   virtual Space space() const = 0;
   virtual std::vector<std::string> addresses() const = 0;
+  virtual std::vector<std::string> vetted_addresses() const { return addresses(); }
 };
 
 // Past this many unfinished calls of one urgency, further ones get no answer, at once.

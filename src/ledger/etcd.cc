@@ -60,9 +60,14 @@ class Etcd final : public Backend {
 
   Space space() const override { return space_.space(); }
   std::vector<std::string> addresses() const override {
+    std::vector<std::string> listed;
+    for (const etcd::Address& member : members_) listed.push_back(member.name.WithPort());
+    return listed;
+  }
+  std::vector<std::string> vetted_addresses() const override {
     std::vector<std::string> believed;
     for (const etcd::Address& member : members_) {
-      if (!member.standing || !member.standing->shunned) believed.push_back(member.name.WithPort());
+      if (!member.standing || member.standing->borne_out) believed.push_back(member.name.WithPort());
     }
     return believed;
   }

@@ -96,6 +96,8 @@ class Ledger {
   virtual Space space() const = 0;
   // Where it is: a file's full path, or each member's address. A ledger that is wiped stays where it was.
   virtual std::vector<std::string> addresses() const = 0;
+  // Those of them at which this very ledger has answered. Any other may be another ledger's.
+  virtual std::vector<std::string> vetted_addresses() const { return addresses(); }
 };
 
 }  // namespace rangewell::ledger

@@ -44,6 +44,7 @@ Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& con
       hearsay_(roster),
       on_change_(std::move(on_change)),
       id_(loop.Random() | 1),
+      newcomers_count_from_(loop.Now() + kCutOffAfter),
       last_poll_(loop.Now()),
       last_tick_(loop.Now()),
       timer_(loop.NewTimer()) {
@@ -65,6 +66,7 @@ void Membership::Tick() {
   timer_->Set(loop_.Now() + kBeatInterval, [this] { Tick(); });
   if (joined_) MayBeat() ? Beat() : Probe();
   if (!polling_) PollNow();
+  Prove(reception_);
 }
 
 // A beat whose answer does not come in time confirms nothing, and yet it keeps the others from taking over.
@@ -226,11 +228,17 @@ void Membership::set_nodes_up(size_t count) {
   if (cut_off() && !Outdone(map_)) PollNow();
 }
 
+// A node that has just started would take any ledger, so the nodes that know better get time to come first.
+void Membership::Prove(const Reception::Count& count) {
+  if (!count.welcome()) return;
+  if (count.joined + count.willing == count.newcomers && loop_.Now() < newcomers_count_from_) return;
+  if (std::exchange(proven_pool_, wire::PoolAndSite(map_)) == wire::PoolAndSite(map_)) return;
+  proven_from_ = count.revision;
+  if (unproven()) PollNow();
+}
+
 void Membership::set_reception(Reception::Count count) {
-  if (count.welcome() && std::exchange(proven_pool_, wire::PoolAndSite(map_)) != wire::PoolAndSite(map_)) {
-    proven_from_ = count.revision;
-    if (unproven()) PollNow();
-  }
+  Prove(count);
   if (count.joined > count.refusing) past_pools_.NodesJoinedALaterPool();
   if (!std::exchange(reception_, count).disowned() && disowned()) {
     spdlog::error(
@@ -282,6 +290,7 @@ void Membership::NoteDomain(const std::string& domain) {
 void Membership::Adopt(wire::PoolMap map) {
   if (map_.pool_id() == 0) {
     pool_first_seen_ = loop_.Now();
+    if (map.most_domains() == 0) newcomers_count_from_ = kLongAgo;  // It has never had a node.
     if (!map.settled())
       spdlog::info(
           "this is a new pool: it serves once it has a node, and any earlier pool's leases have run out");

@@ -101,6 +101,7 @@ class Membership {
   };
 
   void Tick();
+  void Prove(const Reception::Count& count);
   void Beat();
   std::string NextBeat(size_t nodes);
   void Probe();
@@ -141,6 +142,7 @@ class Membership {
   Reception::Count reception_;
   uint64_t proven_pool_ = 0;
   uint64_t proven_from_ = 0;  // A revision.
+  Time newcomers_count_from_;
   Time outdone_since_ = kNever;
   Steadiness steadiness_;
   Histogram beat_waits_;

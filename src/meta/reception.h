@@ -14,7 +14,8 @@ class Reception {
  public:
   struct Count {
     size_t joined = 0;
-    size_t willing = 0;  // Those that have no pool yet are among these, unless they prefer another.
+    size_t willing = 0;
+    size_t newcomers = 0;  // Those of the willing that have no pool yet, and prefer no other.
     size_t refusing = 0;
     size_t rivals = 0;      // Those of the refusing that follow another copy of the same ledger.
     size_t moving = 0;      // Those that have yet to follow the ledger here.
@@ -45,7 +46,9 @@ class Reception {
       count.joined += view.Follows(map) ? 1 : 0;
       if (view.Follows(map)) count.revision = std::max(count.revision, peer.revision);
       const bool refuses = view.Takes(wire::NodePulse::REFUSES, map);
-      count.willing += (view.pool_id == 0 && !refuses) || view.Takes(wire::NodePulse::WILLING, map) ? 1 : 0;
+      const bool newcomer = view.pool_id == 0 && !refuses;
+      count.newcomers += newcomer ? 1 : 0;
+      count.willing += newcomer || view.Takes(wire::NodePulse::WILLING, map) ? 1 : 0;
       count.refusing += refuses ? 1 : 0;
       if (view.IsElsewhere(map)) ++(refuses ? count.rivals : count.moving);
     }

@@ -62,7 +62,8 @@ void Server::FollowMap() {
 wire::Message Server::MapMessage() const {
   wire::Message message;
   *message.mutable_map() = membership_->map();
-  for (const std::string& place : ledger_.addresses()) message.mutable_map()->add_ledger(StableHash(place));
+  for (const std::string& place : ledger_.vetted_addresses())
+    message.mutable_map()->add_ledger(StableHash(place));
   message.set_unconfirmed(!membership_->confirmed());
   message.set_unproven(membership_->unproven());
   return message;
@@ -307,7 +308,7 @@ void Server::SendPulse(uint64_t peer) {
   reply.set_revision(membership_->revision());
   *reply.mutable_progress() = membership_->progress();
   reply.set_confirmed(membership_->confirmed());
-  for (const std::string& place : ledger_.addresses()) reply.add_ledger(StableHash(place));
+  for (const std::string& place : ledger_.vetted_addresses()) reply.add_ledger(StableHash(place));
   reply.set_site(membership_->map().site());
   *reply.mutable_moves() = membership_->map().moves();
   reply.set_disowned(membership_->disowned());

@@ -286,9 +286,10 @@ void ShardSet::Attach() {
   for (NodeInfo& node : roster_.nodes()) {
     if (!node.up() || !registry_->Registered(node.id)) continue;
     // A moment's lag, or else this ledger is an old copy, whose owners would have the node drop what is
-    // newer.
-    if (node.pulse.pool_id() == membership_.map().pool_id() &&
-        node.pulse.revision() > membership_.revision()) {
+    // newer. A node that has no pool yet would stay with that copy for good.
+    if (node.pulse.pool_id() == 0 ? membership_.unproven()
+                                  : node.pulse.pool_id() == membership_.map().pool_id() &&
+                                        node.pulse.revision() > membership_.revision()) {
       AttachSoon(kAwaitRevisionFor);
       continue;
     }

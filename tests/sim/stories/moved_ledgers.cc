@@ -101,6 +101,32 @@ TEST_P(MovedLedger, AServerThatGoesBackToTheOldFileCostsNothing) {
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 
+TEST_P(MovedLedger, ANodeThatHasJustStartedDoesNotReviveTheOldFile) {
+  Begin({.metas = 1});
+  LedgerService& old = Move();
+  StartOn(0, nullptr);
+  ASSERT_TRUE(Put("k").yes);
+  sim->RunFor(2s);
+  StopMetas();
+  Program& fresh = sim->nodes()[0];
+  sim->Kill(fresh);
+  for (Program& node : sim->nodes()) {
+    if (node.running()) sim->Pause(node);  // So that it comes first.
+  }
+  StartOn(0, &old);
+  sim->Start(fresh);
+  CallByNewClients(2s);
+  for (Program& node : sim->nodes()) {
+    if (&node != &fresh) sim->Resume(node);
+  }
+  CallByNewClients(5s);
+  sim->Kill(sim->metas()[0]);
+  StartOn(0, nullptr);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+  sim->RunFor(3s);
+  EXPECT_TRUE(Put("new", /*replicas=*/4).yes);
+}
+
 TEST_P(MovedLedger, AnEmptyLedgerWhereAllTheMembersOnceWereIsNoWipe) {
   Begin();
   Put("k");
