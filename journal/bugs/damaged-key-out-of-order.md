@@ -50,8 +50,21 @@ In the audit, a remove of the neighbour cost the damaged record's object.
 **How it showed.** A tester suspected it. We flipped one bit in a file with 1,000 records, and restarted its server. With a leaf's type changed, or a pointer that led out of the file, three quarters of the objects stayed
 unavailable. With a leaf's count of rows lowered, or a pointer that led to another page, 11 and 22 objects became misses.
 
-**The fix, for the first two.** When the table is made again, what lies past a page that cannot be read is read from the other end. `APageThatCannotBeReadCostsOnlyItsOwnRows` failed before. Those two cases now serve again, without 23 and 25 objects.
+**The fix, for the first two.** When the table is made again, what lies past a page that cannot be read is read from the other end. `APageThatCannotBeReadInEitherTableCostsOnlyItsOwnRows` failed before. Those two cases now serve again, without 23 and 25 objects.
 
-**Still open.** Objects whose records were on that page can be lost, in all four cases, and so are those under an inner page. A shard's sum lies beside its records, and goes with them. The pool
-stays down if the last page cannot be read. `test_a_page_of_the_ledger_that_hides_its_rows_costs_no_object` is expected to fail. No fix for the loss was built, for lack of time. The sums could be kept apart from the records.
-Or a failed `PRAGMA quick_check` could set the revision back, so that a new pool takes its records from the nodes, but that costs every object after an outage of over 8 s.
+## A second tree
+
+**What was left.** Objects whose records were on that page were still lost, since a shard's sum lies beside its records and went with them. Sums kept apart would have saved them only after an outage of under 8 s, and would not have saved the map. That was not built.
+
+**The fix.** Triggers keep every cell in a second table. Every scan, and the rows around every guard and write, must be the same in both, and so must all rows when the file is opened. If they are not, or SQLite calls anything malformed, the tables are made again
+from the one that matches a digest in the file's header. Only if neither does are the rows read as before. The revision's tables are made again too.
+
+**What failed.** In the first version a raised count of rows in the revision's page moved the revision. A table with the wrong count now has no say.
+
+**The tests.** `test_a_page_of_the_ledger_that_hides_its_rows_costs_no_object` was an expected failure, and is now a plain test. `SqliteLedgerTree.AFlippedBitChangesNothing` flips bits in every page but the first, and then reads and writes.
+It was also run once with all 8 bits of 26 bytes of each page, and nothing changed. Two older tests now damage both tables, so that they still reach the code that they were written for.
+
+**The cost.** The file is twice as large, and every row is read and written twice. COST An older file is made again when it is first opened, and keeps its old table.
+
+**Still open.** The first page, with the header and the schema, has no copy. If SQLite cannot read it, no server starts: `test_a_meta_server_starts_though_its_ledgers_first_page_is_damaged` is expected to fail.
+Damage to SQLite's list of free pages was not tried.

@@ -12,6 +12,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "base/ids.h"
 #include "ledger/checksum.h"
 #include "ledger/worker.h"
 
@@ -28,14 +29,38 @@ constexpr Duration kBulkLockPoll = 1ms;
 constexpr size_t kMostMalformedRows = 16;
 constexpr Duration kRetryMendingAfter = 10s;
 
+// One flipped bit in a tree can hide a page of rows, or show a page of old ones, without any error. So the
+// cells are in two trees, and nothing is read or written where those differ. A digest in the file's header
+// says which of them is right. The gap keeps a page of one from passing for the same page of the other.
+constexpr const char* kTables[] = {"cells", "mirror"};
 constexpr char kCreateCells[] =
-    "CREATE TABLE IF NOT EXISTS cells (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID";
+    "CREATE TABLE IF NOT EXISTS cells (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;"
+    "CREATE TABLE IF NOT EXISTS mirror (key BLOB PRIMARY KEY, gap, value BLOB) WITHOUT ROWID;"
+    "CREATE TRIGGER IF NOT EXISTS inserted AFTER INSERT ON cells BEGIN "
+    "INSERT OR REPLACE INTO mirror VALUES (new.key, NULL, new.value); END;"
+    "CREATE TRIGGER IF NOT EXISTS updated AFTER UPDATE ON cells BEGIN "
+    "DELETE FROM mirror WHERE key = old.key; INSERT OR REPLACE INTO mirror VALUES (new.key, NULL, "
+    "new.value); END;"
+    "CREATE TRIGGER IF NOT EXISTS deleted AFTER DELETE ON cells BEGIN "
+    "DELETE FROM mirror WHERE key = old.key; END";
+constexpr char kCreateRevision[] =
+    "CREATE TABLE IF NOT EXISTS revision AS SELECT {} AS number;"
+    "CREATE TABLE IF NOT EXISTS revision_copies AS SELECT number FROM revision UNION ALL SELECT number FROM "
+    "revision";
+
+// The digest is these terms, added by exclusive or. With the revision in it, it vouches for nothing once a
+// release that does not keep it has written.
+uint32_t TermOf(const Cell& cell) {
+  return static_cast<uint32_t>(Scramble(Scramble(StableHash(cell.key)) ^ StableHash(*cell.value)));
+}
+uint32_t TermOf(uint64_t revision) { return static_cast<uint32_t>(Scramble(~revision)); }
 
 struct Failure : std::runtime_error {
   explicit Failure(sqlite3* db)
       : std::runtime_error(sqlite3_errmsg(db)),
         locked(sqlite3_errcode(db) == SQLITE_BUSY),
         malformed(sqlite3_errcode(db) == SQLITE_CORRUPT) {}
+  Failure() : std::runtime_error("it is damaged"), locked(false), malformed(true) {}
   bool locked;
   bool malformed;
 };
@@ -70,11 +95,45 @@ class Statement {
   bool IsBlob(int column) {
     return sqlite3_column_type(statement_, column) == SQLITE_BLOB;
   }  // Ask before Blob().
+  bool IsNull(int column) { return sqlite3_column_type(statement_, column) == SQLITE_NULL; }
   uint64_t Number(int column) { return sqlite3_column_int64(statement_, column); }
 
  private:
   sqlite3* db_;
   sqlite3_stmt* statement_ = nullptr;
+};
+
+// The same query of both tables.
+class Rows {
+ public:
+  Rows(sqlite3* db, const char* clauses)
+      : cells_(db, fmt::format("SELECT key, value FROM cells {}", clauses).c_str()),
+        mirror_(db, fmt::format("SELECT key, value FROM mirror {}", clauses).c_str()) {}
+
+  Rows& With(const std::string& key) {
+    cells_.With(key);
+    mirror_.With(key);
+    return *this;
+  }
+
+  // None at the end, or once they differ.
+  std::optional<Cell> Next() {
+    std::optional<Cell> cell = NextOf(cells_);
+    if (NextOf(mirror_) != cell) agree_ = false;
+    return agree_ ? std::move(cell) : std::nullopt;
+  }
+  bool agree() const { return agree_; }
+
+ private:
+  std::optional<Cell> NextOf(Statement& rows) {
+    if (!rows.Next()) return std::nullopt;
+    if (!rows.IsBlob(0) || rows.IsNull(1)) agree_ = false;
+    return Cell{rows.Blob(0), rows.Blob(1)};
+  }
+
+  Statement cells_;
+  Statement mirror_;
+  bool agree_ = true;
 };
 
 // Damage may have given a cell another's key. It gets a longer one, and is kept, since its value may still be
@@ -113,13 +172,8 @@ std::vector<Cell> ReadBackwards(sqlite3* db) {
   return cells;
 }
 
-// All but the rows that SQLite cannot take apart. It has a connection of its own, since a transaction that
-// has met such a row may write nothing more.
-std::vector<Cell> ReadableCells(const std::string& path) {
-  sqlite3* db = nullptr;
-  const int code = sqlite3_open_v2(path.c_str(), &db, SQLITE_OPEN_READONLY, nullptr);
-  const std::unique_ptr<sqlite3, decltype(&sqlite3_close)> closer(db, &sqlite3_close);
-  if (code != SQLITE_OK) throw Failure(db);
+// All but the rows that SQLite cannot take apart.
+std::vector<Cell> ReadableCells(sqlite3* db) {
   std::vector<Cell> cells;
   for (size_t skipped = 0;; ++skipped) {
     try {
@@ -136,6 +190,66 @@ std::vector<Cell> ReadableCells(const std::string& path) {
       return cells;
     }
   }
+}
+
+// The table's cells, if their terms make up `digest`.
+std::optional<std::vector<Cell>> CellsIfWhole(sqlite3* db, const char* table, uint32_t digest) {
+  std::vector<Cell> cells;
+  try {
+    for (Statement rows(db, fmt::format("SELECT key, value FROM {}", table).c_str()); rows.Next();) {
+      Cell cell{rows.Blob(0), rows.Blob(1)};
+      if (!cells.empty() && cell.key <= cells.back().key) return std::nullopt;
+      digest ^= TermOf(cells.emplace_back(std::move(cell)));
+    }
+  } catch (const Failure& failure) {
+    if (!failure.malformed) throw;
+    return std::nullopt;
+  }
+  return digest == 0 ? std::optional(std::move(cells)) : std::nullopt;
+}
+
+// Those of its three copies that can be read, the lowest first.
+std::vector<int64_t> RevisionCopies(sqlite3* db) {
+  std::vector<int64_t> copies;
+  for (const auto& [table, count] : {std::pair("revision", 1u), std::pair("revision_copies", 2u)}) {
+    try {
+      std::vector<int64_t> own;
+      for (Statement rows(db, fmt::format("SELECT number FROM {}", table).c_str()); rows.Next();)
+        own.push_back(static_cast<int64_t>(rows.Number(0)));
+      if (own.size() == count) copies.insert(copies.end(), own.begin(), own.end());
+    } catch (const Failure& failure) {
+      if (!failure.malformed) throw;
+    }
+  }
+  std::ranges::sort(copies);
+  return copies;
+}
+
+uint32_t Digest(sqlite3* db) {
+  Statement header(db, "PRAGMA user_version");
+  header.Next();
+  return static_cast<uint32_t>(header.Number(0));
+}
+
+struct Contents {
+  uint64_t revision;
+  std::vector<Cell> cells;
+};
+
+// It has a connection of its own, since a transaction that has met a malformed row may write nothing more.
+Contents Recover(const std::string& path) {
+  sqlite3* db = nullptr;
+  const int code = sqlite3_open_v2(path.c_str(), &db, SQLITE_OPEN_READONLY, nullptr);
+  const std::unique_ptr<sqlite3, decltype(&sqlite3_close)> closer(db, &sqlite3_close);
+  if (code != SQLITE_OK) throw Failure(db);
+  const std::vector<int64_t> copies = RevisionCopies(db);
+  if (copies.empty()) throw Failure();
+  const uint64_t revision = copies[copies.size() / 2];
+  for (const char* table : kTables) {
+    if (auto cells = CellsIfWhole(db, table, Digest(db) ^ TermOf(revision)))
+      return {revision, std::move(*cells)};
+  }
+  return {revision, WithDistinctKeys(ReadableCells(db))};
 }
 
 // Used by one thread at a time.
@@ -156,10 +270,8 @@ class Connection {
       RetryWhileLocked(std::chrono::steady_clock::now() + kOpenTimeout, [&] {
         Execute("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; BEGIN IMMEDIATE");
         Execute(kCreateCells);
-        Execute(
-            "CREATE TABLE IF NOT EXISTS revision AS SELECT 1 AS number;"
-            "CREATE TABLE IF NOT EXISTS revision_copies AS "
-            "SELECT number FROM revision UNION ALL SELECT number FROM revision; COMMIT");
+        Execute(fmt::format(kCreateRevision, 1).c_str());
+        Execute("COMMIT");
       });
     } catch (const Failure& failure) {
       if (failure.locked)
@@ -179,10 +291,15 @@ class Connection {
   // for its neighbours go astray, all without an error. A row with a damaged header fails them all.
   void Mend(Deadline deadline) {
     Run(deadline, [&] {
-      if (IsSound()) return;
+      Execute("BEGIN");
+      const bool sound = DigestIfSound() == Digest(db_.get());
+      Execute("ROLLBACK");
+      if (sound) return;
       Execute("BEGIN IMMEDIATE");
-      Rebuild();
-      Execute("COMMIT");
+      const std::optional<uint32_t> digest = DigestIfSound();
+      if (digest) SetDigest(*digest);  // The file is new, or has been edited.
+      Execute(digest ? "COMMIT" : "ROLLBACK");
+      if (!digest) RebuildAlone();
     });
   }
 
@@ -204,26 +321,29 @@ class Connection {
   Commit Transact(const Transaction& transaction) {
     Execute("BEGIN IMMEDIATE");
     // A delete that went astray would leave its record behind, and a write would hide the damage.
-    for (const Cell& cell : transaction.writes) {
-      if (!InOrderAround(cell.key)) Rebuild();
-    }
+    const auto sound = [&](const Cell& cell) { return IsSoundAround(cell.key); };
+    if (!std::ranges::all_of(transaction.guards, sound) || !std::ranges::all_of(transaction.writes, sound))
+      Rebuild();
     const bool allowed = Hold(transaction.guards);
     Commit commit{allowed ? Outcome::kCommitted : Outcome::kRefused, Revision()};
-    if (allowed && Write(transaction.writes)) SetRevision(++commit.revision);
+    if (uint32_t digest = Digest(db_.get()) ^ TermOf(commit.revision);
+        allowed && Write(transaction.writes, digest)) {
+      SetRevision(++commit.revision);
+      SetDigest(digest ^ TermOf(commit.revision));
+    }
     Execute("COMMIT");
     return commit;
   }
 
   // A search that a damaged key misleads ends just beside that key.
-  bool InOrderAround(const std::string& key) {
+  bool IsSoundAround(const std::string& key) {
     std::vector<std::string> keys;
-    for (const char* side : {"SELECT key FROM cells WHERE key < ? ORDER BY key DESC LIMIT 2",
-                             "SELECT key FROM cells WHERE key >= ? ORDER BY key LIMIT 2"}) {
+    for (const char* side :
+         {"WHERE key < ? ORDER BY key DESC LIMIT 2", "WHERE key >= ? ORDER BY key LIMIT 2"}) {
       std::ranges::reverse(keys);
-      Statement rows(db_.get(), side);
-      for (rows.With(key); rows.Next(); keys.push_back(rows.Blob(0))) {
-        if (!rows.IsBlob(0)) return false;
-      }
+      Rows rows(db_.get(), side);
+      for (rows.With(key); std::optional<Cell> cell = rows.Next();) keys.push_back(std::move(cell->key));
+      if (!rows.agree()) return false;
     }
     return std::ranges::adjacent_find(keys, std::greater_equal()) == keys.end();
   }
@@ -236,51 +356,62 @@ class Connection {
   }
 
   // Says whether anything was written or deleted.
-  bool Write(const std::vector<Cell>& writes) {
+  bool Write(const std::vector<Cell>& writes, uint32_t& digest) {
+    Statement get(db_.get(), "SELECT value FROM cells WHERE key = ?");
     Statement set(db_.get(), "INSERT OR REPLACE INTO cells VALUES (?, ?)");
     Statement erase(db_.get(), "DELETE FROM cells WHERE key = ?");
     const auto before = sqlite3_total_changes64(db_.get());
-    for (const Cell& cell : writes)
+    for (const Cell& cell : writes) {
+      for (get.With(cell.key); get.Next();) digest ^= TermOf({cell.key, get.Blob(0)});
+      if (cell.value) digest ^= TermOf(cell);
       (cell.value ? set.With(cell.key, *cell.value) : erase.With(cell.key)).Next();
+    }
     return sqlite3_total_changes64(db_.get()) != before;
   }
 
-  // None if the keys are out of order. It looks two rows past the end, since the first may be damaged.
+  // None if the keys are out of order, or the tables differ. It looks two rows past the end, since the first
+  // may be damaged.
   std::optional<Page> Select(const Scan& scan) {
     Execute("BEGIN");
     Page page{.revision = Revision()};
-    bool in_order = InOrderAround(scan.begin);
+    bool sound = IsSoundAround(scan.begin);
     {
-      Statement rows(db_.get(), "SELECT key, value FROM cells WHERE key >= ? ORDER BY key");
+      Rows rows(db_.get(), "WHERE key >= ? ORDER BY key");
       rows.With(scan.begin);
       std::string least = scan.begin;
-      for (int beyond = 0; in_order && beyond < 2 && rows.Next();) {
-        in_order = rows.IsBlob(0);
-        std::string key = rows.Blob(0);
-        in_order &= key >= std::exchange(least, key + '\0');
-        if (key < scan.end && page.cells.size() < scan.limit) {
-          page.cells.push_back({std::move(key), rows.Blob(1)});
+      std::optional<Cell> cell;
+      for (int beyond = 0; sound && beyond < 2 && (cell = rows.Next());) {
+        sound = cell->key >= std::exchange(least, cell->key + '\0');
+        if (cell->key < scan.end && page.cells.size() < scan.limit) {
+          page.cells.push_back(std::move(*cell));
         } else {
-          page.more |= key < scan.end;
+          page.more |= cell->key < scan.end;
           ++beyond;
         }
       }
+      sound &= rows.agree();
     }
     Execute("COMMIT");
-    return in_order ? std::optional(std::move(page)) : std::nullopt;
+    return sound ? std::optional(std::move(page)) : std::nullopt;
   }
 
-  bool IsSound() {
+  std::optional<uint32_t> DigestIfSound() {
     try {
-      Statement rows(db_.get(), "SELECT key, value FROM cells");
-      for (std::string least; rows.Next(); least = rows.Blob(0) + '\0') {
-        if (!rows.IsBlob(0) || rows.Blob(0) < least) return false;
+      uint32_t digest = TermOf(Revision());
+      Rows rows(db_.get(), "");
+      for (std::string least; const std::optional<Cell> cell = rows.Next();) {
+        if (cell->key < std::exchange(least, cell->key + '\0')) return std::nullopt;
+        digest ^= TermOf(*cell);
       }
+      return rows.agree() ? std::optional(digest) : std::nullopt;
     } catch (const Failure& failure) {
       if (!failure.malformed) throw;
-      return false;
+      return std::nullopt;
     }
-    return true;
+  }
+
+  void SetDigest(uint32_t digest) {
+    Execute(fmt::format("PRAGMA user_version = {}", static_cast<int32_t>(digest)).c_str());
   }
 
   uint64_t CountTables() {
@@ -289,23 +420,34 @@ class Connection {
     return count.Number(0);
   }
 
+  void RebuildAlone() {
+    Execute("BEGIN IMMEDIATE");
+    Rebuild();
+    Execute("COMMIT");
+  }
+
   // With the write lock, and before anything else is written.
   void Rebuild() {
-    spdlog::error("a row in the ledger {} is damaged, so its table is made again", path_);
-    std::vector<Cell> cells = ReadableCells(path_);
-    // Dropping it would follow the damaged row to pages that are not its own.
-    Execute(fmt::format("ALTER TABLE cells RENAME TO damaged_{}", CountTables()).c_str());
+    spdlog::error("the ledger {} is damaged, or of an earlier release, so its tables are made again", path_);
+    const Contents contents = Recover(path_);
+    Execute(
+        "DROP TRIGGER IF EXISTS inserted; DROP TRIGGER IF EXISTS updated; DROP TRIGGER IF EXISTS deleted");
+    // Dropping them would follow a damaged row to pages that are not its own.
+    const uint64_t number = CountTables();
+    for (const char* table : {"cells", "mirror", "revision", "revision_copies"})
+      Execute(fmt::format("ALTER TABLE {0} RENAME TO damaged_{0}_{1}", table, number).c_str());
     Execute(kCreateCells);
-    Write(WithDistinctKeys(std::move(cells)));
+    Execute(fmt::format(kCreateRevision, contents.revision).c_str());
+    uint32_t digest = TermOf(contents.revision);
+    Write(contents.cells, digest);
+    SetDigest(digest);
   }
 
   // The middle one of three copies. A revision that went back through damage would be taken for a restore.
   uint64_t Revision() {
-    Statement revision(db_.get(),
-                       "SELECT number FROM revision UNION ALL SELECT number FROM revision_copies "
-                       "ORDER BY number LIMIT 1 OFFSET 1");
-    revision.Next();
-    return revision.Number(0);
+    const std::vector<int64_t> copies = RevisionCopies(db_.get());
+    if (copies.size() != 3) throw Failure();
+    return copies[1];
   }
 
   void SetRevision(uint64_t revision) {
@@ -323,7 +465,7 @@ class Connection {
       if (!std::exchange(failing_, true)) spdlog::warn("ledger {}: {}", path_, failure.what());
       if (failure.malformed && std::chrono::steady_clock::now() >= next_mending_) {
         next_mending_ = std::chrono::steady_clock::now() + kRetryMendingAfter;
-        Mend(deadline);
+        Run(deadline, [&] { RebuildAlone(); });  // Some damage fails writes, and shows in no scan.
       }
       return false;
     }

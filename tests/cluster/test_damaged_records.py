@@ -59,7 +59,7 @@ def test_a_damaged_record_waits_for_a_holder_that_is_away(start_pool):
 
 @pytest.mark.parametrize("where", ["its shard", "its name", "its name, which becomes another's"])
 def test_a_key_that_is_damaged_in_the_file_costs_no_object(start_pool, where):
-    """Unlike an UPDATE, that leaves the row out of order in SQLite's tree."""
+    """Unlike an UPDATE, that leaves the row out of order in SQLite's tree. Both tables are hit."""
     cluster = start_pool(metas=1)
     objects = {f"item{i:04}": b"%d" % i for i in range(2000)}
     with cluster.connect() as pool:
@@ -72,7 +72,7 @@ def test_a_key_that_is_damaged_in_the_file_costs_no_object(start_pool, where):
     keys = next(
         keys
         for keys in (list(group) for _, group in shards)
-        if len(keys) > 6 and data.count(keys[1] + records[keys[1]]) == 1
+        if len(keys) > 6 and data.count(keys[1] + records[keys[1]]) == 2
     )
     damaged = {
         "its shard": flipped(keys[1], len(b"rangewell/records/"), 1),

@@ -1,35 +1,24 @@
-"""Damage to the tree in a SQLite ledger's file."""
+"""Damage to the first page of a SQLite ledger's file, of which there is no second copy."""
 
-import contextlib
-import sqlite3
-import struct
-
+from cluster.damaged_records import cells, flipped
+from cluster.workload import fill
 from known.harm import known_issue, promise
-from local_pool import PATIENCE, TRANSIENT, eventually
+from local_pool import eventually
 
-PAGE, INNER = 4096, 2
+SCHEMA = 100  # The type of its page, just after the file's header.
 
 
-@known_issue(certain=False)  # A shard's sum has to be on that page too.
-def test_a_page_of_the_ledger_that_hides_its_rows_costs_no_object(start_pool):
+@known_issue()
+def test_a_meta_server_starts_though_its_ledgers_first_page_is_damaged(start_pool):
     cluster = start_pool(metas=1)
-    keys = [f"k{i}" for i in range(300)]
-    with cluster.connect() as pool:
-        for key in keys:
-            eventually(lambda key=key: [pool.put(key, b"x")], despite=TRANSIENT)
-    cluster.terminate("meta:0")
+    fill(cluster, count=1)
+    cluster.kill("meta:0")
+    assert cells(cluster)  # Closing the last connection moves them all into the file.
     path = cluster.directory / "rangewell-ledger/ledger.db"
-    with contextlib.closing(sqlite3.connect(path)) as ledger:
-        ledger.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-        [[root]] = ledger.execute("SELECT rootpage FROM sqlite_master WHERE name = 'cells'")
-    data, page = bytearray(path.read_bytes()), (root - 1) * PAGE
-    while data[page] == INNER:  # Down to the first leaf.
-        [first_cell] = struct.unpack_from(">H", data, page + 12)
-        page = (struct.unpack_from(">I", data, page + first_cell)[0] - 1) * PAGE
-    data[page + 4] ^= 1 << data[page + 4].bit_length() - 1  # Its count of rows.
-    path.write_bytes(data)
+    path.write_bytes(flipped(path.read_bytes(), SCHEMA, 1))
 
     cluster.restart("meta:0")
-    with eventually(cluster.connect, despite=TRANSIENT) as pool:
-        found = eventually(lambda: pool.stat_many(keys, PATIENCE), despite=TRANSIENT)
-    promise(all(found), f"{found.count(None)} objects are lost")
+    eventually(
+        lambda: not cluster.alive("meta:0") or cluster.get("meta:0", "/readyz")[0] == 200, despite=(OSError,)
+    )
+    promise(cluster.alive("meta:0"), "the pool is down, though the nodes have every object")

@@ -39,7 +39,8 @@ TEST_F(SqliteLedger, AFlippedBitDoesNotMoveTheRevision) {
   sqlite3_close(disk);
 }
 
-// In the file, and after it was opened. Every search goes by the middle row first.
+// In the file, and after it was opened. The rows are not in the digest, so the mirror is no help. Every
+// search goes by the middle row first.
 class SqliteLedgerOutOfOrder : public SqliteLedger {
  protected:
   void Damage(int offset, char bits) {
@@ -129,7 +130,7 @@ TEST_P(SqliteLedgerMalformed, ABitInARowsHeaderCostsNoOtherRow) {
   EXPECT_EQ(ledger_.Get("key6"), std::nullopt);
 }
 
-TEST_F(SqliteLedger, APageThatCannotBeReadCostsOnlyItsOwnRows) {
+TEST_F(SqliteLedger, APageThatCannotBeReadInEitherTableCostsOnlyItsOwnRows) {
   constexpr size_t kPage = 4096;
   Transaction rows;
   for (int i = 100; i < 200; ++i) rows.writes.push_back({"key" + std::to_string(i), std::string(200, 'v')});
@@ -137,14 +138,61 @@ TEST_F(SqliteLedger, APageThatCannotBeReadCostsOnlyItsOwnRows) {
   {
     std::fstream file(path_, std::ios::in | std::ios::out | std::ios::binary);
     const std::string bytes(std::istreambuf_iterator<char>(file), {});
-    const size_t page = bytes.rfind("key150") / kPage * kPage;
-    ASSERT_EQ(bytes[page], 10);  // A leaf.
-    file.seekp(static_cast<std::streamoff>(page)).put(11);
+    for (size_t at = 0; (at = bytes.find("key150", at + 1)) != std::string::npos;) {
+      const size_t page = at / kPage * kPage;
+      if (bytes[page] == 10) file.seekp(static_cast<std::streamoff>(page)).put(11);  // A leaf.
+    }
   }
   const std::optional<Page> page = BlockingLedger(address_).Read({"key", "kez"});
   ASSERT_TRUE(page);
   EXPECT_LT(page->cells.size(), 100);
   EXPECT_GE(page->cells.size(), 100 - kPage / 200);
+}
+
+// A byte of each page after the schema's: its type, its free room, its count of rows, pointers to a row and a
+// page, and a row's end.
+class SqliteLedgerTree : public SqliteLedger, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, SqliteLedgerTree, testing::Values(0, 2, 4, 9, 11, 4095));
+
+TEST_P(SqliteLedgerTree, AFlippedBitChangesNothing) {
+  constexpr size_t kPage = 4096;
+  std::vector<Cell> cells;
+  for (int i = 10; i < 34; ++i) cells.push_back({"key" + std::to_string(i), std::string(200, 'v')});
+  std::vector<Cell> longer = cells;
+  for (Cell& cell : longer) *cell.value += "w";
+  const uint64_t revision = BlockingLedger(address_).Apply({{}, cells}).revision;
+  std::ifstream file(path_, std::ios::binary);
+  const std::string sound(std::istreambuf_iterator<char>(file), {});
+  ASSERT_GE(sound.size(), 9 * kPage);
+  for (size_t at = kPage + GetParam(); at < sound.size(); at += kPage) {
+    for (int bit : {0, 1, 3}) {
+      std::string bytes = sound;
+      bytes[at] = static_cast<char>(bytes[at] ^ 1 << bit);
+      std::ofstream(path_, std::ios::binary) << bytes;
+      SCOPED_TRACE(std::to_string(at) + " " + std::to_string(bit));
+      BlockingLedger ledger(address_);
+      std::optional<Page> page = ledger.Read({"a", "z"});
+      ASSERT_TRUE(page && page->cells == cells && page->revision == revision);
+      if (ledger.Apply({{}, longer}).outcome != Outcome::kCommitted) {  // It may only find the damage.
+        ASSERT_EQ(ledger.Apply({{}, longer}).outcome, Outcome::kCommitted);
+      }
+      if (!(page = ledger.Read({"a", "z"}))) page = ledger.Read({"a", "z"});
+      ASSERT_TRUE(page && page->cells == longer && page->revision == revision + 1);
+    }
+  }
+}
+
+TEST_F(SqliteLedger, AFileWithNoMirrorKeepsItsCells) {
+  BlockingLedger(address_).Apply({{}, {{"a", "1"}}});
+  sqlite3* disk = nullptr;
+  sqlite3_open(path_.c_str(), &disk);
+  EXPECT_EQ(sqlite3_exec(disk,
+                         "DROP TRIGGER inserted; DROP TRIGGER updated; DROP TRIGGER deleted; DROP TABLE "
+                         "mirror; PRAGMA user_version = 0",
+                         nullptr, nullptr, nullptr),
+            SQLITE_OK);
+  sqlite3_close(disk);
+  EXPECT_EQ(BlockingLedger(address_).Get("a"), "1");
 }
 
 TEST_F(SqliteLedger, OnlyItsOwnerCanReadTheKeys) {
