@@ -61,10 +61,10 @@ from the one that matches a digest in the file's header. Only if neither does ar
 
 **What failed.** In the first version a raised count of rows in the revision's page moved the revision. A table with the wrong count now has no say.
 
-**The tests.** `test_a_page_of_the_ledger_that_hides_its_rows_costs_no_object` was an expected failure, and is now a plain test. `SqliteLedgerTree.AFlippedBitChangesNothing` flips bits in every page but the first, and then reads and writes.
+**The tests.** `test_a_page_of_the_ledger_that_hides_its_rows_costs_no_object` failed before in three runs of three. `SqliteLedgerTree.AFlippedBitChangesNothing` flips bits in every page but the first, and then reads and writes. All its six cases failed before.
 It was also run once with all 8 bits of 26 bytes of each page, and nothing changed. Two older tests now damage both tables, so that they still reach the code that they were written for.
 
-**The cost.** The file is twice as large, and every row is read and written twice. COST An older file is made again when it is first opened, and keeps its old table.
+**The cost.** The file is twice as large, and every row is read and written twice. In three short runs on a shared machine, `put_many` of one-byte objects fell from 3,800 to 4,800 a second to 2,600 to 3,800, and a single put took 1.8 to 3.1 ms, against 1.9 to 2.1. An older file is made again when it is first opened, and keeps its old table.
 
 **Still open.** The first page, with the header and the schema, has no copy. If SQLite cannot read it, no server starts: `test_a_meta_server_starts_though_its_ledgers_first_page_is_damaged` is expected to fail.
 Damage to SQLite's list of free pages was not tried.

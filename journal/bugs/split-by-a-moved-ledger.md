@@ -45,7 +45,7 @@ And after a correct move, a server came back on the old file together with an em
 
 **The fix.** A server names only the members that have answered for its cluster. Nodes with no pool prove a ledger, and are attached, only once the server has run for 3 s, in which all the others have dialed it. A pool that has never had a node does not wait.
 
-**The tests.** `AMemberThatHasNeverAnsweredIsNotVouchedFor` and `ANodeThatHasJustStartedDoesNotReviveTheOldFile` failed before.
+**The tests.** `AMemberThatHasNeverAnsweredIsNotVouchedFor` and six of the eight seeds of `ANodeThatHasJustStartedDoesNotReviveTheOldFile` failed before. Both of the tester's scripts now show no harm.
 
 **The cost.** When all servers and all nodes restart together, the pool serves no sooner than 3 s after its servers start.
 

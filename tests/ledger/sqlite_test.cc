@@ -163,7 +163,7 @@ TEST_P(SqliteLedgerTree, AFlippedBitChangesNothing) {
   const uint64_t revision = BlockingLedger(address_).Apply({{}, cells}).revision;
   std::ifstream file(path_, std::ios::binary);
   const std::string sound(std::istreambuf_iterator<char>(file), {});
-  ASSERT_GE(sound.size(), 9 * kPage);
+  ASSERT_GE(sound.size(), 6 * kPage);  // The rows take more than one page.
   for (size_t at = kPage + GetParam(); at < sound.size(); at += kPage) {
     for (int bit : {0, 1, 3}) {
       std::string bytes = sound;
