@@ -138,7 +138,29 @@ No read failed or was late in `kestrel` or `storm`, and no run gave a wrong answ
 - **`storm`** served 8% fewer reads at the median, which is within the old commit's range.
 - In three runs each of `chat`, `c7dda65` had a `hit_vs_lru` of 1.21 to 1.32 and no failed read, so the loss in the second table is mended. That was before the kernel's copy.
 
-Since those runs, [no page is lent to a socket](bugs/loans-outlasted-their-connections.md), which costs whole reads 24 to 30% of their rate.
+## The fixes after those
+
+`7113815` and `cea1213` took turns in the same way, three times each, on a busy host. Between them, [pages stopped being lent to sockets](bugs/loans-outlasted-their-connections.md).
+
+| Scenario | Figure | `7113815` | `cea1213` |
+| --- | --- | --- | --- |
+| `kestrel` | p50 | 6.3, 5.7, 5.8 | 6.3, 7.8, 5.4 |
+| | p99 | 34.6, 28.3, 35.2 | 32.0, 43.1, 28.9 |
+| | Failures | 75, 0, 52 | 35, 168, 4 |
+| `storm` | Reads/s | 18,110, 17,320, 18,140 | **13,920, 15,340, 12,400** |
+| | CPU seconds per GB | 1.37, 1.42, 1.35 | **1.75, 1.59, 1.95** |
+| `full` | Reads/s | 362, 395, 336 | **230, 203, 257** |
+| | CPU seconds per GB | 0.96, 0.90, 1.02 | **1.47, 1.53, 1.33** |
+| `starved` | Late calls | 38, 15, 17 | **1,536,** 22, 51 |
+| | `sleeper_worst_late_ms` | 23, 12, 40 | 398, 28, 18 |
+| | Failures, in thousands, of 3 million | 1,670, 1,990, 1,900 | **2,690, 2,800, 2,550** |
+| | `goodput_share` | 0.057, 0.029, 0.043 | **0.005, 0.007, 0.023** |
+| | CPU seconds per GB | 76, 77, 64 | **184, 187, 120** |
+
+No run gave a wrong answer, and no read was late in `kestrel`.
+
+- **Large reads through sockets lost over a third of their rate,** and `storm` about a quarter.
+- **`starved` got worse in every run.**
 
 Other fixes cost availability, and their entries say how: [etcd's guard](bugs/old-disk-votes.md), [the Kubernetes hook](bugs/rollout-outran-the-drain.md), and
 [engines that download their model as they start](bugs/hub-cache-was-trusted.md). The protocol's version is 6.
