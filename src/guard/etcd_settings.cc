@@ -7,6 +7,7 @@
 
 #include <map>
 
+#include "guard/http.h"
 #include "ledger/ledger.h"
 
 namespace rangewell::guard {
@@ -66,7 +67,7 @@ Result<EtcdSettings> EtcdSettings::From(const std::vector<std::string>& command)
   if (!client_tls.ok()) return client_tls.status();
   settings.peer_tls = *peer_tls;
   settings.client_tls = *client_tls;
-  if (settings.self.starts_with("https:") && !settings.peer_tls)
+  if (UsesTls(settings.self) && !settings.peer_tls)
     return Status(Code::kInvalid, "with https, etcd needs --peer-cert-file and --peer-trusted-ca-file");
   return settings;
 }

@@ -38,10 +38,9 @@ Result<bool> HoldBack(const std::vector<std::string>& command, EtcdSettings sett
   for (const std::string& url : settings.listen) {
     auto acceptor = Listen(context, url);
     if (!acceptor.ok()) return acceptor.status();
-    asio::co_spawn(
-        context,
-        RefuseAll(std::move(*acceptor), url.starts_with("https:") ? &settings.peer_tls : nullptr, claim),
-        asio::detached);
+    asio::co_spawn(context,
+                   RefuseAll(std::move(*acceptor), UsesTls(url) ? &settings.peer_tls : nullptr, claim),
+                   asio::detached);
   }
   Survey survey(context, settings);
   auto read_again_at = Clock::now() + kReadAgainEvery;

@@ -1,8 +1,10 @@
-// As much HTTP as the guard needs, with a connection for each request.
+// As much HTTP as the guard needs, with a connection for each request. A URL means what it does to etcd.
 #pragma once
 
 #include <boost/asio/awaitable.hpp>
-#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/basic_socket_acceptor.hpp>
+#include <boost/asio/generic/stream_protocol.hpp>
+#include <boost/asio/io_context.hpp>
 #include <optional>
 #include <string>
 
@@ -15,6 +17,9 @@ struct Answer {
   std::string body;
 };
 
+using Acceptor = boost::asio::basic_socket_acceptor<boost::asio::generic::stream_protocol>;
+
+bool UsesTls(const std::string& url);
 std::string PortIn(const std::string& url);
 // `url`, with the host of `model` in the place of its own.
 std::string WithHostOf(const std::string& model, const std::string& url);
@@ -23,10 +28,9 @@ std::string WithHostOf(const std::string& model, const std::string& url);
 boost::asio::awaitable<std::optional<Answer>> Ask(std::string url, io::TlsContext::Ptr tls, std::string path,
                                                   std::string body);
 
-Result<boost::asio::ip::tcp::acceptor> Listen(boost::asio::io_context& context, const std::string& url);
+Result<Acceptor> Listen(boost::asio::io_context& context, const std::string& url);
 
 // Answers every request with "503 Service Unavailable" and this text. It looks at `tls` anew each time.
-boost::asio::awaitable<void> RefuseAll(boost::asio::ip::tcp::acceptor acceptor,
-                                       const io::TlsContext::Ptr* tls, std::string text);
+boost::asio::awaitable<void> RefuseAll(Acceptor acceptor, const io::TlsContext::Ptr* tls, std::string text);
 
 }  // namespace rangewell::guard

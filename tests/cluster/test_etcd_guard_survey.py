@@ -167,3 +167,47 @@ def test_every_member_serves_after_a_first_start_and_after_a_power_cut(tmp_path,
             for process in processes:
                 process.kill()
                 process.wait()
+
+
+def has_ipv6() -> bool:
+    with contextlib.suppress(OSError), socket.create_server(("::1", 0), family=socket.AF_INET6):
+        return True
+    return False
+
+
+@pytest.mark.parametrize(
+    ("listens", "advertises"),
+    [
+        pytest.param(
+            "http://0.0.0.0:{}", "http://[::1]:{}", marks=pytest.mark.skipif(not has_ipv6(), reason="no IPv6")
+        ),
+        ("unix://localhost:{}", "unix://localhost:{}"),
+        ("unix://peer:{0},http://127.0.0.1:{0}", "http://127.0.0.1:{}"),
+    ],
+    ids=["wildcard", "unix", "both"],
+)
+def test_guards_find_each_other_wherever_their_members_would(tmp_path, listens, advertises):
+    ports = [free_address().partition(":")[2] for _ in range(3)]
+    clients = {port: f"http://{free_address()}" for port in ports}
+
+    def start(port: str) -> subprocess.Popen:
+        flags = {
+            "name": port,
+            "initial-cluster": ",".join(f"{each}={advertises.format(each)}" for each in ports),
+            "listen-peer-urls": listens.format(port),
+            "initial-advertise-peer-urls": advertises.format(port),
+            "listen-client-urls": clients[port],
+            "advertise-client-urls": clients[port],
+        }
+        guard = ["setpriv", "--pdeathsig=KILL", PROGRAM, "guard", f"--note={tmp_path}/{port}.note", "--"]
+        etcd = ["etcd", *(f"--{name}={value}" for name, value in flags.items())]
+        return subprocess.Popen([*guard, *etcd], env=NATIVE_ENVIRONMENT, cwd=tmp_path)
+
+    processes = [start(port) for port in ports]
+    try:
+        for url in clients.values():
+            eventually(lambda url=url: DIRECT.open(f"{url}/health", timeout=2).read(), despite=(OSError,))
+    finally:
+        for process in processes:
+            process.kill()
+            process.wait()
