@@ -46,6 +46,11 @@ Status FlushOutput() {
   return {Code::kUnavailable, "cannot write to standard output: " + std::generic_category().message(errno)};
 }
 
+std::string Variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
 constexpr char kShareMemoryHelp[] =
     "Share memory with this host's clients even in a pool with a secret. Only if you trust them";
 
@@ -59,6 +64,10 @@ class CommandLine {
     AddClientCommands();
     AddServerCommands();
     AddAccessCommands();
+    // Not by CLI11's envname, which for each command that was not chosen would overwrite the chosen one's
+    // flag.
+    pool_.address = Variable("RANGEWELL_POOL");
+    config_file_ = Variable("RANGEWELL_CONFIG");
   }
 
   int Run(int argc, char** argv) {
@@ -103,8 +112,8 @@ class CommandLine {
     for (CLI::Option* option : command->get_options(&CLI::Option::get_required)) {
       required.push_back(option->required(false)->description(option->get_description() + " (required)"));
     }
-    command->add_option("--config", config_file_, "A file of lines such as `listen = 10.0.0.1:7400`")
-        ->envname("RANGEWELL_CONFIG");
+    command->add_option("--config", config_file_,
+                        "A file of lines such as `listen = 10.0.0.1:7400` (default: RANGEWELL_CONFIG)");
     command->footer(
         command->get_footer() +
         "Any option may instead be in the environment (--tls-ca is RANGEWELL_TLS_CA), or else in the "
@@ -163,8 +172,8 @@ class CommandLine {
   void AddClientCommands() {
     const auto add = [this](const std::string& name, const std::string& description, auto action) {
       CLI::App* command = Add("Using a pool", name, description, action);
-      command->add_option("--pool", pool_.address, "Meta servers, HOST:PORT,... (default: what `up` started)")
-          ->envname("RANGEWELL_POOL");
+      command->add_option("--pool", pool_.address,
+                          "Meta servers, HOST:PORT,... (default: RANGEWELL_POOL, or what `up` started)");
       command->add_option("--namespace", pool_.name_space,
                           "The same key in two namespaces names two objects");
       command->add_option("--timeout", pool_.timeout, "Seconds to wait at most")->check(kSeconds);

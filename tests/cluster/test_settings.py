@@ -36,6 +36,32 @@ def test_flags_then_the_environment_then_the_file(tmp_path):
     assert "RANGEWELL_MEMROY" in log.read_text()
 
 
+@pytest.mark.parametrize("command", ["node", "meta", "init"])
+def test_the_config_flag_outranks_its_variable(tmp_path, command):
+    for name in "flag", "variable":
+        (tmp_path / name).write_text(f"from-{name} = 1\n")
+    result = run_program(
+        command, "--config", tmp_path / "flag", env={"RANGEWELL_CONFIG": f"{tmp_path}/variable"}
+    )
+    assert b"no setting 'from-flag'" in result.stderr
+
+
+def test_the_pool_flag_outranks_its_variable(shared_pool, start_pool, namespace):
+    other = start_pool()
+    with other.connect(namespace=namespace) as pool:
+        pool.put("k", b"other")
+
+    def run(*arguments, **options) -> bytes:
+        result = other.run(*arguments, "--pool", shared_pool.address, "--namespace", namespace, **options)
+        assert result.returncode == 0
+        return result.stdout
+
+    assert b"stored" in run("put", "k", "-", input=b"named")
+    assert run("read", "k") == b"named"
+    run("rm", "k")
+    assert other.run("read", "k", "--namespace", namespace).stdout == b"other"
+
+
 @pytest.mark.parametrize(
     ("line", "environment", "complaint"),
     [
