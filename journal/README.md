@@ -165,6 +165,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [late-in-a-fork.md](bugs/late-in-a-fork.md): Calls ended late while their process forked
 - [late-in-untouched-memory.md](bugs/late-in-untouched-memory.md): A read into untouched memory ended seconds late
 - [late-when-preempted.md](bugs/late-when-preempted.md): Calls ended late when processors were short
+- [leads-evicted-the-young.md](bugs/leads-evicted-the-young.md): After touches, a full pool evicted its newest objects first
 - [ledger-file-readable.md](bugs/ledger-file-readable.md): Every user of a host could read the keys in a SQLite ledger
 - [leftovers-kept-puts-out.md](bugs/leftovers-kept-puts-out.md): After `init --replace`, puts were refused until every old record had been deleted
 - [lent-pages-block-puts.md](bugs/lent-pages-block-puts.md): A read token kept all puts out with lent pages

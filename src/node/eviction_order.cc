@@ -14,6 +14,9 @@ constexpr double kPeriod = 0.25;
 // lead grows by this much whenever the number of its followers doubles.
 constexpr double kLeadPerDoubling = 0.1;
 constexpr uint32_t kMostFollowers = 255;
+// After a time of reads alone, millions may grow old with one write. The rest are still first among the
+// young.
+constexpr int kMostAgedAtOnce = 1024;
 
 // An object is being read while each request follows the last within this time.
 constexpr Duration kLongestPause = 1s;
@@ -41,7 +44,16 @@ void EvictionOrder::Add(Entry& entry, const Version& version, size_t pages, Time
   entry.pages_ = pages;
   entry.used_at_ = written_;
   entry.last_used_ = now;
-  entry.among_all_ = all_.emplace(written_, &entry);
+  entry.among_all_ = all_.emplace(Entry::Place{.young_since = written_, .rank = written_}, &entry);
+  EndYouths();
+}
+
+void EvictionOrder::EndYouths() {
+  for (int i = 0; i < kMostAgedAtOnce; ++i) {
+    const auto& [place, eldest] = *all_.lower_bound({.young_since = 1});  // The newest is always young.
+    if (written_ - place.young_since <= ShareOf(capacity_, kLeastYouth)) return;
+    Move(*eldest, {.rank = place.rank});
+  }
 }
 
 void EvictionOrder::Remove(Entry& entry) {
@@ -63,7 +75,7 @@ void EvictionOrder::Touch(Entry& entry, uint32_t followers, Time now) {
   const double doublings = std::log2(1 + std::min(followers, kMostFollowers));
   entry.lead_ = std::max(entry.lead_, ShareOf(capacity_, kLeadPerDoubling * doublings));
   entry.last_used_ = now;
-  Requeue(entry);
+  Move(entry, {.young_since = entry.among_all_->first.young_since, .rank = written_ + entry.lead_});
 }
 
 void EvictionOrder::SetSpare(Entry& entry, bool spare) {
@@ -76,10 +88,14 @@ void EvictionOrder::SetSpare(Entry& entry, bool spare) {
   }
 }
 
+void EvictionOrder::Move(Entry& entry, Entry::Place place) {
+  auto node = all_.extract(entry.among_all_);
+  node.key() = place;
+  entry.among_all_ = all_.insert(std::move(node));
+}
+
 void EvictionOrder::Requeue(Entry& entry) {
-  auto place = all_.extract(entry.among_all_);
-  place.key() = written_ + entry.lead_;
-  entry.among_all_ = all_.insert(std::move(place));
+  Move(entry, {.young_since = written_, .rank = written_ + entry.lead_});
 }
 
 void EvictionOrder::RequeueSpare(Entry& entry) {
@@ -99,7 +115,7 @@ std::optional<Version> EvictionOrder::Choose(const IsPinned& pinned, bool spares
 
 std::vector<Version> EvictionOrder::LeastReadFirst(Time now) const {
   std::multimap<double, Version> by_reads;
-  for (const auto& [rank, entry] : all_) {
+  for (const auto& [place, entry] : all_) {
     if (entry->last_read_ != kLongAgo)
       by_reads.emplace(entry->reads_.At(now, kReadsFadeOver), entry->version_);
   }
@@ -129,7 +145,7 @@ size_t EvictionOrder::PagesOfOldSpares() {
 uint64_t EvictionOrder::YouthOfSpares() const {
   const uint64_t least = ShareOf(capacity_, kLeastYouth);
   const uint64_t oldest_read = std::max(oldest_read_, oldest_read_before_);
-  const uint64_t oldest_held = written_ - std::min(written_, all_.begin()->first);
+  const uint64_t oldest_held = written_ - std::min(written_, all_.begin()->first.rank);
   return oldest_read > oldest_held * 2 / 3 ? least : std::max(least, oldest_read + oldest_read / 10);
 }
 
@@ -148,7 +164,7 @@ EvictionOrder::Entry* EvictionOrder::ChooseLeastRecent(const IsPinned& pinned, T
       nullptr;  // Readers must not be able to keep writers out, so it goes if all are being read.
   double fewest_reads = INFINITY;
   std::vector<Entry*> passed_over;
-  for (const auto& [rank, entry] : all_) {
+  for (const auto& [place, entry] : all_) {
     const double reads = pinned(entry->version_) ? INFINITY : entry->reads_.At(now, kReadsFadeOver);
     const bool idle = reads < INFINITY && !entry->BeingRead(now);
     if (idle || reads < fewest_reads) coldest = entry, fewest_reads = reads;

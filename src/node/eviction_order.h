@@ -1,8 +1,9 @@
 // The order in which a node gives up its replicas when it needs room. journal/eviction.md has the trials.
 //
 // Spare replicas go first, unless they are young. After them goes the least recently used replica, with two
-// amendments: an object that others continue is kept a little longer than they are, and an object that is
-// being read several times a second is passed over, however fast writes turn the node over.
+// amendments: an object that others continue is kept a little longer than they are, though never in the place
+// of a young one, and an object that is being read several times a second is passed over, however fast writes
+// turn the node over.
 //
 // Ages are measured in pages written to the node, not in seconds, so that they suit any rate of writing.
 #pragma once
@@ -28,6 +29,14 @@ class EvictionOrder {
    private:
     friend class EvictionOrder;
     using Queue = std::multimap<uint64_t, Entry*>;
+    // The young come last, in the order of their use. Among them a lead only breaks ties.
+    struct Place {
+      uint64_t young_since = 0;  // By `written_`, and 0 once it is old.
+      uint64_t rank = 0;         // Its last use or touch, plus its lead.
+
+      auto operator<=>(const Place&) const = default;
+    };
+    using Order = std::multimap<Place, Entry*>;
 
     bool BeingRead(Time now) const;
 
@@ -39,7 +48,7 @@ class EvictionOrder {
     FadingCount reads_;
     Time last_read_ = kLongAgo;
     Time in_demand_until_ = kLongAgo;
-    Queue::iterator among_all_;
+    Order::iterator among_all_;
     std::optional<Queue::iterator> among_spares_;
   };
   using IsPinned = std::function<bool(const Version&)>;
@@ -77,12 +86,14 @@ class EvictionOrder {
   uint64_t YouthOfSpares() const;
   Entry* ChooseSpare(const IsPinned& pinned, Time now);
   Entry* ChooseLeastRecent(const IsPinned& pinned, Time now);
+  void Move(Entry& entry, Entry::Place place);
+  void EndYouths();
   void Requeue(Entry& entry);
   void RequeueSpare(Entry& entry);
 
   const uint64_t capacity_;
   uint64_t written_ = 0;  // Pages, since the start.
-  Queue all_;             // The next to go comes first, in both.
+  Entry::Order all_;      // The next to go comes first, in both.
   Queue spares_;
   // What the spares that were last used before a certain time come to.
   uint64_t counted_before_ = 0;

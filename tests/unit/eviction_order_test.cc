@@ -144,5 +144,26 @@ TEST_F(EvictionOrderTest, AChainGoesFromItsEnd) {
   EXPECT_GE(held_.begin()->first, kLength);
 }
 
+TEST_F(EvictionOrderTest, NoLeadCostsAYoungObjectItsPlace) {
+  Write(kCapacity);
+  for (auto& [object, entry] : held_) order_.Touch(entry, 255, now_);
+  while (written_ < 3 * kCapacity) {
+    Write(1);
+    for (uint64_t age = 1; age <= kCapacity / 10; ++age)
+      ASSERT_TRUE(held_.contains(written_ - age)) << written_;
+  }
+}
+
+TEST_F(EvictionOrderTest, IfAllAreYoungTheLeastRecentGoAndAChainFromItsEnd) {
+  Write(kCapacity);
+  for (auto& [object, entry] : held_) order_.Touch(entry, kCapacity - object, now_);
+  for (uint64_t object = 0; object < kCapacity; ++object) Read(object);
+  now_ += 60s;
+  Write(5);
+  for (uint64_t object = kCapacity; object < written_; ++object)
+    EXPECT_TRUE(held_.contains(object)) << object;
+  for (uint64_t object = 0; object < kCapacity / 2; ++object) EXPECT_TRUE(held_.contains(object)) << object;
+}
+
 }  // namespace
 }  // namespace rangewell::node
