@@ -189,6 +189,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [one-key-two-versions.md](bugs/one-key-two-versions.md): A read that named a key twice mixed two versions of it
 - [one-node-took-all-repairs.md](bugs/one-node-took-all-repairs.md): The emptiest node was given every repair, though it failed them all
 - [only-server-got-too-few-replicas.md](bugs/only-server-got-too-few-replicas.md): A pool's only meta server asked for three replicas, and puts got two
+- [page-queries-fed-a-shortage.md](bugs/page-queries-fed-a-shortage.md): The check for untouched huge pages made a shortage of processors worse
 - [paused-node-forgets-servers.md](bugs/paused-node-forgets-servers.md): A node that woke from a long pause forgot a healthy meta server
 - [pool-flag-ignored.md](bugs/pool-flag-ignored.md): `RANGEWELL_POOL` outranked `--pool`, so `rm` removed from the wrong pool
 - [preempted-while-read.md](bugs/preempted-while-read.md): Another namespace's put evicted the one object that was being read

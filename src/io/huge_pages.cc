@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
-#include <utility>
+#include <vector>
 
 #include "base/limits.h"
 #include "io/shared_memory.h"
@@ -25,11 +25,14 @@ bool IsWhollyAbsent(uintptr_t huge_page) {
 
 bool MayBeUntouchedHugePages(std::span<const iovec> buffers) {
   if (prctl(PR_GET_SECCOMP) > 0) return false;  // A filter may kill whoever asks.
-  uintptr_t last = 0;
+  // Each answer is dear, and hundreds of buffers may go back and forth between the same few pages.
+  std::vector<uintptr_t> present;
   for (const iovec& buffer : buffers) {
     const auto begin = reinterpret_cast<uintptr_t>(buffer.iov_base);
     for (uintptr_t page = begin / kHugePageBytes; page * kHugePageBytes < begin + buffer.iov_len; ++page) {
-      if (std::exchange(last, page) != page && IsWhollyAbsent(page)) return true;
+      if (std::ranges::find(present, page) != present.end()) continue;
+      if (IsWhollyAbsent(page)) return true;
+      present.push_back(page);
     }
   }
   return false;

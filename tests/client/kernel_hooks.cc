@@ -48,8 +48,14 @@ void KernelHooks::ShowShortage() {
 // NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming, performance-no-int-to-ptr)
 extern "C" {
 
+int __real_mincore(void* start, size_t length, unsigned char* pages);
 int __real_sched_yield();
 long __real_syscall(long number, ...);
+
+int __wrap_mincore(void* start, size_t length, unsigned char* pages) {
+  if (KernelHooks* set = hooks) ++set->page_queries;
+  return __real_mincore(start, length, pages);
+}
 
 int __wrap_sched_yield() {
   if (slow_yields) std::this_thread::sleep_for(400ms);

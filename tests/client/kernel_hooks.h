@@ -17,6 +17,8 @@ struct KernelHooks {
   static void ShowShortage();
   // While this is set, every thread's yields are long.
   std::atomic<bool> lasting_shortage = false;
+  // How often the library has asked which pages are present.
+  std::atomic<int> page_queries = 0;
 
   // For a system call that sends from `memory` or receives into it. It is refused if `before` returns false.
   const ConstBuffer memory;

@@ -356,6 +356,27 @@ TEST_P(ShortOfProcessors, AReadTouchesNoNewHugePageUntilTheShortageIsOver) {
   EXPECT_TRUE(Eventually([&] { return read() == Code::kOk; }));
 }
 
+TEST_P(ShortOfProcessors, AStepAsksAboutEachHugePageOnceHoweverManyRangesItHas) {
+  if (prctl(PR_GET_SECCOMP) > 0) GTEST_SKIP() << "the library does not ask which pages are present";
+  constexpr size_t kRun = 100, kRuns = 80;
+  constexpr int kMostHugePages = 4;  // The buffer and the residues may each lie across a boundary.
+  const Buffer into = memory_.subspan(kSize / 2, kRun * kRuns);
+  std::ranges::fill(into, std::byte{1});
+  const auto copies = std::make_shared<std::atomic<int>>(0);
+  hooks_.emplace(
+      memory_, [copies] { return ++*copies, true; }, [] {});
+  int queries = 0;
+  const bool few = Eventually([&] {
+    KernelHooks::ShowShortage();
+    *copies = hooks_->page_queries = 0;
+    const Status status = client_->Read("k", {{1, kRun, kSize / kRuns, kRuns}}, into, {.timeout = 900ms});
+    queries = hooks_->page_queries;
+    // The header has a step of its own, and a step may find that nothing has arrived.
+    return status.ok() && *copies > 0 && queries <= kMostHugePages * 2 * (*copies + 1);
+  });
+  EXPECT_TRUE(few) << queries << " queries for " << *copies << " copies";
+}
+
 TEST_P(ShortOfProcessors, BytesAreExactWhetherOrNotTheKernelCopiesThem) {
   constexpr size_t kPiece = 7001, kPieces = 100, kFrom = 3, kRun = 2500;
   const auto calls = std::make_shared<std::atomic<int>>(0);
