@@ -99,6 +99,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [checkers-excused-losses.md](bugs/checkers-excused-losses.md): The checkers excused losses
 - [client-could-kill-a-vision-server.md](bugs/client-could-kill-a-vision-server.md): Any client could kill a vision model's server
 - [close-beside-status.md](bugs/close-beside-status.md): `close()` ended no calls while a `status()` ran
+- [close-was-bad-input.md](bugs/close-was-bad-input.md): Closing a pool ended a call in flight with `ValueError`
 - [comment-in-a-setting.md](bugs/comment-in-a-setting.md): A comment after a setting became part of its value
 - [configuration-code-sent-by-value.md](bugs/configuration-code-sent-by-value.md): An edit to the code of a model's configuration left its identity as it was
 - [corrupt-put-had-a-record.md](bugs/corrupt-put-had-a-record.md): A put ended as *corrupt* although an earlier attempt had been stored

@@ -79,6 +79,11 @@ nb::object ToException(const Status& status) {
   return ErrorClass(name.c_str())(message);
 }
 
+void RaiseClosed() {
+  PyErr_SetString(ErrorClass("Closed").ptr(), "this connection has been closed");
+  throw nb::python_error();
+}
+
 void Raise(const Status& status) {
   const nb::object exception = ToException(status);
   PyErr_SetObject(exception.type().ptr(), exception.ptr());

@@ -42,6 +42,7 @@ struct Classes {
 // A subclass of rangewell.Error, or ValueError for bad input.
 nb::object ToException(const Status& status);
 [[noreturn]] void Raise(const Status& status);
+[[noreturn]] void RaiseClosed();
 [[noreturn]] inline void RaiseInvalid(std::string message) { Raise({Code::kInvalid, std::move(message)}); }
 
 }  // namespace rangewell::python

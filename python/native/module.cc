@@ -203,7 +203,7 @@ class Connection {
 
   const std::shared_ptr<Client>& Open() const {
     birthplace_.RaiseIfForked();
-    if (!client_) RaiseInvalid("this connection has been closed");
+    if (!client_) RaiseClosed();
     return client_;
   }
 

@@ -24,6 +24,10 @@ class Unavailable(Error):
     """A server that the call needs is away. A put or a remove may still take effect."""
 
 
+class Closed(Unavailable, ValueError):
+    """The pool is closed. That is bad input for a new call, and a failure for one between its steps."""
+
+
 class Corrupt(Error):
     """Every replica is damaged in its holder's memory, or a put's bytes failed their check."""
 

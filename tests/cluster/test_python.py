@@ -124,6 +124,18 @@ def test_a_waiting_call_lets_other_threads_run_and_ends_on_close(stalled):
         pool.stat("k")
 
 
+def test_a_close_between_the_steps_of_a_call_is_unavailable_too(shared_pool, namespace):
+    pool = shared_pool.connect(namespace)
+    pool.put("k", b"data")
+
+    def ranges():
+        pool.close()
+        yield (0, 4)
+
+    with pytest.raises(rangewell.Unavailable):
+        pool.read("k", ranges())
+
+
 def test_asyncio(shared_pool, namespace):
     async def life_of_a_key(pool: rangewell.AsyncPool, key: str) -> None:
         data, steps = contents(100_000, key), []
