@@ -253,6 +253,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [twin-node.md](bugs/twin-node.md): A second process under a node's address destroyed its last copies, and let a removed version be read
 - [twin-wins-the-address.md](bugs/twin-wins-the-address.md): A twin won a node's address whenever that node stalled or restarted
 - [two-pools-in-one-list.md](bugs/two-pools-in-one-list.md): With another pool's meta server in their list, clients and new nodes went over to it
+- [unacceptable-certificate-taken.md](bugs/unacceptable-certificate-taken.md): A server took up a certificate that nobody could accept
 - [unavailable-just-after-an-eviction.md](bugs/unavailable-just-after-an-eviction.md): An object that had just been evicted was *unavailable*, and not a miss
 - [uneven-shards-evict.md](bugs/uneven-shards-evict.md): A shard with more than its share of the keys evicted them from an almost empty ledger
 - [unreachable-meta-server.md](bugs/unreachable-meta-server.md): A meta server with a wrong secret or address took a share of the shards, for good

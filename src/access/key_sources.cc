@@ -58,28 +58,41 @@ struct KeyWatcher::Shared {
 };
 
 void KeyWatcher::Watch(const std::shared_ptr<Shared>& shared, const KeySources& sources,
-                       std::vector<std::string> seen, Credentials& credentials) {
+                       std::vector<std::string> seen, bool certified, Credentials& credentials) {
+  Status refusal;  // Time alone may end it, so the files are then tried again though they have not changed.
   std::unique_lock lock(shared->mutex);
   while (!shared->changed.wait_for(lock, kLookEvery, [&] { return shared->stopped; })) {
     shared->reading = true;
     lock.unlock();
     std::vector<std::string> contents = ContentsOfFiles(sources);
     std::optional<io::ForkGuard> guard;  // Before the lock, since whoever stops this thread may hold one.
-    if (std::exchange(seen, contents) != contents) guard.emplace();
+    const bool changed = std::exchange(seen, contents) != contents;
+    if (changed || !refusal.ok()) guard.emplace();
     lock.lock();
     shared->reading = false;
     if (shared->stopped) return;
     if (!guard) continue;
     // One by one, so that a certificate that cannot be used holds up no revocation.
     Result<Keys> keys = LoadKeys({.token = sources.token, .secrets = sources.secrets});
-    const Result<Keys> tls = LoadKeys({.tls = sources.tls});
+    Result<Keys> tls = LoadKeys({.tls = sources.tls});
+    refusal = {};
+    if (tls.ok() && tls->tls) {
+      const Status check = tls->tls->CheckOwnCertificate(sources.host);
+      // A change of the authorities alone is never held up.
+      if (!check.ok() && certified && !tls->tls->HasCertificateOf(*credentials.keys()->tls)) {
+        tls = refusal = check;
+      } else {
+        certified = check.ok();
+      }
+    }
     const Status status = keys.ok() ? tls.status() : keys.status();
     Keys next = keys.ok() ? std::move(*keys) : *credentials.keys();
     next.tls = tls.ok() ? tls->tls : credentials.keys()->tls;
-    credentials.Replace(std::move(next));
+    const bool news = changed || refusal.ok();
+    if (news) credentials.Replace(std::move(next));
     io::FreeOpenSslThreadState();
     // A client is a guest in its process, whose output is not ours to write to.
-    if (sources.secrets.empty() && sources.tls.key.empty()) continue;
+    if (!news || (sources.secrets.empty() && sources.tls.key.empty())) continue;
     if (status.ok()) {
       spdlog::info("the secrets or certificates have changed, and the new ones are in use");
     } else {
@@ -127,12 +140,13 @@ Result<KeyWatcher> KeyWatcher::Start(const KeySources& sources) {
   const io::ForkGuard guard;  // Only now, so that a file which blocks holds up no fork.
   Result<Keys> keys = LoadKeys(sources);
   if (!keys.ok()) return keys.status();
+  const bool certified = keys->tls && keys->tls->CheckOwnCertificate(sources.host).ok();
   KeyWatcher watcher;
   watcher.credentials_ = std::make_shared<Credentials>(std::move(*keys));
   if (!seen.empty()) {
     watcher.shared_ = std::make_shared<Shared>();
-    watcher.thread_ =
-        std::thread(Watch, watcher.shared_, sources, std::move(seen), std::ref(*watcher.credentials_));
+    watcher.thread_ = std::thread(Watch, watcher.shared_, sources, std::move(seen), certified,
+                                  std::ref(*watcher.credentials_));
   }
   return watcher;
 }

@@ -21,6 +21,7 @@ struct KeySources {
   Source token;    // A client's.
   Source secrets;  // A server's.
   io::TlsFiles tls;
+  std::string host;  // By which peers reach a server, and which its certificate must therefore name.
 };
 
 // The variable's value, or nothing.
@@ -29,7 +30,8 @@ std::string FromEnvironment(const char* name);
 Result<Keys> LoadKeys(const KeySources& sources);
 
 // If any source is a file, a thread looks at it for as long as this object lasts. A file that cannot be used
-// is complained of, and the keys stay as they were.
+// is complained of, and the keys stay as they were. So is a certificate that peers would refuse, unless they
+// would have refused the one in use too.
 class KeyWatcher {
  public:
   static Result<KeyWatcher> Start(const KeySources& sources);
@@ -44,7 +46,7 @@ class KeyWatcher {
 
   KeyWatcher() = default;
   static void Watch(const std::shared_ptr<Shared>& shared, const KeySources& sources,
-                    std::vector<std::string> seen, Credentials& credentials);
+                    std::vector<std::string> seen, bool certified, Credentials& credentials);
 
   std::shared_ptr<Credentials> credentials_;
   std::shared_ptr<Shared> shared_;

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <future>
 
+#include "base/ids.h"
 #include "cli/addresses.h"
 #include "cli/commands.h"
 #include "cli/network_stack.h"
@@ -31,6 +32,7 @@ constexpr Duration kHandoverLimit = 5s;
 struct ServerProcess {
   StopSignals stop;
   access::KeyWatcher keys;
+  std::string host;  // As peers name it.
 };
 
 Result<ServerProcess> Prepare(const std::string& listen, const std::string& advertise,
@@ -42,9 +44,11 @@ Result<ServerProcess> Prepare(const std::string& listen, const std::string& adve
   }
   const StopSignals stop(more_signals);
   launch::RaiseOpenFileLimit();
-  auto keys = access::KeyWatcher::Start({.secrets = SecretSource(options.secret_file), .tls = tls});
+  const std::string host(HostOf(advertise.empty() ? listen : advertise));
+  auto keys =
+      access::KeyWatcher::Start({.secrets = SecretSource(options.secret_file), .tls = tls, .host = host});
   if (!keys.ok()) return keys.status();
-  return ServerProcess{stop, std::move(*keys)};
+  return ServerProcess{stop, std::move(*keys), host};
 }
 
 // A node shares its host with serving, and the small nodes of a local pool share theirs with each other.
@@ -102,7 +106,8 @@ Status RunMeta(const MetaOptions& options) {
   config.credentials = process->keys.credentials();
   config.max_connections = sysconf(_SC_OPEN_MAX);
   const auto ledger_keys = access::KeyWatcher::Start(
-      {.tls = options.ledger_tls.empty() ? options.server.tls : options.ledger_tls});
+      options.ledger_tls.empty() ? access::KeySources{.tls = options.server.tls, .host = process->host}
+                                 : access::KeySources{.tls = options.ledger_tls});
   if (!ledger_keys.ok()) return ledger_keys.status();
 
   io::LoopThreads threads(1, "meta");

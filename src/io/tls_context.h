@@ -27,6 +27,11 @@ class TlsContext {
 
   SSL_CTX* native() const { return context_.get(); }
 
+  // Whether a peer with the same authorities would now accept its certificate, for `host` if that is not
+  // empty. Ask before any other thread has this context, since OpenSSL fills caches as it checks.
+  Status CheckOwnCertificate(const std::string& host) const;
+  bool HasCertificateOf(const TlsContext& other) const;
+
  private:
   TlsContext();
 

@@ -1,6 +1,7 @@
 """A pool whose every connection is encrypted."""
 
 import os
+import re
 import select
 import socket
 import ssl
@@ -165,6 +166,23 @@ def test_certificates_are_replaced_without_a_restart(start_pool, tmp_path):
     for name in cluster.names("meta"):
         with pytest.raises(rangewell.Denied):
             rangewell.connect(cluster.processes[name]["listen"], tls_ca_file=old_authority, timeout=PATIENCE)
+
+
+@pytest.mark.parametrize("fault", ["mismatch", "issuer"])
+def test_a_certificate_that_peers_would_refuse_leaves_the_old_in_force(start_pool, tmp_path, fault):
+    cluster = start_pool(tls=True)
+    new = tmp_path / "new"
+    output_of("certs", new, "10.9.9.9" if fault == "mismatch" else "127.0.0.1")
+    if fault == "mismatch":
+        (new / "ca.pem").write_text((new / "ca.pem").read_text() + (cluster.directory / "ca.pem").read_text())
+        (new / "ca.pem").rename(cluster.directory / "ca.pem")
+    for name in "key.pem", "cert.pem":
+        (new / name).rename(cluster.directory / name)
+    for name in *cluster.names("node"), *cluster.names("meta"):
+        log = cluster.directory / f"{name.replace(':', '-')}.log"
+        eventually(lambda log=log: re.search(f"peers would refuse.*{fault}", log.read_text()))
+    with cluster.connect() as client:
+        eventually(lambda: [client.put("k", b"x", replicas=3)], despite=TRANSIENT)
 
 
 def hello_asking_for(group: int, share: bytes) -> bytes:
