@@ -98,6 +98,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [busy-waited-for-other-threads.md](bugs/busy-waited-for-other-threads.md): In Python, a busy refusal waited for other threads and tasks
 - [checkers-excused-losses.md](bugs/checkers-excused-losses.md): The checkers excused losses
 - [client-could-kill-a-vision-server.md](bugs/client-could-kill-a-vision-server.md): Any client could kill a vision model's server
+- [client-kept-the-old-ledgers-map.md](bugs/client-kept-the-old-ledgers-map.md): A client kept the map of a ledger that the pool had left
 - [close-beside-status.md](bugs/close-beside-status.md): `close()` ended no calls while a `status()` ran
 - [close-was-bad-input.md](bugs/close-was-bad-input.md): Closing a pool ended a call in flight with `ValueError`
 - [comment-in-a-setting.md](bugs/comment-in-a-setting.md): A comment after a setting became part of its value
@@ -121,6 +122,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [drain-drops-last-replica.md](bugs/drain-drops-last-replica.md): A drain could drop what had become the last replica
 - [drain-overtaken-by-a-cancel.md](bugs/drain-overtaken-by-a-cancel.md): The simulator blamed a drain for a cancel that overtook its answer
 - [drain-used-freed-job.md](bugs/drain-used-freed-job.md): A drain never ended if objects were removed meanwhile
+- [earlier-pool-restored.md](bugs/earlier-pool-restored.md): A backup of an earlier pool brought removed objects back
 - [early-layers-test-raced-the-damage.md](bugs/early-layers-test-raced-the-damage.md): The test of early layers raced the damage that it had planted
 - [empty-reads-overflow.md](bugs/empty-reads-overflow.md): Empty reads overflowed a node's estimate of its link
 - [engine-tests-reused-a-closing-connection.md](bugs/engine-tests-reused-a-closing-connection.md): An engine's test failed by chance with "connection reset"
@@ -205,6 +207,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [reader-freezes-node.md](bugs/reader-freezes-node.md): A read token dropped a node out of the pool
 - [readers-keep-puts-out.md](bugs/readers-keep-puts-out.md): Readers kept every put out
 - [reads-fail-in-a-long-takeover.md](bugs/reads-fail-in-a-long-takeover.md): With a million objects, a rolling restart of the meta servers failed reads
+- [rebuild-kept-the-pool-closed.md](bugs/rebuild-kept-the-pool-closed.md): A pool that rebuilt its records stayed closed for too long
 - [records-of-vanished-shards.md](bugs/records-of-vanished-shards.md): After `init --replace` with fewer shards, the old records blocked all puts
 - [registry-deleted-too-soon.md](bugs/registry-deleted-too-soon.md): A server that no node had found deleted the registry, and healthy replicas were then repaired
 - [repairs-evict-last-copies.md](bugs/repairs-evict-last-copies.md): Repairs and drains destroyed other objects' last copies

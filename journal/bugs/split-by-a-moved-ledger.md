@@ -49,4 +49,19 @@ And after a correct move, a server came back on the old file together with an em
 
 **The cost.** When all servers and all nodes restart together, the pool serves no sooner than 3 s after its servers start.
 
-**Not covered.** If every node that knows of the move stays away for longer than that, the empty node still proves the old file.
+## Nodes that are away for longer, and a ledger that is slow to answer
+
+**How it showed.** With every node that knew of the move paused for over 3 s, a new node still proved the old file: in the audit's `former_ledger_new_nodes`, 20 false misses, and 10 second puts that won.
+And a tester had a wrong ledger first answer after those 3 s. An empty node then proved it before the others, all connected, had heard which pool it held.
+
+**The cause.** The wait was shorter than the silence that a miss takes, and it ran from the server's start.
+
+**The fix.** It runs from the first map (`meta/proof`). Nodes with no pool prove a ledger after 3 s only if they have the addresses of all the nodes in its registries, which are then known to be gone. Otherwise they do once the server has heard them for a lease.
+
+**The tests.** `ANewNodeDoesNotReviveTheOldFileWhileTheOthersAreAwayForLessThanALease` and `ANodeThatHasJustStartedDoesNotProveAWrongLedgerThatIsSlowToAnswer` failed on all eight seeds before. `APoolWhoseNodesHaveAllRestartedDoesNotWaitALeaseForThem` holds the other side.
+The audit's scenario had no violation afterwards, in one run.
+
+**The cost.** A registry has 8 more bytes for each node. If all servers and all nodes restart, and some node does not come back at its address, the pool serves after 10 s in place of 3.
+
+**Still open.** The nodes that know of the move stay away for over a lease, or none of them is in the old file's registries. The server and its new node then see just what they would if the old nodes had died and been replaced, when they must serve.
+Nothing that is done in the new file reaches the old one, so only deleting that helps. `ANewNodeStillRevivesTheOldFileIfTheOthersAreAwayForLonger` shows it.

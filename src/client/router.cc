@@ -21,6 +21,10 @@ constexpr Duration kLeastTimeBetweenFetches = 50ms;
 // away.
 constexpr Duration kForwardAfter = 2 * kTakeoverWait;
 
+bool SameSite(const wire::PoolMap& one, const wire::PoolMap& other) {
+  return wire::PoolAndSite(one) == wire::PoolAndSite(other);
+}
+
 bool ShareALedger(const wire::PoolMap& one, const wire::PoolMap& other) {
   return std::ranges::find_first_of(one.ledger(), other.ledger()) != one.ledger().end();
 }
@@ -35,7 +39,7 @@ wire::Caller& Router::CallerFor(const std::string& address) {
   auto& caller = callers_[address];
   if (caller) return *caller;
   caller = std::make_unique<wire::Caller>(loop_, credentials_, address, [this](wire::Message& news) {
-    if (news.has_map() && news.map().pool_id() == map_.pool_id()) Adopt(news);
+    if (news.has_map() && SameSite(news.map(), map_)) Adopt(news);
   });
   return *caller;
 }
@@ -98,7 +102,7 @@ void Router::WatchOwner(const std::shared_ptr<Commit>& commit) {
   auto answered = [this, weak = std::weak_ptr(commit)](wire::Message* answer) {
     const auto commit = weak.lock();
     if (!commit || !commit->done) return;
-    if (answer != nullptr && answer->map().pool_id() == map_.pool_id() && !answer->unconfirmed()) {
+    if (answer != nullptr && SameSite(answer->map(), map_) && !answer->unconfirmed()) {
       Adopt(*answer);
       if (RouteFor(commit->key).owner == &commit->server) return WatchOwner(commit);
     }
@@ -248,7 +252,7 @@ void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void
     // Even if this fetch failed, since the server that had the newer map may be gone.
     newer_map_exists_ = false;
     if (!answered) return done(false);
-    if (!proven_ || answer->map().pool_id() == map_.pool_id()) {
+    if (!proven_ || SameSite(answer->map(), map_)) {
       Adopt(*answer);
     } else if (!answer->unconfirmed() && !answer->unproven()) {
       return ChangePool(*answer, [done] { done(true); });
@@ -259,7 +263,8 @@ void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void
 
 // The other pool may have replaced this one, or have nothing to do with it, and would then call every object
 // a miss. A successor never lives beside this pool. And it is in the same ledger, or else it has taken the
-// place of every server that the client was given.
+// place of every server that the client was given. The same pool in a copy of its ledger is taken once the
+// client's own copy is no longer served.
 void Router::ChangePool(wire::Message& other, io::Callback done) {
   if (!map_.settled()) {
     Adopt(other);
@@ -275,7 +280,8 @@ void Router::ChangePool(wire::Message& other, io::Callback done) {
     size_t seeds_in_other = 0;
   };
   const std::vector<std::string> servers = KnownServers();
-  auto inquiry = std::make_shared<Inquiry>(Inquiry{std::move(other), map_.pool_id(), servers.size()});
+  auto inquiry =
+      std::make_shared<Inquiry>(Inquiry{std::move(other), wire::PoolAndSite(map_), servers.size()});
   for (size_t i = 0; i < servers.size(); ++i) {
     wire::Message call;
     call.mutable_get_map();
@@ -283,16 +289,17 @@ void Router::ChangePool(wire::Message& other, io::Callback done) {
         .Call(call, kCallTimeout, [this, inquiry, seed = i < seeds_.size()](wire::Message* answer) {
           if (inquiry->unanswered == 0) return;
           const wire::PoolMap& other = inquiry->other.map();
-          const uint64_t pool = answer != nullptr ? answer->map().pool_id() : 0;
-          const bool lives = pool == inquiry->own && !answer->unconfirmed();
-          inquiry->seeds_in_other += seed && pool == other.pool_id() ? 1 : 0;
+          const uint64_t site = answer != nullptr ? wire::PoolAndSite(answer->map()) : 0;
+          const bool copy = other.pool_id() == map_.pool_id();
+          const bool lives = site == inquiry->own && !answer->unconfirmed() && !(copy && answer->unproven());
+          inquiry->seeds_in_other += seed && site == wire::PoolAndSite(other) ? 1 : 0;
           inquiry->unanswered = lives ? 0 : inquiry->unanswered - 1;
           if (inquiry->unanswered > 0) return;
           if (lives) {
-            if (!answer->unproven()) stranger_ = other.pool_id();
+            if (!copy && !answer->unproven()) stranger_ = other.pool_id();
             Adopt(*answer);
-          } else if (other.pool_id() != stranger_ &&
-                     (ShareALedger(map_, other) || inquiry->seeds_in_other == seeds_.size())) {
+          } else if (copy || (other.pool_id() != stranger_ &&
+                              (ShareALedger(map_, other) || inquiry->seeds_in_other == seeds_.size()))) {
             Adopt(inquiry->other);
           }
           for (const io::Callback& waiting : std::exchange(waiting_for_change_, {})) waiting();
@@ -305,7 +312,7 @@ void Router::Adopt(wire::Message& message) {
   wire::PoolMap& map = *message.mutable_map();
   if (map.shards().empty() || (proven_ && message.unproven())) return;
   const bool first_proven = !message.unproven() && !std::exchange(proven_, true);
-  if (!first_proven && map.pool_id() == map_.pool_id() && map.version() <= map_.version()) return;
+  if (!first_proven && SameSite(map, map_) && map.version() <= map_.version()) return;
   map_ = std::move(map);
   auto caller = [&](const wire::Member* member) { return member ? &CallerFor(member->address()) : nullptr; };
   KeepInTouch();

@@ -1,5 +1,8 @@
 #include "meta/founding.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/limits.h"
 #include "meta/ledger_keys.h"
 #include "meta/settings.h"
@@ -9,8 +12,14 @@ namespace rangewell::meta {
 namespace {
 
 constexpr Duration kTimeout = 2s;
+constexpr int kMostEarlierPools = 16;
 
 }  // namespace
+
+void AddEarlierPool(wire::PoolMap& map, uint64_t pool_id) {
+  if (map.earlier_pools_size() < kMostEarlierPools && std::ranges::count(map.earlier_pools(), pool_id) == 0)
+    map.add_earlier_pools(pool_id);
+}
 
 ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shards, bool settled,
                              bool inherits) {
@@ -20,7 +29,12 @@ ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shar
   map.set_settled(settled);
   map.set_inherits(inherits);
   for (uint32_t i = 0; i < shards; ++i) map.add_shards();
-  if (old.map) InheritSettings(map, *old.map);
+  if (old.map) {
+    InheritSettings(map, *old.map);
+    AddEarlierPool(map, old.map->pool_id());
+    for (uint64_t earlier : old.map->earlier_pools() | std::views::take(kMostEarlierPools / 2))
+      AddEarlierPool(map, earlier);
+  }
   ledger::Transaction transaction{.urgent = true};
   old.Replace(map, transaction);
   if (old.map) {

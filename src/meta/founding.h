@@ -18,6 +18,8 @@ enum class Ground { kJustCreated, kEmpty, kReplace };
 void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, Ground ground,
                const std::function<void(Status)>& done);
 
+void AddEarlierPool(wire::PoolMap& map, uint64_t pool_id);
+
 // The transaction that does it. `old` is what the ledger holds now.
 ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shards, bool settled,
                              bool inherits = false);

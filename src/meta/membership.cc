@@ -44,7 +44,7 @@ Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& con
       hearsay_(roster),
       on_change_(std::move(on_change)),
       id_(loop.Random() | 1),
-      newcomers_count_from_(loop.Now() + kCutOffAfter),
+      proof_(roster),
       last_poll_(loop.Now()),
       last_tick_(loop.Now()),
       timer_(loop.NewTimer()) {
@@ -66,7 +66,8 @@ void Membership::Tick() {
   timer_->Set(loop_.Now() + kBeatInterval, [this] { Tick(); });
   if (joined_) MayBeat() ? Beat() : Probe();
   if (!polling_) PollNow();
-  Prove(reception_);
+  Prove();
+  if (confirmed() && proof_.Refuted(loop_.Now())) Condemn(map_.pool_id());
 }
 
 // A beat whose answer does not come in time confirms nothing, and yet it keeps the others from taking over.
@@ -185,6 +186,7 @@ void Membership::Condemn(uint64_t pool_id, uint64_t missing_member) {
       pool_id);
   past_pools_.Add(pool_id, std::max(revision_, witnessed_), missing_member);
   map_.Clear();
+  proof_.Begin(map_, loop_.Now());
   revision_ = witnessed_ = 0;
   watches_.clear();
   StartOver();
@@ -204,6 +206,7 @@ void Membership::StartOver() {
 void Membership::Witness(const wire::NodePulse& pulse) {
   if (wire::PoolAndSite(pulse) != wire::PoolAndSite(map_)) return;
   witnessed_ = std::max(witnessed_, pulse.revision());
+  proof_.Served(ServedAt(pulse, loop_.Now()));
   for (const wire::LogPosition& heard : pulse.witnessed()) {
     if (wire::FindMember(map_, heard.member()) == nullptr) continue;
     uint64_t& groups = witnessed_groups_[heard.member()];
@@ -228,19 +231,15 @@ void Membership::set_nodes_up(size_t count) {
   if (cut_off() && !Outdone(map_)) PollNow();
 }
 
-// A node that has just started would take any ledger, so the nodes that know better get time to come first.
-void Membership::Prove(const Reception::Count& count) {
-  if (!count.welcome()) return;
-  if (count.joined + count.willing == count.newcomers && loop_.Now() < newcomers_count_from_) return;
-  if (std::exchange(proven_pool_, wire::PoolAndSite(map_)) == wire::PoolAndSite(map_)) return;
-  proven_from_ = count.revision;
-  if (unproven()) PollNow();
+void Membership::Prove() {
+  if (map_.pool_id() != 0 && proof_.Weigh(map_, reception_, loop_.Now()) && unproven()) PollNow();
 }
 
 void Membership::set_reception(Reception::Count count) {
-  Prove(count);
   if (count.joined > count.refusing) past_pools_.NodesJoinedALaterPool();
-  if (!std::exchange(reception_, count).disowned() && disowned()) {
+  const bool was_disowned = std::exchange(reception_, std::move(count)).disowned();
+  Prove();
+  if (!was_disowned && disowned()) {
     spdlog::error(
         "the nodes belong to another pool than the one in this server's ledger, or follow another copy of "
         "that "
@@ -290,13 +289,13 @@ void Membership::NoteDomain(const std::string& domain) {
 void Membership::Adopt(wire::PoolMap map) {
   if (map_.pool_id() == 0) {
     pool_first_seen_ = loop_.Now();
-    if (map.most_domains() == 0) newcomers_count_from_ = kLongAgo;  // It has never had a node.
     if (!map.settled())
       spdlog::info(
           "this is a new pool: it serves once it has a node, and any earlier pool's leases have run out");
   } else if (map.version() <= map_.version()) {
     return;
   }
+  if (wire::PoolAndSite(map) != wire::PoolAndSite(map_)) proof_.Begin(map, loop_.Now());
   WarnOfChanges(map_, map);
   map_ = std::move(map);
   if (map_.has_settings()) last_with_settings_ = map_;
@@ -354,6 +353,9 @@ void Membership::Amend(const StoredMap& stored, uint64_t revision) {
     }
   }
   ledger::Transaction transaction{.urgent = true};
+  if (!next.settled()) {
+    for (uint64_t pool_id : reception_.other_pools) AddEarlierPool(next, pool_id);
+  }
   if (loop_.Now() - pool_first_seen_ >= kTakeoverWait + kLeaseWait && reception_.welcome())
     next.set_settled(true);
   next.set_most_domains(std::max<uint32_t>(next.most_domains(), domains_.size()));

@@ -19,6 +19,7 @@
 #include "meta/hearsay.h"
 #include "meta/moves.h"
 #include "meta/past_pools.h"
+#include "meta/proof.h"
 #include "meta/reception.h"
 #include "meta/settings.h"
 #include "meta/steadiness.h"
@@ -74,11 +75,9 @@ class Membership {
   size_t nodes_joined() const { return reception_.joined; }
   bool nodes_are_moving() const { return reception_.moving > 0; }
   bool disowned() const { return reception_.disowned(); }
-  // Until a node has come for this server's pool, its ledger may be an old one that no node knows of. So it
-  // may while it is behind what that node had heard.
-  bool unproven() const {
-    return proven_pool_ == 0 || proven_pool_ != wire::PoolAndSite(map_) || revision_ < proven_from_;
-  }
+  // Until the nodes have borne it out, its ledger may be an old one.
+  bool unproven() const { return !proof_.HoldsAt(revision_); }
+  void NoteRegistered(const std::set<uint64_t>& addresses) { proof_.Registered(addresses); }
 
   // Of a node that has been heard from.
   void NoteDomain(const std::string& domain);
@@ -101,7 +100,7 @@ class Membership {
   };
 
   void Tick();
-  void Prove(const Reception::Count& count);
+  void Prove();
   void Beat();
   std::string NextBeat(size_t nodes);
   void Probe();
@@ -140,9 +139,7 @@ class Membership {
   Time last_answer_ = kLongAgo;  // Of the ledger's, to any call that had not timed out.
   size_t nodes_up_ = 0;
   Reception::Count reception_;
-  uint64_t proven_pool_ = 0;
-  uint64_t proven_from_ = 0;  // A revision.
-  Time newcomers_count_from_;
+  Proof proof_;
   Time outdone_since_ = kNever;
   Steadiness steadiness_;
   Histogram beat_waits_;

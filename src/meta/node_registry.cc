@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/ids.h"
 #include "meta/cell_checksum.h"
 #include "meta/ledger_keys.h"
 
@@ -36,7 +37,10 @@ void NodeRegistry::Unregister(const std::set<NodeId>& nodes) {
 
 void NodeRegistry::Write(std::set<NodeId> nodes) {
   wire::Registry registry;
-  for (NodeId node : nodes) registry.add_nodes(roster_[node].name_hash);
+  for (NodeId node : nodes) {
+    registry.add_nodes(roster_[node].name_hash);
+    registry.add_addresses(StableHash(roster_[node].address()));
+  }
   ledger::Cell cell = nodes.empty() ? ledger::Cell{key_} : CheckedCell(key_, registry);
   writing_ = true;
   records_.Set(std::move(cell), lifetime_.Guard([this, nodes = std::move(nodes)] {

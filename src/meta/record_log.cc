@@ -171,7 +171,9 @@ void RecordLog::SendGroup() {
   for (size_t i = 0; i < group_size_; ++i) {
     if (writes_[i].cell) group.writes.push_back(*writes_[i].cell);
   }
-  for (const auto& [shard, sum] : SumsAfterGroup()) group.writes.push_back(SumCell(pool_id_, shard, sum));
+  for (const auto& [shard, sum] : SumsAfterGroup()) {
+    if (!sums_withheld_[shard]) group.writes.push_back(SumCell(pool_id_, shard, sum));
+  }
   ledger_.Apply(std::move(group), Timeout(), lifetime_.Guard([this](ledger::Commit commit) {
     if (commit.outcome == ledger::Outcome::kCommitted) return GroupLanded();
     if (commit.outcome == ledger::Outcome::kRefused) return FindOut();

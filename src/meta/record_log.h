@@ -38,6 +38,8 @@ class RecordLog {
 
   // As the ledger has it, before this member writes to the shard.
   void set_sum(uint32_t shard, uint64_t sum) { sums_[shard] = sum; }
+  // Meanwhile the sum is kept up, but not written: its absence tells a successor that records are missing.
+  void set_sum_withheld(uint32_t shard, bool withheld) { sums_withheld_[shard] = withheld; }
 
   // Whether the key's namespace has its share of the queue, so that it should begin no further change.
   bool full(const std::string& key) const;
@@ -95,6 +97,7 @@ class RecordLog {
   bool may_have_landed_ = false;  // A copy of the group got no answer.
   std::map<std::string, Queued, std::less<>> queued_by_namespace_;
   std::map<uint32_t, uint64_t> sums_;  // By shard, as they have landed.
+  std::map<uint32_t, bool> sums_withheld_;
   HistoryBudget history_;
   Time complained_ = kLongAgo;
   size_t group_limit_ = ledger::kMaxCells;

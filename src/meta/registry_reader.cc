@@ -30,17 +30,20 @@ void RegistryReader::StartRead() {
 
 void RegistryReader::TakePage(const ledger::Page& page, const std::vector<Done>& waiting) {
   std::set<uint64_t> nodes;
+  std::set<uint64_t> addresses;
   bool complete = !page.more;
   for (const ledger::Cell& cell : page.cells) {
     wire::Registry registry;
     complete &= ParseChecked(cell, registry);
     nodes.insert(registry.nodes().begin(), registry.nodes().end());
+    addresses.insert(registry.addresses().begin(), registry.addresses().end());
     const uint64_t member = keys::MemberOfRegistry(cell.key);
     if (wire::FindMember(membership_.map(), member) != nullptr || deletions_.contains(member)) continue;
     deletions_[member] = loop_.NewTimer();
     DeleteIfAbandoned(member);
   }
   if (!complete) return;
+  membership_.NoteRegistered(addresses);
   for (const Done& done : waiting) done(nodes);
 }
 

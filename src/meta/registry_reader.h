@@ -18,7 +18,7 @@ class RegistryReader {
   // Is given the name hashes of all the nodes in any registry.
   using Done = std::function<void(const std::set<uint64_t>& nodes)>;
 
-  RegistryReader(io::Loop& loop, ledger::Ledger& ledger, const Membership& membership, const Roster& roster,
+  RegistryReader(io::Loop& loop, ledger::Ledger& ledger, Membership& membership, const Roster& roster,
                  RecordLog& records)
       : loop_(loop),
         ledger_(ledger),
@@ -39,7 +39,7 @@ class RegistryReader {
 
   io::Loop& loop_;
   ledger::Ledger& ledger_;
-  const Membership& membership_;
+  Membership& membership_;
   const Roster& roster_;
   RecordLog& records_;
   std::vector<Done> waiting_;  // For the next read.

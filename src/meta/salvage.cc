@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "base/ids.h"
 #include "meta/record_sum.h"
 #include "wire/fields.h"
 
@@ -18,8 +19,9 @@ constexpr int kMostWrongBits = 10;
 constexpr size_t kWritesAtOnce = 1024;
 
 constexpr Duration kCheckInterval = 50ms;
-// A node that only other servers hear must not keep a shard closed for good.
+// A node that only other servers hear, or whose inventory gets no further, is not awaited for good.
 constexpr Duration kLongestWaitForNodes = 1min;
+constexpr size_t kMostChangesRemembered = 16384;
 
 bool BeginsMuchLike(const std::string& value, const std::string& head) {
   if (value.size() < head.size()) return false;
@@ -36,7 +38,8 @@ void Salvage::Begin(const RecordLoader::Records& records) {
   for (const auto& [key, record] : records.current)
     missing_ ^= TermOf(key, wire::VersionOf(record.version()));
   inheriting_ = !records.sum && services_.membership.map().inherits();
-  incomplete_ = inheriting_ || missing_ != 0;
+  services_.records.set_sum_withheld(catalog_.shard(), inheriting_);
+  closed_ = incomplete_ = inheriting_ || missing_ != 0;
   leftovers_ = records.leftovers;
   unclaimed_ = records.damaged;
   if (!unclaimed_.empty()) {
@@ -46,6 +49,7 @@ void Salvage::Begin(const RecordLoader::Records& records) {
                   catalog_.shard());
   }
   for (const ledger::Cell& cell : unclaimed_) catalog_.budget().Add(catalog_.Inherit(cell.key, {}));
+  loaded_ = services_.loop.Now();
   incomplete_ ? AwaitHolders() : SweepSome();
 }
 
@@ -57,6 +61,7 @@ Entry* Salvage::BlankAt(const std::string& key) {
 void Salvage::Offer(const wire::Inventory::Item& item, bool in_step) {
   if ((unclaimed_.empty() && !awaiting_nodes_) || item.state() != wire::Inventory::PUBLISHED) return;
   if (BlankAt(item.key()) == nullptr && catalog_.Peek(item.key()) != nullptr) return;
+  if (changed_.contains(StableHash(item.key()))) return;
   const uint64_t term = TermOf(item.key(), wire::VersionOf(item.version()));
   const bool known_to_exist = awaiting_nodes_ && (term == missing_ || (in_step && item.live()));
   if (!Claim(item, known_to_exist) && !known_to_exist) return;
@@ -116,18 +121,63 @@ void Salvage::AwaitHolders() {
   const Time now = services_.loop.Now();
   const Time leases_end =
       inheriting_ ? catalog_.UnknownCopiesNamedUntil(unknown) : catalog_.InheritedLeasesEnd(unknown);
-  const auto reporting = [&](const NodeInfo& node) {
-    return !catalog_.ever_attached(node.id) && (node.up() || now < node.down_since + kLease);
-  };
+  const bool bound = now < leases_end || Held();
   const bool may_turn_up =
-      now < leases_end || std::ranges::any_of(services_.roster.nodes(), reporting) ||
-      (catalog_.InventoryAwaited(unknown) && now < catalog_.taken_over() + kLongestWaitForNodes);
-  awaiting_nodes_ = may_turn_up && (inheriting_ || missing_ != 0);
+      bound || (catalog_.InventoryAwaited(unknown) && (Patient() || now < last_repeat_ + kLease));
+  awaiting_nodes_ = may_turn_up && (inheriting_ || missing_ != 0) && changed_.size() < kMostChangesRemembered;
+  const bool overdue = !bound && now >= AskingSince() + Roster::kReconnectTime;
+  if (inheriting_ && (!awaiting_nodes_ || overdue)) closed_ = false;
   if (awaiting_nodes_) return timer_->Set(now + kCheckInterval, [this] { AwaitHolders(); });
   if (missing_ != 0 && !inheriting_)
     spdlog::error("damaged or missing records of shard {} fit no object of any node that is up",
                   catalog_.shard());
+  progress_.clear();
+  changed_ = {};
+  if (inheriting_) services_.records.ChangeSum(catalog_.shard(), std::exchange(missing_, 0), [] {});
   WriteSome();
+}
+
+// No node is asked for its inventory while this server is unconfirmed.
+Time Salvage::AskingSince() const {
+  return std::max(loaded_, std::min(services_.membership.confirmed_since(), services_.loop.Now()));
+}
+
+bool Salvage::Patient() const {
+  return services_.loop.Now() < std::max(last_advance_, AskingSince()) + kLongestWaitForNodes;
+}
+
+// Whether a node that is yet to report may still rely on the word of HeldFor.
+bool Salvage::Held() const {
+  return std::ranges::any_of(progress_, [&](const auto& of_node) {
+    return !catalog_.ever_attached(of_node.first) &&
+           services_.loop.Now() < of_node.second.advanced + kSilenceLimit + kLeaseWait;
+  });
+}
+
+bool Salvage::HeldFor(NodeId node) const {
+  const auto found = progress_.find(node);
+  return closed_ && found != progress_.end() && services_.loop.Now() < found->second.advanced + kSilenceLimit;
+}
+
+bool Salvage::MayTurnUp(const std::string& key) const {
+  return closed_ || (awaiting_nodes_ && !changed_.contains(StableHash(key)));
+}
+
+void Salvage::NoteChange(const std::string& key) {
+  if (awaiting_nodes_) changed_.insert(StableHash(key));
+}
+
+void Salvage::NoteProgress(const NodeInfo& node) {
+  if (!awaiting_nodes_ || catalog_.ever_attached(node.id)) return;
+  Progress& progress = progress_[node.id];
+  if (progress.stream != node.stream)
+    progress = {node.stream, 0, progress.furthest, Patient(), progress.advanced};
+  if (++progress.on_stream > progress.furthest) {
+    progress.furthest = progress.on_stream;
+    last_advance_ = progress.advanced = services_.loop.Now();
+  } else if (progress.began_in_time) {
+    last_repeat_ = services_.loop.Now();
+  }
 }
 
 size_t Salvage::BatchSize() const {
@@ -141,12 +191,17 @@ void Salvage::WriteSome() {
   for (size_t room = BatchSize(); room > 0 && !unwritten_.empty(); --room, unwritten_.pop_front()) {
     auto& [key, record] = unwritten_.front();
     const Entry* entry = catalog_.Peek(key);
-    if (entry != nullptr && entry->phase == Entry::kLive)
+    if (entry != nullptr && entry->phase == Entry::kLive &&
+        entry->version == wire::VersionOf(record.version()))
       log.Put(catalog_.shard(), key, std::move(record), /*change=*/0, [] {});
   }
-  if (!unwritten_.empty()) return log.WhenWritten(lifetime_.Guard([this] { WriteSome(); }));
-  log.ChangeSum(catalog_.shard(), missing_, lifetime_.Guard([this] {
-    incomplete_ = false;
+  log.WhenWritten(lifetime_.Guard([this] { unwritten_.empty() ? WriteSum() : WriteSome(); }));
+}
+
+void Salvage::WriteSum() {
+  services_.records.set_sum_withheld(catalog_.shard(), false);
+  services_.records.ChangeSum(catalog_.shard(), missing_, lifetime_.Guard([this] {
+    incomplete_ = closed_ = false;
     SweepSome();
   }));
 }

@@ -235,7 +235,7 @@ void Server::HandleChange(wire::Message& message, const std::string& writer_host
   if (shard == nullptr || !shard->loaded() || !membership_->confirmed()) {
     return respond(wire::VerdictMessage(wire::RETRY, "the key's shard has no confirmed owner"));
   }
-  if (shard->salvaging())
+  if (shard->salvage().closed())
     return respond(wire::VerdictMessage(wire::RETRY, "records of the key's shard are being rebuilt"));
   if (shard->closing())
     return respond(wire::VerdictMessage(wire::RETRY, "the key's shard is being handed over"));
@@ -275,7 +275,7 @@ void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
   if (pulse.choosing()) return SendPulse(peer);
   membership_->Witness(pulse);
   pulse.clear_witnessed();
-  if (reception_.Note(peer, pulse)) CountReception();
+  if (reception_.Note(peer, pulse, loop_.Now())) CountReception();
   Peer& self = peers_.at(peer);
   const bool stranger = reception_.IsStranger(peer, membership_->map());
   if (self.node != nullptr && stranger)
@@ -320,7 +320,7 @@ void Server::SendPulse(uint64_t peer) {
   if (const NodeInfo* node = peers_.at(peer).node) {
     for (uint32_t shard : shards_->ShardsOfferedTo(node->id)) {
       reply.add_shards(shard);
-      if (shards_->Find(shard)->salvaging()) reply.add_salvaging(shard);
+      if (shards_->Find(shard)->salvage().HeldFor(node->id)) reply.add_salvaging(shard);
     }
     reply.set_unreachable(node->reach == NodeInfo::kUnreachable);
     reply.set_node_clock_ns(node->pulse.clock_ns());

@@ -64,7 +64,8 @@ void Shard::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_ho
                    wire::Placement& placement) {
   if (!loaded_) return Refuse(placement, wire::RETRY, "its shard is being rebuilt");
   Entry* entry = catalog_.Find(wanted.key());
-  if (entry == nullptr && salvaging()) return Refuse(placement, wire::RETRY, "its shard is being rebuilt");
+  if (entry == nullptr && salvage_.MayTurnUp(wanted.key()))
+    return Refuse(placement, wire::RETRY, "its shard is being rebuilt");
   if (entry != nullptr && entry->phase == Entry::kPublishing &&
       services_.loop.Now() >= entry->last_used + kPutOverdueAfter)
     return Refuse(placement, wire::RETRY, "it is being written, and a node is slow to confirm its replica");
@@ -178,6 +179,7 @@ void Shard::Remove(const wire::Remove& remove, const Respond& uncounted) {
   // The ledger may have lost the key's record, and a holder that is yet to report may still be in step.
   if (entry == nullptr && services_.loop.Now() < catalog_.UnknownCopiesNamedUntil(Entry::Unknown()))
     return respond(wire::VerdictMessage(wire::RETRY, "nodes are still reporting to the key's owner"));
+  salvage_.NoteChange(remove.key());
   if (remove.has_version()) {
     if (entry == nullptr || entry->version != wire::VersionOf(remove.version())) {
       return respond(wire::VerdictMessage(wire::OK));

@@ -21,7 +21,7 @@ class Shard {
   uint64_t epoch() const { return epoch_; }
   Time taken_over() const { return catalog_.taken_over(); }
   bool loaded() const { return loaded_; }
-  bool salvaging() const { return salvage_.under_way(); }
+  const Salvage& salvage() const { return salvage_; }
   bool HeardFromAllNodes() const;
 
   // Answers RETRY if it cannot say, in which case a mirror of the shard may be able to.
@@ -43,6 +43,7 @@ class Shard {
     return puts_.Place(place, writer_host);
   }
   void Commit(wire::Commit& commit, const std::string& writer_host, const Respond& respond) {
+    salvage_.NoteChange(commit.key());
     puts_.Commit(commit, writer_host, Counted(respond));
   }
   void Remove(const wire::Remove& remove, const Respond& respond);
@@ -54,6 +55,7 @@ class Shard {
   }
   void EndInventory(NodeId node) { reports_.EndInventory(node); }
 
+  void NoteInventoryProgress(const NodeInfo& node) { salvage_.NoteProgress(node); }
   void TakeLoss(NodeId node, const wire::Losses::Loss& loss) { reports_.TakeLoss(node, loss); }
   void NodeDown(NodeId node) { reports_.NodeDown(node); }
   void ReviewAll() { upkeep_.ReviewAll(); }

@@ -152,7 +152,7 @@ bool ShardSet::ReadyForHandover(uint32_t index, const wire::Member* heir, size_t
     const bool heir_ready = heir == nullptr || never_served ||
                             (shard.HeardFromAllNodes() && feed_.ReadyToInherit(index, heir->id(), nodes));
     const bool may_wait = !membership_.leaving() && !membership_.cut_off();
-    if (may_wait && shard.salvaging()) return false;  // Its heir would have to begin again.
+    if (may_wait && shard.salvage().under_way()) return false;
     const bool mirrored =
         heir_ready || (shard.HeardFromAllNodes() && feed_.ReadyToInherit(index, heir->id(), 0));
     const Duration patience = may_wait && !mirrored ? kLongestWaitForMirror : kLongestWaitForHeir;
@@ -246,7 +246,7 @@ void ShardSet::TakeInventory(NodeId node, const wire::Inventory& inventory) {
     const auto found = listed.find(ShardOf(StableHash(item.key()), slots_.size()));
     if (found != listed.end()) found->second->TakeItem(node, item, in_step.contains(found->first));
   }
-  if (inventory.more()) return;
+  if (inventory.more()) return ForEach([&](Shard& shard) { shard.NoteInventoryProgress(roster_[node]); });
   for (const auto& [index, shard] : listed) {
     shard->EndInventory(node);
     if (shard->HeardFromAllNodes()) standby_.Disinherit(index);
@@ -286,10 +286,9 @@ void ShardSet::Attach() {
   for (NodeInfo& node : roster_.nodes()) {
     if (!node.up() || !registry_->Registered(node.id)) continue;
     // A moment's lag, or else this ledger is an old copy, whose owners would have the node drop what is
-    // newer. A node that has no pool yet would stay with that copy for good.
-    if (node.pulse.pool_id() == 0 ? membership_.unproven()
-                                  : node.pulse.pool_id() == membership_.map().pool_id() &&
-                                        node.pulse.revision() > membership_.revision()) {
+    // newer, or serve what has been removed. A node that has no pool yet would stay with that copy for good.
+    if (membership_.unproven() || (node.pulse.pool_id() == membership_.map().pool_id() &&
+                                   node.pulse.revision() > membership_.revision())) {
       AttachSoon(kAwaitRevisionFor);
       continue;
     }

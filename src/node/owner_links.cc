@@ -160,6 +160,7 @@ void OwnerLinks::SendPulse(Link& link) {
     if (other.witnessed.groups() > 0) *pulse.add_witnessed() = other.witnessed;
   }
   pulse.set_joined_at(joined_at_);
+  if (served_at_ != kLongAgo) pulse.set_idle_us(wire::ToMicros(loop_.Now() - served_at_) + 1);
   pulse.set_dialed(link.address);
   link.channel->Send(message);
 }
@@ -208,8 +209,10 @@ void OwnerLinks::RenewStandings(const Link& link) {
   const Time succeeded_at = awaited ? allegiance_.FirstHeardOf(pulse.pool_id()) : kNever;
   for (Attachment& shard : shards_) {
     Standing& standing = shard.standing;
-    if (allegiance_.Follows(pulse) && shard.link == &link && link.inventory.idle())
-      standing.attached_at = Time(Duration(pulse.node_clock_ns()));
+    if (allegiance_.Follows(pulse) && shard.link == &link) {
+      served_at_ = std::max(served_at_, Time(Duration(pulse.node_clock_ns())));
+      if (link.inventory.idle()) standing.attached_at = Time(Duration(pulse.node_clock_ns()));
+    }
     const Time awaited_at{Duration(pulse.awaited_at_ns())};
     if (succeeded_at < standing.latest() + kLease && awaited_at > standing.awaited_at) {
       standing.awaited_at = awaited_at;
@@ -351,6 +354,7 @@ void OwnerLinks::HandleAttach(Link& link, const wire::Attach& attach) {
     return Closed(link, "it spoke for another pool");
   }
   allegiance_.Follow(link.pulse, loop_.Now());
+  served_at_ = std::max(served_at_, Time(Duration(attach.node_clock_ns())));
   std::map<uint32_t, uint64_t> epochs;
   for (const auto& shard : attach.shards()) {
     if (shard.index() < shards_.size() && shard.epoch() >= shards_[shard.index()].epoch)

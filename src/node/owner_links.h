@@ -109,6 +109,7 @@ class OwnerLinks {
   Allegiance allegiance_;
   uint64_t joined_at_ = 0;
   uint64_t revision_ = 0;
+  Time served_at_ = kLongAgo;  // A confirmed owner had it attached at this time, or later.
   std::vector<Attachment> shards_;
   std::map<std::pair<std::string, Version>, Pin> provisional_;  // See wire::Order.
 

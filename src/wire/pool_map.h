@@ -33,9 +33,9 @@ PoolMap::Settings CommonWishes(const google::protobuf::RepeatedPtrField<Member>&
 inline uint64_t PoolAndSite(const auto& message) { return message.pool_id() + message.site(); }
 
 // Differs for any two maps that a client could confuse.
-inline uint64_t Fingerprint(const PoolMap& map) { return map.pool_id() + map.version(); }
+inline uint64_t Fingerprint(const PoolMap& map) { return PoolAndSite(map) + map.version(); }
 
-// Whether `fingerprint` is that of a later map of the same pool. Pool ids are random, and so far apart.
+// Whether `fingerprint` is that of a later map of the same pool and site. Both are random, and so far apart.
 inline bool IsLaterVersion(uint64_t fingerprint, const PoolMap& map) {
   return fingerprint - Fingerprint(map) - 1 < UINT32_MAX;
 }

@@ -127,6 +127,72 @@ TEST_P(MovedLedger, ANodeThatHasJustStartedDoesNotReviveTheOldFile) {
   EXPECT_TRUE(Put("new", /*replicas=*/4).yes);
 }
 
+// On half the seeds the server has long been waiting when the node comes.
+TEST_P(MovedLedger, ANewNodeDoesNotReviveTheOldFileWhileTheOthersAreAwayForLessThanALease) {
+  Begin({.metas = 1});
+  LedgerService& old = Move();
+  StartOn(0, nullptr);
+  ASSERT_TRUE(Put("k").yes);
+  sim->RunFor(2s);
+  StopMetas();
+  for (Program& node : sim->nodes()) sim->Pause(node);
+  StartOn(0, &old);
+  if (GetParam() > 4) sim->RunFor(20s);
+  sim->AddNode();
+  CallByNewClients(9s);
+  for (Program& node : sim->nodes()) sim->Resume(node);
+  CallByNewClients(5s);
+  sim->Kill(sim->metas()[0]);
+  StartOn(0, nullptr);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+  sim->RunFor(3s);
+  EXPECT_TRUE(Put("new", /*replicas=*/5).yes);
+}
+
+TEST_P(MovedLedger, APoolWhoseNodesHaveAllRestartedDoesNotWaitALeaseForThem) {
+  Begin();
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  for (Program& node : sim->nodes()) sim->Kill(node, /*lose_power=*/GetParam() % 2 == 0);
+  for (Program& meta : sim->metas()) sim->Start(meta);
+  for (Program& node : sim->nodes()) sim->Start(node);
+  EXPECT_TRUE(sim->Await(sim->Put(0, "k", kSize, 7s)).yes);
+}
+
+// A known issue. When it is fixed this fails, and should then expect the old file to stay unproven.
+TEST_P(MovedLedger, ANewNodeStillRevivesTheOldFileIfTheOthersAreAwayForLonger) {
+  Begin({.metas = 1});
+  LedgerService& old = Move();
+  StartOn(0, nullptr);
+  ASSERT_TRUE(Put("k").yes);
+  StopMetas();
+  for (Program& node : sim->nodes()) sim->Pause(node);
+  StartOn(0, &old);
+  Program& fresh = sim->AddNode();
+  sim->RunFor(15s);
+  EXPECT_FALSE(sim->metas()[0].meta->membership().unproven());
+  sim->Kill(fresh);
+}
+
+// The versions of the two files' maps say nothing about each other.
+TEST_P(MovedLedger, AClientFollowsAMoveThoughTheOldFilesMapHasGotFurther) {
+  Begin();
+  Put("k");
+  StopMetas();
+  LedgerService& old = Copy();
+  old.address = std::exchange(sim->ledger().address, "new");
+  for (int i = 0; i < 5; ++i) {
+    StartOn(1, &old);
+    sim->RunFor(5s);
+    Read("k", 1);
+    sim->Kill(sim->metas()[1]);
+  }
+  for (Program& node : sim->nodes()) sim->Kill(node);  // Or they would refuse the copy.
+  StartOn(0, nullptr);
+  for (Program& node : sim->nodes()) sim->Start(node);
+  sim->RunFor(15s);
+  EXPECT_TRUE(sim->Await(sim->Put(1, "new", kSize, 5s)).yes);
+}
+
 TEST_P(MovedLedger, AnEmptyLedgerWhereAllTheMembersOnceWereIsNoWipe) {
   Begin();
   Put("k");

@@ -1,4 +1,6 @@
 // A ledger that is not the pool's, or that gives back a damaged value, costs no object.
+#include <ranges>
+
 #include "base/ids.h"
 #include "check/ledger_layout.h"
 #include "stories/story.h"
@@ -193,6 +195,34 @@ TEST_P(LedgerStory, ANewNodeIsNotTakenByAStrayServerThatAnswersFirst) {
   EXPECT_TRUE(Put("new", /*replicas=*/5).yes);
 }
 
+// The other nodes are connected all along, but are a moment late in hearing which pool the ledger holds.
+TEST_P(LedgerStory, ANodeThatHasJustStartedDoesNotProveAWrongLedgerThatIsSlowToAnswer) {
+  Begin({.metas = 1});
+  Program &meta = sim->metas()[0], &fresh = sim->nodes()[0];
+  sim->Leave(meta);
+  Until([&] { return !meta.running(); });
+  LedgerService& earlier_pool = OtherLedger();
+  earlier_pool.Replace(sim->ledger().contents());
+  sim->ReplaceLedger({});
+  sim->Start(meta);
+  ASSERT_TRUE(Put("k").yes);
+
+  earlier_pool.Close();
+  RestartWith(meta, &earlier_pool);
+  sim->Kill(fresh);
+  sim->Start(fresh);
+  sim->RunFor(15s);
+  for (Program& node : sim->nodes() | std::views::drop(1)) sim->Pause(node);
+  earlier_pool.Reopen();
+  sim->RunFor(2s);
+  for (Program& node : sim->nodes()) sim->Resume(node);
+  ReadByNewClients("k", 10s);
+  RestartWith(meta, nullptr);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+  sim->RunFor(3s);
+  EXPECT_TRUE(Put("new", /*replicas=*/4).yes);
+}
+
 // As when two hosts each have a SQLite file at one path, or a volume is missing on one of them.
 TEST_P(LedgerStory, AnEmptyLedgerAtTheSameAddressIsNoWipeWhileThePoolLives) {
   Begin();
@@ -256,6 +286,108 @@ TEST_P(LedgerStory, APoolThatTheNodesHaveLeftDoesNotComeBack) {
 
   EXPECT_NE(sim->Map().pool_id(), pool);
   EXPECT_CODE(Read("k", 1, 10s), kMiss);
+}
+
+// The backup is later than anything that the sleeper has heard of, and no server remembers either pool.
+TEST_P(LedgerStory, ABackupOfAnEarlierPoolBringsNothingBackFromANodeThatSleptThroughTheLaterOne) {
+  Begin({.metas = 1 + GetParam() / 5});
+  Put("k", /*replicas=*/1);
+  Program& sleeper = *Holders("k")[0];
+  sim->Pause(sleeper);
+  sim->RunFor(2s);
+  const LedgerService::Contents backup = sim->ledger().contents();
+  const uint64_t pool = sim->Map().pool_id();
+  if (GetParam() % 2 == 0) {  // Then nobody in the later pool has ever heard of the earlier one.
+    for (Program& meta : sim->metas()) sim->Kill(meta);
+    for (Program& node : sim->nodes()) {
+      if (&node != &sleeper) sim->Kill(node);
+    }
+  }
+  sim->ReplaceLedger({});
+  RestartMetas();
+  for (Program& node : sim->nodes()) sim->Start(node);
+  ASSERT_TRUE(Put("other").yes);
+  ASSERT_TRUE(Remove("k").ok());
+
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  sim->ReplaceLedger(backup);
+  sim->RunFor(GetParam() % 3 * 10s);
+  RestartMetas();
+  sim->RunFor(GetParam() % 4 < 2 ? 0s : 8s);
+  sim->Resume(sleeper);
+  for (int i = 0; i < 60; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
+  EXPECT_NE(sim->Map().pool_id(), pool);
+  EXPECT_TRUE(Put("k").yes);
+}
+
+TEST_P(LedgerStory, ALedgerThatForgetsAWholePoolAsEveryServerFailsCostsNoObject) {
+  Begin();
+  Put("old");
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  sim->RunFor(3s);
+  Forget(earlier);
+  sim->RunFor(20s);
+  ASSERT_TRUE(Put("new").yes);
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  Forget(earlier);
+  RestartMetas();
+  sim->RunFor(30s);
+  for (const char* key : {"old", "new"}) EXPECT_CODE(Read(key, 1, 10s), kOk);
+}
+
+// On even seeds the pool's own nodes are away as well. On the others it knows nothing of the sleeper's pool.
+TEST_P(LedgerStory, ANodeOfAnEarlierPoolThatWakesAsTheServersRestartEndsNoPool) {
+  Begin();
+  const bool away = GetParam() % 2 == 0;
+  Program& sleeper = sim->nodes()[0];
+  const auto each_other_node = [&](auto act) {
+    std::ranges::for_each(sim->nodes() | std::views::drop(1), act);
+  };
+  sim->Pause(sleeper);
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  if (!away) each_other_node([&](Program& node) { sim->Kill(node); });
+  sim->ReplaceLedger({});
+  RestartMetas();
+  each_other_node([&](Program& node) { sim->Start(node); });
+  ASSERT_TRUE(Put("k").yes);
+  const uint64_t pool = sim->Map().pool_id();
+
+  if (away) each_other_node([&](Program& node) { sim->Pause(node); });
+  RestartMetasAfter(15s);
+  sim->Resume(sleeper);
+  sim->RunFor(15s);
+  each_other_node([&](Program& node) { sim->Resume(node); });
+  sim->RunFor(5s);
+  EXPECT_EQ(sim->Map().pool_id(), pool);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
+// A known issue. When it is fixed this fails, and should then expect a new pool.
+TEST_P(LedgerStory, ABackupOfAnEarlierPoolIsStillServedIfEveryNodeOfTheLaterOneIsGone) {
+  Begin({.metas = 1});
+  Put("k", /*replicas=*/1);
+  Program& sleeper = *Holders("k")[0];
+  const Version version = Latest("k").version;
+  sim->Pause(sleeper);
+  sim->RunFor(2s);
+  const LedgerService::Contents backup = sim->ledger().contents();
+  const uint64_t pool = sim->Map().pool_id();
+  sim->ReplaceLedger({});
+  RestartMetas();
+  ASSERT_TRUE(Put("other").yes);
+  ASSERT_TRUE(Remove("k").ok());
+  sim->Kill(sim->metas()[0]);
+  for (Program& node : sim->nodes()) {
+    if (&node != &sleeper) sim->Kill(node);
+  }
+  sim->ReplaceLedger(backup);
+  RestartMetas();
+  sim->Resume(sleeper);
+  sim->RunFor(20s);
+  EXPECT_EQ(sim->Map().pool_id(), pool);
+  EXPECT_EQ(sim->metas()[0].meta->Describe().objects(), 1);
+  EXPECT_TRUE(sleeper.Holds(version));
+  sim->RestoreLedger(backup);  // As it should have been, before the checks read the key.
 }
 
 TEST_P(LedgerStory, AClientAndANodeThatSleepThroughTwoWipesJoinTheThirdPool) {
@@ -702,6 +834,125 @@ TEST_P(LedgerStory, AnInventoryThatTakesOverAMinuteCostsNoObject) {
   if (GetParam() % 2 == 0) RestartMetasAfter(0s);
   EXPECT_CODE(Read("k", 1, 20s), kOk);
   for (uint64_t i = 1; i <= kFillers; ++i) node.node->store().Drop("other/k", {0, i});
+}
+
+// A new pool, in which one node's inventory is long and gets no further, since its stream keeps breaking.
+class StuckInventory : public LedgerStory {
+ protected:
+  static constexpr uint64_t kFillers =
+      48 * 1024;  // They take their places in the messages, ahead of objects.
+
+  void SetUp() override {
+    Begin({.metas = 1, .shards = 1});
+    Put("k");
+    for (int i = 0; only_there_.size() < 3; ++i) {
+      Put(std::to_string(i), /*replicas=*/1);
+      if (Holders(std::to_string(i))[0] == &node()) only_there_.push_back(std::to_string(i));
+    }
+    for (uint64_t i = 1; i <= kFillers; ++i) ASSERT_TRUE(node().node->store().Begin("other/k", {0, i}, 0));
+    const LedgerService::Contents earlier = sim->ledger().contents();
+    sim->RunFor(3s);
+    Forget(earlier);
+    Until([&] { return !sim->Map().settled(); });
+    Until([&] { return sim->Map().settled(); });
+    Slow(node().id(), sim->metas()[0].id(), 1s);
+  }
+
+  void TearDown() override {
+    for (uint64_t i = 1; i <= kFillers; ++i) node().node->store().Drop("other/k", {0, i});
+    LedgerStory::TearDown();
+  }
+
+  void KeepBreakingFor(Duration span) {
+    const Duration period = GetParam() % 2 == 0 ? 4s : 1500ms;
+    for (int64_t left = span / period; left > 0; --left) {
+      sim->RunFor(period);
+      sim->network().ResetConnections(node().id(), 100);
+    }
+  }
+
+  Program& node() { return sim->nodes()[0]; }
+
+  std::vector<std::string> only_there_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, StuckInventory, testing::Range(1, 9), testing::PrintToStringParamName());
+
+TEST_P(StuckInventory, DoesNotKeepTheShardClosed) {
+  KeepBreakingFor(180s);
+  EXPECT_CODE(Read("absent", 1), kMiss);
+  EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_TRUE(sim->Await(sim->Put(0, "new", 100, 3s)).yes);
+}
+
+// On half the seeds the owner fails straight after the changes, and its successor must not believe the node.
+TEST_P(StuckInventory, CountsIfItArrivesLateButUndoesNoChange) {
+  const std::string kept = only_there_[0], removed = only_there_[1], replaced = only_there_[2];
+  const Call& remove = sim->Remove(0, removed, 60s);
+  while (!remove.ended() && !sim->violations().any()) KeepBreakingFor(4s);
+  EXPECT_TRUE(remove.ok());
+  EXPECT_TRUE(Remove(replaced).ok() && Put(replaced).yes);
+  EXPECT_NE(Read(kept, 1, 100ms).status.code(), Code::kMiss);
+  const bool fails = GetParam() > 4;
+  if (fails) RestartMetasAfter(0s);
+  Heal();
+  sim->RunFor(15s);
+  EXPECT_CODE(Read(removed, 1), kMiss);
+  EXPECT_CODE(Read(replaced, 1), kOk);
+  EXPECT_CODE(Read("k", 1), kOk);
+  if (!fails) EXPECT_CODE(Read(kept, 1), kOk);
+}
+
+TEST_P(LedgerStory, ALongInventoryThatMustBeginAgainCostsNoObject) {
+  Begin({.nodes = 1, .metas = 1, .replicas = 1, .shards = 1});
+  Put("k");
+  Program& node = sim->nodes()[0];
+  constexpr uint64_t kFillers = 96 * 1024;
+  for (uint64_t i = 1; i <= kFillers; ++i) ASSERT_TRUE(node.node->store().Begin("other/k", {0, i}, 0));
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  sim->RunFor(3s);
+  Forget(earlier);
+  Until([&] { return !sim->Map().settled(); });
+  Until([&] { return sim->Map().settled(); });
+  Slow(node.id(), sim->metas()[0].id(), 1800ms);
+  sim->RunFor(75s);
+  sim->network().ResetConnections(node.id(), 100);
+  sim->RunFor(75s);
+  Heal();
+  EXPECT_CODE(Read("k", 1, 20s), kOk);
+  for (uint64_t i = 1; i <= kFillers; ++i) node.node->store().Drop("other/k", {0, i});
+}
+
+// On even seeds the owner fails before it has written them all.
+TEST_P(LedgerStory, ANewPoolTakesChangesWhileItWritesTheRecordsThatItHasRebuilt) {
+  Begin({.metas = 1, .shards = 256});
+  std::vector<std::string> keys;
+  for (int i = 0; keys.size() < 200; ++i) {
+    if (ShardOf(StableHash(fmt::format("sim/{}", i)), 256) == 0) keys.push_back(std::to_string(i));
+  }
+  const LedgerService::Contents earlier = sim->ledger().contents();
+  for (const std::string& key : keys) Put(key);
+  sim->RunFor(3s);
+  Forget(earlier);
+  Until([&] { return !sim->Map().settled(); });
+  sim->ledger().fate = [](const ledger::Transaction& transaction) {
+    return LedgerService::Fate{.delay = transaction.urgent ? 0s : 300ms};
+  };
+  const auto unwritten = [&] {
+    return std::ranges::count(keys, "", [&](auto& key) { return RecordKey(key); });
+  };
+  const std::string removed = keys[0], replaced = keys[1];
+  EXPECT_FALSE(Put(keys[2]).yes);
+  EXPECT_TRUE(Remove(removed).yes && Remove(replaced).yes && Put(replaced).yes);
+  EXPECT_GT(unwritten(), 50);
+
+  if (GetParam() % 2 == 0) RestartMetasAfter(0s);
+  sim->ledger().fate = nullptr;
+  sim->RunFor(5s);
+  EXPECT_EQ(unwritten(), 1);
+  RestartMetasAfter(20s);
+  for (const std::string& key : keys)
+    EXPECT_EQ(Read(key, 1, 5s).status.code(), key == removed ? Code::kMiss : Code::kOk);
 }
 
 // A known issue. When it is fixed this fails, and should then expect the object.
