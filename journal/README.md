@@ -210,6 +210,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [rebuild-kept-the-pool-closed.md](bugs/rebuild-kept-the-pool-closed.md): A pool that rebuilt its records stayed closed for too long
 - [records-of-vanished-shards.md](bugs/records-of-vanished-shards.md): After `init --replace` with fewer shards, the old records blocked all puts
 - [registry-deleted-too-soon.md](bugs/registry-deleted-too-soon.md): A server that no node had found deleted the registry, and healthy replicas were then repaired
+- [repairs-crawled.md](bugs/repairs-crawled.md): Repairs crawled after a short cut, beside a slow node, and after many reviews
 - [repairs-evict-last-copies.md](bugs/repairs-evict-last-copies.md): Repairs and drains destroyed other objects' last copies
 - [repairs-missed-or-late.md](bugs/repairs-missed-or-late.md): Repairs were missed, made twice, or too late to save objects
 - [replicas-differ-between-servers.md](bugs/replicas-differ-between-servers.md): A meta server restarted without `--replicas 3` acknowledged puts with two replicas

@@ -8,7 +8,7 @@ surviving replica, and the documented rolling restart destroyed 500. Seed 101684
 **Fix.** A copy takes free memory, less the relays' reserve, which the next put would evict to get back. Failing that it sheds old
 spares, each only after its keeper has answered (`node/roll_call`): the lease on spares is 3 s stale after a power cut. Nodes report their room.
 Objects wait in one queue for each server, the most recently used first (`meta/repair_queue`). A node with ample free memory is waited
-for, however long its queue, so slow sources do not fill the others up (`meta/repair_targets`). A drain with no room says so and keeps
+for, [for up to 10 s](repairs-crawled.md), so slow sources do not fill the others up (`meta/repair_targets`). A drain with no room says so and keeps
 its replicas. The rolling restart now adds room first, and stops if a drain fails. Relays already took only free pages.
 
 **Tests.** `tests/sim/stories/room_for_repairs.cc`, all of whose stories fail without the fix, and

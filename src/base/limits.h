@@ -54,6 +54,9 @@ inline constexpr Duration kBeatInterval = 250ms;
 inline constexpr Duration kConfirmedFor = 1750ms;
 inline constexpr Duration kTakeoverWait = 2s;
 
+// A repair waits this long for the node that suits it best, at its owner or in that node's own queue.
+inline constexpr Duration kRepairPatience = 10s;
+
 // A node and a meta server exchange a pulse this often, and give up on a stream that stays silent.
 inline constexpr Duration kPulseInterval = 1s;
 inline constexpr Duration kSilenceLimit = 3s;

@@ -1,5 +1,7 @@
 #include "meta/repair_queue.h"
 
+#include <utility>
+
 namespace rangewell::meta {
 namespace {
 
@@ -24,6 +26,12 @@ void RepairQueue::Wake() {
   if (!ready_.empty()) ServeBy(loop_.Now());
 }
 
+void RepairQueue::RetrySoon() {
+  if (without_room_.empty()) return;
+  retry_at_ = loop_.Now();
+  ServeBy(retry_at_);
+}
+
 void RepairQueue::ServeBy(Time when) {
   if (when >= serve_at_) return;
   serve_at_ = when;
@@ -36,6 +44,7 @@ void RepairQueue::Serve() {
   if (ready_.empty() && now >= retry_at_) {
     ready_.swap(without_room_);
     retry_at_ = kNever;
+    ++round_;
   }
   for (int i = 0; i < kAttemptsPerTurn && !ready_.empty(); ++i) {
     Ticket& ticket = *ready_.begin();
@@ -45,7 +54,8 @@ void RepairQueue::Serve() {
     if (outcome == Outcome::kDone) continue;
     without_room_.insert(ticket);
     if (retry_at_ == kNever) retry_at_ = now + kRetryAfter;
-    retry_at_ += kRetryLaterPerObject;
+    // Every review of an object adds it again, and must not put the retry off again.
+    if (std::exchange(ticket.set_aside_in, round_) != round_) retry_at_ += kRetryLaterPerObject;
   }
   ServeBy(ready_.empty() ? retry_at_ : now);
 }

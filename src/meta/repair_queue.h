@@ -24,6 +24,8 @@ class RepairQueue {
       : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     std::function<Outcome()> attempt;
     Time last_used;
+    Time issued;
+    uint64_t set_aside_in = 0;  // The last round in which it found no room.
   };
 
   explicit RepairQueue(io::Loop& loop) : loop_(loop), timer_(loop.NewTimer()) {}
@@ -33,6 +35,9 @@ class RepairQueue {
 
   // A node has finished a copy, and may take another.
   void Wake();
+
+  // Tries those without room again, as soon as no others wait.
+  void RetrySoon();
 
  private:
   struct MostRecentFirst {
@@ -48,6 +53,7 @@ class RepairQueue {
   Tickets ready_;
   Tickets without_room_;
   Time retry_at_ = kNever;  // For those without room.
+  uint64_t round_ = 1;      // Each of their retries begins another.
   Time serve_at_ = kNever;
   std::unique_ptr<io::Timer> timer_;
 };

@@ -10,7 +10,6 @@ namespace {
 constexpr uint64_t kLongestUptimeMicros = uint64_t{1} << 50;  // Decades. More could overflow.
 // One may fail for its object's or its source's sake.
 constexpr int kMostRepairsFailed = 3;
-constexpr Duration kPassOverFailingNodeFor = 30s;
 constexpr size_t kMostListed = 64;  // In a lease, of silent nodes and again of restarted ones.
 
 }  // namespace
@@ -192,7 +191,7 @@ void Roster::Pulsed(NodeInfo& node, wire::NodePulse pulse) {
     by_incarnation_[pulse.incarnation()] = node.id;
     node.reach = NodeInfo::kUntried;
     node.checks_missed = node.repairs_failed = 0;
-    node.fails_repairs_until = kLongAgo;
+    node.doubted_at = kLongAgo;
     AwardAddress(node.address());
   }
   pulse.set_address(node.address());
@@ -229,14 +228,24 @@ void Roster::Send(NodeInfo& node, wire::Order order, NodeInfo::OnVerdict on_verd
   if (on_verdict) node.orders.emplace(message.id(), std::move(on_verdict));
 }
 
-void Roster::Repaired(NodeInfo& node, bool made) {
-  node.repairs_failed = made ? 0 : std::min(node.repairs_failed + 1, kMostRepairsFailed);
-  if (node.repairs_failed < kMostRepairsFailed) return;
-  if (loop_.Now() >= std::exchange(node.fails_repairs_until, loop_.Now() + kPassOverFailingNodeFor)) {
-    spdlog::warn(
-        "the node {} keeps failing to copy replicas, so others are preferred. Can it reach the other nodes?",
-        node.address());
+void Roster::Repaired(NodeInfo& node, wire::Answer answer, Time ordered) {
+  const Time now = loop_.Now();
+  if (answer == wire::OK) {
+    node.repairs_failed = 0;
+    if (now < ordered + kRepairPatience) node.doubted_at = kLongAgo;
+    return;
   }
+  if (answer != wire::BUSY) {  // Which means that it handed the repair back untried.
+    node.repairs_failed = std::min(node.repairs_failed + 1, kMostRepairsFailed);
+    if (node.repairs_failed < kMostRepairsFailed) return;
+    if (!node.doubted(now)) {
+      spdlog::warn(
+          "the node {} keeps failing to copy replicas, so others are preferred. Can it reach the other "
+          "nodes?",
+          node.address());
+    }
+  }
+  node.doubted_at = now;
 }
 
 void Roster::Answered(NodeInfo& node, uint64_t order, wire::Verdict& verdict) {

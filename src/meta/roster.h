@@ -26,6 +26,7 @@ struct NodeInfo {
   // Copies stop at the first check that is missed, but a hiccup, as while a secret changes, must neither stop
   // puts nor start repairs.
   static constexpr int kMostChecksMissed = 5;
+  static constexpr Duration kDoubtedFor = 30s;
 
   NodeId id = 0;
   uint64_t name_hash = 0;  // What the ledger knows it by, since ids differ from server to server.
@@ -44,11 +45,11 @@ struct NodeInfo {
   double given =
       0;            // All that has been placed on it, in units of its memory. Only differences mean anything.
   double kept = 0;  // The same, without the spares.
-  uint64_t spare_bytes = 0;             // As of its last verdict.
-  int repairs = 0;                      // Ordered and not finished,
-  uint64_t repair_bytes = 0;            // and their sizes.
-  int repairs_failed = 0;               // In a row.
-  Time fails_repairs_until = kLongAgo;  // It is given only those that no other node can take.
+  uint64_t spare_bytes = 0;    // As of its last verdict.
+  int repairs = 0;             // Ordered and not finished,
+  uint64_t repair_bytes = 0;   // and their sizes.
+  int repairs_failed = 0;      // In a row.
+  Time doubted_at = kLongAgo;  // It last showed then that it fails its repairs, or is slow with them.
   std::map<uint64_t, OnVerdict> orders;
   PendingUses pending_uses;
 
@@ -62,6 +63,8 @@ struct NodeInfo {
   // Orders that readers cause, and can do without, are then not sent. Otherwise readers could fill the
   // stream, in either direction, until the pulses in it were late.
   bool backlogged() const { return orders.size() >= 128 || congested(); }
+  // Other nodes are then given repairs first.
+  bool doubted(Time now) const { return now < doubted_at + kDoubtedFor; }
   Incarnation incarnation() const { return pulse.incarnation(); }
   bool draining() const { return pulse.draining(); }
   const std::string& address() const { return pulse.address(); }
@@ -122,7 +125,7 @@ class Roster {
   void Disconnected(NodeInfo& node);
   // This run of the node has, or has not, answered at its address.
   void Checked(NodeInfo& node, bool answered);
-  void Repaired(NodeInfo& node, bool made);
+  void Repaired(NodeInfo& node, wire::Answer answer, Time ordered);
 
   // The node is up. It sends no verdict unless there is an `on_verdict`.
   void Send(NodeInfo& node, wire::Order order, NodeInfo::OnVerdict on_verdict);

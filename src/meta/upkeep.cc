@@ -176,12 +176,13 @@ Time Upkeep::FailuresCertainAt(const Entry& entry) const {
 
 Time Upkeep::Repair(Entry& entry) {
   if (CountDomains(Counted(entry)) >= entry.wanted()) {
-    entry.repair_ticket.reset();
+    if (entry.Count(Copy::kRepairing) == 0) entry.repair_ticket.reset();  // A copy may yet come back unmade.
     return departures_.Vacate(entry);
   }
   if (const Time due = RepairDueAt(entry); services_.loop.Now() < due) return due;
   if (!entry.repair_ticket) {
     entry.repair_ticket = std::make_unique<RepairQueue::Ticket>();
+    entry.repair_ticket->issued = services_.loop.Now();
     entry.repair_ticket->attempt = [this, &entry] { return TryRepair(entry); };
   }
   services_.repairs.Add(*entry.repair_ticket, entry.last_used);
@@ -205,9 +206,9 @@ RepairQueue::Outcome Upkeep::TryRepair(Entry& entry) {
   const std::vector<NodeInfo*> counted = Counted(entry);
   if (CountDomains(counted) < entry.wanted() && services_.loop.Now() >= RepairDueAt(entry)) {
     if (!HasRoomFor(catalog_, entry.size, counted)) return kNoRoom;
-    const NodeInfo* target = ChooseRepairTarget(catalog_, entry.size, counted);
-    // A node that fails its repairs may be busy for ever, and the objects behind this one need not wait.
-    if (target == nullptr) return OnlyFailingNodesSuit(catalog_, entry.size, counted) ? kNoRoom : kBusy;
+    const NodeInfo* target = ChooseRepairTarget(catalog_, entry.size, counted, entry.repair_ticket->issued);
+    // A doubted node may be busy for ever, and the objects behind this one need not wait.
+    if (target == nullptr) return OnlyDoubtedNodesSuit(catalog_, entry.size, counted) ? kNoRoom : kBusy;
     OrderRepair(entry, target->id);
   }
   Review(entry);
@@ -224,14 +225,17 @@ void Upkeep::OrderRepair(Entry& entry, NodeId target) {
     }
   }
   catalog_.Set(entry, target, Copy::kRepairing);
-  catalog_.Order(target, std::move(order), [this, target](Entry* repaired, wire::Verdict* verdict) {
+  const Time ordered = services_.loop.Now();
+  catalog_.Order(target, std::move(order), [this, target, ordered](Entry* repaired, wire::Verdict* verdict) {
     services_.repairs.Wake();
     if (repaired == nullptr || repaired->phase != Entry::kLive) return;  // Its retirement drops the copy.
     // The copy may have been made. The node's next inventory will say, or else its absence.
     if (verdict == nullptr) return;
     Copy* copy = repaired->CopyOn(target);
     bool made = Confirms(verdict);
-    services_.roster.Repaired(services_.roster[target], made);
+    NodeInfo& node = services_.roster[target];
+    if (made && node.doubted(services_.loop.Now())) services_.repairs.RetrySoon();  // Some stepped aside.
+    services_.roster.Repaired(node, verdict->answer(), ordered);
     if (made || (copy != nullptr && copy->state == Copy::kRepairing))
       catalog_.Set(*repaired, target, made ? Copy::kHeld : Copy::kGone);
     repaired->holders_out_of_date |= made;  // The set may have changed since the order.

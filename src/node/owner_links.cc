@@ -446,15 +446,18 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
       // The owner now notes the repair instead, and a copy that no owner knows of must not exist.
       relay_puller_.Drop(version);
       if (store_.draining()) return answer(false);
-      return repairer_.Add({order.key(),
-                            version,
-                            order.digest(),
-                            replica_set,
-                            {order.sources().begin(), order.sources().end()},
-                            [this, answer](bool published) {
-                              traffic_.repairs += published ? 1 : 0;
-                              answer(published);
-                            }});
+      return repairer_.Add(
+          {.key = order.key(),
+           .version = version,
+           .digest = order.digest(),
+           .replica_set = replica_set,
+           .sources = {order.sources().begin(), order.sources().end()},
+           .done =
+               [this, answer](bool published) {
+                 traffic_.repairs += published ? 1 : 0;
+                 answer(published);
+               },
+           .hand_back = [this, &link, id] { Answer(link, id, wire::VerdictMessage(wire::BUSY)); }});
     case wire::Order::VACATE:
       if (!store_.draining()) return answer(false);
       return repairer_.Add({.key = order.key(),

@@ -1,5 +1,6 @@
 #include "node/repairer.h"
 
+#include "base/limits.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -7,6 +8,7 @@ namespace {
 
 constexpr size_t kMaxJobs = 4096;
 constexpr Duration kIdleLimit = 1s;
+constexpr Duration kHandBackEvery = 500ms;
 
 }  // namespace
 
@@ -14,12 +16,26 @@ Repairer::Repairer(transfer::ConnectionPool& connections, transfer::Dispatcher& 
     : connections_(connections),
       dispatcher_(dispatcher),
       store_(store),
-      next_timer_(connections.loop().NewTimer()) {}
+      next_timer_(connections.loop().NewTimer()),
+      hand_back_timer_(connections.loop().NewTimer()) {}
 
 void Repairer::Add(Job job) {
   if (jobs_.size() >= kMaxJobs || job.sources.empty()) return job.done(false);
+  job.added = connections_.loop().Now();
   jobs_.push_back(std::move(job));
+  if (!hand_back_timer_->pending()) HandBackOverdue();
   if (!copy_ && !next_timer_->pending()) StartNext();
+}
+
+// If this node is the slow one, another will make them sooner.
+void Repairer::HandBackOverdue() {
+  const Time now = connections_.loop().Now();
+  for (auto job = jobs_.begin() + (copy_ ? 1 : 0);
+       job != jobs_.end() && now >= job->added + kRepairPatience;) {
+    if (job->hand_back) job->hand_back();
+    job = job->hand_back ? jobs_.erase(job) : std::next(job);
+  }
+  if (!jobs_.empty()) hand_back_timer_->Set(now + kHandBackEvery, [this] { HandBackOverdue(); });
 }
 
 void Repairer::Cancel(const std::function<bool(const Job&)>& matches) {

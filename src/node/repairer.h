@@ -23,6 +23,9 @@ class Repairer final : transfer::Download::Observer {
     std::vector<std::string> sources;
     std::function<void(bool succeeded)> done;
     bool vacate = false;  // The replica here is to be dropped, if all the sources have theirs.
+    // If set, it is called in place of `done` when the job has waited for kRepairPatience without beginning.
+    std::function<void()> hand_back = nullptr;
+    Time added = {};
   };
 
   Repairer(transfer::ConnectionPool& connections, transfer::Dispatcher& dispatcher, Store& store);
@@ -44,6 +47,7 @@ class Repairer final : transfer::Download::Observer {
     std::optional<transfer::Download> download;
   };
 
+  void HandBackOverdue();
   void StartNext();
   void Vacate();
   void Allocate(Manifest::Ptr manifest);
@@ -63,6 +67,7 @@ class Repairer final : transfer::Download::Observer {
   std::deque<Job> jobs_;
   std::unique_ptr<Copy> copy_;  // Of the first job.
   std::unique_ptr<io::Timer> next_timer_;
+  std::unique_ptr<io::Timer> hand_back_timer_;
 };
 
 }  // namespace rangewell::node
