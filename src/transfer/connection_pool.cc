@@ -31,8 +31,11 @@ Connection::~Connection() {
   if (!opening_) return;
   auto line = pool_.lines_.find(node);
   std::erase(line->second.handshakes, this);
+  if (stream->nobody_listens()) line->second.refused = std::max(line->second.refused, dialed);
   pool_.LineChanged(line);
 }
+
+bool Connection::RefusedAfter(Time when) const { return opening_ && pool_.lines_.at(node).refused > when; }
 
 void Connection::CheckOpened() {
   if (!opening_ || stream->opening()) return;

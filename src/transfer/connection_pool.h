@@ -29,6 +29,8 @@ class Connection {
 
   // Its user calls this whenever the handshake may have ended, so that another can begin.
   void CheckOpened();
+  // Whether this one is new, and another to its node that was dialed after `when` found nobody listening.
+  bool RefusedAfter(Time when) const;
   // What `stream->held_up()` has grown by since the last call.
   Duration NewlyHeldUp();
 
@@ -115,6 +117,7 @@ class ConnectionPool {
     std::vector<const Connection*> handshakes;
     std::list<Wait*> waiting;
     Time last_heard = kLongAgo;
+    Time refused = kLongAgo;  // When the last connection that found nobody listening was dialed.
   };
   using Lines = std::map<std::string, Line>;
 

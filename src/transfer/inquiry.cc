@@ -12,7 +12,11 @@ Inquiry::Inquiry(ConnectionPool& pool, const std::string& node, wire::Message qu
     if (contact_.open() && contact_->reused) contact_.CloseIdle();
     Finish(nullptr);
   });
-  contact_.Open([this] { Ask(); });
+  contact_.Open([this, began = pool.loop().Now()] {
+    // One refusal answers all who were in line for it, or the last of them would time out.
+    nobody_listens_ = contact_->RefusedAfter(began);
+    nobody_listens_ ? Finish(nullptr) : Ask();
+  });
 }
 
 void Inquiry::Ask() {
@@ -20,13 +24,14 @@ void Inquiry::Ask() {
   Send();
 }
 
+// A new connection counts as opening until the answer comes. Without a token there is no handshake to wait
+// for, and nothing else would keep a burst of inquiries from taking a descriptor each.
 void Inquiry::Send() {
   if (contact_->writer.Flush(*contact_->stream) == wire::Progress::kWait) {
     contact_->stream->WhenWritable(lifetime_.Guard([this] { Send(); }));
   } else {
     contact_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
   }
-  contact_->CheckOpened();
 }
 
 void Inquiry::Receive() {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "manual_loop.h"
+#include "transfer/inquiry.h"
 #include "transfer/upload.h"
 
 namespace rangewell::transfer {
@@ -30,6 +31,19 @@ class StuckStream final : public io::Stream {
   io::Loop& loop_;
   Time dialed_;
   Time turn_;
+};
+
+// It takes whatever is written, as the kernel of a paused node does.
+class MuteStream final : public io::Stream {
+ public:
+  io::Moved Read(std::span<const iovec>) override { return {}; }
+  io::Moved Write(std::span<const iovec> from) override { return {.bytes = from.front().iov_len}; }
+  void WhenReadable(io::Callback) override {}
+  void WhenWritable(io::Callback) override {}
+  void DiscardOnClose() override {}
+  std::string local_host() const override { return ""; }
+  std::string peer_host() const override { return ""; }
+  std::string error() const override { return ""; }
 };
 
 class ConnectionLine : public testing::Test {
@@ -68,6 +82,18 @@ TEST_F(ConnectionLine, NobodyInItBlamesTheNodeWhileTheHandshakesWaitForTheThread
   EXPECT_EQ(given_up_, 0);
   loop_.RunFor(kPatience);
   EXPECT_EQ(given_up_, 10);
+}
+
+TEST_F(ConnectionLine, ManyInquiriesOfASilentNodeTakeAFewConnections) {
+  int dialed = 0;
+  loop_.connect = [&] { return ++dialed, std::make_unique<MuteStream>(); };
+  std::list<Inquiry> inquiries;
+  for (int i = 0; i < 100; ++i)
+    inquiries.emplace_back(pool_, "node:1", wire::Message(), kPatience, [&](wire::Verdict*) { ++given_up_; });
+  loop_.RunFor(kPatience / 2);
+  EXPECT_EQ(dialed, 4);
+  loop_.RunFor(kPatience);
+  EXPECT_EQ(given_up_, 100);
 }
 
 }  // namespace

@@ -69,6 +69,22 @@ TEST_P(Story, AnObjectIsAMissOnceEveryNodeHasStopped) {
   EXPECT_CODE(sim->Await(sim->Stat(1, "k")), kMiss);
 }
 
+// The reader is far from the nodes, so it has no time to try their addresses for one key after another.
+TEST_P(Story, ManyObjectsAreMissesAtOnceWhenEveryNodeHasStopped) {
+  Begin({.nodes = 2, .clients = 3, .tokens = GetParam() > 4});
+  for (int i = 0; i < 200; ++i) sim->Await(sim->Put(0, std::to_string(i), 1));
+  for (Program& node : sim->nodes()) {
+    sim->Kill(node);
+    Slow(Client(2).id(), node.id(), 30ms);
+  }
+  sim->RunFor(16s);
+  std::vector<const Call*> stats(200);
+  for (int i = 0; i < 200; ++i) stats[i] = &sim->Stat(2, std::to_string(i));
+  sim->AwaitCalls();
+  EXPECT_EQ(std::ranges::count_if(stats, [](const Call* stat) { return stat->status.code() == Code::kMiss; }),
+            200);
+}
+
 // No node is heard, as when all have stopped. But one holder answers the reader, or is only silent.
 TEST_P(Story, AnObjectIsNoMissWhileOneHolderDoesNotRefuseTheReader) {
   Begin({.nodes = 2});
