@@ -196,6 +196,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [page-queries-fed-a-shortage.md](bugs/page-queries-fed-a-shortage.md): The check for untouched huge pages made a shortage of processors worse
 - [paused-node-forgets-servers.md](bugs/paused-node-forgets-servers.md): A node that woke from a long pause forgot a healthy meta server
 - [pool-flag-ignored.md](bugs/pool-flag-ignored.md): `RANGEWELL_POOL` outranked `--pool`, so `rm` removed from the wrong pool
+- [preempted-put-was-unavailable.md](bugs/preempted-put-was-unavailable.md): A huge put that lost its memory was *unavailable*, and not *busy*
 - [preempted-while-read.md](bugs/preempted-while-read.md): Another namespace's put evicted the one object that was being read
 - [processor-changed-under-vllm.md](bugs/processor-changed-under-vllm.md): vLLM saved one processor's state under another's name
 - [put-in-doubt-counts-a-dead-replica.md](bugs/put-in-doubt-counts-a-dead-replica.md): A put in doubt returned true with replicas that never existed together

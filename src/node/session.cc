@@ -382,6 +382,12 @@ void Session::CloseIfPreempted() {
   const bool preempted = write_ ? write_->object().preemptions() > 0
                                 : sending_ != nullptr && sending_->preemptions() != preemptions_before_;
   if (!(preempted || of_lost_relay) || view_) return;
+  if (write_) {  // A reset would tell the writer that this node had failed.
+    lifetime_.Renew();
+    wait_for_room_.reset();
+    stream_->WakeOnlyFor(1);
+    return Refuse(wire::BUSY, "another namespace needed the memory");
+  }
   stream_->DiscardOnClose();
   Close();
 }
