@@ -13,3 +13,6 @@ nothing, and gave up after about 100 ms. A read did the same.
 
 **The script still fails,** in 3 runs of 20 and then 4 of 12, now at its deadline of 5 s, and its keys are misses about 8.5 s after the stat began. It restarts the pool with its node at a new address, so by
 reading, the new owner waits a lease for the node at the old one, which may hold what it inherited. *Unavailable* is then the promised answer. With a pause of 12 s after that restart, 12 of 12 runs passed.
+
+A later trial confirmed that. After such a restart we put 40 objects, let a second meta server join, and evicted them. A stat was *unavailable* for 8.9 s, and a miss at once if the node had kept its address
+or no server joined. So the script fails when a handover falls between its puts and their eviction. The new owner cannot tell that the silent node was never given a copy, and promise 6 forbids a miss until it can.
