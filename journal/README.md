@@ -105,6 +105,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [configuration-code-sent-by-value.md](bugs/configuration-code-sent-by-value.md): An edit to the code of a model's configuration left its identity as it was
 - [corrupt-put-had-a-record.md](bugs/corrupt-put-had-a-record.md): A put ended as *corrupt* although an earlier attempt had been stored
 - [corrupt-with-a-sound-holder.md](bugs/corrupt-with-a-sound-holder.md): A read said *corrupt* during a takeover, though a holder had the object sound
+- [crash-loop-kept-a-dead-node.md](bugs/crash-loop-kept-a-dead-node.md): While a meta server kept crashing, a dead node was never given up
 - [credit-passed-for-silence.md](bugs/credit-passed-for-silence.md): Puts that had waited for credit were slow to leave a paused node
 - [cut-between-racks.md](bugs/cut-between-racks.md): A cut between two racks made misses of objects that a meta server still heard of
 - [damage-forgotten-among-removes.md](bugs/damage-forgotten-among-removes.md): A damaged replica was not rebuilt if many removes and a takeover came first

@@ -8,7 +8,7 @@
 | An empty node behind 2 Mbit/s was given every repair, and 45 of 98 were left after 45 s | The node that fits best was waited for without limit, and what was in its own queue stayed there | An object waits 10 s for the best fit, and then takes any node with room. A node hands back a repair that it has not begun in 10 s, and is then doubted too |
 | With 15,767 objects waiting for room and 30 resets of one node's stream, nothing was repaired for 34 s after there was room | Every review of every object put their one retry off by another 0.1 ms | An object counts once for each retry |
 
-The first case now takes 2.8 s from the end of the cut. The second ends 20 s after the crash.
+The first case now takes 2.8 s from the end of the cut. The second ends 20 s after the crash. In the third, repairs begin within 2 s, after 100 resets.
 
 **Tests.** The three stories in `tests/sim/stories/repair_speed.cc` each failed on all 8 seeds before. The third case has `ReviewsDoNotPutOffTheRetryOfObjectsWithoutRoom`, which failed too.
 

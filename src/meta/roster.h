@@ -40,8 +40,9 @@ struct NodeInfo {
   uint32_t stream = 0;               // Counts its streams.
   Time down_since = kLongAgo;
   Time started = kLongAgo;
-  bool displaced = false;  // Its address is taken to be another node's, so it is given nothing.
-  uint64_t assigned = 0;   // Bytes placed on it that its reports don't show yet.
+  Time named_until = kLongAgo;  // By leases on shards that this server no longer has.
+  bool displaced = false;       // Its address is taken to be another node's, so it is given nothing.
+  uint64_t assigned = 0;        // Bytes placed on it that its reports don't show yet.
   double given =
       0;            // All that has been placed on it, in units of its memory. Only differences mean anything.
   double kept = 0;  // The same, without the spares.

@@ -112,7 +112,11 @@ void ShardSet::TellIfAwaited(const NodeInfo& node, wire::MetaPulse& pulse) const
 
 void ShardSet::End(uint32_t index) {
   Slot& slot = slots_[index];
-  if (slot.shard) last_shard_ended_ = loop_.Now();
+  // What the leases on a shard name is forgotten with it. But they name no node that was down all along.
+  for (NodeInfo& node : roster_.nodes()) {
+    if (slot.shard && (node.up() || node.down_since >= slot.shard->taken_over()))
+      node.named_until = loop_.Now() + kLeaseWait;
+  }
   feed_.ShardEnded(index);
   standby_.Disinherit(index);
   slot = {.last_epoch = slot.last_epoch};
@@ -317,10 +321,9 @@ void ShardSet::Attach() {
 void ShardSet::UnregisterDepartedNodes() {
   const Time now = loop_.Now();
   unregister_timer_->Set(now + kUnregisterCheckInterval, [this] { UnregisterDepartedNodes(); });
-  // What the leases on a shard name is forgotten when it is handed over.
-  if (now < last_shard_ended_ + kLeaseWait) return;
   std::set<NodeId> departed;
   for (NodeId node : registry_->registered()) {
+    if (now < roster_[node].named_until) continue;
     if (!roster_[node].up() && now > roster_[node].down_since + kLease) departed.insert(node);
   }
   if (!departed.empty()) ForEach([&](Shard& shard) { shard.EraseNodesUnderLease(departed); });

@@ -88,7 +88,6 @@ class ShardSet {
 
   std::vector<Slot> slots_;
   size_t next_census_ = 0;
-  Time last_shard_ended_ = kLongAgo;
   uint64_t followed_map_ = 0;  // Its fingerprint.
   std::unique_ptr<io::Timer> attach_timer_;
   std::unique_ptr<io::Timer> handover_timer_;

@@ -156,7 +156,7 @@ BUGS = [
     Bug(
         "a node that leaves the registry while a lease on a shard that was handed over names it",
         "src/meta/shard_set.cc",
-        "if (now < last_shard_ended_ + kLeaseWait) return;",
+        "if (now < roster_[node].named_until) continue;",
         "",
     ),
     Bug(

@@ -91,6 +91,22 @@ TEST_P(Takeover, ANodeThatDiedLongAgoDelaysNoRemove) {
   ExpectPromptRemove();
 }
 
+// The others hand it shards each time, and no owner of those lasts long enough to wait for a silent node.
+TEST_P(Takeover, AServerThatKeepsCrashingDoesNotKeepADeadNodeInTheRegistries) {
+  Begin({.metas = 3});
+  std::vector<std::string> keys(12);
+  for (size_t i = 0; i < keys.size(); ++i) Put(keys[i] = std::to_string(i));
+  Program& crashing = Owner(keys[0]);
+  sim->Kill(*Holders(keys[0])[0]);
+  const auto crash = [&] { sim->Kill(crashing), sim->Start(crashing); };
+  for (int i = 0; i < 6; ++i, sim->RunFor(7s)) crash();
+  for (const std::string& key : keys) EXPECT_EQ(Holders(key).size(), 2) << key;
+  crash();
+  const Call& remove = sim->Remove(0, keys[0], 30s);
+  sim->RunFor(7s);
+  EXPECT_CODE(remove, kOk);
+}
+
 TEST_P(Takeover, RemoveWaitsForAHolderThatTheNewOwnerHasNeverHeardOf) {
   Begin({.metas = 1, .spare_metas = 1, .drift_ppm = 40'000});
   Put("k");
