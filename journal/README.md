@@ -251,6 +251,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [stray-etcd-member.md](bugs/stray-etcd-member.md): One etcd member that was started as a cluster of its own emptied the pool
 - [stray-server-that-no-node-dials.md](bugs/stray-server-that-no-node-dials.md): A meta server with an old ledger, which no node dialed, told clients "miss"
 - [stuck-token-file.md](bugs/stuck-token-file.md): A token file that blocked hung `close()` and held up forks
+- [sums-crowded-etcd.md](bugs/sums-crowded-etcd.md): Records crowded etcd before any was evicted, and most puts were then refused
 - [token-for-brackets.md](bugs/token-for-brackets.md): A token for the namespace `[*]` opened every namespace
 - [torch-tensors-stored-wrongly.md](bugs/torch-tensors-stored-wrongly.md): Some torch tensors were stored wrongly, or crashed the process
 - [touch-queue.md](bugs/touch-queue.md): Touches queued without limit

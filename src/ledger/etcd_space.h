@@ -36,7 +36,7 @@ class SpaceKeeper {
   const Duration period_;
   std::deque<Member>
       members_;  // For the calls that are slow, or need no quorum, and would mislead `cluster_`.
-  Space space_;
+  Space space_{.keeps_gaps = true};
   Deadline trial_began_ = std::chrono::steady_clock::now();
   uint64_t least_in_trial_ = UINT64_MAX;
   int compactions_in_trial_ = 0;

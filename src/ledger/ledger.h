@@ -75,6 +75,8 @@ struct Space {
   uint64_t quota = UINT64_MAX;  // Until it is known.
   uint64_t used = 0;
   bool quota_guessed = false;
+  // Cells lie in the order of their writes, so one that is written again leaves a gap among those that stay.
+  bool keeps_gaps = false;
   // Set while it is crowded and compaction has stopped helping: the least that was in use in the latest trial
   // of that. Each trial lasts long enough to show the effect of what was deleted after the one before.
   uint64_t incompressible = 0;

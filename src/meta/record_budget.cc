@@ -14,6 +14,8 @@ constexpr double kForRecords = 0.6;
 // frees. Unless some went in that case too, a ledger could stay crowded for good.
 constexpr double kAimWhenIncompressible = 0.72;
 static_assert(kForRecords < kAimWhenIncompressible && kAimWhenIncompressible < ledger::Space::kCrowded);
+// Where the shard's sum lay that was written with a record. Measured on etcd.
+constexpr double kGapPerRecord = 105;
 
 }  // namespace
 
@@ -26,12 +28,14 @@ void RecordBudget::Add(Entry& entry) {
   const auto tenant = tenants_.try_emplace(std::string(NamespaceOf(entry.key))).first;
   std::list<Entry*>& order = tenant->second.by_last_use;
   entry.in_budget = {tenant, order.insert(order.end(), &entry)};
+  ++records_;
   Resize(tenant, tenant->second.bytes + CostOf(entry.key, entry.replicas));
 }
 
 void RecordBudget::Remove(Entry& entry) {
   const auto [tenant, in_order] = entry.in_budget;
   tenant->second.by_last_use.erase(in_order);
+  --records_;
   Resize(tenant, tenant->second.bytes - CostOf(entry.key, entry.replicas));
 }
 
@@ -52,7 +56,11 @@ double RecordBudget::Budget() {
   const ledger::Space space = ledger_.space();
   if (space.quota_guessed) return HUGE_VAL;
   const auto quota = static_cast<double>(space.quota);
-  const double share = kForRecords * quota / static_cast<double>(shard_count_);
+  // A group of records has one sum for each shard, so with a single shard there are few.
+  const double gaps =
+      space.keeps_gaps && shard_count_ > 1 ? kGapPerRecord * static_cast<double>(records_) : 0;
+  const double filled = 1 - gaps / std::max(1.0, gaps + static_cast<double>(bytes_));
+  const double share = filled * kForRecords * quota / static_cast<double>(shard_count_);
   // Keys need not fall evenly, so a shard may have more than its share while the ledger, or this server's
   // part of it, has room. SQLite does not say how much is in use.
   const bool room = (space.used > 0 && space.share_used() < kForRecords) ||

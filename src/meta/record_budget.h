@@ -69,6 +69,7 @@ class RecordBudget {
   Totals& totals_;
   uint64_t last_sequence_ = 0;
   uint64_t bytes_ = 0;
+  uint64_t records_ = 0;
   uint64_t trial_ = 0;  // The ledger's, for which `lowered_` was worked out.
   double lowered_ = 0;
   Tenants tenants_;

@@ -26,6 +26,8 @@ class RecordBudgetTest : public testing::Test, ledger::Ledger {
     return count;
   }
 
+  const ledger::Ledger& as_ledger() const { return *this; }
+
   ledger::Space space_;
 
  private:
@@ -59,6 +61,25 @@ TEST_F(RecordBudgetTest, AGuessedQuotaEvictsNothing) {
   EXPECT_EQ(EvictAll(), 0);
   space_.quota_guessed = false;
   EXPECT_NEAR(EvictAll(), 400, 1);
+}
+
+// By their own size they take half of the quota, but etcd would be over three quarters full.
+TEST_F(RecordBudgetTest, TheGapsThatSumsLeaveCountAsRecords) {
+  constexpr size_t kShards = 256;
+  RecordBudget::Totals totals;
+  RecordBudget budget(as_ledger(), kShards, totals);
+  std::deque<Entry> entries(1000);
+  for (Entry& entry : entries) {
+    entry.key = "n/1000";
+    budget.Add(entry);
+  }
+  space_.quota *= kShards;
+  space_.used = space_.quota * 3 / 4;
+  EXPECT_EQ(budget.Victim(), nullptr);
+  space_.keeps_gaps = true;
+  EXPECT_NE(budget.Victim(), nullptr);
+  space_.used = space_.quota / 2;  // They have turned out to lie closer.
+  EXPECT_EQ(budget.Victim(), nullptr);
 }
 
 }  // namespace
