@@ -192,6 +192,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [one-domain-twice-in-a-replica-set.md](bugs/one-domain-twice-in-a-replica-set.md): A replica set named one failure domain twice, so a shed replica was made again
 - [one-flag-changes-the-pool.md](bugs/one-flag-changes-the-pool.md): One meta server with `--replicas 1` changed the pool for good
 - [one-key-two-versions.md](bugs/one-key-two-versions.md): A read that named a key twice mixed two versions of it
+- [one-link-hid-evictions.md](bugs/one-link-hid-evictions.md): One broken link left evicted keys neither readable nor writable
 - [one-node-took-all-repairs.md](bugs/one-node-took-all-repairs.md): The emptiest node was given every repair, though it failed them all
 - [only-server-got-too-few-replicas.md](bugs/only-server-got-too-few-replicas.md): A pool's only meta server asked for three replicas, and puts got two
 - [page-queries-fed-a-shortage.md](bugs/page-queries-fed-a-shortage.md): The check for untouched huge pages made a shortage of processors worse

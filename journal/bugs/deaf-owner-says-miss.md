@@ -14,4 +14,4 @@ before. Both of the review's scripts now see no miss and no loss.
 
 **Cost.** `Sync` has a new field, of 8 bytes a node. While no node at all is up, objects on silent nodes are *unavailable* and not misses, since that [looks just like
 a cut](no-miss-without-nodes.md). After an owner has heard nothing for 2 s, an object whose holders are away is *unavailable* for another lease. While a holder is cut off from its owner alone, puts of its
-keys wait, for as long as the cut lasts.
+keys wait, until [the shards have moved](one-link-hid-evictions.md).

@@ -5,7 +5,10 @@
 // that.
 #pragma once
 
+#include <algorithm>
 #include <numeric>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "meta/roster.h"
@@ -23,6 +26,15 @@ class Hearsay {
     beat.set_heard_digest(digest);
     if (std::ranges::any_of(digests_, [&](uint64_t other) { return other != digest; }))
       *beat.mutable_heard() = std::move(heard);
+  }
+
+  // Whether that beat's server hears every node that this one does, and some other.
+  bool HearsMore(const wire::Beat& beat) const {
+    if (beat.heard().incarnations().empty()) return false;
+    const std::set<uint64_t> theirs(beat.heard().incarnations().begin(), beat.heard().incarnations().end());
+    const wire::Heard ours = roster_.Heard();
+    return std::cmp_greater(theirs.size(), ours.incarnations_size()) &&
+           std::ranges::all_of(ours.incarnations(), [&](uint64_t node) { return theirs.contains(node); });
   }
 
   // The other members' beats, as a poll has just found them.

@@ -256,7 +256,10 @@ bool Membership::Outdone(const wire::PoolMap& map) const {
     if (other.id() == id_ || other.leaving() || other.cut_off() || watch == watches_.end()) return false;
     const size_t theirs = watch->second.nodes;
     const bool steadier = !watch->second.unsteady && !steadiness_.Steady(loop_.Now());
-    return theirs > 2 * UsableNodes() || (steadier && 2 * theirs > nodes_up_);
+    // An owner never learns what a node that it does not hear holds or evicts, nor may it give that node up.
+    const bool better_informed =
+        watch->second.hearing_more_for >= kLease && !watch->second.unsteady && theirs >= nodes_up_;
+    return better_informed || theirs > 2 * UsableNodes() || (steadier && 2 * theirs > nodes_up_);
   });
 }
 
@@ -321,7 +324,9 @@ void Membership::WatchBeats(const ledger::Page& page) {
         page.cells, [key = keys::Beat(member.id())](const ledger::Cell& c) { return c.key == key; });
     if (cell == page.cells.end()) continue;  // It joined after this page was read.
     Watch& watch = watches[member.id()] = {*cell->value};
+    bool hears_more = false;
     if (wire::Beat beat; beat.ParseFromString(watch.beat)) {
+      hears_more = member.id() != id_ && hearsay_.HearsMore(beat);
       watch.nodes = beat.nodes();
       watch.unsteady = beat.unsteady();
       if (member.id() != id_) others.push_back(std::move(beat));
@@ -331,6 +336,7 @@ void Membership::WatchBeats(const ledger::Page& page) {
     const Watch& before = found->second;
     watch.watched_for = before.watched_for + watched;
     if (before.beat == watch.beat) watch.unchanged_for = before.unchanged_for + watched;
+    if (hears_more) watch.hearing_more_for = before.hearing_more_for + watched;
     if (watch.nodes > 0) continue;
     watch.without_nodes_for = before.without_nodes_for + watched;
     if (watch.without_nodes_for < kTakeoverWait) watch.nodes = before.nodes;

@@ -92,6 +92,7 @@ class Membership {
     Duration unchanged_for{};
     Duration watched_for{};
     Duration without_nodes_for{};
+    Duration hearing_more_for{};  // Than this server does.
     uint32_t nodes = 0;  // By its beats. A moment with none, as after a stall of the ledger, does not count.
     bool unsteady = false;
 

@@ -103,6 +103,7 @@ TEST_P(Story, AHolderThatAnotherServerHearsIsNotLost) {
   Program& holder = *Holders("k")[0];
   const bool new_owner = GetParam() % 2 == 0;
   Cut(holder, new_owner ? Standby("k") : Owner("k"));
+  AddNodeHeardOnlyBy(new_owner ? Standby("k") : Owner("k"));
   sim->RunFor(20s);
   if (new_owner) sim->Kill(Owner("k"));
   sim->RunFor(30s);
@@ -114,6 +115,41 @@ TEST_P(Story, AHolderThatAnotherServerHearsIsNotLost) {
   EXPECT_TRUE(ReadsAsPut(*sim, put));
 }
 
+// One link is down, and stays so. The object's holder evicts it unheard, or the owner has restarted and
+// cannot tell that the node which it does not hear has no copy.
+TEST_P(Story, AnEvictedObjectIsAMissThoughOneNodeCannotReachItsOwner) {
+  Begin({.nodes = 3, .node_memory = 10 * kSize});
+  Put("k", /*replicas=*/1);
+  Program &owner = Owner("k"), &holder = *Holders("k")[0];
+  const bool restart = GetParam() % 2 == 0;
+  Cut(restart ? sim->nodes()[&holder == &sim->nodes()[0] ? 1 : 0] : holder, owner);
+  if (restart) sim->Kill(owner), sim->Start(owner);
+  sim->RunFor(8s);
+  for (int i = 0; !Holders("k").empty(); ++i) {
+    ASSERT_LT(i, 500);
+    Put(std::to_string(i), /*replicas=*/1);
+  }
+  sim->RunFor(15s);
+  EXPECT_CODE(Read("k"), kMiss);
+  EXPECT_TRUE(Put("k").yes);
+}
+
+// A known issue. When it is fixed this fails, and should then expect a miss.
+TEST_P(Story, AnEvictedObjectIsStillNoMissIfEveryServerMissesSomeNode) {
+  Begin({.nodes = 3, .node_memory = 10 * kSize});
+  Put("k", /*replicas=*/1);
+  Cut(*Holders("k")[0], Owner("k"));
+  Program& other = sim->nodes()[Holders("k")[0] == &sim->nodes().front() ? 1 : 0];
+  Cut(other, Standby("k"));
+  sim->RunFor(8s);
+  for (int i = 0; !Holders("k").empty(); ++i) {
+    ASSERT_LT(i, 500);
+    Put(std::to_string(i), /*replicas=*/1);
+  }
+  sim->RunFor(30s);
+  EXPECT_NE(Read("k").status.code(), Code::kMiss);
+}
+
 // As when the link between two racks fails, while the ledger and the client reach both.
 TEST_P(Story, AHolderIsNotLostWhenTheServerThatHearsItIsCutOffFromItsOwnerToo) {
   Begin();
@@ -121,6 +157,7 @@ TEST_P(Story, AHolderIsNotLostWhenTheServerThatHearsItIsCutOffFromItsOwnerToo) {
   Program& holder = *Holders("k")[0];
   Program &owner = Owner("k"), &standby = Standby("k");
   Cut(owner, holder), Cut(owner, standby);
+  AddNodeHeardOnlyBy(owner);
   sim->RunFor(25s);
   ASSERT_EQ(&Owner("k"), &owner);
   EXPECT_TRUE(ReadsAsPut(*sim, put));

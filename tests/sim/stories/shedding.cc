@@ -213,6 +213,7 @@ TEST_P(Story, ASpareStopsBeingOneAfterAHandoverToAnHeirThatReachesAllButIt) {
   Put("k");
   const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
   Cut(*spare, heir);
+  AddNodeHeardOnlyBy(heir);
   sim->Start(heir);
   Until([&] { return sim->OwnerOf("k") == &heir; });
   sim->Kill(*keeper);

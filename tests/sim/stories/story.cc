@@ -46,6 +46,13 @@ void Story::CutFromMetas(const Program& node) {
   for (const Program& meta : sim->metas()) Cut(node, meta);
 }
 
+void Story::AddNodeHeardOnlyBy(const Program& meta) {
+  const Program& node = sim->AddNode();
+  for (const Program& other : sim->metas()) {
+    if (&other != &meta) Cut(node, other);
+  }
+}
+
 void Story::Heal() {
   for (const auto cut : std::exchange(cuts_, {})) sim->network().Remove(cut);
 }

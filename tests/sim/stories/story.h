@@ -37,6 +37,8 @@ class Story : public testing::TestWithParam<int> {
   void Cut(int one, int other = Obstacle::kAnywhere);
   void Cut(const Program& one, const Program& other) { Cut(one.id(), other.id()); }
   void CutFromMetas(const Program& node);
+  // Adds a node that only this server hears, so that it keeps its shards though it does not hear another.
+  void AddNodeHeardOnlyBy(const Program& meta);
   void Slow(int from, int to, Duration delay) { cuts_.push_back(sim->network().Add({from, to, delay})); }
   void Heal();
 
