@@ -203,6 +203,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [processor-changed-under-vllm.md](bugs/processor-changed-under-vllm.md): vLLM saved one processor's state under another's name
 - [put-in-doubt-counts-a-dead-replica.md](bugs/put-in-doubt-counts-a-dead-replica.md): A put in doubt returned true with replicas that never existed together
 - [put-in-doubt-waited-for-no-repair.md](bugs/put-in-doubt-waited-for-no-repair.md): A put in doubt waited for a repair that never came
+- [put-many-refused-itself.md](bugs/put-many-refused-itself.md): The large objects of a `put_many` refused each other
 - [put-refused-on-an-old-check.md](bugs/put-refused-on-an-old-check.md): A put was refused for a check of a node's address that was already out of date
 - [put-true-with-a-dead-replica.md](bugs/put-true-with-a-dead-replica.md): A put returned true with a replica that was dead
 - [puts-queued-for-a-paused-node.md](bugs/puts-queued-for-a-paused-node.md): Puts queued for a paused node, and timed out

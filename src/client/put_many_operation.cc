@@ -7,11 +7,9 @@ namespace rangewell::client {
 namespace {
 
 // A running put holds a connection to each of its nodes, and memory there that can't be evicted. These limits
-// let a call of any length pass through a small pool. Two puts may always run, so that one sends while the
-// other commits.
+// let a call of any length pass through a small pool.
 constexpr size_t kMostRunningPuts = 64;
 constexpr uint64_t kMostRunningBytes = 64 * kMiB;
-constexpr size_t kLeastRunningPuts = 2;
 
 }  // namespace
 
@@ -27,7 +25,7 @@ void PutManyOperation::StartMore() {
 bool PutManyOperation::HasRoomFor(const Item& item) const {
   // A repeated key waits, so that the first of them wins.
   if (running_keys_.contains(item.object.key) || running_keys_.size() == kMostRunningPuts) return false;
-  return running_keys_.size() < kLeastRunningPuts || running_bytes_ + item.size <= kMostRunningBytes;
+  return running_keys_.empty() || running_bytes_ + item.size <= kMostRunningBytes;
 }
 
 void PutManyOperation::StartPut(size_t index) {

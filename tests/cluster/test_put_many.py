@@ -90,3 +90,9 @@ def test_closing_ends_a_call_in_flight(start_pool):
     with cluster.connect() as again:
         stored = [key for key, outcome in zip(objects, outcomes, strict=True) if outcome is True]
         assert None not in again.stat_many(stored, timeout=PATIENCE)
+
+
+def test_objects_of_over_half_a_node_do_not_refuse_each_other(start_pool):
+    data = bytes(40 << 20)
+    with start_pool(nodes=2, memory="64MiB").connect() as pool:
+        assert pool.put_many({f"k{i}": data for i in range(12)}, timeout=2 * PATIENCE) == [True] * 12
