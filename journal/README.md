@@ -178,6 +178,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [loans-outlasted-their-connections.md](bugs/loans-outlasted-their-connections.md): A put that needed over half of a node was refused for up to 10 s
 - [lookups-took-every-descriptor.md](bugs/lookups-took-every-descriptor.md): Lookups of objects on dead nodes took a connection each
 - [match-of-too-many-objects.md](bugs/match-of-too-many-objects.md): A match raised for a prompt of over 65,536 objects
+- [match-outgrew-a-stat.md](bugs/match-outgrew-a-stat.md): `PrefixCache.match` raised on a chain of many large objects
 - [mended-etcd-member.md](bugs/mended-etcd-member.md): Mending a stray etcd member emptied the pool
 - [meta-server-that-clients-cannot-reach.md](bugs/meta-server-that-clients-cannot-reach.md): A client that could not reach one meta server could not put or remove its keys
 - [miss-while-a-holder-is-slow.md](bugs/miss-while-a-holder-is-slow.md): An object whose put had timed out was a miss while a slow node confirmed it

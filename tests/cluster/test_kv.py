@@ -385,3 +385,20 @@ def test_a_load_may_have_more_buffers_than_one_call_can(pool):
     assert whole == [True] * layout.layers
     assert pool.remove(match.pieces[40].key, PATIENCE)
     assert cache.load(match, kv.Tensors(list(into)), timeout=PATIENCE) == 40
+
+
+def test_a_chain_with_more_attributes_than_one_stat_returns_is_matched_whole(pool, cache):
+    class OneObjectPerStat:
+        """As a real pool does beyond 128 MiB of attributes."""
+
+        def stat_each(self, keys, **options):
+            answers = pool.stat_each(keys, **options)
+            if sum(isinstance(answer, rangewell.ObjectInfo) for answer in answers) > 1:
+                raise ValueError("a stat returns at most 128 MiB of attributes: split it")
+            return answers
+
+    for length in range(1, 9):
+        save(cache, blocks(*range(length)))
+    limited = kv.PrefixCache(OneObjectPerStat(), LAYOUT)
+    for _ in range(2):  # The second time, it knows which keys to ask for together.
+        assert match(limited, blocks(*range(8))).blocks == 8

@@ -210,13 +210,20 @@ class PrefixCache:
         ids = prompt.ids
         answers: dict[int, rangewell.ObjectInfo | rangewell.Error] = {}
         ahead = LookAhead()
+        most_keys = _MAX_KEYS_IN_A_STAT
         while start < len(ids):
             if start not in answers:
                 guesses = self._boundaries.guess(ids, start)
                 guesses += range(guesses[-1] + 1, len(ids))[: ahead.blocks()]
-                ask = [at for at in guesses if at not in answers][:_MAX_KEYS_IN_A_STAT]
+                ask = [at for at in guesses if at not in answers][:most_keys]
                 keys = [self.layout.key(ids[at]) for at in ask]
-                answers.update(zip(ask, self._look_up(keys, deadline, fail_fast), strict=True))
+                try:
+                    answers.update(zip(ask, self._look_up(keys, deadline, fail_fast), strict=True))
+                except ValueError as error:
+                    if len(ask) == 1 or isinstance(error, rangewell.Error):
+                        raise
+                    most_keys = len(ask) // 2  # Their objects have more attributes than one stat returns.
+                    continue
             info = answers[start]
             if isinstance(info, rangewell.Error) and _is_failure(info):
                 raise info
