@@ -236,6 +236,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [server-exits-for-good.md](bugs/server-exits-for-good.md): A meta server that met a locked ledger was never started again
 - [short-loss-of-writes.md](bugs/short-loss-of-writes.md): A short loss of the ledger's writes went unnoticed, lost puts and undid a remove
 - [short-slice-inherited.md](bugs/short-slice-inherited.md): A thread that a callback started kept the timer thread's short time slice
+- [slow-exit-on-sigterm.md](bugs/slow-exit-on-sigterm.md): A meta server took over 5 s to exit
 - [slow-holder.md](bugs/slow-holder.md): A long read stuck to a slow holder, and timed out
 - [slow-put-after-takeover.md](bugs/slow-put-after-takeover.md): After a takeover, a key with no replica left was unavailable for 10 s
 - [spares-outlived-a-restarted-keeper.md](bugs/spares-outlived-a-restarted-keeper.md): Last copies could be shed for seconds after their keeper had restarted

@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
+#include <sys/time.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <future>
 
 #include "base/ids.h"
@@ -26,7 +28,15 @@ namespace rangewell::cli {
 namespace {
 
 // A handover waits up to 2 s for its heirs to catch up, and then for the ledger.
-constexpr Duration kHandoverLimit = 5s;
+constexpr Duration kHandoverLimit = 4500ms;
+// Freeing millions of entries takes seconds, and is not worth breaking the promise to exit within five.
+constexpr Duration kExitLimit = kHandoverLimit + 100ms;
+
+void ExitAfter(Duration limit) {
+  std::signal(SIGALRM, [](int) { _exit(0); });
+  const itimerval timer{.it_value = {.tv_sec = limit / 1s, .tv_usec = limit % 1s / 1us}};
+  setitimer(ITIMER_REAL, &timer, nullptr);
+}
 
 // What every server needs before it starts its threads.
 struct ServerProcess {
@@ -124,6 +134,7 @@ Status RunMeta(const MetaOptions& options) {
   threads.Start();
   process->stop.Wait();
 
+  ExitAfter(kExitLimit);
   std::promise<void> left;
   loop.Post([&] { (*server)->Leave([&] { left.set_value(); }); });
   if (left.get_future().wait_for(kHandoverLimit) == std::future_status::ready) {
