@@ -249,6 +249,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [stall-readmits-a-cut-off-server.md](bugs/stall-readmits-a-cut-off-server.md): Every stall of the ledger gave shards to a meta server that no node reached
 - [stalled-reads-memory.md](bugs/stalled-reads-memory.md): Stalled reads made a node hold gigabytes
 - [stalled-snapshot-evicts.md](bugs/stalled-snapshot-evicts.md): A stalled snapshot of one etcd member made puts evict records
+- [stalls-put-off-repairs.md](bugs/stalls-put-off-repairs.md): Short stalls of the ledger put repairs off for good
 - [stop-string-saved-nothing.md](bugs/stop-string-saved-nothing.md): A vLLM request that ended on a stop string saved nothing
 - [stranded-reads-refuse-others.md](bugs/stranded-reads-refuse-others.md): Reads that waited for one failed node got a client's other reads refused
 - [stranger-key-exchange.md](bugs/stranger-key-exchange.md): A stranger stopped a TLS pool with 30 packets a second

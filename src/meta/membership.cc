@@ -57,6 +57,10 @@ bool Membership::ledger_lost() const {
          loop_.Now() > std::max(last_poll_, last_beat) + kLongestElection;
 }
 
+Time Membership::in_touch_since() const {
+  return loop_.Now() < confirmed_until_ - kConfirmedFor + kSilenceLimit ? in_touch_since_ : kNever;
+}
+
 bool Membership::waking() const {
   return loop_.Now() > last_tick_ + kConfirmedFor || last_poll_began_ < woke_at_;
 }
@@ -113,6 +117,7 @@ void Membership::Beat() {
     if (refused) return StartOver();
     revision_ = std::max(revision_, commit.revision);
     steadiness_.BeatLanded(loop_.Now());
+    in_touch_since_ = std::min(in_touch_since(), loop_.Now());
     bool was_confirmed = confirmed();
     confirmed_until_ = std::max(confirmed_until_, sent + kConfirmedFor);
     if (was_confirmed) return;

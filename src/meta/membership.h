@@ -45,6 +45,8 @@ class Membership {
   Time confirmed_until() const { return confirmed_until_; }
   // Since when it has been confirmed without a gap, or kNever if it is not confirmed.
   Time confirmed_since() const { return confirmed() ? confirmed_since_ : kNever; }
+  // The same, but for gaps between beats that a node's stream would have outlasted.
+  Time in_touch_since() const;
 
   // True once the ledger has been away for longer than an election takes.
   bool ledger_lost() const;
@@ -145,6 +147,7 @@ class Membership {
   Steadiness steadiness_;
   Histogram beat_waits_;
   Time confirmed_since_ = kNever;
+  Time in_touch_since_ = kNever;
   Time confirmed_until_ = kLongAgo;
   std::map<uint32_t, uint64_t> released_;  // Shard to epoch.
   bool leaving_ = false;

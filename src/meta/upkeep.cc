@@ -155,7 +155,7 @@ std::vector<NodeInfo*> Upkeep::Counted(const Entry& entry) const {
 // node only once this server has been in touch with the ledger and with other nodes for a while.
 Time Upkeep::SilenceCountsFrom() const {
   const Time in_touch_since =
-      std::max(services_.membership.confirmed_since(), services_.roster.connected_since());
+      std::max(services_.membership.in_touch_since(), services_.roster.connected_since());
   return std::min(in_touch_since, services_.loop.Now()) + Roster::kReconnectTime;
 }
 

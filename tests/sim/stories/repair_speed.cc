@@ -53,6 +53,34 @@ TEST_P(Story, NodesThatWereCutOffShareTheRepairsAgain) {
   EXPECT_EQ(UnderReplicated(*sim), 0);
 }
 
+// Each stall is just long enough to leave the owner unconfirmed for a moment.
+TEST_P(Story, RepairsAreMadeThoughTheLedgerKeepsStalling) {
+  Begin({.metas = 1});
+  Put("k");
+  sim->Kill(*Holders("k")[0]);
+  for (int stall = 0; stall < 5; ++stall) {
+    Cut(sim->ledger().place().id);
+    sim->RunFor(2s);
+    Heal();
+    sim->RunFor(3s);
+  }
+  EXPECT_EQ(Holders("k").size(), 2);
+}
+
+// A known issue. When it is fixed this fails, and should then expect two holders.
+TEST_P(Story, RepairsStillWaitWhileTheLedgerIsAwayHalfOfTheTime) {
+  Begin({.metas = 1});
+  Put("k");
+  sim->Kill(*Holders("k")[0]);
+  for (int outage = 0; outage < 5; ++outage) {
+    Cut(sim->ledger().place().id);
+    sim->RunFor(4s);
+    Heal();
+    sim->RunFor(4s);
+  }
+  EXPECT_EQ(Holders("k").size(), 1);
+}
+
 // No copy fails. In some runs all fit in the slow node's queue, and in the others no copy waits there for
 // long.
 TEST_P(Story, RepairsDoNotWaitForEverForASlowEmptyNode) {

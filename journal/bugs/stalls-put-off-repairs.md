@@ -1,0 +1,14 @@
+# Short stalls of the ledger put repairs off for good
+
+**Found by** a tester. While etcd stalled for 2 s in every 5, puts succeeded, but 75 s after a node's death none of its 295 replicas had been rebuilt.
+
+**Cause.** An owner that was cut off gives the nodes 6 s to come back before it takes their silence for failure. Every moment without confirmation began those 6 s again.
+
+**Fix.** Only a gap of 3 s between beats does, since no shorter cut closes a node's stream.
+
+**Test.** `RepairsAreMadeThoughTheLedgerKeepsStalling` failed on all 8 seeds before. In the tester's script everything was rebuilt at the first look, after 25 s.
+
+**Cost.** None that we know of.
+
+**Still open.** Outages of 3 s or more, under 6 s apart, do the same while they go on. The owner cannot tell them from a cut of its own that hid that node too.
+`RepairsStillWaitWhileTheLedgerIsAwayHalfOfTheTime` expects that. I tried no fix.
