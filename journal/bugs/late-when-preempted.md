@@ -89,6 +89,7 @@ One run of `chaos --scale 0.125 --seconds 30` had no late call, and neither had 
 
 **The cost.** While processors are that short, a read with little time left into untouched memory times out, though it might have finished. In the audit's `starved`, on one core, 15 reads of about 1,500 succeeded
 before, and 24 and 27 of about 2,100 afterwards. Under a seccomp filter the kernel is not asked, and nothing changes.
+The asking itself [was at first far too dear](page-queries-fed-a-shortage.md), and now takes about 1% of the I/O threads' time in `starved`.
 
 **Ctrl-C or an exit during the kernel's copy** was a tester's lead. Beside ten busy processes on one core, 147 interrupted reads left no buffer touched, in a run with 4,161 such copies. Fifteen
 processes that exited amid such reads all exited with 0.

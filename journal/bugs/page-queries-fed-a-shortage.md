@@ -17,4 +17,17 @@ It is done only when processors are short, so it deepened the shortage that set 
 | The parent of `209ce1e` | 0, 0, 0 | 9, 11, 9 | 0.43, 0.51, 0.38 | 32, 23, 39 |
 | `209ce1e` | 465, 184, 12 | 13, 16, 18 | 0.24, 0.21, 0.13 | 39, 42, 53 |
 
+With the fix, the same profile had 1% of the I/O threads' time in `mincore`. Three later runs in turns, as above, had 9, 24 and 7 late calls with it, 174, 0 and 87 at `8127484` without it, and 2, 2 and 99 at `7113815`.
+Other work, compilers above all, shared those cores, so single runs say little.
+
+**What is left.** The fix does not bring back the throughput of `7113815`. These are seeds 1 to 6 at `--scale 0.125` on four cores, in turns. The fix's first run was confined to two cores, and the others to three.
+
+| Commit | Late calls | `goodput_share` | CPU seconds per GB |
+| --- | --- | --- | --- |
+| `7113815` | 0, 0, 0, 0, 0, 2 | 0.42, 0.43, 0.30, 0.29, 0.28, 0.30 | 18, 15, 20, 18, 21, 23 |
+| `8127484` with the fix | 10, 0, 9, 1, 0, 2 | 0.01, 0.23, 0.03, 0.12, 0.17, 0.22 | 24, 24, 46, 27, 25, 26 |
+
+We did not find the rest. Three runs with the check taken out altogether had 33, 20 and 24 CPU seconds per GB, and two that also lacked [the rule against abandoned chunks](abandoned-chunks-filled-the-link.md) had 14 and 28.
+The meta servers now take about 0.46 of a core here, against 0.43. It needs a quiet machine.
+
 **The cost.** None.
