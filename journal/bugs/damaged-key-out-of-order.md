@@ -66,5 +66,19 @@ It was also run once with all 8 bits of 26 bytes of each page, and nothing chang
 
 **The cost.** The file is twice as large, and every row is read and written twice. In three short runs on a shared machine, `put_many` of one-byte objects fell from 3,800 to 4,800 a second to 2,600 to 3,800, and a single put took 1.8 to 3.1 ms, against 1.9 to 2.1. An older file is made again when it is first opened, and keeps its old table.
 
-**Still open.** The first page, with the header and the schema, has no copy. If SQLite cannot read it, no server starts: `test_a_meta_server_starts_though_its_ledgers_first_page_is_damaged` is expected to fail.
-Damage to SQLite's list of free pages was not tried.
+## Three flipped bits that two trees did not cover
+
+**How it showed.** A tester flipped a bit of a pointer in a running ledger, and removed some objects beside it: 22 to 28 of 3,000 others became misses, in four runs of four. A bit in SQLite's list of
+free pages stopped all writes for good. And no server started if the first page was damaged, which was a known issue.
+
+**The causes.** The pointer led into the other tree, and SQLite, in merging pages, rearranged both. The tables were made again in the same file, from the same list. The first page has no copy.
+
+**The fixes.** The mirror has row ids, and SQLite refuses to merge pages of the two kinds. Each write is checked just before it is made. The tables are made again in memory, and copied over every page of
+the file in one transaction, so no damaged table is left behind. Nearly all of the first page is the same in every ledger, so a server that finds just one bit of it different puts that right.
+
+**The tests.** The three tests of `SqliteLedgerFile` failed before, and `test_a_meta_server_starts_though_its_ledgers_first_page_is_damaged` is no longer expected to fail. The test of the first page was also
+run once with every bit of its first 130 and last 1,095 bytes. The tester's scripts show no harm in seven runs.
+
+**The cost.** The mirror needs an index, which is a third tree. `put_many` of one-byte objects made 3,050 to 4,300 a second, against 3,100 to 4,300, in three turns on a busy machine. Making the tables again holds a copy of the ledger in memory.
+
+**What was not built.** A checksum on each page would put any one bit right, but tools such as `sqlite3` would not keep it. Two or more wrong bits in the first page still keep every server from starting.

@@ -8,15 +8,14 @@
 #include <array>
 #include <atomic>
 #include <boost/asio/post.hpp>
-#include <set>
-#include <stdexcept>
 #include <utility>
 
-#include "base/ids.h"
-#include "ledger/checksum.h"
+#include "ledger/sqlite_first_page.h"
+#include "ledger/sqlite_tables.h"
 #include "ledger/worker.h"
 
 namespace rangewell::ledger {
+namespace sqlite {
 namespace {
 
 constexpr Duration kOpenTimeout = 10s;
@@ -25,83 +24,7 @@ constexpr Duration kOpenTimeout = 10s;
 constexpr Duration kUrgentLockPoll = 100us;
 constexpr Duration kBulkLockPoll = 1ms;
 
-// More than this is damage to the tree itself, which is read around from the other end.
-constexpr size_t kMostMalformedRows = 16;
 constexpr Duration kRetryMendingAfter = 10s;
-
-// One flipped bit in a tree can hide a page of rows, or show a page of old ones, without any error. So the
-// cells are in two trees, and nothing is read or written where those differ. A digest in the file's header
-// says which of them is right. The gap keeps a page of one from passing for the same page of the other.
-constexpr const char* kTables[] = {"cells", "mirror"};
-constexpr char kCreateCells[] =
-    "CREATE TABLE IF NOT EXISTS cells (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;"
-    "CREATE TABLE IF NOT EXISTS mirror (key BLOB PRIMARY KEY, gap, value BLOB) WITHOUT ROWID;"
-    "CREATE TRIGGER IF NOT EXISTS inserted AFTER INSERT ON cells BEGIN "
-    "INSERT OR REPLACE INTO mirror VALUES (new.key, NULL, new.value); END;"
-    "CREATE TRIGGER IF NOT EXISTS updated AFTER UPDATE ON cells BEGIN "
-    "DELETE FROM mirror WHERE key = old.key; INSERT OR REPLACE INTO mirror VALUES (new.key, NULL, "
-    "new.value); END;"
-    "CREATE TRIGGER IF NOT EXISTS deleted AFTER DELETE ON cells BEGIN "
-    "DELETE FROM mirror WHERE key = old.key; END";
-constexpr char kCreateRevision[] =
-    "CREATE TABLE IF NOT EXISTS revision AS SELECT {} AS number;"
-    "CREATE TABLE IF NOT EXISTS revision_copies AS SELECT number FROM revision UNION ALL SELECT number FROM "
-    "revision";
-
-// The digest is these terms, added by exclusive or. With the revision in it, it vouches for nothing once a
-// release that does not keep it has written.
-uint32_t TermOf(const Cell& cell) {
-  return static_cast<uint32_t>(Scramble(Scramble(StableHash(cell.key)) ^ StableHash(*cell.value)));
-}
-uint32_t TermOf(uint64_t revision) { return static_cast<uint32_t>(Scramble(~revision)); }
-
-struct Failure : std::runtime_error {
-  explicit Failure(sqlite3* db)
-      : std::runtime_error(sqlite3_errmsg(db)),
-        locked(sqlite3_errcode(db) == SQLITE_BUSY),
-        malformed(sqlite3_errcode(db) == SQLITE_CORRUPT) {}
-  Failure() : std::runtime_error("it is damaged"), locked(false), malformed(true) {}
-  bool locked;
-  bool malformed;
-};
-
-class Statement {
- public:
-  Statement(sqlite3* db, const char* sql) : db_(db) {
-    if (sqlite3_prepare_v2(db, sql, -1, &statement_, nullptr) != SQLITE_OK) throw Failure(db);
-  }
-  Statement(const Statement&) = delete;
-  ~Statement() { sqlite3_finalize(statement_); }
-
-  // Rewinds, and gives the parameters these values, which must outlive the calls of Next().
-  template <typename... Blobs>
-  Statement& With(const Blobs&... blobs) {
-    sqlite3_reset(statement_);
-    int index = 0;
-    (sqlite3_bind_blob64(statement_, ++index, blobs.data(), blobs.size(), SQLITE_STATIC), ...);
-    return *this;
-  }
-
-  bool Next() {
-    const int code = sqlite3_step(statement_);
-    if (code != SQLITE_ROW && code != SQLITE_DONE) throw Failure(db_);
-    return code == SQLITE_ROW;
-  }
-
-  std::string Blob(int column) {
-    const char* bytes = static_cast<const char*>(sqlite3_column_blob(statement_, column));
-    return {bytes, bytes + sqlite3_column_bytes(statement_, column)};
-  }
-  bool IsBlob(int column) {
-    return sqlite3_column_type(statement_, column) == SQLITE_BLOB;
-  }  // Ask before Blob().
-  bool IsNull(int column) { return sqlite3_column_type(statement_, column) == SQLITE_NULL; }
-  uint64_t Number(int column) { return sqlite3_column_int64(statement_, column); }
-
- private:
-  sqlite3* db_;
-  sqlite3_stmt* statement_ = nullptr;
-};
 
 // The same query of both tables.
 class Rows {
@@ -136,122 +59,6 @@ class Rows {
   bool agree_ = true;
 };
 
-// Damage may have given a cell another's key. It gets a longer one, and is kept, since its value may still be
-// made out. Only a checksum tells it from a twin that is just beside it.
-std::vector<Cell> WithDistinctKeys(std::vector<Cell> cells) {
-  std::multiset<std::string> keys;
-  for (const Cell& cell : cells) keys.insert(cell.key);
-  const auto sound = [](const Cell& cell) { return ChecksumError(cell) == 0u; };
-  std::set<std::string> with_sound_twin;
-  for (const Cell& cell : cells) {
-    if (keys.count(cell.key) > 1 && sound(cell)) with_sound_twin.insert(cell.key);
-  }
-  const auto misplaced = [&](size_t i) {
-    const std::string before = i > 0 ? cells[i - 1].key : "";
-    if (i + 1 == cells.size()) return cells[i].key <= before;
-    return before < cells[i + 1].key && (cells[i].key <= before || cells[i].key >= cells[i + 1].key);
-  };
-  for (size_t i = 0; i < cells.size(); ++i) {
-    if (keys.count(cells[i].key) == 1) continue;
-    if (with_sound_twin.contains(cells[i].key) ? sound(cells[i]) : !misplaced(i)) continue;
-    keys.erase(keys.find(cells[i].key));
-    cells[i].key += '\0';
-  }
-  return cells;
-}
-
-// As far as the damage.
-std::vector<Cell> ReadBackwards(sqlite3* db) {
-  std::vector<Cell> cells;
-  try {
-    for (Statement rows(db, "SELECT key, value FROM cells ORDER BY key DESC"); rows.Next();)
-      cells.push_back({rows.Blob(0), rows.Blob(1)});
-  } catch (const Failure& failure) {
-    if (!failure.malformed) throw;
-  }
-  return cells;
-}
-
-// All but the rows that SQLite cannot take apart.
-std::vector<Cell> ReadableCells(sqlite3* db) {
-  std::vector<Cell> cells;
-  for (size_t skipped = 0;; ++skipped) {
-    try {
-      const std::string rest =
-          fmt::format("SELECT key, value FROM cells LIMIT -1 OFFSET {}", cells.size() + skipped);
-      for (Statement rows(db, rest.c_str()); rows.Next();) cells.push_back({rows.Blob(0), rows.Blob(1)});
-      return cells;
-    } catch (const Failure& failure) {
-      if (!failure.malformed) throw;
-      if (skipped < kMostMalformedRows) continue;
-      const std::vector<Cell> last = ReadBackwards(db);
-      if (last.empty()) throw;  // The pool's map is there, and without it the ledger would pass for wiped.
-      cells.insert(cells.end(), last.rbegin(), last.rend());
-      return cells;
-    }
-  }
-}
-
-// The table's cells, if their terms make up `digest`.
-std::optional<std::vector<Cell>> CellsIfWhole(sqlite3* db, const char* table, uint32_t digest) {
-  std::vector<Cell> cells;
-  try {
-    for (Statement rows(db, fmt::format("SELECT key, value FROM {}", table).c_str()); rows.Next();) {
-      Cell cell{rows.Blob(0), rows.Blob(1)};
-      if (!cells.empty() && cell.key <= cells.back().key) return std::nullopt;
-      digest ^= TermOf(cells.emplace_back(std::move(cell)));
-    }
-  } catch (const Failure& failure) {
-    if (!failure.malformed) throw;
-    return std::nullopt;
-  }
-  return digest == 0 ? std::optional(std::move(cells)) : std::nullopt;
-}
-
-// Those of its three copies that can be read, the lowest first.
-std::vector<int64_t> RevisionCopies(sqlite3* db) {
-  std::vector<int64_t> copies;
-  for (const auto& [table, count] : {std::pair("revision", 1u), std::pair("revision_copies", 2u)}) {
-    try {
-      std::vector<int64_t> own;
-      for (Statement rows(db, fmt::format("SELECT number FROM {}", table).c_str()); rows.Next();)
-        own.push_back(static_cast<int64_t>(rows.Number(0)));
-      if (own.size() == count) copies.insert(copies.end(), own.begin(), own.end());
-    } catch (const Failure& failure) {
-      if (!failure.malformed) throw;
-    }
-  }
-  std::ranges::sort(copies);
-  return copies;
-}
-
-uint32_t Digest(sqlite3* db) {
-  Statement header(db, "PRAGMA user_version");
-  header.Next();
-  return static_cast<uint32_t>(header.Number(0));
-}
-
-struct Contents {
-  uint64_t revision;
-  std::vector<Cell> cells;
-};
-
-// It has a connection of its own, since a transaction that has met a malformed row may write nothing more.
-Contents Recover(const std::string& path) {
-  sqlite3* db = nullptr;
-  const int code = sqlite3_open_v2(path.c_str(), &db, SQLITE_OPEN_READONLY, nullptr);
-  const std::unique_ptr<sqlite3, decltype(&sqlite3_close)> closer(db, &sqlite3_close);
-  if (code != SQLITE_OK) throw Failure(db);
-  const std::vector<int64_t> copies = RevisionCopies(db);
-  if (copies.empty()) throw Failure();
-  const uint64_t revision = copies[copies.size() / 2];
-  for (const char* table : kTables) {
-    if (auto cells = CellsIfWhole(db, table, Digest(db) ^ TermOf(revision)))
-      return {revision, std::move(*cells)};
-  }
-  return {revision, WithDistinctKeys(ReadableCells(db))};
-}
-
 // Used by one thread at a time.
 class Connection {
  public:
@@ -262,15 +69,12 @@ class Connection {
     // The file holds every key, and SQLite would let all users read it. Its other files take this one's mode.
     // Closing a descriptor of our own would release SQLite's locks, so none is opened.
     mknod(path.c_str(), S_IFREG | 0600, 0);
-    sqlite3* db = nullptr;
-    const int code = sqlite3_open(path.c_str(), &db);
-    db_.reset(db);
     try {
-      if (code != SQLITE_OK) throw Failure(db);
+      db_ = OpenDatabase(path);
+      MendFirstPage(db_.get());
       RetryWhileLocked(std::chrono::steady_clock::now() + kOpenTimeout, [&] {
         Execute("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; BEGIN IMMEDIATE");
-        Execute(kCreateCells);
-        Execute(fmt::format(kCreateRevision, 1).c_str());
+        CreateTables(db_.get());
         Execute("COMMIT");
       });
     } catch (const Failure& failure) {
@@ -280,7 +84,7 @@ class Connection {
       return {Code::kInvalid, "cannot use '" + path + "' as a ledger (" + failure.what() +
                                   "); name a file in a folder that exists and can be written"};
     }
-    path_ = sqlite3_db_filename(db, "main");
+    path_ = sqlite3_db_filename(db_.get(), "main");
     files_ = IdentifyFiles();
     return {};
   }
@@ -297,9 +101,9 @@ class Connection {
       if (sound) return;
       Execute("BEGIN IMMEDIATE");
       const std::optional<uint32_t> digest = DigestIfSound();
-      if (digest) SetDigest(*digest);  // The file is new, or has been edited.
+      if (digest) SetDigest(db_.get(), *digest);  // The file is new, or has been edited.
       Execute(digest ? "COMMIT" : "ROLLBACK");
-      if (!digest) RebuildAlone();
+      if (!digest) Rebuild(db_.get());
     });
   }
 
@@ -319,17 +123,25 @@ class Connection {
   using FileIds = std::array<std::pair<dev_t, ino_t>, 3>;
 
   Commit Transact(const Transaction& transaction) {
+    if (const std::optional<Commit> commit = TransactIfSound(transaction)) return *commit;
+    Execute("ROLLBACK");
+    Rebuild(db_.get());
+    if (const std::optional<Commit> commit = TransactIfSound(transaction)) return *commit;
+    throw Failure();
+  }
+
+  std::optional<Commit> TransactIfSound(const Transaction& transaction) {
     Execute("BEGIN IMMEDIATE");
-    // A delete that went astray would leave its record behind, and a write would hide the damage.
-    const auto sound = [&](const Cell& cell) { return IsSoundAround(cell.key); };
-    if (!std::ranges::all_of(transaction.guards, sound) || !std::ranges::all_of(transaction.writes, sound))
-      Rebuild();
+    if (!std::ranges::all_of(transaction.guards, [&](const Cell& cell) { return IsSoundAround(cell.key); }))
+      return std::nullopt;
     const bool allowed = Hold(transaction.guards);
-    Commit commit{allowed ? Outcome::kCommitted : Outcome::kRefused, Revision()};
-    if (uint32_t digest = Digest(db_.get()) ^ TermOf(commit.revision);
-        allowed && Write(transaction.writes, digest)) {
-      SetRevision(++commit.revision);
-      SetDigest(digest ^ TermOf(commit.revision));
+    Commit commit{allowed ? Outcome::kCommitted : Outcome::kRefused, Revision(db_.get())};
+    uint32_t digest = Digest(db_.get()) ^ TermOf(commit.revision);
+    const auto changes = sqlite3_total_changes64(db_.get());
+    if (allowed && !WriteIfSound(transaction.writes, digest)) return std::nullopt;
+    if (sqlite3_total_changes64(db_.get()) != changes) {
+      SetRevision(db_.get(), ++commit.revision);
+      SetDigest(db_.get(), digest ^ TermOf(commit.revision));
     }
     Execute("COMMIT");
     return commit;
@@ -355,25 +167,26 @@ class Connection {
     });
   }
 
-  // Says whether anything was written or deleted.
-  bool Write(const std::vector<Cell>& writes, uint32_t& digest) {
+  // A delete that went astray would leave its record behind, and a write would hide the damage. Each is
+  // checked just before it is made, since the one before it may have moved the damage.
+  bool WriteIfSound(const std::vector<Cell>& writes, uint32_t& digest) {
     Statement get(db_.get(), "SELECT value FROM cells WHERE key = ?");
     Statement set(db_.get(), "INSERT OR REPLACE INTO cells VALUES (?, ?)");
     Statement erase(db_.get(), "DELETE FROM cells WHERE key = ?");
-    const auto before = sqlite3_total_changes64(db_.get());
     for (const Cell& cell : writes) {
+      if (!IsSoundAround(cell.key)) return false;
       for (get.With(cell.key); get.Next();) digest ^= TermOf({cell.key, get.Blob(0)});
       if (cell.value) digest ^= TermOf(cell);
       (cell.value ? set.With(cell.key, *cell.value) : erase.With(cell.key)).Next();
     }
-    return sqlite3_total_changes64(db_.get()) != before;
+    return true;
   }
 
   // None if the keys are out of order, or the tables differ. It looks two rows past the end, since the first
   // may be damaged.
   std::optional<Page> Select(const Scan& scan) {
     Execute("BEGIN");
-    Page page{.revision = Revision()};
+    Page page{.revision = Revision(db_.get())};
     bool sound = IsSoundAround(scan.begin);
     {
       Rows rows(db_.get(), "WHERE key >= ? ORDER BY key");
@@ -397,8 +210,8 @@ class Connection {
 
   std::optional<uint32_t> DigestIfSound() {
     try {
-      uint32_t digest = TermOf(Revision());
-      Rows rows(db_.get(), "");
+      uint32_t digest = TermOf(Revision(db_.get()));
+      Rows rows(db_.get(), "ORDER BY key");
       for (std::string least; const std::optional<Cell> cell = rows.Next();) {
         if (cell->key < std::exchange(least, cell->key + '\0')) return std::nullopt;
         digest ^= TermOf(*cell);
@@ -408,51 +221,6 @@ class Connection {
       if (!failure.malformed) throw;
       return std::nullopt;
     }
-  }
-
-  void SetDigest(uint32_t digest) {
-    Execute(fmt::format("PRAGMA user_version = {}", static_cast<int32_t>(digest)).c_str());
-  }
-
-  uint64_t CountTables() {
-    Statement count(db_.get(), "SELECT count(*) FROM sqlite_master");
-    count.Next();
-    return count.Number(0);
-  }
-
-  void RebuildAlone() {
-    Execute("BEGIN IMMEDIATE");
-    Rebuild();
-    Execute("COMMIT");
-  }
-
-  // With the write lock, and before anything else is written.
-  void Rebuild() {
-    spdlog::error("the ledger {} is damaged, or of an earlier release, so its tables are made again", path_);
-    const Contents contents = Recover(path_);
-    Execute(
-        "DROP TRIGGER IF EXISTS inserted; DROP TRIGGER IF EXISTS updated; DROP TRIGGER IF EXISTS deleted");
-    // Dropping them would follow a damaged row to pages that are not its own.
-    const uint64_t number = CountTables();
-    for (const char* table : {"cells", "mirror", "revision", "revision_copies"})
-      Execute(fmt::format("ALTER TABLE {0} RENAME TO damaged_{0}_{1}", table, number).c_str());
-    Execute(kCreateCells);
-    Execute(fmt::format(kCreateRevision, contents.revision).c_str());
-    uint32_t digest = TermOf(contents.revision);
-    Write(contents.cells, digest);
-    SetDigest(digest);
-  }
-
-  // The middle one of three copies. A revision that went back through damage would be taken for a restore.
-  uint64_t Revision() {
-    const std::vector<int64_t> copies = RevisionCopies(db_.get());
-    if (copies.size() != 3) throw Failure();
-    return copies[1];
-  }
-
-  void SetRevision(uint64_t revision) {
-    Execute(fmt::format("UPDATE revision SET number = {0}; UPDATE revision_copies SET number = {0}", revision)
-                .c_str());
   }
 
   // The files are checked again afterwards: an answer counts only if it came from the ledger that every
@@ -465,7 +233,7 @@ class Connection {
       if (!std::exchange(failing_, true)) spdlog::warn("ledger {}: {}", path_, failure.what());
       if (failure.malformed && std::chrono::steady_clock::now() >= next_mending_) {
         next_mending_ = std::chrono::steady_clock::now() + kRetryMendingAfter;
-        Run(deadline, [&] { RebuildAlone(); });  // Some damage fails writes, and shows in no scan.
+        Run(deadline, [&] { Rebuild(db_.get()); });  // Some damage fails writes, and shows in no scan.
       }
       return false;
     }
@@ -485,9 +253,7 @@ class Connection {
     }
   }
 
-  void Execute(const char* sql) {
-    if (sqlite3_exec(db_.get(), sql, nullptr, nullptr, nullptr) != SQLITE_OK) throw Failure(db_.get());
-  }
+  void Execute(const char* sql) { sqlite::Execute(db_.get(), sql); }
 
   FileIds IdentifyFiles() const {
     auto identify = [&](const char* suffix) {
@@ -510,7 +276,7 @@ class Connection {
 
   const Duration lock_poll_;
   const std::atomic<bool>& stopping_;
-  std::unique_ptr<sqlite3, decltype(&sqlite3_close)> db_{nullptr, &sqlite3_close};
+  Database db_{nullptr, &sqlite3_close};
   std::string path_;
   FileIds files_{};
   bool failing_ = false;
@@ -558,9 +324,10 @@ class Sqlite final : public Backend {
 };
 
 }  // namespace
+}  // namespace sqlite
 
 Result<std::unique_ptr<Backend>> OpenSqlite(const std::string& path) {
-  auto sqlite = std::make_unique<Sqlite>();
+  auto sqlite = std::make_unique<sqlite::Sqlite>();
   if (Status status = sqlite->Open(path); !status.ok()) return status;
   return std::unique_ptr<Backend>(std::move(sqlite));
 }

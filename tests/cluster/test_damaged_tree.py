@@ -4,9 +4,12 @@ import contextlib
 import sqlite3
 import struct
 
+from cluster.damaged_records import cells, flipped
+from cluster.workload import fill
 from local_pool import PATIENCE, TRANSIENT, eventually
 
 PAGE, INNER = 4096, 2
+SCHEMA = 100  # The type of its page, just after the file's header.
 
 
 def test_a_page_of_the_ledger_that_hides_its_rows_costs_no_object(start_pool):
@@ -31,3 +34,16 @@ def test_a_page_of_the_ledger_that_hides_its_rows_costs_no_object(start_pool):
     with eventually(cluster.connect, despite=TRANSIENT) as pool:
         found = eventually(lambda: pool.stat_many(keys, PATIENCE), despite=TRANSIENT)
     assert all(found)
+
+
+def test_a_meta_server_starts_though_its_ledgers_first_page_is_damaged(start_pool):
+    cluster = start_pool(metas=1)
+    objects = fill(cluster, count=1)
+    cluster.kill("meta:0")
+    assert cells(cluster)  # Closing the last connection moves them all into the file.
+    path = cluster.directory / "rangewell-ledger/ledger.db"
+    path.write_bytes(flipped(path.read_bytes(), SCHEMA, 1))
+
+    cluster.restart("meta:0")
+    with eventually(cluster.connect, despite=TRANSIENT) as pool:
+        assert all(eventually(lambda: pool.stat_many(list(objects), PATIENCE), despite=TRANSIENT))

@@ -3,12 +3,16 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <set>
 
 #include "fixtures.h"
 #include "ledger/checksum.h"
 
 namespace rangewell::ledger {
 namespace {
+
+constexpr size_t kPage = 4096;
+constexpr char kInner = 2, kInnerWithRowIds = 5, kLeaf = 10, kLeafWithRowIds = 13;  // A page's first byte.
 
 class SqliteLedger : public testing::Test {
  protected:
@@ -55,8 +59,11 @@ class SqliteLedgerOutOfOrder : public SqliteLedger {
     sqlite3_close(disk);
     file_.open(path_, std::ios::in | std::ios::out | std::ios::binary);
     const std::string bytes(std::istreambuf_iterator<char>(file_), {});
-    const size_t at = bytes.find("key4") + offset;
-    file_.seekp(static_cast<std::streamoff>(at)).put(static_cast<char>(bytes[at] ^ bits)).flush();
+    for (size_t key = 0; (key = bytes.find("key4", key + 1)) != std::string::npos;) {
+      const size_t at = key + offset;
+      file_.seekp(static_cast<std::streamoff>(at)).put(static_cast<char>(bytes[at] ^ bits)).flush();
+      if (offset < 0) break;  // A key is damaged alike in every tree, and a row's header only in the first.
+    }
   }
 
   // The first scan may only find the damage.
@@ -131,17 +138,20 @@ TEST_P(SqliteLedgerMalformed, ABitInARowsHeaderCostsNoOtherRow) {
 }
 
 TEST_F(SqliteLedger, APageThatCannotBeReadInEitherTableCostsOnlyItsOwnRows) {
-  constexpr size_t kPage = 4096;
   Transaction rows;
   for (int i = 100; i < 200; ++i) rows.writes.push_back({"key" + std::to_string(i), std::string(200, 'v')});
   ASSERT_EQ(BlockingLedger(address_).Apply(rows).outcome, Outcome::kCommitted);
   {
     std::fstream file(path_, std::ios::in | std::ios::out | std::ios::binary);
     const std::string bytes(std::istreambuf_iterator<char>(file), {});
-    for (size_t at = 0; (at = bytes.find("key150", at + 1)) != std::string::npos;) {
+    std::set<char> kinds;
+    for (size_t at = 0; (at = bytes.find("key150vvvv", at + 1)) != std::string::npos;) {
       const size_t page = at / kPage * kPage;
-      if (bytes[page] == 10) file.seekp(static_cast<std::streamoff>(page)).put(11);  // A leaf.
+      if (bytes[page] != kLeaf && bytes[page] != kLeafWithRowIds) continue;
+      kinds.insert(bytes[page]);
+      file.seekp(static_cast<std::streamoff>(page)).put(11);
     }
+    ASSERT_EQ(kinds.size(), 2);
   }
   const std::optional<Page> page = BlockingLedger(address_).Read({"key", "kez"});
   ASSERT_TRUE(page);
@@ -155,7 +165,6 @@ class SqliteLedgerTree : public SqliteLedger, public testing::WithParamInterface
 INSTANTIATE_TEST_SUITE_P(, SqliteLedgerTree, testing::Values(0, 2, 4, 9, 11, 4095));
 
 TEST_P(SqliteLedgerTree, AFlippedBitChangesNothing) {
-  constexpr size_t kPage = 4096;
   std::vector<Cell> cells;
   for (int i = 10; i < 34; ++i) cells.push_back({"key" + std::to_string(i), std::string(200, 'v')});
   std::vector<Cell> longer = cells;
@@ -163,7 +172,8 @@ TEST_P(SqliteLedgerTree, AFlippedBitChangesNothing) {
   const uint64_t revision = BlockingLedger(address_).Apply({{}, cells}).revision;
   std::ifstream file(path_, std::ios::binary);
   const std::string sound(std::istreambuf_iterator<char>(file), {});
-  ASSERT_GE(sound.size(), 6 * kPage);  // The rows take more than one page.
+  ASSERT_EQ(sound[kPage], kInner);  // Both tables have more than one page.
+  ASSERT_EQ(sound[2 * kPage], kInnerWithRowIds);
   for (size_t at = kPage + GetParam(); at < sound.size(); at += kPage) {
     for (int bit : {0, 1, 3}) {
       std::string bytes = sound;
@@ -179,6 +189,100 @@ TEST_P(SqliteLedgerTree, AFlippedBitChangesNothing) {
       if (!(page = ledger.Read({"a", "z"}))) page = ledger.Read({"a", "z"});
       ASSERT_TRUE(page && page->cells == longer && page->revision == revision + 1);
     }
+  }
+}
+
+class SqliteLedgerFile : public SqliteLedger {
+ protected:
+  static std::vector<Cell> Cells(int first, int end, size_t size = 400) {
+    std::vector<Cell> cells;
+    for (int i = first; i < end; ++i) cells.push_back({"key" + std::to_string(i), std::string(size, 'v')});
+    return cells;
+  }
+  static std::vector<Cell> Erasures(std::vector<Cell> cells) {
+    for (Cell& cell : cells) cell.value.reset();
+    return cells;
+  }
+
+  // The first try of each may only find the damage.
+  static bool Write(BlockingLedger& ledger, const std::vector<Cell>& cells) {
+    Transaction transaction{{}, cells};
+    transaction.urgent = true;  // The other lane still has the pages that it read when it was opened.
+    return ledger.Apply(transaction).outcome == Outcome::kCommitted ||
+           ledger.Apply(transaction).outcome == Outcome::kCommitted;
+  }
+  static bool Has(BlockingLedger& ledger, const std::vector<Cell>& cells) {
+    std::optional<Page> page = ledger.Read({"a", "z"});
+    if (!page) page = ledger.Read({"a", "z"});
+    return page && page->cells == cells;
+  }
+
+  std::string Load() const {
+    std::ifstream file(path_, std::ios::binary);
+    return {std::istreambuf_iterator<char>(file), {}};
+  }
+  void Store(std::string bytes, size_t at = 0, int bits = 0) const {
+    bytes[at] = static_cast<char>(bytes[at] ^ bits);
+    std::ofstream(path_, std::ios::binary) << bytes;
+  }
+  static size_t Short(const std::string& bytes, size_t at) {
+    return size_t{static_cast<uint8_t>(bytes[at])} << 8 | static_cast<uint8_t>(bytes[at + 1]);
+  }
+};
+
+// Erasing rows has SQLite merge their page with those beside it, to which the damaged pointer is one.
+TEST_F(SqliteLedgerFile, APointerThatIsDamagedWhileItIsOpenCostsNoRow) {
+  {
+    BlockingLedger ledger(address_);
+    ASSERT_TRUE(Write(ledger, Cells(10, 50)));
+  }
+  const std::string sound = Load();
+  for (size_t root : {kPage, 2 * kPage}) {
+    ASSERT_GE(Short(sound, root + 3), 2);
+    const size_t second_child = root + Short(sound, root + 14) + 3;
+    for (size_t page = 2; page <= sound.size() / kPage; ++page) {
+      SCOPED_TRACE(std::to_string(root) + " " + std::to_string(page));
+      Store(sound);
+      std::fstream file(path_, std::ios::in | std::ios::out | std::ios::binary);  // It outlives the locks.
+      BlockingLedger ledger(address_);
+      file.seekp(static_cast<std::streamoff>(second_child)).put(static_cast<char>(page)).flush();
+      ASSERT_TRUE(Write(ledger, Erasures(Cells(10, 16))));
+      ASSERT_TRUE(Has(ledger, Cells(16, 50)));
+    }
+  }
+}
+
+TEST_F(SqliteLedgerFile, ADamagedListOfFreePagesStopsNoWrite) {
+  {
+    BlockingLedger ledger(address_);
+    ASSERT_TRUE(Write(ledger, Cells(10, 60)));
+    ASSERT_TRUE(Write(ledger, Erasures(Cells(20, 60))));
+  }
+  const std::string sound = Load();
+  ASSERT_GT(Short(sound, 38), 2);  // The number of free pages. The header also has the page that lists them.
+  const size_t list = (Short(sound, 34) - 1) * kPage;
+  for (size_t at = list; at < list + 16; ++at) {
+    for (int bits : {1, 4}) {
+      SCOPED_TRACE(std::to_string(at - list) + " " + std::to_string(bits));
+      Store(sound, at, bits);
+      BlockingLedger ledger(address_);
+      ASSERT_TRUE(Write(ledger, Cells(20, 70)));
+      ASSERT_TRUE(Has(ledger, Cells(10, 70)));
+    }
+  }
+}
+
+TEST_F(SqliteLedgerFile, AFlippedBitInTheFirstPageChangesNothing) {
+  const uint64_t revision = BlockingLedger(address_).Apply({{}, Cells(10, 30)}).revision;
+  const std::string sound = Load();
+  // The headers of the file and the page, and then some bytes of the schema.
+  for (size_t at = 0; at < kPage; at += at < 124 ? 1 : 61) {
+    SCOPED_TRACE(at);
+    Store(sound, at, 1 << at % 8);
+    BlockingLedger ledger(address_);
+    ASSERT_TRUE(Write(ledger, Cells(30, 40)));
+    ASSERT_TRUE(Has(ledger, Cells(10, 40)));
+    ASSERT_EQ(ledger.Read({"a", "b"})->revision, revision + 1);
   }
 }
 
