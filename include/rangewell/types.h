@@ -158,6 +158,7 @@ struct NodeStatus {
   uint64_t write_rate = 0;
   uint64_t incoming = 0;  // Replicas that are being written or copied to it.
   uint64_t stranded = 0;  // Replicas that its drain has nowhere to put.
+  bool reached = true;    // False if a meta server that hears it has not got through to its address.
 
   // A meta server's word can be seconds old. With these, a drain tells a report from an earlier one.
   uint64_t incarnation = 0;  // New for every run of the node.

@@ -104,7 +104,9 @@ PoolStatus DescribeOperation::Combine() const {
     for (const auto& node : description->nodes()) {
       NodeStatus& known = nodes[node.pulse().address()];
       const uint64_t stranded = known.stranded + node.stranded();
+      const bool reached = known.reached && (node.reached() || !node.up());
       if (Supersedes(node, known)) known = StatusOf(node);
+      known.reached = reached;
       known.stranded = stranded;
       if (node.up()) up.insert(node.pulse().address());
     }

@@ -17,7 +17,7 @@ constexpr Duration kLongestPause = 500ms;  // Each look costs every meta server 
 Status CheckRoomWithout(const std::string& leaver, const PoolStatus& pool) {
   std::set<std::string_view> domains;
   for (const NodeStatus& node : pool.nodes) {
-    if (node.up && !node.draining && node.address != leaver) domains.insert(node.domain);
+    if (node.up && node.reached && !node.draining && node.address != leaver) domains.insert(node.domain);
   }
   if (domains.size() >= pool.replicas) return {};
   return {
@@ -62,10 +62,21 @@ void DrainOperation::Saw(const PoolStatus& pool) {
                                                          node_)});
   }
   // Only a report that shows this call's order is known to be newer than the call.
-  if (!obeyed_ && node->drain_order == order_) obeyed_ = *node;
+  if (!obeyed_ && node->drain_order == order_) {
+    // Another drain may have begun on the same report as this one.
+    if (begins_drain_ && !CheckRoomWithout(node_, pool).ok()) {
+      withdrawn_ = std::exchange(order_, loop().Random() | 1);
+    } else {
+      obeyed_ = *node;
+    }
+  }
+  if (!obeyed_ && node->drain_order == withdrawn_) return Withdraw(pool, *node);
   if (!obeyed_) {
     Status room = cancel_ || node->draining ? Status() : CheckRoomWithout(node_, pool);
-    return room.ok() ? Tell(pool, *node) : EndIfItLasts(std::move(room));
+    if (!room.ok()) return EndIfItLasts(std::move(room));
+    begins_drain_ = !cancel_ && !node->draining;
+    Tell(pool, *node, order_, cancel_);
+    return LookSoon();
   }
   if (cancel_) return End({});
   const bool same_run = node->incarnation == obeyed_->incarnation;
@@ -75,14 +86,20 @@ void DrainOperation::Saw(const PoolStatus& pool) {
                 fmt::format("{} was restarted, or its drain cancelled, before it was empty", node_)});
 }
 
+// If the other drain withdraws too, chance decides which of the two asks again first.
+void DrainOperation::Withdraw(const PoolStatus& pool, const NodeStatus& node) {
+  Tell(pool, node, loop().Random() | 1, /*cancel=*/true);
+  look_timer_->Set(loop().Now() + kLongestPause * (1 + loop().Random() % 100) / 100, [this] { Look(); });
+}
+
 // Through every meta server, since some may be out of touch with the node. Its pulse is the confirmation.
 // Even a node that is draining is told, since that voids any older order to cancel that is on its way.
-void DrainOperation::Tell(const PoolStatus& pool, const NodeStatus& node) {
+void DrainOperation::Tell(const PoolStatus& pool, const NodeStatus& node, uint64_t order, bool cancel) {
   for (const MetaStatus& meta : pool.metas) {
     wire::Message call;
     call.mutable_drain()->set_node(node_);
-    call.mutable_drain()->set_cancel(cancel_);
-    call.mutable_drain()->set_id(order_);
+    call.mutable_drain()->set_cancel(cancel);
+    call.mutable_drain()->set_id(order);
     call.mutable_drain()->set_follows(node.drain_order);
     context_.router.Call(context_.router.CallerFor(meta.address), call, kCallTimeout,
                          lifetime_.Guard([this](wire::Message* answer) {
@@ -91,7 +108,6 @@ void DrainOperation::Tell(const PoolStatus& pool, const NodeStatus& node) {
                            }
                          }));
   }
-  LookSoon();
 }
 
 // A draining node takes nothing new, so once it says that it is empty it stays so.

@@ -24,7 +24,8 @@ class DrainOperation final : public Operation {
   void Look();
   void LookSoon();
   void Saw(const PoolStatus& pool);
-  void Tell(const PoolStatus& pool, const NodeStatus& node);
+  void Withdraw(const PoolStatus& pool, const NodeStatus& node);
+  void Tell(const PoolStatus& pool, const NodeStatus& node, uint64_t order, bool cancel);
   void Follow(const NodeStatus& node);
   void EndIfItLasts(Status obstacle);
 
@@ -35,7 +36,9 @@ class DrainOperation final : public Operation {
   const CallPtr<Status> call_;
 
   uint64_t order_ = 0;
-  std::optional<NodeStatus> obeyed_;  // The first report that showed the order.
+  bool begins_drain_ = false;          // The node was not draining when it was last told.
+  std::optional<uint64_t> withdrawn_;  // An earlier order of this call, which is to be undone.
+  std::optional<NodeStatus> obeyed_;   // The first report that showed the order.
   DrainProgress progress_;
   Time obstructed_since_ = kNever;
   Duration pause_ = 10ms;

@@ -174,6 +174,33 @@ TEST_P(Story, ADrainEndsThoughAnotherHoldersPortIsBlocked) {
   sim->network().firewalled = {};
 }
 
+TEST_P(Story, OfTwoDrainsAtOnceThatWouldLeaveTooFewDomainsOneIsRefused) {
+  Begin({.nodes = 3});
+  Put("k");
+  std::vector<Code> outcomes;
+  for (int i = 0; i < 2; ++i)
+    sim->Drain(i, sim->nodes()[i], 50s, [&](const Status& status) { outcomes.push_back(status.code()); });
+  Until([&] { return outcomes.size() == 2; });
+  EXPECT_EQ(std::ranges::count(outcomes, Code::kOk), 1);
+  EXPECT_CODE(Put("another"), kOk);
+}
+
+TEST_P(Story, ADrainIsRefusedIfOnlyANodeThatNobodyReachesWouldTakeItsPlace) {
+  Begin({.nodes = 3});
+  Program& walled = sim->nodes()[2];
+  sim->Kill(walled);
+  sim->network().firewalled = {walled.address};
+  sim->Start(walled);
+  sim->RunFor(15s);
+  Put("k");
+  std::optional<Status> drained;
+  sim->Drain(1, sim->nodes()[0], 50s, [&](const Status& status) { drained = status; });
+  Until([&] { return drained.has_value(); });
+  EXPECT_EQ(drained->code(), Code::kUnavailable) << drained->ToString();
+  EXPECT_CODE(Put("another"), kOk);
+  sim->network().firewalled = {};
+}
+
 TEST_P(Story, ADrainWaitsUntilItsNodeCanAskEveryOtherHolder) {
   Begin();
   Put("k");
