@@ -58,3 +58,14 @@ def test_a_timeout_grows_with_the_load():
     assert policy.timeout(8000) == pytest.approx(10)
     policy.record_compute(1000, 0.5)
     assert policy.timeout(8000) == pytest.approx(6)
+
+
+def test_prefills_of_a_few_tokens_do_not_lengthen_the_timeout_of_a_long_load():
+    policy = kv.LoadPolicy(1000, base_timeout=2, min_rate=1e6)
+    for _ in range(100):
+        policy.record_compute(2, 0.05)
+    assert policy.timeout(2000) == pytest.approx(4)
+    policy.record_compute(2000, 0.3)
+    for _ in range(100):
+        policy.record_compute(2, 0.05)
+    assert policy.timeout(2000) == pytest.approx(2.3)

@@ -10,6 +10,8 @@ _SAMPLES = 32
 _FORGET_LOADS_AFTER = 30.0
 # Fewer loads than this say little, since the first ones also wait for connections to be made.
 _LEAST_LOADS = 4
+# A prefill has a fixed cost too, so one that is this many times shorter than a prefix overrates it.
+_FAR_SHORTER = 16
 
 
 class LoadPolicy:
@@ -29,7 +31,8 @@ class LoadPolicy:
         self._slowest_per_token = bytes_per_token / min_rate
         self._clock = clock
         self._loads: collections.deque[tuple[int, float, float]] = collections.deque(maxlen=_SAMPLES)
-        self._computes: collections.deque[tuple[int, float]] = collections.deque(maxlen=_SAMPLES)
+        # By the number of bits in their lengths, so that many short prefills displace no long one.
+        self._computes: dict[int, collections.deque[tuple[int, float]]] = {}
 
     def record_load(self, tokens: int, seconds: float) -> None:
         if tokens > 0:
@@ -38,7 +41,8 @@ class LoadPolicy:
     def record_compute(self, tokens: int, seconds: float) -> None:
         """A step of the model that computed `tokens` of prompts. Leave out steps that only decoded."""
         if tokens > 0:
-            self._computes.append((tokens, seconds))
+            alike = self._computes.setdefault(tokens.bit_length(), collections.deque(maxlen=_SAMPLES))
+            alike.append((tokens, seconds))
 
     def worth_loading(self, tokens: int) -> bool:
         """False only if recent loads and prefills show that computing so many tokens is quicker."""
@@ -51,11 +55,17 @@ class LoadPolicy:
 
     def timeout(self, tokens: int) -> float:
         """The base, and beyond it as long as computing would take: by then the load has lost."""
-        rest = self._compute_seconds(tokens) if self._computes else tokens * self._slowest_per_token
+        rest = tokens * self._slowest_per_token
+        if self._computes:
+            computing = self._compute_seconds(tokens)
+            rest = computing if _FAR_SHORTER << max(self._computes) > tokens else min(computing, rest)
         return self._base_timeout + rest
 
     def _compute_seconds(self, tokens: int) -> float:
-        return tokens * sum(seconds for _, seconds in self._computes) / sum(n for n, _ in self._computes)
+        """Judges by the shortest prefills that are about as long or longer, or else by the longest."""
+        bits = min((b for b in self._computes if b >= tokens.bit_length()), default=max(self._computes))
+        prefills = self._computes[bits]
+        return tokens * sum(seconds for _, seconds in prefills) / sum(n for n, _ in prefills)
 
 
 def _fit(samples: list[tuple[int, float]]) -> tuple[float, float]:
