@@ -7,10 +7,12 @@ as it does with no pool. It suits models whose layers all attend to every token,
 """
 
 import argparse
+import contextlib
 import json
 import logging
 import pathlib
 import sys
+from collections.abc import Iterator
 
 import torch
 import transformers
@@ -110,6 +112,15 @@ def generate(
     return out[0, len(tokens) :].tolist()
 
 
+@contextlib.contextmanager
+def despite_the_pool() -> Iterator[None]:
+    """Trouble in the pool costs only the work that it would have saved."""
+    try:
+        yield
+    except rangewell.Error as error:
+        logging.warning("Going on without the pool: %s", error)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -128,12 +139,17 @@ def main() -> None:
     if not name or not weights.trusted:
         print(json.dumps({"tokens": generate(model, tokens, None, args.new_tokens)}))
         return
-    with rangewell.connect(args.pool, args.namespace) as pool:
-        prefixes = kv.PrefixCache(pool, layout_of(model, name))
-        state = load_prefix(prefixes, model, tokens)
-        loaded = state.get_seq_length()
+    state, loaded, saved = None, 0, 0
+    with contextlib.ExitStack() as stack:
+        with despite_the_pool():
+            pool = stack.enter_context(rangewell.connect(args.pool, args.namespace))
+            prefixes = kv.PrefixCache(pool, layout_of(model, name))
+            state = load_prefix(prefixes, model, tokens)
+            loaded = state.get_seq_length()
         generated = generate(model, tokens, state, args.new_tokens)
-        saved = save_state(prefixes, state, tokens + generated)
+        if state is not None and weights.trusted:  # The model's files may have been written meanwhile.
+            with despite_the_pool():
+                saved = save_state(prefixes, state, tokens + generated)
     print(json.dumps({"tokens": generated, "loaded": loaded, "saved": saved}))
 
 

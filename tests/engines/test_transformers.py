@@ -115,3 +115,37 @@ def test_a_second_process_loads_the_shared_prefix_and_damaged_state_would_show(
     control = run_example(llama, second, *options)
     assert control["loaded"] == 256
     assert control["tokens"] != expected
+
+
+def test_it_answers_with_the_pool_down(llama):
+    tokens = random_tokens("down", 50)
+    assert (
+        run_example(llama, tokens, "--pool", "127.0.0.1:1")["tokens"] == run_example(llama, tokens)["tokens"]
+    )
+
+
+@pytest.mark.parametrize("trouble", ["the weights are written", "the save fails"])
+def test_it_answers_and_saves_nothing_if_meanwhile(llama, tmp_path, shared_pool, namespace, trouble):
+    own = shutil.copytree(llama, tmp_path / "own")
+    tokens = random_tokens("meanwhile", 50)
+    expected = run_example(llama, tokens)["tokens"]  # First, so that the copy is plainly older than the run.
+    program = f"""
+import runpy, rangewell
+main = runpy.run_path({str(EXAMPLE)!r})["main"]
+generate = main.__globals__["generate"]
+def fail(*_):
+    raise rangewell.Unavailable("the nodes are away")
+def troubled(*arguments):
+    answer = generate(*arguments)
+    if {trouble == "the save fails"}:
+        main.__globals__["save_state"] = fail
+    else:
+        with open({str(own / "model.safetensors")!r}, "r+b") as file:
+            file.seek(-4, 2)
+            file.write(b"new!")
+    return answer
+main.__globals__["generate"] = troubled
+main()"""
+    command = [sys.executable, "-c", program, own, "--pool", shared_pool.address, "--namespace", namespace]
+    answer = subprocess.check_output(command, input=json.dumps(tokens), text=True)
+    assert json.loads(answer) == {"tokens": expected, "loaded": 0, "saved": 0}

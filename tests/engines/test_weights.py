@@ -249,11 +249,31 @@ def test_nor_is_a_processor_that_changed_after_the_engines_first_process_began(t
     assert weights.trusted == (change == "none")
 
 
+@pytest.mark.parametrize("mapped", [True, False])
+@pytest.mark.parametrize("naming", ["name('tuned', model_id='')", "contents('tuned')"])
+def test_a_later_write_to_a_file_matters_if_the_engine_has_mapped_it(tmp_path, mapped, naming):
+    folder = tmp_path / "below/tuned"
+    folder.mkdir(parents=True)
+    (folder / "adapter.safetensors").write_bytes(b"old")
+    engine = f"""
+import logging, mmap
+from rangewell.kv.weights import Weights
+weights = Weights(logging.getLogger())
+with open("tuned/adapter.safetensors", "r+b") as file:
+    tensors = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE) if {mapped} else file.read()
+    weights.{naming}
+    print(weights.trusted)
+    file.write(b"new")
+print(weights.trusted)"""
+    time.sleep(0.05)  # The kernel records a process's start only to the last 10 ms.
+    said = subprocess.check_output([sys.executable, "-c", engine], cwd=folder.parent, text=True)
+    assert said.split() == ["True", str(not mapped)]
+
+
 def is_trusted(folder, model: str, change: str) -> bool:
     """By an engine that starts in `folder`, where the shell command `change` runs before it names `model`."""
     engine = f"""
 import logging, os
-from known.harm import known_issue, promise
 from rangewell.kv.weights import Weights
 weights = Weights(logging.getLogger())
 assert os.system({change!r}) == 0

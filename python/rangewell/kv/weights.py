@@ -14,11 +14,12 @@ import pathlib
 import re
 import stat
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterator
 
 from blake3 import blake3  # Both engines depend on it, and it is several times as fast as SHA-256.
 
 from rangewell.kv import carried_code, hub, remote_code
+from rangewell.kv.mapped_files import MappedFiles
 
 # The loaders that read the model's own files. Others copy from a running engine, a daemon or a cache.
 _FILE_LOADERS = """auto hf safetensors fastsafetensors instanttensor pt mistral gguf bitsandbytes layered
@@ -46,14 +47,21 @@ class Weights:
     """While `trusted` is false, nothing may be loaded or saved. It never becomes true again."""
 
     def __init__(self, log: logging.Logger) -> None:
-        self.trusted = True
+        self._trusted = True
         self._log = log
         self._read: dict[tuple[int, ...], str] = {}  # Several settings may lead to one file.
         self._processor: _Processor | None = None
+        self._mapped = MappedFiles()
+
+    @property
+    def trusted(self) -> bool:
+        if self._trusted and (changed := self._mapped.changed()):
+            self.distrust(f"{changed} has changed, and the engine uses its bytes in place")
+        return self._trusted
 
     def distrust(self, reason: str) -> None:
-        if self.trusted:
-            self.trusted = False
+        if self._trusted:
+            self._trusted = False
             self._log.warning(
                 "Rangewell has stopped using the pool, because %s. Restart the engine to use it again", reason
             )
@@ -157,7 +165,8 @@ class Weights:
             "(a model must be downloaded before its engine starts)"
         )
 
-    def _digests(self, files: Iterable[pathlib.Path]) -> list[str]:
+    def _digests(self, files: Collection[pathlib.Path]) -> list[str]:
+        self._mapped.watch(files)
         with concurrent.futures.ThreadPoolExecutor(_HASHING_THREADS) as threads:
             return list(threads.map(self._digest_once, files))
 
