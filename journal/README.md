@@ -121,6 +121,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [deaf-owner-says-miss.md](bugs/deaf-owner-says-miss.md): An owner that heard no node said *miss* for healthy objects
 - [descriptors.md](bugs/descriptors.md): A read token used up a node's descriptors
 - [drain-drops-last-replica.md](bugs/drain-drops-last-replica.md): A drain could drop what had become the last replica
+- [drain-left-too-few-domains.md](bugs/drain-left-too-few-domains.md): A drain that left too few domains was not refused, and all puts then failed
 - [drain-overtaken-by-a-cancel.md](bugs/drain-overtaken-by-a-cancel.md): The simulator blamed a drain for a cancel that overtook its answer
 - [drain-used-freed-job.md](bugs/drain-used-freed-job.md): A drain never ended if objects were removed meanwhile
 - [earlier-pool-restored.md](bugs/earlier-pool-restored.md): A backup of an earlier pool brought removed objects back
@@ -130,6 +131,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [etcd-peer-port.md](bugs/etcd-peer-port.md): etcd, set up as the documents said, was open to strangers on its peer port
 - [evicted-while-read.md](bugs/evicted-while-read.md): An object was evicted while it was being read
 - [evictions-without-a-lease.md](bugs/evictions-without-a-lease.md): One silent node made the others evict last copies while they held spares
+- [extra-key-passes-for-an-adapter.md](bugs/extra-key-passes-for-an-adapter.md): In SGLang, a request with no adapter can save its state as an adapter's
 - [failed-load-hung-vllm.md](bugs/failed-load-hung-vllm.md): One failed load hung vLLM for good
 - [failed-put-destroys.md](bugs/failed-put-destroys.md): A put that took no effect destroyed the key's object
 - [file-size-limit.md](bugs/file-size-limit.md): Under `ulimit -f` a node died at its first put
@@ -144,7 +146,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [gpu-loads-starved-others.md](bugs/gpu-loads-starved-others.md): Two loads from a silent node held up every other load into that GPU
 - [gpu-read-missed-a-rewritten-key.md](bugs/gpu-read-missed-a-rewritten-key.md): A read into a GPU said miss for a key that had been written again
 - [guard-asked-localhost.md](bugs/guard-asked-localhost.md): A guard never let its member start if the others advertised `localhost`
-- [guard-listened-elsewhere.md](bugs/guard-listened-elsewhere.md): The guard did not listen where etcd would, on `0.0.0.0` or at a `unix://` URL
+- [guard-listened-elsewhere.md](bugs/guard-listened-elsewhere.md): The guard did not listen where etcd would
 - [guard-slow-after-a-power-cut.md](bugs/guard-slow-after-a-power-cut.md): The guard added 2 s to every power cut of etcd
 - [guard-waited-for-good.md](bugs/guard-waited-for-good.md): The guard waited for good, though every member was up
 - [guessed-quota.md](bugs/guessed-quota.md): One failed read of etcd's metrics could evict records
@@ -177,6 +179,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [load-of-many-objects-raised.md](bugs/load-of-many-objects-raised.md): A load of a long chain of small objects raised `ValueError`
 - [loans-outlasted-their-connections.md](bugs/loans-outlasted-their-connections.md): A put that needed over half of a node was refused for up to 10 s
 - [lookups-took-every-descriptor.md](bugs/lookups-took-every-descriptor.md): Lookups of objects on dead nodes took a connection each
+- [mapped-weights-overwritten.md](bugs/mapped-weights-overwritten.md): `cp` over a mapped adapter or model gave other engines wrong tokens
 - [match-of-too-many-objects.md](bugs/match-of-too-many-objects.md): A match raised for a prompt of over 65,536 objects
 - [match-outgrew-a-stat.md](bugs/match-outgrew-a-stat.md): `PrefixCache.match` raised on a chain of many large objects
 - [mended-etcd-member.md](bugs/mended-etcd-member.md): Mending a stray etcd member emptied the pool
@@ -202,6 +205,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [preempted-put-was-unavailable.md](bugs/preempted-put-was-unavailable.md): A huge put that lost its memory was *unavailable*, and not *busy*
 - [preempted-while-read.md](bugs/preempted-while-read.md): Another namespace's put evicted the one object that was being read
 - [processor-changed-under-vllm.md](bugs/processor-changed-under-vllm.md): vLLM saved one processor's state under another's name
+- [protocol-changed-under-one-number.md](bugs/protocol-changed-under-one-number.md): The protocol changed while its number stayed 6
 - [put-in-doubt-counts-a-dead-replica.md](bugs/put-in-doubt-counts-a-dead-replica.md): A put in doubt returned true with replicas that never existed together
 - [put-in-doubt-waited-for-no-repair.md](bugs/put-in-doubt-waited-for-no-repair.md): A put in doubt waited for a repair that never came
 - [put-many-refused-itself.md](bugs/put-many-refused-itself.md): The large objects of a `put_many` refused each other
@@ -234,7 +238,9 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [server-blamed-nodes-for-its-own-dials.md](bugs/server-blamed-nodes-for-its-own-dials.md): A meta server that was out of descriptors called every node unreachable
 - [server-comes-back-in-another-pool.md](bugs/server-comes-back-in-another-pool.md): A meta server that came back in another pool answered its old pool's clients
 - [server-exits-for-good.md](bugs/server-exits-for-good.md): A meta server that met a locked ledger was never started again
+- [sglang-loads-queue.md](bugs/sglang-loads-queue.md): With slow nodes, SGLang's requests wait many times `load_timeout`
 - [short-loss-of-writes.md](bugs/short-loss-of-writes.md): A short loss of the ledger's writes went unnoticed, lost puts and undid a remove
+- [short-prefills-lengthened-loads.md](bugs/short-prefills-lengthened-loads.md): After hits in its own cache, vLLM waited far too long for a slow load
 - [short-slice-inherited.md](bugs/short-slice-inherited.md): A thread that a callback started kept the timer thread's short time slice
 - [slow-exit-on-sigterm.md](bugs/slow-exit-on-sigterm.md): A meta server took over 5 s to exit
 - [slow-holder.md](bugs/slow-holder.md): A long read stuck to a slow holder, and timed out
@@ -262,6 +268,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [touch-queue.md](bugs/touch-queue.md): Touches queued without limit
 - [transformers-example-followed-the-models-settings.md](bugs/transformers-example-followed-the-models-settings.md): The transformers example gave wrong tokens for some models' own settings
 - [transformers-example-ignored-the-configuration.md](bugs/transformers-example-ignored-the-configuration.md): The transformers example ignored the model's configuration
+- [transformers-example-needed-the-pool.md](bugs/transformers-example-needed-the-pool.md): The transformers example failed with the pool down
 - [twin-meta-server.md](bugs/twin-meta-server.md): A twin of a meta server took its place at its next restart
 - [twin-node.md](bugs/twin-node.md): A second process under a node's address destroyed its last copies, and let a removed version be read
 - [twin-wins-the-address.md](bugs/twin-wins-the-address.md): A twin won a node's address whenever that node stalled or restarted

@@ -163,4 +163,4 @@ No run gave a wrong answer, and no read was late in `kestrel`.
 - **`starved` got worse in every run.**
 
 Other fixes cost availability, and their entries say how: [etcd's guard](bugs/old-disk-votes.md), [the Kubernetes hook](bugs/rollout-outran-the-drain.md), and
-[engines that download their model as they start](bugs/hub-cache-was-trusted.md). The protocol's version is 6.
+[engines that download their model as they start](bugs/hub-cache-was-trusted.md). The protocol's version is 7.

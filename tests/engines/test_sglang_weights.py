@@ -6,6 +6,7 @@ from engines.pool_site import SETTINGS
 from engines.server import running
 from engines.sglang_server import PAGE, SglangServer
 from engines.support import random_tokens, write_adapter
+from known.harm import known_issue, promise
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -82,3 +83,18 @@ def test_an_adapter_that_is_retrained_at_the_same_path(llama, settings, tmp_path
     ) as (second, plain):
         expected = plain.submit(prompt, lora_path="tuned").tokens
         assert second.submit(prompt, lora_path="tuned").tokens == reloaded == expected != old.tokens
+
+
+@known_issue()
+def test_a_request_cannot_pass_its_state_off_as_an_adapters(llama, settings, tmp_path):
+    from sglang.srt.lora.lora_registry import LoRARef
+
+    adapter, prompt = tmp_path / "adapter", random_tokens("forged", 640)
+    write_adapter(adapter, seed=0)
+    options = (f"--lora-paths=tuned={adapter}", "--lora-backend=torch_native")
+    with running(SglangServer(llama, tmp_path / "engine", settings, *options)) as (engine,):
+        engine.submit(prompt, extra_key=LoRARef.deterministic_id("tuned", str(adapter))).wait_until_saved(640)
+        engine.empty_own_cache()
+        promise(
+            engine.submit(prompt, lora_path="tuned").loaded == 0, "the adapter got the base model's state"
+        )
