@@ -37,7 +37,9 @@
 | `CallsAreEndedByAThreadThatGoesFirstWhenItWakes` | No short slice is asked for under a seccomp filter | It checks nothing there | Nothing |
 | The audit's `becomes_miss` | It blamed `fail_fast`'s *unavailable* | Weaker, but within the promise | |
 | The audit's `old_disk_votes` scenarios | etcd starts through its guard | As strict: the old forms run beside them | |
-| `AHolderThatAnotherServerHearsIsNotLost`, `AHolderIsNotLostWhenTheServerThatHearsItIsCutOffFromItsOwnerToo`, `ASpareStopsBeingOneAfterAHandoverToAnHeirThatReachesAllButIt` | [An owner that hears fewer nodes gives up its shards](bugs/one-link-hid-evictions.md), which would end their case early | The same checks. Each adds a node that only the owner hears, so that it stays | |
+| `AHolderThatAnotherServerHearsIsNotLost`, `AHolderIsNotLostWhenTheServerThatHearsItIsCutOffFromItsOwnerToo`, `ASpareStopsBeingOneAfterAHandoverToAnHeirThatReachesAllButIt` | [An owner that hears fewer nodes gives up its shards](bugs/one-link-hid-evictions.md), which would end their case early | As strict. None of them follows a live replica on the unheard node through the move | Nothing |
+| `APageThatCannotBeReadInEitherTableCostsOnlyItsOwnRows`, `AFlippedBitChangesNothing` | [The ledger's file has more trees](bugs/damaged-key-out-of-order.md) | Weaker at first: neither showed that it had reached its case | They assert it again, and are as strict |
+| The tests of a key that is out of order in that file | The mirror caught their damage before the checks of order could | Another fault, and not a wider one | Both forms run |
 | The tests of models from the hub | [A download is no longer trusted](bugs/hub-cache-was-trusted.md) | Stricter about wrong state | |
 
 Most tests of pools with a secret run with `--share-memory`, which is not the default. The default has a few tests of its own, and the audit.

@@ -47,7 +47,7 @@ TEST_F(SqliteLedger, AFlippedBitDoesNotMoveTheRevision) {
 // search goes by the middle row first.
 class SqliteLedgerOutOfOrder : public SqliteLedger {
  protected:
-  void Damage(int offset, char bits) {
+  void Damage(int offset, char bits, bool in_every_tree = false) {
     sqlite3* disk = nullptr;
     sqlite3_open(path_.c_str(), &disk);
     for (int i = 1; i <= 7; ++i) {
@@ -62,7 +62,7 @@ class SqliteLedgerOutOfOrder : public SqliteLedger {
     for (size_t key = 0; (key = bytes.find("key4", key + 1)) != std::string::npos;) {
       const size_t at = key + offset;
       file_.seekp(static_cast<std::streamoff>(at)).put(static_cast<char>(bytes[at] ^ bits)).flush();
-      if (offset < 0) break;  // A key is damaged alike in every tree, and a row's header only in the first.
+      if (!in_every_tree) break;
     }
   }
 
@@ -76,40 +76,44 @@ class SqliteLedgerOutOfOrder : public SqliteLedger {
   BlockingLedger ledger_{address_};
 };
 
-TEST_F(SqliteLedgerOutOfOrder, NoDeleteGoesAstray) {
-  Damage(0, 'k' ^ 'o');
+// In one tree, or alike in all, so that only the order of the keys shows it.
+class SqliteLedgerDamagedKey : public SqliteLedgerOutOfOrder, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, SqliteLedgerDamagedKey, testing::Bool());
+
+TEST_P(SqliteLedgerDamagedKey, NoDeleteGoesAstray) {
+  Damage(0, 'k' ^ 'o', GetParam());
   EXPECT_EQ(ledger_.Apply({{}, {{"key6"}}}).outcome, Outcome::kCommitted);
   EXPECT_EQ(CountFrom("key"), 5);
 }
 
-TEST_F(SqliteLedgerOutOfOrder, NoDeleteLeavesATwinOfItsKey) {
-  Damage(3, '4' ^ '5');
+TEST_P(SqliteLedgerDamagedKey, NoDeleteLeavesATwinOfItsKey) {
+  Damage(3, '4' ^ '5', GetParam());
   EXPECT_EQ(ledger_.Apply({{}, {{"key5"}}}).outcome, Outcome::kCommitted);
   EXPECT_EQ(ledger_.Get("key5"), std::nullopt);
 }
 
-TEST_F(SqliteLedgerOutOfOrder, AKeyThatBecomesItsNeighboursLeavesItToTheNeighbour) {
+TEST_P(SqliteLedgerDamagedKey, AKeyThatBecomesItsNeighboursLeavesItToTheNeighbour) {
   std::string value = "sound";
   const uint32_t checksum = Checksum("key3", value);
   value.append(reinterpret_cast<const char*>(&checksum), kChecksumBytes);
   ASSERT_EQ(ledger_.Apply({{}, {{"key3", value}}}).outcome, Outcome::kCommitted);
-  Damage(3, '4' ^ '3');
+  Damage(3, '4' ^ '3', GetParam());
   EXPECT_EQ(CountFrom("key"), 7);
   EXPECT_EQ(ledger_.Get("key3"), value);
 }
 
-TEST_F(SqliteLedgerOutOfOrder, NoScanStopsShort) {
-  Damage(0, 'k' ^ 'o');
+TEST_P(SqliteLedgerDamagedKey, NoScanStopsShort) {
+  Damage(0, 'k' ^ 'o', GetParam());
   EXPECT_EQ(CountFrom("key"), 6);
 }
 
-TEST_F(SqliteLedgerOutOfOrder, NoScanBeginsLate) {
-  Damage(0, 'k' ^ 'c');
+TEST_P(SqliteLedgerDamagedKey, NoScanBeginsLate) {
+  Damage(0, 'k' ^ 'c', GetParam());
   EXPECT_EQ(CountFrom("key"), 6);
 }
 
-TEST_F(SqliteLedgerOutOfOrder, NoWritesGoAstrayAndHideTheDamage) {
-  Damage(0, 'k' ^ 'c');
+TEST_P(SqliteLedgerDamagedKey, NoWritesGoAstrayAndHideTheDamage) {
+  Damage(0, 'k' ^ 'c', GetParam());
   for (const char* key : {"key0a", "key0b", "key0c", "key0d"})
     EXPECT_EQ(ledger_.Apply({{}, {{key, "1"}}}).outcome, Outcome::kCommitted);
   EXPECT_EQ(CountFrom("key0c"), 8);
