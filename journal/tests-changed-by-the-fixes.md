@@ -40,6 +40,7 @@
 | `AHolderThatAnotherServerHearsIsNotLost`, `AHolderIsNotLostWhenTheServerThatHearsItIsCutOffFromItsOwnerToo`, `ASpareStopsBeingOneAfterAHandoverToAnHeirThatReachesAllButIt` | [An owner that hears fewer nodes gives up its shards](bugs/one-link-hid-evictions.md), which would end their case early | As strict. None of them follows a live replica on the unheard node through the move | Nothing |
 | `APageThatCannotBeReadInEitherTableCostsOnlyItsOwnRows`, `AFlippedBitChangesNothing` | [The ledger's file has more trees](bugs/damaged-key-out-of-order.md) | Weaker at first: neither showed that it had reached its case | They assert it again, and are as strict |
 | The tests of a key that is out of order in that file | The mirror caught their damage before the checks of order could | Another fault, and not a wider one | Both forms run |
+| The tests that name the protocol's number, `is_trusted` and `vllm_in_process.py` | They follow the new number and a renamed field. `is_trusted` had a stray import, which failed 12 tests | The same checks. Nobody else has read them | |
 | The tests of models from the hub | [A download is no longer trusted](bugs/hub-cache-was-trusted.md) | Stricter about wrong state | |
 
 Most tests of pools with a secret run with `--share-memory`, which is not the default. The default has a few tests of its own, and the audit.

@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 import rangewell
-from cluster.raw_peer import RawPeer, greeting
+from cluster.raw_peer import PROTOCOL, RawPeer, greeting
 from cluster.secured import logs, output_of, serving
 from local_pool import NATIVE_ENVIRONMENT, PROGRAM, eventually, run_program
 
@@ -101,7 +101,7 @@ def test_a_server_tells_another_version_its_own(start_pool):
         with RawPeer(cluster.processes[name]["listen"]) as peer:
             peer.send(greeting(protocol=77))
             assert peer.receive() == greeting()
-        assert "speaks protocol version 77 and this process 6" in logs(cluster)[name]
+        assert f"speaks protocol version 77 and this process {PROTOCOL}" in logs(cluster)[name]
 
 
 @pytest.mark.parametrize("with_token", [False, True])
@@ -113,7 +113,7 @@ def test_a_dialer_names_both_versions(tmp_path, with_token):
 
     secret = {"RANGEWELL_SECRET": output_of("secret")} if with_token else {}
     token = output_of("token", "a", env=secret) if with_token else None
-    complaint, log = "speaks protocol version 77 and this process 6: upgrade", tmp_path / "log"
+    complaint, log = f"speaks protocol version 77 and this process {PROTOCOL}: upgrade", tmp_path / "log"
     with serving(speak_the_future) as address:
         with pytest.raises(rangewell.Unavailable, match=complaint):
             rangewell.connect(address, token=token, timeout=2)

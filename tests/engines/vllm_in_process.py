@@ -75,7 +75,7 @@ def main() -> None:
         "reset_weights": lambda: llm.collective_rpc("reset_weights"),
     }
     for name, way in ways.items():
-        weights.trusted = True
+        weights._trusted = True
         with contextlib.suppress(RuntimeError):  # A transfer needs a GPU.
             way()
         assert not weights.trusted, name
