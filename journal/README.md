@@ -118,6 +118,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [damaged-requests.md](bugs/damaged-requests.md): One flipped bit in a request read the wrong bytes
 - [damaged-revision.md](bugs/damaged-revision.md): One flipped bit in a SQLite ledger's revision emptied the pool
 - [dead-pool-stalled-engines.md](bugs/dead-pool-stalled-engines.md): A dead or paused pool stalled its engines
+- [deaf-owner-keeps-its-shards.md](bugs/deaf-owner-keeps-its-shards.md): An owner that misses one node can still keep its shards
 - [deaf-owner-says-miss.md](bugs/deaf-owner-says-miss.md): An owner that heard no node said *miss* for healthy objects
 - [descriptors.md](bugs/descriptors.md): A read token used up a node's descriptors
 - [drain-drops-last-replica.md](bugs/drain-drops-last-replica.md): A drain could drop what had become the last replica
@@ -258,6 +259,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [stalls-put-off-repairs.md](bugs/stalls-put-off-repairs.md): Short stalls of the ledger put repairs off for good
 - [stop-string-saved-nothing.md](bugs/stop-string-saved-nothing.md): A vLLM request that ended on a stop string saved nothing
 - [stranded-reads-refuse-others.md](bugs/stranded-reads-refuse-others.md): Reads that waited for one failed node got a client's other reads refused
+- [stranger-ends-a-pool.md](bugs/stranger-ends-a-pool.md): One node of another pool can end a healthy pool
 - [stranger-key-exchange.md](bugs/stranger-key-exchange.md): A stranger stopped a TLS pool with 30 packets a second
 - [stray-etcd-member.md](bugs/stray-etcd-member.md): One etcd member that was started as a cluster of its own emptied the pool
 - [stray-server-that-no-node-dials.md](bugs/stray-server-that-no-node-dials.md): A meta server with an old ledger, which no node dialed, told clients "miss"
