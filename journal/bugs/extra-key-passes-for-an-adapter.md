@@ -4,4 +4,9 @@
 
 **The cause.** SGLang appends the adapter's id to the client's key with no separator, and the back end takes its page keys as they are. SGLang's own cache has the same flaw.
 
-**Still open.** No fix has been tried. `test_a_request_cannot_pass_its_state_off_as_an_adapters` is expected to fail. The connector sees the scheduler's messages, so it could notice such a key there.
+**Fix.** The back end sees each request on its way into the scheduler, and ends a client's key with `;`, which no id has. Key and id can then be told apart,
+in SGLang's own cache too. Before it, three ways of confusing the two each gave 15 wrong tokens of 15.
+
+**Test.** `test_an_adapter_that_is_retrained_at_the_same_path_or_that_an_extra_key_imitates`, in `tests/engines/test_sglang_weights.py`.
+
+**Cost.** SGLang's KV events hash the key with its `;`. A router that hashes `extra_key` itself must add it too.

@@ -1,12 +1,12 @@
 """Weights that change under real SGLang. `plain` has no back end, and so gives the right tokens."""
 
 import pytest
+from sglang.srt.lora.lora_registry import LoRARef
 
 from engines.pool_site import SETTINGS
 from engines.server import running
 from engines.sglang_server import PAGE, SglangServer
 from engines.support import random_tokens, write_adapter
-from known.harm import known_issue, promise
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -58,7 +58,9 @@ def test_no_state_crosses_an_update(llama, retrained_llama, cluster, settings, t
         assert "does not support being attached to a running engine" in plain.attach(settings).text
 
 
-def test_an_adapter_that_is_retrained_at_the_same_path(llama, settings, tmp_path):
+def test_an_adapter_that_is_retrained_at_the_same_path_or_that_an_extra_key_imitates(
+    llama, settings, tmp_path
+):
     adapter, prompt = tmp_path / "adapter", random_tokens("adapter", 640)
     options = (f"--lora-paths=tuned={adapter}", "--lora-backend=torch_native")
 
@@ -83,18 +85,14 @@ def test_an_adapter_that_is_retrained_at_the_same_path(llama, settings, tmp_path
     ) as (second, plain):
         expected = plain.submit(prompt, lora_path="tuned").tokens
         assert second.submit(prompt, lora_path="tuned").tokens == reloaded == expected != old.tokens
+        second.empty_own_cache()
 
-
-@known_issue()
-def test_a_request_cannot_pass_its_state_off_as_an_adapters(llama, settings, tmp_path):
-    from sglang.srt.lora.lora_registry import LoRARef
-
-    adapter, prompt = tmp_path / "adapter", random_tokens("forged", 640)
-    write_adapter(adapter, seed=0)
-    options = (f"--lora-paths=tuned={adapter}", "--lora-backend=torch_native")
-    with running(SglangServer(llama, tmp_path / "engine", settings, *options)) as (engine,):
-        engine.submit(prompt, extra_key=LoRARef.deterministic_id("tuned", str(adapter))).wait_until_saved(640)
-        engine.empty_own_cache()
-        promise(
-            engine.submit(prompt, lora_path="tuned").loaded == 0, "the adapter got the base model's state"
-        )
+        adapter_id = LoRARef.deterministic_id("tuned", str(adapter))
+        for key in ("", "tenant", "tenant;"):
+            prompt = random_tokens(f"forged {key}", 320)
+            second.submit(prompt, extra_key=key + adapter_id).wait_until_saved(320)
+            second.empty_own_cache()
+            tuned = second.submit(prompt, lora_path="tuned", extra_key=key.rstrip(";"))
+            assert (tuned.loaded, tuned.tokens) == (0, plain.submit(prompt, lora_path="tuned").tokens)
+            assert second.submit(prompt, extra_key=key + adapter_id).loaded == 320 - PAGE
+            second.empty_own_cache()

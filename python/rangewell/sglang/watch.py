@@ -1,4 +1,4 @@
-"""Notices whatever could change the weights of SGLang's model.
+"""Notices whatever could change the weights of SGLang's model, or let a request pass for an adapter's.
 
 SGLang tells a back end nothing of that, and has many ways to do it. But each is a message to the scheduler,
 in whose process the model lives. So we watch those, and list the kinds that are known to leave the weights
@@ -7,6 +7,7 @@ alone. A gap in that list costs hits, never a wrong answer.
 
 import functools
 import logging
+from typing import Any
 
 from sglang.srt.managers.scheduler import Scheduler
 
@@ -36,7 +37,15 @@ def watched_weights() -> Weights:
     def watch_and_process(scheduler: Scheduler, message: object) -> None:
         if (kind := type(message).__name__) not in harmless:
             weights.distrust(f"the scheduler was sent {kind}, which may have changed the weights")
+        for request in getattr(message, "batch", [message]):
+            _end_extra_key(request)
         process(scheduler, message)
 
     Scheduler._process_input_request = watch_and_process
     return weights
+
+
+def _end_extra_key(request: Any) -> None:
+    """SGLang appends an adapter's id, which is hexadecimal, to the client's key with nothing between them."""
+    if getattr(request, "extra_key", None):
+        request.extra_key += ";"
