@@ -18,3 +18,4 @@ Now only a client that has no map yet refuses. `test_a_connected_client_still_gi
 If a pool begins again in a ledger at wholly new addresses, and a server that a client was given is gone, that client must connect anew. Pulses and maps have new fields. Not measured.
 
 **Not covered.** A client or node that starts while it hears only the other pool joins that one. It has nothing to tell the two apart by.
+A client now [stops once it has heard both](client-joined-the-wrong-pool.md).

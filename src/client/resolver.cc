@@ -24,6 +24,7 @@ Resolver::Resolver(transfer::ConnectionPool& connections, Router& router, Tallie
       renewal_timer_(loop_.NewTimer()) {}
 
 PlacementPtr Resolver::Cached(const std::string& key, Time began, bool accept_expired) {
+  if (router_.given_two_pools()) return nullptr;
   auto [placement, renew] = cache_.Use(key, began, accept_expired);
   if (renew) {
     loop_.Post([this, key] {
@@ -72,6 +73,7 @@ void Resolver::StartRound(Entry& entry) {
   search.unanswered = 0;
   search.no_ledger = false;
 
+  if (router_.given_two_pools()) return Settle(entry, Status(Code::kUnavailable, router_.TwoPoolsMessage()));
   auto [owner, standby] = router_.RouteFor(key);
   search.owner = owner;
   search.standby = standby;

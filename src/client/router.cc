@@ -17,6 +17,7 @@ constexpr Duration kCommitTimeout = 5s;
 constexpr Duration kSecondOpinionTimeout = 200ms;
 constexpr Duration kKeepInTouchEvery = 50s;  // A server closes a connection that is idle for 120 s.
 constexpr Duration kLeastTimeBetweenFetches = 50ms;
+constexpr Duration kCheckSeedsEvery = 1s;
 // A server that has been silent this long would have been replaced if it had failed, unless the ledger is
 // away.
 constexpr Duration kForwardAfter = 2 * kTakeoverWait;
@@ -31,8 +32,20 @@ bool ShareALedger(const wire::PoolMap& one, const wire::PoolMap& other) {
 
 }  // namespace
 
+Router::Router(io::Loop& loop, access::CredentialsPtr credentials, std::vector<std::string> seeds)
+    : loop_(loop), credentials_(std::move(credentials)), seeds_(std::move(seeds)) {
+  for (const std::string& seed : seeds_) doubtful_seeds_[seed] = Seed::kUnheard;
+}
+
 Router::Route Router::RouteFor(const std::string& key) const {
-  return routes_.empty() ? Route{} : routes_[ShardOf(StableHash(key), routes_.size())];
+  if (routes_.empty() || given_two_pools()) return {};
+  return routes_[ShardOf(StableHash(key), routes_.size())];
+}
+
+std::string Router::TwoPoolsMessage() const {
+  return fmt::format(
+      "the meta servers {} are of different pools: name only one pool's, or mend their --ledger",
+      fmt::join(seeds_, ","));
 }
 
 wire::Caller& Router::CallerFor(const std::string& address) {
@@ -117,6 +130,8 @@ void Router::WatchOwner(const std::shared_ptr<Commit>& commit) {
 
 void Router::AskOwner(const std::string& key, wire::Message& call,
                       const std::function<void(wire::Verdict, bool)>& done) {
+  if (given_two_pools())
+    return done(wire::VerdictMessage(wire::UNAVAILABLE, TwoPoolsMessage()).verdict(), true);
   auto unheard = [this, done](std::string reason) {
     Refresh();
     wire::Verdict verdict;
@@ -140,6 +155,35 @@ void Router::AskOwner(const std::string& key, wire::Message& call,
       done(std::move(verdict), true);
     });
   });
+}
+
+// The pool that answered first may be the wrong one, so a silent seed is asked until it says where it
+// belongs.
+void Router::CheckSeeds() {
+  if (doubtful_seeds_.empty() || (seed_timer_ && seed_timer_->pending())) return;
+  if (!seed_timer_) seed_timer_ = loop_.NewTimer();
+  seed_timer_->Set(loop_.Now() + kCheckSeedsEvery, [this] {
+    for (const auto& [address, seed] : doubtful_seeds_)
+      FetchMap(CallerFor(address), kCallTimeout, [](bool) {});
+    CheckSeeds();
+  });
+}
+
+// A server that no node has come to makes no pool, and a pool in the same ledger may be this one's successor.
+void Router::NoteSeed(const std::string& address, const wire::Message& answer) {
+  const auto seed = doubtful_seeds_.find(address);
+  if (seed == doubtful_seeds_.end() || answer.unproven() || answer.map().shards().empty()) return;
+  const wire::PoolMap& theirs = answer.map();
+  if (!proven_ || theirs.pool_id() == map_.pool_id()) return VouchFor(address);
+  if (ShareALedger(map_, theirs) && theirs.pool_id() != stranger_) return;
+  seed->second = Seed::kInAnotherPool;
+  given_two_pools_ = true;
+}
+
+void Router::VouchFor(const std::string& address) {
+  if (doubtful_seeds_.erase(address) == 0) return;
+  given_two_pools_ = std::ranges::any_of(
+      doubtful_seeds_, [](const auto& seed) { return seed.second == Seed::kInAnotherPool; });
 }
 
 // An idle client would otherwise not hear of new servers, and all that it knows might leave.
@@ -201,18 +245,13 @@ void Router::Reach(Duration timeout, std::function<void(Status)> done) {
   };
   std::vector<std::string> servers = KnownServers();
   auto attempt = std::make_shared<Attempt>(Attempt{servers, std::move(done)});
-  const bool connecting = routes_.empty();  // Afterwards the client knows which pool is its own.
+  const bool connecting = routes_.empty();  // Afterwards the status helps to find the mistake.
   for (const std::string& address : servers) {
     wire::Caller& server = CallerFor(address);
     FetchMap(server, timeout, [this, attempt, &server, connecting](bool answered) {
       if (!attempt->done) return;
-      if (connecting && stranger_ != 0) {
-        return std::exchange(attempt->done, nullptr)(
-            {Code::kInvalid,
-             fmt::format(
-                 "the meta servers {} are of different pools: name only one pool's, or mend their --ledger",
-                 fmt::join(seeds_, ","))});
-      }
+      if (connecting && (stranger_ != 0 || given_two_pools()))
+        return std::exchange(attempt->done, nullptr)({Code::kInvalid, TwoPoolsMessage()});
       attempt->waiting.erase(std::ranges::find(attempt->waiting, server.address()));
       const bool last = attempt->waiting.empty();
       const bool rest_are_members = std::ranges::all_of(attempt->waiting, [&](const std::string& address) {
@@ -247,11 +286,12 @@ std::vector<std::string> Router::KnownServers() const {
 void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done) {
   wire::Message call;
   call.mutable_get_map();
-  server.Call(call, timeout, [this, done = std::move(done)](wire::Message* answer) {
+  server.Call(call, timeout, [this, &server, done = std::move(done)](wire::Message* answer) {
     bool answered = answer != nullptr && answer->has_map();
     // Even if this fetch failed, since the server that had the newer map may be gone.
     newer_map_exists_ = false;
     if (!answered) return done(false);
+    NoteSeed(server.address(), *answer);
     if (!proven_ || SameSite(answer->map(), map_)) {
       Adopt(*answer);
     } else if (!answer->unconfirmed() && !answer->unproven()) {
@@ -266,7 +306,7 @@ void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void
 // place of every server that the client was given. The same pool in a copy of its ledger is taken once the
 // client's own copy is no longer served.
 void Router::ChangePool(wire::Message& other, io::Callback done) {
-  if (!map_.settled()) {
+  if (!map_.settled() && !given_two_pools()) {
     Adopt(other);
     return done();
   }
@@ -316,6 +356,10 @@ void Router::Adopt(wire::Message& message) {
   map_ = std::move(map);
   auto caller = [&](const wire::Member* member) { return member ? &CallerFor(member->address()) : nullptr; };
   KeepInTouch();
+  if (proven_) {
+    for (const wire::Member& member : map_.members()) VouchFor(member.address());
+  }
+  CheckSeeds();
   routes_.clear();
   for (int shard = 0; shard < map_.shards_size(); ++shard) {
     routes_.push_back({caller(wire::OwnerOf(map_, shard)), caller(wire::StandbyOf(map_, shard))});

@@ -1,6 +1,7 @@
 // Knows the meta servers, and which of them owns and stands by for each key. Lives on the first loop.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <set>
@@ -14,14 +15,18 @@ namespace rangewell::client {
 // The map may be out of date. That costs a retry, since a server that is not the owner says so.
 class Router {
  public:
-  Router(io::Loop& loop, access::CredentialsPtr credentials, std::vector<std::string> seeds)
-      : loop_(loop), credentials_(std::move(credentials)), seeds_(std::move(seeds)) {}
+  Router(io::Loop& loop, access::CredentialsPtr credentials, std::vector<std::string> seeds);
 
   struct Route {
     wire::Caller* owner = nullptr;
     wire::Caller* standby = nullptr;
   };
   Route RouteFor(const std::string& key) const;
+
+  // Whether the servers that the client was given have turned out to be of two pools. It cannot tell which
+  // was meant, so there is no route, and nothing cached may be used. Any thread may ask.
+  bool given_two_pools() const { return given_two_pools_.load(std::memory_order_relaxed); }
+  std::string TwoPoolsMessage() const;
 
   // Caller::Call, which also notices when the server has a different map, and goes through another server if
   // this one has long been out of reach.
@@ -58,6 +63,9 @@ class Router {
   std::vector<std::string> KnownServers() const;
   void FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done);
   void ChangePool(wire::Message& other, io::Callback done);
+  void CheckSeeds();
+  void NoteSeed(const std::string& address, const wire::Message& answer);
+  void VouchFor(const std::string& address);
   void KeepInTouch();
   bool MayFetchMap();
   void Adopt(wire::Message& message);
@@ -65,6 +73,11 @@ class Router {
   io::Loop& loop_;
   const access::CredentialsPtr credentials_;
   const std::vector<std::string> seeds_;
+  // The seeds that have never been seen in the client's pool. One that leaves it later is just a stray.
+  enum class Seed { kUnheard, kInAnotherPool };
+  std::map<std::string, Seed> doubtful_seeds_;
+  std::atomic<bool> given_two_pools_ = false;
+  std::unique_ptr<io::Timer> seed_timer_;
   std::map<std::string, std::unique_ptr<wire::Caller>> callers_;
   wire::PoolMap map_;
   bool proven_ = false;        // See wire::Message.

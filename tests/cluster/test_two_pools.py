@@ -2,12 +2,13 @@
 
 import contextlib
 import sqlite3
+from collections.abc import Callable
 
 import pytest
 
 import rangewell
 from cluster.workload import fill
-from local_pool import PATIENCE, TRANSIENT, eventually
+from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually
 
 SMALL = {"nodes": 1, "replicas": 1, "metas": 1}
 
@@ -25,6 +26,33 @@ def test_a_client_that_is_given_two_pools_does_not_connect(start_pool):
     eventually(refused)  # A server that is very slow to answer is not waited for.
 
 
+def refuses(pool: rangewell.Pool) -> bool:
+    try:
+        pool.read("k0")
+    except TRANSIENT as error:
+        return "different pools" in str(error)
+    return False
+
+
+@pytest.mark.parametrize(("stop", "start"), [("pause", "resume"), ("kill", "restart")])
+def test_a_client_that_hears_a_second_pool_late_uses_neither(
+    start_pool: Callable[..., LocalPool], stop: str, start: str
+) -> None:
+    ours, theirs = start_pool(**SMALL), start_pool(**SMALL)
+    objects = fill(theirs, count=1)
+    getattr(ours, stop)("meta:0")
+    with rangewell.connect(f"{ours.address},{theirs.address}", timeout=PATIENCE) as pool:
+        pool.read("k0", timeout=PATIENCE)  # Its placement is now cached.
+        getattr(ours, start)("meta:0")
+        eventually(lambda: refuses(pool))
+        for call in pool.read, pool.stat, pool.remove, lambda _: pool.put("new", b"private"):
+            with pytest.raises(rangewell.Unavailable, match="different pools"):
+                call("k0")
+    with theirs.connect() as pool:
+        assert pool.stat_many(["new"], timeout=PATIENCE) == [None]
+        assert pool.read("k0", timeout=PATIENCE) == objects["k0"]
+
+
 @pytest.mark.parametrize("stop", ["kill", "terminate"])
 def test_a_client_stays_with_its_pool_while_that_is_down(start_pool, stop):
     ours, theirs = start_pool(**SMALL), start_pool(**SMALL)
@@ -38,6 +66,12 @@ def test_a_client_stays_with_its_pool_while_that_is_down(start_pool, stop):
             with pytest.raises(TRANSIENT):
                 pool.read("k0", timeout=0.25)
         ours.restart("meta:0")
+        eventually(lambda: refuses(pool))
+
+        theirs.kill("meta:0", "node:0")  # Mending its ledger ends the doubt.
+        argv, own_argv = theirs.processes["meta:0"]["argv"], ours.processes["meta:0"]["argv"]
+        argv[argv.index("--ledger") + 1] = own_argv[own_argv.index("--ledger") + 1]
+        theirs.restart("meta:0")
         assert eventually(lambda: pool.read("k0"), despite=TRANSIENT) == objects["k0"]
 
 
