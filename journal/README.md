@@ -177,6 +177,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [ledger-file-readable.md](bugs/ledger-file-readable.md): Every user of a host could read the keys in a SQLite ledger
 - [leftovers-kept-puts-out.md](bugs/leftovers-kept-puts-out.md): After `init --replace`, puts were refused until every old record had been deleted
 - [lent-pages-block-puts.md](bugs/lent-pages-block-puts.md): A read token kept all puts out with lent pages
+- [lmcache-mixed-adapters-and-weights.md](bugs/lmcache-mixed-adapters-and-weights.md): Behind LMCache, one LoRA request or a reload gave other engines wrong tokens
 - [lmcache-keys-named-no-weights.md](bugs/lmcache-keys-named-no-weights.md): LMCache's keys named no weights
 - [load-of-many-objects-raised.md](bugs/load-of-many-objects-raised.md): A load of a long chain of small objects raised `ValueError`
 - [loans-outlasted-their-connections.md](bugs/loans-outlasted-their-connections.md): A put that needed over half of a node was refused for up to 10 s

@@ -103,7 +103,9 @@ def start_rangewell(servers: contextlib.ExitStack, folder: Path, shared_memory: 
     )
     address = json.loads((folder / "pool/cluster.json").read_text())["address"]
     environment = {} if shared_memory else {"RANGEWELL_SHARED_MEMORY": "0"}
-    return plugin("rangewell.lmcache", "RangewellConnector", pool=address, model_id="benchmark"), environment
+    return plugin(
+        "rangewell.lmcache", "RangewellConnector", pool=address, model_id="benchmark", unmarked_keys=True
+    ), environment
 
 
 SYSTEMS = {

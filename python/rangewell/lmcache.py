@@ -10,6 +10,7 @@ import contextlib
 import dataclasses
 import itertools
 import os
+import re
 import time
 import urllib.parse
 from collections.abc import Callable, Sequence
@@ -34,6 +35,11 @@ _SLOWEST_RATE = 100e6
 _MOST_READS = 8
 _LEAST_READ_BYTES = 2 << 20
 
+# What rangewell.vllm.lmcache puts after the model's name, and before a salt that is one engine's own.
+IDENTITY_MARK = "#rangewell-"
+PRIVATE_MARK = "rangewell-private-"
+_MARKED = re.compile(rf"[^@]*{IDENTITY_MARK}[0-9a-f]{{32}}@")  # A key is model@rank@group@hash[@salt].
+
 Completion = tuple[int, bool, str, list[bool]]
 """The batch's number, whether it succeeded, why not, and each key's outcome."""
 
@@ -41,6 +47,11 @@ Completion = tuple[int, bool, str, list[bool]]
 @dataclasses.dataclass(frozen=True)
 class Settings(settings.Settings):
     threads: int = 4
+    # Shares the state of engines other than vLLM, and lets LMCache's benchmark run. It is off because their
+    # keys name neither weights nor adapters, so that one LoRA request gives other engines wrong tokens. Turn
+    # it on only for engines that have none, and never change their weights.
+    # See journal/bugs/lmcache-mixed-adapters-and-weights.md.
+    unmarked_keys: bool = False
 
 
 def _fp8_format() -> str:
@@ -54,9 +65,9 @@ class RangewellConnector:
 
     def __init__(self, **given: Any) -> None:
         self._settings = Settings.parse(given, "adapter_params")
-        if not self._settings.model_id:
+        if self._settings.unmarked_keys and not self._settings.model_id:
             raise ValueError(
-                "LMCache's keys name neither the weights nor the engine's settings. Set \"model_id\" in "
+                'Unmarked keys name neither the weights nor the engine\'s settings. Set "model_id" in '
                 "adapter_params to a name for exactly those, and never use that name for others"
             )
         # LMCache's keys have slashes, so one in the name would let two names share a key.
@@ -130,8 +141,13 @@ class RangewellConnector:
             outcomes, error = [False] * len(keys), ""
             try:
                 deadline = began + timeout + sum(buffer.nbytes for buffer in buffers) / _SLOWEST_RATE
-                names = [self._prefix + key for key in keys]
-                outcomes = work(self._link.get(deadline), names, buffers, deadline)
+                shared = [index for index, key in enumerate(keys) if self._is_shared(key)]
+                names = [self._prefix + keys[index] for index in shared]
+                memory = [buffers[index] for index in shared] if buffers else []
+                results = work(self._link.get(deadline), names, memory, deadline) if names else []
+                done = dict(zip(shared, results, strict=True))
+                # To LMCache, a chunk that we leave out is one that was saved and then evicted.
+                outcomes = [done.get(index, kind == "save") for index in range(len(keys))]
             except Exception as failure:  # Whatever it was, LMCache can go on without us.
                 self._warnings.warn(f"A {kind} in Rangewell failed", failure)
                 error = str(failure) or type(failure).__name__
@@ -147,6 +163,14 @@ class RangewellConnector:
 
         self._threads[kind].submit(run)
         return number
+
+    def _is_shared(self, key: str) -> bool:
+        if not (self._settings.unmarked_keys or _MARKED.match(key)):
+            raise ValueError(
+                f"the key {key} names no weights. Install Rangewell beside vLLM, which then names them, or "
+                'read about "unmarked_keys" in docs/engines.md'
+            )
+        return f"@{PRIVATE_MARK}" not in key
 
     def _exists(self, pool: rangewell.Pool, keys: list[str], _: object, deadline: float) -> list[bool]:
         answers = pool.stat_each(keys, seconds_until(deadline), fail_fast=True)

@@ -6,6 +6,7 @@ import re
 import subprocess
 import sys
 import types
+import uuid
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -18,17 +19,18 @@ from lmcache.v1.distributed.l2_adapters.native_plugin_l2_adapter import NativePl
 
 from engines.pool_site import SETTINGS, PoolSite, pool_that_is_down
 from engines.server import Server
-from engines.support import damage, random_tokens
+from engines.support import damage, random_tokens, write_adapter
 from engines.vllm_server import CPU_RELEASE, VllmServer
 from local_pool import PATIENCE, contents, eventually, free_address
 from rangewell.lmcache import RangewellConnector
 
 SIZE = 1_000_000  # A batch of these is loaded as several reads.
+UNMARKED = {"unmarked_keys": True, "model_id": "seeded"}  # For keys that come from no engine.
 
 
 def adapter_for(address: str, **settings) -> dict:
     names = {"type": "native_plugin", "module_path": "rangewell.lmcache", "class_name": "RangewellConnector"}
-    return {**names, "adapter_params": {"pool": address, "model_id": "seeded", **SETTINGS, **settings}}
+    return {**names, "adapter_params": {"pool": address, **SETTINGS, **settings}}
 
 
 class Client:
@@ -36,7 +38,7 @@ class Client:
 
     def __init__(self, address: str, **settings) -> None:
         self.adapter = create_l2_adapter(
-            NativePluginL2AdapterConfig.from_dict(adapter_for(address, **settings))
+            NativePluginL2AdapterConfig.from_dict(adapter_for(address, **UNMARKED | settings))
         )
 
     def store(self, chunks: range) -> bool:
@@ -99,15 +101,25 @@ def test_a_chunk_of_another_size_or_another_model_id_is_a_miss(site, client):
 
 def test_it_refuses_to_start_without_a_name_for_the_weights():
     with pytest.raises(ValueError, match='Set "model_id"'):
-        RangewellConnector(pool="127.0.0.1:1")
+        RangewellConnector(pool="127.0.0.1:1", unmarked_keys=True)
+
+
+def test_keys_that_name_no_weights_are_neither_saved_nor_found_unless_asked_for(site, client):
+    site.heal()
+    assert client.store(range(2))
+    with contextlib.closing((strict := Client(site.cluster.address, unmarked_keys=False)).adapter):
+        assert not strict.store(range(2, 4))
+        assert strict.look_up(4) == strict.start_load(4)() == []
+    assert client.look_up(4) == [0, 1]
 
 
 def test_two_names_share_no_key_wherever_their_slashes_lie(site):
+    settings = {"unmarked_keys": True, **SETTINGS}
     site.heal()
     with (
-        contextlib.closing(RangewellConnector(pool=site.cluster.address, model_id="a", **SETTINGS)) as one,
+        contextlib.closing(RangewellConnector(pool=site.cluster.address, model_id="a", **settings)) as one,
         contextlib.closing(
-            RangewellConnector(pool=site.cluster.address, model_id="a/b", **SETTINGS)
+            RangewellConnector(pool=site.cluster.address, model_id="a/b", **settings)
         ) as other,
     ):
         one.submit_batch_set(["b/model"], [memoryview(b"state")])
@@ -155,14 +167,16 @@ def test_a_load_outlives_a_holder_and_ends_while_the_whole_pool_is_paused(site, 
 
 def test_lmcaches_own_benchmark_runs_and_verifies(site):
     site.heal()
-    adapter = json.dumps(adapter_for(site.cluster.address))
+    adapter = json.dumps(adapter_for(site.cluster.address, **UNMARKED))
     options = ["--no-skip-verify", "--lookup-max-hit-rate=1", "--format=json", "--l2-adapter", adapter]
     command = [sys.executable, "-m", "lmcache.cli.main", "bench", "l2", *options]
     assert subprocess.check_output(command, text=True).count('"total_success": 32') == 3
 
 
 @contextlib.contextmanager
-def engine_with_lmcache(model: Path, folder: Path, address: str) -> Iterator[tuple[VllmServer, Server]]:
+def engine_with_lmcache(
+    model: Path, folder: Path, address: str, *options: str
+) -> Iterator[tuple[VllmServer, Server]]:
     folder.mkdir()
     port, http = free_address().split(":")[1], free_address()
     command = [
@@ -182,21 +196,28 @@ def engine_with_lmcache(model: Path, folder: Path, address: str) -> Iterator[tup
             "kv_load_failure_policy": "recompute",
             "kv_connector_extra_config": {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": int(port)},
         }
-        vllm = VllmServer(CPU_RELEASE, model, folder / "vllm.log", {}, connector=connector)
+        vllm = VllmServer(CPU_RELEASE, model, folder / "vllm.log", {}, *options, connector=connector)
         stack.callback(vllm.stop)
         yield vllm, lmcache
 
 
 @pytest.mark.timeout(900)
-def test_a_second_engine_hits_through_its_own_lmcache_and_damaged_state_would_show(site, llama, tmp_path):
+def test_a_second_engine_hits_through_its_own_lmcache_and_damaged_state_would_show(
+    site, llama, retrained_llama, tmp_path
+):
+    write_adapter(tmp_path / "adapter", seed=0)
+    lora = ("--enable-lora", f"--lora-modules=tuned={tmp_path / 'adapter'}", "--dtype=bfloat16")
     with (
-        engine_with_lmcache(llama, tmp_path / "first", site.cluster.address) as (first, first_cache),
-        engine_with_lmcache(llama, tmp_path / "second", site.cluster.address) as (second, second_cache),
+        engine_with_lmcache(llama, tmp_path / "first", site.cluster.address, *lora) as (first, first_cache),
+        engine_with_lmcache(llama, tmp_path / "second", site.cluster.address, *lora) as (
+            second,
+            second_cache,
+        ),
     ):
         for server in (first_cache, second_cache, first, second):
             server.wait_until_ready()
         site.heal()
-        chunk_bytes = 256 * 4 * 1024  # Tokens, layers, and a token's bytes in a layer.
+        chunk_bytes = 256 * 4 * 512  # Tokens, layers, and a token's bytes in a layer.
 
         def fill(seed: str) -> tuple[list[int], list[int]]:
             prompt, before = random_tokens(seed, 600), first_cache.metric("rangewell_saved_bytes_total")
@@ -222,3 +243,22 @@ def test_a_second_engine_hits_through_its_own_lmcache_and_damaged_state_would_sh
             damage(site.pool, key)
         assert second.submit(prompt).tokens != expected
         second.empty_own_cache()
+
+        def right(prompt: list[int], engine: VllmServer, **fields: str) -> list[int]:
+            return engine.submit(prompt, cache_salt=uuid.uuid4().hex, **fields).tokens
+
+        # The state of an adapter, or of other weights, must cross in neither direction.
+        (known, old), tuned, reloaded = fill("known"), random_tokens("tuned", 600), random_tokens("new", 600)
+        saved = first_cache.metric("rangewell_saved_bytes_total")
+        assert first.submit(known, model="tuned").tokens == right(known, first, model="tuned") != old
+        wrong = [first.submit(tuned, model="tuned").tokens]
+        first.post("/collective_rpc", method="reload_weights", kwargs={"weights_path": str(retrained_llama)})
+        first.empty_own_cache()
+        assert first.submit(known).tokens == right(known, first) != old  # The scheduler has yet to hear.
+        wrong.append(first.submit(reloaded).tokens)
+        first.empty_own_cache()
+        hits = first.pool_hits()
+        assert first.submit(known).tokens == right(known, first)
+        for prompt, others in zip((tuned, reloaded), wrong, strict=True):
+            assert second.submit(prompt).tokens == right(prompt, second) != others
+        assert (first_cache.metric("rangewell_saved_bytes_total"), first.pool_hits()) == (saved, hits)

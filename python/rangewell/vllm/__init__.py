@@ -4,6 +4,10 @@ Every vLLM beside this package imports it, whether or not it uses Rangewell. So 
 imported until the connector is asked for.
 """
 
+import contextlib
+import importlib.metadata
+from typing import Any
+
 
 def register() -> None:
     """The entry point that lets `kv_connector` name the connector without a module path."""
@@ -14,6 +18,26 @@ def register() -> None:
     began.note()
     KVConnectorFactory.register_connector("RangewellConnector", __name__, "RangewellConnector")
     embeddings.install()
+    _mark_lmcaches_keys(KVConnectorFactory)
+
+
+def _mark_lmcaches_keys(factory: Any) -> None:
+    """Where a release is unknown, the keys stay as they are, and rangewell.lmcache refuses them."""
+    find = factory.get_connector_class
+
+    def find_or_ours(config: Any) -> Any:
+        found = find(config)
+        if found.__module__ == "lmcache.integration.vllm.lmcache_mp_connector":
+            from rangewell.kv.settings import refuse_unknown_release
+            from rangewell.vllm import releases
+
+            with contextlib.suppress(RuntimeError):
+                releases.refuse_unknown()
+                refuse_unknown_release("LMCache", importlib.metadata.version("lmcache"), ["0.5"])
+                return importlib.import_module("rangewell.vllm.lmcache").LMCacheMPConnector
+        return found
+
+    factory.get_connector_class = staticmethod(find_or_ours)
 
 
 def __getattr__(name: str) -> type:
