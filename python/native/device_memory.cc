@@ -61,6 +61,7 @@ struct PipelineHandle {
     counters["bytes_from_ring"] = pipeline->copied().from_ring.load();
     counters["bytes_from_node"] = pipeline->copied().from_node.load();
     counters["bytes_to_host"] = pipeline->copied().to_host.load();
+    counters["refused_registrations"] = pipeline->refused_registrations();
     return counters;
   }
 

@@ -1,5 +1,8 @@
 #include "device/node_memory.h"
 
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace rangewell::device {
@@ -7,6 +10,15 @@ namespace {
 
 constexpr Duration kRetryAfterRefusal = 60s;
 constexpr Duration kSweepInterval = 500ms;  // A dead node's memory stays allocated until we let go of it.
+
+// On standard error, since the default logger would write into the application's output.
+void LogRefusal(const Status& status, uint64_t count) {
+  spdlog::logger("rangewell", std::make_shared<spdlog::sinks::stderr_color_sink_mt>())
+      .warn(
+          "the GPU refused to register the memory of this host's node (refused_registrations={}): {}. "
+          "Loads from that node take an extra copy. Trying again in a minute.",
+          count, status.message());
+}
 
 }  // namespace
 
@@ -30,6 +42,8 @@ void NodeMemory::Register(const MappingPtr& mapping) {
 
 void NodeMemory::Registered(const MappingPtr& mapping, const Status& status) {
   if (!status.ok()) {
+    if (worth_trying()) LogRefusal(status, refusals_ + 1);
+    ++refusals_;
     registrations_.erase(mapping);
     retry_at_ = loop_.Now() + kRetryAfterRefusal;
     return;

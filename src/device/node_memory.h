@@ -3,6 +3,7 @@
 // another thread, and reads use the ring meanwhile. Apart from that, everything here runs on one loop.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 
@@ -21,6 +22,9 @@ class NodeMemory {
   // False for a while after the device has refused a mapping, when opening a view would be wasted work.
   bool worth_trying() const { return loop_.Now() >= retry_at_; }
 
+  // How often the device has refused a mapping. Any thread may ask.
+  uint64_t refusals() const { return refusals_; }
+
   // If the device can copy from all of `view`, returns something that keeps it so, and keeps the view open.
   // Otherwise returns null, and begins to register what is missing.
   std::shared_ptr<void> Use(View view);
@@ -38,6 +42,7 @@ class NodeMemory {
   // Null while it is being registered. A mapping is unregistered when the last copy of its value has gone.
   std::map<MappingPtr, std::shared_ptr<const Mapping>> registrations_;
   Time retry_at_ = kLongAgo;
+  std::atomic<uint64_t> refusals_ = 0;
   std::unique_ptr<io::Timer> sweep_timer_;
 };
 

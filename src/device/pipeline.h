@@ -23,6 +23,7 @@ class Pipeline {
   Device& device() const { return *device_; }
   size_t pinned_bytes() const { return sizes_.chunk_bytes * (sizes_.read_slots + sizes_.put_slots); }
   const CopiedBytes& copied() const { return copied_; }
+  uint64_t refused_registrations() const { return node_memory_.refusals(); }
 
   // These are like the Client's calls, but the buffers are on the device. They touch none of them until
   // `after` is done, and when they report progress or their end, the copies in question have finished.

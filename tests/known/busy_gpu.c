@@ -6,13 +6,14 @@
 #include <string.h>
 #include <unistd.h>
 
-volatile int busy_seconds, waits;
+volatile int busy_seconds, waits, refuses_read_only;
 
 #define OK(name) int name() { return 0; }
 OK(cuInit) OK(cuGetErrorString) OK(cuDeviceGet) OK(cuDevicePrimaryCtxRetain) OK(cuCtxPushCurrent_v2) OK(cuCtxPopCurrent_v2)
 OK(cuThreadExchangeStreamCaptureMode) OK(cuCtxGetStreamPriorityRange) OK(cuStreamCreateWithPriority) OK(cuStreamDestroy_v2)
 OK(cuStreamSynchronize) OK(cuEventCreate) OK(cuEventDestroy_v2) OK(cuEventRecord) OK(cuEventQuery) OK(cuEventSynchronize)
-OK(cuMemFree_v2) OK(cuMemFreeHost) OK(cuMemHostRegister_v2) OK(cuMemHostUnregister) OK(cuModuleLoadData) OK(cuModuleGetFunction)
+OK(cuMemFree_v2) OK(cuMemFreeHost) OK(cuMemHostUnregister) OK(cuModuleLoadData) OK(cuModuleGetFunction)
+int cuMemHostRegister_v2(void* at, size_t size, unsigned flags) { return refuses_read_only && (flags & 8) ? 801 : 0; }
 int cuMemAlloc_v2(void** at, size_t size) { *at = malloc(size); return 0; }
 int cuMemHostAlloc(void** at, size_t size) { *at = malloc(size); return 0; }
 int cuMemcpyHtoDAsync_v2(void* to, void* from, size_t size) { memcpy(to, from, size); return 0; }

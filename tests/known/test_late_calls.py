@@ -104,7 +104,7 @@ def test_a_read_ends_in_time_though_its_thread_is_held_up_in_mid_copy(shared_poo
     promise(late <= GRACE, f"it ended {late:.3f} s late")
 
 
-LOAD = """
+ON_GPU = """
 import ctypes, sys, time
 driver = ctypes.CDLL(sys.argv[2])
 import numpy as np, rangewell
@@ -118,7 +118,9 @@ class OnGpu:
         pointer_of.restype, pointer_of.argtypes = ctypes.c_void_p, [ctypes.py_object, ctypes.c_char_p]
         ctypes.c_int.from_address(pointer_of(capsule, b"dltensor") + 8).value = 2
         return capsule
+"""
 
+LOAD = """
 with rangewell.connect(sys.argv[1], "gpu", timeout=60) as pool:
     pool.put("k", bytes(1 << 20), timeout=60)
     pool.read("k", into=OnGpu(), timeout=60)
@@ -137,5 +139,5 @@ with rangewell.connect(sys.argv[1], "gpu", timeout=60) as pool:
 @known_issue()
 def test_a_load_ends_in_time_though_its_copy_waits_on_the_gpu(shared_pool, tmp_path):
     driver = library("busy_gpu.c", tmp_path / "libcuda.so.1")
-    late = float(run_python(LOAD, shared_pool.address, driver))
+    late = float(run_python(ON_GPU + LOAD, shared_pool.address, driver))
     promise(late <= GRACE, f"it ended {late:.3f} s late")

@@ -37,7 +37,7 @@ class PagedMemory:
         return self._table.packing
 
     def counters(self) -> dict[str, int]:
-        """The pinned bytes of the GPU's pipeline, and the totals that it has copied. Empty in host memory."""
+        """The GPU pipeline's pinned bytes, copied bytes and refused registrations. Empty in host memory."""
         return self._pipeline.counters() if self._pipeline else {}
 
     def pages(self, page_ids: Sequence[int]) -> "PagedState":
