@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.22)
-project(Rangewell VERSION 0.1.0 LANGUAGES CXX)
+project(Rangewell VERSION 0.2.0 LANGUAGES CXX)
 
 option(RANGEWELL_SERVERS "Build the servers and the rangewell program" ON)
 option(RANGEWELL_BENCH "Build rangewell-bench" ON)

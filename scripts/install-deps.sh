@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # install-deps.sh GROUP...: installs whatever is missing of scripts/deps/GROUP.apt (with apt) and
-# scripts/deps/GROUP.pip (into .venv), and says so first.
+# scripts/deps/GROUP.pip and GROUP.conda (into .venv), and says so first.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -84,6 +84,11 @@ install_python_packages() {
       echo "Installing into .venv: $(entries "$list" | xargs)"
       .venv/bin/python -m pip install --quiet --disable-pip-version-check -r "$list"
       cp "$list" ".venv/installed-$group.pip"
+    fi
+    list=scripts/deps/$group.conda
+    if [ -f "$list" ] && ! cmp -s "$list" ".venv/installed-$group.conda"; then
+      .venv/bin/python packaging/conda_forge.py ".venv/conda-$group" "$list"
+      cp "$list" ".venv/installed-$group.conda"
     fi
   done
 }

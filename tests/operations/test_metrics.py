@@ -101,6 +101,17 @@ def test_prometheus_scrapes_a_pool_and_notices_trouble(start_pool, start_prometh
     eventually(lambda: query('ALERTS{alertname="RangewellServerDown"}'))
 
 
+def test_prometheus_answers_every_query_of_the_dashboard(start_pool, start_prometheus) -> None:
+    query = start_prometheus(start_pool(nodes=2))
+    panels = json.loads((ROOT / "deploy/grafana/dashboard.json").read_text())["panels"]
+    expressions = [
+        target["expr"] for panel in panels if panel["type"] != "row" for target in panel["targets"]
+    ]
+    filled = [text.replace("$job", "rangewell").replace("$__rate_interval", "1m") for text in expressions]
+    eventually(lambda: query("min(count_over_time(rangewell_build_info[1m])) > 1"))  # A rate takes two.
+    assert filled and [text for text in filled if not query(text)] == []
+
+
 def test_the_metrics_count_what_clients_did(start_pool):
     cluster = start_pool(memory="16MiB")
     objects = fill(cluster)

@@ -1,20 +1,21 @@
+{{- $bytes := include "rangewell.nodeBytes" . }}
+{{- $limit := printf "%dMi" (divf $bytes 1048576 | mulf 1.05 | ceil | add 128) }}
+{{- $role := list $ "node" }}
+{{- $labels := include "rangewell.labels" $role }}
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:
-  name: rangewell-node
+  name: {{ .Release.Name }}-node
+  labels: {{ $labels }}
 spec:
-  selector: {matchLabels: {app: rangewell-node}}
+  selector: {matchLabels: {{ $labels }}}
   updateStrategy: {rollingUpdate: {maxUnavailable: 1}}
   template:
     metadata:
-      labels: {app: rangewell-node}
-      annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7510"}
+      labels: {{ $labels }}
+      annotations: {prometheus.io/scrape: "true", prometheus.io/port: "{{ .Values.node.httpPort }}"}
     spec:
-      automountServiceAccountToken: false
-      # Kubernetes would otherwise set variables that begin with RANGEWELL_.
-      enableServiceLinks: false
-      securityContext: {runAsNonRoot: true, seccompProfile: {type: RuntimeDefault}}
-      nodeSelector: {rangewell/node: "true"}
+      {{- include "rangewell.pod" $role | nindent 6 }}
       # A client finds its own host's node by having the same IP address, and shares its memory by being in the
       # same network namespace. So engines should use this too.
       hostNetwork: true
@@ -23,21 +24,29 @@ spec:
       terminationGracePeriodSeconds: 31536000
       containers:
         - name: node
-          image: rangewell:0.1.0
-          args: [node, --secret-file=/etc/rangewell/secret]
+          image: {{ include "rangewell.image" . }}
+          args:
+            - node
+            - --secret-file=/etc/rangewell/secret
+            {{- if .Values.node.shareMemory }}
+            - --share-memory
+            {{- end }}
+            {{- range .Values.node.extraArgs }}
+            - {{ quote . }}
+            {{- end }}
           env:
             - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
             - {name: NODE_PID, value: "1"}
-            - {name: RANGEWELL_LISTEN, value: "$(HOST_IP):7410"}
-            - {name: RANGEWELL_HTTP, value: "$(HOST_IP):7510"}
-            - {name: RANGEWELL_POOL, valueFrom: {configMapKeyRef: {name: rangewell, key: pool}}}
-            - {name: RANGEWELL_MEMORY, valueFrom: {configMapKeyRef: {name: rangewell, key: memory}}}
+            - {name: RANGEWELL_LISTEN, value: "$(HOST_IP):{{ .Values.node.port }}"}
+            - {name: RANGEWELL_HTTP, value: "$(HOST_IP):{{ .Values.node.httpPort }}"}
+            - {name: RANGEWELL_POOL, value: "{{ include "rangewell.pool" . }}"}
+            - {name: RANGEWELL_MEMORY, value: "{{ $bytes }}"}
             - {name: RANGEWELL_TLS_CA, value: /etc/rangewell/ca.pem}
             - {name: RANGEWELL_TLS_CERT, value: /etc/rangewell/cert.pem}
             - {name: RANGEWELL_TLS_KEY, value: /etc/rangewell/key.pem}
           ports:
-            - {name: pool, containerPort: 7410}
-            - {name: http, containerPort: 7510}
+            - {name: pool, containerPort: {{ .Values.node.port }}}
+            - {name: http, containerPort: {{ .Values.node.httpPort }}}
           lifecycle:
             preStop:
               exec:
@@ -60,12 +69,10 @@ spec:
                     until drain || stays_empty; do sleep 1; done
           livenessProbe: {httpGet: {path: /healthz, port: http}, timeoutSeconds: 5, terminationGracePeriodSeconds: 30}
           readinessProbe: {httpGet: {path: /readyz, port: http}, timeoutSeconds: 5, periodSeconds: 2}
-          resources: {requests: {cpu: "2", memory: 17Gi}, limits: {memory: 17Gi}}
+          resources: {requests: {cpu: {{ quote .Values.node.cpu }}, memory: {{ $limit }}}, limits: {memory: {{ $limit }}}}
           securityContext:
             allowPrivilegeEscalation: false
             capabilities: {drop: [ALL]}
             readOnlyRootFilesystem: true
           volumeMounts:
             - {name: secret, mountPath: /etc/rangewell, readOnly: true}
-      volumes:
-        - {name: secret, secret: {secretName: rangewell}}

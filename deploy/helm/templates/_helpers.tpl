@@ -1,0 +1,58 @@
+{{/* These take (list $ ROLE), where ROLE is node, meta or etcd. */}}
+
+{{- define "rangewell.labels" -}}
+{app.kubernetes.io/name: rangewell, app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}, app.kubernetes.io/component: {{ last . }}}
+{{- end }}
+
+{{/* The full name of a role's Service, which works from any namespace. */}}
+{{- define "rangewell.service" -}}
+{{- $ := first . -}}
+{{ $.Release.Name }}-{{ last . }}.{{ $.Release.Namespace }}.svc.{{ $.Values.clusterDomain }}
+{{- end }}
+
+{{/* The full names of its pods, with spaces between. */}}
+{{- define "rangewell.members" -}}
+{{- $service := include "rangewell.service" . -}}
+{{- $name := printf "%s-%s" (first .).Release.Name (last .) -}}
+{{- range until (int (get (first .).Values (last .)).replicas) }}{{ if . }} {{ end }}{{ $name }}-{{ . }}.{{ $service }}{{ end }}
+{{- end }}
+
+{{- define "rangewell.pod" -}}
+{{- $ := first . -}}
+{{- $role := get $.Values (last .) -}}
+automountServiceAccountToken: false
+# Kubernetes would otherwise set variables that begin with RANGEWELL_ or ETCD_.
+enableServiceLinks: false
+securityContext:
+  runAsNonRoot: true
+  fsGroup: 65532
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: {type: RuntimeDefault}
+priorityClassName: {{ include "rangewell.priorityClass" $ }}
+imagePullSecrets: {{ toJson $.Values.image.pullSecrets }}
+nodeSelector: {{ toJson $role.nodeSelector }}
+tolerations: {{ toJson $role.tolerations }}
+volumes:
+  - {name: secret, secret: {secretName: {{ $.Values.existingSecret | default (print $.Release.Name "-keys") }}}}
+{{- end }}
+
+{{/* These take $. */}}
+
+{{- define "rangewell.pool" -}}
+{{ include "rangewell.members" (list $ "meta") | replace " " (printf ":%v," .Values.meta.port) }}:{{ .Values.meta.port }}
+{{- end }}
+
+{{- define "rangewell.image" -}}
+{{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}
+{{- end }}
+
+{{/* A class belongs to no namespace, so its name has ours in it. */}}
+{{- define "rangewell.priorityClass" -}}
+{{ .Values.priorityClass.existing | default (printf "%s.%s" .Release.Name .Release.Namespace) }}
+{{- end }}
+
+{{- define "rangewell.nodeBytes" -}}
+{{- $units := dict "M" 1e6 "G" 1e9 "T" 1e12 "Mi" 1048576 "Gi" 1073741824 "Ti" 1099511627776 -}}
+{{- $size := .Values.node.memory -}}
+{{ mulf (regexFind "[0-9.]+" $size) (get $units (regexFind "[MGT]i?" $size)) | int64 }}
+{{- end }}

@@ -1,0 +1,152 @@
+"""The Helm chart installs, and its containers' commands, moved to loopback, make a working pool."""
+
+import base64
+import socket
+import ssl
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import kubernetes_validate
+import pytest
+import yaml
+
+from local_pool import DIRECT, PATIENCE, TRANSIENT, eventually, free_address, run_program
+from operations.host import Host
+from operations.kubernetes import CHART, ApiServer, Pod, helm, pod_spec, rendered
+
+ROLES = "etcd", "meta", "node"
+
+
+@pytest.fixture
+def api(tmp_path_factory: pytest.TempPathFactory) -> Iterator[ApiServer]:
+    host = Host(tmp_path_factory.mktemp("api"))
+    yield ApiServer(host)
+    host.stop()
+
+
+def keys_in(api: ApiServer) -> dict[str, bytes]:
+    data = api.call("api/v1/namespaces/cache/secrets/pool-keys")["data"]
+    return {name: base64.b64decode(value) for name, value in data.items()}
+
+
+def test_the_chart_passes_its_linter_and_matches_the_schemas() -> None:
+    helm("lint", "--strict", CHART, "--set=existingSecret=own")
+    assert len(rendered()) == 9
+    for manifest in rendered().values():
+        kubernetes_validate.validate(manifest, kubernetes_validate.latest_version(), strict=True)
+    version = yaml.safe_load((CHART / "Chart.yaml").read_text())["appVersion"]
+    assert version in run_program("--version").stdout.decode().split()
+
+
+@pytest.mark.parametrize(
+    ("memory", "size", "limit"),
+    [("16Gi", 16 << 30, "17332Mi"), ("1.5GiB", 3 << 29, "1741Mi"), ("200G", 200 * 10**9, "200400Mi")],
+)
+def test_a_nodes_limit_follows_its_memory(memory: str, size: int, limit: str) -> None:
+    (container,) = pod_spec("node", f"node.memory={memory}")["containers"]
+    assert {"name": "RANGEWELL_MEMORY", "value": str(size)} in container["env"]
+    assert container["resources"]["limits"] == {"memory": limit}
+
+
+@pytest.mark.parametrize(
+    "setting", ["node.memory=16", "node.memory=lots", "node.memroy=1Gi", "etcd.replicas=2"]
+)
+def test_a_bad_value_is_refused_by_name(setting: str) -> None:
+    with pytest.raises(RuntimeError, match=setting.split("=")[0].split(".")[1]):
+        rendered(setting)
+
+
+def test_an_upgrade_keeps_the_keys_and_renews_the_certificate(api: ApiServer, tmp_path: Path) -> None:
+    with pytest.raises(RuntimeError, match="set existingSecret"):
+        api.install()
+    api.add_host("127.0.0.1")
+    assert "RANGEWELL_POOL=pool-meta-0.pool-meta.cache.svc.cluster.local:7400," in api.install()
+    for role in ROLES:
+        pod = {"metadata": {"name": role}, "spec": pod_spec(role).copy()}
+        pod["spec"]["volumes"] = [*pod["spec"]["volumes"], {"name": "data", "emptyDir": {}}]
+        admitted = api.call("api/v1/namespaces/cache/pods?fieldValidation=Strict", pod)["spec"]
+        assert admitted["priority"] == 1_000_000
+        assert any(each["key"] == "nvidia.com/gpu" for each in admitted["tolerations"]) == (role == "node")
+
+    before = keys_in(api)
+    api.add_host("127.0.0.2")
+    api.install()
+    after = keys_in(api)
+    assert {name for name in before if before[name] != after[name]} == {"cert.pem"}
+    (tmp_path / "ca.pem").write_bytes(before["ca.pem"])
+    verify = ["openssl", "verify", "-CAfile", tmp_path / "ca.pem", "-verify_ip", "127.0.0.2"]
+    assert [subprocess.run(verify, input=keys["cert.pem"]).returncode for keys in (before, after)] == [2, 0]
+    with pytest.raises(RuntimeError, match="Set it back to 3"):
+        api.install("--set=etcd.replicas=5")
+
+
+def test_the_containers_make_a_pool_whose_nodes_drain_themselves(api: ApiServer, host: Host) -> None:
+    api.add_host("127.0.0.1")
+    api.install()
+    for name, value in keys_in(api).items():
+        (host.folder / name).write_bytes(value)
+    etcds, metas = ([Pod(host, role, {}, ordinal) for ordinal in range(3)] for role in ("etcd", "meta"))
+    nodes = [Pod(host, "node", {"memory": "8MiB"}, RANGEWELL_DOMAIN=f"host{i}") for i in range(3)]
+    for pod in (*etcds, *metas, *nodes):
+        pod.await_probes()
+    with host.connect(address := metas[0].addresses["pool"]) as pool:
+        assert pool.put("k", b"data", replicas=1, timeout=PATIENCE)
+        (holder,) = pool.stat("k", timeout=PATIENCE).holders
+        next(pod for pod in nodes if pod.addresses["pool"] == holder).delete()
+        assert pool.read("k", timeout=PATIENCE) == b"data"
+
+    trust = ssl.create_default_context(cafile=host.folder / "ca.pem")
+    for name in "pool-meta", "pool-meta-2.pool-meta":
+        for suffix in "", ".cache", ".cache.svc", ".cache.svc.cluster.local":
+            trust.wrap_socket(
+                socket.create_connection(address.split(":")), server_hostname=name + suffix
+            ).close()
+
+
+@pytest.mark.parametrize(
+    ("nodes", "count", "complaint"), [(2, 4, b"failure domain"), (3, 90, b"nowhere to go")]
+)
+def test_a_pod_that_cannot_be_drained_waits_for_another_node(host, nodes, count, complaint):
+    settings = {"ledger": host.ledger, "memory": "8MiB"}
+    meta = Pod(host, "meta", settings)
+    settings["pool"] = meta.addresses["pool"]
+    pods = [Pod(host, "node", settings, RANGEWELL_DOMAIN=f"host{i}") for i in range(nodes)]
+    for pod in (meta, *pods):
+        pod.await_probes()
+    with host.connect(settings["pool"]) as pool:
+        keys = [f"k{i}" for i in range(count)]
+        for key in keys:
+            eventually(lambda key=key: [pool.put(key, bytes(400_000), replicas=1)], despite=TRANSIENT)
+        held = {
+            key: info.holders for key, info in zip(keys, pool.stat_many(keys, PATIENCE), strict=True) if info
+        }
+        pod = next(pod for pod in pods if pod.addresses["pool"] in held[keys[-1]])
+
+        hook = pod.start_hook(stderr=subprocess.PIPE)
+        assert any(complaint in line for line in hook.stderr), "no drain failed"
+        assert any(complaint in line for line in hook.stderr), "the hook gave up"
+        Pod(host, "node", settings | {"memory": "32MiB"}, RANGEWELL_DOMAIN="added")
+        pod.delete(hook)
+        for key in [key for key, holders in held.items() if pod.addresses["pool"] in holders]:
+            assert pool.read(key, timeout=PATIENCE) == bytes(400_000)
+
+
+def test_an_empty_pod_that_cannot_be_drained_takes_no_put_once_its_hook_has_ended(host):
+    settings = {"ledger": host.ledger, "memory": "8MiB"}
+    meta = Pod(host, "meta", settings)
+    settings["pool"] = meta.addresses["pool"]
+    pods = [Pod(host, "node", settings, RANGEWELL_DOMAIN=f"host{i}") for i in range(2)]
+    for pod in (meta, *pods):
+        pod.await_probes()
+    with host.connect(settings["pool"]) as pool:
+        assert pods[0].start_hook().wait(PATIENCE) == 0
+        for key in map(str, range(20)):
+            eventually(lambda key=key: [pool.put(key, bytes(100_000), replicas=1)], despite=TRANSIENT)
+            assert list(pool.stat(key, timeout=PATIENCE).holders) == [pods[1].addresses["pool"]]
+
+
+def test_a_pod_that_never_joined_a_pool_can_be_deleted(host):
+    pod = Pod(host, "node", {"memory": "8MiB", "pool": free_address()})
+    eventually(lambda: DIRECT.open(f"http://{pod.addresses['http']}/healthz").read(), despite=(OSError,))
+    pod.delete()
