@@ -13,8 +13,9 @@ namespace rangewell::access {
 
 struct Keys {
   std::optional<Token> token;      // Proved on the connections that this process opens.
-  std::optional<Secrets> secrets;  // A server without them lets everybody do everything.
+  std::optional<Secrets> secrets;  // A server without them lets those whom it admits do everything.
   io::TlsContext::Ptr tls;
+  std::optional<uid_t> only_user = {};  // Whom such a server admits, if not everybody.
 
   static Keys OfServer(Secrets secrets) { return {secrets.IssueForServer(), std::move(secrets), nullptr}; }
 };

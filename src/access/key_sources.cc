@@ -73,7 +73,8 @@ void KeyWatcher::Watch(const std::shared_ptr<Shared>& shared, const KeySources& 
     if (shared->stopped) return;
     if (!guard) continue;
     // One by one, so that a certificate that cannot be used holds up no revocation.
-    Result<Keys> keys = LoadKeys({.token = sources.token, .secrets = sources.secrets});
+    Result<Keys> keys =
+        LoadKeys({.token = sources.token, .secrets = sources.secrets, .only_user = sources.only_user});
     Result<Keys> tls = LoadKeys({.tls = sources.tls});
     refusal = {};
     if (tls.ok() && tls->tls) {
@@ -117,7 +118,7 @@ std::string FromEnvironment(const char* name) {
 }
 
 Result<Keys> LoadKeys(const KeySources& sources) {
-  Keys keys;
+  Keys keys{.only_user = sources.only_user};
   if (!sources.secrets.empty()) {
     auto secrets = Load<Secrets>(sources.secrets, "secret");
     if (!secrets.ok()) return secrets.status();

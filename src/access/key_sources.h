@@ -22,6 +22,7 @@ struct KeySources {
   Source secrets;  // A server's.
   io::TlsFiles tls;
   std::string host;  // By which peers reach a server, and which its certificate must therefore name.
+  std::optional<uid_t> only_user = {};  // As in Keys.
 };
 
 // The variable's value, or nothing.

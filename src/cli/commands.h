@@ -27,9 +27,11 @@ struct UpOptions {
   // Gives the shell back once the pool serves: after 0.3 s with SQLite, in one run. It is off so that Ctrl-C
   // ends a trial and leaves nothing behind. Turn it on in scripts. See journal/local-pools.md.
   bool detach = false;
-  // Keeps out the host's other users, at a cost too small to measure in reads. It is off because every client
-  // then needs the token. Turn it on where the host is shared. See journal/access.md.
+  // Admits whoever has a token, and keeps namespaces apart, at a cost too small to measure in reads. It is
+  // off because every client then needs a token. Turn it on to share the pool with some users. See
+  // journal/access.md.
   bool secure = false;
+  bool insecure = false;      // As in ServerOptions.
   bool share_memory = false;  // As in node::Config.
   // Encrypts every connection. It is off because a local pool's bytes cross no network, and reads took three
   // times the processor time when it was added. Turn it on to try clients with TLS. See journal/access.md,
@@ -45,9 +47,9 @@ struct ServerOptions {
   // Serves metrics and health checks, at a cost that was not measured. It is off because it opens a port that
   // asks for no token. Set it wherever the pool is monitored. See journal/hostile-peers.md.
   std::string http;
-  // Lets a server without a secret listen beyond loopback. That saves handing out tokens, and 22 us for each
-  // new connection. It is off because whoever can connect may then read, write and remove anything. Turn it
-  // on only in a network that you wholly trust. See journal/access.md.
+  // Lets a server without a secret admit other users, and listen beyond loopback. That saves handing out
+  // tokens, and 22 us for each new connection. It is off because whoever can connect may then read, write and
+  // remove anything. Turn it on only in a network that you wholly trust. See journal/access.md.
   bool insecure = false;
   // Tokens keep strangers and tenants apart, and TLS keeps the bytes from those who can see the network. Both
   // are off until they are given files, which only an operator can make, and TLS costs processor time. Use a

@@ -224,6 +224,8 @@ Status Up(const UpOptions& options) {
   if (options.secure)
     fmt::print("  Clients need a token: export RANGEWELL_TOKEN_FILE={}\n", pool.keys().token);
   if (options.tls) fmt::print("  Clients need TLS: export RANGEWELL_TLS_CA={}\n", pool.keys().tls.authority);
+  if (options.ledger == "etcd" && !options.tls && !options.insecure)
+    fmt::print("  Without --tls, every user of this host can read and change what etcd holds\n");
   std::fflush(stdout);
   if (!options.detach) return pool.Watch();
   pool.Detach();

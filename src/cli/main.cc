@@ -162,6 +162,8 @@ class CommandLine {
     up->add_option("--dir", up_.dir, dir_help + ". Without it, other commands find the pool by themselves");
     up->add_flag("--detach", up_.detach, "Return once the pool serves, and leave it running");
     up->add_flag("--secure", up_.secure, "Give the pool a secret, and write a token for it to DIR/token");
+    up->add_flag("--insecure", up_.insecure, "Let every user of this host read and change the objects")
+        ->excludes("--secure");
     up->add_flag("--share-memory", up_.share_memory, kShareMemoryHelp);
     up->add_flag("--tls", up_.tls, "Encrypt every connection, with test certificates written to DIR");
 
@@ -337,7 +339,7 @@ class CommandLine {
     command->add_option("--http", server.http,
                         "HOST:PORT for /metrics, /healthz, /readyz and a meta server's page");
     command->add_flag("--insecure", server.insecure,
-                      "Listen beyond loopback without a secret, open to whoever can connect");
+                      "Without a secret, admit whoever can connect, and not only this user on loopback");
     AddSecret(command, server.secret_file);
     AddTls(command, "--tls", server.tls);
   }

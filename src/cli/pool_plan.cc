@@ -76,12 +76,14 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, cons
 
   PoolPlan plan{.ledger = *ledger};
   const std::string program = launch::ThisProgram();
+  launch::Argv access_flags = keys.ServerFlags();
+  if (options.insecure) access_flags.emplace_back("--insecure");
   std::string& address = plan.cluster.address;
   for (Member& meta : *metas) {
     meta.argv = {program,   "meta",     "--listen",  meta.listen,  "--http",
                  meta.http, "--ledger", plan.ledger, "--replicas", std::to_string(options.replicas)};
     if (!options.shedding) meta.argv.insert(meta.argv.end(), {"--shedding", "off"});
-    std::ranges::copy(keys.ServerFlags(), std::back_inserter(meta.argv));
+    std::ranges::copy(access_flags, std::back_inserter(meta.argv));
     address += (address.empty() ? "" : ",") + meta.listen;
   }
   for (Member& node : *nodes) {
@@ -90,7 +92,7 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, cons
                  node.http,  "--pool", address,    "--memory",  std::to_string(options.memory),
                  "--domain", node.name};
     if (options.share_memory) node.argv.emplace_back("--share-memory");
-    std::ranges::copy(keys.ServerFlags(), std::back_inserter(node.argv));
+    std::ranges::copy(access_flags, std::back_inserter(node.argv));
   }
   for (auto* members : {&*nodes, &*metas, &*etcd}) {
     plan.cluster.processes.insert(plan.cluster.processes.end(), members->begin(), members->end());

@@ -56,7 +56,10 @@ Result<ServerProcess> Prepare(const std::string& listen, const std::string& adve
   launch::RaiseOpenFileLimit();
   const std::string host(HostOf(advertise.empty() ? listen : advertise));
   auto keys =
-      access::KeyWatcher::Start({.secrets = SecretSource(options.secret_file), .tls = tls, .host = host});
+      access::KeyWatcher::Start({.secrets = SecretSource(options.secret_file),
+                                 .tls = tls,
+                                 .host = host,
+                                 .only_user = options.insecure ? std::nullopt : std::optional(geteuid())});
   if (!keys.ok()) return keys.status();
   return ServerProcess{stop, std::move(*keys), host};
 }

@@ -12,6 +12,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -87,6 +88,8 @@ class Stream {
   virtual std::string local_host() const = 0;
   virtual std::string peer_host() const = 0;
   bool crosses_link() const { return local_host() != peer_host(); }
+  // Known only while a process on this host has the other end open.
+  virtual std::optional<uid_t> peer_user() const { return std::nullopt; }
 
   // How long ago the bytes last read reached this host, or 0 if that is not known. It is time that they
   // waited for a processor, which says nothing about the network.

@@ -19,6 +19,7 @@ class OpeningStream : public Stream {
   Descriptor TakeAttached() override { return inner_->TakeAttached(); }
   std::string local_host() const override { return inner_->local_host(); }
   std::string peer_host() const override { return inner_->peer_host(); }
+  std::optional<uid_t> peer_user() const override { return inner_->peer_user(); }
   Duration since_arrival() const override { return inner_->since_arrival(); }
   std::string error() const override { return failure_.ok() ? inner_->error() : failure_.message(); }
   bool nobody_listens() const override { return inner_->nobody_listens(); }

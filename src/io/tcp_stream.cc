@@ -8,6 +8,8 @@
 #include <cstring>
 #include <system_error>
 
+#include "io/socket_owner.h"
+
 namespace rangewell::io {
 namespace {
 
@@ -152,6 +154,14 @@ std::string TcpStream::local_host() const {
 std::string TcpStream::peer_host() const {
   const auto endpoint = Endpoint::PeerOf(socket_.number());
   return endpoint ? endpoint->host() : "";
+}
+
+std::optional<uid_t> TcpStream::peer_user() const {
+  const auto local = Endpoint::LocalOf(socket_.number());
+  const auto peer = Endpoint::PeerOf(socket_.number());
+  if (!local || !peer) return std::nullopt;
+  const std::optional<uid_t> user = OwnerBySockDiag(*peer, *local);
+  return user ? user : OwnerByProc(*peer, *local);
 }
 
 }  // namespace rangewell::io

@@ -24,6 +24,7 @@ class TcpStream final : public Stream {
   void DiscardOnClose() override;
   std::string local_host() const override;
   std::string peer_host() const override;
+  std::optional<uid_t> peer_user() const override;
   Duration since_arrival() const override;
   std::string error() const override { return error_; }
   bool nobody_listens() const override { return nobody_listens_; }

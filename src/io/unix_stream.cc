@@ -136,6 +136,13 @@ class UnixStream final : public Stream {
   std::string peer_host() const override { return host_; }
   std::string error() const override { return error_; }
 
+  std::optional<uid_t> peer_user() const override {
+    ucred peer{};
+    socklen_t size = sizeof peer;
+    if (getsockopt(socket_.number(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return std::nullopt;
+    return peer.uid;
+  }
+
   // If the kernel will not say, it counts as closed.
   bool closed_by_peer() const override {
     pollfd end{.fd = socket_.number(), .events = POLLRDHUP};

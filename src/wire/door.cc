@@ -61,7 +61,7 @@ class Door::CheckingStream final : public GreetingStream {
       if (inner().denied()) door_.NoteRefusal(*this);  // By TLS.
       if (!theirs) return Need::kInput;
       const auto keys = access::KeysOf(door_.credentials_);
-      if (!keys->secrets) return AdmitAnyone(*theirs);
+      if (!keys->secrets) return AdmitWithoutProof(*theirs, keys->only_user);
       Answer(*theirs, *keys->secrets);
     }
     if (failed() || !Flush()) return Need::kRoom;
@@ -72,10 +72,23 @@ class Door::CheckingStream final : public GreetingStream {
     return Need::kNothing;
   }
 
-  Need AdmitAnyone(const Hello& theirs) {
+  Need AdmitWithoutProof(const Hello& theirs, std::optional<uid_t> only_user) {
+    if (only_user) CheckUser(*only_user);
+    if (failed()) return Need::kNothing;
     SayGreeting({});
     if (!theirs.claims().empty()) Flush();  // It sends no request before it has seen this.
     return Admit(access::Grant::Everything());
+  }
+
+  void CheckUser(uid_t only_user) {
+    const std::optional<uid_t> user = peer_user();
+    if (!user)
+      return TurnAway({Code::kUnavailable, "it has hung up, or the kernel does not say whose it is"});
+    if (*user == only_user) return;
+    Refuse(fmt::format(
+        "the pool admits only its own user, uid {}, and this is uid {}: to share it, start it with "
+        "a secret (`rangewell up --secure`) or with --insecure",
+        only_user, *user));
   }
 
   void Answer(const Hello& theirs, const access::Secrets& secrets) {

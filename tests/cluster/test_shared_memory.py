@@ -153,7 +153,8 @@ with rangewell.connect(sys.argv[1], threads=1, timeout=60) as pool:
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can become another user")
-def test_a_client_may_be_another_user(cluster):
+def test_a_client_may_be_another_user(start_pool):
+    cluster = start_pool(nodes=1, replicas=1, metas=1, insecure=True)
     code = """
 import os, sys, rangewell
 os.setuid(65534)
