@@ -9,3 +9,9 @@
 **The test.** `test_a_close_between_the_steps_of_a_call_is_unavailable_too` failed before.
 
 **The cost.** A loop that retries on `Unavailable` no longer ends by itself when its pool is closed.
+
+## The second fix
+
+The audit's `closing` still failed, in 5 rounds of 5 with seed 50871. It goes by an error's class, and this one was no documented class. A program that tests for `ValueError` first
+would also have taken the close for bad input. A whole read knows when it is past its first step, so from then on it raises a plain `Unavailable`.
+`test_a_close_between_the_steps_of_a_whole_read_is_no_bad_input` failed before, and the scenario passes unchanged. Other calls on a closed pool raise the error that is both.

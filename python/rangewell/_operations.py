@@ -13,7 +13,7 @@ from collections.abc import Callable, Generator, Iterable, Mapping, Sized
 from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeAlias, TypeVar, get_args
 
 from rangewell import _native
-from rangewell._errors import Error, Miss, Timeout
+from rangewell._errors import Closed, Error, Miss, Timeout, Unavailable
 from rangewell._types import Buffers, Key, ObjectInfo, ObjectPut, ObjectRead, Ranges
 from rangewell._view import View
 
@@ -221,25 +221,28 @@ def _read_whole(
 
     # Any size that this client knows will do for a try, which so needs no meta server while a lease lasts.
     info = yield from stat(client, key, timeout, accept_expired=True, fail_fast=fail_fast)
-    if version not in (None, info.version):
-        info = yield from stat(client, key, left(), fail_fast=fail_fast)
-        if version != info.version:
-            # A read of nothing tells a malformed version from one that is gone.
-            yield from _read_ranges(
-                client, ObjectRead(key, [(0, 0)], None, version), left(), False, fail_fast, None
-            )
-            raise Miss("the version asked for has been replaced")
-    while True:
-        try:
-            report = announce if on_progress else None
-            request = ObjectRead(key, [(0, info.size)], into, info.version)
-            return (yield from _read_ranges(client, request, left(), accept_expired, fail_fast, report))
-        except (Miss, ValueError):  # The destination may be too small only for a version that has gone.
-            if version is not None or announced:
-                raise
-            tried, info = info, (yield from stat(client, key, left(), fail_fast=fail_fast))
-            if info.version == tried.version:
-                raise
+    try:
+        if version not in (None, info.version):
+            info = yield from stat(client, key, left(), fail_fast=fail_fast)
+            if version != info.version:
+                # A read of nothing tells a malformed version from one that is gone.
+                yield from _read_ranges(
+                    client, ObjectRead(key, [(0, 0)], None, version), left(), False, fail_fast, None
+                )
+                raise Miss("the version asked for has been replaced")
+        while True:
+            try:
+                report = announce if on_progress else None
+                request = ObjectRead(key, [(0, info.size)], into, info.version)
+                return (yield from _read_ranges(client, request, left(), accept_expired, fail_fast, report))
+            except (Miss, ValueError):  # The destination may be too small only for a version that has gone.
+                if version is not None or announced:
+                    raise
+                tried, info = info, (yield from stat(client, key, left(), fail_fast=fail_fast))
+                if info.version == tried.version:
+                    raise
+    except Closed:  # The call had begun by then, so it was no bad input.
+        raise Unavailable("this connection was closed during the read") from None
 
 
 def read_many(

@@ -136,6 +136,21 @@ def test_a_close_between_the_steps_of_a_call_is_unavailable_too(shared_pool, nam
         pool.read("k", ranges())
 
 
+def test_a_close_between_the_steps_of_a_whole_read_is_no_bad_input(
+    pool: rangewell.Pool, stored: bytes
+) -> None:
+    async def read_across_a_close() -> None:
+        read = asyncio.ensure_future(rangewell.AsyncPool(pool).read("k", timeout=PATIENCE))
+        await asyncio.sleep(0)
+        pool.stat("k", timeout=PATIENCE)  # By now the read knows the size, but has had no turn to go on.
+        pool.close()
+        with pytest.raises(rangewell.Unavailable) as failure:
+            await read
+        assert failure.type is rangewell.Unavailable
+
+    asyncio.run(read_across_a_close())
+
+
 def test_asyncio(shared_pool, namespace):
     async def life_of_a_key(pool: rangewell.AsyncPool, key: str) -> None:
         data, steps = contents(100_000, key), []
