@@ -94,6 +94,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [appended-secret-undid-a-revocation.md](bugs/appended-secret-undid-a-revocation.md): Appending a secret undid a revocation
 - [asyncio-executor.md](bugs/asyncio-executor.md): Under asyncio, four calls waited for the program's executor
 - [attributes-pinned.md](bugs/attributes-pinned.md): Stalled reads of objects with large attributes kept their namespace's puts out
+- [audit-certificate-never-taken-up.md](bugs/audit-certificate-never-taken-up.md): The audit's `wrong_certificate` no longer reached its case
 - [binding-crashed-the-interpreter.md](bugs/binding-crashed-the-interpreter.md): The binding could crash or hang the interpreter
 - [busy-waited-for-other-threads.md](bugs/busy-waited-for-other-threads.md): In Python, a busy refusal waited for other threads and tasks
 - [checkers-excused-losses.md](bugs/checkers-excused-losses.md): The checkers excused losses
