@@ -149,6 +149,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [gpu-loads-starved-others.md](bugs/gpu-loads-starved-others.md): Two loads from a silent node held up every other load into that GPU
 - [gpu-read-missed-a-rewritten-key.md](bugs/gpu-read-missed-a-rewritten-key.md): A read into a GPU said miss for a key that had been written again
 - [guard-asked-localhost.md](bugs/guard-asked-localhost.md): A guard never let its member start if the others advertised `localhost`
+- [guard-asked-the-grpc-port.md](bugs/guard-asked-the-grpc-port.md): A guard never started its member if etcd served HTTP at a port of its own
 - [guard-listened-elsewhere.md](bugs/guard-listened-elsewhere.md): The guard did not listen where etcd would
 - [guard-slow-after-a-power-cut.md](bugs/guard-slow-after-a-power-cut.md): The guard added 2 s to every power cut of etcd
 - [guard-waited-for-good.md](bugs/guard-waited-for-good.md): The guard waited for good, though every member was up

@@ -272,9 +272,15 @@ class CommandLine {
         "An empty ledger may be a wiped one, so the pool serves 13 s after its first meta server starts.\n");
 
     CLI::App* guard = Add(group, "guard", "Start an etcd member once it cannot vote with an old disk",
-                          [this] { return guard::RunEtcd(etcd_command_, note_); });
+                          [this] { return guard::RunEtcd(etcd_command_, note_, etcd_http_urls_); });
     guard->add_option("--note", note_, "A file of its own, which no backup includes: put it in /run")
         ->required();
+    guard
+        ->add_option("--http-urls", etcd_http_urls_,
+                     "Every member's --listen-client-http-urls, if they do not all have the same port")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->default_str("");
     guard->add_option("COMMAND", etcd_command_, "After --, etcd and its flags")->required()->default_str("");
 
     for (CLI::App* command : {node, meta, init}) MakeConfigurable(command);
@@ -361,6 +367,7 @@ class CommandLine {
   InitOptions init_;
   std::vector<std::string> etcd_command_;
   std::string note_;
+  std::vector<std::string> etcd_http_urls_;
   PoolOptions pool_;
   PutCommand put_;
   ReadCommand read_;

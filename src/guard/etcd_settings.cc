@@ -56,6 +56,9 @@ Result<EtcdSettings> EtcdSettings::From(const std::vector<std::string>& command)
   settings.client_urls = absl::StrSplit(Setting(command, "advertise-client-urls") + "," +
                                             Setting(command, "listen-client-urls", "http://localhost:2379"),
                                         ',', absl::SkipEmpty());
+  settings.http_urls = absl::StrSplit(Setting(command, "listen-client-http-urls"), ',', absl::SkipEmpty());
+  settings.client_urls.insert(settings.client_urls.begin(), settings.http_urls.begin(),
+                              settings.http_urls.end());
   settings.listen =
       absl::StrSplit(Setting(command, "listen-peer-urls", "http://localhost:2380"), ',', absl::SkipEmpty());
   settings.self = members.extract(name).mapped();

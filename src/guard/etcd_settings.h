@@ -18,6 +18,7 @@ struct EtcdSettings {
   uint64_t quota = 0;
   bool joins = false;                    // With an empty disk it can only join members that run.
   std::vector<std::string> client_urls;  // Those that it advertises, and those that it listens at.
+  std::vector<std::string> http_urls;    // Those of them that serve HTTP, if the others have only gRPC.
   std::vector<std::string> listen;       // These three are peer URLs.
   std::string self;
   std::vector<std::string> others;

@@ -5,6 +5,7 @@
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
+#include <regex>
 
 #include "base/time.h"
 #include "guard/etcd_settings.h"
@@ -27,7 +28,7 @@ constexpr Duration kComplainEvery = 1min;
 // Says whether the member may start, with a log that has this end. It gives up if the log changes.
 Result<bool> HoldBack(const std::vector<std::string>& command, EtcdSettings settings,
                       const std::optional<LogEnd>& end, const Note& note,
-                      const std::filesystem::path& note_path) {
+                      const std::filesystem::path& note_path, const std::vector<std::string>& http_urls) {
   if (note.VouchesFor(end)) return true;
   const Position own = end ? end->position : Position();
   spdlog::info("this member's disk may be an old one, so it starts when the others make that safe");
@@ -42,7 +43,7 @@ Result<bool> HoldBack(const std::vector<std::string>& command, EtcdSettings sett
                    RefuseAll(std::move(*acceptor), UsesTls(url) ? &settings.peer_tls : nullptr, claim),
                    asio::detached);
   }
-  Survey survey(context, settings);
+  Survey survey(context, settings, http_urls);
   auto read_again_at = Clock::now() + kReadAgainEvery;
   for (auto complain_at = Clock::now() + kComplainAfter;; context.run_for(kBetweenRounds)) {
     const auto others = survey.Take();
@@ -57,9 +58,8 @@ Result<bool> HoldBack(const std::vector<std::string>& command, EtcdSettings sett
     complain_at = Clock::now() + kComplainEvery;
     spdlog::warn(
         "etcd is held back until a majority serves without it, or every member is up. Not heard from: [{}]. "
-        "Up, but not known to serve at a client URL that can be reached from here: [{}]. If the first are "
-        "gone "
-        "for good, and this disk is not an old copy: echo vote > {}",
+        "Up, but not known to serve at a client URL that can be reached from here, or at --http-urls: [{}]. "
+        "If the first are gone for good, and this disk is not an old copy: echo vote > {}",
         fmt::join(survey.Those(Sighting::kSilent), ", "), fmt::join(survey.Those(Sighting::kRunning), ", "),
         note_path.string());
   }
@@ -67,7 +67,12 @@ Result<bool> HoldBack(const std::vector<std::string>& command, EtcdSettings sett
 
 }  // namespace
 
-Status RunEtcd(const std::vector<std::string>& command, const std::filesystem::path& note_path) {
+Status RunEtcd(const std::vector<std::string>& command, const std::filesystem::path& note_path,
+               const std::vector<std::string>& http_urls) {
+  for (const std::string& url : http_urls) {
+    if (!std::regex_match(url, std::regex("https?://[^/]+:[0-9]+")))
+      return {Code::kInvalid, "--http-urls takes URLs such as https://10.0.0.1:2382, and not " + url};
+  }
   const auto settings = EtcdSettings::From(command);
   if (!settings.ok()) return settings.status();
   // First, so that it does not hold the note's lock.
@@ -77,7 +82,7 @@ Status RunEtcd(const std::vector<std::string>& command, const std::filesystem::p
   // An operator may replace the disk while its member waits.
   for (bool cleared = false; !cleared;) {
     const std::optional<LogEnd> end = LogReader(settings->log_folder).ReadToEnd();
-    const Result<bool> may_start = HoldBack(command, *settings, end, *note, note_path);
+    const Result<bool> may_start = HoldBack(command, *settings, end, *note, note_path, http_urls);
     if (!may_start.ok()) return may_start.status();
     cleared = *may_start && LogReader(settings->log_folder).ReadToEnd() == end;
   }

@@ -10,6 +10,8 @@
 namespace rangewell::guard {
 
 // Waits until it is safe, and then this process becomes etcd. It returns only if it fails.
-Status RunEtcd(const std::vector<std::string>& command, const std::filesystem::path& note_path);
+// `http_urls` are further places at which the members may be read.
+Status RunEtcd(const std::vector<std::string>& command, const std::filesystem::path& note_path,
+               const std::vector<std::string>& http_urls);
 
 }  // namespace rangewell::guard

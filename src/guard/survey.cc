@@ -19,13 +19,23 @@ bool IsAt(const json& member, const std::string& url) {
 }
 
 // A member may advertise `localhost`, as etcd does by default, and yet listen where its peers reach it.
-Urls WaysTo(const json& member, const std::string& peer_url) {
+// One that serves HTTP apart from gRPC does not advertise that port, which is likely to be this member's too.
+Urls WaysTo(const json& member, const std::string& peer_url, const Urls& own_http_urls, const Urls& given) {
   const Urls advertised = member.value("clientURLs", Urls());
-  Urls ways = advertised;
-  for (const std::string& url : advertised) {
-    if (const std::string moved = WithHostOf(peer_url, url); std::ranges::count(ways, moved) == 0)
-      ways.push_back(moved);
+  Urls ways;
+  const auto add = [&](const std::string& url) {
+    if (std::ranges::count(ways, url) == 0) ways.push_back(url);
+  };
+  for (const std::string& url : given) add(url);
+  // Another member's host may be down, and would take a timeout.
+  std::ranges::stable_partition(ways,
+                                [&](const std::string& url) { return WithHostOf(peer_url, url) == url; });
+  for (const std::string& own : own_http_urls) {
+    for (const std::string& url : advertised) add(WithHostOf(url, own));
+    add(WithHostOf(peer_url, own));
   }
+  for (const std::string& url : advertised) add(url);
+  for (const std::string& url : advertised) add(WithHostOf(peer_url, url));
   return ways;
 }
 
@@ -85,7 +95,7 @@ asio::awaitable<void> Survey::Look(Other& other) {
     if (!IsAt(member, other.url)) continue;
     other.id = member.at("id");
     other.learner = member.value("isLearner", false);
-    other.client_urls = WaysTo(member, other.url);
+    other.client_urls = WaysTo(member, other.url, settings_.http_urls, http_urls_);
   }
   if (ours) sighting.state = Sighting::kRunning;
   other.learner &= ours;

@@ -18,8 +18,8 @@ inline constexpr char kJoins[] = "joins";  // And then this, if it cannot be the
 
 class Survey {
  public:
-  Survey(boost::asio::io_context& context, const EtcdSettings& settings)
-      : context_(context), settings_(settings), voters_(settings.others) {}
+  Survey(boost::asio::io_context& context, const EtcdSettings& settings, std::vector<std::string> http_urls)
+      : context_(context), settings_(settings), http_urls_(std::move(http_urls)), voters_(settings.others) {}
 
   // Of each of the other voters. None if it has just learned that those are not the ones that it asked.
   std::optional<std::vector<Sighting>> Take();
@@ -44,7 +44,8 @@ class Survey {
 
   boost::asio::io_context& context_;
   const EtcdSettings& settings_;
-  std::vector<std::string> voters_;  // But for this member.
+  const std::vector<std::string> http_urls_;  // Of any of the members, as the operator gave them.
+  std::vector<std::string> voters_;           // But for this member.
   std::vector<Other> others_;
 };
 

@@ -211,3 +211,45 @@ def test_guards_find_each_other_wherever_their_members_would(tmp_path, listens, 
         for process in processes:
             process.kill()
             process.wait()
+
+
+@pytest.mark.parametrize("same_port", [True, False], ids=["same port", "own ports"])
+def test_every_member_starts_if_they_serve_http_apart_from_grpc(tmp_path: Path, same_port: bool) -> None:
+    """An etcd that is too old for the setting ignores it, and advertises a port that has no HTTP either."""
+    usage = subprocess.run(["etcd", "--help"], capture_output=True, text=True, env=NATIVE_ENVIRONMENT)
+    has_setting = "--listen-client-http-urls" in usage.stdout + usage.stderr
+    hosts = [f"127.0.0.{2 + i}" for i in range(3)]
+    grpc, peer, *ports = (free_address().partition(":")[2] for _ in range(5))
+    urls = {host: f"http://{host}:{ports[0 if same_port else i]}" for i, host in enumerate(hosts)}
+
+    def start(host: str) -> subprocess.Popen[bytes]:
+        flags = {
+            "name": host,
+            "initial-cluster": ",".join(f"{each}=http://{each}:{peer}" for each in hosts),
+            "listen-peer-urls": f"http://{host}:{peer}",
+            "initial-advertise-peer-urls": f"http://{host}:{peer}",
+            "listen-client-urls": f"http://{host}:{grpc}" if has_setting else urls[host],
+            "advertise-client-urls": f"http://{host}:{grpc}",
+        }
+        guard = ["setpriv", "--pdeathsig=KILL", PROGRAM, "guard", f"--note={tmp_path}/{host}.note"]
+        guard += [] if same_port else [f"--http-urls={','.join(urls.values())}"]
+        etcd = ["etcd", *(f"--{name}={value}" for name, value in flags.items())]
+        setting = {"ETCD_LISTEN_CLIENT_HTTP_URLS": urls[host]}
+        return subprocess.Popen([*guard, "--", *etcd], env=NATIVE_ENVIRONMENT | setting, cwd=tmp_path)
+
+    processes = [start(host) for host in hosts]
+    try:
+        for url in urls.values():
+            eventually(lambda url=url: DIRECT.open(f"{url}/health", timeout=2).read(), despite=(OSError,))
+        ledger = ",".join(url.removeprefix("http://") for url in urls.values())
+        assert run_program("init", f"--ledger=etcd:{ledger}").returncode == 0
+    finally:
+        for process in processes:
+            process.kill()
+            process.wait()
+
+
+def test_a_guard_refuses_an_http_url_without_a_scheme(tmp_path: Path) -> None:
+    command, *rest = guard_of_last(tmp_path, [f"http://{free_address()}"])
+    result = run_program(command, "--http-urls=127.0.0.1:2381", *rest)
+    assert (result.returncode, b"--http-urls takes" in result.stderr) == (2, True)
