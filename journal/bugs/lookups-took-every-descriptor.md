@@ -10,3 +10,15 @@ handshake, so nothing limited them. Asking holders for checksums had the same ga
 **Tests.** `ManyInquiriesOfASilentNodeTakeAFewConnections` failed before, as did `ManyObjectsAreMissesAtOnceWhenEveryNodeHasStopped` on its 4 seeds with tokens. The same stat now has 51 descriptors open.
 
 **Cost.** A burst of inquiries gains four connections to a node in each round trip, as it always did with a token, and a read of that node may wait in the same line. The stat took 0.35 to 0.38 s, and 0.26 to 0.47 before.
+
+## Reads and puts had the same gap
+
+The audit's `nodes_without_power` still opened 62 descriptors for 200 reads, where it allows 50. We guessed at more inquiries. But those kept to four for each node, and 0.3 s later `ss` showed 30 each in `SYN-SENT`.
+They were the reads themselves: without a token a connection counted as open as soon as it was dialed.
+
+Now a read's, view's or put's connection counts as opening until it has been writable. The scenario opens 13, with seed 50871 as before. `ManyReadsAndPutsForAHostThatDoesNotAnswerTakeAFewConnections` dialed 100 times and now dials 4.
+A burst without a token gains four connections to a node in each round trip, as one with a token does. That cost was not measured.
+
+The kernel of a *paused* node still accepts a connection for each read. Waiting for the first byte of an answer would limit that too, but then four slow reads would hold up all others.
+
+The scenario still fails `becomes_miss`, for 8 reads of 8. [That cannot be fixed](no-miss-without-nodes.md#what-cannot-be-fixed), and its check stays as it is.

@@ -27,7 +27,8 @@ class Connection {
   Connection(const Connection&) = delete;
   ~Connection();
 
-  // Its user calls this whenever the handshake may have ended, so that another can begin.
+  // Its user calls this whenever the handshake may have ended, so that another can begin. That is not before
+  // the stream has been writable, since TCP's own handshake shows in no other way.
   void CheckOpened();
   // Whether this one is new, and another to its node that was dialed after `when` found nobody listening.
   bool RefusedAfter(Time when) const;

@@ -100,8 +100,8 @@ void Fetch::SendAndWait() {
   } else {
     if (!std::exchange(asked_, true)) result_.timing.sent = loop_.Now();
     contact_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+    contact_->CheckOpened();
   }
-  contact_->CheckOpened();
   if (std::exchange(shaking_hands_, contact_->stream->opening()) && !shaking_hands_ &&
       contact_->writer.queued() == 0)
     contact_.ShookHands(loop_.Now());

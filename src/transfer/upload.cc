@@ -43,7 +43,6 @@ void Upload::Begin() {
   WatchForSilence();
   contact_->stream->WhenWritable(lifetime_.Guard([this] { Send(); }));
   contact_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
-  contact_->CheckOpened();
 }
 
 void Upload::Announce() {

@@ -61,8 +61,8 @@ void ViewFetch::SendAndWait() {
     contact_->stream->WhenWritable(lifetime_.Guard([this] { SendAndWait(); }));
   } else {
     contact_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+    contact_->CheckOpened();
   }
-  contact_->CheckOpened();
 }
 
 // The functions that it calls return false if they have arranged to wait, or have finished the ViewFetch.

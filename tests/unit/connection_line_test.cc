@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "manual_loop.h"
+#include "transfer/fetch.h"
 #include "transfer/inquiry.h"
 #include "transfer/upload.h"
 
@@ -34,7 +35,7 @@ class StuckStream final : public io::Stream {
 };
 
 // It takes whatever is written, as the kernel of a paused node does.
-class MuteStream final : public io::Stream {
+class MuteStream : public io::Stream {
  public:
   io::Moved Read(std::span<const iovec>) override { return {}; }
   io::Moved Write(std::span<const iovec> from) override { return {.bytes = from.front().iov_len}; }
@@ -44,6 +45,12 @@ class MuteStream final : public io::Stream {
   std::string local_host() const override { return ""; }
   std::string peer_host() const override { return ""; }
   std::string error() const override { return ""; }
+};
+
+// It has no handshake, and takes nothing, as while TCP waits for a host that has no power.
+class UnansweredStream final : public MuteStream {
+ public:
+  io::Moved Write(std::span<const iovec>) override { return {}; }
 };
 
 class ConnectionLine : public testing::Test {
@@ -94,6 +101,23 @@ TEST_F(ConnectionLine, ManyInquiriesOfASilentNodeTakeAFewConnections) {
   EXPECT_EQ(dialed, 4);
   loop_.RunFor(kPatience);
   EXPECT_EQ(given_up_, 100);
+}
+
+TEST_F(ConnectionLine, ManyReadsAndPutsForAHostThatDoesNotAnswerTakeAFewConnections) {
+  int dialed = 0;
+  loop_.connect = [&] { return ++dialed, std::make_unique<UnansweredStream>(); };
+  std::byte into{};
+  const FetchRequest request{.node = "node:2",
+                             .version = {},
+                             .manifest = Manifest::Make(1, std::vector<uint32_t>(1), ""),
+                             .pieces = {{0, 1, &into}},
+                             .deadline = loop_.now + kPatience};
+  std::list<Fetch> fetches;
+  for (int i = 0; i < 100; ++i) fetches.emplace_back(pool_, request, [](const FetchResult&) {});
+  EXPECT_EQ(std::exchange(dialed, 0), 4);
+  StartUploads(100);
+  loop_.RunFor(kPatience / 2);
+  EXPECT_EQ(dialed, 4);
 }
 
 }  // namespace
