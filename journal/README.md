@@ -166,6 +166,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [identity-left-out-files.md](bugs/identity-left-out-files.md): An engine's identity left out files that its state depends on
 - [identity-left-out-remote-code.md](bugs/identity-left-out-remote-code.md): An engine's identity left out code from another repository
 - [idle-client-loses-the-pool.md](bugs/idle-client-loses-the-pool.md): An idle client lost the pool when the only meta server that it knew left
+- [image-uuid-crossed-engines.md](bugs/image-uuid-crossed-engines.md): One user got another's answer by reusing an image's uuid on another engine
 - [init-skips-the-wait.md](bugs/init-skips-the-wait.md): `rangewell init` let a new pool serve while the old one's leases ran
 - [instructions-that-failed.md](bugs/instructions-that-failed.md): Four instructions did not work
 - [int32-page-ids-wrapped.md](bugs/int32-page-ids-wrapped.md): `kv.Pages` saved and loaded the wrong pages for ids of 32 bits
@@ -296,3 +297,4 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [wipe-after-a-replacement.md](bugs/wipe-after-a-replacement.md): After a member had been replaced, a wiped etcd never started
 - [wire-bytes-counted-late.md](bugs/wire-bytes-counted-late.md): `test_a_capped_link_is_no_faster_than_its_cap` failed by chance
 - [wrong-ledger.md](bugs/wrong-ledger.md): One meta server with the wrong `--ledger` emptied the pool, and left it stuck
+- [wrong-tokens-beside-nixl.md](bugs/wrong-tokens-beside-nixl.md): Beside NIXL a recurrent model gave wrong tokens, and on vLLM 0.32 the two did not start

@@ -2,11 +2,14 @@
 
     python tests/engines/models.py KIND FOLDER
 
-They have no tokenizer: prompts are token ids below 1024.
+All but "llava" have no tokenizer: prompts are token ids below 1024.
 """
 
 import sys
+from pathlib import Path
 
+import safetensors.torch
+import tokenizers
 import torch
 import transformers
 
@@ -57,9 +60,41 @@ _KINDS = {
 }
 
 
+def _write_llava(folder: Path) -> None:
+    """Token i is the word "w<i>", and a picture takes 64 tokens."""
+    text = transformers.LlamaConfig(**_COMMON, architectures=["LlamaForCausalLM"])
+    sizes = {name: _COMMON[name] for name in ("hidden_size", "intermediate_size", "num_attention_heads")}
+    vision = transformers.CLIPVisionConfig(image_size=112, patch_size=14, num_hidden_layers=2, **sizes)
+    config = transformers.LlavaConfig(
+        text_config=text, vision_config=vision, image_token_index=1023, image_seq_length=64
+    )
+    transformers.LlavaForConditionalGeneration(config).save_pretrained(folder)
+    tensors = {  # vLLM wants the older names.
+        name.replace("vision_tower.", "vision_tower.vision_model."): tensor.clone()
+        for name, tensor in safetensors.torch.load_file(folder / "model.safetensors").items()
+    }
+    safetensors.torch.save_file(tensors, folder / "model.safetensors", {"format": "pt"})
+    vocabulary = {f"w{i}": i for i in range(1023)} | {"<image>": 1023}
+    words = tokenizers.Tokenizer(tokenizers.models.WordLevel(vocabulary, "w0"))
+    words.pre_tokenizer = tokenizers.pre_tokenizers.WhitespaceSplit()
+    transformers.LlavaProcessor(
+        transformers.CLIPImageProcessor(size={"shortest_edge": 112}, crop_size={"height": 112, "width": 112}),
+        transformers.PreTrainedTokenizerFast(
+            tokenizer_object=words, extra_special_tokens={"image_token": "<image>"}
+        ),
+        patch_size=14,
+        vision_feature_select_strategy="default",
+        num_additional_image_tokens=1,
+        chat_template="{% for message in messages %}{% for part in message['content'] %}"
+        "{{ part['text'] if part['type'] == 'text' else '<image>' }} {% endfor %}{% endfor %}",
+    ).save_pretrained(folder)
+
+
 def write(kind: str, folder: str) -> None:
-    name, options = _KINDS[kind]
     torch.manual_seed(0)
+    if kind == "llava":
+        return _write_llava(Path(folder))
+    name, options = _KINDS[kind]
     model = transformers.AutoModelForCausalLM.from_config(getattr(transformers, name)(**_COMMON | options))
     for name, weights in model.named_parameters():
         if name.endswith("A_log"):

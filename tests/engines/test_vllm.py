@@ -21,7 +21,8 @@ def running_site(request, llama, tmp_path_factory) -> Iterator[Site]:
     (release,) = request.param
     split = ["-tp=2", "--no-enable-prefix-caching"]
     words = ["--no-skip-tokenizer-init", f"--tokenizer={write_tokenizer(tmp_path_factory.mktemp('words'))}"]
-    with start_site(release, llama, tmp_path_factory.mktemp("vllm"), words, words, split) as site:
+    chunks = [*words, "--max-num-batched-tokens=1024"]
+    with start_site(release, llama, tmp_path_factory.mktemp("vllm"), chunks, words, split) as site:
         yield site
 
 
@@ -54,11 +55,57 @@ def test_a_second_engine_hits_the_prefix_of_the_first_and_gives_the_same_tokens(
 def test_generated_tokens_are_saved_for_the_next_turn(site):
     prompt = random_tokens("chat", 250)
     answer = site.first.submit(prompt, max_tokens=134)  # The last token of block 3 is never computed.
-    assert answer.saved() == [256]
+    assert answer.saved() == [128, 128]
     turn = prompt + answer.tokens + random_tokens("reply", 40)
     completion = site.second.submit(turn)
     assert completion.tokens == site.first.submit(turn, cache_salt="apart").tokens
     assert completion.loaded() == [256]
+
+
+def test_a_long_prompt_is_saved_as_its_prefill_goes(site):
+    prompt = random_tokens("chunks", 1900)
+    computed = site.first.submit(prompt)
+    assert computed.saved() == [1024, 768]
+    hit = site.second.submit(prompt)
+    assert (hit.tokens, hit.loaded()) == (computed.tokens, [1792])
+
+
+def test_a_prompt_is_shared_while_its_request_decodes(site):
+    prompt = random_tokens("decoding", 600)
+    expected = site.second.submit(prompt, cache_salt="apart").tokens
+    with site.first.decoding(prompt):
+        site.first.post("/pause?mode=keep&clear_cache=false")  # So the answer can't end.
+        try:
+            hit = site.second.submit(prompt)
+            assert (hit.tokens, hit.loaded()) == (expected, [512])
+        finally:
+            site.first.post("/resume")
+
+
+def test_a_decoder_behind_a_prefill_engine_hits_every_time(site):
+    def as_a_proxy(prompt: list[int]) -> None:
+        first_token = site.first.submit(prompt, max_tokens=1, logprobs=1).tokens
+        decoded = site.second.submit(prompt, max_tokens=2)
+        assert (decoded.tokens[:1], decoded.loaded()) == (first_token, [384])
+
+    with concurrent.futures.ThreadPoolExecutor(4) as threads:
+        list(threads.map(as_a_proxy, [random_tokens(f"handoff {index}", 400) for index in range(12)]))
+
+
+def test_a_prefill_ends_once_it_is_saved_and_holds_up_no_other_request(site):
+    site.cluster.pause(*site.cluster.names("node"))
+    prefill = site.first.submit(random_tokens("stuck handoff", 400), max_tokens=1)
+    prefill.wait_for("is saving")
+    assert len(site.first.submit(random_tokens("short", 20)).tokens) == 16
+    assert not prefill.has_ended
+    site.cluster.resume(*site.cluster.names("node"))
+    assert len(prefill.tokens) == 1
+    assert prefill.logged("(saved|did not save)")
+
+
+def test_a_reset_of_the_pool_is_not_reported_as_done(site):
+    assert site.second.post("/reset_prefix_cache?reset_external=true").json() == {"success": False}
+    assert "Rangewell did not reset the pool" in site.second.log
 
 
 def test_damaged_state_would_change_the_tokens(site):
@@ -154,7 +201,6 @@ def test_a_request_aborted_in_mid_load_leaves_nothing_behind(site):
         ["/pause?mode=wait", "/resume"],
         ["/pause?mode=keep", "/resume"],
         ["/sleep?level=1", "/wake_up"],
-        ["/reset_prefix_cache?reset_external=true"],
     ],
     ids=str,
 )

@@ -3,13 +3,14 @@
 import time
 
 from vllm import SamplingParams
-from vllm.v1.core.block_pool import BlockPool
 from vllm.v1.request import Request
 
 from local_pool import PATIENCE, eventually
 from rangewell import kv
+from rangewell.vllm.loads import Loads
+from rangewell.vllm.messages import Part
 from rangewell.vllm.metrics import Recorder
-from rangewell.vllm.scheduler import SchedulerSide
+from rangewell.vllm.prompts import Prompts
 from rangewell.vllm.settings import Settings
 
 GROUP = kv.Group(kv.Layout("model", "uint8", layers=1, bytes_per_token=1, block_tokens=16), 16)
@@ -18,7 +19,7 @@ GROUP = kv.Group(kv.Layout("model", "uint8", layers=1, bytes_per_token=1, block_
 def test_loads_that_take_longer_than_prefills_are_declined(shared_pool, pool, namespace, monkeypatch):
     kv.PrefixCache(pool, GROUP.layout).save(kv.Prompt.from_hashes([b"a", b"b"], 16), kv.Tensors([bytes(32)]))
     settings = Settings(pool=shared_pool.address, namespace=namespace, match_timeout=PATIENCE)
-    scheduler = SchedulerSide(settings, [(GROUP,)], BlockPool(8, True, 16), Recorder())
+    scheduler = Loads(settings, [(Part(GROUP, 0),)], Prompts(16, 16), Recorder())
     clock, skipped = time.monotonic, [0.0]
     monkeypatch.setattr(time, "monotonic", lambda: clock() + skipped[0])
 
@@ -30,9 +31,9 @@ def test_loads_that_take_longer_than_prefills_are_declined(shared_pool, pool, na
         tokens = scheduler.tokens_to_load(request, 0)
         scheduler.start_load(request, [[1, 2]], tokens)
         skipped[0] += seconds
-        scheduler.loads_ended([request.request_id])
+        scheduler.ended([request.request_id])
         request.append_output_token_ids(0)
-        scheduler.take_transfers()
+        scheduler.step()
         return tokens
 
     assert serve(b"unknown", 10) == 0

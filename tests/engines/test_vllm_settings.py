@@ -2,8 +2,6 @@
 
 import dataclasses
 import logging
-import queue
-import types
 
 import pytest
 import torch
@@ -15,9 +13,12 @@ from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.v1 import kv_cache_interface as specs
 
+from rangewell import kv
 from rangewell.kv.weights import Weights
 from rangewell.vllm import began
 from rangewell.vllm.identity import model_of
+from rangewell.vllm.messages import Save
+from rangewell.vllm.metrics import Recorder
 from rangewell.vllm.settings import Settings
 from rangewell.vllm.worker import WorkerSide
 
@@ -56,8 +57,7 @@ def test_a_bad_setting_is_refused(llama, monkeypatch, settings, advice):
 @pytest.mark.parametrize(
     ("options", "spec", "feature"),
     [
-        ({"pipeline_parallel_size": 2}, FULL, "pipeline parallelism"),
-        ({}, specs.ChunkedLocalAttentionSpec(**SHAPE, attention_chunk_size=256), "ChunkedLocalAttention"),
+        ({}, specs.CrossAttentionSpec(**SHAPE), "CrossAttention"),
         ({"enable_prefix_caching": False}, specs.MambaSpec(128, ((4,),), (torch.float32,)), "prefix-caching"),
         (
             {"runner": "pooling", "convert": "embed", "pooler_config": PoolerConfig(pooling_type="MEAN")},
@@ -76,6 +76,24 @@ def test_so_is_returning_routed_experts(llama):
     config.aux_output_config.enable_return_routed_experts = True  # vLLM itself refuses the flag on a CPU.
     with pytest.raises(ValueError, match="does not support --enable-return-routed-experts"):
         start(config)
+
+
+def test_so_is_a_draft_model_where_a_blocks_hash_does_not_cover_its_state(llama):
+    config = config_of(llama, speculative_config={"method": "ngram", "num_speculative_tokens": 2})
+    start(config)
+    config.speculative_config.method = "eagle"
+    with pytest.raises(ValueError, match=r"draft model before vLLM 0\.36"):
+        start(config)
+
+
+def test_offloading_may_not_take_the_connectors_place(llama):
+    ours = {"kv_connector": "RangewellConnector", "kv_role": "kv_both"}
+    several = {"kv_connector": "MultiConnector", "kv_connector_extra_config": {"connectors": [ours]}}
+    for transfer in (None, several):
+        with pytest.raises(ValueError, match="--kv-offloading-size would replace Rangewell's connector"):
+            config_of(llama, transfer, kv_offloading_size=1)
+    another = config_of(llama, {"kv_connector": "ExampleConnector"}, kv_offloading_size=1)
+    assert another.kv_transfer_config.kv_connector == "OffloadingConnector"
 
 
 def write_llava(llama, folder) -> None:
@@ -101,17 +119,9 @@ def test_clients_may_send_embeddings_only_as_they_could_without_the_connector(ll
 
     config = config_of(tmp_path)
     config.model_config.multimodal_config.allow_missing_mm_embeddings = True
-    monkeypatch.setattr("rangewell.vllm.embeddings.installed", False)
+    monkeypatch.setattr("rangewell.vllm.configuring.installed", False)
     with pytest.raises(ValueError, match="VLLM_PLUGINS"):
         start(config)
-
-
-def test_an_engine_that_does_not_name_images_by_their_content_is_refused(llama, tmp_path):
-    write_llava(llama, tmp_path)
-    with pytest.raises(ValueError, match="does not support .*--mm-processor-cache-gb 0"):
-        start(config_of(tmp_path, mm_processor_cache_gb=0, enable_prefix_caching=False))
-    start(config_of(tmp_path, mm_processor_cache_gb=0))
-    start(config_of(tmp_path, enable_prefix_caching=False))
 
 
 def test_a_processor_that_changes_under_an_engine_takes_it_off_the_pool(llama, tmp_path, monkeypatch):
@@ -121,8 +131,8 @@ def test_a_processor_that_changes_under_an_engine_takes_it_off_the_pool(llama, t
     monkeypatch.setattr("rangewell.kv.weights._way_to", lambda path: [])
     weights = Weights(logging.getLogger())
     model_of(config, Settings(model_id="llava"), weights)
-    worker = types.SimpleNamespace(_weights=weights, _ended_saves=queue.SimpleQueue(), _rank=0)
-    save = types.SimpleNamespace(request_id="request", ranks=[])
+    worker = WorkerSide(Settings(), 0, {}, weights, Recorder())
+    save = Save("request", kv.Prompt((), 16), [], [], ranks=[])
     WorkerSide.start_save(worker, save)
     assert weights.trusted
     (tmp_path / "processor_config.json").write_text("{}")

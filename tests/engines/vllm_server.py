@@ -1,12 +1,14 @@
 """A real vLLM server with the connector, driven over HTTP and watched through its log."""
 
 import concurrent.futures
+import contextlib
 import itertools
 import json
 import os
 import re
 import sys
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 import httpx
@@ -42,6 +44,7 @@ class VllmServer(Server):
         settings: dict | None,
         *options: str,
         connector: dict | None = None,
+        variables: dict[str, str] | None = None,
     ) -> None:
         """`connector` replaces Rangewell's, and its `settings`. With neither, the engine has no connector."""
         transfer = connector or {"kv_connector": "RangewellConnector", "kv_connector_extra_config": settings}
@@ -60,8 +63,10 @@ class VllmServer(Server):
             "VLLM_SERVER_DEV_MODE": "1",
             "VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1",
             "VLLM_CPU_OMP_THREADS_BIND": "nobind",
+            "TORCHDYNAMO_DISABLE": "1",  # Or the first request for logprobs compiles for half a minute.
             "VLLM_HOST_IP": "127.0.0.1",
             **environment_for(release, Path(self._folder.name)),
+            **(variables or {}),
         }
         http = httpx.Client(
             transport=httpx.HTTPTransport(uds=socket), base_url="http://vllm", timeout=PATIENCE
@@ -73,11 +78,21 @@ class VllmServer(Server):
         self._folder.cleanup()
 
     def submit(self, prompt: list[int], **fields) -> "Completion":
+        return self.send("/v1/completions", prompt=prompt, **fields)
+
+    def send(self, path: str, **fields: object) -> "Completion":
         name = f"r{next(_request_numbers)}r"
         body = {"max_tokens": 16, "temperature": 0, "return_token_ids": True, "request_id": name, **fields}
-        return Completion(
-            self, name, self._threads.submit(self.post, "/v1/completions", prompt=prompt, **body)
-        )
+        return Completion(self, name, self._threads.submit(self.post, path, **body))
+
+    @contextlib.contextmanager
+    def decoding(self, prompt: list[int]) -> Iterator[None]:
+        """Gives way at the first token of a long answer, whose client then leaves."""
+        body = {"prompt": prompt, "max_tokens": 2047 - len(prompt), "temperature": 0, "stream": True}
+        with self._http.stream("POST", "/v1/completions", json=body | {"return_token_ids": True}) as response:
+            lines = response.iter_lines()
+            assert "token_ids" in next(lines)
+            yield
 
     def is_paused(self) -> bool:
         """This is true before the pause has waited for what is under way."""
@@ -99,8 +114,16 @@ class Completion:
         self._response = response
 
     @property
+    def body(self) -> dict:
+        return self._response.result().json()
+
+    @property
     def tokens(self) -> list[int]:
-        return self._response.result().json()["choices"][0]["token_ids"]
+        return self.body["choices"][0]["token_ids"]
+
+    @property
+    def has_ended(self) -> bool:
+        return self._response.done()
 
     def abort(self) -> None:
         self._server.post("/abort_requests", request_ids=[f"cmpl-{self._name}-0"])
@@ -121,4 +144,7 @@ class Completion:
         return [int(count) for count in self.logged(r"loaded (\d+)")]
 
     def saved(self, ranks: int = 1) -> list[int]:
-        return [int(count) for count in self.wait_for(r"saved (\d+)", ranks)]
+        """New tokens, for each of the request's saves by each of so many ranks."""
+        self._response.result()
+        saves = len(self.wait_for("is saving"))
+        return [int(count) for count in self.wait_for(r"saved (\d+)", saves * ranks)]

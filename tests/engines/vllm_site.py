@@ -24,7 +24,7 @@ class Site(PoolSite):
     def last_key(self, prompt: list[int]) -> str:
         """Of a prompt that has been saved. No save is left under way, which could put the key again."""
         probe = self.first.submit(prompt)
-        assert probe.saved() == [0]
+        assert set(probe.saved()) == {0}
         return probe.logged(r"matched \d+ tokens, ending in (\S+),")[0]
 
     @contextlib.contextmanager
@@ -44,7 +44,7 @@ def start_site(release: str, model: Path, folder: Path, *engines: list[str]) -> 
     with contextlib.ExitStack() as stack:
         cluster, pool = stack.enter_context(pool_that_is_down(folder))
         # These models can compute a prefix faster than it loads.
-        settings = {"pool": cluster.address, "always_load": True, **SETTINGS}
+        settings = {"pool": cluster.address, "always_load": True, "handoff_timeout": 20, **SETTINGS}
         servers = []
         for index, options in enumerate(engines):
             servers.append(VllmServer(release, model, folder / f"engine-{index}.log", settings, *options))

@@ -39,10 +39,14 @@ class Group:
     block_tokens: int
     reach: int | None = None
     """How many earlier tokens' state a token needs: None for all, a window less one, or 1 if recurrent."""
+    chunked: bool = False
+    """Whether a token sees only its own chunk of `reach + 1` tokens, as in Llama 4."""
 
     def blocks_needed(self, tokens: int, held: int = 0) -> range:
         """The blocks needed to resume after so many tokens, by an engine that can resume after `held`."""
-        first = held if self.reach is None else max(tokens - self.reach, held)
+        first = held
+        if self.reach is not None:
+            first = max(tokens - (tokens % (self.reach + 1) if self.chunked else self.reach), held)
         return range(first // self.block_tokens, tokens // self.block_tokens)
 
 
@@ -63,7 +67,7 @@ def alignment_of(groups: Sequence[Group]) -> int:
 
 def resumes_anywhere(groups: Sequence[Group]) -> bool:
     """Whether the beginning of a load is of use without its end."""
-    return len(groups) == 1 and groups[0].reach is None
+    return all(group.reach is None for group in groups)
 
 
 class HybridCache:
@@ -76,7 +80,8 @@ class HybridCache:
         self._groups = groups
         self._full = [group for group in groups if group.reach is None]
         self._windows = [group for group in groups if group.reach is not None]
-        self._index = Group(Layout(groups[0].layout.model, "checkpoints", 1, 1, 1), alignment_of(groups))
+        model = (self._windows or groups)[0].layout.model
+        self._index = Group(Layout(model, "checkpoints", 1, 1, 1), alignment_of(groups))
         self._caches = {group: PrefixCache(pool, group.layout) for group in (*groups, self._index)}
 
     def match(self, prompt: Prompt, *, timeout: float = 1.0) -> Hit:
@@ -112,7 +117,7 @@ class HybridCache:
         deadline = time.monotonic() + timeout
         good = hit.tokens
         for group, state in zip(self._groups, states, strict=True):
-            blocks, size = group.blocks_needed(hit.tokens, start), group.layout.block_tokens
+            blocks, size = group.blocks_needed(good, start), group.layout.block_tokens
             loaded = self._caches[group].load(
                 hit.matches[group.layout],
                 state,
@@ -121,7 +126,8 @@ class HybridCache:
                 timeout=seconds_until(deadline),
             )
             good = loaded // size * group.block_tokens
-            if good < hit.tokens and not resumes_anywhere(self._groups):
+            good -= good % self._index.block_tokens
+            if good <= start or (good < hit.tokens and not resumes_anywhere(self._groups)):
                 return start
         return good
 

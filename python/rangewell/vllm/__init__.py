@@ -13,11 +13,11 @@ def register() -> None:
     """The entry point that lets `kv_connector` name the connector without a module path."""
     from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 
-    from rangewell.vllm import began, embeddings
+    from rangewell.vllm import began, configuring
 
     began.note()
     KVConnectorFactory.register_connector("RangewellConnector", __name__, "RangewellConnector")
-    embeddings.install()
+    configuring.install()
     _mark_lmcaches_keys(KVConnectorFactory)
 
 

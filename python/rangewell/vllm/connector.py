@@ -4,13 +4,14 @@ from typing import Any
 
 import torch
 from vllm.config import VllmConfig
-from vllm.distributed import get_tensor_model_parallel_rank
+from vllm.distributed import get_pp_group, get_tensor_model_parallel_rank
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorBase_V1,
     KVConnectorRole,
     KVConnectorTransferResults,
     SupportsHMA,
 )
+from vllm.logger import init_logger
 from vllm.v1.core.kv_cache_manager import KVCacheBlocks, KVCacheManager
 from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.kv_cache_interface import KVCacheConfig
@@ -18,23 +19,23 @@ from vllm.v1.outputs import KVConnectorOutput
 from vllm.v1.request import Request
 
 from rangewell import kv
-from rangewell.kv.hybrid import resumes_anywhere
-from rangewell.vllm import in_process, metrics, releases
-from rangewell.vllm.admission import Admission
+from rangewell.vllm import in_process, metrics, pauses, releases
 from rangewell.vllm.identity import group_of, model_of
-from rangewell.vllm.messages import Greeting, Stopped, Transfers
-from rangewell.vllm.pages import as_pages
-from rangewell.vllm.pauses import Pauses
+from rangewell.vllm.media import Media
+from rangewell.vllm.messages import Part, Reports, Transfers
+from rangewell.vllm.pages import as_pages, by_shape
 from rangewell.vllm.scheduler import SchedulerSide
-from rangewell.vllm.settings import Settings, recompute_failed_loads, refuse_unsupported
+from rangewell.vllm.settings import FULL, Settings, recompute_failed_loads, refuse_unsupported
 from rangewell.vllm.watch import secondary_weights, watched_weights
 from rangewell.vllm.worker import WorkerSide
+
+_log = init_logger("vllm.rangewell")
 
 
 class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
     """vLLM makes one of these in its scheduler and one in each worker, and each uses only its own half."""
 
-    _scheduler: SchedulerSide
+    _scheduler: SchedulerSide | None = None  # Until the workers have reported, with the engine's first step.
     _worker: WorkerSide
 
     def __init__(
@@ -48,6 +49,7 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
         recompute_failed_loads(vllm_config)
         self._recorder = metrics.Recorder()
         self._failed_pages: set[int] = set()
+        self._parts_wanted = False
 
     @property
     def requires_kv_delivery(self) -> bool:
@@ -75,72 +77,88 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
 
     def bind_kv_cache_manager(self, kv_cache_manager: KVCacheManager) -> None:
         super().bind_kv_cache_manager(kv_cache_manager)
-        self._blocks = kv_cache_manager.block_pool
-        self._pauses = Pauses(kv_cache_manager)
-        self._admission = Admission(kv_cache_manager)
+        self._media = Media(self._vllm_config)
+        self._parts: dict[int, tuple[Part, ...]] = {}
+        self._early_requests: list[Request] = []
+        pauses.watch()
         in_process.step_for_saves(kv_cache_manager)
         releases.keep_block_size(self._vllm_config)
 
-    def set_xfer_handshake_metadata(self, metadata: dict[int, Greeting]) -> None:
-        if not hasattr(self, "_scheduler"):  # The workers may greet it again when they wake from a sleep.
-            ranks = [metadata[rank].groups for rank in range(len(metadata))]
-            self._scheduler = SchedulerSide(self._settings, ranks, self._blocks, self._recorder)
-            self._loads_take_fewer_pages = any(group.reach is not None for group in ranks[0])
+    def set_xfer_handshake_metadata_pp_aware(self, metadata: Any) -> None:
+        """It is another connector's."""
 
     def on_new_request(self, request: Request) -> None:
-        if self._kv_transfer_config.is_kv_consumer:
-            self._scheduler.start_match(request)
+        if self._scheduler is None:
+            self._early_requests.append(request)
+        else:
+            self._scheduler.request_arrived(request)
+
+    def may_load_async(self, request: Request) -> bool:
+        return self._scheduler is not None and self._scheduler.loads.may_load(request)
 
     def get_num_new_matched_tokens(
         self, request: Request, num_computed_tokens: int
     ) -> tuple[int | None, bool]:
-        tokens = self._scheduler.tokens_to_load(request, num_computed_tokens)
-        if (
-            tokens
-            and self._loads_take_fewer_pages
-            and not self._admission.admits(request, self._pauses.holders)
-        ):
-            return None, False
+        tokens = self._scheduler.tokens_to_load(request, num_computed_tokens) if self._scheduler else None
         return tokens, bool(tokens)  # Every load is asynchronous.
 
     def update_state_after_alloc(
         self, request: Request, blocks: KVCacheBlocks, num_external_tokens: int
     ) -> None:
-        self._scheduler.start_load(request, blocks.get_block_ids(), num_external_tokens)
-        if num_external_tokens:
-            self._pauses.load_began(request)
-        else:
-            self._pauses.forget(request)
+        assert self._scheduler is not None
+        self._scheduler.pages_given(request, blocks.get_block_ids(), num_external_tokens)
 
     def request_finished_all_groups(
         self, request: Request, block_ids: tuple[list[int], ...]
     ) -> tuple[bool, None]:
-        saves = self._kv_transfer_config.is_kv_producer and self._scheduler.start_save(request, block_ids)
-        self._scheduler.forget(request)
-        self._pauses.forget(request)
-        return saves, None
+        if self._scheduler is not None:
+            self._scheduler.request_ended(request, block_ids)
+        return False, None  # A save holds its pages itself.
+
+    def request_finished(self, request: Request, block_ids: list[int]) -> tuple[bool, None]:
+        """vLLM calls this one beside a connector that knows only one table."""
+        return self.request_finished_all_groups(request, (block_ids,))
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Transfers:
-        self._admission.step_ended()
-        self._scheduler.note_step(
-            scheduler_output.preempted_req_ids or (), scheduler_output.num_scheduled_tokens
-        )
-        return self._scheduler.take_transfers()
+        return self._scheduler.step(scheduler_output) if self._scheduler else Transfers(wants_parts=True)
 
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
-        self._scheduler.loads_ended(connector_output.finished_recving or ())
-        self._pauses.loads_ended(connector_output.finished_recving or ())
-        self._scheduler.saves_ended(connector_output.finished_sending or ())
-        if connector_output.kv_connector_worker_meta is not None:
-            self._scheduler.stop()
+        reports = connector_output.kv_connector_worker_meta or Reports()
+        if self._scheduler is None:
+            self._start_scheduler(reports)
+        if self._scheduler is not None:
+            self._scheduler.hear(reports, connector_output.finished_recving or set())
+            for request in self._early_requests:
+                if not request.is_finished():
+                    self._scheduler.request_arrived(request)
+            self._early_requests.clear()
 
     def has_pending_push_work(self) -> bool:
-        return self._pauses.must_wait  # The engine then goes on stepping, and so hears when loads end.
+        """The engine then goes on stepping, and so hears from the workers."""
+        return self._scheduler is None or self._scheduler.is_transferring
+
+    def has_pending_block_frees(self) -> bool:
+        return self._scheduler is not None and self._scheduler.saves.frees_pages_soon
 
     def reset_cache(self) -> bool:
         # vLLM asks this at each pause, in case the weights are about to change. The workers will notice if
         # they do, and what the pool holds stays right for the other engines.
-        return True
+        if pauses.is_pausing(self._kv_cache_manager):
+            return True
+        _log.warning(
+            "Rangewell did not reset the pool, since other engines share it. For requests that must find "
+            'nothing there, send a new cache_salt, or start the engine with a new "namespace"'
+        )
+        return False
+
+    def _start_scheduler(self, reports: Reports) -> None:
+        config, parallel = self._vllm_config, self._vllm_config.parallel_config
+        self._parts |= reports.parts
+        if len(self._parts) == parallel.tensor_parallel_size * parallel.pipeline_parallel_size:
+            ranks = [self._parts[rank] for rank in range(len(self._parts))]
+            self._scheduler = SchedulerSide(
+                config, self._settings, ranks, self._kv_cache_manager, self._media, self._recorder
+            )
 
     # In each worker.
 
@@ -148,40 +166,44 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
         config, cache = self._vllm_config, self._kv_cache_config
         self._weights = watched_weights()
         model = model_of(config, self._settings, self._weights, secondary_weights())
-        groups = {}
-        for group in self._groups:
-            pages = as_pages({name: kv_caches[name] for name in group.layer_names}, cache.num_blocks)
-            groups[group_of(config, model, group, pages, cache.kv_tp_replicas)] = kv.PagedMemory(
-                list(pages.values())
-            )
-        rank = get_tensor_model_parallel_rank()
-        self._worker = WorkerSide(self._settings, rank, groups, self._weights, self._recorder)
+        parts = {}
+        for table, group in enumerate(self._groups):
+            layers = {name: kv_caches[name] for name in group.layer_names if group.stored}
+            for pages in by_shape(as_pages(layers, cache.num_blocks)):
+                part = Part(group_of(config, model, group, pages, cache.kv_tp_replicas), table)
+                parts[part] = kv.PagedMemory(list(pages.values()))
+        stage = get_pp_group().rank_in_group
+        rank = stage * config.parallel_config.tensor_parallel_size + get_tensor_model_parallel_rank()
+        self._worker = WorkerSide(self._settings, rank, parts, self._weights, self._recorder)
 
-    def get_handshake_metadata(self) -> Greeting:
-        return Greeting(self._worker.groups)
+    def bind_connector_metadata(self, connector_metadata: Transfers) -> None:
+        super().bind_connector_metadata(connector_metadata)
+        self._parts_wanted = connector_metadata.wants_parts
+        for save in connector_metadata.saves:
+            self._worker.start_save(save)
 
     def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
         for load in self._get_connector_metadata().loads:
             self._worker.start_load(load)
 
-    def wait_for_save(self) -> None:
-        # Nothing to wait for: the scheduler keeps the pages until get_transfer_results names the request.
-        for save in self._get_connector_metadata().saves:
-            self._worker.start_save(save)
+    @property
+    def supports_transfer_polling(self) -> bool:
+        return True
 
     def get_transfer_results(self, finished_req_ids: set[str]) -> KVConnectorTransferResults:
-        results = KVConnectorTransferResults(finished_sending=self._worker.take_ended_saves())
+        results = KVConnectorTransferResults()
         for load, good in self._worker.take_ended_loads():
             results.finished_recving.add(load.request_id)
-            if resumes_anywhere(self._worker.groups):
-                size = self._worker.groups[0].block_tokens
+            if [group.manager for group in self._groups] == [FULL]:  # Only then can vLLM keep a part of it.
+                size = self._groups[0].block_tokens
                 self._failed_pages.update(load.page_ids[0][good // size : load.hit.tokens // size])
             elif good < load.hit.tokens:
                 results.failed_recving.add(load.request_id)
         return results
 
-    def build_connector_worker_meta(self) -> Stopped | None:
-        return None if self._weights.trusted else Stopped()
+    def build_connector_worker_meta(self) -> Reports | None:
+        reports = self._worker.take_reports(with_parts=self._parts_wanted)
+        return None if reports == Reports() else reports
 
     def get_block_ids_with_load_errors(self) -> set[int]:
         failed, self._failed_pages = self._failed_pages, set()
@@ -193,4 +215,7 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
     def save_kv_layer(
         self, layer_name: str, kv_layer: torch.Tensor, attn_metadata: Any, **kwargs: Any
     ) -> None:
-        """All layers are saved together when the request ends."""
+        """All layers are saved together."""
+
+    def wait_for_save(self) -> None:
+        """The scheduler keeps a save's pages until every worker has reported."""

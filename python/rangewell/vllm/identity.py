@@ -18,7 +18,7 @@ from rangewell.kv import identity
 from rangewell.kv.weights import Weights
 from rangewell.vllm import began
 from rangewell.vllm.releases import CacheGroup
-from rangewell.vllm.settings import RECURRENT, WINDOW, Settings
+from rangewell.vllm.settings import CHUNKED, FULL, RECURRENT, Settings
 
 _log = init_logger("vllm.rangewell")
 
@@ -63,12 +63,8 @@ def group_of(
 ) -> kv.Group:
     """`pages` has each layer's bytes, with one row for each page. So many ranks hold `replicas` of them."""
     name, first = next(iter(pages.items()))
-    states = 1 if group.manager == RECURRENT else group.block_tokens
-    if first[0].numel() % states or any(layer.shape != first.shape for layer in pages.values()):
-        raise ValueError(
-            "Rangewell's connector does not support layers of one kind whose state differs in size, "
-            "as with sparse attention's indexers: leave the connector out"
-        )
+    # A recurrent state, or a page that is compressed or padded, counts as one token.
+    states = 1 if group.manager == RECURRENT or first[0].numel() % group.block_tokens else group.block_tokens
     layer = config.compilation_config.static_forward_context[name]
     packing = [
         list(pages),
@@ -87,8 +83,8 @@ def group_of(
         ranks=config.parallel_config.tensor_parallel_size // replicas,
         packing=json.dumps(packing),
     )
-    reach = group.window - 1 if group.manager == WINDOW else 1 if group.manager == RECURRENT else None
-    return kv.Group(layout, group.block_tokens, reach)
+    reach = {FULL: None, RECURRENT: 1}.get(group.manager, group.reach)
+    return kv.Group(layout, group.block_tokens, reach, chunked=group.manager == CHUNKED)
 
 
 def model_of(config: VllmConfig, settings: Settings, weights: Weights, sources: Iterable[Any] = ()) -> str:

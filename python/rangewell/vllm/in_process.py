@@ -48,7 +48,7 @@ def _wrap_vllm() -> None:
 
     def wait_and_reset(core: EngineCore, *arguments: Any, **options: Any) -> bool:
         _step_while(core, lambda scheduler: scheduler.has_requests())  # Pauses and sleeps come here too.
-        return reset(core, *arguments, **options)
+        return bool(reset(core, *arguments, **options))
 
     InprocClient.get_output, InprocClient.abort_requests = get_output_and_save, abort_and_save
     EngineCore.reset_prefix_cache = wait_and_reset

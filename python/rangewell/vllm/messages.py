@@ -2,27 +2,24 @@
 
 import dataclasses
 
-from vllm.distributed.kv_transfer.kv_connector.v1.base import (
-    KVConnectorHandshakeMetadata,
-    KVConnectorMetadata,
-    KVConnectorWorkerMetadata,
-)
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorMetadata, KVConnectorWorkerMetadata
 
 from rangewell import kv
 
 
-@dataclasses.dataclass
-class Greeting(KVConnectorHandshakeMetadata):
-    """From each worker at the start, since only a worker knows how its kernels pack a page."""
+@dataclasses.dataclass(frozen=True)
+class Part:
+    """State that a worker stores as one chain of objects."""
 
-    groups: tuple[kv.Group, ...]
+    group: kv.Group
+    table: int  # Which of vLLM's tables of pages it follows. Several parts may follow one.
 
 
 @dataclasses.dataclass
 class Load:
     request_id: str
-    hit: kv.Hit  # For all ranks.
-    page_ids: list[list[int]]  # For each group, the page of each block.
+    hit: kv.Hit  # For all workers.
+    page_ids: list[list[int]]  # For each table, the page of each block.
     start: int  # The tokens that the engine holds itself.
     timeout: float
 
@@ -33,7 +30,8 @@ class Save:
     prompt: kv.Prompt
     page_ids: list[list[int]]
     checkpoints: list[int]
-    ranks: list[int]  # Of several ranks with the same state, only one stores it.
+    ranks: list[int]  # Of several workers with the same state, only one stores it.
+    number: int = 0  # A request may be saved several times.
 
 
 @dataclasses.dataclass
@@ -41,11 +39,26 @@ class Transfers(KVConnectorMetadata):
     """From the scheduler to all workers, with each step."""
 
     loads: list[Load] = dataclasses.field(default_factory=list)
-    saves: list[Save] = dataclasses.field(default_factory=list)
+    saves: list[Save] = dataclasses.field(default_factory=list)  # Of what earlier steps computed.
+    wants_parts: bool = False
 
 
-class Stopped(KVConnectorWorkerMetadata):
-    """From a worker whose weights may have changed, with each step."""
+@dataclasses.dataclass
+class Reports(KVConnectorWorkerMetadata):
+    """From the workers to the scheduler, with each step."""
 
-    def aggregate(self, other: KVConnectorWorkerMetadata) -> "Stopped":
-        return self
+    # By rank, since only a worker knows how its kernels pack a page. vLLM's handshake is meant for this, but
+    # 0.32 has room in it for only one of an engine's connectors, and NIXL needs that.
+    parts: dict[int, tuple[Part, ...]] = dataclasses.field(default_factory=dict)
+    # Each worker names each save once in each: when it needs the pages no more, and when it has ended.
+    copied: list[int] = dataclasses.field(default_factory=list)
+    ended: list[int] = dataclasses.field(default_factory=list)
+    stopped: bool = False  # The weights may have changed.
+
+    def aggregate(self, other: "Reports") -> "Reports":
+        return Reports(
+            parts=self.parts | other.parts,
+            copied=self.copied + other.copied,
+            ended=self.ended + other.ended,
+            stopped=self.stopped or other.stopped,
+        )

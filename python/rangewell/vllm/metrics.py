@@ -12,6 +12,8 @@ from rangewell.kv.metrics import BUCKETS, COUNTERS, HISTOGRAMS
 class Stats(KVConnectorStats):
     """`data` has a list of observations for each counter and histogram."""
 
+    data: dict[str, list[float]]
+
     def reset(self) -> None:
         self.data = {}
 

@@ -2,8 +2,10 @@
 
 import torch
 
+Pages = dict[str, torch.Tensor]  # By layer.
 
-def as_pages(caches: dict[str, torch.Tensor], page_count: int) -> dict[str, torch.Tensor]:
+
+def as_pages(caches: dict[str, torch.Tensor], page_count: int) -> Pages:
     """Views each layer as bytes with one row for each page, which a kernel may have split into several."""
     pages, seen = {}, set()
     for name, tensor in caches.items():
@@ -11,3 +13,11 @@ def as_pages(caches: dict[str, torch.Tensor], page_count: int) -> dict[str, torc
             seen.add(tensor.data_ptr())
             pages[name] = tensor.view(torch.uint8).unflatten(0, (page_count, -1))
     return pages
+
+
+def by_shape(pages: Pages) -> list[Pages]:
+    """Layers with one table may have pages of several shapes, as sparse attention's indexers do."""
+    alike: dict[torch.Size, Pages] = {}
+    for name, tensor in pages.items():
+        alike.setdefault(tensor.shape, {})[name] = tensor
+    return list(alike.values())

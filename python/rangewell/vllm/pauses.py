@@ -4,9 +4,12 @@ vLLM takes back the pages of its running requests for that, but fails if a reque
 any for a load. So a pause waits for the loads to end, and their requests then give up what they loaded.
 """
 
+import functools
 from collections.abc import Collection, Iterable
+from typing import Any
 
 from vllm.v1.core.kv_cache_manager import KVCacheManager
+from vllm.v1.engine.core import EngineCore
 from vllm.v1.request import Request
 
 
@@ -44,4 +47,24 @@ class Pauses:
             request = self._holders.pop(request_id)
             self._cache.free(request)
             request.num_computed_tokens = 0
-        return self._reset()
+        return bool(self._reset())
+
+
+def is_pausing(cache: KVCacheManager) -> bool:
+    """Whether vLLM is emptying its caches for a pause or a sleep, and not because a user asked it to."""
+    return getattr(cache, "rangewell_is_pausing", False)
+
+
+@functools.cache
+def watch() -> None:
+    """Makes `is_pausing` work."""
+    reset = EngineCore._reset_caches
+
+    def note_and_reset(core: EngineCore, *arguments: Any, **options: Any) -> None:
+        core.scheduler.kv_cache_manager.rangewell_is_pausing = True
+        try:
+            reset(core, *arguments, **options)
+        finally:
+            core.scheduler.kv_cache_manager.rangewell_is_pausing = False
+
+    EngineCore._reset_caches = note_and_reset

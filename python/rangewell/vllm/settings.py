@@ -6,10 +6,11 @@ from vllm.config import VllmConfig, get_current_vllm_config_or_none
 from vllm.model_executor.layers.attention.prefill_prefix_lm_attention import PrefillPrefixLMAttention
 
 from rangewell.kv import rotary, settings
-from rangewell.vllm import embeddings
+from rangewell.vllm import configuring, releases
 from rangewell.vllm.releases import CacheGroup
 
 FULL, WINDOW, RECURRENT = "FullAttentionManager", "SlidingWindowManager", "MambaManager"
+CHUNKED, RING = "ChunkedLocalAttentionManager", "CircularBufferManager"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -21,7 +22,8 @@ class Settings(settings.Settings):
     # off because a short prefix can be quicker to compute than to load. Turn it on where compute is dearer
     # than waiting, or to test the loads. See journal/engines-vllm-connector.md.
     always_load: bool = False
-    max_pending_saves: int = 16
+    handoff_timeout: float = 1.0
+    max_pending_saves: int = 256
     threads: int = 4
 
 
@@ -40,39 +42,33 @@ def refuse_unsupported(config: VllmConfig, groups: list[CacheGroup]) -> None:
     context_ranks = parallel.decode_context_parallel_size * parallel.prefill_context_parallel_size
     layers = config.compilation_config.static_forward_context.values()
     kinds = {group.manager for group in groups}
-    unknown = sorted(kinds - {FULL, WINDOW, RECURRENT})
+    unknown = sorted(kinds - {FULL, WINDOW, RECURRENT, CHUNKED, RING})
     model, media = config.model_config, config.model_config.multimodal_config
     # vLLM's own layers choose a scaling once, at the start.
     fixed = rotary.fixed_up_to(model.hf_config)
     scaling_changes = model.max_model_len > fixed and model.using_transformers_backend()
     features = {
-        "pipeline parallelism": parallel.pipeline_parallel_size > 1,
         "context parallelism": context_ranks > 1,
         # Each rank has a scheduler of its own there, and all must decide alike, which loads and saves don't.
         "several ranks under an external launcher": parallel.distributed_executor_backend
         == "external_launcher"
-        and parallel.tensor_parallel_size * parallel.data_parallel_size > 1,
-        "speculative decoding": config.speculative_config is not None,
+        and parallel.tensor_parallel_size * parallel.pipeline_parallel_size * parallel.data_parallel_size > 1,
+        "speculative decoding with a draft model before vLLM 0.36": not releases.hashes_cover_drafts(config),
         # The pool does not keep the experts that a prefix was routed to, and in 0.32 a hit ends the engine.
         "--enable-return-routed-experts": config.aux_output_config.enabled,
         f"this model's rotary scaling with --max-model-len above {fixed}": scaling_changes,
-        "a model that keeps no state between tokens": not groups,
+        "a model that keeps no state between tokens": not any(group.stored for group in groups),
         "attention that is not causal": config.attention_config.use_non_causal
         or any(isinstance(layer, PrefillPrefixLMAttention) for layer in layers),
         f"the state that this model keeps with vLLM's {' and '.join(unknown)}": bool(unknown),
-        "state that vLLM can't restore from a prefix": not all(group.shareable for group in groups),
+        "state that vLLM can't restore from a prefix": not all(group.reachable for group in groups),
         # MEAN pooling, for one, needs the output of every token, and a hit would end the engine.
         "a model or a kind of pooling that vLLM never caches": not model.is_prefix_caching_supported,
         "a multimodal model while VLLM_PLUGINS leaves Rangewell's plug-in out": media is not None
         and media.allow_missing_mm_embeddings
-        and not embeddings.installed,
+        and not configuring.installed,
         # The states between blocks are kept nowhere but in vLLM's own cache.
         "recurrent layers without --enable-prefix-caching": RECURRENT in kinds
-        and not config.cache_config.enable_prefix_caching,
-        # With both of its caches off, vLLM names an image by a counter and not by its content. The first
-        # image of one engine would then match the first image of every other.
-        "a multimodal model with --mm-processor-cache-gb 0 and no --enable-prefix-caching": media is not None
-        and media.mm_processor_cache_gb == 0
         and not config.cache_config.enable_prefix_caching,
     }
     for feature, used in features.items():

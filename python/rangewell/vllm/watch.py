@@ -8,6 +8,7 @@ and list what is known to leave the weights alone. A gap in that list costs hits
 import functools
 import sys
 import traceback
+from collections.abc import Callable
 from typing import Any
 
 from vllm.logger import init_logger
@@ -28,7 +29,7 @@ _HARMLESS = """
     reset_encoder_cache release_late_interaction_query_cache set_kv_cache_reclaimable wake_up
     add_lora remove_lora pin_lora list_loras"""
 # These are harmless with some arguments. A deeper sleep throws the weights away.
-_HARMLESS_IF = {
+_HARMLESS_IF: dict[str, Callable[..., bool]] = {
     "sleep": lambda level=1: level == 1,
     "discard": lambda tags: set(tags) == {"kv_cache"},
 }
@@ -73,7 +74,7 @@ def watched_weights() -> Weights:
 
 def _caller() -> str:
     """The module that called the function that calls this."""
-    return sys._getframe(2).f_globals.get("__name__", "")
+    return str(sys._getframe(2).f_globals.get("__name__", ""))
 
 
 def secondary_weights() -> list[Any]:

@@ -4,6 +4,7 @@ import concurrent.futures
 import functools
 import queue
 import time
+import weakref
 from collections.abc import Sequence
 
 from vllm.logger import init_logger
@@ -12,7 +13,7 @@ from rangewell import kv
 from rangewell.kv.link import Link, seconds_until
 from rangewell.kv.throttle import ThrottledLog
 from rangewell.kv.weights import Weights
-from rangewell.vllm.messages import Load, Save
+from rangewell.vllm.messages import Load, Part, Reports, Save
 from rangewell.vllm.metrics import Recorder
 from rangewell.vllm.settings import Settings
 
@@ -29,12 +30,12 @@ class WorkerSide:
         self,
         settings: Settings,
         rank: int,
-        groups: dict[kv.Group, kv.PagedMemory],
+        parts: dict[Part, kv.PagedMemory],
         weights: Weights,
         recorder: Recorder,
     ) -> None:
-        self.groups = tuple(groups)
-        self._memories = list(groups.values())
+        self.groups = tuple(part.group for part in parts)
+        self._parts = parts
         self._settings = settings
         self._rank = rank
         self._weights = weights
@@ -45,10 +46,15 @@ class WorkerSide:
         self._loaders = concurrent.futures.ThreadPoolExecutor(settings.threads, "rangewell-load")
         self._savers = concurrent.futures.ThreadPoolExecutor(settings.threads, "rangewell-save")
         self._ended_loads: queue.SimpleQueue[tuple[Load, int]] = queue.SimpleQueue()
-        self._ended_saves: queue.SimpleQueue[str] = queue.SimpleQueue()
+        self._copied_saves: queue.SimpleQueue[int] = queue.SimpleQueue()
+        self._ended_saves: queue.SimpleQueue[int] = queue.SimpleQueue()
+        self._last_saves: weakref.WeakValueDictionary[str, concurrent.futures.Future[None]]
+        self._last_saves = weakref.WeakValueDictionary()  # By request.
 
     def start_load(self, load: Load) -> None:
         self._weights.check_processor()
+        if not self._parts:  # A stage of a pipeline may keep no state.
+            return self._end_load(load, load.hit.tokens)
         if self._weights.trusted:
             with self._warnings.guard(_LOAD_FAILED):
                 self._loaders.submit(self._load, load, self._states(load.page_ids), time.monotonic())
@@ -60,9 +66,13 @@ class WorkerSide:
         # A save that has begun may go on when the weights change, since its pages were computed before.
         if self._weights.trusted and self._rank in save.ranks:
             with self._warnings.guard(_SAVE_FAILED):
-                self._savers.submit(self._save, save, self._states(save.page_ids), time.monotonic())
+                earlier = self._last_saves.get(save.request_id)
+                self._last_saves[save.request_id] = self._savers.submit(
+                    self._save, save, self._states(save.page_ids), time.monotonic(), earlier
+                )
                 return
-        self._ended_saves.put(save.request_id)
+        self._copied_saves.put(save.number)
+        self._ended_saves.put(save.number)
 
     def take_ended_loads(self) -> list[tuple[Load, int]]:
         """Each comes with the token at which its request can be resumed."""
@@ -70,8 +80,12 @@ class WorkerSide:
         # The weights may have changed while a load was under way.
         return [(load, good if self._weights.trusted else load.start) for load, good in ended]
 
-    def take_ended_saves(self) -> set[str]:
-        return {self._ended_saves.get() for _ in range(self._ended_saves.qsize())}
+    def take_reports(self, *, with_parts: bool = False) -> Reports:
+        # In this order, so that no save is reported as ended before it is as copied.
+        ended = [self._ended_saves.get() for _ in range(self._ended_saves.qsize())]
+        copied = [self._copied_saves.get() for _ in range(self._copied_saves.qsize())]
+        parts = {self._rank: tuple(self._parts)} if with_parts else {}
+        return Reports(parts, copied, ended, stopped=not self._weights.trusted)
 
     def close(self) -> None:
         self._loaders.shutdown(cancel_futures=True)
@@ -80,7 +94,7 @@ class WorkerSide:
 
     def _states(self, page_ids: list[list[int]]) -> list[kv.State]:
         """Call this on the model's thread, so that copies are ordered after the model's work."""
-        return [memory.pages(ids) for memory, ids in zip(self._memories, page_ids, strict=True)]
+        return [memory.pages(page_ids[part.table]) for part, memory in self._parts.items()]
 
     def _load(self, load: Load, states: Sequence[kv.State], began: float) -> None:
         start, stop = load.start, load.hit.tokens
@@ -100,9 +114,17 @@ class WorkerSide:
         self._recorder.record(failed_loads=int(good < load.hit.tokens))
         self._ended_loads.put((load, good))
 
-    def _save(self, save: Save, states: Sequence[kv.State], began: float) -> None:
+    def _save(
+        self,
+        save: Save,
+        states: Sequence[kv.State],
+        began: float,
+        earlier: concurrent.futures.Future[None] | None,
+    ) -> None:
+        if earlier is not None:  # Or both would send the blocks that the pool has yet to get.
+            concurrent.futures.wait([earlier])
         deadline = began + self._settings.save_timeout
-        release_pages = functools.cache(lambda: self._ended_saves.put(save.request_id))  # Only once.
+        release_pages = functools.cache(lambda: self._copied_saves.put(save.number))  # Only once.
         size = None
         with self._warnings.guard(_SAVE_FAILED), self._link.asking("saves", deadline) as (cache, _):
             stored = cache.save(
@@ -121,3 +143,4 @@ class WorkerSide:
             saved_bytes=size or 0, failed_saves=int(size is None), save_seconds=time.monotonic() - began
         )
         release_pages()
+        self._ended_saves.put(save.number)
