@@ -30,6 +30,7 @@ struct Config {
   size_t max_connections = SIZE_MAX;  // If the process has too few descriptors for the usual limit.
   access::CredentialsPtr credentials = nullptr;
   ReplicaObserver observer = {};
+  SealObserver on_sealed = {};
 };
 
 }  // namespace rangewell::node

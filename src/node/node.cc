@@ -16,7 +16,7 @@ size_t MostTenantConnections(uint64_t memory) {
 
 }  // namespace
 
-Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, ReplicaObserver observer)
+Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& config)
     : sharing_(arena, first_loop.Random()),
       store_(std::move(arena),
              {.on_loss = [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportLosses(); }); },
@@ -29,7 +29,8 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, ReplicaObserver o
                     for (const auto& worker : workers_)
                       worker->loop().Post([&worker] { worker->ClosePreempted(); });
                   },
-              .observer = std::move(observer),
+              .observer = config.observer,
+              .on_sealed = config.on_sealed,
               .on_turnover = [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportUses(); }); },
               .now = [&first_loop] { return first_loop.Now(); }}),
       outflow_(first_loop) {}
@@ -42,7 +43,7 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
   auto arena = Arena::Reserve(config.memory, shares ? config.credentials : nullptr);
   if (!arena.ok()) return arena.status();
   io::Loop& first_loop = *loops.front();
-  std::unique_ptr<Node> node(new Node(first_loop, std::move(*arena), config.observer));
+  std::unique_ptr<Node> node(new Node(first_loop, std::move(*arena), config));
   auto listener = first_loop.Listen(config.listen, loops,
                                     [self = node.get()](size_t worker, std::unique_ptr<io::Stream> stream) {
                                       self->workers_[worker]->Serve(std::move(stream));

@@ -32,7 +32,7 @@ class Node {
   Store& store() { return store_; }
 
  private:
-  Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, ReplicaObserver observer);
+  Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& config);
 
   std::string address_;
   Sharing sharing_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <string>
 #include <string_view>
 
 #include "rangewell/types.h"
@@ -34,5 +35,8 @@ struct ReplicaEvent {
 // Called on any thread, one call at a time, and before any other process can see the change. It must not
 // call the node.
 using ReplicaObserver = std::function<void(const ReplicaEvent&)>;
+
+// Called in the same way when a replica is complete, but not yet readable. The digest is its manifest's.
+using SealObserver = std::function<void(std::string_view key, const Version&, const std::string& digest)>;
 
 }  // namespace rangewell::node

@@ -250,6 +250,7 @@ bool Store::Seal(const Version& version, const StoredObject& object, Manifest::P
   replica.holding.size = manifest->size();
   replica.object->set_manifest(std::move(manifest));
   replica.holding.stage = Stage::kSealed;
+  if (hooks_.on_sealed) hooks_.on_sealed(replica.holding.key, version, replica.holding.digest);
   return true;
 }
 

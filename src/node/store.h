@@ -106,6 +106,7 @@ class Store {
     std::function<void(const Version&)> on_wanted;  // A relay has parts to be pulled.
     std::function<void()> on_preempted = [] {};     // Some objects have been preempted.
     ReplicaObserver observer = {};
+    SealObserver on_sealed = {};
     std::function<void()> on_turnover = [] {};  // So much has been written that it is time to exchange uses.
     std::function<Time()> now = [] { return Time(); };
   };

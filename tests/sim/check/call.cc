@@ -2,7 +2,15 @@
 
 #include <spdlog/fmt/fmt.h>
 
+#include <algorithm>
+#include <array>
+
 namespace rangewell::sim {
+
+bool Call::refused() const {
+  constexpr std::array kRefusals = {Code::kBusy, Code::kInvalid, Code::kCorrupt, Code::kDenied};
+  return ok() ? !yes : std::ranges::count(kRefusals, status.code()) > 0;
+}
 
 const char* Call::verb() const {
   constexpr const char* kVerbs[] = {"put", "read", "stat", "remove"};

@@ -47,6 +47,7 @@ struct Call {
 
   bool ended() const { return end != kForever; }
   bool ok() const { return ended() && status.ok(); }
+  bool refused() const;  // A put that is said to have changed nothing.
   const char* verb() const;
   std::string ToString() const;
 };

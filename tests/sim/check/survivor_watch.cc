@@ -1,6 +1,6 @@
 #include "check/survivor_watch.h"
 
-#include "check/truth.h"
+#include "check/replica_watch.h"
 
 namespace rangewell::sim {
 namespace {
@@ -36,18 +36,11 @@ bool SurvivorWatch::LostSince(const Program& node, const Version& version, Insta
 
 // The tenure, if its put was acknowledged and nobody has asked to remove it.
 const Tenure* SurvivorWatch::Kept(const std::string& key, const Version& version) {
-  const auto& tenures = truth_.TenuresOf(key);
-  const auto tenure = std::ranges::find(tenures, version, &Tenure::version);
-  if (tenure == tenures.end() || !tenure->put->ok() || !tenure->put->yes) return nullptr;
-  if (tenure->remove_asked || tenure->from <= ledger_replaced_) return nullptr;
+  const Tenure* tenure = history_.Find(key, version);
+  if (tenure == nullptr || !tenure->put->ok() || !tenure->put->yes) return nullptr;
+  if (tenure->remove_asked || history_.OfAnEarlierPool(*tenure)) return nullptr;
   // A put whose first version was aborted has been acknowledged for a later one.
-  const bool aborted = std::ranges::count(tenure + 1, tenures.end(), tenure->put, &Tenure::put) > 0;
-  return aborted ? nullptr : &*tenure;
-}
-
-// Whether another put's record took the place of this one's.
-bool SurvivorWatch::Replaced(const Tenure& tenure) {
-  return std::ranges::count(truth_.TenuresOf(tenure.key), tenure.until, &Tenure::from) > 0;
+  return tenure == history_.TenureOf(*tenure->put) ? tenure : nullptr;
 }
 
 std::vector<const SurvivorWatch::Replica*> SurvivorWatch::SoundThroughout(const Tenure& tenure,
@@ -73,17 +66,16 @@ void SurvivorWatch::Observe(Program& node, const Event& event) {
   if (event.kind == Event::kPublished) return replicas.push_back({&node, node.process, pool_.now()});
   Replica& gone = *std::ranges::find(replicas.rbegin(), replicas.rend(), &node, &Replica::node);
   gone.until = pool_.now();
-  const std::string prefix = std::string(kNamespace) + "/";
-  if (event.kind != Event::kDropped || !event.key.starts_with(prefix)) return;
-  if (const Tenure* tenure = Kept(std::string(event.key.substr(prefix.size())), event.version))
-    CheckDrop(gone, *tenure);
+  const auto key = KeyIn(kNamespace, event.key);
+  if (event.kind != Event::kDropped || !key) return;
+  if (const Tenure* tenure = Kept(*key, event.version)) CheckDrop(gone, *tenure);
 }
 
 void SurvivorWatch::CheckDrop(const Replica& dropped, const Tenure& tenure) {
   const Instant now = pool_.now();
   if (tenure.damaged_on.contains(dropped.process) || !SoundThroughout(tenure, now).empty()) return;
   const Duration trouble = TroubleOf(*dropped.node, dropped.from, now);
-  if (trouble > kGivenUpAfter || (trouble >= kLongTrouble && Replaced(tenure))) return;
+  if (trouble > kGivenUpAfter || (trouble >= kLongTrouble && history_.MayBeReplaced(tenure))) return;
   // A drain rests on another holder's word, which may be on its way, and which says nothing of damage.
   const auto vouched = [&](const Replica& other) {
     return &other != &dropped && now - kRollCall <= other.until;
@@ -95,9 +87,8 @@ void SurvivorWatch::CheckDrop(const Replica& dropped, const Tenure& tenure) {
 }
 
 void SurvivorWatch::CheckAcknowledgement(const Call& put) {
-  const auto& tenures = truth_.TenuresOf(put.key);
-  const auto tenure = std::ranges::find(tenures.rbegin(), tenures.rend(), &put, &Tenure::put);
-  if (tenure == tenures.rend()) return;
+  const Tenure* tenure = history_.TenureOf(put);
+  if (tenure == nullptr) return;
   size_t at_once = 0;
   for (const Replica& one : replicas_[tenure->version]) {
     std::set<std::string> domains;
@@ -113,8 +104,8 @@ void SurvivorWatch::CheckAcknowledgement(const Call& put) {
 
 void SurvivorWatch::CheckMiss(const Call& call, const Tenure& tenure) {
   for (const Replica* replica : SoundThroughout(tenure, call.start)) {
-    const Duration ever = TroubleOf(*replica->node, tenure.from, call.end);
-    if (ever > kGivenUpAfter || (ever >= kLongTrouble && Replaced(tenure))) continue;
+    const Duration ever = TroubleOf(*replica->node, tenure.ready, call.end);
+    if (ever > kGivenUpAfter || (ever >= kLongTrouble && history_.MayBeReplaced(tenure))) continue;
     const Duration lately = TroubleOf(*replica->node, call.start - kLately, call.end);
     if (lately >= kLongTrouble) continue;
     return violations_.Add("false miss: {}, though {} holds it, and has had {} of trouble", call.ToString(),
@@ -128,7 +119,7 @@ void SurvivorWatch::Ended(const Call& call) {
       call.pieces.size() > 1)
     return;
   const std::optional<Version> named = call.pieces.empty() ? std::nullopt : call.pieces[0].version;
-  for (const Tenure& tenure : truth_.TenuresOf(call.key)) {
+  for (const Tenure& tenure : history_.TenuresOf(call.key)) {
     if (tenure.put->end >= call.start || named.value_or(tenure.version) != tenure.version) continue;
     if (!Kept(call.key, tenure.version)) continue;
     if (call.status.code() == Code::kMiss) CheckMiss(call, tenure);

@@ -8,25 +8,22 @@
 #include <set>
 
 #include "check/call.h"
+#include "check/history.h"
 #include "check/violations.h"
 #include "pool.h"
 
 namespace rangewell::sim {
 
-class Truth;
-struct Tenure;
-
 class SurvivorWatch {
  public:
   static constexpr Duration kPollInterval = 250ms;
 
-  SurvivorWatch(Pool& pool, Truth& truth, Violations& violations)
-      : pool_(pool), truth_(truth), violations_(violations) {}
+  SurvivorWatch(Pool& pool, History& history, Violations& violations)
+      : pool_(pool), history_(history), violations_(violations) {}
 
   void Poll();
   void Observe(Program& node, const node::ReplicaEvent& event);
   void Killed(Program& node);
-  void LedgerReplaced() { ledger_replaced_ = pool_.now(); }
   void Ended(const Call& call);
 
   // Whether `node` has lost a replica of this version since then.
@@ -44,7 +41,6 @@ class SurvivorWatch {
   };
 
   const Tenure* Kept(const std::string& key, const Version& version);
-  bool Replaced(const Tenure& tenure);
   std::vector<const Replica*> SoundThroughout(const Tenure& tenure, Instant since);
   Duration TroubleOf(const Program& node, Instant from, Instant to);
   void CheckDrop(const Replica& dropped, const Tenure& tenure);
@@ -52,11 +48,10 @@ class SurvivorWatch {
   void CheckMiss(const Call& call, const Tenure& tenure);
 
   Pool& pool_;
-  Truth& truth_;
+  History& history_;
   Violations& violations_;
   std::map<Version, std::vector<Replica>> replicas_;
   std::map<int, std::vector<Instant>> troubles_;  // The polls at which each node was paused or cut off.
-  Instant ledger_replaced_ = -kForever;
   const Program* only_victim_ = nullptr;
 };
 

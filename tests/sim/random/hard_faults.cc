@@ -1,5 +1,5 @@
 // The faults that only the seeds of a Variant have.
-#include "check/ledger_layout.h"
+#include "check/record_watch.h"
 #include "random/faults.h"
 
 namespace rangewell::sim {

@@ -42,7 +42,7 @@ HostileMessages::Object HostileMessages::OwnObject() {
 }
 
 std::optional<std::pair<std::string, Version>> HostileMessages::HonestObject() {
-  const std::vector<const Tenure*> honest = simulation_.truth().Current();
+  const auto honest = simulation_.truth().Current();
   if (honest.empty()) return std::nullopt;
   const Tenure& tenure = *honest[choose_(honest.size() - 1)];
   return std::pair(*QualifiedKey(kNamespace, tenure.key), tenure.version);

@@ -21,8 +21,8 @@ class HostileTenant {
   // Hangs up, and then removes all that it made. Whatever is left in the pool after this has leaked.
   void Leave();
 
-  // The keys that the ledger names for it.
-  std::vector<std::string> Records();
+  // The keys that the pool has for it.
+  std::set<std::string> Keys();
   int denials() const { return denials_; }
 
  private:

@@ -1,5 +1,5 @@
 // An object whose holders are away, or only seem to be, must be there when they are back.
-#include "check/ledger_layout.h"
+#include "check/record_watch.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -254,6 +254,7 @@ TEST_P(Story, AWriterThatDiesAsItReplacesALostObjectLeavesOneOfTheTwo) {
 
   sim->RunFor(15s);
   EXPECT_EQ(sim->truth().TenuresOf("k").size(), lands ? 2 : 1);
+  EXPECT_EQ(sim->records().Of("k").size(), lands ? 2 : 1);
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
@@ -262,7 +263,7 @@ TEST_P(Story, APutIsNotAcknowledgedWithAReplicaThatDiedBeforeTheOtherWasPublishe
   Program& slow = sim->nodes()[0];
   Program& doomed = sim->nodes()[1];
   const Call& put = sim->Put(0, "k", kSize, 20s);
-  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
+  UntilDecided("k");
   sim->Pause(slow);
   Until([&] { return doomed.Holds(Latest("k").version); });
   sim->RunFor(100ms);

@@ -183,7 +183,7 @@ TEST_P(Story, AWriterDiesHalfway) {
 TEST_P(Story, ATargetFailsBeforeItsReplicaIsPublished) {
   Begin();
   const Call& put = sim->Put(0, "k", kSize, 30s);
-  Until([&] { return !sim->truth().Current().empty(); });
+  UntilDecided("k");
   Program& target =
       *std::ranges::find_if(sim->nodes(), [](Program& n) { return n.node->stats().unpublished > 0; });
   GetParam() % 2 == 0 ? sim->Kill(target) : sim->Pause(target);

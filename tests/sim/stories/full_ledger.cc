@@ -67,7 +67,7 @@ TEST_P(Story, AShardWithMoreThanItsShareEvictsNothingFromALedgerThatHasRoom) {
   Begin({.shards = 256});
   sim->ledger().space = {.quota = kQuota / 64};  // A shard's share is less than one record.
   for (int i = 0; i < 80; ++i, sim->RunFor(50ms)) sim->Await(sim->Put(0, "k" + std::to_string(i), 1));
-  EXPECT_EQ(sim->truth().Current().size(), 80);
+  EXPECT_EQ(sim->records().Keys().size(), 80);
   sim->ledger().space = {};
 }
 

@@ -27,7 +27,7 @@ TEST_P(Story, AHostileTenantWorksBesideAnHonestOne) {
       sim->RunFor(2ms);
     }
     sim->Resume(slow);
-    most_records = std::max(most_records, hostile.Records().size());
+    most_records = std::max(most_records, hostile.Keys().size());
     const std::string key = "k" + std::to_string(round);
     EXPECT_TRUE(Put(key).yes);
     EXPECT_CODE(Read(key, 1), kOk);
@@ -42,7 +42,7 @@ TEST_P(Story, AHostileTenantWorksBesideAnHonestOne) {
 
   // Every key that it has left is backed by a replica of that key.
   sim->RunFor(kLeaseWait + 5s);
-  for (const std::string& key : hostile.Records()) {
+  for (const std::string& key : hostile.Keys()) {
     EXPECT_TRUE(std::ranges::any_of(sim->nodes(), [&](Program& node) {
       return std::ranges::count(node.node->store().List(), "evil/" + key, &node::Holding::key) > 0;
     })) << key;

@@ -9,6 +9,7 @@ TEST_P(Story, ACommitWhoseAnswerWasLost) {
   NextRecordWrite(kAnswerLost);
   EXPECT_TRUE(Put("k").yes);
   EXPECT_EQ(sim->truth().TenuresOf("k").size(), 1u);
+  EXPECT_EQ(sim->records().Of("k").size(), 1u);
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
@@ -16,7 +17,7 @@ TEST_P(Story, APutWaitsForAnOwnerThatIsAliveAndItsLedgerSlow) {
   Begin();
   NextRecordWrite(kDropped);
   const Call& put = sim->Put(0, "k", kSize, 30s);
-  Until([&] { return !sim->truth().Current().empty(); });
+  UntilDecided("k");
   sim->RunFor(1ms);
   Remove("k");  // Had it given up on the owner, it could no longer tell whether it was stored.
   EXPECT_TRUE(sim->Await(put).yes);
@@ -28,7 +29,7 @@ TEST_P(Story, ACommitArrivesAgainAfterItsVersionWasRemoved) {
   EXPECT_TRUE(Put("k").yes);
   EXPECT_TRUE(Remove("k").yes);
   sim->RunFor(10s);
-  EXPECT_TRUE(sim->truth().Current().empty());
+  EXPECT_TRUE(sim->records().Keys().empty());
 }
 
 TEST_P(Story, ADeleteArrivesAfterItsOwnerWasReplaced) {
@@ -43,7 +44,7 @@ TEST_P(Story, ADeleteArrivesAfterItsOwnerWasReplaced) {
 
   EXPECT_TRUE(Put("k").yes);
   sim->RunFor(25s);
-  EXPECT_EQ(sim->truth().Current().size(), 1u);
+  EXPECT_EQ(sim->records().Keys().size(), 1u);
 }
 
 TEST_P(Story, WithoutTheLedgerCallsFailFastAndThenResume) {
@@ -106,7 +107,7 @@ TEST_P(Story, AServerOfTheOldPoolWakesWithAWriteToMake) {
 
   Heal();
   sim->RunFor(5s);
-  EXPECT_EQ(sim->truth().Current().size(), 1u);
+  EXPECT_EQ(sim->records().Keys().size(), 1u);
 }
 
 TEST_P(Story, AShardIsHandedOnWhileAnEarlierPoolsRecordsAreBeingRead) {
@@ -123,7 +124,7 @@ TEST_P(Story, AShardIsHandedOnWhileAnEarlierPoolsRecordsAreBeingRead) {
 TEST_P(Story, APutJustAfterALongOutageWaitsForTheRecordThatItCaught) {
   Begin({.metas = 1});
   const Call& caught = sim->Put(1, "caught", kSize, 1s);
-  Until([&] { return !sim->truth().TenuresOf("caught").empty(); });
+  UntilDecided("caught");
   Cut(0);  // The ledger.
   sim->Await(caught);
   sim->RunFor(11s + GetParam() * 250ms);

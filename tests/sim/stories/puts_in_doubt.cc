@@ -32,7 +32,7 @@ TEST_P(Story, AnObjectThatASlowNodeHasYetToConfirmIsNoMiss) {
 TEST_P(Story, APutInDoubtMakesGoodAReplicaThatWasShed) {
   Begin({.nodes = 2, .node_memory = 4 << 20});
   const Call& put = sim->Put(0, "k", kSize, 60s);
-  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
+  UntilDecided("k");
   sim->Pause(Client(0));
   sim->Kill(Owner("k"));
   Until([&] { return Holders("k").size() == 2; });
@@ -41,12 +41,13 @@ TEST_P(Story, APutInDoubtMakesGoodAReplicaThatWasShed) {
   sim->Resume(Client(0));
   EXPECT_TRUE(sim->Await(put).yes) << put.ToString();
   EXPECT_EQ(sim->truth().TenuresOf("k").size(), 1u);
+  EXPECT_EQ(sim->records().Of("k").size(), 1u);
 }
 
 TEST_P(Story, APutInDoubtMakesGoodEveryReplicaThatItsRecordHasLost) {
   Begin();
   const Call& put = sim->Put(0, "k", kSize, 60s);
-  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
+  UntilDecided("k");
   sim->Kill(Owner("k"));
   for (Program* holder : NodesWithSealedReplicas(*sim)) Restart(*sim, *holder);
   EXPECT_TRUE(sim->Await(put).yes) << put.ToString();
@@ -57,7 +58,7 @@ TEST_P(Story, APutInDoubtMakesGoodEveryReplicaThatItsRecordHasLost) {
 TEST_P(Story, APutThatIsBeingMadeGoodDoesNotUndoARemove) {
   Begin();
   const Call& put = sim->Put(0, "k", kSize, 60s);
-  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
+  UntilDecided("k");
   sim->Kill(Owner("k"));
   for (Program* holder : NodesWithSealedReplicas(*sim)) Restart(*sim, *holder);
   Until([&] { return NodesWithSealedReplicas(*sim).size() == 2; });
@@ -76,7 +77,7 @@ TEST_P(Story, APutThatReplacesALostObjectOutlastsTheLossOfAReplica) {
   sim->RunFor(25s);
   const Call& put = sim->Put(0, "k", kSize, 60s);
   Until([&] { return sim->truth().TenuresOf("k").size() == 2; });
-  ASSERT_TRUE(Latest("k").published_ahead);
+  ASSERT_TRUE(sim->records().PublishedAhead(Latest("k")));
   sim->Kill(*Holders("k")[0]);
   EXPECT_TRUE(sim->Await(put).yes) << put.ToString();
   EXPECT_EQ(Holders("k").size(), 2u);
@@ -86,21 +87,21 @@ TEST_P(Story, APutThatReplacesALostObjectOutlastsTheLossOfAReplica) {
 TEST_P(Story, APutThatWasAbortedUnheardStartsAgain) {
   Begin();
   const Call& put = sim->Put(0, "k", 100, 60s);
-  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
+  UntilDecided("k");
   Cut(Client(0), Owner("k"));
   Restart(*sim, *NodesWithSealedReplicas(*sim)[0]);
   EXPECT_TRUE(sim->Await(put).yes) << put.ToString();
-  EXPECT_EQ(sim->truth().TenuresOf("k").size(), 2u);
+  EXPECT_EQ(sim->records().Of("k").size(), 2u);
 }
 
 // A known issue. When it is fixed this fails, and should then expect the put to succeed.
 TEST_P(Story, APutThatADeadOwnerAbortedUnheardStillGivesUpBeforeItsDeadline) {
   Begin();
   const Call& put = sim->Put(0, "k", 100, 60s);
-  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
+  UntilDecided("k");
   Cut(Client(0), Owner("k"));
   Restart(*sim, *NodesWithSealedReplicas(*sim)[0]);
-  Until([&] { return Latest("k").until != kForever; });
+  Until([&] { return sim->records().Of("k").back().until != kForever; });
   sim->Kill(Owner("k"));
   EXPECT_CODE(sim->Await(put), kUnavailable);
   EXPECT_LT(put.end - put.start, 30s);

@@ -62,7 +62,7 @@ TEST_P(Story, ARemoveThatAsksAgainSparesANewerVersion) {
   Begin();
   Put("k");
   const Call& remove = sim->Remove(1, "k");
-  Until([&] { return sim->truth().Current().empty(); });
+  Until([&] { return sim->records().Keys().empty(); });
   Cut(Client(1), Owner("k"));
   EXPECT_TRUE(Put("k").yes);
   sim->RunFor(3s);

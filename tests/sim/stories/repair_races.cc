@@ -78,7 +78,7 @@ TEST_P(Story, AReplicaThatIsLostBeforeItsCommitIsNotTakenForEvicted) {
   sim->Start(*holder);
   sim->RunFor(50ms);
   Heal();
-  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
+  UntilDecided("k");
   sim->Kill(Owner("k"));
   sim->Await(put);
 }
@@ -88,7 +88,7 @@ TEST_P(Story, AReplicaThatIsLostBeforeItsCommitIsNotTakenForEvicted) {
 TEST_P(Story, APutInDoubtDoesNotCountARepairWhoseSourceHasJustDied) {
   Begin();
   const Call& put = sim->Put(0, "k", 100, 30s);
-  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
+  UntilDecided("k");
   sim->Kill(Owner("k"));
   sim->Pause(Client(0));
   Program& restarted = *NodeWith(*sim, "k", node::Stage::kSealed);

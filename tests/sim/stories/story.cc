@@ -1,6 +1,6 @@
 #include "stories/story.h"
 
-#include "check/ledger_layout.h"
+#include "check/record_watch.h"
 #include "check/recovery.h"
 
 namespace rangewell::sim {
@@ -69,7 +69,7 @@ void Story::NextRecordWrite(LedgerService::Mishap mishap, Duration delay) {
 const Call& Story::PutUnheardAndRemove() {
   Begin();
   const Call& put = sim->Put(0, "k", kSize, 60s);
-  Until([&] { return !sim->truth().TenuresOf("k").empty(); });
+  UntilDecided("k");
   Cut(Client(0).id());
   sim->network().ResetConnections(Client(0).id(), 100);
   sim->RunFor(1s);
@@ -80,6 +80,10 @@ const Call& Story::PutUnheardAndRemove() {
 
 void Story::Until(const std::function<bool()>& condition) {
   EXPECT_TRUE(sim->RunUntil(condition)) << "the story did not get this far";
+}
+
+void Story::UntilDecided(const std::string& key) {
+  Until([&] { return !sim->records().Of(key).empty(); });
 }
 
 }  // namespace rangewell::sim

@@ -30,7 +30,7 @@ class Story : public testing::TestWithParam<int> {
   Program& Owner(const std::string& key) { return *sim->OwnerOf(key); }
   Program& Standby(const std::string& key) { return *sim->StandbyOf(key); }
   Program& Client(int index) { return sim->clients()[index]; }
-  const Tenure& Latest(const std::string& key) { return sim->truth().TenuresOf(key).back(); }
+  const Tenure& Latest(const std::string& key) { return sim->truth().history().Latest(key); }
   std::vector<Program*> Holders(const std::string& key) { return sim->truth().HoldersOf(Latest(key)); }
 
   // Both ways, until Heal.
@@ -49,6 +49,8 @@ class Story : public testing::TestWithParam<int> {
   const Call& PutUnheardAndRemove();
 
   void Until(const std::function<bool()>& condition);
+  // Until the first put of the key has got as far as it can without any node having committed it.
+  void UntilDecided(const std::string& key);
 
   std::optional<Simulation> sim;
 

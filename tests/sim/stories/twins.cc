@@ -40,6 +40,7 @@ TEST_P(Story, ATwinOfALiveNodeCostsItNothing) {
   for (int i = 0; i < 10; ++i) {
     EXPECT_TRUE(Put(std::to_string(i), /*replicas=*/3).yes);
     EXPECT_EQ(sim->truth().TenuresOf(std::to_string(i)).size(), 1) << "it had to start again";
+    EXPECT_EQ(sim->records().Of(std::to_string(i)).size(), 1);
   }
   Stop(*sim, twin);
   EXPECT_CODE(Read("k", 1), kOk);

@@ -2,7 +2,7 @@
 #include <ranges>
 
 #include "base/ids.h"
-#include "check/ledger_layout.h"
+#include "check/record_watch.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -526,7 +526,7 @@ TEST_P(LedgerStory, TwoRecordsOfAShardThatAreMovedStillCostTheirObjectsAfterALon
   Begin({.shards = 1});
   for (const char* key : {"a", "b"}) Put(key);
   for (const char* key : {"a", "b"}) MoveRecord(key);
-  sim->truth().LedgerReplaced();  // So that the checks expect the loss too.
+  sim->records().LedgerReplaced();  // So that the checks expect the loss too.
   RestartMetasAfter(20s);
   for (const char* key : {"a", "b"}) EXPECT_CODE(Read(key, 1, 20s), kMiss);
 }
@@ -977,7 +977,7 @@ TEST_P(LedgerStory, ARecordThatIsMovedStillCostsItsObjectIfItsHolderIsSilentAtTh
   Put("k", /*replicas=*/1);
   Program& holder = *Holders("k")[0];
   MoveRecord("k");
-  sim->truth().LedgerReplaced();  // So that the checks expect the loss too.
+  sim->records().LedgerReplaced();  // So that the checks expect the loss too.
   sim->Pause(holder);
   RestartMetasAfter(0s);
   sim->RunFor(20s);
