@@ -42,6 +42,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [replica-sets.md](replica-sets.md) | Telling a failure from an eviction, after every meta server has forgotten |
 | [many-objects.md](many-objects.md) | A streamed inventory, a budget for records, and five million keys |
 | [shedding.md](shedding.md) | Spare replicas go first: the hits that it buys, and what a dead node then takes |
+| [asking-the-keeper.md](asking-the-keeper.md) | A node asks the keeper before it sheds a spare, and puts do not wait for that |
 
 | Proof | |
 | --- | --- |
@@ -299,3 +300,4 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [wire-bytes-counted-late.md](bugs/wire-bytes-counted-late.md): `test_a_capped_link_is_no_faster_than_its_cap` failed by chance
 - [wrong-ledger.md](bugs/wrong-ledger.md): One meta server with the wrong `--ledger` emptied the pool, and left it stuck
 - [wrong-tokens-beside-nixl.md](bugs/wrong-tokens-beside-nixl.md): Beside NIXL a recurrent model gave wrong tokens, and on vLLM 0.32 the two did not start
+- [zone-shed-last-copies.md](bugs/zone-shed-last-copies.md): When a zone died, healthy nodes shed last copies

@@ -11,7 +11,7 @@ targets are 1.3 and 1.8. The price is that a node that dies takes 5-6% of the ob
 ## Who decides
 
 A node that asked before each shed would put a round trip, and the owner's failures, in the way of every write to a full pool. So the owner decides
-beforehand, at the cost of one more order for each put. The confirmation that a replica is published doubles as the keeper's promise. We did not build the other way.
+beforehand, at the cost of one more order for each put. The confirmation that a replica is published doubles as the keeper's promise. The node now [asks the keeper](asking-the-keeper.md) as well.
 
 A mark lasts only as long as the stream on which it was given. That made takeovers simple: an inventory always says "I keep all of these", nothing about
 spares is in the standby or the inventories, and a node that cannot be told of its keeper's death stops shedding by itself. A new owner marks them again.

@@ -6,9 +6,9 @@
 namespace rangewell::bench {
 namespace {
 
-// How long a spare may go on being one after the replica that it relies on has gone: the "about 3 s" of
-// docs/guarantees.md. The time runs on while its node is paused, and whatever happens to the meta servers.
-constexpr double kSpareHearsWithin = 3.5;
+// How long after the replica that it relies on has gone a spare may be shed: the 1 s of docs/guarantees.md.
+// The time runs on while its node is paused, and whatever happens to the meta servers.
+constexpr double kSpareHearsWithin = 1;
 
 }  // namespace
 

@@ -34,6 +34,7 @@ inline constexpr size_t kMaxExtentsPerRequest = size_t{1} << 16;
 inline constexpr size_t kMaxKeysPerTouch = 4096;
 inline constexpr size_t kMaxKeysPerLookup = 256;
 inline constexpr size_t kMaxItemsPerReport = 4096;  // From a node to a meta server.
+inline constexpr size_t kMaxSparesPerQuestion = 1024;
 inline constexpr uint64_t kMaxWriteStep = 512 * kKiB;
 inline constexpr size_t kMaxFrameBytes = 16 * kMiB;
 

@@ -10,7 +10,7 @@ namespace {
 constexpr uint64_t kLongestUptimeMicros = uint64_t{1} << 50;  // Decades. More could overflow.
 // One may fail for its object's or its source's sake.
 constexpr int kMostRepairsFailed = 3;
-constexpr size_t kMostListed = 64;  // In a lease, of silent nodes and again of restarted ones.
+constexpr size_t kEndedRunsRemembered = 64;
 
 }  // namespace
 
@@ -71,26 +71,6 @@ bool Roster::StrangerHeardElsewhere(uint64_t joined_by) const {
     return loop_.Now() < heard.second.at + kLease && heard.second.joined_at <= joined_by &&
            FindIncarnation(heard.first) == nullptr;
   });
-}
-
-// Until the most silent of the others would count as down, whether or not the news of that gets through.
-Roster::Liveness Roster::AssessLiveness() const {
-  const Time now = loop_.Now();
-  Liveness liveness{kSilenceLimit, {}};
-  for (const NodeInfo& node : nodes_) {
-    // One that is down is listed while the orders to keep its spares may still be on their way.
-    if (!node.up() && now > node.down_since + kLease) continue;
-    const Duration silence = node.up() ? now - node.channel->last_heard() : kSilenceLimit;
-    if (silence > kPulseInterval * 3 / 2 && liveness.silent.size() < kMostListed) {
-      liveness.silent.push_back(node.incarnation());
-    } else if (node.up()) {
-      liveness.good_for = std::clamp(kSilenceLimit - silence, Duration(), liveness.good_for);
-    }
-  }
-  for (const auto& [ended, incarnation] : ended_runs_) {
-    if (now <= ended + kLease) liveness.silent.push_back(incarnation);
-  }
-  return liveness;
 }
 
 const NodeInfo* Roster::FindIncarnation(Incarnation incarnation) const {
@@ -186,7 +166,7 @@ void Roster::Pulsed(NodeInfo& node, wire::NodePulse pulse) {
   if (pulse.incarnation() != node.incarnation()) {
     if (by_incarnation_.erase(node.incarnation()) > 0)
       ended_runs_.emplace_back(loop_.Now(), node.incarnation());
-    if (ended_runs_.size() > kMostListed) ended_runs_.pop_front();
+    if (ended_runs_.size() > kEndedRunsRemembered) ended_runs_.pop_front();
     heard_elsewhere_.erase(node.incarnation());
     by_incarnation_[pulse.incarnation()] = node.id;
     node.reach = NodeInfo::kUntried;

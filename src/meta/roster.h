@@ -99,13 +99,6 @@ class Roster {
   // joined by this revision of the ledger.
   bool StrangerHeardElsewhere(uint64_t joined_by) const;
 
-  // For how long the nodes can be relied on to keep their replicas, but for a few that have fallen silent.
-  struct Liveness {
-    Duration good_for;
-    std::vector<Incarnation> silent;
-  };
-  Liveness AssessLiveness() const;
-
   // Null if the node has restarted since, or this server has never heard from it.
   const NodeInfo* FindIncarnation(Incarnation incarnation) const;
 

@@ -325,11 +325,6 @@ void Server::SendPulse(uint64_t peer) {
     reply.set_unreachable(node->reach == NodeInfo::kUnreachable);
     reply.set_node_clock_ns(node->pulse.clock_ns());
     shards_->TellIfAwaited(*node, reply);
-    if (membership_->confirmed() && wire::Sheds(membership_->map())) {
-      const Roster::Liveness keepers = roster_.AssessLiveness();
-      reply.set_spare_lease_us(wire::ToMicros(keepers.good_for));
-      reply.mutable_silent_nodes()->Assign(keepers.silent.begin(), keepers.silent.end());
-    }
   }
   Send(peer, 0, std::move(answer));
 }

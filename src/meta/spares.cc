@@ -96,7 +96,6 @@ void Spares::SpareAllBut(Entry& entry, const Copy& keeper) {
     copy.keeper = keeper.node;
     wire::Order order = Catalog::OrderFor(wire::Order::SPARE, entry);
     order.add_sources(services_.roster[keeper.node].address());
-    order.set_keeper(services_.roster[keeper.node].incarnation());
     catalog_.Order(copy.node, std::move(order), {});
   }
 }

@@ -1,9 +1,9 @@
 // Decides which replicas are spares, which their nodes shed before anything else.
 //
-// Nodes shed without asking, so no two may ever rely on each other. One holder, the keeper, confirms that its
-// replica is not a spare, and only then are the others told that theirs are. A copy counts as a spare here
-// from when that order is sent until its node confirms an order to keep it. Earlier owners' spares need no
-// thought, since a node forgets them before it sends a new owner its inventory.
+// One holder, the keeper, confirms that its replica is not a spare, and then the others are told that theirs
+// are. A node asks the keeper before it sheds, so a wrong choice here can waste memory, but lose nothing. A
+// copy counts as a spare from when that order is sent until its node confirms an order to keep it. Earlier
+// owners' spares need no thought, since a node forgets them before it sends a new owner its inventory.
 #pragma once
 
 #include "meta/catalog.h"

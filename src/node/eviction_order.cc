@@ -107,10 +107,9 @@ void EvictionOrder::RequeueSpare(Entry& entry) {
   entry.among_spares_ = spares_.insert(spares_.end(), std::move(place));
 }
 
-std::optional<Version> EvictionOrder::Choose(const IsPinned& pinned, bool spares_first, Time now) {
-  Entry* victim = spares_first ? ChooseSpare(pinned, now) : nullptr;
-  if (victim == nullptr) victim = ChooseLeastRecent(pinned, now);
-  return victim != nullptr ? std::optional(victim->version_) : std::nullopt;
+uint64_t EvictionOrder::PagesAhead(const Entry& entry) const {
+  const uint64_t rank = entry.among_all_->first.rank;
+  return rank - std::min(rank, all_.begin()->first.rank);
 }
 
 std::vector<Version> EvictionOrder::LeastReadFirst(Time now) const {
@@ -122,11 +121,6 @@ std::vector<Version> EvictionOrder::LeastReadFirst(Time now) const {
   std::vector<Version> versions;
   for (const auto& [reads, version] : by_reads) versions.push_back(version);
   return versions;
-}
-
-std::optional<Version> EvictionOrder::ChooseOnlySpare(const IsPinned& pinned, Time now) {
-  const Entry* spare = ChooseSpare(pinned, now);
-  return spare != nullptr ? std::optional(spare->version_) : std::nullopt;
 }
 
 // It looks only at the spares that have become old, or young again, since the last call.
@@ -150,16 +144,16 @@ uint64_t EvictionOrder::YouthOfSpares() const {
 }
 
 // Here and below, a replica that is passed over goes to the back, so that it is not looked at for every page.
-EvictionOrder::Entry* EvictionOrder::ChooseSpare(const IsPinned& pinned, Time now) {
+std::optional<Version> EvictionOrder::ChooseSpare(const IsPinned& pinned, Time now) {
   while (!spares_.empty() && written_ - spares_.begin()->first > YouthOfSpares()) {
     Entry& entry = *spares_.begin()->second;
-    if (!entry.BeingRead(now) && !pinned(entry.version_)) return &entry;
+    if (!entry.BeingRead(now) && !pinned(entry.version_)) return entry.version_;
     RequeueSpare(entry);
   }
-  return nullptr;
+  return std::nullopt;
 }
 
-EvictionOrder::Entry* EvictionOrder::ChooseLeastRecent(const IsPinned& pinned, Time now) {
+std::optional<Version> EvictionOrder::ChooseLeastRecent(const IsPinned& pinned, Time now) {
   Entry* coldest =
       nullptr;  // Readers must not be able to keep writers out, so it goes if all are being read.
   double fewest_reads = INFINITY;
@@ -172,7 +166,7 @@ EvictionOrder::Entry* EvictionOrder::ChooseLeastRecent(const IsPinned& pinned, T
     passed_over.push_back(entry);
   }
   for (Entry* entry : passed_over) Requeue(*entry);
-  return coldest;
+  return coldest != nullptr ? std::optional(coldest->version_) : std::nullopt;
 }
 
 }  // namespace rangewell::node

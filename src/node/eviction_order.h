@@ -66,15 +66,15 @@ class EvictionOrder {
   void SetSpare(Entry& entry, bool spare);
 
   // The next to go, which the caller removes. Nothing if all are pinned.
-  std::optional<Version> Choose(const IsPinned& pinned, bool spares_first, Time now);
+  std::optional<Version> ChooseLeastRecent(const IsPinned& pinned, Time now);
+  // About how much would be evicted before this one.
+  uint64_t PagesAhead(const Entry& entry) const;
 
   // Those that have ever been read.
   std::vector<Version> LeastReadFirst(Time now) const;
 
-  // The same as Choose, but only ever a spare that is old enough. One that is chosen and stays must be passed
-  // over.
-  std::optional<Version> ChooseOnlySpare(const IsPinned& pinned, Time now);
-  void PassOverSpare(Entry& entry) { RequeueSpare(entry); }
+  // The oldest spare, if it is old enough. Those go before all others.
+  std::optional<Version> ChooseSpare(const IsPinned& pinned, Time now);
   size_t PagesOfOldSpares();
 
   size_t size() const { return all_.size(); }
@@ -84,8 +84,6 @@ class EvictionOrder {
   using Queue = Entry::Queue;
 
   uint64_t YouthOfSpares() const;
-  Entry* ChooseSpare(const IsPinned& pinned, Time now);
-  Entry* ChooseLeastRecent(const IsPinned& pinned, Time now);
   void Move(Entry& entry, Entry::Place place);
   void EndYouths();
   void Requeue(Entry& entry);

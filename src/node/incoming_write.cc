@@ -1,6 +1,7 @@
 #include "node/incoming_write.h"
 
 #include "base/limits.h"
+#include "node/shedder.h"
 
 namespace rangewell::node {
 namespace {
@@ -50,9 +51,16 @@ wire::Progress IncomingWrite::Start(wire::FrameReader& reader, io::Stream& strea
 bool IncomingWrite::TakePages() {
   const uint64_t step = std::max({received_, store_.advance(), uint64_t{1}});
   const uint64_t bytes = std::min(object_->size(), received_ + step);
-  std::erase_if(awaited_, [](const auto& object) { return object.expired(); });
-  out_of_room_ = !awaited_.empty() || !store_.Grow(version_, *object_, bytes, Arrival::kPut, &awaited_);
-  waits_ = out_of_room_ ? waits_ + 1 : 0;
+  std::erase_if(awaited_.objects, [](const auto& object) { return object.expired(); });
+  // Long enough to ask others after one keeper has been silent.
+  awaited_.may_await_keepers = waits_for_keepers_ * kWait < 2 * Shedder::kSilentAfter;
+  out_of_room_ =
+      !awaited_.objects.empty() || !store_.Grow(version_, *object_, bytes, Arrival::kPut, &awaited_);
+  if (out_of_room_) {
+    ++(awaited_.keepers ? waits_for_keepers_ : waits_);
+  } else {
+    waits_ = waits_for_keepers_ = 0;
+  }
   return !out_of_room_;
 }
 

@@ -20,8 +20,9 @@ class IncomingWrite {
   wire::Progress Receive(wire::FrameReader& reader, io::Stream& stream);
   // Whether Receive failed for lack of memory. Otherwise the stream closed.
   bool out_of_room() const { return out_of_room_; }
-  // Then, whether the room is only waiting for some readers to go, and Receive may soon be called again.
-  bool AwaitsReaders() const { return !awaited_.empty() && waits_ < kMostWaits; }
+  // Then, whether the room is only waiting for readers to go or keepers to answer, and Receive may soon be
+  // called again.
+  bool AwaitsRoom() const { return awaited_.keepers || (!awaited_.objects.empty() && waits_ < kMostWaits); }
   static constexpr Duration kWait = 1ms;
 
   uint64_t received() const { return received_; }
@@ -42,6 +43,7 @@ class IncomingWrite {
   bool out_of_room_ = false;
   Store::Awaited awaited_;
   int waits_ = 0;
+  int waits_for_keepers_ = 0;
   std::optional<std::byte> first_;  // Until there is a page for it.
   io::BufferList buffers_;
   uint64_t received_ = 0;

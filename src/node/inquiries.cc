@@ -34,6 +34,14 @@ wire::Message AnswerIdentify(Incarnation incarnation) {
   return reply;
 }
 
+wire::Message AnswerWillKeep(Store& store, const wire::WillKeep& question) {
+  wire::Message reply = wire::VerdictMessage(wire::OK);
+  for (const wire::WillKeep::Replica& replica : question.replicas())
+    reply.mutable_verdict()->add_kept(
+        store.WillKeep({wire::VersionOf(replica.version()), replica.fingerprint()}));
+  return reply;
+}
+
 wire::Message AnswerWithdraw(Store& store, const Version& version) {
   return wire::VerdictMessage(store.WithdrawSealed(version) ? wire::OK : wire::MISS);
 }

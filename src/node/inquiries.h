@@ -15,6 +15,8 @@ bool IsOfAnotherNamespace(Store& store, const Version& version, const access::Gr
 
 wire::Message AnswerIdentify(Incarnation incarnation);
 
+wire::Message AnswerWillKeep(Store& store, const wire::WillKeep& question);
+
 // OK shows the writer that the replica was never published, and now never will be.
 wire::Message AnswerWithdraw(Store& store, const Version& version);
 

@@ -32,7 +32,11 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& con
               .observer = config.observer,
               .on_sealed = config.on_sealed,
               .on_turnover = [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportUses(); }); },
-              .now = [&first_loop] { return first_loop.Now(); }}),
+              .now = [&first_loop] { return first_loop.Now(); },
+              .on_offer =
+                  [this, &first_loop](const std::string& keeper) {
+                    first_loop.Post([this, keeper] { owner_links_->shedder().Ask(keeper); });
+                  }}),
       outflow_(first_loop) {}
 
 Node::~Node() = default;

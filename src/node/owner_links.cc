@@ -45,7 +45,9 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
       connections_(loop, config_.credentials, kMaxIdleConnections),
       dispatcher_(loop.Random()),
       repairer_(connections_, dispatcher_, store),
-      relay_puller_(connections_, dispatcher_, store.relays()) {
+      relay_puller_(connections_, dispatcher_, store.relays()),
+      shedder_(loop, config_.credentials, config_.max_connections, store,
+               [this] { repairer_.OffersEnded(); }) {
   traffic_.incarnation = incarnation_;
   for (const std::string& address : config_.metas) AddLink(address);
   pulse_timer_->Set(loop_.Now() + kPulseInterval, [this] { Pulse(); });
@@ -192,10 +194,6 @@ void OwnerLinks::HandlePulse(Link& link, const wire::MetaPulse& pulse) {
   }
   if (choosing_ && ReadyToChoose()) Choose();
   NoteReach(link, pulse.unreachable());
-  store_.RenewSpareLease(
-      link.address,
-      {.until = Time(Duration(pulse.node_clock_ns())) + wire::FromMicros(pulse.spare_lease_us()),
-       .silent_nodes = {pulse.silent_nodes().begin(), pulse.silent_nodes().end()}});
   const std::set<uint32_t> owned(pulse.shards().begin(), pulse.shards().end());
   Detach([&](uint32_t shard) { return shards_[shard].link == &link && !owned.contains(shard); });
   if (pulse.confirmed()) RenewStandings(link);
@@ -372,7 +370,7 @@ void OwnerLinks::HandleAttach(Link& link, const wire::Attach& attach) {
   }
   AttachmentsChanged();
   if (auto first = link.inventory.Add(epochs, store_, shards_.size())) SendInventory(link, *first);
-  SendPulse(link);  // The server may not have been confirmed at the last one, and then granted no lease.
+  SendPulse(link);  // The server may not have been confirmed at the last one, and then renewed no standing.
 }
 
 void OwnerLinks::SendInventory(Link& link, wire::Message& message) {
@@ -435,9 +433,9 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
       if (order.provisional()) provisional_[{order.key(), version}] = store_.Peek(version);
       return answer(true);
     case wire::Order::SPARE:
-      return answer(order.sources_size() == 1 &&
-                    store_.MakeSpare(version, {order.sources(0), order.keeper()}, link.address,
-                                     ShardOf(StableHash(order.key()), shards_.size())));
+      return answer(
+          order.sources_size() == 1 &&
+          store_.MakeSpare(version, order.sources(0), ShardOf(StableHash(order.key()), shards_.size())));
     case wire::Order::KEEP:
       return answer(store_.Keep(version));
     case wire::Order::RELAY:

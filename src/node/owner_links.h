@@ -10,6 +10,7 @@
 #include "node/inventory.h"
 #include "node/relay_puller.h"
 #include "node/repairer.h"
+#include "node/shedder.h"
 #include "node/store.h"
 #include "node/traffic.h"
 #include "wire/channel.h"
@@ -20,8 +21,7 @@ namespace rangewell::node {
 // that stream's orders for the shard are obeyed, and it hears of every change after its inventory.
 //
 // A replica is a spare only for as long as the attachment under which it was made one. Without that stream
-// the node could not be told that the other replica has gone, and a new owner may rely on this one. A stream
-// can be dead without the node's knowing, so the node also sheds only under a lease, which each pulse renews.
+// the node could not be told that the other replica has gone, and a new owner may rely on this one.
 class OwnerLinks {
  public:
   // `config` has its address and domain filled in.
@@ -31,6 +31,7 @@ class OwnerLinks {
   // Each server answers with the uses of this node's objects that it has heard of from elsewhere.
   void ReportUses();
   RelayPuller& relay_puller() { return relay_puller_; }
+  Shedder& shedder() { return shedder_; }
 
  private:
   struct Link {
@@ -117,6 +118,7 @@ class OwnerLinks {
   transfer::Dispatcher dispatcher_;
   Repairer repairer_;
   RelayPuller relay_puller_;
+  Shedder shedder_;
 };
 
 }  // namespace rangewell::node

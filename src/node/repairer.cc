@@ -81,16 +81,12 @@ void Repairer::Allocate(Manifest::Ptr manifest) {
 
 void Repairer::MakeRoom() {
   const uint64_t needed = std::max<uint64_t>(copy_->manifest->size(), 1);
-  const Room room = store_.room();
-  if (room.free >= needed) return Fill();
-  const std::optional<Spare> spare = room.with_spares >= needed ? store_.NextSpare() : std::nullopt;
-  if (!spare) return Finish(false);
-  copy_->roll_call.emplace(connections_, spare->version, spare->digest, std::vector{spare->keeper},
-                           [this, spare = *spare](bool kept) {
-                             if (!kept) return store_.PassOver(spare), Finish(false);
-                             store_.ShedForRepair(spare, jobs_.front().version);
-                             MakeRoom();
-                           });
+  copy_->awaits_room = store_.OfferForRepair(jobs_.front().version, needed);
+  if (!copy_->awaits_room) store_.room().free >= needed ? Fill() : Finish(false);
+}
+
+void Repairer::OffersEnded() {
+  if (copy_ && copy_->awaits_room) MakeRoom();
 }
 
 void Repairer::Fill() {

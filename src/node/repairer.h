@@ -35,12 +35,16 @@ class Repairer final : transfer::Download::Observer {
   // Ends the jobs that `matches`, as failed.
   void Cancel(const std::function<bool(const Job&)>& matches);
 
+  // Some spares have been shed, or will not be. A copy may be waiting for their memory.
+  void OffersEnded();
+
  private:
   struct Copy {
     Time began;
     std::unique_ptr<transfer::ManifestSearch> search;
     std::optional<RollCall> roll_call;
     Manifest::Ptr manifest;
+    bool awaits_room = false;
     Pin object;
     std::vector<transfer::Piece> pieces;
     size_t marked_parts = 0;

@@ -1,13 +1,6 @@
 #include "node/roll_call.h"
 
 namespace rangewell::node {
-namespace {
-
-constexpr Duration kAnswersGoodFor = 500ms;
-// Longer, so that a connection that was slow to open is there for the next attempt.
-constexpr Duration kTimeout = 1s;
-
-}  // namespace
 
 RollCall::RollCall(transfer::ConnectionPool& connections, const Version& version, const std::string& digest,
                    const std::vector<std::string>& holders, std::function<void(bool)> done)

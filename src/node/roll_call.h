@@ -10,6 +10,10 @@ namespace rangewell::node {
 
 class RollCall {
  public:
+  static constexpr Duration kAnswersGoodFor = 500ms;  // From the question.
+  // Longer, so that a connection that was slow to open is there for the next attempt.
+  static constexpr Duration kTimeout = 1s;
+
   // `done` may destroy the RollCall, and never runs in the constructor. `holders` is not empty.
   RollCall(transfer::ConnectionPool& connections, const Version& version, const std::string& digest,
            const std::vector<std::string>& holders, std::function<void(bool all_present)> done);

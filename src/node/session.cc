@@ -83,6 +83,8 @@ void Session::Handle(wire::Message& message) {
       return Reply(AnswerWithdraw(worker_.store(), wire::VersionOf(message.withdraw().version())));
     case wire::Message::kRecheck:
       return Reply(AnswerRecheck(worker_.store(), worker_.traffic(), message.recheck()));
+    case wire::Message::kWillKeep:
+      return Reply(AnswerWillKeep(worker_.store(), message.will_keep()));
     case wire::Message::kIdentify:
       return Reply(AnswerIdentify(worker_.traffic().incarnation));
     case wire::Message::kListSlabs:
@@ -251,7 +253,7 @@ void Session::ReceiveWrite() {
   stream_->WakeOnlyFor(progress == wire::Progress::kWait ? BytesToNextStep() : 1);
   if (progress == wire::Progress::kFailed) {
     if (!write_->out_of_room()) return Close();
-    if (!write_->AwaitsReaders()) return Refuse(wire::BUSY, kNoRoom);
+    if (!write_->AwaitsRoom()) return Refuse(wire::BUSY, kNoRoom);
     if (!wait_for_room_) wait_for_room_ = loop_.NewTimer();
     return wait_for_room_->Set(loop_.Now() + IncomingWrite::kWait, InTurn(&Session::ReceiveWrite));
   }

@@ -5,9 +5,10 @@
 namespace rangewell::node {
 namespace {
 
-constexpr size_t kOverheadPerReplica = 480;  // Its places in the containers, and the allocator's headers.
+constexpr size_t kOverheadPerReplica = 512;  // Its places in the containers, and the allocator's headers.
 constexpr size_t kMostUsedReported = 4;
-constexpr size_t kReplicasPerLock = 1024;  // In a pass over many. Readers wait for the lock meanwhile.
+// Puts go on into this share of the memory, and of the allowance, while keepers are being asked about spares.
+constexpr size_t kReserveOneIn = 128;
 // Uses are exchanged at least this often while the node turns over once. A report and its delivery then take
 // less time than a spare stays young.
 constexpr size_t kReportsPerTurnover = 32;
@@ -29,20 +30,47 @@ Store::Store(std::shared_ptr<Arena> arena, Hooks hooks)
                .compact = [this](std::string_view name_space) { return Compact(name_space); }}) {}
 
 bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t page_count,
-                     std::vector<PageNumber>& pages, InTheWay* in_the_way) {
+                     std::vector<PageNumber>& pages, Awaited& awaited, InTheWay* in_the_way) {
   std::lock_guard making_room(room_mutex_);
+  awaited.keepers = false;
   if (!CouldFit(page_count)) return false;
   if (arrival.cause == Arrival::kRepair && room().free < page_count * arena_->page_size()) return false;
-  while (!HasAllowance()) {
-    if (!EvictOne(arrival)) return false;
+  if (!MakeAllowance(arrival, awaited)) return false;
+  // The reserve is kept if it can be, but is no reason to refuse an object.
+  while (!WillHaveRoomFor(page_count)) {
+    bool shed = relays_.pages() > relays_.reserve() && relays_.Shed();
+    if (!shed && !GiveUpOne(arrival)) break;
   }
-  // The relays' reserve is kept if it can be, but is no reason to refuse an object.
-  size_t reserve = relays_.reserve();
-  while (arena_->free_pages() + std::min(relays_.pages(), reserve) < page_count + reserve) {
-    bool shed = relays_.pages() > reserve && relays_.Shed();
-    if (!shed && !EvictOne(arrival)) break;
+  return AllocateOrCompact(arrival, name_space, page_count, pages, awaited, in_the_way);
+}
+
+// What the relays leave of their reserve serves as the puts' too.
+bool Store::WillHaveRoomFor(size_t page_count) const {
+  std::lock_guard lock(mutex_);
+  const size_t for_relays = relays_.reserve() - std::min(relays_.pages(), relays_.reserve());
+  const size_t for_puts = stats_.spare_bytes > 0 ? arena_->page_count() / kReserveOneIn : 0;
+  return arena_->free_pages() + leaving_pages_ >= page_count + std::max(for_relays, for_puts);
+}
+
+bool Store::MakeAllowance(const Arrival& arrival, Awaited& awaited) {
+  const auto within = [&](const size_t& extra) {
+    if (HasAllowance()) return true;
+    std::lock_guard lock(mutex_);
+    return overhead_ + lingering_overhead_ < max_overhead_ + extra;
+  };
+  while (!within(leaving_overhead_)) {
+    if (!GiveUpOne(arrival)) return false;
   }
-  return AllocateOrCompact(arrival, name_space, page_count, pages, in_the_way);
+  while (!within(max_overhead_ / kReserveOneIn)) {
+    awaited.keepers = awaited.may_await_keepers;
+    if (awaited.keepers || !GiveUpOne(arrival, /*may_offer=*/false)) return false;
+  }
+  return true;
+}
+
+bool Store::SparesAreLeaving() const {
+  std::lock_guard lock(mutex_);
+  return leaving_overhead_ > 0;
 }
 
 Pin Store::Begin(const std::string& key, const Version& version, uint64_t size, Arrival::Cause cause) {
@@ -74,13 +102,17 @@ bool Store::Grow(const Version& version, StoredObject& object, uint64_t bytes, A
                  Awaited* awaited) {
   const size_t page_count = arena_->PagesFor(bytes) - object.page_count();
   std::vector<PageNumber> pages;
-  if (const Arrival arrival{version, cause}; !MakeRoom(arrival, object.name_space(), page_count, pages)) {
+  Awaited nothing;
+  Awaited& wait = awaited != nullptr ? *awaited : nothing;
+  if (const Arrival arrival{version, cause};
+      !MakeRoom(arrival, object.name_space(), page_count, pages, wait)) {
+    if (wait.keepers) return false;
     const size_t pages_to_come = arena_->PagesFor(object.size()) - object.page_count();
     Preempt(arrival, pages_to_come);
-    if (InTheWay in_the_way; !MakeRoom(arrival, object.name_space(), page_count, pages, &in_the_way)) {
+    if (InTheWay in_the_way; !MakeRoom(arrival, object.name_space(), page_count, pages, wait, &in_the_way)) {
+      if (wait.keepers) return false;
       EvictInUse(arrival, pages_to_come);
-      Awaited leaving = ClearTheWay(in_the_way);
-      if (awaited != nullptr) *awaited = std::move(leaving);
+      ClearTheWay(in_the_way, wait);
       return false;
     }
   }
@@ -218,24 +250,26 @@ void Store::EndUnpublished(const Replica& replica) {
   --unpublished_count_;
 }
 
-bool Store::EvictOne(const Arrival& arrival) {
+// Evicting what is being sent would free nothing.
+bool Store::MustStay(const Version& version) const {
+  const Replica& replica = replicas_.at(version);
+  return replica.object.use_count() > 1 || replica.leaving;
+}
+
+// Offers a spare, or else evicts.
+bool Store::GiveUpOne(const Arrival& arrival, bool may_offer) {
   if (arrival.cause == Arrival::kRepair) return false;
   Pin victim;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
-  // Evicting what is being sent would free nothing.
+  if (may_offer && OfferOldSpare(arrival)) return true;
   const Time now = hooks_.now();
-  std::optional<Version> chosen = ChooseSpare(now);
-  if (!chosen) {
-    chosen =
-        order_.Choose([&](const Version& version) { return replicas_.at(version).object.use_count() > 1; },
-                      /*spares_first=*/false, now);
-  }
+  const auto chosen = order_.ChooseLeastRecent(std::bind_front(&Store::MustStay, this), now);
   if (!chosen) return false;
-  auto replica = replicas_.find(*chosen);
-  const bool spare = MayShed(replica->second, now);
-  ++(spare ? stats_.sheds : stats_.evictions);
-  if (!spare) eviction_ages_.Add(now - replica->second.place.last_used());
-  victim = Lose(replica, spare ? ReplicaEvent::kShed : ReplicaEvent::kEvicted, arrival);
+  const auto replica = replicas_.find(*chosen);
+  if (may_offer && Offer(replica->second, arrival)) return true;
+  ++stats_.evictions;
+  eviction_ages_.Add(now - replica->second.place.last_used());
+  victim = Lose(replica, ReplicaEvent::kEvicted, arrival);
   return true;
 }
 
@@ -290,7 +324,7 @@ Pin Store::Use(const Version& version, bool first) {
   if (first) most_used_.Add(version);  // Even if it is not here, since a relay may have it.
   Replica* replica = FindPublished(version);
   if (replica == nullptr) return nullptr;
-  order_.Read(replica->place, first ? 1 : 0, hooks_.now());
+  NoteReads(*replica, first ? 1 : 0);
   if (first && replica->unreported_reads++ == 0) unreported_.push_back(version);
   return replica->object;
 }
@@ -313,78 +347,13 @@ void Store::NoteUseElsewhere(const Version& version, uint32_t reads, std::option
   std::lock_guard lock(mutex_);
   Replica* replica = FindPublished(version);
   if (replica == nullptr) return;
-  if (reads > 0) order_.Read(replica->place, reads, hooks_.now());
+  if (reads > 0) NoteReads(*replica, reads);
   if (followers) order_.Touch(replica->place, *followers, hooks_.now());
 }
 
-bool Store::MakeSpare(const Version& version, const Keeper& keeper, const std::string& owner,
-                      uint32_t shard) {
-  std::lock_guard lock(mutex_);
-  Replica* replica = FindPublished(version);
-  if (replica == nullptr) return false;
-  SetKeeper(*replica, &*keepers_.insert(keeper.address).first);
-  spares_[shard].push_back(*replica);
-  replica->keepers_run = keeper.incarnation;
-  replica->lease = &leases_[owner];
-  return true;
-}
-
-bool Store::Keep(const Version& version) {
-  std::lock_guard lock(mutex_);
-  Replica* replica = FindPublished(version);
-  if (replica != nullptr) SetKeeper(*replica, nullptr);
-  return replica != nullptr;
-}
-
-void Store::SetKeeper(Replica& replica, const std::string* keeper) {
-  if (replica.keeper != nullptr) stats_.spare_bytes -= replica.object->size();
-  replica.among_spares.unlink();
-  replica.keeper = keeper;
-  order_.SetSpare(replica.place, keeper != nullptr);
-  if (replica.keeper != nullptr) stats_.spare_bytes += replica.object->size();
-}
-
-void Store::RenewSpareLease(const std::string& owner, SpareLease lease) {
-  std::lock_guard lock(mutex_);
-  last_lease_ends_ = std::max(last_lease_ends_, lease.until);
-  leases_[owner] = std::move(lease);
-  for (const Version& version : std::exchange(uncovered_, {})) {
-    if (Replica* replica = FindPublished(version))
-      order_.SetSpare(replica->place, replica->keeper != nullptr);
-  }
-}
-
-bool Store::MayShed(const Replica& replica, Time now) {
-  return replica.keeper != nullptr && now < replica.lease->until &&
-         !replica.lease->silent_nodes.contains(replica.keepers_run);
-}
-
-// Spares that no lease covers step aside, so that one silent server keeps no others from being shed.
-std::optional<Version> Store::ChooseSpare(Time now) {
-  const auto pinned = [&](const Version& version) { return replicas_.at(version).object.use_count() > 1; };
-  while (now < last_lease_ends_) {
-    const std::optional<Version> chosen = order_.ChooseOnlySpare(pinned, now);
-    if (!chosen || MayShed(replicas_.at(*chosen), now)) return chosen;
-    order_.SetSpare(replicas_.at(*chosen).place, false);
-    uncovered_.push_back(*chosen);
-  }
-  return std::nullopt;
-}
-
-bool Store::IsSpare(const Version& version) const {
-  std::lock_guard lock(mutex_);
-  const auto found = replicas_.find(version);
-  return found != replicas_.end() && MayShed(found->second, hooks_.now());
-}
-
-void Store::KeepSpares(const std::set<uint32_t>& shards) {
-  for (auto shard = shards.begin(); shard != shards.end();) {
-    std::lock_guard lock(mutex_);
-    Spares& spares = spares_[*shard];
-    for (size_t left = kReplicasPerLock; left > 0 && !spares.empty(); --left)
-      SetKeeper(spares.front(), nullptr);
-    if (spares.empty()) ++shard;
-  }
+void Store::NoteReads(Replica& replica, uint32_t reads) {
+  order_.Read(replica.place, reads, hooks_.now());
+  replica.offered_for.reset();
 }
 
 Pin Store::Peek(const Version& version) {

@@ -62,22 +62,10 @@ struct Room {
   uint64_t with_spares = 0;
 };
 
-// An owner's leave to shed the spares that it has made.
-struct SpareLease {
-  Time until = kLongAgo;
-  std::set<Incarnation> silent_nodes;  // It does not cover the spares that rely on them.
-};
-
-// The run of a node that a spare relies on.
-struct Keeper {
-  std::string address;
-  Incarnation incarnation = 0;
-};
-
+// A replica as its keeper is asked about it.
 struct Spare {
   Version version;
-  std::string digest;
-  std::string keeper;  // The address of the node that it relies on.
+  uint64_t fingerprint = 0;  // Of its key and manifest.
 };
 
 struct StoreStats {
@@ -109,6 +97,7 @@ class Store {
     SealObserver on_sealed = {};
     std::function<void()> on_turnover = [] {};  // So much has been written that it is time to exchange uses.
     std::function<Time()> now = [] { return Time(); };
+    std::function<void(const std::string& keeper)> on_offer = {};  // TakeOffers has something new.
   };
   Store(std::shared_ptr<Arena> arena, Hooks hooks);
 
@@ -123,10 +112,14 @@ class Store {
   Pin Begin(const std::string& key, const Version& version, uint64_t size,
             Arrival::Cause cause = Arrival::kPut);
 
+  // What a write that got no room may wait for.
+  struct Awaited {
+    bool may_await_keepers = false;  // Otherwise it evicts in place of the spares that are on offer.
+    bool keepers = false;
+    std::vector<std::weak_ptr<StoredObject>> objects = {};  // There should be room once all have gone.
+  };
   // Makes room for the first `bytes` of a filling object, and gives it the pages. False if there is no room.
-  // For a repair it gives up no replica: see NextSpare.
-  // If it fills `awaited`, there should be room once all of those have gone.
-  using Awaited = std::vector<std::weak_ptr<StoredObject>>;
+  // For a repair it gives up no replica: see OfferForRepair.
   bool Grow(const Version& version, StoredObject& object, uint64_t bytes,
             Arrival::Cause cause = Arrival::kPut, Awaited* awaited = nullptr);
   // How much a write may take before it has sent anything like it. All such advances together stay small.
@@ -150,18 +143,26 @@ class Store {
 
   // A spare is a replica that may be shed before all others, because another node keeps its own. False if the
   // version is not published here.
-  bool MakeSpare(const Version& version, const Keeper& keeper, const std::string& owner, uint32_t shard);
+  bool MakeSpare(const Version& version, const std::string& keeper, uint32_t shard);
   bool Keep(const Version& version);
-  // A replica counts as a spare only while its owner's lease covers it.
-  void RenewSpareLease(const std::string& owner, SpareLease lease);
   bool IsSpare(const Version& version) const;
   void KeepSpares(const std::set<uint32_t>& shards);
 
-  // A repair may not cost an object its last copy, so it sheds a spare only once the keeper has answered.
+  // A keeper's answer: whether another node may shed its spare of this replica.
+  bool WillKeep(const Spare& spare);
+
+  // For the Shedder. Each takes a keeper's address. Shed ends the question that TakeOffers began. A spare
+  // that is not `kept`, or whose keeper is silent, is in doubt, and counts as a last copy.
+  std::vector<Spare> TakeOffers(const std::string& address);
+  void Shed(const std::string& address, const std::set<Version>& kept, Time good_until);
+  void NoteSilence(const std::string& address);
+  bool StillDoubts(const std::string& address);  // If not, the keeper's silence is forgotten.
+  void EndDoubts(const std::string& address);
+
+  // A repair may not cost an object its last copy, so it takes only free memory and that of old spares.
   Room room();
-  std::optional<Spare> NextSpare();
-  void ShedForRepair(const Spare& spare, const Version& repaired);
-  void PassOver(const Spare& spare);
+  bool OfferForRepair(const Version& repaired,
+                      uint64_t bytes);  // Says whether there are answers to wait for.
 
   // These take a version off the list. Its memory is free once the last Pin has gone.
   void Drop(const std::string& key, const Version& version);
@@ -192,24 +193,34 @@ class Store {
   uint64_t capacity() const { return arena_->page_count() * arena_->page_size(); }
 
  private:
+  struct Keeper;
+  using Hook = boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
   struct Replica {
     Holding holding;
     Pin object;
     Arrival::Cause cause = Arrival::kPut;
     size_t overhead = 0;
-    size_t pages = 0;                     // Those that it has so far.
-    EvictionOrder::Entry place = {};      // If published.
-    const std::string* keeper = nullptr;  // Its address, if this is a spare.
-    Incarnation keepers_run = 0;
-    const SpareLease* lease = nullptr;  // Its owner's.
+    size_t pages = 0;                 // Those that it has so far.
+    EvictionOrder::Entry place = {};  // If published.
     uint32_t unreported_reads = 0;
-    boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
-        among_spares = {};
+    // The rest are for a spare.
+    bool leaving = false;  // It is on offer to a keeper that is not silent, so its memory counts as room.
+    Keeper* keeper = nullptr;
+    std::optional<Arrival> offered_for = {};  // Unless it has been read since.
+    Hook in_shard = {};
+    Hook with_keeper = {};
   };
-  using Spares = boost::intrusive::list<
-      Replica,
-      boost::intrusive::member_hook<Replica, decltype(Replica::among_spares), &Replica::among_spares>,
-      boost::intrusive::constant_time_size<false>>;
+  template <Hook Replica::*hook>
+  using ListBy = boost::intrusive::list<Replica, boost::intrusive::member_hook<Replica, Hook, hook>,
+                                        boost::intrusive::constant_time_size<false>>;
+  // A spare is either among `order_`'s spares or in one of these lists.
+  struct Keeper {
+    explicit Keeper(std::string at) : address(std::move(at)) {}
+
+    std::string address;
+    bool silent = false;
+    ListBy<&Replica::with_keeper> unasked, asked, doubted;
+  };
   using Replicas = std::map<Version, Replica>;
 
   // What one namespace's unpublished replicas come to, at their announced sizes.
@@ -241,26 +252,36 @@ class Store {
   bool SetOverhead(Replica& replica, size_t overhead);
   void EndUnpublished(const Replica& replica);
   bool MakeRoom(const Arrival& arrival, std::string_view name_space, size_t page_count,
-                std::vector<PageNumber>& pages, InTheWay* in_the_way = nullptr);
+                std::vector<PageNumber>& pages, Awaited& awaited, InTheWay* in_the_way = nullptr);
+  bool MakeAllowance(const Arrival& arrival, Awaited& awaited);
+  bool WillHaveRoomFor(size_t page_count) const;
+  bool SparesAreLeaving() const;
   // Tries to empty a slab for that namespace's use, and says whether it did. See store_compaction.cc.
   bool Compact(std::string_view name_space);
   bool AllocateOrCompact(const Arrival& arrival, std::string_view name_space, size_t page_count,
-                         std::vector<PageNumber>& pages, InTheWay* in_the_way);
+                         std::vector<PageNumber>& pages, Awaited& awaited, InTheWay* in_the_way);
+  void OfferASlab(const Arrival& arrival, size_t page_count);
   struct Unpinned;
   Unpinned FindUnpinned() const;
   std::optional<InTheWay> FindReadsInTheWay(std::string_view name_space) const;
   void MoveOut(const Version& version, size_t slab);
   void MoveFromUnderReaders(const Version& version, const Pin& object, size_t slab);
-  Awaited ClearTheWay(const InTheWay& in_the_way);
-  bool EvictOne(const Arrival& arrival);
+  void ClearTheWay(const InTheWay& in_the_way, Awaited& awaited);
+  bool MustStay(const Version& version) const;
+  bool GiveUpOne(const Arrival& arrival, bool may_offer = true);
   void NoteLoss(Loss loss);
   void Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arrival& arrival) const;
   Pin Unlist(Replicas::iterator found, ReplicaEvent::Kind why = ReplicaEvent::kDropped,
              const Arrival& room_for = {});
   Pin Lose(Replicas::iterator replica, ReplicaEvent::Kind why, const Arrival& room_for = {});
-  void SetKeeper(Replica& replica, const std::string* keeper);
-  static bool MayShed(const Replica& replica, Time now);
-  std::optional<Version> ChooseSpare(Time now);
+  // See store_shedding.cc.
+  void SetKeeper(Replica& replica, Keeper* keeper);
+  void SetLeaving(Replica& replica, bool leaving);
+  bool Offer(Replica& replica, const Arrival& arrival);  // False if it counts as a last copy.
+  bool OfferOldSpare(const Arrival& arrival);
+  void EndOffer(Replica& replica);
+  void Doubt(Replica& spare);
+  void NoteReads(Replica& replica, uint32_t reads);
   Replica* FindPublished(const Version& version);
 
   const std::shared_ptr<Arena> arena_;
@@ -275,7 +296,7 @@ class Store {
   Replicas replicas_;
   // By shard. A handover moves a few shards at a time, and a pass over all replicas for each would stall
   // reads.
-  std::map<uint32_t, Spares> spares_;
+  std::map<uint32_t, ListBy<&Replica::in_shard>> spares_;
   EvictionOrder order_;
   size_t published_pages_ = 0;
   size_t overhead_ = 0;
@@ -289,10 +310,9 @@ class Store {
   // Apart, so that a steady flow of removes does not push out the few that were damaged.
   std::deque<Holding> dropped_;
   std::deque<Holding> damaged_;
-  std::set<std::string> keepers_;             // Every address that a spare has named.
-  std::map<std::string, SpareLease> leases_;  // By owner.
-  Time last_lease_ends_ = kLongAgo;
-  std::vector<Version> uncovered_;  // Spares that are out of the order of spares until a lease is renewed.
+  std::map<std::string, Keeper> keepers_;  // Every address that a spare has named.
+  size_t leaving_pages_ = 0;
+  size_t leaving_overhead_ = 0;
   StoreStats stats_;
   std::atomic<bool> draining_ = false;  // Changed under `mutex_`.
   std::atomic<uint64_t> drains_begun_ = 0;

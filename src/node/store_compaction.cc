@@ -74,33 +74,47 @@ std::optional<Store::InTheWay> Store::FindReadsInTheWay(std::string_view name_sp
 }
 
 bool Store::AllocateOrCompact(const Arrival& arrival, std::string_view name_space, size_t page_count,
-                              std::vector<PageNumber>& pages, InTheWay* in_the_way) {
-  for (int attempts = 0; !arena_->Allocate(name_space, page_count, pages);) {
+                              std::vector<PageNumber>& pages, Awaited& awaited, InTheWay* in_the_way) {
+  for (int attempts = 0;;) {
+    // First, since their answers may come at any moment.
+    const bool await_keepers = awaited.may_await_keepers && SparesAreLeaving();
+    awaited.keepers = await_keepers && arena_->free_pages() < page_count;
+    if (awaited.keepers) return false;
+    if (arena_->Allocate(name_space, page_count, pages)) return true;
     if (Compact(name_space)) continue;
     std::optional<InTheWay> reads = FindReadsInTheWay(name_space);
     if (!reads) {
-      if (!relays_.Shed() && !EvictOne(arrival)) return false;
+      if (relays_.Shed()) continue;
+      if (!await_keepers && GiveUpOne(arrival, awaited.may_await_keepers)) continue;
+      if (await_keepers) OfferASlab(arrival, page_count);
+      awaited.keepers = await_keepers;
+      return false;
     } else if (++attempts >= kAttemptsToCompact && !relays_.Shed()) {
       if (in_the_way != nullptr && arrival.cause != Arrival::kRepair) *in_the_way = std::move(*reads);
       return false;
     }
   }
-  return true;
+}
+
+// It can take a slab's worth of free pages to empty one. Spare by spare, that would be as many round trips.
+void Store::OfferASlab(const Arrival& arrival, size_t page_count) {
+  std::lock_guard lock(mutex_);
+  while (arena_->free_pages() + leaving_pages_ < page_count + arena_->pages_blocked_by_one()) {
+    if (!OfferOldSpare(arrival)) return;
+  }
 }
 
 // Reads that are cut off are made again at once, so by then their objects must lie elsewhere.
-Store::Awaited Store::ClearTheWay(const InTheWay& in_the_way) {
-  if (in_the_way.objects.empty()) return {};
-  Awaited leaving;
+void Store::ClearTheWay(const InTheWay& in_the_way, Awaited& awaited) {
+  if (in_the_way.objects.empty()) return;
   std::lock_guard making_room(room_mutex_);
   for (const auto& [version, object] : in_the_way.objects) {
     // While the last move's readers remain, another would only take more memory.
     if (!object->has_predecessor()) MoveFromUnderReaders(version, object, in_the_way.slab);
     object->Preempt();
-    leaving.push_back(object);
+    awaited.objects.push_back(object);
   }
   hooks_.on_preempted();
-  return leaving;
 }
 
 // Lists an heir in the object's place, with copies of the pages that lie in the slab.

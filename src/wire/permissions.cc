@@ -29,6 +29,9 @@ constexpr FieldLimit kWrite[] = {Key(Write::kKeyFieldNumber), Nested(Write::kVer
 constexpr FieldLimit kSeal[] = {ManifestBytes(Seal::kManifestFieldNumber)};
 constexpr FieldLimit kRecheck[] = {Nested(Recheck::kVersionFieldNumber)};
 constexpr FieldLimit kWithdraw[] = {Key(Withdraw::kKeyFieldNumber), Nested(Withdraw::kVersionFieldNumber)};
+constexpr FieldLimit kSpare[] = {Nested(WillKeep::Replica::kVersionFieldNumber)};
+constexpr FieldLimit kWillKeep[] = {
+    Repeated(kMaxSparesPerQuestion, Nested(WillKeep::kReplicasFieldNumber, kSpare))};
 
 constexpr FieldLimit kLookupKey[] = {Key(Lookup::Key::kKeyFieldNumber),
                                      Nested(Lookup::Key::kKnownFieldNumber)};
@@ -69,6 +72,7 @@ constexpr FieldLimit kUses[] = {Repeated(kMaxItemsPerReport, Nested(Uses::kUsesF
 constexpr FieldLimit kVerdict[] = {Text(Verdict::kReasonFieldNumber),
                                    Nested(Verdict::kVersionFieldNumber),
                                    Nested(Verdict::kNodeRoomFieldNumber),
+                                   Bytes(Verdict::kKeptFieldNumber, kMaxSparesPerQuestion),
                                    Bytes(Verdict::kIncarnationsFieldNumber, sizeof(uint64_t) * kMaxReplicas),
                                    Repeated(kMaxReplicas, Address(Verdict::kNodesFieldNumber)),
                                    ManifestBytes(Verdict::kManifestFieldNumber)};
@@ -154,6 +158,8 @@ const Rule* RuleFor(Message::BodyCase type) {
       RW_RULE(Right::kServer, kVerdict, Unscoped(grant, message))
     case Message::kIdentify:
       RW_RULE(Right::kServer, {}, Unscoped(grant, message))
+    case Message::kWillKeep:
+      RW_RULE(Right::kServer, kWillKeep, Unscoped(grant, message))
     case Message::kSync:
       RW_RULE(Right::kServer, kSync, Unscoped(grant, message))
 

@@ -355,11 +355,11 @@ TEST_F(JudgeTest, ASpareMayBeShedOnlyUntilItCanHaveHeardThatItIsTheLast) {
   EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
 }
 
-TEST_F(JudgeTest, TheNewsOfALossHasAboutThreeSecondsEvenIfTheSpareIsPaused) {
-  LoggedPut(0), Node(0.5, Action::kPause, 1), Node(1, Action::kKill, 0), Node(4, Action::kResume, 1);
-  Log(4.4, ReplicaEvent::kShed, 1);
+TEST_F(JudgeTest, AKeepersAnswerLastsOneSecondEvenIfTheSpareIsPaused) {
+  LoggedPut(0), Node(0.5, Action::kPause, 1), Node(1, Action::kKill, 0), Node(1.5, Action::kResume, 1);
+  Log(1.9, ReplicaEvent::kShed, 1);
   EXPECT_THAT(Broken(), IsEmpty());
-  record_.workload.faults.back().t = record_.replica_events->back().t = 4.6;
+  record_.workload.faults.back().t = record_.replica_events->back().t = 2.1;
   EXPECT_THAT(Broken(), ElementsAre(Promise::kKept));
 }
 

@@ -11,13 +11,11 @@ class Bug(NamedTuple):
 
 
 DOUBLE_SHED = Bug(
-    "a double shed: the keeper is made a spare too",
-    "src/meta/spares.cc",
-    "copy.role = Copy::kSpare;",
-    """copy.role = Copy::kSpare;
-    wire::Order twice = Catalog::OrderFor(wire::Order::SPARE, entry);
-    twice.add_sources(services_.roster[copy.node].address());
-    catalog_.Order(keeper.node, twice, {});""",
+    "a double shed: the keeper sheds its replica as it says yes",
+    "src/node/store_shedding.cc",
+    "return replica->keeper == nullptr && !next_victim;",
+    """if (!next_victim) Lose(replicas_.find(spare.version), ReplicaEvent::kShed);
+    return !next_victim;""",
 )
 LOST_OBJECT = Bug(
     "a lost object: once a spare is shed, the owner has the last copy dropped",
@@ -324,9 +322,10 @@ BUGS = [
     Bug(
         "a repair that evicts any replica in place of a spare",
         "src/node/store_repairs.cc",
-        "victim = Lose(found, ReplicaEvent::kShed,",
-        """const auto any = FindPublished(replicas_.begin()->first) ? replicas_.begin() : found;
-        victim = Lose(any, ReplicaEvent::kEvicted,""",
+        "if (!OfferOldSpare({repaired, Arrival::kRepair})) return false;",
+        """if (!FindPublished(replicas_.begin()->first)) return false;
+        Lose(replicas_.begin(), ReplicaEvent::kEvicted, {repaired, Arrival::kRepair});
+        return false;""",
     ),
     Bug(
         "a repair that sheds, and a drain that drops, without an answer from the other holders",
@@ -401,10 +400,22 @@ BUGS = [
         "&& false",
     ),
     Bug(
-        "a spare that outlasts its lease",
-        "src/node/store.cc",
-        "replica.keeper != nullptr && now < replica.lease->until",
-        "replica.keeper != nullptr && now < kNever",
+        "a spare that is shed whatever its keeper says",
+        "src/node/store_shedding.cc",
+        "!kept.contains(spare.holding.version) ||",
+        "kept.contains(Version()) ||",
+    ),
+    Bug(
+        "a spare that is shed on an old answer",
+        "src/node/store_shedding.cc",
+        "hooks_.now() >= good_until",
+        "hooks_.now() - 1h >= good_until",
+    ),
+    Bug(
+        "a spare that vouches for another",
+        "src/node/store_shedding.cc",
+        "return replica->keeper == nullptr && !next_victim;",
+        "return !next_victim;",
     ),
     Bug(
         "a spare of a put that named its number of replicas",

@@ -29,8 +29,9 @@ class EvictionOrderTest : public testing::Test {
   }
 
   bool Evict() {
-    auto victim = order_.Choose([&](const Version& version) { return pinned_.contains(version.low); },
-                                /*spares_first=*/true, now_);
+    const auto pinned = [&](const Version& version) { return pinned_.contains(version.low); };
+    auto victim = order_.ChooseSpare(pinned, now_);
+    if (!victim) victim = order_.ChooseLeastRecent(pinned, now_);
     if (!victim) return false;
     order_.Remove(held_.at(victim->low));
     held_.erase(victim->low);

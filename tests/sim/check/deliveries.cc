@@ -25,15 +25,4 @@ Instant Deliveries::FirstHeard(int meta, const Program& node, Instant since) {
   return kForever;
 }
 
-Instant Deliveries::LastHeard(int node, Instant until) const {
-  Instant last = -kForever;
-  for (const auto& [ends, deliveries] : to_metas_) {
-    if (ends.first != node) continue;
-    for (const Delivery& delivery : deliveries) {
-      if (delivery.written <= until) last = std::max(last, delivery.read);
-    }
-  }
-  return last;
-}
-
 }  // namespace rangewell::sim

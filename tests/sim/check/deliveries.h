@@ -23,8 +23,6 @@ class Deliveries {
 
   // When `meta` first read the whole of a write that `node` made at `since` or later, or kForever.
   Instant FirstHeard(int meta, const Program& node, Instant since);
-  // When any meta server last read something that `node` had written by `until`.
-  Instant LastHeard(int node, Instant until) const;
 
  private:
   struct Delivery {

@@ -1,4 +1,4 @@
-// Follows every replica from the inside of its node, and checks that no last copy is a spare.
+// Follows every replica from the inside of its node, and checks that no last copy is shed.
 #pragma once
 
 #include <map>
@@ -10,7 +10,7 @@
 
 namespace rangewell::sim {
 
-// A node asks the other holders before it gives up a replica for a repair or a drain, and acts on no answer
+// A node asks the other holders before it sheds a spare or drops a replica for a drain, and acts on no answer
 // that is older than 500 ms by its own clock.
 inline constexpr Duration kRollCall = 530ms;
 
@@ -25,10 +25,8 @@ class ReplicaWatch {
   }
   void Observe(Program& node, const node::ReplicaEvent& event);
   void Killed(Program& node);
-  // Every version so far is of a pool that is over. Nobody tends its spares until the nodes drop them.
-  void LedgerReplaced();
 
-  // Looks for spares that it would be wrong to shed, whether or not their nodes need the room.
+  // Looks for spares of a version that may have none, whether or not their nodes need the room.
   void CheckSpares(const std::string& key, const Version& version);
 
   bool OnlySparesLeft(const Version& version);
@@ -48,14 +46,10 @@ class ReplicaWatch {
     std::map<int, Instant> found_damaged;  // By node, until it has the version again.
     std::map<int, Deliveries::Write> drop_orders;
     bool may_have_spares = true;  // It stays so for a hostile tenant's objects, whose puts are not followed.
-    bool abandoned = false;
     uint32_t evictions = 0;
-    // Other than by shedding. It may have been the keeper, of which the spares hear late.
+    // Other than by shedding. It may have been the keeper, just after it had answered.
     Instant last_loss = -kForever;
-    int last_loser = 0;
   };
-
-  bool NewsMayBeOnItsWay(const Replicas& replicas) const;
 
   Pool& pool_;
   Deliveries& deliveries_;

@@ -46,6 +46,23 @@ void RestartMetasInTurn(Simulation& sim) {
   }
 }
 
+// Has the node look for all its memory, as a put that waits for keepers would. Nothing is written.
+void Squeeze(Program& node) {
+  node::Store& store = node.node->store();
+  const Version version{1, 1};
+  const node::Pin object = store.Begin("squeeze/k", version, store.capacity());
+  ASSERT_TRUE(object);
+  node::Store::Awaited awaited{.may_await_keepers = true};
+  store.Grow(version, *object, object->size(), node::Arrival::kPut, &awaited);
+  EXPECT_TRUE(awaited.keepers);
+  store.Withdraw(version, object);
+}
+
+// As an owner whose news is out of date would.
+void MakeSpare(Program& node, const Tenure& tenure, const Program& keeper) {
+  ASSERT_TRUE(node.node->store().MakeSpare(tenure.version, keeper.address, /*shard=*/0));
+}
+
 // So that no repair makes the spare a spare again.
 const PoolShape kTwoNodes = {.nodes = 2};
 
@@ -126,20 +143,156 @@ TEST_P(Story, ASpareStopsBeingOneWhenItsKeeperDies) {
   EXPECT_FALSE(IsSpare(spare, Latest("k")));
 }
 
-// With a million objects, the orders to keep the spares take seconds to go out. Only the lease is in time.
-TEST_P(Story, TheLeaseLeavesOutAKeeperThatRestartedAtOnce) {
+TEST_P(Story, ASpareIsShedOnlyWhenItsKeeperHasAnswered) {
   Begin(kTwoNodes);
   Put("k");
   const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
-  const Incarnation first_run = keeper->node->traffic().incarnation;
-  sim->Kill(*keeper), sim->Start(*keeper);
-  ASSERT_TRUE(sim->RunUntil([&] { return Holders("k").size() == 2; }));
+  Squeeze(*spare);
+  EXPECT_TRUE(spare->Holds(Latest("k").version));
+  sim->RunFor(200ms);
+  EXPECT_EQ(Holders("k"), std::vector{keeper});
+  EXPECT_EQ(spare->node->stats().sheds, 1);
+}
+
+TEST_P(Story, NoSpareIsShedWhoseKeeperHasJustLostPower) {
+  Begin(kTwoNodes);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  sim->Kill(*keeper, /*lose_power=*/true);
+  Squeeze(*spare);
   sim->RunFor(2s);
-  // As if that order had not come yet.
-  ASSERT_TRUE(spare->node->store().MakeSpare(Latest("k").version, {keeper->address, first_run},
-                                             sim->OwnerOf("k")->address, /*shard=*/0));
-  EXPECT_FALSE(IsSpare(spare, Latest("k")));
-  spare->node->store().Keep(Latest("k").version);
+  EXPECT_TRUE(spare->Holds(Latest("k").version));
+}
+
+// With a million objects, the orders to keep the spares take seconds to go out.
+TEST_P(Story, NoSpareIsShedWhoseKeeperHasRestarted) {
+  Begin(kTwoNodes);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  CutFromMetas(*spare), CutFromMetas(*keeper);
+  sim->Kill(*keeper), sim->Start(*keeper);
+  sim->RunFor(100ms);
+  Squeeze(*spare);
+  sim->RunFor(1s);
+  EXPECT_TRUE(spare->Holds(Latest("k").version));
+}
+
+TEST_P(Story, NoSpareIsShedWhoseKeeperDrains) {
+  Begin(kTwoNodes);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  CutFromMetas(*spare);
+  keeper->node->store().SetDraining(true);
+  Squeeze(*spare);
+  sim->RunFor(300ms);
+  EXPECT_TRUE(spare->Holds(Latest("k").version));
+  keeper->node->store().SetDraining(false);
+  sim->RunFor(700ms);  // A no is not final.
+  Squeeze(*spare);
+  sim->RunFor(200ms);
+  EXPECT_EQ(Holders("k"), std::vector{keeper});
+}
+
+TEST_P(Story, TwoSparesThatRelyOnEachOtherBothStay) {
+  Begin(kTwoNodes);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  MakeSpare(*keeper, Latest("k"), *spare);
+  Squeeze(*spare), Squeeze(*keeper);
+  sim->RunFor(2s);
+  EXPECT_EQ(Holders("k").size(), 2);
+  keeper->node->store().Keep(Latest("k").version);
+}
+
+// While the yes is on its way the two swap roles, the keeper sheds, and the asker is made a spare again.
+TEST_P(Story, AYesCountsOnlyIfTheAskerHasBeenASpareEverSince) {
+  Begin(kTwoNodes);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  Squeeze(*spare);
+  node::Store& asker = spare->node->store();
+  const std::vector<node::Spare> asked = asker.TakeOffers(keeper->address);
+  ASSERT_TRUE(keeper->node->store().WillKeep(asked.at(0)));
+  asker.Keep(Latest("k").version);
+  MakeSpare(*keeper, Latest("k"), *spare);
+  Squeeze(*keeper);
+  Until([&] { return Holders("k").size() == 1; });
+  MakeSpare(*spare, Latest("k"), *keeper);
+  Squeeze(*spare);
+  asker.Shed(keeper->address, {asked[0].version}, kNever);
+  sim->RunFor(1s);
+  EXPECT_TRUE(spare->Holds(Latest("k").version));
+  asker.Keep(Latest("k").version);
+}
+
+TEST_P(Story, AYesThatComesLateShedsNothing) {
+  Begin(kTwoNodes);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  sim->Pause(*keeper);
+  Squeeze(*spare);
+  sim->RunFor(700ms);
+  sim->Resume(*keeper);
+  sim->RunFor(2s);
+  EXPECT_TRUE(spare->Holds(Latest("k").version));
+}
+
+TEST_P(Story, ASpareThatIsReadWhileItsKeeperIsAskedStays) {
+  Begin(kTwoNodes);
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  Squeeze(*spare);
+  spare->node->store().Use(Latest("k").version);
+  sim->RunFor(1s);
+  EXPECT_TRUE(spare->Holds(Latest("k").version));
+}
+
+TEST_P(Story, AKeeperDoesNotVouchForItsNextVictim) {
+  Begin({.nodes = 2, .node_memory = kSmallNode});
+  Put("k");
+  const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
+  node::Store& store = keeper->node->store();
+  const Version version{1, 1};
+  const node::Pin ballast = store.Begin("default/ballast", version, store.room().free);
+  ASSERT_TRUE(store.Grow(version, *ballast, ballast->size()));
+  Squeeze(*spare);
+  sim->RunFor(300ms);
+  EXPECT_EQ(Holders("k").size(), 2);
+  store.Withdraw(version, ballast);
+}
+
+// The meta servers hear both nodes, so the spares stay spares.
+TEST_P(Story, PutsDoNotKeepWaitingForAKeeperThatIsOutOfReach) {
+  Begin({.nodes = 2, .node_memory = kSmallNode});
+  uint64_t objects = 0;
+  const auto time_of_puts = [&] {
+    const Instant began = sim->now();
+    for (uint64_t i = 0; i < kObjectsPerNode - 2; ++i) EXPECT_CODE(Put(std::to_string(objects++)), kOk);
+    return sim->now() - began;
+  };
+  const Duration usual = time_of_puts();
+  Cut(sim->nodes()[0], sim->nodes()[1]);
+  EXPECT_LT(time_of_puts(), usual + 300ms);
+  EXPECT_EQ(sim->truth().sheds(), 0);
+  Heal();
+  sim->RunFor(3s);
+  time_of_puts();
+  EXPECT_GT(sim->truth().sheds(), 0);
+}
+
+TEST_P(Story, PutsIntoAFullPoolCostNoObjectItsLastCopyAfterAPowerCut) {
+  Begin({.node_memory = 3 * kSmallNode});
+  uint64_t objects = 0;
+  while (objects < 6 * kObjectsPerNode) Put(std::to_string(objects++));
+  sim->Kill(sim->nodes()[3], /*lose_power=*/true);
+  std::vector<std::string> survivors;
+  for (uint64_t i = 0; i < objects; ++i) {
+    if (!Holders(std::to_string(i)).empty()) survivors.push_back(std::to_string(i));
+  }
+  const uint64_t sheds = sim->truth().sheds();
+  for (int i = 0; i < 12; ++i) Put(std::to_string(objects++));
+  EXPECT_GT(sim->truth().sheds(), sheds);
+  for (const std::string& key : survivors) EXPECT_FALSE(Holders(key).empty()) << key;
 }
 
 TEST_P(Story, ASpareStopsBeingOneWhenItsKeeperDrains) {
@@ -221,7 +374,7 @@ TEST_P(Story, ASpareStopsBeingOneAfterAHandoverToAnHeirThatReachesAllButIt) {
   EXPECT_EQ(sim->OwnerOf("k"), &heir);
 }
 
-TEST_P(Story, ASpareIsNoneWhenItsNodeWakesFromAPauseInWhichItsKeeperDied) {
+TEST_P(Story, NoSpareIsShedWhenItsNodeWakesFromAPauseInWhichItsKeeperDied) {
   Begin(kTwoNodes);
   Put("k");
   const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
@@ -229,17 +382,21 @@ TEST_P(Story, ASpareIsNoneWhenItsNodeWakesFromAPauseInWhichItsKeeperDied) {
   sim->Kill(*keeper);
   sim->RunFor(9s);
   sim->Resume(*spare);
-  EXPECT_FALSE(WasASpareBetween(*sim, *spare, Latest("k"), 0s, 5s));
+  Squeeze(*spare);
+  EXPECT_FALSE(WasASpareBetween(*sim, *spare, Latest("k"), 100ms, 5s));
+  EXPECT_TRUE(spare->Holds(Latest("k").version));
 }
 
-TEST_P(Story, ASpareStopsBeingOneInTimeThoughTheNewsOfItsKeepersDeathIsLost) {
+TEST_P(Story, NoSpareIsShedThoughTheNewsOfItsKeepersDeathIsLost) {
   Begin(kTwoNodes);
   Put("k");
   const auto [keeper, spare] = AwaitSpare(*sim, Latest("k"));
   sim->Kill(*keeper, /*lose_power=*/true);
   sim->RunFor(1900ms);  // Just before the owner can have noticed.
   CutFromMetas(*spare);
-  EXPECT_FALSE(WasASpareBetween(*sim, *spare, Latest("k"), 1100ms, 5s));
+  Squeeze(*spare);
+  sim->RunFor(5s);
+  EXPECT_TRUE(spare->Holds(Latest("k").version));
 }
 
 // The node that has kept less is the owner's first choice as the keeper, and here that is the dead one.
