@@ -44,10 +44,16 @@ inline constexpr Duration kMaxCallTime = 10min;
 // A reader gives each request at most this long, so one that stalls pins no object for minutes.
 inline constexpr Duration kLongestRequest = 10s;
 
-// A placement may start reads for kLease from when the client asked for it. An owner waits kLeaseWait for
-// one to run out, which allows for clocks whose rates differ by up to a tenth.
+// How long to wait for a span to pass on another clock, whose rate may differ by up to a tenth.
+constexpr Duration WithClockMargin(Duration span) { return span + span / 10; }
+
+// A node may serve a shard for kLease from when it asked its owner, or for kRenewal from before a poll.
 inline constexpr Duration kLease = 10s;
-inline constexpr Duration kLeaseWait = 11s;
+inline constexpr Duration kLeaseWait = WithClockMargin(kLease);
+inline constexpr Duration kRenewal = 7s;
+inline constexpr Duration kRenewalWait = WithClockMargin(kRenewal);
+// Polls renew a lease for at most this long after the last one from an owner.
+inline constexpr Duration kDefaultOutageLimit = 2h;
 
 // A meta server beats in the ledger, and is confirmed for kConfirmedFor from sending a beat that landed.
 // Others take its shards after seeing no beat for kTakeoverWait, by when it is no longer confirmed.
@@ -63,5 +69,7 @@ inline constexpr Duration kPulseInterval = 1s;
 inline constexpr Duration kSilenceLimit = 3s;
 // A node dials a lost meta server again within this time.
 inline constexpr Duration kLongestRedialPause = 2s;
+// So a server that has been running for this long has heard from every node that can reach it.
+inline constexpr Duration kGatherNodesFor = 4s;
 
 }  // namespace rangewell

@@ -1,9 +1,8 @@
 #include "base/manifest.h"
 
-#include <openssl/evp.h>
-
 #include "base/check.h"
 #include "base/crc.h"
+#include "base/digest.h"
 #include "base/limits.h"
 
 namespace rangewell {
@@ -28,13 +27,7 @@ Manifest::Ptr Manifest::Parse(std::string bytes) {
   return Ptr(new Manifest(std::move(bytes), size));
 }
 
-std::string Manifest::Digest() const {
-  // Fetched once: OpenSSL otherwise looks the algorithm up, under a lock, on every call.
-  static const EVP_MD* const sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
-  RW_CHECK(EVP_Digest(bytes_.data(), bytes_.size(), digest.data(), nullptr, sha256, nullptr) == 1);
-  return {reinterpret_cast<const char*>(digest.data()), 16};
-}
+std::string Manifest::Digest() const { return DigestOf(bytes_); }
 
 ManifestBuilder::ManifestBuilder(std::span<const ConstBuffer> data, uint64_t size, std::string attributes)
     : data_(data), parts_(size), attributes_(std::move(attributes)), state_(crc::kStart) {}

@@ -27,7 +27,8 @@ Status FoundPool(const InitOptions& options, const std::function<Status()>& keep
   for (bool first = true;; first = false) {
     auto done = std::make_shared<std::promise<Status>>();
     loop.Post([&, done] {
-      meta::FoundPool(loop, **ledger, options.shards, ground,
+      meta::FoundPool(loop, **ledger, options.shards,
+                      std::chrono::system_clock::now().time_since_epoch() / 1us, ground,
                       [done](Status outcome) { done->set_value(std::move(outcome)); });
     });
     status = done->get_future().get();

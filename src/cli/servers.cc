@@ -107,6 +107,12 @@ Status RunNode(const NodeOptions& options) {
   while (process->stop.Wait() == SIGUSR1) {
     if ((*node)->store().DrainIfEmpty()) spdlog::info("empty, and nothing new is taken until a restart");
   }
+  std::promise<void> said;
+  threads.loops().front()->Post([&] {
+    (*node)->SayGoodbye();
+    said.set_value();
+  });
+  said.get_future().wait();
   (*http).reset();
   threads.Stop();
   return {};

@@ -29,8 +29,7 @@ ObjectReader::ObjectReader(Context& context, Lane& home, ObjectPlan object, Term
 void ObjectReader::Start(std::vector<Resolver::Request>& lookups) {
   // A read of no bytes asks no node, so only a fresh lookup can tell it that the object is gone.
   bool empty = object_.plan.pieces().empty();
-  PlacementPtr cached =
-      empty ? nullptr : context_.resolver.Cached(object_.key, terms_.began, terms_.accept_expired);
+  PlacementPtr cached = empty ? nullptr : context_.resolver.Cached(object_.key, terms_.began);
   if (!cached || !Unsuitable(*cached).ok()) return lookups.push_back(LookupRequest(empty || cached));
   placement_ = std::move(cached);
   Begin();
@@ -104,6 +103,7 @@ void ObjectReader::Begin() {
                                             .bytes = object_.plan.fetched_bytes(),
                                             .call = transfer::Call{terms_.began, terms_.call_bytes},
                                             .deadline = terms_.deadline},
+                                    .accept_expired = terms_.accept_expired,
                                     .access = terms_.access,
                                     .report_progress = terms_.on_progress != nullptr},
                     static_cast<Observer&>(*this));

@@ -37,12 +37,11 @@ size_t PlacementCache::Slot::bytes() const {
   return kBytesPerSlot + key.size() + placement->manifest->bytes().size();
 }
 
-PlacementCache::Found PlacementCache::Use(const std::string& key, Time began, bool accept_expired) {
+PlacementCache::Found PlacementCache::Use(const std::string& key, Time began) {
   std::lock_guard lock(mutex_);
   auto found = by_key_.find(key);
   if (found == by_key_.end()) return {};
   Slot& slot = *found->second;
-  if (began >= slot.placement->expires && !accept_expired) return {};
   slots_.splice(slots_.end(), slots_, found->second);
   bool renew = began >= slot.renew_at;
   if (renew) slot.renew_at = began + kRenewAgainAfter;

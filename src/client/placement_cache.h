@@ -30,25 +30,26 @@ struct Placement {
   bool more_holders = false;  // May exist than are among the sources.
   bool holders_down = false;  // As in wire::Placement.
   uint32_t relay_count = 0;
-  float demand = 0;     // As in wire::Placement.
-  Time expires;         // A read that starts before this may use it.
+  float demand = 0;  // As in wire::Placement.
+  Time asked;
   bool latest = false;  // When it was granted. A standby cannot know that.
 
+  // An older one is just as safe, since a node serves nothing that has been removed. But it may lack sources.
+  static constexpr Duration kRecentFor = 10s;
+  bool IsRecent(Time now) const { return now < asked + kRecentFor; }
   std::vector<std::string> Holders() const;
   bool HasSourceBeyond(const Placement& other) const;
 };
 using PlacementPtr = std::shared_ptr<const Placement>;
 
-// Expired placements stay until there is no room, since their manifests need not be fetched again.
 class PlacementCache {
  public:
   struct Found {
     PlacementPtr placement;
-    bool renew = false;  // It is in use and its lease is running out. Only one caller is told so at a time.
+    bool renew = false;  // It is in use and is getting old. Only one caller is told so at a time.
   };
 
-  // Finds only a placement that a read starting at `began` may use, unless `accept_expired`.
-  Found Use(const std::string& key, Time began, bool accept_expired);
+  Found Use(const std::string& key, Time began);
   PlacementPtr Peek(const std::string& key);
   void Store(const std::string& key, PlacementPtr placement, Time renew_at);
   // Notes a read. True if more are to be expected, going by this client's reads and the whole pool's

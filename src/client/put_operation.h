@@ -11,7 +11,7 @@
 
 namespace rangewell::client {
 
-// Each attempt has a version of its own and at most one commit that can write a record, so that a late
+// Each attempt has a version of its own and at most one commit that can take effect, so that a late
 // message from one attempt can never be mistaken for part of another.
 class PutOperation final : public ChangeOperation {
  public:
@@ -48,7 +48,7 @@ class PutOperation final : public ChangeOperation {
   };
 
   void Begin() override;
-  bool in_doubt() const override { return may_have_record_; }
+  bool in_doubt() const override { return may_have_stored_; }
   void Place();
   void Replace(const std::vector<std::string>& overdue, const wire::Verdict& verdict);
   void SettleForSlowNodes();
@@ -89,7 +89,7 @@ class PutOperation final : public ChangeOperation {
   Time first_refused_ = kNever;
   Time rechecking_since_ = kNever;
   std::optional<Doubt> doubt_;
-  bool may_have_record_ = false;  // Even a withdrawn attempt may have been in the ledger for a while.
+  bool may_have_stored_ = false;  // Even a withdrawn attempt may have ended a lost version.
 };
 
 }  // namespace rangewell::client

@@ -16,13 +16,17 @@ class RemoveOperation final : public ChangeOperation {
   void Begin() override {
     wire::Message call;
     call.mutable_remove()->set_key(key_);
-    if (version_) wire::SetVersion(call.mutable_remove()->mutable_version(), *version_);
+    if (version_) {
+      wire::SetVersion(call.mutable_remove()->mutable_version(), *version_);
+      wire::SetStamp(call.mutable_remove()->mutable_found_at(), found_at_);
+    }
     AskOwner(std::move(call), [this](const wire::Verdict& verdict, bool) { Answered(verdict); });
   }
 
   void Answered(const wire::Verdict& verdict) {
     if (verdict.answer() == wire::EXISTS) {
       version_ = wire::VersionOf(verdict.version());
+      found_at_ = wire::StampOf(verdict.found_at());
       return Begin();
     }
     if (verdict.answer() != wire::OK && verdict.answer() != wire::MISS) {
@@ -33,6 +37,7 @@ class RemoveOperation final : public ChangeOperation {
   }
 
   std::optional<Version> version_;
+  Stamp found_at_;
 };
 
 }  // namespace rangewell::client

@@ -23,9 +23,9 @@ Resolver::Resolver(transfer::ConnectionPool& connections, Router& router, Tallie
       batcher_(loop_, router, tallies),
       renewal_timer_(loop_.NewTimer()) {}
 
-PlacementPtr Resolver::Cached(const std::string& key, Time began, bool accept_expired) {
+PlacementPtr Resolver::Cached(const std::string& key, Time began) {
   if (router_.given_two_pools()) return nullptr;
-  auto [placement, renew] = cache_.Use(key, began, accept_expired);
+  auto [placement, renew] = cache_.Use(key, began);
   if (renew) {
     loop_.Post([this, key] {
       to_renew_.push_back(key);
@@ -53,7 +53,7 @@ void Resolver::Resolve(std::vector<Request> requests) {
 
 void Resolver::Join(Request request) {
   // It may have arrived while the request was on its way here.
-  PlacementPtr cached = request.fresh ? nullptr : Cached(request.key, request.began, false);
+  PlacementPtr cached = request.fresh ? nullptr : Cached(request.key, request.began);
   if (cached && !(request.fail_fast && cached->holders_down)) return Reply(request, cached);
   auto [entry, added] = SearchesFor(request.fail_fast).try_emplace(request.key);
   Search& search = entry->second;
@@ -177,7 +177,11 @@ void Resolver::Granted(Entry& entry, wire::Placement& answer) {
   search.timer->Cancel();
   Version version = wire::VersionOf(answer.version());
   Manifest::Ptr manifest = Manifest::ParseIfDigest(std::move(*answer.mutable_manifest()), answer.digest());
-  if (search.known && search.known->version == version) manifest = search.known->manifest;
+  const bool no_news = search.known && search.known->version == version;
+  if (no_news) manifest = search.known->manifest;
+  // The server may be cut off, and never learn that it has been replaced.
+  const auto fresh = [](const Waiter& waiter) { return waiter.request.fresh; };
+  if (no_news && !answer.latest() && std::ranges::any_of(search.waiters, fresh)) router_.Refresh();
   // Any server but a confirmed owner may be behind. A holder that gives the manifest shows, as it would by
   // serving a read, that the version has not been removed.
   const auto needs_proof = [&](const Waiter& waiter) { return waiter.request.certain && !answer.latest(); };
@@ -190,6 +194,7 @@ void Resolver::Granted(Entry& entry, wire::Placement& answer) {
       std::vector<std::string>(answer.holders().begin(), answer.holders().end()), timeout,
       [this, &entry, answer, gives_up = loop_.Now() + timeout](Manifest::Ptr found) {
         if (found) return Settle(entry, Keep(entry.first, answer, std::move(found), entry.second.asked));
+        if (!answer.latest()) router_.Refresh();
         // The server that answered will hear of that, and then say "miss" or name another holder.
         if (entry.second.manifest_search->all_lack_it())
           return RetryLater(entry, "the nodes that its meta server names no longer hold it");
@@ -198,18 +203,18 @@ void Resolver::Granted(Entry& entry, wire::Placement& answer) {
         ++entry.second.silences;
         RetryLater(entry, "none of its holders answers");
       });
+  if (std::ranges::any_of(search.waiters, needs_proof)) search.manifest_search->RequireLease();
 }
 
 PlacementPtr Resolver::Keep(const std::string& key, const wire::Placement& answer, Manifest::Ptr manifest,
                             Time asked) {
-  Duration lease = std::min(wire::FromMicros(answer.lease_us()), kLease);
   auto placement = std::make_shared<Placement>(Placement{.version = wire::VersionOf(answer.version()),
                                                          .manifest = std::move(manifest),
                                                          .more_holders = answer.more_holders(),
                                                          .holders_down = answer.holders_down(),
                                                          .relay_count = answer.relay_count(),
                                                          .demand = answer.demand(),
-                                                         .expires = asked + lease,
+                                                         .asked = asked,
                                                          .latest = answer.latest()});
   const double relay_weight = std::max(1.0, 1.0 * answer.relay_count() / std::max(1, answer.relays_size()));
   auto add = [&](const std::string& address, bool relay) {
@@ -223,8 +228,8 @@ PlacementPtr Resolver::Keep(const std::string& key, const wire::Placement& answe
   if (!answer.assigned().empty() && std::ranges::none_of(sources, [](auto& s) { return s.assigned; })) {
     add(answer.assigned(), true);
   }
-  // At a random point, so that leases granted together are not renewed together.
-  cache_.Store(key, placement, asked + lease * (70 + loop_.Random() % 20) / 100);
+  // At a random point, so that placements granted together are not renewed together.
+  cache_.Store(key, placement, asked + Placement::kRecentFor * (70 + loop_.Random() % 20) / 100);
   return placement;
 }
 
@@ -289,7 +294,7 @@ void Resolver::RetryLater(Entry& entry, const std::string& reason) {
 void Resolver::Settle(Entry& entry, const Result<PlacementPtr>& result) {
   Search& search = entry.second;
   std::erase_if(search.waiters, [&](Waiter& waiter) {
-    bool suits = result.ok() && !waiter.request.fresh && waiter.request.began < (*result)->expires;
+    bool suits = result.ok() && !waiter.request.fresh;
     if (waiter.joined_late && !suits) return false;
     Reply(waiter.request, result);
     return true;

@@ -31,8 +31,8 @@ class Resolver {
 
   Resolver(transfer::ConnectionPool& connections, Router& router, Tallies& tallies);
 
-  // Also sees to it that a placement in use is renewed before it runs out.
-  PlacementPtr Cached(const std::string& key, Time began, bool accept_expired);
+  // Also sees to it that a placement in use is looked up again now and then.
+  PlacementPtr Cached(const std::string& key, Time began);
   void Resolve(std::vector<Request> requests);
   PlacementCache& cache() { return cache_; }
 

@@ -22,8 +22,8 @@ constexpr Duration kCheckSeedsEvery = 1s;
 // away.
 constexpr Duration kForwardAfter = 2 * kTakeoverWait;
 
-bool SameSite(const wire::PoolMap& one, const wire::PoolMap& other) {
-  return wire::PoolAndSite(one) == wire::PoolAndSite(other);
+bool SamePool(const wire::PoolMap& one, const wire::PoolMap& other) {
+  return one.pool_id() == other.pool_id();
 }
 
 bool ShareALedger(const wire::PoolMap& one, const wire::PoolMap& other) {
@@ -52,7 +52,7 @@ wire::Caller& Router::CallerFor(const std::string& address) {
   auto& caller = callers_[address];
   if (caller) return *caller;
   caller = std::make_unique<wire::Caller>(loop_, credentials_, address, [this](wire::Message& news) {
-    if (news.has_map() && SameSite(news.map(), map_)) Adopt(news);
+    if (news.has_map() && SamePool(news.map(), map_)) Adopt(news);
   });
   return *caller;
 }
@@ -115,7 +115,7 @@ void Router::WatchOwner(const std::shared_ptr<Commit>& commit) {
   auto answered = [this, weak = std::weak_ptr(commit)](wire::Message* answer) {
     const auto commit = weak.lock();
     if (!commit || !commit->done) return;
-    if (answer != nullptr && SameSite(answer->map(), map_) && !answer->unconfirmed()) {
+    if (answer != nullptr && SamePool(answer->map(), map_) && !answer->unconfirmed()) {
       Adopt(*answer);
       if (RouteFor(commit->key).owner == &commit->server) return WatchOwner(commit);
     }
@@ -292,7 +292,7 @@ void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void
     newer_map_exists_ = false;
     if (!answered) return done(false);
     NoteSeed(server.address(), *answer);
-    if (!proven_ || SameSite(answer->map(), map_)) {
+    if (!proven_ || SamePool(answer->map(), map_)) {
       Adopt(*answer);
     } else if (!answer->unconfirmed() && !answer->unproven()) {
       return ChangePool(*answer, [done] { done(true); });
@@ -303,8 +303,7 @@ void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void
 
 // The other pool may have replaced this one, or have nothing to do with it, and would then call every object
 // a miss. A successor never lives beside this pool. And it is in the same ledger, or else it has taken the
-// place of every server that the client was given. The same pool in a copy of its ledger is taken once the
-// client's own copy is no longer served.
+// place of every server that the client was given.
 void Router::ChangePool(wire::Message& other, io::Callback done) {
   if (!map_.settled() && !given_two_pools()) {
     Adopt(other);
@@ -320,8 +319,7 @@ void Router::ChangePool(wire::Message& other, io::Callback done) {
     size_t seeds_in_other = 0;
   };
   const std::vector<std::string> servers = KnownServers();
-  auto inquiry =
-      std::make_shared<Inquiry>(Inquiry{std::move(other), wire::PoolAndSite(map_), servers.size()});
+  auto inquiry = std::make_shared<Inquiry>(Inquiry{std::move(other), map_.pool_id(), servers.size()});
   for (size_t i = 0; i < servers.size(); ++i) {
     wire::Message call;
     call.mutable_get_map();
@@ -329,17 +327,16 @@ void Router::ChangePool(wire::Message& other, io::Callback done) {
         .Call(call, kCallTimeout, [this, inquiry, seed = i < seeds_.size()](wire::Message* answer) {
           if (inquiry->unanswered == 0) return;
           const wire::PoolMap& other = inquiry->other.map();
-          const uint64_t site = answer != nullptr ? wire::PoolAndSite(answer->map()) : 0;
-          const bool copy = other.pool_id() == map_.pool_id();
-          const bool lives = site == inquiry->own && !answer->unconfirmed() && !(copy && answer->unproven());
-          inquiry->seeds_in_other += seed && site == wire::PoolAndSite(other) ? 1 : 0;
+          const uint64_t pool = answer != nullptr ? answer->map().pool_id() : 0;
+          const bool lives = pool == inquiry->own && !answer->unconfirmed();
+          inquiry->seeds_in_other += seed && pool == other.pool_id() ? 1 : 0;
           inquiry->unanswered = lives ? 0 : inquiry->unanswered - 1;
           if (inquiry->unanswered > 0) return;
           if (lives) {
-            if (!copy && !answer->unproven()) stranger_ = other.pool_id();
+            if (!answer->unproven()) stranger_ = other.pool_id();
             Adopt(*answer);
-          } else if (copy || (other.pool_id() != stranger_ &&
-                              (ShareALedger(map_, other) || inquiry->seeds_in_other == seeds_.size()))) {
+          } else if (other.pool_id() != stranger_ &&
+                     (ShareALedger(map_, other) || inquiry->seeds_in_other == seeds_.size())) {
             Adopt(inquiry->other);
           }
           for (const io::Callback& waiting : std::exchange(waiting_for_change_, {})) waiting();
@@ -352,7 +349,12 @@ void Router::Adopt(wire::Message& message) {
   wire::PoolMap& map = *message.mutable_map();
   if (map.shards().empty() || (proven_ && message.unproven())) return;
   const bool first_proven = !message.unproven() && !std::exchange(proven_, true);
-  if (!first_proven && SameSite(map, map_) && map.version() <= map_.version()) return;
+  // A confirmed server would have read any later map by now, so its ledger has gone back, or is another copy.
+  const bool gone_back = proven_ && !message.unconfirmed() &&
+                         wire::Fingerprint(map) != wire::Fingerprint(map_) &&
+                         loop_.Now() > adopted_at_ + kTakeoverWait;
+  if (!first_proven && !gone_back && SamePool(map, map_) && map.version() <= map_.version()) return;
+  adopted_at_ = loop_.Now();
   map_ = std::move(map);
   auto caller = [&](const wire::Member* member) { return member ? &CallerFor(member->address()) : nullptr; };
   KeepInTouch();

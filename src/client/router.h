@@ -83,6 +83,7 @@ class Router {
   bool proven_ = false;        // See wire::Message.
   uint64_t stranger_ = 0;      // A pool that has been seen to live beside the client's.
   std::vector<Route> routes_;  // By shard.
+  Time adopted_at_ = kLongAgo;
   bool newer_map_exists_ = false;
   Time last_fetch_ = kLongAgo;
   std::unique_ptr<io::Timer> in_touch_timer_;

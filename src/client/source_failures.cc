@@ -53,9 +53,12 @@ Status SourceFailures::StartOver(const Placement& placement, bool fail_fast, Tim
   if (Any(FetchResult::kDenied))
     return Status(Code::kDenied, "a holder denied the read (" + last_error_ + ")");
   if (Any(FetchResult::kBusy)) return Status(Code::kBusy, "its holders are too busy to answer in time");
-  // Its owner will hear of that, and then say "miss" or name another holder.
-  const bool all_lack_it = rechecks_.empty() && std::ranges::all_of(by_node_, [](const auto& failure) {
-                             return failure.second == FetchResult::kLacks;
+  // Its owner will hear of that, and then say "miss" or name another holder. And it grants a lease
+  // to a holder that it hears, as soon as that has listed what it holds.
+  const bool lease_is_coming = placement.latest && !placement.holders_down;
+  const bool all_lack_it = rechecks_.empty() && std::ranges::all_of(by_node_, [&](const auto& failure) {
+                             return failure.second == FetchResult::kLacks ||
+                                    (failure.second == FetchResult::kNoLease && lease_is_coming);
                            });
   const bool waits = AwaitsRecheck() || (all_lack_it && !fail_fast);
   if (refreshes_++ >= (fail_fast ? kMostRefreshesToFailFast : kMostRefreshes) && !waits) {
@@ -71,9 +74,9 @@ bool SourceFailures::AwaitsRecheck() const {
                              [](const auto& recheck) { return recheck.second == Recheck::kAwaited; });
 }
 
-// Since an expired placement was granted, another holder may have come and been given up for silent.
+// Since an old placement was granted, another holder may have come and been given up for silent.
 bool SourceFailures::AllDamaged(const Placement& placement, Time now) const {
-  if (placement.more_holders || now >= placement.expires) return false;
+  if (placement.more_holders || !placement.IsRecent(now)) return false;
   return std::ranges::all_of(placement.Holders(), [&](const std::string& holder) {
     const auto recheck = rechecks_.find(holder);
     return recheck != rechecks_.end() && recheck->second == Recheck::kDamaged;

@@ -14,7 +14,7 @@ constexpr size_t kAttributeBytesPerTurn = 4 * kMiB;
 
 PlacementPtr Cached(Context& context, const std::string& key, StatOptions options, Time now) {
   if (!options.accept_expired) return nullptr;
-  PlacementPtr cached = context.resolver.Cached(key, now, /*accept_expired=*/true);
+  PlacementPtr cached = context.resolver.Cached(key, now);
   return cached && options.fail_fast && cached->holders_down ? nullptr : cached;
 }
 

@@ -47,7 +47,7 @@ void ViewOperation::Start() {
   if (context_.views.full())
     return End(
         {Code::kBusy, fmt::format("this client has {} views open: release some", OpenViews::kMaxViews)});
-  PlacementPtr cached = context_.resolver.Cached(key_, began_, options_.accept_expired);
+  PlacementPtr cached = context_.resolver.Cached(key_, began_);
   cached ? Resolved(std::move(cached), /*fresh=*/false) : Resolve();
 }
 
@@ -94,10 +94,11 @@ void ViewOperation::AskNextHolder() {
     fetch_ = std::make_unique<transfer::ViewFetch>(
         lane().connections(),
         transfer::ViewRequest{source.address, placement_->version, placement_->manifest, extents_,
-                              context_.views.viewer(), began_ + options_.timeout},
+                              context_.views.viewer(), began_ + options_.timeout, options_.accept_expired},
         [this, node = source.address](Result<View> view) { Fetched(node, std::move(view)); });
     return;
   }
+  if (!fresh_ && !placement_->IsRecent(began_)) return Resolve();
   // Only a meta server can say that an object is gone.
   if (failure_.code() != Code::kMiss) return End(failure_);
   if (!fresh_) return Resolve();

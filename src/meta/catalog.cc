@@ -6,82 +6,108 @@
 
 namespace rangewell::meta {
 
-Entry* Catalog::Peek(std::string_view key) {
-  auto found = entries_.find({StableHash(key), key});
-  return found != entries_.end() ? found->second.get() : nullptr;
-}
+namespace {
 
-Entry* Catalog::Next(const std::optional<std::string>& key) {
-  const auto found = key ? entries_.upper_bound({StableHash(*key), *key}) : entries_.begin();
-  return found != entries_.end() ? found->second.get() : nullptr;
-}
+constexpr Duration kSurveyGoodFor = 20ms;  // It takes a pass over the nodes.
 
-Entry* Catalog::Find(std::string_view key) {
-  Entry* entry = Peek(key);
-  if (entry != nullptr) DropUnlisted(*entry);
+}  // namespace
+
+// Whatever an earlier tenure was doing with the entry is over.
+Entry* Catalog::Current(Entry* entry) {
+  if (entry == nullptr) return nullptr;
+  if (std::exchange(entry->term, tenure_.term()) != tenure_.term()) {
+    entry->described &= std::exchange(entry->phase, Entry::kLive) == Entry::kLive;
+    entry->inherited = true;
+    entry->manifest_asked = false;
+    entry->review_at = kNever;
+    entry->repair_ticket.reset();
+    for (Copy& copy : entry->copies) copy.drop_sent = copy.vacating = false;
+  }
+  DropUnlisted(*entry);
   return entry;
 }
+
+Entry* Catalog::Next(const std::optional<std::string>& key) { return Current(index().Next(key)); }
+
+Entry* Catalog::Find(std::string_view key) { return Current(index().Find(key)); }
 
 Entry* Catalog::Find(std::string_view key, const Version& version) {
   Entry* entry = Find(key);
   return entry != nullptr && entry->version == version ? entry : nullptr;
 }
 
-Entry& Catalog::Add(const std::string& key, const wire::Record& record) {
-  auto entry = std::make_unique<Entry>();
-  entry->key = key;
-  entry->version = wire::VersionOf(record.version());
-  entry->serial = ++last_serial_;
-  entry->size = record.size();
-  entry->last_used = services_.loop.Now();
-  entry->digest = record.digest();
-  entry->replica_set.assign(record.replica_set().begin(), record.replica_set().end());
-  entry->replicas = static_cast<uint8_t>(entry->replica_set.size());
-  entry->may_shed = record.may_shed();
-  const std::string_view own_key = entry->key;
-  auto [place, added] = entries_.try_emplace({StableHash(key), own_key}, std::move(entry));
-  RW_CHECK(added);
-  return *place->second;
+Entry* Catalog::Find(std::string_view key, uint64_t serial) {
+  Entry* entry = Find(key);
+  return entry != nullptr && entry->serial == serial ? entry : nullptr;
 }
 
-Entry& Catalog::Inherit(const std::string& key, const wire::Record& record) {
-  Entry& entry = Add(key, record);
-  entry.inherited = entry.unknown_holders = true;
-  entry.replica_set_known = false;
+Entry& Catalog::Begin(const std::string& key, const Version& version) {
+  decltype(Entry::copies) away;
+  if (Entry* earlier = Find(key)) {
+    for (const Copy& copy : earlier->copies) {
+      if (copy.state == Copy::kGone) continue;
+      if (!attached(copy.node)) away.push_back({copy.node, Copy::kAway});
+      if (copy.state != Copy::kAway && services_.roster[copy.node].up() && earlier->version != version)
+        Order(copy.node, OrderFor(wire::Order::DROP, key, earlier->version), {});
+    }
+    Erase(*earlier);
+  }
+  Entry& entry = index().Add(key);
+  entry.version = version;
+  entry.term = tenure_.term();
+  entry.copies = std::move(away);
   return entry;
 }
 
-void Catalog::Erase(Entry& entry) { entries_.erase(entries_.find({StableHash(entry.key), entry.key})); }
+void Catalog::Erase(Entry& entry) {
+  ++services_.stats.retirements;
+  services_.feed.Changed(shard(), entry.key, /*urgent=*/false);
+  index().Erase(entry);
+}
 
 void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
-  RW_CHECK(entry.phase != Entry::kRetiring || state == Copy::kGone);
   Copy& copy = entry.AddCopyOn(node);
-  // No lease names a copy that is being made. But it may be complete, and Salvage relies on no remove passing
-  // by a node that is in touch.
-  const bool maybe_made = copy.state == Copy::kRepairing && entry.phase == Entry::kRetiring;
-  if ((copy.named() && entry.phase >= Entry::kLive) || maybe_made)
-    copy.named_until = services_.loop.Now() + kLeaseWait;
-  // An earlier owner may have named any node, even one that lost the version and is only now given it again.
-  copy.named_until = std::max(copy.named_until, InheritedLeasesEnd(entry));
-  bool was_held = std::exchange(copy.state, state) == Copy::kHeld;
+  const Copy::State before = std::exchange(copy.state, state);
   copy.drop_sent = false;
   if (state != Copy::kRelay) copy.depth = 0;
-  if (state != Copy::kAway) copy.stream = services_.roster[node].stream;
-  if (was_held == (state == Copy::kHeld)) return;
-  copy.role = Copy::kKeeps;
-  // The standby hears of a new entry when it goes live. If it names a holder too many, a reader tries the
-  // other.
-  bool urgent = !was_held || entry.phase == Entry::kRetiring;
-  if (entry.phase >= Entry::kLive) services_.feed.Changed(shard_, entry.key, urgent);
-  if (was_held) return;
-  entry.lost_since = kNever;
-  copy.failed = false;
+  if (state != Copy::kAway) copy.attachment = tenure_.attachments()[node].serial;
+  if (before == state) return;
+
+  // The standby names a node from when its copy is ordered. If it names one too many, a reader tries another.
+  services_.feed.Changed(shard(), entry.key, /*urgent=*/state == Copy::kHeld && before != Copy::kOrdered);
+  if (before == Copy::kHeld || state == Copy::kHeld) copy.role = Copy::kKeeps;
+  if (state == Copy::kHeld) copy.failed = false;
+}
+
+bool Catalog::IsUnlisted(const Copy& copy) const {
+  const Attachment& attachment = tenure_.attachments()[copy.node];
+  if (attachment.state == Attachment::kSynced) return copy.attachment != attachment.serial;
+  const Views::Place place = tenure_.views().PlaceOf(copy.node);
+  // A node whose lease has run out drops its relays, and a stranger drops everything.
+  return place == Views::kStranger ||
+         (place == Views::kAbsent &&
+          (copy.state == Copy::kRelay || (copy.state == Copy::kAway && !index().Knows(copy.node))));
 }
 
 void Catalog::DropUnlisted(Entry& entry) {
   for (const Copy& copy : entry.copies) {
-    if (copy.state != Copy::kGone && copy.stream != services_.roster[copy.node].stream && attached(copy.node))
-      Set(entry, copy.node, Copy::kGone);
+    if (copy.state != Copy::kGone && IsUnlisted(copy)) Set(entry, copy.node, Copy::kGone);
+  }
+}
+
+// The standby must cease to know them before it loses any of their entries.
+void Catalog::ForgetAbsentNodes(const io::Callback& done) {
+  const auto absent = [this](NodeId node) { return tenure_.views().PlaceOf(node) == Views::kAbsent; };
+  for (const NodeInfo& node : services_.roster.nodes()) {
+    if (!absent(node.id) || !index().Knows(node.id)) continue;
+    services_.feed.NoteKnown(shard(), node.id, false);
+    services_.feed.WhenMirrored(shard(), lifetime_.Guard([this, absent, done, id = node.id] {
+      if (!absent(id)) return;
+      index().SetKnown(id, false);
+      services_.feed.NoteKnown(shard(), id, false);  // Another standby may have begun a copy meanwhile.
+      NoteAttachmentChanged();
+      done();
+    }));
   }
 }
 
@@ -95,43 +121,81 @@ void Catalog::KeepManifest(Entry& entry, Manifest::Ptr manifest) {
 }
 
 Catalog::Standing Catalog::StandingOf(const Entry& entry) const {
-  if (entry.phase == Entry::kRetiring)
-    return entry.lost_since != kNever ? Standing::kLost : Standing::kUnknown;
+  if (entry.phase == Entry::kRetiring) return entry.was_lost ? Standing::kLost : Standing::kUnknown;
   if (entry.Count(Copy::kHeld) > 0) return Standing::kReadable;
-  // Even if as many as are wanted have turned up: an earlier owner's repair may have left one more.
-  bool may_turn_up = InventoryAwaited(entry);
-  // A holder that was away may be back, and not yet have been asked for its inventory.
-  may_turn_up |= std::ranges::any_of(entry.copies, [&](const Copy& copy) {
-    return copy.state == Copy::kAway && HeardWithinALease(services_.roster[copy.node]);
-  });
-  return may_turn_up || entry.Count(Copy::kRepairing) > 0 ? Standing::kUnknown : Standing::kLost;
+  return entry.Count(Copy::kOrdered) > 0 || UnheardOf(&entry).awaited ? Standing::kUnknown : Standing::kLost;
 }
 
-bool Catalog::HeardWithinALease(const NodeInfo& node) const {
-  return services_.loop.Now() < services_.roster.SilentForALeaseAt(node);
+// An absent node has been silent for a lease already. But it may be back, and still looking for this server.
+Time Catalog::SilentAt(const NodeInfo& node) const {
+  const Roster& roster = services_.roster;
+  if (tenure_.views().PlaceOf(node.id) == Views::kMember)
+    return std::max(roster.SilentForALeaseAt(node), taken_over() + kLeaseWait);
+  const Time hearing_since = std::min(roster.connected_since(), services_.loop.Now());
+  return node.stream > 0 ? roster.SilentForALeaseAt(node)
+                         : std::max(roster.UnheardForALeaseAt(node), hearing_since + Roster::kReconnectTime);
 }
 
-bool Catalog::InventoryAwaited(const Entry& entry) const {
-  if (!entry.inherited) return false;
-  Roster& roster = services_.roster;
-  // However long ago the takeover was: an owner asks for no inventories while the ledger is away. But a
-  // node that has joined since was never given anything by an earlier owner.
-  const auto awaited = [&](const NodeInfo& node) {
-    return !ever_attached(node.id) && node.pulse.joined_at() <= taken_over_by_ && HeardWithinALease(node);
-  };
-  if (std::ranges::any_of(roster.nodes(), awaited) || roster.StrangerHeardElsewhere(taken_over_by_))
-    return true;
+void Catalog::Count(NodeId node, Unheard& unheard) const {
+  unheard.passed_by = true;
+  unheard.leased |= tenure_.views().PlaceOf(node) == Views::kMember;
+  unheard.awaited = unheard.awaited || services_.loop.Now() < SilentAt(services_.roster[node]);
+}
 
-  // That leaves the nodes that no server hears. The registries have those that one has heard lately. A node
-  // that is in none of them may only just have come back, and still be looking for this server.
+const Catalog::Findings& Catalog::Survey() const {
   const Time now = services_.loop.Now();
-  const Time hearing_since = std::min(roster.connected_since(), now);
-  const auto reported = [&](Incarnation member) {
-    const NodeInfo* node = roster.FindIncarnation(member);
-    return node != nullptr && ever_attached(node->id);
-  };
-  if (!AllReported()) return now < std::max(taken_over_, hearing_since) + kLease;
-  return now < hearing_since + Roster::kReconnectTime && !std::ranges::all_of(entry.replica_set, reported);
+  const Views& views = tenure_.views();
+  if (now < survey_.good_until && survey_.places_changes == views.changes()) return survey_;
+
+  survey_ = {.good_until = now + kSurveyGoodFor, .places_changes = views.changes()};
+  Roster& roster = services_.roster;
+  const Views::Place unnamed = views.place_of_unnamed();
+  if (unnamed != Views::kStranger) {
+    const bool leased = unnamed == Views::kMember;
+    const bool may_be_cut_off = now < std::min(roster.connected_since(), now) + Roster::kReconnectTime;
+    survey_.unknown = {leased || may_be_cut_off || roster.StrangerHeardElsewhere(), leased, true};
+    survey_.all_members_attached = !leased;
+  }
+  for (const NodeInfo& node : roster.nodes()) {
+    const Views::Place place = views.PlaceOf(node.id);
+    if (attached(node.id) || std::max(place, unnamed) == Views::kStranger) continue;
+    survey_.all_members_attached &= place != Views::kMember;
+    if (!index().Knows(node.id)) Count(node.id, survey_.unknown);
+  }
+  return survey_;
+}
+
+Catalog::Unheard Catalog::UnheardOf(const Entry* entry) const {
+  Unheard unheard = Survey().unknown;
+  if (entry == nullptr) return unheard;
+  for (const Copy& copy : entry->copies) {
+    if (copy.state == Copy::kGone || attached(copy.node)) continue;
+    if (copy.state == Copy::kRelay) {
+      unheard.leased |= tenure_.views().PlaceOf(copy.node) == Views::kMember;
+    } else {
+      Count(copy.node, unheard);
+    }
+  }
+  return unheard;
+}
+
+std::optional<wire::Message> Catalog::Refusal(const Unheard& unheard) const {
+  if (const auto& servers = tenure_.views().awaited_servers(); unheard.leased && !servers.empty())
+    return wire::VerdictMessage(wire::UNAVAILABLE, wire::AdviceToForget({servers.begin(), servers.end()}));
+  if (unheard.passed_by && tenure_.tombstones().full()) {
+    return wire::VerdictMessage(
+        wire::BUSY,
+        "the ledger has no room to note the change for nodes that are away: change fewer keys a second, "
+        "raise "
+        "etcd's --quota-backend-bytes, or `rangewell forget` the nodes that are dead");
+  }
+  return std::nullopt;
+}
+
+bool Catalog::IsVouchedFor(const Entry& entry) const {
+  return std::ranges::any_of(entry.copies, [&](const Copy& copy) {
+    return copy.state == Copy::kHeld && tenure_.attachments().IsOfThisEpoch(copy.attachment);
+  });
 }
 
 std::vector<NodeInfo*> Catalog::Holders(const Entry& entry) const {
@@ -146,34 +210,6 @@ std::vector<NodeInfo*> Catalog::Holders(const Entry& entry) const {
   return holders;
 }
 
-void Catalog::set_attached(NodeId node, bool attached) {
-  if (node >= attached_.size()) attached_.resize(node + 1);
-  attached_[node] = attached;
-  if (!attached) return;
-  ever_attached_.insert(node);
-  named_early_.erase(node);
-  if (unreported_) unreported_->erase(services_.roster[node].name_hash);
-}
-
-void Catalog::ExpectInventories(std::set<uint64_t> nodes) {
-  for (NodeId node : ever_attached_) nodes.erase(services_.roster[node].name_hash);
-  unreported_ = std::move(nodes);
-}
-
-void Catalog::NoteEarlyLease(NodeId node) {
-  last_early_lease_ = services_.loop.Now();
-  if (!ever_attached_.contains(node)) named_early_.insert(node);
-}
-
-Time Catalog::InheritedLeasesEnd(const Entry& entry) const {
-  return entry.inherited ? std::max(taken_over_, last_early_lease_) + kLeaseWait : kLongAgo;
-}
-
-// From its inventory on, a node obeys no earlier owner, so it gets no copy that this one does not know of.
-Time Catalog::UnknownCopiesNamedUntil(const Entry& entry) const {
-  return AllReported() && named_early_.empty() ? kLongAgo : InheritedLeasesEnd(entry);
-}
-
 wire::Order Catalog::OrderFor(wire::Order::Kind kind, const std::string& key, const Version& version) {
   wire::Order order;
   order.set_kind(kind);
@@ -185,26 +221,39 @@ wire::Order Catalog::OrderFor(wire::Order::Kind kind, const std::string& key, co
 wire::Order Catalog::OrderFor(wire::Order::Kind kind, const Entry& entry) {
   wire::Order order = OrderFor(kind, entry.key, entry.version);
   order.set_digest(entry.digest);
-  order.set_live(entry.phase == Entry::kLive);
+  wire::SetOrigin(order.mutable_origin(), entry.origin);
   order.mutable_replica_set()->Assign(entry.replica_set.begin(), entry.replica_set.end());
   return order;
 }
 
 void Catalog::Order(NodeId node, wire::Order order, OnVerdict on_verdict) {
   RW_CHECK(services_.roster[node].up());
-  if (order.kind() == wire::Order::PUBLISH) *order.mutable_progress() = services_.membership.progress();
   if (!on_verdict) return services_.roster.Send(services_.roster[node], std::move(order), {});
   const Entry* subject = Find(order.key(), wire::VersionOf(order.version()));
   auto answered = [this, key = order.key(), serial = subject != nullptr ? subject->serial : 0,
                    on_verdict = std::move(on_verdict)](wire::Verdict* verdict) {
-    Entry* entry = Find(key);
-    on_verdict(entry != nullptr && entry->serial == serial ? entry : nullptr, verdict);
+    on_verdict(Find(key, serial), verdict);
   };
   services_.roster.Send(services_.roster[node], std::move(order), lifetime_.Guard(std::move(answered)));
 }
 
 void Catalog::Order(NodeId node, wire::Order::Kind kind, const Entry& entry, OnVerdict on_verdict) {
   Order(node, OrderFor(kind, entry), std::move(on_verdict));
+}
+
+void Catalog::OrderCopy(Entry& entry, NodeId node, Copy::State state, wire::Order order,
+                        OnVerdict on_verdict) {
+  Set(entry, node, state);
+  auto send = [this, node, state, serial = entry.serial, attachment = entry.CopyOn(node)->attachment,
+               order = std::move(order), on_verdict = std::move(on_verdict)]() mutable {
+    Entry* noted = Find(order.key(), serial);
+    const Copy* copy = noted != nullptr && noted->phase != Entry::kRetiring ? noted->CopyOn(node) : nullptr;
+    const Attachment& now = tenure_.attachments()[node];
+    const bool wanted = copy != nullptr && copy->state == state && !copy->drop_sent &&
+                        now.serial == attachment && now.state >= Attachment::kListing;
+    wanted ? Order(node, std::move(order), std::move(on_verdict)) : on_verdict(noted, nullptr);
+  };
+  services_.feed.WhenMirrored(shard(), lifetime_.Guard(std::move(send)));
 }
 
 size_t CountDomains(const std::vector<NodeInfo*>& nodes) {

@@ -11,9 +11,10 @@ namespace rangewell::meta {
 struct Config {
   std::string listen;     // HOST:PORT
   std::string advertise;  // The address that others use. Empty means the one it listens on.
-  // These two are wishes: see settings.h.
-  std::optional<uint32_t> replicas = {};  // For puts that name no count.
-  std::optional<bool> shedding = {};      // Whether those replicas, but for one, are made spares.
+  // These three are wishes: see settings.h.
+  std::optional<uint32_t> replicas = {};      // For puts that name no count.
+  std::optional<bool> shedding = {};          // Whether those replicas, but for one, are made spares.
+  std::optional<Duration> outage_limit = {};  // For how long polls may renew leases. 0 turns them off.
   uint32_t shards = 256;              // Used only if this server finds the ledger empty and founds the pool.
   size_t max_connections = SIZE_MAX;  // If the process has too few descriptors for the usual limit.
   access::CredentialsPtr credentials = nullptr;

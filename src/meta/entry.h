@@ -11,7 +11,7 @@
 #include "base/fading_count.h"
 #include "base/manifest.h"
 #include "base/replica_set.h"
-#include "meta/record_budget.h"
+#include "base/stamp.h"
 #include "meta/repair_queue.h"
 #include "meta/roster.h"
 
@@ -20,10 +20,10 @@ namespace rangewell::meta {
 // One node's part in a version's story.
 struct Copy {
   enum State : uint8_t {
-    kRepairing,  // Or in any other way ordered and not confirmed.
+    kOrdered,  // To be committed, copied or dropped, and not confirmed.
     kHeld,
     kRelay,  // Of some parts. It never counts as a replica.
-    kAway,   // Its node has been silent for a whole lease, but may come back with it.
+    kAway,   // Its node has been silent for a whole lease, but may come back with this version or another.
     kGone,
   };
 
@@ -43,21 +43,18 @@ struct Copy {
   bool vacating = false;  // Its node is draining, and has been told to drop it.
   uint16_t depth = 0;     // Of a relay, which is fed by `parent`.
   NodeId parent = 0;
-  NodeId keeper = 0;    // Of a spare.
-  uint32_t stream = 0;  // The node's stream on which this state was last ordered or reported.
-  // Once it is not named: until when a lease granted earlier may still name it, whether by this owner,
-  // its standby or an earlier owner.
-  Time named_until = kLongAgo;
+  NodeId keeper = 0;        // Of a spare.
+  uint32_t attachment = 0;  // The one under which this state was last ordered or reported.
 
   // Whether placements name the node.
   bool named() const { return state == kHeld || state == kRelay; }
-  bool expected() const { return state == kHeld || state == kRepairing; }
+  bool expected() const { return state == kHeld || state == kOrdered; }
 };
 
 struct Entry {
   enum Phase : uint8_t {
-    kCommitting,  // Its record is on the way to the ledger.
-    kPublishing,
+    kPreparing,
+    kCommitting,
     kLive,
     kRetiring,
   };
@@ -67,36 +64,27 @@ struct Entry {
   // A writer chooses the version, and can choose one again. This is never the same for two entries of a
   // shard.
   uint64_t serial = 0;
+  uint64_t term = 0;  // Of the tenure that last used it.
+  Origin origin;
   uint64_t size = 0;
   std::string digest;
   Manifest::Ptr manifest;  // Null after a takeover, until a holder has been asked for it.
   Budget::Reservation manifest_charge;
   absl::InlinedVector<Copy, 2> copies;
   ReplicaSet replica_set;
-  RecordBudget::Place in_budget;
   Time review_at = kNever;
   boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> in_agenda;
   std::unique_ptr<RepairQueue::Ticket> repair_ticket;
-  Time last_used = kLongAgo;  // It orders repairs. Until the entry is live, it is when the commit came.
-  Time lost_since = kNever;
+  Time last_used = kLongAgo;    // It orders repairs. Until the entry is live, it is when the commit came.
   Time may_grow_at = kLongAgo;  // For the sake of heat alone: see Relays.
   FadingCount lookups;
   Phase phase = kLive;
-  uint8_t replicas = 0;          // As written.
-  bool may_shed = false;         // Its put left the number of replicas to the pool.
-  bool inherited = false;        // Earlier owners may have granted leases on it.
-  bool unknown_holders = false;  // Inherited, and its holders have not all turned up.
+  bool inherited = false;  // It was put under an earlier owner.
+  bool was_lost = false;   // When it began to retire.
   bool manifest_asked = false;
-  bool seen_together = false;        // This owner knows that all its replicas have existed at one time.
-  bool replica_set_known = true;     // False for an inherited entry, until a holder has reported.
+  bool seen_together = false;  // This owner knows that all its replicas have existed at one time.
+  bool described = false;      // Its origin, size and replica set are known, from its put or from a holder.
   bool holders_out_of_date = false;  // One of them may have another replica set.
-
-  // Stands for any object of an earlier owner's.
-  static Entry Unknown() {
-    Entry entry;
-    entry.inherited = true;
-    return entry;
-  }
 
   // The replicas that were written, less those that were evicted, which are not made good.
   size_t wanted() const { return replica_set.size(); }

@@ -39,6 +39,7 @@ wire::Message CopyOf(const wire::Message& call) {
     commit.set_completes(call.commit().completes());
   } else if (call.has_remove()) {
     copy.mutable_remove()->set_key(call.remove().key());
+    wire::SetStamp(copy.mutable_remove()->mutable_found_at(), wire::StampOf(call.remove().found_at()));
     if (call.remove().has_version())
       CopyVersion(call.remove().version(), copy.mutable_remove()->mutable_version());
   }

@@ -12,29 +12,18 @@ namespace rangewell::meta {
 namespace {
 
 constexpr Duration kTimeout = 2s;
-constexpr int kMostEarlierPools = 16;
 
 }  // namespace
 
-void AddEarlierPool(wire::PoolMap& map, uint64_t pool_id) {
-  if (map.earlier_pools_size() < kMostEarlierPools && std::ranges::count(map.earlier_pools(), pool_id) == 0)
-    map.add_earlier_pools(pool_id);
-}
-
-ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shards, bool settled,
-                             bool inherits) {
+ledger::Transaction Founding(const StoredMap& old, const Identity& pool, Ground ground) {
   wire::PoolMap map;
-  map.set_pool_id(loop.Random() | 1);
+  map.set_pool_id(pool.id);
+  map.set_generation(pool.generation);
   map.set_version(1);
-  map.set_settled(settled);
-  map.set_inherits(inherits);
-  for (uint32_t i = 0; i < shards; ++i) map.add_shards();
-  if (old.map) {
-    InheritSettings(map, *old.map);
-    AddEarlierPool(map, old.map->pool_id());
-    for (uint64_t earlier : old.map->earlier_pools() | std::views::take(kMostEarlierPools / 2))
-      AddEarlierPool(map, earlier);
-  }
+  map.set_settled(ground == Ground::kJustCreated || ground == Ground::kWiped);
+  for (uint32_t i = 0; i < pool.shards; ++i) map.add_shards()->set_logged(ground == Ground::kWiped);
+  if (old.map) InheritSettings(map, *old.map);
+
   ledger::Transaction transaction{.urgent = true};
   old.Replace(map, transaction);
   if (old.map) {
@@ -44,7 +33,7 @@ ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shar
   return transaction;
 }
 
-void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, Ground ground,
+void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, uint64_t generation, Ground ground,
                const std::function<void(Status)>& done) {
   if (shards == 0 || shards > kMaxShards) {
     return done({Code::kInvalid, fmt::format("a pool has 1 to {} shards", kMaxShards)});
@@ -58,10 +47,11 @@ void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, Ground g
                    "the ledger already holds a pool: start meta servers on it, or add --replace to forget "
                    "every object"});
     }
-    ledger.Apply(Founding(loop, old, shards, /*settled=*/ground == Ground::kJustCreated), kTimeout,
-                 [=](ledger::Commit commit) {
-                   done(commit.outcome == ledger::Outcome::kCommitted ? Status() : no_answer);
-                 });
+    const Identity pool{loop.Random() | 1, std::max(generation, old.map ? old.map->generation() + 1 : 1),
+                        shards};
+    ledger.Apply(Founding(old, pool, ground), kTimeout, [=](ledger::Commit commit) {
+      done(commit.outcome == ledger::Outcome::kCommitted ? Status() : no_answer);
+    });
   });
 }
 

@@ -1,6 +1,7 @@
-// Starting a new pool in a ledger.
+// Starting a pool in a ledger.
 #pragma once
 
+#include <compare>
 #include <functional>
 
 #include "io/loop.h"
@@ -10,18 +11,25 @@
 
 namespace rangewell::meta {
 
-// What the founder knows of the ledger. Except in the first case, the pool waits for the leases of any
-// earlier one to run out, since an empty ledger may be a wiped one.
-enum class Ground { kJustCreated, kEmpty, kReplace };
+// What nodes remember of their pool, and enough to found it again in a ledger that has been wiped.
+struct Identity {
+  uint64_t id = 0;
+  uint64_t generation = 0;  // As in the PoolMap.
+  uint32_t shards = 0;
 
+  auto operator<=>(const Identity&) const = default;
+};
+
+// What the founder knows of the ledger. A new pool waits for the leases of any earlier one to run out, except
+// in the first case, since an empty ledger may be a wiped one.
+enum class Ground { kJustCreated, kEmpty, kReplace, kWiped };
+
+// For an operator. `generation` is the time of day, which orders pools across a wipe.
 // Gives kInvalid if there is a pool that is not to be replaced, and kUnavailable if it is worth trying again.
-void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, Ground ground,
+void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, uint64_t generation, Ground ground,
                const std::function<void(Status)>& done);
 
-void AddEarlierPool(wire::PoolMap& map, uint64_t pool_id);
-
 // The transaction that does it. `old` is what the ledger holds now.
-ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shards, bool settled,
-                             bool inherits = false);
+ledger::Transaction Founding(const StoredMap& old, const Identity& pool, Ground ground);
 
 }  // namespace rangewell::meta

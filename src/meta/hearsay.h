@@ -21,8 +21,7 @@ class Hearsay {
 
   void AddTo(wire::Beat& beat) const {
     wire::Heard heard = roster_.Heard();
-    const uint64_t digest =
-        std::accumulate(heard.incarnations().begin(), heard.incarnations().end(), uint64_t{0});
+    const uint64_t digest = std::accumulate(heard.nodes().begin(), heard.nodes().end(), uint64_t{0});
     beat.set_heard_digest(digest);
     if (std::ranges::any_of(digests_, [&](uint64_t other) { return other != digest; }))
       *beat.mutable_heard() = std::move(heard);
@@ -30,11 +29,11 @@ class Hearsay {
 
   // Whether that beat's server hears every node that this one does, and some other.
   bool HearsMore(const wire::Beat& beat) const {
-    if (beat.heard().incarnations().empty()) return false;
-    const std::set<uint64_t> theirs(beat.heard().incarnations().begin(), beat.heard().incarnations().end());
+    if (beat.heard().nodes().empty()) return false;
+    const std::set<uint64_t> theirs(beat.heard().nodes().begin(), beat.heard().nodes().end());
     const wire::Heard ours = roster_.Heard();
-    return std::cmp_greater(theirs.size(), ours.incarnations_size()) &&
-           std::ranges::all_of(ours.incarnations(), [&](uint64_t node) { return theirs.contains(node); });
+    return std::cmp_greater(theirs.size(), ours.nodes_size()) &&
+           std::ranges::all_of(ours.nodes(), [&](uint64_t node) { return theirs.contains(node); });
   }
 
   // The other members' beats, as a poll has just found them.

@@ -12,7 +12,7 @@
 namespace rangewell::meta::keys {
 
 // Every meta server reads these a few times a second: the PoolMap, and each member's counts of beats and
-// of record writes.
+// of writes to logs.
 inline const std::string kWatched = "rangewell/watched/";
 inline const std::string kMap = kWatched + "map";
 // It names the map's pool and version, and guards changes to it. Guarded by its own bytes, a map that was
@@ -21,7 +21,7 @@ inline const std::string kMapStamp = kWatched + "stamp";
 inline std::string Beat(uint64_t member) { return fmt::format("{}beat/{:016x}", kWatched, member); }
 
 // These two exist while the member does. The first guards its beats, and never changes. The second guards
-// its record writes, and counts them.
+// its writes to logs, and counts them.
 inline std::string Membership(uint64_t member) { return fmt::format("rangewell/member/{:016x}", member); }
 inline std::string WriteCount(uint64_t member) { return fmt::format("{}writes/{:016x}", kWatched, member); }
 inline const std::string kPresent = "present";
@@ -33,16 +33,32 @@ inline bool CountIsBelow(const std::string& value, uint64_t least) {
   return count < least && value == Count(count);
 }
 
-// Each member's wire::Registry. It outlives the member by a lease.
-inline const std::string kRegistries = "rangewell/registry/";
-inline std::string Registry(uint64_t member) { return fmt::format("{}{:016x}", kRegistries, member); }
-inline uint64_t MemberOfRegistry(const std::string& key) {
-  return std::strtoull(key.c_str() + kRegistries.size(), nullptr, 16);
+// The heads of the shards' logs, and the lists of nodes that they refer to.
+inline const std::string kLogs = "rangewell/logs/";
+inline const std::string kHeads = kLogs + "head/";
+inline const std::string kLists = kLogs + "list/";
+inline std::string Head(uint32_t shard) { return fmt::format("{}{:04x}", kHeads, shard); }
+inline std::string List(uint64_t maker, uint64_t id) {
+  return fmt::format("{}{:016x}/{:016x}", kLists, maker, id);
+}
+inline uint64_t MakerOfList(const std::string& key) {
+  return std::strtoull(key.c_str() + kLists.size(), nullptr, 16);
 }
 
-inline const std::string kRecords = "rangewell/records/";
-inline std::string Records(uint32_t shard) { return fmt::format("{}{:04x}/", kRecords, shard); }
-inline std::string Sum(uint32_t shard) { return Records(shard); }  // No object's key is empty.
+inline const std::string kTombstones = "rangewell/tombstones/";
+inline std::string Tombstones(uint32_t shard) { return fmt::format("{}{:04x}/", kTombstones, shard); }
+inline std::string TombstoneBatch(uint32_t shard, uint64_t number) {
+  return fmt::format("{}{:016x}", Tombstones(shard), number);
+}
+
+// Of a list or a batch.
+inline uint64_t LastNumberOf(const std::string& key) {
+  return std::strtoull(key.c_str() + key.rfind('/') + 1, nullptr, 16);
+}
+
+// What release 0.1 has left in a ledger, to be deleted.
+inline const std::string kOldRecords = "rangewell/records/";
+inline const std::string kOldRegistries = "rangewell/registry/";
 
 // Everything under a prefix that ends in a slash.
 inline ledger::Scan Under(const std::string& prefix) {

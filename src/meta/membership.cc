@@ -22,13 +22,9 @@ bool Continues(const wire::PoolMap& map, const wire::PoolMap& earlier) {
   return map.version() > earlier.version() || map.SerializeAsString() == earlier.SerializeAsString();
 }
 
-bool LacksGroups(const ledger::Page& page, const wire::PoolMap& map,
-                 const std::map<uint64_t, uint64_t>& groups) {
-  return std::ranges::any_of(map.members(), [&](const wire::Member& member) {
-    const auto count = std::ranges::find(page.cells, keys::WriteCount(member.id()), &ledger::Cell::key);
-    return count != page.cells.end() && groups.contains(member.id()) &&
-           keys::CountIsBelow(*count->value, groups.at(member.id()));
-  });
+bool LacksGroups(const ledger::Page& page, uint64_t member, uint64_t groups) {
+  const auto count = std::ranges::find(page.cells, keys::WriteCount(member), &ledger::Cell::key);
+  return count != page.cells.end() && keys::CountIsBelow(*count->value, groups);
 }
 
 }  // namespace
@@ -38,13 +34,12 @@ Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& con
     : loop_(loop),
       ledger_(ledger),
       address_(config.advertise),
-      whereabouts_(ledger.addresses()),
       shards_if_founding_(config.shards),
       wishes_(WishesOf(config)),
       hearsay_(roster),
       on_change_(std::move(on_change)),
       id_(loop.Random() | 1),
-      proof_(roster),
+      listening_since_(loop.Now()),
       last_poll_(loop.Now()),
       last_tick_(loop.Now()),
       timer_(loop.NewTimer()) {
@@ -66,12 +61,11 @@ bool Membership::waking() const {
 }
 
 void Membership::Tick() {
-  if (loop_.Now() > std::exchange(last_tick_, loop_.Now()) + kConfirmedFor) woke_at_ = loop_.Now();
+  if (loop_.Now() > std::exchange(last_tick_, loop_.Now()) + kConfirmedFor)
+    woke_at_ = listening_since_ = loop_.Now();
   timer_->Set(loop_.Now() + kBeatInterval, [this] { Tick(); });
   if (joined_) MayBeat() ? Beat() : Probe();
   if (!polling_) PollNow();
-  Prove();
-  if (confirmed() && proof_.Refuted(loop_.Now())) Condemn(map_.pool_id());
 }
 
 // A beat whose answer does not come in time confirms nothing, and yet it keeps the others from taking over.
@@ -112,9 +106,8 @@ void Membership::Beat() {
   auto landed = [this, id = id_, sent = loop_.Now(), expected = revision_](ledger::Commit commit) {
     beat_waits_.Add(loop_.Now() - sent);
     if (id != id_ || commit.outcome == ledger::Outcome::kUnknown) return;
-    const bool refused = commit.outcome == ledger::Outcome::kRefused;
-    if (commit.revision < expected) return Condemn(map_.pool_id(), refused ? id : 0);
-    if (refused) return StartOver();
+    if (commit.revision < expected) return DistrustLedger();
+    if (commit.outcome == ledger::Outcome::kRefused) return StartOver();
     revision_ = std::max(revision_, commit.revision);
     steadiness_.BeatLanded(loop_.Now());
     in_touch_since_ = std::min(in_touch_since(), loop_.Now());
@@ -133,17 +126,13 @@ void Membership::PollNow() {
   if (poll_again_) return;
   ledger::Scan scan = keys::Under(keys::kWatched);
   scan.urgent = true;
-  scan.with_age = map_.pool_id() == 0 && !past_pools_.empty();
-  std::map<uint64_t, uint64_t> groups = std::exchange(witnessed_groups_, {});
-  groups[id_] = groups_landed_;
-  auto polled = [this, with_age = scan.with_age, began = loop_.Now(), groups = std::move(groups),
-                 expected = std::max(revision_, witnessed_)](std::optional<ledger::Page> page) {
+  auto polled = [this, began = loop_.Now(), id = id_, groups = groups_landed_,
+                 expected = revision_](std::optional<ledger::Page> page) {
     failed_polls_ = page ? 0 : failed_polls_ + 1;
     if (failed_polls_ == 4) spdlog::warn("the ledger does not answer: puts and removes fail until it does");
     if (page) Answered();
     // Others' writes soon hide a short loss from the revision. But only a member moves its own count on.
-    if (page && LacksGroups(*page, map_, groups)) Condemn(map_.pool_id());
-    if (page) Polled(*page, began, expected, with_age);
+    if (page) Polled(*page, id == id_ && (page->revision < expected || LacksGroups(*page, id, groups)));
     last_poll_began_ = began;
     polling_ = false;
     if (poll_again_ && page) PollNow();
@@ -151,7 +140,7 @@ void Membership::PollNow() {
   ledger_.Read(std::move(scan), kCallTimeout, lifetime_.Guard(polled));
 }
 
-void Membership::Polled(const ledger::Page& page, Time began, uint64_t expected_revision, bool with_age) {
+void Membership::Polled(const ledger::Page& page, bool lost_writes) {
   StoredMap stored = StoredMap::In(page);
   if (!stored.map && map_.pool_id() != 0 && stored.stamp == StoredMap::Of(map_).stamp) stored.map = map_;
   if (!stored.map && !stored.absent()) {
@@ -163,38 +152,51 @@ void Membership::Polled(const ledger::Page& page, Time began, uint64_t expected_
         "`rangewell init --replace` begins a new, empty pool");
   }
   // Writes whose answers were lost can bring a restored ledger's revision up again, but not its map.
-  if (map_.pool_id() != 0 &&
-      (!stored.map || !Continues(*stored.map, map_) || page.revision < expected_revision)) {
-    Condemn(map_.pool_id());
-  }
-  if (past_pools_.Saw(stored.map ? *stored.map : wire::PoolMap::default_instance(), page.revision)) {
-    spdlog::warn("pool {:016x} is not over after all: another ledger had answered in its ledger's place",
-                 stored.map->pool_id());
-  }
-  if (!stored.map || past_pools_.Contains(stored.map->pool_id())) {
-    last_poll_ = loop_.Now();
-    uint32_t shards = stored.map ? stored.map->shards_size() : shards_if_founding_;
-    if (stored.map && !with_age) return PollNow();
-    return Swap(Founding(loop_, stored, shards, /*settled=*/false, /*inherits=*/stored.map && !page.new_log));
-  }
+  if (map_.pool_id() != 0 && (lost_writes || !stored.map || !Continues(*stored.map, map_))) DistrustLedger();
+  if (!stored.map) return Found(stored);
+
   Adopt(*stored.map);
-  map_read_at_ = began;
   revision_ = std::max(revision_, page.revision);
   WatchBeats(page);
-  whereabouts_.ledger_id = page.ledger_id;
-  Amend(stored, page.revision);
+  // A server has founded this pool on an empty ledger, and the nodes show that the ledger had been wiped.
+  if (!map_.settled() && map_.generation() == 0 && reception_.orphaned &&
+      loop_.Now() >= pool_first_seen_ + kGatherNodesFor)
+    return Swap(Founding(stored, *reception_.orphaned, Ground::kWiped));
+  Amend(stored);
 }
 
-void Membership::Condemn(uint64_t pool_id, uint64_t missing_member) {
-  spdlog::error(
-      "the ledger was wiped or restored, or has lost writes: pool {:016x} is over, and a new one begins",
-      pool_id);
-  past_pools_.Add(pool_id, std::max(revision_, witnessed_), missing_member);
+void Membership::Found(const StoredMap& stored) {
+  last_poll_ = loop_.Now();
+  const Identity pool = last_pool_.pool_id() != 0 ? Identity{last_pool_.pool_id(), last_pool_.generation(),
+                                                             static_cast<uint32_t>(last_pool_.shards_size())}
+                                                  : Identity{loop_.Random() | 1, 0, shards_if_founding_};
+  Swap(Founding(stored, pool, last_pool_.settled() ? Ground::kWiped : Ground::kEmpty));
+}
+
+// The server takes the ledger as it now is. Each shard's next owner compares its log with the nodes' marks.
+void Membership::DistrustLedger() {
+  spdlog::error("the ledger was wiped, restored or replaced, or has lost writes");
   map_.Clear();
-  proof_.Begin(map_, loop_.Now());
-  revision_ = witnessed_ = 0;
+  revision_ = 0;
+  proven_ = false;
   watches_.clear();
+  logged_.clear();
   StartOver();
+}
+
+void Membership::NoteLogged(uint32_t shard) {
+  logged_.insert(shard);
+  has_served_ = true;
+}
+
+void Membership::ComplainOfLostLogs() {
+  if (loop_.Now() < complained_of_logs_ + kLease) return;
+  complained_of_logs_ = loop_.Now();
+  spdlog::error(
+      "logs in the ledger are missing, damaged or behind the nodes, and are being repaired. Misses and "
+      "changes "
+      "wait for {} s, and a node that has missed a change drops that shard",
+      kLeaseWait / 1s);
 }
 
 void Membership::StartOver() {
@@ -208,24 +210,6 @@ void Membership::StartOver() {
   on_change_();
 }
 
-void Membership::Witness(const wire::NodePulse& pulse) {
-  if (wire::PoolAndSite(pulse) != wire::PoolAndSite(map_)) return;
-  witnessed_ = std::max(witnessed_, pulse.revision());
-  proof_.Served(ServedAt(pulse, loop_.Now()));
-  for (const wire::LogPosition& heard : pulse.witnessed()) {
-    if (wire::FindMember(map_, heard.member()) == nullptr) continue;
-    uint64_t& groups = witnessed_groups_[heard.member()];
-    groups = std::max(groups, heard.groups());
-  }
-}
-
-wire::LogPosition Membership::progress() const {
-  wire::LogPosition progress;
-  progress.set_member(id_);
-  progress.set_groups(groups_landed_);
-  return progress;
-}
-
 bool Membership::cut_off() const {
   const wire::Member* self = wire::FindMember(map_, id_);
   return self != nullptr && self->cut_off();
@@ -236,14 +220,10 @@ void Membership::set_nodes_up(size_t count) {
   if (cut_off() && !Outdone(map_)) PollNow();
 }
 
-void Membership::Prove() {
-  if (map_.pool_id() != 0 && proof_.Weigh(map_, reception_, loop_.Now()) && unproven()) PollNow();
-}
-
 void Membership::set_reception(Reception::Count count) {
-  if (count.joined > count.refusing) past_pools_.NodesJoinedALaterPool();
   const bool was_disowned = std::exchange(reception_, std::move(count)).disowned();
-  Prove();
+  proven_ = (proven_ || reception_.welcome()) && !disowned();
+  has_served_ &= !disowned();
   if (!was_disowned && disowned()) {
     spdlog::error(
         "the nodes belong to another pool than the one in this server's ledger, or follow another copy of "
@@ -303,7 +283,9 @@ void Membership::Adopt(wire::PoolMap map) {
   } else if (map.version() <= map_.version()) {
     return;
   }
-  if (wire::PoolAndSite(map) != wire::PoolAndSite(map_)) proof_.Begin(map, loop_.Now());
+  if (map.settled() && std::ranges::none_of(map.shards(), &wire::PoolMap::Shard::logged))
+    listening_since_ = kLongAgo;
+  if (map.settled() || map.generation() > 0) last_pool_ = map;
   WarnOfChanges(map_, map);
   map_ = std::move(map);
   if (map_.has_settings()) last_with_settings_ = map_;
@@ -350,23 +332,11 @@ void Membership::WatchBeats(const ledger::Page& page) {
   hearsay_.Take(others);
 }
 
-void Membership::Amend(const StoredMap& stored, uint64_t revision) {
+void Membership::Amend(const StoredMap& stored) {
   if (wire::Fingerprint(*stored.map) != wire::Fingerprint(map_)) return;
   wire::PoolMap next = map_;
-  // A member that beats here shows that this is only another name for the same ledger.
-  const auto lives = [&](const wire::Member& member) { return LiveWatchOf(&member) != nullptr; };
-  const auto gone = [&](const wire::Member& member) { return SilentWatchOf(member) != nullptr; };
-  if (!joined_ && !IsAtHome(map_, whereabouts_)) {
-    if (std::ranges::all_of(map_.members(), gone)) {
-      NoteMove(next, whereabouts_, revision, loop_.Random());
-    } else if (std::ranges::none_of(map_.members(), lives)) {
-      return;
-    }
-  }
   ledger::Transaction transaction{.urgent = true};
-  if (!next.settled()) {
-    for (uint64_t pool_id : reception_.other_pools) AddEarlierPool(next, pool_id);
-  }
+  for (uint32_t shard : logged_) next.mutable_shards(static_cast<int>(shard))->set_logged(true);
   if (loop_.Now() - pool_first_seen_ >= kTakeoverWait + kLeaseWait && reception_.welcome())
     next.set_settled(true);
   next.set_most_domains(std::max<uint32_t>(next.most_domains(), domains_.size()));
@@ -382,6 +352,7 @@ void Membership::Amend(const StoredMap& stored, uint64_t revision) {
     return;
   }
   next.set_version(map_.version() + 1);
+  next.set_salt(loop_.Random() % (1 << wire::kSaltBits));
   stored.Replace(next, transaction);
   Swap(std::move(transaction));
 }
@@ -425,7 +396,6 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
     member.set_cut_off(outdone);
     *member.mutable_wishes() = wishes_;
     if (!next.has_settings()) InheritSettings(next, last_with_settings_);
-    if (IsAtHome(next, whereabouts_)) SetHome(next, whereabouts_);
     TakeDepartedPlace(next, member);
     if (!ever_joined_) GrantCommonWishes(next);
     transaction.writes.push_back({keys::Membership(id_), keys::kPresent});
@@ -446,6 +416,8 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
   }
   self->set_leaving(leaving_);
   if ((leaving_ || make_way) && !OwnsShards(next)) {
+    if (leaving_) next.add_stopped(id_);
+    if (next.stopped_size() > kMaxMembers) next.mutable_stopped()->erase(next.stopped().begin());
     NoteDeparture(next, *self);
     members.erase(self);
     keys::Expel(id_, transaction);
@@ -457,13 +429,14 @@ void Membership::AssignShards(wire::PoolMap& next) const {
   for (int index = 0; index < next.shards_size(); ++index) {
     wire::PoolMap::Shard& shard = *next.mutable_shards(index);
     auto released = released_.find(index);
-    bool free = wire::FindMember(next, shard.owner()) == nullptr ||
-                (shard.owner() == id_ && released != released_.end() && released->second == shard.epoch());
+    bool free =
+        wire::FindMember(next, shard.owner()) == nullptr ||
+        (shard.owner() == id_ && released != released_.end() && released->second == shard.assignment());
     if (!free) continue;
     const wire::Member* heir = wire::PreferredFor(next, index);
     if (heir == nullptr && shard.owner() == 0) continue;
     shard.set_owner(heir != nullptr ? heir->id() : 0);
-    shard.set_epoch(shard.epoch() + 1);
+    shard.set_assignment(shard.assignment() + 1);
   }
 }
 
@@ -476,8 +449,8 @@ void Membership::Swap(ledger::Transaction transaction) {
   }));
 }
 
-void Membership::Release(uint32_t shard, uint64_t epoch) {
-  released_[shard] = epoch;
+void Membership::Release(uint32_t shard, uint64_t assignment) {
+  released_[shard] = assignment;
   PollNow();
 }
 

@@ -17,9 +17,6 @@
 #include "ledger/ledger.h"
 #include "meta/config.h"
 #include "meta/hearsay.h"
-#include "meta/moves.h"
-#include "meta/past_pools.h"
-#include "meta/proof.h"
 #include "meta/reception.h"
 #include "meta/settings.h"
 #include "meta/steadiness.h"
@@ -36,9 +33,8 @@ class Membership {
 
   // Changes when this server finds itself expelled, after which it owns nothing and joins afresh.
   uint64_t id() const { return id_; }
+  const std::string& address() const { return address_; }
   const wire::PoolMap& map() const { return map_; }
-  Time map_read_at() const { return map_read_at_; }  // It was still the ledger's at this time, or later.
-  uint64_t revision() const { return revision_; }
 
   // While confirmed, no other server can have taken the shards that the map gives to this one.
   bool confirmed() const { return loop_.Now() < confirmed_until_; }
@@ -52,21 +48,23 @@ class Membership {
   bool ledger_lost() const;
   // True from when this server wakes from a long pause until it has asked the ledger what happened meanwhile.
   bool waking() const;
+  // Since when it has been running without a pause. It is long ago if no node can know more than the ledger.
+  Time listening_since() const { return listening_since_; }
   const Histogram& beat_waits() const { return beat_waits_; }
 
   // The shard is no longer served here and its writes have landed, so it may go to whoever should have it.
-  void Release(uint32_t shard, uint64_t epoch);
+  void Release(uint32_t shard, uint64_t assignment);
+  // The shard has opened. From then on, a log that is missing has been lost.
+  void NoteLogged(uint32_t shard);
+  void ComplainOfLostLogs();
 
   // Asks for no shards from now on, and leaves the map once it has none. `done` is called then.
   void Leave(io::Callback done);
   bool leaving() const { return leaving_; }
 
-  // A node has heard how far the ledger has gone, and how far each member's writes, since a member may not
-  // live to notice their loss. If the ledger turns out to be behind, it was restored, or has lost writes.
-  void Witness(const wire::NodePulse& pulse);
-
-  void set_groups_landed(uint64_t count) { groups_landed_ = count; }
-  wire::LogPosition progress() const;
+  // The groups of writes that this member has made. If the ledger shows fewer, it has lost some.
+  uint64_t groups_landed() const { return groups_landed_; }
+  void NoteGroupLanded() { ++groups_landed_; }
 
   // Whether it is kept from owning shards, since another member is steadier, or is reached by far more nodes.
   bool cut_off() const;
@@ -74,12 +72,13 @@ class Membership {
 
   // A new pool begins to serve only once nodes would join it, and one that they disown serves nothing.
   void set_reception(Reception::Count count);
-  size_t nodes_joined() const { return reception_.joined; }
-  bool nodes_are_moving() const { return reception_.moving > 0; }
+  size_t nodes_of_pool() const { return reception_.joined + reception_.rivals; }
+  size_t nodes_served() const { return has_served_ ? reception_.joined : 0; }
   bool disowned() const { return reception_.disowned(); }
   // Until the nodes have borne it out, its ledger may be an old one.
-  bool unproven() const { return !proof_.HoldsAt(revision_); }
-  void NoteRegistered(const std::set<uint64_t>& addresses) { proof_.Registered(addresses); }
+  bool unproven() const { return !proven_; }
+  static constexpr char kUnproven[] =
+      "no node has come to the key's meta server: start one, or check that server's --ledger";
 
   // Of a node that has been heard from.
   void NoteDomain(const std::string& domain);
@@ -103,7 +102,6 @@ class Membership {
   };
 
   void Tick();
-  void Prove();
   void Beat();
   std::string NextBeat(size_t nodes);
   void Probe();
@@ -115,20 +113,20 @@ class Membership {
   const wire::Member* Namesake(const wire::PoolMap& map) const;
   const Watch* LiveWatchOf(const wire::Member* member) const;
   const Watch* SilentWatchOf(const wire::Member& member) const;
-  void Polled(const ledger::Page& page, Time began, uint64_t expected_revision, bool with_age);
+  void Polled(const ledger::Page& page, bool lost_writes);
+  void Found(const StoredMap& stored);
+  void DistrustLedger();
   void Adopt(wire::PoolMap map);
   void WatchBeats(const ledger::Page& page);
-  void Amend(const StoredMap& stored, uint64_t revision);
+  void Amend(const StoredMap& stored);
   void ExpelSilent(wire::PoolMap& next, ledger::Transaction& transaction) const;
   void UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction);
   void AssignShards(wire::PoolMap& next) const;
   void Swap(ledger::Transaction transaction);
-  void Condemn(uint64_t pool_id, uint64_t missing_member = 0);
 
   io::Loop& loop_;
   ledger::Ledger& ledger_;
   const std::string address_;
-  Whereabouts whereabouts_;
   const uint32_t shards_if_founding_;
   const wire::PoolMap::Settings wishes_;
   Hearsay hearsay_;
@@ -142,14 +140,19 @@ class Membership {
   Time last_answer_ = kLongAgo;  // Of the ledger's, to any call that had not timed out.
   size_t nodes_up_ = 0;
   Reception::Count reception_;
-  Proof proof_;
+  bool proven_ = false;
+  bool has_served_ = false;
+  std::set<uint32_t> logged_;
+  wire::PoolMap last_pool_;  // Of the last that had settled, or that an operator had founded.
+  Time listening_since_;
+  Time complained_of_logs_ = kLongAgo;
   Time outdone_since_ = kNever;
   Steadiness steadiness_;
   Histogram beat_waits_;
   Time confirmed_since_ = kNever;
   Time in_touch_since_ = kNever;
   Time confirmed_until_ = kLongAgo;
-  std::map<uint32_t, uint64_t> released_;  // Shard to epoch.
+  std::map<uint32_t, uint64_t> released_;  // Shard to assignment.
   bool leaving_ = false;
   io::Callback on_left_;
 
@@ -157,11 +160,7 @@ class Membership {
   wire::PoolMap last_with_settings_;  // They outlast a wipe.
   DepartureClock departures_;
   Time pool_first_seen_;
-  Time map_read_at_ = kLongAgo;
-  PastPools past_pools_;
   uint64_t revision_ = 0;
-  uint64_t witnessed_ = 0;
-  std::map<uint64_t, uint64_t> witnessed_groups_;  // By member, for the next poll to check.
   std::map<uint64_t, Watch> watches_;
   std::set<std::string> domains_;
 

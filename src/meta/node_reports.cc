@@ -1,73 +1,97 @@
 #include "meta/node_reports.h"
 
+#include "base/ids.h"
 #include "wire/fields.h"
 
 namespace rangewell::meta {
 
 void NodeReports::TakeItem(NodeId node, const wire::Inventory::Item& item) {
-  const Version version = wire::VersionOf(item.version());
-  Entry* entry = catalog_.Find(item.key(), version);
-  // Whatever its state, a lease from an earlier owner may name this copy, so a retirement must wait for it.
-  if (entry != nullptr && entry->inherited && entry->CopyOn(node) == nullptr)
-    catalog_.Set(*entry, node, Copy::kGone);
-  if (entry != nullptr && entry->phase != Entry::kRetiring) return TakeCopy(*entry, node, item);
-  // A sealed replica's put may still be going on.
-  if (item.state() == wire::Inventory::PUBLISHED || item.state() == wire::Inventory::RELAY)
-    DropStray(node, item);
+  if (item.state() == wire::Inventory::FAILED) return TakeFailure(node, item);
+  if (item.state() == wire::Inventory::RELAY ? TakeRelay(node, item) : TakeReplica(node, item)) return;
+  // The inventory does not end until the node has obeyed.
+  catalog_.Order(node, Catalog::OrderFor(wire::Order::DROP, item.key(), wire::VersionOf(item.version())), {});
+  if (item.state() == wire::Inventory::PREPARED) TakeFailure(node, item);
 }
 
-void NodeReports::DropStray(NodeId node, const wire::Inventory::Item& item) {
+bool NodeReports::TakeReplica(NodeId node, const wire::Inventory::Item& item) {
   const Version version = wire::VersionOf(item.version());
-  auto drop = [this, node, order = Catalog::OrderFor(wire::Order::DROP, item.key(), version)] {
-    if (catalog_.services().roster[node].up()) catalog_.Order(node, order, {});
-  };
-  // The ledger names a version that is being replaced until the new record lands, and that may never happen.
-  const Entry* successor = catalog_.Peek(item.key());
-  if (successor == nullptr || successor->phase != Entry::kCommitting) return drop();
-  catalog_.services().records.WhenWritten(lifetime_.Guard(std::move(drop)));
-  if (!item.live()) return;
-  // Nothing waits for that drop, so the node must no longer take the version for live.
-  wire::Order order = Catalog::OrderFor(wire::Order::PUBLISH, item.key(), version);
-  order.set_digest(item.digest());
-  *order.mutable_replica_set() = item.replica_set();
-  catalog_.Order(node, std::move(order), {});
+  const Origin origin = wire::OriginOf(item.origin());
+  const Tombstones& tombstones = catalog_.tenure().tombstones();
+  Entry* entry = catalog_.Find(item.key());
+  if (tombstones.Ends(item.key(), origin.stamp) || (entry != nullptr && entry->phase == Entry::kRetiring))
+    return false;
+
+  // A writer chooses its versions, and can give one to other bytes or to a later put.
+  const bool same = entry != nullptr && entry->version == version && entry->digest == item.digest() &&
+                    (!entry->described || entry->origin.stamp == origin.stamp);
+  const bool took_effect = entry != nullptr && entry->described && entry->phase != Entry::kPreparing;
+  const bool prepared = item.state() == wire::Inventory::PREPARED;
+  if (prepared && !(same && took_effect) && !tombstones.Commits(item.key(), origin.stamp)) return false;
+
+  if (!same) {
+    // Two versions that both took effect can meet only after a ledger has forgotten one.
+    if (took_effect && entry->origin.stamp > origin.stamp) return false;
+    entry = &catalog_.Begin(item.key(), version);
+    entry->digest = item.digest();
+    entry->inherited = true;
+  }
+  if (!entry->described) {
+    entry->size = item.size();
+    entry->origin = origin;
+  }
+  if (entry->phase == Entry::kLive) {
+    const Time used = catalog_.services().loop.Now() - std::chrono::milliseconds(item.unused_ms());
+    entry->last_used = std::max(entry->last_used, used);
+  }
+  ReplicaSets::TakeReport(*entry, {item.replica_set().begin(), item.replica_set().end()});
+  if (!same) RecallFailures(*entry);
+  if (prepared) {
+    puts_.CommitFurther(*entry, node, [](bool) {});
+  } else {
+    catalog_.Set(*entry, node, Copy::kHeld);
+    entry->CopyOn(node)->role = Copy::kKeeps;  // A node forgets its spares before it sends an inventory.
+  }
+  return true;
 }
 
-void NodeReports::TakeCopy(Entry& entry, NodeId node, const wire::Inventory::Item& item) {
-  const Copy* known = entry.CopyOn(node);
-  const bool listed_already = known != nullptr && known->state != Copy::kGone &&
-                              known->stream == catalog_.services().roster[node].stream;
-  // A writer can seal other bytes under the same key and version, and they say nothing about this object.
-  const bool of_live_object = entry.phase == Entry::kLive && item.digest() == entry.digest;
-  switch (item.state()) {
-    case wire::Inventory::PUBLISHED:
-      catalog_.Set(entry, node, Copy::kHeld);
-      entry.CopyOn(node)->role = Copy::kKeeps;  // A node forgets its spares before it sends an inventory.
-      ReplicaSets::TakeReport(entry, {item.replica_set().begin(), item.replica_set().end()});
-      entry.holders_out_of_date |= !item.live();
-      return;
-    case wire::Inventory::SEALED:
-      if (!of_live_object) return;
-      // An owner died between the record and the publication.
-      catalog_.Set(entry, node, Copy::kRepairing);
-      puts_.Publish(
-          entry, node, [](bool) {}, Puts::Publication::kListed);
-      return;
-    case wire::Inventory::RELAY:
-      if (listed_already) return;
-      catalog_.Set(entry, node, Copy::kRelay);
-      entry.CopyOn(node)->parent = node;  // Not known, and it no longer matters.
-      entry.CopyOn(node)->depth = static_cast<uint16_t>(item.relay_depth());
-      return;
-    default:
-      if (of_live_object) entry.AddCopyOn(node).failed = !listed_already || known->state != Copy::kHeld;
+bool NodeReports::IsListed(const Entry& entry, NodeId node) const {
+  const Copy* copy = entry.CopyOn(node);
+  return copy != nullptr && copy->state != Copy::kGone &&
+         copy->attachment == catalog_.tenure().attachments()[node].serial;
+}
+
+bool NodeReports::TakeRelay(NodeId node, const wire::Inventory::Item& item) {
+  Entry* entry = catalog_.Find(item.key(), wire::VersionOf(item.version()));
+  if (entry == nullptr || entry->phase != Entry::kLive) return false;
+  if (IsListed(*entry, node)) return true;
+  catalog_.Set(*entry, node, Copy::kRelay);
+  entry->CopyOn(node)->parent = node;  // Not known, and it no longer matters.
+  entry->CopyOn(node)->depth = static_cast<uint16_t>(item.relay_depth());
+  return true;
+}
+
+void NodeReports::RecallFailures(Entry& entry) {
+  for (Incarnation member : entry.replica_set) {
+    const NodeInfo* node = failures_.empty() ? nullptr : catalog_.services().roster.FindIncarnation(member);
+    const auto failures = node != nullptr ? failures_.find(node->id) : failures_.end();
+    if (failures != failures_.end() &&
+        failures->second.replicas.contains({entry.version, StableHash(entry.key + entry.digest)}))
+      entry.AddCopyOn(node->id).failed = true;
   }
 }
 
-void NodeReports::EndInventory(NodeId node) {
-  catalog_.set_attached(node, true);
-  upkeep_.ReviewAll();
-  retirements_.AdvanceAll();
+void NodeReports::TakeFailure(NodeId node, const wire::Inventory::Item& item) {
+  const Version version = wire::VersionOf(item.version());
+  Entry* entry = catalog_.Find(item.key(), version);
+  if (entry == nullptr || entry->phase != Entry::kLive || entry->digest != item.digest()) {
+    Failures& failures = failures_[node];
+    const uint32_t attachment = catalog_.tenure().attachments()[node].serial;
+    if (failures.attachment != attachment) failures = {attachment};
+    failures.replicas.emplace(version, StableHash(item.key() + item.digest()));
+    return;
+  }
+  const bool held = IsListed(*entry, node) && entry->CopyOn(node)->state == Copy::kHeld;
+  entry->AddCopyOn(node).failed = !held;
 }
 
 void NodeReports::TakeLoss(NodeId node, const wire::Losses::Loss& loss) {
@@ -80,11 +104,6 @@ void NodeReports::TakeLoss(NodeId node, const wire::Losses::Loss& loss) {
   // At once, because if the node went down before the review, its eviction would look like a failure.
   upkeep_.replica_sets().Update(*entry);
   upkeep_.Review(*entry);
-}
-
-void NodeReports::NodeDown(NodeId node) {
-  catalog_.set_attached(node, false);
-  upkeep_.ReviewAll();
 }
 
 }  // namespace rangewell::meta

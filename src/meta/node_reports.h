@@ -1,35 +1,43 @@
-// Brings a shard's catalog into line with what nodes say that they hold, and with their silence.
+// Brings a shard's index into line with what nodes say that they hold.
 #pragma once
+
+#include <map>
+#include <set>
 
 #include "meta/catalog.h"
 #include "meta/puts.h"
-#include "meta/retirements.h"
 #include "meta/upkeep.h"
 
 namespace rangewell::meta {
 
 class NodeReports {
  public:
-  NodeReports(Catalog& catalog, Retirements& retirements, Upkeep& upkeep, Puts& puts)
-      : catalog_(catalog), retirements_(retirements), upkeep_(upkeep), puts_(puts) {}
+  NodeReports(Catalog& catalog, Upkeep& upkeep, Puts& puts)
+      : catalog_(catalog), upkeep_(upkeep), puts_(puts) {}
 
-  // The items of an inventory take effect as they arrive, and losses may come between them. Its end attaches
-  // the node.
+  // The items of an inventory take effect as they arrive, and losses may come between them.
   void TakeItem(NodeId node, const wire::Inventory::Item& item);
-  void EndInventory(NodeId node);
-
   void TakeLoss(NodeId node, const wire::Losses::Loss& loss);
-  void NodeDown(NodeId node);
 
  private:
-  void TakeCopy(Entry& entry, NodeId node, const wire::Inventory::Item& item);
-  void DropStray(NodeId node, const wire::Inventory::Item& item);
+  // The failures in a node's latest inventory that were of no entry. Another holder may yet report.
+  struct Failures {
+    uint32_t attachment = 0;
+    std::set<std::pair<Version, uint64_t>> replicas;  // With the hash of the key and the digest.
+  };
+
+  // Each says whether the node may keep the copy.
+  bool TakeReplica(NodeId node, const wire::Inventory::Item& item);
+  bool TakeRelay(NodeId node, const wire::Inventory::Item& item);
+  void TakeFailure(NodeId node, const wire::Inventory::Item& item);
+
+  void RecallFailures(Entry& entry);
+  bool IsListed(const Entry& entry, NodeId node) const;
 
   Catalog& catalog_;
-  Retirements& retirements_;
   Upkeep& upkeep_;
   Puts& puts_;
-  Lifetime lifetime_;
+  std::map<NodeId, Failures> failures_;
 };
 
 }  // namespace rangewell::meta

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "meta/placement.h"
-#include "meta/record_sum.h"
 #include "wire/fields.h"
 
 namespace rangewell::meta {
@@ -35,39 +34,22 @@ wire::Message Puts::Exists(const Entry& entry, bool complete) {
   return exists;
 }
 
-// A lost version is no obstacle once its leases are over. It stays until a put's record takes its place.
+// A lost version is no obstacle once no node can serve it. It may come back until a put has taken effect.
 std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
-  if (services_.records.full(key))
-    return wire::VerdictMessage(wire::BUSY, "the ledger is behind with its writes");
   Entry* entry = catalog_.Find(key);
   if (entry != nullptr && entry->phase != Entry::kLive)
     return wire::VerdictMessage(wire::RETRY, "the key is being written or removed");
-  if (entry == nullptr || catalog_.StandingOf(*entry) == Catalog::Standing::kLost) {
-    if (entry != nullptr && services_.loop.Now() < retirements_.EndLeases(*entry))
-      return wire::VerdictMessage(wire::RETRY, "leases on the key's lost version are running out");
-    if (services_.records.Admits(key)) return std::nullopt;
-    EvictRecordsFor(key);
-    return wire::VerdictMessage(
-        wire::BUSY,
-        "the ledger is nearly full: put fewer objects a second, or raise etcd's --quota-backend-bytes");
-  }
-  auto holders = catalog_.Holders(*entry);
-  if (holders.empty() || !holders.front()->up()) {
+  if (entry != nullptr && catalog_.StandingOf(*entry) != Catalog::Standing::kLost) {
+    if (catalog_.IsVouchedFor(*entry) && catalog_.Holders(*entry).front()->up()) return Exists(*entry);
     return wire::VerdictMessage(wire::RETRY, "the key exists, but its holders are silent");
   }
-  return Exists(*entry);
-}
 
-// Only a put evicts, so that no takeover or change of the quota costs an idle pool anything. It frees more
-// than it takes, so that records which are over their budget come back within it.
-void Puts::EvictRecordsFor(const std::string& key) {
-  for (uint64_t freed = 0; freed <= RecordBudget::CostOf(key, kMaxReplicas);) {
-    Entry* victim = catalog_.budget().Victim();
-    if (victim == nullptr) return;
-    freed += RecordBudget::CostOf(victim->key, victim->replicas);
-    ++services_.stats.record_evictions;
-    retirements_.Retire(*victim);
-  }
+  const Catalog::Unheard unheard = catalog_.UnheardOf(entry);
+  if (auto refusal = catalog_.Refusal(unheard)) return refusal;
+  if (entry != nullptr) retirements_.SendDrops(*entry);
+  if (unheard.awaited || unheard.leased || (entry != nullptr && entry->Count(Copy::kRelay) > 0))
+    return wire::VerdictMessage(wire::RETRY, "a node that may hold the key has not been heard from");
+  return std::nullopt;
 }
 
 wire::Message Puts::Place(const wire::Place& place, const std::string& writer_host) {
@@ -78,7 +60,8 @@ wire::Message Puts::Place(const wire::Place& place, const std::string& writer_ho
   }
   const Version in_doubt = wire::VersionOf(place.in_doubt());
   Entry* own = place.has_in_doubt() ? catalog_.Find(place.key(), in_doubt) : nullptr;
-  if (own != nullptr && own->phase == Entry::kLive) return PlaceMissing(*own, place, writer_host);
+  if (own != nullptr && own->phase == Entry::kLive && own->described)
+    return PlaceMissing(*own, place, writer_host);
   if (auto obstacle = ObstacleTo(place.key())) return std::move(*obstacle);
   wire::Message targets = Choose(place, replicas, writer_host);
   targets.mutable_verdict()->set_aborted(place.has_in_doubt() && std::ranges::count(aborted_, in_doubt) > 0);
@@ -128,13 +111,13 @@ wire::Message Puts::WhyTooFewNodes(const wire::Place& place, size_t replicas) {
   std::set<std::string_view> large_enough;
   uint64_t largest = 0;
   for (const NodeInfo& node : services_.roster.nodes()) {
+    if (node.stream == 0) continue;
     domains.insert(node.pulse.domain());
     if (node.pulse.largest_object() >= place.size()) large_enough.insert(node.pulse.domain());
     largest = std::max(largest, node.pulse.largest_object());
   }
   size_t ever_seen = std::max<size_t>(domains.size(), services_.membership.map().most_domains());
-  if (NodesAreAttaching() || services_.membership.nodes_are_moving() ||
-      (domains.size() < ever_seen && services_.roster.young()))
+  if (NodesAreAttaching() || (domains.size() < ever_seen && services_.roster.young()))
     return wire::VerdictMessage(wire::RETRY, "nodes are still reporting to the key's owner");
   // If this server was the one that was away, the nodes are still looking for it.
   if (ever_seen >= replicas && !std::ranges::all_of(services_.roster.nodes(), &NodeInfo::up) &&
@@ -182,170 +165,128 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, const Re
     holders.push_back(node->id);
   }
 
-  wire::Record record;
-  wire::SetVersion(record.mutable_version(), wire::VersionOf(commit.version()));
-  record.set_size(manifest->size());
-  record.set_digest(manifest->Digest());
-  for (NodeId node : holders) record.add_replica_set(services_.roster[node].incarnation());
-  // If the record named a holder's next run, a later owner would take the missing replica for evicted.
-  if (!commit.incarnations().empty() && !std::ranges::equal(commit.incarnations(), record.replica_set()))
+  ReplicaSet replica_set;
+  for (NodeId node : holders) replica_set.push_back(services_.roster[node].incarnation());
+  // If the set named a holder's next run, a later owner would take the missing replica for evicted.
+  if (!commit.incarnations().empty() && !std::ranges::equal(commit.incarnations(), replica_set))
     return respond(wire::VerdictMessage(wire::RETRY, "a node has restarted since it was written to"));
-  record.set_may_shed(!commit.exact_replicas());
-  const auto put = std::make_shared<Put>(
-      Put{commit.key(), std::move(record), std::move(manifest), std::move(holders), writer_host, respond});
-  const Entry* lost = catalog_.Find(put->key);
-  if (lost != nullptr && lost->version == wire::VersionOf(commit.version()))
+  const Version version = wire::VersionOf(commit.version());
+  if (catalog_.Find(commit.key(), version) != nullptr)
     return respond(wire::VerdictMessage(wire::INVALID, "the commit names a version that exists"));
-  lost != nullptr ? PublishAhead(put) : WriteRecord(put);
+
+  Entry& entry = catalog_.Begin(commit.key(), version);
+  entry.phase = Entry::kPreparing;
+  entry.origin = {catalog_.tenure().NextStamp(), static_cast<uint8_t>(holders.size()),
+                  !commit.exact_replicas()};
+  entry.size = manifest->size();
+  entry.digest = manifest->Digest();
+  entry.replica_set = std::move(replica_set);
+  entry.described = true;
+  entry.last_used = services_.loop.Now();
+  catalog_.KeepManifest(entry, std::move(manifest));
+  Prepare(entry, std::make_shared<Put>(Put{commit.key(), version, entry.serial, holders,
+                                           AttachmentsOf(holders), writer_host, respond}));
 }
 
 // While these stay the same, no holder has failed as far as this owner knows, or shown a new inventory.
-std::vector<uint32_t> Puts::StreamsOf(const Put& put) const {
-  std::vector<uint32_t> streams;
-  for (NodeId node : put.holders)
-    streams.push_back(catalog_.attached(node) ? services_.roster[node].stream : 0);
-  return streams;
+std::vector<uint32_t> Puts::AttachmentsOf(const std::vector<NodeId>& holders) const {
+  std::vector<uint32_t> serials;
+  for (NodeId node : holders)
+    serials.push_back(catalog_.attached(node) ? catalog_.tenure().attachments()[node].serial : 0);
+  return serials;
 }
 
-// A lost version may come back, and a put that takes no effect must leave it. Sealed replicas go with their
-// writer, so these are published first, and the record's write alone decides between the two versions.
-void Puts::PublishAhead(const PutPtr& put) {
-  put->published_ahead = true;
-  wire::Order order =
-      Catalog::OrderFor(wire::Order::PUBLISH, put->key, wire::VersionOf(put->record.version()));
-  order.set_digest(put->record.digest());
-  order.set_provisional(true);
-  *order.mutable_replica_set() = put->record.replica_set();
-  const auto count = WhenAll(put->holders.size(), [this, put, streams = StreamsOf(*put)](bool published) {
-    const Version version = wire::VersionOf(put->record.version());
-    const Entry* twice = catalog_.Find(put->key, version);  // A writer may commit one version again.
-    // A node that has shown an inventory meanwhile was told to drop what no entry named.
-    if (published && twice == nullptr && StreamsOf(*put) == streams && services_.membership.confirmed() &&
-        !ObstacleTo(put->key))
-      return WriteRecord(put);
-    for (NodeId node : put->holders) {
-      if (services_.roster[node].up() && (twice == nullptr || twice->CopyOn(node) == nullptr))
-        catalog_.Order(node, Catalog::OrderFor(wire::Order::DROP, put->key, version), {});
-    }
-    put->respond(wire::VerdictMessage(wire::RETRY, "the key's lost version could not be replaced"));
-  });
-  for (NodeId node : put->holders)
-    catalog_.Order(node, order, [count](Entry*, wire::Verdict* verdict) { count(Confirms(verdict)); });
-}
-
-void Puts::WriteRecord(const PutPtr& put) {
-  uint64_t change = TermOf(put->key, wire::VersionOf(put->record.version()));
-  if (Entry* lost = catalog_.Find(put->key)) {
-    change ^= TermOf(lost->key, lost->version);
-    catalog_.budget().Remove(*lost);
-    catalog_.Erase(*lost);
-    services_.standby.Forget(catalog_.shard(), put->key);
-    ++services_.stats.retirements;
-  }
-  put->record.set_sequence(catalog_.budget().NextSequence());
-  Entry& entry = catalog_.Add(put->key, put->record);
-  entry.phase = Entry::kCommitting;
-  catalog_.KeepManifest(entry, std::move(put->manifest));
+// A node refuses unless the replica was written for this key and manifest. A commit is only the writer's
+// word.
+void Puts::Prepare(Entry& entry, const PutPtr& put) {
+  const auto count = WhenAll(put->holders.size() + 1, [this, put](bool prepared) { Decide(put, prepared); });
   for (NodeId node : put->holders) {
-    if (put->published_ahead) catalog_.Set(entry, node, Copy::kHeld);
+    catalog_.Set(entry, node, Copy::kOrdered);
+    catalog_.Order(node, wire::Order::PREPARE, entry,
+                   [count](Entry*, wire::Verdict* verdict) { count(Confirms(verdict)); });
   }
-  const auto rejected = [this, &entry, put, change] {
-    if (put->published_ahead) {
-      services_.records.ChangeSum(catalog_.shard(), change,
-                                  [] {});  // The deletion will take this version out.
-      return Abort(entry, put->respond);
-    }
-    catalog_.Erase(entry);
-    put->respond(wire::VerdictMessage(
-        wire::INVALID,
-        "the key's record is too large for the ledger: use a shorter key, or raise the ledger's limit"));
-  };
-  // Nothing else can erase the entry until it is live.
-  services_.records.Put(catalog_.shard(), entry.key, std::move(put->record), change,
-                        lifetime_.Guard([this, &entry, put] { Committed(entry, put); }),
-                        lifetime_.Guard(rejected));
+  services_.feed.WhenMirrored(catalog_.shard(), lifetime_.Guard([count] { count(true); }));
 }
 
-// One holder may publish and fail before another has published. Only if each confirms again, after all have
-// published, were the replicas all there at one time.
-void Puts::Committed(Entry& entry, const PutPtr& put) {
+void Puts::Decide(const PutPtr& put, bool prepared) {
+  const Entry* entry = catalog_.Find(put->key, put->serial);  // Null if the lost version has come back.
+  const Catalog::Unheard unheard = catalog_.UnheardOf(entry);
+  if (entry == nullptr || !prepared || AttachmentsOf(put->holders) != put->attachments || unheard.awaited ||
+      unheard.leased || !services_.membership.confirmed())
+    return Abort(*put);
   ++services_.stats.commits;
-  entry.phase = Entry::kPublishing;
-  PublishAll(entry, put, /*rounds=*/put->published_ahead || put->holders.size() == 1 ? 1 : 2);
+  if (!unheard.passed_by) return CommitAll(put);
+  catalog_.tenure().tombstones().Add(put->key, entry->origin.stamp, /*of_put=*/true,
+                                     lifetime_.Guard([this, put] { CommitAll(put); }));
 }
 
-void Puts::PublishAll(Entry& entry, const PutPtr& put, int rounds) {
-  const auto count =
-      WhenAll(put->holders.size(), [this, &entry, put, rounds, streams = StreamsOf(*put)](bool published) {
-        const bool complete =
-            published && StreamsOf(*put) == streams && std::ranges::none_of(entry.copies, &Copy::failed);
-        if (complete && rounds > 1) return PublishAll(entry, put, rounds - 1);
-        // One that has replaced another is kept in any case, or the key would be left with neither.
-        complete || put->published_ahead ? GoLive(entry, put, complete) : Abort(entry, put->respond);
-      });
-  for (NodeId node : put->holders)
-    catalog_.attached(node)
-        ? Publish(entry, node, count, rounds > 1 ? Publication::kProvisional : Publication::kFinal)
-        : count(false);
+// The writer may have named a node that it never wrote to, so the missing replica is not repaired. The
+// version was never readable, and so the writer can safely start again.
+void Puts::Abort(const Put& put) {
+  Entry* entry = catalog_.Find(put.key, put.serial);
+  for (NodeId node : put.holders) {
+    if (entry == nullptr) break;
+    if (services_.roster[node].up()) catalog_.Order(node, wire::Order::DROP, *entry, {});
+    catalog_.Set(*entry, node, Copy::kGone);
+  }
+  if (entry != nullptr) {
+    entry->phase = Entry::kLive;
+    entry->described = false;
+    upkeep_.Review(*entry);
+  }
+  if (aborted_.size() == kAbortsRemembered) aborted_.pop_front();
+  aborted_.push_back(put.version);
+  put.respond(
+      wire::VerdictMessage(wire::MISS, "a node did not have its replica when it was to be committed"));
 }
 
-void Puts::GoLive(Entry& entry, const PutPtr& put, bool complete) {
-  EvictRecordsFor(entry.key);
-  entry.phase = Entry::kLive;
-  catalog_.budget().Add(entry);
-  catalog_.KeepManifest(entry, entry.manifest);
-  services_.feed.Changed(catalog_.shard(), entry.key, /*urgent=*/true);
-  entry.holders_out_of_date |= !complete;
-  upkeep_.Review(entry);
-  if (!complete) return put->respond(Exists(entry));  // The writer then makes good what is missing.
-  entry.seen_together = true;
-  upkeep_.spares().Published(entry, put->writer_host);
-  // So that the object stays readable even if this server dies the next moment, and the ledger forgets it.
-  const auto count = WhenAll(put->holders.size() + 1,
-                             [respond = put->respond](bool) { respond(wire::VerdictMessage(wire::OK)); });
-  for (NodeId node : put->holders)
-    catalog_.Order(node, wire::Order::PUBLISH, entry, [count](Entry*, wire::Verdict*) { count(true); });
-  services_.feed.WhenMirrored(catalog_.shard(), [count] { count(true); });
+void Puts::CommitAll(const PutPtr& put) {
+  Entry* entry = catalog_.Find(put->key, put->serial);
+  if (entry == nullptr) return put->respond({});
+  entry->phase = Entry::kCommitting;
+  for (const Copy& copy : entry->copies) {
+    const bool of_older_version =
+        copy.state == Copy::kAway && std::ranges::count(put->holders, copy.node) == 0;
+    if (of_older_version) catalog_.Set(*entry, copy.node, Copy::kGone);
+  }
+  const auto count = WhenAll(put->holders.size(), [this, put](bool committed) { GoLive(put, committed); });
+  for (NodeId node : put->holders) {
+    const bool ordered = catalog_.attached(node) && entry->CopyOn(node)->state == Copy::kOrdered;
+    ordered ? catalog_.Order(node, wire::Order::COMMIT, *entry, WhenCommitted(node, count)) : count(false);
+  }
 }
 
-// The writer may have named a node that it never wrote to, so the missing replica is not repaired. No
-// placement has named this version, and so the writer can safely start again once the record is gone.
-void Puts::Abort(Entry& entry, const Respond& respond) {
-  for (const Copy& copy : entry.copies) catalog_.Set(entry, copy.node, Copy::kGone);
-  entry.phase = Entry::kLive;
-  catalog_.budget().Add(entry);
-  retirements_.Retire(entry, [this, respond, version = entry.version] {
-    if (aborted_.size() == kAbortsRemembered) aborted_.pop_front();
-    aborted_.push_back(version);
-    respond(wire::VerdictMessage(wire::MISS, "a node did not have its replica when it was to be published"));
-  });
-}
-
-void Puts::Publish(Entry& entry, NodeId node, std::function<void(bool)> done, Publication kind) {
-  auto answered = [this, node, listed = kind == Publication::kListed, done = std::move(done),
-                   drop = Catalog::OrderFor(wire::Order::DROP, entry.key, entry.version)](
-                      Entry* published, wire::Verdict* verdict) {
-    bool counts = Confirms(verdict) && published != nullptr && published->phase != Entry::kRetiring;
-    if (counts) {
-      catalog_.Set(*published, node, Copy::kHeld);
-      if (published->phase == Entry::kLive) upkeep_.Review(*published);
-    } else if (Confirms(verdict)) {
-      catalog_.Order(node, drop, {});  // It was retired meanwhile, without this copy.
-    } else if (verdict != nullptr && published != nullptr) {
-      Copy* copy = published->CopyOn(node);
-      if (copy != nullptr && copy->expected()) {
-        copy->failed |= listed;
-        catalog_.Set(*published, node, Copy::kGone);
-      }
-      upkeep_.Review(*published);
+Catalog::OnVerdict Puts::WhenCommitted(NodeId node, std::function<void(bool)> done) {
+  return [this, node, done = std::move(done)](Entry* entry, wire::Verdict* verdict) {
+    // Without a verdict it stays ordered, until the node's next inventory. A retirement drops it in any case.
+    Copy* copy = entry != nullptr && entry->phase != Entry::kRetiring ? entry->CopyOn(node) : nullptr;
+    const bool settled = verdict != nullptr && copy != nullptr && copy->expected();
+    if (settled) {
+      copy->failed = true;
+      catalog_.Set(*entry, node, Confirms(verdict) ? Copy::kHeld : Copy::kGone);
+      if (entry->phase == Entry::kLive) upkeep_.Review(*entry);
     }
-    done(counts);
+    done(settled && Confirms(verdict));
   };
-  // The node refuses unless the replica was written for this key and manifest. A commit is only the writer's
-  // word.
-  wire::Order order = Catalog::OrderFor(wire::Order::PUBLISH, entry);
-  order.set_provisional(kind == Publication::kProvisional);
-  catalog_.Order(node, std::move(order), std::move(answered));
+}
+
+void Puts::CommitFurther(Entry& entry, NodeId node, std::function<void(bool)> done) {
+  catalog_.OrderCopy(entry, node, Copy::kOrdered, Catalog::OrderFor(wire::Order::COMMIT, entry),
+                     WhenCommitted(node, std::move(done)));
+}
+
+void Puts::GoLive(const PutPtr& put, bool committed) {
+  Entry* entry = catalog_.Find(put->key, put->serial);
+  if (entry == nullptr) return put->respond({});
+  entry->phase = Entry::kLive;
+  catalog_.KeepManifest(*entry, entry->manifest);
+  upkeep_.Review(*entry);
+  if (!committed || AttachmentsOf(put->holders) != put->attachments ||
+      std::ranges::any_of(entry->copies, &Copy::failed))
+    return put->respond(Exists(*entry));  // The writer then makes good what is missing.
+  entry->seen_together = true;
+  upkeep_.spares().Published(*entry, put->writer_host);
+  put->respond(wire::VerdictMessage(wire::OK));
 }
 
 }  // namespace rangewell::meta

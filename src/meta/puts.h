@@ -1,4 +1,7 @@
-// The owner's part in a put: choosing nodes, and then committing, publishing and acknowledging.
+// The owner's part in a put: choosing nodes, and then preparing, committing and acknowledging.
+//
+// The object exists once any holder has committed, and none does before all have prepared and the standby has
+// heard. The ledger takes no part, unless an absent node may hold an older version.
 #pragma once
 
 #include <deque>
@@ -18,24 +21,19 @@ class Puts {
   wire::Message Place(const wire::Place& place, const std::string& writer_host);
   void Commit(wire::Commit& commit, const std::string& writer_host, const Respond& respond);
 
-  enum class Publication {
-    kProvisional,
-    kFinal,
-    kListed,  // The node's own inventory showed the replica, so if it is gone by now, it has failed.
-  };
-  // Publishes a sealed replica that the ledger names, and counts it if that works.
-  void Publish(Entry& entry, NodeId node, std::function<void(bool published)> done, Publication kind);
+  // Commits another replica of a version that has taken effect, and counts it if that works.
+  void CommitFurther(Entry& entry, NodeId node, std::function<void(bool committed)> done);
 
  private:
   // A commit, from when it has been checked until it is answered.
   struct Put {
     std::string key;
-    wire::Record record;
-    Manifest::Ptr manifest;
+    Version version;
+    uint64_t serial;  // Of its entry.
     std::vector<NodeId> holders;
+    std::vector<uint32_t> attachments;
     std::string writer_host;
     Respond respond;
-    bool published_ahead = false;  // Of its record, which takes the place of a lost version's.
   };
   using PutPtr = std::shared_ptr<Put>;
 
@@ -46,15 +44,14 @@ class Puts {
   wire::Message Choose(const wire::Place& place, size_t replicas, const std::string& writer_host,
                        const Entry* entry = nullptr);
   bool NodesAreAttaching() const;
-  void EvictRecordsFor(const std::string& key);
   wire::Message WhyTooFewNodes(const wire::Place& place, size_t replicas);
-  std::vector<uint32_t> StreamsOf(const Put& put) const;
-  void PublishAhead(const PutPtr& put);
-  void WriteRecord(const PutPtr& put);
-  void Committed(Entry& entry, const PutPtr& put);
-  void PublishAll(Entry& entry, const PutPtr& put, int rounds);
-  void GoLive(Entry& entry, const PutPtr& put, bool complete);
-  void Abort(Entry& entry, const Respond& respond);
+  std::vector<uint32_t> AttachmentsOf(const std::vector<NodeId>& holders) const;
+  void Prepare(Entry& entry, const PutPtr& put);
+  void Decide(const PutPtr& put, bool prepared);
+  void CommitAll(const PutPtr& put);
+  Catalog::OnVerdict WhenCommitted(NodeId node, std::function<void(bool)> done);
+  void GoLive(const PutPtr& put, bool committed);
+  void Abort(const Put& put);
 
   // See puts_in_doubt.cc.
   wire::Message PlaceMissing(Entry& entry, const wire::Place& place, const std::string& writer_host);
@@ -67,7 +64,7 @@ class Puts {
   Retirements& retirements_;
   Upkeep& upkeep_;
   Services& services_;
-  std::deque<Version> aborted_;  // The latest, once their records are gone.
+  std::deque<Version> aborted_;  // The latest.
   Lifetime lifetime_;
 };
 

@@ -28,14 +28,13 @@ bool Puts::IsComplete(Entry& entry) {
   const std::vector<NodeInfo*> holders = catalog_.Holders(entry);
   if (holders.empty() || !holders.front()->up()) return false;
   const size_t domains = CountDomains(holders);
-  if (entry.seen_together || entry.replicas == 1) return domains >= entry.wanted();
-  if (domains < entry.replicas || std::ranges::any_of(holders, &NodeInfo::backlogged)) return false;
+  if (entry.seen_together || entry.origin.replicas == 1) return domains >= entry.wanted();
+  if (domains < entry.origin.replicas || std::ranges::any_of(holders, &NodeInfo::backlogged)) return false;
   const auto count = WhenAll(holders.size(), [this, key = entry.key, serial = entry.serial](bool present) {
-    Entry* asked = catalog_.Find(key);
-    if (asked != nullptr && asked->serial == serial) asked->seen_together |= present;
+    if (Entry* asked = catalog_.Find(key, serial)) asked->seen_together |= present;
   });
   for (const NodeInfo* holder : holders) {
-    catalog_.Order(holder->id, wire::Order::PUBLISH, entry,
+    catalog_.Order(holder->id, wire::Order::CONFIRM, entry,
                    [count](Entry*, wire::Verdict* verdict) { count(Confirms(verdict)); });
   }
   return false;
@@ -45,9 +44,9 @@ wire::Message Puts::PlaceMissing(Entry& entry, const wire::Place& place, const s
   if (IsComplete(entry)) return Exists(entry, /*complete=*/true);
   // A holder that has yet to report needs no stand-in.
   const bool reporting = NodesAreAttaching() || (services_.roster.young() && !catalog_.AllReported());
-  if (reporting || CountDomains(Present(entry)) >= entry.replicas)
+  if (reporting || CountDomains(Present(entry)) >= entry.origin.replicas)
     return wire::VerdictMessage(wire::RETRY, "it was stored, but not all its replicas are confirmed");
-  wire::Message targets = Choose(place, entry.replicas, writer_host, &entry);
+  wire::Message targets = Choose(place, entry.origin.replicas, writer_host, &entry);
   wire::SetVersion(targets.mutable_verdict()->mutable_version(), entry.version);
   return targets;
 }
@@ -66,7 +65,7 @@ void Puts::AddReplicas(const wire::Commit& commit, const Respond& respond) {
     std::vector<NodeInfo*> present = Present(*entry);
     const size_t domains = CountDomains(present);
     present.push_back(&node);
-    return domains < entry->replicas && CountDomains(present) > domains && !HasPartIn(*entry, node.id);
+    return domains < entry->origin.replicas && CountDomains(present) > domains && !HasPartIn(*entry, node.id);
   };
   for (const std::string& address : commit.holders()) {
     NodeInfo* node = services_.roster.Find(address);
@@ -74,8 +73,7 @@ void Puts::AddReplicas(const wire::Commit& commit, const Respond& respond) {
       count(false);
       continue;
     }
-    catalog_.Set(*entry, node->id, Copy::kRepairing);
-    Publish(*entry, node->id, count, Publication::kFinal);
+    CommitFurther(*entry, node->id, count);
   }
 }
 

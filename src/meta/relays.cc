@@ -47,19 +47,20 @@ void Relays::Spread(Entry& entry, const std::string& reader_host, const wire::Sp
     order.add_sources(services_.roster[grandparent->node].address());
   for (const NodeInfo* holder : catalog_.Holders(entry)) order.add_sources(holder->address());
 
-  NodeId parent_node = parent->node;
-  catalog_.Set(entry, node->id, Copy::kRelay);
-  Copy& relay = *entry.CopyOn(node->id);
+  const NodeId parent_node = parent->node;
+  Copy& relay = entry.AddCopyOn(node->id);
   relay.parent = parent_node;
   relay.depth = static_cast<uint16_t>(order.depth());
   ++services_.stats.relays;
-  catalog_.Order(node->id, std::move(order),
-                 [this, node, done = std::move(done)](Entry* spread, wire::Verdict* verdict) {
-                   Copy* copy = spread != nullptr ? spread->CopyOn(node->id) : nullptr;
-                   bool noted = copy != nullptr && copy->state == Copy::kRelay;
-                   if (noted && !Confirms(verdict)) catalog_.Set(*spread, node->id, Copy::kGone);
-                   done(noted && Confirms(verdict) ? node : nullptr);
-                 });
+  catalog_.OrderCopy(entry, node->id, Copy::kRelay, std::move(order),
+                     [this, node, done = std::move(done)](Entry* spread, wire::Verdict* verdict) {
+                       Copy* copy = spread != nullptr ? spread->CopyOn(node->id) : nullptr;
+                       const bool noted = copy != nullptr && copy->state == Copy::kRelay && !copy->drop_sent;
+                       // Without a verdict, the relay may be there.
+                       if (noted && verdict != nullptr && !Confirms(verdict))
+                         catalog_.Set(*spread, node->id, Copy::kGone);
+                       done(noted && Confirms(verdict) ? node : nullptr);
+                     });
 }
 
 // Heat fades slowly, and readers go on using old placements, so complaints outlast their cause. Answering

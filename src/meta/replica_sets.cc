@@ -5,15 +5,13 @@ namespace rangewell::meta {
 // A holder that was out of touch may have missed a change, so reports can differ. The shorter one shows an
 // eviction that the other does not know of.
 void ReplicaSets::TakeReport(Entry& entry, const ReplicaSet& reported) {
-  const bool first = !std::exchange(entry.replica_set_known, true);
+  const bool first = !std::exchange(entry.described, true);
   if (!first && reported != entry.replica_set) entry.holders_out_of_date = true;
   if (first || reported.size() < entry.replica_set.size()) entry.replica_set = reported;
 }
 
 void ReplicaSets::Update(Entry& entry) {
-  // Until a holder has reported, the record's set may be long out of date.
-  entry.replica_set_known |= entry.Count(Copy::kHeld) > 0;
-  if (entry.phase != Entry::kLive || !entry.replica_set_known) return;
+  if (entry.phase != Entry::kLive || !entry.described) return;
 
   ReplicaSet& members = entry.replica_set;
   const ReplicaSet before = members;
@@ -22,14 +20,12 @@ void ReplicaSets::Update(Entry& entry) {
   for (const Copy& copy : entry.copies) {
     if (copy.state == Copy::kHeld && catalog_.attached(copy.node)) Admit(entry, roster_[copy.node]);
   }
-  if (entry.Count(Copy::kHeld) >= entry.wanted()) entry.unknown_holders = false;
 
   if (!std::exchange(entry.holders_out_of_date, false) && members == before) return;
-  // Publishing a published replica changes nothing but its set. A holder that is down is told when its next
-  // inventory shows the old one.
+  // A holder that is down is told when its next inventory shows the old set.
   for (const Copy& copy : entry.copies) {
     if (copy.state == Copy::kHeld && roster_[copy.node].up())
-      catalog_.Order(copy.node, wire::Order::PUBLISH, entry, {});
+      catalog_.Order(copy.node, wire::Order::CONFIRM, entry, {});
   }
 }
 
@@ -68,7 +64,7 @@ void ReplicaSets::Admit(Entry& entry, const NodeInfo& holder) const {
   };
   if (const auto place = std::ranges::find_if_not(members, needed); place != members.end()) {
     *place = holder.incarnation();
-  } else if (members.size() < entry.replicas) {
+  } else if (members.size() < entry.origin.replicas) {
     members.push_back(holder.incarnation());
   }
 }

@@ -5,8 +5,7 @@
 // merely because a replica is missing. A member that lacks its replica has evicted it, and leaves the set, if
 // it is still the same incarnation and reports no failure. Any other stays until a repair takes its place.
 //
-// The ledger's record has the set as the put made it. Later changes are told to the holders, which show them
-// to the next owner in their inventories. So the set outlives every meta server, and costs no ledger write.
+// The holders keep the set, and show it to the next owner in their inventories.
 #pragma once
 
 #include "meta/catalog.h"

@@ -1,92 +1,114 @@
 #include "meta/retirements.h"
 
-#include "base/check.h"
-#include "meta/record_sum.h"
+#include <utility>
+
+#include "wire/fields.h"
 
 namespace rangewell::meta {
 namespace {
 
-// Past this, a remove is not answered, and learns the outcome by asking again.
+// Past this, a remove learns the outcome by asking again.
 constexpr size_t kMaxWaiting = 1024;
 
 }  // namespace
 
+void Retirements::Remove(const wire::Remove& remove, const Respond& respond) {
+  Entry* entry = catalog_.Find(remove.key());
+  if (entry != nullptr && entry->phase < Entry::kLive)
+    return respond(wire::VerdictMessage(wire::RETRY, "the key is being written"));
+  const Catalog::Unheard unheard = catalog_.UnheardOf(entry);
+  if (auto refusal = catalog_.Refusal(unheard)) return respond(std::move(*refusal));
+  const auto wait = [&] {
+    respond(wire::VerdictMessage(wire::RETRY, "a node that may hold the key has not been heard from"));
+  };
+
+  if (const auto busy = retirements_.find(remove.key());
+      busy != retirements_.end() && busy->second.waiting.size() == kMaxWaiting)
+    return wait();
+
+  Stamp before = catalog_.tenure().NextStamp();
+  if (remove.has_version()) {
+    before = std::min(before, wire::StampOf(remove.found_at()));
+  } else if (entry == nullptr) {
+    if (unheard.awaited) return wait();
+  } else if (entry->phase == Entry::kLive) {
+    const Catalog::Standing standing = catalog_.StandingOf(*entry);
+    if (standing == Catalog::Standing::kUnknown) return wait();
+    if (standing == Catalog::Standing::kReadable) {
+      wire::Message found = wire::VerdictMessage(wire::EXISTS);
+      wire::SetVersion(found.mutable_verdict()->mutable_version(), entry->version);
+      wire::SetStamp(found.mutable_verdict()->mutable_found_at(), before);
+      return respond(std::move(found));
+    }
+  }
+
+  // A version that is lost is not there for this caller to remove, but it must not come back either.
+  io::Callback done = [this, respond, answer = remove.has_version() ? wire::OK : wire::MISS] {
+    // The standby hears first, or else after a takeover another remove could find the version too.
+    services_.feed.WhenMirrored(catalog_.shard(),
+                                [respond, answer] { respond(wire::VerdictMessage(answer)); });
+  };
+  if (entry != nullptr && (!remove.has_version() || entry->version == wire::VersionOf(remove.version())))
+    return Retire(*entry, std::move(done));
+  if (unheard.leased) return wait();
+  if (!unheard.passed_by) return done();
+  catalog_.tenure().tombstones().Add(remove.key(), before, /*of_put=*/false, std::move(done));
+}
+
 void Retirements::Retire(Entry& entry, io::Callback done) {
   Retirement& retirement = retirements_[entry.key];
-  if (done && retirement.waiting.size() < kMaxWaiting) retirement.waiting.push_back(std::move(done));
-  if (retirement.entry != nullptr) return;
+  retirement.waiting.push_back(std::move(done));
+  if (std::exchange(retirement.entry, &entry) != nullptr) return;
 
-  RW_CHECK(entry.phase == Entry::kLive);
-  bool lost = catalog_.StandingOf(entry) == Catalog::Standing::kLost;
-  entry.lost_since = lost ? catalog_.services().loop.Now() : kNever;
-  catalog_.budget().Remove(entry);
+  retirement.before = catalog_.tenure().NextStamp();
+  entry.was_lost = catalog_.StandingOf(entry) == Catalog::Standing::kLost;
   entry.phase = Entry::kRetiring;
-  for (const Copy& copy : entry.copies) catalog_.Set(entry, copy.node, Copy::kGone);
-  catalog_.services().standby.Forget(catalog_.shard(), entry.key);
-  retirement.entry = &entry;
-  retirement.timer = catalog_.services().loop.NewTimer();
+  for (const Copy& copy : entry.copies) {
+    if (copy.state == Copy::kHeld) catalog_.Set(entry, copy.node, Copy::kOrdered);
+  }
+  services_.feed.Changed(catalog_.shard(), entry.key, /*urgent=*/true);
   Advance(retirement);
 }
 
-Time Retirements::EndLeases(Entry& entry) {
-  for (const Copy& copy : entry.copies) {
-    if (copy.state == Copy::kRelay) catalog_.Set(entry, copy.node, Copy::kGone);
-  }
-  return SendDrops(entry);
-}
-
 void Retirements::AdvanceAll() {
-  for (auto& [key, retirement] : retirements_) Advance(retirement);
+  for (auto next = retirements_.begin(); next != retirements_.end();) Advance(next++->second);
 }
 
 void Retirements::Advance(Retirement& retirement) {
-  if (retirement.deleting) return;
+  if (retirement.decided) return;
   Entry& entry = *retirement.entry;
-  const Time safe_from = SendDrops(entry);
-  Services& services = catalog_.services();
-  if (services.loop.Now() < safe_from) {
-    return retirement.timer->Set(safe_from, [this, &retirement] { Advance(retirement); });
-  }
-  retirement.deleting = true;
-  auto deleted = lifetime_.Guard([this, key = entry.key] {
-    catalog_.services().witnesses.WhenHeard(lifetime_.Guard([this, key] { Deleted(key); }));
+  catalog_.DropUnlisted(entry);
+  SendDrops(entry);
+  const bool dropping = std::ranges::any_of(entry.copies, [&](const Copy& copy) {
+    return copy.state != Copy::kGone && catalog_.attached(copy.node);
   });
-  const uint64_t term = TermOf(entry.key, entry.version);
-  if (retirement.waiting.empty())
-    return services.records.DeleteAtLeisure(catalog_.shard(), entry.key, term, deleted);
-  services.records.Delete(catalog_.shard(), entry.key, term, deleted);
+  const Catalog::Unheard unheard = catalog_.UnheardOf(&entry);
+  if (dropping || unheard.leased || !services_.membership.confirmed()) return;
+
+  retirement.decided = true;
+  auto finish = lifetime_.Guard([this, key = entry.key] { Finish(key); });
+  if (!unheard.passed_by) return finish();
+  catalog_.tenure().tombstones().Add(entry.key, retirement.before, /*of_put=*/false, std::move(finish));
 }
 
-// Returns when no lease can reach a copy any more, unless more drops are confirmed before that.
-Time Retirements::SendDrops(Entry& entry) {
-  Time safe_from = catalog_.UnknownCopiesNamedUntil(entry);
+void Retirements::SendDrops(Entry& entry) {
   for (Copy& copy : entry.copies) {
-    // Even to a node that reported an eviction: it may have been given the version again since.
-    if (copy.state == Copy::kGone && !copy.drop_sent && catalog_.attached(copy.node)) SendDrop(entry, copy);
-    safe_from = std::max(safe_from, copy.named_until);
+    if (copy.state == Copy::kGone || !catalog_.attached(copy.node) || std::exchange(copy.drop_sent, true))
+      continue;
+    // Without a verdict, the node's next inventory settles it.
+    catalog_.Order(copy.node, wire::Order::DROP, entry,
+                   [this, node = copy.node](Entry* ending, wire::Verdict* verdict) {
+                     const Copy* dropped = ending != nullptr ? ending->CopyOn(node) : nullptr;
+                     if (dropped == nullptr || !dropped->drop_sent || !Confirms(verdict)) return;
+                     catalog_.Set(*ending, node, Copy::kGone);
+                     if (ending->phase == Entry::kRetiring) Advance(retirements_.at(ending->key));
+                   });
   }
-  return safe_from;
 }
 
-void Retirements::SendDrop(Entry& entry, Copy& copy) {
-  copy.drop_sent = true;
-  auto answered = [this, sent_to = copy](Entry* ending, wire::Verdict* verdict) {
-    Copy* dropped = ending != nullptr ? ending->CopyOn(sent_to.node) : nullptr;
-    // A lost version may have come back since, and the node been given it again.
-    if (dropped == nullptr || dropped->state != Copy::kGone || dropped->named_until != sent_to.named_until)
-      return;
-    dropped->drop_sent = verdict != nullptr;
-    if (!Confirms(verdict)) return;
-    dropped->named_until = kLongAgo;
-    if (ending->phase == Entry::kRetiring) Advance(retirements_.at(ending->key));
-  };
-  catalog_.Order(copy.node, wire::Order::DROP, entry, std::move(answered));
-}
-
-void Retirements::Deleted(const std::string& key) {
-  auto retirement = retirements_.extract(key);
+void Retirements::Finish(const std::string& key) {
+  const auto retirement = retirements_.extract(key);
   catalog_.Erase(*retirement.mapped().entry);
-  ++catalog_.services().stats.retirements;
   for (const io::Callback& done : retirement.mapped().waiting) done();
 }
 

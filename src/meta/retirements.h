@@ -1,43 +1,41 @@
-// Ends versions. Every removal and tidying-up of a record comes through here, and a replacement waits here.
+// The owner's part in a remove.
 #pragma once
 
 #include <map>
+#include <memory>
+#include <vector>
 
 #include "meta/catalog.h"
 
 namespace rangewell::meta {
 
-// A client with a lease reads straight from the nodes it names. So the record is deleted only when each node
-// that any lease could name has confirmed the drop, or no such lease can be left.
+// A remove is answered once each node that may hold the version has dropped it, or has lost its lease and
+// will find a tombstone before it gets another.
 class Retirements {
  public:
-  explicit Retirements(Catalog& catalog) : catalog_(catalog) {}
+  explicit Retirements(Catalog& catalog) : catalog_(catalog), services_(catalog.services()) {}
 
-  // The entry is live, or already retiring. `done` is called once it is gone from the ledger and the catalog.
-  void Retire(Entry& entry, io::Callback done = {});
-
-  // The entry is lost, and a put would replace it. Hastens the end of its leases, and says when that will be,
-  // but leaves it able to come back.
-  Time EndLeases(Entry& entry);
-
-  // For when more is known about the nodes. Sends the drops that could not be sent before, and deletes the
-  // records that need wait no longer.
+  // Is called only while the owner is confirmed.
+  void Remove(const wire::Remove& remove, const Respond& respond);
+  // Has the nodes that are attached drop their copies. Those of an entry that is lost can only be relays.
+  void SendDrops(Entry& entry);
+  // For when more is known about the nodes.
   void AdvanceAll();
 
  private:
   struct Retirement {
     Entry* entry = nullptr;
+    Stamp before;
     std::vector<io::Callback> waiting;
-    std::unique_ptr<io::Timer> timer;
-    bool deleting = false;
+    bool decided = false;
   };
 
+  void Retire(Entry& entry, io::Callback done);
   void Advance(Retirement& retirement);
-  Time SendDrops(Entry& entry);
-  void SendDrop(Entry& entry, Copy& copy);
-  void Deleted(const std::string& key);
+  void Finish(const std::string& key);
 
   Catalog& catalog_;
+  Services& services_;
   std::map<std::string, Retirement> retirements_;
   Lifetime lifetime_;
 };

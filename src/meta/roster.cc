@@ -10,7 +10,6 @@ namespace {
 constexpr uint64_t kLongestUptimeMicros = uint64_t{1} << 50;  // Decades. More could overflow.
 // One may fail for its object's or its source's sake.
 constexpr int kMostRepairsFailed = 3;
-constexpr size_t kEndedRunsRemembered = 64;
 
 }  // namespace
 
@@ -36,9 +35,9 @@ Time Roster::SilentForALeaseAt(const NodeInfo& node) const {
 
 Time Roster::UnheardForALeaseAt(const NodeInfo& node) const {
   const Time now = loop_.Now();
-  const auto elsewhere = heard_elsewhere_.find(node.incarnation());
+  const auto elsewhere = heard_elsewhere_.find(node.name_hash);
   const Time silent_since = std::max({node.up() ? now : node.down_since,
-                                      elsewhere != heard_elsewhere_.end() ? elsewhere->second.at : kLongAgo});
+                                      elsewhere != heard_elsewhere_.end() ? elsewhere->second : kLongAgo});
   return std::max(silent_since + kLease, informed_since() + kSilenceLimit);
 }
 
@@ -46,31 +45,37 @@ wire::Heard Roster::Heard() const {
   wire::Heard heard;
   for (const NodeInfo& node : nodes_) {
     if (!node.up() || loop_.Now() >= node.channel->last_heard() + 2 * kPulseInterval) continue;
-    heard.add_incarnations(node.incarnation());
-    heard.add_joined_at(node.pulse.joined_at());
+    heard.add_nodes(node.name_hash);
   }
   return heard;
 }
 
 void Roster::HeardElsewhere(const wire::Heard& nodes) {
   const Time now = loop_.Now();
-  std::erase_if(heard_elsewhere_, [&](const auto& heard) { return now >= heard.second.at + kLease; });
-  for (int i = 0; i < std::min(nodes.incarnations_size(), nodes.joined_at_size()); ++i) {
-    const NodeInfo* node = FindIncarnation(nodes.incarnations(i));
-    // The news may be older than a restart that this server has seen.
-    const bool ended = node == nullptr && std::ranges::any_of(ended_runs_, [&](const auto& run) {
-                         return run.second == nodes.incarnations(i);
-                       });
-    if (!ended && (node == nullptr || !node->up()) && heard_elsewhere_.size() < kMaxNodes)
-      heard_elsewhere_[nodes.incarnations(i)] = {now, nodes.joined_at(i)};
+  std::erase_if(heard_elsewhere_, [&](const auto& heard) { return now >= heard.second + kLease; });
+  for (uint64_t name : nodes.nodes()) {
+    const auto known = by_name_hash_.find(name);
+    if ((known == by_name_hash_.end() || !nodes_[known->second].up()) && heard_elsewhere_.size() < kMaxNodes)
+      heard_elsewhere_[name] = now;
   }
 }
 
-bool Roster::StrangerHeardElsewhere(uint64_t joined_by) const {
+bool Roster::StrangerHeardElsewhere() const {
   return std::ranges::any_of(heard_elsewhere_, [&](const auto& heard) {
-    return loop_.Now() < heard.second.at + kLease && heard.second.joined_at <= joined_by &&
-           FindIncarnation(heard.first) == nullptr;
+    return loop_.Now() < heard.second + kLease && !by_name_hash_.contains(heard.first);
   });
+}
+
+bool Roster::HeardOfLate(const NodeInfo& node) const {
+  const auto elsewhere = heard_elsewhere_.find(node.name_hash);
+  return node.up() || loop_.Now() < node.pulsed_at + kSilenceLimit ||
+         (elsewhere != heard_elsewhere_.end() && loop_.Now() < elsewhere->second + 2 * kBeatInterval);
+}
+
+bool Roster::IsReplaced(const NodeInfo& node) {
+  if (HeardOfLate(node)) return false;
+  const NodeInfo* answering = Find(node.address());
+  return answering->up() && answering->reach == NodeInfo::kReached;
 }
 
 const NodeInfo* Roster::FindIncarnation(Incarnation incarnation) const {
@@ -84,26 +89,46 @@ NodeInfo* Roster::Find(const std::string& address) {
   return &nodes_[*std::ranges::find_if(found->second, [&](NodeId id) { return !nodes_[id].displaced; })];
 }
 
-NodeInfo* Roster::Enrol(const wire::NodePulse& pulse, const std::string& host) {
-  const std::string& address = pulse.address();
-  // A clone of a running machine has its seat too, but not its host.
-  const auto same = [&](const NodeInfo& node) {
-    return node.pulse.seat() == pulse.seat() &&
-           (node.incarnation() == pulse.incarnation() || node.host == host);
-  };
-  NodeInfo* node = nullptr;
+wire::NodeName NodeInfo::Name() const {
+  wire::NodeName name;
+  name.set_address(address());
+  name.set_seat(pulse.seat());
+  name.set_incarnation(incarnation());
+  name.set_host(host);
+  return name;
+}
+
+NodeInfo* Roster::Enrol(const wire::NodeName& name) {
+  const std::string& address = name.address();
+  NodeInfo* earlier_run = nullptr;
   if (const auto known = by_address_.find(address); known != by_address_.end()) {
-    for (NodeId id : known->second) node = same(nodes_[id]) ? &nodes_[id] : node;
+    for (NodeId id : known->second) {
+      if (nodes_[id].pulse.seat() != name.seat()) continue;
+      if (nodes_[id].incarnation() == name.incarnation()) return &nodes_[id];
+      // A clone of a running machine has its seat too, but not its host.
+      if (nodes_[id].host == name.host()) earlier_run = &nodes_[id];
+    }
   }
-  if (node == nullptr) {
-    if (nodes_.size() == kMaxNodes || address.empty() || address.size() > kMaxAddressBytes) return nullptr;
-    node = &nodes_.emplace_back();
-    node->id = by_address_[address].emplace_back(static_cast<NodeId>(nodes_.size() - 1));
-    node->pulse.set_address(address);
-    node->pulse.set_seat(pulse.seat());
-    node->name_hash = StableHash(address) ^ pulse.seat();
-  }
-  node->started = loop_.Now() - std::chrono::microseconds(std::min(pulse.uptime_us(), kLongestUptimeMicros));
+  if (earlier_run != nullptr) return earlier_run;
+  if (nodes_.size() == kMaxNodes || address.empty() || address.size() > kMaxAddressBytes) return nullptr;
+
+  NodeInfo& node = nodes_.emplace_back();
+  node.id = by_address_[address].emplace_back(static_cast<NodeId>(nodes_.size() - 1));
+  node.pulse.set_address(address);
+  node.pulse.set_seat(name.seat());
+  node.pulse.set_incarnation(name.incarnation());
+  node.host = name.host();
+  node.name_hash = StableHash(address) ^ name.seat();
+  by_incarnation_[name.incarnation()] = by_name_hash_[node.name_hash] = node.id;
+  AwardAddress(address);
+  return &node;
+}
+
+NodeInfo* Roster::Enrol(const wire::NodePulse& pulse, const std::string& host) {
+  NodeInfo* node = Enrol(NodeInfo{.pulse = pulse, .host = host}.Name());
+  if (node != nullptr)
+    node->started =
+        loop_.Now() - std::chrono::microseconds(std::min(pulse.uptime_us(), kLongestUptimeMicros));
   return node;
 }
 
@@ -155,6 +180,7 @@ const std::vector<NodeInfo*>& Roster::OnHost(const std::string& host) const {
 void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string& host) {
   node.channel = &channel;
   ++node.stream;
+  ++count_up_;
   node.host = host;
   by_host_[host].push_back(&node);
   AwardAddress(node.address());
@@ -162,12 +188,9 @@ void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string
 
 void Roster::Pulsed(NodeInfo& node, wire::NodePulse pulse) {
   connected_since_ = std::min(connected_since(), loop_.Now());
-  last_pulse_ = loop_.Now();
+  last_pulse_ = node.pulsed_at = loop_.Now();
   if (pulse.incarnation() != node.incarnation()) {
-    if (by_incarnation_.erase(node.incarnation()) > 0)
-      ended_runs_.emplace_back(loop_.Now(), node.incarnation());
-    if (ended_runs_.size() > kEndedRunsRemembered) ended_runs_.pop_front();
-    heard_elsewhere_.erase(node.incarnation());
+    by_incarnation_.erase(node.incarnation());
     by_incarnation_[pulse.incarnation()] = node.id;
     node.reach = NodeInfo::kUntried;
     node.checks_missed = node.repairs_failed = 0;
@@ -185,22 +208,28 @@ void Roster::Disconnected(NodeInfo& node) {
   std::erase(by_host_[node.host], &node);
   if (by_host_[node.host].empty()) by_host_.erase(node.host);
   node.channel = nullptr;
+  --count_up_;
   node.down_since = loop_.Now();
   node.pending_uses = {};
   AwardAddress(node.address());
   for (auto& [id, on_verdict] : std::exchange(node.orders, {})) on_verdict(nullptr);
 }
 
+void Roster::SaidGoodbye(NodeInfo& node) {
+  node.stopped_run = node.incarnation();
+  ++goodbyes_;
+}
+
+std::shared_ptr<void> Roster::CountRepair(NodeInfo& node, uint64_t size) {
+  ++node.repairs;
+  node.repair_bytes += size;
+  return {&node, [size](NodeInfo* target) {
+            --target->repairs;
+            target->repair_bytes -= size;
+          }};
+}
+
 void Roster::Send(NodeInfo& node, wire::Order order, NodeInfo::OnVerdict on_verdict) {
-  if (order.kind() == wire::Order::REPAIR) {
-    ++node.repairs;
-    node.repair_bytes += order.size();
-    on_verdict = [&node, size = order.size(), inner = std::move(on_verdict)](wire::Verdict* verdict) {
-      --node.repairs;
-      node.repair_bytes -= size;
-      inner(verdict);
-    };
-  }
   wire::Message message;
   message.set_id(on_verdict ? ++last_order_ : 0);
   *message.mutable_order() = std::move(order);

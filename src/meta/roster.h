@@ -29,7 +29,7 @@ struct NodeInfo {
   static constexpr Duration kDoubtedFor = 30s;
 
   NodeId id = 0;
-  uint64_t name_hash = 0;  // What the ledger knows it by, since ids differ from server to server.
+  uint64_t name_hash = 0;  // What other servers know it by, since ids differ from server to server.
   Reach reach = kUntried;
   int checks_missed = 0;  // In a row.
   uint64_t answers_at_check = 0;
@@ -37,12 +37,13 @@ struct NodeInfo {
   wire::NodePulse pulse;
   std::string host;  // Where its stream comes from. A client that comes from there too shares its link.
   wire::Channel* channel = nullptr;  // Null while the node is down.
-  uint32_t stream = 0;               // Counts its streams.
+  uint32_t stream = 0;  // Counts its streams. It is 0 if only a log or another server has named the node.
+  Time pulsed_at = kLongAgo;
+  Incarnation stopped_run = 0;  // The last that said goodbye.
   Time down_since = kLongAgo;
   Time started = kLongAgo;
-  Time named_until = kLongAgo;  // By leases on shards that this server no longer has.
-  bool displaced = false;       // Its address is taken to be another node's, so it is given nothing.
-  uint64_t assigned = 0;        // Bytes placed on it that its reports don't show yet.
+  bool displaced = false;  // Its address is taken to be another node's, so it is given nothing.
+  uint64_t assigned = 0;   // Bytes placed on it that its reports don't show yet.
   double given =
       0;            // All that has been placed on it, in units of its memory. Only differences mean anything.
   double kept = 0;  // The same, without the spares.
@@ -69,6 +70,7 @@ struct NodeInfo {
   Incarnation incarnation() const { return pulse.incarnation(); }
   bool draining() const { return pulse.draining(); }
   const std::string& address() const { return pulse.address(); }
+  wire::NodeName Name() const;
 };
 
 class Roster {
@@ -95,9 +97,12 @@ class Roster {
   wire::Heard Heard() const;
   void HeardElsewhere(const wire::Heard& nodes);
   void BeatsWereRead();
-  // Whether another server has, within a lease, heard a node that this one does not know, and that may have
-  // joined by this revision of the ledger.
-  bool StrangerHeardElsewhere(uint64_t joined_by) const;
+  // Whether another server has, within a lease, heard a node that this one does not know.
+  bool StrangerHeardElsewhere() const;
+  // Whether any server has heard it in the last few seconds.
+  bool HeardOfLate(const NodeInfo& node) const;
+  // Whether it is not heard, and another node answers at its address.
+  bool IsReplaced(const NodeInfo& node);
 
   // Null if the node has restarted since, or this server has never heard from it.
   const NodeInfo* FindIncarnation(Incarnation incarnation) const;
@@ -107,18 +112,24 @@ class Roster {
   // The node that sent this pulse from that host. Null if it is new and there is no room for it.
   NodeInfo* Enrol(const wire::NodePulse& pulse, const std::string& host);
 
+  NodeInfo* Enrol(const wire::NodeName& name);
   NodeInfo& operator[](NodeId id) { return nodes_[id]; }
   std::deque<NodeInfo>& nodes() { return nodes_; }
 
   const std::vector<NodeInfo*>& OnHost(const std::string& host) const;
+  size_t count_up() const { return count_up_; }
+  uint64_t goodbyes() const { return goodbyes_; }
   size_t hosts() const { return by_host_.size(); }
   uint64_t most_memory() const { return most_memory_; }  // That any node has had.
 
   void Connected(NodeInfo& node, wire::Channel& channel, const std::string& host);
   void Pulsed(NodeInfo& node, wire::NodePulse pulse);
   void Disconnected(NodeInfo& node);
+  void SaidGoodbye(NodeInfo& node);
   // This run of the node has, or has not, answered at its address.
   void Checked(NodeInfo& node, bool answered);
+  // The repair counts against the node for as long as the result is kept.
+  static std::shared_ptr<void> CountRepair(NodeInfo& node, uint64_t size);
   void Repaired(NodeInfo& node, wire::Answer answer, Time ordered);
 
   // The node is up. It sends no verdict unless there is an `on_verdict`.
@@ -126,11 +137,6 @@ class Roster {
   void Answered(NodeInfo& node, uint64_t order, wire::Verdict& verdict);
 
  private:
-  struct Sighting {
-    Time at;
-    uint64_t joined_at = 0;
-  };
-
   Time informed_since() const;
   void AwardAddress(const std::string& address);
 
@@ -142,11 +148,13 @@ class Roster {
   Time beats_read_ = kLongAgo;
   std::deque<NodeInfo> nodes_;
   std::unordered_map<Incarnation, NodeId> by_incarnation_;
-  std::deque<std::pair<Time, Incarnation>> ended_runs_;        // Of the nodes that restarted last.
-  std::unordered_map<Incarnation, Sighting> heard_elsewhere_;  // Of those that were not up here.
+  std::unordered_map<uint64_t, Time> heard_elsewhere_;  // By the hash of its name, if it was not up here.
+  std::unordered_map<uint64_t, NodeId> by_name_hash_;
   std::unordered_map<std::string, std::vector<NodeId>> by_address_;
   uint64_t answers_ = 0;                                             // To the checks of all nodes' addresses.
   std::unordered_map<std::string, std::vector<NodeInfo*>> by_host_;  // Those that are up.
+  size_t count_up_ = 0;
+  uint64_t goodbyes_ = 0;
   uint64_t most_memory_ = 0;
   uint64_t last_order_ = 0;
 };

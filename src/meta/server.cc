@@ -8,8 +8,6 @@
 namespace rangewell::meta {
 namespace {
 
-constexpr char kUnproven[] =
-    "no node has come to the key's meta server: start one, or check that server's --ledger";
 constexpr size_t kMaxPeers = wire::ConnectionBudgets::kMaxConnections;
 constexpr Duration kMaxIdleTime = 120s;
 constexpr Duration kListDownNodesFor = 10min;
@@ -39,13 +37,14 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
                      wire::ConnectionBudgets(std::min(self.config_.max_connections, kMaxPeers)),
                      [&self] { ++self.stats_.turned_away; });
   self.membership_.emplace(loop, ledger, self.config_, self.roster_, [&self] { self.FollowMap(); });
-  self.shards_.emplace(loop, self.config_.credentials, ledger, *self.membership_, self.roster_, self.stats_);
+  self.shards_.emplace(loop, self.config_.credentials, ledger, *self.membership_, self.roster_, self.stats_,
+                       [&self](NodeId node) { self.PulseSoon(node); });
   return server;
 }
 
 void Server::FollowMap() {
-  const bool new_pool = announced_pool_ != wire::PoolAndSite(membership_->map());
-  announced_pool_ = wire::PoolAndSite(membership_->map());
+  const uint64_t pool = membership_->map().pool_id();
+  const bool new_pool = std::exchange(announced_pool_, pool) != pool;
   if (new_pool) membership_->set_reception(reception_.Of(membership_->map()));
   shards_->FollowMap();
   // Nodes and clients hear of a new server at once. By the time they ask, all the servers they know may have
@@ -53,8 +52,8 @@ void Server::FollowMap() {
   std::vector<std::string> members;
   for (const wire::Member& member : membership_->map().members()) members.push_back(member.address());
   if (std::exchange(announced_members_, members) == members && !new_pool) return;
-  for (const auto& [node, peer] : node_peers_) SendPulse(peer);
   for (const auto& [id, peer] : peers_) {
+    if (peer.node_clock_ns) SendPulse(id);
     if (peer.follows_map) Send(id, 0, MapMessage());
   }
 }
@@ -72,7 +71,7 @@ wire::Message Server::MapMessage() const {
 void Server::CountReception() {
   const bool was_disowned = membership_->disowned();
   membership_->set_reception(reception_.Of(membership_->map()));
-  if (was_disowned && !membership_->disowned()) shards_->NodeUp();
+  if (was_disowned != membership_->disowned()) shards_->FollowMap();
 }
 
 void Server::Accept(std::unique_ptr<io::Stream> stream) {
@@ -89,14 +88,14 @@ void Server::Accept(std::unique_ptr<io::Stream> stream) {
 void Server::Close(uint64_t peer, const std::string& why) {
   auto closed = peers_.extract(peer);
   shards_->feed().StreamClosed(peer);
+  if (NodeInfo* node = closed.mapped().node) {
+    spdlog::warn("lost the node {}: {}", node->address(), why);
+    node_peers_.erase(node->id);
+    membership_->set_nodes_up(node_peers_.size());
+    shards_->NodeDown(node->id);
+    roster_.Disconnected(*node);
+  }
   if (reception_.Forget(peer)) CountReception();
-  NodeInfo* node = closed.mapped().node;
-  if (node == nullptr) return;
-  spdlog::warn("lost the node {}: {}", node->address(), why);
-  node_peers_.erase(node->id);
-  membership_->set_nodes_up(node_peers_.size());
-  shards_->NodeDown(node->id);
-  roster_.Disconnected(*node);
 }
 
 void Server::Send(uint64_t peer, uint64_t call, wire::Message message) {
@@ -117,6 +116,13 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
     if (peers_.at(peer).node != nullptr) return Close(peer, request.reason);
     stats_.denials += request.refusal == wire::DENIED ? 1 : 0;
     return respond(wire::VerdictMessage(request.refusal, request.reason));
+  }
+  if (message.has_announcement()) {
+    for (const wire::Announcement::Shard& shard : message.announcement().shards()) {
+      if (message.for_pool() == shards_->polls().pool_id())
+        shards_->polls().Adopt(shard.index(), shard.view(), membership_->id());
+    }
+    return respond(wire::VerdictMessage(wire::OK));
   }
   // A client takes that as it would a server that is down, and turns to the others.
   if (membership_->disowned() && !message.has_node_pulse() && peers_.at(peer).node == nullptr)
@@ -145,6 +151,8 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
       return respond(wire::VerdictMessage(wire::OK));
     case wire::Message::kDrain:
       return respond(Drain(message.drain()));
+    case wire::Message::kForget:
+      return Forget(message.forget(), respond);
     case wire::Message::kGetMap:
       peers_.at(peer).follows_map = true;
       return respond(MapMessage());
@@ -183,10 +191,6 @@ wire::Message Server::Lookup(const wire::Lookup& lookup, const std::string& read
   for (const wire::Lookup::Key& wanted : lookup.keys()) {
     wire::Placement& placement = *placements.add_placements();
     shards_->Lookup(wanted, reader_host, /*with_manifest=*/reader != nullptr, placement);
-    if (placement.answer() == wire::MISS && membership_->unproven()) {
-      placement.set_answer(wire::RETRY);
-      placement.set_reason(kUnproven);
-    }
     for (const auto* sources : {&placement.holders(), &placement.relays()}) {
       for (const std::string& source : *sources) {
         const NodeInfo* node = roster_.Find(source);
@@ -229,19 +233,19 @@ void Server::HandleChange(wire::Message& message, const std::string& writer_host
   if (!IsQualifiedKey(key)) return respond(wire::VerdictMessage(wire::INVALID, "the key is malformed"));
   if (membership_->ledger_lost()) return respond(wire::VerdictMessage(wire::NO_LEDGER));
   // Not a final answer: the trouble may be over, with the last attempt still waiting out its timeout.
-  if (records_stalled())
-    return respond(wire::VerdictMessage(wire::RETRY, "the ledger takes no records from the key's owner"));
+  if (logs_stalled())
+    return respond(wire::VerdictMessage(wire::RETRY, "the ledger takes no writes from the key's owner"));
   Shard* shard = shards_->ForKey(key);
-  if (shard == nullptr || !shard->loaded() || !membership_->confirmed()) {
+  if (shard == nullptr && membership_->unproven())
+    return respond(wire::VerdictMessage(
+        roster_.young() || !shards_->Owns(key) ? wire::RETRY : wire::UNAVAILABLE, Membership::kUnproven));
+  if (shard == nullptr || !membership_->confirmed()) {
     return respond(wire::VerdictMessage(wire::RETRY, "the key's shard has no confirmed owner"));
   }
-  if (shard->salvage().closed())
-    return respond(wire::VerdictMessage(wire::RETRY, "records of the key's shard are being rebuilt"));
   if (shard->closing())
     return respond(wire::VerdictMessage(wire::RETRY, "the key's shard is being handed over"));
   if (message.has_place()) return respond(shard->Place(message.place(), writer_host));
   if (message.has_commit()) return shard->Commit(*message.mutable_commit(), writer_host, respond);
-  if (membership_->unproven()) return respond(wire::VerdictMessage(wire::RETRY, kUnproven));
   shard->Remove(message.remove(), respond);
 }
 
@@ -271,15 +275,45 @@ wire::Message Server::Drain(const wire::Drain& drain) {
   return wire::VerdictMessage(wire::OK);
 }
 
+// Each server sees to its own shards, so the operator asks them all.
+void Server::Forget(const wire::Forget& forget, const Respond& respond) {
+  const std::string& dead = forget.address();
+  const auto heard = [&](const NodeInfo& node) {
+    return node.address() == dead && roster_.HeardOfLate(node);
+  };
+  if (std::ranges::any_of(roster_.nodes(), heard) ||
+      std::ranges::count(membership_->map().members(), dead, &wire::Member::address) > 0)
+    return respond(wire::VerdictMessage(wire::INVALID, dead + " has just been heard from: stop it first"));
+  if (!shards_->AllOpen()) return respond(wire::VerdictMessage(wire::RETRY, "shards are changing hands"));
+  if (forget.dry_run()) return respond(wire::VerdictMessage(shards_->Names(dead) ? wire::OK : wire::MISS));
+
+  const auto waiting = std::make_shared<size_t>(1);
+  const auto counted = [waiting, respond] {
+    if (--*waiting == 0) respond(wire::VerdictMessage(wire::OK));
+  };
+  shards_->ForEach([&](Shard& shard) {
+    ++*waiting;
+    shard.tenure().views().Forget(dead);
+    shard.tenure().log().WhenCounted(counted);
+  });
+  counted();
+}
+
 void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
-  if (pulse.choosing()) return SendPulse(peer);
-  membership_->Witness(pulse);
-  pulse.clear_witnessed();
-  if (reception_.Note(peer, pulse, loop_.Now())) CountReception();
   Peer& self = peers_.at(peer);
+  if (pulse.goodbye()) {
+    if (self.node != nullptr) roster_.SaidGoodbye(*self.node);
+    return Close(peer, "it has been stopped");
+  }
+  if (!std::exchange(self.node_clock_ns, pulse.clock_ns())) self.channel->LimitSilence(kSilenceLimit);
+  if (pulse.choosing()) return SendPulse(peer);
+  if (reception_.Note(peer, pulse)) CountReception();
+
   const bool stranger = reception_.IsStranger(peer, membership_->map());
   if (self.node != nullptr && stranger)
     return Close(peer, "it belongs to another pool, or follows another ledger");
+  if (self.node != nullptr && shards_->IsOverdue(self.node->id))
+    return Close(peer, "it does not answer a shard's new owner");
   if (self.node == nullptr && !stranger && pulse.dialed() == address()) {
     NodeInfo* node = roster_.Enrol(pulse, self.host);
     if (node == nullptr) return Close(peer, "it cannot be enrolled");
@@ -287,50 +321,59 @@ void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
     node_peers_[node->id] = peer;
     membership_->set_nodes_up(node_peers_.size());
     roster_.Connected(*node, *self.channel, self.host);
-    node->channel->LimitSilence(kSilenceLimit);
     self.node = node;
-    shards_->NodeUp();
   }
   if (self.node != nullptr) {
     membership_->NoteDomain(pulse.domain());
     bool drain_begins = pulse.draining() && !self.node->draining();
     roster_.Pulsed(*self.node, std::move(pulse));
     address_checks_.Check(*self.node);
+    if (self.node->pulse.lease_overdue()) shards_->polls().NoteOverdue();
     if (drain_begins) shards_->ReviewAll();
   }
   SendPulse(peer);
 }
 
+void Server::PulseSoon(NodeId node) {
+  pulses_due_.insert(node);
+  if (pulse_timer_->pending()) return;
+  pulse_timer_->Set(loop_.Now(), [this] {
+    for (NodeId due : std::exchange(pulses_due_, {})) {
+      if (const auto peer = node_peers_.find(due); peer != node_peers_.end()) SendPulse(peer->second);
+    }
+  });
+}
+
 void Server::SendPulse(uint64_t peer) {
+  const wire::PoolMap& map = membership_->map();
   wire::Message answer;
   wire::MetaPulse& reply = *answer.mutable_meta_pulse();
-  reply.set_pool_id(membership_->map().pool_id());
-  reply.set_revision(membership_->revision());
-  *reply.mutable_progress() = membership_->progress();
-  reply.set_confirmed(membership_->confirmed());
+  reply.set_pool_id(map.pool_id());
+  reply.set_generation(map.generation());
+  reply.set_shard_count(map.shards_size());
+  reply.set_member(membership_->id());
+  reply.set_confirmed_for_us(wire::ToMicros(membership_->confirmed_until() - loop_.Now()));
+  reply.set_node_clock_ns(peers_.at(peer).node_clock_ns.value_or(0));
   for (const std::string& place : ledger_.vetted_addresses()) reply.add_ledger(StableHash(place));
-  reply.set_site(membership_->map().site());
-  *reply.mutable_moves() = membership_->map().moves();
-  reply.set_disowned(membership_->disowned());
-  reply.set_nodes(static_cast<uint32_t>(membership_->nodes_joined()));
+  reply.set_nodes(static_cast<uint32_t>(membership_->nodes_of_pool()));
+  reply.set_nodes_served(static_cast<uint32_t>(membership_->nodes_served()));
   reply.add_metas(address());
-  for (const wire::Member& member : membership_->map().members()) {
+  for (const wire::Member& member : map.members()) {
+    reply.add_members(member.id());
     if (member.address() != address()) reply.add_metas(member.address());
   }
-  if (const NodeInfo* node = peers_.at(peer).node) {
-    for (uint32_t shard : shards_->ShardsOfferedTo(node->id)) {
-      reply.add_shards(shard);
-      if (shards_->Find(shard)->salvage().HeldFor(node->id)) reply.add_salvaging(shard);
-    }
+  if (const NodeInfo* node = peers_.at(peer).node; node != nullptr && !reception_.IsStranger(peer, map)) {
     reply.set_unreachable(node->reach == NodeInfo::kUnreachable);
-    reply.set_node_clock_ns(node->pulse.clock_ns());
-    shards_->TellIfAwaited(*node, reply);
+    reply.set_clock_ns(node->pulsed_at.time_since_epoch().count());
+    shards_->FillPulse(*node, reply);
   }
   Send(peer, 0, std::move(answer));
 }
 
 void Server::HandleReport(NodeInfo& node, wire::Message& message) {
   if (message.has_verdict()) roster_.Answered(node, message.id(), *message.mutable_verdict());
+  for (const wire::ShardReport& report : message.shard_reports().reports()) shards_->TakeReport(node, report);
+  if (message.has_vote()) shards_->polls().TakeVote(node.id, message.vote());
   if (message.has_inventory()) {
     shards_->TakeInventory(node.id, message.inventory());
     // It queues behind the orders that these items caused, so a node cannot cause them faster than it obeys.
@@ -364,14 +407,18 @@ wire::Description Server::DescribeAfresh() {
   description.set_lookups(stats_.lookups);
   shards_->RefreshCensuses();
   std::map<NodeId, uint64_t> stranded;
+  std::set<std::string> awaited;
   shards_->ForEach([&](Shard& shard) {
-    bool served = membership_->confirmed() && !records_stalled() && shard.HeardFromAllNodes();
+    bool served = membership_->confirmed() && !logs_stalled() && shard.HeardFromAllNodes();
     description.set_shards_served(description.shards_served() + (served ? 1 : 0));
     description.set_objects(description.objects() + shard.objects());
     description.set_under_replicated(description.under_replicated() + shard.census().under_replicated);
     description.set_single_copy(description.single_copy() + shard.census().single_copies);
     for (const auto& [node, count] : shard.census().stranded) stranded[node] += count;
+    awaited.insert(shard.tenure().views().awaited_servers().begin(),
+                   shard.tenure().views().awaited_servers().end());
   });
+  description.mutable_awaited_servers()->Assign(awaited.begin(), awaited.end());
   for (const NodeInfo& node : roster_.nodes()) {
     if (node.displaced || (!node.up() && loop_.Now() - node.down_since > kListDownNodesFor)) continue;
     wire::Description::Node& listed = *description.add_nodes();

@@ -31,9 +31,10 @@ class Server {
   const Membership& membership() const { return *membership_; }
   const std::deque<NodeInfo>& nodes() { return roster_.nodes(); }
   // False from when it gives the key's shard up, which may be long before the map says so.
-  bool Owns(const std::string& key) const { return shards_->ForKey(key) != nullptr; }
-  // The ledger takes no records from this server, although it takes its beats.
-  bool records_stalled() const { return shards_->records_stalled(); }
+  bool Owns(const std::string& key) const { return shards_->Owns(key); }
+  // The ledger takes no entry of this server's logs, although it takes its beats.
+  bool logs_stalled() const { return shards_->logs_stalled(); }
+  uint64_t lease_renewals() { return shards_->polls().renewals(); }
   bool mirrors_caught_up() const { return shards_->mirrors_caught_up(); }
   wire::Description Describe();
 
@@ -41,8 +42,9 @@ class Server {
   struct Peer {
     std::unique_ptr<wire::Channel> channel;
     std::string host;
-    NodeInfo* node = nullptr;  // If this is a node's stream.
-    bool follows_map = false;  // It has asked for the map.
+    NodeInfo* node = nullptr;              // If this is a node's stream.
+    std::optional<int64_t> node_clock_ns;  // In its latest pulse, even if it is a stranger.
+    bool follows_map = false;              // It has asked for the map.
   };
 
   Server(io::Loop& loop, const ledger::Ledger& ledger, Config config)
@@ -60,8 +62,10 @@ class Server {
   void HandleChange(wire::Message& message, const std::string& writer_host, const Respond& respond);
   Respond Measured(const wire::Message& change, Respond respond);
   wire::Message Drain(const wire::Drain& drain);
+  void Forget(const wire::Forget& forget, const Respond& respond);
   void HandlePulse(uint64_t peer, wire::NodePulse& pulse);
   void SendPulse(uint64_t peer);
+  void PulseSoon(NodeId node);
   void HandleReport(NodeInfo& node, wire::Message& message);
   wire::Message Lookup(const wire::Lookup& lookup, const std::string& reader_host, wire::Channel* reader);
   void Spread(const wire::Spread& spread, const std::string& reader_host, const Respond& respond);
@@ -75,6 +79,8 @@ class Server {
   std::map<uint64_t, Peer> peers_;
   std::map<NodeId, uint64_t> node_peers_;
   uint64_t last_peer_ = 0;
+  std::set<NodeId> pulses_due_;
+  std::unique_ptr<io::Timer> pulse_timer_ = loop_.NewTimer();
   Reception reception_;
   uint64_t announced_pool_ = 0;
   std::vector<std::string> announced_members_;

@@ -1,39 +1,40 @@
 // What all of a server's shards share.
 #pragma once
 
-#include <functional>
-
 #include "base/budget.h"
+#include "meta/announcer.h"
 #include "meta/feed.h"
+#include "meta/log_reader.h"
+#include "meta/log_writer.h"
 #include "meta/membership.h"
-#include "meta/record_budget.h"
-#include "meta/record_loader.h"
-#include "meta/record_log.h"
-#include "meta/registry_reader.h"
+#include "meta/polls.h"
 #include "meta/repair_queue.h"
 #include "meta/roster.h"
 #include "meta/standby.h"
 #include "meta/stats.h"
-#include "meta/witnesses.h"
 #include "wire/fair_queue.h"
 
 namespace rangewell::meta {
 
 struct Services {
   io::Loop& loop;
-  const ledger::Ledger& ledger;
+  access::CredentialsPtr credentials;
+  ledger::Ledger& ledger;
   Membership& membership;
   Roster& roster;
-  RecordLog& records;
-  RecordLoader& loader;
-  RegistryReader& registries;
-  Witnesses& witnesses;
-  Feed& feed;
-  Standby& standby;
   Stats& stats;
+  std::function<void(NodeId)> pulse_soon;  // The shards have news for that node.
+  Feed feed;
+
+  LogWriter writer{loop, ledger, membership};
+  NodeLists lists{loop, roster, writer};
+  LogReader reader{loop, ledger, membership, lists};
+  Standby standby{loop, credentials, membership, roster};
+  Polls polls{loop, roster};
+  Announcer announcer{loop, credentials, membership};
   uint32_t default_replicas = 0;  // These two follow the map.
   bool shedding = false;
-  RecordBudget::Totals record_totals = {};
+  uint32_t last_attachment = 0;
   // For the manifests that no stored bytes pay for: see Catalog::KeepManifest.
   Budget unbacked_manifests{64 * kMiB};
   RepairQueue repairs{loop};

@@ -23,15 +23,21 @@ Settings WishesOf(const Config& config) {
   Settings wishes;
   wishes.set_replicas(config.replicas.value_or(0));
   if (config.shedding) wishes.set_shedding(*config.shedding ? Settings::ON : Settings::OFF);
+  if (config.outage_limit) wishes.mutable_outage_limit()->set_seconds(*config.outage_limit / 1s);
   return wishes;
 }
 
-void GrantCommonWishes(wire::PoolMap& map) { map.mutable_settings()->MergeFrom(UnanimousWishes(map)); }
+void GrantCommonWishes(wire::PoolMap& map) {
+  const Settings wishes = UnanimousWishes(map);
+  if (wishes.has_outage_limit()) map.mutable_settings()->clear_outage_limit();
+  map.mutable_settings()->MergeFrom(wishes);
+}
 
 void GrantSaferWishes(wire::PoolMap& map) {
   Settings wishes = UnanimousWishes(map);
   if (wishes.replicas() < wire::ReplicasOf(map)) wishes.clear_replicas();
   if (wishes.shedding() == Settings::ON) wishes.clear_shedding();
+  wishes.clear_outage_limit();
   map.mutable_settings()->MergeFrom(wishes);
   // What two servers ask for is no slip, and those that are gone may be their own earlier runs.
   if (map.members_size() < 2) return;
@@ -83,6 +89,9 @@ void WarnOfUngrantedWishes(const wire::PoolMap& map, const Settings& wishes) {
   if (wishes.replicas() != 0 && wishes.replicas() != wire::ReplicasOf(map))
     spdlog::warn("--replicas {} is ignored, since the pool has {}. {}", wishes.replicas(),
                  wire::ReplicasOf(map), kAdvice);
+  if (wishes.has_outage_limit() && wishes.outage_limit().seconds() != wire::OutageLimitOf(map) / 1s)
+    spdlog::warn("--outage-limit is ignored, since the pool has {}. {}", wire::OutageLimitOf(map) / 1s,
+                 kAdvice);
   if (wishes.shedding() != Settings::UNSET && (wishes.shedding() == Settings::ON) != wire::Sheds(map))
     spdlog::warn("--shedding is ignored, since the pool has it {}. {}", wire::Sheds(map) ? "on" : "off",
                  kAdvice);

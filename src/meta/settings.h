@@ -1,4 +1,4 @@
-// The number of replicas, and whether spares are shed, belong to the pool and are in its map.
+// The number of replicas, shedding and the outage limit belong to the pool, and are in its map.
 //
 // A server's flags are only wishes. A setting changes if every server has the same wish, and to fewer
 // replicas only as a server starts. So a rolling restart changes it, and one mistaken flag does not.

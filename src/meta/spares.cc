@@ -27,7 +27,7 @@ bool Spares::CanKeep(const Copy& copy) const {
 }
 
 bool Spares::MayMakeSpares(const Entry& entry) const {
-  return services_.shedding && entry.may_shed && entry.phase == Entry::kLive &&
+  return services_.shedding && entry.origin.may_shed && entry.phase == Entry::kLive &&
          std::ranges::count_if(entry.copies, [&](const Copy& copy) { return CanKeep(copy); }) > 1;
 }
 

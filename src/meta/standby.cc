@@ -1,6 +1,9 @@
 #include "meta/standby.h"
 
-#include "base/ids.h"
+#include <algorithm>
+#include <set>
+#include <utility>
+
 #include "wire/fields.h"
 
 namespace rangewell::meta {
@@ -13,15 +16,24 @@ constexpr Duration kRetryAfter = 100ms;
 
 void Standby::FollowMap() {
   const wire::PoolMap& map = membership_.map();
-  if (std::exchange(pool_id_, map.pool_id()) != map.pool_id()) ForgetAll();
+  if (map.pool_id() == 0) return;
+  if (std::exchange(pool_id_, map.pool_id()) != map.pool_id())
+    mirrors_ = std::vector<Mirror>(map.shards_size());
+  if (std::exchange(member_, membership_.id()) != membership_.id()) caught_up_ = false;
+
   std::set<uint64_t> owners;
   for (uint32_t shard = 0; shard < mirrors_.size(); ++shard) {
     const wire::Member* owner = wire::OwnerOf(map, shard);
     const wire::Member* standby = wire::StandbyOf(map, shard);
-    bool follows = owner != nullptr && standby != nullptr && standby->id() == membership_.id();
-    mirrors_[shard].owner = follows ? owner->id() : 0;
-    if (follows) owners.insert(owner->id());
+    const uint64_t followed =
+        owner != nullptr && standby != nullptr && standby->id() == member_ ? owner->id() : 0;
+    if (followed != 0) owners.insert(followed);
+    Mirror& mirror = mirrors_[shard];
+    if (std::exchange(mirror.owner, followed) == followed) continue;
+    mirror.following = false;
+    Replace(mirror.incoming, nullptr);
   }
+
   std::erase_if(links_, [&](const auto& link) { return !owners.contains(link.first); });
   for (uint64_t owner : owners) {
     Link& link = links_[owner];
@@ -30,136 +42,140 @@ void Standby::FollowMap() {
             loop_.NewTimer()};
     Ask(owner);
   }
-  tidy_timer_->Set(loop_.Now() + kLease, [this] { Tidy(); });
+  if (!tidy_timer_->pending()) Tidy();
 }
 
-// A mirror that is no longer followed stays useful until its lease is over, above all to a new owner.
-// Freeing a large one takes a while, so only one goes in each turn of the loop.
-void Standby::Tidy() {
-  const auto unfollowed = std::ranges::find_if(mirrors_, [](const Mirror& mirror) {
-    return mirror.owner == 0 && !mirror.inherited && (mirror.incoming || !mirror.entries.empty());
-  });
-  if (!handed_over_.empty()) {
-    handed_over_.erase(handed_over_.begin());
-  } else if (unfollowed != mirrors_.end()) {
-    *unfollowed = {};
-  } else {
-    return;
+// Another server has long been there to answer instead.
+bool Standby::IsOutOfDate(uint32_t shard) const {
+  const Time now = loop_.Now();
+  return now - kLease >= std::max(mirrors_[shard].fed_at, membership_.confirmed_since()) &&
+         membership_.map().shards(static_cast<int>(shard)).owner() != membership_.id();
+}
+
+void Standby::Keep(uint32_t shard, std::shared_ptr<Index> index) {
+  Replace(mirrors_[shard].index, std::move(index));
+  mirrors_[shard].fed_at = loop_.Now();
+  mirrors_[shard].following = false;
+}
+
+void Standby::Replace(std::shared_ptr<Index>& index, std::shared_ptr<Index> next) {
+  if (index && index != next) {
+    discarded_.push_back(std::move(index));
+    tidy_timer_->Set(loop_.Now(), [this] { Tidy(); });
   }
-  tidy_timer_->Set(loop_.Now(), [this] { Tidy(); });
+  index = std::move(next);
 }
 
-void Standby::KeepHandedOver(uint32_t shard, Entries entries, Time good_until) {
-  handed_over_[shard] = {.entries = std::move(entries), .good_until = good_until};
-  tidy_timer_->Set(loop_.Now() + kLease, [this] { Tidy(); });
-}
-
-void Standby::Forget(uint32_t shard, const std::string& key) {
-  mirrors_[shard].entries.erase(key);
-  if (auto kept = handed_over_.find(shard); kept != handed_over_.end()) kept->second.entries.erase(key);
-}
-
-void Standby::Disinherit(uint32_t shard) {
-  if (shard < mirrors_.size() && std::exchange(mirrors_[shard].inherited, false))
-    tidy_timer_->Set(loop_.Now() + kLease, [this] { Tidy(); });
-}
-
-const wire::Changes::Change* Standby::Inherited(uint32_t shard, const std::string& key) const {
-  const Mirror& mirror = mirrors_[shard];
-  const auto found = mirror.entries.find(key);
-  return mirror.inherited && found != mirror.entries.end() ? &found->second : nullptr;
+// Freeing a large index takes a while, so only one goes in each turn of the loop.
+void Standby::Tidy() {
+  for (uint32_t shard = 0; discarded_.empty() && shard < mirrors_.size(); ++shard) {
+    if (mirrors_[shard].owner == 0 && IsOutOfDate(shard)) Replace(mirrors_[shard].index, nullptr);
+  }
+  tidy_timer_->Set(loop_.Now() + (discarded_.empty() ? kLease : 0s), [this] { Tidy(); });
+  if (!discarded_.empty()) discarded_.pop_front();
 }
 
 bool Standby::caught_up() const {
   return caught_up_ |= std::ranges::all_of(mirrors_, [&](const Mirror& mirror) {
-           return mirror.owner == 0 || loop_.Now() < mirror.good_until;
+           return mirror.owner == 0 || (mirror.following && !mirror.incoming);
          });
-}
-
-void Standby::ForgetAll() {
-  caught_up_ = false;
-  links_.clear();
-  handed_over_.clear();
-  mirrors_ = std::vector<Mirror>(membership_.map().shards_size());
 }
 
 void Standby::Ask(uint64_t owner) {
   wire::Message call;
-  call.set_for_pool(membership_.map().pool_id());
+  call.set_for_pool(pool_id_);
   wire::Sync& sync = *call.mutable_sync();
   sync.set_member(membership_.id());
-  sync.set_nodes(static_cast<uint32_t>(count_nodes_()));
+  sync.set_nodes(static_cast<uint32_t>(roster_.count_up()));
   for (uint32_t shard = 0; shard < mirrors_.size(); ++shard) {
-    if (mirrors_[shard].owner == owner) sync.add_shards(shard);
+    if (mirrors_[shard].owner != owner) continue;
+    sync.add_shards(shard);
+    if (mirrors_[shard].following) sync.add_following(shard);
   }
   if (Time& told = links_.at(owner).told_of_nodes; loop_.Now() >= told + kPulseInterval) {
     told = loop_.Now();
     *sync.mutable_heard() = roster_.Heard();
   }
-  links_.at(owner).caller->Call(
-      call, kSyncTimeout, [this, owner, asked = loop_.Now()](wire::Message* answer) {
-        Link& link = links_.at(owner);
-        if (answer == nullptr || !answer->has_changes()) {
-          // The changes in a lost answer are not sent again, so start over on a new stream.
-          link.caller->HangUp("it did not answer a sync");
-          membership_.PollNow();  // It may have handed its shards over and gone.
-          return link.retry->Set(loop_.Now() + kRetryAfter, [this, owner] { Ask(owner); });
-        }
-        Apply(owner, *answer->mutable_changes(), asked);
-        if (answer->map_version() != wire::Fingerprint(membership_.map())) membership_.PollNow();
-        Ask(owner);
-      });
+
+  links_.at(owner).caller->Call(call, kSyncTimeout, [this, owner](wire::Message* answer) {
+    Link& link = links_.at(owner);
+    if (answer == nullptr || !answer->has_changes() || !Apply(owner, answer->changes())) {
+      // The changes in a lost answer are not sent again, so start over on a new stream.
+      link.caller->HangUp("it did not answer a sync");
+      membership_.PollNow();  // It may have handed its shards over and gone.
+      return link.retry->Set(loop_.Now() + kRetryAfter, [this, owner] { Ask(owner); });
+    }
+    if (answer->map_version() != wire::Fingerprint(membership_.map())) membership_.PollNow();
+    Ask(owner);
+  });
 }
 
-void Standby::Apply(uint64_t owner, wire::Changes& changes, Time asked) {
-  auto followed = [&](uint32_t shard) {
-    return shard < mirrors_.size() && mirrors_[shard].owner == owner ? &mirrors_[shard] : nullptr;
-  };
+bool Standby::Apply(uint64_t owner, const wire::Changes& changes) {
+  Link& link = links_.at(owner);
+  if (changes.first_node() > link.nodes.size() || changes.whole_size() != changes.terms_size()) return false;
+  link.nodes.resize(changes.first_node());
+  for (const wire::NodeName& name : changes.nodes()) {
+    const NodeInfo* node = roster_.Enrol(name);
+    if (node == nullptr) return false;
+    link.nodes.push_back(node->id);
+  }
+
   for (uint32_t shard : changes.restarted()) {
-    if (Mirror* mirror = followed(shard)) mirror->incoming.emplace();
+    if (shard >= mirrors_.size() || mirrors_[shard].owner != owner) continue;
+    mirrors_[shard].following = true;
+    Replace(mirrors_[shard].incoming, std::make_shared<Index>());
   }
-  for (wire::Changes::Change& change : *changes.mutable_changes()) {
-    Mirror* mirror = followed(ShardOf(StableHash(change.key()), mirrors_.size()));
-    if (mirror == nullptr) continue;
-    Entries& entries = mirror->incoming ? *mirror->incoming : mirror->entries;
-    std::string key = std::move(*change.mutable_key());
-    if (change.holders().empty()) {
-      entries.erase(key);
-    } else {
-      entries[std::move(key)] = std::move(change);
-    }
+  const auto followed = [&](uint32_t shard) {
+    return shard < mirrors_.size() && mirrors_[shard].owner == owner && mirrors_[shard].following;
+  };
+  for (const wire::Changes::Change& change : changes.changes()) {
+    if (!followed(change.shard())) continue;
+    Mirror& mirror = mirrors_[change.shard()];
+    if (!Apply(link, change, mirror.incoming ? *mirror.incoming : *mirror.index)) return false;
   }
-  for (uint32_t shard : changes.current()) {
-    Mirror* mirror = followed(shard);
-    if (mirror == nullptr) continue;
-    if (mirror->incoming) mirror->entries = *std::exchange(mirror->incoming, std::nullopt);
-    mirror->good_until = asked + kLease;
+  for (int i = 0; i < changes.whole_size(); ++i) {
+    if (!followed(changes.whole(i))) continue;
+    Mirror& mirror = mirrors_[changes.whole(i)];
+    if (mirror.incoming) Replace(mirror.index, std::exchange(mirror.incoming, nullptr));
+    mirror.index->terms = {changes.terms(i)};
   }
+  const Time now = loop_.Now();
+  for (uint32_t shard = 0; shard < mirrors_.size(); ++shard) {
+    if (followed(shard) && !mirrors_[shard].incoming) mirrors_[shard].fed_at = now;
+  }
+  return true;
+}
+
+bool Standby::Apply(const Link& link, const wire::Changes::Change& change, Index& index) {
+  const auto unnamed = [&](uint32_t node) { return node >= link.nodes.size(); };
+  if (change.key().empty()) {
+    if (!unnamed(change.node())) index.SetKnown(link.nodes[change.node()], change.known());
+    return !unnamed(change.node());
+  }
+  if (std::ranges::any_of(change.nodes(), unnamed) || std::ssize(change.states()) != change.nodes_size())
+    return false;
+
+  Entry* entry = index.Find(change.key());
+  if (change.nodes().empty()) {
+    if (entry != nullptr) index.Erase(*entry);
+    return true;
+  }
+  if (entry == nullptr) entry = &index.Add(change.key());
+  entry->version = wire::VersionOf(change.version());
+  entry->digest = change.digest();
+  entry->copies.clear();
+  for (int i = 0; i < change.nodes_size(); ++i) {
+    const auto state = static_cast<Copy::State>(change.states()[i]);
+    entry->copies.push_back({link.nodes[change.nodes(i)], std::min(state, Copy::kAway)});
+  }
+  return true;
 }
 
 bool Standby::Lookup(uint32_t shard, const std::string& key, wire::Placement& placement) const {
-  if (shard < mirrors_.size() && Grant(mirrors_[shard], key, placement)) return true;
-  auto kept = handed_over_.find(shard);
-  return kept != handed_over_.end() && Grant(kept->second, key, placement);
-}
-
-bool Standby::Grant(const Mirror& mirror, const std::string& key, wire::Placement& placement) const {
-  Duration lease = mirror.good_until - loop_.Now();
-  if (lease <= 0s) return false;
-  auto found = mirror.entries.find(key);
-  if (found == mirror.entries.end()) {
-    placement.set_absent_from_mirror(true);
-    return false;
-  }
-  const wire::Changes::Change* entry = &found->second;
-  placement.Clear();
-  placement.set_answer(wire::OK);
-  placement.set_lease_us(wire::ToMicros(lease));
-  *placement.mutable_version() = entry->version();
-  placement.set_digest(entry->digest());
-  *placement.mutable_holders() = entry->holders();
-  placement.set_more_holders(true);  // The mirror may be behind.
-  return true;
+  if (shard >= mirrors_.size() || !mirrors_[shard].index || IsOutOfDate(shard)) return false;
+  if (mirrors_[shard].index->Suggest(key, roster_, placement)) return true;
+  placement.set_absent_from_mirror(true);
+  return false;
 }
 
 }  // namespace rangewell::meta

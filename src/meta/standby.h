@@ -1,85 +1,71 @@
-// Mirrors of the shards that this server would own next, from which it answers lookups when the owner can't.
+// The indexes that a server has of shards which it does not serve: mirrors of those that it would own next,
+// and what it knew of those that it has owned. It answers lookups from them when the owner can't.
 #pragma once
 
+#include <deque>
 #include <map>
-#include <optional>
+#include <memory>
 
+#include "meta/index.h"
 #include "meta/membership.h"
-#include "meta/roster.h"
 #include "wire/caller.h"
 
 namespace rangewell::meta {
 
-// A mirror may be behind, so it never says "miss". What it does say is safe for what is left of one lease,
-// counted from when it last asked a confirmed owner for changes and got them all.
 class Standby {
  public:
-  // `count_nodes` says how many nodes this server could attach to a shard at once.
-  Standby(io::Loop& loop, access::CredentialsPtr credentials, Membership& membership, const Roster& roster,
-          std::function<size_t()> count_nodes)
+  Standby(io::Loop& loop, access::CredentialsPtr credentials, Membership& membership, Roster& roster)
       : loop_(loop),
         credentials_(std::move(credentials)),
         membership_(membership),
         roster_(roster),
-        count_nodes_(std::move(count_nodes)),
         tidy_timer_(loop.NewTimer()) {}
 
   void FollowMap();
 
-  // Keeps what this server knew of a shard that it is handing over, for clients that cannot reach the new
-  // owner yet. That is safe until `good_until`, a lease from now at most, since the new owner allows for such
-  // leases.
-  using Entries = std::map<std::string, wire::Changes::Change>;
-  void KeepHandedOver(uint32_t shard, Entries entries, Time good_until);
-
-  // A mirror can outlive the objects in it. No read of them can succeed, but a stat would still describe
-  // them. So a server forgets what it retires itself, and everything when it finds that it was expelled.
-  void Forget(uint32_t shard, const std::string& key);
-  void ForgetAll();
-
-  // For the shard's new owner. A mirror that is still good at the takeover lacks no removal that its holders
-  // have not carried out, and no other can be made without the new owner. So that may go on using it.
-  void Inherit(uint32_t shard) { mirrors_[shard].inherited = loop_.Now() < mirrors_[shard].good_until; }
-  void Disinherit(uint32_t shard);
-  bool HasInherited(uint32_t shard) const {
-    return mirrors_[shard].inherited && !mirrors_[shard].entries.empty();
-  }
-  const wire::Changes::Change* Inherited(uint32_t shard, const std::string& key) const;
+  // For the shard's owner. Null if there is none.
+  const std::shared_ptr<Index>& IndexOf(uint32_t shard) const { return mirrors_[shard].index; }
+  Time FedAt(uint32_t shard) const { return mirrors_[shard].fed_at; }
+  void Keep(uint32_t shard, std::shared_ptr<Index> index);
 
   // Whether it has every mirror that it should, or has had since it joined.
   bool caught_up() const;
 
-  // False if it has nothing to offer. `placement` then keeps its answer, and may gain `absent_from_mirror`.
+  // An index may be behind, so this never says "miss". If it is false, `placement` keeps its answer, and may
+  // gain `absent_from_mirror`.
   bool Lookup(uint32_t shard, const std::string& key, wire::Placement& placement) const;
 
  private:
   struct Mirror {
-    uint64_t owner = 0;  // The member that it follows, if any.
-    Entries entries;
-    std::optional<Entries> incoming;  // A fresh copy, which replaces `entries` when it is whole.
-    Time good_until = kLongAgo;
-    bool inherited = false;
+    uint64_t owner = 0;      // The member that it should follow, if any.
+    bool following = false;  // It has had every change since a copy began.
+    std::shared_ptr<Index> index;
+    std::shared_ptr<Index> incoming;  // A fresh copy, which replaces `index` when it is whole.
+    Time fed_at = kLongAgo;
   };
   struct Link {
     std::unique_ptr<wire::Caller> caller;
     std::unique_ptr<io::Timer> retry;
     Time told_of_nodes = kLongAgo;
+    std::vector<NodeId> nodes = {};  // By the owner's numbers for them.
   };
 
-  bool Grant(const Mirror& mirror, const std::string& key, wire::Placement& placement) const;
   void Ask(uint64_t owner);
-  void Apply(uint64_t owner, wire::Changes& changes, Time asked);
+  bool Apply(uint64_t owner, const wire::Changes& changes);
+  static bool Apply(const Link& link, const wire::Changes::Change& change, Index& index);
+  bool IsOutOfDate(uint32_t shard) const;
+  void Replace(std::shared_ptr<Index>& index, std::shared_ptr<Index> next);
   void Tidy();
 
   io::Loop& loop_;
   access::CredentialsPtr credentials_;
   Membership& membership_;
-  const Roster& roster_;
-  std::function<size_t()> count_nodes_;
+  Roster& roster_;
   uint64_t pool_id_ = 0;
+  uint64_t member_ = 0;
   mutable bool caught_up_ = false;
   std::vector<Mirror> mirrors_;
-  std::map<uint32_t, Mirror> handed_over_;
+  std::deque<std::shared_ptr<Index>> discarded_;
   std::map<uint64_t, Link> links_;
   std::unique_ptr<io::Timer> tidy_timer_;
 };

@@ -16,7 +16,7 @@ constexpr Duration kScatterPerReplica = 5ms;
 constexpr Duration kMostScatter = 3s;
 static_assert(kGrace + kMostScatter < kLease);
 constexpr Duration kRetryRepairAfter = 500ms;
-constexpr Duration kKeepLostRecordFor = 10min;
+constexpr size_t kLostEntriesKept = 4096;  // Or half of all, if that is more.
 constexpr Duration kAwaitInventories = 50ms;
 constexpr int kReviewsPerTurn = 64;
 // A takeover leads to orders for every object, which must not be queued faster than the nodes take them.
@@ -76,9 +76,12 @@ void Upkeep::ReviewAll() {
 
 void Upkeep::ContinuePass() {
   for (int i = 0; i < kReviewsPerTurn; ++i) {
+    if (!passed_) lost_ = 0;
     Entry* entry = catalog_.Next(passed_);
     if (entry == nullptr) {
       passed_.reset();
+      if (lost_ > std::max(kLostEntriesKept, catalog_.size() / 2))
+        services_.loop.Post(lifetime_.Guard([this] { catalog_.ForgetAbsentNodes([this] { ReviewAll(); }); }));
       passing_ = std::exchange(pass_again_, false);
       if (!passing_) return;
     } else {
@@ -105,7 +108,7 @@ void Upkeep::ReviewNow(Entry& entry) {
     case Catalog::Standing::kUnknown:
       return Review(entry, std::min(next, now + kLease));
     case Catalog::Standing::kLost:
-      return Review(entry, std::min(next, TidyAway(entry)));
+      return TidyAway(entry);
   }
 }
 
@@ -118,24 +121,21 @@ Time Upkeep::NextRetry(Duration pause) {
   return last_retry_ + pause;
 }
 
-// This, Repair and TidyAway return when the entry should next be looked at.
+// This and Repair return when the entry should next be looked at.
 Time Upkeep::NoteAbsences(Entry& entry) {
   Time now = services_.loop.Now();
   Time next = kNever;
   for (const Copy& copy : entry.copies) {
     const NodeInfo& node = services_.roster[copy.node];
-    if (copy.state == Copy::kRelay && !node.up()) catalog_.Set(entry, copy.node, Copy::kGone);
     if (!copy.expected() || node.up()) continue;
-    if (const Time away_at = services_.roster.SilentForALeaseAt(node); now >= away_at) {
+    if (const Time away_at = catalog_.SilentAt(node); now >= away_at) {
       catalog_.Set(entry, copy.node, Copy::kAway);
     } else {
       Time grace_ends = GraceEnds(entry, node);
       next = std::min(next, now < grace_ends ? grace_ends : away_at);
     }
   }
-  auto forgotten = [&](const Copy& copy) {
-    return copy.state == Copy::kGone && !copy.failed && copy.named_until <= now;
-  };
+  auto forgotten = [&](const Copy& copy) { return copy.state == Copy::kGone && !copy.failed; };
   entry.copies.erase(std::ranges::remove_if(entry.copies, forgotten).begin(), entry.copies.end());
   return next;
 }
@@ -176,14 +176,17 @@ Time Upkeep::FailuresCertainAt(const Entry& entry) const {
 
 Time Upkeep::Repair(Entry& entry) {
   if (CountDomains(Counted(entry)) >= entry.wanted()) {
-    if (entry.Count(Copy::kRepairing) == 0) entry.repair_ticket.reset();  // A copy may yet come back unmade.
+    if (entry.Count(Copy::kOrdered) == 0) entry.repair_ticket.reset();  // A copy may yet come back unmade.
     return departures_.Vacate(entry);
   }
   if (const Time due = RepairDueAt(entry); services_.loop.Now() < due) return due;
   if (!entry.repair_ticket) {
     entry.repair_ticket = std::make_unique<RepairQueue::Ticket>();
     entry.repair_ticket->issued = services_.loop.Now();
-    entry.repair_ticket->attempt = [this, &entry] { return TryRepair(entry); };
+    entry.repair_ticket->attempt = [this, &entry, alive = lifetime_.Watch()] {
+      return alive.expired() ? RepairQueue::Outcome::kDone
+                             : TryRepair(entry);  // An index outlives its tenure.
+    };
   }
   services_.repairs.Add(*entry.repair_ticket, entry.last_used);
   return kNever;
@@ -224,9 +227,10 @@ void Upkeep::OrderRepair(Entry& entry, NodeId target) {
       if (holder->draining() == draining && !holder->out_of_reach()) order.add_sources(holder->address());
     }
   }
-  catalog_.Set(entry, target, Copy::kRepairing);
+
   const Time ordered = services_.loop.Now();
-  catalog_.Order(target, std::move(order), [this, target, ordered](Entry* repaired, wire::Verdict* verdict) {
+  auto answered = [this, target, ordered, load = Roster::CountRepair(services_.roster[target], entry.size)](
+                      Entry* repaired, wire::Verdict* verdict) {
     services_.repairs.Wake();
     if (repaired == nullptr || repaired->phase != Entry::kLive) return;  // Its retirement drops the copy.
     // The copy may have been made. The node's next inventory will say, or else its absence.
@@ -236,28 +240,24 @@ void Upkeep::OrderRepair(Entry& entry, NodeId target) {
     NodeInfo& node = services_.roster[target];
     if (made && node.doubted(services_.loop.Now())) services_.repairs.RetrySoon();  // Some stepped aside.
     services_.roster.Repaired(node, verdict->answer(), ordered);
-    if (made || (copy != nullptr && copy->state == Copy::kRepairing))
+    if (made || (copy != nullptr && copy->state == Copy::kOrdered))
       catalog_.Set(*repaired, target, made ? Copy::kHeld : Copy::kGone);
     repaired->holders_out_of_date |= made;  // The set may have changed since the order.
     services_.stats.repairs += made ? 1 : 0;
     Review(*repaired, services_.loop.Now() + (made ? 0s : kRetryRepairAfter));
-  });
+  };
+  catalog_.OrderCopy(entry, target, Copy::kOrdered, std::move(order), std::move(answered));
 }
 
-Time Upkeep::TidyAway(Entry& entry) {
-  Time now = services_.loop.Now();
-  entry.lost_since = std::min(entry.lost_since, now);
+// An entry stays for as long as an absent node may hold it, so that only its key's changes need tombstones.
+void Upkeep::TidyAway(Entry& entry) {
+  if (entry.Count(Copy::kGone) == entry.copies.size()) return catalog_.Erase(entry);
+  ++lost_;
   catalog_.KeepManifest(entry, nullptr);
   entry.manifest_asked = false;
-  bool may_return = entry.unknown_holders || entry.Count(Copy::kAway) > 0;
-  Time due = std::max(may_return ? std::max(entry.lost_since + kKeepLostRecordFor, SilenceCountsFrom()) : now,
-                      catalog_.UnknownCopiesNamedUntil(entry));
-  // A holder that went away under an earlier owner may be in no replica set, and known to nobody.
-  if (entry.inherited) due = std::max(due, catalog_.taken_over() + kKeepLostRecordFor);
-  if (now < due) return due;
-  if (!services_.membership.confirmed()) return now + kPulseInterval;
-  retirements_.Retire(entry);
-  return kNever;
+  if (entry.Count(Copy::kRelay) == 0) return;
+  retirements_.SendDrops(entry);
+  Review(entry, services_.loop.Now() + kPulseInterval);
 }
 
 bool Upkeep::UnderReplicated(const Entry& entry) const {

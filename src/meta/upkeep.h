@@ -49,7 +49,7 @@ class Upkeep {
   RepairQueue::Outcome TryRepair(Entry& entry);
   void OrderRepair(Entry& entry, NodeId target);
   Time NextRetry(Duration pause);
-  Time TidyAway(Entry& entry);
+  void TidyAway(Entry& entry);
   std::vector<NodeInfo*> Counted(const Entry& entry) const;
 
   Catalog& catalog_;
@@ -65,6 +65,7 @@ class Upkeep {
   std::unique_ptr<io::Timer> timer_;
   Time last_retry_ = kLongAgo;
   std::optional<std::string> passed_;  // The last key that the pass under way has looked at.
+  size_t lost_ = 0;                    // The entries found in that pass that only absent nodes may hold.
   bool passing_ = false;
   bool pass_again_ = false;
   std::unique_ptr<io::Timer> pass_timer_;

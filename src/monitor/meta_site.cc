@@ -48,12 +48,19 @@ Response Scrape(meta::Server& server) {
   Metrics metrics("meta");
   metrics.Gauge("confirmed", "1 while this server's beats are landing in the ledger.",
                 membership.confirmed());
-  metrics.Gauge("records_stalled", "1 while the ledger takes this server's beats but not its records.",
-                server.records_stalled());
-  metrics.Gauge("ledger_used_share", "How much of etcd's quota is in use. Puts are refused from 0.75 to 0.9.",
+  metrics.Gauge("records_stalled", "1 while the ledger takes this server's beats but not its logs.",
+                server.logs_stalled());
+  metrics.Gauge("ledger_used_share", "How much of etcd's quota is in use. Tombstones are refused from 0.9.",
                 server.ledger_space().share_used());
-  metrics.Counter("record_evictions_total",
-                  "Objects evicted because the ledger had no room for more records.", stats.record_evictions);
+  metrics.Gauge("awaited_servers",
+                "Silent meta servers that hold up changes. `rangewell status` says what to do.",
+                description.awaited_servers_size());
+  metrics.Counter("log_entries_total", "Entries written to the shards' logs.", stats.log_entries);
+  metrics.Counter("tombstones_total", "Changes that were logged for nodes that are away.", stats.tombstones);
+  metrics.Counter("log_repairs_total", "Logs found missing, damaged or behind the nodes.", stats.log_repairs);
+  metrics.Counter("lease_renewals_total", "Nodes whose leases a poll renewed in an owner's place.",
+                  server.lease_renewals());
+  metrics.Counter("cold_takeovers_total", "Shards taken over without a mirror.", stats.cold_takeovers);
   metrics.Gauge("members", "Meta servers in the pool.", membership.map().members_size());
   metrics.Gauge("pool_shards", "Shards in the pool.", membership.map().shards_size());
   metrics.Gauge("ownerless_shards", "Shards in the pool that have no owner.", shards.ownerless);
@@ -74,7 +81,7 @@ Response Scrape(meta::Server& server) {
   metrics.Counter("denials_total", "Calls that a token did not allow.", stats.denials);
   metrics.Counter("turned_away_total", "Connections closed before they proved a secret.", stats.turned_away);
   metrics.Counter("standby_answers_total", "Lookups answered in an owner's place.", stats.standby_answers);
-  metrics.Counter("commits_total", "Puts recorded in the ledger.", stats.commits);
+  metrics.Counter("commits_total", "Puts decided.", stats.commits);
   metrics.Counter("retirements_total", "Versions removed, replaced or tidied away.", stats.retirements);
   metrics.Counter("repairs_total", "Replicas copied, for a repair or a drain.", stats.repairs);
   metrics.Counter("relays_total", "Relays ordered for hot objects.", stats.relays);
@@ -93,7 +100,7 @@ std::string WhyNotReady(meta::Server& server) {
   if (membership.cut_off())
     return "too few nodes reach it: check its --advertise, its secret and its network";
   if (membership.unproven()) return "no node has come to it: start one, or check its --ledger";
-  if (server.records_stalled()) return "the ledger takes none of its records, so puts and removes fail";
+  if (server.logs_stalled()) return "the ledger takes none of its logs' entries, so puts and removes fail";
   const Ownership shards = OwnershipOf(membership);
   const bool whole = shards.owned >= shards.due && server.Describe().shards_served() == shards.owned;
   if (!whole) return "it is still taking over its shards";

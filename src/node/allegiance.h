@@ -1,15 +1,15 @@
-// Which pool a node belongs to, and for which other it would drop everything.
+// Which pool a node belongs to, and which meta servers it would obey.
 //
-// A wiped ledger remembers nothing, so a new pool cannot prove where it comes from. But it is the successor
-// of the node's pool only if its ledger is where that pool's was, and if the two never live side by side. Any
-// other is a stranger's: most likely that of one server with a wrong --ledger.
-//
-// The pool's ledger may also be moved, and then lives in two copies: see meta/moves.h. A node follows the new
-// one only if the pool has not gone on in the old.
+// It drops everything only for a pool that an operator has founded in place of its own: later, in the same
+// ledger, and never alive beside it. Any other pool is a stranger's, most likely that of a server with a
+// wrong
+// --ledger. Servers of its own pool that do not know of each other have copies of one ledger, and it obeys
+// only those that have more of the nodes.
 #pragma once
 
 #include <map>
 #include <set>
+#include <string>
 
 #include "base/time.h"
 #include "wire/messages.pb.h"
@@ -21,37 +21,49 @@ class Allegiance {
   using Stance = wire::NodePulse::Stance;
 
   uint64_t pool_id() const { return pool_id_; }  // 0 until it has joined one.
-  uint64_t site() const { return site_; }
-  bool Follows(const wire::MetaPulse& pulse) const {
-    return pulse.pool_id() == pool_id_ && pulse.site() == site_;
-  }
+  uint64_t generation() const { return generation_; }
+  // Whether no server of its pool has been confirmed of late.
+  bool orphaned(Time now) const;
 
   void Heard(const wire::MetaPulse& pulse, Time now);
-  // Towards the pool of the server whose latest pulse this is.
+  // Towards the server whose latest pulse this is.
   Stance StanceTo(const wire::MetaPulse& pulse, Time now) const;
-  // If that pool is a successor, its own pool's ledger was gone by then.
-  Time FirstHeardOf(uint64_t pool_id) const {
-    return others_.contains(pool_id) ? others_.at(pool_id).first_heard : kNever;
-  }
-  // That server has attached shards, or has the ledger's new copy, so its pool is the node's from now on.
-  void Follow(const wire::MetaPulse& pulse, Time now);
+  void Join(const wire::MetaPulse& pulse, Time now);
 
  private:
-  struct Other {
+  struct Server {
+    std::string address;
+    uint64_t pool_id = 0;
+    std::set<uint64_t> colleagues;  // The members of its map.
+    uint32_t nodes = 0;
+    uint32_t nodes_served = 0;
+    Time confirmed_until = kLongAgo;
+  };
+  struct OtherPool {
     Time first_heard;
     bool stranger = false;
   };
+  // Of the servers that share a ledger.
+  struct Following {
+    uint32_t nodes = 0;
+    uint32_t nodes_served = 0;
+    size_t members = 0;
+    uint64_t highest_id = 0;
+  };
 
+  bool AreColleagues(uint64_t one, uint64_t other) const;
+  Following FollowingOf(uint64_t member, Time now) const;
+  bool IsOutranked(uint64_t member, Time now) const;
+  bool HasSameLedger(const wire::MetaPulse& pulse) const;
   void NoteLedger(const wire::MetaPulse& pulse);
 
   uint64_t pool_id_ = 0;
-  uint64_t site_ = 0;
-  uint64_t served_to_ = 0;  // The furthest revision of a server that may have served there.
+  uint64_t generation_ = 0;
   // The hashes of its ledger's addresses, by the server that has them now. A former one may be anybody's.
   std::map<std::string, std::set<uint64_t>> ledger_;
-  Time alive_at_ = kLongAgo;  // A server of the pool has been confirmed at this time or later.
-  std::map<uint64_t, Other> others_;
-  std::map<uint64_t, Time> copies_;  // When it first heard of each other site.
+  Time alive_at_ = kLongAgo;            // A server of the pool has been confirmed at this time or later.
+  std::map<uint64_t, Server> servers_;  // By their ids as members.
+  std::map<uint64_t, OtherPool> others_;
 };
 
 }  // namespace rangewell::node

@@ -6,8 +6,18 @@
 
 namespace rangewell::node {
 
-wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& version) {
-  Pin object = store.Peek(version);
+wire::Answer CheckLease(Store& store, const Version& version, Time now) {
+  if (store.leases().CoverAll(now)) return wire::OK;
+  const std::optional<std::string> key = store.KeyOf(version);
+  const auto relay = store.relays().Peek(version);
+  if (!key && !relay) return wire::MISS;
+  const auto covered = [&](const std::string& held) { return store.leases().Cover(StableHash(held), now); };
+  return (!key || covered(*key)) && (!relay || covered(relay->terms().key)) ? wire::OK : wire::NO_LEASE;
+}
+
+wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& version, Time now) {
+  const wire::Answer lease = CheckLease(store, version, now);
+  Pin object = lease != wire::MISS ? store.Peek(version) : nullptr;
   if (object && !object->ManifestIntact()) {
     ++traffic.corrupt_copies;
     spdlog::error(
@@ -16,7 +26,7 @@ wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& v
     store.ReportDamage(version);
     return wire::VerdictMessage(wire::CORRUPT);
   }
-  wire::Message reply = wire::VerdictMessage(object ? wire::OK : wire::MISS);
+  wire::Message reply = wire::VerdictMessage(object ? lease : wire::MISS);
   if (object) reply.mutable_verdict()->set_manifest(object->manifest()->bytes());
   return reply;
 }

@@ -8,7 +8,11 @@
 namespace rangewell::node {
 
 // The replica is dropped if its manifest turns out to be damaged.
-wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& version);
+// OK if the node has a lease for the version, and otherwise the refusal. See Leases for when to ask.
+wire::Answer CheckLease(Store& store, const Version& version, Time now);
+
+// Without a lease, the manifest comes with NO_LEASE.
+wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& version, Time now);
 
 // Whether this node has the version, in any stage or as a relay, under a name that `grant` does not open.
 bool IsOfAnotherNamespace(Store& store, const Version& version, const access::Grant& grant);

@@ -7,7 +7,7 @@ namespace rangewell::node {
 namespace {
 
 constexpr size_t kReplicasPerMessage = 1024;
-// The last message of a pass also has the failures and the relays.
+// The last message with replicas also has the failures and the relays.
 static_assert(kReplicasPerMessage + 2 * Store::kFailuresRemembered + RelayShelf::kMaxRelays <=
               kMaxItemsPerReport);
 
@@ -22,53 +22,59 @@ wire::Inventory::Item& AddItem(wire::Inventory& inventory, const std::string& ke
 
 }  // namespace
 
-std::optional<wire::Message> InventoryStream::Add(const std::map<uint32_t, uint64_t>& epochs, Store& store,
-                                                  size_t shard_count) {
-  for (const auto& [shard, epoch] : epochs) waiting_[shard] = epoch;
-  return unanswered_ ? std::nullopt : Next(store, shard_count);
+std::optional<wire::Message> InventoryStream::Add(const std::map<uint32_t, uint64_t>& terms, Store& store,
+                                                  size_t shard_count, Time now) {
+  for (const auto& [shard, term] : terms) waiting_[shard] = term;
+  return unanswered_ ? std::nullopt : Next(store, shard_count, now);
 }
 
-std::optional<wire::Message> InventoryStream::Answered(Store& store, size_t shard_count) {
+std::optional<wire::Message> InventoryStream::Answered(Store& store, size_t shard_count, Time now) {
   unanswered_ = false;
-  return Next(store, shard_count);
+  return Next(store, shard_count, now);
 }
 
-std::optional<wire::Message> InventoryStream::Next(Store& store, size_t shard_count) {
+std::optional<wire::Message> InventoryStream::Next(Store& store, size_t shard_count, Time now) {
   if (listing_.empty()) {
     if (waiting_.empty()) return std::nullopt;
     listing_.swap(waiting_);
-    resume_at_ = {};
+    resume_at_ = Version();
   }
   wire::Message message;
   wire::Inventory& inventory = *message.mutable_inventory();
-  for (const auto& [index, epoch] : listing_) {
-    wire::Attach::Shard& shard = *inventory.add_shards();
+  for (const auto& [index, term] : listing_) {
+    wire::Inventory::Shard& shard = *inventory.add_shards();
     shard.set_index(index);
-    shard.set_epoch(epoch);
+    shard.set_term(term);
   }
+  unanswered_ = true;
+  inventory.set_more(resume_at_.has_value());
+  if (!resume_at_) {
+    listing_.clear();
+    return message;
+  }
+
   const auto asked_for = [&](uint64_t key_hash) { return listing_.contains(ShardOf(key_hash, shard_count)); };
 
-  std::vector<Holding> holdings = store.List(resume_at_, kReplicasPerMessage + 1);
-  inventory.set_more(holdings.size() > kReplicasPerMessage);
-  if (inventory.more()) {
+  std::vector<Holding> holdings =
+      store.List(*std::exchange(resume_at_, std::nullopt), kReplicasPerMessage + 1);
+  if (holdings.size() > kReplicasPerMessage) {
     resume_at_ = holdings.back().version;
     holdings.pop_back();
   }
   for (const Holding& holding : holdings) {
-    // A replica that is being filled is its writer's, and not yet any owner's concern.
-    if (!asked_for(holding.key_hash) || holding.stage == Stage::kFilling) continue;
-    if (holding.stage == Stage::kSealed) {
-      AddItem(inventory, holding.key, holding.version, wire::Inventory::SEALED).set_digest(holding.digest);
-    } else {
-      auto& item = AddItem(inventory, holding.key, holding.version, wire::Inventory::PUBLISHED);
-      item.mutable_replica_set()->Assign(holding.replica_set.begin(), holding.replica_set.end());
-      item.set_digest(holding.digest);
-      item.set_size(holding.size);
-      item.set_live(holding.live);
-    }
+    // Until it is prepared, a replica is its writer's, and no owner's concern.
+    if (!asked_for(holding.key_hash) || holding.stage < Stage::kPrepared) continue;
+    auto& item =
+        AddItem(inventory, holding.key, holding.version,
+                holding.stage == Stage::kPrepared ? wire::Inventory::PREPARED : wire::Inventory::PUBLISHED);
+    item.mutable_replica_set()->Assign(holding.replica_set.begin(), holding.replica_set.end());
+    item.set_digest(holding.digest);
+    item.set_size(holding.size);
+    wire::SetOrigin(item.mutable_origin(), holding.origin);
+    item.set_unused_ms(
+        static_cast<uint32_t>(std::clamp<int64_t>((now - holding.last_used) / 1ms, 0, UINT32_MAX)));
   }
-  unanswered_ = true;
-  if (inventory.more()) return message;
+  if (resume_at_) return message;
 
   for (const Holding& failure : store.RecentFailures()) {
     if (asked_for(failure.key_hash))
@@ -79,7 +85,6 @@ std::optional<wire::Message> InventoryStream::Next(Store& store, size_t shard_co
     if (asked_for(StableHash(terms.key)))
       AddItem(inventory, terms.key, terms.version, wire::Inventory::RELAY).set_relay_depth(terms.depth);
   }
-  listing_.clear();
   return message;
 }
 

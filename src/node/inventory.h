@@ -15,19 +15,17 @@ namespace rangewell::node {
 class InventoryStream {
  public:
   // Each of these gives the message to send now, if there is one.
-  // `epochs` has the shards that the server has just asked for. They wait for the end of a pass under way.
-  std::optional<wire::Message> Add(const std::map<uint32_t, uint64_t>& epochs, Store& store,
-                                   size_t shard_count);
-  std::optional<wire::Message> Answered(Store& store, size_t shard_count);
-
-  bool idle() const { return !unanswered_; }
+  // `terms` has the shards that the server has just asked for. They wait for the end of a pass under way.
+  std::optional<wire::Message> Add(const std::map<uint32_t, uint64_t>& terms, Store& store,
+                                   size_t shard_count, Time now);
+  std::optional<wire::Message> Answered(Store& store, size_t shard_count, Time now);
 
  private:
-  std::optional<wire::Message> Next(Store& store, size_t shard_count);
+  std::optional<wire::Message> Next(Store& store, size_t shard_count, Time now);
 
-  std::map<uint32_t, uint64_t> listing_;  // The epoch of each shard in the pass that is under way.
+  std::map<uint32_t, uint64_t> listing_;  // The term of each shard in the pass that is under way.
   std::map<uint32_t, uint64_t> waiting_;
-  Version resume_at_;
+  std::optional<Version> resume_at_;  // None once all has been listed.
   bool unanswered_ = false;
 };
 

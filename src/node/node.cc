@@ -41,6 +41,8 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& con
 
 Node::~Node() = default;
 
+void Node::SayGoodbye() { owner_links_->SayGoodbye(); }
+
 Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config config) {
   const bool shares =
       !config.sockets_only && (config.share_memory || !access::KeysOf(config.credentials)->secrets);

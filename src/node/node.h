@@ -24,6 +24,10 @@ class Node {
   static Result<std::unique_ptr<Node>> Start(std::vector<io::Loop*> loops, Config config);
   ~Node();
 
+  // On the first loop, just before the process ends. It serves nothing more, and the pool does not wait for
+  // it.
+  void SayGoodbye();
+
   // These may be used from any thread.
   const std::string& address() const { return address_; }
   StoreStats stats() const { return store_.stats(); }

@@ -22,9 +22,9 @@ constexpr size_t kMaxLinks = 1024;
 constexpr size_t kMaxIdleConnections = 16;
 
 // A new pool serves nothing until every server of the old one has been unconfirmed for longer than this.
-// So an Attach that is known to be younger cannot be a leftover, and may make the node drop everything.
-constexpr Duration kFreshAttach = 5s;
-static_assert(kFreshAttach + kConfirmedFor < kLease);
+// So a pulse that is known to be younger cannot be a leftover, and may make the node drop everything.
+constexpr Duration kFreshPulse = 5s;
+static_assert(kFreshPulse + kConfirmedFor < kLease);
 
 void SetRoom(wire::Room* message, const Room& room) {
   message->set_free(room.free);
@@ -60,6 +60,8 @@ void OwnerLinks::AddLink(const std::string& address) {
   if (std::exchange(link.resting, false)) link.redial->Set(loop_.Now(), [this, &link] { Dial(link); });
   if (link.redial) return;
   link.address = address;
+  link.number = ++last_number_;
+  by_number_[link.number] = &link;
   link.redial = loop_.NewTimer();
   Dial(link);
 }
@@ -91,11 +93,12 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
   link.inventory = {};
   if (choosing_ && ReadyToChoose()) Choose();
   NoteReach(link, /*unreachable=*/false);
-  Detach([&](uint32_t shard) { return shards_[shard].link == &link; });
+  Detach(shards_.StreamClosed(link.number));
   bool configured = std::ranges::count(config_.metas, link.address) > 0;
   bool others_answer = std::ranges::any_of(links_, [](auto& other) { return other.second.answered; });
   // By what servers have said, and not by the clock, which runs on while this node is paused.
   if (!configured && others_answer && metas_last_listed_ > link.last_named + kForgetMetaAfter) {
+    by_number_.erase(link.number);
     links_.erase(links_.find(link.address));
     return;
   }
@@ -153,16 +156,13 @@ void OwnerLinks::SendPulse(Link& link) {
   pulse.set_bytes_written(traffic_.bytes_written);
   pulse.set_clock_ns(loop_.Now().time_since_epoch().count());
   pulse.set_pool_id(allegiance_.pool_id());
-  pulse.set_site(allegiance_.site());
-  pulse.set_other_pool(link.told.first);
+  pulse.set_generation(allegiance_.generation());
+  pulse.set_shard_count(static_cast<uint32_t>(shards_.size()));
+  pulse.set_orphaned(allegiance_.orphaned(loop_.Now()));
+  pulse.set_lease_overdue(shards_.AnyLeaseIsOverdue(loop_.Now()));
   pulse.set_choosing(choosing_);
+  pulse.set_stance_to(link.told.first);
   pulse.set_stance(link.told.second);
-  pulse.set_revision(revision_);
-  for (const auto& [address, other] : links_) {
-    if (other.witnessed.groups() > 0) *pulse.add_witnessed() = other.witnessed;
-  }
-  pulse.set_joined_at(joined_at_);
-  if (served_at_ != kLongAgo) pulse.set_idle_us(wire::ToMicros(loop_.Now() - served_at_) + 1);
   pulse.set_dialed(link.address);
   link.channel->Send(message);
 }
@@ -171,10 +171,18 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
   link.answered = true;
   // An owner must hear of a loss before it hears the outcome of any later order.
   ReportLosses();
-  if (message.has_meta_pulse()) HandlePulse(link, message.meta_pulse());
-  if (message.has_attach()) HandleAttach(link, message.attach());
+  if (message.has_meta_pulse()) return HandlePulse(link, message.meta_pulse());
+  if (message.has_poll()) {
+    wire::Message vote;
+    *vote.mutable_vote() = shards_.Vote(message.poll());
+    link.channel->Send(vote);
+  }
+  if (message.has_renewal()) {
+    shards_.TakeRenewal(message.renewal());
+    store_.leases().Set(shards_.LeaseEnds());
+  }
   if (message.has_verdict()) {
-    if (auto next = link.inventory.Answered(store_, shards_.size())) SendInventory(link, *next);
+    if (auto next = link.inventory.Answered(store_, shards_.size(), loop_.Now())) link.channel->Send(*next);
   }
   if (message.has_uses()) HandleUses(message.uses());
   if (message.has_drain()) HandleDrain(message.drain());
@@ -183,64 +191,24 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
 
 void OwnerLinks::HandlePulse(Link& link, const wire::MetaPulse& pulse) {
   link.pulse = pulse;
-  if (pulse.progress().groups() > 0) link.witnessed = pulse.progress();
   allegiance_.Heard(pulse, loop_.Now());
-  FollowMove(link);
   if (!choosing_) TakeStance(link);
-  if (allegiance_.Follows(pulse)) revision_ = std::max(revision_, pulse.revision());
-  if (link.told.second != wire::NodePulse::REFUSES) {
+  if (link.told.second < wire::NodePulse::REFUSES) {
     metas_last_listed_ = loop_.Now();
     for (const std::string& address : pulse.metas()) AddLink(address);
   }
   if (choosing_ && ReadyToChoose()) Choose();
   NoteReach(link, pulse.unreachable());
-  const std::set<uint32_t> owned(pulse.shards().begin(), pulse.shards().end());
-  Detach([&](uint32_t shard) { return shards_[shard].link == &link && !owned.contains(shard); });
-  if (pulse.confirmed()) RenewStandings(link);
-}
-
-void OwnerLinks::RenewStandings(const Link& link) {
-  const wire::MetaPulse& pulse = link.pulse;
-  const bool awaited = pulse.awaited_at_ns() != 0 && pulse.pool_id() != allegiance_.pool_id() &&
-                       link.told.second != wire::NodePulse::REFUSES;
-  // By then the ledger held that pool, so no earlier one could remove anything more.
-  const Time succeeded_at = awaited ? allegiance_.FirstHeardOf(pulse.pool_id()) : kNever;
-  for (Attachment& shard : shards_) {
-    Standing& standing = shard.standing;
-    if (allegiance_.Follows(pulse) && shard.link == &link) {
-      served_at_ = std::max(served_at_, Time(Duration(pulse.node_clock_ns())));
-      if (link.inventory.idle()) standing.attached_at = Time(Duration(pulse.node_clock_ns()));
-    }
-    const Time awaited_at{Duration(pulse.awaited_at_ns())};
-    if (succeeded_at < standing.latest() + kLease && awaited_at > standing.awaited_at) {
-      standing.awaited_at = awaited_at;
-      standing.awaited_by = pulse.pool_id();
-    }
-  }
-  // A large inventory takes longer than a lease, and its owner may not last until its end.
-  for (uint32_t index : pulse.salvaging()) {
-    if (index < shards_.size() && shards_[index].link == &link && shards_[index].in_step)
-      shards_[index].standing.attached_at = Time(Duration(pulse.node_clock_ns()));
-  }
-}
-
-void OwnerLinks::FollowMove(const Link& link) {
-  if (link.pulse.pool_id() != allegiance_.pool_id() || allegiance_.Follows(link.pulse) ||
-      !link.pulse.confirmed() || allegiance_.StanceTo(link.pulse, loop_.Now()) != wire::NodePulse::WILLING) {
-    return;
-  }
-  spdlog::info("the pool's ledger has moved, to where the meta server {} has it", link.address);
-  Detach([](uint32_t) { return true; });
-  allegiance_.Follow(link.pulse, loop_.Now());
-  revision_ = joined_at_ = 0;
-  Choose();
+  HandleShards(link);
 }
 
 // One of the servers that a new node is given may have the wrong ledger, and with a node it would serve. So
 // the node first looks for a pool that has nodes, or hears every server out, for up to one pulse's time.
 bool OwnerLinks::ReadyToChoose() const {
   const auto links = std::views::values(links_);
-  const auto has_nodes = [](const Link& link) { return link.pulse.confirmed() && link.pulse.nodes() > 0; };
+  const auto has_nodes = [](const Link& link) {
+    return link.pulse.confirmed_for_us() > 0 && link.pulse.nodes_served() > 0;
+  };
   const auto heard = [](const Link& link) { return link.pulse.pool_id() != 0; };
   const auto awaited = [&](const Link& link) { return !heard(link) && link.last_fate.empty(); };
   return std::ranges::any_of(links, has_nodes) ||
@@ -256,27 +224,10 @@ void OwnerLinks::Choose() {
   }
 }
 
-// Nodes that start together make the same choice.
-bool OwnerLinks::PrefersAnotherPool(const wire::MetaPulse& pulse) const {
-  const auto rank = [](const wire::MetaPulse& of) {
-    return std::tuple(of.nodes(), of.metas_size(), wire::PoolAndSite(of));
-  };
-  std::optional<decltype(rank(pulse))> best;
-  for (const auto& [address, link] : links_) {
-    if (link.answered && link.pulse.confirmed()) best = std::max(best, std::optional(rank(link.pulse)));
-  }
-  return pulse.pool_id() != 0 && best && std::get<2>(*best) != wire::PoolAndSite(pulse);
-}
-
 void OwnerLinks::TakeStance(Link& link) {
-  decltype(link.told) told{};
-  if (allegiance_.pool_id() == 0) {
-    if (PrefersAnotherPool(link.pulse)) told = {link.pulse.pool_id(), wire::NodePulse::REFUSES};
-  } else if (!allegiance_.Follows(link.pulse)) {
-    told = {link.pulse.pool_id(), allegiance_.StanceTo(link.pulse, loop_.Now())};
-  }
+  const std::pair told(link.pulse.pool_id(), allegiance_.StanceTo(link.pulse, loop_.Now()));
   if (std::exchange(link.told, told) == told || told.first == 0) return;
-  if (told.second == wire::NodePulse::REFUSES) {
+  if (told.second >= wire::NodePulse::REFUSES) {
     spdlog::error(
         "the meta server {} is of another pool, or has an old copy of the ledger, and is ignored: mend its "
         "--ledger, or this node's --pool. To "
@@ -322,116 +273,118 @@ void OwnerLinks::HandleDrain(const wire::Drain& drain) {
   }
 }
 
-void OwnerLinks::Detach(const std::function<bool(uint32_t)>& chosen) {
-  std::set<uint32_t> detached;
-  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
-    if (shards_[shard].link != nullptr && chosen(shard)) detached.insert(shard);
-  }
-  if (!detached.empty()) {
-    const auto is_detached = [&](uint64_t key_hash) {
-      return detached.contains(ShardOf(key_hash, shards_.size()));
-    };
-    // No owner would hear of these finishing, and a copy that no owner knows of must not exist.
-    repairer_.Cancel([&](const Repairer::Job& job) { return is_detached(StableHash(job.key)); });
-    store_.KeepSpares(detached);
-    std::erase_if(provisional_, [&](const auto& held) { return is_detached(StableHash(held.first.first)); });
-    for (uint32_t shard : detached) shards_[shard].link = nullptr;
-  }
-  AttachmentsChanged();
+void OwnerLinks::Detach(const std::set<uint32_t>& shards) {
+  if (shards_.size() > 0) traffic_.unattached_shards = shards_.CountUnattached();
+  if (shards.empty()) return;
+  // No owner would hear of these finishing, and a copy that no owner knows of must not exist.
+  repairer_.Cancel([&](const Repairer::Job& job) { return shards.contains(ShardOfKey(job.key)); });
+  store_.KeepSpares(shards);
 }
 
-void OwnerLinks::AttachmentsChanged() {
-  if (shards_.empty()) return;
-  traffic_.unattached_shards = std::ranges::count(shards_, nullptr, &Attachment::link);
+void OwnerLinks::HandleShards(Link& link) {
+  const wire::MetaPulse& pulse = link.pulse;
+  const Time now = loop_.Now();
+  if (std::ranges::any_of(pulse.news(), &wire::ShardNews::term)) {
+    const bool own = pulse.pool_id() == allegiance_.pool_id();
+    const bool may_join = Time(Duration(pulse.node_clock_ns())) > now - kFreshPulse &&
+                          pulse.shard_count() > 0 && pulse.shard_count() <= kMaxShards;
+    if (link.told.second != wire::NodePulse::WILLING || !(own || may_join))
+      return Closed(link, "it spoke for another pool, or another copy of the ledger");
+    if (!own) JoinPool(pulse);
+  }
+  if (pulse.pool_id() != allegiance_.pool_id()) return Detach(shards_.StreamClosed(link.number));
+
+  ShardTable::Effects effects = shards_.TakePulse(link.number, pulse, now);
+  Detach(effects.detached);
+  if (!effects.without_relays.empty()) {
+    for (const auto& relay : store_.relays().List()) {
+      if (effects.without_relays.contains(ShardOfKey(relay->terms().key)))
+        relay_puller_.Drop(relay->terms().version);
+    }
+  }
+  if (!effects.emptied.empty()) {
+    spdlog::warn("dropping {} shards, since the pool no longer knows which changes this node has missed",
+                 effects.emptied.size());
+    for (const Holding& holding : store_.List()) {
+      if (effects.emptied.contains(ShardOf(holding.key_hash, shards_.size())))
+        Drop(holding.key, holding.version);
+    }
+  }
+  store_.leases().Set(shards_.LeaseEnds());
+  SendReports(std::move(effects.reports));
+  if (auto first = link.inventory.Add(effects.to_list, store_, shards_.size(), now))
+    link.channel->Send(*first);
 }
 
-void OwnerLinks::HandleAttach(Link& link, const wire::Attach& attach) {
-  if (attach.pool_id() != link.pulse.pool_id() ||
-      (attach.pool_id() == allegiance_.pool_id() ? !allegiance_.Follows(link.pulse)
-                                                 : !JoinPool(link, attach))) {
-    return Closed(link, "it spoke for another pool");
+void OwnerLinks::SendReports(std::map<uint64_t, std::vector<wire::ShardReport>> reports) {
+  for (auto& [server, of_server] : reports) {
+    wire::Message message;
+    for (wire::ShardReport& report : of_server) {
+      const auto prepared = prepared_.lower_bound({report.index(), {}});
+      report.set_has_prepared(prepared != prepared_.end() && prepared->first == report.index());
+      *message.mutable_shard_reports()->add_reports() = std::move(report);
+    }
+    by_number_.at(server)->channel->Send(message);
   }
-  allegiance_.Follow(link.pulse, loop_.Now());
-  served_at_ = std::max(served_at_, Time(Duration(attach.node_clock_ns())));
-  std::map<uint32_t, uint64_t> epochs;
-  for (const auto& shard : attach.shards()) {
-    if (shard.index() < shards_.size() && shard.epoch() >= shards_[shard.index()].epoch)
-      epochs[shard.index()] = shard.epoch();
-  }
-  Detach([&](uint32_t shard) { return epochs.contains(shard); });
-  for (const auto& shard : attach.shards()) {
-    if (!epochs.contains(shard.index())) continue;
-    const Standing standing = shards_[shard.index()].standing;
-    // At the latest, whatever the clocks' rates.
-    const Time taken_over = loop_.Now() - wire::FromMicros(shard.owned_for_us()) / 10 * 9;
-    const bool first_owner = shard.epoch() == 1 && standing.awaited_by == attach.pool_id();
-    shards_[shard.index()] = {shard.epoch(), &link, standing,
-                              first_owner || taken_over < standing.attached_at + kLease};
-  }
-  AttachmentsChanged();
-  if (auto first = link.inventory.Add(epochs, store_, shards_.size())) SendInventory(link, *first);
-  SendPulse(link);  // The server may not have been confirmed at the last one, and then renewed no standing.
 }
 
-void OwnerLinks::SendInventory(Link& link, wire::Message& message) {
-  for (wire::Attach::Shard& shard : *message.mutable_inventory()->mutable_shards())
-    shard.set_in_step(shard.index() < shards_.size() && shards_[shard.index()].in_step);
-  link.channel->Send(message);
-}
-
-bool OwnerLinks::JoinPool(const Link& link, const wire::Attach& attach) {
-  if (allegiance_.StanceTo(link.pulse, loop_.Now()) != wire::NodePulse::WILLING) return false;
-  if (allegiance_.pool_id() == 0 && PrefersAnotherPool(link.pulse)) return false;
-  bool fresh = Time(Duration(attach.node_clock_ns())) > loop_.Now() - kFreshAttach;
-  if (!fresh || attach.shard_count() == 0 || attach.shard_count() > kMaxShards) return false;
-  std::vector<Attachment> attachments(attach.shard_count());
+void OwnerLinks::JoinPool(const wire::MetaPulse& pulse) {
   if (allegiance_.pool_id() != 0) {
-    const bool keep = attach.inherits() && attachments.size() == shards_.size();
-    spdlog::warn(keep ? "the ledger has lost writes, so this is a new pool: its owners say which objects stay"
-                      : "the ledger was wiped or restored, so this is a new pool: dropping every object");
-    Detach([](uint32_t) { return true; });
+    spdlog::warn("an operator has founded a new pool in place of this node's: dropping every object");
     repairer_.Cancel([](const Repairer::Job&) { return true; });
     for (const auto& relay : store_.relays().List()) relay_puller_.Drop(relay->terms().version);
-    provisional_.clear();
-    // A pool that did not await this node may be an earlier one, whose records name removed versions.
-    for (size_t shard = 0; keep && shard < shards_.size(); ++shard) {
-      if (const Standing& standing = shards_[shard].standing; standing.awaited_by == attach.pool_id())
-        attachments[shard].standing = {.attached_at = standing.latest(), .awaited_by = standing.awaited_by};
-    }
-    if (!keep) store_.Clear();
-    for (const Holding& holding : store_.List()) {
-      if (attachments[ShardOf(holding.key_hash, attachments.size())].standing.awaited_by == 0)
-        store_.Drop(holding.key, holding.version);
-    }
+    store_.Clear();
+    prepared_.clear();
   }
-  joined_at_ = allegiance_.pool_id() == 0 ? link.pulse.revision() : 0;
-  revision_ = 0;
-  shards_ = std::move(attachments);
-  return true;
+  allegiance_.Join(pulse, loop_.Now());
+  shards_ = ShardTable(pulse.shard_count());
+  Choose();
+}
+
+void OwnerLinks::SayGoodbye() {
+  shards_.EndLeases();
+  store_.leases().Set(shards_.LeaseEnds());
+  pulse_timer_->Cancel();
+  wire::Message goodbye;
+  goodbye.mutable_node_pulse()->set_goodbye(true);
+  for (auto& [address, link] : links_) {
+    link.redial->Cancel();
+    if (!link.channel) continue;
+    link.channel->Send(goodbye);
+    link.channel->FlushLast();
+    link.channel.reset();
+    Detach(shards_.StreamClosed(link.number));
+  }
+}
+
+void OwnerLinks::Drop(const std::string& key, const Version& version) {
+  repairer_.Cancel([&](const Repairer::Job& job) { return job.version == version; });
+  relay_puller_.Drop(version);
+  prepared_.erase({ShardOfKey(key), version});
+  store_.Drop(key, version);
 }
 
 void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) {
   auto answer = [this, &link, id](bool done) {
     Answer(link, id, wire::VerdictMessage(done ? wire::OK : wire::MISS));
   };
-  if (order.progress().groups() > 0) link.witnessed = order.progress();
-  if (order.kind() == wire::Order::WITNESS) return answer(true);
   if (LinkFor(order.key()) != &link) return Answer(link, id, wire::VerdictMessage(wire::RETRY));
   Version version = wire::VersionOf(order.version());
   const ReplicaSet replica_set(order.replica_set().begin(), order.replica_set().end());
+  const Origin origin = wire::OriginOf(order.origin());
   switch (order.kind()) {
     case wire::Order::DROP:
-      repairer_.Cancel([&](const Repairer::Job& job) { return job.version == version; });
-      relay_puller_.Drop(version);
-      provisional_.erase({order.key(), version});
-      store_.Drop(order.key(), version);
+      Drop(order.key(), version);
       return answer(true);
-    case wire::Order::PUBLISH:
-      provisional_.erase({order.key(), version});
-      if (!store_.Publish(order.key(), version, order.digest(), replica_set, order.live()))
-        return answer(false);
-      if (order.provisional()) provisional_[{order.key(), version}] = store_.Peek(version);
+    case wire::Order::PREPARE:
+      if (!store_.Prepare(order.key(), version, order.digest(), replica_set, origin)) return answer(false);
+      prepared_.emplace(ShardOfKey(order.key()), version);
       return answer(true);
+    case wire::Order::COMMIT:
+      prepared_.erase({ShardOfKey(order.key()), version});
+      return answer(store_.Publish(order.key(), version, order.digest(), replica_set, origin));
+    case wire::Order::CONFIRM:
+      return answer(store_.Confirm(order.key(), version, order.digest(), replica_set));
     case wire::Order::SPARE:
       return answer(
           order.sources_size() == 1 &&
@@ -449,6 +402,7 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
            .version = version,
            .digest = order.digest(),
            .replica_set = replica_set,
+           .origin = origin,
            .sources = {order.sources().begin(), order.sources().end()},
            .done =
                [this, answer](bool published) {
@@ -466,7 +420,7 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
                             .done = answer,
                             .vacate = true});
     case wire::Order::SEND_MANIFEST:
-      return Answer(link, id, AnswerGetManifest(store_, traffic_, version));
+      return Answer(link, id, AnswerGetManifest(store_, traffic_, version, loop_.Now()));
     default:
       return answer(false);
   }
@@ -501,8 +455,8 @@ void OwnerLinks::ReportLosses() {
 
 void OwnerLinks::ReportUses() {
   std::map<std::string, wire::Message> reports;
-  for (const Attachment& shard : shards_) {
-    if (shard.link != nullptr) reports[shard.link->address].mutable_uses();
+  for (const auto& [address, link] : links_) {
+    if (link.answered && !link.pulse.shards().empty() && link.channel) reports[address].mutable_uses();
   }
   for (Usage& usage : store_.TakeUsage()) {
     Link* link = LinkFor(usage.key);
@@ -518,7 +472,8 @@ void OwnerLinks::ReportUses() {
 }
 
 OwnerLinks::Link* OwnerLinks::LinkFor(const std::string& key) const {
-  return shards_.empty() ? nullptr : shards_[ShardOf(StableHash(key), shards_.size())].link;
+  const uint64_t server = shards_.size() > 0 ? shards_.ServerOf(ShardOfKey(key)) : 0;
+  return server != 0 ? by_number_.at(server) : nullptr;
 }
 
 }  // namespace rangewell::node

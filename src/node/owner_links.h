@@ -10,6 +10,7 @@
 #include "node/inventory.h"
 #include "node/relay_puller.h"
 #include "node/repairer.h"
+#include "node/shard_table.h"
 #include "node/shedder.h"
 #include "node/store.h"
 #include "node/traffic.h"
@@ -27,6 +28,7 @@ class OwnerLinks {
   // `config` has its address and domain filled in.
   OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& traffic);
 
+  void SayGoodbye();
   void ReportLosses();
   // Each server answers with the uses of this node's objects that it has heard of from elsewhere.
   void ReportUses();
@@ -35,6 +37,7 @@ class OwnerLinks {
 
  private:
   struct Link {
+    uint64_t number = 0;  // For the ShardTable.
     std::string address;
     std::unique_ptr<wire::Channel> channel;  // Null while waiting to dial again.
     std::unique_ptr<io::Timer> redial;
@@ -46,26 +49,8 @@ class OwnerLinks {
     std::string last_fate;     // Why it closed last time.
     InventoryStream inventory;
     wire::MetaPulse pulse;                           // The latest.
-    wire::LogPosition witnessed;                     // It outlasts the stream, and the server.
     std::pair<uint64_t, Allegiance::Stance> told{};  // What it was last told about its pool.
   };
-  // An owner ends a live version only once its holders have dropped it, or after more than a lease. So
-  // does the next, which finds them in a registry. For a lease from these times, the node is therefore "in
-  // step": none of its live replicas has been removed, and its word can stand in for a record.
-  struct Standing {
-    Time attached_at = kLongAgo;  // A confirmed owner had answered its whole inventory.
-    Time awaited_at = kLongAgo;   // By a pool that may take the place of its own.
-    uint64_t awaited_by = 0;      // That pool.
-
-    Time latest() const { return std::max(attached_at, awaited_at); }
-  };
-  struct Attachment {
-    uint64_t epoch = 0;
-    Link* link = nullptr;
-    Standing standing = {};
-    bool in_step = false;  // When this owner took over.
-  };
-
   void AddLink(const std::string& address);
   void Dial(Link& link);
   void Closed(Link& link, const std::string& why);
@@ -76,22 +61,20 @@ class OwnerLinks {
 
   void Handle(Link& link, wire::Message& message);
   void HandlePulse(Link& link, const wire::MetaPulse& pulse);
-  void FollowMove(const Link& link);
-  void RenewStandings(const Link& link);
   bool ReadyToChoose() const;
   void Choose();
-  bool PrefersAnotherPool(const wire::MetaPulse& pulse) const;
   void TakeStance(Link& link);
   void NoteReach(Link& link, bool unreachable);
   void HandleUses(const wire::Uses& uses);
   void HandleDrain(const wire::Drain& drain);
-  void Detach(const std::function<bool(uint32_t shard)>& chosen);
-  void AttachmentsChanged();
-  void HandleAttach(Link& link, const wire::Attach& attach);
-  void SendInventory(Link& link, wire::Message& message);
-  bool JoinPool(const Link& link, const wire::Attach& attach);
+  void Detach(const std::set<uint32_t>& shards);
+  void Drop(const std::string& key, const Version& version);
+  void HandleShards(Link& link);
+  void SendReports(std::map<uint64_t, std::vector<wire::ShardReport>> reports);
+  void JoinPool(const wire::MetaPulse& pulse);
   void HandleOrder(Link& link, uint64_t id, const wire::Order& order);
   void Answer(Link& link, uint64_t id, wire::Message verdict);
+  uint32_t ShardOfKey(const std::string& key) const { return ShardOf(StableHash(key), shards_.size()); }
   Link* LinkFor(const std::string& key) const;
 
   io::Loop& loop_;
@@ -100,6 +83,8 @@ class OwnerLinks {
   Traffic& traffic_;
   Activity activity_;
   std::map<std::string, Link> links_;
+  std::map<uint64_t, Link*> by_number_;
+  uint64_t last_number_ = 0;
   Time metas_last_listed_ = kLongAgo;
   std::unique_ptr<io::Timer> pulse_timer_;
 
@@ -108,11 +93,8 @@ class OwnerLinks {
   uint64_t drain_order_ = incarnation_;  // The last that it obeyed. See wire::Drain.
   bool choosing_ = true;                 // Its first pool.
   Allegiance allegiance_;
-  uint64_t joined_at_ = 0;
-  uint64_t revision_ = 0;
-  Time served_at_ = kLongAgo;  // A confirmed owner had it attached at this time, or later.
-  std::vector<Attachment> shards_;
-  std::map<std::pair<std::string, Version>, Pin> provisional_;  // See wire::Order.
+  ShardTable shards_;
+  std::set<std::pair<uint32_t, Version>> prepared_;  // With their shards.
 
   transfer::ConnectionPool connections_;
   transfer::Dispatcher dispatcher_;

@@ -72,7 +72,7 @@ void Repairer::Vacate() {
 
 void Repairer::Allocate(Manifest::Ptr manifest) {
   const Job& job = jobs_.front();
-  if (store_.Publish(job.key, job.version, job.digest, job.replica_set))
+  if (store_.Publish(job.key, job.version, job.digest, job.replica_set, job.origin))
     return Finish(true);  // It was here all along.
   if (!manifest) return GiveUpOnSources();
   copy_->manifest = std::move(manifest);
@@ -121,7 +121,7 @@ void Repairer::OnEnd(transfer::Download::Ending ending) {
   const Job& job = jobs_.front();
   Finish(ending == transfer::Download::Ending::kComplete &&
          store_.Seal(job.version, *copy_->object, copy_->manifest) &&
-         store_.Publish(job.key, job.version, job.digest, job.replica_set));
+         store_.Publish(job.key, job.version, job.digest, job.replica_set, job.origin));
 }
 
 void Repairer::OnVerified(uint64_t offset) {

@@ -20,6 +20,7 @@ class Repairer final : transfer::Download::Observer {
     Version version;
     std::string digest;
     ReplicaSet replica_set;
+    Origin origin = {};
     std::vector<std::string> sources;
     std::function<void(bool succeeded)> done;
     bool vacate = false;  // The replica here is to be dropped, if all the sources have theirs.

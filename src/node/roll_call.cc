@@ -9,6 +9,7 @@ RollCall::RollCall(transfer::ConnectionPool& connections, const Version& version
     questions_.push_back(std::make_unique<transfer::ManifestSearch>(
         connections, version, digest, std::vector{holder}, kTimeout,
         [this](const Manifest::Ptr& manifest) { Answered(manifest != nullptr); }));
+    questions_.back()->RequireLease();
   }
 }
 

@@ -77,8 +77,8 @@ void Session::Handle(wire::Message& message) {
     case wire::Message::kWrite:
       return StartWrite(message.write());
     case wire::Message::kGetManifest:
-      return Reply(
-          AnswerGetManifest(worker_.store(), worker_.traffic(), wire::VersionOf(message.get_manifest())));
+      return Reply(AnswerGetManifest(worker_.store(), worker_.traffic(),
+                                     wire::VersionOf(message.get_manifest()), loop_.Now()));
     case wire::Message::kWithdraw:
       return Reply(AnswerWithdraw(worker_.store(), wire::VersionOf(message.withdraw().version())));
     case wire::Message::kRecheck:
@@ -109,6 +109,11 @@ void Session::StartRead(const wire::Read& read) {
   // The reader has already given up on a request that waited this long for a processor.
   if (stream_->since_arrival() >= time_left) return RefuseRead(wire::BUSY);
   Version version = wire::VersionOf(read.version());
+  // A node that makes a copy needs a lease of its own to serve that.
+  const wire::Answer lease =
+      read.copy() || read.accept_expired() ? wire::OK : CheckLease(worker_.store(), version, now);
+  if (lease != wire::OK)
+    return RefuseRead(IsOfAnotherNamespace(worker_.store(), version, peer_.grant) ? wire::MISS : lease);
   // A read counts once, however many requests it makes. A repair is no use of the object, since it copies
   // that whether or not anybody wants it.
   RecentReads& recent_reads = worker_.outflow().reads();

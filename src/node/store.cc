@@ -174,7 +174,7 @@ void Store::Preempt(const Arrival& arrival, size_t page_count) {
     ++stats_.preemptions;
     const auto listed = replicas_.find(holds[i].version);
     if (listed != replicas_.end() && listed->second.object == objects[i] &&
-        listed->second.holding.stage != Stage::kPublished)
+        listed->second.holding.stage < Stage::kPrepared)
       Unlist(listed);
   }
   if (!chosen.empty()) hooks_.on_preempted();
@@ -288,16 +288,43 @@ bool Store::Seal(const Version& version, const StoredObject& object, Manifest::P
   return true;
 }
 
-bool Store::Publish(const std::string& key, const Version& version, std::string_view digest,
-                    const ReplicaSet& replica_set, bool live) {
+Store::Replica* Store::FindComplete(const std::string& key, const Version& version, std::string_view digest) {
+  const auto found = replicas_.find(version);
+  if (found == replicas_.end()) return nullptr;
+  const Holding& holding = found->second.holding;
+  return holding.stage != Stage::kFilling && holding.key == key && holding.digest == digest ? &found->second
+                                                                                            : nullptr;
+}
+
+bool Store::Prepare(const std::string& key, const Version& version, std::string_view digest,
+                    const ReplicaSet& replica_set, const Origin& origin) {
   std::lock_guard lock(mutex_);
-  auto found = replicas_.find(version);
-  if (found == replicas_.end() || found->second.holding.stage == Stage::kFilling) return false;
-  Replica& replica = found->second;
-  if (replica.holding.key != key || replica.holding.digest != digest) return false;
+  Replica* replica = FindComplete(key, version, digest);
+  if (replica == nullptr || replica->holding.stage != Stage::kSealed) return false;
+  replica->holding.stage = Stage::kPrepared;
+  replica->holding.replica_set = replica_set;
+  replica->holding.origin = origin;
+  return true;
+}
+
+bool Store::Confirm(const std::string& key, const Version& version, std::string_view digest,
+                    const ReplicaSet& replica_set) {
+  std::lock_guard lock(mutex_);
+  Replica* replica = FindComplete(key, version, digest);
+  if (replica == nullptr || replica->holding.stage != Stage::kPublished) return false;
+  replica->holding.replica_set = replica_set;
+  return true;
+}
+
+bool Store::Publish(const std::string& key, const Version& version, std::string_view digest,
+                    const ReplicaSet& replica_set, const Origin& origin) {
+  std::lock_guard lock(mutex_);
+  Replica* found = FindComplete(key, version, digest);
+  if (found == nullptr) return false;
+  Replica& replica = *found;
   replica.holding.replica_set = replica_set;
-  replica.holding.live = live;
-  if (std::exchange(replica.holding.stage, Stage::kPublished) == Stage::kSealed) {
+  replica.holding.origin = origin;
+  if (std::exchange(replica.holding.stage, Stage::kPublished) != Stage::kPublished) {
     EndUnpublished(replica);
     for (auto* failures : {&damaged_, &dropped_})
       std::erase_if(*failures, [&](const Holding& failure) { return failure.version == version; });
@@ -414,7 +441,7 @@ void Store::Drop(const std::string& key, const Version& version) {
 void Store::Withdraw(const Version& version, const std::weak_ptr<StoredObject>& object) {
   std::lock_guard lock(mutex_);
   auto found = replicas_.find(version);
-  if (found != replicas_.end() && found->second.holding.stage != Stage::kPublished &&
+  if (found != replicas_.end() && found->second.holding.stage < Stage::kPrepared &&
       found->second.object == object.lock()) {
     Unlist(found);
   }
@@ -424,7 +451,11 @@ bool Store::WithdrawSealed(const Version& version) {
   Pin withdrawn;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   auto found = replicas_.find(version);
-  if (found == replicas_.end() || found->second.holding.stage != Stage::kSealed) return false;
+  if (found == replicas_.end()) {
+    const auto dropped = std::ranges::find(dropped_, version, &Holding::version);
+    return dropped != dropped_.end() && dropped->stage == Stage::kPrepared;
+  }
+  if (found->second.holding.stage != Stage::kSealed) return false;
   withdrawn = Unlist(found);
   return true;
 }
@@ -483,8 +514,10 @@ std::vector<Loss> Store::TakeLosses() {
 std::vector<Holding> Store::List(const Version& from, size_t most) const {
   std::lock_guard lock(mutex_);
   std::vector<Holding> holdings;
-  for (auto next = replicas_.lower_bound(from); next != replicas_.end() && holdings.size() < most; ++next)
-    holdings.push_back(next->second.holding);
+  for (auto next = replicas_.lower_bound(from); next != replicas_.end() && holdings.size() < most; ++next) {
+    Holding& holding = holdings.emplace_back(next->second.holding);
+    if (holding.stage == Stage::kPublished) holding.last_used = next->second.place.last_used();
+  }
   return holdings;
 }
 

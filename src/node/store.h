@@ -14,8 +14,10 @@
 #include "base/ids.h"
 #include "base/limits.h"
 #include "base/replica_set.h"
+#include "base/stamp.h"
 #include "node/eviction_order.h"
 #include "node/heavy_hitters.h"
+#include "node/leases.h"
 #include "node/preemption.h"
 #include "node/relay_shelf.h"
 #include "node/replica_event.h"
@@ -24,8 +26,9 @@
 namespace rangewell::node {
 
 enum class Stage {
-  kFilling,  // By a writer or a repair.
-  kSealed,   // Complete and checked. It cannot be read or evicted yet.
+  kFilling,   // By a writer or a repair.
+  kSealed,    // Complete and checked. It cannot be read or evicted yet.
+  kPrepared,  // The same, but only its owner may drop it.
   kPublished,
 };
 
@@ -50,9 +53,10 @@ struct Holding {
   Version version;
   Stage stage = Stage::kFilling;
   std::string digest = {};      // Of its manifest, once sealed.
-  ReplicaSet replica_set = {};  // Once published. The node only keeps it, for the next owner.
+  ReplicaSet replica_set = {};  // Once prepared. The node only keeps it, for the next owner.
   uint64_t size = 0;            // Once sealed.
-  bool live = false;            // See wire::Order. It too is only kept.
+  Origin origin = {};           // It too is only kept.
+  Time last_used = kNever;      // Only as List gives it, and if published.
 };
 
 // The bytes that a repair could have. It takes nothing that would make a put evict sooner for the relays'
@@ -106,6 +110,7 @@ class Store {
   static size_t MaxOverhead(uint64_t capacity) { return capacity / 32 + 32 * kMiB; }
 
   RelayShelf& relays() { return relays_; }
+  Leases& leases() { return leases_; }
 
   // Lists the version as filling. `size` is only the writer's word, so nothing is taken or evicted for it.
   // Null if the version is listed already, or too much is pinned or unpublished for it to fit.
@@ -128,9 +133,14 @@ class Store {
   // Each is false, and does nothing, if the version has been taken off the list.
   // Or if the manifest would take its namespace over its share of the memory outside the arena.
   bool Seal(const Version& version, const StoredObject& object, Manifest::Ptr manifest);
-  // Or if the replica was written for another key or manifest than those that the ledger names.
+  // Or if the replica was written for another key or manifest than those that its owner names.
+  bool Prepare(const std::string& key, const Version& version, std::string_view digest,
+               const ReplicaSet& replica_set, const Origin& origin);
   bool Publish(const std::string& key, const Version& version, std::string_view digest,
-               const ReplicaSet& replica_set, bool live = true);
+               const ReplicaSet& replica_set, const Origin& origin = {});
+  // False unless it is published.
+  bool Confirm(const std::string& key, const Version& version, std::string_view digest,
+               const ReplicaSet& replica_set);
 
   // A published replica, or null. Use counts as a use of it, and Peek does not.
   // A further request of a read that has been counted is not `first`.
@@ -166,8 +176,10 @@ class Store {
 
   // These take a version off the list. Its memory is free once the last Pin has gone.
   void Drop(const std::string& key, const Version& version);
-  void Withdraw(const Version& version, const std::weak_ptr<StoredObject>& object);  // Unless published.
-  bool WithdrawSealed(const Version& version);  // False if it is in any other stage, or not listed.
+  void Withdraw(const Version& version,
+                const std::weak_ptr<StoredObject>& object);  // Unless prepared or published.
+  // True also if its owner has lately dropped it while it was only prepared.
+  bool WithdrawSealed(const Version& version);
   void ReportDamage(const Version& version);
   void Clear();
 
@@ -283,6 +295,7 @@ class Store {
   void Doubt(Replica& spare);
   void NoteReads(Replica& replica, uint32_t reads);
   Replica* FindPublished(const Version& version);
+  Replica* FindComplete(const std::string& key, const Version& version, std::string_view digest);
 
   const std::shared_ptr<Arena> arena_;
   const Hooks hooks_;
@@ -322,6 +335,7 @@ class Store {
   Histogram eviction_ages_;
 
   RelayShelf relays_;
+  Leases leases_;
 };
 
 }  // namespace rangewell::node

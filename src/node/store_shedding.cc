@@ -21,7 +21,7 @@ bool Store::WillKeep(const Spare& spare) {
   const Replica* replica = FindPublished(spare.version);
   if (draining_ || replica == nullptr || FingerprintOf(replica->holding) != spare.fingerprint) return false;
   const bool next_victim = room_left + order_.PagesAhead(replica->place) < relays_.reserve();
-  return replica->keeper == nullptr && !next_victim;
+  return replica->keeper == nullptr && !next_victim && leases_.Cover(replica->holding.key_hash, hooks_.now());
 }
 
 bool Store::MakeSpare(const Version& version, const std::string& keeper, uint32_t shard) {

@@ -96,6 +96,7 @@ FetchRequest Download::RequestFor(const Grant& grant, bool on_this_loop) {
                        .insist = insist_,
                        .copy = terms_.copy,
                        .relay_depth = terms_.relay_depth,
+                       .accept_expired = terms_.accept_expired,
                        .check_at = grant.check_at};
   request.on_late = [this, id = grant.id](const Progress& progress) {
     const Ruling ruling = job_.OnTick(id, progress);

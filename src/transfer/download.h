@@ -59,8 +59,9 @@ class Download {
     Manifest::Ptr manifest;
     JobSpec job;               // Its alignment is set from the manifest.
     Duration idle_limit{};     // If set.
-    uint32_t relay_depth = 0;  // These two are as in wire::Read.
+    uint32_t relay_depth = 0;  // These three are as in wire::Read.
     bool copy = false;
+    bool accept_expired = false;
     Revocable* access = nullptr;  // As in FetchRequest.
     bool report_progress = false;
     bool keep_residues = false;

@@ -43,6 +43,8 @@ std::pair<FetchResult::Outcome, const char*> RefusalOf(uint8_t answer) {
       return {FetchResult::kCrowded, ""};
     case wire::MISS:
       return {FetchResult::kLacks, ""};
+    case wire::NO_LEASE:
+      return {FetchResult::kNoLease, "its lease has run out, since no meta server can renew it"};
     case wire::BUSY:
       return {FetchResult::kBusy, ""};
     case wire::DENIED:
@@ -88,6 +90,7 @@ void Fetch::Ask() {
   read.set_copy(request_.copy);
   read.set_insist(request_.insist);
   read.set_relay_depth(request_.relay_depth);
+  read.set_accept_expired(request_.accept_expired);
   read.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));
   contact_->writer.Add(message);
   SendAndWait();
@@ -251,9 +254,9 @@ void Fetch::ReleaseConnection(FetchResult::Outcome outcome) {
     contact_->writer.Add(wire::ReceiptMessage(result_.timing.bytes, contact_->stream->since_arrival()));
     if (header_.receipt_may_wait()) return contact_.GiveBack();
   }
-  bool refused = outcome == FetchResult::kLacks || outcome == FetchResult::kBusy ||
-                 outcome == FetchResult::kCrowded || outcome == FetchResult::kLoaded ||
-                 outcome == FetchResult::kQueued;
+  bool refused = outcome == FetchResult::kLacks || outcome == FetchResult::kNoLease ||
+                 outcome == FetchResult::kBusy || outcome == FetchResult::kCrowded ||
+                 outcome == FetchResult::kLoaded || outcome == FetchResult::kQueued;
   // A handshake is left to finish, or reads that cannot wait for one would start them for ever.
   bool unasked = contact_->stream->opening() && (outcome == FetchResult::kCancelled ||
                                                  (outcome == FetchResult::kOverdue && HandshakeMayFinish()));

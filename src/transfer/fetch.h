@@ -26,12 +26,13 @@ struct FetchRequest {
   // the Fetch receives nothing more, and waits to be cancelled.
   Revocable* access = nullptr;
   Time deadline;
-  uint64_t read_id = 0;  // These six are as in wire::Read.
+  uint64_t read_id = 0;  // These seven are as in wire::Read.
   uint64_t read_bytes = 0;
   Duration most_delay{};
   bool insist = false;
   bool copy = false;
   uint32_t relay_depth = 0;
+  bool accept_expired = false;
   // If the Fetch has not ended at this time, it asks `on_late` whether to go on, and when to ask again.
   Time check_at = kNever;
   std::function<Ruling(const Progress&)> on_late = {};
@@ -45,6 +46,7 @@ struct FetchResult {
   enum Outcome {
     kDone,
     kLacks,  // The node does not hold the version.
+    kNoLease,
     kBusy,
     kCrowded,
     kLoaded,

@@ -21,7 +21,7 @@ ManifestSearch::ManifestSearch(ConnectionPool& pool, const Version& version, std
 }
 
 void ManifestSearch::Answered(wire::Verdict* verdict) {
-  Manifest::Ptr manifest = verdict != nullptr
+  Manifest::Ptr manifest = verdict != nullptr && (verdict->answer() == wire::OK || !needs_lease_)
                                ? Manifest::ParseIfDigest(std::move(*verdict->mutable_manifest()), digest_)
                                : nullptr;
   lacking_ += verdict != nullptr && verdict->answer() == wire::MISS ? 1 : 0;

@@ -1,4 +1,4 @@
-// Gets a version's manifest from whichever holder gives one that matches the ledger's digest.
+// Gets a version's manifest from whichever holder gives one that matches the owner's digest.
 #pragma once
 
 #include <functional>
@@ -17,6 +17,9 @@ class ManifestSearch {
                  const std::vector<std::string>& holders, Duration timeout,
                  std::function<void(Manifest::Ptr)> done);
 
+  // A manifest then also shows that the version has not been removed. To be called straight away.
+  void RequireLease() { needs_lease_ = true; }
+
   // Whether every holder has answered that it no longer has the version.
   bool all_lack_it() const { return lacking_ == holders_; }
   bool nobody_listens() const { return nobody_listens_; }  // At any of their addresses.
@@ -28,6 +31,7 @@ class ManifestSearch {
   const size_t holders_;
   size_t unanswered_;
   size_t lacking_ = 0;
+  bool needs_lease_ = false;
   bool nobody_listens_ = false;
   std::function<void(Manifest::Ptr)> done_;
   std::vector<std::unique_ptr<Inquiry>> inquiries_;

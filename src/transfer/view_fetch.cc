@@ -50,6 +50,7 @@ void ViewFetch::Ask() {
   wire::SetVersion(read.mutable_version(), request_.version);
   wire::EncodeExtents(request_.extents, read);
   read.set_viewer(request_.viewer);
+  message.mutable_read()->set_accept_expired(request_.accept_expired);
   read.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));
   contact_->writer.Add(message);
   SendAndWait();
@@ -130,6 +131,9 @@ void ViewFetch::Refused() {
     return Finish(Status(Code::kDenied, "the token does not allow its holder to read in that namespace"));
   contact_.GiveBack();
   if (header_.answer == wire::MISS) return Finish(Status(Code::kMiss, "the node lacks that version"));
+  if (header_.answer == wire::NO_LEASE)
+    return Finish(Status(Code::kUnavailable,
+                         "the lease of the node on this host has run out: read the object instead"));
   if (header_.answer != wire::BUSY) return Finish(NotShared());
   Finish(Status(Code::kBusy,
                 "views hold too much of the node's memory: release some, or read the object instead"));

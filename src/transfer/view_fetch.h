@@ -19,6 +19,7 @@ struct ViewRequest {
   std::vector<Extent> extents;  // Sorted, disjoint and not empty.
   uint64_t viewer = 0;          // As in wire::Read.
   Time deadline;
+  bool accept_expired = false;
 };
 
 // The node keeps the pages unchanged until Release, or until this is destroyed, which closes the connection.

@@ -3,8 +3,10 @@
 
 #include <algorithm>
 #include <string>
+#include <vector>
 
 #include "base/limits.h"
+#include "base/stamp.h"
 #include "rangewell/types.h"
 #include "wire/messages.pb.h"
 
@@ -15,6 +17,34 @@ inline Version VersionOf(const VersionId& id) { return {id.high(), id.low()}; }
 inline void SetVersion(VersionId* id, const Version& version) {
   id->set_high(version.high);
   id->set_low(version.low);
+}
+
+inline Stamp StampOf(const StampId& id) { return {id.epoch(), id.time()}; }
+
+inline void SetStamp(StampId* id, const Stamp& stamp) {
+  id->set_epoch(stamp.epoch);
+  id->set_time(stamp.time);
+}
+
+inline Origin OriginOf(const PutOrigin& origin) {
+  return {StampOf(origin.stamp()), static_cast<uint8_t>(origin.replicas()), origin.may_shed()};
+}
+
+inline void SetOrigin(PutOrigin* message, const Origin& origin) {
+  SetStamp(message->mutable_stamp(), origin.stamp);
+  message->set_replicas(origin.replicas);
+  message->set_may_shed(origin.may_shed);
+}
+
+// Tells the view from any other. Terms are random, and so far apart.
+inline uint64_t TagOf(const View& view) { return view.id().term() + view.id().index(); }
+
+inline std::string AdviceToForget(const std::vector<std::string>& servers) {
+  std::string advice =
+      "most of the nodes have fallen silent together with a meta server, and may still be serving reads. If "
+      "that server is dead, start it again at its address, or run `rangewell forget";
+  for (const std::string& server : servers) advice += " " + server;
+  return advice + "`";
 }
 
 inline uint64_t ToMicros(Duration duration) { return std::max<int64_t>(duration / 1us, 0); }

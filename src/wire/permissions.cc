@@ -44,23 +44,39 @@ constexpr FieldLimit kCommit[] = {Key(Commit::kKeyFieldNumber), Nested(Commit::k
                                   ManifestBytes(Commit::kManifestFieldNumber),
                                   Repeated(kMaxReplicas, Address(Commit::kHoldersFieldNumber)),
                                   Bytes(Commit::kIncarnationsFieldNumber, sizeof(uint64_t) * kMaxReplicas)};
-constexpr FieldLimit kRemove[] = {Key(Remove::kKeyFieldNumber), Nested(Remove::kVersionFieldNumber)};
+constexpr FieldLimit kRemove[] = {Key(Remove::kKeyFieldNumber), Nested(Remove::kVersionFieldNumber),
+                                  Nested(Remove::kFoundAtFieldNumber)};
 constexpr FieldLimit kTouchKey[] = {Key(Touch::Key::kKeyFieldNumber)};
 constexpr FieldLimit kTouch[] = {Repeated(kMaxKeysPerLookup, Nested(Touch::kKeysFieldNumber, kTouchKey))};
 constexpr FieldLimit kDrain[] = {Address(Drain::kNodeFieldNumber)};
+constexpr FieldLimit kForget[] = {Address(Forget::kAddressFieldNumber)};
+
+constexpr size_t kMaxViews = 4096;
+constexpr FieldLimit kServer[] = {Address(View::Server::kAddressFieldNumber)};
+constexpr FieldLimit kView[] = {Nested(View::kIdFieldNumber),
+                                Repeated(2, Nested(View::kServersFieldNumber, kServer))};
+constexpr FieldLimit kMark[] = {Nested(Mark::kPositionFieldNumber), Nested(Mark::kFloorFieldNumber),
+                                Repeated(kMaxViews, Nested(Mark::kViewsFieldNumber, kView))};
+constexpr FieldLimit kShardReport[] = {Nested(ShardReport::kMarkFieldNumber, kMark),
+                                       Nested(ShardReport::kSyncedFieldNumber)};
+constexpr FieldLimit kShardReports[] = {
+    Repeated(size_t{2} * kMaxShards, Nested(ShardReports::kReportsFieldNumber, kShardReport))};
+constexpr FieldLimit kVote[] = {Bytes(Vote::kViewsFieldNumber, sizeof(uint64_t) * kMaxShards)};
+constexpr FieldLimit kAnnounced[] = {Nested(Announcement::Shard::kViewFieldNumber, kView)};
+constexpr FieldLimit kAnnouncement[] = {
+    Repeated(kMaxShards, Nested(Announcement::kShardsFieldNumber, kAnnounced))};
+constexpr FieldLimit kOrigin[] = {Nested(PutOrigin::kStampFieldNumber)};
 
 constexpr FieldLimit kHot[] = {Key(NodePulse::Hot::kKeyFieldNumber),
                                Nested(NodePulse::Hot::kVersionFieldNumber)};
 constexpr FieldLimit kNodePulse[] = {Address(NodePulse::kAddressFieldNumber),
-                                     Text(NodePulse::kDomainFieldNumber),
-                                     Nested(NodePulse::kRoomFieldNumber),
+                                     Text(NodePulse::kDomainFieldNumber), Nested(NodePulse::kRoomFieldNumber),
                                      Address(NodePulse::kDialedFieldNumber),
-                                     Repeated(kMaxItemsPerReport, Nested(NodePulse::kWitnessedFieldNumber)),
                                      Repeated(kMaxItemsPerReport, Nested(NodePulse::kHotFieldNumber, kHot))};
 constexpr FieldLimit kItem[] = {
     Key(Inventory::Item::kKeyFieldNumber), Nested(Inventory::Item::kVersionFieldNumber),
     Bytes(Inventory::Item::kReplicaSetFieldNumber, sizeof(uint64_t) * kMaxReplicas),
-    Text(Inventory::Item::kDigestFieldNumber)};
+    Text(Inventory::Item::kDigestFieldNumber), Nested(Inventory::Item::kOriginFieldNumber, kOrigin)};
 constexpr FieldLimit kInventory[] = {
     Repeated(kMaxShards, Nested(Inventory::kShardsFieldNumber)),
     Repeated(kMaxItemsPerReport, Nested(Inventory::kItemsFieldNumber, kItem))};
@@ -71,14 +87,15 @@ constexpr FieldLimit kUse[] = {Key(Uses::Use::kKeyFieldNumber), Nested(Uses::Use
 constexpr FieldLimit kUses[] = {Repeated(kMaxItemsPerReport, Nested(Uses::kUsesFieldNumber, kUse))};
 constexpr FieldLimit kVerdict[] = {Text(Verdict::kReasonFieldNumber),
                                    Nested(Verdict::kVersionFieldNumber),
+                                   Nested(Verdict::kFoundAtFieldNumber),
                                    Nested(Verdict::kNodeRoomFieldNumber),
                                    Bytes(Verdict::kKeptFieldNumber, kMaxSparesPerQuestion),
                                    Bytes(Verdict::kIncarnationsFieldNumber, sizeof(uint64_t) * kMaxReplicas),
                                    Repeated(kMaxReplicas, Address(Verdict::kNodesFieldNumber)),
                                    ManifestBytes(Verdict::kManifestFieldNumber)};
-constexpr FieldLimit kHeard[] = {Bytes(Heard::kIncarnationsFieldNumber, sizeof(uint64_t) * kMaxNodes),
-                                 Bytes(Heard::kJoinedAtFieldNumber, size_t{10} * kMaxNodes)};
+constexpr FieldLimit kHeard[] = {Bytes(Heard::kNodesFieldNumber, sizeof(uint64_t) * kMaxNodes)};
 constexpr FieldLimit kSync[] = {Bytes(Sync::kShardsFieldNumber, size_t{2} * kMaxShards),
+                                Bytes(Sync::kFollowingFieldNumber, size_t{2} * kMaxShards),
                                 Nested(Sync::kHeardFieldNumber, kHeard)};
 
 // --- Scopes
@@ -146,8 +163,16 @@ const Rule* RuleFor(Message::BodyCase type) {
     case Message::kDrain:
       RW_RULE(Right::kAdmin, kDrain, Unscoped(grant, message))
 
+    case Message::kForget:
+      RW_RULE(Right::kAdmin, kForget, Unscoped(grant, message))
     case Message::kNodePulse:
       RW_RULE(Right::kServer, kNodePulse, Unscoped(grant, message))
+    case Message::kShardReports:
+      RW_RULE(Right::kServer, kShardReports, Unscoped(grant, message))
+    case Message::kVote:
+      RW_RULE(Right::kServer, kVote, Unscoped(grant, message))
+    case Message::kAnnouncement:
+      RW_RULE(Right::kServer, kAnnouncement, Unscoped(grant, message))
     case Message::kInventory:
       RW_RULE(Right::kServer, kInventory, Unscoped(grant, message))
     case Message::kLosses:
@@ -169,7 +194,8 @@ const Rule* RuleFor(Message::BodyCase type) {
     case Message::kMap:
     case Message::kDescription:
     case Message::kMetaPulse:
-    case Message::kAttach:
+    case Message::kPoll:
+    case Message::kRenewal:
     case Message::kOrder:
     case Message::kChanges:
     case Message::BODY_NOT_SET:
@@ -184,7 +210,7 @@ Status Denial(Message::BodyCase type) {
   return {Code::kDenied, std::string("the token does not allow its holder to ") +
                              (right == Right::kRead    ? "read in that namespace"
                               : right == Right::kWrite ? "write in that namespace"
-                              : right == Right::kAdmin ? "drain a node"
+                              : right == Right::kAdmin ? "drain a node or forget a process"
                                                        : "act as a node or a meta server")};
 }
 

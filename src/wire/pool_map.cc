@@ -85,11 +85,19 @@ bool Sheds(const PoolMap& map) {
          CommonWishes(map.members()).shedding() != PoolMap::Settings::OFF;
 }
 
+Duration OutageLimitOf(const PoolMap& map) {
+  if (!map.settings().has_outage_limit()) return kDefaultOutageLimit;
+  return std::chrono::seconds(map.settings().outage_limit().seconds());
+}
+
 PoolMap::Settings CommonWishes(const google::protobuf::RepeatedPtrField<Member>& servers) {
   PoolMap::Settings common = servers.empty() ? PoolMap::Settings() : servers[0].wishes();
   for (const Member& server : servers) {
     if (server.wishes().replicas() != common.replicas()) common.clear_replicas();
     if (server.wishes().shedding() != common.shedding()) common.clear_shedding();
+    if (!server.wishes().has_outage_limit() ||
+        server.wishes().outage_limit().seconds() != common.outage_limit().seconds())
+      common.clear_outage_limit();
   }
   return common;
 }

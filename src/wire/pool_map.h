@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/limits.h"
+#include "base/time.h"
 #include "wire/messages.pb.h"
 
 namespace rangewell::wire {
@@ -26,18 +27,20 @@ const Member* StandbyOf(const PoolMap& map, uint32_t shard);
 // The pool's settings, or safer ones for as long as every member asks for them. See meta/settings.h.
 uint32_t ReplicasOf(const PoolMap& map);
 bool Sheds(const PoolMap& map);
+Duration OutageLimitOf(const PoolMap& map);
 // Each is unset unless all of them name the same.
 PoolMap::Settings CommonWishes(const google::protobuf::RepeatedPtrField<Member>& servers);
 
-// Of a map or a pulse. It differs between pools, and between copies of one pool's ledger.
-inline uint64_t PoolAndSite(const auto& message) { return message.pool_id() + message.site(); }
+inline constexpr int kSaltBits = 20;
 
 // Differs for any two maps that a client could confuse.
-inline uint64_t Fingerprint(const PoolMap& map) { return PoolAndSite(map) + map.version(); }
+inline uint64_t Fingerprint(const PoolMap& map) {
+  return map.pool_id() + (map.version() << kSaltBits) + map.salt();
+}
 
-// Whether `fingerprint` is that of a later map of the same pool and site. Both are random, and so far apart.
+// Whether `fingerprint` is that of a later map of the same pool. Pools' ids are random, and so far apart.
 inline bool IsLaterVersion(uint64_t fingerprint, const PoolMap& map) {
-  return fingerprint - Fingerprint(map) - 1 < UINT32_MAX;
+  return ((fingerprint - map.pool_id()) >> kSaltBits) - map.version() - 1 < UINT16_MAX;
 }
 
 }  // namespace rangewell::wire

@@ -14,9 +14,11 @@ TEST(Feed, AnHeirIsReadyForAShardOnlyOnceItMayAnswerFromItsMirror) {
   constexpr uint32_t kShards = 8;
   constexpr uint64_t kHeir = 7;
   ManualLoop loop;
-  Feed feed(loop, {.keys = [](uint32_t) { return std::vector<std::string>(3900, "key"); },
-                   .describe = [](auto&&...) {},
-                   .confirmed = [] { return true; }});
+  Roster roster(loop);
+  Feed feed(loop, roster, [](uint32_t) {});
+  const auto index = std::make_shared<Index>();
+  for (int i = 0; i < 3900; ++i) index->Add(std::to_string(i));
+  for (uint32_t shard = 0; shard < kShards; ++shard) feed.Offer(shard, index, /*term=*/1);
   wire::Sync sync;
   sync.set_member(kHeir);
   for (uint32_t shard = 0; shard < kShards; ++shard) sync.add_shards(shard);
@@ -25,10 +27,11 @@ TEST(Feed, AnHeirIsReadyForAShardOnlyOnceItMayAnswerFromItsMirror) {
   for (uint32_t call = 0; call <= 2 * kShards; ++call) {
     feed.Changed(0, "key", /*urgent=*/false);  // Puts go on meanwhile.
     feed.Sync(1, sync, [&](const wire::Message& answer) {
-      usable.insert(answer.changes().current().begin(), answer.changes().current().end());
+      sync.mutable_following()->MergeFrom(answer.changes().restarted());
+      usable.insert(answer.changes().whole().begin(), answer.changes().whole().end());
     });
     for (uint32_t shard = 0; shard < kShards; ++shard)
-      ASSERT_EQ(feed.ReadyToInherit(shard, kHeir, 0), usable.contains(shard)) << shard;
+      ASSERT_EQ(feed.WaitFor(shard, kHeir), usable.contains(shard)) << shard;
     loop.RunFor(1ms);
   }
   EXPECT_EQ(usable.size(), kShards);

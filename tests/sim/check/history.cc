@@ -144,7 +144,6 @@ const Tenure& History::Latest(const std::string& key) {
 }
 
 bool History::MayBeReplaced(const Tenure& tenure) {
-  if (replaced_) return replaced_(tenure);  // RecordWatch knows exactly.
   const auto successor = [&](const Tenure& other) {
     const Instant latest = other.from != kForever ? other.from : other.put->end;
     return other.put != tenure.put && !other.put->refused() && latest > tenure.from;

@@ -78,8 +78,6 @@ class History {
   bool MayBeReplaced(const Tenure& tenure);
 
  private:
-  friend class RecordWatch;
-
   struct Key {
     std::list<Tenure> uploads;  // Sealed, but never committed.
     std::deque<Tenure> tenures;
@@ -93,7 +91,6 @@ class History {
   std::map<std::string, Key> keys_;
   std::map<std::string, const Call*> puts_by_digest_;
   Instant earlier_pool_until_ = -kForever;
-  std::function<bool(const Tenure&)> replaced_;  // Set by RecordWatch.
 };
 
 }  // namespace rangewell::sim

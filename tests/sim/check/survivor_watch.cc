@@ -11,7 +11,6 @@ using Event = node::ReplicaEvent;
 constexpr Duration kLongTrouble = 5s;
 // How far back such trouble can lie, and still be the reason for a miss.
 constexpr Duration kLately = 18s;
-constexpr Duration kGivenUpAfter = 9min;  // The 10 minutes of a lost record, on a fast clock.
 
 }  // namespace
 
@@ -63,7 +62,10 @@ void SurvivorWatch::Killed(Program& node) {
 
 void SurvivorWatch::Observe(Program& node, const Event& event) {
   std::vector<Replica>& replicas = replicas_[event.version];
-  if (event.kind == Event::kPublished) return replicas.push_back({&node, node.process, pool_.now()});
+  if (event.kind == Event::kPublished) {
+    const auto sealed = sealed_.extract({node.process, event.version});
+    return replicas.push_back({&node, node.process, sealed ? sealed.mapped() : pool_.now(), pool_.now()});
+  }
   Replica& gone = *std::ranges::find(replicas.rbegin(), replicas.rend(), &node, &Replica::node);
   gone.until = pool_.now();
   const auto key = KeyIn(kNamespace, event.key);
@@ -75,7 +77,7 @@ void SurvivorWatch::CheckDrop(const Replica& dropped, const Tenure& tenure) {
   const Instant now = pool_.now();
   if (tenure.damaged_on.contains(dropped.process) || !SoundThroughout(tenure, now).empty()) return;
   const Duration trouble = TroubleOf(*dropped.node, dropped.from, now);
-  if (trouble > kGivenUpAfter || (trouble >= kLongTrouble && history_.MayBeReplaced(tenure))) return;
+  if (trouble >= kLongTrouble && history_.MayBeReplaced(tenure)) return;
   // A drain rests on another holder's word, which may be on its way, and which says nothing of damage.
   const auto vouched = [&](const Replica& other) {
     return &other != &dropped && now - kRollCall <= other.until;
@@ -86,6 +88,7 @@ void SurvivorWatch::CheckDrop(const Replica& dropped, const Tenure& tenure) {
                   tenure.key, ToString(trouble));
 }
 
+// Each replica has been readable, and all were complete at one time.
 void SurvivorWatch::CheckAcknowledgement(const Call& put) {
   const Tenure* tenure = history_.TenureOf(put);
   if (tenure == nullptr) return;
@@ -93,7 +96,7 @@ void SurvivorWatch::CheckAcknowledgement(const Call& put) {
   for (const Replica& one : replicas_[tenure->version]) {
     std::set<std::string> domains;
     for (const Replica& other : replicas_[tenure->version]) {
-      if (other.from <= one.from && one.from <= other.until) domains.insert(other.node->domain);
+      if (other.complete <= one.complete && one.complete <= other.until) domains.insert(other.node->domain);
     }
     at_once = std::max(at_once, domains.size());
   }
@@ -105,7 +108,7 @@ void SurvivorWatch::CheckAcknowledgement(const Call& put) {
 void SurvivorWatch::CheckMiss(const Call& call, const Tenure& tenure) {
   for (const Replica* replica : SoundThroughout(tenure, call.start)) {
     const Duration ever = TroubleOf(*replica->node, tenure.ready, call.end);
-    if (ever > kGivenUpAfter || (ever >= kLongTrouble && history_.MayBeReplaced(tenure))) continue;
+    if (ever >= kLongTrouble && history_.MayBeReplaced(tenure)) continue;
     const Duration lately = TroubleOf(*replica->node, call.start - kLately, call.end);
     if (lately >= kLongTrouble) continue;
     return violations_.Add("false miss: {}, though {} holds it, and has had {} of trouble", call.ToString(),

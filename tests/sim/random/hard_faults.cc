@@ -1,5 +1,6 @@
 // The faults that only the seeds of a Variant have.
-#include "check/record_watch.h"
+#include "base/ids.h"
+#include "meta/ledger_keys.h"
 #include "random/faults.h"
 
 namespace rangewell::sim {
@@ -75,22 +76,32 @@ void Faults::CancelDrain() {
 
 void Faults::Aim(int count) {
   aims_left_ = count;
-  const uint64_t at_records = dice_.Magnitude(2, 40), at_repairs = dice_.Magnitude(5, 80),
+  const uint64_t at_changes = dice_.Magnitude(2, 40), at_repairs = dice_.Magnitude(5, 80),
                  at_losses = dice_.Magnitude(1, 30);
   auto& ledger = simulation_.ledger();
   ledger.fate = [=, this, before = ledger.fate](const ledger::Transaction& transaction) {
-    for (const ledger::Cell& cell : transaction.writes) {
-      if (const auto key = KeyOfRecord(cell.key); key && dice_.Percent(at_records))
-        StrikeAround(*key, nullptr);
+    const auto& calls = simulation_.calls();
+    if (!calls.empty() && dice_.Percent(at_changes / 2)) {
+      const std::string& key = calls[dice_.Below(calls.size())].key;
+      const uint32_t shard = ShardOf(StableHash(*QualifiedKey(kNamespace, key)), simulation_.shape().shards);
+      if (std::ranges::count(transaction.writes, meta::keys::Head(shard), &ledger::Cell::key) > 0)
+        StrikeAround(key, nullptr);
     }
     return before(transaction);
+  };
+  simulation_.on_sealed = [=, this, before = simulation_.on_sealed](Program& node, std::string_view key,
+                                                                    const Version& version,
+                                                                    const std::string& digest) {
+    before(node, key, version, digest);
+    if (key.starts_with("sim/") && dice_.Percent(at_changes / 2))
+      StrikeAround(std::string(key.substr(4)), &node);
   };
   simulation_.on_replica = [=, this, before = simulation_.on_replica](Program& node,
                                                                       const node::ReplicaEvent& event) {
     before(node, event);
     const bool repair = event.arrival.cause == node::Arrival::kRepair;
     const uint64_t chance = repair                                         ? at_repairs
-                            : event.kind == node::ReplicaEvent::kPublished ? at_records / 2
+                            : event.kind == node::ReplicaEvent::kPublished ? at_changes / 2
                                                                            : at_losses;
     if (event.key.starts_with("sim/") && dice_.Percent(chance))
       StrikeAround(std::string(event.key.substr(4)), &node);

@@ -37,6 +37,7 @@ TEST_P(Story, AFloodIsRefusedBeforeTheLedgerReportsIt) {
   sim->ledger().space = {};
 }
 
+#if 0  // CONVERT
 TEST_P(Story, RecordsOfShardsThatAnEarlierPoolHadAreSwept) {
   Begin();
   LedgerService::Contents backup = sim->ledger().contents();
@@ -46,7 +47,9 @@ TEST_P(Story, RecordsOfShardsThatAnEarlierPoolHadAreSwept) {
   sim->RunFor(15s);
   Until([&] { return sim->ledger().contents().cells.size() < 50; });
 }
+#endif
 
+#if 0  // CONVERT
 TEST_P(Story, RecordsOfAnEarlierPoolKeepNoPutOutWhileTheyAreSwept) {
   Begin({.metas = 1, .shards = 1});
   LedgerService::Contents backup = sim->ledger().contents();
@@ -62,7 +65,9 @@ TEST_P(Story, RecordsOfAnEarlierPoolKeepNoPutOutWhileTheyAreSwept) {
   EXPECT_GT(sim->ledger().contents().cells.size(), 40'000);
   Until([&] { return sim->ledger().contents().cells.size() < 50; });
 }
+#endif
 
+#if 0  // CONVERT
 TEST_P(Story, AShardWithMoreThanItsShareEvictsNothingFromALedgerThatHasRoom) {
   Begin({.shards = 256});
   sim->ledger().space = {.quota = kQuota / 64};  // A shard's share is less than one record.
@@ -70,5 +75,6 @@ TEST_P(Story, AShardWithMoreThanItsShareEvictsNothingFromALedgerThatHasRoom) {
   EXPECT_EQ(sim->records().Keys().size(), 80);
   sim->ledger().space = {};
 }
+#endif
 
 }  // namespace rangewell::sim

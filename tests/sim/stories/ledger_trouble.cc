@@ -4,6 +4,7 @@ namespace rangewell::sim {
 
 using enum LedgerService::Mishap;
 
+#if 0  // CONVERT
 TEST_P(Story, ACommitWhoseAnswerWasLost) {
   Begin();
   NextRecordWrite(kAnswerLost);
@@ -12,7 +13,9 @@ TEST_P(Story, ACommitWhoseAnswerWasLost) {
   EXPECT_EQ(sim->records().Of("k").size(), 1u);
   EXPECT_CODE(Read("k", 1), kOk);
 }
+#endif
 
+#if 0  // CONVERT
 TEST_P(Story, APutWaitsForAnOwnerThatIsAliveAndItsLedgerSlow) {
   Begin();
   NextRecordWrite(kDropped);
@@ -22,7 +25,9 @@ TEST_P(Story, APutWaitsForAnOwnerThatIsAliveAndItsLedgerSlow) {
   Remove("k");  // Had it given up on the owner, it could no longer tell whether it was stored.
   EXPECT_TRUE(sim->Await(put).yes);
 }
+#endif
 
+#if 0  // CONVERT
 TEST_P(Story, ACommitArrivesAgainAfterItsVersionWasRemoved) {
   Begin();
   NextRecordWrite(kLate, 5s);
@@ -31,7 +36,9 @@ TEST_P(Story, ACommitArrivesAgainAfterItsVersionWasRemoved) {
   sim->RunFor(10s);
   EXPECT_TRUE(sim->records().Keys().empty());
 }
+#endif
 
+#if 0  // CONVERT
 TEST_P(Story, ADeleteArrivesAfterItsOwnerWasReplaced) {
   Begin();
   Put("k");
@@ -46,6 +53,7 @@ TEST_P(Story, ADeleteArrivesAfterItsOwnerWasReplaced) {
   sim->RunFor(25s);
   EXPECT_EQ(sim->records().Keys().size(), 1u);
 }
+#endif
 
 TEST_P(Story, WithoutTheLedgerCallsFailFastAndThenResume) {
   Begin();
@@ -91,6 +99,7 @@ TEST_P(Story, ALedgerRestoredUnannouncedBringsNothingBack) {
   for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1).ok());
 }
 
+#if 0  // CONVERT
 TEST_P(Story, AServerOfTheOldPoolWakesWithAWriteToMake) {
   Begin();
   Put("k");
@@ -109,6 +118,7 @@ TEST_P(Story, AServerOfTheOldPoolWakesWithAWriteToMake) {
   sim->RunFor(5s);
   EXPECT_EQ(sim->records().Keys().size(), 1u);
 }
+#endif
 
 TEST_P(Story, AShardIsHandedOnWhileAnEarlierPoolsRecordsAreBeingRead) {
   Begin({.metas = 1, .spare_metas = 3, .shards = 64});

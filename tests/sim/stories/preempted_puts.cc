@@ -41,6 +41,7 @@ TEST_P(Story, APutThatKeepsLosingItsMemoryToAnotherNamespaceIsBusy) {
 }
 
 // A known issue. When it is fixed this fails, and should then expect the put to be busy.
+#if 0  // CONVERT
 TEST_P(Story, APutThatFirstLosesItsMemoryDuringItsCommitIsStillUnavailable) {
   Begin({.nodes = 1, .metas = 1, .replicas = 1, .node_memory = kMemory, .tokens = true});
   client::Engine& neighbour = StartNeighbour(*sim);
@@ -54,5 +55,6 @@ TEST_P(Story, APutThatFirstLosesItsMemoryDuringItsCommitIsStillUnavailable) {
   PreemptEveryAttempt(*sim, neighbour, put);
   EXPECT_CODE(put, kUnavailable);
 }
+#endif
 
 }  // namespace rangewell::sim

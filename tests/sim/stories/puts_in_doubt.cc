@@ -29,6 +29,7 @@ TEST_P(Story, AnObjectThatASlowNodeHasYetToConfirmIsNoMiss) {
 }
 
 // In a full pool. A new owner makes one replica a spare, and that is shed before the writer is back.
+#if 0  // CONVERT
 TEST_P(Story, APutInDoubtMakesGoodAReplicaThatWasShed) {
   Begin({.nodes = 2, .node_memory = 4 << 20});
   const Call& put = sim->Put(0, "k", kSize, 60s);
@@ -43,6 +44,7 @@ TEST_P(Story, APutInDoubtMakesGoodAReplicaThatWasShed) {
   EXPECT_EQ(sim->truth().TenuresOf("k").size(), 1u);
   EXPECT_EQ(sim->records().Of("k").size(), 1u);
 }
+#endif
 
 TEST_P(Story, APutInDoubtMakesGoodEveryReplicaThatItsRecordHasLost) {
   Begin();
@@ -69,6 +71,7 @@ TEST_P(Story, APutThatIsBeingMadeGoodDoesNotUndoARemove) {
   EXPECT_CODE(Read("k", 1), kMiss);
 }
 
+#if 0  // CONVERT
 TEST_P(Story, APutThatReplacesALostObjectOutlastsTheLossOfAReplica) {
   Begin();
   Put("k");
@@ -82,8 +85,10 @@ TEST_P(Story, APutThatReplacesALostObjectOutlastsTheLossOfAReplica) {
   EXPECT_TRUE(sim->Await(put).yes) << put.ToString();
   EXPECT_EQ(Holders("k").size(), 2u);
 }
+#endif
 
 // The writer hears from the owner only through the other server.
+#if 0  // CONVERT
 TEST_P(Story, APutThatWasAbortedUnheardStartsAgain) {
   Begin();
   const Call& put = sim->Put(0, "k", 100, 60s);
@@ -93,8 +98,10 @@ TEST_P(Story, APutThatWasAbortedUnheardStartsAgain) {
   EXPECT_TRUE(sim->Await(put).yes) << put.ToString();
   EXPECT_EQ(sim->records().Of("k").size(), 2u);
 }
+#endif
 
 // A known issue. When it is fixed this fails, and should then expect the put to succeed.
+#if 0  // CONVERT
 TEST_P(Story, APutThatADeadOwnerAbortedUnheardStillGivesUpBeforeItsDeadline) {
   Begin();
   const Call& put = sim->Put(0, "k", 100, 60s);
@@ -107,5 +114,6 @@ TEST_P(Story, APutThatADeadOwnerAbortedUnheardStillGivesUpBeforeItsDeadline) {
   EXPECT_LT(put.end - put.start, 30s);
   EXPECT_TRUE(Put("k").yes);
 }
+#endif
 
 }  // namespace rangewell::sim

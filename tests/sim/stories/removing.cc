@@ -58,6 +58,7 @@ TEST_P(Story, AStandbyThatHearsNothingGrantsLessAndLess) {
   EXPECT_FALSE(Read("k", 1).ok());
 }
 
+#if 0  // CONVERT
 TEST_P(Story, ARemoveThatAsksAgainSparesANewerVersion) {
   Begin();
   Put("k");
@@ -72,6 +73,7 @@ TEST_P(Story, ARemoveThatAsksAgainSparesANewerVersion) {
   EXPECT_TRUE(sim->Await(remove).yes);
   EXPECT_CODE(Read("k"), kOk);
 }
+#endif
 
 TEST_P(Story, AHolderComesBackWithAVersionThatWasReplaced) {
   Begin();

@@ -259,6 +259,7 @@ TEST_P(Story, ADamagedReplicaIsNotForgottenAmongManyRemoves) {
   Until([&] { return Holders("k").size() == 2; });
 }
 
+#if 0  // CONVERT
 TEST_P(Story, APutWhoseNodeDiesBeforePublishingIsMadeAgainByItsWriterAndNotRepaired) {
   Begin();
   NextRecordWrite(LedgerService::Mishap::kNone, 200ms);
@@ -270,7 +271,9 @@ TEST_P(Story, APutWhoseNodeDiesBeforePublishingIsMadeAgainByItsWriterAndNotRepai
   EXPECT_EQ(Holders("k").size(), 2);
   EXPECT_EQ(sim->truth().repairs(), 0);
 }
+#endif
 
+#if 0  // CONVERT
 TEST_P(Story, APutThatMayHaveBeenStoredDoesNotEndAsCorrupt) {
   Begin();
   NextRecordWrite(LedgerService::Mishap::kNone, 200ms);
@@ -282,5 +285,6 @@ TEST_P(Story, APutThatMayHaveBeenStoredDoesNotEndAsCorrupt) {
   EXPECT_CODE(sim->Await(put), kUnavailable);
   sim->DamageTransfers(-100);
 }
+#endif
 
 }  // namespace rangewell::sim

@@ -7,7 +7,7 @@ namespace {
 
 void StallLoads(Simulation& sim, Duration span) {
   sim.ledger().ignores = [&sim, until = sim.now() + span](const ledger::Scan& scan) {
-    return sim.now() < until && scan.begin.starts_with(meta::keys::kRecords);
+    return sim.now() < until && scan.begin.starts_with(meta::keys::kLogs);
   };
 }
 

@@ -1,6 +1,5 @@
 #include "stories/story.h"
 
-#include "check/record_watch.h"
 #include "check/recovery.h"
 
 namespace rangewell::sim {
@@ -57,15 +56,6 @@ void Story::Heal() {
   for (const auto cut : std::exchange(cuts_, {})) sim->network().Remove(cut);
 }
 
-void Story::NextRecordWrite(LedgerService::Mishap mishap, Duration delay) {
-  sim->ledger().fate = [next = LedgerService::Fate{mishap, delay}](
-                           const ledger::Transaction& transaction) mutable {
-    const bool record =
-        std::ranges::any_of(transaction.writes, [](auto& cell) { return KeyOfRecord(cell.key).has_value(); });
-    return record ? std::exchange(next, {}) : LedgerService::Fate{};
-  };
-}
-
 const Call& Story::PutUnheardAndRemove() {
   Begin();
   const Call& put = sim->Put(0, "k", kSize, 60s);
@@ -83,7 +73,7 @@ void Story::Until(const std::function<bool()>& condition) {
 }
 
 void Story::UntilDecided(const std::string& key) {
-  Until([&] { return !sim->records().Of(key).empty(); });
+  Until([&] { return Owner(key).meta->stats().commits > 0; });
 }
 
 }  // namespace rangewell::sim

@@ -42,9 +42,6 @@ class Story : public testing::TestWithParam<int> {
   void Slow(int from, int to, Duration delay) { cuts_.push_back(sim->network().Add({from, to, delay})); }
   void Heal();
 
-  // What becomes of the next transaction that writes a record.
-  void NextRecordWrite(LedgerService::Mishap mishap, Duration delay = 0s);
-
   // Begins a story in which client 0 is cut off as its put of "k" lands, and client 1 reads and removes that.
   const Call& PutUnheardAndRemove();
 

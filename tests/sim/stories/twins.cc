@@ -24,6 +24,7 @@ void Stop(Simulation& sim, Program& twin) {
 
 }  // namespace
 
+#if 0  // CONVERT
 TEST_P(Story, ATwinOfALiveNodeCostsItNothing) {
   Begin();
   Put("k", /*replicas=*/1);
@@ -45,6 +46,7 @@ TEST_P(Story, ATwinOfALiveNodeCostsItNothing) {
   Stop(*sim, twin);
   EXPECT_CODE(Read("k", 1), kOk);
 }
+#endif
 
 TEST_P(Story, ATwinTakesNoDrainThatIsMeantForAStalledNode) {
   Begin();

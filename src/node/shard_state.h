@@ -1,0 +1,60 @@
+// What a node remembers of one shard: whom it obeys, until when it may serve, and how far the log had got.
+#pragma once
+
+#include <optional>
+
+#include "base/stamp.h"
+#include "wire/messages.pb.h"
+
+namespace rangewell::node {
+
+class ShardState {
+ public:
+  uint64_t epoch() const { return epoch_; }
+  uint64_t term() const { return term_; }
+  uint64_t view() const { return view_; }  // Its tag.
+  Time lease_ends() const;
+  bool LeaseIsOverdue(Time now) const;
+
+  // `server` tells the node's streams apart. Gives the report for that server.
+  wire::ShardReport Attach(uint64_t server, const wire::ShardNews& news, Time now);
+  // While an owner is confirmed, any other server that wants the shard has another ledger.
+  void NoteClaim(uint64_t server, Time until);
+  void Release(uint64_t server);
+
+  // These three are for what the attached owner says. Leases count from `asked`.
+  void TakeNews(const wire::ShardNews& news);
+  void TakeLease(Time asked, int64_t owner_clock_ns);
+  void ExtendLease(Time asked, Time now);  // Unless it has run out.
+  void TakeRenewal(uint64_t view, Time asked);
+  // Nothing if the owner has been told how far the node has come.
+  std::optional<wire::ShardReport> TakeProgress();
+
+  // The node is about to list what it holds. Says whether it may have missed changes that the log has lost.
+  bool BeginInventory(Stamp base, Time now);
+  void EndLease() { granted_ = renewed_until_ = kLongAgo; }
+
+ private:
+  void Grant(Time asked);
+
+  uint64_t epoch_ = 0;  // The highest that it has accepted.
+  uint64_t term_ = 0;
+  uint64_t claimant_ = 0;
+  Time claimed_until_ = kLongAgo;
+  bool listed_ = false;  // Until then no owner has given it anything.
+  Stamp synced_;
+  wire::Mark mark_;
+
+  uint64_t view_ = 0;
+  Duration outage_limit_{};
+  Time granted_ = kLongAgo;  // When it asked for its last lease from an owner.
+  Time renewed_until_ = kLongAgo;
+
+  // These last for one attachment, and are indexes in its log.
+  uint64_t offered_view_ = 0;
+  Duration offered_limit_{};
+  uint64_t held_view_ = 0;
+  bool unreported_ = false;
+};
+
+}  // namespace rangewell::node
