@@ -154,12 +154,10 @@ const Catalog::Findings& Catalog::Survey() const {
     const bool leased = unnamed == Views::kMember;
     const bool may_be_cut_off = now < std::min(roster.connected_since(), now) + Roster::kReconnectTime;
     survey_.unknown = {leased || may_be_cut_off || roster.StrangerHeardElsewhere(), leased, true};
-    survey_.all_members_attached = !leased;
   }
   for (const NodeInfo& node : roster.nodes()) {
     const Views::Place place = views.PlaceOf(node.id);
     if (attached(node.id) || std::max(place, unnamed) == Views::kStranger) continue;
-    survey_.all_members_attached &= place != Views::kMember;
     if (!index().Knows(node.id)) Count(node.id, survey_.unknown);
   }
   return survey_;

@@ -71,7 +71,6 @@ class Catalog {
   // known for certain.
   bool attached(NodeId node) const { return tenure_.attachments().StateOf(node) == Attachment::kSynced; }
   void NoteAttachmentChanged() { survey_.good_until = kLongAgo; }
-  bool AllReported() const { return Survey().all_members_attached; }
 
   // The node is up. `on_verdict`, if there is one, is given the entry that the order was about, if it is
   // still there, and the verdict, if one came.
@@ -87,7 +86,6 @@ class Catalog {
   // What holds for every key.
   struct Findings {
     Unheard unknown;  // Of the nodes whose inventories are unknown.
-    bool all_members_attached = true;
     Time good_until = kLongAgo;
     uint64_t places_changes = 0;
   };

@@ -225,14 +225,25 @@ bool Feed::KeepsUp(uint32_t shard) const {
   return subscription != standby->second.shards.end() && subscription->second.waited_for;
 }
 
+bool Feed::IsInTheWay(uint32_t shard) const {
+  const auto copies_afresh = [&](const auto& stream) {
+    const auto subscription = stream.second.shards.find(shard);
+    return subscription != stream.second.shards.end() && !subscription->second.waited_for;
+  };
+  return !KeepsUp(shard) &&
+         (!offered_.at(shard).waiting.empty() || std::ranges::any_of(subscribers_, copies_afresh));
+}
+
 void Feed::WhenMirrored(uint32_t shard, io::Callback done) {
   Offered& offered = offered_.at(shard);
   if (offered.standby == 0) return done();
+  const bool keeps_up = KeepsUp(shard);
+  if (!keeps_up) on_change_(shard);
   const auto standby = subscribers_.find(offered.standby);
   if (standby == subscribers_.end()) return void(offered.waiting.emplace_back(UINT64_MAX, std::move(done)));
 
   Subscriber& subscriber = standby->second;
-  if (subscriber.acknowledged == subscriber.queued() && KeepsUp(shard)) return done();
+  if (subscriber.acknowledged == subscriber.queued() && keeps_up) return done();
   subscriber.awaited = subscriber.queued();
   offered.waiting.emplace_back(subscriber.awaited, std::move(done));
   Hurry(subscriber);

@@ -34,7 +34,9 @@ class Feed {
   // Between these two, WhenMirrored waits for that member, even if it fails. False unless it has the shard.
   bool WaitFor(uint32_t shard, uint64_t member);
   void StopWaiting(uint32_t shard);
-  bool KeepsUp(uint32_t shard) const;
+  // Whether that standby has fallen behind, and either a change waits for it or it has begun another copy.
+  // Until then its mirror lacks nothing.
+  bool IsInTheWay(uint32_t shard) const;
   // Calls `done` when the standby that is waited for, if there is one, has the changes so far.
   void WhenMirrored(uint32_t shard, io::Callback done);
 
@@ -85,6 +87,7 @@ class Feed {
     std::deque<std::pair<uint64_t, io::Callback>> waiting;
   };
 
+  bool KeepsUp(uint32_t shard) const;
   void Subscribe(Subscriber& subscriber, const wire::Sync& sync);
   void BeginCopy(Subscriber& subscriber, uint32_t shard, const Index& index);
   void Unsubscribe(Subscriber& subscriber, uint32_t shard);

@@ -43,7 +43,8 @@ bool Puts::IsComplete(Entry& entry) {
 wire::Message Puts::PlaceMissing(Entry& entry, const wire::Place& place, const std::string& writer_host) {
   if (IsComplete(entry)) return Exists(entry, /*complete=*/true);
   // A holder that has yet to report needs no stand-in.
-  const bool reporting = NodesAreAttaching() || (services_.roster.young() && !catalog_.AllReported());
+  const bool reporting =
+      NodesAreAttaching() || (services_.roster.young() && catalog_.UnheardOf(&entry).leased);
   if (reporting || CountDomains(Present(entry)) >= entry.origin.replicas)
     return wire::VerdictMessage(wire::RETRY, "it was stored, but not all its replicas are confirmed");
   wire::Message targets = Choose(place, entry.origin.replicas, writer_host, &entry);

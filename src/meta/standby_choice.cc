@@ -13,7 +13,7 @@ const wire::View::Server* StandbyChoice::Choose() {
   const wire::Member* wanted = wire::StandbyOf(services_.membership.map(), log_.shard());
   const bool same = wanted != nullptr && wanted->id() == standby_.id();
   if (state_ == State::kCatchingUp || state_ == State::kNamed) {
-    if (!same || !feed.KeepsUp(log_.shard())) state_ = State::kUnwanted;
+    if (!same || feed.IsInTheWay(log_.shard())) state_ = State::kUnwanted;
   } else if (state_ == State::kNone && wanted != nullptr &&
              (!same || services_.loop.Now() >= dropped_at_ + kNameAgainAfter) &&
              feed.WaitFor(log_.shard(), wanted->id())) {

@@ -160,9 +160,10 @@ Time Upkeep::SilenceCountsFrom() const {
 }
 
 // When the members of the replica set that have shown no inventory may be taken to have failed. Once every
-// node has reported, one that is unknown here has restarted or has long been gone, and needs no grace.
+// member's inventory is known, one that is unknown here has restarted or has long been gone, and needs no
+// grace.
 Time Upkeep::FailuresCertainAt(const Entry& entry) const {
-  const bool all_known = !entry.inherited || catalog_.AllReported();
+  const bool all_known = !entry.inherited || !catalog_.UnheardOf(nullptr).leased;
   Time certain = all_known ? kLongAgo : catalog_.taken_over() + kGrace;
   for (Incarnation member : entry.replica_set) {
     const NodeInfo* node = services_.roster.FindIncarnation(member);
