@@ -7,14 +7,20 @@ TEST_JOBS ?= $(shell echo $$(( $(JOBS) > 16 ? 8 : $(JOBS) > 4 ? $(JOBS) / 2 : 2 
 ENGINE_JOBS ?= $(shell echo $$(( $(JOBS) > 5 ? $(JOBS) / 3 : 1 )))
 VENV_PYTHON := .venv/bin/python
 PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS)
+ON_WHEEL := PYTHONPATH=$(CURDIR)/build-wheel/installed RANGEWELL_BUILD=$(CURDIR)/build-wheel/installed
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
 .PHONY: all demo bench bench-lmcache test test-engines test-large test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
-.PHONY: audit test-gpu bench-gpu gpu-deps
+.PHONY: audit test-gpu bench-gpu gpu-deps wheel test-wheel test-engines-wheel
 .NOTPARALLEL:
 
 all: configure ## Build build/bin/rangewell, build/bin/rangewell-bench, and .venv with the Python package
 	cmake --build build -j $(JOBS) --target rangewell_program rangewell_python rangewell_shared bench/all
+
+wheel: ## Build a self-contained wheel in dist/, with the package and the rangewell program
+	@[ -x build-wheel/venv/bin/pip ] || $(or $(PYTHON),python3) -m venv build-wheel/venv
+	rm -f dist/rangewell-*.whl
+	JOBS=$(JOBS) build-wheel/venv/bin/pip wheel --verbose --no-deps --wheel-dir dist .
 
 demo: configure ## Start a local pool, and read a prefix of an object beside the whole of it
 	cmake --build build -j $(JOBS) --target rangewell_program rangewell_python rangewell_shared
@@ -42,6 +48,15 @@ test-engines: configure ## Test with real engines, which it installs in .venv-en
 	cmake --build build -j $(JOBS) --target src/cli/all python/all
 	@scripts/install-engines.sh
 	.venv-engines/bin/python -m pytest -n $(ENGINE_JOBS) --dist loadgroup tests/engines
+
+test-wheel: test-deps wheel ## Install the wheel for each Python, and test it
+	rm -rf build-wheel/installed
+	$(VENV_PYTHON) -m pip install --quiet --target build-wheel/installed dist/rangewell-*.whl
+	$(ON_WHEEL) $(PYTEST) tests/packaged
+
+test-engines-wheel: test-wheel ## Run the engines' tests on the wheel, in place of build/
+	@PACKAGE_FOLDER=build-wheel/installed scripts/install-engines.sh
+	$(ON_WHEEL) .venv-engines/bin/python -m pytest -n $(ENGINE_JOBS) --dist loadgroup tests/engines
 
 test-large: test-deps all ## Restart the meta servers of a pool of a million objects (6 minutes, 6 GB)
 	$(VENV_PYTHON) -m pytest tests/large

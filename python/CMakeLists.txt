@@ -1,17 +1,17 @@
-find_package(Python 3.10 REQUIRED COMPONENTS Interpreter Development.Module)
+find_package(Python 3.10 REQUIRED COMPONENTS Interpreter Development.Module ${RANGEWELL_PYTHON_COMPONENTS})
 execute_process(COMMAND ${Python_EXECUTABLE} -m nanobind --cmake_dir OUTPUT_VARIABLE nanobind_ROOT
-                OUTPUT_STRIP_TRAILING_WHITESPACE)
+                OUTPUT_STRIP_TRAILING_WHITESPACE ERROR_QUIET)
 find_package(nanobind CONFIG REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS native/*.cc)
-nanobind_add_module(rangewell_python NOMINSIZE NB_SUPPRESS_WARNINGS ${sources})
+nanobind_add_module(rangewell_python STABLE_ABI NOMINSIZE NB_SUPPRESS_WARNINGS ${sources})
 target_link_libraries(rangewell_python PRIVATE rangewell_device nlohmann_json::nlohmann_json)
 # The module lives in other people's processes, which may hold other builds of the same libraries.
 target_link_options(rangewell_python PRIVATE LINKER:--exclude-libs,ALL)
 # native/interpreter.cc says why.
 target_link_options(rangewell_python PRIVATE LINKER:--wrap=__gxx_personality_v0)
-install(TARGETS rangewell_python LIBRARY DESTINATION rangewell COMPONENT python EXCLUDE_FROM_ALL)
+install(TARGETS rangewell_python LIBRARY DESTINATION rangewell COMPONENT wheel EXCLUDE_FROM_ALL)
 
 # BUILD/python is importable as it is: the module, beside links to the package's sources.
 set(package ${CMAKE_CURRENT_BINARY_DIR}/rangewell)

@@ -42,7 +42,7 @@ if [ ! -e "$newest/$newest_vllm" ]; then
 fi
 
 # What `pip install .` would give the engines, without compiling the client again: its path and entry points.
-echo "$PWD/build/python" > "$site/rangewell.pth"
+echo "$PWD/${PACKAGE_FOLDER:-build/python}" > "$site/rangewell.pth"
 mkdir -p "$site/rangewell.dist-info"
 printf 'Metadata-Version: 2.1\nName: rangewell\nVersion: 0\n' > "$site/rangewell.dist-info/METADATA"
 sed -n '/^\[project.entry-points/,/^$/{s/project.entry-points.//;s/"//g;p}' pyproject.toml \

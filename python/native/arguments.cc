@@ -32,15 +32,13 @@ Range FromStrided(nb::handle range) {
 Range ToRange(nb::handle range) {
   if (range.type().is(Classes::Get().strided)) return FromStrided(range);
   const nb::object fields = nb::steal(PySequence_Tuple(range.ptr()));
-  const Py_ssize_t count = fields.is_valid() ? PyTuple_GET_SIZE(fields.ptr()) : 0;
+  const Py_ssize_t count = fields.is_valid() ? PyTuple_Size(fields.ptr()) : 0;
   if (count != 2 && count != 4) {
     PyErr_Clear();
     RaiseInvalid(std::string("each range must be (offset, length) or (offset, length, stride, count), not ") +
                  nb::repr(range).c_str());
   }
-  const auto field = [&](int i, const char* name) {
-    return ToCount(PyTuple_GET_ITEM(fields.ptr(), i), name);
-  };
+  const auto field = [&](int i, const char* name) { return ToCount(PyTuple_GetItem(fields.ptr(), i), name); };
   if (count == 2) return {field(0, "offset"), field(1, "length")};
   return {field(0, "offset"), field(1, "length"), field(2, "stride"), field(3, "count")};
 }

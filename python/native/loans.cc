@@ -211,7 +211,7 @@ std::pair<nb::object, Buffer> NewBytesFor(const std::vector<Range>& ranges, Pace
     PyErr_Clear();
     RaiseInvalid("the ranges add up to " + std::to_string(total) + " bytes, more than can be allocated");
   }
-  auto* const memory = reinterpret_cast<std::byte*>(PyBytes_AS_STRING(bytes.ptr()));
+  auto* const memory = reinterpret_cast<std::byte*>(PyBytes_AsString(bytes.ptr()));
 
   // Faulting fresh memory in 4 KiB at a time costs more than the transfer that fills it.
   const uintptr_t begin = (reinterpret_cast<uintptr_t>(memory) + kHugePage - 1) & ~(kHugePage - 1);

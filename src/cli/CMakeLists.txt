@@ -9,3 +9,4 @@ target_link_libraries(
   rangewell_program PRIVATE rangewell_client rangewell_node rangewell_meta rangewell_monitor
                             rangewell_ledger rangewell_guard rangewell_launch absl::strings CLI11::CLI11 nlohmann_json::nlohmann_json)
 install(TARGETS rangewell_program)
+install(TARGETS rangewell_program DESTINATION rangewell_program COMPONENT wheel EXCLUDE_FROM_ALL)
