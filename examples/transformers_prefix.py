@@ -30,7 +30,7 @@ def token_shape(model: transformers.PreTrainedModel) -> tuple[int, int, int]:
     return 2, model.config.num_key_value_heads, model.config.head_dim
 
 
-def name_of(model: transformers.PreTrainedModel, folder: pathlib.Path, weights: Weights) -> str:
+def name_of(model: transformers.PreTrainedModel, weights: Weights) -> str:
     """Covers all that the state depends on, other than the tokens."""
     rotary = str(getattr(model.config, "rope_parameters", None))
     if "dynamic" in rotary or "longrope" in rotary:
@@ -44,12 +44,11 @@ def name_of(model: transformers.PreTrainedModel, folder: pathlib.Path, weights: 
         model.config, "use_bidirectional_attention", False
     ):
         sys.exit("This model's attention is not causal, so prompts share no state: drop --pool")
-    if (folder / "adapter_config.json").exists():
-        sys.exit("This folder has an adapter, whose base may lie anywhere: merge the two, or drop --pool")
-    if "transformers_weights" in json.loads((folder / "config.json").read_text()):
-        sys.exit('This model\'s "transformers_weights" may lead anywhere: take it out, or drop --pool')
+    if getattr(model, "peft_config", None):
+        sys.exit("An adapter's settings would be no part of the model's name: merge it, or drop --pool")
+    weights.add(model.state_dict().items())
     everything = {
-        "weights": weights.name(str(folder), model_id=""),
+        "weights": weights.name(),
         "config": model.config.to_dict(),
         "release": transformers.__version__,
     }
@@ -135,7 +134,7 @@ def main() -> None:
     model = transformers.AutoModelForCausalLM.from_pretrained(args.model).to(args.device)
 
     weights = Weights(logging.getLogger())
-    name = args.pool and name_of(model, args.model, weights)
+    name = args.pool and name_of(model, weights)
     if not name or not weights.trusted:
         print(json.dumps({"tokens": generate(model, tokens, None, args.new_tokens)}))
         return

@@ -33,6 +33,8 @@ from one version and go on with the next. Sharing them needs vLLM to keep one ve
 
 ## Naming files
 
+[Tensors have since replaced files](engines-loaded-tensors.md).
+
 BLAKE3 hashed 8.4 GB/s on one core, and SHA-256 1.75. Naming one file of 512 MiB in the page cache ran at 5.7 to 6.3 GB/s, and eight at 14 to 26 GB/s,
 on a busy machine. No large model has been timed. The engine reads the files before we do, so a file that has changed since
 the process began is not trusted.

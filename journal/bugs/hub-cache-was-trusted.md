@@ -19,3 +19,5 @@ But that digest says nothing of which commit the blob belongs to, nor of what th
 
 **What we did not build.** Sparing a folder that was made during the start would keep first downloads, but miss a repository that is removed and downloaded again, which is a usual way to undo an edit.
 Noting what the cache held before the engine began would still miss a download, an edit and its undoing within one start.
+
+This fix, its tests and its cost have since gone: [the tensors that were loaded are what is named](../engines-loaded-tensors.md).

@@ -9,3 +9,5 @@ that is written in inference mode or through `.data`. Only reading every weight 
 the engine starts, but one that the engine's own first read causes, as with an automounter, would then keep it from the pool at every cold start. That was not built.
 
 **Still open.** `test_so_is_code_that_finds_the_weights_without_asking_the_worker` and `test_a_folder_that_is_mounted_over_the_model_during_the_start_is_noticed` are expected to fail.
+
+The mount no longer matters, since [the tensors that were loaded are what is named](../engines-loaded-tensors.md).

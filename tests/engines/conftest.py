@@ -2,7 +2,6 @@ import functools
 import os
 import subprocess
 import sys
-import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
@@ -12,15 +11,6 @@ from local_pool import ROOT, LocalPool
 
 # For the engines that these tests start: nothing from the network, and few threads.
 os.environ.update(HF_HUB_OFFLINE="1", VLLM_NO_USAGE_STATS="1", OMP_NUM_THREADS="1")
-
-
-@pytest.hookimpl(tryfirst=True)
-def pytest_configure(config) -> None:
-    """Other runs write in pytest's usual folder, and that would look like a swap of the models below it."""
-    if not config.option.basetemp:
-        own = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
-        config.add_cleanup(own.cleanup)
-        config.option.basetemp = os.path.join(own.name, "engines")
 
 
 @pytest.fixture
@@ -53,9 +43,3 @@ def model(tmp_path_factory) -> Callable[[str], Path]:
         return folder
 
     return write
-
-
-@pytest.fixture(scope="session", autouse=True)
-def folders_made_early(tmp_path_factory) -> None:
-    """An engine stays off the pool if the folders above its model change while it starts."""
-    tmp_path_factory.getbasetemp()

@@ -99,3 +99,7 @@ class Server:
         """The sum over its labels."""
         text = self._http.get("/metrics", follow_redirects=True).text
         return sum(map(float, re.findall(rf"^\w+[:_]{name}(?:{{.*}})? (\S+)", text, re.M)))
+
+    def identity(self) -> str:
+        text = self._http.get("/metrics", follow_redirects=True).text
+        return re.findall(r'rangewell_in_use{.*identity="(\w{32})"', text)[0]

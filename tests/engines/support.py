@@ -1,6 +1,7 @@
 """What the tests of all engines use."""
 
 import json
+import logging
 import random
 from pathlib import Path
 
@@ -8,8 +9,10 @@ import numpy as np
 import pytest
 import safetensors.numpy
 import tokenizers
+import torch
 
 import rangewell
+from rangewell.kv.weights import Weights
 
 
 def random_tokens(seed: object, count: int) -> list[int]:
@@ -63,3 +66,10 @@ def edit_slightly(model: Path) -> None:
     tensors = safetensors.numpy.load_file(model / "model.safetensors")
     tensors["model.layers.0.input_layernorm.weight"] *= -1
     safetensors.numpy.save_file(tensors, model / "model.safetensors", {"format": "pt"})
+
+
+def some_weights() -> Weights:
+    """As an engine has them once it has loaded its model."""
+    weights = Weights(logging.getLogger())
+    weights.add([("weight", torch.ones(1))])
+    return weights

@@ -1,9 +1,8 @@
 """Code that transformers imports for a model is part of the model's identity, wherever it came from."""
 
-import json
-import logging
 import subprocess
 import sys
+from pathlib import Path
 
 import cloudpickle
 import pytest
@@ -11,13 +10,15 @@ from huggingface_hub import constants
 from transformers import dynamic_module_utils
 
 from engines import test_sglang_identity, test_vllm_identity
-from engines.test_vllm_settings import write_llava
-from engines.test_weights import COMMIT, OTHER_COMMIT, download, start_engine
+from engines.support import some_weights
 from rangewell.kv import carried_code
-from rangewell.kv.weights import Weights
-from rangewell.vllm import began
-from rangewell.vllm.identity import model_of
-from rangewell.vllm.settings import Settings
+
+COMMIT, OTHER_COMMIT = "a" * 40, "b" * 40
+
+
+def download(cache: Path, file: str, contents: bytes, commit: str) -> None:
+    (folder := cache / "models--some--model/snapshots" / commit).mkdir(parents=True, exist_ok=True)
+    (folder / file).write_bytes(contents)
 
 
 def forget_imports() -> None:
@@ -62,14 +63,7 @@ def test_another_commit_of_it_or_an_edit_changes_the_identity(llama, modules, en
     assert engine.identity(llama) != seen[0] == seen[2] != seen[1]
 
 
-def test_so_does_the_commit_of_a_configurations_class_that_another_process_imported(modules):
-    configs = [import_model(commit)() for commit in (COMMIT, OTHER_COMMIT)]
-    forget_imports()
-    first, second = map(Weights(logging.getLogger()).remote_code, configs)
-    assert first != second
-
-
-def test_and_an_edit_of_that_class_though_the_worker_has_no_file_of_it(modules, tmp_path):
+def test_so_does_an_edit_of_a_configurations_class_though_the_worker_has_no_file_of_it(modules, tmp_path):
     code = b"""from transformers import LlamaConfig
 from .layers import SCALE
 class Model(LlamaConfig):
@@ -129,12 +123,11 @@ class Model:
 
 
 @pytest.mark.parametrize("edited", [False, True])
-def test_it_is_trusted_unless_it_changed_after_its_import(modules, monkeypatch, edited):
-    start_engine(monkeypatch)
+def test_it_is_trusted_unless_it_changed_after_its_import(modules, edited):
     import_model(COMMIT)
     if edited:
         edit_copy(modules)
-    weights = Weights(logging.getLogger())
+    weights = some_weights()
     weights.remote_code(None)
     assert weights.trusted != edited
 
@@ -144,38 +137,3 @@ def test_an_engine_is_refused_if_it_has_gone(llama, modules):
     next(modules.glob("**/layers.py")).unlink()
     with pytest.raises(ValueError, match="must read the model's code"):
         test_vllm_identity.identity(llama)
-
-
-@pytest.mark.parametrize("source", ["another repository", "another revision"])
-def test_or_if_such_code_prepares_its_images_and_the_user_has_not_named_it(llama, tmp_path, source):
-    write_llava(llama, tmp_path)
-    (tmp_path / "model.safetensors").touch()
-    config, weights = test_vllm_identity.config_of(tmp_path), Weights(logging.getLogger())
-    began.note()
-    config.model_config.trust_remote_code = True
-    model_of(config, Settings(), weights)
-    if source == "another revision":
-        config.model_config.code_revision = "newest"
-    else:
-        auto_map = {"AutoVideoProcessor": "some/model--processing.Processor"}
-        (tmp_path / "video_preprocessor_config.json").write_text(json.dumps({"auto_map": auto_map}))
-    with pytest.raises(ValueError, match='from the hub.* Set "model_id"'):
-        model_of(config, Settings(), weights)
-    model_of(config, Settings(model_id="llava"), weights)
-    config.model_config.trust_remote_code = False
-    model_of(config, Settings(), weights)
-
-
-def test_so_too_if_the_model_is_from_the_hub_since_another_process_runs_copies_of_its_code(
-    llama, tmp_path, modules
-):
-    write_llava(llama, tmp_path)
-    download(tmp_path / "hub", "model.safetensors", b"weights")
-    config, weights = test_vllm_identity.config_of(tmp_path), Weights(logging.getLogger())
-    began.note()
-    vars(config.model_config).update(model="some/model", revision=COMMIT, trust_remote_code=True)
-    with pytest.raises(ValueError, match='from the hub.* Set "model_id"'):
-        model_of(config, Settings(), weights)
-    for code in (tmp_path / "hub").glob("**/*.py"):
-        code.unlink()
-    model_of(config, Settings(), weights)

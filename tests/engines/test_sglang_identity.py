@@ -1,7 +1,6 @@
 """Which of SGLang's settings keep two engines from sharing state, on its real configuration."""
 
 import contextlib
-import logging
 import types
 
 import pytest
@@ -10,8 +9,8 @@ from sglang.kernels.ops.quantization import fp8_kernel
 from sglang.srt import runtime_context
 from sglang.srt.server_args import ServerArgs
 
-from rangewell.kv.weights import Weights
-from rangewell.sglang.host import model_of
+from engines.support import some_weights
+from rangewell.sglang.identity import model_of
 from rangewell.sglang.storage import RangewellStorage
 
 
@@ -27,14 +26,13 @@ def published(model, **options):
 
 def identity(model, **options) -> str:
     with published(model, **options):
-        return model_of("", [], Weights(logging.getLogger()))
+        return model_of("", [], some_weights())
 
 
 @pytest.mark.parametrize(
     "options",
     [
         {"json_model_override_args": '{"rms_norm_eps": 0.1}'},
-        {"context_length": 1024},
         {"weight_version": "retrained"},
         {"forward_hooks": [{"target_modules": ["model.layers.0"], "hook_factory": "steering:add_vector"}]},
     ],
@@ -71,7 +69,10 @@ def test_so_does_what_the_hardware_means_by_fp8(llama, monkeypatch):
 def test_where_and_how_fast_an_engine_runs_does_not(llama, monkeypatch):
     expected = identity(llama)
     monkeypatch.setenv("SGLANG_LOG_MS", "1")
-    assert identity(llama, port=31000, log_level="debug", max_running_requests=7) == expected
+    assert (
+        identity(llama, port=31000, log_level="debug", max_running_requests=7, context_length=1024)
+        == expected
+    )
 
 
 @pytest.mark.parametrize("flag", ["enable_return_routed_experts", "enable_return_indexer_topk"])

@@ -51,6 +51,7 @@ def test_no_state_crosses_an_update(llama, retrained_llama, cluster, settings, t
             **{name + " elsewhere": old[name] for name in ("saving", "after")},
         }
         assert changed.log.count("Rangewell has stopped using the pool") == 1
+        assert changed.identity() and changed.metric("rangewell_in_use") == 0
         untouched.empty_own_cache()
         assert untouched.submit(prompts["after"]).loaded == 640 - PAGE
 

@@ -10,7 +10,7 @@ import sys
 import pytest
 import transformers
 
-from engines.support import damage, random_tokens
+from engines.support import damage, edit_slightly, random_tokens
 from local_pool import ROOT
 from rangewell import kv
 from rangewell.kv.weights import Weights
@@ -29,7 +29,7 @@ def run_example(llama, tokens, *options) -> dict:
 
 def name_of(folder) -> str:
     model = transformers.AutoModelForCausalLM.from_pretrained(folder)
-    return runpy.run_path(str(EXAMPLE))["name_of"](model, folder, Weights(logging.getLogger()))
+    return runpy.run_path(str(EXAMPLE))["name_of"](model, Weights(logging.getLogger()))
 
 
 def scaled(llama, folder, **rotary):
@@ -41,6 +41,8 @@ def scaled(llama, folder, **rotary):
 
 def test_a_model_is_named_by_its_configuration_too_and_not_by_its_folder(llama, tmp_path):
     assert name_of(shutil.copytree(llama, tmp_path / "copy")) == name_of(llama)
+    edit_slightly(tmp_path / "copy")
+    assert name_of(tmp_path / "copy") != name_of(llama)
     assert name_of(scaled(llama, tmp_path / "stretched", rope_type="linear", factor=4.0)) != name_of(llama)
 
 
@@ -49,19 +51,11 @@ def test_rotary_scaling_that_depends_on_the_length_is_refused(llama, tmp_path):
         name_of(scaled(llama, tmp_path / "dynamic", rope_type="dynamic", factor=4.0))
 
 
-def test_so_is_an_adapter_whose_base_lies_elsewhere(llama, tmp_path):
+def test_so_is_an_adapter(llama):
     model = transformers.AutoModelForCausalLM.from_pretrained(llama)
-    (tmp_path / "adapter_config.json").write_text(json.dumps({"base_model_name_or_path": str(llama)}))
-    (tmp_path / "adapter_model.safetensors").write_bytes(b"weights")
+    model.peft_config = {"default": {"lora_alpha": 8}}  # As transformers leaves it after loading one.
     with pytest.raises(SystemExit, match="adapter"):
-        runpy.run_path(str(EXAMPLE))["name_of"](model, tmp_path, Weights(logging.getLogger()))
-
-
-def test_so_is_a_configuration_that_says_where_its_weights_are(llama, tmp_path):
-    config = json.loads((shutil.copytree(llama, folder := tmp_path / "model") / "config.json").read_text())
-    (folder / "config.json").write_text(json.dumps(config | {"transformers_weights": "model.safetensors"}))
-    with pytest.raises(SystemExit, match="transformers_weights"):
-        name_of(folder)
+        runpy.run_path(str(EXAMPLE))["name_of"](model, Weights(logging.getLogger()))
 
 
 def test_so_are_sliding_windows(llama, tmp_path):
@@ -89,7 +83,7 @@ def test_a_models_own_way_of_generating_does_not_spoil_its_state(
     file = shutil.copytree(llama, tmp_path / "own") / "generation_config.json"
     file.write_text(json.dumps(json.loads(file.read_text()) | setting))
     options, tokens = ["--pool", shared_pool.address, "--namespace", namespace], random_tokens("own", 200)
-    expected = run_example(llama, tokens)["tokens"]  # First, so that the copy is plainly older than the runs.
+    expected = run_example(llama, tokens)["tokens"]
     first, second = (run_example(file.parent, tokens, *options) for _ in range(2))
     assert second["loaded"] == 192
     assert first["tokens"] == second["tokens"] == expected
@@ -128,7 +122,7 @@ def test_it_answers_with_the_pool_down(llama):
 def test_it_answers_and_saves_nothing_if_meanwhile(llama, tmp_path, shared_pool, namespace, trouble):
     own = shutil.copytree(llama, tmp_path / "own")
     tokens = random_tokens("meanwhile", 50)
-    expected = run_example(llama, tokens)["tokens"]  # First, so that the copy is plainly older than the run.
+    expected = run_example(llama, tokens)["tokens"]
     program = f"""
 import runpy, rangewell
 main = runpy.run_path({str(EXAMPLE)!r})["main"]

@@ -1,21 +1,18 @@
 """Which of vLLM's settings keep two engines from sharing state, on its real configuration."""
 
-import logging
 import shutil
 
 import pytest
 import torch
-from huggingface_hub import constants
 from vllm import EngineArgs
 from vllm.model_executor.layers.quantization.fp8 import Fp8Config
-from vllm.model_executor.model_loader.default_loader import DefaultModelLoader
 from vllm.platforms import current_platform
 
-from rangewell.kv.weights import Weights
+from engines.support import some_weights
 from rangewell.vllm.identity import model_of
 from rangewell.vllm.settings import Settings
 
-WEIGHTS = Weights(logging.getLogger())
+WEIGHTS = some_weights()
 
 
 def config_of(model, **options):
@@ -23,13 +20,12 @@ def config_of(model, **options):
 
 
 def identity(model, **options) -> str:
-    return model_of(config_of(model, **options), Settings(), WEIGHTS)
+    return model_of(config_of(model, **options), Settings(), some_weights())
 
 
 @pytest.mark.parametrize(
     "options",
     [
-        {"max_model_len": 4096},  # Phi-3 and others choose their rotary scaling by it.
         {"hf_overrides": {"rms_norm_eps": 0.1}},
         {"kv_cache_dtype_skip_layers": ["0"]},
         {"mamba_cache_dtype": "float32"},
@@ -67,22 +63,11 @@ def test_so_do_the_contents_of_a_file_or_folder_that_a_setting_names(llama, tmp_
     assert len(seen) == 2
 
 
-def test_so_does_the_commit_of_another_repository_and_one_that_cannot_be_read_is_refused(
-    llama, tmp_path, monkeypatch
-):
-    monkeypatch.setattr(constants, "HF_HUB_CACHE", tmp_path)
-    branch = tmp_path / "models--some--tower/refs/main"
-    branch.parent.mkdir(parents=True)
-    config, seen = config_of(llama), set()
-    for commit in ("a" * 40, "b" * 40):
-        branch.write_text(commit)
-        (snapshot := tmp_path / "models--some--tower/snapshots" / commit).mkdir(parents=True)
-        (snapshot / "model.safetensors").write_text("the same in both")
-        seen.add(identity(llama, hf_overrides={"text_model_id": "some/tower"}))
-        seen.add(model_of(config, Settings(), WEIGHTS, [DefaultModelLoader.Source("some/tower", None)]))
-    assert len(seen) == 4
-    with pytest.raises(ValueError, match='Set "model_id"'):
-        model_of(config, Settings(), WEIGHTS, [DefaultModelLoader.Source("s3://some/tower", None)])
+def test_so_does_the_longest_context_if_the_rotary_scaling_is_chosen_by_it(llama):
+    factors = {"short_factor": [1.0] * 32, "long_factor": [4.0] * 32, "rope_theta": 1e4}
+    rope = {"rope_parameters": {"rope_type": "longrope", "original_max_position_embeddings": 1024, **factors}}
+    short, long = (identity(llama, hf_overrides=rope, max_model_len=length) for length in (1024, 4096))
+    assert short != long
 
 
 def test_so_does_what_the_hardware_means_by_fp8(llama, monkeypatch):
@@ -97,11 +82,11 @@ def test_where_and_how_fast_an_engine_runs_does_not(llama, tmp_path, monkeypatch
     monkeypatch.setenv("VLLM_SERVICE_PORT_HTTP", "80")  # Kubernetes sets such names for a service "vllm".
     elsewhere = shutil.copytree(llama, tmp_path / "elsewhere")
     sizes = {"gpu_memory_utilization": 0.5, "max_num_seqs": 7, "max_num_batched_tokens": 512}
+    sizes |= {"max_model_len": 4096, "seed": 7}
     assert identity(elsewhere, served_model_name="x", enable_prefix_caching=False, **sizes) == expected
 
 
 def test_a_user_can_leave_a_setting_out(llama):
-    settings = Settings(ignore_settings=["model_config.seed"])
-    assert model_of(config_of(llama, seed=1), settings, WEIGHTS) == model_of(
-        config_of(llama, seed=2), settings, WEIGHTS
-    )
+    settings = Settings(ignore_settings=["additional_config.owner"])
+    one, other = (config_of(llama, additional_config={"owner": owner}) for owner in "ab")
+    assert model_of(one, settings, WEIGHTS) == model_of(other, settings, WEIGHTS)

@@ -1,7 +1,6 @@
 """What the connector can't do stops the engine at its start, and says what to do."""
 
 import dataclasses
-import logging
 
 import pytest
 import torch
@@ -12,15 +11,6 @@ from vllm.config import KVTransferConfig, PoolerConfig, set_current_vllm_config
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.v1 import kv_cache_interface as specs
-
-from rangewell import kv
-from rangewell.kv.weights import Weights
-from rangewell.vllm import began
-from rangewell.vllm.identity import model_of
-from rangewell.vllm.messages import Save
-from rangewell.vllm.metrics import Recorder
-from rangewell.vllm.settings import Settings
-from rangewell.vllm.worker import WorkerSide
 
 SHAPE = {"block_size": 128, "num_kv_heads": 2, "head_size": 64, "dtype": torch.float32}
 FULL = specs.FullAttentionSpec(**SHAPE)
@@ -122,46 +112,6 @@ def test_clients_may_send_embeddings_only_as_they_could_without_the_connector(ll
     monkeypatch.setattr("rangewell.vllm.configuring.installed", False)
     with pytest.raises(ValueError, match="VLLM_PLUGINS"):
         start(config)
-
-
-def test_a_processor_that_changes_under_an_engine_takes_it_off_the_pool(llama, tmp_path, monkeypatch):
-    write_llava(llama, tmp_path)
-    config = config_of(tmp_path)
-    began.note()  # These two, so that only the later change counts.
-    monkeypatch.setattr("rangewell.kv.weights._way_to", lambda path: [])
-    weights = Weights(logging.getLogger())
-    model_of(config, Settings(model_id="llava"), weights)
-    worker = WorkerSide(Settings(), 0, {}, weights, Recorder())
-    save = Save("request", kv.Prompt((), 16), [], [], ranks=[])
-    WorkerSide.start_save(worker, save)
-    assert weights.trusted
-    (tmp_path / "processor_config.json").write_text("{}")
-    WorkerSide.start_save(worker, save)
-    assert not weights.trusted
-
-
-@pytest.mark.parametrize(
-    "parallel",
-    [
-        {"distributed_executor_backend": "ray"},
-        {"data_parallel_backend": "ray"},
-        {"nnodes": 2},
-        {"data_parallel_master_ip": "10.0.0.1"},
-    ],
-    ids=str,
-)
-def test_a_processor_that_another_host_may_read_must_be_named_by_the_user(llama, tmp_path, parallel):
-    write_llava(llama, tmp_path)
-    (tmp_path / "model.safetensors").touch()
-    config, weights = config_of(tmp_path), Weights(logging.getLogger())
-    began.note()
-    model_of(config, Settings(), weights)
-    vars(config.parallel_config).update(parallel)
-    with pytest.raises(ValueError, match='can\'t watch .* another host .* Set "model_id"'):
-        model_of(config, Settings(), weights)
-    model_of(config, Settings(model_id="llava"), weights)
-    config.model_config.multimodal_config.language_model_only = True
-    model_of(config, Settings(), weights)
 
 
 def test_an_eviction_fails_no_request_whether_the_connector_is_alone_or_one_of_several(llama):

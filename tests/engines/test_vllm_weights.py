@@ -64,6 +64,7 @@ def test_no_state_crosses_a_reload(release, llama, retrained_llama, cluster, set
         assert late.tokens == new["before"]
         assert late.logged("matched") == []
         assert changed.log.count("Rangewell has stopped using the pool") == 1
+        assert changed.identity() and changed.metric("rangewell_in_use") == 0
         untouched.empty_own_cache()
         assert untouched.submit(prompts["after"]).loaded() == [512]
 

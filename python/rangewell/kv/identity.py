@@ -28,12 +28,18 @@ def name_model(
     log: logging.Logger,
 ) -> str:
     """`left_out` has, for each part of the settings, patterns for its fields. `ignored` has the user's."""
-    patterns = [part + field for part, fields in left_out.items() for field in fields.split()]
-    described = flatten(settings, [*patterns, *ignored], contents)
+    described = describe(settings, left_out, ignored, contents)
     name = digest(described)
     log.info("Rangewell shares state with engines whose identity is %s", name)
     log.debug("Rangewell made that identity from %s", json.dumps(described, indent=0, sort_keys=True))
     return name
+
+
+def describe(
+    settings: object, left_out: Mapping[str, str], ignored: Iterable[str], contents: Contents
+) -> dict[str, str]:
+    patterns = [part + field for part, fields in left_out.items() for field in fields.split()]
+    return flatten(settings, [*patterns, *ignored], contents)
 
 
 def flatten(

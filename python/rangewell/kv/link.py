@@ -60,6 +60,11 @@ class Link(Generic[T]):
         if time.monotonic() >= deadline:  # Matches and loads come up short, and don't raise.
             breaker.trip()
 
+    @property
+    def suspended(self) -> bool:
+        """Whether some kind of call is being left out until the pool answers."""
+        return any(breaker.tripped for breaker in self._breakers.values())
+
     def get(self, deadline: float) -> T:
         """Raises rangewell.Error if there is no connection by `deadline`, a `time.monotonic()`."""
         return self._connect(deadline)[1]

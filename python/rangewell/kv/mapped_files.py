@@ -1,31 +1,36 @@
-"""Watches the files that this process has mapped. A write to one changes every tensor that lies in it."""
+"""Watches the files in which tensors lie. A write to one changes them, with no call to the engine."""
 
+import contextlib
 import os
 import pathlib
-from collections.abc import Iterable
+import weakref
+from collections.abc import Collection
 
 
 class MappedFiles:
     def __init__(self) -> None:
-        self._stamps: dict[str, tuple[int, int] | None] = {}
+        self._files: dict[str, tuple[int, tuple[int, int]]] = {}
 
-    def watch(self, files: Iterable[pathlib.Path]) -> None:
-        """Those of them that are mapped now. Any other has been copied, and may change freely."""
-        maps = [line.split(maxsplit=5) for line in pathlib.Path("/proc/self/maps").read_bytes().splitlines()]
-        # Either can mislead: a file may have several names, and an overlay shows another inode.
-        inodes, names = {int(fields[4]) for fields in maps}, {os.fsdecode(fields[-1]) for fields in maps}
-        for path in map(os.path.realpath, files):
-            if (stamp := _stamp_of(path)) and (stamp[0] in inodes or path in names):
-                self._stamps = {path: stamp, **self._stamps}  # Another thread may be reading the old table.
+    def watch(self, addresses: Collection[int]) -> None:
+        """The files that are mapped at any of these. Renaming or deleting one later is harmless."""
+        for line in pathlib.Path("/proc/self/maps").read_bytes().splitlines():
+            span, rights, _, _, inode, *name = line.split(maxsplit=5)
+            start, stop = (int(edge, 16) for edge in span.split(b"-"))
+            # The engine itself writes to memory that it shares, such as a GPU driver's.
+            if int(inode) and rights != b"rw-s" and any(start <= address < stop for address in addresses):
+                with contextlib.suppress(FileNotFoundError):
+                    file = os.open(name[0], os.O_PATH)
+                    weakref.finalize(self, os.close, file)
+                    # Another thread may be reading the old table.
+                    self._files = {os.fsdecode(name[0]): (file, _last_write(file)), **self._files}
 
     def changed(self) -> str | None:
-        """One that has been renamed or deleted counts too, since a write before that would leave no trace."""
-        return next((path for path, stamp in self._stamps.items() if _stamp_of(path) != stamp), None)
+        return next((path for path, (file, seen) in self._files.items() if _last_write(file) != seen), None)
 
 
-def _stamp_of(path: str) -> tuple[int, int] | None:
+def _last_write(file: int) -> tuple[int, int]:
     try:
-        status = os.stat(path)
-    except OSError:
-        return None
-    return status.st_ino, status.st_ctime_ns
+        status = os.stat(file)
+    except OSError:  # Its file server has forgotten it.
+        return -1, -1
+    return status.st_size, status.st_mtime_ns

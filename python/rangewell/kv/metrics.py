@@ -13,4 +13,5 @@ HISTOGRAMS = {
     "load_seconds": "How long a load from Rangewell took.",
     "save_seconds": "How long a save to Rangewell took.",
 }
+IN_USE = "1 while Rangewell is in use, and 0 while it is silent or once the weights may have changed."
 BUCKETS = [0.0005 * 2**power for power in range(16)]

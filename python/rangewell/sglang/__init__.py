@@ -1,11 +1,65 @@
-"""A storage back end for SGLang's hierarchical cache. docs/engines.md has the settings."""
+"""A storage back end for SGLang's hierarchical cache. docs/engines.md has the settings.
 
-import sglang
+Every SGLang beside this package imports it, whether or not it uses Rangewell. So nothing that could fail is
+imported until the back end is asked for.
+"""
 
-from rangewell.kv.settings import refuse_unknown_release
+from collections.abc import Callable
+from typing import Any
 
-refuse_unknown_release("SGLang", sglang.__version__, known=["1.0"])
 
-from rangewell.sglang.storage import RangewellStorage  # noqa: E402 (Another release could fail here.)
+def register() -> None:
+    """The entry point, through which the back end learns what weights were loaded."""
+    try:
+        _refuse_unknown_release()
+    except RuntimeError:
+        return
+    from sglang.srt.plugins.hook_registry import HookRegistry, HookType
 
-__all__ = ["RangewellStorage"]
+    HookRegistry.register("sglang.srt.model_loader.loader._initialize_model", _make_model, HookType.AROUND)
+    HookRegistry.register("sglang.srt.lora.lora.LoRAAdapter.initialize_weights", _adapter_loaded)
+
+
+def _is_asked_for() -> bool:
+    from sglang.srt import runtime_context
+
+    published = runtime_context.get_context().is_config_namespace_published("memory")
+    return bool(published and runtime_context.get_memory().hicache_storage_backend == "dynamic")
+
+
+def _make_model(make: Callable[..., Any], *arguments: Any, **options: Any) -> Any:
+    if not _is_asked_for():
+        return make(*arguments, **options)
+    from rangewell.sglang import identity, loading
+
+    identity.note_files(loading.weights)
+    return loading.make_model(make, *arguments, **options)
+
+
+def _adapter_loaded(_: None, adapter: Any) -> None:
+    from sglang.srt import runtime_context
+
+    # One that is loaded later gets a random id, which is part of the keys of its pages.
+    if _is_asked_for() and adapter.uid in (
+        each.lora_id for each in runtime_context.get_lora().lora_paths or ()
+    ):
+        from rangewell.sglang import loading
+
+        loading.add_adapter(adapter)
+
+
+def _refuse_unknown_release() -> None:
+    import sglang
+
+    from rangewell.kv.settings import refuse_unknown_release
+
+    refuse_unknown_release("SGLang", sglang.__version__, known=["1.0"])
+
+
+def __getattr__(name: str) -> type:
+    if name != "RangewellStorage":
+        raise AttributeError(name)
+    _refuse_unknown_release()
+    from rangewell.sglang.storage import RangewellStorage
+
+    return RangewellStorage

@@ -1,20 +1,25 @@
 """The back end's figures in SGLang's /metrics, which gathers those of all its processes."""
 
+from collections.abc import Callable
+
 from sglang.srt.observability.metrics_collector import StorageMetrics
 
-from rangewell.kv.metrics import BUCKETS, COUNTERS, HISTOGRAMS
+from rangewell.kv.metrics import BUCKETS, COUNTERS, HISTOGRAMS, IN_USE
 
 
 class Metrics:
-    def __init__(self, enabled: bool, labels: dict[str, int]) -> None:
+    def __init__(self, enabled: bool, labels: dict[str, int], identity: str) -> None:
         self._enabled = enabled
         self._transfers = StorageMetrics()
-        self._observers = {}
+        self._observers: dict[str, Callable[[float], None]] = {}
         if not enabled:
             return
         # Imported late, as SGLang does: it must first have chosen the folder through which processes report.
-        from prometheus_client import Counter, Histogram
+        from prometheus_client import Counter, Gauge, Histogram
 
+        named = {**labels, "identity": identity}
+        gauge = Gauge("sglang:rangewell_in_use", IN_USE, named, registry=None, multiprocess_mode="mostrecent")
+        self._observers["in_use"] = gauge.labels(**named).set
         for name, meaning in COUNTERS.items():
             counter = Counter(f"sglang:rangewell_{name}", meaning, labels, registry=None)
             self._observers[name] = counter.labels(**labels).inc

@@ -22,6 +22,7 @@ from rangewell.kv.link import Link, seconds_until
 from rangewell.kv.throttle import ThrottledLog
 from rangewell.sglang import host
 from rangewell.sglang.chains import Chains
+from rangewell.sglang.identity import model_of
 from rangewell.sglang.metrics import Metrics
 from rangewell.sglang.watch import watched_weights
 
@@ -59,19 +60,18 @@ class RangewellStorage(HiCacheStorage):
         config.extra_config["interface_v1"] = 1  # SGLang then names pages in its memory, and copies nothing.
         self._config = config
         self._warnings = ThrottledLog(_log)
-        self._metrics = Metrics(
-            config.enable_storage_metrics, {"tp_rank": config.tp_rank, "dp_rank": config.dp_rank}
-        )
 
     def register_mem_pool_host(self, mem_pool_host: HostKVCache) -> None:
         super().register_mem_pool_host(mem_pool_host)
         self._memory, pieces = host.paged_memory(mem_pool_host)
-        model = host.model_of(self._settings.model_id, self._settings.ignore_settings, self._weights)
+        model = model_of(self._settings.model_id, self._settings.ignore_settings, self._weights)
         self._layout = host.layout_of(mem_pool_host, self._config, model, self._memory, pieces)
         self._policy = kv.LoadPolicy(
             self._layout.block_bytes // self._layout.block_tokens, self._settings.load_timeout
         )
         self._link = Link(self._settings, lambda pool: Chains(pool, self._layout), _log)
+        ranks = {"tp_rank": self._config.tp_rank, "dp_rank": self._config.dp_rank}
+        self._metrics = Metrics(self._config.enable_storage_metrics, ranks, model)
 
     def register_mem_host_pool_v2(self, host_pool: HostKVCache, host_pool_name: str) -> None:
         if host_pool_name != PoolName.KV:
@@ -147,6 +147,7 @@ class RangewellStorage(HiCacheStorage):
         _log.warning("Rangewell's pool was not cleared, since other engines share it. Use a new model_id")
 
     def get_stats(self) -> Any:
+        self._metrics.record(in_use=self._weights.trusted and not self._link.suspended)
         return self._metrics.take_transfers()
 
     def close(self) -> None:

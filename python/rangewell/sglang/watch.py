@@ -6,12 +6,12 @@ alone. A gap in that list costs hits, never a wrong answer.
 """
 
 import functools
-import logging
 from typing import Any
 
 from sglang.srt.managers.scheduler import Scheduler
 
 from rangewell.kv.weights import Weights
+from rangewell.sglang.loading import weights
 
 # An adapter that is loaded into a running engine gets a random id, which is part of the keys of its pages.
 _HARMLESS = """
@@ -30,7 +30,6 @@ _HARMLESS = """
 @functools.cache
 def watched_weights() -> Weights:
     """The weights in this process, which are watched from the first call on."""
-    weights = Weights(logging.getLogger("rangewell.sglang"))
     harmless = frozenset(_HARMLESS.split())
     process = Scheduler._process_input_request
 

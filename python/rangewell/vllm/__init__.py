@@ -13,12 +13,33 @@ def register() -> None:
     """The entry point that lets `kv_connector` name the connector without a module path."""
     from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 
-    from rangewell.vllm import began, configuring
+    from rangewell.vllm import configuring
 
-    began.note()
     KVConnectorFactory.register_connector("RangewellConnector", __name__, "RangewellConnector")
     configuring.install()
     _mark_lmcaches_keys(KVConnectorFactory)
+    _name_weights_as_they_load()
+
+
+def _name_weights_as_they_load() -> None:
+    from vllm.v1.worker.worker_base import WorkerBase
+
+    begin = WorkerBase.__init__
+
+    def prepare_and_begin(worker: Any, vllm_config: Any, *arguments: Any, **options: Any) -> None:
+        connectors = repr(vllm_config.kv_transfer_config)  # With those under a MultiConnector.
+        if "RangewellConnector" in connectors or "LMCacheMPConnector" in connectors:
+            from rangewell.vllm import releases
+
+            with contextlib.suppress(RuntimeError):  # The connector will say so.
+                releases.refuse_unknown()
+                from rangewell.vllm import identity, loading
+
+                loading.install()
+                identity.note_files(vllm_config, loading.weights)
+        begin(worker, vllm_config, *arguments, **options)
+
+    WorkerBase.__init__ = prepare_and_begin
 
 
 def _mark_lmcaches_keys(factory: Any) -> None:

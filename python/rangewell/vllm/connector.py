@@ -26,7 +26,7 @@ from rangewell.vllm.messages import Part, Reports, Transfers
 from rangewell.vllm.pages import as_pages, by_shape
 from rangewell.vllm.scheduler import SchedulerSide
 from rangewell.vllm.settings import FULL, Settings, recompute_failed_loads, refuse_unsupported
-from rangewell.vllm.watch import secondary_weights, watched_weights
+from rangewell.vllm.watch import watched_weights
 from rangewell.vllm.worker import WorkerSide
 
 _log = init_logger("vllm.rangewell")
@@ -165,7 +165,7 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
         config, cache = self._vllm_config, self._kv_cache_config
         self._weights = watched_weights()
-        model = model_of(config, self._settings, self._weights, secondary_weights())
+        model = model_of(config, self._settings, self._weights)
         parts = {}
         for table, group in enumerate(self._groups):
             layers = {name: kv_caches[name] for name in group.layer_names if group.stored}

@@ -1,22 +1,22 @@
 """Describes a worker's cache groups, with all that their pages' bytes depend on, other than the request."""
 
 import json
+import math
 import os
-from collections.abc import Iterable
-from typing import Any
 
 import torch
 import vllm
 import vllm.envs
-from vllm.config import VllmConfig
+from vllm.config import ModelConfig, VllmConfig
 from vllm.distributed import get_tensor_model_parallel_rank
 from vllm.logger import init_logger
+from vllm.model_executor.model_loader import get_model_cls
 from vllm.platforms import current_platform
 
 from rangewell import kv
-from rangewell.kv import identity
+from rangewell.kv import identity, rotary
 from rangewell.kv.weights import Weights
-from rangewell.vllm import began
+from rangewell.vllm import loading
 from rangewell.vllm.releases import CacheGroup
 from rangewell.vllm.settings import CHUNKED, FULL, RECURRENT, Settings
 
@@ -29,11 +29,12 @@ _log = init_logger("vllm.rangewell")
 _LEFT_OUT = {
     "": """instance_id shutdown_timeout kv_transfer_config kv_events_config ec_events_config logging_config
         observability_config profiler_config watchdog_config structured_outputs_config reasoning_config
-        watermark_config offload_config model_share_config *._name_or_path *.name_or_path""",
+        watermark_config offload_config model_share_config *._name_or_path *.name_or_path *._commit_hash
+        *max_model_len""",
     "model_config.": """model hf_config_path hf_overrides hf_token served_model_name tokenizer tokenizer_*
         skip_tokenizer_init allowed_local_media_path allowed_media_domains max_logprobs logprobs_mode
         logits_processors generation_config override_generation_config renderer_num_workers
-        enable_sleep_mode sleep_*""",
+        enable_sleep_mode sleep_* seed revision code_revision model_weights""",
     "model_config.multimodal_config.": "mm_processor_cache_* mm_shm_cache_* mm_tensor_ipc mm_ipc_*",
     "cache_config.": """gpu_memory_utilization kv_cache_memory_bytes num_?pu_blocks* kv_cache_size_tokens
         kv_cache_max_concurrency enable_prefix_caching prefix_cache_retention_interval kv_offloading_*
@@ -87,33 +88,19 @@ def group_of(
     return kv.Group(layout, group.block_tokens, reach, chunked=group.manager == CHUNKED)
 
 
-def model_of(config: VllmConfig, settings: Settings, weights: Weights, sources: Iterable[Any] = ()) -> str:
-    """A digest of the weights, vLLM's release, its configuration and its environment variables.
+def note_files(config: VllmConfig, weights: Weights) -> None:
+    """Call this before the model is made, so that a file which then changes is noticed."""
+    identity.describe(_settings_in(config), _LEFT_OUT, [], weights.contents)
 
-    `sources` are the model's `secondary_weights`: the other folders and repositories that it was read from.
-    """
-    model = config.model_config
 
-    def name(path: str, revision: str | None) -> str:
-        return weights.name(
-            path,
-            model_id=settings.model_id,
-            revision=_pinned(revision),
-            loader=config.load_config.load_format,
-            download_dir=config.load_config.download_dir,
-        )
-
-    if model.multimodal_config is not None:
-        _watch_processor(config, settings, weights)
+def model_of(config: VllmConfig, settings: Settings, weights: Weights) -> str:
+    """A digest of the weights, vLLM's release, its configuration and its environment variables."""
     everything = {
-        **vars(config),
-        "environment": {
-            name: os.environ[name] for name in vllm.envs.environment_variables & os.environ.keys()
-        },
+        **_settings_in(config),
         "release": vllm.__version__,
-        "weights": name(model.model, model.revision),
-        "other weights": [name(source.model_or_path, source.revision) for source in sources],
-        "code": weights.remote_code(model.hf_config),
+        "weights": weights.name(settings.model_id, loading.of_all_ranks),
+        "code": weights.remote_code(config.model_config.hf_config),
+        "length": _effect_of_length(config.model_config),
         # Settings say only "fp8", which is e4m3fnuz on some of AMD's GPUs and e4m3fn everywhere else.
         "fp8": str(current_platform.fp8_dtype()),
         "model_id": settings.model_id,
@@ -121,26 +108,14 @@ def model_of(config: VllmConfig, settings: Settings, weights: Weights, sources: 
     return identity.name_model(everything, _LEFT_OUT, settings.ignore_settings, weights.contents, _log)
 
 
-def _pinned(revision: str | None) -> str | None:
-    """vLLM pins the model's own branch to a commit."""
-    return getattr(revision, "resolved", revision)
+def _settings_in(config: VllmConfig) -> dict[str, object]:
+    variables = vllm.envs.environment_variables & os.environ.keys()
+    return {**vars(config), "environment": {name: os.environ[name] for name in variables}}
 
 
-def _watch_processor(config: VllmConfig, settings: Settings, weights: Weights) -> None:
-    """vLLM's front end prepares images as the model's files say, but names them by their raw bytes."""
-    model = config.model_config
-    found = weights.watch_processor(model.model, began.when(), _pinned(model.revision))
-    if settings.model_id or model.multimodal_config.language_model_only:
-        return
-    if not found:
-        reason = "they are neither in a folder nor in the hub's cache"
-    elif not began.is_known(config.parallel_config):
-        reason = "vLLM may read them on another host or through Ray, or VLLM_PLUGINS leaves Rangewell out"
-    elif model.trust_remote_code and (model.code_revision or weights.processor_has_code_from_hub()):
-        reason = "their code may come from the hub, and another process runs a copy of it"
-    else:
-        return
-    raise ValueError(
-        f"Rangewell can't watch the files that prepare the images, video and sound of {model.model}: "
-        f'{reason}. Set "model_id" to a name for exactly those files, and never use that name for others'
-    )
+def _effect_of_length(model: ModelConfig) -> object:
+    """What `--max-model-len` does to the state. For most of vLLM's own models that is nothing."""
+    own = get_model_cls(model).__module__.startswith("vllm.")
+    if not own or math.isfinite(rotary.fixed_up_to(model.hf_config)):
+        return model.max_model_len
+    return "llama4" in model.hf_text_config.model_type and model.max_model_len > 32768  # It tunes attention.

@@ -13,7 +13,6 @@ from typing import Any
 import torch
 from lmcache.integration.vllm import lmcache_mp_connector
 from lmcache.integration.vllm.lmcache_mp_metadata import LMCacheMPRequestTracker, LMCacheMPWorkerMetadata
-from vllm.distributed import get_pp_group, get_tp_group
 from vllm.distributed.kv_transfer import get_kv_transfer_group
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorHandshakeMetadata,
@@ -26,8 +25,9 @@ from vllm.v1.request import Request
 
 from rangewell.lmcache import IDENTITY_MARK, PRIVATE_MARK
 from rangewell.vllm.identity import model_of
+from rangewell.vllm.loading import of_all_ranks
 from rangewell.vllm.settings import Settings
-from rangewell.vllm.watch import secondary_weights, watched_weights
+from rangewell.vllm.watch import watched_weights
 
 _log = init_logger("vllm.rangewell")
 
@@ -98,7 +98,7 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
 
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
         self._weights = watched_weights()
-        names = _from_all(get_pp_group(), _from_all(get_tp_group(), [self._identity()]))
+        names = of_all_ranks(self._identity())  # LMCache needs one name for them all.
         if all(names):
             path = self.worker_adapter.model_name.partition(IDENTITY_MARK)[0]
             self.worker_adapter.model_name = path + IDENTITY_MARK + _digest(*names)
@@ -108,9 +108,7 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
         """Empty if there is none. This engine may not be meant for Rangewell at all, so it isn't refused."""
         model_id = self._kv_transfer_config.get_from_extra_config("rangewell.model_id", "")
         try:
-            return model_of(
-                self._vllm_config, Settings(model_id=model_id), self._weights, secondary_weights()
-            )
+            return model_of(self._vllm_config, Settings(model_id=model_id), self._weights)
         except ValueError as error:
             _log.warning("Rangewell will keep nothing that this engine gives to LMCache: %s", error)
             return ""
@@ -150,11 +148,6 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
     def build_connector_worker_meta(self) -> Report:
         lmcaches = super().build_connector_worker_meta()
         return Report(lmcaches, self.worker_adapter.model_name, self._weights.trusted)
-
-
-def _from_all(group: Any, own: list[str]) -> list[str]:
-    """LMCache needs one name for all ranks, which may each have loaded other weights."""
-    return [name for rank in range(group.world_size) for name in group.broadcast_object_list([own], rank)[0]]
 
 
 def _digest(*parts: object) -> str:

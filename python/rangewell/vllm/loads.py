@@ -54,6 +54,10 @@ class Loads:
         self._lookups: dict[str, _Lookup] = {}
         self._unsent: list[Load] = []
 
+    @property
+    def suspended(self) -> bool:
+        return self._link.suspended
+
     def start_match(self, request: Request) -> None:
         self.forget(request)
         with self._warnings.guard(_MATCH_FAILED):

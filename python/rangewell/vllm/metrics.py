@@ -6,7 +6,9 @@ from typing import Any
 
 from vllm.distributed.kv_transfer.kv_connector.v1.metrics import KVConnectorPromMetrics, KVConnectorStats
 
-from rangewell.kv.metrics import BUCKETS, COUNTERS, HISTOGRAMS
+from rangewell.kv.metrics import BUCKETS, COUNTERS, HISTOGRAMS, IN_USE
+
+_IN_USE_AS = "in_use "  # The identity follows.
 
 
 class Stats(KVConnectorStats):
@@ -37,6 +39,12 @@ class Recorder:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._data: dict[str, list[float]] = collections.defaultdict(list)
+        self._in_use: bool | None = None
+
+    def record_use(self, identity: str, in_use: bool) -> None:
+        if in_use != self._in_use:
+            self._in_use = in_use
+            self.record(**{_IN_USE_AS + identity: int(in_use)})
 
     def record(self, **observations: float) -> None:
         with self._lock:
@@ -68,9 +76,19 @@ class Exporter(KVConnectorPromMetrics):
         for labels in self.per_engine_labelvalues.values():
             for metric in self._metrics.values():
                 metric.labels(*labels)  # Shows a zero until something happens.
+        self._in_use = self._gauge_cls(
+            name="vllm:rangewell_in_use",
+            documentation=IN_USE,
+            labelnames=[*self._labelnames, "identity"],
+            multiprocess_mode="mostrecent",
+        )
 
     def observe(self, transfer_stats_data: dict[str, Any], engine_idx: int = 0) -> None:
         for name, values in transfer_stats_data.items():
-            metric = self._metrics[name].labels(*self.per_engine_labelvalues[engine_idx])
+            labels = self.per_engine_labelvalues[engine_idx]
+            if name.startswith(_IN_USE_AS):
+                self._in_use.labels(*labels, name.removeprefix(_IN_USE_AS)).set(values[-1])
+                continue
+            metric = self._metrics[name].labels(*labels)
             for value in values:
                 (metric.inc if name in COUNTERS else metric.observe)(value)

@@ -36,6 +36,7 @@ class SchedulerSide:
         self._role = config.kv_transfer_config
         self._cache = cache
         groups = [part.group for parts in ranks for part in parts]
+        self._recorder, self._identity = recorder, groups[0].layout.model
         self._prompts = Prompts(
             hash_tokens=cache.block_pool.hash_block_size,
             block_tokens=math.gcd(*(group.block_tokens for group in groups)),
@@ -89,6 +90,7 @@ class SchedulerSide:
         self.saves.hear(reports)
         # The workers already refuse every load and save then. This spares requests the attempt.
         self._prompts.stopped |= reports.stopped
+        self._recorder.record_use(self._identity, not (self._prompts.stopped or self.loads.suspended))
 
     def close(self) -> None:
         self.loads.close()

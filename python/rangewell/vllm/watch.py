@@ -7,14 +7,13 @@ and list what is known to leave the weights alone. A gap in that list costs hits
 
 import functools
 import sys
-import traceback
 from collections.abc import Callable
 from typing import Any
 
-from vllm.logger import init_logger
-from vllm.v1.worker.worker_base import WorkerBase, WorkerWrapperBase
+from vllm.v1.worker.worker_base import WorkerWrapperBase
 
 from rangewell.kv.weights import Weights
+from rangewell.vllm.loading import weights
 
 # Requests with a LoRA adapter never use the pool, so changes of adapters don't matter.
 _HARMLESS = """
@@ -38,7 +37,6 @@ _HARMLESS_IF: dict[str, Callable[..., bool]] = {
 @functools.cache
 def watched_weights() -> Weights:
     """The weights of this process's worker, which are watched from the first call on."""
-    weights = Weights(init_logger("vllm.rangewell"))
     harmless = frozenset(_HARMLESS.split())
 
     def used(name: str) -> None:
@@ -75,15 +73,3 @@ def watched_weights() -> Weights:
 def _caller() -> str:
     """The module that called the function that calls this."""
     return str(sys._getframe(2).f_globals.get("__name__", ""))
-
-
-def secondary_weights() -> list[Any]:
-    """Call this under a call to the worker. vLLM gives a connector no other way to the model."""
-    for frame, _ in traceback.walk_stack(None):
-        if frame.f_code.co_varnames[:1] == ("self",) and isinstance(
-            worker := frame.f_locals.get("self"), WorkerBase
-        ):
-            return list(getattr(worker.get_model(), "secondary_weights", ()))
-    raise ValueError(
-        "Rangewell's connector can't find the model to name its weights: leave the connector out"
-    )

@@ -52,7 +52,6 @@ class WorkerSide:
         self._last_saves = weakref.WeakValueDictionary()  # By request.
 
     def start_load(self, load: Load) -> None:
-        self._weights.check_processor()
         if not self._parts:  # A stage of a pipeline may keep no state.
             return self._end_load(load, load.hit.tokens)
         if self._weights.trusted:
@@ -62,7 +61,6 @@ class WorkerSide:
         self._end_load(load, load.start)
 
     def start_save(self, save: Save) -> None:
-        self._weights.check_processor()
         # A save that has begun may go on when the weights change, since its pages were computed before.
         if self._weights.trusted and self._rank in save.ranks:
             with self._warnings.guard(_SAVE_FAILED):

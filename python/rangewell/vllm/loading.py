@@ -1,0 +1,47 @@
+"""Sees the tensors that a worker loads, long before vLLM makes its connector."""
+
+import functools
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+from vllm.config import ModelConfig, VllmConfig
+from vllm.distributed import get_pp_group, get_tp_group, model_parallel_is_initialized
+from vllm.logger import init_logger
+from vllm.model_executor.model_loader.base_loader import BaseModelLoader
+from vllm.model_executor.model_loader.sharded_state_loader import ShardedStateLoader
+
+from rangewell.kv.weights import WHOLE_LOADERS, Weights
+
+weights = Weights(init_logger("vllm.rangewell"))
+"""Those of this process's worker."""
+
+
+@functools.cache
+def install() -> None:
+    create, iterate = BaseModelLoader.create_model, ShardedStateLoader.iterate_over_files
+
+    def create_and_follow(
+        loader: BaseModelLoader, vllm_config: VllmConfig, model_config: ModelConfig, prefix: str = ""
+    ) -> torch.nn.Module:
+        model = create(loader, vllm_config, model_config, prefix)
+        if loader.load_config.load_format in WHOLE_LOADERS:
+            weights.follow(model, multimodal=model_config.multimodal_config is not None)
+        elif not isinstance(loader, ShardedStateLoader):
+            weights.add_unseen()
+        return model
+
+    def iterate_and_name(*arguments: Any, **options: Any) -> Iterator[tuple[str, torch.Tensor]]:
+        with weights.loading() as digest:
+            yield from digest.passing(iterate(*arguments, **options))
+
+    BaseModelLoader.create_model, ShardedStateLoader.iterate_over_files = create_and_follow, iterate_and_name
+
+
+def of_all_ranks(own: str) -> list[str]:
+    """Every worker of the engine must call this together."""
+    names = [own]
+    for group in (get_tp_group(), get_pp_group()) if model_parallel_is_initialized() else ():
+        ranks = range(group.world_size)
+        names = [name for rank in ranks for name in group.broadcast_object_list([names], rank)[0]]
+    return names
