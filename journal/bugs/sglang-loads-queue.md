@@ -4,4 +4,6 @@
 
 **The cause.** SGLang runs one load at a time, and the back end starts each one's clock only when it is called. Loads that each end in time never trip the breaker.
 
-**Still open.** No fix has been tried, and there is no test. A load's clock could start at its match.
+**Fix.** A request has one deadline, which runs from its match and covers all its batches and kinds of state. A load that reaches the head of the queue after that fails at once, and leaves the breaker alone.
+
+**Test.** `test_a_load_that_has_queued_for_all_of_its_time_is_computed` holds a load in SGLang's queue. The run at 8 Mbit/s was not repeated.

@@ -58,6 +58,18 @@ _KINDS = {
         },
     ),
 }
+# SGLang takes Gemma's embeddings for its output layer too, and interprets the kernels of recurrent layers.
+_KINDS["gemma3-tied"] = ("Gemma3TextConfig", _KINDS["gemma3"][1] | {"tie_word_embeddings": True})
+_KINDS["qwen3-next-least"] = (
+    "Qwen3NextConfig",
+    _KINDS["qwen3-next"][1]
+    | {
+        "num_hidden_layers": 2,
+        "full_attention_interval": 2,
+        "linear_num_key_heads": 1,
+        "linear_num_value_heads": 1,
+    },
+)
 
 
 def _write_llava(folder: Path) -> None:
@@ -100,6 +112,10 @@ def write(kind: str, folder: str) -> None:
         if name.endswith("A_log"):
             # As made, a recurrent layer forgets within a token or two, and its state would not matter.
             weights.data.fill_(-6)
+        if name.endswith("embed_tokens.weight") and model.config.tie_word_embeddings:
+            weights.data /= 100  # Or each token would predict itself.
+    if "full_attention_interval" in options:  # transformers drops it, and SGLang needs it.
+        model.config.full_attention_interval = options["full_attention_interval"]
     model.save_pretrained(folder)
 
 

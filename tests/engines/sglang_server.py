@@ -43,6 +43,7 @@ class SglangServer(Server):
         environment = {
             "PYTHONPATH": os.pathsep.join(map(str, with_plugin(folder, "sglang.srt.plugins", "sglang_host"))),
             "TORCHDYNAMO_DISABLE": "1",  # Or the first request compiles for half a minute.
+            "TRITON_INTERPRET": "1",
             "HOLD_LOADS": str(self._hold),
         }
         http = httpx.Client(base_url=f"http://{address}", timeout=PATIENCE, trust_env=False)

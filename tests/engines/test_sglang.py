@@ -6,6 +6,7 @@ a whole number of pages, and its answer is less than one more.
 
 import contextlib
 import dataclasses
+import time
 from collections.abc import Iterator
 
 import pytest
@@ -14,6 +15,7 @@ from engines.pool_site import SETTINGS, PoolSite, pool_that_is_down
 from engines.sglang_server import PAGE, Generation, SglangServer
 from engines.support import damage, in_one_process, random_tokens
 from local_pool import eventually
+from rangewell.sglang.storage import RangewellStorage
 
 pytestmark = pytest.mark.timeout(900)  # The first test waits for the engines to start.
 
@@ -145,11 +147,17 @@ def test_a_request_aborted_in_mid_load_leaves_nothing_behind(site):
     assert site.second.submit(prompt).tokens == expected
 
 
-def test_state_that_the_back_end_cannot_keep_is_refused_at_the_start(model, tmp_path):
-    server = SglangServer(model("gemma3"), tmp_path / "engine", {"pool": "127.0.0.1:1"})
-    try:
-        with pytest.raises(RuntimeError, match="The server ended"):
-            server.wait_until_ready()
-    finally:
-        server.stop()
-    assert "Rangewell's back end does not support" in server.log
+def test_state_that_the_back_end_cannot_keep_is_refused():
+    with pytest.raises(ValueError, match="does not support this model's 'indexer' state"):
+        RangewellStorage.register_mem_host_pool_v2(None, None, "indexer")
+
+
+@pytest.mark.parametrize("running_site", [in_one_process("sglang", *SITES[0])], indirect=True)
+def test_a_load_that_has_queued_for_all_of_its_time_is_computed(site):
+    prompt = random_tokens("queued", 640)
+    expected = site.fill(prompt)
+    with site.matched(prompt) as (generation, _):
+        time.sleep(SETTINGS["load_timeout"] + 1)  # As if behind the slow loads of other requests.
+    assert (generation.tokens, generation.loaded) == (expected, 0)
+    site.second.empty_own_cache()
+    assert site.second.submit(prompt).loaded == 640 - PAGE

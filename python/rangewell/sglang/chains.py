@@ -27,15 +27,15 @@ class Chains:
 
     def __init__(self, pool: rangewell.Pool, layout: kv.Layout) -> None:
         self.cache = kv.PrefixCache(pool, layout)
-        self._pool = pool
+        self.pool = pool
         self._lock = threading.Lock()
         self._objects: collections.OrderedDict[bytes, Ids] = collections.OrderedDict()
 
     def find(self, keys: Sequence[str], before: Sequence[str], deadline: float) -> kv.Match:
         """A match whose prompt ends with `keys`, and which reaches at least to the first of them."""
-        ids = _ids_of(keys)
+        ids = ids_of(keys)
         seen = self._seen_before(ids[0])
-        for lead in dict.fromkeys([_ids_of(before) if seen is None else seen, ()]):
+        for lead in dict.fromkeys([ids_of(before) if seen is None else seen, ()]):
             prompt = kv.Prompt(lead + ids, self.cache.layout.block_tokens)
             match = self.cache.match(prompt, timeout=seconds_until(deadline))
             self._remember_pieces(match)
@@ -61,11 +61,11 @@ class Chains:
     def _remember_pieces(self, match: kv.Match) -> None:
         # An object goes on past the prompt's end, or with another prompt. The match left its list at hand.
         keys = [piece.key for piece in match.pieces]
-        for info in self._pool.stat_each(keys, accept_expired=True, timeout=0) if keys else ():
+        for info in self.pool.stat_each(keys, accept_expired=True, timeout=0) if keys else ():
             if isinstance(info, rangewell.ObjectInfo):
                 listed = info.attributes
                 self.remember(tuple(listed[at : at + ID_BYTES] for at in range(0, len(listed), ID_BYTES)))
 
 
-def _ids_of(keys: Sequence[str]) -> Ids:
+def ids_of(keys: Sequence[str]) -> Ids:
     return tuple(hashlib.blake2b(key.encode(), digest_size=ID_BYTES).digest() for key in keys)

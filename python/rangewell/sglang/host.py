@@ -3,8 +3,9 @@
 import json
 
 import torch
-from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig
+from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig, PoolName
 from sglang.srt.mem_cache.pool_host import HostKVCache
+from sglang.srt.mem_cache.pool_host.mamba import MambaPoolHost
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
 from sglang.srt.mem_cache.pool_host.mla import MLATokenToKVPoolHost
 
@@ -19,8 +20,10 @@ def refuse(feature: str) -> ValueError:
     )
 
 
-def paged_memory(host: HostKVCache) -> tuple[kv.PagedMemory, int]:
-    """Views of SGLang's own memory, and how many separate pieces a page has in it."""
+def pieces_of(host: HostKVCache) -> list[torch.Tensor]:
+    """Views of SGLang's own memory as bytes, each with a row for each page."""
+    if type(host) is MambaPoolHost:
+        return [piece.view(torch.uint8) for piece in host.kv_buffer]
     if type(host) not in (MHATokenToKVPoolHost, MLATokenToKVPoolHost):
         raise refuse(f"the state that this model keeps in SGLang's {type(host).__name__}")
     if host.layout not in _LAYOUTS:
@@ -31,20 +34,23 @@ def paged_memory(host: HostKVCache) -> tuple[kv.PagedMemory, int]:
         pieces = [layer for piece in pieces for layer in piece]
     if host.layout != "page_first_direct":  # It alone has a row for each page, and not for each token.
         pieces = [piece.unflatten(0, (-1, host.page_size)) for piece in pieces]
-    return kv.PagedMemory([piece.view(torch.uint8) for piece in pieces]), len(pieces)
+    return [piece.view(torch.uint8) for piece in pieces]
 
 
-def layout_of(
-    host: HostKVCache, config: HiCacheStorageConfig, model: str, memory: kv.PagedMemory, pieces: int
-) -> kv.Layout:
-    alike = config.is_rank_replicated  # With MLA all ranks hold the same, and SGLang has one of them save it.
+def layout_of(host: HostKVCache, config: HiCacheStorageConfig, model: str, name: str) -> kv.Layout:
+    """`name` is SGLang's for that pool."""
+    pieces = pieces_of(host)
+    # With MLA all ranks hold the same attention state, and SGLang has one of them save it.
+    alike = config.is_rank_replicated and name != PoolName.MAMBA
+    layers = len(pieces) if name == PoolName.KV else 1  # The pieces of a recurrent state differ in size.
+    shapes = [list(piece.shape[1:]) for piece in pieces]
     return kv.Layout(
         model=model,
         dtype=str(host.dtype),
-        layers=pieces,
-        bytes_per_token=memory.page_bytes // host.page_size,
+        layers=layers,
+        bytes_per_token=sum(piece[0].numel() for piece in pieces) // layers // host.page_size,
         block_tokens=host.page_size,
         rank=0 if alike else config.tp_rank,
         ranks=1 if alike else config.tp_size,
-        packing=json.dumps([host.layout, host.storage_format_tag]),
+        packing=json.dumps([name, host.layout, host.storage_format_tag, shapes]),
     )

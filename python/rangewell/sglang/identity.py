@@ -29,7 +29,8 @@ _LEFT_OUT = {
     "parallel.": """*_port dist_timeout dist_init_addr nnodes node_rank dp_size load_balance_method
         pp_max_micro_batch_size""",
     "schedule.": """mem_fraction_static max_*_requests* max_total_tokens chunked_prefill_size
-        max_prefill_tokens schedule_* *priority* *prefill_delayer* disable_overlap_schedule""",
+        max_prefill_tokens schedule_* *priority* *prefill_delayer* disable_overlap_schedule
+        max_mamba_cache_size mamba_full_memory_ratio swa_full_tokens_ratio""",
     "environment.": """*_IP *_HOST *_PORT *_CONFIG_PATH *_STORAGE_PATH *_DIR *_KEY *TIMEOUT* SGLANG_LOG_*
         *_LOG_LEVEL *_RANK *_BIND SGLANG_RUN_ID""",
 }

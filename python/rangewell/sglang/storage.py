@@ -3,7 +3,9 @@
 import dataclasses
 import logging
 import time
-from typing import Any, NoReturn
+from collections.abc import Callable
+from functools import partial
+from typing import Any, NoReturn, TypeAlias
 
 import torch
 from sglang.srt import runtime_context
@@ -12,6 +14,8 @@ from sglang.srt.mem_cache.hicache_storage import (
     HiCacheStorageConfig,
     HiCacheStorageExtraInfo,
     PoolName,
+    PoolTransfer,
+    PoolTransferResult,
 )
 from sglang.srt.mem_cache.pool_host import HostKVCache
 from sglang.srt.model_loader.utils import get_resolved_model_impl
@@ -22,13 +26,19 @@ from rangewell.kv.link import Link, seconds_until
 from rangewell.kv.throttle import ThrottledLog
 from rangewell.sglang import host
 from rangewell.sglang.chains import Chains
+from rangewell.sglang.deadlines import LoadDeadlines
 from rangewell.sglang.identity import model_of
 from rangewell.sglang.metrics import Metrics
+from rangewell.sglang.tails import Tails
 from rangewell.sglang.watch import watched_weights
 
 _log = logging.getLogger("rangewell.sglang")
 
 _SGLANGS_OWN_KEYS = {"backend_name", "module_path", "class_name", "interface_v1"}
+
+Extra: TypeAlias = HiCacheStorageExtraInfo | None
+Transfer: TypeAlias = Callable[[Chains, float], int]
+"""Moves pages by a deadline, and returns how many."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -59,81 +69,115 @@ class RangewellStorage(HiCacheStorage):
         self._weights = watched_weights()
         config.extra_config["interface_v1"] = 1  # SGLang then names pages in its memory, and copies nothing.
         self._config = config
+        self._tails: dict[str, Tails] = {}
         self._warnings = ThrottledLog(_log)
 
     def register_mem_pool_host(self, mem_pool_host: HostKVCache) -> None:
         super().register_mem_pool_host(mem_pool_host)
-        self._memory, pieces = host.paged_memory(mem_pool_host)
+        self._memory = kv.PagedMemory(host.pieces_of(mem_pool_host))
         model = model_of(self._settings.model_id, self._settings.ignore_settings, self._weights)
-        self._layout = host.layout_of(mem_pool_host, self._config, model, self._memory, pieces)
-        self._policy = kv.LoadPolicy(
-            self._layout.block_bytes // self._layout.block_tokens, self._settings.load_timeout
-        )
+        self._layout = host.layout_of(mem_pool_host, self._config, model, PoolName.KV)
+        token_bytes = self._layout.block_bytes // self._layout.block_tokens
+        self._deadlines = LoadDeadlines(kv.LoadPolicy(token_bytes, self._settings.load_timeout).timeout)
         self._link = Link(self._settings, lambda pool: Chains(pool, self._layout), _log)
         ranks = {"tp_rank": self._config.tp_rank, "dp_rank": self._config.dp_rank}
         self._metrics = Metrics(self._config.enable_storage_metrics, ranks, model)
 
     def register_mem_host_pool_v2(self, host_pool: HostKVCache, host_pool_name: str) -> None:
-        if host_pool_name != PoolName.KV:
+        if host_pool_name in (PoolName.SWA, PoolName.MAMBA):
+            layout = host.layout_of(host_pool, self._config, self._layout.model, host_pool_name)
+            self._tails[host_pool_name] = Tails(layout, host.pieces_of(host_pool), host_pool.page_size)
+        elif host_pool_name != PoolName.KV:
             raise host.refuse(f"this model's '{host_pool_name}' state")
 
-    def batch_exists(self, keys: list[str], extra_info: HiCacheStorageExtraInfo | None = None) -> int:
+    def batch_exists(self, keys: list[str], extra_info: Extra = None) -> int:
         """How many pages the pool holds, counted from the first."""
+        return int(self.batch_exists_v2(keys, [], extra_info).kv_hit_pages)
+
+    def batch_exists_v2(
+        self, keys: list[str], pool_transfers: list[PoolTransfer] | None = None, extra_info: Extra = None
+    ) -> PoolTransferResult:
+        """The same, and after which of those pages the windows and recurrent layers can resume."""
+        result, began = PoolTransferResult.empty(), time.monotonic()
         if not self._weights.trusted:
-            return 0
-        began, found = time.monotonic(), 0
+            return result
         with (
             self._warnings.guard("Rangewell could not match a prompt, so it will be computed"),
             self._link.asking("matches", began + self._settings.match_timeout) as (chains, deadline),
         ):
             match, first = self._find(chains, keys, extra_info, deadline)
-            found = match.blocks - first
-            if found:
-                tokens = found * self._layout.block_tokens
-                _log.info("Rangewell matched %d tokens, ending in %s", tokens, match.pieces[-1].key)
+            held = {PoolName.KV: match.blocks - first}
+            ends = set(range(1, held[PoolName.KV] + 1))
+            last_key = match.pieces[-1].key if ends else ""
+            for transfer in pool_transfers or ():
+                tails, pages = self._tails[transfer.name], keys[: max(ends, default=0)]
+                own = tails.ends(chains.pool, pages, len(transfer.keys or ()) or 1, deadline)
+                held[transfer.name] = max(own, default=0)
+                ends &= own
+                last_key = tails.last_key(keys[: max(ends)]) if ends else ""
+            result = PoolTransferResult(max(ends, default=0), held, sorted(ends))
+        tokens = result.kv_hit_pages * self._layout.block_tokens
+        if tokens:
+            self._deadlines.matched(_request_of(extra_info), tokens)
+            _log.info("Rangewell matched %d tokens, ending in %s", tokens, last_key)
         self._metrics.record(
-            matched_tokens=found * self._layout.block_tokens, match_seconds=time.monotonic() - began
+            matched_tokens=tokens, match_seconds=time.monotonic() - began, lookups=self._link.take_lookups()
         )
-        return found
+        return result
 
     def batch_get_v1(
-        self, keys: list[str], host_indices: torch.Tensor, extra_info: HiCacheStorageExtraInfo | None = None
+        self, keys: list[str], host_indices: torch.Tensor, extra_info: Extra = None
     ) -> list[bool]:
-        began, pages, size = time.monotonic(), 0, self._layout.block_tokens
-        _log.info("Rangewell is loading %d tokens", len(keys) * size)
-        with (
-            self._warnings.guard("Rangewell could not load a prefix, so it will be computed"),
-            self._link.asking("loads", began + self._policy.timeout(len(keys) * size)) as (chains, deadline),
-        ):
+        size = self._layout.block_tokens
+
+        def load(chains: Chains, deadline: float) -> int:
             match, first = self._find(chains, keys, extra_info, deadline)
             state = self._state(host_indices, first)
             good = chains.cache.load(match, state, start=first * size, timeout=seconds_until(deadline))
-            pages = good // size - first if self._weights.trusted else 0  # They may have changed meanwhile.
-        _log.info("Rangewell loaded %d of %d tokens", pages * size, len(keys) * size)
-        loaded = pages * self._layout.block_bytes
-        self._metrics.record_load(pages, loaded, time.monotonic() - began, failed=pages < len(keys))
-        return [page < pages for page in range(len(keys))]
+            return good // size - first
+
+        _log.info("Rangewell is loading %d tokens", len(keys) * size)
+        loaded = self._load(self._layout, len(keys), extra_info, load)
+        _log.info("Rangewell loaded %d of %d tokens", sum(loaded) * size, len(keys) * size)
+        return loaded
+
+    def batch_get_v2(self, transfers: list[PoolTransfer], extra_info: Extra = None) -> dict[str, list[bool]]:
+        def load(transfer: PoolTransfer, chains: Chains, deadline: float) -> int:
+            self._tails[transfer.name].load(chains.pool, transfer.keys, transfer.host_indices, deadline)
+            return len(transfer.keys)
+
+        return {
+            each.name: self._load(
+                self._tails[each.name].layout, len(each.keys or ()), extra_info, partial(load, each)
+            )
+            for each in transfers
+        }
 
     def batch_set_v1(
-        self, keys: list[str], host_indices: torch.Tensor, extra_info: HiCacheStorageExtraInfo | None = None
+        self, keys: list[str], host_indices: torch.Tensor, extra_info: Extra = None
     ) -> list[bool]:
-        # A save that has begun may go on when the weights change, since its pages were computed before.
-        if not self._weights.trusted:
-            return [True] * len(keys)  # SGLang would log each failure, and never counts on a page's staying.
-        began, pages, done = time.monotonic(), 0, False
-        with (
-            self._warnings.guard("Rangewell did not save a prefix"),
-            self._link.asking("saves", began + self._settings.save_timeout) as (chains, deadline),
-        ):
+        size = self._layout.block_tokens
+
+        def save(chains: Chains, deadline: float) -> int:
             match, first = self._find(chains, keys, extra_info, deadline)
             state = self._state(host_indices, first)
             tokens = chains.cache.save(match.prompt, state, match=match, timeout=seconds_until(deadline))
             chains.remember(match.prompt.ids[match.blocks :])
-            pages, done = tokens // self._layout.block_tokens, True
-            _log.info("Rangewell saved %d new tokens of %d", tokens, len(keys) * self._layout.block_tokens)
-        saved = pages * self._layout.block_bytes
-        self._metrics.record_save(pages, saved, time.monotonic() - began, failed=not done)
-        return [done] * len(keys)
+            _log.info("Rangewell saved %d new tokens of %d", tokens, len(keys) * size)
+            return tokens // size
+
+        return self._save(self._layout, len(keys), save)
+
+    def batch_set_v2(self, transfers: list[PoolTransfer], extra_info: Extra = None) -> dict[str, list[bool]]:
+        def save(transfer: PoolTransfer, chains: Chains, deadline: float) -> int:
+            return self._tails[transfer.name].save(
+                chains.pool, transfer.keys, transfer.host_indices, deadline
+            )
+
+        return {
+            each.name: self._save(self._tails[each.name].layout, len(each.keys or ()), partial(save, each))
+            for each in transfers
+        }
 
     def exists(self, key: str) -> bool:
         return self.batch_exists([key]) == 1
@@ -154,8 +198,34 @@ class RangewellStorage(HiCacheStorage):
         if hasattr(self, "_link"):  # SGLang also closes a back end that refused to start.
             self._link.close()
 
+    def _load(self, layout: kv.Layout, pages: int, extra_info: Extra, load: Transfer) -> list[bool]:
+        began, good = time.monotonic(), 0
+        deadline = self._deadlines.of(_request_of(extra_info), pages * self._layout.block_tokens)
+        if pages and began < deadline:
+            with (
+                self._warnings.guard("Rangewell could not load a prefix, so it will be computed"),
+                self._link.asking("loads", deadline) as (chains, deadline),
+            ):
+                good = load(chains, deadline)
+        good = good if self._weights.trusted else 0  # They may have changed meanwhile.
+        self._metrics.record_load(good, good * layout.block_bytes, time.monotonic() - began, good < pages)
+        return [page < good for page in range(pages)]
+
+    def _save(self, layout: kv.Layout, pages: int, save: Transfer) -> list[bool]:
+        # A save that has begun may go on when the weights change, since its pages were computed before.
+        if not pages or not self._weights.trusted:
+            return [True] * pages  # SGLang would log each failure, and never counts on a page's staying.
+        began, new, done = time.monotonic(), 0, False
+        with (
+            self._warnings.guard("Rangewell did not save a prefix"),
+            self._link.asking("saves", began + self._settings.save_timeout) as (chains, deadline),
+        ):
+            new, done = save(chains, deadline), True
+        self._metrics.record_save(new, new * layout.block_bytes, time.monotonic() - began, not done)
+        return [done] * pages
+
     def _find(
-        self, chains: Chains, keys: list[str], extra_info: HiCacheStorageExtraInfo | None, deadline: float
+        self, chains: Chains, keys: list[str], extra_info: Extra, deadline: float
     ) -> tuple[kv.Match, int]:
         """The last value is the block of the match's prompt at which `keys` begin."""
         match = chains.find(keys, (extra_info and extra_info.prefix_keys) or [], deadline)
@@ -166,3 +236,7 @@ class RangewellStorage(HiCacheStorage):
         """SGLang gives a slot for each token. The blocks before `first` are neither read nor written."""
         size = self._layout.block_tokens
         return self._memory.pages([0] * first + (host_indices[::size] // size).tolist())
+
+
+def _request_of(extra_info: Extra) -> str | None:
+    return ((extra_info and extra_info.extra_info) or {}).get("request_id")

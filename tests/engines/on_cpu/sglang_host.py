@@ -4,18 +4,28 @@ SGLang pins its host memory, and copies pages between the device and the host wi
 plain attention can run MLA only in the form that decoding uses.
 """
 
+import contextlib
+import copy
 import os
+import sys
 import time
+import types
 
 import torch
+import triton.language as tl
+from sglang.kernels.ops.attention.fla import chunk_delta_h, op
+from sglang.srt.arg_groups import mamba_hook
+from sglang.srt.layers.attention.torch_native_backend import IdSpaceKind, TorchNativeAttnBackend
 from sglang.srt.managers.cache_controller import HiCacheController
 from sglang.srt.mem_cache.pool_host import HostKVCache
+from sglang.srt.mem_cache.pool_host.mamba import MambaPoolHost
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
 from sglang.srt.mem_cache.pool_host.mla import MLATokenToKVPoolHost
 from sglang.srt.models.deepseek_common.attention_backend_handler import (
     AttentionBackendRegistry,
     AttnForwardMethod,
 )
+from triton.runtime import Autotuner
 
 
 def patch() -> None:
@@ -27,6 +37,12 @@ def patch() -> None:
         host.load_to_device_per_layer = _load
         host.backup_from_device_all_layer = _back_up
     AttentionBackendRegistry.register("torch_native", lambda *_: AttnForwardMethod.MLA)
+    for name in ("forward_extend", "forward_decode"):
+        setattr(TorchNativeAttnBackend, name, _with_window_slots(getattr(TorchNativeAttnBackend, name)))
+    _let_triton_interpret()
+    mamba_hook._platform_supports_mamba_cache_extra_buffer = lambda: True
+    MambaPoolHost._copy_tensor_pf_lf = staticmethod(_load_recurrent)
+    MambaPoolHost._copy_tensor_all_layers_lf_pf = staticmethod(_back_up_recurrent)
 
     # The tests break the pool between a match and its load. Loads wait for as long as this file exists.
     transfer = HiCacheController._page_transfer
@@ -37,6 +53,32 @@ def patch() -> None:
         return transfer(*arguments)
 
     HiCacheController._page_transfer = transfer_when_allowed
+
+
+def _with_window_slots(forward):
+    """The plain attention writes a window's state to that pool's slots, but reads it from the full pool's."""
+
+    def translated(backend, q, k, v, layer, batch, *arguments, **options):
+        if backend.use_sliding_window_kv_pool and (layer.sliding_window_size or -1) > -1:
+            slots = backend.req_to_token_pool.req_to_token[:, : batch.seq_lens.max()].long()
+            backend = copy.copy(backend)
+            own = backend.runner_ids.ids_in(IdSpaceKind.SLIDING_WINDOW, slots.flatten()).view(slots.shape)
+            backend.req_to_token_pool = types.SimpleNamespace(req_to_token=own)
+        return forward(backend, q, k, v, layer, batch, *arguments, **options)
+
+    return translated
+
+
+def _let_triton_interpret() -> None:
+    """Under TRITON_INTERPRET=1, the kernels of recurrent layers then run in NumPy."""
+    torch.cpu.device = contextlib.nullcontext
+    Autotuner._bench = lambda *_, **__: [0.0]
+    chunk_delta_h.range = lambda count: (count * 0 + each for each in range(count))  # It wants tensors.
+    # The interpreter swaps the functions in Triton's modules, and misses other names for them.
+    for module in [op, *(each for name, each in sys.modules.items() if ".attention.fla." in name)]:
+        for name in ("exp", "exp2", "log", "log2", "gather"):
+            if getattr(module, name, None) is getattr(tl, name):
+                setattr(module, name, lambda *arguments, name=name: getattr(tl, name)(*arguments))
 
 
 def _unpinned(make):
@@ -66,3 +108,12 @@ def _back_up(host, device, host_slots, device_slots, *_, **__) -> None:
     for layer in range(host.layer_num):
         for in_host, index, on_device in _copies(host, device, layer, host_slots):
             in_host[index] = on_device[device_slots]
+
+
+def _load_recurrent(src, dst, src_indices, dst_indices, layer_id: int, **_) -> None:
+    dst[dst_indices] = src[src_indices, layer_id, 0]
+
+
+def _back_up_recurrent(src_layers, dst, src_indices, dst_indices, **_) -> None:
+    for index, layer in enumerate(src_layers):
+        dst[dst_indices, index, 0] = layer[src_indices]

@@ -1,0 +1,44 @@
+"""Models with sliding windows or recurrent layers, in real SGLang."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from engines.pool_site import SETTINGS
+from engines.server import running
+from engines.sglang_server import SglangServer
+from engines.support import damage, random_tokens
+from engines.test_sglang import Site
+from local_pool import LocalPool
+
+# Recurrent layers are interpreted, so their prompts are short. SGLang keeps such a state every 64 tokens.
+KINDS = {"gemma3-tied": (640, []), "qwen3-next-least": (64, ["--dtype=float16", "--max-mamba-cache-size=32"])}
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_second_engine_hits_and_a_damaged_tail_would_show_and_a_lost_one_is_computed(
+    kind: str, model: Callable[[str], Path], cluster: LocalPool, tmp_path: Path
+) -> None:
+    tokens, options = KINDS[kind]
+    settings = {"pool": cluster.address, "prefetch_threshold": 16, **SETTINGS}
+    servers = [SglangServer(model(kind), tmp_path / name, settings, *options) for name in ("first", "second")]
+    brief = {"sampling_params": {"temperature": 0, "max_new_tokens": 8}}
+    with cluster.connect() as pool, running(*servers):
+        site = Site(cluster, pool, *servers)
+
+        def second_engine(case: str, harm: Callable[[str], object]) -> tuple[int, bool]:
+            """How many tokens it loads, and whether it agrees. `harm` gets the tail's last key."""
+            prompt = random_tokens(case, tokens + 2)
+            expected = site.first.submit(prompt, **brief).tokens
+            site.first.empty_own_cache()  # So its saves have ended.
+            with site.matched(prompt, **brief) as (generation, key):
+                harm(key)
+            return generation.loaded, generation.tokens == expected
+
+        assert second_engine("hit", pool.stat) == (tokens, True)
+        assert second_engine("damaged", lambda key: damage(pool, key)) == (tokens, False)
+        loaded, agrees = second_engine("lost", pool.remove)
+        assert loaded < tokens and agrees
+        site.second.empty_own_cache()
