@@ -5,11 +5,12 @@ from collections.abc import Callable
 
 import pytest
 
+from known.harm import known_issue, promise
 from local_pool import LocalPool, run_python
 
 pytestmark = [
     pytest.mark.skipif(os.geteuid() != 0, reason="only root can become another user"),
-    pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/open-to-other-users.md"),
+    known_issue(),
 ]
 
 LISTENER = """
@@ -34,9 +35,9 @@ def test_nothing_is_sent_to_another_user_at_a_stopped_servers_port(
 ) -> None:
     cluster = start_pool(nodes=1, replicas=1, metas=1)
     cluster.kill("meta:0")
-    assert run_python(LISTENER, cluster.address) == "0\n"
+    promise(run_python(LISTENER, cluster.address) == "0\n", "the node spoke to it")
 
 
 def test_another_user_cannot_read_a_local_etcd(start_pool: Callable[..., LocalPool]) -> None:
     cluster = start_pool(nodes=1, replicas=1, metas=1, ledger="etcd")
-    assert run_python(VISITOR, cluster.processes["etcd:0"]["listen"]) != "200\n"
+    promise(run_python(VISITOR, cluster.processes["etcd:0"]["listen"]) != "200\n", "etcd answered")
