@@ -208,6 +208,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [one-key-two-versions.md](bugs/one-key-two-versions.md): A read that named a key twice mixed two versions of it
 - [one-link-hid-evictions.md](bugs/one-link-hid-evictions.md): One broken link left evicted keys neither readable nor writable
 - [one-node-took-all-repairs.md](bugs/one-node-took-all-repairs.md): The emptiest node was given every repair, though it failed them all
+- [one-value-many-spellings.md](bugs/one-value-many-spellings.md): Quotes, blanks and byte-order marks changed what a setting meant
 - [only-server-got-too-few-replicas.md](bugs/only-server-got-too-few-replicas.md): A pool's only meta server asked for three replicas, and puts got two
 - [open-to-other-users.md](bugs/open-to-other-users.md): Any user of the host could read and replace a local pool's objects
 - [page-queries-fed-a-shortage.md](bugs/page-queries-fed-a-shortage.md): The check for untouched huge pages made a shortage of processors worse

@@ -11,6 +11,8 @@
 #include "arguments.h"
 #include "base/json.h"
 #include "base/limits.h"
+#include "base/text.h"
+#include "base/values.h"
 #include "call.h"
 #include "io/fork_guard.h"
 #include "rangewell/client.h"
@@ -351,6 +353,13 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
   Classes::Get();
   DefineViews(module);
   BindDeviceMemory(module);
+
+  module.def("variable", &FromEnvironment);
+  module.def("check_pool", [](const std::string& address, const std::string& name_space) {
+    for (const Status& status : {ParseAddresses(address).status(), CheckNamespace(name_space)}) {
+      if (!status.ok()) Raise(status);
+    }
+  });
 
   nb::class_<BellHandle>(module, "Bell")
       .def(nb::init<>())

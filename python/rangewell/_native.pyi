@@ -149,3 +149,9 @@ class Caller:
         large: bool,
     ) -> Call[View] | None: ...
     def remove(self, key: Key, timeout: float) -> Call[bool]: ...
+
+def variable(name: str, /) -> str:
+    """Its value in the environment, without blanks or quotes around it."""
+
+def check_pool(address: str, namespace: str, /) -> None:
+    """Raises the ValueError that connecting would, if either is malformed."""

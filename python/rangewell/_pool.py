@@ -33,7 +33,7 @@ def connect(
     certificates to trust. Files are read again when they change.
     """
     if address is None:
-        address = os.environ.get("RANGEWELL_POOL") or _local_pool_address()
+        address = _native.variable("RANGEWELL_POOL") or _local_pool_address()
     # Checked here, since the binding's own complaint would be no help.
     if token is not None and not isinstance(token, str):
         raise ValueError("a token is a str")

@@ -5,27 +5,19 @@
 #include <condition_variable>
 #include <fstream>
 
-#include "base/limits.h"
+#include "base/text.h"
+#include "base/time.h"
 #include "io/fork_guard.h"
 
 namespace rangewell::access {
 namespace {
 
 constexpr Duration kLookEvery = 1s;
-constexpr size_t kMaxFileBytes = 1 * kMiB;
-
-Result<std::string> ReadFile(const std::string& path) {
-  std::ifstream file(path, std::ios::binary);
-  std::string text;
-  for (char c; text.size() < kMaxFileBytes && file.get(c);) text += c;
-  if (file.eof()) return text;
-  return Status(Code::kInvalid, file ? "it is far too long" : std::generic_category().message(errno));
-}
 
 // The path is not quoted if the file is missing, since it may be the secret itself, given in the wrong place.
 template <typename T>
 Result<T> Load(const Source& source, std::string_view what) {
-  const Result<std::string> text = source.file.empty() ? source.text : ReadFile(source.file);
+  const Result<std::string> text = source.file.empty() ? source.text : ReadTextFile(source.file);
   if (!text.ok()) {
     return Status(Code::kInvalid, fmt::format("cannot read the {} file: {}", what, text.status().message()));
   }
@@ -42,7 +34,7 @@ std::vector<std::string> ContentsOfFiles(const KeySources& sources) {
   for (const std::string& path : {sources.token.file, sources.secrets.file, sources.tls.authority,
                                   sources.tls.certificate, sources.tls.key}) {
     if (path.empty()) continue;
-    const Result<std::string> text = ReadFile(path);
+    const Result<std::string> text = ReadTextFile(path);
     contents.push_back(text.ok() ? *text : "");
   }
   return contents;
@@ -110,11 +102,6 @@ KeyWatcher::~KeyWatcher() {
   lock.unlock();
   shared_->changed.notify_one();
   may_be_stuck ? thread_.detach() : thread_.join();
-}
-
-std::string FromEnvironment(const char* name) {
-  const char* value = std::getenv(name);
-  return value != nullptr ? value : "";
 }
 
 Result<Keys> LoadKeys(const KeySources& sources) {

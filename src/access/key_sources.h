@@ -25,9 +25,6 @@ struct KeySources {
   std::optional<uid_t> only_user = {};  // As in Keys.
 };
 
-// The variable's value, or nothing.
-std::string FromEnvironment(const char* name);
-
 Result<Keys> LoadKeys(const KeySources& sources);
 
 // If any source is a file, a thread looks at it for as long as this object lasts. A file that cannot be used

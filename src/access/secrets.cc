@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+
 namespace rangewell::access {
 namespace {
 
@@ -18,10 +20,11 @@ std::string IdOf(std::string_view secret) { return absl::BytesToHexString(Mac(se
 
 Result<Secrets> Secrets::Parse(std::string_view text) {
   Secrets parsed;
-  const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
+  const std::vector<std::string> lines = LinesOf(std::string(text));
   for (size_t line = 0; line < lines.size(); ++line) {
-    const std::vector<std::string> words =
-        absl::StrSplit(lines[line], absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+    std::vector<std::string> words =
+        absl::StrSplit(Unwrapped(lines[line]), absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+    std::ranges::transform(words, words.begin(), Unwrapped);
     if (words.empty() || words[0].starts_with('#')) continue;
     if (words.size() == 2 && words[0] == "revoke") {
       parsed.revoked_.insert(words[1]);

@@ -11,7 +11,8 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/ids.h"
+#include "base/text.h"
+#include "base/values.h"
 
 namespace rangewell::access {
 namespace {
@@ -72,13 +73,13 @@ Status Claims::Check() const {
                         kMaxNameBytes)};
   }
   for (const std::string& name_space : name_spaces) {
-    if (const auto key = QualifiedKey(name_space, "key"); !key.ok()) return key.status();
+    if (Status status = CheckNamespace(name_space); !status.ok()) return status;
   }
   return Parse(ToString()).status();
 }
 
 Result<Token> Token::Parse(std::string_view text) {
-  const std::string stripped(absl::StripAsciiWhitespace(std::string(text)));
+  const std::string stripped = Unwrapped(text);
   const size_t slash = stripped.rfind('/');
   if (slash == std::string::npos) return NotAToken();
   const std::string digits = stripped.substr(slash + 1);

@@ -13,8 +13,6 @@ namespace {
 enum class Reach { kLoopback, kOneInterface, kAllInterfaces };
 
 Result<Reach> ReachOf(const std::string& address) {
-  if (address.find(':') == std::string::npos)
-    return Status(Code::kInvalid, fmt::format("'{}' is not HOST:PORT", address));
   const std::string host(HostOf(address));
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "access/key_sources.h"
+#include "base/text.h"
 #include "cli/commands.h"
 #include "launch/certificates.h"
 #include "launch/private_file.h"
@@ -27,9 +28,7 @@ Status Deliver(const std::string& text, const std::string& output, bool may_repl
 
 }  // namespace
 
-access::Source SecretSource(const std::string& file) {
-  return {access::FromEnvironment("RANGEWELL_SECRET"), file};
-}
+access::Source SecretSource(const std::string& file) { return {FromEnvironment("RANGEWELL_SECRET"), file}; }
 
 Status MakeSecret(const std::string& output) {
   // The file that this is appended to, perhaps through a pipe, may lack its last newline. An empty line does

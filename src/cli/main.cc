@@ -6,15 +6,14 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
-#include <cmath>
 #include <csignal>
 #include <functional>
 #include <map>
 
 #include "cli/commands.h"
+#include "cli/kinds.h"
 #include "cli/remark.h"
 #include "cli/settings.h"
-#include "cli/units.h"
 #include "guard/guard.h"
 
 namespace rangewell::cli {
@@ -22,33 +21,10 @@ namespace {
 
 enum ExitCode { kDone = 0, kMiss = 1, kBadInput = 2, kFailure = 3 };
 
-const CLI::Validator kSize(
-    [](std::string& text) {
-      const Result<uint64_t> size = ParseSize(text);
-      if (size.ok()) text = std::to_string(*size);
-      return size.status().message();
-    },
-    "");
-const CLI::Validator kCount = CLI::Range(1, 1 << 16).description("");
-const CLI::Validator kSeconds =
-    (CLI::Range(0.001, 86400.0) & CLI::Validator(
-                                      [](const std::string& text) {
-                                        return std::isnan(std::strtod(text.c_str(), nullptr))
-                                                   ? text + " is not a number"
-                                                   : "";
-                                      },
-                                      ""))
-        .description("");
-
 // Output is buffered, so a full disk may show only now.
 Status FlushOutput() {
   if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return {};
   return {Code::kUnavailable, "cannot write to standard output: " + std::generic_category().message(errno)};
-}
-
-std::string Variable(const char* name) {
-  const char* value = std::getenv(name);
-  return value != nullptr ? value : "";
 }
 
 constexpr char kShareMemoryHelp[] =
@@ -66,8 +42,8 @@ class CommandLine {
     AddAccessCommands();
     // Not by CLI11's envname, which for each command that was not chosen would overwrite the chosen one's
     // flag.
-    pool_.address = Variable("RANGEWELL_POOL");
-    config_file_ = Variable("RANGEWELL_CONFIG");
+    pool_.address = FromEnvironment("RANGEWELL_POOL");
+    config_file_ = FromEnvironment("RANGEWELL_CONFIG");
   }
 
   int Run(int argc, char** argv) {
@@ -112,8 +88,10 @@ class CommandLine {
     for (CLI::Option* option : command->get_options(&CLI::Option::get_required)) {
       required.push_back(option->required(false)->description(option->get_description() + " (required)"));
     }
-    command->add_option("--config", config_file_,
-                        "A file of lines such as `listen = 10.0.0.1:7400` (default: RANGEWELL_CONFIG)");
+    command
+        ->add_option("--config", config_file_,
+                     "A file of lines such as `listen = 10.0.0.1:7400` (default: RANGEWELL_CONFIG)")
+        ->transform(kText);
     command->footer(
         command->get_footer() +
         "Any option may instead be in the environment (--tls-ca is RANGEWELL_TLS_CA), or else in the "
@@ -132,6 +110,7 @@ class CommandLine {
       try {
         if (option->empty()) option->add_result(setting.value)->run_callback();
       } catch (const CLI::Error& error) {
+        if (setting.value.empty()) return {Code::kInvalid, setting.origin + ": " + name + " has no value"};
         return {Code::kInvalid, setting.origin + ": " + error.what()};
       }
     }
@@ -152,14 +131,16 @@ class CommandLine {
     const std::string dir_help = "The pool's folder, with cluster.json and the logs";
 
     CLI::App* up = Add(group, "up", "Start a pool", [this] { return Up(up_); });
-    up->add_option("--nodes", up_.nodes, "How many nodes hold the objects")->check(kCount);
-    up->add_option("--metas", up_.metas, "How many meta servers share the keys")->check(kCount);
+    up->add_option("--nodes", up_.nodes, "How many nodes hold the objects")->transform(kCount);
+    up->add_option("--metas", up_.metas, "How many meta servers share the keys")->transform(kCount);
     AddMemory(up, up_.memory)->default_str("256MiB");
-    up->add_option("--replicas", up_.replicas, "Copies of each object, unless a put says")->check(kCount);
+    up->add_option("--replicas", up_.replicas, "Copies of each object, unless a put says")->transform(kCount);
     AddShedding(up, up_.shedding);
     up->add_option("--ledger", up_.ledger, "A SQLite file, or three etcd members")
+        ->transform(kText)
         ->check(CLI::IsMember({"sqlite", "etcd"}));
-    up->add_option("--dir", up_.dir, dir_help + ". Without it, other commands find the pool by themselves");
+    up->add_option("--dir", up_.dir, dir_help + ". Without it, other commands find the pool by themselves")
+        ->transform(kText);
     up->add_flag("--detach", up_.detach, "Return once the pool serves, and leave it running");
     up->add_flag("--secure", up_.secure, "Give the pool a secret, and write a token for it to DIR/token");
     up->add_flag("--insecure", up_.insecure, "Let every user of this host read and change the objects")
@@ -168,7 +149,7 @@ class CommandLine {
     up->add_flag("--tls", up_.tls, "Encrypt every connection, with test certificates written to DIR");
 
     CLI::App* down = Add(group, "down", "Stop a pool that `up` started", [this] { return Down(up_.dir); });
-    down->add_option("--dir", up_.dir, dir_help);
+    down->add_option("--dir", up_.dir, dir_help)->transform(kText);
   }
 
   void AddClientCommands() {
@@ -178,7 +159,7 @@ class CommandLine {
                           "Meta servers, HOST:PORT,... (default: RANGEWELL_POOL, or what `up` started)");
       command->add_option("--namespace", pool_.name_space,
                           "The same key in two namespaces names two objects");
-      command->add_option("--timeout", pool_.timeout, "Seconds to wait at most")->check(kSeconds);
+      command->add_option("--timeout", pool_.timeout, "Seconds to wait at most")->transform(kSeconds);
       command->add_option(
           "--token-file", pool_.token_file,
           "The token (default: RANGEWELL_TOKEN_FILE, or the token itself in RANGEWELL_TOKEN)");
@@ -192,7 +173,9 @@ class CommandLine {
         add("put", "Store a file. If the key exists, nothing changes", [this] { return Put(pool_, put_); });
     put->add_option("KEY", put_.key)->required();
     put->add_option("FILE", put_.file, "- is standard input")->required();
-    put->add_option("--replicas", put_.replicas, "Copies to keep")->check(kCount)->default_str("the pool's");
+    put->add_option("--replicas", put_.replicas, "Copies to keep")
+        ->transform(kCount)
+        ->default_str("the pool's");
     put->add_flag("--progress", put_.progress, progress_help);
 
     CLI::App* read = add("read", "Fetch byte ranges of an object", [this] { return Read(pool_, read_); });
@@ -224,7 +207,7 @@ class CommandLine {
     drain->add_flag("--cancel", drain_.cancel, "Put a draining or drained node back in service");
     drain->remove_option(drain->get_option("--timeout"));
     drain->add_option("--timeout", drain_.timeout, "Seconds to wait at most. The drain goes on regardless")
-        ->check(kSeconds);
+        ->transform(kSeconds);
   }
 
   void AddServerCommands() {
@@ -233,28 +216,35 @@ class CommandLine {
     CLI::App* node =
         Add(group, "node", "Lend this machine's memory to a pool", [this] { return RunNode(node_); });
     AddAddresses(node, node_.config.listen, node_.config.advertise, node_.server);
-    node->add_option("--pool", node_.config.metas, "Meta servers, HOST:PORT,... Any one is enough")
-        ->delimiter(',')
+    const auto set_metas = [this](const std::vector<std::string>& lists) {
+      node_.config.metas = *ParseAddresses(PlainForm(lists));
+    };
+    node->add_option_function<std::vector<std::string>>("--pool", set_metas,
+                                                        "Meta servers, HOST:PORT,... Any one is enough")
+        ->transform(Kind(ParseAddresses))
         ->required()
         ->default_str("");
     AddMemory(node, node_.config.memory)->required()->default_str("");
     node->add_option("--threads", node_.threads, "Threads that move bytes")
-        ->check(CLI::Range(1, 256))
+        ->transform(Kind(ParseCount, 1, 256))
         ->default_str("to suit the cores and memory");
     node->add_flag("--sockets-only", node_.config.sockets_only,
-                   "Share no memory with the clients on this host");
-    node->add_flag("--share-memory", node_.config.share_memory, kShareMemoryHelp);
+                   "Share no memory with the clients on this host")
+        ->transform(kSwitch);
+    node->add_flag("--share-memory", node_.config.share_memory, kShareMemoryHelp)->transform(kSwitch);
     node->add_option("--domain", node_.config.domain,
-                     "Failure domain: no two replicas share one (default: the host)");
+                     "Failure domain: no two replicas share one (default: the host)")
+        ->transform(Kind(ParseDomain));
     node->add_option("--replica-log", node_.replica_log,
-                     "Append a line to this file for each replica that is stored, evicted or dropped");
+                     "Append a line to this file for each replica that is stored, evicted or dropped")
+        ->transform(kText);
 
     CLI::App* meta = Add(group, "meta", "Run a meta server", [this] { return RunMeta(meta_); });
     AddAddresses(meta, meta_.config.listen, meta_.config.advertise, meta_.server);
     AddLedger(meta, meta_.ledger, meta_.config.shards);
     AddTls(meta, "--ledger-tls", meta_.ledger_tls, " for etcd, if not the server's own");
     meta->add_option("--replicas", meta_.config.replicas, "Copies of each object, unless a put says")
-        ->check(kCount)
+        ->transform(kCount)
         ->default_str("the pool's, at first 2");
     AddShedding(meta, meta_.config.shedding)->default_str("the pool's, at first on");
 
@@ -262,18 +252,21 @@ class CommandLine {
     AddLedger(init, init_.ledger, init_.shards);
     AddTls(init, "--tls", init_.tls, " for etcd");
     init->add_flag("--replace", init_.replace,
-                   "After restoring the ledger from a backup: forget every object");
+                   "After restoring the ledger from a backup: forget every object")
+        ->transform(kSwitch);
     init->add_flag(
             "--just-created", init_.just_created,
             "For a launcher that has just made the ledger, at an address where no pool was: serve at once")
+        ->transform(kSwitch)
         ->excludes("--replace");
-    init->add_option("--timeout", init_.timeout, "Seconds to wait for the ledger")->check(kSeconds);
+    init->add_option("--timeout", init_.timeout, "Seconds to wait for the ledger")->transform(kSeconds);
     init->footer(
         "An empty ledger may be a wiped one, so the pool serves 13 s after its first meta server starts.\n");
 
     CLI::App* guard = Add(group, "guard", "Start an etcd member once it cannot vote with an old disk",
                           [this] { return guard::RunEtcd(etcd_command_, note_, etcd_http_urls_); });
     guard->add_option("--note", note_, "A file of its own, which no backup includes: put it in /run")
+        ->transform(kText)
         ->required();
     guard
         ->add_option("--http-urls", etcd_http_urls_,
@@ -299,34 +292,41 @@ class CommandLine {
         ->required()
         ->default_str("");
     token->add_option("--allow", token_.right, "Each includes the last. admin may also drain nodes")
+        ->transform(kText)
         ->check(CLI::IsMember({"read", "write", "admin"}));
-    token->add_option("--name", token_.name, "By which it can be revoked (default: random)");
+    token->add_option("--name", token_.name, "By which it can be revoked (default: random)")
+        ->transform(kText);
     AddSecret(token, token_.secret_file)->envname("RANGEWELL_SECRET_FILE");
     token->add_option("-o,--output", token_.output, output_help);
 
     CLI::App* certs = Add(group, "certs", "Make certificates with which to try TLS",
                           [this] { return MakeCertificates(up_.dir, hosts_, replace_); });
     certs->add_option("DIR", up_.dir, "Where to write ca.pem, cert.pem and key.pem")->required();
-    certs->add_option("HOST", hosts_, "Every name or IP address by which a server is reached");
+    certs->add_option("HOST", hosts_, "Every name or IP address by which a server is reached")
+        ->transform(kText);
     certs->add_flag("--replace", replace_, "Overwrite those files if they exist");
   }
 
   static CLI::Option* AddSecret(CLI::App* command, std::string& file) {
-    return command->add_option("--secret-file", file,
-                               "The pool's secrets (default: the text of RANGEWELL_SECRET)");
+    return command
+        ->add_option("--secret-file", file, "The pool's secrets (default: the text of RANGEWELL_SECRET)")
+        ->transform(kText);
   }
 
   static void AddTls(CLI::App* command, const std::string& prefix, io::TlsFiles& files,
                      const std::string& purpose = "") {
-    command->add_option(prefix + "-ca", files.authority, "TLS: the authorities to trust" + purpose);
-    command->add_option(prefix + "-cert", files.certificate, "TLS: the certificate to show" + purpose);
-    command->add_option(prefix + "-key", files.key, "TLS: that certificate's key");
+    command->add_option(prefix + "-ca", files.authority, "TLS: the authorities to trust" + purpose)
+        ->transform(kText);
+    command->add_option(prefix + "-cert", files.certificate, "TLS: the certificate to show" + purpose)
+        ->transform(kText);
+    command->add_option(prefix + "-key", files.key, "TLS: that certificate's key")->transform(kText);
   }
 
   static CLI::Option* AddShedding(CLI::App* command, auto& shedding) {
     return command
         ->add_option("--shedding", shedding,
                      "Whether full nodes give up the extra copies of older objects before any last copy")
+        ->transform(kSwitch)
         ->type_name("on|off")
         ->default_str("on");
   }
@@ -334,26 +334,32 @@ class CommandLine {
   static CLI::Option* AddMemory(CLI::App* command, uint64_t& memory) {
     return command->add_option("--memory", memory, "Memory for objects on a node, such as 512MiB or 200GB")
         ->transform(kSize)
-        ->check(CLI::Range(uint64_t{4096}, UINT64_MAX).description(""))
         ->type_name("SIZE");
   }
 
   static void AddAddresses(CLI::App* command, std::string& listen, std::string& advertise,
                            ServerOptions& server) {
-    command->add_option("--listen", listen, "HOST:PORT");
-    command->add_option("--advertise", advertise, "HOST:PORT by which others reach it, if not --listen");
-    command->add_option("--http", server.http,
-                        "HOST:PORT for /metrics, /healthz, /readyz and a meta server's page");
-    command->add_flag("--insecure", server.insecure,
-                      "Without a secret, admit whoever can connect, and not only this user on loopback");
+    command->add_option("--listen", listen, "HOST:PORT")->transform(Kind(ParseListeningAddress));
+    command->add_option("--advertise", advertise, "HOST:PORT by which others reach it, if not --listen")
+        ->transform(OrEmpty(Kind(ParseAddress)));
+    command
+        ->add_option("--http", server.http,
+                     "HOST:PORT for /metrics, /healthz, /readyz and a meta server's page")
+        ->transform(OrEmpty(Kind(ParseListeningAddress)));
+    command
+        ->add_flag("--insecure", server.insecure,
+                   "Without a secret, admit whoever can connect, and not only this user on loopback")
+        ->transform(kSwitch);
     AddSecret(command, server.secret_file);
     AddTls(command, "--tls", server.tls);
   }
 
   static void AddLedger(CLI::App* command, std::string& ledger, uint32_t& shards) {
-    command->add_option("--ledger", ledger, "sqlite:PATH or etcd:HOST:PORT,...")->required();
+    command->add_option("--ledger", ledger, "sqlite:PATH or etcd:HOST:PORT,...")
+        ->transform(kText)
+        ->required();
     command->add_option("--shards", shards, "Parts of the key space, fixed when the pool is founded")
-        ->check(kCount);
+        ->transform(kCount);
   }
 
   CLI::App app_{"A shared memory pool with verified ranged reads, for LLM serving.", "rangewell"};

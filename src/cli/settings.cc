@@ -2,12 +2,12 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
-#include <absl/strings/strip.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <fstream>
+
+#include "base/text.h"
 
 namespace rangewell::cli {
 namespace {
@@ -20,31 +20,39 @@ std::string VariableFor(const std::string& name) {
   return std::string(kPrefix) + absl::AsciiStrToUpper(absl::StrReplaceAll(name, {{"-", "_"}}));
 }
 
-std::string Stripped(const std::string& text) { return std::string(absl::StripAsciiWhitespace(text)); }
+// A comment begins with a # that follows a blank, and is not within quotes around the value.
+std::string WithoutComment(const std::string& line) {
+  size_t from = 0;
+  if (const size_t value = line.find_first_not_of(" \t", line.find('=') + 1); value != std::string::npos) {
+    if (line[value] == '"' || line[value] == '\'') from = line.find(line[value], value + 1);
+  }
+  return std::string(Trimmed(line.substr(0, std::min(line.find(" #", from), line.find("\t#", from)))));
+}
 
 // Values are never quoted back, since somebody may have put a secret here.
 Result<Settings> ReadSettings(const std::vector<std::string>& names, const std::string& path) {
-  std::ifstream file(path);
+  const Result<std::string> text = ReadTextFile(path);
+  if (!text.ok())
+    return Status(Code::kInvalid, fmt::format("cannot read {}: {}", path, text.status().message()));
   Settings settings;
-  std::string line;
-  for (int number = 1; std::getline(file, line); ++number) {
-    line = Stripped(line.substr(0, std::min(line.find(" #"), line.find("\t#"))));
+  int number = 0;
+  for (const std::string& whole_line : LinesOf(*text)) {
+    ++number;
+    const std::string line = WithoutComment(whole_line);
     if (line.empty() || line.starts_with('#')) continue;
     const std::string origin = fmt::format("{}, line {}", path, number);
     const size_t equals = line.find('=');
     if (equals == std::string::npos) return Status(Code::kInvalid, origin + ": write NAME = VALUE");
-    const std::string name = Stripped(line.substr(0, equals));
+    const std::string name = Unwrapped(line.substr(0, equals));
     if (std::ranges::count(names, name) == 0) {
       return Status(Code::kInvalid, fmt::format("{}: there is no setting '{}'; this command has {}", origin,
                                                 name, fmt::join(names, ", ")));
     }
-    if (!settings.emplace(name, Setting{Stripped(line.substr(equals + 1)), origin}).second) {
+    if (!settings.emplace(name, Setting{Unwrapped(line.substr(equals + 1)), origin}).second) {
       return Status(Code::kInvalid, fmt::format("{}: '{}' is set twice", origin, name));
     }
   }
-  if (file.eof()) return settings;
-  return Status(Code::kInvalid,
-                fmt::format("cannot read {}: {}", path, std::generic_category().message(errno)));
+  return settings;
 }
 
 }  // namespace
@@ -54,8 +62,8 @@ Result<Settings> GatherSettings(const std::vector<std::string>& names, const std
   if (!settings.ok()) return settings;
   for (const std::string& name : names) {
     const std::string variable = VariableFor(name);
-    const char* value = std::getenv(variable.c_str());
-    if (value != nullptr && *value != '\0') (*settings)[name] = {value, variable};
+    if (const std::string value = FromEnvironment(variable); !value.empty())
+      (*settings)[name] = {value, variable};
   }
   return settings;
 }

@@ -9,6 +9,8 @@
 #include <ranges>
 #include <vector>
 
+#include "base/text.h"
+
 namespace rangewell::cli {
 namespace {
 
@@ -19,7 +21,14 @@ std::optional<uint64_t> UnitSize(std::string unit) {
   if (unit.empty() || unit == "B") return 1;
   const size_t prefix = kPrefixes.find(unit[0]);
   const std::string rest = unit.substr(1);
-  if (prefix == std::string_view::npos || (!rest.empty() && rest != "B" && rest != "IB")) return std::nullopt;
+  // Kubernetes prints 129e6 as it was given.
+  if (unsigned power = 0;
+      unit[0] == 'E' && !rest.empty() && rest.size() <= 2 &&
+      std::from_chars(rest.data(), rest.data() + rest.size(), power).ptr == rest.data() + rest.size() &&
+      power <= 18)
+    return static_cast<uint64_t>(std::pow(10.0, power));
+  if (prefix == std::string_view::npos || (!rest.empty() && rest != "B" && rest != "I" && rest != "IB"))
+    return std::nullopt;
   uint64_t size = 1;
   for (size_t i = 0; i <= prefix; ++i) size *= rest == "B" ? 1000 : 1024;
   return size;
@@ -27,10 +36,11 @@ std::optional<uint64_t> UnitSize(std::string unit) {
 
 }  // namespace
 
-Result<uint64_t> ParseSize(const std::string& text) {
+Result<uint64_t> ParseSize(std::string_view written) {
+  const std::string text = Unwrapped(written);
   const Status bad(Code::kInvalid, fmt::format("'{}' is not a size such as 4096, 256MiB or 200GB", text));
   const size_t digits = std::min(text.find_first_not_of("0123456789."), text.size());
-  const std::optional<uint64_t> unit = UnitSize(text.substr(digits));
+  const std::optional<uint64_t> unit = UnitSize(std::string(Trimmed(text.substr(digits))));
   const char* const end = text.data() + digits;
   uint64_t whole = 0;
   const auto [point, error] = std::from_chars(text.data(), end, whole);
@@ -51,7 +61,7 @@ Result<Range> ParseRange(const std::string& text) {
   };
   std::vector<uint64_t> fields;
   for (const auto field : std::views::split(text, ':')) {
-    const Result<uint64_t> size = ParseSize({field.begin(), field.end()});
+    const Result<uint64_t> size = ParseSize(std::string(field.begin(), field.end()));
     if (!size.ok()) return bad(size.status().message());
     fields.push_back(*size);
   }

@@ -9,8 +9,8 @@
 
 namespace rangewell::cli {
 
-// "4096", "200GB" or "1.5GiB". GB counts in thousands; GiB and a bare G count in 1024s.
-Result<uint64_t> ParseSize(const std::string& text);
+// "4096", "200GB", "1.5 GiB" or "16Gi". GB counts in thousands; GiB, Gi and a bare G count in 1024s.
+Result<uint64_t> ParseSize(std::string_view written);
 
 // OFFSET:LENGTH or OFFSET:LENGTH:STRIDE:COUNT, each a size.
 Result<Range> ParseRange(const std::string& text);

@@ -4,14 +4,14 @@
 #include <semaphore.h>
 #include <unistd.h>
 
-#include <charconv>
 #include <future>
 #include <mutex>
 #include <thread>
 
 #include "access/key_sources.h"
-#include "base/ids.h"
 #include "base/limits.h"
+#include "base/text.h"
+#include "base/values.h"
 #include "client/engine.h"
 #include "io/fork_guard.h"
 #include "io/loop_threads.h"
@@ -28,35 +28,20 @@ constexpr Duration kStuckAfter = 25ms;
 
 int DefaultThreads() { return std::clamp(static_cast<int>(std::thread::hardware_concurrency()) / 2, 1, 16); }
 
-bool IsPort(std::string_view digits) {
-  uint16_t port = 0;
-  return std::from_chars(digits.begin(), digits.end(), port).ptr == digits.end() && port != 0;
-}
-
-Result<std::vector<std::string>> SplitAddresses(std::string_view list) {
-  std::vector<std::string> addresses;
-  for (size_t begin = 0; begin <= list.size();) {
-    size_t end = std::min(list.find(',', begin), list.size());
-    std::string address(list.substr(begin, end - begin));
-    std::erase(address, ' ');
-    size_t colon = address.rfind(':');
-    if (colon == 0 || colon == std::string::npos || !IsPort(std::string_view(address).substr(colon + 1))) {
-      return Status(Code::kInvalid,
-                    "'" + std::string(list) + "' is not a pool's address, like 10.0.0.1:7400,10.0.0.2:7400");
-    }
-    addresses.push_back(std::move(address));
-    begin = end + 1;
-  }
-  return addresses;
-}
-
 access::KeySources KeySourcesOf(const ClientOptions& options) {
-  using access::FromEnvironment;
-  access::KeySources sources{.token = {options.token, options.token_file}, .tls = {options.tls_ca_file}};
+  access::KeySources sources{.token = {options.token, Unwrapped(options.token_file)},
+                             .tls = {Unwrapped(options.tls_ca_file)}};
   if (sources.token.empty())
     sources.token = {FromEnvironment("RANGEWELL_TOKEN"), FromEnvironment("RANGEWELL_TOKEN_FILE")};
   if (sources.tls.empty()) sources.tls.authority = FromEnvironment("RANGEWELL_TLS_CA");
   return sources;
+}
+
+Result<bool> SharesMemory(const ClientOptions& options) {
+  const std::string text = FromEnvironment("RANGEWELL_SHARED_MEMORY");
+  const Result<bool> allowed = text.empty() ? true : ParseSwitch(text);
+  if (!allowed.ok()) return Status(Code::kInvalid, "RANGEWELL_SHARED_MEMORY: " + allowed.status().message());
+  return *allowed && options.shared_memory;
 }
 
 Status CannotStart(const std::exception& error) {
@@ -150,9 +135,10 @@ Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(std::vector<std::strin
     if (!keys.ok()) return keys.status();
     const io::ForkGuard guard;
     const int threads = options.threads != 0 ? options.threads : DefaultThreads();
-    const bool shares = options.shared_memory && access::FromEnvironment("RANGEWELL_SHARED_MEMORY") != "0";
+    const Result<bool> shares = SharesMemory(options);
+    if (!shares.ok()) return shares.status();
     return std::shared_ptr<Impl>(
-        new Impl(threads, std::move(metas), options.name_space, std::move(*keys), shares), destroy);
+        new Impl(threads, std::move(metas), options.name_space, std::move(*keys), *shares), destroy);
   } catch (const std::exception& error) {
     return CannotStart(error);
   }
@@ -181,9 +167,9 @@ Client::~Client() {
 }
 
 Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const ClientOptions& options) {
-  auto metas = SplitAddresses(address);
+  auto metas = ParseAddresses(address);
   if (!metas.ok()) return metas.status();
-  if (auto key = QualifiedKey(options.name_space, "key"); !key.ok()) return key.status();
+  if (Status status = CheckNamespace(options.name_space); !status.ok()) return status;
   if (options.threads < 0 || options.threads > kMaxThreads) {
     return Status(Code::kInvalid,
                   "a client has 1 to " + std::to_string(kMaxThreads) + " threads, or 0 to let it choose");

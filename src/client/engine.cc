@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/ids.h"
+#include "base/values.h"
 #include "client/describe_operation.h"
 #include "client/drain_operation.h"
 #include "client/put_many_operation.h"
@@ -239,12 +240,14 @@ Status Engine::Touch(const std::vector<std::string>& chain) {
 }
 
 void Engine::DrainAsync(std::string_view node, bool cancel, DrainOptions options, Done<Status> done) {
+  const Result<HostAndPort> address = ParseAddress(node);
+  if (!address.ok()) return Reject(address.status(), std::move(done));
   const auto call = NewCall<Status>(
       Now() + Bounded(options.timeout),
       {Code::kTimeout, fmt::format("{} has not confirmed the order. Ask again", node)}, std::move(done));
   call->Guard(options.on_progress);
   Launch(*context_, call, *context_->lanes.front(), [&] {
-    return std::make_unique<DrainOperation>(*context_, std::string(node), cancel, std::move(options), call);
+    return std::make_unique<DrainOperation>(*context_, address->ToString(), cancel, std::move(options), call);
   });
 }
 

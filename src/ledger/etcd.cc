@@ -1,10 +1,8 @@
 #include "ledger/etcd.h"
 
-#include <absl/strings/numbers.h>
-
 #include <boost/asio/co_spawn.hpp>
 
-#include "base/ids.h"
+#include "base/values.h"
 #include "ledger/etcd_space.h"
 #include "ledger/etcd_vetting.h"
 #include "ledger/worker.h"
@@ -19,14 +17,6 @@ constexpr Duration kLongestUrgentWait = 200ms;
 constexpr Duration kLongestBulkWait = 500ms;
 // A restore keeps the revision, and may keep the cluster's id, but it begins the Raft log afresh.
 constexpr uint64_t kEntriesInANewLog = 64;
-
-std::optional<etcd::Address> ParseAddress(const std::string& text) {
-  const size_t colon = text.rfind(':');
-  if (colon == std::string::npos || colon == 0 || text.find('/') != std::string::npos) return std::nullopt;
-  uint32_t port = 0;
-  if (!absl::SimpleAtoi(text.substr(colon + 1), &port) || port == 0 || port > UINT16_MAX) return std::nullopt;
-  return etcd::Address{{std::string(HostOf(text)), static_cast<uint16_t>(port)}};
-}
 
 class Etcd final : public Backend {
  public:
@@ -102,14 +92,11 @@ class Etcd final : public Backend {
 Result<std::unique_ptr<Backend>> OpenEtcd(const EtcdOptions& options) {
   std::vector<etcd::Address> members;
   for (const std::string& member : options.members) {
-    auto address = ParseAddress(member);
-    if (!address) {
-      return Status(Code::kInvalid,
-                    "'" + member + "' is not an etcd member; write HOST:PORT, without http://");
-    }
-    address->credentials = options.credentials;
-    if (options.members.size() > 1) address->standing = std::make_shared<etcd::Standing>();
-    members.push_back(*address);
+    const Result<HostAndPort> parsed = ParseAddress(member);
+    if (!parsed.ok()) return parsed.status();
+    etcd::Address& address = members.emplace_back(etcd::Address{{parsed->host, parsed->port}});
+    address.credentials = options.credentials;
+    if (options.members.size() > 1) address.standing = std::make_shared<etcd::Standing>();
   }
   if (members.empty()) return Status(Code::kInvalid, "an etcd ledger needs at least one HOST:PORT");
   return std::unique_ptr<Backend>(std::make_unique<Etcd>(members, options.compaction_period));

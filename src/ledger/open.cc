@@ -1,10 +1,11 @@
 #include "ledger/open.h"
 
-#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
 #include <algorithm>
 
+#include "base/text.h"
+#include "base/values.h"
 #include "ledger/backend.h"
 #include "ledger/etcd.h"
 #include "ledger/sqlite.h"
@@ -15,9 +16,12 @@ namespace {
 Result<std::unique_ptr<Backend>> OpenBackend(const std::string& address, access::CredentialsPtr credentials,
                                              uint64_t first_member) {
   absl::string_view rest = address;
-  if (absl::ConsumePrefix(&rest, "sqlite:") && !rest.empty()) return OpenSqlite(std::string(rest));
+  if (absl::ConsumePrefix(&rest, "sqlite:") && !Unwrapped(std::string(rest)).empty())
+    return OpenSqlite(Unwrapped(std::string(rest)));
   if (absl::ConsumePrefix(&rest, "etcd:")) {
-    std::vector<std::string> members = absl::StrSplit(rest, ',');
+    auto parsed = ParseAddresses(std::string(rest));
+    if (!parsed.ok()) return parsed.status();
+    std::vector<std::string>& members = *parsed;
     std::ranges::rotate(members, members.begin() + static_cast<ptrdiff_t>(first_member % members.size()));
     return OpenEtcd({.members = std::move(members), .credentials = std::move(credentials)});
   }

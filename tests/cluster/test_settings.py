@@ -67,6 +67,7 @@ def test_the_pool_flag_outranks_its_variable(shared_pool, start_pool, namespace)
     [
         ("memroy = 1GiB", {}, "line 2: there is no setting 'memroy'"),
         ("memory = lots", {}, "line 2: --memory"),
+        ("sockets-only =", {}, "line 2: sockets-only has no value"),
         ("memory", {}, "line 2: write NAME = VALUE"),
         ("pool = elsewhere:1", {}, "set twice"),
         ("", {}, "--memory is required"),

@@ -1,9 +1,10 @@
 """The settings that every engine's connector takes, from wherever its engine lets a user write them."""
 
 import dataclasses
-import os
 from collections.abc import Mapping, Sequence
 from typing import Any, TypeVar
+
+from rangewell import _native
 
 S = TypeVar("S", bound="Settings")
 
@@ -29,9 +30,10 @@ class Settings:
             kind = type(defaults[name])
             if not isinstance(value, int | float if kind is float else kind):
                 raise ValueError(f'"{name}" in {where} must be like {defaults[name]!r}, not {value!r}')
-        settings = cls(**{"pool": os.environ.get("RANGEWELL_POOL", ""), **given})
+        settings = cls(**{"pool": _native.variable("RANGEWELL_POOL"), **given})
         if not settings.pool:
             raise ValueError(f'Name the meta servers as "pool" in {where}, or in RANGEWELL_POOL')
+        _native.check_pool(settings.pool, settings.namespace)
         return settings
 
 
@@ -40,7 +42,7 @@ def refuse_unknown_release(engine: str, version: str, known: Sequence[str]) -> N
     # RANGEWELL_UNTESTED_ENGINE=1 lets a newer engine use the pool before Rangewell knows it. No gain was
     # measured. It is off because a changed interface can give wrong tokens. Turn it on only to try a release
     # while you check its answers. See journal/engines-identity.md.
-    if ".".join(version.split(".")[:2]) not in known and os.environ.get("RANGEWELL_UNTESTED_ENGINE") != "1":
+    if ".".join(version.split(".")[:2]) not in known and _native.variable("RANGEWELL_UNTESTED_ENGINE") != "1":
         raise RuntimeError(
             f"Rangewell's connector knows {engine} {' and '.join(known)}, but this is {version}. Install a "
             "release that it knows, or a newer Rangewell. To try it anyway, set RANGEWELL_UNTESTED_ENGINE=1 "
