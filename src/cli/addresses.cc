@@ -1,11 +1,10 @@
 #include "cli/addresses.h"
 
 #include <fmt/core.h>
-#include <netdb.h>
 
 #include <algorithm>
 
-#include "base/ids.h"
+#include "io/endpoint.h"
 
 namespace rangewell::cli {
 namespace {
@@ -13,22 +12,18 @@ namespace {
 enum class Reach { kLoopback, kOneInterface, kAllInterfaces };
 
 Result<Reach> ReachOf(const std::string& address) {
-  const std::string host(HostOf(address));
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &found); error != 0) {
+  const auto found = io::Endpoint::Resolve(address);
+  if (!found.ok()) {
     // The name may be right, and its name server not yet up.
-    return Status(Code::kUnavailable, fmt::format("cannot listen on '{}': {}", address, gai_strerror(error)));
+    return Status(Code::kUnavailable,
+                  fmt::format("cannot listen on '{}': {}", address, found.status().message()));
   }
   Reach reach = Reach::kLoopback;
-  for (const addrinfo* entry = found; entry != nullptr; entry = entry->ai_next) {
-    char digits[NI_MAXHOST] = {};
-    getnameinfo(entry->ai_addr, entry->ai_addrlen, digits, sizeof(digits), nullptr, 0, NI_NUMERICHOST);
-    const std::string_view ip = digits;
+  for (const io::Endpoint& endpoint : *found) {
+    const std::string ip = endpoint.host();
     if (ip.starts_with("127.") || ip == "::1") continue;
     reach = std::max(reach, ip == "0.0.0.0" || ip == "::" ? Reach::kAllInterfaces : Reach::kOneInterface);
   }
-  freeaddrinfo(found);
   return reach;
 }
 

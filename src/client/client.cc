@@ -4,6 +4,7 @@
 #include <semaphore.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <future>
 #include <mutex>
 #include <thread>
@@ -13,6 +14,7 @@
 #include "base/text.h"
 #include "base/values.h"
 #include "client/engine.h"
+#include "io/endpoint.h"
 #include "io/fork_guard.h"
 #include "io/loop_threads.h"
 
@@ -23,6 +25,8 @@ using Deadline = std::chrono::steady_clock::time_point;
 
 constexpr int kMaxThreads = 256;
 constexpr Duration kConnectPause = 20ms;
+// A name may have other servers than the one that is silent. It doubles, in case that one is only slow.
+constexpr Duration kFirstWaitForAName = 2s;
 // An attempt to connect gets this long past its deadline to say why it failed.
 constexpr Duration kStuckAfter = 25ms;
 
@@ -110,7 +114,7 @@ struct Client::Impl {
   }
 
   static Result<std::shared_ptr<Impl>> Start(std::vector<std::string> metas, const ClientOptions& options);
-  Status Reach(Deadline deadline, LatestObstacle& obstacle);
+  Status Reach(Deadline deadline, Duration first_wait, LatestObstacle& obstacle);
 
   // In a forked child, or during the exit, its threads will never end. It is then never destroyed.
   bool abandoned() const { return process != getpid() || io::FrozenForExit(); }
@@ -145,13 +149,16 @@ Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(std::vector<std::strin
 }
 
 // A refusal is not final: clients are often started together with the pool, or while it restarts.
-Status Client::Impl::Reach(Deadline deadline, LatestObstacle& obstacle) {
+Status Client::Impl::Reach(Deadline deadline, Duration first_wait, LatestObstacle& obstacle) {
   const auto time_left = [&] { return deadline - Deadline::clock::now(); };
   obstacle.Set({Code::kUnavailable, "no pool answers in time. Check the address"});
-  for (;;) {
-    auto reached = Await<Status>([&](auto done) { engine.Reach(time_left(), done); });
+  for (Duration wait = first_wait;;) {
+    const Deadline began = Deadline::clock::now();
+    auto reached =
+        Await<Status>([&](auto done) { engine.Reach(std::min<Duration>(wait, time_left()), done); });
     if (!reached.ok()) obstacle.Set(reached);
     if (reached.code() != Code::kUnavailable || time_left() <= 2 * kConnectPause) return reached;
+    if (Deadline::clock::now() - began >= wait) wait *= 2;
     std::this_thread::sleep_for(kConnectPause);
   }
 }
@@ -182,7 +189,10 @@ Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const 
     auto impl = Impl::Start(metas, options);
     io::FreeOpenSslThreadState();
     if (!impl.ok()) return impl.status();
-    if (Status reached = (*impl)->Reach(deadline, *obstacle); !reached.ok()) return reached;
+    const bool numeric =
+        std::ranges::all_of(metas, [](auto& meta) { return io::Endpoint::Parse(meta).has_value(); });
+    const Duration first_wait = numeric ? kMaxCallTime : kFirstWaitForAName;
+    if (Status reached = (*impl)->Reach(deadline, first_wait, *obstacle); !reached.ok()) return reached;
     return std::unique_ptr<Client>(new Client(std::move(*impl)));
   });
   auto outcome = attempt.get_future();

@@ -4,44 +4,39 @@
 #include <fmt/format.h>
 #include <netdb.h>
 
+#include <algorithm>
 #include <array>
-#include <charconv>
 #include <cstring>
 
-#include "base/ids.h"
+#include "base/values.h"
+#include "io/descriptor.h"
 
 namespace rangewell::io {
 
 std::optional<Endpoint> Endpoint::Parse(const std::string& address) {
-  const Result<Endpoint> found = Find(address, AI_NUMERICHOST);
-  return found.ok() ? std::optional(*found) : std::nullopt;
+  const auto found = Find(address, AI_NUMERICHOST);
+  return found.ok() ? std::optional(found->front()) : std::nullopt;
 }
 
-Result<Endpoint> Endpoint::Resolve(const std::string& address) { return Find(address, 0); }
+Result<std::vector<Endpoint>> Endpoint::Resolve(const std::string& address) { return Find(address, 0); }
 
-Result<Endpoint> Endpoint::Find(const std::string& address, int flags) {
-  const size_t colon = address.rfind(':');
-  const std::string_view digits = std::string_view(address).substr(colon + 1);
-  uint16_t port = 0;
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), port);
-  if (colon == std::string::npos || error != std::errc() || end != digits.end()) {
-    return Status(Code::kInvalid, "the address is not HOST:PORT");
-  }
-  const std::string host(HostOf(address));
-  const addrinfo wanted{.ai_flags = flags | AI_NUMERICSERV | AI_PASSIVE, .ai_socktype = SOCK_STREAM};
+Result<std::vector<Endpoint>> Endpoint::Find(const std::string& address, int flags) {
+  const Result<HostAndPort> parsed = ParseListeningAddress(address);
+  if (!parsed.ok()) return parsed.status();
+  const addrinfo wanted{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (const int failure =
-          getaddrinfo(host.empty() ? nullptr : host.c_str(), std::string(digits).c_str(), &wanted, &found)) {
+          getaddrinfo(parsed->host.c_str(), std::to_string(parsed->port).c_str(), &wanted, &found)) {
     return Status(Code::kUnavailable, gai_strerror(failure));
   }
-  // Servers listen on IPv4 unless they are told otherwise.
-  const addrinfo* best = found;
-  while (best != nullptr && best->ai_family != AF_INET) best = best->ai_next;
-  if (best == nullptr) best = found;
-  Endpoint endpoint;
-  std::memcpy(&endpoint.storage_, best->ai_addr, endpoint.size_ = best->ai_addrlen);
+  std::vector<Endpoint> endpoints;
+  for (const addrinfo* entry = found; entry != nullptr; entry = entry->ai_next) {
+    Endpoint& endpoint = endpoints.emplace_back();
+    std::memcpy(&endpoint.storage_, entry->ai_addr, endpoint.size_ = entry->ai_addrlen);
+  }
   freeaddrinfo(found);
-  return endpoint;
+  std::ranges::stable_partition(endpoints, [](const Endpoint& one) { return one.family() == AF_INET; });
+  return endpoints;
 }
 
 std::optional<Endpoint> Endpoint::Ask(int (*question)(int, sockaddr*, socklen_t*), int socket) {
@@ -59,6 +54,15 @@ std::string Endpoint::host() const {
 uint16_t Endpoint::port() const {
   return ntohs(family() == AF_INET6 ? reinterpret_cast<const sockaddr_in6*>(&storage_)->sin6_port
                                     : reinterpret_cast<const sockaddr_in*>(&storage_)->sin_port);
+}
+
+bool Endpoint::IsOfThisHost() const {
+  sockaddr_storage any_port{};
+  std::memcpy(&any_port, data(), size());
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  reinterpret_cast<sockaddr_in*>(&any_port)->sin_port = 0;
+  const Descriptor probe(socket(family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return probe && bind(probe.number(), reinterpret_cast<sockaddr*>(&any_port), size()) == 0;
 }
 
 std::string Endpoint::ToString() const {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "rangewell/status.h"
 
@@ -13,9 +14,10 @@ namespace rangewell::io {
 
 class Endpoint {
  public:
-  // `address` is HOST:PORT. The first takes only a numeric host, and never blocks.
+  // `address` is HOST:PORT. The first takes only a numeric host, and never blocks. The second gives at least
+  // one, and IPv4 first, since servers listen on that unless they are told otherwise.
   static std::optional<Endpoint> Parse(const std::string& address);
-  static Result<Endpoint> Resolve(const std::string& address);
+  static Result<std::vector<Endpoint>> Resolve(const std::string& address);
 
   static std::optional<Endpoint> LocalOf(int socket) { return Ask(getsockname, socket); }
   static std::optional<Endpoint> PeerOf(int socket) { return Ask(getpeername, socket); }
@@ -26,10 +28,11 @@ class Endpoint {
 
   std::string host() const;
   uint16_t port() const;
+  bool IsOfThisHost() const;
   std::string ToString() const;
 
  private:
-  static Result<Endpoint> Find(const std::string& address, int flags);
+  static Result<std::vector<Endpoint>> Find(const std::string& address, int flags);
   static std::optional<Endpoint> Ask(int (*question)(int, sockaddr*, socklen_t*), int socket);
 
   sockaddr_storage storage_{};

@@ -24,6 +24,8 @@ class EpollLoop final : public Loop {
   NameResolver& names() { return names_; }
   // Those that ConnectLocally reached, but whose host names turned out to be other hosts'.
   std::set<std::string>& distant_addresses() { return distant_addresses_; }
+  // For the endpoints of names that have several.
+  std::map<std::string, Time>& last_connected() { return last_connected_; }
 
   Time Now() const override;
   void Post(Callback callback) override;
@@ -51,6 +53,7 @@ class EpollLoop final : public Loop {
   KernelCopier copier_;
   NameResolver names_{*this};
   std::set<std::string> distant_addresses_;
+  std::map<std::string, Time> last_connected_;
   std::atomic<bool> stopped_ = false;
 
   std::mutex mutex_;

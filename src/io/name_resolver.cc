@@ -51,14 +51,14 @@ void NameResolver::Work(const std::shared_ptr<Shared>& shared) {
     const std::string address = std::move(shared->asked.front());
     shared->asked.pop_front();
     lock.unlock();
-    Result<Endpoint> found = Endpoint::Resolve(address);
+    Found found = Endpoint::Resolve(address);
     lock.lock();
     if (shared->resolver != nullptr) shared->resolver->Deliver(address, std::move(found));
   }
   --shared->threads;
 }
 
-void NameResolver::Deliver(const std::string& address, Result<Endpoint> found) {
+void NameResolver::Deliver(const std::string& address, Found found) {
   loop_.Post([this, address, found = std::move(found)] {
     const auto answered = waiting_.extract(address);
     for (const Done& done : answered.mapped()) done(found);

@@ -12,7 +12,8 @@ namespace rangewell::io {
 // The threads last only while there are names, and nobody waits for them.
 class NameResolver {
  public:
-  using Done = std::function<void(const Result<Endpoint>&)>;
+  using Found = Result<std::vector<Endpoint>>;
+  using Done = std::function<void(const Found&)>;
 
   explicit NameResolver(Loop& loop);
   ~NameResolver() { Stop(); }
@@ -25,7 +26,7 @@ class NameResolver {
  private:
   struct Shared;
   static void Work(const std::shared_ptr<Shared>& shared);
-  void Deliver(const std::string& address, Result<Endpoint> found);
+  void Deliver(const std::string& address, Found found);
 
   Loop& loop_;
   std::map<std::string, std::vector<Done>> waiting_;  // The loop's alone.

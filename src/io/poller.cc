@@ -43,8 +43,9 @@ void Poller::Socket::WatchOutput(bool watch) {
 }
 
 // Closing is not enough: if the process has forked, the child's copy keeps the socket registered.
-Poller::Socket::~Socket() {
+Descriptor Poller::Socket::Release() {
   if (descriptor_) epoll_ctl(poller_.epoll_.number(), EPOLL_CTL_DEL, descriptor_.number(), nullptr);
+  return std::move(descriptor_);
 }
 
 // Each write to the bell is a new edge, so it never needs to be read.

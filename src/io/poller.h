@@ -39,10 +39,12 @@ class Poller {
   class Socket {
    public:
     explicit Socket(Poller& poller) : input(poller), output(poller), poller_(poller) {}
-    ~Socket();
+    ~Socket() { Release(); }
 
     // Once. False, with errno set, if the kernel will not watch it.
     bool Adopt(Descriptor descriptor);
+    // Stops watching it.
+    Descriptor Release();
     // While output is not watched, it counts as ready.
     void WatchOutput(bool watch);
     int number() const { return descriptor_.number(); }

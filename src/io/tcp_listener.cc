@@ -1,5 +1,6 @@
 #include "io/tcp_listener.h"
 
+#include <algorithm>
 #include <system_error>
 
 #include "io/acceptor.h"
@@ -9,10 +10,12 @@ namespace rangewell::io {
 
 Result<std::unique_ptr<Listener>> ListenOnTcp(EpollLoop& loop, const std::string& address,
                                               std::vector<Loop*> workers, Loop::AcceptCallback on_accept) {
-  const Result<Endpoint> endpoint = Endpoint::Resolve(address);
-  if (!endpoint.ok()) {
+  const auto found = Endpoint::Resolve(address);
+  if (!found.ok()) {
     return Status(Code::kInvalid, "cannot listen on '" + address + "': give an address like 127.0.0.1:7400");
   }
+  auto endpoint = std::ranges::find_if(*found, &Endpoint::IsOfThisHost);
+  if (endpoint == found->end()) endpoint = found->begin();  // Binding will say what is wrong.
   Descriptor made = NewSocket(endpoint->family());
   const int on = 1;
   if (made && setsockopt(made.number(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) == 0 &&

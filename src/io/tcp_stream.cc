@@ -43,6 +43,10 @@ Descriptor NewSocket(int family) {
   return made;
 }
 
+bool BeginConnecting(const Descriptor& socket, const Endpoint& endpoint) {
+  return socket && (connect(socket.number(), endpoint.data(), endpoint.size()) == 0 || errno == EINPROGRESS);
+}
+
 TcpStream::TcpStream(EpollLoop& loop, Descriptor accepted) : socket_(loop.poller()) {
   if (!socket_.Adopt(std::move(accepted))) FailWithErrno();
 }
@@ -52,8 +56,9 @@ TcpStream::TcpStream(EpollLoop& loop, const std::string& address) : socket_(loop
     ConnectTo(*numeric);
     return;
   }
-  loop.names().Resolve(address, lifetime_.Guard([this](const Result<Endpoint>& found) {
-    found.ok() ? ConnectTo(*found) : Fail(found.status().message());
+  loop.names().Resolve(address, lifetime_.Guard([this, &loop](const NameResolver::Found& found) {
+    if (!found.ok()) return Fail(found.status().message());
+    found->size() == 1 ? ConnectTo(found->front()) : ConnectToAny(loop, *found);
   }));
 }
 
@@ -61,9 +66,15 @@ TcpStream::TcpStream(EpollLoop& loop, const std::string& address) : socket_(loop
 // is a failure, the next of them reports it.
 void TcpStream::ConnectTo(const Endpoint& endpoint) {
   Descriptor made = NewSocket(endpoint.family());
-  const bool begun =
-      made && (connect(made.number(), endpoint.data(), endpoint.size()) == 0 || errno == EINPROGRESS);
-  if (!begun || !socket_.Adopt(std::move(made))) FailWithErrno();
+  if (!BeginConnecting(made, endpoint) || !socket_.Adopt(std::move(made))) FailWithErrno();
+}
+
+void TcpStream::ConnectToAny(EpollLoop& loop, const std::vector<Endpoint>& endpoints) {
+  race_ = std::make_unique<ConnectionRace>(loop, endpoints, [this](Descriptor connected, int error) {
+    race_.reset();
+    if (!connected) return FailWithErrno(error);
+    if (!socket_.Adopt(std::move(connected))) FailWithErrno();
+  });
 }
 
 Moved TcpStream::Read(std::span<const iovec> into) {
@@ -110,10 +121,10 @@ Moved TcpStream::Outcome(ssize_t result, Poller::Waiter& direction) {
   return {.closed = true};
 }
 
-void TcpStream::FailWithErrno() {
-  nobody_listens_ = errno == ECONNREFUSED;
-  Fail(errno == EMFILE ? "this process is out of file descriptors: raise its limit (ulimit -n)"
-                       : std::generic_category().message(errno));
+void TcpStream::FailWithErrno(int error) {
+  nobody_listens_ = error == ECONNREFUSED;
+  Fail(error == EMFILE ? "this process is out of file descriptors: raise its limit (ulimit -n)"
+                       : std::generic_category().message(error));
 }
 
 void TcpStream::Fail(std::string why) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/lifetime.h"
+#include "io/connection_race.h"
 #include "io/epoll_loop.h"
 
 namespace rangewell::io {
@@ -8,6 +9,8 @@ namespace rangewell::io {
 // A socket that does not block, with the options that every Rangewell socket has. Accepted sockets inherit
 // those from their listener. If there is none, errno says why.
 Descriptor NewSocket(int family);
+// False, with errno set, if there is no socket or it fails at once.
+bool BeginConnecting(const Descriptor& socket, const Endpoint& endpoint);
 
 class TcpStream final : public Stream {
  public:
@@ -31,13 +34,15 @@ class TcpStream final : public Stream {
 
  private:
   void ConnectTo(const Endpoint& endpoint);
+  void ConnectToAny(EpollLoop& loop, const std::vector<Endpoint>& endpoints);
   bool usable() const { return socket_.number() >= 0 && error_.empty(); }
   void TakeNotes(msghdr& received);
   Moved Outcome(ssize_t result, Poller::Waiter& direction);
-  void FailWithErrno();
+  void FailWithErrno(int error = errno);
   void Fail(std::string why);
 
-  Poller::Socket socket_;  // Has no descriptor while a name is being resolved.
+  Poller::Socket socket_;  // Has no descriptor while a name is being resolved, or during the race.
+  std::unique_ptr<ConnectionRace> race_;
   bool nobody_listens_ = false;
   std::string error_;                                             // Set once the stream has closed.
   std::optional<std::chrono::system_clock::time_point> arrival_;  // The kernel stamps packets by this clock.

@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sys/un.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <deque>
@@ -46,16 +47,6 @@ Descriptor NewUnixSocket() {
   return Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
 }
 
-// Any process may take any free name. Without this check, one could stand in for the nodes of other hosts.
-bool IsOfThisHost(const Endpoint& endpoint) {
-  sockaddr_storage any_port{};
-  std::memcpy(&any_port, endpoint.data(), endpoint.size());
-  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
-  reinterpret_cast<sockaddr_in*>(&any_port)->sin_port = 0;
-  const Descriptor probe(socket(endpoint.family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  return probe && bind(probe.number(), reinterpret_cast<sockaddr*>(&any_port), endpoint.size()) == 0;
-}
-
 class UnixStream final : public Stream {
  public:
   enum class End { kDialer, kServer };
@@ -75,9 +66,9 @@ class UnixStream final : public Stream {
   // For an address that has a host name. Nothing is sent until the name is known to be this host's.
   void AdoptIfOfThisHost(EpollLoop& loop, const std::string& address, Descriptor connected) {
     auto held = std::make_shared<Descriptor>(std::move(connected));
-    loop.names().Resolve(address, lifetime_.Guard([=, this, &loop](const Result<Endpoint>& found) {
+    loop.names().Resolve(address, lifetime_.Guard([=, this, &loop](const NameResolver::Found& found) {
       if (!found.ok()) return Fail(found.status().message());
-      if (IsOfThisHost(*found)) return Adopt(std::move(*held));
+      if (std::ranges::any_of(*found, &Endpoint::IsOfThisHost)) return Adopt(std::move(*held));
       loop.distant_addresses().insert(address);
       Fail("a process on this host has taken the name of another host's node");
     }));
@@ -227,7 +218,8 @@ std::unique_ptr<Stream> ConnectToUnixSocket(EpollLoop& loop, const std::string& 
   const SocketName name(address);
   if (!made || connect(made.number(), name.data(), name.size()) != 0) return nullptr;
   const std::optional<Endpoint> numeric = Endpoint::Parse(address);
-  if (numeric && !IsOfThisHost(*numeric)) return nullptr;
+  // Any process may take any free name. Without this check, one could stand in for the nodes of other hosts.
+  if (numeric && !numeric->IsOfThisHost()) return nullptr;
   auto stream = std::make_unique<UnixStream>(loop, address, UnixStream::End::kDialer);
   numeric ? stream->Adopt(std::move(made)) : stream->AdoptIfOfThisHost(loop, address, std::move(made));
   return stream;

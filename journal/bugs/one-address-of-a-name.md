@@ -1,0 +1,15 @@
+# One dead meta server behind a name kept every new client and node out
+
+**How it showed.** A name had three meta servers, as a headless Service does. With the first killed, a new client failed and a new node never joined.
+
+**The cause.** Only a name's first address was dialed.
+
+**The fix.** The addresses race: the next starts when one fails, or after 50 ms, so a host without power costs that and no timeout. A server that hangs still accepts, and can win the race.
+So the order is random, with the address that was last connected to at the end, and a new client that has a name dials again after 2 s of silence, then 4 s, and so on.
+IPv4 still goes before IPv6, so that `localhost` leads to the same socket as before. A name with one address, and a numeric one, take the old path. A server that listens on a name takes the address that is its own host's.
+
+**The option not taken.** The client could turn a name into a list of numeric servers. Nodes would need the same code, TLS needs the name, and the list would go stale.
+
+**The test.** `tests/cluster/test_host_names.py`, with servers that have stopped, have no power, or hang.
+
+**Not covered.** A connect with a timeout under 2 s fails if it happens on the hung server; the next draws afresh. The ledger's client tries an etcd name's addresses in turn and not in a race, so list etcd's members one by one.
