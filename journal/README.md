@@ -195,6 +195,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [mended-etcd-member.md](bugs/mended-etcd-member.md): Mending a stray etcd member emptied the pool
 - [meta-server-that-clients-cannot-reach.md](bugs/meta-server-that-clients-cannot-reach.md): A client that could not reach one meta server could not put or remove its keys
 - [miss-while-a-holder-is-slow.md](bugs/miss-while-a-holder-is-slow.md): An object whose put had timed out was a miss while a slow node confirmed it
+- [more-memory-than-there-is.md](bugs/more-memory-than-there-is.md): A node started with more memory than its host or container had
 - [moved-ledger.md](bugs/moved-ledger.md): Moving a ledger, with one meta server left on the old one, takes the pool down
 - [name-server-kept-etcd-away.md](bugs/name-server-kept-etcd-away.md): A name server that hung kept meta servers from etcd
 - [new-node-hid-misses.md](bugs/new-node-hid-misses.md): A new node that one meta server could not hear made its evicted keys *unavailable*

@@ -36,8 +36,9 @@ TRANSIENT = (rangewell.Busy, rangewell.Timeout, rangewell.Unavailable)
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 """Opens URLs whatever proxy the environment names."""
 
-DEFAULTS = {"memory": "64MiB", "share_memory": True}
-"""Sharing is what lets a tenant do the most, so pools with a secret are tested with it on."""
+DEFAULTS = {"memory": "64MiB", "share_memory": True, "overcommit": True}
+"""Sharing is what lets a tenant do the most, so pools with a secret are tested with it on. Tests of many tiny
+objects ask for more memory than a laptop has, and never fill it."""
 
 _reservations: list[socket.socket] = []
 

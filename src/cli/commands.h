@@ -20,6 +20,7 @@ struct UpOptions {
   uint32_t nodes = 3;
   uint32_t metas = 2;
   uint64_t memory = uint64_t{256} << 20;
+  bool overcommit = false;  // As in NodeOptions.
   uint32_t replicas = kDefaultReplicas;
   bool shedding = true;
   std::string ledger = "sqlite";
@@ -62,6 +63,10 @@ struct NodeOptions {
   node::Config config = {.listen = "127.0.0.1:7410"};
   ServerOptions server;
   int threads = 0;  // 0 picks a number.
+  // Takes more memory than there is, which gives tiny objects a larger allowance for their keys. It is off
+  // because the kernel kills such a node as it fills. Turn it on only for one that never will. See
+  // journal/bugs/more-memory-than-there-is.md.
+  bool overcommit = false;
   // Lets a checker tell an eviction from a loss: in 100,000 random records it found 64,438 more violations.
   // It is off because it writes a line for each replica, without bound. Set it for a fault test. See
   // journal/exact-checker.md.

@@ -13,6 +13,7 @@
 #include "cli/cluster_file.h"
 #include "cli/commands.h"
 #include "cli/init.h"
+#include "cli/memory_limit.h"
 #include "cli/pool_plan.h"
 #include "cli/remark.h"
 #include "cli/settings.h"
@@ -204,6 +205,8 @@ Status Up(const UpOptions& options) {
     return {Code::kInvalid, fmt::format("{} replicas need as many nodes; raise --nodes, or add --replicas {}",
                                         options.replicas, options.nodes)};
   }
+  if (Status fits = CheckMemoryFits(options.memory, options.nodes); !fits.ok() && !options.overcommit)
+    return fits;
   const Result<fs::path> folder = PoolFolder(options.dir);
   if (!folder.ok()) return folder.status();
   if (std::error_code error; fs::create_directories(*folder, error), error) {

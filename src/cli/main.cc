@@ -133,7 +133,7 @@ class CommandLine {
     CLI::App* up = Add(group, "up", "Start a pool", [this] { return Up(up_); });
     up->add_option("--nodes", up_.nodes, "How many nodes hold the objects")->transform(kCount);
     up->add_option("--metas", up_.metas, "How many meta servers share the keys")->transform(kCount);
-    AddMemory(up, up_.memory)->default_str("256MiB");
+    AddMemory(up, up_.memory, up_.overcommit)->default_str("256MiB");
     up->add_option("--replicas", up_.replicas, "Copies of each object, unless a put says")->transform(kCount);
     AddShedding(up, up_.shedding);
     up->add_option("--ledger", up_.ledger, "A SQLite file, or three etcd members")
@@ -224,7 +224,7 @@ class CommandLine {
         ->transform(Kind(ParseAddresses))
         ->required()
         ->default_str("");
-    AddMemory(node, node_.config.memory)->required()->default_str("");
+    AddMemory(node, node_.config.memory, node_.overcommit)->required()->default_str("");
     node->add_option("--threads", node_.threads, "Threads that move bytes")
         ->transform(Kind(ParseCount, 1, 256))
         ->default_str("to suit the cores and memory");
@@ -331,7 +331,10 @@ class CommandLine {
         ->default_str("on");
   }
 
-  static CLI::Option* AddMemory(CLI::App* command, uint64_t& memory) {
+  static CLI::Option* AddMemory(CLI::App* command, uint64_t& memory, bool& overcommit) {
+    command
+        ->add_flag("--overcommit", overcommit, "Allow more --memory than there is, for nodes that never fill")
+        ->transform(kSwitch);
     return command->add_option("--memory", memory, "Memory for objects on a node, such as 512MiB or 200GB")
         ->transform(kSize)
         ->type_name("SIZE");

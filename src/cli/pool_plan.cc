@@ -91,6 +91,7 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, cons
     node.argv = {program,    "node",   "--listen", node.listen, "--http",
                  node.http,  "--pool", address,    "--memory",  std::to_string(options.memory),
                  "--domain", node.name};
+    if (options.overcommit) node.argv.emplace_back("--overcommit");
     if (options.share_memory) node.argv.emplace_back("--share-memory");
     std::ranges::copy(access_flags, std::back_inserter(node.argv));
   }

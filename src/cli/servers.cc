@@ -13,6 +13,7 @@
 #include "base/ids.h"
 #include "cli/addresses.h"
 #include "cli/commands.h"
+#include "cli/memory_limit.h"
 #include "cli/network_stack.h"
 #include "cli/stop_signals.h"
 #include "cli/units.h"
@@ -83,6 +84,7 @@ Result<std::unique_ptr<monitor::HttpServer>> ServeHttp(const std::string& addres
 
 Status RunNode(const NodeOptions& options) {
   node::Config config = options.config;
+  if (Status fits = CheckMemoryFits(config.memory, 1); !fits.ok() && !options.overcommit) return fits;
   config.network_stack = NetworkStack();
   const auto process = Prepare(config.listen, config.advertise, options.server, {SIGUSR1});
   if (!process.ok()) return process.status();

@@ -174,7 +174,7 @@ def test_pools_that_want_the_same_ports_start_at_once(tmp_path):
 
 
 def test_up_explains_a_server_that_cannot_start(tmp_path):
-    up = run_program("up", "--detach", "--dir", tmp_path, "--memory=1000000000GB")
+    up = run_program("up", "--detach", "--dir", tmp_path, "--memory=1000000000GB", "--overcommit")
     assert up.returncode == FAILURE
     assert b"ended while starting" in up.stderr
     assert not (tmp_path / "cluster.json").exists()

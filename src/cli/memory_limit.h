@@ -1,0 +1,12 @@
+#pragma once
+
+#include <cstdint>
+
+#include "rangewell/status.h"
+
+namespace rangewell::cli {
+
+// Refuses so many nodes of that size if, once full, they would outgrow this host or control group.
+Status CheckMemoryFits(uint64_t memory, uint32_t nodes);
+
+}  // namespace rangewell::cli
