@@ -79,6 +79,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [engines-identity.md](engines-identity.md) | A model's identity takes every setting, and saves fit the pool |
 | [engines-weights.md](engines-weights.md) | Weights are named by every byte, and an engine leaves the pool once they may have changed |
 | [engines-cache-groups.md](engines-cache-groups.md) | Sliding windows and recurrent layers, kept at checkpoints; running vLLM's newest release |
+| [engines-loaded-tensors.md](engines-loaded-tensors.md) | Weights are named as the model is given them, in place of their files and those files' times |
+| [engines-sglang-tails.md](engines-sglang-tails.md) | In SGLang, each page of a window and each recurrent state is an object |
 | [engines-sglang-lmcache.md](engines-sglang-lmcache.md) | Coarse objects behind SGLang's pages, and LMCache against Redis and Mooncake |
 | [into-the-gpu.md](into-the-gpu.md) | Streaming to and from a GPU, and what is still untried there |
 | [access.md](access.md), [drain.md](drain.md) | Tokens and TLS, and emptying a node |
@@ -193,6 +195,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [mended-etcd-member.md](bugs/mended-etcd-member.md): Mending a stray etcd member emptied the pool
 - [meta-server-that-clients-cannot-reach.md](bugs/meta-server-that-clients-cannot-reach.md): A client that could not reach one meta server could not put or remove its keys
 - [miss-while-a-holder-is-slow.md](bugs/miss-while-a-holder-is-slow.md): An object whose put had timed out was a miss while a slow node confirmed it
+- [more-memory-than-there-is.md](bugs/more-memory-than-there-is.md): A node started with more memory than its host or container had
 - [moved-ledger.md](bugs/moved-ledger.md): Moving a ledger, with one meta server left on the old one, takes the pool down
 - [name-server-kept-etcd-away.md](bugs/name-server-kept-etcd-away.md): A name server that hung kept meta servers from etcd
 - [new-node-hid-misses.md](bugs/new-node-hid-misses.md): A new node that one meta server could not hear made its evicted keys *unavailable*
@@ -201,11 +204,13 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [node-becomes-unreachable.md](bugs/node-becomes-unreachable.md): Repairs went to a node that had stopped answering at its address
 - [old-disk-votes.md](bugs/old-disk-votes.md): An etcd member that voted with an old disk had the nodes drop everything
 - [old-slabs-kept.md](bugs/old-slabs-kept.md): A tenant kept memory that the node had given up
+- [one-address-of-a-name.md](bugs/one-address-of-a-name.md): One dead meta server behind a name kept every new client and node out
 - [one-domain-twice-in-a-replica-set.md](bugs/one-domain-twice-in-a-replica-set.md): A replica set named one failure domain twice, so a shed replica was made again
 - [one-flag-changes-the-pool.md](bugs/one-flag-changes-the-pool.md): One meta server with `--replicas 1` changed the pool for good
 - [one-key-two-versions.md](bugs/one-key-two-versions.md): A read that named a key twice mixed two versions of it
 - [one-link-hid-evictions.md](bugs/one-link-hid-evictions.md): One broken link left evicted keys neither readable nor writable
 - [one-node-took-all-repairs.md](bugs/one-node-took-all-repairs.md): The emptiest node was given every repair, though it failed them all
+- [one-value-many-spellings.md](bugs/one-value-many-spellings.md): Quotes, blanks and byte-order marks changed what a setting meant
 - [only-server-got-too-few-replicas.md](bugs/only-server-got-too-few-replicas.md): A pool's only meta server asked for three replicas, and puts got two
 - [open-to-other-users.md](bugs/open-to-other-users.md): Any user of the host could read and replace a local pool's objects
 - [page-queries-fed-a-shortage.md](bugs/page-queries-fed-a-shortage.md): The check for untouched huge pages made a shortage of processors worse

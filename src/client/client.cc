@@ -4,15 +4,17 @@
 #include <semaphore.h>
 #include <unistd.h>
 
-#include <charconv>
+#include <algorithm>
 #include <future>
 #include <mutex>
 #include <thread>
 
 #include "access/key_sources.h"
-#include "base/ids.h"
 #include "base/limits.h"
+#include "base/text.h"
+#include "base/values.h"
 #include "client/engine.h"
+#include "io/endpoint.h"
 #include "io/fork_guard.h"
 #include "io/loop_threads.h"
 
@@ -23,40 +25,27 @@ using Deadline = std::chrono::steady_clock::time_point;
 
 constexpr int kMaxThreads = 256;
 constexpr Duration kConnectPause = 20ms;
+// A name may have other servers than the one that is silent. It doubles, in case that one is only slow.
+constexpr Duration kFirstWaitForAName = 2s;
 // An attempt to connect gets this long past its deadline to say why it failed.
 constexpr Duration kStuckAfter = 25ms;
 
 int DefaultThreads() { return std::clamp(static_cast<int>(std::thread::hardware_concurrency()) / 2, 1, 16); }
 
-bool IsPort(std::string_view digits) {
-  uint16_t port = 0;
-  return std::from_chars(digits.begin(), digits.end(), port).ptr == digits.end() && port != 0;
-}
-
-Result<std::vector<std::string>> SplitAddresses(std::string_view list) {
-  std::vector<std::string> addresses;
-  for (size_t begin = 0; begin <= list.size();) {
-    size_t end = std::min(list.find(',', begin), list.size());
-    std::string address(list.substr(begin, end - begin));
-    std::erase(address, ' ');
-    size_t colon = address.rfind(':');
-    if (colon == 0 || colon == std::string::npos || !IsPort(std::string_view(address).substr(colon + 1))) {
-      return Status(Code::kInvalid,
-                    "'" + std::string(list) + "' is not a pool's address, like 10.0.0.1:7400,10.0.0.2:7400");
-    }
-    addresses.push_back(std::move(address));
-    begin = end + 1;
-  }
-  return addresses;
-}
-
 access::KeySources KeySourcesOf(const ClientOptions& options) {
-  using access::FromEnvironment;
-  access::KeySources sources{.token = {options.token, options.token_file}, .tls = {options.tls_ca_file}};
+  access::KeySources sources{.token = {options.token, Unwrapped(options.token_file)},
+                             .tls = {Unwrapped(options.tls_ca_file)}};
   if (sources.token.empty())
     sources.token = {FromEnvironment("RANGEWELL_TOKEN"), FromEnvironment("RANGEWELL_TOKEN_FILE")};
   if (sources.tls.empty()) sources.tls.authority = FromEnvironment("RANGEWELL_TLS_CA");
   return sources;
+}
+
+Result<bool> SharesMemory(const ClientOptions& options) {
+  const std::string text = FromEnvironment("RANGEWELL_SHARED_MEMORY");
+  const Result<bool> allowed = text.empty() ? true : ParseSwitch(text);
+  if (!allowed.ok()) return Status(Code::kInvalid, "RANGEWELL_SHARED_MEMORY: " + allowed.status().message());
+  return *allowed && options.shared_memory;
 }
 
 Status CannotStart(const std::exception& error) {
@@ -125,7 +114,7 @@ struct Client::Impl {
   }
 
   static Result<std::shared_ptr<Impl>> Start(std::vector<std::string> metas, const ClientOptions& options);
-  Status Reach(Deadline deadline, LatestObstacle& obstacle);
+  Status Reach(Deadline deadline, Duration first_wait, LatestObstacle& obstacle);
 
   // In a forked child, or during the exit, its threads will never end. It is then never destroyed.
   bool abandoned() const { return process != getpid() || io::FrozenForExit(); }
@@ -150,22 +139,26 @@ Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(std::vector<std::strin
     if (!keys.ok()) return keys.status();
     const io::ForkGuard guard;
     const int threads = options.threads != 0 ? options.threads : DefaultThreads();
-    const bool shares = options.shared_memory && access::FromEnvironment("RANGEWELL_SHARED_MEMORY") != "0";
+    const Result<bool> shares = SharesMemory(options);
+    if (!shares.ok()) return shares.status();
     return std::shared_ptr<Impl>(
-        new Impl(threads, std::move(metas), options.name_space, std::move(*keys), shares), destroy);
+        new Impl(threads, std::move(metas), options.name_space, std::move(*keys), *shares), destroy);
   } catch (const std::exception& error) {
     return CannotStart(error);
   }
 }
 
 // A refusal is not final: clients are often started together with the pool, or while it restarts.
-Status Client::Impl::Reach(Deadline deadline, LatestObstacle& obstacle) {
+Status Client::Impl::Reach(Deadline deadline, Duration first_wait, LatestObstacle& obstacle) {
   const auto time_left = [&] { return deadline - Deadline::clock::now(); };
   obstacle.Set({Code::kUnavailable, "no pool answers in time. Check the address"});
-  for (;;) {
-    auto reached = Await<Status>([&](auto done) { engine.Reach(time_left(), done); });
+  for (Duration wait = first_wait;;) {
+    const Deadline began = Deadline::clock::now();
+    auto reached =
+        Await<Status>([&](auto done) { engine.Reach(std::min<Duration>(wait, time_left()), done); });
     if (!reached.ok()) obstacle.Set(reached);
     if (reached.code() != Code::kUnavailable || time_left() <= 2 * kConnectPause) return reached;
+    if (Deadline::clock::now() - began >= wait) wait *= 2;
     std::this_thread::sleep_for(kConnectPause);
   }
 }
@@ -181,9 +174,9 @@ Client::~Client() {
 }
 
 Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const ClientOptions& options) {
-  auto metas = SplitAddresses(address);
+  auto metas = ParseAddresses(address);
   if (!metas.ok()) return metas.status();
-  if (auto key = QualifiedKey(options.name_space, "key"); !key.ok()) return key.status();
+  if (Status status = CheckNamespace(options.name_space); !status.ok()) return status;
   if (options.threads < 0 || options.threads > kMaxThreads) {
     return Status(Code::kInvalid,
                   "a client has 1 to " + std::to_string(kMaxThreads) + " threads, or 0 to let it choose");
@@ -196,7 +189,10 @@ Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const 
     auto impl = Impl::Start(metas, options);
     io::FreeOpenSslThreadState();
     if (!impl.ok()) return impl.status();
-    if (Status reached = (*impl)->Reach(deadline, *obstacle); !reached.ok()) return reached;
+    const bool numeric =
+        std::ranges::all_of(metas, [](auto& meta) { return io::Endpoint::Parse(meta).has_value(); });
+    const Duration first_wait = numeric ? kMaxCallTime : kFirstWaitForAName;
+    if (Status reached = (*impl)->Reach(deadline, first_wait, *obstacle); !reached.ok()) return reached;
     return std::unique_ptr<Client>(new Client(std::move(*impl)));
   });
   auto outcome = attempt.get_future();
