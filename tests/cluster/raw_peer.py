@@ -9,7 +9,7 @@ import google_crc32c
 
 from local_pool import PATIENCE
 
-PROTOCOL = 7
+PROTOCOL = 8
 FRAME_HEADER_BYTES, READ_HEADER_BYTES = 12, 6
 OK, DENIED = 1, 9
 
