@@ -38,6 +38,8 @@ bool LedgerSweeper::SweepsForOthers() const {
 void LedgerSweeper::FindUnusedLists() {
   auto look = [this](const ledger::Cell& cell) {
     if (cell.key.starts_with(keys::kLists)) return void(candidates_.insert(cell.key));
+    const bool key_is_damaged = cell.key != keys::Head(static_cast<uint32_t>(keys::LastNumberOf(cell.key)));
+    if (key_is_damaged && cell.key.starts_with(keys::kHeads) && SweepsForOthers()) writer_.Write({cell.key});
     wire::LogHead head;
     if (!ParseChecked(cell, head)) return;
     for (const wire::View& view : head.views()) referred_to_.insert(view.members());

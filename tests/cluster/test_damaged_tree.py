@@ -4,7 +4,7 @@ import contextlib
 import sqlite3
 import struct
 
-from cluster.damaged_records import cells, flipped
+from cluster.ledger_cells import cells, flipped
 from cluster.workload import fill
 from local_pool import PATIENCE, TRANSIENT, eventually
 

@@ -14,7 +14,6 @@ import pytest
 
 import rangewell
 from cluster.workload import Objects, assert_readable, await_miss, fill
-from known.harm import known_issue, promise
 from local_pool import NATIVE_ENVIRONMENT, PATIENCE, PROGRAM, TRANSIENT, LocalPool, eventually, run_program
 
 StartPool = Callable[..., LocalPool]
@@ -82,13 +81,12 @@ def answer_if_any(cluster: LocalPool, key: str) -> bytes | None:
     return None
 
 
-def promise_all_kept(cluster: LocalPool, objects: Objects) -> None:
+def assert_all_kept(cluster: LocalPool, objects: Objects) -> None:
     found = {key: data for key, data in answers(cluster, objects).items() if data is not None}
     assert found.items() <= objects.items()
-    promise(len(found) == len(objects), f"only {len(found)} of {len(objects)} objects are left")
+    assert len(found) == len(objects)
 
 
-@known_issue()
 def test_objects_survive_a_wiped_ledger(start_pool: StartPool, ledger: str) -> None:
     cluster = start_pool(ledger=ledger)
     objects, removed = fill(cluster), fill(cluster, count=4, prefix="removed")
@@ -103,7 +101,7 @@ def test_objects_survive_a_wiped_ledger(start_pool: StartPool, ledger: str) -> N
     with connect(cluster) as pool:
         put(pool, "later", b"data")  # Until then, answers could rest on what was known before the wipe.
     assert set(answers(cluster, removed).values()) == {None}
-    promise_all_kept(cluster, objects)
+    assert_all_kept(cluster, objects)
 
 
 def test_init_with_replace_empties_the_pool(start_pool: StartPool, ledger: str) -> None:
@@ -124,7 +122,6 @@ def test_init_with_replace_empties_the_pool(start_pool: StartPool, ledger: str) 
     assert_readable(cluster, {"k0": b"new"})
 
 
-@known_issue()
 def test_a_volume_that_is_mounted_late_costs_no_object(start_pool: StartPool, tmp_path: Path) -> None:
     cluster = start_pool()
     objects, metas = fill(cluster), cluster.names("meta")
@@ -138,10 +135,9 @@ def test_a_volume_that_is_mounted_late_costs_no_object(start_pool: StartPool, tm
     shutil.rmtree(volume(cluster))
     (tmp_path / "unmounted").rename(volume(cluster))
     cluster.restart(*metas)
-    promise_all_kept(cluster, objects)
+    assert_all_kept(cluster, objects)
 
 
-@known_issue()
 def test_a_node_that_has_slept_since_an_earlier_pool_does_not_end_the_later_one(
     start_pool: StartPool,
 ) -> None:
@@ -165,7 +161,7 @@ def test_a_node_that_has_slept_since_an_earlier_pool_does_not_end_the_later_one(
     cluster.resume("node:0")
     time.sleep(PAUSE)
     cluster.resume(*later)
-    promise_all_kept(cluster, objects)
+    assert_all_kept(cluster, objects)
 
 
 def on_another_host(own: Path, path: Path) -> list[str]:
@@ -174,7 +170,6 @@ def on_another_host(own: Path, path: Path) -> list[str]:
     return ["unshare", "--mount", "sh", "-c", script, "-", str(own), str(path)]
 
 
-@known_issue()
 def test_a_node_of_another_pool_does_not_end_this_one(start_pool: StartPool, tmp_path: Path) -> None:
     """The two have their ledgers at the same path, and the node lists the meta servers of both."""
     if subprocess.run([*on_another_host(tmp_path, tmp_path), "true"]).returncode != 0:
@@ -200,10 +195,9 @@ def test_a_node_of_another_pool_does_not_end_this_one(start_pool: StartPool, tmp
     cluster.restart("meta:0")
     time.sleep(PAUSE)
     other.resume("meta:0")
-    promise_all_kept(cluster, objects)
+    assert_all_kept(cluster, objects)
 
 
-@known_issue()
 def test_an_old_backup_at_a_new_path_serves_nothing_that_was_removed(
     start_pool: StartPool, tmp_path: Path
 ) -> None:
@@ -224,25 +218,21 @@ def test_an_old_backup_at_a_new_path_serves_nothing_that_was_removed(
     cluster.resume("node:0")
     cluster.restart("meta:0")
     answer = answer_if_any(cluster, "k0")
-    promise(answer != old, "a version that had been removed was read")
+    assert answer != old, "a version that had been removed was read"
     assert answer in (None, b"new")
 
 
-@known_issue()
 def test_reads_go_on_for_over_a_lease_while_etcd_is_down(start_pool: StartPool) -> None:
     cluster = start_pool(ledger="etcd")
     objects = fill(cluster, count=8)
     with cluster.connect() as pool:
         cluster.kill(*cluster.names("etcd"))
         until = time.monotonic() + OVER_A_LEASE + 3  # Owners grant leases for a moment longer.
-        try:
-            while time.monotonic() < until:
-                assert {key: pool.read(key) for key in objects} == objects
-                time.sleep(0.1)
-            with rangewell.connect(cluster.address) as newcomer:
-                assert {key: newcomer.read(key) for key in objects} == objects
-        except TRANSIENT as error:
-            promise(False, f"a read failed: {error!r}")
+        while time.monotonic() < until:
+            assert {key: pool.read(key) for key in objects} == objects
+            time.sleep(0.1)
+        with rangewell.connect(cluster.address) as newcomer:
+            assert {key: newcomer.read(key) for key in objects} == objects
 
 
 def test_a_node_that_slept_through_a_remove_never_serves_that_object(start_pool: StartPool) -> None:

@@ -125,8 +125,12 @@ def test_one_etcd_member_is_never_missed(start_pool):
             cluster.restart(member)
 
 
-def test_without_a_quorum_calls_fail_and_then_all_resumes(start_pool):
+@pytest.mark.parametrize("polls", [True, False], ids=["with polls", "without polls"])
+def test_without_a_quorum_calls_fail_and_then_all_resumes(start_pool, polls):
     cluster = start_pool(ledger="etcd")
+    if not polls:
+        for meta in cluster.names("meta"):
+            restart_with(cluster, meta, "--outage-limit=0")
     objects = fill(cluster)
     with cluster.connect() as pool:
         assert pool.read("k0") == objects["k0"]
@@ -140,7 +144,8 @@ def test_without_a_quorum_calls_fail_and_then_all_resumes(start_pool):
                 return True
             return False
 
-        eventually(lease_ran_out)
+        if not polls:
+            eventually(lease_ran_out)
         assert pool.read("k0", accept_expired=True, timeout=PATIENCE) == objects["k0"]
         # Unavailable, not Timeout: the answer does not wait for the deadline.
         for call in [
@@ -149,6 +154,7 @@ def test_without_a_quorum_calls_fail_and_then_all_resumes(start_pool):
         ]:
             with pytest.raises(rangewell.Unavailable):
                 call()
+        assert lease_ran_out() is not polls
 
         cluster.restart("etcd:0")
         assert eventually(lambda: pool.put("newer", b"x"), despite=TRANSIENT)
@@ -161,7 +167,7 @@ def ledger_address(cluster: LocalPool) -> str:
     return argv[argv.index("--ledger") + 1]
 
 
-def test_copying_the_old_ledger_again_mends_a_move_that_went_wrong(start_pool):
+def test_a_move_to_a_stale_copy_of_the_ledger_costs_nothing_and_can_be_made_again(start_pool):
     cluster = start_pool(metas=1)
     old, new = cluster.directory / "rangewell-ledger/ledger.db", cluster.directory / "moved.db"
 
@@ -182,20 +188,20 @@ def test_copying_the_old_ledger_again_mends_a_move_that_went_wrong(start_pool):
     start_on(old)
     cluster.await_ready()
     objects = fill(cluster, count=40)
-    log = cluster.directory / "meta-0.log"
     cluster.terminate("meta:0")
-    cluster.restart("meta:0")  # The nodes hear of the latest revision as they meet it.
+    cluster.restart("meta:0")
     cluster.await_ready()
     cluster.terminate("meta:0")
     start_on(new)
-    eventually(lambda: "the nodes belong to another pool" in log.read_text())
+    assert_readable_again(cluster, objects)
+    assert "behind the nodes" in (cluster.directory / "meta-0.log").read_text()
 
     copy()
     start_on(new)
     assert_readable_again(cluster, objects)
 
 
-def test_a_wiped_ledger_starts_a_new_pool(start_pool, ledger):
+def test_clients_stay_with_their_pool_through_a_wipe_of_its_ledger(start_pool, ledger):
     cluster = start_pool(ledger=ledger)
     with cluster.connect() as writer, cluster.connect() as reader:
         writer.put("k", b"old")
@@ -210,9 +216,12 @@ def test_a_wiped_ledger_starts_a_new_pool(start_pool, ledger):
         cluster.restart(*stopped)
 
         assert eventually(lambda: writer.put("other", b"x"), despite=TRANSIENT)
+        assert not writer.put("k", b"new", timeout=PATIENCE)
+        assert reader.read("k", timeout=PATIENCE) == b"old"
+        assert writer.remove("k", timeout=PATIENCE)
         assert writer.put("k", b"new", timeout=PATIENCE)
         assert reader.read("k", timeout=PATIENCE) == b"new"
-        assert reader.status()["pool_id"] != old_pool
+        assert reader.status()["pool_id"] == old_pool
         eventually(lambda: sum(node["replicas"] for node in reader.status()["nodes"]) == 4)
 
 
@@ -308,7 +317,7 @@ def test_an_overruled_flag_stays_overruled_when_its_server_is_the_first_into_a_w
     cluster.kill(*members, "meta:1")
     shutil.rmtree(cluster.directory / "rangewell-ledger")
     cluster.restart(*members)
-    eventually(lambda: "this is a new pool" in (cluster.directory / "meta-0.log").read_text())
+    eventually(lambda: "the ledger was wiped" in (cluster.directory / "meta-0.log").read_text())
     assert replicas_with(cluster, metas=1) == 2
 
 

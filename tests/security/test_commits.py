@@ -47,19 +47,19 @@ def test_a_padded_commit_does_not_reach_the_ledger(start_pool):
     assert_serves(cluster)
 
 
-def test_a_record_that_the_ledger_rejects_fails_only_its_own_put(start_pool):
+def test_a_ledger_that_takes_only_small_requests_fails_no_put(start_pool):
     cluster = start_pool(metas=1, ledger="etcd")
     restart_etcd(cluster, "--max-request-bytes=1000")
+    cluster.add_node("node:3")  # Together the shards' new views are too large, but each fits.
+    cluster.await_ready()
     with cluster.connect() as client:
-        eventually(lambda: client.put("first", b"x") or True, despite=TRANSIENT)
-        with pytest.raises(ValueError, match="too large for the ledger"):
-            client.put("k" * 1024, b"x", timeout=PATIENCE)
-        # Together these are too large as well, but each fits.
+        eventually(lambda: [client.put("first", b"x", replicas=4)], despite=TRANSIENT)
+        assert client.put("k" * 1024, b"x", timeout=PATIENCE)
         assert client.put_many({f"{i:0200}": b"x" for i in range(40)}, timeout=PATIENCE) == [True] * 40
     assert_serves(cluster)
 
 
-def test_a_server_whose_beats_land_but_whose_records_do_not_says_so(start_pool):
+def test_a_server_whose_beats_land_but_whose_log_entries_do_not_says_so(start_pool):
     cluster = start_pool(metas=1, ledger="etcd")
 
     def remove() -> None:
@@ -67,12 +67,14 @@ def test_a_server_whose_beats_land_but_whose_records_do_not_says_so(start_pool):
             client.remove("k", timeout=0.5)
 
     with cluster.connect() as client:
-        client.put("k", b"x", timeout=PATIENCE)
-        restart_etcd(cluster, "--max-txn-ops=1")  # A beat has one guard, and a group of records has two.
-        eventually(lambda: remove() or "none of its records" in cluster.get("meta:0", "/readyz")[1])
+        client.put("k", b"x", replicas=3, timeout=PATIENCE)
+        restart_etcd(cluster, "--max-txn-ops=1")  # A beat has one guard, and a group of entries has two.
+        cluster.pause("node:0")  # So the remove needs an entry.
+        eventually(lambda: remove() or "none of its logs" in cluster.get("meta:0", "/readyz")[1])
         assert cluster.get("meta:0", "/readyz")[0] == 503
         assert "rangewell_meta_records_stalled 1" in cluster.get("meta:0", "/metrics")[1]
         restart_etcd(cluster, "--max-txn-ops=128")
+        cluster.resume("node:0")
         cluster.await_page("meta:0", "/readyz")
         assert eventually(lambda: client.put("new", b"x"), despite=TRANSIENT)
 

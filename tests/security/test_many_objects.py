@@ -48,7 +48,9 @@ def test_versions_that_would_share_a_bucket_of_a_hash_table_do_not_freeze_a_node
     assert_serves(cluster)
 
 
-def test_small_objects_evict_their_own_kind_instead_of_filling_the_ledger(start_pool, monkeypatch):
+def test_objects_whose_keys_outweigh_the_ledgers_quota_are_all_kept_even_after_a_takeover(
+    start_pool, monkeypatch
+):
     quota = 32 << 20
     monkeypatch.setitem(NATIVE_ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(quota))
     cluster = start_pool(ledger="etcd", memory="16GiB")
@@ -65,31 +67,13 @@ def test_small_objects_evict_their_own_kind_instead_of_filling_the_ledger(start_
 
         while len(stored) < 1.25 * quota / 1024:
             eventually(put_some)
-        assert evil.stat_many(stored[:1], timeout=PATIENCE) == [None]
+        cluster.kill(*cluster.names("meta"))
+        cluster.restart(*cluster.names("meta"))
+        cluster.await_ready()
+        assert None not in evil.stat_many(stored, timeout=PATIENCE)
         assert evil.read(stored[-1], timeout=PATIENCE) == b""
         assert None not in victim.stat_many(keys, timeout=PATIENCE)
         assert eventually(lambda: victim.put("new", b"x"), despite=TRANSIENT)
-
-
-def test_the_oldest_records_go_first_even_after_a_takeover(start_pool, monkeypatch):
-    monkeypatch.setitem(NATIVE_ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(32 << 20))
-    cluster = start_pool(ledger="etcd", metas=1, memory="16GiB")
-    keys = [f"{i:01024}" for i in range(18_000, 0, -1)]  # The newest come first in the ledger's own order.
-
-    def put(part: list[str]) -> None:
-        with cluster.connect() as client:
-            for i in range(0, len(part), 200):
-                batch = dict.fromkeys(part[i : i + 200], b"")
-                eventually(lambda b=batch: set(client.put_many(b, timeout=PATIENCE)) <= {True, False})
-
-    put(keys[:13_000])
-    cluster.kill("meta:0")
-    cluster.restart("meta:0")
-    cluster.await_ready()
-    put(keys[13_000:])
-    with cluster.connect() as client:
-        assert None in client.stat_many(keys[:1000], timeout=PATIENCE)
-        assert None not in client.stat_many(keys[12_000:13_000], timeout=PATIENCE)
 
 
 def test_the_pool_serves_again_after_etcd_has_run_out_of_space(start_pool, monkeypatch):

@@ -6,13 +6,11 @@ import time
 
 import rangewell
 from cluster.workload import fill
-from known.harm import known_issue, promise
 from local_pool import TRANSIENT, eventually
 
 NEW_POOL_AND_MORE = 20  # A new pool serves after 13 s.
 
 
-@known_issue(certain=False)  # The nodes must have heard of a later revision than the new file has.
 def test_a_pool_serves_again_once_every_meta_server_names_the_moved_ledger(start_pool):
     cluster = start_pool()
     fill(cluster, count=1)
@@ -41,4 +39,4 @@ def test_a_pool_serves_again_once_every_meta_server_names_the_moved_ledger(start
     while not read and time.monotonic() < until:
         with contextlib.suppress(*TRANSIENT), rangewell.connect(cluster.address, timeout=1) as pool:
             read = bool(pool.read("k0", timeout=1))
-    promise(read, "the pool is down, though the nodes have every object")
+    assert read, "the pool is down, though the nodes have every object"

@@ -1,0 +1,118 @@
+"""A shard's log that its checksums cannot mend is repaired from the nodes' marks."""
+
+import shutil
+from collections.abc import Callable
+
+import pytest
+
+from cluster.ledger_cells import HEADS, LISTS, TOMBSTONES, Cell, Change, cells, damage, flipped, sqlite_file
+from cluster.workload import assert_readable_again, await_miss, fill, holders
+from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually
+
+StartPool = Callable[..., LocalPool]
+
+COMPLAINT = "are being repaired"
+
+
+def two_bits(key: bytes, value: bytes) -> Cell:
+    return key, flipped(value, -1, 3)
+
+
+DAMAGE: dict[str, tuple[bytes, Change]] = {
+    "two bits": (HEADS, two_bits),
+    "a byte of the pool's id": (HEADS, lambda key, value: (key, flipped(value, 8, 0xFF))),
+    "all of its value": (HEADS, lambda key, value: (key, bytes(len(value)))),
+    "the start of its key": (HEADS, lambda key, value: (flipped(key, 0, 1), value)),
+    "the shard in its key": (HEADS, lambda key, value: (flipped(key, len(HEADS), 1), value)),
+    "the end of its key": (HEADS, lambda key, value: (flipped(key, -1, 0x40), value)),
+    "its lists of nodes": (LISTS, two_bits),
+    "the keys of those lists": (LISTS, lambda key, value: (flipped(key, -1, 1), value)),
+}
+
+
+def meta_log(cluster: LocalPool) -> str:
+    return (cluster.directory / "meta-0.log").read_text()
+
+
+@pytest.mark.parametrize("what", DAMAGE)
+def test_a_damaged_log_costs_no_object(start_pool: StartPool, what: str) -> None:
+    cluster = start_pool(metas=1)
+    objects, heads = fill(cluster), dict(cells(cluster, HEADS)).keys()
+    damaged = damage(cluster, *DAMAGE[what])
+    assert_readable_again(cluster, objects)
+    with cluster.connect() as pool:
+        assert not pool.put("k0", b"other", timeout=PATIENCE)
+
+    eventually(lambda: not damaged & set(cells(cluster, HEADS)))
+    eventually(lambda: dict(cells(cluster, HEADS)).keys() == heads)
+    cluster.await_ready()
+    cluster.kill("meta:0")
+    cluster.restart("meta:0")
+    assert_readable_again(cluster, objects)
+    assert meta_log(cluster).count(COMPLAINT) == 1
+
+
+def test_a_damaged_log_costs_no_object_of_a_holder_that_is_away(start_pool: StartPool) -> None:
+    cluster = start_pool(metas=1)
+    objects = fill(cluster, count=1, replicas=1)
+    [holder] = holders(cluster, objects)["k0"]
+    cluster.pause(holder)
+    damage(cluster, HEADS, two_bits)
+    eventually(lambda: COMPLAINT in meta_log(cluster))
+    with cluster.connect() as pool:
+        await_miss(pool, "k0")
+    cluster.resume(holder)
+    cluster.await_page(holder, "/readyz")
+    cluster.await_ready()
+    assert_readable_again(cluster, objects)
+
+
+@pytest.mark.parametrize("prefix", [HEADS, TOMBSTONES], ids=["its head", "its tombstones"])
+def test_a_damaged_log_brings_back_nothing_that_was_removed(start_pool: StartPool, prefix: bytes) -> None:
+    cluster = start_pool(metas=1)
+    cluster.kill(*cluster.processes)
+    shutil.rmtree(sqlite_file(cluster).parent)
+    sqlite_file(cluster).parent.mkdir()
+    # One shard, so that the tombstones overflow its head.
+    cluster.run("init", "--just-created", "--shards=1", f"--ledger=sqlite:{sqlite_file(cluster)}", check=True)
+    cluster.restart(*cluster.processes)
+    cluster.await_ready()
+    kept, removed = fill(cluster, count=4, replicas=3), fill(cluster, count=40, prefix="removed", replicas=3)
+    with cluster.connect() as pool:
+        cluster.pause("node:0")
+        assert all(pool.remove(key, timeout=PATIENCE) for key in removed)
+
+    damage(cluster, prefix, two_bits)
+    cluster.resume("node:0")
+    cluster.await_ready()
+    with cluster.connect() as pool:
+        for key in removed:
+            await_miss(pool, key)
+        eventually(lambda: [node["replicas"] for node in pool.status()["nodes"]] == [len(kept)] * 3)
+    assert_readable_again(cluster, kept)
+
+
+@pytest.mark.parametrize("where", ["its folder", "its shard", "its shard, which becomes another's"])
+def test_a_key_that_is_damaged_in_the_file_costs_no_object(start_pool: StartPool, where: str) -> None:
+    """Unlike an UPDATE, that leaves the row out of order in SQLite's tree. Both tables are hit."""
+    cluster = start_pool(metas=1)
+    objects = {f"item{i:04}": b"%d" % i for i in range(2000)}
+    with cluster.connect() as pool:
+        eventually(lambda: all(isinstance(o, bool) for o in pool.put_many(objects, PATIENCE)))
+    cluster.kill("meta:0")
+    heads = cells(cluster, HEADS)  # Closing the last connection moves them all into the file.
+    data = sqlite_file(cluster).read_bytes()
+    key, value = next(head for head in heads[1:-8] if data.count(b"".join(head)) >= 2)
+    damaged = {
+        "its folder": flipped(key, len(HEADS) - 2, 1),
+        "its shard": flipped(key, -1, 0x40),
+    }.get(where, heads[heads.index((key, value)) + 6][0])
+    sqlite_file(cluster).write_bytes(data.replace(key + value, damaged + value))
+
+    cluster.restart("meta:0")
+    assert_readable_again(cluster, objects)
+    with cluster.connect() as pool:
+        for name in objects:
+            eventually(lambda name=name: [pool.remove(name, timeout=PATIENCE)], despite=TRANSIENT)
+        assert not any(pool.stat_many(objects, timeout=PATIENCE))
+    assert not set(heads) & set(cells(cluster))  # Its neighbours could all be written again.
