@@ -225,7 +225,7 @@ void PutOperation::Committed(const wire::Verdict& verdict, bool heard) {
   bool stored = verdict.answer() == wire::OK;
   const bool aborted = verdict.answer() == wire::MISS;
   const bool incomplete = verdict.answer() == wire::EXISTS && wire::VersionOf(verdict.version()) == version_;
-  may_have_stored_ |= !heard || aborted || incomplete;
+  may_have_stored_ |= !heard || incomplete;
   if (!doubt_ && (!heard || incomplete)) doubt_.emplace(version_, std::exchange(replicas_, {}));
   for (Replica& replica : replicas_) {
     if (stored) replica.upload->Release();

@@ -153,7 +153,8 @@ const Catalog::Findings& Catalog::Survey() const {
   if (unnamed != Views::kStranger) {
     const bool leased = unnamed == Views::kMember;
     const bool may_be_cut_off = now < std::min(roster.connected_since(), now) + Roster::kReconnectTime;
-    survey_.unknown = {leased || may_be_cut_off || roster.StrangerHeardElsewhere(), leased, true};
+    const bool newly_silent = leased && now < taken_over() + kLeaseWait;
+    survey_.unknown = {newly_silent || may_be_cut_off || roster.StrangerHeardElsewhere(), leased, true};
   }
   for (const NodeInfo& node : roster.nodes()) {
     const Views::Place place = views.PlaceOf(node.id);

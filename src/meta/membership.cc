@@ -277,6 +277,8 @@ void Membership::NoteDomain(const std::string& domain) {
 void Membership::Adopt(wire::PoolMap map) {
   if (map_.pool_id() == 0) {
     pool_first_seen_ = loop_.Now();
+    // Only from now on can nodes say that this is not their pool, or that a later one has replaced it.
+    if (!ever_joined_ || map.generation() < last_pool_.generation()) listening_since_ = loop_.Now();
     if (!map.settled())
       spdlog::info(
           "this is a new pool: it serves once it has a node, and any earlier pool's leases have run out");

@@ -14,6 +14,9 @@ constexpr Duration kNodesKnownAfter = 1s;
 // A writer that is in doubt asks within seconds, and a failure aborts only the puts that are under way.
 constexpr size_t kAbortsRemembered = 256;
 
+// While one holder is this slow to commit, another may lose power unnoticed. So all are then asked again.
+constexpr Duration kConfirmCommitsAfter = 50ms;
+
 }  // namespace
 
 std::function<void(bool)> Puts::WhenAll(size_t count, std::function<void(bool)> done) {
@@ -249,10 +252,23 @@ void Puts::CommitAll(const PutPtr& put) {
         copy.state == Copy::kAway && std::ranges::count(put->holders, copy.node) == 0;
     if (of_older_version) catalog_.Set(*entry, copy.node, Copy::kGone);
   }
-  const auto count = WhenAll(put->holders.size(), [this, put](bool committed) { GoLive(put, committed); });
+  const auto count = WhenAll(put->holders.size(), [this, put, began = services_.loop.Now()](bool committed) {
+    const bool slow = put->holders.size() > 1 && services_.loop.Now() > began + kConfirmCommitsAfter;
+    committed&& slow ? ConfirmAll(put) : GoLive(put, committed);
+  });
   for (NodeId node : put->holders) {
     const bool ordered = catalog_.attached(node) && entry->CopyOn(node)->state == Copy::kOrdered;
     ordered ? catalog_.Order(node, wire::Order::COMMIT, *entry, WhenCommitted(node, count)) : count(false);
+  }
+}
+
+void Puts::ConfirmAll(const PutPtr& put) {
+  const Entry* entry = catalog_.Find(put->key, put->serial);
+  if (entry == nullptr || AttachmentsOf(put->holders) != put->attachments) return GoLive(put, false);
+  const auto count = WhenAll(put->holders.size(), [this, put](bool present) { GoLive(put, present); });
+  for (NodeId node : put->holders) {
+    catalog_.Order(node, wire::Order::CONFIRM, *entry,
+                   [count](Entry*, wire::Verdict* verdict) { count(Confirms(verdict)); });
   }
 }
 

@@ -49,6 +49,7 @@ class Puts {
   void Prepare(Entry& entry, const PutPtr& put);
   void Decide(const PutPtr& put, bool prepared);
   void CommitAll(const PutPtr& put);
+  void ConfirmAll(const PutPtr& put);
   Catalog::OnVerdict WhenCommitted(NodeId node, std::function<void(bool)> done);
   void GoLive(const PutPtr& put, bool committed);
   void Abort(const Put& put);

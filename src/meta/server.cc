@@ -365,7 +365,10 @@ void Server::SendPulse(uint64_t peer) {
   if (const NodeInfo* node = peers_.at(peer).node; node != nullptr && !reception_.IsStranger(peer, map)) {
     reply.set_unreachable(node->reach == NodeInfo::kUnreachable);
     reply.set_clock_ns(node->pulsed_at.time_since_epoch().count());
-    shards_->FillPulse(*node, reply);
+    // A node stays with the first pool that attaches it, so the others get time to say that it is the wrong
+    // one.
+    if (node->pulse.pool_id() != 0 || loop_.Now() >= membership_->listening_since() + kGatherNodesFor)
+      shards_->FillPulse(*node, reply);
   }
   Send(peer, 0, std::move(answer));
 }

@@ -158,6 +158,14 @@ bool ShardSet::ReadyForHandover(Slot& slot, const wire::Member* heir) {
     const bool may_wait = !membership_.leaving() && !membership_.cut_off();
     const Duration patience = may_wait && !mirrored ? kLongestWaitForMirror : kLongestWaitForHeir;
     if (!heir_ready && now < slot.unwanted_since + patience) return false;
+    // Each owner waits a silent member's lease out anew, which an heir that keeps crashing would never
+    // finish.
+    const auto silent_member = [&](const NodeInfo& node) {
+      return !node.up() && shard.tenure().views().PlaceOf(node.id) == Views::kMember;
+    };
+    if (may_wait && now < slot.unwanted_since + kSilenceLimit + kLeaseWait &&
+        std::ranges::any_of(services_.roster.nodes(), silent_member))
+      return false;
     shard.set_closing(true);
     slot.closing_since = now;
   }
