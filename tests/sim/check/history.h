@@ -38,6 +38,9 @@ struct Tenure {
   std::set<Program*> keepers;
 
   std::set<const Process*> damaged_on;
+  // A node that has missed a change to its shard, whose tombstone the log has lost since. It may drop its
+  // replica once, unless that is the last. Only a story that has caused both says so.
+  const Process* behind_the_log = nullptr;
   bool remove_asked = false;
 
   bool seen() const { return last_seen != -kForever; }

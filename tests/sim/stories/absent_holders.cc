@@ -18,7 +18,7 @@ TEST_P(Story, AHolderThatNoOwnerRemembersBringsItsObjectBack) {
   Program& sleeper = *Holders("k")[0];
   sim->Pause(sleeper);
   Until([&] { return Holders("k").size() == 3; });
-  sim->RunFor(GetParam() % 2 == 0 ? 1s : 40s);  // In the longer time it also leaves every registry.
+  sim->RunFor(GetParam() % 2 == 0 ? 1s : 40s);  // In the longer time it also leaves every view.
   for (Program& meta : sim->metas()) sim->Kill(meta);
   for (Program& meta : sim->metas()) sim->Start(meta);
   sim->RunFor(15s);
@@ -91,7 +91,8 @@ TEST_P(Story, AnObjectIsNoMissWhileOneHolderDoesNotRefuseTheReader) {
   sim->Kill(sim->nodes()[0]);
   CutFromMetas(sim->nodes()[1]);
   sim->RunFor(20s);
-  EXPECT_CODE(Read("k"), kOk);
+  EXPECT_CODE(Read("k"), kUnavailable);  // It has no lease.
+  EXPECT_CODE(sim->Await(sim->Read(0, {{"k", {{0, 10}}}}, 1s, /*accept_expired=*/true)), kOk);
   Cut(sim->nodes()[1].id());
   EXPECT_NE(Read("k", 1, 3s).status.code(), Code::kMiss);
 }
@@ -159,8 +160,11 @@ TEST_P(Story, AHolderIsNotLostWhenTheServerThatHearsItIsCutOffFromItsOwnerToo) {
   AddNodeHeardOnlyBy(owner);
   sim->RunFor(25s);
   ASSERT_EQ(&Owner("k"), &owner);
-  EXPECT_TRUE(ReadsAsPut(*sim, put));
+  EXPECT_NE(Read("k", 1).status.code(), Code::kMiss);  // No server that knows its view can renew its lease.
   EXPECT_FALSE(sim->Await(sim->Put(0, "k", kSize, 15s, /*replicas=*/1)).yes);
+  Heal();
+  sim->RunFor(5s);
+  EXPECT_TRUE(ReadsAsPut(*sim, put));
 }
 
 // The owner is back in touch with the ledger a second before the server that has heard the holder all along.
@@ -176,7 +180,11 @@ TEST_P(Story, AHolderIsNotLostBeforeTheOtherServersCanSayThatTheyHearIt) {
   sim->RunFor(1s);
   EXPECT_NE(Read("k", 0, 100ms).status.code(), Code::kMiss);
   sim->network().Remove(standbys_cut);
-  sim->RunFor(15s);
+  // The new epoch's view cannot name a standby that is out of reach, so the holder's lease lapses until the
+  // shard moves.
+  for (const Instant end = sim->now() + 17s; sim->now() < end && !sim->violations().any(); sim->RunFor(100ms))
+    EXPECT_NE(Read("k", 0, 100ms).status.code(), Code::kMiss);
+  EXPECT_EQ(&Owner("k"), &standby);
   EXPECT_TRUE(ReadsAsPut(*sim, put));
 }
 
@@ -216,59 +224,67 @@ TEST_P(Story, APutThatFailsLeavesALostObjectAsItWas) {
   const Call& put = Put("k", /*replicas=*/1);
   Program& holder = *Holders("k")[0];
   sim->Pause(holder);
-  sim->RunFor(15s);
+  sim->RunFor(8s);
+  EXPECT_CODE(sim->Await(sim->Put(0, "k", kSize, 200ms)), kTimeout);  // While the holder's lease runs out.
+  sim->RunFor(7s);
   EXPECT_CODE(Read("k"), kMiss);
-  EXPECT_CODE(sim->Await(sim->Put(0, "k", kSize, 200ms)), kTimeout);  // While leases run out.
-  sim->RunFor(15s);
   EXPECT_CODE(Put("k", /*replicas=*/9), kInvalid);
   EXPECT_CODE(sim->Await(sim->Put(0, "k", 20 << 20, 5ms)), kTimeout);  // While it sends.
+  sim->Put(0, "k", kSize);
+  Restart(UntilHalfPrepared("k"));  // It is aborted.
+  Restart(Client(0));
+  sim->RunFor(1s);
 
   sim->Resume(holder);
   sim->RunFor(5s);
   EXPECT_TRUE(ReadsAsPut(*sim, put));
 }
 
-// The writer's sealed replicas go with it, so they cannot be published once the record has landed.
-#if 0  // CONVERT
+// A tombstone that lands ends the old version, so the next owner must commit the new one's prepared replicas.
 TEST_P(Story, AWriterThatDiesAsItReplacesALostObjectLeavesOneOfTheTwo) {
   Begin();
-  Put("k", /*replicas=*/1);
-  Program& holder = *Holders("k")[0];
-  sim->Pause(holder);
-  sim->RunFor(15s);  // Any longer, and it could not be attached again without a write to the ledger.
+  Program& holder = PutOnAbsentNode("k");
   const bool lands = GetParam() % 2 == 0;
-  bool recording = false;
+  bool logging = false;
   sim->ledger().fate = [&](const ledger::Transaction& transaction) -> LedgerService::Fate {
-    const auto is_record = [](const ledger::Cell& cell) { return KeyOfRecord(cell.key).has_value(); };
-    if (std::ranges::none_of(transaction.writes, is_record)) return {};
-    recording = true;
+    if (std::ranges::count(transaction.writes, HeadCell("k"), &ledger::Cell::key) == 0) return {};
+    logging = true;
     return {lands ? LedgerService::Mishap::kLate : LedgerService::Mishap::kDropped, 500ms};
   };
   sim->Put(0, "k", kSize, 30s);
-  Until([&] { return recording; });
+  Until([&] { return logging; });
   sim->Kill(Client(0));
   sim->Resume(holder);
-  sim->RunFor(2s);  // The holder shows the old version to an owner that is writing the new one's record.
+  sim->RunFor(2s);  // The holder comes back to an owner that is writing the tombstone.
   sim->Kill(Owner("k"));
   sim->ledger().fate = nullptr;
 
   sim->RunFor(15s);
   EXPECT_EQ(sim->truth().TenuresOf("k").size(), lands ? 2 : 1);
-  EXPECT_EQ(sim->records().Of("k").size(), lands ? 2 : 1);
+  EXPECT_EQ(Holders("k").size(), lands ? 2 : 1);
   EXPECT_CODE(Read("k", 1), kOk);
 }
-#endif
+
+TEST_P(Story, APutIsNotAcknowledgedWithAReplicaThatDiedBeforeTheOtherWasPrepared) {
+  Begin({.nodes = 2});
+  const Call& put = sim->Put(0, "k", kSize, 20s);
+  Program& slow = UntilHalfPrepared("k");
+  sim->Pause(slow);
+  sim->RunFor(100ms);
+  sim->Kill(NodeOtherThan(slow), /*lose_power=*/GetParam() % 2 == 0);
+  sim->RunFor(100ms);
+  sim->Resume(slow);
+
+  EXPECT_FALSE(sim->Await(put).yes);
+}
 
 TEST_P(Story, APutIsNotAcknowledgedWithAReplicaThatDiedBeforeTheOtherWasPublished) {
   Begin({.nodes = 2});
-  Program& slow = sim->nodes()[0];
-  Program& doomed = sim->nodes()[1];
   const Call& put = sim->Put(0, "k", kSize, 20s);
-  UntilDecided("k");
+  Program& slow = UntilHalfCommitted("k");
   sim->Pause(slow);
-  Until([&] { return doomed.Holds(Latest("k").version); });
   sim->RunFor(100ms);
-  sim->Kill(doomed, /*lose_power=*/GetParam() % 2 == 0);
+  sim->Kill(NodeOtherThan(slow), /*lose_power=*/GetParam() % 2 == 0);
   sim->RunFor(100ms);
   sim->Resume(slow);
 

@@ -17,7 +17,7 @@ TEST_P(Story, AHostileTenantWorksBesideAnHonestOne) {
   for (int i = 0; i < 20; ++i) Put("kept" + std::to_string(i));
   HostileTenant hostile(*sim, [&](uint64_t most) { return sim->dice().Between(0, most); });
   const size_t heap_before = HeapBytes();
-  size_t most_records = 0;
+  size_t most_keys = 0;
   for (int round = 0; round < 20; ++round) {
     // Orders to a node that is slow to answer overtake each other.
     Program& slow = sim->dice().Pick(sim->nodes());
@@ -27,7 +27,7 @@ TEST_P(Story, AHostileTenantWorksBesideAnHonestOne) {
       sim->RunFor(2ms);
     }
     sim->Resume(slow);
-    most_records = std::max(most_records, hostile.Keys().size());
+    most_keys = std::max(most_keys, hostile.Keys().size());
     const std::string key = "k" + std::to_string(round);
     EXPECT_TRUE(Put(key).yes);
     EXPECT_CODE(Read(key, 1), kOk);
@@ -36,7 +36,7 @@ TEST_P(Story, AHostileTenantWorksBesideAnHonestOne) {
   }
   // Or the servers may have hung up on everything that it sent.
   EXPECT_GT(hostile.denials(), 0);
-  EXPECT_GT(most_records, 0u);
+  EXPECT_GT(most_keys, 0u);
   EXPECT_EQ(sim->truth().evictions(), 0);
   EXPECT_LT(HeapBytes(), heap_before + 32 * kMiB);
 
@@ -50,8 +50,9 @@ TEST_P(Story, AHostileTenantWorksBesideAnHonestOne) {
   hostile.Leave();
 }
 
-TEST_P(Story, APutDoesNotWaitBehindAnotherNamespacesRecords) {
+TEST_P(Story, APutDoesNotWaitBehindAnotherNamespacesTombstones) {
   Begin({.metas = 1, .tokens = true});
+  MakeAbsentAndUnknown(sim->nodes()[3]);
   sim->ledger().fate = [](const ledger::Transaction& transaction) {
     return LedgerService::Fate{.delay = transaction.urgent ? 0ms : 200ms};
   };
@@ -61,8 +62,9 @@ TEST_P(Story, APutDoesNotWaitBehindAnotherNamespacesRecords) {
   for (int i = 0; i < 1000; ++i)
     other.PutAsync(std::to_string(i), {}, {.timeout = 30s}, [ended](const auto&) { ++*ended; });
   sim->RunFor(100ms);
-  EXPECT_TRUE(Put("k").yes);
-  EXPECT_LT(*ended, 500);
+  ASSERT_LT(*ended, 500);
+  // It waits for the entry that is on its way and for its own, and each of those for another shard's group.
+  EXPECT_TRUE(sim->Await(sim->Put(0, "k", kSize, 900ms)).yes);
   Until([&] { return *ended == 1000; });
   for (int i = 0; i < 1000; ++i) other.RemoveAsync(std::to_string(i), 30s, [](const auto&) {});
 }

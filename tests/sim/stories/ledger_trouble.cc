@@ -4,69 +4,66 @@ namespace rangewell::sim {
 
 using enum LedgerService::Mishap;
 
-#if 0  // CONVERT
-TEST_P(Story, ACommitWhoseAnswerWasLost) {
+TEST_P(Story, ATombstoneWhoseAnswerWasLost) {
   Begin();
-  NextRecordWrite(kAnswerLost);
+  PutOnAbsentNode("k");
+  NextLogWrite("k", kAnswerLost);
   EXPECT_TRUE(Put("k").yes);
-  EXPECT_EQ(sim->truth().TenuresOf("k").size(), 1u);
-  EXPECT_EQ(sim->records().Of("k").size(), 1u);
+  EXPECT_EQ(sim->truth().TenuresOf("k").size(), 2u);
+  EXPECT_EQ(Head("k").tombstones_size(), 1);
   EXPECT_CODE(Read("k", 1), kOk);
 }
-#endif
 
-#if 0  // CONVERT
 TEST_P(Story, APutWaitsForAnOwnerThatIsAliveAndItsLedgerSlow) {
   Begin();
-  NextRecordWrite(kDropped);
+  PutOnAbsentNode("k");
+  NextLogWrite("k", kDropped);
   const Call& put = sim->Put(0, "k", kSize, 30s);
   UntilDecided("k");
   sim->RunFor(1ms);
   Remove("k");  // Had it given up on the owner, it could no longer tell whether it was stored.
   EXPECT_TRUE(sim->Await(put).yes);
 }
-#endif
 
-#if 0  // CONVERT
-TEST_P(Story, ACommitArrivesAgainAfterItsVersionWasRemoved) {
+TEST_P(Story, AnEntryArrivesAgainAfterALaterOne) {
   Begin();
-  NextRecordWrite(kLate, 5s);
+  MakeAbsentAndUnknown(sim->nodes()[3]);
+  NextLogWrite("k", kLate, 5s);
   EXPECT_TRUE(Put("k").yes);
   EXPECT_TRUE(Remove("k").yes);
   sim->RunFor(10s);
-  EXPECT_TRUE(sim->records().Keys().empty());
+  EXPECT_EQ(Head("k").tombstones_size(), 2);
 }
-#endif
 
-#if 0  // CONVERT
-TEST_P(Story, ADeleteArrivesAfterItsOwnerWasReplaced) {
+TEST_P(Story, ATombstoneArrivesAfterItsOwnerWasReplaced) {
   Begin();
-  Put("k");
-  NextRecordWrite(kLate, 25s);
-  sim->Remove(0, "k", 5ms);
-  Until([&] { return Holders("k").empty(); });
+  PutOnAbsentNode("k");
+  NextLogWrite("k", kLate, 25s);
+  sim->Remove(0, "k", 50ms);
+  Until([&] { return Total(&meta::Stats::tombstones) > 0; });
   sim->RunFor(500us);
   sim->Kill(Owner("k"));
   Remove("k");
 
   EXPECT_TRUE(Put("k").yes);
+  const uint64_t epoch = Head("k").history().rbegin()->epoch();
   sim->RunFor(25s);
-  EXPECT_EQ(sim->records().Keys().size(), 1u);
+  EXPECT_EQ(Head("k").history().rbegin()->epoch(), epoch);
+  EXPECT_CODE(Read("k", 1), kOk);
 }
-#endif
 
-TEST_P(Story, WithoutTheLedgerCallsFailFastAndThenResume) {
+TEST_P(Story, WithoutTheLedgerChangesAndMissesFailFastAndThenResume) {
   Begin();
   Put("k");
   Read("k");
   Cut(sim->ledger().place().id);
   sim->RunFor(15s);
 
-  for (const Call* call : {&Put("other"), &Remove("k"), &Read("k", 0, 30s)}) {
+  for (const Call* call : {&Put("other"), &Remove("k"), &Read("absent", 0, 30s)}) {
     EXPECT_CODE(*call, kUnavailable);
     EXPECT_LT(call->end - call->start, 1s);
   }
-  EXPECT_CODE(sim->Await(sim->Read(0, {{"k", {{0, 10}}}}, 1s, /*accept_expired=*/true)), kOk);
+  for (const int client : {0, 1}) EXPECT_CODE(Read("k", client), kOk);
 
   Heal();
   sim->AwaitServing();
@@ -74,7 +71,7 @@ TEST_P(Story, WithoutTheLedgerCallsFailFastAndThenResume) {
   EXPECT_TRUE(Put("other").yes);
 }
 
-TEST_P(Story, AWipedLedgerStartsANewPoolOnceOldLeasesAreOver) {
+TEST_P(Story, APutAfterAWipeWaitsForOldLeases) {
   Begin();
   Put("k", /*replicas=*/1);
   Read("k", 1);
@@ -99,28 +96,52 @@ TEST_P(Story, ALedgerRestoredUnannouncedBringsNothingBack) {
   for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1).ok());
 }
 
-#if 0  // CONVERT
 TEST_P(Story, AServerOfTheOldPoolWakesWithAWriteToMake) {
   Begin();
-  Put("k");
+  PutOnAbsentNode("k");
   Program& old_owner = Owner("k");
-  NextRecordWrite(kDropped);
+  NextLogWrite("k", kDropped);
   sim->Remove(0, "k", 10ms);
-  Until([&] { return Holders("k").empty(); });
+  Until([&] { return Total(&meta::Stats::tombstones) > 0; });
   sim->RunFor(500us);
   Cut(old_owner.id(), sim->ledger().place().id);
-  sim->RunFor(1100ms);  // It sends the delete again, into the cut.
+  sim->RunFor(1100ms);  // It sends the tombstone again, into the cut.
   sim->RestoreLedger(sim->ledger().contents());
   sim->RunFor(15s);
   EXPECT_TRUE(Put("k").yes);
 
   Heal();
   sim->RunFor(5s);
-  EXPECT_EQ(sim->records().Keys().size(), 1u);
+  EXPECT_EQ(Head("k").pool_id(), sim->Map().pool_id());
+  EXPECT_CODE(Read("k", 1), kOk);
 }
-#endif
 
-TEST_P(Story, AShardIsHandedOnWhileAnEarlierPoolsRecordsAreBeingRead) {
+TEST_P(Story, AGroupIsNotSentAgainToALedgerThatIsKnownToBeSlow) {
+  Begin({.metas = 1, .shards = 1});
+  MakeAbsentAndUnknown(sim->nodes()[3]);
+  sim->RunFor(60s);  // Nothing is left to sweep.
+  // The first copy of the group takes `pace`.
+  const auto copies_sent = [&](Duration pace) {
+    int copies = 0;
+    std::optional<std::string> count;  // It tells the first group from later ones.
+    sim->ledger().fate = [&](const ledger::Transaction& transaction) {
+      if (!transaction.urgent && !count) count = transaction.guards.front().value;
+      return LedgerService::Fate{
+          .delay =
+              !transaction.urgent && count == transaction.guards.front().value && copies++ == 0 ? pace : 0s};
+    };
+    EXPECT_CODE(Remove("k"), kOk);
+    sim->ledger().fate = nullptr;
+    return copies;
+  };
+  for (int i = 0; i < 5; ++i) copies_sent(900ms);
+  EXPECT_EQ(copies_sent(2s), 1);
+
+  for (int i = 0; i < 10; ++i) copies_sent(0s);
+  EXPECT_GT(copies_sent(2s), 1);
+}
+
+TEST_P(Story, AShardIsHandedOnWhileAnEarlierPoolsLogsAreBeingRead) {
   Begin({.metas = 1, .spare_metas = 3, .shards = 64});
   for (int i = 0; i < 20; ++i) sim->Await(sim->Put(0, "k" + std::to_string(i), 1));
   sim->RestoreLedger(sim->ledger().contents());
@@ -131,8 +152,9 @@ TEST_P(Story, AShardIsHandedOnWhileAnEarlierPoolsRecordsAreBeingRead) {
   sim->RunFor(10s);
 }
 
-TEST_P(Story, APutJustAfterALongOutageWaitsForTheRecordThatItCaught) {
+TEST_P(Story, APutJustAfterALongOutageWaitsForTheTombstoneThatItCaught) {
   Begin({.metas = 1});
+  PutOnAbsentNode("caught");
   const Call& caught = sim->Put(1, "caught", kSize, 1s);
   UntilDecided("caught");
   Cut(0);  // The ledger.

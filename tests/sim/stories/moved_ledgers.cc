@@ -149,16 +149,19 @@ TEST_P(MovedLedger, ANewNodeDoesNotReviveTheOldFileWhileTheOthersAreAwayForLessT
   EXPECT_TRUE(Put("new", /*replicas=*/5).yes);
 }
 
-TEST_P(MovedLedger, APoolWhoseNodesHaveAllRestartedDoesNotWaitALeaseForThem) {
+// After a loss of power no restart is provable, so the old runs are members that are silent at a cold
+// takeover.
+TEST_P(MovedLedger, APoolWhoseNodesHaveAllRestartedWaitsALeaseOnlyIfTheyLostPower) {
   Begin();
+  const bool lose_power = GetParam() % 2 == 0;
   for (Program& meta : sim->metas()) sim->Kill(meta);
-  for (Program& node : sim->nodes()) sim->Kill(node, /*lose_power=*/GetParam() % 2 == 0);
+  for (Program& node : sim->nodes()) sim->Kill(node, lose_power);
   for (Program& meta : sim->metas()) sim->Start(meta);
   for (Program& node : sim->nodes()) sim->Start(node);
-  EXPECT_TRUE(sim->Await(sim->Put(0, "k", kSize, 7s)).yes);
+  EXPECT_TRUE(sim->Await(sim->Put(0, "k", kSize, lose_power ? 7s + kLeaseWait : 7s)).yes);
 }
 
-// A known issue. When it is fixed this fails, and should then expect the old file to stay unproven.
+// This cannot be won: the two files' owners hear no node in common, as if the other nodes had died.
 TEST_P(MovedLedger, ANewNodeStillRevivesTheOldFileIfTheOthersAreAwayForLonger) {
   Begin({.metas = 1});
   LedgerService& old = Move();

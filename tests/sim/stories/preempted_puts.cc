@@ -40,21 +40,19 @@ TEST_P(Story, APutThatKeepsLosingItsMemoryToAnotherNamespaceIsBusy) {
   EXPECT_CODE(put, kBusy);
 }
 
-// A known issue. When it is fixed this fails, and should then expect the put to be busy.
-#if 0  // CONVERT
-TEST_P(Story, APutThatFirstLosesItsMemoryDuringItsCommitIsStillUnavailable) {
+TEST_P(Story, APutThatFirstLosesItsMemoryDuringItsCommitIsBusy) {
   Begin({.nodes = 1, .metas = 1, .replicas = 1, .node_memory = kMemory, .tokens = true});
   client::Engine& neighbour = StartNeighbour(*sim);
   Slow(Client(1).id(), sim->nodes()[0].id(), 5ms);
-  NextRecordWrite(LedgerService::Mishap::kNone, 300ms);
   const Call& put = sim->Put(1, "huge", kHuge, 50s);
-  Until([&] {
-    return std::ranges::count(sim->nodes()[0].node->store().List(), node::Stage::kSealed,
-                              &node::Holding::stage) > 0;
-  });
+  Until([&] { return !NodesWith("huge", node::Stage::kSealed).empty(); });
+  const auto held = sim->network().Add({Client(1).id(), Owner("huge").id()});
+  sim->RunFor(20ms);
+  Intrude(*sim, neighbour);
+  sim->network().Remove(held);
+  ASSERT_TRUE(NodesWith("huge", node::Stage::kSealed).empty());
   PreemptEveryAttempt(*sim, neighbour, put);
-  EXPECT_CODE(put, kUnavailable);
+  EXPECT_CODE(put, kBusy);
 }
-#endif
 
 }  // namespace rangewell::sim

@@ -42,7 +42,7 @@ TEST_P(Story, RemoveAfterATakeoverWaitsForLeasesItNeverGranted) {
   EXPECT_FALSE(Read("k", 1).ok());
 }
 
-TEST_P(Story, AStandbyThatHearsNothingGrantsLessAndLess) {
+TEST_P(Story, AStandbyThatHearsNothingLeadsNoReaderToARemovedVersion) {
   Begin();
   Put("k", /*replicas=*/1);
   Read("k", 1);
@@ -58,12 +58,11 @@ TEST_P(Story, AStandbyThatHearsNothingGrantsLessAndLess) {
   EXPECT_FALSE(Read("k", 1).ok());
 }
 
-#if 0  // CONVERT
 TEST_P(Story, ARemoveThatAsksAgainSparesANewerVersion) {
   Begin();
   Put("k");
   const Call& remove = sim->Remove(1, "k");
-  Until([&] { return sim->records().Keys().empty(); });
+  Until([&] { return Holders("k").empty(); });
   Cut(Client(1), Owner("k"));
   EXPECT_TRUE(Put("k").yes);
   sim->RunFor(3s);
@@ -73,7 +72,6 @@ TEST_P(Story, ARemoveThatAsksAgainSparesANewerVersion) {
   EXPECT_TRUE(sim->Await(remove).yes);
   EXPECT_CODE(Read("k"), kOk);
 }
-#endif
 
 TEST_P(Story, AHolderComesBackWithAVersionThatWasReplaced) {
   Begin();

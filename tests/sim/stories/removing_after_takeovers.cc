@@ -1,6 +1,5 @@
-// A new owner removes an object without waiting for its predecessors' leases, once every node that those
-// could name has reported to it. These stories hide a copy from it in each way that we know of.
-#include "meta/ledger_keys.h"
+// A new owner removes an object without waiting for its predecessors' leases, once every node that may hold
+// it has reported. These stories hide a copy from it in each way that we know of.
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -8,8 +7,8 @@ namespace {
 
 class Takeover : public Story {
  protected:
-  // Client 1 gets a lease, and from then on can reach only the nodes.
-  void LeaseToClient1() {
+  // Client 1 gets a placement, and from then on can reach only the nodes.
+  void PlacementToClient1() {
     EXPECT_CODE(Read("k", 1), kOk);
     for (const Program& meta : sim->metas()) Cut(Client(1), meta);
   }
@@ -37,16 +36,13 @@ class Takeover : public Story {
     EXPECT_FALSE(Read("k", 1).ok());
   }
 
-  void ExpectSafeRemove() {
-    EXPECT_TRUE(Remove("k").yes);
+  // An owner that has taken over cold, and never hears the only holder, finds nothing after a lease.
+  void ExpectSafeRemove(bool may_be_lost = false) {
+    const Call& remove = Remove("k");
+    EXPECT_CODE(remove, kOk);
+    EXPECT_TRUE(remove.yes || (may_be_lost && remove.end - remove.start >= kLease)) << remove.ToString();
     // A few bytes, so that it cannot fail just because a link is slow.
     EXPECT_FALSE(sim->Await(sim->Read(1, {{"k", {{0, 10}}}})).ok());
-  }
-
-  size_t Registries() {
-    return std::ranges::count_if(sim->ledger().contents().cells, [](const auto& cell) {
-      return cell.first.starts_with(meta::keys::kOldRegistries);
-    });
   }
 
  private:
@@ -62,7 +58,7 @@ INSTANTIATE_TEST_SUITE_P(, Takeover, testing::Range(1, 9), testing::PrintToStrin
 TEST_P(Takeover, RemoveIsPromptWithEveryNodeUp) {
   Begin();
   Put("k");
-  LeaseToClient1();
+  PlacementToClient1();
   GetParam() % 2 == 0 ? KillOwner() : StopOwner();
   ExpectPromptRemove();
 }
@@ -79,23 +75,20 @@ TEST_P(Takeover, AServerThatWakesUpDescribesNothingThatWasRemovedMeanwhile) {
   for (int i = 0; i < 500; ++i, sim->RunFor(2ms)) EXPECT_CODE(sim->Await(sim->Stat(1, "k")), kMiss);
 }
 
-#if 0  // CONVERT
 TEST_P(Takeover, ANodeThatDiedLongAgoDelaysNoRemove) {
   Begin({.metas = 3});
   Put("k");
-  sim->Kill(Standby("k"));  // Its registry names the node too.
+  sim->Kill(Standby("k"));  // Then only the nodes can close the view.
   sim->Kill(*Holders("k")[0]);
   sim->RunFor(30s);
-  EXPECT_EQ(Registries(), 2u);
-  LeaseToClient1();
+  EXPECT_EQ(Head("k").views_size(), 1);
+  PlacementToClient1();
   KillOwner();
   ExpectPromptRemove();
 }
-#endif
 
 // The others hand it shards each time, and no owner of those lasts long enough to wait for a silent node.
-#if 0  // CONVERT
-TEST_P(Takeover, AServerThatKeepsCrashingDoesNotKeepADeadNodeInTheRegistries) {
+TEST_P(Takeover, AServerThatKeepsCrashingDoesNotKeepADeadNodeInItsViews) {
   Begin({.metas = 3});
   std::vector<std::string> keys(12);
   for (size_t i = 0; i < keys.size(); ++i) Put(keys[i] = std::to_string(i));
@@ -109,12 +102,11 @@ TEST_P(Takeover, AServerThatKeepsCrashingDoesNotKeepADeadNodeInTheRegistries) {
   sim->RunFor(7s);
   EXPECT_CODE(remove, kOk);
 }
-#endif
 
 TEST_P(Takeover, RemoveWaitsForAHolderThatTheNewOwnerHasNeverHeardOf) {
   Begin({.metas = 1, .spare_metas = 1, .drift_ppm = 40'000});
   Put("k");
-  LeaseToClient1();
+  PlacementToClient1();
   Cut(*Holders("k")[0], sim->metas()[1]);
   Join(sim->metas()[1]);
   sim->Kill(sim->metas()[0]);
@@ -124,17 +116,16 @@ TEST_P(Takeover, RemoveWaitsForAHolderThatTheNewOwnerHasNeverHeardOf) {
 TEST_P(Takeover, RemoveWaitsForAHolderThatOnlyTheOwnerBeforeLastKnew) {
   Begin({.metas = 1, .spare_metas = 2});
   Put("k", /*replicas=*/1);
-  LeaseToClient1();
+  PlacementToClient1();
   for (int heir : {1, 2}) {
     Cut(*Holders("k")[0], sim->metas()[heir]);
     Join(sim->metas()[heir]);
     sim->Leave(sim->metas()[heir - 1]);
     Until([&] { return sim->Map().members_size() == 1; });
   }
-  ExpectSafeRemove();
+  ExpectSafeRemove(/*may_be_lost=*/true);
 }
 
-// Servers that have only just started leave every registry alone, which would hide one that goes too soon.
 TEST_P(Takeover, RemoveWaitsForAHolderThatOnlyAServerThatHasLeftKnew) {
   Begin({.metas = 3});
   Put("k", /*replicas=*/1);
@@ -142,12 +133,12 @@ TEST_P(Takeover, RemoveWaitsForAHolderThatOnlyAServerThatHasLeftKnew) {
   for (Program& meta : sim->metas()) {
     if (&meta != &first) Cut(holder, meta);
   }
-  sim->RunFor(40s);  // It leaves the others' registries.
-  LeaseToClient1();
+  sim->RunFor(40s);
+  PlacementToClient1();
   StopOwner();
   sim->RunFor(1s);
   StopOwner();
-  ExpectSafeRemove();
+  ExpectSafeRemove(/*may_be_lost=*/true);
 }
 
 TEST_P(Takeover, RemoveWaitsForAHolderThatReportsLateAndThenFallsSilent) {
@@ -155,7 +146,7 @@ TEST_P(Takeover, RemoveWaitsForAHolderThatReportsLateAndThenFallsSilent) {
   Put("k", /*replicas=*/1);
   Program& holder = *Holders("k")[0];
   Program& heir = Standby("k");
-  LeaseToClient1();
+  PlacementToClient1();
   // The inventory is on its way when the remove begins, and the drop never arrives.
   Slow(holder.id(), heir.id(), 1500ms);
   KillOwner();
@@ -166,12 +157,12 @@ TEST_P(Takeover, RemoveWaitsForAHolderThatReportsLateAndThenFallsSilent) {
   EXPECT_FALSE(Read("k", 1).ok());
 }
 
-TEST_P(Takeover, RemoveWaitsForARepairOntoANodeThatAnOldLeaseNames) {
+TEST_P(Takeover, RemoveWaitsForARepairOntoANodeThatAnOldPlacementNames) {
   Begin({.nodes = 2, .network = {.link_bytes_per_second = 1'000'000}});
   Put("k");
   Program& restarted = *Holders("k")[0];
   sim->Kill(Owner("k"));
-  LeaseToClient1();
+  PlacementToClient1();
   sim->Kill(restarted);
   sim->Start(restarted);
   Until([&] { return restarted.node && restarted.node->stats().unpublished > 0; });
@@ -180,12 +171,12 @@ TEST_P(Takeover, RemoveWaitsForARepairOntoANodeThatAnOldLeaseNames) {
   ExpectSafeRemove();
 }
 
-TEST_P(Takeover, ANodeGetsNoCopyUntilItIsRegistered) {
+TEST_P(Takeover, ANodeGetsNoCopyUntilALoggedViewNamesIt) {
   Begin({.nodes = 3});
   Program& late = sim->nodes()[2];
   sim->Kill(late);
   Put("k");
-  sim->RunFor(30s);  // It leaves every registry.
+  sim->RunFor(30s);  // It leaves every view.
   sim->ledger().fate = [](const ledger::Transaction& transaction) {
     return LedgerService::Fate{transaction.urgent ? LedgerService::Mishap::kNone
                                                   : LedgerService::Mishap::kDropped};
@@ -194,37 +185,36 @@ TEST_P(Takeover, ANodeGetsNoCopyUntilItIsRegistered) {
   sim->Start(late);
   sim->Kill(sim->nodes()[0]);
   sim->RunFor(9500ms);  // A repair is due by then, and the late node is the only one that could take it.
-  LeaseToClient1();
+  EXPECT_TRUE(late.node->store().List().empty());
+  PlacementToClient1();
   KillOwner();
   sim->ledger().fate = nullptr;
   sim->Start(sim->nodes()[0]);
   ExpectSafeRemove();
 }
 
-TEST_P(Takeover, ANodeStaysRegisteredWhileALeaseNamesIt) {
-  Begin();
+TEST_P(Takeover, ANodeStaysAMemberWhileItsLeaseRuns) {
+  Begin({.drift_ppm = 40'000});
   Put("k", /*replicas=*/1);
   CutFromMetas(*Holders("k")[0]);
-  sim->RunFor(12s);  // It counts as down after 3 s, and is named for a lease more.
-  LeaseToClient1();
-  sim->RunFor(sim->dice().Between(2s, 7s));
+  sim->RunFor(sim->dice().Between(3500ms, 5s));  // It is left out of the next view after 3 s.
+  PlacementToClient1();
   KillOwner();
+  EXPECT_CODE(Read("k", 1), kOk);
   EXPECT_TRUE(Remove("k").ok());
   EXPECT_FALSE(Read("k", 1).ok());
 }
 
-TEST_P(Takeover, ANodeStaysRegisteredWhileALeaseOnAShardThatWasHandedOverNamesIt) {
-  Begin({.shards = 1});
-  Program& second = Owner("k");
-  StopOwner();
+TEST_P(Takeover, ANodeStaysAMemberThroughTwoHandoversWhileItsLeaseRuns) {
+  Begin({.metas = 3, .shards = 1});
   Put("k", /*replicas=*/1);
   CutFromMetas(*Holders("k")[0]);
-  sim->RunFor(11s);
-  LeaseToClient1();
-  sim->Start(second);
-  Until([&] { return sim->OwnerOf("k") == &second; });
-  sim->RunFor(4s);
+  sim->RunFor(1s);
+  PlacementToClient1();
   StopOwner();
+  sim->RunFor(500ms);
+  StopOwner();
+  EXPECT_CODE(Read("k", 1), kOk);
   EXPECT_TRUE(Remove("k").ok());
   EXPECT_FALSE(Read("k", 1).ok());
 }
@@ -304,7 +294,7 @@ TEST_P(Takeover, ANodeThatForgetsTheNewOwnerByRestartingTakesNoCopyFromTheDepose
   Program& restarted = *Holders("k")[0];
   Program& deposed = Owner("k");
   Program& heir = Standby("k");
-  LeaseToClient1();
+  PlacementToClient1();
   Cut(deposed.id(), sim->ledger().place().id);
   Until([&] { return sim->OwnerOf("k") != &deposed; });
   sim->RunFor(300ms);
@@ -316,7 +306,7 @@ TEST_P(Takeover, ANodeThatForgetsTheNewOwnerByRestartingTakesNoCopyFromTheDepose
   ExpectSafeRemove();
 }
 
-TEST_P(Takeover, AViewThatPinsARemovedVersionDoesNotLetAnOldLeaseReachIt) {
+TEST_P(Takeover, AViewThatPinsARemovedVersionDoesNotLetAnOldPlacementReachIt) {
   Begin({.nodes = 1, .replicas = 1});  // Client 0 is on the node's host.
   const auto open_view = [&] {
     std::optional<Result<View>> view;

@@ -88,12 +88,10 @@ TEST_P(Story, AReplicaThatIsLostBeforeItsCommitIsNotTakenForEvicted) {
 TEST_P(Story, APutInDoubtDoesNotCountARepairWhoseSourceHasJustDied) {
   Begin();
   const Call& put = sim->Put(0, "k", 100, 30s);
-  UntilDecided("k");
+  Restart(UntilHalfCommitted("k"));
   sim->Kill(Owner("k"));
   sim->Pause(Client(0));
-  Program& restarted = *NodeWith(*sim, "k", node::Stage::kSealed);
-  sim->Kill(restarted), sim->Start(restarted);
-  Program& source = *NodeWith(*sim, "k", node::Stage::kSealed);
+  Program& source = *Holders("k").at(0);
   for (const Program& node : sim->nodes()) Slow(source.id(), node.id(), 100ms);
   Until([&] { return NodeWith(*sim, "k", node::Stage::kFilling) != nullptr; });
   sim->RunFor(10ms);

@@ -165,7 +165,7 @@ TEST_P(Story, PausingTwoMetaServersChangesNothingInAFullPool) {
   });
 }
 
-// It stays the owner, and to it every node has failed. The cut outlasts the keeping of a lost record.
+// It stays the owner, and to it every node has failed.
 TEST_P(Story, AMetaServerThatIsCutOffFromEveryNodeChangesNothingInAFullPool) {
   Begin(kSmall);
   ExpectNoChangeFrom(*sim, [&] {
@@ -259,32 +259,22 @@ TEST_P(Story, ADamagedReplicaIsNotForgottenAmongManyRemoves) {
   Until([&] { return Holders("k").size() == 2; });
 }
 
-#if 0  // CONVERT
 TEST_P(Story, APutWhoseNodeDiesBeforePublishingIsMadeAgainByItsWriterAndNotRepaired) {
   Begin();
-  NextRecordWrite(LedgerService::Mishap::kNone, 200ms);
   const Call& put = sim->Put(0, "k", kSize, 30s);
-  sim->RunFor(150ms);
-  const auto sealed = [](const Program& node) { return node.node->stats().unpublished > 0; };
-  sim->Kill(*std::ranges::find_if(sim->nodes(), sealed), /*lose_power=*/GetParam() % 2 == 0);
+  sim->Kill(UntilHalfPrepared("k"), /*lose_power=*/GetParam() % 2 == 0);
   EXPECT_TRUE(sim->Await(put).yes);
   EXPECT_EQ(Holders("k").size(), 2);
   EXPECT_EQ(sim->truth().repairs(), 0);
 }
-#endif
 
-#if 0  // CONVERT
 TEST_P(Story, APutThatMayHaveBeenStoredDoesNotEndAsCorrupt) {
   Begin();
-  NextRecordWrite(LedgerService::Mishap::kNone, 200ms);
   const Call& put = sim->Put(0, "k", kSize, 30s);
-  sim->RunFor(150ms);
-  const auto sealed = [](const Program& node) { return node.node->stats().unpublished > 0; };
-  sim->Kill(*std::ranges::find_if(sim->nodes(), sealed));
+  sim->Kill(UntilHalfCommitted("k"));
   sim->DamageTransfers(100);
   EXPECT_CODE(sim->Await(put), kUnavailable);
   sim->DamageTransfers(-100);
 }
-#endif
 
 }  // namespace rangewell::sim

@@ -1,14 +1,21 @@
-// With a million objects, a new owner takes longer than a lease to load its shards.
+// A ledger that is slow to read keeps a new owner from its shards' logs for longer than a lease.
 #include "meta/ledger_keys.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
 namespace {
 
-void StallLoads(Simulation& sim, Duration span) {
-  sim.ledger().ignores = [&sim, until = sim.now() + span](const ledger::Scan& scan) {
-    return sim.now() < until && scan.begin.starts_with(meta::keys::kLogs);
+void StallLoads(Simulation& sim, Duration span, const std::string& prefix = meta::keys::kLogs) {
+  sim.ledger().ignores = [&sim, prefix, until = sim.now() + span](const ledger::Scan& scan) {
+    return sim.now() < until && scan.begin.starts_with(prefix);
   };
+}
+
+// The leases that polls have granted. Without any, the stall has held nobody up.
+uint64_t Renewals(Simulation& sim) {
+  uint64_t renewals = 0;
+  for (Program& meta : sim.metas()) renewals += meta.running() ? meta.meta->lease_renewals() : 0;
+  return renewals;
 }
 
 }  // namespace
@@ -19,6 +26,7 @@ TEST_P(Story, ReadsGoOnWhileANewOwnerLoadsForLongerThanALease) {
   StallLoads(*sim, 30s);
   GetParam() % 2 == 0 ? sim->Kill(Owner("k")) : sim->Leave(Owner("k"));
   for (int i = 0; i < 40; ++i, sim->RunFor(1s)) EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_GT(Renewals(*sim), 0);
 }
 
 TEST_P(Story, ALeaseFromAnOwnerThatIsStillLoadingHoldsBackARemove) {
@@ -29,10 +37,29 @@ TEST_P(Story, ALeaseFromAnOwnerThatIsStillLoadingHoldsBackARemove) {
   sim->Kill(Owner("k"));
   sim->RunFor(29s);
   EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_GT(Renewals(*sim), 0);
   Cut(Client(1), heir);
   CutFromMetas(*Holders("k")[0]);
   EXPECT_TRUE(Remove("k").ok());
   EXPECT_FALSE(Read("k", 1).ok());
+}
+
+// Only a node that has missed a change has to wait for them.
+TEST_P(Story, AShardOpensBeforeItsTombstonesAreLoaded) {
+  Begin({.shards = 1});
+  for (const char* key : {"k", "removed"}) Put(key, /*replicas=*/4);
+  Read("removed", 1);
+  Program& sleeper = sim->nodes()[1];
+  MakeAbsentAndUnknown(sleeper);
+  EXPECT_TRUE(Remove("removed").yes);
+  for (int i = 0; i < 40; ++i) Remove(std::to_string(i));  // These move its tombstone out of the log's head.
+  StallLoads(*sim, 20s, meta::keys::kTombstones);
+  RestartMetas();
+  EXPECT_CODE(Read("k", 0, 8s), kOk);
+  EXPECT_TRUE(sim->Await(sim->Put(0, "new", kSize, 5s)).yes);
+  sim->Resume(sleeper);
+  for (int i = 0; i < 100; ++i, sim->RunFor(200ms)) EXPECT_FALSE(Read("removed", 1, 100ms).ok());
+  EXPECT_CODE(Read("removed", 1), kMiss);
 }
 
 // Only the owner that is still loading has a mirror, so it must not pass the shard straight on.
@@ -45,6 +72,7 @@ TEST_P(Story, ReadsGoOnWhenAServerReturnsBeforeItsHeirHasLoadedItsShards) {
   sim->RunFor(15s);
   sim->Start(returner);
   for (int i = 0; i < 30; ++i, sim->RunFor(1s)) EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_GT(Renewals(*sim), 0);
 }
 
 TEST_P(Story, AShardIsNotHandedToAnHeirThatHasNoMirrorOfIt) {

@@ -1,8 +1,20 @@
 #include "stories/story.h"
 
+#include "base/ids.h"
 #include "check/recovery.h"
+#include "meta/ledger_keys.h"
 
 namespace rangewell::sim {
+namespace {
+
+wire::LogHead HeadAt(const LedgerService& ledger, const std::string& key) {
+  wire::LogHead head;
+  const auto& cells = ledger.contents().cells;
+  if (const auto cell = cells.find(key); cell != cells.end()) head.ParseFromString(cell->second);
+  return head;
+}
+
+}  // namespace
 
 INSTANTIATE_TEST_SUITE_P(, Story, testing::Range(1, 9), testing::PrintToStringParamName());
 
@@ -34,6 +46,71 @@ const Call& Story::Put(const std::string& key, uint32_t replicas) {
 
 const Call& Story::Read(const std::string& key, int client, Duration timeout) {
   return sim->Await(sim->Read(client, {{key, {{100, 1000, 2500, 80}}}}, timeout));
+}
+
+std::vector<Program*> Story::NodesWith(const std::string& key, node::Stage stage) {
+  const auto sought = [&](const node::Holding& holding) {
+    return holding.stage == stage && KeyIn(kNamespace, holding.key) == key;
+  };
+  std::vector<Program*> nodes;
+  for (Program& node : sim->nodes()) {
+    if (node.running() && std::ranges::any_of(node.node->store().List(), sought)) nodes.push_back(&node);
+  }
+  return nodes;
+}
+
+std::string Story::HeadCell(const std::string& key) {
+  return meta::keys::Head(ShardOf(StableHash(*QualifiedKey(kNamespace, key)), sim->shape().shards));
+}
+
+wire::LogHead Story::Head(const std::string& key) { return HeadAt(sim->ledger(), HeadCell(key)); }
+
+uint64_t Story::Total(uint64_t meta::Stats::*counter) {
+  uint64_t total = 0;
+  for (const Program& meta : sim->metas()) total += meta.running() ? meta.meta->stats().*counter : 0;
+  return total;
+}
+
+void Story::RestartMetas(Duration outage) {
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  if (outage > 0s) sim->RunFor(outage);
+  for (Program& meta : sim->metas()) sim->Start(meta);
+}
+
+void Story::MakeAbsent(Program& node) {
+  sim->Pause(node);
+  UntilAbsent();
+}
+
+void Story::MakeAbsentAndUnknown(Program& node) {
+  sim->Pause(node);
+  RestartMetas();
+  UntilAbsent();
+}
+
+void Story::UntilAbsent() {
+  for (uint32_t shard = 0; shard < sim->shape().shards; ++shard) {
+    Until([&] {
+      const wire::LogHead head = HeadAt(sim->ledger(), meta::keys::Head(shard));
+      return head.views_size() == 1 && head.absences_size() > 0;
+    });
+  }
+  sim->RunFor(2s);  // It has then also been silent for a lease.
+}
+
+Program& Story::PutOnAbsentNode(const std::string& key) {
+  Put(key, /*replicas=*/1);
+  Program& holder = *Holders(key).at(0);
+  MakeAbsent(holder);
+  return holder;
+}
+
+void Story::NextLogWrite(const std::string& key, LedgerService::Mishap mishap, Duration delay) {
+  sim->ledger().fate = [head = HeadCell(key), next = LedgerService::Fate{mishap, delay}](
+                           const ledger::Transaction& transaction) mutable {
+    const bool logs = std::ranges::count(transaction.writes, head, &ledger::Cell::key) > 0;
+    return logs ? std::exchange(next, {}) : LedgerService::Fate{};
+  };
 }
 
 void Story::Cut(int one, int other) {
@@ -72,8 +149,20 @@ void Story::Until(const std::function<bool()>& condition) {
   EXPECT_TRUE(sim->RunUntil(condition)) << "the story did not get this far";
 }
 
+Program& Story::UntilHalfPrepared(const std::string& key) {
+  Until([&] { return !NodesWith(key, node::Stage::kPrepared).empty(); });
+  return *NodesWith(key, node::Stage::kSealed).at(0);
+}
+
 void Story::UntilDecided(const std::string& key) {
-  Until([&] { return Owner(key).meta->stats().commits > 0; });
+  Until([&, before = Total(&meta::Stats::commits)] { return Total(&meta::Stats::commits) > before; });
+  EXPECT_EQ(NodesWith(key, node::Stage::kPrepared).size(), 2);
+}
+
+Program& Story::UntilHalfCommitted(const std::string& key) {
+  UntilDecided(key);
+  Until([&] { return NodesWith(key, node::Stage::kPrepared).size() == 1; });
+  return *NodesWith(key, node::Stage::kPrepared).at(0);
 }
 
 }  // namespace rangewell::sim

@@ -33,6 +33,18 @@ class Story : public testing::TestWithParam<int> {
   const Tenure& Latest(const std::string& key) { return sim->truth().history().Latest(key); }
   std::vector<Program*> Holders(const std::string& key) { return sim->truth().HoldersOf(Latest(key)); }
 
+  // The running nodes that have the key in this stage.
+  std::vector<Program*> NodesWith(const std::string& key, node::Stage stage);
+  Program& NodeOtherThan(const Program& node) { return sim->nodes()[&node == &sim->nodes()[0] ? 1 : 0]; }
+  // The ledger's key for the head of the log of the key's shard, and what the ledger now has there.
+  std::string HeadCell(const std::string& key);
+  wire::LogHead Head(const std::string& key);
+  // One of their counters, summed over the meta servers that are running.
+  uint64_t Total(uint64_t meta::Stats::*counter);
+
+  void Restart(Program& program) { sim->Kill(program), sim->Start(program); }
+  void RestartMetas(Duration outage = 0s);
+
   // Both ways, until Heal.
   void Cut(int one, int other = Obstacle::kAnywhere);
   void Cut(const Program& one, const Program& other) { Cut(one.id(), other.id()); }
@@ -42,16 +54,35 @@ class Story : public testing::TestWithParam<int> {
   void Slow(int from, int to, Duration delay) { cuts_.push_back(sim->network().Add({from, to, delay})); }
   void Heal();
 
+  // Pauses the node, and returns when it is in no view. From then on, changes to its keys log tombstones.
+  void MakeAbsent(Program& node);
+  // The same after a cold takeover. Nobody knows what the node holds, so every change logs a tombstone.
+  void MakeAbsentAndUnknown(Program& node);
+  // Puts the key on one node, and makes that absent.
+  Program& PutOnAbsentNode(const std::string& key);
+  void ExcuseDrop(const Program& node, const std::string& key) {
+    sim->truth().history().TenuresOf(key).back().behind_the_log = node.process;
+  }
+  // Decides the fate of the next transaction that writes to the log of the key's shard.
+  void NextLogWrite(const std::string& key, LedgerService::Mishap mishap, Duration delay = 0s);
+
   // Begins a story in which client 0 is cut off as its put of "k" lands, and client 1 reads and removes that.
   const Call& PutUnheardAndRemove();
 
   void Until(const std::function<bool()>& condition);
-  // Until the first put of the key has got as far as it can without any node having committed it.
+  // These three stop a put of two replicas that is under way, at one of its steps.
+  // One holder has prepared. Gives the other, which has not.
+  Program& UntilHalfPrepared(const std::string& key);
+  // Its owner has decided to commit it, and no holder has heard of that.
   void UntilDecided(const std::string& key);
+  // One holder has committed, so the object exists. Gives the other, which has only prepared.
+  Program& UntilHalfCommitted(const std::string& key);
 
   std::optional<Simulation> sim;
 
  private:
+  void UntilAbsent();
+
   std::vector<Network::ObstacleId> cuts_;
 };
 

@@ -132,7 +132,7 @@ TEST_P(Story, TheLedgerGoesAwayJustAfterATakeover) {
   EXPECT_FALSE(Put("k").yes);
 }
 
-// Its owner gives that attempt up, so the put must not count the replica, and the node must not keep it.
+// The object exists, but the put must not count that replica, so its writer makes another.
 TEST_P(Story, AReplicaIsPublishedUnheardAndThePutIsAcknowledgedWithoutIt) {
   Begin();
   const Call& put = sim->Put(0, "k", kSize, 30s);
@@ -140,9 +140,10 @@ TEST_P(Story, AReplicaIsPublishedUnheardAndThePutIsAcknowledgedWithoutIt) {
   Program& unheard = *Holders("k")[0];
   CutFromMetas(unheard);
   EXPECT_TRUE(sim->Await(put).yes);
-  ASSERT_EQ(Holders("k").size(), 2);
-  EXPECT_EQ(std::ranges::count(Holders("k"), &unheard), 0);
-  Program& one = *Holders("k")[0];
+  std::vector<Program*> heard = Holders("k");
+  std::erase(heard, &unheard);
+  ASSERT_EQ(heard.size(), 2);
+  Program& one = *heard[0];
   sim->Kill(one);
   sim->Start(one);
   sim->RunFor(1s);

@@ -24,7 +24,6 @@ void Stop(Simulation& sim, Program& twin) {
 
 }  // namespace
 
-#if 0  // CONVERT
 TEST_P(Story, ATwinOfALiveNodeCostsItNothing) {
   Begin();
   Put("k", /*replicas=*/1);
@@ -41,12 +40,12 @@ TEST_P(Story, ATwinOfALiveNodeCostsItNothing) {
   for (int i = 0; i < 10; ++i) {
     EXPECT_TRUE(Put(std::to_string(i), /*replicas=*/3).yes);
     EXPECT_EQ(sim->truth().TenuresOf(std::to_string(i)).size(), 1) << "it had to start again";
-    EXPECT_EQ(sim->records().Of(std::to_string(i)).size(), 1);
   }
+  for (const Program& meta : sim->metas())
+    EXPECT_EQ(meta.meta->stats().change_answers[wire::MISS], 0) << "a put was aborted";
   Stop(*sim, twin);
   EXPECT_CODE(Read("k", 1), kOk);
 }
-#endif
 
 TEST_P(Story, ATwinTakesNoDrainThatIsMeantForAStalledNode) {
   Begin();
@@ -89,7 +88,7 @@ TEST_P(Story, ARemoveTakesNoTwinsWordForADrop) {
   Put("k", /*replicas=*/1);
   Program& holder = *Holders("k")[0];
   sim->Kill(Another(*sim, holder));
-  sim->RunFor(40s);  // A new owner would wait for it under its old address, while that is in a registry.
+  sim->RunFor(40s);  // A new owner would wait for it under its old address, while that is in a view.
   EXPECT_CODE(Read("k", 1), kOk);
   for (const Program& meta : sim->metas()) Cut(Client(1), meta);
   CutFromMetas(holder);

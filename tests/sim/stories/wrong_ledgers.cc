@@ -1,7 +1,6 @@
-// A ledger that is not the pool's, or that gives back a damaged value, costs no object.
+// A ledger that is not the pool's, or that has been wiped, costs no object.
 #include <ranges>
 
-#include "base/ids.h"
 #include "stories/story.h"
 
 namespace rangewell::sim {
@@ -28,33 +27,6 @@ class LedgerStory : public Story {
       sim->Start(Client(1));
       Read(key, 1);
     }
-  }
-
-  void Damage(const std::string& cell, size_t offset, char bits) {
-    LedgerService::Contents contents = sim->ledger().contents();
-    contents.cells.at(cell).at(offset) ^= bits;
-    sim->ledger().Replace(std::move(contents));
-  }
-
-  void RestartMetasAfter(Duration outage) {
-    for (Program& meta : sim->metas()) sim->Kill(meta);
-    sim->RunFor(outage);
-    RestartMetas();
-  }
-
-  void Forget(LedgerService::Contents earlier) {
-    sim->ledger().new_log = false;
-    sim->ReplaceLedger(std::move(earlier));
-  }
-
-  // As when the loss is so short that other writes have made up for it before anyone looks.
-  void ForgetUnseen(LedgerService::Contents earlier) {
-    earlier.revision = sim->ledger().contents().revision;
-    Forget(std::move(earlier));
-  }
-
-  void RestartMetas() {
-    for (Program& meta : sim->metas()) RestartWith(meta, nullptr);
   }
 
   void TearDown() override {
@@ -133,7 +105,7 @@ TEST_P(LedgerStory, AStrayServerThatNoNodeDialsMisleadsNoClient) {
   Begin();
   LedgerService& copy = OtherLedger();
   copy.Replace(sim->ledger().contents());
-  if (GetParam() % 2 == 0) sim->ReplaceLedger({});  // The copy is then of an earlier pool.
+  if (GetParam() % 2 == 0) sim->RestoreLedger(copy.contents());  // The copy is then of an earlier pool.
   sim->RunFor(20s);
   ASSERT_TRUE(Put("k").yes && Put("untouched").yes);
   Program& stray = sim->metas()[1];
@@ -156,7 +128,7 @@ TEST_P(LedgerStory, ANewNodeIsNotTakenByAStrayServerThatAnswersFirst) {
   Begin({.metas = 3});
   LedgerService& earlier_pool = OtherLedger();
   earlier_pool.Replace(sim->ledger().contents());
-  sim->ReplaceLedger({});
+  sim->RestoreLedger(earlier_pool.contents());
   sim->RunFor(20s);
   ASSERT_TRUE(Put("k").yes);
   Program& stray = sim->metas()[2];
@@ -178,7 +150,7 @@ TEST_P(LedgerStory, ANodeThatHasJustStartedDoesNotProveAWrongLedgerThatIsSlowToA
   Until([&] { return !meta.running(); });
   LedgerService& earlier_pool = OtherLedger();
   earlier_pool.Replace(sim->ledger().contents());
-  sim->ReplaceLedger({});
+  sim->RestoreLedger(earlier_pool.contents());
   sim->Start(meta);
   ASSERT_TRUE(Put("k").yes);
 
@@ -253,14 +225,36 @@ TEST_P(LedgerStory, APoolThatTheNodesHaveLeftDoesNotComeBack) {
   sim->Pause(sleeper);
   const LedgerService::Contents last = sim->ledger().contents();
   const uint64_t pool = sim->Map().pool_id();
-  sim->ReplaceLedger({});
+  sim->RestoreLedger(last);
+  sim->RunFor(2s);
   EXPECT_TRUE(Put("other").yes);
   sim->ReplaceLedger(last);
   sim->Resume(sleeper);
-  sim->RunFor(20s);
+  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
+  EXPECT_EQ(Holders("other").size(), 2);
 
+  sim->RestoreLedger(last);  // Only an operator gives a pool another id.
+  sim->RunFor(20s);
   EXPECT_NE(sim->Map().pool_id(), pool);
   EXPECT_CODE(Read("k", 1, 10s), kMiss);
+}
+
+TEST_P(LedgerStory, AWipeCostsNoObjectAndBringsNoneBack) {
+  Begin({.shards = 1});
+  for (const char* key : {"k", "removed"}) Put(key, /*replicas=*/4);
+  Read("removed", 1);
+  Program& sleeper = sim->nodes()[1];
+  sim->Pause(sleeper);
+  ASSERT_TRUE(Remove("removed").yes && Put("new").yes);
+  const uint64_t pool = sim->Map().pool_id();
+  sim->ReplaceLedger({});
+  ExcuseDrop(sleeper, "k");
+  if (GetParam() % 2 == 0) RestartMetas(GetParam() > 4 ? 20s : 0s);
+  sim->Resume(sleeper);
+  for (int i = 0; i < 80; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("removed", 1, 100ms).ok());
+  EXPECT_EQ(sim->Map().pool_id(), pool);
+  for (const char* key : {"k", "new"}) EXPECT_CODE(Read(key, 1), kOk);
+  EXPECT_CODE(Read("removed", 1), kMiss);
 }
 
 // The backup is later than anything that the sleeper has heard of, and no server remembers either pool.
@@ -278,7 +272,7 @@ TEST_P(LedgerStory, ABackupOfAnEarlierPoolBringsNothingBackFromANodeThatSleptThr
       if (&node != &sleeper) sim->Kill(node);
     }
   }
-  sim->ReplaceLedger({});
+  sim->RestoreLedger({});
   RestartMetas();
   for (Program& node : sim->nodes()) sim->Start(node);
   ASSERT_TRUE(Put("other").yes);
@@ -291,23 +285,10 @@ TEST_P(LedgerStory, ABackupOfAnEarlierPoolBringsNothingBackFromANodeThatSleptThr
   sim->RunFor(GetParam() % 4 < 2 ? 0s : 8s);
   sim->Resume(sleeper);
   for (int i = 0; i < 60; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
+  sim->RestoreLedger(backup);  // Only an operator gives a pool another id.
+  sim->RunFor(2s);
   EXPECT_NE(sim->Map().pool_id(), pool);
   EXPECT_TRUE(Put("k").yes);
-}
-
-TEST_P(LedgerStory, ALedgerThatForgetsAWholePoolAsEveryServerFailsCostsNoObject) {
-  Begin();
-  Put("old");
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  sim->RunFor(3s);
-  Forget(earlier);
-  sim->RunFor(20s);
-  ASSERT_TRUE(Put("new").yes);
-  for (Program& meta : sim->metas()) sim->Kill(meta);
-  Forget(earlier);
-  RestartMetas();
-  sim->RunFor(30s);
-  for (const char* key : {"old", "new"}) EXPECT_CODE(Read(key, 1, 10s), kOk);
 }
 
 // On even seeds the pool's own nodes are away as well. On the others it knows nothing of the sleeper's pool.
@@ -321,14 +302,14 @@ TEST_P(LedgerStory, ANodeOfAnEarlierPoolThatWakesAsTheServersRestartEndsNoPool) 
   sim->Pause(sleeper);
   for (Program& meta : sim->metas()) sim->Kill(meta);
   if (!away) each_other_node([&](Program& node) { sim->Kill(node); });
-  sim->ReplaceLedger({});
+  sim->RestoreLedger({});
   RestartMetas();
   each_other_node([&](Program& node) { sim->Start(node); });
   ASSERT_TRUE(Put("k").yes);
   const uint64_t pool = sim->Map().pool_id();
 
   if (away) each_other_node([&](Program& node) { sim->Pause(node); });
-  RestartMetasAfter(15s);
+  RestartMetas(15s);
   sim->Resume(sleeper);
   sim->RunFor(15s);
   each_other_node([&](Program& node) { sim->Resume(node); });
@@ -337,7 +318,7 @@ TEST_P(LedgerStory, ANodeOfAnEarlierPoolThatWakesAsTheServersRestartEndsNoPool) 
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 
-// A known issue. When it is fixed this fails, and should then expect a new pool.
+// This cannot be won: the ledger has forgotten a remove, and every node that knew of it is gone.
 TEST_P(LedgerStory, ABackupOfAnEarlierPoolIsStillServedIfEveryNodeOfTheLaterOneIsGone) {
   Begin({.metas = 1});
   Put("k", /*replicas=*/1);
@@ -347,7 +328,7 @@ TEST_P(LedgerStory, ABackupOfAnEarlierPoolIsStillServedIfEveryNodeOfTheLaterOneI
   sim->RunFor(2s);
   const LedgerService::Contents backup = sim->ledger().contents();
   const uint64_t pool = sim->Map().pool_id();
-  sim->ReplaceLedger({});
+  sim->RestoreLedger({});
   RestartMetas();
   ASSERT_TRUE(Put("other").yes);
   ASSERT_TRUE(Remove("k").ok());
@@ -365,14 +346,14 @@ TEST_P(LedgerStory, ABackupOfAnEarlierPoolIsStillServedIfEveryNodeOfTheLaterOneI
   sim->RestoreLedger(backup);  // As it should have been, before the checks read the key.
 }
 
-TEST_P(LedgerStory, AClientAndANodeThatSleepThroughTwoWipesJoinTheThirdPool) {
+TEST_P(LedgerStory, AClientAndANodeThatSleepThroughTwoReplacementsJoinTheThirdPool) {
   Begin();
   Put("k", /*replicas=*/1);
   Read("k", 1);
   Program& sleeper = *Holders("k")[0];
   sim->Pause(sleeper);
   for (int wipes = 0; wipes < 2; ++wipes) {
-    sim->ReplaceLedger({});
+    sim->RestoreLedger({});
     RestartMetas();  // So that nobody remembers the pool before.
     EXPECT_TRUE(Put("k").yes);
   }
@@ -381,687 +362,37 @@ TEST_P(LedgerStory, AClientAndANodeThatSleepThroughTwoWipesJoinTheThirdPool) {
   Until([&] { return sleeper.node->store().List().empty(); });
 }
 
-TEST_P(LedgerStory, AFlippedBitInTheMapCostsNothing) {
+TEST_P(LedgerStory, ANodeThatSleepsThroughTwoWipesAndNoChangeKeepsItsObjects) {
   Begin();
-  Put("k");
-  const uint64_t pool = sim->Map().pool_id();
-  for (Program& meta : sim->metas()) sim->Kill(meta);
-  Damage(meta::keys::kMap, GetParam(), 2);  // The pool's id.
-  RestartMetas();
-  EXPECT_CODE(Read("k", 1, 10s), kOk);
-  EXPECT_EQ(sim->Map().pool_id(), pool);
-}
-
-TEST_P(LedgerStory, AMapThatIsBeyondRepairIsWrittenAgainFromMemory) {
-  Begin();
-  Put("k");
-  const uint64_t pool = sim->Map().pool_id();
-  Damage(meta::keys::kMap, GetParam(), 0x5a);
-  sim->RunFor(1s);
-  RestartMetas();
-  EXPECT_CODE(Read("k", 1, 10s), kOk);
-  EXPECT_EQ(sim->Map().pool_id(), pool);
-}
-
-#if 0  // CONVERT
-TEST_P(LedgerStory, AFlippedBitInARecordCostsNothing) {
-  Begin();
-  Put("k");
-  Damage(RecordKey("k"), 7 * GetParam(), 1 << (GetParam() - 1));
-  RestartMetas();
-  sim->RunFor(15s);
+  Put("k", /*replicas=*/1);
+  Program& sleeper = *Holders("k")[0];
+  sim->Pause(sleeper);
+  for (int wipes = 0; wipes < 2; ++wipes) {
+    sim->ReplaceLedger({});
+    RestartMetas();
+    EXPECT_CODE(Read("absent", 0, 40s), kMiss);
+  }
+  sim->Resume(sleeper);
+  sim->RunFor(5s);
   EXPECT_CODE(Read("k", 1), kOk);
 }
-#endif
 
-#if 0  // CONVERT
-TEST_P(LedgerStory, ADamagedRecordIsNotRebuiltFromANodeThatSleptThroughARemove) {
+// The other nodes have restarted, so the servers find nobody who remembers the pool, and found another.
+TEST_P(LedgerStory, ANodeThatSleptThroughAWipeAndTheRestartOfAllOthersJoinsThemOnceItRestarts) {
   Begin();
-  Put("k", /*replicas=*/1);
-  Program& sleeper = *Holders("k")[0];
+  Program& sleeper = sim->nodes()[0];
   sim->Pause(sleeper);
-  Remove("k");
-  Put("k", /*replicas=*/1);
-  Program& holder = *Holders("k")[0];
-  sim->Kill(holder);
-  sim->Start(holder);
-  for (Program& meta : sim->metas()) sim->Kill(meta);
-  Damage(RecordKey("k"), 7 * GetParam(), 3);
-  sim->Resume(sleeper);
+  sim->ReplaceLedger({});
   RestartMetas();
-  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
-  EXPECT_TRUE(Put("k").yes);
-}
-#endif
-
-#if 0  // CONVERT
-TEST_P(LedgerStory, ARecordThatARemoveMissedSinceItsKeyWasDamagedIsNotRebuilt) {
-  Begin({.metas = 1});
-  Put("k", /*replicas=*/1 + GetParam() % 2);
-  DamageKeyOfRecord("k");
-  Program& sleeper = *Holders("k")[0];
-  sim->Pause(sleeper);
-  Remove("k");
-  RestartMetas();
+  for (Program& node : sim->nodes() | std::views::drop(1)) Restart(node);
+  ASSERT_TRUE(Put("k").yes);
+  if (GetParam() % 2 == 0) RestartMetas(15s);
   sim->Resume(sleeper);
-  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
-}
-#endif
-
-#if 0  // CONVERT
-TEST_P(LedgerStory, ARemovedRecordIsNotRebuiltFromARepairThatItsOwnerNeverHeardOf) {
-  Begin({.metas = 1, .network = {.link_bytes_per_second = 1'000'000}});
-  Put("k");
-  const Version version = Latest("k").version;
-  DamageKeyOfRecord("k");
-  sim->Drain(1, *Holders("k")[0], 100ms, [](const Status&) {});
-  const auto copying = [](Program& node) { return node.node->stats().unpublished > 0; };
-  Until([&] { return std::ranges::any_of(sim->nodes(), copying); });
-  Program& target = *std::ranges::find_if(sim->nodes(), copying);
-  CutFromMetas(target);
-  sim->RunFor(500ms);  // The copy takes 200 ms.
-  ASSERT_TRUE(target.Holds(version));
-  EXPECT_TRUE(Remove("k").yes);
-  RestartMetas();
-  sim->RunFor(4s);  // Until the node has hung up, or the order to drop the copy would still arrive.
-  Heal();
-  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1).ok());
-}
-#endif
-
-// No node is in step after that, so only the shard's sum can bear them out.
-#if 0  // CONVERT
-TEST_P(LedgerStory, ARecordThatIsMovedOrMisnamedCostsNothingAfterALongOutage) {
-  Begin({.shards = 1});
-  for (const char* key : {"k", "other"}) Put(key);
-  GetParam() % 2 == 0 ? MoveRecord("k") : DamageKeyOfRecord("k");
-  RestartMetasAfter(20s);
-  EXPECT_CODE(Read("k", 1, 10s), kOk);
-  EXPECT_FALSE(Put("k").yes);
-  RestartMetasAfter(20s);
-  EXPECT_CODE(Read("k", 1, 10s), kOk);
-}
-#endif
-
-#if 0  // CONVERT
-TEST_P(LedgerStory, ManyRecordsThatAreMovedCostNothingAtATakeover) {
-  Begin({.shards = 1});
-  for (const char* key : {"a", "b", "c"}) Put(key);
-  for (const char* key : {"a", "b", "c"}) MoveRecord(key);
-  RestartMetasAfter(0s);
-  for (const char* key : {"a", "b", "c"}) EXPECT_CODE(Read(key, 1, 10s), kOk);
-}
-#endif
-
-#if 0  // CONVERT
-TEST_P(LedgerStory, AMovedRecordIsNoReasonToBelieveANodeThatSleptThroughARemove) {
-  Begin({.shards = 1});
-  Put("removed", /*replicas=*/1);
-  Put("k", /*replicas=*/4);
-  Program& sleeper = *Holders("removed")[0];
-  if (GetParam() % 2 == 0) MoveRecord("removed");  // The remove then leaves it behind.
-  sim->Pause(sleeper);
-  Remove("removed");
-  MoveRecord("k");
-  RestartMetasAfter(0s);
-  sim->Resume(sleeper);
-  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("removed", 1, 100ms).ok());
-  EXPECT_CODE(Read("k", 1, 10s), kOk);
-}
-#endif
-
-// A known issue. When it is fixed this fails, and should then expect the objects.
-#if 0  // CONVERT
-TEST_P(LedgerStory, TwoRecordsOfAShardThatAreMovedStillCostTheirObjectsAfterALongOutage) {
-  Begin({.shards = 1});
-  for (const char* key : {"a", "b"}) Put(key);
-  for (const char* key : {"a", "b"}) MoveRecord(key);
-  sim->records().LedgerReplaced();  // So that the checks expect the loss too.
-  RestartMetasAfter(20s);
-  for (const char* key : {"a", "b"}) EXPECT_CODE(Read(key, 1, 20s), kMiss);
-}
-#endif
-
-TEST_P(LedgerStory, AFlippedBitInACountOfWritesEndsNoPool) {
-  Begin();
-  Put("k");
-  const wire::PoolMap map = sim->Map();
-  for (const wire::Member& member : map.members())
-    Damage(meta::keys::WriteCount(member.id()), GetParam() % 2 * 2, 1 << (GetParam() - 1) / 2);
-  sim->RunFor(1s);
-  EXPECT_TRUE(Put("new").ok());
-  EXPECT_EQ(sim->Map().pool_id(), map.pool_id());
-}
-
-// As when an etcd member votes with an old disk.
-TEST_P(LedgerStory, ALedgerThatForgetsItsLatestWritesCostsNoObjectAndBringsNoneBack) {
-  Begin();
-  for (const char* key : {"old", "removed", "replaced"}) Put(key, /*replicas=*/4);
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  Program& sleeper = sim->nodes()[GetParam() % 4];
-  sim->Pause(sleeper);
-  Remove("removed");
-  Remove("replaced");
-  Put("replaced");
-  Put("new");
-
-  sim->ledger().Close();
-  sim->RunFor(GetParam() * 500ms);
-  sim->ledger().new_log = false;
-  sim->ReplaceLedger(earlier);
-  sim->ledger().Reopen();
-  sim->Resume(sleeper);
-  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("removed", 1, 100ms).ok());
-  for (const char* key : {"old", "replaced", "new"}) EXPECT_CODE(Read(key, 1, 10s), kOk);
-  EXPECT_CODE(Read("removed", 1, 10s), kMiss);
-}
-
-TEST_P(LedgerStory, AnOwnerThatSleptThroughARemoveBringsNothingBackAfterTheLedgerForgetsIt) {
-  Begin();
-  Put("k", /*replicas=*/1);
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  Program& owner = Owner("k");
-  Program& heir = Standby("k");
-  Program& holder = *Holders("k")[0];
-  sim->RunFor(2s);
-  sim->Pause(owner);
-  sim->Pause(holder);
-  EXPECT_TRUE(Remove("k").ok());
-  sim->Kill(heir);
-  sim->ledger().new_log = false;
-  sim->ReplaceLedger(earlier);
-  sim->Resume(owner);
-  sim->Resume(holder);
-  for (int i = 0; i < 60; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
-}
-
-TEST_P(LedgerStory, ALossOfWritesThatTheRevisionDoesNotShowCostsNoObjectAndBringsNoneBack) {
-  Begin();
-  Put("removed", /*replicas=*/1);
-  Program& sleeper = *Holders("removed")[0];
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  sim->Pause(sleeper);
-  Remove("removed");
-  Put("new");
-  ForgetUnseen(earlier);
-  if (GetParam() % 2 == 0) sim->Put(0, "new", 100);  // In the others, the owner writes nothing more.
   sim->RunFor(20s);
-  RestartMetas();
-  sim->Resume(sleeper);
-  sim->RunFor(15s);
-  EXPECT_CODE(Read("new", 1, 10s), kOk);
-  EXPECT_CODE(Read("removed", 1, 10s), kMiss);
-}
-
-TEST_P(LedgerStory, AReplacedOwnerThatWakesAsTheLedgerForgetsTakesNothingFromItsSuccessor) {
-  Begin();
-  Put("k");
-  Program& sleeper = Owner("k");
-  Program& successor = Standby("k");
-  sim->Pause(sleeper);
-  Until([&] { return sim->OwnerOf("k") == &successor; });
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  sim->RunFor(GetParam() * 1s);
-  sim->Pause(successor);  // So that the sleeper is the first to join the new pool.
-  const uint64_t pool = sim->Map().pool_id();
-  LedgerService::Contents forgetful = earlier;
-  forgetful.revision = 1;
-  Forget(std::move(forgetful));
-  sim->Resume(sleeper);
-  Until([&] { return sim->Map().pool_id() != pool && sim->Map().members_size() == 1; });
-  sim->Resume(successor);
-  sim->RunFor(20s);
-  EXPECT_CODE(Read("k", 1, 10s), kOk);
-}
-
-TEST_P(LedgerStory, ALedgerThatForgetsAgainWhileTheNewPoolWaitsCostsNoObject) {
-  Begin();
-  Put("k");
-  LedgerService::Contents earlier = sim->ledger().contents();
-  sim->RunFor(3s);
-  Forget(earlier);
-  sim->RunFor(1s);
-  if (GetParam() % 2 == 0) earlier = sim->ledger().contents();  // In the others, it forgets the new pool.
-  sim->RunFor(1s + GetParam() * 500ms);
-  Forget(earlier);
-  sim->RunFor(20s);
-  EXPECT_CODE(Read("k", 1, 10s), kOk);
-}
-
-TEST_P(LedgerStory, ALedgerThatForgetsThatTheNewPoolHasSettledCostsNoObject) {
-  Begin();
-  Put("k");
-  LedgerService::Contents earlier = sim->ledger().contents();
-  sim->RunFor(3s);
-  Forget(earlier);
-  sim->RunFor(GetParam() * 1s);
-  earlier = sim->ledger().contents();
-  sim->RunFor(20s);
-  Forget(earlier);
-  sim->RunFor(20s);
-  EXPECT_CODE(Read("k", 1, 10s), kOk);
-}
-
-TEST_P(LedgerStory, ALedgerThatForgetsAgainJustBeforeTheNewPoolSettlesCostsNoObject) {
-  Begin({.shedding = GetParam() % 2 == 0});
-  Put("k");
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  sim->RunFor(3s);
-  Forget(earlier);
-  sim->RunFor(9s + GetParam() * 500ms);
-  Forget(earlier);
-  sim->RunFor(20s);
-  EXPECT_CODE(Read("k", 1, 10s), kOk);
-}
-
-TEST_P(LedgerStory, ALedgerThatForgetsAgainAsTheNodesJoinTheNewPoolCostsNoObject) {
-  Begin();
-  Put("k");
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  sim->RunFor(3s);
-  Forget(earlier);
-  Until([&] { return !sim->Map().settled(); });
-  Until([&] { return sim->Map().settled(); });
-  for (Program& node : sim->nodes()) sim->Pause(node);
-  sim->RunFor((1 << GetParam()) * 4ms);
-  Forget(earlier);
-  sim->RunFor(500ms);
-  for (Program& node : sim->nodes()) sim->Resume(node);
-  sim->RunFor(20s);
-  EXPECT_CODE(Read("k", 1, 10s), kOk);
-}
-
-#if 0  // CONVERT
-TEST_P(LedgerStory, AnHeirKeepsItsShardsUntilTheNodesHaveJoinedTheNewPool) {
-  Begin();
-  Program& newcomer = sim->metas()[1];
-  sim->Kill(newcomer);
-  constexpr int kKeys = 16;
-  for (int i = 0; i < kKeys; ++i) Put(std::to_string(i));
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  sim->RunFor(3s);
-  Forget(earlier);
-  sim->RunFor(5s);
-  sim->Start(newcomer);  // Half of the shards are due to be its own.
-  Until([&] { return sim->Map().settled(); });
-  ASSERT_EQ(sim->Map().members_size(), 2);
-  for (Program& node : sim->nodes()) sim->Pause(node);
-  const Instant latest = sim->now() + GetParam() * 100ms;
-  const auto handed_over = [](const wire::PoolMap::Shard& shard) { return shard.epoch() > 1; };
-  Until([&] { return sim->now() >= latest || std::ranges::any_of(sim->Map().shards(), handed_over); });
-  Forget(earlier);
-  sim->RunFor(500ms);
-  for (Program& node : sim->nodes()) sim->Resume(node);
-  sim->RunFor(20s);
-  for (int i = 0; i < kKeys; ++i) EXPECT_CODE(Read(std::to_string(i), 1, 10s), kOk);
-}
-#endif
-
-TEST_P(LedgerStory, AnHeirThatSleptThroughARemoveBringsNothingBackAfterASecondLoss) {
-  Begin();
-  Put("k", /*replicas=*/1);
-  Program& heir = Owner("k");
-  Program& successor = Standby("k");
-  Program& holder = *Holders("k")[0];
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  sim->RunFor(3s);
-  Forget(earlier);
-  sim->RunFor(4s + GetParam() * 1s);
-  sim->Pause(heir);
-  sim->Pause(holder);
-  EXPECT_TRUE(Remove("k").ok());
-  sim->Kill(successor);
-  Forget(earlier);
-  sim->Resume(heir);
-  sim->Resume(holder);
-  for (int i = 0; i < 60; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
-}
-
-TEST_P(LedgerStory, ALossOfWritesThatOnlyADeadOwnerCouldNoticeCostsNoObject) {
-  Begin({.metas = 1 + GetParam() % 2});
-  Put("old");
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  Put("k");
-  Program& owner = Owner("k");
-  sim->Kill(owner);
-  ForgetUnseen(earlier);
-  if (sim->metas().size() == 1) sim->Start(owner);
-  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_NE(Read("k", 1, 100ms).status.code(), Code::kMiss);
-  for (const char* key : {"old", "k"}) EXPECT_CODE(Read(key, 1, 10s), kOk);
-}
-
-#if 0  // CONVERT
-TEST_P(LedgerStory, ALossOfWritesThatOnlyADeadOwnerCouldNoticeUndoesNoRemove) {
-  Begin();
-  Put("k", /*replicas=*/1);
-  Program& sleeper = *Holders("k")[0];
-  Program& owner = Owner("k");
-  sim->Pause(sleeper);
-  std::optional<LedgerService::Contents> earlier;
-  sim->ledger().fate = [&](const ledger::Transaction& transaction) {
-    if (std::ranges::any_of(transaction.writes, [](auto& cell) { return KeyOfRecord(cell.key) == "k"; }))
-      earlier = sim->ledger().contents();
-    return LedgerService::Fate{};
-  };
-  ASSERT_TRUE(Remove("k").yes);
-  sim->ledger().fate = nullptr;
-  sim->Kill(owner);
-  ForgetUnseen(earlier.value());
-  sim->Resume(sleeper);
-  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
-  EXPECT_CODE(Read("k", 1, 10s), kMiss);
-}
-#endif
-
-TEST_P(LedgerStory, ALedgerThatForgetsAsEveryServerFailsCostsNoObjectAndBringsNoneBack) {
-  Begin();
-  for (const char* key : {"old", "removed", "replaced"}) Put(key, /*replicas=*/4);
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  Program& sleeper = sim->nodes()[GetParam() % 4];
-  sim->Pause(sleeper);
-  Remove("removed");
-  Remove("replaced");
-  Put("replaced");
-  Put("new");
-  for (Program& meta : sim->metas()) sim->Kill(meta);
-  Forget(earlier);
-  sim->RunFor(GetParam() * 500ms);
-  RestartMetas();
-  sim->Resume(sleeper);
-  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("removed", 1, 100ms).ok());
-  for (const char* key : {"old", "replaced", "new"}) EXPECT_CODE(Read(key, 1, 10s), kOk);
-  EXPECT_CODE(Read("removed", 1, 10s), kMiss);
-  EXPECT_EQ(Holders("old").size(), 4);
-}
-
-TEST_P(LedgerStory, ANodeKeepsNothingForAnEarlierPoolThatOnceInherited) {
-  Begin({.metas = 1});
-  const LedgerService::Contents first = sim->ledger().contents();
-  sim->RunFor(3s);
-  Forget(first);
-  sim->RunFor(20s);
-  ASSERT_TRUE(Put("k", /*replicas=*/1).yes);
-  Program& sleeper = *Holders("k")[0];
-  const LedgerService::Contents second = sim->ledger().contents();
-  sim->RunFor(3s);
-  Forget(second);
-  sim->RunFor(20s);
-  sim->Pause(sleeper);
-  ASSERT_TRUE(Remove("k").yes);
-  sim->Kill(sim->metas()[0]);
-  Forget(second);
-  RestartMetas();
-  sim->Resume(sleeper);
-  for (int i = 0; i < 60; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
-}
-
-TEST_P(LedgerStory, AHolderThatIsSilentAsTheNewPoolSettlesKeepsItsObjects) {
-  Begin({.metas = 1});
-  Put("k", /*replicas=*/1);
-  Program& holder = *Holders("k")[0];
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  sim->RunFor(3s);
-  Forget(earlier);
-  sim->RunFor(3s);
-  sim->Pause(holder);
-  sim->RunFor(12s);
-  sim->Resume(holder);
-  sim->RunFor(5s);
-  EXPECT_CODE(Read("k", 1, 10s), kOk);
-}
-
-// On even seeds the owner also fails, well over a lease into it.
-TEST_P(LedgerStory, AnInventoryThatTakesOverAMinuteCostsNoObject) {
-  Begin({.nodes = 1, .metas = 1, .replicas = 1, .shards = 1});
-  Put("k");
-  Program& node = sim->nodes()[0];
-  // Writes that have only begun are not listed, but they take their places in the messages, ahead of "k".
-  constexpr uint64_t kFillers = 48 * 1024;
-  for (uint64_t i = 1; i <= kFillers; ++i) ASSERT_TRUE(node.node->store().Begin("other/k", {0, i}, 0));
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  sim->RunFor(3s);
-  Forget(earlier);
-  Until([&] { return !sim->Map().settled(); });
-  Until([&] { return sim->Map().settled(); });
-  Slow(node.id(), sim->metas()[0].id(), 1800ms);
-  sim->RunFor(GetParam() % 2 == 0 ? 20s : 100s);
-  Heal();
-  if (GetParam() % 2 == 0) RestartMetasAfter(0s);
-  EXPECT_CODE(Read("k", 1, 20s), kOk);
-  for (uint64_t i = 1; i <= kFillers; ++i) node.node->store().Drop("other/k", {0, i});
-}
-
-// A new pool, in which one node's inventory is long and gets no further, since its stream keeps breaking.
-class StuckInventory : public LedgerStory {
- protected:
-  static constexpr uint64_t kFillers =
-      48 * 1024;  // They take their places in the messages, ahead of objects.
-
-  void SetUp() override {
-    Begin({.metas = 1, .shards = 1});
-    Put("k");
-    for (int i = 0; only_there_.size() < 3; ++i) {
-      Put(std::to_string(i), /*replicas=*/1);
-      if (Holders(std::to_string(i))[0] == &node()) only_there_.push_back(std::to_string(i));
-    }
-    for (uint64_t i = 1; i <= kFillers; ++i) ASSERT_TRUE(node().node->store().Begin("other/k", {0, i}, 0));
-    const LedgerService::Contents earlier = sim->ledger().contents();
-    sim->RunFor(3s);
-    Forget(earlier);
-    Until([&] { return !sim->Map().settled(); });
-    Until([&] { return sim->Map().settled(); });
-    Slow(node().id(), sim->metas()[0].id(), 1s);
-  }
-
-  void TearDown() override {
-    for (uint64_t i = 1; i <= kFillers; ++i) node().node->store().Drop("other/k", {0, i});
-    LedgerStory::TearDown();
-  }
-
-  void KeepBreakingFor(Duration span) {
-    const Duration period = GetParam() % 2 == 0 ? 4s : 1500ms;
-    for (int64_t left = span / period; left > 0; --left) {
-      sim->RunFor(period);
-      sim->network().ResetConnections(node().id(), 100);
-    }
-  }
-
-  Program& node() { return sim->nodes()[0]; }
-
-  std::vector<std::string> only_there_;
-};
-
-INSTANTIATE_TEST_SUITE_P(, StuckInventory, testing::Range(1, 9), testing::PrintToStringParamName());
-
-TEST_P(StuckInventory, DoesNotKeepTheShardClosed) {
-  KeepBreakingFor(180s);
-  EXPECT_CODE(Read("absent", 1), kMiss);
   EXPECT_CODE(Read("k", 1), kOk);
-  EXPECT_TRUE(sim->Await(sim->Put(0, "new", 100, 3s)).yes);
-}
-
-// On half the seeds the owner fails straight after the changes, and its successor must not believe the node.
-TEST_P(StuckInventory, CountsIfItArrivesLateButUndoesNoChange) {
-  const std::string kept = only_there_[0], removed = only_there_[1], replaced = only_there_[2];
-  const Call& remove = sim->Remove(0, removed, 60s);
-  while (!remove.ended() && !sim->violations().any()) KeepBreakingFor(4s);
-  EXPECT_TRUE(remove.ok());
-  EXPECT_TRUE(Remove(replaced).ok() && Put(replaced).yes);
-  EXPECT_NE(Read(kept, 1, 100ms).status.code(), Code::kMiss);
-  const bool fails = GetParam() > 4;
-  if (fails) RestartMetasAfter(0s);
-  Heal();
-  sim->RunFor(15s);
-  EXPECT_CODE(Read(removed, 1), kMiss);
-  EXPECT_CODE(Read(replaced, 1), kOk);
-  EXPECT_CODE(Read("k", 1), kOk);
-  if (!fails) EXPECT_CODE(Read(kept, 1), kOk);
-}
-
-TEST_P(LedgerStory, ALongInventoryThatMustBeginAgainCostsNoObject) {
-  Begin({.nodes = 1, .metas = 1, .replicas = 1, .shards = 1});
-  Put("k");
-  Program& node = sim->nodes()[0];
-  constexpr uint64_t kFillers = 96 * 1024;
-  for (uint64_t i = 1; i <= kFillers; ++i) ASSERT_TRUE(node.node->store().Begin("other/k", {0, i}, 0));
-  const LedgerService::Contents earlier = sim->ledger().contents();
+  Restart(sleeper);
   sim->RunFor(3s);
-  Forget(earlier);
-  Until([&] { return !sim->Map().settled(); });
-  Until([&] { return sim->Map().settled(); });
-  Slow(node.id(), sim->metas()[0].id(), 1800ms);
-  sim->RunFor(75s);
-  sim->network().ResetConnections(node.id(), 100);
-  sim->RunFor(75s);
-  Heal();
-  EXPECT_CODE(Read("k", 1, 20s), kOk);
-  for (uint64_t i = 1; i <= kFillers; ++i) node.node->store().Drop("other/k", {0, i});
-}
-
-// On even seeds the owner fails before it has written them all.
-#if 0  // CONVERT
-TEST_P(LedgerStory, ANewPoolTakesChangesWhileItWritesTheRecordsThatItHasRebuilt) {
-  Begin({.metas = 1, .shards = 256});
-  std::vector<std::string> keys;
-  for (int i = 0; keys.size() < 200; ++i) {
-    if (ShardOf(StableHash(fmt::format("sim/{}", i)), 256) == 0) keys.push_back(std::to_string(i));
-  }
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  for (const std::string& key : keys) Put(key);
-  sim->RunFor(3s);
-  Forget(earlier);
-  Until([&] { return !sim->Map().settled(); });
-  sim->ledger().fate = [](const ledger::Transaction& transaction) {
-    return LedgerService::Fate{.delay = transaction.urgent ? 0s : 300ms};
-  };
-  const auto unwritten = [&] {
-    return std::ranges::count(keys, "", [&](auto& key) { return RecordKey(key); });
-  };
-  const std::string removed = keys[0], replaced = keys[1];
-  EXPECT_FALSE(Put(keys[2]).yes);
-  EXPECT_TRUE(Remove(removed).yes && Remove(replaced).yes && Put(replaced).yes);
-  EXPECT_GT(unwritten(), 50);
-
-  if (GetParam() % 2 == 0) RestartMetasAfter(0s);
-  sim->ledger().fate = nullptr;
-  sim->RunFor(5s);
-  EXPECT_EQ(unwritten(), 1);
-  RestartMetasAfter(20s);
-  for (const std::string& key : keys)
-    EXPECT_EQ(Read(key, 1, 5s).status.code(), key == removed ? Code::kMiss : Code::kOk);
-}
-#endif
-
-// A known issue. When it is fixed this fails, and should then expect the object.
-#if 0  // CONVERT
-TEST_P(LedgerStory, AnOwnerThatFailsAfterLoadingForOverALeaseStillCostsANewPoolsObjects) {
-  Begin({.metas = 1, .shards = 1});
-  Put("k");
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  sim->RunFor(3s);
-  Forget(earlier);
-  sim->ledger().ignores = [](const ledger::Scan& scan) {
-    return scan.begin.starts_with(meta::keys::kRecords);
-  };
-  sim->RunFor(30s);
-  sim->ledger().ignores = nullptr;
-  RestartMetasAfter(0s);
-  EXPECT_CODE(Read("k", 1, 20s), kMiss);
-}
-#endif
-
-// A known issue. When it is fixed this fails, and should then expect the object.
-#if 0  // CONVERT
-TEST_P(LedgerStory, ARecordThatIsMovedStillCostsItsObjectIfItsHolderIsSilentAtTheTakeover) {
-  Begin({.shards = 1});
-  Put("k", /*replicas=*/1);
-  Program& holder = *Holders("k")[0];
-  MoveRecord("k");
-  sim->records().LedgerReplaced();  // So that the checks expect the loss too.
-  sim->Pause(holder);
-  RestartMetasAfter(0s);
-  sim->RunFor(20s);
-  sim->Resume(holder);
-  sim->RunFor(5s);
-  EXPECT_CODE(Read("k", 1, 20s), kMiss);
-}
-#endif
-
-TEST_P(LedgerStory, AnOwnerThatFailsAsItRebuildsAShardCostsNoObject) {
-  Begin();
-  Put("k");
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  sim->RunFor(3s);
-  Forget(earlier);
-  Until([&] { return !sim->Map().settled(); });
-  Until([&] { return sim->Map().settled(); });
-  sim->RunFor(GetParam() * GetParam() * 2ms);
-  sim->Kill(Owner("k"));
-  EXPECT_CODE(Read("k", 1, 20s), kOk);
-}
-
-// The node has confirmed its replica, but its owner has not heard that, and does not wait for it.
-TEST_P(LedgerStory, AReplicaOfAnAbortedPutIsNotTakenForAnObjectAfterTheLedgerForgets) {
-  Begin();
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  sim->RunFor(3s);
-  const Call& put = sim->Put(0, "k", kSize, 30s);
-  Until([&] { return !sim->truth().TenuresOf("k").empty() && !Holders("k").empty(); });
-  Program& holder = *Holders("k")[0];
-  const Version aborted = Latest("k").version;
-  CutFromMetas(holder);
-  ASSERT_TRUE(sim->Await(put).yes);
-  ASSERT_TRUE(Remove("k").yes);
-  sim->RunFor(1s);  // Until the node has hung up, or the order to drop it would still arrive.
-  ASSERT_TRUE(holder.Holds(aborted));
-  Forget(earlier);
-  Heal();
-  for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
-}
-
-TEST_P(LedgerStory, ALedgerThatForgetsAsAShardChangesHandsCostsNoObject) {
-  Begin();
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  sim->RunFor(3s);
-  Put("k");
-  Program& newcomer = Owner("k");
-  sim->Leave(newcomer);
-  Until([&] { return !newcomer.running(); });
-  sim->RunFor(1s);
-  sim->Start(newcomer);
-  Until([&] { return sim->OwnerOf("k") == &newcomer; });
-  Forget(earlier);  // One server has given the shard up, and the other has yet to read its records.
-  sim->RunFor(30s);
-  EXPECT_CODE(Read("k", 1, 10s), kOk);
-}
-
-// A known issue. When it is fixed this fails, and should then expect the object.
-TEST_P(LedgerStory, ALossOfWritesThatNoLiveProcessKnowsOfStillCostsItsObjects) {
-  Begin();
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  Put("k");
-  sim->Kill(Owner("k"));
-  for (Program& node : sim->nodes()) sim->Pause(node);
-  ForgetUnseen(earlier);
-  sim->RunFor(5s);
-  for (Program& node : sim->nodes()) sim->Resume(node);
-  sim->RunFor(20s);
-  EXPECT_CODE(Read("k", 1, 10s), kMiss);
-}
-
-// A known issue. When it is fixed this fails, and should then expect the object.
-TEST_P(LedgerStory, ALedgerThatForgetsAfterALongOutageStillCostsItsObjects) {
-  Begin();
-  const LedgerService::Contents earlier = sim->ledger().contents();
-  sim->RunFor(2s);
-  Put("k");
-  sim->ledger().Close();
-  sim->RunFor(15s);
-  sim->ledger().new_log = false;
-  sim->ReplaceLedger(earlier);
-  sim->ledger().Reopen();
-  sim->RunFor(30s);
-  EXPECT_CODE(Read("k", 1, 10s), kMiss);
+  EXPECT_TRUE(Put("new", /*replicas=*/4).yes);
 }
 
 }  // namespace
