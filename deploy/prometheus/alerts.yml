@@ -31,7 +31,13 @@ groups:
         expr: rangewell_meta_records_stalled == 1
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "The ledger takes no records from a meta server."}
+        annotations: {summary: "The ledger does not take a meta server's logs."}
+
+      - alert: RangewellChangesWait
+        expr: rangewell_meta_awaited_servers > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Changes wait for a silent meta server. `rangewell status` shows what to `rangewell forget`."}
 
       - alert: RangewellLedgerSlow
         expr: histogram_quantile(0.99, rate(rangewell_meta_ledger_wait_seconds_bucket[5m])) > 0.25

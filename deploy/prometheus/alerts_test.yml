@@ -73,7 +73,18 @@ tests:
         alertname: RangewellRecordsStalled
         exp_alerts:
           - exp_labels: {job: rangewell-ill, severity: page}
-            exp_annotations: {summary: "The ledger takes no records from a meta server."}
+            exp_annotations: {summary: "The ledger does not take a meta server's logs."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'rangewell_meta_awaited_servers{job="rangewell-ill"}', values: 1x90}
+      - {series: 'rangewell_meta_awaited_servers{job="rangewell-well"}', values: 0x90}
+    alert_rule_test:
+      - eval_time: 75m
+        alertname: RangewellChangesWait
+        exp_alerts:
+          - exp_labels: {job: rangewell-ill, severity: page}
+            exp_annotations: {summary: "Changes wait for a silent meta server. `rangewell status` shows what to `rangewell forget`."}
 
   - interval: 1m
     input_series:

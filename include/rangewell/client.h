@@ -105,6 +105,11 @@ class Client {
   Status CancelDrain(std::string_view node, Duration timeout = std::chrono::seconds(15));
   void CancelDrainAsync(std::string_view node, Duration timeout, Done<Status> done);
 
+  // Declares that the meta server or node at this address is dead, so that no change waits for it. If it
+  // still runs beyond a partition, readers there may see removed objects. Returns false if the pool counts on
+  // no such process, and kInvalid if the pool still hears it.
+  Result<bool> Forget(std::string_view address, ForgetOptions options = {});
+
   Result<PoolStatus> Describe(Duration timeout = std::chrono::seconds(2));
   void DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done);
   Counters counters() const;

@@ -48,8 +48,8 @@ struct ObjectRead {
 struct ReadOptions {
   Duration timeout = std::chrono::seconds(5);
 
-  // Use a cached placement even after its lease has run out, and so read on through an outage of the
-  // metadata, where other reads fail within 10 s. The gain in hits was not measured. It is off because the
+  // Read from a node even after its lease has run out, and so read on while no meta server runs,
+  // where other reads fail within 10 s. The gain in hits was not measured. It is off because the
   // read may then return a version that has been removed. Turn it on for keys that name their content. See
   // journal/engines-prefix-layer.md.
   bool accept_expired = false;
@@ -120,6 +120,11 @@ struct DrainOptions {
   std::function<void(const DrainProgress&)> on_progress = {};  // Called on a library thread.
 };
 
+struct ForgetOptions {
+  Duration timeout = std::chrono::seconds(15);
+  bool dry_run = false;  // Gives the same answer, and changes nothing.
+};
+
 // Totals since the client connected.
 struct Counters {
   uint64_t reads = 0;
@@ -185,6 +190,8 @@ struct PoolStatus {
   bool serving = false;
   std::vector<MetaStatus> metas;
   std::vector<NodeStatus> nodes;
+  // Silent meta servers that removes and puts of earlier keys wait for. See Client::Forget.
+  std::vector<std::string> awaited;
 };
 
 }  // namespace rangewell

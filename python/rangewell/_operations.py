@@ -219,7 +219,7 @@ def _read_whole(
     def left() -> float:
         return max(0.0, deadline - time.monotonic())
 
-    # Any size that this client knows will do for a try, which so needs no meta server while a lease lasts.
+    # Any size that this client knows will do for a try, which so needs no meta server.
     info = yield from stat(client, key, timeout, accept_expired=True, fail_fast=fail_fast)
     try:
         if version not in (None, info.version):

@@ -164,4 +164,12 @@ struct DrainCommand {
 };
 Status Drain(const PoolOptions& pool, const DrainCommand& command);
 
+// forget.cc
+
+struct ForgetCommand {
+  std::vector<std::string> addresses;
+  bool yes = false;
+};
+Status Forget(const PoolOptions& pool, const ForgetCommand& command);
+
 }  // namespace rangewell::cli

@@ -208,6 +208,11 @@ class CommandLine {
     drain->remove_option(drain->get_option("--timeout"));
     drain->add_option("--timeout", drain_.timeout, "Seconds to wait at most. The drain goes on regardless")
         ->transform(kSeconds);
+
+    CLI::App* forget = add("forget", "Declare silent processes dead, so that no change waits for them",
+                           [this] { return Forget(pool_, forget_); });
+    forget->add_option("ADDRESS", forget_.addresses, "As `status` shows them")->required()->default_str("");
+    forget->add_flag("--yes", forget_.yes, "Do not ask for confirmation");
   }
 
   void AddServerCommands() {
@@ -247,12 +252,16 @@ class CommandLine {
         ->transform(kCount)
         ->default_str("the pool's, at first 2");
     AddShedding(meta, meta_.config.shedding)->default_str("the pool's, at first on");
+    meta->add_option_function<double>(
+            "--outage-limit", [this](double seconds) { meta_.config.outage_limit = FromSeconds(seconds); },
+            "Seconds for which reads go on without the ledger, if more than 10")
+        ->transform(Kind(ParseSeconds, 0, 30 * 86400))
+        ->default_str("the pool's, at first 7200");
 
     CLI::App* init = Add(group, "init", "Found a pool in an empty ledger", [this] { return Init(init_); });
     AddLedger(init, init_.ledger, init_.shards);
     AddTls(init, "--tls", init_.tls, " for etcd");
-    init->add_flag("--replace", init_.replace,
-                   "After restoring the ledger from a backup: forget every object")
+    init->add_flag("--replace", init_.replace, "Begin a new, empty pool in place of the one that is there")
         ->transform(kSwitch);
     init->add_flag(
             "--just-created", init_.just_created,
@@ -261,7 +270,8 @@ class CommandLine {
         ->excludes("--replace");
     init->add_option("--timeout", init_.timeout, "Seconds to wait for the ledger")->transform(kSeconds);
     init->footer(
-        "An empty ledger may be a wiped one, so the pool serves 13 s after its first meta server starts.\n");
+        "An empty ledger may be a wiped one, so a new pool's meta servers first wait a few seconds for nodes "
+        "with objects.\n");
 
     CLI::App* guard = Add(group, "guard", "Start an etcd member once it cannot vote with an old disk",
                           [this] { return guard::RunEtcd(etcd_command_, note_, etcd_http_urls_); });
@@ -387,6 +397,7 @@ class CommandLine {
   bool watch_ = false;
   bool replace_ = false;
   DrainCommand drain_;
+  ForgetCommand forget_;
 };
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "cli/connect.h"
 #include "cli/stop_signals.h"
 #include "cli/units.h"
+#include "wire/fields.h"
 
 namespace rangewell::cli {
 namespace {
@@ -72,7 +73,9 @@ std::string Format(PoolStatus pool) {
   }
   return fmt::format("Pool {}: {}, {} shards, {} replicas by default\n", pool.pool_id,
                      pool.serving ? "serving" : "not fully serving", pool.shards, pool.replicas) +
-         Totals(pool) + Format(metas) + Format(nodes) + "\nNodes report once a second.\n";
+         Totals(pool) +
+         (pool.awaited.empty() ? "" : "\nChanges wait: " + wire::AdviceToForget(pool.awaited) + "\n") +
+         Format(metas) + Format(nodes) + "\nNodes report once a second.\n";
 }
 
 // On a terminal it replaces the last report, and is cut to fit. Elsewhere it follows it.

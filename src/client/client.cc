@@ -303,6 +303,10 @@ void Client::DrainAsync(std::string_view node, DrainOptions options, Done<Status
   impl_->engine.DrainAsync(node, /*cancel=*/false, std::move(options), std::move(done));
 }
 
+Result<bool> Client::Forget(std::string_view address, ForgetOptions options) {
+  return Await<Result<bool>>([&](auto done) { impl_->engine.ForgetAsync(address, options, done); });
+}
+
 Status Client::CancelDrain(std::string_view node, Duration timeout) {
   return Await<Status>([&](auto done) { CancelDrainAsync(node, timeout, done); });
 }

@@ -86,6 +86,7 @@ PoolStatus DescribeOperation::Combine() const {
                     .shards = static_cast<uint32_t>(map_.shards_size())};
   std::map<std::string, NodeStatus> nodes;
   std::set<std::set<std::string_view>> views_of_nodes_up;
+  std::set<std::string> awaited;
   uint32_t served = 0;
   for (int index = 0; index < map_.members_size(); ++index) {
     MetaStatus& meta = status.metas.emplace_back(MetaStatus{.address = map_.members(index).address()});
@@ -98,6 +99,7 @@ PoolStatus DescribeOperation::Combine() const {
     meta.single_copy = description->single_copy();
     meta.repairs = description->repairs();
     meta.lookups = description->lookups();
+    awaited.insert(description->awaited_servers().begin(), description->awaited_servers().end());
     status.replicas = description->default_replicas();
     if (wire::Fingerprint(description->map()) == wire::Fingerprint(map_)) served += meta.shards;
     std::set<std::string_view> up;
@@ -113,6 +115,7 @@ PoolStatus DescribeOperation::Combine() const {
     views_of_nodes_up.insert(std::move(up));
   }
   for (auto& [address, node] : nodes) status.nodes.push_back(std::move(node));
+  status.awaited.assign(awaited.begin(), awaited.end());
   status.serving = Balanced(map_) && served == status.shards && views_of_nodes_up.size() == 1;
   return status;
 }

@@ -6,6 +6,7 @@
 #include "base/values.h"
 #include "client/describe_operation.h"
 #include "client/drain_operation.h"
+#include "client/forget_operation.h"
 #include "client/put_many_operation.h"
 #include "client/put_operation.h"
 #include "client/read_operation.h"
@@ -248,6 +249,17 @@ void Engine::DrainAsync(std::string_view node, bool cancel, DrainOptions options
   call->Guard(options.on_progress);
   Launch(*context_, call, *context_->lanes.front(), [&] {
     return std::make_unique<DrainOperation>(*context_, address->ToString(), cancel, std::move(options), call);
+  });
+}
+
+void Engine::ForgetAsync(std::string_view process, ForgetOptions options, Done<Result<bool>> done) {
+  const Result<HostAndPort> address = ParseAddress(process);
+  if (!address.ok()) return Reject(address.status(), std::move(done));
+  const auto call = NewCall<Result<bool>>(
+      Now() + Bounded(options.timeout),
+      Status(Code::kTimeout, "not every meta server has answered. Ask again"), std::move(done));
+  Launch(*context_, call, *context_->lanes.front(), [&] {
+    return std::make_unique<ForgetOperation>(*context_, address->ToString(), options.dry_run, call);
   });
 }
 

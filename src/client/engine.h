@@ -43,6 +43,7 @@ class Engine {
                  Done<std::vector<Result<ObjectInfo>>> done);
   void RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done);
   Status Touch(const std::vector<std::string>& chain);
+  void ForgetAsync(std::string_view process, ForgetOptions options, Done<Result<bool>> done);
   void DrainAsync(std::string_view node, bool cancel, DrainOptions options, Done<Status> done);
   void DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done);
   Counters counters() const;

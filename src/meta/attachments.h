@@ -25,6 +25,7 @@ struct Attachment {
   // These two are as it reported them.
   bool has_prepared = false;
   Stamp synced;
+  bool leased = false;  // It has said that it has a lease from this attachment.
 
   uint32_t serial = 0;  // No other attachment at this server has the same.
   Time asked;

@@ -79,6 +79,12 @@ void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
   if (state == Copy::kHeld) copy.failed = false;
 }
 
+bool Catalog::TakesPuts(NodeId node) const {
+  const Attachment& attachment = tenure_.attachments()[node];
+  return attached(node) ||
+         (attachment.state == Attachment::kListing && attachment.leased && index().Knows(node));
+}
+
 bool Catalog::IsUnlisted(const Copy& copy) const {
   const Attachment& attachment = tenure_.attachments()[copy.node];
   if (attachment.state == Attachment::kSynced) return copy.attachment != attachment.serial;
@@ -169,6 +175,7 @@ Catalog::Unheard Catalog::UnheardOf(const Entry* entry) const {
   if (entry == nullptr) return unheard;
   for (const Copy& copy : entry->copies) {
     if (copy.state == Copy::kGone || attached(copy.node)) continue;
+    if (entry->phase == Entry::kPreparing && copy.state == Copy::kOrdered && TakesPuts(copy.node)) continue;
     if (copy.state == Copy::kRelay) {
       unheard.leased |= tenure_.views().PlaceOf(copy.node) == Views::kMember;
     } else {

@@ -70,6 +70,8 @@ class Catalog {
   // A node is attached from the end of its inventory until its stream closes. Only then are all its copies
   // known for certain.
   bool attached(NodeId node) const { return tenure_.attachments().StateOf(node) == Attachment::kSynced; }
+  // One that has kept its lease through a warm takeover takes new keys while its inventory is under way.
+  bool TakesPuts(NodeId node) const;
   void NoteAttachmentChanged() { survey_.good_until = kLongAgo; }
 
   // The node is up. `on_verdict`, if there is one, is given the entry that the order was about, if it is

@@ -24,6 +24,7 @@ bool NodeReports::TakeReplica(NodeId node, const wire::Inventory::Item& item) {
   // A writer chooses its versions, and can give one to other bytes or to a later put.
   const bool same = entry != nullptr && entry->version == version && entry->digest == item.digest() &&
                     (!entry->described || entry->origin.stamp == origin.stamp);
+  if (same && IsListed(*entry, node)) return true;  // It was put after this inventory began.
   const bool took_effect = entry != nullptr && entry->described && entry->phase != Entry::kPreparing;
   const bool prepared = item.state() == wire::Inventory::PREPARED;
   if (prepared && !(same && took_effect) && !tombstones.Commits(item.key(), origin.stamp)) return false;

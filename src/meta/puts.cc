@@ -82,7 +82,7 @@ wire::Message Puts::Choose(const wire::Place& place, size_t replicas, const std:
     kept.push_back(node);
   }
   auto allowed = [&](const NodeInfo& node) {
-    return catalog_.attached(node.id) && std::ranges::count(place.avoid(), node.address()) == 0 &&
+    return catalog_.TakesPuts(node.id) && std::ranges::count(place.avoid(), node.address()) == 0 &&
            (entry == nullptr || !HasPartIn(*entry, node.id));
   };
   const size_t missing = replicas - std::min(replicas, entry != nullptr ? CountDomains(kept) : kept.size());
@@ -162,7 +162,7 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, const Re
   std::set<std::string_view> domains;
   for (const std::string& address : commit.holders()) {
     NodeInfo* node = services_.roster.Find(address);
-    if (node == nullptr || !catalog_.attached(node->id) || !domains.insert(node->pulse.domain()).second) {
+    if (node == nullptr || !catalog_.TakesPuts(node->id) || !domains.insert(node->pulse.domain()).second) {
       return respond(wire::VerdictMessage(wire::RETRY, "the node " + address + " can no longer be used"));
     }
     holders.push_back(node->id);
@@ -195,7 +195,7 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, const Re
 std::vector<uint32_t> Puts::AttachmentsOf(const std::vector<NodeId>& holders) const {
   std::vector<uint32_t> serials;
   for (NodeId node : holders)
-    serials.push_back(catalog_.attached(node) ? catalog_.tenure().attachments()[node].serial : 0);
+    serials.push_back(catalog_.TakesPuts(node) ? catalog_.tenure().attachments()[node].serial : 0);
   return serials;
 }
 
@@ -257,7 +257,7 @@ void Puts::CommitAll(const PutPtr& put) {
     committed&& slow ? ConfirmAll(put) : GoLive(put, committed);
   });
   for (NodeId node : put->holders) {
-    const bool ordered = catalog_.attached(node) && entry->CopyOn(node)->state == Copy::kOrdered;
+    const bool ordered = catalog_.TakesPuts(node) && entry->CopyOn(node)->state == Copy::kOrdered;
     ordered ? catalog_.Order(node, wire::Order::COMMIT, *entry, WhenCommitted(node, count)) : count(false);
   }
 }

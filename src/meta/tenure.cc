@@ -76,6 +76,7 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
       break;
     default:
       attachment.mark_held = report.mark_held();
+      attachment.leased = attachment.state >= Attachment::kReported && report.view_held() != 0;
       attachment.view_held = std::max(attachment.view_held, report.view_held());
       if (!log_.awaits_witnesses()) return true;
   }

@@ -1,0 +1,68 @@
+# The nodes are the only truth
+
+## The problem
+
+Every key had a record in the ledger, so two truths had to agree. Each fix for a ledger that was rolled back, copied or damaged had added a mechanism (sums, salvage,
+witnesses, registries, proofs, moves, past pools), and the audit still lost 93 objects in four scenarios. A stranger's node, a node that had slept and a volume that was mounted
+late each emptied a pool. A pool ended at 4.1 million objects, where a takeover took 52 s, and at about 27,000 puts a second. Every read stopped 10 s after etcd did.
+
+## Two paths, both built
+
+| | Mend the records | No records |
+| --- | --- | --- |
+| The three scripts that emptied a pool | No harm | No harm |
+| A wiped ledger | Needs `init --replace`, and empties the pool | Costs no object |
+| A stale copy of the ledger after a long outage | Still empties the pool | Costs only the shards of nodes that missed a lost change |
+| Reads without etcd | 10 s | Two hours |
+| Limit on objects | etcd's quota | The meta servers' memory |
+
+The first was built as a fallback, in case the second did not work in time. It is commit `1d09ae8`, merged without effect so that its code stays in the history.
+[docs/architecture.md](../docs/architecture.md#metadata) describes the second.
+
+## Where the code differs from the plan
+
+The plan came with an exhaustive model of one shard. **None of these differences has been put into that model.** They have met only the simulator and real processes.
+
+| Difference | Why |
+| --- | --- |
+| It went in at once, and not with the records and the index side by side | Keeping both consistent would have been a third design, to be thrown away. The checker was [rebuilt first](checker-without-records.md), on the old code, so it had no part in the new one |
+| A mark has its views without their member lists, and says only whether this node is in each | 600 members in each of 256 marks on each of 600 nodes is 92 million entries. A repaired log then counts a view's members as they name themselves, which can only delay its closing |
+| The epoch is in the log, and not in the pool's map | A lapse then takes a new epoch without a swap of the map, which all servers contend for |
+| The roster is keyed by *seat*: address, kernel and network namespace | A provable restart is then the same entry with a new incarnation, and needs no rule of its own |
+| Lists of nodes are cells that the shards share, by hash | Otherwise one node's joining rewrites 256 lists |
+| A repair or relay is ordered only after the standby has heard of it. A node drops its relays when its lease lapses | Relays then need no tombstones |
+| `init --replace` gives a new id and a generation from the wall clock. A server that finds its ledger empty founds the id that it remembers | Nodes must tell an operator's new pool from a wiped ledger, and only the first may empty them |
+| A node that has objects but is not on a trusted roster drops the shard | Changes left no tombstones for it |
+| A server that was just fed by the last owner, or whose pool never had a log, does not wait 4 s for nodes | Otherwise every rolling restart stalls puts for 4 s, and `rangewell up` takes that long |
+| A slow standby is dropped from the view only when a change has waited 200 ms for it | Dropping it whenever it was silent made the next takeover cold for nothing |
+| Of two copies of a ledger, nodes obey the servers that serve more nodes | "Stay with the first" left the nodes divided for good when both started together |
+| An owner keeps a shard while it is waiting out a silent node's lease | A server that crashed every 7 s got its shards back each time, so no wait of 11 s ever ended |
+| After a warm takeover, a node that kept its lease takes new keys before its inventory has ended | Inventories take time in proportion to the objects. Removes, and puts of keys that it is listed for, still wait |
+
+## What the simulator found on the way
+
+- A new field of `Sync` had no entry in the table of limits, so no standby ever followed.
+- Two views that were logged in one entry had the same id, so a poll of one counted for the other.
+- A node's report of a damaged replica could come before any holder's report of the object, and was then taken for an eviction.
+- A remove's retry was answered before the standby had heard. After a takeover a second remove found the version too, and both returned true.
+- A stranger's node that had fallen silent kept a server disowned.
+- Each lapse of an owner began the repairs' grace again.
+- `init --replace` was undone if the ledger was wiped before the new pool had settled.
+
+## One change to the checker
+
+A put is now two rounds, and its holders commit one after another. The checker used to want an instant at which all replicas were readable. It now wants an instant at which all were complete,
+and each to have been readable before the acknowledgement. In return its excuse for a node that was away for over 10 minutes is gone.
+
+## What cannot be won
+
+- The ledger forgets a remove, every node that had its mark is silent or has restarted, and a holder that was away returns.
+- Two copies of a ledger have owners that hear no node in common.
+
+Each looks exactly like a pool whose other nodes have died, whose objects must be served. etcd's guard keeps both rare.
+
+## Not built
+
+- An inventory still passes over the node's whole store, 1,024 replicas at a time, once for each server that asks.
+- `put_many` still runs each put's rounds separately.
+- A server that joins within 1.75 s of the only other one's leaving is refused by the nodes for that long, and logs that it is disowned.
