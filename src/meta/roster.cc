@@ -41,11 +41,15 @@ Time Roster::UnheardForALeaseAt(const NodeInfo& node) const {
   return std::max(silent_since + kLease, informed_since() + kSilenceLimit);
 }
 
+// It ends a second before the node counts as down, so that the other servers' word is in by then.
+bool Roster::Hears(const NodeInfo& node) const {
+  return node.up() && loop_.Now() < node.channel->last_heard() + 2 * kPulseInterval;
+}
+
 wire::Heard Roster::Heard() const {
   wire::Heard heard;
   for (const NodeInfo& node : nodes_) {
-    if (!node.up() || loop_.Now() >= node.channel->last_heard() + 2 * kPulseInterval) continue;
-    heard.add_nodes(node.name_hash);
+    if (Hears(node)) heard.add_nodes(node.name_hash);
   }
   return heard;
 }
@@ -55,7 +59,8 @@ void Roster::HeardElsewhere(const wire::Heard& nodes) {
   std::erase_if(heard_elsewhere_, [&](const auto& heard) { return now >= heard.second + kLease; });
   for (uint64_t name : nodes.nodes()) {
     const auto known = by_name_hash_.find(name);
-    if ((known == by_name_hash_.end() || !nodes_[known->second].up()) && heard_elsewhere_.size() < kMaxNodes)
+    if ((known == by_name_hash_.end() || !Hears(nodes_[known->second])) &&
+        heard_elsewhere_.size() < kMaxNodes)
       heard_elsewhere_[name] = now;
   }
 }

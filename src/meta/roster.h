@@ -137,6 +137,7 @@ class Roster {
   void Answered(NodeInfo& node, uint64_t order, wire::Verdict& verdict);
 
  private:
+  bool Hears(const NodeInfo& node) const;
   Time informed_since() const;
   void AwardAddress(const std::string& address);
 
