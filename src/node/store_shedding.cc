@@ -124,9 +124,12 @@ void Store::Shed(const std::string& address, const std::set<Version>& kept, Time
     auto& asked = keepers_.at(address).asked;
     if (asked.empty()) return;
     Replica& spare = asked.front();
+    const auto& cause = spare.offered_for;
+    const bool needed =
+        cause && !(cause->cause == Arrival::kRepair && FindPublished(cause->version) != nullptr);
     if (!kept.contains(spare.holding.version) || hooks_.now() >= good_until) {
       Doubt(spare);
-    } else if (!spare.offered_for || spare.object.use_count() > 1) {
+    } else if (!needed || spare.object.use_count() > 1) {
       EndOffer(spare);
     } else {
       ++stats_.sheds;
