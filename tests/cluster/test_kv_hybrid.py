@@ -11,7 +11,13 @@ from rangewell import kv
 FULL = kv.Group(kv.Layout("model", "uint8", 2, 8, 4, packing="full"), 4)
 WINDOW = kv.Group(kv.Layout("model", "uint8", 3, 8, 4, packing="window"), 4, reach=31)
 RECURRENT = kv.Group(kv.Layout("model", "uint8", 1, 101, 1, packing="recurrent"), 8, reach=1)
-MODELS = {"window": [WINDOW], "mixed": [FULL, WINDOW], "all": [FULL, WINDOW, RECURRENT]}
+CHUNKED = kv.Group(kv.Layout("model", "uint8", 3, 8, 4, packing="chunked"), 4, reach=31, chunked=True)
+MODELS = {
+    "window": [WINDOW],
+    "mixed": [FULL, WINDOW],
+    "chunked": [FULL, CHUNKED],
+    "all": [FULL, WINDOW, RECURRENT],
+}
 
 
 def prompt_of(tokens: list[int]) -> kv.Prompt:
@@ -94,6 +100,24 @@ def test_a_group_that_loses_its_state_fails_the_load_and_moves_the_hit_back(pool
     into = [kv.Tensors(list(state_of(group, tokens, []))) for group in engine.groups]
     assert engine.cache.load(hit, into, timeout=PATIENCE) == 0
     assert engine.resume(tokens).tokens == 80
+
+
+def test_a_chunk_needs_only_its_own_blocks():
+    assert [list(CHUNKED.blocks_needed(tokens)) for tokens in (8, 32, 40)] == [[0, 1], [], [8, 9]]
+
+
+@pytest.mark.parametrize("lost", [0, 1])
+def test_with_only_full_attention_a_load_keeps_what_every_group_has(pool, lost):
+    indexer = kv.Group(kv.Layout("model", "uint8", 2, 3, 4, packing="indexer"), 4)
+    engine, tokens = Engine(pool, [FULL, indexer]), list(range(160))
+    engine.save(tokens, 80)
+    engine.save(tokens, 160)
+    hit = engine.match(tokens)
+    assert pool.remove(hit.matches[engine.groups[lost].layout].pieces[-1].key)
+    into = [state_of(group, tokens, []) for group in engine.groups]
+    assert engine.cache.load(hit, [kv.Tensors(list(each)) for each in into], timeout=PATIENCE) == 80
+    for group, loaded in zip(engine.groups, into, strict=True):
+        assert np.array_equal(loaded[:, :20], state_of(group, tokens[:80], [80]))
 
 
 @pytest.mark.parametrize("groups", [[FULL], *MODELS.values()], ids=["full", *MODELS])

@@ -34,6 +34,16 @@ _KINDS = {
         "GptOssConfig",
         {"head_dim": 64, "sliding_window": 128, "num_local_experts": 4, "num_experts_per_tok": 2},
     ),
+    "llama": ("LlamaConfig", {"num_key_value_heads": 4}),
+    "llama4": (
+        "Llama4TextConfig",
+        {
+            "head_dim": 64,
+            "attention_chunk_size": 512,
+            "intermediate_size_mlp": 512,
+            "interleave_moe_layer_step": 9,
+        },
+    ),
     "deepseek": (
         "DeepseekV2Config",
         {
@@ -102,10 +112,23 @@ def _write_llava(folder: Path) -> None:
     ).save_pretrained(folder)
 
 
+def _write_eagle(folder: Path) -> None:
+    """A draft model for "llama"."""
+    config = transformers.LlamaConfig(**_COMMON | _KINDS["llama"][1] | {"num_hidden_layers": 1})
+    config.architectures = ["LlamaForCausalLM"]
+    config.save_pretrained(folder)
+    tensors = transformers.LlamaModel(config).state_dict()
+    del tensors["norm.weight"], tensors["layers.0.input_layernorm.weight"]
+    tensors["fc.weight"] = torch.randn(config.hidden_size, 2 * config.hidden_size) * config.initializer_range
+    safetensors.torch.save_file(tensors, folder / "model.safetensors", {"format": "pt"})
+
+
 def write(kind: str, folder: str) -> None:
     torch.manual_seed(0)
     if kind == "llava":
         return _write_llava(Path(folder))
+    if kind == "eagle":
+        return _write_eagle(Path(folder))
     name, options = _KINDS[kind]
     model = transformers.AutoModelForCausalLM.from_config(getattr(transformers, name)(**_COMMON | options))
     for name, weights in model.named_parameters():

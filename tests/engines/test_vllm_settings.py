@@ -36,6 +36,7 @@ def start(config, spec=FULL):
         ({"pool": "a:1", "load_timeot": 1}, "unknown keys.*load_timeot"),
         ({"pool": "a:1", "load_timeout": "1s"}, "load_timeout.*like 2.0"),
         ({}, "RANGEWELL_POOL"),
+        ({"pool": "a:1", "shared_tp_size": 0}, "shared_tp_size.*at least 1"),
     ],
 )
 def test_a_bad_setting_is_refused(llama, monkeypatch, settings, advice):
@@ -74,6 +75,14 @@ def test_so_is_a_draft_model_where_a_blocks_hash_does_not_cover_its_state(llama)
     config.speculative_config.method = "eagle"
     with pytest.raises(ValueError, match=r"draft model before vLLM 0\.36"):
         start(config)
+
+
+def test_a_size_to_share_must_suit_the_engine_and_the_model(llama):
+    sharing = {"kv_connector_extra_config": {"pool": "a:1", "shared_tp_size": 3}}
+    with pytest.raises(ValueError, match="must be a multiple of this engine's size, 2"):
+        start(config_of(llama, sharing, tensor_parallel_size=2))
+    with pytest.raises(ValueError, match="can't divide the state of recurrent layers"):
+        start(config_of(llama, sharing), specs.MambaSpec(128, ((4,),), (torch.float32,)))
 
 
 def test_offloading_may_not_take_the_connectors_place(llama):

@@ -10,8 +10,8 @@ import pytest
 
 from engines.pool_site import SETTINGS
 from engines.server import running
-from engines.support import edit_slightly, random_tokens, write_adapter
-from engines.vllm_server import CPU_RELEASE, NEWEST_RELEASE, VllmServer, environment_for
+from engines.support import damage, edit_slightly, random_tokens, write_adapter
+from engines.vllm_server import CPU_RELEASE, NEWEST_RELEASE, Completion, VllmServer, environment_for
 from known.harm import known_issue, promise
 
 pytestmark = pytest.mark.timeout(900)
@@ -89,7 +89,9 @@ def test_so_is_code_that_finds_the_weights_without_asking_the_worker(llama, clus
     promise("loaded after the change: 0\n" in output, "it loaded the state of its old weights")
 
 
-def test_an_adapter_that_is_retrained_at_the_same_path(llama, settings, tmp_path):
+def test_an_adapter_is_shared_by_its_weights_though_it_is_retrained_at_the_same_path(
+    llama, cluster, settings, tmp_path
+):
     adapter = tmp_path / "adapter"
     with running(
         *(
@@ -101,16 +103,33 @@ def test_an_adapter_that_is_retrained_at_the_same_path(llama, settings, tmp_path
     ) as (first, second, plain):
         prompt = random_tokens("adapter", 600)
 
-        def answer(server: VllmServer) -> list[int]:
-            server.post("/v1/load_lora_adapter", lora_name="tuned", lora_path=str(adapter))
-            return server.submit(prompt, model="tuned").tokens
+        def answer(server: VllmServer, name: str) -> Completion:
+            server.post("/v1/load_lora_adapter", lora_name=name, lora_path=str(adapter))
+            return server.submit(prompt, model=name)
 
         write_adapter(adapter, seed=0)
-        old = answer(first)
-        first.empty_own_cache()  # So its saves have ended.
+        old = answer(first, "tuned")
+        assert old.saved() == [512]
         write_adapter(adapter, seed=1)
-        assert answer(second) == answer(plain) != old
-        assert second.log.count("does not use the pool for requests with a LoRA adapter") == 1
+        new = answer(second, "tuned")
+        assert new.tokens == answer(plain, "tuned").tokens != old.tokens
+        assert (new.loaded(), new.saved()) == ([], [512])
+
+        assert answer(first, "shared").saved() == [512]
+        hit = answer(second, "shared")
+        assert (hit.tokens, hit.loaded(), hit.saved()) == (new.tokens, [512], [0])
+        with cluster.connect() as pool:
+            damage(pool, hit.logged(r"matched \d+ tokens, ending in (\S+),")[0])
+        second.empty_own_cache()
+        assert second.submit(prompt, model="shared").tokens != new.tokens
+
+        # An engine has room for one adapter, so both now read "tuned" again. One finds it changed.
+        for server, loaded in [(second, 512), (first, 0)]:
+            server.empty_own_cache()
+            again = server.submit(prompt, model="tuned")
+            assert (again.tokens, sum(again.loaded())) == (new.tokens, loaded)
+        assert first.submit(prompt, model="tuned").tokens == new.tokens
+        assert "stopped using the pool for the adapter tuned" in first.log
         assert first.submit(prompt).saved() == second.submit(prompt).loaded() == [512]
 
 

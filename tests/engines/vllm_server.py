@@ -23,10 +23,19 @@ _request_numbers = itertools.count()
 CPU_RELEASE, NEWEST_RELEASE = "0.32", "0.36"
 
 
-def environment_for(release: str, folder: Path) -> dict[str, str]:
+def environment_for(release: str, folder: Path, *, interpreted: bool = False) -> dict[str, str]:
     """The variables that make `import vllm` give that release. It may write in `folder`."""
     if release == CPU_RELEASE:
         return {}
+    if interpreted:
+        # The model runner that GPUs use, which alone can run a draft model. Triton's interpreter is slow, but
+        # needs no patch. With no device visible, vLLM accepts a Triton that has no driver.
+        return {
+            "PYTHONPATH": str(Path(sys.prefix, "vllm-newest")),
+            "VLLM_TARGET_DEVICE": "cpu",
+            "TRITON_INTERPRET": "1",
+            "CUDA_VISIBLE_DEVICES": "",
+        }
     path = [Path(sys.prefix, "vllm-newest"), *with_plugin(folder, "vllm.general_plugins", "vllm_newest")]
     return {
         "PYTHONPATH": os.pathsep.join(map(str, path)),
@@ -44,6 +53,7 @@ class VllmServer(Server):
         settings: dict | None,
         *options: str,
         connector: dict | None = None,
+        interpreted: bool = False,
         variables: dict[str, str] | None = None,
     ) -> None:
         """`connector` replaces Rangewell's, and its `settings`. With neither, the engine has no connector."""
@@ -65,7 +75,7 @@ class VllmServer(Server):
             "VLLM_CPU_OMP_THREADS_BIND": "nobind",
             "TORCHDYNAMO_DISABLE": "1",  # Or the first request for logprobs compiles for half a minute.
             "VLLM_HOST_IP": "127.0.0.1",
-            **environment_for(release, Path(self._folder.name)),
+            **environment_for(release, Path(self._folder.name), interpreted=interpreted),
             **(variables or {}),
         }
         http = httpx.Client(

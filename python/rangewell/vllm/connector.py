@@ -18,12 +18,11 @@ from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.outputs import KVConnectorOutput
 from vllm.v1.request import Request
 
-from rangewell import kv
 from rangewell.vllm import in_process, metrics, pauses, releases
-from rangewell.vllm.identity import group_of, model_of
+from rangewell.vllm.identity import model_of
 from rangewell.vllm.media import Media
 from rangewell.vllm.messages import Part, Reports, Transfers
-from rangewell.vllm.pages import as_pages, by_shape
+from rangewell.vllm.parts import parts_of, refuse_unshareable
 from rangewell.vllm.scheduler import SchedulerSide
 from rangewell.vllm.settings import FULL, Settings, recompute_failed_loads, refuse_unsupported
 from rangewell.vllm.watch import watched_weights
@@ -46,6 +45,7 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
         self._settings = Settings.parse(given, "kv_connector_extra_config")
         self._groups = releases.cache_groups(kv_cache_config)
         refuse_unsupported(vllm_config, self._groups)
+        refuse_unshareable(vllm_config, self._settings, self._groups)
         recompute_failed_loads(vllm_config)
         self._recorder = metrics.Recorder()
         self._failed_pages: set[int] = set()
@@ -79,7 +79,7 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
         super().bind_kv_cache_manager(kv_cache_manager)
         self._media = Media(self._vllm_config)
         self._parts: dict[int, tuple[Part, ...]] = {}
-        self._early_requests: list[Request] = []
+        self._early: dict[str, Request] = {}  # Requests that wait until the workers have next reported.
         pauses.watch()
         in_process.step_for_saves(kv_cache_manager)
         releases.keep_block_size(self._vllm_config)
@@ -88,8 +88,8 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
         """It is another connector's."""
 
     def on_new_request(self, request: Request) -> None:
-        if self._scheduler is None:
-            self._early_requests.append(request)
+        if self._scheduler is None or not self._scheduler.can_name(request):
+            self._early[request.request_id] = request
         else:
             self._scheduler.request_arrived(request)
 
@@ -99,7 +99,9 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
     def get_num_new_matched_tokens(
         self, request: Request, num_computed_tokens: int
     ) -> tuple[int | None, bool]:
-        tokens = self._scheduler.tokens_to_load(request, num_computed_tokens) if self._scheduler else None
+        if self._scheduler is None or request.request_id in self._early:
+            return None, False
+        tokens = self._scheduler.tokens_to_load(request, num_computed_tokens)
         return tokens, bool(tokens)  # Every load is asynchronous.
 
     def update_state_after_alloc(
@@ -111,6 +113,7 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
     def request_finished_all_groups(
         self, request: Request, block_ids: tuple[list[int], ...]
     ) -> tuple[bool, None]:
+        self._early.pop(request.request_id, None)
         if self._scheduler is not None:
             self._scheduler.request_ended(request, block_ids)
         return False, None  # A save holds its pages itself.
@@ -120,7 +123,9 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
         return self.request_finished_all_groups(request, (block_ids,))
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Transfers:
-        return self._scheduler.step(scheduler_output) if self._scheduler else Transfers(wants_parts=True)
+        transfers = self._scheduler.step(scheduler_output) if self._scheduler else Transfers()
+        transfers.wants_parts = self._scheduler is None or bool(self._early)
+        return transfers
 
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
         reports = connector_output.kv_connector_worker_meta or Reports()
@@ -128,10 +133,10 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
             self._start_scheduler(reports)
         if self._scheduler is not None:
             self._scheduler.hear(reports, connector_output.finished_recving or set())
-            for request in self._early_requests:
-                if not request.is_finished():
+            if reports.parts:
+                for request in self._early.values():
                     self._scheduler.request_arrived(request)
-            self._early_requests.clear()
+                self._early.clear()
 
     def has_pending_push_work(self) -> bool:
         """The engine then goes on stepping, and so hears from the workers."""
@@ -166,15 +171,12 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
         config, cache = self._vllm_config, self._kv_cache_config
         self._weights = watched_weights()
         model = model_of(config, self._settings, self._weights)
-        parts = {}
-        for table, group in enumerate(self._groups):
-            layers = {name: kv_caches[name] for name in group.layer_names if group.stored}
-            for pages in by_shape(as_pages(layers, cache.num_blocks)):
-                part = Part(group_of(config, model, group, pages, cache.kv_tp_replicas), table)
-                parts[part] = kv.PagedMemory(list(pages.values()))
-        stage = get_pp_group().rank_in_group
-        rank = stage * config.parallel_config.tensor_parallel_size + get_tensor_model_parallel_rank()
+        rank = get_tensor_model_parallel_rank()
+        parts = parts_of(config, self._settings, model, cache, kv_caches, rank)
+        rank += get_pp_group().rank_in_group * config.parallel_config.tensor_parallel_size
         self._worker = WorkerSide(self._settings, rank, parts, self._weights, self._recorder)
+        if config.lora_config is not None:
+            self._worker.adapters.watch()
 
     def bind_connector_metadata(self, connector_metadata: Transfers) -> None:
         super().bind_connector_metadata(connector_metadata)

@@ -11,6 +11,7 @@ from vllm.v1.request import Request
 from rangewell import kv
 from rangewell.kv.link import Link
 from rangewell.kv.throttle import ThrottledLog
+from rangewell.vllm.adapters import Adapter
 from rangewell.vllm.costs import Costs
 from rangewell.vllm.messages import Load, Part
 from rangewell.vllm.metrics import Recorder
@@ -30,6 +31,7 @@ _MATCH_FAILED = "Rangewell could not match a prompt, so it will be computed"
 class _Lookup:
     began: float
     usable_tokens: int
+    adapter: Adapter | None
     hit: concurrent.futures.Future[kv.Hit]
     local_tokens: int = 0  # What the engine held itself, when it last asked.
 
@@ -66,7 +68,9 @@ class Loads:
             if prompt.ids:
                 began = time.monotonic()
                 hit = self._threads.submit(self._match, request.request_id, prompt, began)
-                self._lookups[request.request_id] = _Lookup(began, tokens, hit)
+                self._lookups[request.request_id] = _Lookup(
+                    began, tokens, self._prompts.adapter_of(request), hit
+                )
 
     def may_load(self, request: Request) -> bool:
         return request.request_id in self._lookups
@@ -104,7 +108,7 @@ class Loads:
         self._costs.load_began(request, tokens)
         hit = dataclasses.replace(lookup.hit.result(), tokens=start + tokens)
         timeout = self._policy.timeout(tokens)
-        self._unsent.append(Load(request.request_id, hit, list(page_ids), start, timeout))
+        self._unsent.append(Load(request.request_id, hit, list(page_ids), start, timeout, lookup.adapter))
 
     def forget(self, request: Request) -> None:
         self._lookups.pop(request.request_id, None)

@@ -5,6 +5,7 @@ import dataclasses
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorMetadata, KVConnectorWorkerMetadata
 
 from rangewell import kv
+from rangewell.vllm.adapters import Adapter
 
 
 @dataclasses.dataclass(frozen=True)
@@ -22,6 +23,7 @@ class Load:
     page_ids: list[list[int]]  # For each table, the page of each block.
     start: int  # The tokens that the engine holds itself.
     timeout: float
+    adapter: Adapter | None = None
 
 
 @dataclasses.dataclass
@@ -32,6 +34,7 @@ class Save:
     checkpoints: list[int]
     ranks: list[int]  # Of several workers with the same state, only one stores it.
     number: int = 0  # A request may be saved several times.
+    adapter: Adapter | None = None
 
 
 @dataclasses.dataclass
@@ -54,6 +57,7 @@ class Reports(KVConnectorWorkerMetadata):
     copied: list[int] = dataclasses.field(default_factory=list)
     ended: list[int] = dataclasses.field(default_factory=list)
     stopped: bool = False  # The weights may have changed.
+    adapters: list[Adapter] = dataclasses.field(default_factory=list)  # Loaded since the last report.
 
     def aggregate(self, other: "Reports") -> "Reports":
         return Reports(
@@ -61,4 +65,5 @@ class Reports(KVConnectorWorkerMetadata):
             copied=self.copied + other.copied,
             ended=self.ended + other.ended,
             stopped=self.stopped or other.stopped,
+            adapters=self.adapters + other.adapters,
         )

@@ -4,12 +4,10 @@ import dataclasses
 import sys
 from collections.abc import Callable
 
-from vllm.logger import init_logger
 from vllm.v1.request import Request
 
 from rangewell import kv
-
-_log = init_logger("vllm.rangewell")
+from rangewell.vllm.adapters import Adapter, Adapters
 
 
 @dataclasses.dataclass
@@ -19,13 +17,11 @@ class Prompts:
     lookahead: int = 0  # A draft model's state at one token depends on so many later ones.
     known_tokens: Callable[[Request], int] = lambda _: sys.maxsize  # See `Media.known_tokens`.
     stopped: bool = False
+    adapters: Adapters = dataclasses.field(default_factory=Adapters)
 
     def usable_tokens(self, request: Request, tokens: int) -> int:
         """Of the request's first so many. The last is always computed, since its logits are needed."""
-        if request.lora_request is not None:
-            # vLLM names an adapter by its path, and reads that again whenever the adapter has left its
-            # memory, even in the middle of a request. So nobody can say which weights a request will meet.
-            _log.warning_once("Rangewell does not use the pool for requests with a LoRA adapter")
+        if request.lora_request is not None and self.adapter_of(request) is None:
             return 0
         # A streaming session drops a token at the end of each turn, which a draft model has by then seen.
         if self.stopped or (request.resumable and self.lookahead):
@@ -36,4 +32,8 @@ class Prompts:
         # vLLM's hashes already cover the tenant's cache_salt, images and embeddings.
         step = self.block_tokens // self.hash_tokens
         hashes = request.block_hashes[step - 1 : tokens // self.hash_tokens : step]
-        return kv.Prompt.from_hashes(hashes, self.block_tokens)
+        adapter = self.adapter_of(request)
+        return kv.Prompt.from_hashes(hashes, self.block_tokens, adapter=adapter.digest if adapter else "")
+
+    def adapter_of(self, request: Request) -> Adapter | None:
+        return self.adapters.find(request.lora_request)

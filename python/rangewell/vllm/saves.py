@@ -170,7 +170,8 @@ class Saves:
             prompt = self._prompts.prompt_of(request, checkpoints[-1])
             # The same ones each time, since a worker keeps a request's saves in order.
             ranks = [equals[hash(request.request_id) % len(equals)] for equals in self._equal_ranks]
-            save = Save(request.request_id, prompt, page_ids, checkpoints, ranks, next(self._numbers))
+            number, adapter = next(self._numbers), self._prompts.adapter_of(request)
+            save = Save(request.request_id, prompt, page_ids, checkpoints, ranks, number, adapter)
             self._checkpoints.hold(page_ids)
             self._pending[save.number] = _Pending(save, self._workers, self._workers)
             self._pending_of[request.request_id] += 1

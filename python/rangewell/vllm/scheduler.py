@@ -54,6 +54,10 @@ class SchedulerSide:
     def is_transferring(self) -> bool:
         return self._pauses.must_wait or len(self.saves) > 0
 
+    def can_name(self, request: Request) -> bool:
+        """False if the workers have yet to tell of its adapter."""
+        return request.lora_request is None or self._prompts.adapters.knows(request.lora_request)
+
     def request_arrived(self, request: Request) -> None:
         if self._role.is_kv_consumer:
             self.loads.start_match(request)
@@ -88,6 +92,7 @@ class SchedulerSide:
         self.loads.ended(ended_loads)
         self._pauses.loads_ended(ended_loads)
         self.saves.hear(reports)
+        self._prompts.adapters.note(reports.adapters)
         # The workers already refuse every load and save then. This spares requests the attempt.
         self._prompts.stopped |= reports.stopped
         self._recorder.record_use(self._identity, not (self._prompts.stopped or self.loads.suspended))

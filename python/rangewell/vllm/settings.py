@@ -22,9 +22,17 @@ class Settings(settings.Settings):
     # off because a short prefix can be quicker to compute than to load. Turn it on where compute is dearer
     # than waiting, or to test the loads. See journal/engines-vllm-connector.md.
     always_load: bool = False
+    # Stores attention heads in so many shares, so engines of all tensor-parallel sizes that divide it hit
+    # each other. It is off because each share is a chain of objects to look up and read. Turn it on where
+    # prefill and decode engines differ in size. See journal/engines-vllm-parallelism.md.
+    shared_tp_size: int = 1
     handoff_timeout: float = 1.0
     max_pending_saves: int = 256
     threads: int = 4
+
+    def __post_init__(self) -> None:
+        if self.shared_tp_size < 1:
+            raise ValueError(f'"shared_tp_size" must be at least 1, not {self.shared_tp_size}')
 
 
 def recompute_failed_loads(config: VllmConfig) -> None:

@@ -15,7 +15,7 @@ from vllm.v1.worker.worker_base import WorkerWrapperBase
 from rangewell.kv.weights import Weights
 from rangewell.vllm.loading import weights
 
-# Requests with a LoRA adapter never use the pool, so changes of adapters don't matter.
+# Adapters are watched in adapters.py.
 _HARMLESS = """
     rank device check_health synchronize_device profile checkpoint_prepare checkpoint_restore
     compile_or_warm_up_model determine_available_memory update_max_model_len notify_kv_cache_ready

@@ -13,6 +13,7 @@ from rangewell import kv
 from rangewell.kv.link import Link, seconds_until
 from rangewell.kv.throttle import ThrottledLog
 from rangewell.kv.weights import Weights
+from rangewell.vllm.adapters import WatchedAdapters
 from rangewell.vllm.messages import Load, Part, Reports, Save
 from rangewell.vllm.metrics import Recorder
 from rangewell.vllm.settings import Settings
@@ -35,6 +36,7 @@ class WorkerSide:
         recorder: Recorder,
     ) -> None:
         self.groups = tuple(part.group for part in parts)
+        self.adapters = WatchedAdapters()
         self._parts = parts
         self._settings = settings
         self._rank = rank
@@ -54,15 +56,16 @@ class WorkerSide:
     def start_load(self, load: Load) -> None:
         if not self._parts:  # A stage of a pipeline may keep no state.
             return self._end_load(load, load.hit.tokens)
-        if self._weights.trusted:
-            with self._warnings.guard(_LOAD_FAILED):
+        with self._warnings.guard(_LOAD_FAILED):
+            self.adapters.read_again(load.adapter)
+            if self._is_right(load):
                 self._loaders.submit(self._load, load, self._states(load.page_ids), time.monotonic())
                 return
         self._end_load(load, load.start)
 
     def start_save(self, save: Save) -> None:
         # A save that has begun may go on when the weights change, since its pages were computed before.
-        if self._weights.trusted and self._rank in save.ranks:
+        if self._is_right(save) and self._rank in save.ranks:
             with self._warnings.guard(_SAVE_FAILED):
                 earlier = self._last_saves.get(save.request_id)
                 self._last_saves[save.request_id] = self._savers.submit(
@@ -76,19 +79,23 @@ class WorkerSide:
         """Each comes with the token at which its request can be resumed."""
         ended = [self._ended_loads.get() for _ in range(self._ended_loads.qsize())]
         # The weights may have changed while a load was under way.
-        return [(load, good if self._weights.trusted else load.start) for load, good in ended]
+        return [(load, good if self._is_right(load) else load.start) for load, good in ended]
 
     def take_reports(self, *, with_parts: bool = False) -> Reports:
         # In this order, so that no save is reported as ended before it is as copied.
         ended = [self._ended_saves.get() for _ in range(self._ended_saves.qsize())]
         copied = [self._copied_saves.get() for _ in range(self._copied_saves.qsize())]
         parts = {self._rank: tuple(self._parts)} if with_parts else {}
-        return Reports(parts, copied, ended, stopped=not self._weights.trusted)
+        return Reports(parts, copied, ended, not self._weights.trusted, self.adapters.take_news())
 
     def close(self) -> None:
         self._loaders.shutdown(cancel_futures=True)
         self._savers.shutdown()  # Those of the last requests may be waiting. Each has its deadline.
         self._link.close()
+
+    def _is_right(self, transfer: Load | Save) -> bool:
+        """Whether the weights are still those that its keys name."""
+        return self._weights.trusted and self.adapters.is_unchanged(transfer.adapter)
 
     def _states(self, page_ids: list[list[int]]) -> list[kv.State]:
         """Call this on the model's thread, so that copies are ordered after the model's work."""
