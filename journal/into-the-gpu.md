@@ -87,3 +87,8 @@ name no version (1), and going on with a save after giving the pages back (1).
 The kernel assembles with CUDA 13.0's `ptxas` for `sm_90`, and its machine code was read. The driver's constants were compared with
 `cuda.h` by the compiler. The pipeline's tests also passed through `cuda_device.cc`, against a throw-away library with the driver's
 prototypes that copied in host memory. That found no bug, and says nothing of how a real driver behaves.
+
+## Two more tries for a GPU
+
+For 0.2.0 a machine with an H200 was asked for twice, 46 minutes apart, with the tests and the benchmark packed. None was free, so this code has still never run on a GPU.
+A refused registration is now logged and counted. Only the stand-in driver has shown that.
