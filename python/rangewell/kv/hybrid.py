@@ -157,14 +157,14 @@ class HybridCache:
                     else self._match_window(group, prompt, tokens, known, deadline)
                 )
                 stored[group] += self._caches[group].save(
-                    _prompt_for(group, prompt, tokens),
+                    prompt_for(group, prompt, tokens),
                     state,
                     match=match,
                     timeout=deadline - time.monotonic(),
                     on_copied=on_copied if last else None,
                 )
         for tokens in checkpoints if self._windows else ():
-            marks = _prompt_for(self._index, prompt, tokens)
+            marks = prompt_for(self._index, prompt, tokens)
             self._caches[self._index].save(
                 marks, Tensors([bytes(marks.tokens)]), timeout=deadline - time.monotonic()
             )
@@ -188,17 +188,17 @@ class HybridCache:
             match = self._match(group, prompt, start, tokens, deadline)
             if match.blocks > needed.start:
                 return match
-        return Match(group.layout, _prompt_for(group, prompt, tokens), (), needed.start)
+        return Match(group.layout, prompt_for(group, prompt, tokens), (), needed.start)
 
     def _match(self, group: Group, prompt: Prompt, first_block: int, tokens: int, deadline: float) -> Match:
         return self._caches[group].match(
-            _prompt_for(group, prompt, tokens),
+            prompt_for(group, prompt, tokens),
             start=first_block * group.layout.block_tokens,
             timeout=deadline - time.monotonic(),
         )
 
 
-def _prompt_for(group: Group, prompt: Prompt, tokens: int) -> Prompt:
+def prompt_for(group: Group, prompt: Prompt, tokens: int) -> Prompt:
     """The first `tokens` in the group's blocks. Ids are chained, so a block's last id stands for it all."""
     step, rest = divmod(group.block_tokens, prompt.block_tokens)
     if rest:

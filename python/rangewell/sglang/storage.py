@@ -27,6 +27,7 @@ from rangewell.kv.throttle import ThrottledLog
 from rangewell.sglang import host
 from rangewell.sglang.chains import Chains
 from rangewell.sglang.deadlines import LoadDeadlines
+from rangewell.sglang.events import Events
 from rangewell.sglang.identity import model_of
 from rangewell.sglang.metrics import Metrics
 from rangewell.sglang.tails import Tails
@@ -44,6 +45,7 @@ Transfer: TypeAlias = Callable[[Chains, float], int]
 @dataclasses.dataclass(frozen=True)
 class Settings(settings.Settings):
     ignore_settings: list[str] = dataclasses.field(default_factory=list)
+    local_node: str = ""
 
 
 class RangewellStorage(HiCacheStorage):
@@ -69,6 +71,7 @@ class RangewellStorage(HiCacheStorage):
         self._weights = watched_weights()
         config.extra_config["interface_v1"] = 1  # SGLang then names pages in its memory, and copies nothing.
         self._config = config
+        self._events: Events | None = None
         self._tails: dict[str, Tails] = {}
         self._warnings = ThrottledLog(_log)
 
@@ -82,6 +85,11 @@ class RangewellStorage(HiCacheStorage):
         self._link = Link(self._settings, lambda pool: Chains(pool, self._layout), _log)
         ranks = {"tp_rank": self._config.tp_rank, "dp_rank": self._config.dp_rank}
         self._metrics = Metrics(self._config.enable_storage_metrics, ranks, model)
+        # The first rank's pages stand for those of the others, which SGLang then doesn't ask.
+        self.kv_event_shard = self._config.tp_rank
+        self.publishes_kv_events = bool(runtime_context.get_observability().kv_events_config)
+        if self.publishes_kv_events and self.kv_event_shard == 0:
+            self._events = Events(self._settings, self._settings.local_node, self._layout)
 
     def register_mem_host_pool_v2(self, host_pool: HostKVCache, host_pool_name: str) -> None:
         if host_pool_name in (PoolName.SWA, PoolName.MAMBA):
@@ -118,7 +126,7 @@ class RangewellStorage(HiCacheStorage):
             result = PoolTransferResult(max(ends, default=0), held, sorted(ends))
         tokens = result.kv_hit_pages * self._layout.block_tokens
         if tokens:
-            self._deadlines.matched(_request_of(extra_info), tokens)
+            self._deadlines.matched(_details(extra_info).get("request_id"), tokens)
             _log.info("Rangewell matched %d tokens, ending in %s", tokens, last_key)
         self._metrics.record(
             matched_tokens=tokens, match_seconds=time.monotonic() - began, lookups=self._link.take_lookups()
@@ -134,6 +142,7 @@ class RangewellStorage(HiCacheStorage):
             match, first = self._find(chains, keys, extra_info, deadline)
             state = self._state(host_indices, first)
             good = chains.cache.load(match, state, start=first * size, timeout=seconds_until(deadline))
+            self._tell_routers(match.prompt, keys, extra_info)
             return good // size - first
 
         _log.info("Rangewell is loading %d tokens", len(keys) * size)
@@ -164,6 +173,7 @@ class RangewellStorage(HiCacheStorage):
             tokens = chains.cache.save(match.prompt, state, match=match, timeout=seconds_until(deadline))
             chains.remember(match.prompt.ids[match.blocks :])
             _log.info("Rangewell saved %d new tokens of %d", tokens, len(keys) * size)
+            self._tell_routers(match.prompt, keys, extra_info)
             return tokens // size
 
         return self._save(self._layout, len(keys), save)
@@ -194,13 +204,29 @@ class RangewellStorage(HiCacheStorage):
         self._metrics.record(in_use=self._weights.trusted and not self._link.suspended)
         return self._metrics.take_transfers()
 
+    def pending_kv_events(self) -> int:
+        if self._events and not self._weights.trusted:
+            self._events.withdraw()
+        return self._events.waiting if self._events else 0
+
+    def take_kv_events(self) -> list[Any]:
+        return self._events.take() if self._events else []
+
     def close(self) -> None:
+        if self._events:
+            self._events.close()
         if hasattr(self, "_link"):  # SGLang also closes a back end that refused to start.
             self._link.close()
 
+    def _tell_routers(self, prompt: kv.Prompt, keys: list[str], extra_info: Extra) -> None:
+        if self._events and (described := _details(extra_info).get("kv_event_metadata")):
+            self._events.used(prompt, keys, described)
+
     def _load(self, layout: kv.Layout, pages: int, extra_info: Extra, load: Transfer) -> list[bool]:
         began, good = time.monotonic(), 0
-        deadline = self._deadlines.of(_request_of(extra_info), pages * self._layout.block_tokens)
+        deadline = self._deadlines.of(
+            _details(extra_info).get("request_id"), pages * self._layout.block_tokens
+        )
         if pages and began < deadline:
             with (
                 self._warnings.guard("Rangewell could not load a prefix, so it will be computed"),
@@ -238,5 +264,5 @@ class RangewellStorage(HiCacheStorage):
         return self._memory.pages([0] * first + (host_indices[::size] // size).tolist())
 
 
-def _request_of(extra_info: Extra) -> str | None:
-    return ((extra_info and extra_info.extra_info) or {}).get("request_id")
+def _details(extra_info: Extra) -> dict[str, Any]:
+    return (extra_info and extra_info.extra_info) or {}

@@ -18,7 +18,7 @@ from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.outputs import KVConnectorOutput
 from vllm.v1.request import Request
 
-from rangewell.vllm import in_process, metrics, pauses, releases
+from rangewell.vllm import events, in_process, metrics, pauses, releases
 from rangewell.vllm.identity import model_of
 from rangewell.vllm.media import Media
 from rangewell.vllm.messages import Part, Reports, Transfers
@@ -77,6 +77,9 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
 
     def bind_kv_cache_manager(self, kv_cache_manager: KVCacheManager) -> None:
         super().bind_kv_cache_manager(kv_cache_manager)
+        self._publisher = (
+            events.publisher_of_caller() if kv_cache_manager.block_pool.enable_kv_cache_events else None
+        )
         self._media = Media(self._vllm_config)
         self._parts: dict[int, tuple[Part, ...]] = {}
         self._early: dict[str, Request] = {}  # Requests that wait until the workers have next reported.
@@ -162,7 +165,13 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
         if len(self._parts) == parallel.tensor_parallel_size * parallel.pipeline_parallel_size:
             ranks = [self._parts[rank] for rank in range(len(self._parts))]
             self._scheduler = SchedulerSide(
-                config, self._settings, ranks, self._kv_cache_manager, self._media, self._recorder
+                config,
+                self._settings,
+                ranks,
+                self._kv_cache_manager,
+                self._media,
+                self._recorder,
+                self._publisher,
             )
 
     # In each worker.

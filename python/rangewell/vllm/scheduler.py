@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 
 from vllm.config import VllmConfig
+from vllm.distributed.kv_events import EventPublisher
 from vllm.v1.core.kv_cache_manager import KVCacheManager
 from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.request import Request
@@ -11,6 +12,7 @@ from vllm.v1.request import Request
 from rangewell.kv.hybrid import resumes_anywhere
 from rangewell.vllm import releases
 from rangewell.vllm.admission import Admission
+from rangewell.vllm.events import Events
 from rangewell.vllm.handoffs import Handoffs
 from rangewell.vllm.loads import Loads
 from rangewell.vllm.media import Media
@@ -31,6 +33,7 @@ class SchedulerSide:
         cache: KVCacheManager,
         media: Media,
         recorder: Recorder,
+        publisher: EventPublisher | None = None,
     ) -> None:
         """`ranks` has the parts of each worker."""
         self._role = config.kv_transfer_config
@@ -49,6 +52,8 @@ class SchedulerSide:
         self._pauses = Pauses(cache)
         self._admission = Admission(cache)
         self._loads_take_fewer_pages = not resumes_anywhere(groups)
+        full = [part for parts in ranks for part in parts if part.group.reach is None]
+        self._events = Events(settings, full[0], cache.block_pool, publisher) if publisher and full else None
 
     @property
     def is_transferring(self) -> bool:
@@ -63,6 +68,8 @@ class SchedulerSide:
             self.loads.start_match(request)
         if self._role.is_kv_producer:
             self.saves.request_arrived(request)
+        if self._events:
+            self._events.request_arrived(request)
 
     def tokens_to_load(self, request: Request, local_tokens: int) -> int | None:
         """None if the request must wait."""
@@ -81,21 +88,30 @@ class SchedulerSide:
     def request_ended(self, request: Request, tables: Sequence[list[int]]) -> None:
         self.saves.request_ended(request, tables)
         self._handoffs.request_ended(request)
+        if self._events:
+            self._events.request_ended(request)
         self.loads.forget(request)
         self._pauses.forget(request)
 
     def step(self, step: SchedulerOutput) -> Transfers:
         self._admission.step_ended()
-        return Transfers(self.loads.step(), self.saves.step(step, self._cache.get_block_ids))
+        transfers = Transfers(self.loads.step(), self.saves.step(step, self._cache.get_block_ids))
+        if self._events:
+            self._events.step(transfers)
+        return transfers
 
     def hear(self, reports: Reports, ended_loads: set[str]) -> None:
         self.loads.ended(ended_loads)
         self._pauses.loads_ended(ended_loads)
         self.saves.hear(reports)
         self._prompts.adapters.note(reports.adapters)
+        if self._events:
+            self._events.hear(self.saves.is_saving, reports.stopped)
         # The workers already refuse every load and save then. This spares requests the attempt.
         self._prompts.stopped |= reports.stopped
         self._recorder.record_use(self._identity, not (self._prompts.stopped or self.loads.suspended))
 
     def close(self) -> None:
         self.loads.close()
+        if self._events:
+            self._events.close()

@@ -18,6 +18,7 @@ class Settings(settings.Settings):
     """The keys of `kv_connector_extra_config`."""
 
     ignore_settings: list[str] = dataclasses.field(default_factory=list)
+    local_node: str = ""
     # Loads every prefix that the pool has, which spares the GPU that work. The gain was not measured. It is
     # off because a short prefix can be quicker to compute than to load. Turn it on where compute is dearer
     # than waiting, or to test the loads. See journal/engines-vllm-connector.md.
