@@ -8,10 +8,13 @@ ENGINE_JOBS ?= $(shell echo $$(( $(JOBS) > 5 ? $(JOBS) / 3 : 1 )))
 VENV_PYTHON := .venv/bin/python
 PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS)
 ON_WHEEL := PYTHONPATH=$(CURDIR)/build-wheel/installed RANGEWELL_BUILD=$(CURDIR)/build-wheel/installed
+TIDY_EACH = xargs -r -n 1 -P $(JOBS) clang-tidy-19 -p build --quiet
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
 .PHONY: all demo bench bench-lmcache test test-engines test-large test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
 .PHONY: audit test-gpu bench-gpu gpu-deps wheel test-wheel test-engines-wheel
+.PHONY: compile compile-package compile-messages compile-asan compile-asan-starved compile-tsan
+.PHONY: test-asan-real test-asan-simulator test-tsan-real test-tsan-simulator tidy-new
 .NOTPARALLEL:
 
 all: configure ## Build build/bin/rangewell, build/bin/rangewell-bench, and .venv with the Python package
@@ -37,15 +40,13 @@ bench-lmcache: all ## Compare Rangewell with Redis and Mooncake on LMCache's own
 	@scripts/install-engines.sh
 	@.venv-engines/bin/python bench/engines/lmcache_stores.py $(BENCH_FLAGS)
 
-test: test-deps configure ## Run the C++ tests, then those on pools of real processes, with shared memory and without
-	cmake --build build -j $(JOBS)
+test: test-deps compile ## Run the C++ tests, then those on pools of real processes, with shared memory and without
 	ctest --preset release -j $(TEST_JOBS)
 	$(VENV_PYTHON) -B tests/audit/selftest.py >/dev/null
 	$(PYTEST)
 	RANGEWELL_SHARED_MEMORY=0 $(PYTEST) tests/cluster --ignore tests/cluster/test_shared_memory.py
 
-test-engines: configure ## Test with real engines, which it installs in .venv-engines (8 GB)
-	cmake --build build -j $(JOBS) --target src/cli/all python/all
+test-engines: compile-package ## Test with real engines, which it installs in .venv-engines (8 GB)
 	@scripts/install-engines.sh
 	.venv-engines/bin/python -m pytest -n $(ENGINE_JOBS) --dist loadgroup tests/engines
 
@@ -74,22 +75,22 @@ bench-gpu: gpu-deps ## Measure loads, saves and their cost to decoding on an NVI
 
 gpu-deps:
 	@nvidia-smi -L 2>/dev/null | grep -q '^GPU' || { echo "This needs an NVIDIA GPU, and nvidia-smi finds none." >&2; exit 1; }
-	@$(MAKE) --no-print-directory configure
-	cmake --build build -j $(JOBS) --target src/cli/all python/all
+	@$(MAKE) --no-print-directory compile-package
 	@scripts/install-engines.sh
 
 test-sanitizers: test-asan test-asan-starved test-tsan ## Run the unit and cluster tests under ASan with UBSan, then TSan
 
+test-asan test-tsan: test-%: test-%-simulator test-%-real
+
+test-asan-simulator test-tsan-simulator: test-%-simulator: compile-%
+	scripts/sanitized.sh $* ctest --preset $* -j $(JOBS) -R '^sim\.'
+
 # One of them runs the cluster tests over sockets. tests/cluster/test_shared_memory.py shares memory in both.
-test-asan test-tsan: test-%: test-deps
-	cmake --preset $* --log-level=WARNING
-	cmake --build build-$* -j $(JOBS)
-	scripts/sanitized.sh $* ctest --preset $* -j $(TEST_JOBS)
+test-asan-real test-tsan-real: test-%-real: compile-%
+	scripts/sanitized.sh $* ctest --preset $* -j $(TEST_JOBS) -E '^sim\.'
 	RANGEWELL_SHARED_MEMORY=$(if $(filter asan,$*),0,1) scripts/sanitized.sh $* $(PYTEST) tests/cluster
 
-test-asan-starved: test-deps
-	cmake --preset asan-starved --log-level=WARNING
-	cmake --build build-asan-starved -j $(JOBS) --target rangewell_program rangewell_python
+test-asan-starved: compile-asan-starved
 	scripts/sanitized.sh asan-starved $(PYTEST) tests/cluster/test_descriptors.py
 
 SEEDS ?= 150000
@@ -111,10 +112,14 @@ fuzz: ## Give every decoder, and the range planner, RUNS inputs from libFuzzer
 lint: test-deps ## Check the layout of all code, and the style and types of the Python
 	scripts/style.sh check
 
-tidy: configure ## Check all C++ with clang-tidy (about an hour of one core). FILES=... checks only those
+tidy: compile-messages ## Check all C++ with clang-tidy (about an hour of one core). FILES=... checks only those
 	@scripts/install-deps.sh tidy
-	cmake --build build -j $(JOBS) --target rangewell_wire
-	echo $(or $(FILES),$$(git ls-files '*.cc')) | xargs -n 1 -P $(JOBS) clang-tidy-19 -p build --quiet
+	echo $(or $(FILES),$$(git ls-files '*.cc')) | $(TIDY_EACH)
+
+# A new header is checked as a file of its own, so that the old ones that it includes are left out.
+tidy-new: compile-messages ## Check the C++ files that are newer than release 0.1.0 with clang-tidy
+	@scripts/install-deps.sh tidy
+	files=$$(scripts/new-sources.sh) && echo $$files && echo $$files | $(TIDY_EACH) --header-filter='^$$'
 
 format: test-deps ## Lay out all code
 	scripts/style.sh fix
@@ -130,6 +135,25 @@ configure:
 	@scripts/install-deps.sh build
 	@cmake --preset release --log-level=WARNING >/dev/null
 	@echo "$(CURDIR)/build/python" > "$$($(VENV_PYTHON) -c 'import site; print(site.getsitepackages()[0])')/rangewell.pth"
+
+compile: configure
+	cmake --build build -j $(JOBS)
+
+compile-package: configure
+	cmake --build build -j $(JOBS) --target src/cli/all python/all
+
+compile-messages: configure
+	cmake --build build -j $(JOBS) --target rangewell_wire
+
+# The first run of CTest writes the lists of tests. That happens here, since two later runs may start together.
+compile-asan compile-tsan: compile-%: test-deps
+	cmake --preset $* --log-level=WARNING
+	cmake --build build-$* -j $(JOBS)
+	scripts/sanitized.sh $* ctest --preset $* --show-only --quiet
+
+compile-asan-starved: test-deps
+	cmake --preset asan-starved --log-level=WARNING
+	cmake --build build-asan-starved -j $(JOBS) --target rangewell_program rangewell_python
 
 test-deps:
 	@scripts/install-deps.sh build test

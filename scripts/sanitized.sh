@@ -8,9 +8,7 @@ shift
 
 export RANGEWELL_BUILD=$PWD/build-$sanitizer
 export PYTHONPATH=$RANGEWELL_BUILD/python
-reports=$RANGEWELL_BUILD/sanitizer-reports
-rm -rf "$reports"
-mkdir -p "$reports"
+reports=$(mktemp -d "$RANGEWELL_BUILD/sanitizer-reports.XXXX")
 # GCC 12's runtimes misjudge the thread-local storage of a loaded module, and then crash. The presets'
 # -ftls-model keeps ours out of it.
 common=allocator_may_return_null=1:intercept_tls_get_addr=0
@@ -36,4 +34,5 @@ if grep -qrv 'WARNING: AddressSanitizer failed to allocate 0x10000000000000.. by
   echo "The sanitizer made reports. They are in $reports" >&2
   exit 1
 fi
+rm -r "$reports"
 exit $status

@@ -20,9 +20,9 @@ add_executable(sim_stories ${stories})
 target_link_libraries(sim_stories sim GTest::gtest_main)
 
 # In shards, since under a sanitizer they take over an hour of one core.
-foreach(shard RANGE 23)
+foreach(shard RANGE 96)
   add_test(NAME sim.stories.${shard} COMMAND sim_stories --gtest_brief=1)
-  set_tests_properties(sim.stories.${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=24;GTEST_SHARD_INDEX=${shard}")
+  set_tests_properties(sim.stories.${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=97;GTEST_SHARD_INDEX=${shard}")
 endforeach()
 add_test(NAME sim.seeds COMMAND rangewell-sim --seeds 40 --jobs 2)
 add_test(NAME sim.more_seeds COMMAND rangewell-sim --first 41 --seeds 710 --jobs 4)

@@ -1,0 +1,87 @@
+# How .ci/run starts, places, times and reports its stages. The caller sets `shares`.
+
+logs=$PWD/build-ci
+rm -rf "$logs"
+mkdir "$logs" || exit
+scratch=$(mktemp -d -t ci.XXXX) || exit
+chmod 755 "$scratch"
+trap 'rm -rf "$scratch"' EXIT
+
+# Side by side, the stages need 3 GiB a core.
+width=${JOBS:-$(scripts/jobs.sh 3072)}
+mapfile -t cores < <(
+  awk '/^Cpus_allowed_list/ { gsub(",", "\n", $2); print $2 }' /proc/self/status |
+    while IFS=- read -r first last; do seq "$first" "${last:-$first}"; done | head -n "$width"
+)
+
+side_by_side() { ((${#cores[@]} >= 16)); }
+
+# beside COMMAND...: goes on without waiting, if the machine is large enough.
+beside() {
+  if side_by_side; then "$@" & else "$@"; fi
+}
+
+# placed all|spare|SHARE COMMAND...
+placed() {
+  local place=$1 first end
+  shift
+  if ! side_by_side || [ "$place" = all ]; then
+    "$@"
+  elif [ "$place" = spare ]; then
+    JOBS=$((${#cores[@]} * 3 / 8)) nice -n 19 "$@"
+  else
+    read -r first end <<<"${shares[$place]}"
+    first=$((first * ${#cores[@]} / 32)) end=$((end * ${#cores[@]} / 32))
+    local count=$((end - first))
+    JOBS=$count TEST_JOBS=$count ENGINE_JOBS=$((count * 2 / 3)) \
+      taskset -c "$(IFS=,; echo "${cores[*]:first:count}")" "$@"
+  fi
+}
+
+clock() { printf '%d:%02d' $(($1 / 60)) $(($1 % 60)); }
+row() { printf '%-20s %-8s %6s %6s %10s\n' "$@"; }
+
+# stage NAME PLACE COMMAND...: a stage counts as failed until it has passed.
+stage() {
+  local name=$1 place=$2 began=$SECONDS result=FAILED TIMEFORMAT='%0U + %0S' processor
+  shift 2
+  echo "[$(clock $began)] $name: $*" | tee "$logs/$name.log"
+  # An engine distrusts a model if the folders above it change, so stages share no temporary folder.
+  mkdir -m 1777 "$scratch/$name"
+  # Bash has what runs in the background ignore Ctrl-C, which some tests send.
+  processor=$({
+    time placed "$place" env --default-signal=INT,QUIT TMPDIR="$scratch/$name" "$@" \
+      </dev/null &>>"$logs/$name.log"
+  } 2>&1) && touch "$logs/$name.passed" && result=passed
+  row "$name" $result "$(clock $began)" "$(clock $((SECONDS - began)))" "$(clock $((processor)))" >>"$logs/times"
+  echo "[$(clock $SECONDS)] $name: $result"
+  passed "$name"
+}
+
+passed() {
+  local name
+  for name; do [ -e "$logs/$name.passed" ] || return; done
+}
+
+# Waits for every stage. Shows the totals of those that passed, the whole output of the others, and the times.
+finish() {
+  local log name failed=()
+  wait
+  for log in "$logs"/*.log; do
+    name=$(basename "$log" .log)
+    if ! passed "$name"; then
+      failed+=("$name")
+    elif log=$(grep -aE '^[0-9]+% tests passed|^=.* passed' "$log"); then
+      printf '\n--- %s\n%s\n' "$name" "$log"
+    fi
+  done
+  for name in "${failed[@]}"; do
+    printf '\n--- %s FAILED\n' "$name"
+    grep -avE '^ +Start +[0-9]+: |^ *[0-9]+/[0-9]+ Test .* Passed ' "$logs/$name.log"
+  done
+  echo
+  row Stage Result Began Took Processor
+  cat "$logs/times"
+  echo "In all $(clock $SECONDS). Failed: ${failed[*]:-none}."
+  exit $((${#failed[@]} > 0))
+}
