@@ -6,9 +6,9 @@ TEST_JOBS ?= $(shell echo $$(( $(JOBS) > 16 ? 8 : $(JOBS) > 4 ? $(JOBS) / 2 : 2 
 # A test of an engine runs two or three of them, in about 5 GB.
 ENGINE_JOBS ?= $(shell echo $$(( $(JOBS) > 5 ? $(JOBS) / 3 : 1 )))
 VENV_PYTHON := .venv/bin/python
-PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS)
 ON_WHEEL := PYTHONPATH=$(CURDIR)/build-wheel/installed RANGEWELL_BUILD=$(CURDIR)/build-wheel/installed
-TIDY_EACH = xargs -r -n 1 -P $(JOBS) clang-tidy-19 -p build --quiet
+# Slow tests lie next to each other. Without stealing, one worker gets them all.
+PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
 .PHONY: all demo bench bench-lmcache test test-engines test-large test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
@@ -114,12 +114,11 @@ lint: test-deps ## Check the layout of all code, and the style and types of the 
 
 tidy: compile-messages ## Check all C++ with clang-tidy (about an hour of one core). FILES=... checks only those
 	@scripts/install-deps.sh tidy
-	echo $(or $(FILES),$$(git ls-files '*.cc')) | $(TIDY_EACH)
+	echo $(or $(FILES),$$(git ls-files '*.cc')) | xargs -n 1 -P $(JOBS) clang-tidy-19 -p build --quiet
 
-# A new header is checked as a file of its own, so that the old ones that it includes are left out.
 tidy-new: compile-messages ## Check the C++ files that are newer than release 0.1.0 with clang-tidy
 	@scripts/install-deps.sh tidy
-	files=$$(scripts/new-sources.sh) && echo $$files && echo $$files | $(TIDY_EACH) --header-filter='^$$'
+	scripts/tidy-new.sh $(JOBS)
 
 format: test-deps ## Lay out all code
 	scripts/style.sh fix
