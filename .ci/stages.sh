@@ -28,7 +28,7 @@ placed() {
   if ! side_by_side || [ "$place" = all ]; then
     "$@"
   elif [ "$place" = spare ]; then
-    JOBS=$((${#cores[@]} * 3 / 8)) nice -n 19 "$@"
+    JOBS=$((${#cores[@]} / 2)) nice -n 19 "$@"
   else
     read -r first end <<<"${shares[$place]}"
     first=$((first * ${#cores[@]} / 32)) end=$((end * ${#cores[@]} / 32))
