@@ -1,0 +1,48 @@
+# CI's stages side by side
+
+`.ci/run` took about 50 minutes on 32 cores. Its stages ran in turn, and the tests with at most 8 or 10 jobs. The aim is 20
+minutes with no check dropped. **No run on an idle machine has shown that yet.**
+
+## The design
+
+Tests of real processes have deadlines, and often sleep. Compilers, clang-tidy and the simulator have none, and never
+sleep. So each kind of test has cores of its own, at least one for each worker, and the rest runs on every core at the
+lowest priority. Fixed cores for the rest too would idle whenever a test slept.
+
+- Each stage has its own `TMPDIR`, since an engine distrusts a model if the folders above it change.
+- Configuring makes the package's links again, which could break an import in another stage. So builds are targets of their
+  own, which later stages skip with `make -o`.
+- Each run under a sanitizer has its own folder of reports. With one for each build, a second run would delete the first's.
+- The stories have 97 shards in place of 24, so that a shard at low priority stays far from its timeout. Their seeds come in
+  eights, so a prime number spreads each seed over all shards.
+
+## What was measured
+
+One run, on 32 cores that other work kept at a load of 45 to 135, with the release build in the compiler cache. Its wall
+times say little, and the load inflates its processor times too. We stopped the two ASan builds, which got almost no time.
+
+| Stage | Wall | Processor | |
+| --- | --- | --- | --- |
+| Installing clang-tidy and `.venv` | 2:04 | 1:06 | |
+| Installing the engines | 1:16 | 3:27 | |
+| `make test`, on 8 cores | 15:50 | 26:42 | Passed |
+| `make test-engines`, on 12 | 19:15 | 69:42 | 1 of 337 failed: a request missed just after the pool came back |
+| The TSan build | 25:31 | 41:58 | A shard of the stories then takes 31 to 49 s |
+
+Guessing the other builds and ASan from these, a cold run needs about 500 core-minutes, or 18 to 22 minutes with the
+installing. Nearly half is compiling, which a warm cache saves.
+
+With 4 workers, pytest's usual distribution gave the slow tests at the end to one worker, and the others idled for over 4
+minutes until we stopped it. Hence `--dist worksteal`. Its gain was not measured.
+
+## What was left out
+
+- **Precompiled headers.** Under ASan, parsing `src/meta/puts.cc` takes 7 s, and compiling it at `-O0` takes 12 s. That is the
+  next thing to try, for the sanitizers' builds. There was no time to check it on all of them.
+- **Another linker** was not tried. The release build has no debug information, and the sanitizers' only `-g1`.
+
+## clang-tidy
+
+A file takes up to 50 s, so only new ones are checked. Asking git which are new fails in a clone without history, so the old
+ones are listed. We first checked each new header by itself, which took 353 s of processor time for 9 files. Checking it with
+its source file takes 218 s.
