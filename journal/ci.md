@@ -27,10 +27,12 @@ times say little, and the load inflates its processor times too. We stopped the 
 | Installing the engines | 1:16 | 3:27 | |
 | `make test`, on 8 cores | 15:50 | 26:42 | Passed |
 | `make test-engines`, on 12 | 19:15 | 69:42 | 1 of 337 failed: a request missed just after the pool came back |
-| The TSan build | 25:31 | 41:58 | A shard of the stories then takes 31 to 49 s |
+| The TSan build | 25:31 | 41:58 | |
+| The simulator under TSan | 14:19 | 90:43 | Passed |
+| The other tests under TSan, on 5 cores | 10:06 | 35:08 | Passed |
 
-Guessing the other builds and ASan from these, a cold run needs about 500 core-minutes, or 18 to 22 minutes with the
-installing. Nearly half is compiling, which a warm cache saves.
+Guessing the other builds and ASan from these, a cold run needs about 570 core-minutes, or 20 to 25 minutes with the
+installing. Over a third is compiling, which a warm cache saves.
 
 With 4 workers, pytest's usual distribution gave the slow tests at the end to one worker, and the others idled for over 4
 minutes until we stopped it. Hence `--dist worksteal`. Its gain was not measured.
