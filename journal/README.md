@@ -58,6 +58,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [changed-tests.md](changed-tests.md) | Which changed fault tests were as strict as before, and which were not |
 | [audit.md](audit.md) | An audit made without the source |
 | [reading-as-a-maintainer.md](reading-as-a-maintainer.md) | What a fresh reader split up, and what clang-tidy is good for |
+| [ci.md](ci.md) | Stages side by side, with cores of their own for tests that have deadlines |
 | [fuzzing.md](fuzzing.md) | Decoders and the planner |
 
 | Measuring | |
@@ -74,6 +75,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | Using and running it | |
 | --- | --- |
 | [python-binding.md](python-binding.md), [local-pools.md](local-pools.md) | The Python package, and `rangewell up` |
+| [wheel.md](wheel.md), [helm-chart.md](helm-chart.md) | Installing with pip, and with Helm |
 | [interrupts.md](interrupts.md) | Ctrl-C at any bytecode, and arrays that outlive their view |
 | [fork-and-exit.md](fork-and-exit.md) | One gate that a fork and an exit both wait at |
 | [engines-prefix-layer.md](engines-prefix-layer.md), [engines-vllm-connector.md](engines-vllm-connector.md) | From tokens to ranges |
@@ -82,6 +84,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [engines-cache-groups.md](engines-cache-groups.md) | Sliding windows and recurrent layers, kept at checkpoints; running vLLM's newest release |
 | [engines-loaded-tensors.md](engines-loaded-tensors.md) | Weights are named as the model is given them, in place of their files and those files' times |
 | [engines-sglang-tails.md](engines-sglang-tails.md) | In SGLang, each page of a window and each recurrent state is an object |
+| [engines-kv-events.md](engines-kv-events.md) | Engines poll for what their host's node holds, and tell routers |
 | [engines-sglang-lmcache.md](engines-sglang-lmcache.md) | Coarse objects behind SGLang's pages, and LMCache against Redis and Mooncake |
 | [into-the-gpu.md](into-the-gpu.md) | Streaming to and from a GPU, and what is still untried there |
 | [access.md](access.md), [drain.md](drain.md) | Tokens and TLS, and emptying a node |
