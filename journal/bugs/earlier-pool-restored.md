@@ -17,7 +17,7 @@ The same fix keeps the objects when the ledger forgets a whole pool as every ser
 `ANodeOfAnEarlierPoolThatWakesAsTheServersRestartEndsNoPool` holds the other side. The audit's scenario had no violation afterwards, in one run.
 
 **The cost.** The map and the node's pulse each have a new field. Servers that were stopped cleanly for over 10 s serve 2 s after they start, as after a crash.
-A pool that began with none of its predecessor's nodes is ended by mistake if a node of that predecessor, asleep ever since, wakes just as every server restarts, and the pool's own nodes are all silent for 4 s.
+A pool that began with none of its predecessor's nodes is ended by mistake if a node of that predecessor, asleep ever since, wakes just as every server restarts, and the pool's own nodes are all silent for 4 s. [That was fixed later](stranger-ends-a-pool.md).
 
 **Still open.** Every node of the later pool is gone or silent as the servers start on the backup, or the backup is restored at a wholly new address, where those nodes take it for a stranger's. In the first case nobody is left who has heard of the later pool,
 and the servers and the sleeper see just what they would after a plain outage, when they must serve the object. For the second no fix was tried. `ABackupOfAnEarlierPoolIsStillServedIfEveryNodeOfTheLaterOneIsGone` shows the first.

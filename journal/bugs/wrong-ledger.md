@@ -16,5 +16,5 @@ We weighed having each pool name its predecessors. But after a wipe with every s
 
 **The cost.** If a pool begins again in a ledger at wholly new addresses, its nodes must be restarted, and their logs say so. A new pool with no node says *unavailable* and not *miss*. Pulses have new fields.
 
-**Not covered.** If the only meta servers start while their SQLite file is missing from a folder that exists, that is a wipe, for all that anyone can tell.
+**Not covered.** If the only meta servers start while their SQLite file is missing from a folder that exists, that is a wipe, for all that anyone can tell. [The nodes now wait for an operator](stranger-ends-a-pool.md) in both cases.
 A client that is given servers of two live pools has [a file of its own](two-pools-in-one-list.md).

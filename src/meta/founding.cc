@@ -21,12 +21,13 @@ void AddEarlierPool(wire::PoolMap& map, uint64_t pool_id) {
     map.add_earlier_pools(pool_id);
 }
 
-ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shards, bool settled,
+ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shards, Ground ground,
                              bool inherits) {
   wire::PoolMap map;
   map.set_pool_id(loop.Random() | 1);
   map.set_version(1);
-  map.set_settled(settled);
+  map.set_settled(ground == Ground::kJustCreated);
+  map.set_replaces(ground == Ground::kReplace);
   map.set_inherits(inherits);
   for (uint32_t i = 0; i < shards; ++i) map.add_shards();
   if (old.map) {
@@ -58,10 +59,9 @@ void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, Ground g
                    "the ledger already holds a pool: start meta servers on it, or add --replace to forget "
                    "every object"});
     }
-    ledger.Apply(Founding(loop, old, shards, /*settled=*/ground == Ground::kJustCreated), kTimeout,
-                 [=](ledger::Commit commit) {
-                   done(commit.outcome == ledger::Outcome::kCommitted ? Status() : no_answer);
-                 });
+    ledger.Apply(Founding(loop, old, shards, ground), kTimeout, [=](ledger::Commit commit) {
+      done(commit.outcome == ledger::Outcome::kCommitted ? Status() : no_answer);
+    });
   });
 }
 

@@ -21,7 +21,7 @@ void FoundPool(io::Loop& loop, ledger::Ledger& ledger, uint32_t shards, Ground g
 void AddEarlierPool(wire::PoolMap& map, uint64_t pool_id);
 
 // The transaction that does it. `old` is what the ledger holds now.
-ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shards, bool settled,
+ledger::Transaction Founding(io::Loop& loop, const StoredMap& old, uint32_t shards, Ground ground,
                              bool inherits = false);
 
 }  // namespace rangewell::meta

@@ -71,7 +71,7 @@ void Membership::Tick() {
   if (joined_) MayBeat() ? Beat() : Probe();
   if (!polling_) PollNow();
   Prove();
-  if (confirmed() && proof_.Refuted(loop_.Now())) Condemn(map_.pool_id());
+  if (confirmed() && proof_.Refuted(reception_, loop_.Now())) Condemn(map_.pool_id());
 }
 
 // A beat whose answer does not come in time confirms nothing, and yet it keeps the others from taking over.
@@ -175,7 +175,9 @@ void Membership::Polled(const ledger::Page& page, Time began, uint64_t expected_
     last_poll_ = loop_.Now();
     uint32_t shards = stored.map ? stored.map->shards_size() : shards_if_founding_;
     if (stored.map && !with_age) return PollNow();
-    return Swap(Founding(loop_, stored, shards, /*settled=*/false, /*inherits=*/stored.map && !page.new_log));
+    const bool replaces = stored.map && (stored.map->settled() || stored.map->replaces());
+    return Swap(Founding(loop_, stored, shards, replaces ? Ground::kReplace : Ground::kEmpty,
+                         /*inherits=*/stored.map && !page.new_log));
   }
   Adopt(*stored.map);
   map_read_at_ = began;
@@ -237,7 +239,14 @@ void Membership::set_nodes_up(size_t count) {
 }
 
 void Membership::Prove() {
+  const bool was_overtaken = proof_.overtaken();
   if (map_.pool_id() != 0 && proof_.Weigh(map_, reception_, loop_.Now()) && unproven()) PollNow();
+  if (was_overtaken || !proof_.overtaken()) return;
+  spdlog::error(
+      "a node has served another pool from this ledger's address since this one last served, so this one "
+      "waits. "
+      "If the ledger is an old backup, run `rangewell init --replace`. If the node belongs elsewhere, mend "
+      "its --pool");
 }
 
 void Membership::set_reception(Reception::Count count) {
@@ -248,9 +257,10 @@ void Membership::set_reception(Reception::Count count) {
     spdlog::error(
         "the nodes belong to another pool than the one in this server's ledger, or follow another copy of "
         "that "
-        "ledger, so it serves nothing: mend its --ledger. Restart the nodes only if the pool is meant to "
-        "begin "
-        "again in this ledger, without its objects");
+        "ledger, so it serves nothing: mend its --ledger, or mount its volume, and restart it. "
+        "If the pool is meant to begin again in this ledger, without its objects, run `rangewell init "
+        "--replace`, "
+        "and restart any node that does not then join");
   }
 }
 

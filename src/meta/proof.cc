@@ -38,7 +38,9 @@ bool Proof::Weigh(const wire::PoolMap& map, const Reception::Count& count, Time 
   return true;
 }
 
-bool Proof::Refuted(Time now) const { return overtaken() && now >= overtaken_since_ + kRefutedAfter; }
+bool Proof::Refuted(const Reception::Count& count, Time now) const {
+  return count.left && overtaken() && now >= overtaken_since_ + kRefutedAfter;
+}
 
 bool Proof::AllHaveHadTime(const Reception::Count& count, Time now) const {
   // A takeover lasts as long, so a pool that has only been down for a while loses no time.

@@ -33,8 +33,9 @@ class Proof {
 
   // Another pool has served from the same place since this one last did, and may have removed its objects.
   bool overtaken() const { return overtaken_since_ != kNever; }
-  // For so long that the nodes would have said if that pool were only a stranger.
-  bool Refuted(Time now) const;
+  // For so long that the nodes would have said if that pool were only a stranger. But they cannot
+  // while that pool's servers are away, so it also takes a node that has itself left this pool.
+  bool Refuted(const Reception::Count& count, Time now) const;
 
  private:
   bool AllHaveHadTime(const Reception::Count& count, Time now) const;

@@ -312,6 +312,7 @@ void Server::SendPulse(uint64_t peer) {
   reply.set_site(membership_->map().site());
   *reply.mutable_moves() = membership_->map().moves();
   reply.set_disowned(membership_->disowned());
+  reply.set_replaces(membership_->map().replaces());
   reply.set_nodes(static_cast<uint32_t>(membership_->nodes_joined()));
   reply.add_metas(address());
   for (const wire::Member& member : membership_->map().members()) {

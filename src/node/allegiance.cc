@@ -50,12 +50,16 @@ Allegiance::Stance Allegiance::StanceTo(const wire::MetaPulse& pulse, Time now) 
     return std::ranges::find_first_of(pulse.ledger(), of_server.second) != pulse.ledger().end();
   });
   if (!same_ledger || other->second.stranger) return wire::NodePulse::REFUSES;
+  if (left_.contains(pulse.pool_id())) return wire::NodePulse::HAS_LEFT;
+  if (!pulse.replaces()) return wire::NodePulse::STAYS;
   return now < alive_at_ + kOverAfter ? wire::NodePulse::UNDECIDED : wire::NodePulse::WILLING;
 }
 
 void Allegiance::Follow(const wire::MetaPulse& pulse, Time now) {
   if (!Follows(pulse)) {
     ledger_.clear();
+    if (left_.size() >= kMaxRemembered) left_.erase(left_.begin());
+    if (pulse.pool_id() != pool_id_) left_.insert(pool_id_);
     pool_id_ = pulse.pool_id();
     site_ = pulse.site();
     served_to_ = pulse.revision();

@@ -2,7 +2,8 @@
 //
 // A wiped ledger remembers nothing, so a new pool cannot prove where it comes from. But it is the successor
 // of the node's pool only if its ledger is where that pool's was, and if the two never live side by side. Any
-// other is a stranger's: most likely that of one server with a wrong --ledger.
+// other is a stranger's: most likely that of one server with a wrong --ledger. It must also have been founded
+// to replace a pool, since a volume that is not mounted yet looks just like a wiped one.
 //
 // The pool's ledger may also be moved, and then lives in two copies: see meta/moves.h. A node follows the new
 // one only if the pool has not gone on in the old.
@@ -51,6 +52,7 @@ class Allegiance {
   std::map<std::string, std::set<uint64_t>> ledger_;
   Time alive_at_ = kLongAgo;  // A server of the pool has been confirmed at this time or later.
   std::map<uint64_t, Other> others_;
+  std::set<uint64_t> left_;          // The pools that it was in before.
   std::map<uint64_t, Time> copies_;  // When it first heard of each other site.
 };
 

@@ -284,6 +284,12 @@ void OwnerLinks::TakeStance(Link& link) {
         "--ledger, or this node's --pool. To "
         "move this node to that pool, without its objects, restart it",
         link.address);
+  } else if (told.second == wire::NodePulse::STAYS) {
+    spdlog::error(
+        "the meta server {} has another pool in the place of this node's, so the node keeps its objects and "
+        "waits. "
+        "If its ledger is gone for good, run `rangewell init --replace`, or restart this node",
+        link.address);
   }
   SendPulse(link);
 }

@@ -19,7 +19,7 @@
 
 namespace rangewell::wire {
 
-inline constexpr uint16_t kProtocolVersion = 7;
+inline constexpr uint16_t kProtocolVersion = 8;
 
 struct Proofs {
   std::string of_server;

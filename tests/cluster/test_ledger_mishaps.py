@@ -100,8 +100,10 @@ def test_objects_survive_a_wiped_ledger(start_pool: StartPool, ledger: str) -> N
     wipe(cluster)
     cluster.restart(*stopped)
 
+    time.sleep(OVER_A_LEASE)  # Until then, answers could rest on what was known before the wipe.
+    promise(answer_if_any(cluster, "k0") == objects["k0"], "the pool does not serve what its nodes hold")
     with connect(cluster) as pool:
-        put(pool, "later", b"data")  # Until then, answers could rest on what was known before the wipe.
+        put(pool, "later", b"data")
     assert set(answers(cluster, removed).values()) == {None}
     promise_all_kept(cluster, objects)
 
@@ -124,7 +126,6 @@ def test_init_with_replace_empties_the_pool(start_pool: StartPool, ledger: str) 
     assert_readable(cluster, {"k0": b"new"})
 
 
-@known_issue()
 def test_a_volume_that_is_mounted_late_costs_no_object(start_pool: StartPool, tmp_path: Path) -> None:
     cluster = start_pool()
     objects, metas = fill(cluster), cluster.names("meta")
@@ -141,7 +142,6 @@ def test_a_volume_that_is_mounted_late_costs_no_object(start_pool: StartPool, tm
     promise_all_kept(cluster, objects)
 
 
-@known_issue()
 def test_a_node_that_has_slept_since_an_earlier_pool_does_not_end_the_later_one(
     start_pool: StartPool,
 ) -> None:
@@ -174,7 +174,6 @@ def on_another_host(own: Path, path: Path) -> list[str]:
     return ["unshare", "--mount", "sh", "-c", script, "-", str(own), str(path)]
 
 
-@known_issue()
 def test_a_node_of_another_pool_does_not_end_this_one(start_pool: StartPool, tmp_path: Path) -> None:
     """The two have their ledgers at the same path, and the node lists the meta servers of both."""
     if subprocess.run([*on_another_host(tmp_path, tmp_path), "true"]).returncode != 0:
@@ -214,6 +213,7 @@ def test_an_old_backup_at_a_new_path_serves_nothing_that_was_removed(
     cluster.kill("meta:0")
     volume(cluster).rename(tmp_path / "backup")
     volume(cluster).mkdir()
+    init(cluster, "--replace")
     cluster.restart("meta:0")
     with connect(cluster) as pool:
         eventually(lambda: [pool.remove("k0", timeout=PATIENCE)], despite=TRANSIENT)

@@ -161,6 +161,12 @@ def ledger_address(cluster: LocalPool) -> str:
     return argv[argv.index("--ledger") + 1]
 
 
+def replace_wiped_ledger(cluster: LocalPool) -> None:
+    """As the nodes' logs ask."""
+    eventually(lambda: "rangewell init --replace" in (cluster.directory / "node-0.log").read_text())
+    assert run_program("init", "--replace", "--ledger", ledger_address(cluster)).returncode == 0
+
+
 def test_copying_the_old_ledger_again_mends_a_move_that_went_wrong(start_pool):
     cluster = start_pool(metas=1)
     old, new = cluster.directory / "rangewell-ledger/ledger.db", cluster.directory / "moved.db"
@@ -195,7 +201,7 @@ def test_copying_the_old_ledger_again_mends_a_move_that_went_wrong(start_pool):
     assert_readable_again(cluster, objects)
 
 
-def test_a_wiped_ledger_starts_a_new_pool(start_pool, ledger):
+def test_a_wiped_ledger_starts_a_new_pool_once_it_is_replaced(start_pool, ledger):
     cluster = start_pool(ledger=ledger)
     with cluster.connect() as writer, cluster.connect() as reader:
         writer.put("k", b"old")
@@ -208,6 +214,7 @@ def test_a_wiped_ledger_starts_a_new_pool(start_pool, ledger):
         shutil.rmtree(cluster.directory / "rangewell-ledger")
         (cluster.directory / "rangewell-ledger").mkdir()
         cluster.restart(*stopped)
+        replace_wiped_ledger(cluster)
 
         assert eventually(lambda: writer.put("other", b"x"), despite=TRANSIENT)
         assert writer.put("k", b"new", timeout=PATIENCE)
@@ -309,6 +316,7 @@ def test_an_overruled_flag_stays_overruled_when_its_server_is_the_first_into_a_w
     shutil.rmtree(cluster.directory / "rangewell-ledger")
     cluster.restart(*members)
     eventually(lambda: "this is a new pool" in (cluster.directory / "meta-0.log").read_text())
+    replace_wiped_ledger(cluster)
     assert replicas_with(cluster, metas=1) == 2
 
 

@@ -71,7 +71,7 @@ TEST_P(Story, AWipedLedgerStartsANewPoolOnceOldLeasesAreOver) {
   Read("k", 1);
   CutFromMetas(*Holders("k")[0]);
   for (const Program& meta : sim->metas()) Cut(Client(1), meta);
-  sim->ReplaceLedger({});
+  sim->RestoreLedger({});
   sim->RunFor(1s);
 
   EXPECT_TRUE(Put("k").yes);
@@ -136,7 +136,8 @@ TEST_P(Story, APoolThatAnOperatorFoundsInAWipedLedgerWaitsForOldLeases) {
   Begin();
   Put("k", /*replicas=*/1);
   Read("k", 1);
-  CutFromMetas(*Holders("k")[0]);
+  Program& holder = *Holders("k")[0];
+  CutFromMetas(holder);
   for (Program& meta : sim->metas()) Cut(Client(1), meta);
   for (Program& meta : sim->metas()) sim->Kill(meta);
   sim->ReplaceLedger({});
@@ -149,6 +150,13 @@ TEST_P(Story, APoolThatAnOperatorFoundsInAWipedLedgerWaitsForOldLeases) {
 
   EXPECT_TRUE(Put("k").yes);
   EXPECT_FALSE(Read("k", 1).ok());
+
+  // Without --replace, the holder joins only once it is restarted.
+  Heal();
+  sim->RunFor(15s);
+  EXPECT_FALSE(holder.node->store().List().empty());
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+  sim->Kill(holder);
 }
 
 TEST_P(Story, ARestoreIsNoticedByItsMapIfTheRevisionHasCaughtUp) {

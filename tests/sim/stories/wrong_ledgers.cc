@@ -158,7 +158,7 @@ TEST_P(LedgerStory, AStrayServerThatNoNodeDialsMisleadsNoClient) {
   Begin();
   LedgerService& copy = OtherLedger();
   copy.Replace(sim->ledger().contents());
-  if (GetParam() % 2 == 0) sim->ReplaceLedger({});  // The copy is then of an earlier pool.
+  if (GetParam() % 2 == 0) sim->RestoreLedger({});  // The copy is then of an earlier pool.
   sim->RunFor(20s);
   ASSERT_TRUE(Put("k").yes && Put("untouched").yes);
   Program& stray = sim->metas()[1];
@@ -181,7 +181,7 @@ TEST_P(LedgerStory, ANewNodeIsNotTakenByAStrayServerThatAnswersFirst) {
   Begin({.metas = 3});
   LedgerService& earlier_pool = OtherLedger();
   earlier_pool.Replace(sim->ledger().contents());
-  sim->ReplaceLedger({});
+  sim->RestoreLedger({});
   sim->RunFor(20s);
   ASSERT_TRUE(Put("k").yes);
   Program& stray = sim->metas()[2];
@@ -203,7 +203,7 @@ TEST_P(LedgerStory, ANodeThatHasJustStartedDoesNotProveAWrongLedgerThatIsSlowToA
   Until([&] { return !meta.running(); });
   LedgerService& earlier_pool = OtherLedger();
   earlier_pool.Replace(sim->ledger().contents());
-  sim->ReplaceLedger({});
+  sim->RestoreLedger({});
   sim->Start(meta);
   ASSERT_TRUE(Put("k").yes);
 
@@ -235,6 +235,26 @@ TEST_P(LedgerStory, AnEmptyLedgerAtTheSameAddressIsNoWipeWhileThePoolLives) {
   ReadByNewClients("k", 20s);
   sim->Start(sim->metas()[0]);
   EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
+// On even seeds most of the nodes have just started, and would join any pool.
+TEST_P(LedgerStory, AVolumeThatIsMountedLateCostsNoObject) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  const Program* holder = Holders("k")[0];
+  LedgerService& mount_point = OtherLedger();
+  mount_point.address = sim->ledger().address;
+  for (Program& meta : sim->metas()) RestartWith(meta, &mount_point);
+  for (Program& node : sim->nodes()) {
+    if (&node != holder && GetParam() % 2 == 0) sim->Kill(node);
+    sim->Start(node);
+  }
+  ReadByNewClients("k", 60s);
+  EXPECT_FALSE(sim->Await(sim->Put(0, "k", kSize, 5s)).ok());
+  RestartMetas();
+  sim->RunFor(5s);
+  EXPECT_CODE(Read("k", 0, 10s), kOk);
+  EXPECT_TRUE(Put("new", /*replicas=*/4).yes);
 }
 
 // As when a server names one etcd member, which is started as a cluster of its own and later replaced.
@@ -278,7 +298,7 @@ TEST_P(LedgerStory, APoolThatTheNodesHaveLeftDoesNotComeBack) {
   sim->Pause(sleeper);
   const LedgerService::Contents last = sim->ledger().contents();
   const uint64_t pool = sim->Map().pool_id();
-  sim->ReplaceLedger({});
+  sim->RestoreLedger({});
   EXPECT_TRUE(Put("other").yes);
   sim->ReplaceLedger(last);
   sim->Resume(sleeper);
@@ -303,7 +323,7 @@ TEST_P(LedgerStory, ABackupOfAnEarlierPoolBringsNothingBackFromANodeThatSleptThr
       if (&node != &sleeper) sim->Kill(node);
     }
   }
-  sim->ReplaceLedger({});
+  sim->RestoreLedger({});
   RestartMetas();
   for (Program& node : sim->nodes()) sim->Start(node);
   ASSERT_TRUE(Put("other").yes);
@@ -316,6 +336,12 @@ TEST_P(LedgerStory, ABackupOfAnEarlierPoolBringsNothingBackFromANodeThatSleptThr
   sim->RunFor(GetParam() % 4 < 2 ? 0s : 8s);
   sim->Resume(sleeper);
   for (int i = 0; i < 60; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
+  // Those nodes might be a stranger's, so the pool waits for its operator.
+  if (GetParam() % 2 == 0) {
+    EXPECT_EQ(sim->Map().pool_id(), pool);
+    sim->RestoreLedger(sim->ledger().contents());
+    sim->RunFor(1s);
+  }
   EXPECT_NE(sim->Map().pool_id(), pool);
   EXPECT_TRUE(Put("k").yes);
 }
@@ -346,7 +372,7 @@ TEST_P(LedgerStory, ANodeOfAnEarlierPoolThatWakesAsTheServersRestartEndsNoPool) 
   sim->Pause(sleeper);
   for (Program& meta : sim->metas()) sim->Kill(meta);
   if (!away) each_other_node([&](Program& node) { sim->Kill(node); });
-  sim->ReplaceLedger({});
+  sim->RestoreLedger({});
   RestartMetas();
   each_other_node([&](Program& node) { sim->Start(node); });
   ASSERT_TRUE(Put("k").yes);
@@ -372,7 +398,7 @@ TEST_P(LedgerStory, ABackupOfAnEarlierPoolIsStillServedIfEveryNodeOfTheLaterOneI
   sim->RunFor(2s);
   const LedgerService::Contents backup = sim->ledger().contents();
   const uint64_t pool = sim->Map().pool_id();
-  sim->ReplaceLedger({});
+  sim->RestoreLedger({});
   RestartMetas();
   ASSERT_TRUE(Put("other").yes);
   ASSERT_TRUE(Remove("k").ok());
@@ -397,7 +423,7 @@ TEST_P(LedgerStory, AClientAndANodeThatSleepThroughTwoWipesJoinTheThirdPool) {
   Program& sleeper = *Holders("k")[0];
   sim->Pause(sleeper);
   for (int wipes = 0; wipes < 2; ++wipes) {
-    sim->ReplaceLedger({});
+    sim->RestoreLedger({});
     RestartMetas();  // So that nobody remembers the pool before.
     EXPECT_TRUE(Put("k").yes);
   }
