@@ -17,6 +17,8 @@ constexpr uint32_t kMostFollowers = 255;
 // After a time of reads alone, millions may grow old with one write. The rest are still first among the
 // young.
 constexpr int kMostAgedAtOnce = 1024;
+constexpr size_t kSamplesPerTurnover = 1024;
+constexpr size_t kMostSamples = 16 * kSamplesPerTurnover;
 
 // An object is being read while each request follows the last within this time.
 constexpr Duration kLongestPause = 1s;
@@ -34,25 +36,46 @@ bool EvictionOrder::Entry::BeingRead(Time now) const {
   return now < in_demand_until_ || reads_.At(now, kReadsFadeOver) >= kBeingReadFrom;
 }
 
-void EvictionOrder::Add(Entry& entry, const Version& version, size_t pages, Time now) {
+void EvictionOrder::Add(Entry& entry, const Version& version, size_t pages, Time now,
+                        std::optional<Age> of_copy) {
   written_ += std::max<size_t>(pages, 1);
+  if (written_by_.empty() || written_ - written_by_.back().second > capacity_ / kSamplesPerTurnover) {
+    written_by_.emplace_back(now, written_);
+    if (written_by_.size() > kMostSamples) written_by_.pop_front();
+  }
   if (written_ - period_began_ > ShareOf(capacity_, kPeriod)) {
     period_began_ = written_;
     oldest_read_before_ = std::exchange(oldest_read_, 0);
   }
   entry.version_ = version;
   entry.pages_ = pages;
-  entry.used_at_ = written_;
-  entry.last_used_ = now;
-  entry.among_all_ = all_.emplace(Entry::Place{.young_since = written_, .rank = written_}, &entry);
+  entry.last_used_ = of_copy ? now - of_copy->unused_for : now;
+  entry.followers_ = of_copy ? of_copy->followers : 0;
+  const uint64_t used_at = entry.used_at_ = of_copy ? WrittenBy(entry.last_used_) : written_;
+  entry.among_all_ = all_.emplace(
+      Entry::Place{IsYoung(used_at) ? used_at : 0, used_at + Lead(entry), entry.last_used_}, &entry);
   EndYouths();
+}
+
+uint64_t EvictionOrder::WrittenBy(Time time) const {
+  const auto later = std::ranges::upper_bound(written_by_, std::pair(time, UINT64_MAX));
+  return later == written_by_.begin() ? 0 : std::prev(later)->second;
+}
+
+uint64_t EvictionOrder::Lead(const Entry& entry) const {
+  if (entry.followers_ == 0) return 0;
+  return ShareOf(capacity_, kLeadPerDoubling * std::log2(1 + std::min(entry.followers_, kMostFollowers)));
+}
+
+bool EvictionOrder::IsYoung(uint64_t used_at) const {
+  return written_ - used_at <= ShareOf(capacity_, kLeastYouth);
 }
 
 void EvictionOrder::EndYouths() {
   for (int i = 0; i < kMostAgedAtOnce; ++i) {
-    const auto& [place, eldest] = *all_.lower_bound({.young_since = 1});  // The newest is always young.
-    if (written_ - place.young_since <= ShareOf(capacity_, kLeastYouth)) return;
-    Move(*eldest, {.rank = place.rank});
+    const auto eldest = all_.lower_bound({.young_since = 1});
+    if (eldest == all_.end() || IsYoung(eldest->first.young_since)) return;
+    Move(*eldest->second, {.rank = eldest->first.rank, .when = eldest->first.when});
   }
 }
 
@@ -67,22 +90,22 @@ void EvictionOrder::Read(Entry& entry, uint32_t reads, Time now) {
   if (now < std::exchange(entry.last_read_, now) + kLongestPause)
     entry.in_demand_until_ = now + kLongestPause;
   entry.last_used_ = now;
-  Requeue(entry);
-  RequeueSpare(entry);
+  Requeue(entry, now);
+  RequeueSpare(entry, now);
 }
 
 void EvictionOrder::Touch(Entry& entry, uint32_t followers, Time now) {
-  const double doublings = std::log2(1 + std::min(followers, kMostFollowers));
-  entry.lead_ = std::max(entry.lead_, ShareOf(capacity_, kLeadPerDoubling * doublings));
+  entry.followers_ = std::max(entry.followers_, followers);
   entry.last_used_ = now;
-  Move(entry, {.young_since = entry.among_all_->first.young_since, .rank = written_ + entry.lead_});
+  Move(entry,
+       {.young_since = entry.among_all_->first.young_since, .rank = written_ + Lead(entry), .when = now});
 }
 
 void EvictionOrder::SetSpare(Entry& entry, bool spare) {
   if (spare == entry.spare()) return;
   if (entry.used_at_ < counted_before_) counted_pages_ += spare ? entry.pages_ : -entry.pages_;
   if (spare) {
-    entry.among_spares_ = spares_.emplace(entry.used_at_, &entry);
+    entry.among_spares_ = spares_.emplace(std::pair(entry.used_at_, entry.last_used_), &entry);
   } else {
     spares_.erase(*std::exchange(entry.among_spares_, std::nullopt));
   }
@@ -94,16 +117,16 @@ void EvictionOrder::Move(Entry& entry, Entry::Place place) {
   entry.among_all_ = all_.insert(std::move(node));
 }
 
-void EvictionOrder::Requeue(Entry& entry) {
-  Move(entry, {.young_since = written_, .rank = written_ + entry.lead_});
+void EvictionOrder::Requeue(Entry& entry, Time now) {
+  Move(entry, {.young_since = written_, .rank = written_ + Lead(entry), .when = now});
 }
 
-void EvictionOrder::RequeueSpare(Entry& entry) {
+void EvictionOrder::RequeueSpare(Entry& entry, Time now) {
   if (entry.spare() && entry.used_at_ < counted_before_) counted_pages_ -= entry.pages_;
   entry.used_at_ = written_;
   if (!entry.spare()) return;
   auto place = spares_.extract(*entry.among_spares_);
-  place.key() = written_;
+  place.key() = {written_, now};
   entry.among_spares_ = spares_.insert(spares_.end(), std::move(place));
 }
 
@@ -127,9 +150,10 @@ std::vector<Version> EvictionOrder::LeastReadFirst(Time now) const {
 size_t EvictionOrder::PagesOfOldSpares() {
   if (spares_.empty()) return 0;
   const uint64_t old_before = written_ - std::min(written_, YouthOfSpares());
-  const auto end = spares_.lower_bound(std::max(old_before, counted_before_));
-  for (auto spare = spares_.lower_bound(std::min(old_before, counted_before_)); spare != end; ++spare)
-    counted_pages_ += spare->first < old_before ? spare->second->pages_ : -spare->second->pages_;
+  const auto end = spares_.lower_bound({std::max(old_before, counted_before_), kLongAgo});
+  for (auto spare = spares_.lower_bound({std::min(old_before, counted_before_), kLongAgo}); spare != end;
+       ++spare)
+    counted_pages_ += spare->second->used_at_ < old_before ? spare->second->pages_ : -spare->second->pages_;
   counted_before_ = old_before;
   return counted_pages_;
 }
@@ -145,10 +169,10 @@ uint64_t EvictionOrder::YouthOfSpares() const {
 
 // Here and below, a replica that is passed over goes to the back, so that it is not looked at for every page.
 std::optional<Version> EvictionOrder::ChooseSpare(const IsPinned& pinned, Time now) {
-  while (!spares_.empty() && written_ - spares_.begin()->first > YouthOfSpares()) {
+  while (!spares_.empty() && written_ - spares_.begin()->second->used_at_ > YouthOfSpares()) {
     Entry& entry = *spares_.begin()->second;
     if (!entry.BeingRead(now) && !pinned(entry.version_)) return entry.version_;
-    RequeueSpare(entry);
+    RequeueSpare(entry, now);
   }
   return std::nullopt;
 }
@@ -165,7 +189,7 @@ std::optional<Version> EvictionOrder::ChooseLeastRecent(const IsPinned& pinned, 
     if (idle) break;
     passed_over.push_back(entry);
   }
-  for (Entry* entry : passed_over) Requeue(*entry);
+  for (Entry* entry : passed_over) Requeue(*entry, now);
   return coldest != nullptr ? std::optional(coldest->version_) : std::nullopt;
 }
 

@@ -6,13 +6,16 @@
 // turn the node over.
 //
 // Ages are measured in pages written to the node, not in seconds, so that they suit any rate of writing.
+// A copy from another node takes the place that it would have had if it had been here all along.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
 #include <vector>
 
+#include "base/age.h"
 #include "base/fading_count.h"
 #include "rangewell/types.h"
 
@@ -24,15 +27,16 @@ class EvictionOrder {
   class Entry {
    public:
     bool spare() const { return among_spares_.has_value(); }
-    Time last_used() const { return last_used_; }
+    Age age(Time now) const { return {now - last_used_, followers_}; }
 
    private:
     friend class EvictionOrder;
-    using Queue = std::multimap<uint64_t, Entry*>;
+    using Queue = std::multimap<std::pair<uint64_t, Time>, Entry*>;  // As in a Place.
     // The young come last, in the order of their use. Among them a lead only breaks ties.
     struct Place {
       uint64_t young_since = 0;  // By `written_`, and 0 once it is old.
       uint64_t rank = 0;         // Its last use or touch, plus its lead.
+      Time when = kLongAgo;      // It orders those between which nothing was written here, as on a new node.
 
       auto operator<=>(const Place&) const = default;
     };
@@ -42,8 +46,8 @@ class EvictionOrder {
 
     Version version_;
     size_t pages_ = 0;
-    uint64_t used_at_ = 0;  // By `written_`.
-    uint64_t lead_ = 0;     // How much longer it is kept for the sake of the objects that continue it.
+    uint64_t used_at_ = 0;    // By `written_`.
+    uint32_t followers_ = 0;  // The most that it has been known to have.
     Time last_used_ = {};
     FadingCount reads_;
     Time last_read_ = kLongAgo;
@@ -55,7 +59,7 @@ class EvictionOrder {
 
   explicit EvictionOrder(size_t capacity_pages) : capacity_(capacity_pages) {}
 
-  void Add(Entry& entry, const Version& version, size_t pages, Time now);
+  void Add(Entry& entry, const Version& version, size_t pages, Time now, std::optional<Age> of_copy = {});
   void Remove(Entry& entry);
 
   // The object has been read this many times, here or at another copy. A further request of one read is 0.
@@ -83,16 +87,20 @@ class EvictionOrder {
  private:
   using Queue = Entry::Queue;
 
+  uint64_t WrittenBy(Time time) const;
+  uint64_t Lead(const Entry& entry) const;  // How much longer it is kept, for the sake of its followers.
+  bool IsYoung(uint64_t used_at) const;
   uint64_t YouthOfSpares() const;
   void Move(Entry& entry, Entry::Place place);
   void EndYouths();
-  void Requeue(Entry& entry);
-  void RequeueSpare(Entry& entry);
+  void Requeue(Entry& entry, Time now);
+  void RequeueSpare(Entry& entry, Time now);
 
   const uint64_t capacity_;
   uint64_t written_ = 0;  // Pages, since the start.
   Entry::Order all_;      // The next to go comes first, in both.
   Queue spares_;
+  std::deque<std::pair<Time, uint64_t>> written_by_;  // Samples of `written_`.
   // What the spares that were last used before a certain time come to.
   uint64_t counted_before_ = 0;
   size_t counted_pages_ = 0;

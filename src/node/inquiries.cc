@@ -7,6 +7,7 @@
 namespace rangewell::node {
 
 wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& version) {
+  const Age age = store.AgeOf(version);
   Pin object = store.Peek(version);
   if (object && !object->ManifestIntact()) {
     ++traffic.corrupt_copies;
@@ -18,6 +19,8 @@ wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& v
   }
   wire::Message reply = wire::VerdictMessage(object ? wire::OK : wire::MISS);
   if (object) reply.mutable_verdict()->set_manifest(object->manifest()->bytes());
+  reply.mutable_verdict()->set_unused_us(wire::ToMicros(age.unused_for));
+  reply.mutable_verdict()->set_followers(age.followers);
   return reply;
 }
 

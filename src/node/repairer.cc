@@ -76,6 +76,7 @@ void Repairer::Allocate(Manifest::Ptr manifest) {
     return Finish(true);  // It was here all along.
   if (!manifest) return GiveUpOnSources();
   copy_->manifest = std::move(manifest);
+  copy_->found = connections_.loop().Now();
   MakeRoom();
 }
 
@@ -119,9 +120,11 @@ void Repairer::Fill() {
 
 void Repairer::OnEnd(transfer::Download::Ending ending) {
   const Job& job = jobs_.front();
+  Age age = copy_->search->age();
+  age.unused_for += connections_.loop().Now() - copy_->found;
   Finish(ending == transfer::Download::Ending::kComplete &&
          store_.Seal(job.version, *copy_->object, copy_->manifest) &&
-         store_.Publish(job.key, job.version, job.digest, job.replica_set));
+         store_.Publish(job.key, job.version, job.digest, job.replica_set, /*live=*/true, age));
 }
 
 void Repairer::OnVerified(uint64_t offset) {

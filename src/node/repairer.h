@@ -44,6 +44,7 @@ class Repairer final : transfer::Download::Observer {
     std::unique_ptr<transfer::ManifestSearch> search;
     std::optional<RollCall> roll_call;
     Manifest::Ptr manifest;
+    Time found;  // The manifest, and the object's age.
     bool awaits_room = false;
     Pin object;
     std::vector<transfer::Piece> pieces;

@@ -268,7 +268,7 @@ bool Store::GiveUpOne(const Arrival& arrival, bool may_offer) {
   const auto replica = replicas_.find(*chosen);
   if (may_offer && Offer(replica->second, arrival)) return true;
   ++stats_.evictions;
-  eviction_ages_.Add(now - replica->second.place.last_used());
+  eviction_ages_.Add(replica->second.place.age(now).unused_for);
   victim = Lose(replica, ReplicaEvent::kEvicted, arrival);
   return true;
 }
@@ -289,7 +289,7 @@ bool Store::Seal(const Version& version, const StoredObject& object, Manifest::P
 }
 
 bool Store::Publish(const std::string& key, const Version& version, std::string_view digest,
-                    const ReplicaSet& replica_set, bool live) {
+                    const ReplicaSet& replica_set, bool live, std::optional<Age> of_copy) {
   std::lock_guard lock(mutex_);
   auto found = replicas_.find(version);
   if (found == replicas_.end() || found->second.holding.stage == Stage::kFilling) return false;
@@ -301,7 +301,7 @@ bool Store::Publish(const std::string& key, const Version& version, std::string_
     EndUnpublished(replica);
     for (auto* failures : {&damaged_, &dropped_})
       std::erase_if(*failures, [&](const Holding& failure) { return failure.version == version; });
-    order_.Add(replica.place, version, replica.object->page_count(), hooks_.now());
+    order_.Add(replica.place, version, replica.object->page_count(), hooks_.now(), of_copy);
     if (order_.written() - written_at_report_ > arena_->page_count() / kReportsPerTurnover) {
       written_at_report_ = order_.written();
       hooks_.on_turnover();
@@ -360,6 +360,12 @@ Pin Store::Peek(const Version& version) {
   std::lock_guard lock(mutex_);
   Replica* replica = FindPublished(version);
   return replica != nullptr ? replica->object : nullptr;
+}
+
+Age Store::AgeOf(const Version& version) {
+  std::lock_guard lock(mutex_);
+  const Replica* replica = FindPublished(version);
+  return replica != nullptr ? replica->place.age(hooks_.now()) : Age();
 }
 
 void Store::Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arrival& arrival) const {

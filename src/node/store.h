@@ -130,12 +130,13 @@ class Store {
   bool Seal(const Version& version, const StoredObject& object, Manifest::Ptr manifest);
   // Or if the replica was written for another key or manifest than those that the ledger names.
   bool Publish(const std::string& key, const Version& version, std::string_view digest,
-               const ReplicaSet& replica_set, bool live = true);
+               const ReplicaSet& replica_set, bool live = true, std::optional<Age> of_copy = {});
 
   // A published replica, or null. Use counts as a use of it, and Peek does not.
   // A further request of a read that has been counted is not `first`.
   Pin Use(const Version& version, bool first = true);
   Pin Peek(const Version& version);
+  Age AgeOf(const Version& version);
 
   // Use at any copy counts for the object. So a node reports its own with TakeUsage, and is told of the rest.
   std::vector<Usage> TakeUsage();

@@ -6,6 +6,11 @@
 #include "wire/fields.h"
 
 namespace rangewell::transfer {
+namespace {
+
+constexpr uint64_t kLongestUnusedMicros = uint64_t{1} << 45;  // Over a year. Much more could overflow.
+
+}  // namespace
 
 ManifestSearch::ManifestSearch(ConnectionPool& pool, const Version& version, std::string digest,
                                const std::vector<std::string>& holders, Duration timeout,
@@ -27,6 +32,9 @@ void ManifestSearch::Answered(wire::Verdict* verdict) {
   lacking_ += verdict != nullptr && verdict->answer() == wire::MISS ? 1 : 0;
   if (--unanswered_ > 0 && !manifest) return;
   nobody_listens_ = std::ranges::all_of(inquiries_, &Inquiry::nobody_listens);
+  if (manifest)
+    age_ = {std::chrono::microseconds(std::min(verdict->unused_us(), kLongestUnusedMicros)),
+            verdict->followers()};
   inquiries_.clear();
   std::exchange(done_, nullptr)(std::move(manifest));
 }

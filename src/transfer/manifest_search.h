@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/age.h"
 #include "base/manifest.h"
 #include "transfer/inquiry.h"
 
@@ -20,6 +21,7 @@ class ManifestSearch {
   // Whether every holder has answered that it no longer has the version.
   bool all_lack_it() const { return lacking_ == holders_; }
   bool nobody_listens() const { return nobody_listens_; }  // At any of their addresses.
+  Age age() const { return age_; }                         // At the holder that gave the manifest.
 
  private:
   void Answered(wire::Verdict* verdict);
@@ -29,6 +31,7 @@ class ManifestSearch {
   size_t unanswered_;
   size_t lacking_ = 0;
   bool nobody_listens_ = false;
+  Age age_;
   std::function<void(Manifest::Ptr)> done_;
   std::vector<std::unique_ptr<Inquiry>> inquiries_;
 };

@@ -145,6 +145,17 @@ TEST_F(EvictionOrderTest, AChainGoesFromItsEnd) {
   EXPECT_GE(held_.begin()->first, kLength);
 }
 
+TEST_F(EvictionOrderTest, ACopyKeepsItsObjectsAgeAndLead) {
+  constexpr uint64_t kChild = 1000, kParent = 1001;
+  for (int i = 0; i < 90; ++i, now_ += 1s) Write(1);
+  order_.Add(held_[kParent], {.low = kParent}, 1, now_, Age{.unused_for = 49500ms, .followers = 1});
+  order_.Add(held_[kChild], {.low = kChild}, 1, now_, Age{.unused_for = 49500ms});
+  while (held_.contains(kChild)) Evict();
+  EXPECT_EQ(held_.begin()->first, 41);
+  while (held_.contains(kParent)) Evict();
+  EXPECT_EQ(held_.begin()->first, 50);
+}
+
 TEST_F(EvictionOrderTest, NoLeadCostsAYoungObjectItsPlace) {
   Write(kCapacity);
   for (auto& [object, entry] : held_) order_.Touch(entry, 255, now_);

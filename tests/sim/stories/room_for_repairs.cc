@@ -113,6 +113,23 @@ TEST_P(Story, ADrainMovesTheMostRecentlyUsedFirst) {
   EXPECT_EQ(KeysHeld(*sim, [&](Program* node) { return node == &small; }), used);
 }
 
+// Half the seeds drain into a new node. In the others it has objects already, both older and newer.
+TEST_P(Story, ADrainedObjectKeepsItsAge) {
+  const bool into_new_node = GetParam() % 2 == 0;
+  Begin({.nodes = into_new_node ? 1 : 2, .metas = 1, .replicas = 1, .node_memory = kSmallNode});
+  constexpr int kObjects = kPerNode - 2;
+  for (int i = 0; i < kObjects; ++i, sim->RunFor(1s)) Put(std::to_string(i));
+  if (into_new_node) sim->AddNode(kSmallNode);
+  sim->AwaitServing();
+  ASSERT_TRUE(Drain(*sim, sim->nodes()[0]).ok());
+  for (int i = 0; i < kPerNode / 2; ++i) Put("later" + std::to_string(i));
+  // The nodes' clocks run at different rates, which blurs the middle.
+  for (int i = 0; i < kObjects / 3; ++i) {
+    EXPECT_TRUE(Holders(std::to_string(i)).empty()) << i;
+    EXPECT_FALSE(Holders(std::to_string(kObjects - 1 - i)).empty()) << i;
+  }
+}
+
 TEST_P(Story, RepairsWaitForAnEmptyNodeThoughTheirSourceIsSlow) {
   Begin({.metas = 1, .shedding = false, .node_memory = kSmallNode});
   Fill(*sim, 2 * kPerNode * 8 / 10);
