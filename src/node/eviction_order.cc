@@ -36,7 +36,7 @@ bool EvictionOrder::Entry::BeingRead(Time now) const {
   return now < in_demand_until_ || reads_.At(now, kReadsFadeOver) >= kBeingReadFrom;
 }
 
-void EvictionOrder::Add(Entry& entry, const Version& version, size_t pages, Time now,
+void EvictionOrder::Add(Entry& entry, Group& group, const Version& version, size_t pages, Time now,
                         std::optional<Age> of_copy) {
   written_ += std::max<size_t>(pages, 1);
   if (written_by_.empty() || written_ - written_by_.back().second > capacity_ / kSamplesPerTurnover) {
@@ -48,12 +48,14 @@ void EvictionOrder::Add(Entry& entry, const Version& version, size_t pages, Time
     oldest_read_before_ = std::exchange(oldest_read_, 0);
   }
   entry.version_ = version;
+  entry.group_ = &group;
   entry.pages_ = pages;
   entry.last_used_ = of_copy ? now - of_copy->unused_for : now;
   entry.followers_ = of_copy ? of_copy->followers : 0;
   const uint64_t used_at = entry.used_at_ = of_copy ? WrittenBy(entry.last_used_) : written_;
   entry.among_all_ = all_.emplace(
       Entry::Place{IsYoung(used_at) ? used_at : 0, used_at + Lead(entry), entry.last_used_}, &entry);
+  group.first_ = std::min(group.first_, entry.among_all_->first);
   EndYouths();
 }
 
@@ -106,6 +108,7 @@ void EvictionOrder::SetSpare(Entry& entry, bool spare) {
   if (entry.used_at_ < counted_before_) counted_pages_ += spare ? entry.pages_ : -entry.pages_;
   if (spare) {
     entry.among_spares_ = spares_.emplace(std::pair(entry.used_at_, entry.last_used_), &entry);
+    entry.group_->first_spare_ = std::min(entry.group_->first_spare_, (*entry.among_spares_)->first);
   } else {
     spares_.erase(*std::exchange(entry.among_spares_, std::nullopt));
   }
@@ -114,6 +117,7 @@ void EvictionOrder::SetSpare(Entry& entry, bool spare) {
 void EvictionOrder::Move(Entry& entry, Entry::Place place) {
   auto node = all_.extract(entry.among_all_);
   node.key() = place;
+  entry.group_->first_ = std::min(entry.group_->first_, place);
   entry.among_all_ = all_.insert(std::move(node));
 }
 
@@ -168,21 +172,28 @@ uint64_t EvictionOrder::YouthOfSpares() const {
 }
 
 // Here and below, a replica that is passed over goes to the back, so that it is not looked at for every page.
-std::optional<Version> EvictionOrder::ChooseSpare(const IsPinned& pinned, Time now) {
-  while (!spares_.empty() && written_ - spares_.begin()->second->used_at_ > YouthOfSpares()) {
-    Entry& entry = *spares_.begin()->second;
+std::optional<Version> EvictionOrder::ChooseSpare(const IsPinned& pinned, Time now, Group* among) {
+  auto next = among != nullptr ? spares_.lower_bound(among->first_spare_) : spares_.begin();
+  while (next != spares_.end() && written_ - next->second->used_at_ > YouthOfSpares()) {
+    if (among != nullptr) among->first_spare_ = next->first;
+    Entry& entry = *next++->second;
+    if (among != nullptr && entry.group_ != among) continue;
     if (!entry.BeingRead(now) && !pinned(entry.version_)) return entry.version_;
     RequeueSpare(entry, now);
   }
   return std::nullopt;
 }
 
-std::optional<Version> EvictionOrder::ChooseLeastRecent(const IsPinned& pinned, Time now) {
+std::optional<Version> EvictionOrder::ChooseLeastRecent(const IsPinned& pinned, Time now, Group* among) {
   Entry* coldest =
       nullptr;  // Readers must not be able to keep writers out, so it goes if all are being read.
   double fewest_reads = INFINITY;
   std::vector<Entry*> passed_over;
-  for (const auto& [place, entry] : all_) {
+  for (auto next = among != nullptr ? all_.lower_bound(among->first_) : all_.begin(); next != all_.end();
+       ++next) {
+    const auto& [place, entry] = *next;
+    if (among != nullptr && entry->group_ != among) continue;
+    if (among != nullptr) among->first_ = place;
     const double reads = pinned(entry->version_) ? INFINITY : entry->reads_.At(now, kReadsFadeOver);
     const bool idle = reads < INFINITY && !entry->BeingRead(now);
     if (idle || reads < fewest_reads) coldest = entry, fewest_reads = reads;

@@ -23,6 +23,8 @@ namespace rangewell::node {
 
 class EvictionOrder {
  public:
+  class Group;
+
   // A replica's place in the order. Its owner must not move it between Add and Remove.
   class Entry {
    public:
@@ -45,6 +47,7 @@ class EvictionOrder {
     bool BeingRead(Time now) const;
 
     Version version_;
+    Group* group_ = nullptr;
     size_t pages_ = 0;
     uint64_t used_at_ = 0;    // By `written_`.
     uint32_t followers_ = 0;  // The most that it has been known to have.
@@ -55,11 +58,19 @@ class EvictionOrder {
     Order::iterator among_all_;
     std::optional<Queue::iterator> among_spares_;
   };
+  // Some entries, among which a choice can be confined. It must outlive them.
+  class Group {
+    friend class EvictionOrder;
+    // None of them lies before these, so a choice passes over each of the others only once.
+    Entry::Place first_;
+    Entry::Queue::key_type first_spare_ = {0, kLongAgo};
+  };
   using IsPinned = std::function<bool(const Version&)>;
 
   explicit EvictionOrder(size_t capacity_pages) : capacity_(capacity_pages) {}
 
-  void Add(Entry& entry, const Version& version, size_t pages, Time now, std::optional<Age> of_copy = {});
+  void Add(Entry& entry, Group& group, const Version& version, size_t pages, Time now,
+           std::optional<Age> of_copy = {});
   void Remove(Entry& entry);
 
   // The object has been read this many times, here or at another copy. A further request of one read is 0.
@@ -70,7 +81,7 @@ class EvictionOrder {
   void SetSpare(Entry& entry, bool spare);
 
   // The next to go, which the caller removes. Nothing if all are pinned.
-  std::optional<Version> ChooseLeastRecent(const IsPinned& pinned, Time now);
+  std::optional<Version> ChooseLeastRecent(const IsPinned& pinned, Time now, Group* among = nullptr);
   // About how much would be evicted before this one.
   uint64_t PagesAhead(const Entry& entry) const;
 
@@ -78,7 +89,7 @@ class EvictionOrder {
   std::vector<Version> LeastReadFirst(Time now) const;
 
   // The oldest spare, if it is old enough. Those go before all others.
-  std::optional<Version> ChooseSpare(const IsPinned& pinned, Time now);
+  std::optional<Version> ChooseSpare(const IsPinned& pinned, Time now, Group* among = nullptr);
   size_t PagesOfOldSpares();
 
   size_t size() const { return all_.size(); }

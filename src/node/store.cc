@@ -5,7 +5,7 @@
 namespace rangewell::node {
 namespace {
 
-constexpr size_t kOverheadPerReplica = 512;  // Its places in the containers, and the allocator's headers.
+constexpr size_t kOverheadPerReplica = 544;  // Its places in the containers, and the allocator's headers.
 constexpr size_t kMostUsedReported = 4;
 // Puts go on into this share of the memory, and of the allowance, while keepers are being asked about spares.
 constexpr size_t kReserveOneIn = 128;
@@ -20,6 +20,7 @@ Store::Store(std::shared_ptr<Arena> arena, Hooks hooks)
       hooks_(std::move(hooks)),
       max_overhead_(MaxOverhead(capacity())),
       order_(arena_->page_count()),
+      shares_(max_overhead_ / arena_->page_count()),
       relays_(arena_,
               {.wanted = hooks_.on_wanted,
                .lost =
@@ -39,7 +40,7 @@ bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t
   // The reserve is kept if it can be, but is no reason to refuse an object.
   while (!WillHaveRoomFor(page_count)) {
     bool shed = relays_.pages() > relays_.reserve() && relays_.Shed();
-    if (!shed && !GiveUpOne(arrival)) break;
+    if (!shed && !GiveUpOne(arrival, Lacking::kPages)) break;
   }
   return AllocateOrCompact(arrival, name_space, page_count, pages, awaited, in_the_way);
 }
@@ -59,11 +60,11 @@ bool Store::MakeAllowance(const Arrival& arrival, Awaited& awaited) {
     return overhead_ + lingering_overhead_ < max_overhead_ + extra;
   };
   while (!within(leaving_overhead_)) {
-    if (!GiveUpOne(arrival)) return false;
+    if (!GiveUpOne(arrival, Lacking::kAllowance)) return false;
   }
   while (!within(max_overhead_ / kReserveOneIn)) {
     awaited.keepers = awaited.may_await_keepers;
-    if (awaited.keepers || !GiveUpOne(arrival, /*may_offer=*/false)) return false;
+    if (awaited.keepers || !GiveUpOne(arrival, Lacking::kAllowance, /*may_offer=*/false)) return false;
   }
   return true;
 }
@@ -257,20 +258,27 @@ bool Store::MustStay(const Version& version) const {
 }
 
 // Offers a spare, or else evicts.
-bool Store::GiveUpOne(const Arrival& arrival, bool may_offer) {
+bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, bool may_offer) {
   if (arrival.cause == Arrival::kRepair) return false;
   Pin victim;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
-  if (may_offer && OfferOldSpare(arrival)) return true;
   const Time now = hooks_.now();
-  const auto chosen = order_.ChooseLeastRecent(std::bind_front(&Store::MustStay, this), now);
-  if (!chosen) return false;
-  const auto replica = replicas_.find(*chosen);
-  if (may_offer && Offer(replica->second, arrival)) return true;
-  ++stats_.evictions;
-  eviction_ages_.Add(replica->second.place.age(now).unused_for);
-  victim = Lose(replica, ReplicaEvent::kEvicted, arrival);
-  return true;
+  const auto give_up = [&](EvictionOrder::Group* among) {
+    if (may_offer && OfferOldSpare(arrival, among)) return true;
+    const auto chosen = order_.ChooseLeastRecent(std::bind_front(&Store::MustStay, this), now, among);
+    if (!chosen) return false;
+    const auto replica = replicas_.find(*chosen);
+    if (may_offer && Offer(replica->second, arrival)) return true;
+    ++stats_.evictions;
+    eviction_ages_.Add(replica->second.place.age(now).unused_for);
+    victim = Lose(replica, ReplicaEvent::kEvicted, arrival);
+    return true;
+  };
+  if (lacking == Lacking::kPages) return give_up(nullptr);
+  for (EvictionOrder::Group* name_space : shares_.FurthestOverFirst()) {
+    if (give_up(name_space)) return true;
+  }
+  return false;
 }
 
 bool Store::Seal(const Version& version, const StoredObject& object, Manifest::Ptr manifest) {
@@ -301,7 +309,8 @@ bool Store::Publish(const std::string& key, const Version& version, std::string_
     EndUnpublished(replica);
     for (auto* failures : {&damaged_, &dropped_})
       std::erase_if(*failures, [&](const Holding& failure) { return failure.version == version; });
-    order_.Add(replica.place, version, replica.object->page_count(), hooks_.now(), of_copy);
+    order_.Add(replica.place, shares_.Add(MarkOf(version), replica.pages, replica.overhead), version,
+               replica.object->page_count(), hooks_.now(), of_copy);
     if (order_.written() - written_at_report_ > arena_->page_count() / kReportsPerTurnover) {
       written_at_report_ = order_.written();
       hooks_.on_turnover();
@@ -384,6 +393,7 @@ Pin Store::Unlist(Replicas::iterator found, ReplicaEvent::Kind why, const Arriva
     Observe(why, replica, room_for);
     SetKeeper(replica, nullptr);
     order_.Remove(replica.place);
+    shares_.Remove(MarkOf(found->first), replica.pages, replica.overhead);
     published_pages_ -= replica.object->page_count();
     stats_.object_bytes -= replica.object->size();
   } else {

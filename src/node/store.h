@@ -14,6 +14,7 @@
 #include "base/ids.h"
 #include "base/limits.h"
 #include "base/replica_set.h"
+#include "node/allowance_shares.h"
 #include "node/eviction_order.h"
 #include "node/heavy_hitters.h"
 #include "node/preemption.h"
@@ -102,7 +103,7 @@ class Store {
   Store(std::shared_ptr<Arena> arena, Hooks hooks);
 
   // Keys, manifests and tables live outside the arena. They have an allowance of their own, past which
-  // objects are evicted even if pages are free.
+  // objects are evicted even if pages are free. See AllowanceShares for whose.
   static size_t MaxOverhead(uint64_t capacity) { return capacity / 32 + 32 * kMiB; }
 
   RelayShelf& relays() { return relays_; }
@@ -269,7 +270,8 @@ class Store {
   void MoveFromUnderReaders(const Version& version, const Pin& object, size_t slab);
   void ClearTheWay(const InTheWay& in_the_way, Awaited& awaited);
   bool MustStay(const Version& version) const;
-  bool GiveUpOne(const Arrival& arrival, bool may_offer = true);
+  enum class Lacking { kPages, kAllowance };
+  bool GiveUpOne(const Arrival& arrival, Lacking lacking, bool may_offer = true);
   void NoteLoss(Loss loss);
   void Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arrival& arrival) const;
   Pin Unlist(Replicas::iterator found, ReplicaEvent::Kind why = ReplicaEvent::kDropped,
@@ -279,7 +281,7 @@ class Store {
   void SetKeeper(Replica& replica, Keeper* keeper);
   void SetLeaving(Replica& replica, bool leaving);
   bool Offer(Replica& replica, const Arrival& arrival);  // False if it counts as a last copy.
-  bool OfferOldSpare(const Arrival& arrival);
+  bool OfferOldSpare(const Arrival& arrival, EvictionOrder::Group* among = nullptr);
   void EndOffer(Replica& replica);
   void Doubt(Replica& spare);
   void NoteReads(Replica& replica, uint32_t reads);
@@ -299,6 +301,7 @@ class Store {
   // reads.
   std::map<uint32_t, ListBy<&Replica::in_shard>> spares_;
   EvictionOrder order_;
+  AllowanceShares shares_;
   size_t published_pages_ = 0;
   size_t overhead_ = 0;
   std::map<uint64_t, Unpublished> unpublished_;  // By the mark of the namespace.

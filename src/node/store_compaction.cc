@@ -85,7 +85,7 @@ bool Store::AllocateOrCompact(const Arrival& arrival, std::string_view name_spac
     std::optional<InTheWay> reads = FindReadsInTheWay(name_space);
     if (!reads) {
       if (relays_.Shed()) continue;
-      if (!await_keepers && GiveUpOne(arrival, awaited.may_await_keepers)) continue;
+      if (!await_keepers && GiveUpOne(arrival, Lacking::kPages, awaited.may_await_keepers)) continue;
       if (await_keepers) OfferASlab(arrival, page_count);
       awaited.keepers = await_keepers;
       return false;

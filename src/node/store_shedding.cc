@@ -98,9 +98,9 @@ bool Store::Offer(Replica& replica, const Arrival& arrival) {
   return true;
 }
 
-bool Store::OfferOldSpare(const Arrival& arrival) {
+bool Store::OfferOldSpare(const Arrival& arrival, EvictionOrder::Group* among) {
   const Time now = hooks_.now();
-  while (const auto spare = order_.ChooseSpare(std::bind_front(&Store::MustStay, this), now)) {
+  while (const auto spare = order_.ChooseSpare(std::bind_front(&Store::MustStay, this), now, among)) {
     if (Offer(replicas_.at(*spare), arrival)) return true;
   }
   return false;

@@ -1,11 +1,12 @@
 """What a full pool keeps, on real processes. tests/sim/stories/shedding.cc has the faults."""
 
 import contextlib
+from collections.abc import Callable
 
 import pytest
 
 import rangewell
-from local_pool import PATIENCE, TRANSIENT, contents, eventually, run_program
+from local_pool import PATIENCE, TRANSIENT, LocalPool, contents, eventually, run_program
 
 SIZE = 200_000
 NODES, OBJECTS_PER_NODE = 4, 80  # In 16 MiB.
@@ -79,6 +80,16 @@ def test_an_object_that_is_being_read_outlives_writes_that_turn_the_pool_over_be
                 with contextlib.suppress(rangewell.Miss):
                     pool.read(f"large{turn}.{i}", timeout=PATIENCE)
         assert pool.read("small", timeout=PATIENCE) == b"x" * 1000
+
+
+def test_the_namespace_that_fills_the_allowance_for_attributes_gives_way(start_pool: Callable[..., LocalPool]) -> None:
+    cluster = start_pool(nodes=2, memory="16MiB")
+    with cluster.connect(namespace="chat") as chat, cluster.connect(namespace="batch") as batch:
+        keys = fill(chat, 0.05)
+        for i in range(200):
+            batch.put(str(i), b"x", attributes=bytes(256 << 10), timeout=PATIENCE)
+        eventually(lambda: copies(batch, ["0", "199"]) == [0, 2])
+        assert copies(chat, keys) == [2] * len(keys)
 
 
 def test_touch_refuses_bad_input(pool):

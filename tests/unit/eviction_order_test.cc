@@ -17,7 +17,7 @@ class EvictionOrderTest : public testing::Test {
   void Write(uint64_t count, bool spares = false) {
     for (; count > 0; --count, ++written_) {
       ASSERT_TRUE(held_.size() < kCapacity || Evict());
-      order_.Add(held_[written_], {.low = written_}, 1, now_);
+      order_.Add(held_[written_], group_, {.low = written_}, 1, now_);
       order_.SetSpare(held_[written_], spares && written_ % 2 == 1);
     }
   }
@@ -39,6 +39,7 @@ class EvictionOrderTest : public testing::Test {
   }
 
   EvictionOrder order_{kCapacity};
+  EvictionOrder::Group group_;
   std::map<uint64_t, EvictionOrder::Entry> held_;
   std::set<uint64_t> pinned_;
   uint64_t written_ = 0;
@@ -148,12 +149,25 @@ TEST_F(EvictionOrderTest, AChainGoesFromItsEnd) {
 TEST_F(EvictionOrderTest, ACopyKeepsItsObjectsAgeAndLead) {
   constexpr uint64_t kChild = 1000, kParent = 1001;
   for (int i = 0; i < 90; ++i, now_ += 1s) Write(1);
-  order_.Add(held_[kParent], {.low = kParent}, 1, now_, Age{.unused_for = 49500ms, .followers = 1});
-  order_.Add(held_[kChild], {.low = kChild}, 1, now_, Age{.unused_for = 49500ms});
+  order_.Add(held_[kParent], group_, {.low = kParent}, 1, now_, Age{.unused_for = 49500ms, .followers = 1});
+  order_.Add(held_[kChild], group_, {.low = kChild}, 1, now_, Age{.unused_for = 49500ms});
   while (held_.contains(kChild)) Evict();
   EXPECT_EQ(held_.begin()->first, 41);
   while (held_.contains(kParent)) Evict();
   EXPECT_EQ(held_.begin()->first, 50);
+}
+
+TEST_F(EvictionOrderTest, AChoiceWithinAGroupFindsItsOldestEvenIfThatCameLast) {
+  EvictionOrder::Group other;
+  const auto unpinned = [](const Version&) { return false; };
+  for (int i = 0; i < 30; ++i, now_ += 1s) Write(1, /*spares=*/true);
+  for (const uint64_t age : {20, 25}) {
+    const Version version = {.low = 1000 + age};
+    order_.Add(held_[version.low], other, version, 1, now_, Age{.unused_for = std::chrono::seconds(age)});
+    order_.SetSpare(held_[version.low], true);
+    EXPECT_EQ(order_.ChooseSpare(unpinned, now_, &other), version);
+    EXPECT_EQ(order_.ChooseLeastRecent(unpinned, now_, &other), version);
+  }
 }
 
 TEST_F(EvictionOrderTest, NoLeadCostsAYoungObjectItsPlace) {
