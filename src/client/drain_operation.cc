@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <set>
+#include <map>
 
 #include "base/limits.h"
 #include "client/describe_operation.h"
@@ -12,13 +12,25 @@ namespace {
 
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kLongestPause = 500ms;  // Each look costs every meta server a pass over its objects.
+constexpr Duration kAnswerTimeout = 1s;
+constexpr size_t kMostAsked = 2 * kMaxReplicas;
+// If the meta servers reach a node for this long while the caller cannot, the fault is the caller's.
+constexpr Duration kMetasNoticeWithin = 40s;
+
+using Domains = std::map<std::string_view, std::vector<const NodeStatus*>>;
+
+Domains DomainsWithout(const std::string& leaver, const PoolStatus& pool) {
+  Domains domains;
+  for (const NodeStatus& node : pool.nodes) {
+    if (node.up && node.reached && !node.draining && node.address != leaver)
+      domains[node.domain].push_back(&node);
+  }
+  return domains;
+}
 
 // Without this, a drain would make every put fail, and still not finish.
 Status CheckRoomWithout(const std::string& leaver, const PoolStatus& pool) {
-  std::set<std::string_view> domains;
-  for (const NodeStatus& node : pool.nodes) {
-    if (node.up && node.reached && !node.draining && node.address != leaver) domains.insert(node.domain);
-  }
+  const Domains domains = DomainsWithout(leaver, pool);
   if (domains.size() >= pool.replicas) return {};
   return {
       Code::kUnavailable,
@@ -75,6 +87,8 @@ void DrainOperation::Saw(const PoolStatus& pool) {
     Status room = cancel_ || node->draining ? Status() : CheckRoomWithout(node_, pool);
     if (!room.ok()) return EndIfItLasts(std::move(room));
     begins_drain_ = !cancel_ && !node->draining;
+    if (begins_drain_ && loop().Now() - kMetasNoticeWithin < first_asked_)
+      return BeginIfOthersAnswer(pool, *node);
     Tell(pool, *node, order_, cancel_);
     return LookSoon();
   }
@@ -84,6 +98,35 @@ void DrainOperation::Saw(const PoolStatus& pool) {
   if (same_run && node->draining) return Follow(*node);
   EndIfItLasts({Code::kUnavailable,
                 fmt::format("{} was restarted, or its drain cancelled, before it was empty", node_)});
+}
+
+// The meta servers take some seconds to notice that a node has been cut off, so the nodes are asked too.
+void DrainOperation::BeginIfOthersAnswer(const PoolStatus& pool, const NodeStatus& node) {
+  struct Round {
+    PoolStatus pool;
+    NodeStatus node;
+    size_t ended = 0;
+    size_t answered = 0;
+  };
+  const auto heard =
+      lifetime_.Guard([this, round = std::make_shared<Round>(pool, node)](wire::Verdict* verdict) {
+        round->answered += verdict != nullptr ? 1 : 0;
+        const bool enough = round->answered >= round->pool.replicas;
+        if (++round->ended < questions_.size() && !enough) return;
+        questions_.clear();
+        if (enough) Tell(round->pool, round->node, order_, /*cancel=*/false);
+        LookSoon();
+      });
+  first_asked_ = std::min(first_asked_, loop().Now());
+  wire::Message question;  // Any answer will do, and every token may ask this.
+  question.mutable_list_slabs();
+  for (const auto& [domain, nodes] : DomainsWithout(node_, pool)) {
+    if (questions_.size() == kMostAsked) break;
+    questions_.push_back(std::make_unique<transfer::Inquiry>(lane().connections(),
+                                                             nodes[loop().Random() % nodes.size()]->address,
+                                                             question, kAnswerTimeout, heard));
+  }
+  if (questions_.empty()) LookSoon();
 }
 
 // If the other drain withdraws too, chance decides which of the two asks again first.

@@ -4,6 +4,7 @@
 
 #include "base/lifetime.h"
 #include "client/context.h"
+#include "transfer/inquiry.h"
 
 namespace rangewell::client {
 
@@ -24,6 +25,7 @@ class DrainOperation final : public Operation {
   void Look();
   void LookSoon();
   void Saw(const PoolStatus& pool);
+  void BeginIfOthersAnswer(const PoolStatus& pool, const NodeStatus& node);
   void Withdraw(const PoolStatus& pool, const NodeStatus& node);
   void Tell(const PoolStatus& pool, const NodeStatus& node, uint64_t order, bool cancel);
   void Follow(const NodeStatus& node);
@@ -39,6 +41,8 @@ class DrainOperation final : public Operation {
   bool begins_drain_ = false;          // The node was not draining when it was last told.
   std::optional<uint64_t> withdrawn_;  // An earlier order of this call, which is to be undone.
   std::optional<NodeStatus> obeyed_;   // The first report that showed the order.
+  Time first_asked_ = kNever;          // The other nodes.
+  std::vector<std::unique_ptr<transfer::Inquiry>> questions_;
   DrainProgress progress_;
   Time obstructed_since_ = kNever;
   Duration pause_ = 10ms;

@@ -201,6 +201,33 @@ TEST_P(Story, ADrainIsRefusedIfOnlyANodeThatNobodyReachesWouldTakeItsPlace) {
   sim->network().firewalled = {};
 }
 
+TEST_P(Story, ADrainDoesNotCountOnANodeThatHasJustBeenCutOff) {
+  Begin({.nodes = 3});
+  Put("k");
+  if (GetParam() % 2 == 0) {
+    sim->network().firewalled = {sim->nodes()[2].address};
+  } else {
+    sim->Pause(sim->nodes()[2]);
+  }
+  std::optional<Status> drained;
+  sim->Drain(1, sim->nodes()[0], 50s, [&](const Status& status) { drained = status; });
+  Until([&] { return drained.has_value(); });
+  EXPECT_EQ(drained->code(), Code::kUnavailable) << drained->ToString();
+  EXPECT_EQ(sim->nodes()[0].node->store().drains_begun(), 0);
+  EXPECT_CODE(Put("another"), kOk);
+  sim->network().firewalled = {};
+}
+
+TEST_P(Story, AnOperatorWhoReachesOnlyTheMetaServersCanStillDrain) {
+  Begin({.nodes = 3});
+  Put("k");
+  for (Program& node : sim->nodes()) Cut(Client(1), node);
+  std::optional<Status> drained;
+  sim->Drain(1, sim->nodes()[0], 50s, [&](const Status& status) { drained = status; });
+  Until([&] { return drained.has_value(); });
+  EXPECT_TRUE(drained->ok()) << drained->ToString();
+}
+
 TEST_P(Story, ADrainWaitsUntilItsNodeCanAskEveryOtherHolder) {
   Begin();
   Put("k");
