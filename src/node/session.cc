@@ -234,6 +234,8 @@ void Session::StartWrite(const wire::Write& write) {
   }
   written_version_ = wire::VersionOf(write.version());
   if (store.draining()) return Refuse(wire::BUSY, "it is being drained");
+  if (!worker_.sharing().ViewsLeaveRoomFor(write.size()))
+    return Refuse(wire::BUSY, "views hold too much of its memory for an object of this size");
   Pin object = store.Begin(write.key(), written_version_, write.size());
   if (!object) return Refuse(wire::BUSY, kNoRoom);
   written_ = object;

@@ -41,12 +41,18 @@ std::shared_ptr<void> Sharing::AdmitView(uint64_t tenant, uint64_t client, const
       return nullptr;
     }
   }
-  ++views, ++object.views;
+  ++views;
+  if (object.views++ == 0) viewed_pages_ += arena_->PagesFor(object.size());
   return {&charge, [this, viewer, &object](void*) {
             std::lock_guard lock(mutex_);
-            --views, --object.views;
+            --views;
+            if (--object.views == 0) viewed_pages_ -= arena_->PagesFor(object.size());
             EndView(viewer, &object);
           }};
+}
+
+bool Sharing::ViewsLeaveRoomFor(uint64_t bytes) const {
+  return viewed_pages_ + arena_->PagesFor(bytes) <= arena_->page_count();
 }
 
 bool Sharing::Pay(Viewer viewer, size_t pages, Charge& charge) const {

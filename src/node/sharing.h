@@ -31,6 +31,8 @@ class Sharing {
   // node, one token's to a third, and all together to less than half. The result is null beyond that, and
   // otherwise counts the view for as long as it exists. Its attributes and checksums are limited likewise.
   std::shared_ptr<void> AdmitView(uint64_t tenant, uint64_t client, const StoredObject& object);
+  // No eviction frees what is viewed.
+  bool ViewsLeaveRoomFor(uint64_t bytes) const;
 
   std::atomic<uint64_t> views = 0;
   std::atomic<uint64_t> bytes_lent = 0;
@@ -59,6 +61,7 @@ class Sharing {
   const Budget viewed_by_tenants_;
   const Budget viewed_overhead_;
 
+  std::atomic<size_t> viewed_pages_ = 0;
   std::mutex mutex_;
   std::map<std::pair<Viewer, const StoredObject*>, Charge> objects_;
   std::map<std::pair<Viewer, size_t>, Charge> slabs_;

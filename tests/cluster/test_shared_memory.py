@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -406,3 +407,13 @@ def test_a_view_is_refused_with_a_reason(cluster, monkeypatch):
     monkeypatch.setenv("RANGEWELL_SHARED_MEMORY", "0")
     with cluster.connect() as client, pytest.raises(rangewell.Unavailable, match="read the object"):
         client.view("a", RANGES, timeout=PATIENCE)
+
+
+def test_a_put_that_cannot_fit_beside_a_view_evicts_nothing(start_pool: Callable[..., LocalPool]) -> None:
+    with start_pool(nodes=1, replicas=1, memory="16MiB").connect() as pool:
+        for key in ("viewed", "other"):
+            pool.put(key, bytes(3 * MIB), timeout=PATIENCE)
+        with pool.view("viewed", [(0, 3 * MIB)], timeout=PATIENCE), pytest.raises(rangewell.Busy):
+            pool.put("huge", bytes(14 * MIB), timeout=PATIENCE)
+        assert pool.read("other", timeout=PATIENCE) == bytes(3 * MIB)
+        eventually(lambda: pool.put("huge", bytes(14 * MIB), timeout=PATIENCE), despite=(rangewell.Busy,))
