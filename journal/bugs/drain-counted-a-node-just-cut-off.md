@@ -1,0 +1,13 @@
+# A drain counted on a node that had just been cut off
+
+**How it showed.** Of three nodes, a firewall closed one's port, and another was drained. The drain was accepted and stuck, and 10 of 10 puts failed.
+The audit's `drains_too_many` met the same 14 s after the port was closed.
+
+**The cause.** The drain took the meta servers' word. They need five missed checks, and each takes 3 s or more if packets are dropped.
+
+**The fix.** Before it begins a drain, the caller asks one node of each other failure domain, and needs as many answers as the pool has replicas. Without them it keeps
+looking, until the meta servers agree. If they still reach the nodes after 40 s, the fault is the caller's, and the drain begins.
+
+**A slip.** At first it asked on the client's usual connections. Those reach a node on the same host through its local socket, past the firewall, so the harm stayed. It now asks at the port.
+
+**The tests.** `ADrainDoesNotCountOnANodeThatHasJustBeenCutOff` and `AnOperatorWhoReachesOnlyTheMetaServersCanStillDrain`.
