@@ -19,8 +19,9 @@ namespace rangewell::client {
 
 struct Context {
   Context(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::vector<std::string> metas,
-          const access::CredentialsPtr& credentials, bool shared_memory)
-      : calls(timer_loop, loops),
+          access::CredentialsPtr own_credentials, bool shared_memory)
+      : credentials(std::move(own_credentials)),
+        calls(timer_loop, loops),
         dispatcher(loops.front()->Random()),
         local_nodes(shared_memory ? std::make_unique<transfer::LocalNodes>(*loops.front(), credentials)
                                   : nullptr),
@@ -40,6 +41,7 @@ struct Context {
   // The loop on which `router` may be used.
   io::Loop& meta_loop() const { return lanes.front()->loop(); }
 
+  const access::CredentialsPtr credentials;
   Tallies tallies;
   Admission admission;
   Admission put_admission;  // Puts give way to reads, so they have a queue of their own.

@@ -44,6 +44,7 @@ Status CheckRoomWithout(const std::string& leaver, const PoolStatus& pool) {
 void DrainOperation::Start() {
   order_ = loop().Random() | 1;
   look_timer_ = loop().NewTimer();
+  connections_.emplace(loop(), context_.credentials, kMostAsked);
   Look();
 }
 
@@ -122,9 +123,8 @@ void DrainOperation::BeginIfOthersAnswer(const PoolStatus& pool, const NodeStatu
   question.mutable_list_slabs();
   for (const auto& [domain, nodes] : DomainsWithout(node_, pool)) {
     if (questions_.size() == kMostAsked) break;
-    questions_.push_back(std::make_unique<transfer::Inquiry>(lane().connections(),
-                                                             nodes[loop().Random() % nodes.size()]->address,
-                                                             question, kAnswerTimeout, heard));
+    questions_.push_back(std::make_unique<transfer::Inquiry>(
+        *connections_, nodes[loop().Random() % nodes.size()]->address, question, kAnswerTimeout, heard));
   }
   if (questions_.empty()) LookSoon();
 }

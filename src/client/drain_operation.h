@@ -42,6 +42,8 @@ class DrainOperation final : public Operation {
   std::optional<uint64_t> withdrawn_;  // An earlier order of this call, which is to be undone.
   std::optional<NodeStatus> obeyed_;   // The first report that showed the order.
   Time first_asked_ = kNever;          // The other nodes.
+  // Unlike the lane's, these go to the port of a node on this host too.
+  std::optional<transfer::ConnectionPool> connections_;
   std::vector<std::unique_ptr<transfer::Inquiry>> questions_;
   DrainProgress progress_;
   Time obstructed_since_ = kNever;

@@ -202,7 +202,7 @@ TEST_P(Story, ADrainIsRefusedIfOnlyANodeThatNobodyReachesWouldTakeItsPlace) {
 }
 
 TEST_P(Story, ADrainDoesNotCountOnANodeThatHasJustBeenCutOff) {
-  Begin({.nodes = 3});
+  Begin({.nodes = 3, .clients = 3});  // The last client is on that node's host.
   Put("k");
   if (GetParam() % 2 == 0) {
     sim->network().firewalled = {sim->nodes()[2].address};
@@ -210,7 +210,7 @@ TEST_P(Story, ADrainDoesNotCountOnANodeThatHasJustBeenCutOff) {
     sim->Pause(sim->nodes()[2]);
   }
   std::optional<Status> drained;
-  sim->Drain(1, sim->nodes()[0], 50s, [&](const Status& status) { drained = status; });
+  sim->Drain(GetParam() % 3, sim->nodes()[0], 50s, [&](const Status& status) { drained = status; });
   Until([&] { return drained.has_value(); });
   EXPECT_EQ(drained->code(), Code::kUnavailable) << drained->ToString();
   EXPECT_EQ(sim->nodes()[0].node->store().drains_begun(), 0);
