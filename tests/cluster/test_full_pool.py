@@ -82,7 +82,9 @@ def test_an_object_that_is_being_read_outlives_writes_that_turn_the_pool_over_be
         assert pool.read("small", timeout=PATIENCE) == b"x" * 1000
 
 
-def test_the_namespace_that_fills_the_allowance_for_attributes_gives_way(start_pool: Callable[..., LocalPool]) -> None:
+def test_the_namespace_that_fills_the_allowance_for_attributes_gives_way(
+    start_pool: Callable[..., LocalPool],
+) -> None:
     cluster = start_pool(nodes=2, memory="16MiB")
     with cluster.connect(namespace="chat") as chat, cluster.connect(namespace="batch") as batch:
         keys = fill(chat, 0.05)
