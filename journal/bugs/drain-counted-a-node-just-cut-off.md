@@ -6,8 +6,10 @@ The audit's `drains_too_many` met the same 14 s after the port was closed.
 **The cause.** The drain took the meta servers' word. They need five missed checks, and each takes 3 s or more if packets are dropped.
 
 **The fix.** Before it begins a drain, the caller asks one node of each other failure domain, and needs as many answers as the pool has replicas. Without them it keeps
-looking, until the meta servers agree. If they still reach the nodes after 40 s, the fault is the caller's, and the drain begins.
+looking, until the meta servers agree. If they still reach the nodes after 20 s, the fault is the caller's, and the drain begins.
 
 **A slip.** At first it asked on the client's usual connections. Those reach a node on the same host through its local socket, past the firewall, so the harm stayed. It now asks at the port.
+The audit still failed, since its operator reaches the node that the pool cannot. So a meta server now reports a node as reached only if it answered the latest check.
+Such an operator can still begin a drain in the 5 s or so before the first check fails.
 
 **The tests.** `ADrainDoesNotCountOnANodeThatHasJustBeenCutOff` and `AnOperatorWhoReachesOnlyTheMetaServersCanStillDrain`.

@@ -15,7 +15,7 @@ constexpr Duration kLongestPause = 500ms;  // Each look costs every meta server 
 constexpr Duration kAnswerTimeout = 1s;
 constexpr size_t kMostAsked = 2 * kMaxReplicas;
 // If the meta servers reach a node for this long while the caller cannot, the fault is the caller's.
-constexpr Duration kMetasNoticeWithin = 40s;
+constexpr Duration kMetasNoticeWithin = 20s;
 
 using Domains = std::map<std::string_view, std::vector<const NodeStatus*>>;
 

@@ -379,7 +379,7 @@ wire::Description Server::DescribeAfresh() {
     listed.mutable_pulse()->clear_hot();  // The caller may have no right to those keys.
     listed.set_stranded(stranded[node.id]);
     listed.set_up(node.up());
-    listed.set_reached(node.reach == NodeInfo::kReached);
+    listed.set_reached(node.answering());
   }
   return description;
 }
