@@ -17,6 +17,7 @@ wire::Answer CheckLease(Store& store, const Version& version, Time now) {
 
 wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& version, Time now) {
   const wire::Answer lease = CheckLease(store, version, now);
+  const Age age = store.AgeOf(version);
   Pin object = lease != wire::MISS ? store.Peek(version) : nullptr;
   if (object && !object->ManifestIntact()) {
     ++traffic.corrupt_copies;
@@ -28,6 +29,8 @@ wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& v
   }
   wire::Message reply = wire::VerdictMessage(object ? lease : wire::MISS);
   if (object) reply.mutable_verdict()->set_manifest(object->manifest()->bytes());
+  reply.mutable_verdict()->set_unused_us(wire::ToMicros(age.unused_for));
+  reply.mutable_verdict()->set_followers(age.followers);
   return reply;
 }
 
