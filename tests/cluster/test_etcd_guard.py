@@ -5,7 +5,7 @@ import urllib.error
 
 import pytest
 
-from cluster.workload import assert_readable_again, fill
+from cluster.workload import assert_readable_again, fill, outlast_confirmations
 from local_pool import DIRECT, PATIENCE, TRANSIENT, LocalPool, eventually
 
 
@@ -38,6 +38,7 @@ def remove_log(cluster: LocalPool, member: str) -> None:
 
 
 def put_once_it_serves(cluster: LocalPool, key: str) -> dict[str, bytes]:
+    outlast_confirmations()
     with cluster.connect() as pool:
         eventually(lambda: [pool.put(key, key.encode())], despite=TRANSIENT)
     return {key: key.encode()}
@@ -66,7 +67,7 @@ def test_a_member_with_an_old_disk_waits_for_the_one_that_has_the_latest_writes(
         eventually(lambda: [pool.remove("k0", timeout=PATIENCE)], despite=TRANSIENT)
     del objects["k0"]
 
-    cluster.kill("meta:0", latest, forgetful)  # No owner is left that could write the records again.
+    cluster.kill("meta:0", latest, forgetful)
     shutil.rmtree(disk(cluster, forgetful))
     shutil.move(tmp_path / "old", disk(cluster, forgetful))
     remove_log(cluster, forgetful)

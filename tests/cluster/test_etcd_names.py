@@ -4,6 +4,7 @@ import subprocess
 
 import pytest
 
+from cluster.workload import outlast_confirmations
 from local_pool import BUILD, TRANSIENT, eventually
 
 # While the file exists, a name is resolved only after the test's patience has run out.
@@ -44,5 +45,6 @@ def test_a_name_server_that_hangs_keeps_no_meta_server_from_etcd(start_pool, tmp
         stalled.touch()
         cluster.kill(*cluster.names("etcd"))
         cluster.restart(*cluster.names("etcd"))
+        outlast_confirmations()
         eventually(lambda: [pool.put("after", b"x")], despite=TRANSIENT)
     cluster.terminate("meta:0")

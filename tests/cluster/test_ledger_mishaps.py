@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 import rangewell
-from cluster.workload import Objects, assert_readable, await_miss, fill
+from cluster.workload import Objects, assert_readable, await_miss, fill, outlast_confirmations
 from local_pool import NATIVE_ENVIRONMENT, PATIENCE, PROGRAM, TRANSIENT, LocalPool, eventually, run_program
 
 StartPool = Callable[..., LocalPool]
@@ -97,6 +97,7 @@ def test_objects_survive_a_wiped_ledger(start_pool: StartPool, ledger: str) -> N
     cluster.kill(*stopped)
     wipe(cluster)
     cluster.restart(*stopped)
+    outlast_confirmations()
 
     with connect(cluster) as pool:
         put(pool, "later", b"data")  # Until then, answers could rest on what was known before the wipe.

@@ -12,7 +12,15 @@ import pytest
 import rangewell
 from cluster.proxy import put_behind_proxy
 from cluster.secured import make_token
-from cluster.workload import assert_readable, assert_readable_again, await_miss, fill, holders, reading
+from cluster.workload import (
+    assert_readable,
+    assert_readable_again,
+    await_miss,
+    fill,
+    holders,
+    outlast_confirmations,
+    reading,
+)
 from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually, run_program
 
 
@@ -121,6 +129,7 @@ def test_one_etcd_member_is_never_missed(start_pool):
     with reading(cluster, objects):
         for member in cluster.names("etcd"):
             cluster.kill(member)
+            outlast_confirmations()
             fill(cluster, count=4, prefix=f"without {member}")
             cluster.restart(member)
 
@@ -135,6 +144,7 @@ def test_without_a_quorum_calls_fail_and_then_all_resumes(start_pool, polls):
     with cluster.connect() as pool:
         assert pool.read("k0") == objects["k0"]
         cluster.kill("etcd:0", "etcd:1")
+        outlast_confirmations()
 
         def lease_ran_out() -> bool:
             assert pool.read("k0", accept_expired=True, timeout=PATIENCE) == objects["k0"]
@@ -214,6 +224,7 @@ def test_clients_stay_with_their_pool_through_a_wipe_of_its_ledger(start_pool, l
         shutil.rmtree(cluster.directory / "rangewell-ledger")
         (cluster.directory / "rangewell-ledger").mkdir()
         cluster.restart(*stopped)
+        outlast_confirmations()
 
         assert eventually(lambda: writer.put("other", b"x"), despite=TRANSIENT)
         assert not writer.put("k", b"new", timeout=PATIENCE)

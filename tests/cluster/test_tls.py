@@ -14,6 +14,7 @@ import rangewell
 from cluster.proxy import Proxy
 from cluster.raw_peer import RawPeer, greeting
 from cluster.secured import connect_to, logs, output_of, pass_on, serving
+from cluster.workload import outlast_confirmations
 from local_pool import NATIVE_ENVIRONMENT, PATIENCE, TRANSIENT, LocalPool, contents, eventually, run_program
 
 
@@ -230,6 +231,7 @@ def test_the_authority_is_changed_as_the_documents_say(start_pool, tmp_path):
         for member in cluster.names("etcd"):
             cluster.kill(member)
             cluster.restart(member)
+            outlast_confirmations()
             await_put(f"{step} {member}")
 
     await_put("before")

@@ -3,6 +3,7 @@
 import contextlib
 import random
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -21,6 +22,11 @@ def fill(cluster: LocalPool, count: int = 24, prefix: str = "k", **options) -> O
         for key, data in objects.items():
             assert pool.put(key, data, timeout=PATIENCE, **options)
     return objects
+
+
+def outlast_confirmations() -> None:
+    """A put writes nothing to the ledger. Only after this does it show that a later beat has landed there."""
+    time.sleep(1.75)
 
 
 def assert_readable(cluster: LocalPool, objects: Objects) -> None:

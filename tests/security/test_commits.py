@@ -7,6 +7,7 @@ import pytest
 import rangewell
 from cluster.raw_peer import OK, field, fields, frame, version_id
 from cluster.secured import make_token
+from cluster.workload import outlast_confirmations
 from local_pool import PATIENCE, TRANSIENT, eventually
 from security.attacker import (
     COMMIT,
@@ -34,6 +35,7 @@ def restart_etcd(cluster, flag: str) -> None:
     for name in members:
         cluster.processes[name]["argv"].append(flag)
     cluster.restart(*members)
+    outlast_confirmations()
 
 
 def test_a_padded_commit_does_not_reach_the_ledger(start_pool):
