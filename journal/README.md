@@ -47,6 +47,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | Proof | |
 | --- | --- |
 | [simulator.md](simulator.md) | The simulator, the bugs that it found, and the planted ones |
+| [real-process-tests-on-the-new-metadata.md](real-process-tests-on-the-new-metadata.md) | Which tests on real processes changed when records went, and why |
 | [chaos.md](chaos.md) | Real processes under faults |
 | [exact-checker.md](exact-checker.md) | Telling an eviction from a loss |
 | [checker-without-records.md](checker-without-records.md) | Checking the simulated pool by its nodes and callers alone |
@@ -118,6 +119,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [damage-forgotten-among-removes.md](bugs/damage-forgotten-among-removes.md): A damaged replica was not rebuilt if many removes and a takeover came first
 - [damage-tests-raced-their-own-save.md](bugs/damage-tests-raced-their-own-save.md): The tests of damaged state raced a save of their own
 - [damaged-cluster-file.md](bugs/damaged-cluster-file.md): A damaged `cluster.json` made `connect()` raise `JSONDecodeError`
+- [damaged-head-stayed.md](bugs/damaged-head-stayed.md): A log's head with a damaged key stayed in the ledger
 - [damaged-key-out-of-order.md](bugs/damaged-key-out-of-order.md): One flipped bit in a SQLite ledger's file lost a shard, stopped the pool, or undid removes
 - [damaged-ledger-value.md](bugs/damaged-ledger-value.md): One flipped bit in the ledger's map emptied the pool, and one in a record wedged its key
 - [damaged-manifest.md](bugs/damaged-manifest.md): A replica whose checksums were damaged was never dropped
