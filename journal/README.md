@@ -82,6 +82,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [engines-prefix-layer.md](engines-prefix-layer.md), [engines-vllm-connector.md](engines-vllm-connector.md) | From tokens to ranges |
 | [engines-identity.md](engines-identity.md) | A model's identity takes every setting, and saves fit the pool |
 | [engines-weights.md](engines-weights.md) | Weights are named by every byte, and an engine leaves the pool once they may have changed |
+| [engines-vllm-saves.md](engines-vllm-saves.md), [engines-vllm-parallelism.md](engines-vllm-parallelism.md) | Saving as a prefill goes; pipelines, shares of the heads, adapters and draft models |
 | [engines-cache-groups.md](engines-cache-groups.md) | Sliding windows and recurrent layers, kept at checkpoints; running vLLM's newest release |
 | [engines-loaded-tensors.md](engines-loaded-tensors.md) | Weights are named as the model is given them, in place of their files and those files' times |
 | [engines-sglang-tails.md](engines-sglang-tails.md) | In SGLang, each page of a window and each recurrent state is an object |

@@ -40,7 +40,8 @@ I expected EAGLE to need a GPU, since 0.36's runner without Triton has no specul
 | Sizes 2 and 1 on 0.36 | The same test, once |
 | MTP on 0.36 (MiMo, one module) | Once, in one engine: a miss, its own hit and the pool's had the same logprobs, and zeroed state changed them |
 | N-grams with recurrent layers on 0.32 (Qwen3-Next) | Once, in one engine, with Triton's interpreter forced on: the same tokens |
-| DeepSeek-V3.2, rings | vLLM refuses sparse attention on a CPU. Only the bytes are tested, on its descriptions of such layers |
+| DeepSeek-V4 on 0.32, with nine parts | Two engines in turn, in the tests: the same logprobs. Its indexer matters only past 2,048 tokens, which takes twice as long, so that ran once: with 2,565, zeroing it changed them. 0.36 needs a newer kernel for its experts |
+| DeepSeek-V3.2, rings | vLLM has no CPU kernels for them. Only the bytes are tested, on its descriptions of such layers |
 | Pipelines on 0.32 | Its CPU runner fails without a warm-up, which the tests' settings skip |
 
 **What went wrong.** Two EAGLE engines never hit each other at first: the draft's configuration holds a `functools.partial`, whose address entered the identity. Sizes 1 and 2

@@ -143,6 +143,22 @@ def test_many_requests_at_once_reuse_pages_without_mixing_them(site):
     assert [completion.loaded() for completion in completions] == [[896]] * len(prompts)
 
 
+def test_requests_that_are_preempted_while_their_saves_are_stuck_leave_only_right_state(site):
+    prompts = [random_tokens(f"preempted {index}", 500) for index in range(15)]  # 60 pages, growing to 75.
+    preemptions = site.first.metric("num_preemptions_total")
+    site.cluster.pause(*site.cluster.names("node"))
+    completions = [site.first.submit(prompt, max_tokens=60) for prompt in prompts]
+    eventually(lambda: site.first.metric("num_preemptions_total") > preemptions)
+    site.cluster.resume(*site.cluster.names("node"))
+    turns = [prompt + completion.tokens for prompt, completion in zip(prompts, completions, strict=True)]
+    site.first.empty_own_cache()  # So its saves have ended.
+
+    hits = [site.second.submit(turn, max_tokens=4) for turn in turns]
+    computed = [site.first.submit(turn, max_tokens=4, cache_salt="apart") for turn in turns]
+    assert [each.tokens for each in hits] == [each.tokens for each in computed]
+    assert sum(bool(each.loaded()) for each in hits) >= 10  # So many prompts fit in half of the pages.
+
+
 def test_an_object_lost_after_the_match_is_recomputed_and_those_before_it_are_kept(site):
     prompt = random_tokens("two objects", 900)
     site.fill(prompt[:400])

@@ -28,7 +28,13 @@ NGRAM = {"method": "ngram", "prompt_lookup_min": 1, "prompt_lookup_max": 2}
 LLAMA4_BYTES = (896 + 3 * (896 - 512)) * 2 * 512
 CASES = {
     "llama4-ngram": Case(CPU_RELEASE, "llama4", LLAMA4_BYTES, drafts=NGRAM),
-    "eagle": Case(NEWEST_RELEASE, "llama", 5 * 896 * 4 * 512, drafts={"method": "eagle", "model": "eagle"}),
+    "eagle": Case(
+        NEWEST_RELEASE,
+        "llama",
+        5 * 896 * 4 * 512,
+        ([], ["--max-num-inflight-kv-loads=2"]),
+        drafts={"method": "eagle", "model": "eagle"},
+    ),
     # Only its second stage has a layer with full attention.
     "pipeline": Case(NEWEST_RELEASE, "llama4", LLAMA4_BYTES, (["-pp=2"], ["-pp=2"])),
     "tensor-sizes": Case(CPU_RELEASE, "llama", 4 * 896 * 4 * 512, (["-tp=2"], []), {"shared_tp_size": 4}),

@@ -1,8 +1,13 @@
-"""Sparse attention's indexers and rings, on vLLM's descriptions of them: no CPU can run those models."""
+"""Sparse attention's indexers, compressed pages and rings."""
 
+import json
 import logging
+import subprocess
+import sys
 import types
+from pathlib import Path
 
+import pytest
 import torch
 from vllm.v1 import kv_cache_interface as specs
 
@@ -21,9 +26,29 @@ from rangewell.vllm.worker import WorkerSide
 SHAPES = {"mla": (1, 64, 656), "indexer": (1, 64, 132), "compressed": (1, 16, 131), "ring": (1, 8, 32)}
 
 
+@pytest.mark.timeout(900)
+@pytest.mark.skipif(not torch.cpu._is_amx_tile_supported(), reason="vLLM's kernels for this model need AMX")
+def test_a_second_deepseek_v4_hits_the_first_and_damage_changes_its_answer(cluster, tmp_path):
+    def run() -> dict[str, dict]:
+        script = Path(__file__).with_name("vllm_deepseek_v4.py")
+        subprocess.run([sys.executable, "-P", script, tmp_path, cluster.address], check=True)
+        return json.loads((tmp_path / "answers.json").read_text())
+
+    first, second = run(), run()
+    assert first["whole"]["hit"] == 0
+    assert second["whole"] == first["whole"] | {"hit": 256}
+    # An indexer chooses all tokens of a prompt as short as this, whatever its state.
+    for zeroed in ("1.attn", "1.attn.compressor.state_cache", "2.attn.swa_cache"):
+        assert second[zeroed]["hit"] == 256
+        assert second[zeroed]["logprob"] != first["whole"]["logprob"], zeroed
+    assert any(answer["tokens"] != first["whole"]["tokens"] for answer in second.values())
+
+
 def test_a_load_restores_every_layer_of_a_mixed_group_and_leaves_a_ring_alone(
     llama, shared_pool, pool, namespace
 ):
+    """On vLLM's descriptions of them, since no CPU runs DeepSeek-V3.2 or a model with rings."""
+
     def spec(kind: type, name: str, tokens: int) -> specs.KVCacheSpec:
         return kind(block_size=tokens, num_kv_heads=1, head_size=SHAPES[name][-1], dtype=torch.uint8)
 

@@ -23,7 +23,7 @@ _request_numbers = itertools.count()
 CPU_RELEASE, NEWEST_RELEASE = "0.32", "0.36"
 
 
-def environment_for(release: str, folder: Path, *, interpreted: bool = False) -> dict[str, str]:
+def environment_for(release: str, folder: Path, interpreted: bool = False) -> dict[str, str]:
     """The variables that make `import vllm` give that release. It may write in `folder`."""
     if release == CPU_RELEASE:
         return {}
@@ -75,7 +75,7 @@ class VllmServer(Server):
             "VLLM_CPU_OMP_THREADS_BIND": "nobind",
             "TORCHDYNAMO_DISABLE": "1",  # Or the first request for logprobs compiles for half a minute.
             "VLLM_HOST_IP": "127.0.0.1",
-            **environment_for(release, Path(self._folder.name), interpreted=interpreted),
+            **environment_for(release, Path(self._folder.name), interpreted),
             **(variables or {}),
         }
         http = httpx.Client(
