@@ -10,3 +10,6 @@ the recurrent state took that token in twice. And 0.32's `MultiConnector` gives 
 at checkpoints. Workers now describe their state in their report of the engine's first step, so we use no handshake.
 
 **Test.** `tests/engines/test_vllm_nixl.py`, with the real NIXL, and one engine for each order.
+
+**A difference that is not ours.** On 0.36, two of six prompts of 770 tokens still differ between a miss and a hit, as they did before. With NIXL alone and a hit in vLLM's own cache,
+both change in just the same way.
