@@ -1,6 +1,11 @@
 #include "check/history.h"
 
+#include <cstring>
+
+#include "base/digest.h"
+#include "base/ids.h"
 #include "base/manifest.h"
+#include "wire/fields.h"
 
 namespace rangewell::sim {
 namespace {
@@ -59,6 +64,11 @@ void History::Damaged(const Program& node, const Version& version) {
   for (auto& [name, key] : keys_) {
     if (Tenure* tenure = FindIn(key.tenures, version)) tenure->damaged_on.insert(node.process);
   }
+}
+
+void History::Logged(const wire::Tombstone& tombstone) {
+  if (tombstone.of_put())
+    put_tombstones_[tombstone.key_high()].try_emplace(wire::StampOf(tombstone.stamp()), pool_.now());
 }
 
 void History::Started(const Call& call) {
@@ -148,8 +158,16 @@ bool History::MayBeReplaced(const Tenure& tenure) {
     const Instant latest = other.from != kForever ? other.from : other.put->end;
     return other.put != tenure.put && !other.put->refused() && latest > tenure.from;
   };
+  uint64_t hash = 0;
+  std::memcpy(&hash, rangewell::DigestOf(*QualifiedKey(kNamespace, tenure.key)).data(), sizeof hash);
+  const auto logged_successor = [&](const Tenure& upload) {
+    const auto later = [&](const auto& logged) {
+      return logged.second >= std::max(upload.ready, tenure.ready);
+    };
+    return successor(upload) && std::ranges::any_of(put_tombstones_[hash], later);
+  };
   const Key& key = keys_[tenure.key];
-  return std::ranges::any_of(key.tenures, successor) || std::ranges::any_of(key.uploads, successor);
+  return std::ranges::any_of(key.tenures, successor) || std::ranges::any_of(key.uploads, logged_successor);
 }
 
 }  // namespace rangewell::sim

@@ -60,6 +60,9 @@ class History {
   Tenure* Committed(const std::string& key, const Version& version);  // Null unless it is the first commit.
   void Damaged(const Program& node, const Version& version);
 
+  // What the ledger takes. A put's tombstone ends older versions, even if no node lives to commit that put.
+  void Logged(const wire::Tombstone& tombstone);
+
   // What callers ask, and are told.
   void Started(const Call& call);
   void Seen(Tenure& tenure, const Call& call);
@@ -93,6 +96,8 @@ class History {
   Violations& violations_;
   std::map<std::string, Key> keys_;
   std::map<std::string, const Call*> puts_by_digest_;
+  // When each put's tombstone was first logged, by the first half of its key's hash.
+  std::map<uint64_t, std::map<Stamp, Instant>> put_tombstones_;
   Instant earlier_pool_until_ = -kForever;
 };
 

@@ -11,6 +11,8 @@ using Event = node::ReplicaEvent;
 constexpr Duration kLongTrouble = 5s;
 // How far back such trouble can lie, and still be the reason for a miss.
 constexpr Duration kLately = 18s;
+// An owner asks the holders again if their commits took over 50 ms, on a clock that may be slow.
+constexpr Duration kQuickCommits = 55ms;
 
 }  // namespace
 
@@ -64,7 +66,8 @@ void SurvivorWatch::Observe(Program& node, const Event& event) {
   std::vector<Replica>& replicas = replicas_[event.version];
   if (event.kind == Event::kPublished) {
     const auto sealed = sealed_.extract({node.process, event.version});
-    return replicas.push_back({&node, node.process, sealed ? sealed.mapped() : pool_.now(), pool_.now()});
+    const Instant complete = std::max(sealed ? sealed.mapped() : pool_.now(), pool_.now() - kQuickCommits);
+    return replicas.push_back({&node, node.process, complete, pool_.now()});
   }
   Replica& gone = *std::ranges::find(replicas.rbegin(), replicas.rend(), &node, &Replica::node);
   gone.until = pool_.now();
@@ -88,7 +91,7 @@ void SurvivorWatch::CheckDrop(const Replica& dropped, const Tenure& tenure) {
                   tenure.key, ToString(trouble));
 }
 
-// Each replica has been readable, and all were complete at one time.
+// At one time, every replica was readable, or complete and within a quick round of commits of that.
 void SurvivorWatch::CheckAcknowledgement(const Call& put) {
   const Tenure* tenure = history_.TenureOf(put);
   if (tenure == nullptr) return;

@@ -37,8 +37,8 @@ class SurvivorWatch {
   struct Replica {
     Program* node;
     const Process* process;
-    Instant complete;
-    Instant from;  // When it became readable.
+    Instant complete;  // From when it counts for its put.
+    Instant from;      // When it became readable.
     Instant until = kForever;
   };
 
