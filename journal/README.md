@@ -51,6 +51,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [chaos.md](chaos.md) | Real processes under faults |
 | [exact-checker.md](exact-checker.md) | Telling an eviction from a loss |
 | [checker-without-records.md](checker-without-records.md) | Checking the simulated pool by its nodes and callers alone |
+| [tests-changed-by-the-new-metadata.md](tests-changed-by-the-new-metadata.md) | Every story that was replaced when the records went, and the faults that this found |
 | [nodes-are-the-truth.md](nodes-are-the-truth.md) | Metadata with no record for each object, and reads that outlast the ledger |
 | [two-false-alarms.md](two-false-alarms.md) | A drain's drop that crosses a report of damage, and a link's queue with no bound |
 | [two-more-false-alarms.md](two-more-false-alarms.md) | A put that timed out before its owner heard from the ledger, and a very short drain |

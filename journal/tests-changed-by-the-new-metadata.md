@@ -12,7 +12,11 @@ or deleted if its subject is gone, and that only a promise that the design chang
 | A node that had just started joined the pool of a wrong ledger for good, and a restored backup of a replaced pool was served for a few seconds | `ANodeThatHasJustStartedDoesNotProveAWrongLedgerThatIsSlowToAnswer`, `APoolThatTheNodesHaveLeftDoesNotComeBack` | The 4 s for nodes to object count from when the server knows its pool, and it attaches no new node before that |
 | After a wipe, a view that could not close held up every miss, for up to the outage limit | `NothingIsRemovedWhileAViewGoesOnBeyondAPartition` | Unnamed members count as silent after 11 s, as named ones do |
 | A server that crashed every 7 s kept a dead node a member for ever, so no remove of its keys ended | `AServerThatKeepsCrashingDoesNotKeepADeadNodeInItsViews` | A healthy owner keeps a shard for up to 14 s more while a member is silent |
+| A reader was sent to a relay whose order still waited for the standby, was refused, and went back to the holders | `LatecomersToACrowdAreServedByTheRelaysOnTheirOwnHosts` | The answer waits behind the order |
 | A put that was aborted ended as *unavailable* in place of *busy*. That was a known issue | `APutThatFirstLosesItsMemoryDuringItsCommitIsBusy` | An abort comes before any tombstone, so it has changed nothing |
+
+The crowd's story failed on one seed of eight, by 1%, which looked like chance. Over 40 seeds the holders had sent at most 7.00 times the object before the change, and now sent more on 25, up to 8.08.
+My first guess, that a relay reached its parent too early, was wrong: shorter pauses there changed nothing.
 
 The second had been hidden: its story made "an earlier pool" by a wipe, which now keeps the pool. Seven such stories now use `init --replace`.
 

@@ -21,7 +21,7 @@ Entry* Catalog::Current(Entry* entry) {
     entry->manifest_asked = false;
     entry->review_at = kNever;
     entry->repair_ticket.reset();
-    for (Copy& copy : entry->copies) copy.drop_sent = copy.vacating = false;
+    for (Copy& copy : entry->copies) copy.drop_sent = copy.vacating = copy.opening = false;
   }
   DropUnlisted(*entry);
   return entry;

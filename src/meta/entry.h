@@ -41,6 +41,7 @@ struct Copy {
   bool failed = false;  // Its node has said that it lost the replica, and not by eviction.
   bool drop_sent = false;
   bool vacating = false;  // Its node is draining, and has been told to drop it.
+  bool opening = false;   // A relay whose order waits for the standby, or is on its way.
   uint16_t depth = 0;     // Of a relay, which is fed by `parent`.
   NodeId parent = 0;
   NodeId keeper = 0;        // Of a spare.

@@ -23,7 +23,10 @@ void Relays::Spread(Entry& entry, const std::string& reader_host, const wire::Sp
                     std::function<void(const NodeInfo*)> done) {
   for (const Copy& copy : entry.copies) {
     const NodeInfo& node = services_.roster[copy.node];
-    if (copy.named() && node.up() && node.host == reader_host) return done(&node);
+    if (!copy.named() || !node.up() || node.host != reader_host) continue;
+    if (!copy.opening) return done(&node);
+    // A reader that got there before the order would be refused, and go back to the holders.
+    return services_.feed.WhenMirrored(catalog_.shard(), [done = std::move(done), &node] { done(&node); });
   }
   if (spread.reason() == wire::Spread::HOT && !NeedsMore(entry, spread.known_relays())) return done(nullptr);
   const Copy* parent = ChooseParent(entry);
@@ -50,12 +53,14 @@ void Relays::Spread(Entry& entry, const std::string& reader_host, const wire::Sp
   const NodeId parent_node = parent->node;
   Copy& relay = entry.AddCopyOn(node->id);
   relay.parent = parent_node;
+  relay.opening = true;
   relay.depth = static_cast<uint16_t>(order.depth());
   ++services_.stats.relays;
   catalog_.OrderCopy(entry, node->id, Copy::kRelay, std::move(order),
                      [this, node, done = std::move(done)](Entry* spread, wire::Verdict* verdict) {
                        Copy* copy = spread != nullptr ? spread->CopyOn(node->id) : nullptr;
                        const bool noted = copy != nullptr && copy->state == Copy::kRelay && !copy->drop_sent;
+                       if (copy != nullptr) copy->opening = false;
                        // Without a verdict, the relay may be there.
                        if (noted && verdict != nullptr && !Confirms(verdict))
                          catalog_.Set(*spread, node->id, Copy::kGone);
