@@ -32,5 +32,7 @@ scikit-build-core builds for one interpreter, so hatchling with a hook replaced 
 - In a minimal Debian 12 with only Python and git, `pip install git+file://...`, `rangewell up`, a put and a read. It was lent ccache and its cache, to save time.
   **The first try failed:** the build had been using the host's `ar`.
 - The binding's tests (`test_python.py`, and the Python ones of `test_exit_and_fork.py`) pass on the wheel under 3.13 and 3.15.
+- Of the engines' 337 tests, 285 ran on the wheel before time ran out: 278 passed, 6 were skipped and 1 is a known issue. Nine of those first failed, since files were being
+  made in a folder above the model as engines started, on which they leave the pool. They passed in a quiet folder.
 - No glibc older than 2.36 has run it. For 2.28 there is only auditwheel's check.
 - A free-threaded Python and ARM64 are refused with a message. Neither could be tested.
