@@ -318,3 +318,4 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [attributes-emptied-a-pool.md](bugs/attributes-emptied-a-pool.md): One tenant's attributes emptied a pool
 - [drain-counted-a-node-just-cut-off.md](bugs/drain-counted-a-node-just-cut-off.md): A drain counted on a node that had just been cut off
 - [huge-put-beside-views.md](bugs/huge-put-beside-views.md): A put that could not fit beside views evicted the rest, and was refused late
+- [first-match-after-a-restart.md](bugs/first-match-after-a-restart.md): An engine's first match after the pool came back could miss

@@ -95,7 +95,8 @@ void Resolver::StartRound(Entry& entry) {
 // Servers that have already let a lookup time out are still asked, in case they are back, but not waited for.
 void Resolver::GiveUpIfAllSilent(Entry& entry) {
   const auto silent = [&](const wire::Caller* server) {
-    return server == nullptr || server->silent_since() <= loop_.Now() - LookupBatcher::kTimeout;
+    return server == nullptr ||
+           (server->timed_out() && server->silent_since() <= loop_.Now() - LookupBatcher::kTimeout);
   };
   const auto [owner, standby] = router_.RouteFor(entry.first);
   if (!silent(owner) || !silent(standby)) return;

@@ -27,7 +27,7 @@ void Caller::Call(Message& call, Duration timeout, Done done) {
 
 void Caller::Answered(Message& answer) {
   if (answer.id() == 0 && on_news_) return on_news_(answer);
-  denied_ = false;
+  denied_ = timed_out_ = false;
   last_error_.clear();
   auto waiting = waiting_.extract(answer.id());
   silent_since_ = waiting_.empty() ? kNever : loop_.Now();
@@ -35,6 +35,7 @@ void Caller::Answered(Message& answer) {
 }
 
 void Caller::TimedOut(uint64_t id) {
+  timed_out_ = true;
   if (loop_.Now() - std::max(silent_since_, channel_->last_heard()) >= kRedialAfter &&
       silent_since_ != kNever) {
     return HangUp("it does not answer");

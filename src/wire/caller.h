@@ -31,6 +31,8 @@ class Caller {
 
   // Since when the server has left every call unanswered, or kNever.
   Time silent_since() const { return silent_since_; }
+  // Whether one of those calls has run out of time. They may all have been refused at once.
+  bool timed_out() const { return timed_out_; }
   const std::string& address() const { return address_; }
   const std::string& last_error() const { return last_error_; }
   // Whether the last calls to fail did so over credentials. Then they were not carried out.
@@ -55,6 +57,7 @@ class Caller {
   Time silent_since_ = kNever;
   std::string last_error_;
   bool denied_ = false;
+  bool timed_out_ = false;
   Lifetime lifetime_;
 };
 

@@ -105,3 +105,17 @@ def test_a_save_that_has_given_up_stores_nothing_that_is_later_written_to_its_pa
     match = cache.match(prompt_of(1), timeout=PATIENCE)
     assert cache.load(match, kv.Tensors(list(pages)), timeout=PATIENCE) == BLOCKS * 4
     assert np.array_equal(pages, state_of(1))
+
+
+def test_a_match_waits_for_a_meta_server_whose_port_was_closed_when_it_last_asked(
+    cluster: LocalPool, link: Link
+) -> None:
+    eventually(lambda: save(link, 0, state_of(0)), despite=TRANSIENT)
+    cluster.kill("meta:0")
+    time_to_match(link, PATIENCE)
+    cluster.restart("meta:0")
+    cluster.await_ready()
+    cluster.pause("meta:0")  # As if it were slow to take the new connection.
+    began = time.monotonic()
+    time_to_match(link, PATIENCE)
+    assert time.monotonic() - began >= 0.5
