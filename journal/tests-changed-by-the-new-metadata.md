@@ -71,3 +71,11 @@ Those two cases are `ABackupOfAnEarlierPoolIsStillServedIfEveryNodeOfTheLaterOne
 
 The checker has one new excuse, for promise 10. A node that has missed a change, whose tombstone the log has since lost, may drop a replica once, unless that is the last.
 Only a story that has caused both can grant it, for one node and one key (`ExcuseDrop`).
+
+## Planted bugs
+
+Five went with the records and registries, 28 were rewritten, and 24 are new, which makes 95. Of those, 35 were planted and put to the stories nearest their subject, which caught 33.
+The other 60 fit the source, but were neither built nor run. Two were missed, even after one story had been sharpened and another written for them. Neither was put to the random seeds.
+
+- *A remove that doesn't wait for an earlier owner's leases.* The likely reason is that 3 s of silence and the wait for a renewal, 10.7 s together, already outlast a lease.
+- *A lease that counts from its arrival.* I did not find out why, so `ALeaseCountsFromItsHeartbeatAndARemoveWaitsItOut` is not shown to test the first half of its name.

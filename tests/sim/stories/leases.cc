@@ -74,14 +74,29 @@ INSTANTIATE_TEST_SUITE_P(, Leases, testing::Range(1, 9), testing::PrintToStringP
 
 TEST_P(Leases, ALeaseCountsFromItsHeartbeatAndARemoveWaitsItOut) {
   BeginWithOneReplica({.metas = 1});
+  const meta::NodeInfo& known =
+      *std::ranges::find(Owner("k").meta->nodes(), holder->address, &meta::NodeInfo::address);
+  Until([&, before = known.pulsed_at] { return known.pulsed_at > before; });
   const auto held = sim->network().Add({Owner("k").id(), holder->id()});
-  sim->RunFor(GetParam() * 125ms);
   Slow(holder->id(), Owner("k").id(), kForever);
-  sim->RunFor(1900ms - GetParam() * 125ms);
+  sim->RunFor(1800ms);  // The answer comes just before the node would hang up.
   sim->network().Remove(held);
   const Call& remove = Remove("k");
   EXPECT_TRUE(remove.yes);
   EXPECT_LT(remove.end - remove.start, kLeaseWait + 1s);
+  ExpectNeverServed();
+}
+
+// A handover takes no time, so almost all of that lease is left.
+TEST_P(Leases, ARemoveWaitsOutALeaseThatTheLastOwnerGranted) {
+  BeginWithOneReplica();
+  Program& leaver = Owner("k");
+  sim->network().ResetConnections(holder->id(), 100);
+  sim->Pause(*holder);
+  sim->RunFor(10ms);
+  sim->Leave(leaver);
+  Until([&] { return !leaver.running(); });
+  EXPECT_CODE(Remove("k"), kOk);
   ExpectNeverServed();
 }
 
