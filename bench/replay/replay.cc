@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include <future>
+#include <numeric>
 
 #include "common/clock.h"
 #include "common/contents.h"
@@ -265,6 +266,7 @@ class Driver {
   void CarryOut(Fault fault) {
     fault.target = ChooseTarget(fault, workload_.faults, workload_, *pool_, *client_);
     fault.pick = Fault::Pick::kNamed;
+    if (fault.t > workload_.warm_up && workload_.faults.empty()) NoteCoresBeforeFaults();
     if (fault.t != kSetUp) fault.t = Now() - control_.zero;
     Inflict(fault, *pool_);
     Progress(fmt::format("{} {}", ToString(fault.action), ToString(fault.target)));
@@ -281,12 +283,28 @@ class Driver {
     }
   }
 
-  void NoteMemory() {
-    for (size_t i = 0; pool_ && i < kRoles.size(); ++i) {
-      const std::vector<uint64_t> sizes = pool_->ResidentBytes(kRoles[i]);
-      if (sizes.empty()) continue;
-      record_.usage["largest_resident_mb"][ToString(kRoles[i])] = Ratio(std::ranges::max(sizes), 1e6);
+  void NoteCoresBeforeFaults() {
+    const double seconds = Now() - control_.zero - workload_.warm_up;
+    for (size_t i = 0; i < kRoles.size(); ++i) {
+      record_.usage["cores_before_faults"][ToString(kRoles[i])] =
+          Ratio(cpu_by_role_[i] + pool_->CpuSeconds(kRoles[i]), seconds);
     }
+  }
+
+  void NoteMemory() {
+    if (!pool_) return;
+    for (const Role role : kRoles) {
+      const std::vector<uint64_t> sizes = pool_->ResidentBytes(role);
+      if (sizes.empty()) continue;
+      record_.usage["largest_resident_mb"][ToString(role)] = Ratio(std::ranges::max(sizes), 1e6);
+      record_.usage["resident_mb"][ToString(role)] = Ratio(std::reduce(sizes.begin(), sizes.end()), 1e6);
+    }
+    const Result<PoolStatus> status = client_->Describe();
+    if (!status.ok()) return;
+    uint64_t objects = 0, bytes = 0;
+    for (const MetaStatus& meta : status->metas) objects += meta.objects;
+    for (const NodeStatus& node : status->nodes) bytes += node.up ? node.object_bytes : 0;
+    record_.usage.update({{"objects_held", objects}, {"replicas_mb", Ratio(bytes, 1e6)}});
   }
 
   void CollectOutcomes() {

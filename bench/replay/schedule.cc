@@ -16,7 +16,10 @@ Schedule::Schedule(const Workload& workload, Share share)
   const PoolShape& pool = workload.pool;
   const uint64_t max_bytes =
       std::min<uint64_t>(pool.nodes * pool.node_bytes / pool.replicas / 16, 2ull << 30);
-  const size_t max_ops = std::max<size_t>(std::clamp<size_t>(16 * pool.nodes, 64, 512) / share.count, 8);
+  // Millions of puts need more at once, or their round trips would set the pace.
+  const size_t at_once =
+      std::max(std::clamp<size_t>(16 * pool.nodes, 64, 512), std::min<size_t>(gates.size() / 1000, 2048));
+  const size_t max_ops = std::max<size_t>(at_once / share.count, 8);
   std::vector<OpId> last_on_key(workload.keys.size(), kNoOp);
   std::deque<uint64_t> window;
   uint64_t window_bytes = 0;

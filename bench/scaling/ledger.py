@@ -1,6 +1,6 @@
-"""Puts into a full pool on three etcd members, so that each put also evicts. Prints a line for each step.
+"""Whether etcd's load and size stay level as puts into a full pool get faster. Prints a line for each step.
 
-`records` counts every key in etcd, of which about twenty are not records. The defaults need 13 GB of memory.
+The defaults need 3 GB of memory.
 """
 
 import argparse
@@ -25,7 +25,7 @@ NODES = 8
 
 DATA = bytes(2 * PAGE)
 """With objects of one page, a node's allowance for keys runs out before its arena is full. Placement then
-favours some nodes, an object's replicas go at different ages, and the records rise for long."""
+favours some nodes."""
 
 
 def etcd_metric(cluster, name: str) -> float:
@@ -58,7 +58,7 @@ def step(cluster, client, writers, count: int, name: str, rate: int, seconds: in
         p99_ms=percentile_ms(waits, 99),
         objects=total(client, "metas", "objects"),
         replicas=total(client, "nodes", "replicas"),
-        records=int(etcd_metric(cluster, "etcd_debugging_mvcc_keys_total")),
+        etcd_keys=int(etcd_metric(cluster, "etcd_debugging_mvcc_keys_total")),
         file_mb=round(etcd_metric(cluster, "etcd_mvcc_db_total_size_in_bytes") / 1e6),
         in_use_mb=round(etcd_metric(cluster, "etcd_mvcc_db_total_size_in_use_in_bytes") / 1e6),
         compactions=int(
@@ -72,10 +72,10 @@ def step(cluster, client, writers, count: int, name: str, rate: int, seconds: in
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rates", type=int, nargs="+", default=[2500], help="puts a second")
-    parser.add_argument("--steps", type=int, default=30, help="at each rate")
-    parser.add_argument("--seconds", type=int, default=60, help="of a step")
-    parser.add_argument("--objects", type=int, default=400_000, help="that fill the pool")
+    parser.add_argument("--rates", type=int, nargs="+", default=[100, 2500], help="puts a second")
+    parser.add_argument("--steps", type=int, default=1, help="at each rate")
+    parser.add_argument("--seconds", type=int, default=20, help="of a step")
+    parser.add_argument("--objects", type=int, default=100_000, help="that fill the pool")
     parser.add_argument("--metas", type=int, default=16)
     parser.add_argument(
         "--writers", type=int, default=1, help="processes; each makes up to 5,000 puts a second"

@@ -1,4 +1,4 @@
-"""Counts the lookups that hundreds of clients make when they start, renew or fail over together."""
+"""Counts the lookups that hundreds of clients make when they start, renew their caches or fail over."""
 
 import argparse
 import asyncio
@@ -13,7 +13,7 @@ PROCESSES = 4
 KEYS = 8
 STORMS = {  # Name: (the keys that each client reads, each this many times a second, for so many seconds).
     "cold start": (KEYS, 1, 4),
-    "renewals": (KEYS, 1, 21),  # Every lease began in the same second.
+    "renewals": (KEYS, 1, 21),  # Every placement was cached in the same second.
     "failover": (KEYS, 1, 15),  # A meta server dies at 8 s, amid the renewals.
     "hot key": (1, 10, 12),
 }

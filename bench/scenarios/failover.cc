@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <set>
 
+#include "scenarios/fault_report.h"
 #include "scenarios/scenario.h"
 #include "scenarios/traffic.h"
 #include "workload/lines.h"
@@ -15,7 +16,6 @@ constexpr double kReadsPerPut = 20;
 constexpr double kNodeTurn = 27, kOtherTurn = 12;
 constexpr double kAffectedFor = 5;
 constexpr double kSurvey = 3;  // For this long before a fault, observers ask where objects are.
-constexpr double kStalledPut = 1;
 
 // Adds a stat of each key that will be read just after the fault, to tell which reads it touches.
 void AddSurvey(Workload& workload, double fault_time, Random& random) {
@@ -91,21 +91,6 @@ std::vector<Sample> AffectedReads(const Findings& findings, const Fault& fault) 
   return findings.Samples([&](const Op& op) { return span.Contains(op.t) && keys.contains(op.key); });
 }
 
-// The longest stretch, begun in `turn`, during which puts failed or stalled.
-double PutOutage(const Record& record, Interval turn) {
-  Interval spell = {-kForever, -kForever};
-  double longest = 0;
-  for (OpId id = 0; id < record.outcomes.size(); ++id) {
-    const Op& op = record.workload.ops[id];
-    const Outcome& put = record.outcomes[id];
-    if (op.kind != Kind::kPut || !turn.Contains(op.t) || (put.ok() && put.end - op.t < kStalledPut)) continue;
-    if (op.t > spell.to + kStalledPut) spell.from = op.t;
-    spell.to = std::max(spell.to, std::min(put.end, op.t + op.deadline));
-    longest = std::max(longest, spell.to - spell.from);
-  }
-  return longest;
-}
-
 // From the fault until the pool no longer says that it is short of replicas. All of the turn, if it never
 // said so.
 double RepairSeconds(const Record& record, Interval turn) {
@@ -137,7 +122,7 @@ void AddFields(const Findings& findings, Report& report) {
         {"p99_ms", Waits(all).PercentileMs(99)},
         {"affected", affected.size()},
         {"affected_p99_ms", Waits(affected).PercentileMs(99)},
-        {"put_outage_s", Ratio(PutOutage(findings.record(), turn))},
+        {"put_outage_s", Ratio(LongestPutOutage(findings.record(), turn))},
         {"repair_s",
          fault.target.role == Role::kNode ? Ratio(RepairSeconds(findings.record(), {fault.t, turn.to})) : 0}};
     affected_p99 = std::max<double>(affected_p99, row["affected_p99_ms"]);

@@ -32,6 +32,10 @@ struct Tuning {
   bool priority = false;
   // Turn it on to see reads of 100 objects in a call (journal/fewer-rules.md).
   bool chains = false;
+  // Turn it on to load the meta servers with more objects than the machine has pages for
+  // (journal/measuring-the-metadata.md).
+  bool empty_objects = false;
+  std::optional<uint64_t> objects;
   std::optional<uint32_t> readers;
   uint64_t read_bytes = 4'000'000;  // Of each reader in a crowd.
   uint32_t rounds = 5;
@@ -49,7 +53,7 @@ struct Scenario {
 };
 
 extern const Scenario kKestrel, kFleet, kCrowd, kFailover, kMixed, kChaos;
-extern const Scenario kZones, kLimp, kStarved;
+extern const Scenario kZones, kLimp, kStarved, kOutage, kMany, kWide;
 
 // A workload with no operations yet: a pool on three etcd members with clients on each host, measured for
 // 60 s. The arguments are the scenario's own figures, which `options` and `tuning` override.

@@ -297,6 +297,29 @@ def test_a_shrunken_scenario_reports_its_fields(scenario, fields):
     assert all(report[field] > 0 for field in fields), report
 
 
+@pytest.mark.parametrize(("scenario", "kills"), [("outage", 5), ("wide", 3)])
+def test_reads_of_objects_that_outlive_the_kills_are_counted_apart(scenario: str, kills: int) -> None:
+    shrunken = ("--scale", 0.01, "--hosts", 9, "--node-bytes", "8MB", "--link-mbit", 0, "--rate", 100)
+    report = finish(start(scenario, *shrunken, "--seconds", 3, "--warm-up", 0.5, *PATIENT))
+    assert report["broken_promises"] == {}
+    assert [fault["action"] for fault in report["faults"]].count("kill") == kills
+    assert 0 < report["survivor_reads"] - report["survivor_failures"] <= report["hits"]
+    assert report["cores_before_faults"]["meta"] > 0
+    assert ("put_resume_s" if scenario == "outage" else "cores_per_meta") in report
+
+
+def test_many_reads_each_object_once_from_another_client(tmp_path: Path) -> None:
+    record = tmp_path / "record.jsonl"
+    shrunken = ("--scale", 0.001, "--rate", 100, "--seconds", 3, "--warm-up", 0)
+    report = finish(start("many", *shrunken, "--record", record, *PATIENT))
+    assert report["broken_promises"] == {}
+    assert all(report[field] > 0 for field in ("hits", "max_puts_per_s", "objects_held", "bytes_per_object"))
+    writers = {line["key"]: line["client"] for line in load(record) if line.get("op") == "put"}
+    readers = {line["key"]: line["client"] for line in load(record) if line.get("op") == "read"}
+    assert len(readers) == report["reads"] == report["puts"]
+    assert all(client != writers[key] for key, client in readers.items())
+
+
 def test_a_large_read_of_mixed_can_be_a_chain_of_objects(tmp_path):
     record = tmp_path / "record.jsonl"
     shrunken = ("--hosts", 4, "--link-mbit", 0, "--seconds", 2, "--warm-up", 0, "--node-bytes", "400MB")
