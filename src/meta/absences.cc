@@ -13,7 +13,7 @@ Stamp LeftAt(const Absence& absence) { return wire::StampOf(absence.left()); }
 
 void EraseIf(LogState& log, const std::function<bool(const Absence&)>& chosen) {
   auto& absences = *log.head.mutable_absences();
-  absences.erase(std::remove_if(absences.begin(), absences.end(), chosen), absences.end());
+  absences.erase(std::ranges::remove_if(absences, chosen).begin(), absences.end());
 }
 
 void MergeOldest(LogState& log, NodeLists& lists) {

@@ -64,12 +64,17 @@ void Membership::Tick() {
   if (loop_.Now() > std::exchange(last_tick_, loop_.Now()) + kConfirmedFor)
     woke_at_ = listening_since_ = loop_.Now();
   timer_->Set(loop_.Now() + kBeatInterval, [this] { Tick(); });
+  NoteWhetherOutdone(map_);
   if (joined_) MayBeat() ? Beat() : Probe();
   if (!polling_) PollNow();
 }
 
 // A beat whose answer does not come in time confirms nothing, and yet it keeps the others from taking over.
 bool Membership::MayBeat() const {
+  // A link that lets beats through may yet be too brief for the calls of a handover.
+  if (!steadiness_.Steady(loop_.Now()) && loop_.Now() - kCutOffAfter - kCallTimeout / 2 >= outdone_since_ &&
+      OwnsShards(map_))
+    return false;
   if (confirmed()) return true;
   return loop_.Now() < last_answer_ + kConfirmedFor && !(cut_off() && OwnsShards(map_));
 }
@@ -162,6 +167,9 @@ void Membership::Polled(const ledger::Page& page, bool lost_writes) {
   if (!map_.settled() && map_.generation() == 0 && reception_.orphaned &&
       loop_.Now() >= pool_first_seen_ + kGatherNodesFor)
     return Swap(Founding(stored, *reception_.orphaned, Ground::kWiped));
+  // The ledger has been restored to before `init --replace`.
+  if (reception_.successor && reception_.successor->generation > map_.generation())
+    return Swap(Founding(stored, *reception_.successor, Ground::kWiped));
   Amend(stored);
 }
 
@@ -246,6 +254,11 @@ bool Membership::Outdone(const wire::PoolMap& map) const {
         watch->second.hearing_more_for >= kLease && !watch->second.unsteady && theirs >= nodes_up_;
     return better_informed || theirs > 2 * UsableNodes() || (steadier && 2 * theirs > nodes_up_);
   });
+}
+
+bool Membership::NoteWhetherOutdone(const wire::PoolMap& map) {
+  outdone_since_ = Outdone(map) ? std::min(outdone_since_, loop_.Now()) : kNever;
+  return outdone_since_ != kNever;
 }
 
 // Another member with this server's address: an earlier run, or a twin.
@@ -374,8 +387,7 @@ void Membership::ExpelSilent(wire::PoolMap& next, ledger::Transaction& transacti
 }
 
 void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction) {
-  const bool outdone = Outdone(next);
-  outdone_since_ = outdone ? std::min(outdone_since_, loop_.Now()) : kNever;
+  const bool outdone = NoteWhetherOutdone(next);
   auto& members = *next.mutable_members();
   auto self = std::ranges::find_if(members, [&](auto& m) { return m.id() == id_; });
   // An earlier run at this address has to be expelled like anyone else. A twin keeps beating, so there the

@@ -109,6 +109,7 @@ class Membership {
   bool MayBeat() const;
   bool OwnsShards(const wire::PoolMap& map) const;
   size_t UsableNodes() const { return confirmed() ? nodes_up_ : 0; }
+  bool NoteWhetherOutdone(const wire::PoolMap& map);
   bool Outdone(const wire::PoolMap& map) const;
   const wire::Member* Namesake(const wire::PoolMap& map) const;
   const Watch* LiveWatchOf(const wire::Member* member) const;

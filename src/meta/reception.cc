@@ -29,9 +29,10 @@ Reception::Count Reception::Of(const wire::PoolMap& map) const {
     const bool own = peer.pool.id == map.pool_id();
     const wire::NodePulse::Stance stance = peer.StanceTo(map);
     if (stance == wire::NodePulse::WILLING) ++(own ? count.joined : count.willing);
-    if (stance == wire::NodePulse::REFUSES || stance == wire::NodePulse::SUPERSEDES)
-      ++(own ? count.rivals : count.refusing);
-    count.later += stance == wire::NodePulse::SUPERSEDES ? 1 : 0;
+    const bool later = stance == wire::NodePulse::SUPERSEDES || stance == wire::NodePulse::HAS_LEFT;
+    if (stance == wire::NodePulse::REFUSES || later) ++(own ? count.rivals : count.refusing);
+    count.later += later ? 1 : 0;
+    if (stance == wire::NodePulse::HAS_LEFT && peer.orphaned) count.successor = peer.pool;
     if (peer.orphaned && !own) ++orphans[peer.pool];
   }
   const auto most = std::ranges::max_element(orphans, {}, [](const auto& pool) { return pool.second; });

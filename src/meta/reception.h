@@ -20,7 +20,8 @@ class Reception {
     size_t refusing = 0;
     size_t rivals = 0;  // Those of its pool that prefer a server on another copy of the ledger.
     size_t later = 0;   // Those of the refusing whose pool has replaced this one, in this very ledger.
-    std::optional<Identity> orphaned;  // The other pool that has most nodes here, and no server.
+    std::optional<Identity> orphaned;   // The other pool that has most nodes here, and no server.
+    std::optional<Identity> successor;  // A pool for which a node has left this one.
 
     // This server's answers would be wrong for the clients of the nodes.
     bool disowned() const {

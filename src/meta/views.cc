@@ -190,8 +190,28 @@ bool Views::IsClosed(const wire::View& view, Time superseded) {
   return moved + view.gone() >= MembersToClose(view);
 }
 
-void Views::Retire(const wire::View& current) {
+// Whether every lease under the superseded view at that place in the draft has. If not, notes how far it is.
+bool Views::HasRunOut(int place, bool leaves_any, Time last_lease) {
   const Time now = services_.loop.Now();
+  const wire::View& view = log_.draft().head.views(place);
+  const Duration waited = std::chrono::seconds(view.waited_s());
+  Closing& closing = closings_.try_emplace(wire::TagOf(view), Closing{now - waited}).first->second;
+  if (closing.closed == kNever && IsClosed(view, closing.superseded)) closing.closed = now;
+  if (closing.closed != kNever)
+    return now >= closing.closed + kRenewalWait && (!leaves_any || now >= last_lease + kLeaseWait);
+
+  // So that a takeover does not begin the count again.
+  if (now >= closing.superseded + waited + kLogProgressEvery)
+    log_.Amend().head.mutable_views(place)->set_waited_s((now - closing.superseded) / 1s);
+  if (leaves_any && now >= std::max(closing.superseded, began_) + kLeaseWait) {
+    for (const wire::View::Server& server : view.servers()) {
+      if (!HasLeft(server, view)) awaited_servers_.insert(server.address());
+    }
+  }
+  return false;
+}
+
+void Views::Retire(const wire::View& current) {
   awaited_servers_.clear();
   if (log_.draft().head.views_size() == 1) return;
   std::vector<bool> in_later_view(places_.size());
@@ -207,28 +227,14 @@ void Views::Retire(const wire::View& current) {
     }
     const bool leaves_any = !leaving.empty() || view.members() == 0;
 
-    if (IsBefore(view, current.id().index())) {
-      const Duration waited = std::chrono::seconds(view.waited_s());
-      Closing& closing = closings_.try_emplace(wire::TagOf(view), Closing{now - waited}).first->second;
-      if (closing.closed == kNever && IsClosed(view, closing.superseded)) closing.closed = now;
-      if (now >= closing.closed + kRenewalWait && (!leaves_any || now >= last_lease + kLeaseWait)) {
-        LogState& log = log_.Amend();
-        if (leaves_any) AddAbsence(log, services_.lists, leaving, StampAt(log_.epoch(), last_lease + 1ns));
-        closings_.erase(wire::TagOf(view));
-        self_named_.erase(wire::TagOf(view));
-        log.head.mutable_views()->DeleteSubrange(i, 1);
-        retired = true;
-        continue;
-      }
-      // So that a takeover does not begin the count again.
-      if (closing.closed == kNever && now >= closing.superseded + waited + kLogProgressEvery)
-        log_.Amend().head.mutable_views(i)->set_waited_s((now - closing.superseded) / 1s);
-      if (closing.closed == kNever && leaves_any &&
-          now >= std::max(closing.superseded, began_) + kLeaseWait) {
-        for (const wire::View::Server& server : view.servers()) {
-          if (!HasLeft(server, view)) awaited_servers_.insert(server.address());
-        }
-      }
+    if (IsBefore(view, current.id().index()) && HasRunOut(i, leaves_any, last_lease)) {
+      LogState& log = log_.Amend();
+      if (leaves_any) AddAbsence(log, services_.lists, leaving, StampAt(log_.epoch(), last_lease + 1ns));
+      closings_.erase(wire::TagOf(view));
+      self_named_.erase(wire::TagOf(view));
+      log.head.mutable_views()->DeleteSubrange(i, 1);
+      retired = true;
+      continue;
     }
     for (const NodeList::Member& member : leaving) in_later_view[member.node] = true;
   }

@@ -59,6 +59,7 @@ class Views {
   bool IsBefore(const wire::View& view, uint64_t index) const;
   bool HasLeft(const wire::View::Server& server, const wire::View& view) const;
   bool IsClosed(const wire::View& view, Time superseded);
+  bool HasRunOut(int place, bool leaves_any, Time last_lease);
   void Retire(const wire::View& current);
   void StrikeOff(const std::function<bool(NodeId)>& gone);
   void Trim();

@@ -50,8 +50,8 @@ Allegiance::Stance Allegiance::StanceTo(const wire::MetaPulse& pulse, Time now) 
   if (!HasSameLedger(pulse) || other->second.stranger) return wire::NodePulse::REFUSES;
   if (pulse.generation() > generation_)
     return now < alive_at_ + kOverAfter ? wire::NodePulse::UNDECIDED : wire::NodePulse::WILLING;
-  return pulse.generation() < generation_ && orphaned(now) ? wire::NodePulse::SUPERSEDES
-                                                           : wire::NodePulse::REFUSES;
+  if (pulse.generation() == generation_ || !orphaned(now)) return wire::NodePulse::REFUSES;
+  return left_.contains(pulse.pool_id()) ? wire::NodePulse::HAS_LEFT : wire::NodePulse::SUPERSEDES;
 }
 
 // One that has just joined, or been expelled, is missing from only one of the two maps.
@@ -88,6 +88,7 @@ bool Allegiance::IsOutranked(uint64_t member, Time now) const {
 
 void Allegiance::Join(const wire::MetaPulse& pulse, Time now) {
   ledger_.clear();
+  if (pool_id_ != 0) left_.insert(pool_id_);
   pool_id_ = pulse.pool_id();
   generation_ = pulse.generation();
   others_.erase(pool_id_);

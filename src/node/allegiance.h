@@ -2,9 +2,8 @@
 //
 // It drops everything only for a pool that an operator has founded in place of its own: later, in the same
 // ledger, and never alive beside it. Any other pool is a stranger's, most likely that of a server with a
-// wrong
-// --ledger. Servers of its own pool that do not know of each other have copies of one ledger, and it obeys
-// only those that have more of the nodes.
+// wrong --ledger. Servers of its own pool that do not know of each other have copies of one ledger, and it
+// obeys only those that have more of the nodes.
 #pragma once
 
 #include <map>
@@ -64,6 +63,7 @@ class Allegiance {
   Time alive_at_ = kLongAgo;            // A server of the pool has been confirmed at this time or later.
   std::map<uint64_t, Server> servers_;  // By their ids as members.
   std::map<uint64_t, OtherPool> others_;
+  std::set<uint64_t> left_;  // The pools that it was in before.
 };
 
 }  // namespace rangewell::node

@@ -126,7 +126,7 @@ void Store::Shed(const std::string& address, const std::set<Version>& kept, Time
     Replica& spare = asked.front();
     const auto& cause = spare.offered_for;
     const bool needed =
-        cause && !(cause->cause == Arrival::kRepair && FindPublished(cause->version) != nullptr);
+        cause && (cause->cause != Arrival::kRepair || FindPublished(cause->version) == nullptr);
     if (!kept.contains(spare.holding.version) || hooks_.now() >= good_until) {
       Doubt(spare);
     } else if (!needed || spare.object.use_count() > 1) {

@@ -285,7 +285,11 @@ TEST_P(LedgerStory, ABackupOfAnEarlierPoolBringsNothingBackFromANodeThatSleptThr
   sim->RunFor(GetParam() % 4 < 2 ? 0s : 8s);
   sim->Resume(sleeper);
   for (int i = 0; i < 60; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
-  sim->RestoreLedger(backup);  // Only an operator gives a pool another id.
+  if (GetParam() % 2 == 0) {
+    sim->RestoreLedger(backup);  // To the servers, the later pool's nodes may be strangers.
+  } else {
+    EXPECT_CODE(Read("other", 1), kOk);
+  }
   sim->RunFor(2s);
   EXPECT_NE(sim->Map().pool_id(), pool);
   EXPECT_TRUE(Put("k").yes);
