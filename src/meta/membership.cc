@@ -16,6 +16,8 @@ constexpr int kMaxMembers = 100;  // Founding a new pool expels them all in one 
 constexpr size_t kMaxExpulsionsAtOnce = 32;
 // Nodes that start, or that come back, reach all the servers within this time of each other.
 constexpr Duration kCutOffAfter = kLongestRedialPause + kPulseInterval;
+// If it is the ledger that is unsteady, the other servers have said so by then.
+constexpr Duration kUnsteadyCutOffAfter = 3 * kBeatInterval;
 
 bool Continues(const wire::PoolMap& map, const wire::PoolMap& earlier) {
   if (map.pool_id() != earlier.pool_id()) return false;
@@ -72,8 +74,8 @@ void Membership::Tick() {
 // A beat whose answer does not come in time confirms nothing, and yet it keeps the others from taking over.
 bool Membership::MayBeat() const {
   // A link that lets beats through may yet be too brief for the calls of a handover.
-  if (!steadiness_.Steady(loop_.Now()) && loop_.Now() - kCutOffAfter - kCallTimeout / 2 >= outdone_since_ &&
-      OwnsShards(map_))
+  if (!steadiness_.Steady(loop_.Now()) &&
+      loop_.Now() - kUnsteadyCutOffAfter - kCallTimeout / 2 >= outdone_since_ && OwnsShards(map_))
     return false;
   if (confirmed()) return true;
   return loop_.Now() < last_answer_ + kConfirmedFor && !(cut_off() && OwnsShards(map_));
@@ -90,6 +92,7 @@ void Membership::Probe() {
 
 void Membership::Answered() {
   const bool was_beating = MayBeat();
+  if (!joined_ || !was_beating) steadiness_.InTouch(loop_.Now());
   last_answer_ = loop_.Now();
   if (joined_ && !was_beating && MayBeat()) Beat();
 }
@@ -114,7 +117,7 @@ void Membership::Beat() {
     if (commit.revision < expected) return DistrustLedger();
     if (commit.outcome == ledger::Outcome::kRefused) return StartOver();
     revision_ = std::max(revision_, commit.revision);
-    steadiness_.BeatLanded(loop_.Now());
+    steadiness_.InTouch(loop_.Now());
     in_touch_since_ = std::min(in_touch_since(), loop_.Now());
     bool was_confirmed = confirmed();
     confirmed_until_ = std::max(confirmed_until_, sent + kConfirmedFor);
@@ -418,7 +421,8 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
     return;
   }
   if (self == members.end()) return;
-  self->set_cut_off(outdone && (self->cut_off() || loop_.Now() >= outdone_since_ + kCutOffAfter));
+  const Duration patience = steadiness_.Steady(loop_.Now()) ? kCutOffAfter : kUnsteadyCutOffAfter;
+  self->set_cut_off(outdone && (self->cut_off() || loop_.Now() >= outdone_since_ + patience));
   if (self->cut_off() && loop_.Now() >= outdone_since_ + kCutOffAfter && loop_.Now() >= next_complaint_) {
     next_complaint_ = loop_.Now() + kComplainEvery;
     spdlog::error("this server is given no shards, since {}",

@@ -10,9 +10,11 @@ namespace rangewell::meta {
 
 class Steadiness {
  public:
-  void BeatLanded(Time now) {
-    if (now <= std::exchange(last_beat_, now) + kLongestGap) return;
-    if (now < std::exchange(last_gap_ended_, now) + kRememberedFor) unsteady_until_ = now + kRememberedFor;
+  void InTouch(Time now) {
+    const Time gap_began = std::exchange(last_touch_, now);
+    if (now <= gap_began + kLongestGap) return;
+    if (gap_began < std::exchange(last_gap_ended_, now) + kRememberedFor)
+      unsteady_until_ = now + kRememberedFor;
   }
 
   bool Steady(Time now) const { return now >= unsteady_until_; }
@@ -21,7 +23,7 @@ class Steadiness {
   static constexpr Duration kLongestGap = 1s;
   static constexpr Duration kRememberedFor = 6s;
 
-  Time last_beat_ = kNever - kLongestGap;  // Its start is no gap.
+  Time last_touch_ = kNever - kLongestGap;  // Its start is no gap.
   Time last_gap_ended_ = kLongAgo;
   Time unsteady_until_ = kLongAgo;
 };
