@@ -251,6 +251,9 @@ class CommandLine {
     meta->add_option("--replicas", meta_.config.replicas, "Copies of each object, unless a put says")
         ->transform(kCount)
         ->default_str("the pool's, at first 2");
+    meta->add_option("--domain", meta_.config.domain,
+                     "Failure domain: its shards' standbys are in others (default: the host)")
+        ->transform(Kind(ParseDomain));
     AddShedding(meta, meta_.config.shedding)->default_str("the pool's, at first on");
     meta->add_option_function<double>(
             "--outage-limit", [this](double seconds) { meta_.config.outage_limit = FromSeconds(seconds); },

@@ -133,6 +133,7 @@ Status RunMeta(const MetaOptions& options) {
 
   io::LoopThreads threads(1, "meta");
   io::Loop& loop = *threads.loops().front();
+  config.to_unix_time = std::chrono::system_clock::now().time_since_epoch() - loop.Now().time_since_epoch();
   // The etcd member that takes a call has twice the work of the others, so the servers spread over them.
   auto ledger =
       ledger::Open(loop, options.ledger, ledger_keys->credentials(), /*first_member=*/loop.Random());

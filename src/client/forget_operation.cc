@@ -39,6 +39,7 @@ void ForgetOperation::CallAll(Round round) {
 void ForgetOperation::Conclude(Round round, const std::vector<wire::Verdict>& verdicts) {
   for (const wire::Verdict& verdict : verdicts) {
     if (verdict.answer() == wire::INVALID) return End({Code::kInvalid, verdict.reason()});
+    if (verdict.answer() == wire::NO_LEDGER) return End({Code::kUnavailable, verdict.reason()});
     if (verdict.answer() == wire::DENIED) return End({Code::kDenied, verdict.reason()});
   }
   for (const wire::Verdict& verdict : verdicts) {

@@ -58,6 +58,7 @@ void Attachments::FillPulse(const NodeInfo& node, bool open, wire::MetaPulse& pu
   }
   if (attachment.state == Attachment::kReported && MayList(attachment)) {
     wire::SetStamp(news().mutable_list_from(), log_.draft().base());
+    if (!attachment.empty && attachment.synced < log_.draft().base()) attachment.emptied_in = log_.epoch();
     attachment.synced = std::max(attachment.synced, log_.draft().base());
     attachment.state = Attachment::kListing;
   }

@@ -22,7 +22,9 @@ struct Attachment {
   };
 
   State state = kDetached;
-  // These two are as it reported them.
+  // These four are as it reported them.
+  bool empty = false;
+  uint64_t emptied_in = 0;
   bool has_prepared = false;
   Stamp synced;
   bool leased = false;  // It has said that it has a lease from this attachment.

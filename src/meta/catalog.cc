@@ -76,7 +76,7 @@ void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
   // The standby names a node from when its copy is ordered. If it names one too many, a reader tries another.
   services_.feed.Changed(shard(), entry.key, /*urgent=*/state == Copy::kHeld && before != Copy::kOrdered);
   if (before == Copy::kHeld || state == Copy::kHeld) copy.role = Copy::kKeeps;
-  if (state == Copy::kHeld) copy.failed = false;
+  if (state == Copy::kHeld) copy.failed = copy.reported_gone = false;
 }
 
 bool Catalog::TakesPuts(NodeId node) const {

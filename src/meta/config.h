@@ -9,8 +9,9 @@
 namespace rangewell::meta {
 
 struct Config {
-  std::string listen;     // HOST:PORT
-  std::string advertise;  // The address that others use. Empty means the one it listens on.
+  std::string listen;       // HOST:PORT
+  std::string advertise;    // The address that others use. Empty means the one it listens on.
+  std::string domain = {};  // A shard's standby is in another, if there is one. Empty means its host.
   // These three are wishes: see settings.h.
   std::optional<uint32_t> replicas = {};      // For puts that name no count.
   std::optional<bool> shedding = {};          // Whether those replicas, but for one, are made spares.
@@ -18,6 +19,9 @@ struct Config {
   uint32_t shards = 256;              // Used only if this server finds the ledger empty and founds the pool.
   size_t max_connections = SIZE_MAX;  // If the process has too few descriptors for the usual limit.
   access::CredentialsPtr credentials = nullptr;
+  // What turns the loop's time into Unix time. Epochs keep up with that, so that they rise even past those
+  // which a restored ledger has forgotten. Nothing else depends on it.
+  std::optional<Duration> to_unix_time = {};
 };
 
 }  // namespace rangewell::meta

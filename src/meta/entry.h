@@ -40,9 +40,10 @@ struct Copy {
   Role role = kKeeps;
   bool failed = false;  // Its node has said that it lost the replica, and not by eviction.
   bool drop_sent = false;
-  bool vacating = false;  // Its node is draining, and has been told to drop it.
-  bool opening = false;   // A relay whose order waits for the standby, or is on its way.
-  uint16_t depth = 0;     // Of a relay, which is fed by `parent`.
+  bool reported_gone = false;  // By the node, and not just missing from its inventory.
+  bool vacating = false;       // Its node is draining, and has been told to drop it.
+  bool opening = false;        // A relay whose order waits for the standby, or is on its way.
+  uint16_t depth = 0;          // Of a relay, which is fed by `parent`.
   NodeId parent = 0;
   NodeId keeper = 0;        // Of a spare.
   uint32_t attachment = 0;  // The one under which this state was last ordered or reported.

@@ -69,6 +69,11 @@ void LogState::Repair(std::span<const wire::Mark* const> marks, uint64_t epoch) 
       }
     }
   }
+  // The marks stand for the epochs before them too, which a node that has been away may yet name.
+  for (const wire::Mark* mark : marks) {
+    if (mark->position().epoch() > head.forgotten_epoch())
+      head.set_forgotten_epoch(mark->position().epoch() - 1);
+  }
   RaiseBase(floor());
   head.set_trusted_from(epoch);
   // Nodes that nobody here has heard of may have leases too.

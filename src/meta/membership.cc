@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/ids.h"
 #include "base/limits.h"
 #include "meta/founding.h"
 #include "meta/ledger_keys.h"
@@ -16,8 +17,6 @@ constexpr int kMaxMembers = 100;  // Founding a new pool expels them all in one 
 constexpr size_t kMaxExpulsionsAtOnce = 32;
 // Nodes that start, or that come back, reach all the servers within this time of each other.
 constexpr Duration kCutOffAfter = kLongestRedialPause + kPulseInterval;
-// If it is the ledger that is unsteady, the other servers have said so by then.
-constexpr Duration kUnsteadyCutOffAfter = 3 * kBeatInterval;
 
 bool Continues(const wire::PoolMap& map, const wire::PoolMap& earlier) {
   if (map.pool_id() != earlier.pool_id()) return false;
@@ -36,6 +35,8 @@ Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& con
     : loop_(loop),
       ledger_(ledger),
       address_(config.advertise),
+      domain_(config.domain.empty() ? std::string(HostOf(config.advertise)) : config.domain),
+      to_unix_time_(config.to_unix_time),
       shards_if_founding_(config.shards),
       wishes_(WishesOf(config)),
       hearsay_(roster),
@@ -63,35 +64,52 @@ bool Membership::waking() const {
 }
 
 void Membership::Tick() {
-  if (loop_.Now() > std::exchange(last_tick_, loop_.Now()) + kConfirmedFor)
+  if (const Time asleep = std::exchange(last_tick_, loop_.Now()); loop_.Now() > asleep + kConfirmedFor) {
+    only_dozed_ = loop_.Now() < asleep + kLease / 2 && asleep >= listening_since_ + kGatherNodesFor;
     woke_at_ = listening_since_ = loop_.Now();
+  }
+  // A link that lets a beat through now and then may be too brief for a handover. Silence has the same
+  // effect.
+  if (steadiness_.Relapsing(loop_.Now()) && loop_.Now() > last_answer_ + kCallTimeout)
+    withdrawn_until_ = loop_.Now() + kTakeoverWait;
   timer_->Set(loop_.Now() + kBeatInterval, [this] { Tick(); });
-  NoteWhetherOutdone(map_);
   if (joined_) MayBeat() ? Beat() : Probe();
   if (!polling_) PollNow();
 }
 
 // A beat whose answer does not come in time confirms nothing, and yet it keeps the others from taking over.
 bool Membership::MayBeat() const {
-  // A link that lets beats through may yet be too brief for the calls of a handover.
-  if (!steadiness_.Steady(loop_.Now()) &&
-      loop_.Now() - kUnsteadyCutOffAfter - kCallTimeout / 2 >= outdone_since_ && OwnsShards(map_))
-    return false;
+  if (loop_.Now() < withdrawn_until_ && map_.members_size() > 1 && OwnsShards(map_)) return false;
   if (confirmed()) return true;
   return loop_.Now() < last_answer_ + kConfirmedFor && !(cut_off() && OwnsShards(map_));
 }
 
 // In place of a beat, so that beats begin again as soon as the ledger is back, and not when a poll times out.
 void Membership::Probe() {
-  ledger::Scan scan = keys::Only(keys::Membership(id_));
+  ledger::Scan scan = keys::Under(keys::kWatched);
   scan.urgent = true;
   ledger_.Read(std::move(scan), kCallTimeout, lifetime_.Guard([this](std::optional<ledger::Page> page) {
-    if (page) Answered();
+    if (page) Answered(*page);
   }));
 }
 
-void Membership::Answered() {
+// Whether the ledger has served a member that could take over, since this server last read the beats.
+bool Membership::AnotherWentOn(const ledger::Page& page) const {
+  return std::ranges::any_of(map_.members(), [&](const wire::Member& other) {
+    const auto cell = std::ranges::find(page.cells, keys::Beat(other.id()), &ledger::Cell::key);
+    const auto watch = watches_.find(other.id());
+    wire::Beat now;
+    wire::Beat before;
+    return other.id() != id_ && !other.leaving() && !other.cut_off() && cell != page.cells.end() &&
+           watch != watches_.end() && now.ParseFromString(*cell->value) &&
+           before.ParseFromString(watch->second.beat) && !now.unsteady() &&
+           now.landed() >= before.landed() + kCallTimeout / kBeatInterval;
+  });
+}
+
+void Membership::Answered(const ledger::Page& page) {
   const bool was_beating = MayBeat();
+  if (steadiness_.Relapsing(loop_.Now()) && !AnotherWentOn(page)) withdrawn_until_ = kLongAgo;
   if (!joined_ || !was_beating) steadiness_.InTouch(loop_.Now());
   last_answer_ = loop_.Now();
   if (joined_ && !was_beating && MayBeat()) Beat();
@@ -100,6 +118,7 @@ void Membership::Answered() {
 std::string Membership::NextBeat(size_t nodes) {
   wire::Beat beat;
   beat.set_count(++beats_);
+  beat.set_landed(beats_landed_);
   beat.set_nodes(static_cast<uint32_t>(nodes));
   beat.set_unsteady(!steadiness_.Steady(loop_.Now()));
   hearsay_.AddTo(beat);
@@ -118,6 +137,7 @@ void Membership::Beat() {
     if (commit.outcome == ledger::Outcome::kRefused) return StartOver();
     revision_ = std::max(revision_, commit.revision);
     steadiness_.InTouch(loop_.Now());
+    ++beats_landed_;
     in_touch_since_ = std::min(in_touch_since(), loop_.Now());
     bool was_confirmed = confirmed();
     confirmed_until_ = std::max(confirmed_until_, sent + kConfirmedFor);
@@ -138,7 +158,7 @@ void Membership::PollNow() {
                  expected = revision_](std::optional<ledger::Page> page) {
     failed_polls_ = page ? 0 : failed_polls_ + 1;
     if (failed_polls_ == 4) spdlog::warn("the ledger does not answer: puts and removes fail until it does");
-    if (page) Answered();
+    if (page) Answered(*page);
     // Others' writes soon hide a short loss from the revision. But only a member moves its own count on.
     if (page) Polled(*page, id == id_ && (page->revision < expected || LacksGroups(*page, id, groups)));
     last_poll_began_ = began;
@@ -189,6 +209,7 @@ void Membership::DistrustLedger() {
   spdlog::error("the ledger was wiped, restored or replaced, or has lost writes");
   map_.Clear();
   revision_ = 0;
+  only_dozed_ = false;
   proven_ = false;
   watches_.clear();
   logged_.clear();
@@ -257,11 +278,6 @@ bool Membership::Outdone(const wire::PoolMap& map) const {
         watch->second.hearing_more_for >= kLease && !watch->second.unsteady && theirs >= nodes_up_;
     return better_informed || theirs > 2 * UsableNodes() || (steadier && 2 * theirs > nodes_up_);
   });
-}
-
-bool Membership::NoteWhetherOutdone(const wire::PoolMap& map) {
-  outdone_since_ = Outdone(map) ? std::min(outdone_since_, loop_.Now()) : kNever;
-  return outdone_since_ != kNever;
 }
 
 // Another member with this server's address: an earlier run, or a twin.
@@ -390,7 +406,8 @@ void Membership::ExpelSilent(wire::PoolMap& next, ledger::Transaction& transacti
 }
 
 void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction) {
-  const bool outdone = NoteWhetherOutdone(next);
+  const bool outdone = Outdone(next);
+  outdone_since_ = outdone ? std::min(outdone_since_, loop_.Now()) : kNever;
   auto& members = *next.mutable_members();
   auto self = std::ranges::find_if(members, [&](auto& m) { return m.id() == id_; });
   // An earlier run at this address has to be expelled like anyone else. A twin keeps beating, so there the
@@ -410,6 +427,7 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
     member.set_seed(seed);
     member.set_id(id_);
     member.set_address(address_);
+    member.set_domain(domain_);
     member.set_cut_off(outdone);
     *member.mutable_wishes() = wishes_;
     if (!next.has_settings()) InheritSettings(next, last_with_settings_);
@@ -421,8 +439,7 @@ void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transactio
     return;
   }
   if (self == members.end()) return;
-  const Duration patience = steadiness_.Steady(loop_.Now()) ? kCutOffAfter : kUnsteadyCutOffAfter;
-  self->set_cut_off(outdone && (self->cut_off() || loop_.Now() >= outdone_since_ + patience));
+  self->set_cut_off(outdone && (self->cut_off() || loop_.Now() >= outdone_since_ + kCutOffAfter));
   if (self->cut_off() && loop_.Now() >= outdone_since_ + kCutOffAfter && loop_.Now() >= next_complaint_) {
     next_complaint_ = loop_.Now() + kComplainEvery;
     spdlog::error("this server is given no shards, since {}",
@@ -451,7 +468,12 @@ void Membership::AssignShards(wire::PoolMap& next) const {
         wire::FindMember(next, shard.owner()) == nullptr ||
         (shard.owner() == id_ && released != released_.end() && released->second == shard.assignment());
     if (!free) continue;
-    const wire::Member* heir = wire::PreferredFor(next, index);
+    // An owner that has just been expelled is followed by its standby, which has a mirror.
+    const wire::Member* standby = wire::OwnerOf(map_, index) != nullptr && shard.owner() != id_
+                                      ? wire::StandbyOf(map_, index)
+                                      : nullptr;
+    const wire::Member* heir = standby != nullptr ? wire::FindMember(next, standby->id()) : nullptr;
+    if (heir == nullptr || heir->cut_off() || heir->leaving()) heir = wire::HeirOf(next, index);
     if (heir == nullptr && shard.owner() == 0) continue;
     shard.set_owner(heir != nullptr ? heir->id() : 0);
     shard.set_assignment(shard.assignment() + 1);

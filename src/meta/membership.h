@@ -48,8 +48,13 @@ class Membership {
   bool ledger_lost() const;
   // True from when this server wakes from a long pause until it has asked the ledger what happened meanwhile.
   bool waking() const;
+  uint64_t least_epoch() const {
+    return to_unix_time_ ? std::max<int64_t>((loop_.Now().time_since_epoch() + *to_unix_time_) / 1s, 0) : 0;
+  }
   // Since when it has been running without a pause. It is long ago if no node can know more than the ledger.
   Time listening_since() const { return listening_since_; }
+  // Whether that pause was too short for an owner on another copy of the ledger to have changed anything.
+  bool only_dozed() const { return only_dozed_; }
   const Histogram& beat_waits() const { return beat_waits_; }
 
   // The shard is no longer served here and its writes have landed, so it may go to whoever should have it.
@@ -105,11 +110,11 @@ class Membership {
   void Beat();
   std::string NextBeat(size_t nodes);
   void Probe();
-  void Answered();
+  bool AnotherWentOn(const ledger::Page& page) const;
+  void Answered(const ledger::Page& page);
   bool MayBeat() const;
   bool OwnsShards(const wire::PoolMap& map) const;
   size_t UsableNodes() const { return confirmed() ? nodes_up_ : 0; }
-  bool NoteWhetherOutdone(const wire::PoolMap& map);
   bool Outdone(const wire::PoolMap& map) const;
   const wire::Member* Namesake(const wire::PoolMap& map) const;
   const Watch* LiveWatchOf(const wire::Member* member) const;
@@ -128,6 +133,8 @@ class Membership {
   io::Loop& loop_;
   ledger::Ledger& ledger_;
   const std::string address_;
+  std::string domain_;
+  std::optional<Duration> to_unix_time_;
   const uint32_t shards_if_founding_;
   const wire::PoolMap::Settings wishes_;
   Hearsay hearsay_;
@@ -146,6 +153,9 @@ class Membership {
   std::set<uint32_t> logged_;
   wire::PoolMap last_pool_;  // Of the last that had settled, or that an operator had founded.
   Time listening_since_;
+  bool only_dozed_ = false;
+  Time withdrawn_until_ = kLongAgo;
+  uint64_t beats_landed_ = 0;
   Time complained_of_logs_ = kLongAgo;
   Time outdone_since_ = kNever;
   Steadiness steadiness_;

@@ -100,6 +100,7 @@ void NodeReports::TakeLoss(NodeId node, const wire::Losses::Loss& loss) {
   Copy* copy = entry != nullptr ? entry->CopyOn(node) : nullptr;
   if (copy == nullptr || copy->state != (loss.relay() ? Copy::kRelay : Copy::kHeld)) return;
   upkeep_.replica_sets().Update(*entry);  // The copy may have just taken a failed member's place.
+  copy->reported_gone |= !loss.relay();
   copy->failed |= !loss.relay() && !loss.evicted();
   catalog_.Set(*entry, node, Copy::kGone);
   // At once, because if the node went down before the review, its eviction would look like a failure.

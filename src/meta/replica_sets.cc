@@ -33,6 +33,10 @@ bool ReplicaSets::HasEvicted(const Entry& entry, Incarnation member) const {
   const NodeInfo* node = roster_.FindIncarnation(member);
   if (node == nullptr || !catalog_.attached(node->id)) return false;
   const Copy* copy = entry.CopyOn(node->id);
+  // What a node lost when it had to drop the whole shard is no eviction.
+  const Attachment& attachment = catalog_.tenure().attachments()[node->id];
+  if (entry.origin.stamp.epoch <= attachment.emptied_in && (copy == nullptr || !copy->reported_gone))
+    return false;
   return copy == nullptr || (!copy->expected() && !copy->failed);
 }
 

@@ -284,6 +284,8 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
   if (std::ranges::any_of(roster_.nodes(), heard) ||
       std::ranges::count(membership_->map().members(), dead, &wire::Member::address) > 0)
     return respond(wire::VerdictMessage(wire::INVALID, dead + " has just been heard from: stop it first"));
+  if (membership_->ledger_lost())
+    return respond(wire::VerdictMessage(wire::NO_LEDGER, "the ledger does not answer"));
   if (!shards_->AllOpen()) return respond(wire::VerdictMessage(wire::RETRY, "shards are changing hands"));
   if (forget.dry_run()) return respond(wire::VerdictMessage(shards_->Names(dead) ? wire::OK : wire::MISS));
 

@@ -90,7 +90,7 @@ void WarnOfUngrantedWishes(const wire::PoolMap& map, const Settings& wishes) {
     spdlog::warn("--replicas {} is ignored, since the pool has {}. {}", wishes.replicas(),
                  wire::ReplicasOf(map), kAdvice);
   if (wishes.has_outage_limit() && wishes.outage_limit().seconds() != wire::OutageLimitOf(map) / 1s)
-    spdlog::warn("--outage-limit is ignored, since the pool has {}. {}", wire::OutageLimitOf(map) / 1s,
+    spdlog::warn("--outage-limit is ignored, since the pool has {} s. {}", wire::OutageLimitOf(map) / 1s,
                  kAdvice);
   if (wishes.shedding() != Settings::UNSET && (wishes.shedding() == Settings::ON) != wire::Sheds(map))
     spdlog::warn("--shedding is ignored, since the pool has it {}. {}", wire::Sheds(map) ? "on" : "off",

@@ -123,7 +123,7 @@ void ShardSet::HandOverUnwanted() {
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
     if (!slot.owned) continue;
-    const wire::Member* heir = wire::PreferredFor(membership_.map(), index);
+    const wire::Member* heir = wire::HeirOf(membership_.map(), index);
     if (heir != nullptr && heir->id() == membership_.id()) {
       slot.unwanted_since = slot.closing_since = kNever;
       if (slot.shard) slot.shard->set_closing(false);

@@ -11,12 +11,14 @@ namespace rangewell::meta {
 class Steadiness {
  public:
   void InTouch(Time now) {
-    const Time gap_began = std::exchange(last_touch_, now);
-    if (now <= gap_began + kLongestGap) return;
-    if (gap_began < std::exchange(last_gap_ended_, now) + kRememberedFor)
-      unsteady_until_ = now + kRememberedFor;
+    if (Relapsing(now)) unsteady_until_ = now + kRememberedFor;
+    if (now > std::exchange(last_touch_, now) + kLongestGap) last_gap_ended_ = now;
   }
 
+  // Whether it is out of touch, soon after the last time.
+  bool Relapsing(Time now) const {
+    return now > last_touch_ + kLongestGap && last_touch_ < last_gap_ended_ + kRememberedFor;
+  }
   bool Steady(Time now) const { return now >= unsteady_until_; }
 
  private:

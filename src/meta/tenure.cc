@@ -30,7 +30,8 @@ void Tenure::LogRead(LogReader::Found found, uint64_t least_epoch) {
   found_ = std::move(found);
   found_.damaged |= !found_.log && services_.membership.map().shards(static_cast<int>(shard())).logged();
   const uint64_t logged = found_.log ? found_.log->position().epoch() : 0;
-  log_.SetEpoch(std::max({least_epoch, logged + 1, services_.polls.EpochOf(shard()) + 1}));
+  log_.SetEpoch(std::max(
+      {least_epoch, services_.membership.least_epoch(), logged + 1, services_.polls.EpochOf(shard()) + 1}));
   phase_ = Phase::kAttaching;
   AdvanceSoon();
 }
@@ -65,6 +66,8 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
       attachment.state = Attachment::kReported;
       attachment.synced = wire::StampOf(report.synced());
       attachment.has_prepared = report.has_prepared();
+      attachment.empty = report.empty();
+      attachment.emptied_in = report.emptied_in();
       if (phase_ == Phase::kAttaching) {
         reports_[node.id] = report;
       } else if (log_.draft().Contains(report.mark())) {
@@ -164,9 +167,11 @@ void Tenure::JudgeLog() {
              return reports_.contains(member.node);
            });
   };
-  const bool handed_over = warm && !earlier->own && services_.standby.FedAt(shard()) > listening_since &&
-                           all_reported(*log.head.views().rbegin());
-  if (!handed_over && services_.loop.Now() < listening_since + kGatherNodesFor) return;
+  const bool informed = warm &&
+                        (earlier->own ? services_.membership.only_dozed()
+                                      : services_.standby.FedAt(shard()) > listening_since) &&
+                        !log.head.views().empty() && all_reported(*log.head.views().rbegin());
+  if (!informed && services_.loop.Now() < listening_since + kGatherNodesFor) return;
 
   index_ = warm ? earlier : std::make_shared<Index>();
   index_->terms = {warm ? log.position().term() : 0, term()};

@@ -37,6 +37,7 @@ void Allegiance::Heard(const wire::MetaPulse& pulse, Time now) {
   } else if (pulse.confirmed_for_us() > 0) {
     if (!IsOutranked(pulse.member(), now)) NoteLedger(pulse);
     alive_at_ = std::max(alive_at_, asked);
+    if (pulse.shards().empty()) return;  // It may be on a backup that the other nodes have disowned.
     for (auto& [id, other] : others_) other.stranger |= alive_at_ > other.first_heard + kLongestOverlap;
   }
 }

@@ -35,11 +35,13 @@ wire::ShardReport ShardState::Attach(uint64_t server, const wire::ShardNews& new
     unreported_ = false;
     if (news.reset()) {
       listed_ = false;
+      emptied_in_ = epoch_;
       view_ = 0;
       EndLease();
     }
     report.set_kind(wire::ShardReport::ATTACHED);
     report.set_empty(!listed_);
+    report.set_emptied_in(emptied_in_);
     wire::SetStamp(report.mutable_synced(), synced_);
     *report.mutable_mark() = mark_;
   }
@@ -103,6 +105,7 @@ std::optional<wire::ShardReport> ShardState::TakeProgress() {
 bool ShardState::BeginInventory(Stamp base, Time now) {
   const bool behind = std::exchange(listed_, true) && synced_ < base && now >= lease_ends();
   synced_ = std::max(synced_, base);
+  if (behind) emptied_in_ = epoch_;
   return behind;
 }
 

@@ -42,6 +42,7 @@ class ShardState {
   uint64_t claimant_ = 0;
   Time claimed_until_ = kLongAgo;
   bool listed_ = false;  // Until then no owner has given it anything.
+  uint64_t emptied_in_ = 0;
   Stamp synced_;
   wire::Mark mark_;
 

@@ -11,15 +11,16 @@ constexpr uint64_t kSeedsTried = 256;
 
 uint64_t Score(uint64_t seed, uint32_t shard) { return Scramble(seed + shard); }
 
-const Member* HighestFor(const PoolMap& map, uint32_t shard, uint64_t except, bool even_cut_off) {
+// Of the members other than `owner`, if that is given. Those in other domains than its go first.
+const Member* HighestFor(const PoolMap& map, uint32_t shard, const Member* owner, bool even_cut_off) {
   const Member* best = nullptr;
-  uint64_t best_score = 0;
+  std::pair<bool, uint64_t> best_rank;
   for (const Member& member : map.members()) {
-    if (member.leaving() || (member.cut_off() && !even_cut_off) || member.id() == except) continue;
-    const uint64_t score = Score(member.seed(), shard);
-    if (best == nullptr || score > best_score) {
+    if (member.leaving() || (member.cut_off() && !even_cut_off) || &member == owner) continue;
+    const std::pair rank(owner != nullptr && member.domain() != owner->domain(), Score(member.seed(), shard));
+    if (best == nullptr || rank > best_rank) {
       best = &member;
-      best_score = score;
+      best_rank = rank;
     }
   }
   return best;
@@ -38,8 +39,14 @@ const Member* OwnerOf(const PoolMap& map, uint32_t shard) {
   return FindMember(map, map.shards(static_cast<int>(shard)).owner());
 }
 
-const Member* PreferredFor(const PoolMap& map, uint32_t shard, uint64_t except) {
-  return HighestFor(map, shard, except, /*even_cut_off=*/false);
+const Member* PreferredFor(const PoolMap& map, uint32_t shard) {
+  return HighestFor(map, shard, nullptr, /*even_cut_off=*/false);
+}
+
+const Member* HeirOf(const PoolMap& map, uint32_t shard) {
+  const Member* owner = OwnerOf(map, shard);
+  const bool going = owner != nullptr && (owner->leaving() || owner->cut_off());
+  return HighestFor(map, shard, going ? owner : nullptr, /*even_cut_off=*/false);
 }
 
 uint64_t EvenestSeed(const PoolMap& map, const std::string& address) {
@@ -68,8 +75,9 @@ uint64_t EvenestSeed(const PoolMap& map, const std::string& address) {
 }
 
 const Member* StandbyOf(const PoolMap& map, uint32_t shard) {
-  const uint64_t owner = map.shards(static_cast<int>(shard)).owner();
-  const Member* standby = PreferredFor(map, shard, owner);
+  const Member* owner = OwnerOf(map, shard);
+  const Member* standby = HeirOf(map, shard);
+  if (standby == owner) standby = HighestFor(map, shard, owner, /*even_cut_off=*/false);
   // One that is cut off is better than none, since its trouble may be over.
   return standby != nullptr ? standby : HighestFor(map, shard, owner, /*even_cut_off=*/true);
 }

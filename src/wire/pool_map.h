@@ -14,14 +14,18 @@ const Member* FindMember(const PoolMap& map, uint64_t id);
 const Member* OwnerOf(const PoolMap& map, uint32_t shard);
 
 // The member that should own the shard, by rendezvous hashing: one member joining or leaving moves only its
-// own share. Members that are leaving or cut off, and the one with the id `except`, are passed over.
-const Member* PreferredFor(const PoolMap& map, uint32_t shard, uint64_t except = 0);
+// own share. Members that are leaving or cut off are passed over.
+const Member* PreferredFor(const PoolMap& map, uint32_t shard);
+// Who should own it next. That is the preferred member, but an owner that is leaving or cut off has no time
+// to feed any other than its standby.
+const Member* HeirOf(const PoolMap& map, uint32_t shard);
 
 // The seed with which a new member would leave the shards most evenly spread, of a few hundred tried. With a
 // random one, the busiest of four members would have about 15% more than its share of 256 shards.
 uint64_t EvenestSeed(const PoolMap& map, const std::string& address);
 
-// The member that would own the shard next, which is why it keeps a mirror of it.
+// The member that would own the shard next, which is why it keeps a mirror of it. Unless the shard is on its
+// way to the preferred member, it is in another failure domain than the owner, if any member is.
 const Member* StandbyOf(const PoolMap& map, uint32_t shard);
 
 // The pool's settings, or safer ones for as long as every member asks for them. See meta/settings.h.

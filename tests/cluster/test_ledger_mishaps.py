@@ -252,3 +252,29 @@ def test_a_node_that_slept_through_a_remove_never_serves_that_object(start_pool:
         cluster.restart("meta:0")
         await_miss(reader, "k0")
     assert answers(cluster, objects) == objects | {"k0": None}
+
+
+def test_a_change_after_a_restore_outranks_what_a_sleeper_has_from_the_forgotten_time(
+    start_pool: StartPool, tmp_path: Path
+) -> None:
+    cluster = start_pool(nodes=3, metas=1)
+    cluster.terminate("meta:0")
+    shutil.copytree(volume(cluster), tmp_path / "backup")
+    for _ in range(3):  # Each run has an epoch that the backup does not know of.
+        cluster.restart("meta:0")
+        with connect(cluster) as pool:
+            for key in ("put", "removed"):
+                eventually(lambda key=key, pool=pool: [pool.put(key, b"old", replicas=3)], despite=TRANSIENT)
+        cluster.terminate("meta:0")
+
+    cluster.pause("node:0")
+    cluster.kill("node:1", "node:2")
+    shutil.rmtree(volume(cluster))
+    shutil.copytree(tmp_path / "backup", volume(cluster))
+    cluster.restart("meta:0", "node:1", "node:2")
+    with connect(cluster) as pool:
+        assert pool.put("put", b"new", timeout=PATIENCE)
+        pool.remove("removed", timeout=PATIENCE)
+    cluster.resume("node:0")
+    cluster.await_ready()
+    assert answers(cluster, {"put": b"", "removed": b""}) == {"put": b"new", "removed": None}

@@ -51,6 +51,32 @@ TEST_P(Story, AnOwnerWhoseLinkKeepsFailingGivesItsShardsUp) {
   EXPECT_EQ(&Owner("k"), &flapping);
 }
 
+TEST_P(Story, AnOwnerWhoseLinkFailsAgainHasNoShardsFromThenOn) {
+  Begin();
+  Put("k");
+  Program& flapping = Owner("k");
+  for (int round = 0; round < 12; ++round) {
+    Cut(flapping.id());
+    sim->RunFor(1500ms);
+    Heal();
+    sim->RunFor(400ms);
+    if (round >= 3) {
+      ASSERT_NE(&Owner("k"), &flapping) << round;
+    }
+  }
+}
+
+TEST_P(Story, AnOwnerThatWakesJustBeforeItIsReplacedServesAtOnce) {
+  Begin();
+  Put("k");
+  sim->RunFor(5s);
+  Program& owner = Owner("new");
+  sim->Pause(owner);
+  sim->RunFor(1800ms);
+  sim->Resume(owner);
+  EXPECT_CODE(sim->Await(sim->Put(0, "new", 100, 1700ms)), kOk);
+}
+
 TEST_P(Story, AServerThatHasGivenItsShardsUpStillStandsByForTheOnlyOther) {
   Begin();
   Put("k");

@@ -221,4 +221,18 @@ TEST_P(Story, NodesSeldomDialAServerThatHasLeftButAreBackAsSoonAsItJoins) {
   EXPECT_TRUE(sim->RunUntil([&] { return sim->network().OpenConnections(node.id()) >= connections; }, 500ms));
 }
 
+TEST_P(Story, TheLossOfARackOfMetaServersIsAWarmTakeover) {
+  Begin({.metas = 4, .shards = 32});
+  for (int i = 0; i < 4; ++i) sim->metas()[i].domain = i < 2 ? "east" : "west";
+  RestartMetas();
+  Put("k");
+  sim->RunFor(10s);
+  sim->Kill(sim->metas()[0]);
+  sim->Kill(sim->metas()[1]);
+  const uint64_t cold = Total(&meta::Stats::cold_takeovers);
+  sim->RunFor(10s);
+  EXPECT_EQ(Total(&meta::Stats::cold_takeovers), cold);
+  EXPECT_TRUE(Put("new").yes);
+}
+
 }  // namespace rangewell::sim

@@ -233,7 +233,6 @@ TEST_P(LedgerStory, APoolThatTheNodesHaveLeftDoesNotComeBack) {
   for (int i = 0; i < 40; ++i, sim->RunFor(500ms)) EXPECT_FALSE(Read("k", 1, 100ms).ok());
   EXPECT_EQ(Holders("other").size(), 2);
 
-  sim->RestoreLedger(last);  // Only an operator gives a pool another id.
   sim->RunFor(20s);
   EXPECT_NE(sim->Map().pool_id(), pool);
   EXPECT_CODE(Read("k", 1, 10s), kMiss);

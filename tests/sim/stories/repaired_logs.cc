@@ -1,0 +1,40 @@
+// What a repair of the log costs a node that was away.
+#include "stories/story.h"
+
+namespace rangewell::sim {
+
+TEST_P(Story, ANodeThatMissedNoLostChangeKeepsItsObjectsThroughATakeoverAndAWipe) {
+  Begin({.shards = 1});
+  Program& sleeper = PutOnAbsentNode("k");
+  RestartMetas();
+  sim->RunFor(10s);
+  sim->ReplaceLedger({});
+  sim->RunFor(15s);
+  ASSERT_TRUE(Put("other").yes);
+
+  const uint64_t repairs = Total(&meta::Stats::log_repairs);
+  sim->Resume(sleeper);
+  sim->RunFor(5s);
+  EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_EQ(Total(&meta::Stats::log_repairs), repairs);
+}
+
+TEST_P(Story, AShardThatANodeHadToDropIsRebuilt) {
+  Begin({.nodes = 2, .shards = 1});
+  Put("k");
+  Put("removed");
+  Program& sleeper = sim->nodes()[0];
+  MakeAbsent(sleeper);
+  ASSERT_TRUE(Remove("removed").yes);
+  sim->ReplaceLedger({});
+  sim->RunFor(15s);
+
+  ExcuseDrop(sleeper, "k");
+  sim->Resume(sleeper);
+  Until([&] { return Holders("k").size() == 1; });
+  if (GetParam() % 2 == 0) RestartMetas();
+  sim->RunFor(20s);
+  EXPECT_EQ(Holders("k").size(), 2);
+}
+
+}  // namespace rangewell::sim
