@@ -49,6 +49,19 @@ The plan came with an exhaustive model of one shard. **None of these differences
 - Each lapse of an owner began the repairs' grace again.
 - `init --replace` was undone if the ledger was wiped before the new pool had settled.
 
+## What testers found on real processes
+
+The simulator's 6,000 seeds had shown none of these. Each now has a story, or a test in `test_ledger_mishaps.py`.
+
+| Found | Cause | Fix |
+| --- | --- | --- |
+| A paused node lost all its 199 objects to a wipe, though it had missed no change. With a server at a new address, changes were instead held up for 2.2 hours | A repaired log had only the terms in the marks that it saw. The sleeper's older mark caused a second repair, whose base was the floor of tombstones logged since the first | The marks stand for the epochs before them too |
+| After a restore, an acknowledged put was destroyed and a remove undone | The restored log's epoch, 2, was below that of a sleeper's stamps, 4 | An epoch is at least the Unix time in seconds. That needs clocks that are roughly right, and only for this case |
+| 314 of 1,000 objects kept one copy for good | A shard that a node drops on orders looked evicted | A node reports the last epoch in which it had to do that |
+| A pool was down for good after a restore to before `init --replace` | Nodes of a later pool only stopped the servers. Following their word would let a stranger end a pool again | The servers follow a node that was in the restored pool itself, and left it |
+| A pause of 2 s stopped puts for 6 | The owner kept its shards, and waited 4 s for nodes | No wait after a pause of under 5 s, once every member has reported |
+| An owner whose link was up for 0.4 s in each 1.9 kept its shards | Its beats got through, but not the two calls in a row that mark it cut off. Falling silent 3.5 s, and then 1.25 s, after it knew itself unsteady still left 9 and 7 of the audit's puts timing out, of 24 | It stops beating in its second gap, unless the others' beats show that the ledger itself was away |
+
 ## One change to the checker
 
 A put is now two rounds, and its holders commit one after another. The checker used to want an instant at which all replicas were readable. It now wants an instant at which all were complete,

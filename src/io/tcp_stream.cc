@@ -172,7 +172,9 @@ std::optional<uid_t> TcpStream::peer_user() const {
   const auto peer = Endpoint::PeerOf(socket_.number());
   if (!local || !peer) return std::nullopt;
   const std::optional<uid_t> user = OwnerBySockDiag(*peer, *local);
-  return user ? user : OwnerByProc(*peer, *local);
+  static std::atomic<bool> has_sock_diag = false;
+  if (user) has_sock_diag = true;
+  return has_sock_diag ? user : OwnerByProc(*peer, *local);
 }
 
 }  // namespace rangewell::io

@@ -33,11 +33,14 @@ void Allegiance::Heard(const wire::MetaPulse& pulse, Time now) {
 
   if (pulse.pool_id() != pool_id_) {
     if (others_.size() >= kMaxRemembered) others_.erase(others_.begin());
-    others_.try_emplace(pulse.pool_id(), OtherPool{now});
+    others_.try_emplace(pulse.pool_id(), OtherPool{now}).first->second.servers.insert(address);
   } else if (pulse.confirmed_for_us() > 0) {
     if (!IsOutranked(pulse.member(), now)) NoteLedger(pulse);
     alive_at_ = std::max(alive_at_, asked);
-    if (pulse.shards().empty()) return;  // It may be on a backup that the other nodes have disowned.
+    // A pool whose servers have all gone over to this one is not alive beside it.
+    for (auto& [id, other] : others_) other.servers.erase(address);
+    std::erase_if(others_,
+                  [](const auto& other) { return other.second.servers.empty() && !other.second.stranger; });
     for (auto& [id, other] : others_) other.stranger |= alive_at_ > other.first_heard + kLongestOverlap;
   }
 }

@@ -41,6 +41,7 @@ class Allegiance {
   struct OtherPool {
     Time first_heard;
     bool stranger = false;
+    std::set<std::string> servers = {};
   };
   // Of the servers that share a ledger.
   struct Following {
