@@ -15,8 +15,6 @@ constexpr double kLongSilence = 10 - 1 - kRejoin;
 // dial again.
 constexpr double kSilenceBeforeRepair = 0.75;
 constexpr double kReporting = 2;  // A pulse to the owner, and as long again to its standby.
-// A lost object's record waits 10 minutes for a holder to return.
-constexpr double kFinalSilence = 590;
 // A node that is away can still be listed as a holder for about this long.
 constexpr double kStaleListing = 15;
 constexpr double kDying = 0.1;  // A kill is timed before it takes effect.
@@ -90,8 +88,7 @@ bool Outages::MayHaveLost(const Question& question) const {
 
 bool Outages::IsLongSilence(const Outage& outage, double now, double silent_since) {
   const double length = std::min(outage.span.to, now) - outage.span.from;
-  return !outage.killed &&
-         (length >= kFinalSilence || (length >= kLongSilence && outage.span.to + kRejoin >= silent_since));
+  return !outage.killed && length >= kLongSilence && outage.span.to + kRejoin >= silent_since;
 }
 
 double Outages::KilledAfter(uint32_t node, double t) const {

@@ -42,7 +42,7 @@ bool ReplicaHistory::AccountsFor(const Replicas& replicas, const Outages::Questi
     const Interval held = {replica.held.from, std::min(replica.held.to, now)};
     double silent_since = question.silent_since;
     // A node that was given up for lost is told to drop its replica when it returns, but only if a put has
-    // replaced the version meanwhile, or the record has expired.
+    // replaced the version meanwhile.
     if (replica.fate == ReplicaEvent::kDropped && replica.held.to <= now) {
       const bool replaced = PublishedDuring({FirstPublished(replicas), held.to}).size() > 1;
       silent_since = replaced ? std::min(silent_since, held.to) : kForever;

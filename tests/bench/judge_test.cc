@@ -250,6 +250,11 @@ TEST_F(JudgeTest, TheSilenceOfTheLastHolderExcusesAMissUntilItReturns) {
   EXPECT_EQ(VerdictOn(Miss(40)), Verdict::kFailure);
 }
 
+TEST_F(JudgeTest, NoSilenceIsLongEnoughToExcuseAMissAfterIt) {
+  LoggedPut(0), Log(1, ReplicaEvent::kShed, 0), Node(2, Action::kPause, 1), Node(9000, Action::kResume, 1);
+  EXPECT_EQ(VerdictOn(Miss(9020)), Verdict::kFailure);
+}
+
 TEST_F(JudgeTest, AHolderThatReturnsMayDropTheLastReplicaOnlyIfItWasReplaced) {
   LoggedPut(0), Log(1, ReplicaEvent::kShed, 0), Node(2, Action::kPause, 1), Node(20, Action::kResume, 1);
   Log(20.1, ReplicaEvent::kDropped, 1);
