@@ -11,7 +11,7 @@ ON_WHEEL := PYTHONPATH=$(CURDIR)/build-wheel/installed RANGEWELL_BUILD=$(CURDIR)
 PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
-.PHONY: all demo bench bench-lmcache test test-engines test-large test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
+.PHONY: all demo bench bench-engines bench-lmcache test test-engines test-large test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
 .PHONY: audit test-gpu bench-gpu gpu-deps wheel test-wheel test-engines-wheel
 .PHONY: compile compile-package compile-messages compile-asan compile-asan-starved compile-tsan
 .PHONY: test-asan-real test-asan-simulator test-tsan-real test-tsan-simulator tidy-new
@@ -34,6 +34,11 @@ bench: all ## Install Redis and Mooncake, and compare Rangewell with them (about
 	for scenario in full storm single; do \
 	  build/bin/rangewell-bench $$scenario --against floor,redis,mooncake $(BENCH_FLAGS) || exit; \
 	done
+
+bench-engines: all ## Compare vLLM servers with no connector, Rangewell, Mooncake and LMCache (15 minutes on 4 cores)
+	@scripts/install-peers.sh
+	@scripts/install-engines.sh
+	@.venv-engines/bin/python bench/engines/serving.py $(BENCH_FLAGS)
 
 bench-lmcache: all ## Compare Rangewell with Redis and Mooncake on LMCache's own benchmark (about 4 minutes)
 	@scripts/install-peers.sh

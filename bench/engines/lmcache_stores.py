@@ -14,13 +14,10 @@ import itertools
 import json
 import multiprocessing
 import os
-import socket
 import statistics
-import subprocess
 import sys
 import tempfile
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 # These take seconds to import, so each run is a fork of this process.
@@ -34,38 +31,11 @@ from lmcache.cli.commands.bench.l2_adapter_bench.data import (
 )
 from lmcache.v1.distributed.l2_adapters import create_l2_adapter
 from lmcache.v1.distributed.l2_adapters.config import parse_args_to_l2_adapters_config
+from servers import MOONCAKE, free_port, mooncake_packages, run_mooncake, run_rangewell, running
 
-ROOT = Path(__file__).resolve().parents[2]
 KEYS = 32
 RUN_LIMIT = 30  # Seconds. A run takes about two.
 MEMORY = 1 << 30
-# As in bench/closed/mooncake.cc.
-MOONCAKE = {"MC_TCP_BIND_ADDRESS": "127.0.0.1", "MC_TCP_ENABLE_CONNECTION_POOL": "1"}
-MOONCAKE |= {"MC_TCP_SLICE_SIZE": "1048576", "MC_STORE_CLIENT_METRIC": "0"}
-
-
-def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
-
-
-@contextlib.contextmanager
-def running(log: Path, ready: str, *command: object, **environment: str) -> Iterator[None]:
-    """Runs a server, from when its log says `ready`."""
-    with log.open("w") as output:
-        process = subprocess.Popen(
-            map(str, command), stdout=output, stderr=output, env=os.environ | environment
-        )
-    try:
-        deadline = time.monotonic() + 30
-        while ready not in log.read_text(errors="replace"):
-            if process.poll() is not None or time.monotonic() > deadline:
-                sys.exit(f"{command[0]} did not start:\n{log.read_text(errors='replace')}")
-            time.sleep(0.02)
-        yield
-    finally:
-        process.terminate()
-        process.wait()
 
 
 def plugin(module: str, name: str, **settings: object) -> dict:
@@ -81,27 +51,13 @@ def start_redis(servers: contextlib.ExitStack, folder: Path) -> tuple[dict, dict
 
 
 def start_mooncake(servers: contextlib.ExitStack, folder: Path, segments: int) -> tuple[dict, dict]:
-    (packages,) = (ROOT / ".venv-mooncake/lib").glob("python*/site-packages")
-    sys.path.append(str(packages))
-    port = free_port()
-    options = ["--rpc_address=127.0.0.1", f"--rpc_port={port}", f"--metrics_port={free_port()}"]
-    options += ["--metrics_host=127.0.0.1", "--enable_metric_reporting=false"]
-    servers.enter_context(
-        running(folder / "master.log", "started", packages / "mooncake/mooncake_master", *options)
-    )
-    command = [ROOT / ".venv-mooncake/bin/python", Path(__file__).with_name("mooncake_plugin.py")]
-    for index in range(segments):
-        arguments = [f"127.0.0.1:{port}", MEMORY // segments]
-        servers.enter_context(running(folder / f"{index}.log", "\nmounted", *command, *arguments, **MOONCAKE))
-    return plugin("mooncake_plugin", "MooncakeConnector", master=f"127.0.0.1:{port}"), MOONCAKE
+    sys.path.append(str(mooncake_packages()))
+    master = run_mooncake(servers, folder, MEMORY, segments)
+    return plugin("mooncake_plugin", "MooncakeConnector", master=master), MOONCAKE
 
 
 def start_rangewell(servers: contextlib.ExitStack, folder: Path, shared_memory: bool) -> tuple[dict, dict]:
-    options = ["--nodes=1", "--metas=1", "--replicas=1", f"--memory={MEMORY}", f"--dir={folder}/pool"]
-    servers.enter_context(
-        running(folder / "up.log", "127.0.0.1", ROOT / "build/bin/rangewell", "up", *options)
-    )
-    address = json.loads((folder / "pool/cluster.json").read_text())["address"]
+    address = run_rangewell(servers, folder, MEMORY)["address"]
     environment = {} if shared_memory else {"RANGEWELL_SHARED_MEMORY": "0"}
     return plugin(
         "rangewell.lmcache", "RangewellConnector", pool=address, model_id="benchmark", unmarked_keys=True
