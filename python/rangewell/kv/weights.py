@@ -81,6 +81,14 @@ class Weights:
 
         model.load_weights = load_and_name
 
+    @contextlib.contextmanager
+    def expecting_a_model(self) -> Iterator[None]:
+        """If none is reported meanwhile, one has come unseen, and a draft's name must not stand for it."""
+        before = len(self._loaded)
+        yield
+        if len(self._loaded) == before:
+            self.add_unseen()
+
     def add_unseen(self) -> None:
         """For a model whose tensors reach it by some other road, as from another engine's memory."""
         self._loaded.append("")

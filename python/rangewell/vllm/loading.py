@@ -20,6 +20,12 @@ weights = Weights(init_logger("vllm.rangewell"))
 @functools.cache
 def install() -> None:
     create, iterate = BaseModelLoader.create_model, ShardedStateLoader.iterate_over_files
+    begin = BaseModelLoader.__init__
+
+    def begin_and_expect(loader: BaseModelLoader, *arguments: Any, **options: Any) -> None:
+        """Some loaders never call `create_model`."""
+        begin(loader, *arguments, **options)
+        loader.load_model = weights.expecting_a_model()(loader.load_model)
 
     def create_and_follow(
         loader: BaseModelLoader, vllm_config: VllmConfig, model_config: ModelConfig, prefix: str = ""
@@ -35,6 +41,7 @@ def install() -> None:
         with weights.loading() as digest:
             yield from digest.passing(iterate(*arguments, **options))
 
+    BaseModelLoader.__init__ = begin_and_expect
     BaseModelLoader.create_model, ShardedStateLoader.iterate_over_files = create_and_follow, iterate_and_name
 
 
