@@ -53,6 +53,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [exact-checker.md](exact-checker.md) | Telling an eviction from a loss |
 | [checker-without-records.md](checker-without-records.md) | Checking the simulated pool by its nodes and callers alone |
 | [tests-changed-by-the-new-metadata.md](tests-changed-by-the-new-metadata.md) | Every story that was replaced when the records went, and the faults that this found |
+| [review-of-changed-tests.md](review-of-changed-tests.md) | Whether each test that changed since 0.1.0 is as strict as before |
 | [nodes-are-the-truth.md](nodes-are-the-truth.md) | Metadata with no record for each object, and reads that outlast the ledger |
 | [two-false-alarms.md](two-false-alarms.md) | A drain's drop that crosses a report of damage, and a link's queue with no bound |
 | [two-more-false-alarms.md](two-more-false-alarms.md) | A put that timed out before its owner heard from the ledger, and a very short drain |
@@ -321,3 +322,4 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [drain-counted-a-node-just-cut-off.md](bugs/drain-counted-a-node-just-cut-off.md): A drain counted on a node that had just been cut off
 - [huge-put-beside-views.md](bugs/huge-put-beside-views.md): A put that could not fit beside views evicted the rest, and was refused late
 - [first-match-after-a-restart.md](bugs/first-match-after-a-restart.md): An engine's first match after the pool came back could miss
+- [named-by-its-draft.md](bugs/named-by-its-draft.md): A vLLM engine could be named by its draft model alone
