@@ -4,6 +4,7 @@
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
 
+#include <atomic>
 #include <climits>
 #include <cstring>
 #include <system_error>

@@ -17,12 +17,13 @@ class Steadiness {
 
   // Whether it is out of touch, soon after the last time.
   bool Relapsing(Time now) const {
-    return now > last_touch_ + kLongestGap && last_touch_ < last_gap_ended_ + kRememberedFor;
+    return now > last_touch_ + kLongestGap && last_touch_ < last_gap_ended_ + kShortestCalm;
   }
   bool Steady(Time now) const { return now >= unsteady_until_; }
 
  private:
   static constexpr Duration kLongestGap = 1s;
+  static constexpr Duration kShortestCalm = 4s;
   static constexpr Duration kRememberedFor = 6s;
 
   Time last_touch_ = kNever - kLongestGap;  // Its start is no gap.
