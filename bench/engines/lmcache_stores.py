@@ -110,7 +110,7 @@ def as_child(work: Callable[[], None], environment: dict, log: Path) -> None:
     with log.open("w") as output:
         os.dup2(output.fileno(), 1)
         os.dup2(output.fileno(), 2)
-    os.environ.update(environment)
+    os.environ.update(environment, DO_NOT_TRACK="1")
     torch.set_num_threads(1)  # It clears buffers between rounds, and its idle threads would spin during them.
     work()
 

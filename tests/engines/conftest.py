@@ -10,7 +10,7 @@ import pytest
 from local_pool import ROOT, LocalPool
 
 # For the engines that these tests start: nothing from the network, and few threads.
-os.environ.update(HF_HUB_OFFLINE="1", VLLM_NO_USAGE_STATS="1", OMP_NUM_THREADS="1")
+os.environ.update(HF_HUB_OFFLINE="1", VLLM_NO_USAGE_STATS="1", DO_NOT_TRACK="1", OMP_NUM_THREADS="1")
 
 
 @pytest.fixture
