@@ -323,3 +323,4 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [huge-put-beside-views.md](bugs/huge-put-beside-views.md): A put that could not fit beside views evicted the rest, and was refused late
 - [first-match-after-a-restart.md](bugs/first-match-after-a-restart.md): An engine's first match after the pool came back could miss
 - [named-by-its-draft.md](bugs/named-by-its-draft.md): A vLLM engine could be named by its draft model alone
+- [reused-process-id.md](bugs/reused-process-id.md): Tests took a stranger for the server that they had killed

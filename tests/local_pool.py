@@ -129,6 +129,7 @@ class LocalPool:
             if options.get(option)
         }
         self._restarted: list[subprocess.Popen] = []
+        self._ended: set[tuple[str, int]] = set()  # On a busy machine, strangers soon get these ids.
 
     def stop(self) -> None:
         result = run_program("down", "--dir", self.directory)
@@ -154,19 +155,24 @@ class LocalPool:
         return next(name for name, process in self.processes.items() if process["listen"] == address)
 
     def alive(self, name: str) -> bool:
-        return bool(thread_states(self.processes[name]["pid"]))
+        pid = self.processes[name]["pid"]
+        return (name, pid) not in self._ended and bool(thread_states(pid))
 
     def send(self, number: signal.Signals, *names: str) -> None:
         for name in names:
-            os.kill(self.processes[name]["pid"], number)
+            if (name, pid := self.processes[name]["pid"]) not in self._ended:
+                os.kill(pid, number)
 
     def kill(self, *names: str) -> None:
-        self.send(signal.SIGKILL, *names)
-        eventually(lambda: not any(map(self.alive, names)))
+        self._end(signal.SIGKILL, *names)
 
     def terminate(self, *names: str) -> None:
-        self.send(signal.SIGTERM, *names)
+        self._end(signal.SIGTERM, *names)
+
+    def _end(self, number: signal.Signals, *names: str) -> None:
+        self.send(number, *names)
         eventually(lambda: not any(map(self.alive, names)))
+        self._ended.update((name, self.processes[name]["pid"]) for name in names)
 
     def pause(self, *names: str) -> None:
         self.send(signal.SIGSTOP, *names)
@@ -216,3 +222,4 @@ class LocalPool:
                 )
             self._restarted.append(process)
             self.processes[name]["pid"] = process.pid
+            self._ended.discard((name, process.pid))
