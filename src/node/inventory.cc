@@ -55,15 +55,11 @@ std::optional<wire::Message> InventoryStream::Next(Store& store, size_t shard_co
 
   const auto asked_for = [&](uint64_t key_hash) { return listing_.contains(ShardOf(key_hash, shard_count)); };
 
-  std::vector<Holding> holdings =
-      store.List(*std::exchange(resume_at_, std::nullopt), kReplicasPerMessage + 1);
-  if (holdings.size() > kReplicasPerMessage) {
-    resume_at_ = holdings.back().version;
-    holdings.pop_back();
-  }
-  for (const Holding& holding : holdings) {
+  const Store::Stretch stretch = store.ListFrom(*resume_at_, kReplicasPerMessage, asked_for);
+  resume_at_ = stretch.next;
+  for (const Holding& holding : stretch.holdings) {
     // Until it is prepared, a replica is its writer's, and no owner's concern.
-    if (!asked_for(holding.key_hash) || holding.stage < Stage::kPrepared) continue;
+    if (holding.stage < Stage::kPrepared) continue;
     auto& item =
         AddItem(inventory, holding.key, holding.version,
                 holding.stage == Stage::kPrepared ? wire::Inventory::PREPARED : wire::Inventory::PUBLISHED);

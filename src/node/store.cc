@@ -527,14 +527,22 @@ std::vector<Loss> Store::TakeLosses() {
   return std::exchange(losses_, {});
 }
 
-std::vector<Holding> Store::List(const Version& from, size_t most) const {
+std::vector<Holding> Store::List() const {
+  return ListFrom({}, SIZE_MAX, [](uint64_t) { return true; }).holdings;
+}
+
+Store::Stretch Store::ListFrom(const Version& from, size_t most,
+                               const std::function<bool(uint64_t)>& wanted) const {
   std::lock_guard lock(mutex_);
-  std::vector<Holding> holdings;
-  for (auto next = replicas_.lower_bound(from); next != replicas_.end() && holdings.size() < most; ++next) {
-    Holding& holding = holdings.emplace_back(next->second.holding);
+  Stretch stretch;
+  auto next = replicas_.lower_bound(from);
+  for (; next != replicas_.end() && most > 0; ++next, --most) {
+    if (!wanted(next->second.holding.key_hash)) continue;
+    Holding& holding = stretch.holdings.emplace_back(next->second.holding);
     if (holding.stage == Stage::kPublished) holding.last_used = next->second.place.last_used();
   }
-  return holdings;
+  if (next != replicas_.end()) stretch.next = next->first;
+  return stretch;
 }
 
 std::deque<Holding> Store::RecentFailures() const {

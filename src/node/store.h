@@ -199,7 +199,13 @@ class Store {
 
   std::vector<Loss> TakeLosses();
   // In the order of their versions.
-  std::vector<Holding> List(const Version& from = {}, size_t most = SIZE_MAX) const;
+  std::vector<Holding> List() const;
+  // Looks at `most` replicas, starting at `from`, and copies those whose key's hash is `wanted`.
+  struct Stretch {
+    std::vector<Holding> holdings;
+    std::optional<Version> next;
+  };
+  Stretch ListFrom(const Version& from, size_t most, const std::function<bool(uint64_t)>& wanted) const;
   // The complete replicas that have lately gone in any other way than to make room. An owner takes any other
   // replica that this node should have, and lacks, for evicted.
   std::deque<Holding> RecentFailures() const;
