@@ -56,6 +56,7 @@ The simulator's 6,000 seeds had shown none of these. Each now has a story, or a 
 | Found | Cause | Fix |
 | --- | --- | --- |
 | A paused node lost all its 199 objects to a wipe, though it had missed no change. With a server at a new address, changes were instead held up for 2.2 hours | A repaired log had only the terms in the marks that it saw. The sleeper's older mark caused a second repair, whose base was the floor of tombstones logged since the first | The marks stand for the epochs before them too |
+| The same again after a restore: 200 objects lost, or 70% of puts held up | The backup had the sleeper's epoch, but not as far as its mark | A repair forgets the backup's positions in those earlier epochs |
 | After a restore, an acknowledged put was destroyed and a remove undone | The restored log's epoch, 2, was below that of a sleeper's stamps, 4 | An epoch is at least the Unix time in seconds. That needs clocks that are roughly right, and only for this case |
 | 314 of 1,000 objects kept one copy for good | A shard that a node drops on orders looked evicted | A node reports the last epoch in which it had to do that |
 | A pool was down for good after a restore to before `init --replace` | Nodes of a later pool only stopped the servers. Following their word would let a stranger end a pool again | The servers follow a node that was in the restored pool itself, and left it |

@@ -50,9 +50,9 @@ void LogState::Repair(std::span<const wire::Mark* const> marks, uint64_t epoch) 
   // The latest first, since it makes the earlier marks of its term needless.
   std::vector<const wire::Mark*> by_age(marks.begin(), marks.end());
   std::ranges::stable_sort(by_age, std::greater(), [](auto* mark) { return mark->position().index(); });
+  auto& history = *head.mutable_history();
   for (const wire::Mark* mark : by_age) {
     if (Contains(*mark)) continue;
-    auto& history = *head.mutable_history();
     const auto last = std::ranges::find(history, mark->position().term(), &wire::Position::term);
     if (last == history.end()) {
       *history.Add() = mark->position();
@@ -74,6 +74,9 @@ void LogState::Repair(std::span<const wire::Mark* const> marks, uint64_t epoch) 
     if (mark->position().epoch() > head.forgotten_epoch())
       head.set_forgotten_epoch(mark->position().epoch() - 1);
   }
+  // A backup has those too, but only as far as they had got.
+  const auto forgotten = [&](const wire::Position& last) { return last.epoch() <= head.forgotten_epoch(); };
+  history.erase(std::ranges::remove_if(history, forgotten).begin(), history.end());
   RaiseBase(floor());
   head.set_trusted_from(epoch);
   // Nodes that nobody here has heard of may have leases too.

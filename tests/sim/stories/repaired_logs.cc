@@ -19,6 +19,26 @@ TEST_P(Story, ANodeThatMissedNoLostChangeKeepsItsObjectsThroughATakeoverAndAWipe
   EXPECT_EQ(Total(&meta::Stats::log_repairs), repairs);
 }
 
+TEST_P(Story, ANodeThatMissedNoLostChangeKeepsItsObjectsThroughATakeoverAndARestore) {
+  Begin({.shards = 1});
+  ASSERT_TRUE(Put("first").yes);
+  const LedgerService::Contents backup = sim->ledger().contents();
+  sim->AddNode();  // So that the sleeper's mark is of the backup's epoch, but later.
+  sim->RunFor(8s);
+  Program& sleeper = PutOnAbsentNode("k");
+  RestartMetas();
+  sim->RunFor(10s);
+  sim->ReplaceLedger(backup);
+  sim->RunFor(20s);
+  ASSERT_TRUE(Put("other").yes);
+
+  const uint64_t repairs = Total(&meta::Stats::log_repairs);
+  sim->Resume(sleeper);
+  sim->RunFor(5s);
+  EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_EQ(Total(&meta::Stats::log_repairs), repairs);
+}
+
 TEST_P(Story, AShardThatANodeHadToDropIsRebuilt) {
   Begin({.nodes = 2, .shards = 1});
   Put("k");
