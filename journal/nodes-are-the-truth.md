@@ -48,6 +48,9 @@ The plan came with an exhaustive model of one shard. **None of these differences
 - A stranger's node that had fallen silent kept a server disowned.
 - Each lapse of an owner began the repairs' grace again.
 - `init --replace` was undone if the ledger was wiped before the new pool had settled.
+- A node whose link to the owner fell silent left the view before the other servers' word of it had come, so the standby could not renew it.
+- A remove never ended if its last copy, a relay that was still being ordered, was struck off before the node had answered the drop.
+- [Six more](tests-changed-by-the-new-metadata.md) were found when somebody else converted the stories.
 
 ## What testers found on real processes
 
@@ -67,6 +70,7 @@ The simulator's 6,000 seeds had shown none of these. Each now has a story, or a 
 
 A put is now two rounds, and its holders commit one after another. The checker used to want an instant at which all replicas were readable. It now wants an instant at which all were complete,
 and each to have been readable before the acknowledgement. In return its excuse for a node that was away for over 10 minutes is gone.
+**That was too loose, and hid a bug:** a put was acknowledged after one holder had lost power between the commits. [The review](tests-changed-by-the-new-metadata.md) tightened it to 55 ms, and a slow round is now confirmed again.
 
 ## What cannot be won
 

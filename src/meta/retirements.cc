@@ -98,9 +98,10 @@ void Retirements::SendDrops(Entry& entry) {
     // Without a verdict, the node's next inventory settles it.
     catalog_.Order(copy.node, wire::Order::DROP, entry,
                    [this, node = copy.node](Entry* ending, wire::Verdict* verdict) {
-                     const Copy* dropped = ending != nullptr ? ending->CopyOn(node) : nullptr;
-                     if (dropped == nullptr || !dropped->drop_sent || !Confirms(verdict)) return;
-                     catalog_.Set(*ending, node, Copy::kGone);
+                     if (ending == nullptr || !Confirms(verdict)) return;
+                     // The copy may have been struck off meanwhile, and have been the last.
+                     const Copy* dropped = ending->CopyOn(node);
+                     if (dropped != nullptr && dropped->drop_sent) catalog_.Set(*ending, node, Copy::kGone);
                      if (ending->phase == Entry::kRetiring) Advance(retirements_.at(ending->key));
                    });
   }

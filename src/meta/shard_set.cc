@@ -118,8 +118,10 @@ void ShardSet::GiveUp(uint32_t index) {
   slots_[index].owned = false;
 }
 
+// Shards serve as usual until their heir is ready for all of them, since each separate move would cost the
+// nodes another inventory. Then they close, and finish what they have begun.
 void ShardSet::HandOverUnwanted() {
-  const Time turn_ends = loop_.Now() + kLongestTurn;
+  std::map<const wire::Member*, std::vector<uint32_t>> by_heir;
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_[index];
     if (!slot.owned) continue;
@@ -127,49 +129,58 @@ void ShardSet::HandOverUnwanted() {
     if (heir != nullptr && heir->id() == membership_.id()) {
       slot.unwanted_since = slot.closing_since = kNever;
       if (slot.shard) slot.shard->set_closing(false);
-      continue;
+    } else {
+      slot.unwanted_since = std::min(slot.unwanted_since, loop_.Now());
+      by_heir[heir].push_back(index);
     }
-    if (loop_.Now() >= turn_ends || !ReadyForHandover(slot, heir)) {
-      handover_timer_->Set(loop_.Now() + kHandoverCheckInterval, [this] { HandOverUnwanted(); });
-      continue;
+  }
+  if (!by_heir.empty())
+    handover_timer_->Set(loop_.Now() + kHandoverCheckInterval, [this] { HandOverUnwanted(); });
+
+  const Time turn_ends = loop_.Now() + kLongestTurn;
+  for (const auto& [heir, indexes] : by_heir) {
+    const auto ready = [this, to = heir](uint32_t index) { return HeirIsReady(slots_[index], to); };
+    if (!std::ranges::all_of(indexes, ready)) continue;
+    for (uint32_t index : indexes) {
+      if (!Close(slots_[index]) || loop_.Now() >= turn_ends) continue;
+      GiveUp(index);
+      services_.writer.WhenWritten(
+          [this, index, assignment = slots_[index].assignment] { membership_.Release(index, assignment); });
     }
-    GiveUp(index);
-    services_.writer.WhenWritten(
-        [this, index, assignment = slot.assignment] { membership_.Release(index, assignment); });
   }
   // Its departure from the map will tell later owners that it renews no more leases.
   if (membership_.leaving() && std::ranges::none_of(slots_, &Slot::owned)) services_.polls.Stop();
 }
 
-// The shard serves as usual until its heir is ready, and then closes and finishes what it has begun.
-bool ShardSet::ReadyForHandover(Slot& slot, const wire::Member* heir) {
+// Or has been waited for long enough.
+bool ShardSet::HeirIsReady(const Slot& slot, const wire::Member* heir) {
+  if (!slot.shard || slot.shard->closing()) return true;
+  Shard& shard = *slot.shard;
+  const Duration waited = loop_.Now() - slot.unwanted_since;
+  const bool nothing_to_pass =
+      heir == nullptr || (!shard.tenure().index() && !services_.standby.IndexOf(shard.tenure().shard()));
+  const bool mirrored =
+      nothing_to_pass || (shard.HeardFromAllNodes() && shard.tenure().NamesStandby(heir->id()));
+  const bool ready =
+      nothing_to_pass || (mirrored && services_.feed.NodesOf(heir->id()) >= services_.roster.count_up());
+  const bool may_wait = !membership_.leaving() && !membership_.cut_off();
+  if (!ready && waited < (may_wait && !mirrored ? kLongestWaitForMirror : kLongestWaitForHeir)) return false;
+
+  // Each owner waits out a silent member's lease anew, which an heir that keeps crashing would never finish.
+  const auto silent_member = [&](const NodeInfo& node) {
+    return !node.up() && shard.tenure().views().PlaceOf(node.id) == Views::kMember;
+  };
+  return !may_wait || waited >= kSilenceLimit + kLeaseWait ||
+         std::ranges::none_of(services_.roster.nodes(), silent_member);
+}
+
+// Says whether it can now be given up.
+bool ShardSet::Close(Slot& slot) {
   const Time now = loop_.Now();
   if (!slot.shard) return now > slot.start_at + kLongestRest;
-  Shard& shard = *slot.shard;
-  if (!shard.closing()) {
-    slot.unwanted_since = std::min(slot.unwanted_since, now);
-    const uint32_t index = shard.tenure().shard();
-    const bool nothing_to_pass =
-        heir == nullptr || (!shard.tenure().index() && !services_.standby.IndexOf(index));
-    const bool mirrored =
-        nothing_to_pass || (shard.HeardFromAllNodes() && shard.tenure().NamesStandby(heir->id()));
-    const bool heir_ready =
-        nothing_to_pass || (mirrored && services_.feed.NodesOf(heir->id()) >= services_.roster.count_up());
-    const bool may_wait = !membership_.leaving() && !membership_.cut_off();
-    const Duration patience = may_wait && !mirrored ? kLongestWaitForMirror : kLongestWaitForHeir;
-    if (!heir_ready && now < slot.unwanted_since + patience) return false;
-    // Each owner waits a silent member's lease out anew, which an heir that keeps crashing would never
-    // finish.
-    const auto silent_member = [&](const NodeInfo& node) {
-      return !node.up() && shard.tenure().views().PlaceOf(node.id) == Views::kMember;
-    };
-    if (may_wait && now < slot.unwanted_since + kSilenceLimit + kLeaseWait &&
-        std::ranges::any_of(services_.roster.nodes(), silent_member))
-      return false;
-    shard.set_closing(true);
-    slot.closing_since = now;
-  }
-  return !shard.changes_under_way() || now >= slot.closing_since + kLongestWaitForChanges;
+  if (!slot.shard->closing()) slot.closing_since = now;
+  slot.shard->set_closing(true);
+  return !slot.shard->changes_under_way() || now >= slot.closing_since + kLongestWaitForChanges;
 }
 
 uint32_t ShardSet::IndexOf(const std::string& key) const {

@@ -69,7 +69,8 @@ class ShardSet {
   void EndEpoch(uint32_t index);
   void GiveUp(uint32_t index);
   void HandOverUnwanted();
-  bool ReadyForHandover(Slot& slot, const wire::Member* heir);
+  bool HeirIsReady(const Slot& slot, const wire::Member* heir);
+  bool Close(Slot& slot);
 
   io::Loop& loop_;
   Membership& membership_;

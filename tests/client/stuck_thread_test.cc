@@ -135,7 +135,7 @@ TEST_P(StuckThread, EveryKindOfCallEnds) {
   EXPECT_EQ(stat.get().at(0).status().code(), Code::kTimeout);
   EXPECT_EQ(remove.get().status().code(), Code::kTimeout);
   EXPECT_EQ(view.get().status().code(), Code::kTimeout);
-  EXPECT_EQ(client_->Drain("node", {.timeout = 20ms}).code(), Code::kTimeout);
+  EXPECT_EQ(client_->Drain("node:7410", {.timeout = 20ms}).code(), Code::kTimeout);
   EXPECT_FALSE(client_->Describe(20ms).ok());
 
   mprotect(memory_.data(), kSize, PROT_NONE);

@@ -124,9 +124,9 @@ void SurvivorWatch::Ended(const Call& call) {
   if (call.ok() || call.kind == Call::Kind::kPut || call.kind == Call::Kind::kRemove ||
       call.pieces.size() > 1)
     return;
-  const std::optional<Version> named = call.pieces.empty() ? std::nullopt : call.pieces[0].version;
+  const bool names_one = !call.pieces.empty() && call.pieces[0].version;
   for (const Tenure& tenure : history_.TenuresOf(call.key)) {
-    if (tenure.put->end >= call.start || named.value_or(tenure.version) != tenure.version) continue;
+    if (tenure.put->end >= call.start || (names_one && call.pieces[0].version != tenure.version)) continue;
     if (!Kept(call.key, tenure.version)) continue;
     if (call.status.code() == Code::kMiss) CheckMiss(call, tenure);
     if (tenure.until != kForever) continue;
