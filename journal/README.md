@@ -140,6 +140,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [descriptors.md](bugs/descriptors.md): A read token used up a node's descriptors
 - [drain-drops-last-replica.md](bugs/drain-drops-last-replica.md): A drain could drop what had become the last replica
 - [drain-left-too-few-domains.md](bugs/drain-left-too-few-domains.md): A drain that left too few domains was not refused, and all puts then failed
+- [reset-greeting-made-a-twin.md](bugs/reset-greeting-made-a-twin.md): A greeting on a reset connection made one node into two, and shards then gave no miss for good
 - [drain-overtaken-by-a-cancel.md](bugs/drain-overtaken-by-a-cancel.md): The simulator blamed a drain for a cancel that overtook its answer
 - [drain-used-freed-job.md](bugs/drain-used-freed-job.md): A drain never ended if objects were removed meanwhile
 - [earlier-pool-restored.md](bugs/earlier-pool-restored.md): A backup of an earlier pool brought removed objects back

@@ -75,9 +75,11 @@ void Server::CountReception() {
 }
 
 void Server::Accept(std::unique_ptr<io::Stream> stream) {
-  if (peers_.size() >= kMaxPeers) return;
+  // A connection that has been reset has no host. Its pulse would make one node look like two.
+  std::string host = stream->peer_host();
+  if (peers_.size() >= kMaxPeers || host.empty()) return;
   uint64_t peer = ++last_peer_;
-  peers_[peer].host = stream->peer_host();
+  peers_[peer].host = std::move(host);
   auto& channel = peers_[peer].channel = std::make_unique<wire::Channel>(
       loop_, door_->Admit(std::move(stream)), clients_,
       [this, peer](wire::Request& request) { Handle(peer, request); },
