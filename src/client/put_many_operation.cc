@@ -10,6 +10,8 @@ namespace {
 // let a call of any length pass through a small pool.
 constexpr size_t kMostRunningPuts = 64;
 constexpr uint64_t kMostRunningBytes = 64 * kMiB;
+// Smaller puts share a thread, since waking one for each step costs more than the step.
+constexpr uint64_t kWorthItsOwnThread = 16 * kKiB;
 
 }  // namespace
 
@@ -40,10 +42,11 @@ void PutManyOperation::StartPut(size_t index) {
       });
   PutOptions options{
       .timeout = options_.timeout, .replicas = options_.replicas, .attributes = std::move(object.attributes)};
-  context_.IdlestLane().Launch(
-      std::make_unique<PutOperation>(context_, object.key, std::move(object.data), size, std::move(options),
-                                     put, /*data_access=*/call_, std::nullopt),
-      put);
+  if (small_puts_lane_ == nullptr) small_puts_lane_ = &context_.IdlestLane();
+  Lane& chosen = size < kWorthItsOwnThread ? *small_puts_lane_ : context_.IdlestLane();
+  chosen.Launch(std::make_unique<PutOperation>(context_, object.key, std::move(object.data), size,
+                                               std::move(options), put, /*data_access=*/call_, std::nullopt),
+                put);
 }
 
 void PutManyOperation::PutEnded(size_t index, Result<bool> outcome) {

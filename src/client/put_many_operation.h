@@ -1,8 +1,7 @@
 // Many puts in one call, with an outcome for each.
 //
 // Each key is an ordinary put, with all of a put's guarantees, so one that fails or stalls holds up no other.
-// They run side by side, and their commits therefore share messages to an owner and transactions in the
-// ledger (meta/record_log.h), which is most of the time that a small put takes.
+// They run side by side, and so share messages to an owner, and the owner's to the nodes and its standby.
 #pragma once
 
 #include <set>
@@ -37,6 +36,7 @@ class PutManyOperation final : public Operation {
   const PutManyOptions options_;
   const CallPtr<Outcomes> call_;
 
+  Lane* small_puts_lane_ = nullptr;
   size_t next_ = 0;
   std::set<std::string_view> running_keys_;
   uint64_t running_bytes_ = 0;
