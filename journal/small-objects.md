@@ -38,6 +38,10 @@ One node of 2 GiB, whose documented limit is 2,278 MiB, was given 400,000 object
 - The heap was trimmed whenever the overhead had halved. It ended at 128 MiB, over the 96 allowed, with no halving to come, so the
   slab was never given back. Trimming is now tried again and again, for a 500th of the time at most.
 
+After those changes, 300,000 small objects left 284,421, and the peak was 2,096 MiB. The slowest large put took 0.09 s, and the slab was
+still lent a second after the last. In a run of 150,000 it was back within 10 s more, with the heap at 14 MiB. No larger node has been filled,
+so how long a trim of a heap of several GiB holds a node up is not known.
+
 ## `put_many`
 
 65,536 keys of 1 KiB, with three nodes, two meta servers and the client on three cores. The 30 s went with the ledger's records.
