@@ -30,6 +30,7 @@ def test_a_hit_ends_before_the_prompt_that_nixl_has_shortened(model, cluster, tm
             variables={
                 "UCX_NET_DEVICES": "lo",
                 "UCX_TLS": "tcp,self",
+                "VLLM_SSM_CONV_STATE_LAYOUT": "DS",  # NIXL needs it for recurrent layers.
                 "VLLM_NIXL_SIDE_CHANNEL_HOST": "127.0.0.1",
                 "VLLM_NIXL_SIDE_CHANNEL_PORT": free_address().rpartition(":")[2],
             },

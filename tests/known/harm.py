@@ -1,4 +1,4 @@
-"""How a test shows one of the README's known issues.
+"""How a test shows one of the known issues.
 
 Only `Harm` counts as its expected failure. A test that does not reach its case fails like any other.
 """
@@ -19,4 +19,4 @@ def promise(kept: object, otherwise: str) -> None:
 
 def known_issue(*, certain: bool = True) -> pytest.MarkDecorator:
     """If the harm is certain, a fix has to take this mark away."""
-    return pytest.mark.xfail(raises=Harm, strict=certain, reason="one of the README's known issues")
+    return pytest.mark.xfail(raises=Harm, strict=certain, reason="one of the known issues")
