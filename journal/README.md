@@ -41,6 +41,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [what-to-keep.md](what-to-keep.md) | Back to LRU, with chains kept whole and use counted at every copy |
 | [replica-sets.md](replica-sets.md) | Telling a failure from an eviction, after every meta server has forgotten |
 | [measuring-the-metadata.md](measuring-the-metadata.md) | The first runs of `many`, `outage` and `wide`, once the ledger had no records |
+| [metadata-old-against-new.md](metadata-old-against-new.md) | `fleet`, `lookups` and `kestrel`, timed in turns before and after the records went |
 | [many-objects.md](many-objects.md) | A streamed inventory, a budget for records, and five million keys |
 | [shedding.md](shedding.md) | Spare replicas go first: the hits that it buys, and what a dead node then takes |
 | [asking-the-keeper.md](asking-the-keeper.md) | A node asks the keeper before it sheds a spare, and puts do not wait for that |
