@@ -25,6 +25,12 @@ def sqlite_file(cluster: LocalPool) -> Path:
     return cluster.directory / "rangewell-ledger/ledger.db"
 
 
+def checkpoint(cluster: LocalPool) -> None:
+    """Moves every cell from SQLite's write-ahead log into its file."""
+    with contextlib.closing(sqlite3.connect(sqlite_file(cluster), PATIENCE)) as ledger:
+        assert ledger.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0] == 0
+
+
 def cells_in(file: Path) -> list[Cell]:
     with contextlib.closing(sqlite3.connect(file, PATIENCE)) as ledger:
         return ledger.execute("SELECT key, value FROM cells").fetchall()

@@ -5,7 +5,18 @@ from collections.abc import Callable
 
 import pytest
 
-from cluster.ledger_cells import HEADS, LISTS, TOMBSTONES, Cell, Change, cells, damage, flipped, sqlite_file
+from cluster.ledger_cells import (
+    HEADS,
+    LISTS,
+    TOMBSTONES,
+    Cell,
+    Change,
+    cells,
+    checkpoint,
+    damage,
+    flipped,
+    sqlite_file,
+)
 from cluster.workload import assert_readable_again, await_miss, fill, holders
 from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually
 
@@ -100,7 +111,8 @@ def test_a_key_that_is_damaged_in_the_file_costs_no_object(start_pool: StartPool
     with cluster.connect() as pool:
         eventually(lambda: all(isinstance(o, bool) for o in pool.put_many(objects, PATIENCE)))
     cluster.kill("meta:0")
-    heads = cells(cluster, HEADS)  # Closing the last connection moves them all into the file.
+    checkpoint(cluster)
+    heads = cells(cluster, HEADS)
     data = sqlite_file(cluster).read_bytes()
     key, value = next(head for head in heads[1:-8] if data.count(b"".join(head)) >= 2)
     damaged = {

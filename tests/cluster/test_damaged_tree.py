@@ -4,7 +4,7 @@ import contextlib
 import sqlite3
 import struct
 
-from cluster.ledger_cells import cells, flipped
+from cluster.ledger_cells import cells, checkpoint, flipped
 from cluster.workload import fill
 from local_pool import PATIENCE, TRANSIENT, eventually
 
@@ -40,7 +40,8 @@ def test_a_meta_server_starts_though_its_ledgers_first_page_is_damaged(start_poo
     cluster = start_pool(metas=1)
     objects = fill(cluster, count=1)
     cluster.kill("meta:0")
-    assert cells(cluster)  # Closing the last connection moves them all into the file.
+    checkpoint(cluster)
+    assert cells(cluster)
     path = cluster.directory / "rangewell-ledger/ledger.db"
     path.write_bytes(flipped(path.read_bytes(), SCHEMA, 1))
 
