@@ -48,3 +48,8 @@ minutes until we stopped it. Hence `--dist worksteal`. Its gain was not measured
 A file takes up to 50 s, so only new ones are checked. Asking git which are new fails in a clone without history, so the old
 ones are listed. We first checked each new header by itself, which took 353 s of processor time for 9 files. Checking it with
 its source file takes 218 s.
+
+## The first run on an idle machine
+
+With most objects in the compiler's cache, every stage but one passed by 16:25. `test-tsan` was stopped at 20 minutes, in its last test. Each Ctrl-C of
+`test_ctrl_c_at_every_bytecode` made asyncio log a task, and with it whole arrays. Under ASan that case took 145 s, and alone it takes 5 s with arrays abbreviated.

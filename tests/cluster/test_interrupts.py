@@ -77,7 +77,8 @@ def check(pool, device) -> Callable[..., None]:
                 pool.remove(key, PATIENCE)
 
     gc.freeze()  # Which keeps those collections short.
-    yield check
+    with np.printoptions(threshold=0, edgeitems=1):  # asyncio logs interrupted tasks, with their arrays.
+        yield check
     gc.unfreeze()
 
 
