@@ -49,7 +49,7 @@ test: test-deps compile ## Run the C++ tests, then those on pools of real proces
 	ctest --preset release -j $(TEST_JOBS)
 	$(VENV_PYTHON) -B tests/audit/selftest.py >/dev/null
 	$(PYTEST)
-	RANGEWELL_SHARED_MEMORY=0 $(PYTEST) tests/cluster --ignore tests/cluster/test_shared_memory.py
+	RANGEWELL_SHARED_MEMORY=0 $(PYTEST) tests/cluster --ignore tests/cluster/api/test_shared_memory.py
 
 test-engines: compile-package ## Test with real engines, which it installs in .venv-engines (8 GB)
 	@scripts/install-engines.sh
@@ -90,13 +90,13 @@ test-asan test-tsan: test-%: test-%-simulator test-%-real
 test-asan-simulator test-tsan-simulator: test-%-simulator: compile-%
 	scripts/sanitized.sh $* ctest --preset $* -j $(JOBS) -R '^sim\.'
 
-# One of them runs the cluster tests over sockets. tests/cluster/test_shared_memory.py shares memory in both.
+# One of them runs the cluster tests over sockets. tests/cluster/api/test_shared_memory.py shares memory in both.
 test-asan-real test-tsan-real: test-%-real: compile-%
 	scripts/sanitized.sh $* ctest --preset $* -j $(TEST_JOBS) -E '^sim\.'
 	RANGEWELL_SHARED_MEMORY=$(if $(filter asan,$*),0,1) scripts/sanitized.sh $* $(PYTEST) tests/cluster
 
 test-asan-starved: compile-asan-starved
-	scripts/sanitized.sh asan-starved $(PYTEST) tests/cluster/test_descriptors.py
+	scripts/sanitized.sh asan-starved $(PYTEST) tests/cluster/faults/test_descriptors.py
 
 SEEDS ?= 150000
 test-seeds: configure ## Run the simulator on SEEDS seeds, and a quarter as many hard ones (150,000 take about 3 core-hours)

@@ -4,7 +4,7 @@ find_package(nlohmann_json REQUIRED)
 
 # As under src/: each folder is one library, and may include only those it links.
 function(bench_library name)
-  file(GLOB sources CONFIGURE_DEPENDS ${name}/*.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*.cc)
   add_library(bench_${name} STATIC ${sources})
   target_include_directories(bench_${name} PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
   target_link_libraries(bench_${name} PUBLIC ${ARGN})

@@ -5,10 +5,10 @@
 
 #include "closed/cold.h"
 #include "closed/comparison.h"
-#include "closed/floor_server.h"
 #include "closed/local.h"
 #include "closed/lookups.h"
 #include "closed/overload.h"
+#include "closed/systems/floor_server.h"
 #include "closed/write.h"
 #include "common/options.h"
 #include "common/report.h"

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "scenarios/chat.h"
+#include "scenarios/chat/chat.h"
 #include "scenarios/churn.h"
 #include "scenarios/scenario.h"
 #include "workload/lines.h"

@@ -7,14 +7,14 @@
 namespace rangewell::bench {
 namespace {
 
-// A holder is given up after a lease (10 s) of silence. That silence starts at its last pulse, and ends only
-// once it has connected again.
+// A holder is given up after a lease (10 s) of silence. That silence starts at its last heartbeat, and ends
+// only once it has connected again.
 constexpr double kRejoin = 4;
 constexpr double kLongSilence = 10 - 1 - kRejoin;
 // A node whose stream has closed gets 6 s before its replicas are rebuilt, and may need over 5 of them to
 // dial again.
 constexpr double kSilenceBeforeRepair = 0.75;
-constexpr double kReporting = 2;  // A pulse to the owner, and as long again to its standby.
+constexpr double kReporting = 2;  // A heartbeat to the owner, and as long again to its standby.
 // A node that is away can still be listed as a holder for about this long.
 constexpr double kStaleListing = 15;
 constexpr double kDying = 0.1;  // A kill is timed before it takes effect.

@@ -6,7 +6,7 @@
 #include <future>
 
 #include "closed/driver.h"
-#include "closed/rangewell.h"
+#include "closed/systems/rangewell.h"
 #include "common/clock.h"
 #include "common/contents.h"
 #include "common/usage.h"

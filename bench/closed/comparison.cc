@@ -6,10 +6,10 @@
 #include <map>
 
 #include "closed/driver.h"
-#include "closed/floor.h"
-#include "closed/mooncake.h"
-#include "closed/rangewell.h"
-#include "closed/redis.h"
+#include "closed/systems/floor.h"
+#include "closed/systems/mooncake.h"
+#include "closed/systems/rangewell.h"
+#include "closed/systems/redis.h"
 
 namespace rangewell::bench {
 namespace {

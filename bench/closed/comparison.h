@@ -7,7 +7,7 @@
 
 #include "closed/machine.h"
 #include "closed/shared_memory.h"
-#include "closed/system.h"
+#include "closed/systems/system.h"
 #include "common/options.h"
 #include "common/report.h"
 

@@ -5,7 +5,7 @@
 
 #include "closed/answer_checker.h"
 #include "closed/machine.h"
-#include "closed/system.h"
+#include "closed/systems/system.h"
 #include "common/report.h"
 
 namespace rangewell::bench {

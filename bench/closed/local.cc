@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "closed/rangewell.h"
+#include "closed/systems/rangewell.h"
 #include "closed/writers.h"
 
 namespace rangewell::bench {

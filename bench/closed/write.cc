@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "closed/floor.h"
-#include "closed/rangewell.h"
+#include "closed/systems/floor.h"
+#include "closed/systems/rangewell.h"
 #include "closed/writers.h"
 
 namespace rangewell::bench {

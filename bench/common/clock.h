@@ -16,10 +16,10 @@ inline double UnixNow() {
 
 // Tries again if the thread was held up between looking at the two clocks.
 inline double UnixTimeOf(double time) {
-  constexpr double kMostError = 1e-4;
+  constexpr double kMaxError = 1e-4;
   while (true) {
     const double before = Now(), unix_now = UnixNow();
-    if (Now() - before < kMostError) return unix_now + (time - before);
+    if (Now() - before < kMaxError) return unix_now + (time - before);
   }
 }
 

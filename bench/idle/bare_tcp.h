@@ -7,7 +7,7 @@
 #include <thread>
 #include <vector>
 
-#include "closed/socket.h"
+#include "closed/systems/socket.h"
 #include "rangewell/types.h"
 
 namespace rangewell::bench {

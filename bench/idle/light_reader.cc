@@ -55,7 +55,7 @@ void LightReader::StoreOnEachNode() {
   }
 }
 
-void LightReader::Read(const std::stop_token& stop, Source& source, double first_due) {
+void LightReader::Read(const std::stop_token& stop, Target& source, double first_due) {
   std::vector<std::byte> answer(kBytes);
   for (double due = first_due; !stop.stop_requested(); due += kInterval) {
     SleepUntil(due);

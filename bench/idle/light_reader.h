@@ -30,7 +30,7 @@ class LightReader {
   const std::vector<std::string>& nodes() const { return nodes_; }
 
  private:
-  struct Source {
+  struct Target {
     uint64_t object = 0;
     std::atomic<bool> wanted = true;
     std::vector<Sample> reads;  // Guarded by mutex_.
@@ -38,13 +38,13 @@ class LightReader {
 
   std::string KeyOf(uint64_t object) const;
   void StoreOnEachNode();
-  void Read(const std::stop_token& stop, Source& source, double first_due);
+  void Read(const std::stop_token& stop, Target& source, double first_due);
 
   const std::unique_ptr<Client> client_;
   const uint64_t nonce_ = NewNonce();
   mutable std::mutex mutex_;
   std::vector<std::string> nodes_;
-  std::map<std::string, Source> sources_;  // By the node's address.
+  std::map<std::string, Target> sources_;  // By the node's address.
   std::vector<std::jthread> threads_;
 };
 

@@ -16,10 +16,10 @@ namespace rangewell::bench {
 namespace {
 
 constexpr double kTick = 0.01;
-constexpr double kLeastStall = kLateAfter;  // Enough to make a call late.
-constexpr double kLeastStep = 0.005;
-constexpr double kMostLagMs = 5;  // A tenth of the usual target for the p99.
-constexpr double kMostWaitingForChecks = 0.05;
+constexpr double kMinStall = kLateAfter;  // Enough to make a call late.
+constexpr double kMinStep = 0.005;
+constexpr double kMaxLagMs = 5;  // A tenth of the usual target for the p99.
+constexpr double kMaxWaitingForChecks = 0.05;
 
 // Things of one kind that went wrong, in memory that the watching process shares.
 struct Mishaps {
@@ -56,7 +56,7 @@ Notes& SharedNotes() {
   while (true) {
     SleepFor(kTick);
     const double before = std::exchange(woke, Now());
-    if (woke - before - kTick > kLeastStall) SharedNotes().stalls.Note(woke - before - kTick);
+    if (woke - before - kTick > kMinStall) SharedNotes().stalls.Note(woke - before - kTick);
   }
 }
 
@@ -73,7 +73,7 @@ void WatchMachine(double (*unix_time_of)(double)) {
   while (true) {
     SleepFor(kTick);
     const double before = std::exchange(offset, unix_time_of(0));
-    if (std::abs(offset - before) > kLeastStep) notes.steps.Note(offset - before);
+    if (std::abs(offset - before) > kMinStep) notes.steps.Note(offset - before);
   }
 }
 
@@ -101,11 +101,11 @@ void AddWarnings(Report& report) {
   Report warnings = report.contains("warnings") ? report["warnings"] : MachineWarnings();
   const auto add_lag = [&](const std::string& system, const Report& fields) {
     if (!fields.is_object()) return;
-    if (const double lag = fields.value("generator_lag_p99_ms", 0.0); lag > kMostLagMs) {
+    if (const double lag = fields.value("generator_lag_p99_ms", 0.0); lag > kMaxLagMs) {
       warnings.push_back(
           fmt::format("the benchmark lagged: 1% of its calls to {} began {} ms late or more", system, lag));
     }
-    if (const double share = fields.value("waiting_for_checks", 0.0); share > kMostWaitingForChecks) {
+    if (const double share = fields.value("waiting_for_checks", 0.0); share > kMaxWaitingForChecks) {
       warnings.push_back(
           fmt::format("the benchmark lagged: the readers of {} waited for its checks {:.0f}% of the time",
                       system, 100 * share));

@@ -12,7 +12,7 @@
 #include "common/usage.h"
 #include "pool/pool.h"
 #include "replay/monitor.h"
-#include "scenarios/prefix_cache.h"
+#include "scenarios/chat/prefix_cache.h"
 #include "scenarios/traffic.h"
 #include "workload/lines.h"
 #include "workload/replica_logs.h"
@@ -23,7 +23,7 @@ namespace {
 constexpr uint64_t kBlockBytes = 64 << 10;
 constexpr uint32_t kZipfPrompts = 5000;
 constexpr uint32_t kZipfRequests = 20000;
-constexpr uint32_t kMostZipfBlocks = 8;
+constexpr uint32_t kMaxZipfBlocks = 8;
 
 using Request = std::vector<uint64_t>;
 
@@ -91,7 +91,7 @@ std::vector<Request> ZipfRequests(uint64_t seed) {
   std::vector<Request> prompts(kZipfPrompts);
   uint64_t next_block = 0;
   for (Request& prompt : prompts) {
-    prompt.resize(1 + AnyOf(random, kMostZipfBlocks));
+    prompt.resize(1 + AnyOf(random, kMaxZipfBlocks));
     for (uint64_t& block : prompt) block = next_block++;
   }
   auto zipf = Zipf(kZipfPrompts);

@@ -11,11 +11,11 @@ namespace {
 // Seconds after the warm-up. --seconds shrinks them all.
 constexpr double kEtcdDies = 10, kEtcdReturns = 70, kFullLength = 90;
 constexpr std::array kNodeDeaths = {25.0, 45.0};
-constexpr uint32_t kLeastHosts = 9;  // Reads outlast etcd only while over three quarters of the nodes live.
+constexpr uint32_t kMinHosts = 9;  // Reads outlast etcd only while over three quarters of the nodes live.
 
 Workload Plan(const Options& options, const Tuning& tuning) {
   Workload workload = EmptyWorkload(
-      options, tuning, {.nodes = 60, .node_bytes = 200'000'000, .metas = 4, .link_mbit = 100}, kLeastHosts);
+      options, tuning, {.nodes = 60, .node_bytes = 200'000'000, .metas = 4, .link_mbit = 100}, kMinHosts);
   const double pace = options.seconds.value_or(kFullLength) / kFullLength;
   const auto at = [&](double seconds) { return workload.warm_up + pace * seconds; };
   workload.end = at(kFullLength);

@@ -4,9 +4,9 @@
 #include <boost/asio/thread_pool.hpp>
 #include <numeric>
 
-#include "closed/connections.h"
-#include "closed/floor_client.h"
-#include "closed/servers.h"
+#include "closed/systems/connections.h"
+#include "closed/systems/floor_client.h"
+#include "closed/systems/servers.h"
 #include "common/usage.h"
 #include "pool/network.h"
 #include "replay/shared_state.h"

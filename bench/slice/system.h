@@ -31,7 +31,7 @@ class SliceSystem {
   virtual double ServersCpuSeconds() const = 0;
   virtual uint64_t WireBytes() const = 0;
 
-  // As in closed/system.h. It is called during the warm-up, and may call `speed` twice.
+  // As in closed/systems/system.h. It is called during the warm-up, and may call `speed` twice.
   virtual void Tune(const std::function<double()>& /*speed*/) {}
   virtual Report settings() const { return Report::object(); }
 };

@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "access/secrets.h"
-#include "io/tls_context.h"
+#include "io/tls/tls_context.h"
 
 namespace rangewell::access {
 

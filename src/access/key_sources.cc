@@ -16,7 +16,7 @@ constexpr Duration kLookEvery = 1s;
 
 // The path is not quoted if the file is missing, since it may be the secret itself, given in the wrong place.
 template <typename T>
-Result<T> Load(const Source& source, std::string_view what) {
+Result<T> Load(const TextOrFile& source, std::string_view what) {
   const Result<std::string> text = source.file.empty() ? source.text : ReadTextFile(source.file);
   if (!text.ok()) {
     return Status(Code::kInvalid, fmt::format("cannot read the {} file: {}", what, text.status().message()));

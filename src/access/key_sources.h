@@ -10,7 +10,7 @@
 namespace rangewell::access {
 
 // Text that is given as it is, or else by the path of a file.
-struct Source {
+struct TextOrFile {
   std::string text;
   std::string file;
 
@@ -18,8 +18,8 @@ struct Source {
 };
 
 struct KeySources {
-  Source token;    // A client's.
-  Source secrets;  // A server's.
+  TextOrFile token;    // A client's.
+  TextOrFile secrets;  // A server's.
   io::TlsFiles tls;
   std::string host;  // By which peers reach a server, and which its certificate must therefore name.
   std::optional<uid_t> only_user = {};  // As in Keys.

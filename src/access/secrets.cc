@@ -12,7 +12,7 @@ namespace rangewell::access {
 namespace {
 
 // Whoever can connect gets a proof to test guesses against, so a secret must be beyond guessing.
-constexpr size_t kLeastSecretBytes = 32;
+constexpr size_t kMinSecretBytes = 32;
 
 std::string IdOf(std::string_view secret) { return absl::BytesToHexString(Mac(secret, "id").substr(0, 4)); }
 
@@ -28,13 +28,13 @@ Result<Secrets> Secrets::Parse(std::string_view text) {
     if (words.empty() || words[0].starts_with('#')) continue;
     if (words.size() == 2 && words[0] == "revoke") {
       parsed.revoked_.insert(words[1]);
-    } else if (words.size() == 1 && words[0].size() >= kLeastSecretBytes && !Token::Parse(words[0]).ok()) {
+    } else if (words.size() == 1 && words[0].size() >= kMinSecretBytes && !Token::Parse(words[0]).ok()) {
       parsed.secrets_.push_back({IdOf(words[0]), words[0]});
     } else {
       return Status(Code::kInvalid,
                     fmt::format("line {} is neither `revoke NAME` nor a secret of at least {} "
                                 "characters; `rangewell secret` makes one",
-                                line + 1, kLeastSecretBytes));
+                                line + 1, kMinSecretBytes));
     }
   }
   if (parsed.secrets_.empty())

@@ -57,15 +57,15 @@ inline constexpr Duration kDefaultOutageLimit = 2h;
 
 // A meta server beats in the ledger, and is confirmed for kConfirmedFor from sending a beat that landed.
 // Others take its shards after seeing no beat for kTakeoverWait, by when it is no longer confirmed.
-inline constexpr Duration kBeatInterval = 250ms;
+inline constexpr Duration kRenewalInterval = 250ms;
 inline constexpr Duration kConfirmedFor = 1750ms;
 inline constexpr Duration kTakeoverWait = 2s;
 
 // A repair waits this long for the node that suits it best, at its owner or in that node's own queue.
 inline constexpr Duration kRepairPatience = 10s;
 
-// A node and a meta server exchange a pulse this often, and give up on a stream that stays silent.
-inline constexpr Duration kPulseInterval = 1s;
+// A node and a meta server exchange a heartbeat this often, and give up on a stream that stays silent.
+inline constexpr Duration kHeartbeatInterval = 1s;
 inline constexpr Duration kSilenceLimit = 3s;
 // A node dials a lost meta server again within this time.
 inline constexpr Duration kLongestRedialPause = 2s;

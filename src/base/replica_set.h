@@ -10,7 +10,8 @@ namespace rangewell {
 // One run of a node's process. A node that restarts keeps its address, and draws a new incarnation at random.
 using Incarnation = uint64_t;
 
-// Its size is the number of replicas that the object should have. meta/replica_sets.h says how it changes.
+// Its size is the number of replicas that the object should have. meta/placement/replica_sets.h says how it
+// changes.
 using ReplicaSet = absl::InlinedVector<Incarnation, 2>;
 
 }  // namespace rangewell

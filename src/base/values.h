@@ -1,5 +1,5 @@
 // Each kind of setting has one parser, whether it comes from a flag, a file, a variable or a program.
-// Blanks and quotes around a value are no part of it. Sizes are in cli/units.h.
+// Blanks and quotes around a value are no part of it. Sizes are in cli/settings/units.h.
 #pragma once
 
 #include <cstdint>

@@ -117,7 +117,7 @@ Status MakeToken(const TokenCommand& command);
 Status MakeCertificates(const std::string& dir, const std::vector<std::string>& hosts, bool replace);
 
 // The file if there is one, and otherwise RANGEWELL_SECRET.
-access::Source SecretSource(const std::string& file);
+access::TextOrFile SecretSource(const std::string& file);
 
 // objects.cc
 

@@ -11,10 +11,10 @@
 #include <map>
 
 #include "cli/commands.h"
-#include "cli/kinds.h"
 #include "cli/remark.h"
-#include "cli/settings.h"
-#include "guard/guard.h"
+#include "cli/settings/kinds.h"
+#include "cli/settings/settings.h"
+#include "ledger/guard/guard.h"
 
 namespace rangewell::cli {
 namespace {

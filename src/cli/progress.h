@@ -11,7 +11,7 @@
 
 #include "base/time.h"
 #include "cli/remark.h"
-#include "cli/units.h"
+#include "cli/settings/units.h"
 #include "rangewell/client.h"
 
 namespace rangewell::cli {

@@ -4,16 +4,16 @@
 
 #include "base/ids.h"
 #include "base/values.h"
-#include "client/describe_operation.h"
-#include "client/drain_operation.h"
-#include "client/forget_operation.h"
-#include "client/put_many_operation.h"
-#include "client/put_operation.h"
-#include "client/read_operation.h"
-#include "client/remove_operation.h"
-#include "client/stat_operation.h"
-#include "client/touch.h"
-#include "client/view_operation.h"
+#include "client/lookup/touch.h"
+#include "client/operations/describe_operation.h"
+#include "client/operations/drain_operation.h"
+#include "client/operations/forget_operation.h"
+#include "client/operations/put_many_operation.h"
+#include "client/operations/put_operation.h"
+#include "client/operations/read_operation.h"
+#include "client/operations/remove_operation.h"
+#include "client/operations/stat_operation.h"
+#include "client/operations/view_operation.h"
 
 namespace rangewell::client {
 namespace {
@@ -24,13 +24,13 @@ Status Overloaded(std::string_view calls = "calls") {
 
 // Launches the operation that `make` returns, or else ends the call as busy.
 template <typename T, typename Make>
-void Launch(Context& context, const CallPtr<T>& call, Lane& lane, Make make) {
-  if (lane.full()) {
+void Launch(Context& context, const CallPtr<T>& call, IoThread& io_thread, Make make) {
+  if (io_thread.full()) {
     Fail(*call, Overloaded());
     return context.calls.Reject(call);
   }
   context.calls.Add(call);
-  lane.Launch(make(), call);
+  io_thread.Launch(make(), call);
 }
 
 void CountRead(Tallies& tallies, const Status& status) {
@@ -86,8 +86,8 @@ Engine::Engine(const std::vector<io::Loop*>& loops, io::Loop& timer_loop, std::v
 Engine::~Engine() { EndCalls(); }
 
 void Engine::EndCalls() {
-  for (auto& lane : context_->lanes) lane->DropFetches();
-  for (auto& lane : context_->lanes) lane->EndOperations();
+  for (auto& io_thread : context_->io_threads) io_thread->DropFetches();
+  for (auto& io_thread : context_->io_threads) io_thread->EndOperations();
   context_->calls.EndAll();
   if (context_->local_nodes) context_->local_nodes->RetireAll();
   context_->views.LoopsStopped();
@@ -122,16 +122,16 @@ void Engine::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOp
   const Result<uint64_t> size = CheckObject(data, options.attributes);
   if (!size.ok()) return Reject(size.status(), std::move(done));
   options.timeout = Bounded(options.timeout);
-  Lane& lane = context_->IdlestLane();
+  IoThread& io_thread = context_->IdlestIoThread();
   const auto ticket =
-      lane.full() ? std::nullopt : context_->put_admission.Admit(*size, options.timeout, began);
+      io_thread.full() ? std::nullopt : context_->put_admission.Admit(*size, options.timeout, began);
   if (!ticket) return Reject(Overloaded("puts"), std::move(done));
   const auto call = NewCall<Result<bool>>(began + options.timeout, ChangeTimedOut(), std::move(done));
   call->Guard(options.on_progress);
   context_->calls.Add(call);
-  lane.Launch(std::make_unique<PutOperation>(*context_, std::move(*qualified), std::move(data), *size,
-                                             std::move(options), call, /*data_access=*/call, ticket),
-              call);
+  io_thread.Launch(std::make_unique<PutOperation>(*context_, std::move(*qualified), std::move(data), *size,
+                                                  std::move(options), call, /*data_access=*/call, ticket),
+                   call);
 }
 
 void Engine::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options,
@@ -144,7 +144,7 @@ void Engine::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options
   options.timeout = Bounded(options.timeout);
   const Status too_late(Code::kTimeout, "the call's time ran out before this put began");
   const auto call = NewCall<Outcomes>(began + options.timeout, Outcomes(count, too_late), std::move(done));
-  Launch(*context_, call, *context_->lanes.front(),
+  Launch(*context_, call, *context_->io_threads.front(),
          [&] { return std::make_unique<PutManyOperation>(*context_, std::move(*items), options, call); });
 }
 
@@ -163,8 +163,9 @@ Status Engine::TryReadAsync(const std::vector<ObjectRead>& objects, ReadOptions 
   if (!plans.ok()) return plans.status();
   uint64_t bytes = 0;
   for (const ObjectPlan& object : *plans) bytes += object.plan.fetched_bytes();
-  Lane& lane = context_->IdlestLane();
-  const auto ticket = lane.full() ? std::nullopt : context_->admission.Admit(bytes, options.timeout, began);
+  IoThread& io_thread = context_->IdlestIoThread();
+  const auto ticket =
+      io_thread.full() ? std::nullopt : context_->admission.Admit(bytes, options.timeout, began);
   if (!ticket) {
     Status refusal = Overloaded("reads");
     CountRead(context_->tallies, refusal);
@@ -177,7 +178,7 @@ Status Engine::TryReadAsync(const std::vector<ObjectRead>& objects, ReadOptions 
       });
   call->Guard(options.on_progress);
   context_->calls.Add(call);
-  lane.Launch(
+  io_thread.Launch(
       std::make_unique<ReadOperation>(*context_, std::move(*plans), std::move(options), *ticket, call), call);
   return {};
 }
@@ -192,7 +193,7 @@ void Engine::OpenViewAsync(std::string_view key, const std::vector<Range>& range
   options.timeout = Bounded(options.timeout);
   const auto call = NewCall<Result<View>>(
       began + options.timeout, Status(Code::kTimeout, "the view was not opened in time"), std::move(done));
-  Launch(*context_, call, context_->IdlestLane(), [&] {
+  Launch(*context_, call, context_->IdlestIoThread(), [&] {
     return std::make_unique<ViewOperation>(*context_, std::move(*qualified), std::move(*extents), options,
                                            began, call);
   });
@@ -213,7 +214,7 @@ void Engine::StatAsync(std::vector<std::string> keys, StatOptions options,
     return Reject(std::move(results), std::move(done));
   }
   const auto call = NewCall<Results>(began + options.timeout, std::move(results), std::move(done));
-  Launch(*context_, call, *context_->lanes.front(), [&] {
+  Launch(*context_, call, *context_->io_threads.front(), [&] {
     return std::make_unique<StatOperation>(*context_, name_space_, std::move(keys), options, began, call);
   });
 }
@@ -222,7 +223,7 @@ void Engine::RemoveAsync(std::string_view key, Duration timeout, Done<Result<boo
   Result<std::string> qualified = QualifiedKey(name_space_, key);
   if (!qualified.ok()) return Reject(qualified.status(), std::move(done));
   const auto call = NewCall<Result<bool>>(Now() + Bounded(timeout), ChangeTimedOut(), std::move(done));
-  Launch(*context_, call, *context_->lanes.front(),
+  Launch(*context_, call, *context_->io_threads.front(),
          [&] { return std::make_unique<RemoveOperation>(*context_, std::move(*qualified), call); });
 }
 
@@ -247,7 +248,7 @@ void Engine::DrainAsync(std::string_view node, bool cancel, DrainOptions options
       Now() + Bounded(options.timeout),
       {Code::kTimeout, fmt::format("{} has not confirmed the order. Ask again", node)}, std::move(done));
   call->Guard(options.on_progress);
-  Launch(*context_, call, *context_->lanes.front(), [&] {
+  Launch(*context_, call, *context_->io_threads.front(), [&] {
     return std::make_unique<DrainOperation>(*context_, address->ToString(), cancel, std::move(options), call);
   });
 }
@@ -258,7 +259,7 @@ void Engine::ForgetAsync(std::string_view process, ForgetOptions options, Done<R
   const auto call = NewCall<Result<bool>>(
       Now() + Bounded(options.timeout),
       Status(Code::kTimeout, "not every meta server has answered. Ask again"), std::move(done));
-  Launch(*context_, call, *context_->lanes.front(), [&] {
+  Launch(*context_, call, *context_->io_threads.front(), [&] {
     return std::make_unique<ForgetOperation>(*context_, address->ToString(), options.dry_run, call);
   });
 }

@@ -1,4 +1,5 @@
-// The client without its threads: it checks each call's input, and launches an operation for it on a lane.
+// The client without its threads: it checks each call's input, and launches an operation for it on an I/O
+// thread.
 #pragma once
 
 #include <memory>

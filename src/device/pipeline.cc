@@ -40,9 +40,9 @@ Result<std::unique_ptr<Path>> Pipeline::NewPath(Direction direction, size_t slot
 void Pipeline::ReadAsync(std::weak_ptr<Client> client, std::shared_ptr<Event> after,
                          std::vector<ObjectRead> objects, ReadOptions options,
                          Client::Done<ReadOutcome> done) {
-  Transfer::Terms terms = TermsFor(std::move(client), std::move(after), options.timeout);
-  Launch(*reads_, std::make_unique<StreamedRead>(*reads_, std::move(terms), node_memory_, std::move(objects),
-                                                 std::move(options), std::move(done)));
+  Transfer::Options transfer_options = OptionsFor(std::move(client), std::move(after), options.timeout);
+  Launch(*reads_, std::make_unique<StreamedRead>(*reads_, std::move(transfer_options), node_memory_,
+                                                 std::move(objects), std::move(options), std::move(done)));
 }
 
 void Pipeline::PutAsync(std::weak_ptr<Client> client, std::shared_ptr<Event> after, std::string key,
@@ -51,13 +51,14 @@ void Pipeline::PutAsync(std::weak_ptr<Client> client, std::shared_ptr<Event> aft
   std::vector<Buffer> sources;
   sources.reserve(data.size());
   for (const ConstBuffer each : data) sources.emplace_back(const_cast<std::byte*>(each.data()), each.size());
-  Transfer::Terms terms = TermsFor(std::move(client), std::move(after), options.timeout);
-  Launch(*puts_, std::make_unique<StreamedPut>(*puts_, std::move(terms), std::move(key), std::move(sources),
-                                               std::move(options), std::move(on_copied), std::move(done)));
+  Transfer::Options transfer_options = OptionsFor(std::move(client), std::move(after), options.timeout);
+  Launch(*puts_, std::make_unique<StreamedPut>(*puts_, std::move(transfer_options), std::move(key),
+                                               std::move(sources), std::move(options), std::move(on_copied),
+                                               std::move(done)));
 }
 
-Transfer::Terms Pipeline::TermsFor(std::weak_ptr<Client> client, std::shared_ptr<Event> after,
-                                   Duration timeout) {
+Transfer::Options Pipeline::OptionsFor(std::weak_ptr<Client> client, std::shared_ptr<Event> after,
+                                       Duration timeout) {
   return {std::move(client), std::move(after), loop_.Now() + timeout, sizes_.chunk_bytes, &copied_};
 }
 

@@ -37,7 +37,7 @@ class Pipeline {
   Pipeline(std::unique_ptr<Device> device, Sizes sizes) : device_(std::move(device)), sizes_(sizes) {}
 
   Result<std::unique_ptr<Path>> NewPath(Direction direction, size_t slots, int stream_count);
-  Transfer::Terms TermsFor(std::weak_ptr<Client> client, std::shared_ptr<Event> after, Duration timeout);
+  Transfer::Options OptionsFor(std::weak_ptr<Client> client, std::shared_ptr<Event> after, Duration timeout);
   void Launch(Path& path, std::unique_ptr<Transfer> transfer);
 
   const std::unique_ptr<Device> device_;

@@ -10,12 +10,12 @@ constexpr size_t kMaxChunksQueued = 8;
 
 }  // namespace
 
-StreamedPut::StreamedPut(Path& path, Terms terms, std::string key, std::vector<Buffer> data,
+StreamedPut::StreamedPut(Path& path, Options transfer_options, std::string key, std::vector<Buffer> data,
                          PutOptions options, std::function<void()> on_copied, Client::Done<Result<bool>> done)
-    : Transfer(path, std::move(terms)),
+    : Transfer(path, std::move(transfer_options)),
       key_(std::move(key)),
       size_(TotalSize(data)),
-      chunk_count_((size_ + this->terms().chunk_bytes - 1) / this->terms().chunk_bytes),
+      chunk_count_((size_ + this->transfer_options().chunk_bytes - 1) / this->transfer_options().chunk_bytes),
       data_(std::move(data)),
       options_(std::move(options)),
       on_copied_(std::move(on_copied)),
@@ -42,9 +42,9 @@ bool StreamedPut::TakeMemory(bool may_take_slots) {
   } else if (!may_take_slots || ring.free_slots() < chunk_count_) {
     return false;
   }
-  for (uint64_t at = 0; at < size_; at += terms().chunk_bytes) {
+  for (uint64_t at = 0; at < size_; at += transfer_options().chunk_bytes) {
     chunks_.emplace_back(overflow_ ? overflow_->bytes().data() + at : ring.Take(),
-                         std::min<uint64_t>(terms().chunk_bytes, size_ - at));
+                         std::min<uint64_t>(transfer_options().chunk_bytes, size_ - at));
   }
   return true;
 }
@@ -55,7 +55,7 @@ void StreamedPut::CopyMore() {
     Copy(Pair({&chunk, 1}, data_.Next(chunk.size())), [this, chunk](bool copied) {
       if (!copied) return;
       ++chunks_copied_;
-      terms().copied->to_host += chunk.size();
+      transfer_options().copied->to_host += chunk.size();
     });
   }
 }

@@ -11,8 +11,8 @@ namespace rangewell::device {
 class StreamedPut final : public Transfer {
  public:
   // `data` is on the device. `on_copied` runs when it is no longer needed, unless the put fails before that.
-  StreamedPut(Path& path, Terms terms, std::string key, std::vector<Buffer> data, PutOptions options,
-              std::function<void()> on_copied, Client::Done<Result<bool>> done);
+  StreamedPut(Path& path, Options transfer_options, std::string key, std::vector<Buffer> data,
+              PutOptions options, std::function<void()> on_copied, Client::Done<Result<bool>> done);
 
   bool Advance(bool may_take_slots) override;
   void End() override;

@@ -16,9 +16,10 @@ using Answers = std::vector<Result<ObjectInfo>>;
 
 }  // namespace
 
-StreamedRead::StreamedRead(Path& path, Terms terms, NodeMemory& node_memory, std::vector<ObjectRead> objects,
-                           ReadOptions options, Client::Done<ReadOutcome> done)
-    : Transfer(path, std::move(terms)),
+StreamedRead::StreamedRead(Path& path, Options transfer_options, NodeMemory& node_memory,
+                           std::vector<ObjectRead> objects, ReadOptions options,
+                           Client::Done<ReadOutcome> done)
+    : Transfer(path, std::move(transfer_options)),
       node_memory_(node_memory),
       options_(std::move(options)),
       done_(std::move(done)) {
@@ -46,7 +47,8 @@ StreamedRead::StreamedRead(Path& path, Terms terms, NodeMemory& node_memory, std
 
 // A read of no bytes still has a chunk, which finds out whether the object exists.
 size_t StreamedRead::ChunkCount(const Object& object) const {
-  return std::max<size_t>(1, (object.size + terms().chunk_bytes - 1) / terms().chunk_bytes);
+  return std::max<size_t>(
+      1, (object.size + transfer_options().chunk_bytes - 1) / transfer_options().chunk_bytes);
 }
 
 bool StreamedRead::Advance(bool may_take_slots) {
@@ -114,7 +116,8 @@ void StreamedRead::Request(Chunk& chunk, bool in_ring) {
   const std::shared_ptr<Client> client = LockClient();
   if (!client) return;
   Object& object = objects_[chunk.object];
-  chunk.size = std::min<uint64_t>(terms().chunk_bytes, object.size - chunk.number * terms().chunk_bytes);
+  chunk.size = std::min<uint64_t>(transfer_options().chunk_bytes,
+                                  object.size - chunk.number * transfer_options().chunk_bytes);
   chunk.ranges = object.ranges.Next(chunk.size);
   chunk.into = object.into.Next(chunk.size);
   if (!in_ring) chunk.own_slot.reset(new std::byte[chunk.size]);
@@ -199,14 +202,14 @@ void StreamedRead::CopyToDevice(Chunk& chunk) {
 }
 
 void StreamedRead::Landed(const Chunk& chunk) {
-  (chunk.view ? terms().copied->from_node : terms().copied->from_ring) += chunk.size;
+  (chunk.view ? transfer_options().copied->from_node : transfer_options().copied->from_ring) += chunk.size;
   Object& object = objects_[chunk.object];
   object.landed_early.insert(chunk.number);
   if (chunk.number != object.chunks_landed) return;
   while (object.landed_early.erase(object.chunks_landed) != 0) ++object.chunks_landed;
   if (!options_.on_progress) return;
-  options_.on_progress(chunk.object,
-                       std::min<uint64_t>(object.size, object.chunks_landed * terms().chunk_bytes));
+  options_.on_progress(
+      chunk.object, std::min<uint64_t>(object.size, object.chunks_landed * transfer_options().chunk_bytes));
 }
 
 void StreamedRead::Retire(Chunk& chunk) {

@@ -24,7 +24,7 @@ class StreamedRead final : public Transfer {
   // The buffers of `objects` are on the device. With `options.on_progress` the objects advance together, so
   // that the first layer of all of them lands first. Without it they go one after another, so that a timeout
   // leaves as many as possible complete.
-  StreamedRead(Path& path, Terms terms, NodeMemory& node_memory, std::vector<ObjectRead> objects,
+  StreamedRead(Path& path, Options transfer_options, NodeMemory& node_memory, std::vector<ObjectRead> objects,
                ReadOptions options, Client::Done<ReadOutcome> done);
 
   bool Advance(bool may_take_slots) override;

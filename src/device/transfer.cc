@@ -37,7 +37,7 @@ void Path::Advance() {
 void Transfer::Start() {
   deadline_timer_ = path_.loop().NewTimer();
   poll_timer_ = path_.loop().NewTimer();
-  deadline_timer_->Set(terms_.deadline, [this] {
+  deadline_timer_->Set(transfer_options_.deadline, [this] {
     Fail({Code::kTimeout, event_done_
                               ? "the transfer did not finish in time"
                               : "the work queued earlier on the GPU's stream did not finish in time"});
@@ -47,7 +47,7 @@ void Transfer::Start() {
 }
 
 void Transfer::PollEvent() {
-  const Result<bool> done = terms_.after->Done();
+  const Result<bool> done = transfer_options_.after->Done();
   if (!done.ok()) return Fail(done.status());
   event_done_ = *done;
   if (event_done_) return;
@@ -62,14 +62,14 @@ void Transfer::Fail(Status why) {
 }
 
 std::shared_ptr<Client> Transfer::LockClient() {
-  std::shared_ptr<Client> client = terms_.client.lock();
+  std::shared_ptr<Client> client = transfer_options_.client.lock();
   if (!client) Fail({Code::kUnavailable, "the connection was closed"});
   return client;
 }
 
 void Transfer::Copy(std::vector<Piece> pieces, std::function<void(bool)> then) {
   ++under_way_;
-  path_.copies().Submit(std::move(pieces), terms_.deadline,
+  path_.copies().Submit(std::move(pieces), transfer_options_.deadline,
                         [this, then = std::move(then)](const Status& status) {
                           --under_way_;
                           if (!status.ok()) Fail(status);

@@ -48,7 +48,7 @@ class Path {
 
 class Transfer {
  public:
-  struct Terms {
+  struct Options {
     std::weak_ptr<Client> client;  // If it is closed, the transfer fails.
     std::shared_ptr<Event> after;  // The device's memory is not touched before this is done.
     Time deadline;
@@ -56,7 +56,8 @@ class Transfer {
     CopiedBytes* copied;
   };
 
-  Transfer(Path& path, Terms terms) : path_(path), terms_(std::move(terms)) {}
+  Transfer(Path& path, Options transfer_options)
+      : path_(path), transfer_options_(std::move(transfer_options)) {}
   virtual ~Transfer() = default;
 
   void Start();
@@ -77,10 +78,10 @@ class Transfer {
   virtual bool has_work() const = 0;
 
   Path& path() const { return path_; }
-  const Terms& terms() const { return terms_; }
+  const Options& transfer_options() const { return transfer_options_; }
   const Status& failure() const { return failure_; }
   bool may_copy() const { return event_done_; }
-  Duration time_left() const { return terms_.deadline - path_.loop().Now(); }
+  Duration time_left() const { return transfer_options_.deadline - path_.loop().Now(); }
 
   // Null if it has been closed, and then the transfer has failed.
   std::shared_ptr<Client> LockClient();
@@ -105,7 +106,7 @@ class Transfer {
   void PollEvent();
 
   Path& path_;
-  const Terms terms_;
+  const Options transfer_options_;
   Status failure_;
   size_t under_way_ = 0;
   bool event_done_ = false;

@@ -7,8 +7,8 @@
 
 #include "base/check.h"
 #include "io/fork_guard.h"
-#include "io/tcp_listener.h"
-#include "io/tcp_stream.h"
+#include "io/tcp/tcp_listener.h"
+#include "io/tcp/tcp_stream.h"
 #include "io/unix_stream.h"
 
 namespace rangewell::io {

@@ -5,10 +5,10 @@
 #include <mutex>
 #include <set>
 
-#include "io/kernel_copier.h"
 #include "io/loop.h"
-#include "io/name_resolver.h"
+#include "io/memory/kernel_copier.h"
 #include "io/poller.h"
+#include "io/tcp/name_resolver.h"
 #include "io/timer_queue.h"
 
 namespace rangewell::io {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "io/tls_context.h"
+#include "io/tls/tls_context.h"
 
 namespace rangewell::launch {
 

@@ -1,4 +1,4 @@
-// Most values end in a CRC32C of their key and themselves: see meta/cell_checksum.h.
+// Most values end in a CRC32C of their key and themselves: see meta/log/cell_checksum.h.
 #pragma once
 
 #include <cstring>

@@ -7,8 +7,8 @@
 #include "base/text.h"
 #include "base/values.h"
 #include "ledger/backend.h"
-#include "ledger/etcd.h"
-#include "ledger/sqlite.h"
+#include "ledger/etcd/etcd.h"
+#include "ledger/sqlite/sqlite.h"
 
 namespace rangewell::ledger {
 namespace {

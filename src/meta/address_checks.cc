@@ -6,20 +6,20 @@ namespace rangewell::meta {
 namespace {
 
 // Each check is a new connection, so a large pool's nodes are asked more rarely.
-constexpr Duration kLeastTimeBetweenChecks = 2s;
+constexpr Duration kMinTimeBetweenChecks = 2s;
 constexpr Duration kTimePerNode = 20ms;
 
 }  // namespace
 
 void AddressChecks::Check(NodeInfo& node) {
-  const Duration pause = std::max(kLeastTimeBetweenChecks, kTimePerNode * std::ssize(roster_.nodes()));
+  const Duration pause = std::max(kMinTimeBetweenChecks, kTimePerNode * std::ssize(roster_.nodes()));
   if ((node.answering() && loop_.Now() < node.checked + pause) || under_way_.contains(node.id)) return;
   node.checked = loop_.Now();
   const Incarnation asked = node.incarnation();
   auto& channel = under_way_[node.id] = std::make_unique<wire::Channel>(
       loop_, wire::Dial(loop_, credentials_, node.address()),
       [this, &node, asked](wire::Message& answer) {
-        Conclude(node, asked, std::ranges::count(answer.verdict().incarnations(), asked) > 0);
+        Conclude(node, asked, std::ranges::count(answer.response().incarnations(), asked) > 0);
       },
       [this, &node, asked](const std::string&) { Conclude(node, asked, false); });
   channel->LimitSilence(kSilenceLimit);

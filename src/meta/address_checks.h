@@ -19,7 +19,7 @@ class AddressChecks {
         roster_(roster),
         on_change_(std::move(on_change)) {}
 
-  // To be called with each of the node's pulses. It asks again now and then, since a certificate or a
+  // To be called with each of the node's heartbeats. It asks again now and then, since a certificate or a
   // firewall may change.
   void Check(NodeInfo& node);
 

@@ -6,7 +6,7 @@
 
 #include <map>
 
-#include "meta/membership.h"
+#include "meta/ownership/membership.h"
 #include "meta/services.h"
 #include "wire/caller.h"
 

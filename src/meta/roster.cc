@@ -9,24 +9,24 @@ namespace {
 
 constexpr uint64_t kLongestUptimeMicros = uint64_t{1} << 50;  // Decades. More could overflow.
 // One may fail for its object's or its source's sake.
-constexpr int kMostRepairsFailed = 3;
+constexpr int kMaxRepairsFailed = 3;
 
 }  // namespace
 
 bool Roster::young() const { return loop_.Now() < started_ + kReconnectTime; }
 
 Time Roster::connected_since() const {
-  return loop_.Now() < last_pulse_ + 2 * kPulseInterval ? connected_since_ : kNever;
+  return loop_.Now() < last_heartbeat_ + 2 * kHeartbeatInterval ? connected_since_ : kNever;
 }
 
-// Since when the other members' beats have been read without a gap, or now if there is one.
+// Since when the other members' renewals have been read without a gap, or now if there is one.
 Time Roster::informed_since() const {
-  return loop_.Now() < beats_read_ + kSilenceLimit ? informed_since_ : loop_.Now();
+  return loop_.Now() < renewals_read_ + kSilenceLimit ? informed_since_ : loop_.Now();
 }
 
-void Roster::BeatsWereRead() {
+void Roster::RenewalsWereRead() {
   informed_since_ = informed_since();
-  beats_read_ = loop_.Now();
+  renewals_read_ = loop_.Now();
 }
 
 Time Roster::SilentForALeaseAt(const NodeInfo& node) const {
@@ -43,7 +43,7 @@ Time Roster::UnheardForALeaseAt(const NodeInfo& node) const {
 
 // It ends a second before the node counts as down, so that the other servers' word is in by then.
 bool Roster::Hears(const NodeInfo& node) const {
-  return node.up() && loop_.Now() < node.channel->last_heard() + 2 * kPulseInterval;
+  return node.up() && loop_.Now() < node.channel->last_heard() + 2 * kHeartbeatInterval;
 }
 
 wire::Heard Roster::Heard() const {
@@ -73,8 +73,8 @@ bool Roster::StrangerHeardElsewhere() const {
 
 bool Roster::HeardOfLate(const NodeInfo& node) const {
   const auto elsewhere = heard_elsewhere_.find(node.name_hash);
-  return node.up() || loop_.Now() < node.pulsed_at + kSilenceLimit ||
-         (elsewhere != heard_elsewhere_.end() && loop_.Now() < elsewhere->second + 2 * kBeatInterval);
+  return node.up() || loop_.Now() < node.heartbeat_at + kSilenceLimit ||
+         (elsewhere != heard_elsewhere_.end() && loop_.Now() < elsewhere->second + 2 * kRenewalInterval);
 }
 
 bool Roster::IsReplaced(const NodeInfo& node) {
@@ -97,7 +97,7 @@ NodeInfo* Roster::Find(const std::string& address) {
 wire::NodeName NodeInfo::Name() const {
   wire::NodeName name;
   name.set_address(address());
-  name.set_seat(pulse.seat());
+  name.set_seat(heartbeat.seat());
   name.set_incarnation(incarnation());
   name.set_host(host);
   return name;
@@ -108,7 +108,7 @@ NodeInfo* Roster::Enrol(const wire::NodeName& name) {
   NodeInfo* earlier_run = nullptr;
   if (const auto known = by_address_.find(address); known != by_address_.end()) {
     for (NodeId id : known->second) {
-      if (nodes_[id].pulse.seat() != name.seat()) continue;
+      if (nodes_[id].heartbeat.seat() != name.seat()) continue;
       if (nodes_[id].incarnation() == name.incarnation()) return &nodes_[id];
       // A clone of a running machine has its seat too, but not its host.
       if (nodes_[id].host == name.host()) earlier_run = &nodes_[id];
@@ -119,9 +119,9 @@ NodeInfo* Roster::Enrol(const wire::NodeName& name) {
 
   NodeInfo& node = nodes_.emplace_back();
   node.id = by_address_[address].emplace_back(static_cast<NodeId>(nodes_.size() - 1));
-  node.pulse.set_address(address);
-  node.pulse.set_seat(name.seat());
-  node.pulse.set_incarnation(name.incarnation());
+  node.heartbeat.set_address(address);
+  node.heartbeat.set_seat(name.seat());
+  node.heartbeat.set_incarnation(name.incarnation());
   node.host = name.host();
   node.name_hash = StableHash(address) ^ name.seat();
   by_incarnation_[name.incarnation()] = by_name_hash_[node.name_hash] = node.id;
@@ -129,11 +129,11 @@ NodeInfo* Roster::Enrol(const wire::NodeName& name) {
   return &node;
 }
 
-NodeInfo* Roster::Enrol(const wire::NodePulse& pulse, const std::string& host) {
-  NodeInfo* node = Enrol(NodeInfo{.pulse = pulse, .host = host}.Name());
+NodeInfo* Roster::Enrol(const wire::NodeHeartbeat& heartbeat, const std::string& host) {
+  NodeInfo* node = Enrol(NodeInfo{.heartbeat = heartbeat, .host = host}.Name());
   if (node != nullptr)
     node->started =
-        loop_.Now() - std::chrono::microseconds(std::min(pulse.uptime_us(), kLongestUptimeMicros));
+        loop_.Now() - std::chrono::microseconds(std::min(heartbeat.uptime_us(), kLongestUptimeMicros));
   return node;
 }
 
@@ -155,7 +155,7 @@ void Roster::Checked(NodeInfo& node, bool answered) {
   if (std::exchange(node.answers_at_check, answers_) == answers_ && node.reach != NodeInfo::kUntried &&
       node.checks_missed > 0)
     return;
-  node.checks_missed = answered ? 0 : std::min(node.checks_missed + 1, NodeInfo::kMostChecksMissed);
+  node.checks_missed = answered ? 0 : std::min(node.checks_missed + 1, NodeInfo::kMaxChecksMissed);
   if (node.reach == NodeInfo::kReached && !node.out_of_reach()) return;
   const NodeInfo::Reach reach = answered ? NodeInfo::kReached : NodeInfo::kUnreachable;
   if (std::exchange(node.reach, reach) == reach) return;
@@ -191,22 +191,22 @@ void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string
   AwardAddress(node.address());
 }
 
-void Roster::Pulsed(NodeInfo& node, wire::NodePulse pulse) {
+void Roster::TakeHeartbeat(NodeInfo& node, wire::NodeHeartbeat heartbeat) {
   connected_since_ = std::min(connected_since(), loop_.Now());
-  last_pulse_ = node.pulsed_at = loop_.Now();
-  if (pulse.incarnation() != node.incarnation()) {
+  last_heartbeat_ = node.heartbeat_at = loop_.Now();
+  if (heartbeat.incarnation() != node.incarnation()) {
     by_incarnation_.erase(node.incarnation());
-    by_incarnation_[pulse.incarnation()] = node.id;
+    by_incarnation_[heartbeat.incarnation()] = node.id;
     node.reach = NodeInfo::kUntried;
     node.checks_missed = node.repairs_failed = 0;
     node.doubted_at = kLongAgo;
     AwardAddress(node.address());
   }
-  pulse.set_address(node.address());
-  pulse.set_seat(node.pulse.seat());
-  node.pulse = std::move(pulse);
+  heartbeat.set_address(node.address());
+  heartbeat.set_seat(node.heartbeat.seat());
+  node.heartbeat = std::move(heartbeat);
   node.assigned = 0;
-  most_memory_ = std::max(most_memory_, node.pulse.memory());
+  max_memory_ = std::max(max_memory_, node.heartbeat.memory());
 }
 
 void Roster::Disconnected(NodeInfo& node) {
@@ -217,7 +217,7 @@ void Roster::Disconnected(NodeInfo& node) {
   node.down_since = loop_.Now();
   node.pending_uses = {};
   AwardAddress(node.address());
-  for (auto& [id, on_verdict] : std::exchange(node.orders, {})) on_verdict(nullptr);
+  for (auto& [id, on_response] : std::exchange(node.orders, {})) on_response(nullptr);
 }
 
 void Roster::SaidGoodbye(NodeInfo& node) {
@@ -234,12 +234,12 @@ std::shared_ptr<void> Roster::CountRepair(NodeInfo& node, uint64_t size) {
           }};
 }
 
-void Roster::Send(NodeInfo& node, wire::Order order, NodeInfo::OnVerdict on_verdict) {
+void Roster::Send(NodeInfo& node, wire::Order order, NodeInfo::OnResponse on_response) {
   wire::Message message;
-  message.set_id(on_verdict ? ++last_order_ : 0);
+  message.set_id(on_response ? ++last_order_ : 0);
   *message.mutable_order() = std::move(order);
   node.channel->Send(message);
-  if (on_verdict) node.orders.emplace(message.id(), std::move(on_verdict));
+  if (on_response) node.orders.emplace(message.id(), std::move(on_response));
 }
 
 void Roster::Repaired(NodeInfo& node, wire::Answer answer, Time ordered) {
@@ -250,8 +250,8 @@ void Roster::Repaired(NodeInfo& node, wire::Answer answer, Time ordered) {
     return;
   }
   if (answer != wire::BUSY) {  // Which means that it handed the repair back untried.
-    node.repairs_failed = std::min(node.repairs_failed + 1, kMostRepairsFailed);
-    if (node.repairs_failed < kMostRepairsFailed) return;
+    node.repairs_failed = std::min(node.repairs_failed + 1, kMaxRepairsFailed);
+    if (node.repairs_failed < kMaxRepairsFailed) return;
     if (!node.doubted(now)) {
       spdlog::warn(
           "the node {} keeps failing to copy replicas, so others are preferred. Can it reach the other "
@@ -262,14 +262,14 @@ void Roster::Repaired(NodeInfo& node, wire::Answer answer, Time ordered) {
   node.doubted_at = now;
 }
 
-void Roster::Answered(NodeInfo& node, uint64_t order, wire::Verdict& verdict) {
-  if (verdict.node_used() > node.pulse.used()) {
-    node.assigned -= std::min(node.assigned, verdict.node_used() - node.pulse.used());
+void Roster::Answered(NodeInfo& node, uint64_t order, wire::Response& response) {
+  if (response.node_used() > node.heartbeat.used()) {
+    node.assigned -= std::min(node.assigned, response.node_used() - node.heartbeat.used());
   }
-  node.pulse.set_used(verdict.node_used());
-  *node.pulse.mutable_room() = verdict.node_room();
-  node.spare_bytes = verdict.node_spare();
-  if (auto waiting = node.orders.extract(order)) waiting.mapped()(&verdict);
+  node.heartbeat.set_used(response.node_used());
+  *node.heartbeat.mutable_room() = response.node_room();
+  node.spare_bytes = response.node_spare();
+  if (auto waiting = node.orders.extract(order)) waiting.mapped()(&response);
 }
 
 }  // namespace rangewell::meta

@@ -8,7 +8,7 @@
 
 #include "base/limits.h"
 #include "base/replica_set.h"
-#include "meta/pending_uses.h"
+#include "meta/index/pending_uses.h"
 #include "wire/channel.h"
 
 namespace rangewell::meta {
@@ -19,13 +19,13 @@ using NodeId = uint32_t;
 
 struct NodeInfo {
   // Is given null if the stream closed first, in which case the next inventory tells what happened.
-  using OnVerdict = std::function<void(wire::Verdict*)>;
+  using OnResponse = std::function<void(wire::Response*)>;
 
   // Whether this run of it has answered at its address. See AddressChecks.
   enum Reach : uint8_t { kUntried, kReached, kUnreachable };
   // Copies stop at the first check that is missed, but a hiccup, as while a secret changes, must neither stop
   // puts nor start repairs.
-  static constexpr int kMostChecksMissed = 5;
+  static constexpr int kMaxChecksMissed = 5;
   static constexpr Duration kDoubtedFor = 30s;
 
   NodeId id = 0;
@@ -34,11 +34,11 @@ struct NodeInfo {
   int checks_missed = 0;  // In a row.
   uint64_t answers_at_check = 0;
   Time checked = kLongAgo;
-  wire::NodePulse pulse;
+  wire::NodeHeartbeat heartbeat;
   std::string host;  // Where its stream comes from. A client that comes from there too shares its link.
   wire::Channel* channel = nullptr;  // Null while the node is down.
   uint32_t stream = 0;  // Counts its streams. It is 0 if only a log or another server has named the node.
-  Time pulsed_at = kLongAgo;
+  Time heartbeat_at = kLongAgo;
   Incarnation stopped_run = 0;  // The last that said goodbye.
   Time down_since = kLongAgo;
   Time started = kLongAgo;
@@ -47,29 +47,29 @@ struct NodeInfo {
   double given =
       0;            // All that has been placed on it, in units of its memory. Only differences mean anything.
   double kept = 0;  // The same, without the spares.
-  uint64_t spare_bytes = 0;    // As of its last verdict.
+  uint64_t spare_bytes = 0;    // As of its last response.
   int repairs = 0;             // Ordered and not finished,
   uint64_t repair_bytes = 0;   // and their sizes.
   int repairs_failed = 0;      // In a row.
   Time doubted_at = kLongAgo;  // It last showed then that it fails its repairs, or is slow with them.
-  std::map<uint64_t, OnVerdict> orders;
+  std::map<uint64_t, OnResponse> orders;
   PendingUses pending_uses;
 
   bool up() const { return channel != nullptr; }
   bool answering() const { return reach == kReached && checks_missed == 0; }
   // Nobody can read its replicas, so they are made good as if it had failed. It keeps them all the same.
-  bool out_of_reach() const { return checks_missed == kMostChecksMissed; }
+  bool out_of_reach() const { return checks_missed == kMaxChecksMissed; }
   // Whether the pool can go on relying on its replicas.
   bool stays() const { return !draining() && !out_of_reach(); }
   bool congested() const { return up() && channel->queued_bytes() > kMiB; }
   // Orders that readers cause, and can do without, are then not sent. Otherwise readers could fill the
-  // stream, in either direction, until the pulses in it were late.
+  // stream, in either direction, until the heartbeats in it were late.
   bool backlogged() const { return orders.size() >= 128 || congested(); }
   // Other nodes are then given repairs first.
   bool doubted(Time now) const { return now < doubted_at + kDoubtedFor; }
-  Incarnation incarnation() const { return pulse.incarnation(); }
-  bool draining() const { return pulse.draining(); }
-  const std::string& address() const { return pulse.address(); }
+  Incarnation incarnation() const { return heartbeat.incarnation(); }
+  bool draining() const { return heartbeat.draining(); }
+  const std::string& address() const { return heartbeat.address(); }
   wire::NodeName Name() const;
 };
 
@@ -78,12 +78,12 @@ class Roster {
   explicit Roster(io::Loop& loop) : loop_(loop), started_(loop.Now()) {}
 
   // A healthy node may take this long to give up a dead stream to this server, and to open another.
-  static constexpr Duration kReconnectTime = kSilenceLimit + kLongestRedialPause + kPulseInterval;
+  static constexpr Duration kReconnectTime = kSilenceLimit + kLongestRedialPause + kHeartbeatInterval;
 
   // Whether healthy nodes may still be waiting on a dead stream to an earlier run of this server.
   bool young() const;
 
-  // Since when pulses, from whichever nodes, have kept coming, or kNever if they have stopped.
+  // Since when heartbeats, from whichever nodes, have kept coming, or kNever if they have stopped.
   Time connected_since() const;
 
   // When the node will have been silent for a whole lease, at the earliest. A server that hears no node may
@@ -96,7 +96,7 @@ class Roster {
   // The nodes that this server hears, for it to tell the others, and what one of them has told it.
   wire::Heard Heard() const;
   void HeardElsewhere(const wire::Heard& nodes);
-  void BeatsWereRead();
+  void RenewalsWereRead();
   // Whether another server has, within a lease, heard a node that this one does not know.
   bool StrangerHeardElsewhere() const;
   // Whether any server has heard it in the last few seconds.
@@ -109,8 +109,8 @@ class Roster {
 
   // The node that is not displaced, or null if the address is unknown.
   NodeInfo* Find(const std::string& address);
-  // The node that sent this pulse from that host. Null if it is new and there is no room for it.
-  NodeInfo* Enrol(const wire::NodePulse& pulse, const std::string& host);
+  // The node that sent this heartbeat from that host. Null if it is new and there is no room for it.
+  NodeInfo* Enrol(const wire::NodeHeartbeat& heartbeat, const std::string& host);
 
   NodeInfo* Enrol(const wire::NodeName& name);
   NodeInfo& operator[](NodeId id) { return nodes_[id]; }
@@ -120,10 +120,10 @@ class Roster {
   size_t count_up() const { return count_up_; }
   uint64_t goodbyes() const { return goodbyes_; }
   size_t hosts() const { return by_host_.size(); }
-  uint64_t most_memory() const { return most_memory_; }  // That any node has had.
+  uint64_t max_memory() const { return max_memory_; }  // That any node has had.
 
   void Connected(NodeInfo& node, wire::Channel& channel, const std::string& host);
-  void Pulsed(NodeInfo& node, wire::NodePulse pulse);
+  void TakeHeartbeat(NodeInfo& node, wire::NodeHeartbeat heartbeat);
   void Disconnected(NodeInfo& node);
   void SaidGoodbye(NodeInfo& node);
   // This run of the node has, or has not, answered at its address.
@@ -132,9 +132,9 @@ class Roster {
   static std::shared_ptr<void> CountRepair(NodeInfo& node, uint64_t size);
   void Repaired(NodeInfo& node, wire::Answer answer, Time ordered);
 
-  // The node is up. It sends no verdict unless there is an `on_verdict`.
-  void Send(NodeInfo& node, wire::Order order, NodeInfo::OnVerdict on_verdict);
-  void Answered(NodeInfo& node, uint64_t order, wire::Verdict& verdict);
+  // The node is up. It sends no response unless there is an `on_response`.
+  void Send(NodeInfo& node, wire::Order order, NodeInfo::OnResponse on_response);
+  void Answered(NodeInfo& node, uint64_t order, wire::Response& response);
 
  private:
   bool Hears(const NodeInfo& node) const;
@@ -144,9 +144,9 @@ class Roster {
   io::Loop& loop_;
   const Time started_;
   Time connected_since_ = kNever;
-  Time last_pulse_ = kLongAgo;
+  Time last_heartbeat_ = kLongAgo;
   Time informed_since_ = kNever;
-  Time beats_read_ = kLongAgo;
+  Time renewals_read_ = kLongAgo;
   std::deque<NodeInfo> nodes_;
   std::unordered_map<Incarnation, NodeId> by_incarnation_;
   std::unordered_map<uint64_t, Time> heard_elsewhere_;  // By the hash of its name, if it was not up here.
@@ -156,7 +156,7 @@ class Roster {
   std::unordered_map<std::string, std::vector<NodeInfo*>> by_host_;  // Those that are up.
   size_t count_up_ = 0;
   uint64_t goodbyes_ = 0;
-  uint64_t most_memory_ = 0;
+  uint64_t max_memory_ = 0;
   uint64_t last_order_ = 0;
 };
 

@@ -12,7 +12,7 @@ constexpr size_t kMaxPeers = wire::ConnectionBudgets::kMaxConnections;
 constexpr Duration kMaxIdleTime = 120s;
 constexpr Duration kListDownNodesFor = 10min;
 constexpr int kReuseDescriptionPerWork = 20;
-constexpr size_t kMostQueuedToForward = 2 * wire::kLargeFrameBytes;
+constexpr size_t kMaxQueuedToForward = 2 * wire::kLargeFrameBytes;
 // Manifests beyond this are left out of an answer, and the client gets them from the holders.
 constexpr size_t kMaxManifestBytesPerAnswer = kMaxFrameBytes / 2;
 
@@ -32,13 +32,13 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
   if (!listener.ok()) return listener.status();
   self.listener_ = std::move(*listener);
   if (self.config_.advertise.empty()) self.config_.advertise = self.listener_->address();
-  self.door_.emplace(loop, self.config_.credentials,
-                     wire::ServerIdentity{self.address(), loop.Now(), /*redirects=*/true},
-                     wire::ConnectionBudgets(std::min(self.config_.max_connections, kMaxPeers)),
-                     [&self] { ++self.stats_.turned_away; });
+  self.acceptor_.emplace(loop, self.config_.credentials,
+                         wire::ServerIdentity{self.address(), loop.Now(), /*redirects=*/true},
+                         wire::ConnectionBudgets(std::min(self.config_.max_connections, kMaxPeers)),
+                         [&self] { ++self.stats_.turned_away; });
   self.membership_.emplace(loop, ledger, self.config_, self.roster_, [&self] { self.FollowMap(); });
   self.shards_.emplace(loop, self.config_.credentials, ledger, *self.membership_, self.roster_, self.stats_,
-                       [&self](NodeId node) { self.PulseSoon(node); });
+                       [&self](NodeId node) { self.HeartbeatSoon(node); });
   return server;
 }
 
@@ -53,7 +53,7 @@ void Server::FollowMap() {
   for (const wire::Member& member : membership_->map().members()) members.push_back(member.address());
   if (std::exchange(announced_members_, members) == members && !new_pool) return;
   for (const auto& [id, peer] : peers_) {
-    if (peer.node_clock_ns) SendPulse(id);
+    if (peer.node_clock_ns) SendHeartbeat(id);
     if (peer.follows_map) Send(id, 0, MapMessage());
   }
 }
@@ -75,13 +75,13 @@ void Server::CountReception() {
 }
 
 void Server::Accept(std::unique_ptr<io::Stream> stream) {
-  // A connection that has been reset has no host. Its pulse would make one node look like two.
+  // A connection that has been reset has no host. Its heartbeat would make one node look like two.
   std::string host = stream->peer_host();
   if (peers_.size() >= kMaxPeers || host.empty()) return;
   uint64_t peer = ++last_peer_;
   peers_[peer].host = std::move(host);
   auto& channel = peers_[peer].channel = std::make_unique<wire::Channel>(
-      loop_, door_->Admit(std::move(stream)), clients_,
+      loop_, acceptor_->Admit(std::move(stream)), clients_,
       [this, peer](wire::Request& request) { Handle(peer, request); },
       [this, peer](const std::string& why) { Close(peer, why); });
   channel->LimitSilence(kMaxIdleTime);
@@ -117,17 +117,17 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
     // A node's stream must have no gaps, so it starts again with an inventory.
     if (peers_.at(peer).node != nullptr) return Close(peer, request.reason);
     stats_.denials += request.refusal == wire::DENIED ? 1 : 0;
-    return respond(wire::VerdictMessage(request.refusal, request.reason));
+    return respond(wire::ResponseMessage(request.refusal, request.reason));
   }
   if (message.has_announcement()) {
     for (const wire::Announcement::Shard& shard : message.announcement().shards()) {
       if (message.for_pool() == shards_->polls().pool_id())
         shards_->polls().Adopt(shard.index(), shard.view(), membership_->id());
     }
-    return respond(wire::VerdictMessage(wire::OK));
+    return respond(wire::ResponseMessage(wire::OK));
   }
   // A client takes that as it would a server that is down, and turns to the others.
-  if (membership_->disowned() && !message.has_node_pulse() && peers_.at(peer).node == nullptr)
+  if (membership_->disowned() && !message.has_node_heartbeat() && peers_.at(peer).node == nullptr)
     return Close(peer, "this server is of another pool");
   // A server that has yet to read a map has no shards, and says what it is waiting for.
   const uint64_t pool = membership_->map().pool_id();
@@ -150,7 +150,7 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
       for (const wire::Touch::Key& touched : message.touch().keys()) {
         if (Shard* shard = shards_->ForKey(touched.key())) shard->Touch(touched);
       }
-      return respond(wire::VerdictMessage(wire::OK));
+      return respond(wire::ResponseMessage(wire::OK));
     case wire::Message::kDrain:
       return respond(Drain(message.drain()));
     case wire::Message::kForget:
@@ -164,12 +164,12 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
     case wire::Message::kSync:
       roster_.HeardElsewhere(message.sync().heard());
       return shards_->feed().Sync(peer, message.sync(), respond);
-    case wire::Message::kNodePulse:
-      return HandlePulse(peer, *message.mutable_node_pulse());
+    case wire::Message::kNodeHeartbeat:
+      return HandleHeartbeat(peer, *message.mutable_node_heartbeat());
     default:
       if (NodeInfo* node = peers_.at(peer).node) return HandleReport(*node, message);
       return respond(
-          wire::VerdictMessage(wire::INVALID, "this is a meta server, and that message is for a node"));
+          wire::ResponseMessage(wire::INVALID, "this is a meta server, and that message is for a node"));
   }
 }
 
@@ -179,7 +179,7 @@ void Server::Forward(uint64_t peer, const wire::Message& call, const Respond& re
                      [this, peer, respond](wire::Message answer) {
                        const auto found = peers_.find(peer);
                        const bool behind = found == peers_.end() ||
-                                           found->second.channel->queued_bytes() > kMostQueuedToForward;
+                                           found->second.channel->queued_bytes() > kMaxQueuedToForward;
                        respond(behind ? wire::Message() : std::move(answer));
                      });
 }
@@ -232,20 +232,20 @@ void Server::HandleChange(wire::Message& message, const std::string& writer_host
   const std::string& key = message.has_place()    ? message.place().key()
                            : message.has_commit() ? message.commit().key()
                                                   : message.remove().key();
-  if (!IsQualifiedKey(key)) return respond(wire::VerdictMessage(wire::INVALID, "the key is malformed"));
-  if (membership_->ledger_lost()) return respond(wire::VerdictMessage(wire::NO_LEDGER));
+  if (!IsQualifiedKey(key)) return respond(wire::ResponseMessage(wire::INVALID, "the key is malformed"));
+  if (membership_->ledger_lost()) return respond(wire::ResponseMessage(wire::NO_LEDGER));
   // Not a final answer: the trouble may be over, with the last attempt still waiting out its timeout.
   if (logs_stalled())
-    return respond(wire::VerdictMessage(wire::RETRY, "the ledger takes no writes from the key's owner"));
+    return respond(wire::ResponseMessage(wire::RETRY, "the ledger takes no writes from the key's owner"));
   Shard* shard = shards_->ForKey(key);
   if (shard == nullptr && membership_->unproven())
-    return respond(wire::VerdictMessage(
+    return respond(wire::ResponseMessage(
         roster_.young() || !shards_->Owns(key) ? wire::RETRY : wire::UNAVAILABLE, Membership::kUnproven));
   if (shard == nullptr || !membership_->confirmed()) {
-    return respond(wire::VerdictMessage(wire::RETRY, "the key's shard has no confirmed owner"));
+    return respond(wire::ResponseMessage(wire::RETRY, "the key's shard has no confirmed owner"));
   }
   if (shard->closing())
-    return respond(wire::VerdictMessage(wire::RETRY, "the key's shard is being handed over"));
+    return respond(wire::ResponseMessage(wire::RETRY, "the key's shard is being handed over"));
   if (message.has_place()) return respond(shard->Place(message.place(), writer_host));
   if (message.has_commit()) return shard->Commit(*message.mutable_commit(), writer_host, respond);
   shard->Remove(message.remove(), respond);
@@ -256,7 +256,7 @@ Respond Server::Measured(const wire::Message& change, Respond respond) {
                      : change.remove().has_version() ? &stats_.remove_waits
                                                      : nullptr;
   return [this, waits, began = loop_.Now(), respond = std::move(respond)](wire::Message answer) {
-    ++stats_.change_answers[answer.verdict().answer()];
+    ++stats_.change_answers[answer.response().answer()];
     if (waits != nullptr) waits->Add(loop_.Now() - began);
     respond(std::move(answer));
   };
@@ -264,17 +264,17 @@ Respond Server::Measured(const wire::Message& change, Respond respond) {
 
 wire::Message Server::Drain(const wire::Drain& drain) {
   const NodeInfo* node = roster_.Find(drain.node());
-  if (node == nullptr || !node->up()) return wire::VerdictMessage(wire::UNAVAILABLE, "the node is not up");
+  if (node == nullptr || !node->up()) return wire::ResponseMessage(wire::UNAVAILABLE, "the node is not up");
   // It may be a twin, whose empty drain would pass for that of the node at the address.
   if (node->reach != NodeInfo::kReached)
-    return wire::VerdictMessage(wire::UNAVAILABLE, "the node does not answer at its address");
+    return wire::ResponseMessage(wire::UNAVAILABLE, "the node does not answer at its address");
   wire::Message order;
   order.mutable_drain()->set_node(node->address());
   order.mutable_drain()->set_cancel(drain.cancel());
   order.mutable_drain()->set_id(drain.id());
   order.mutable_drain()->set_follows(drain.follows());
   node->channel->Send(order);
-  return wire::VerdictMessage(wire::OK);
+  return wire::ResponseMessage(wire::OK);
 }
 
 // Each server sees to its own shards, so the operator asks them all.
@@ -285,15 +285,15 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
   };
   if (std::ranges::any_of(roster_.nodes(), heard) ||
       std::ranges::count(membership_->map().members(), dead, &wire::Member::address) > 0)
-    return respond(wire::VerdictMessage(wire::INVALID, dead + " has just been heard from: stop it first"));
+    return respond(wire::ResponseMessage(wire::INVALID, dead + " has just been heard from: stop it first"));
   if (membership_->ledger_lost())
-    return respond(wire::VerdictMessage(wire::NO_LEDGER, "the ledger does not answer"));
-  if (!shards_->AllOpen()) return respond(wire::VerdictMessage(wire::RETRY, "shards are changing hands"));
-  if (forget.dry_run()) return respond(wire::VerdictMessage(shards_->Names(dead) ? wire::OK : wire::MISS));
+    return respond(wire::ResponseMessage(wire::NO_LEDGER, "the ledger does not answer"));
+  if (!shards_->AllOpen()) return respond(wire::ResponseMessage(wire::RETRY, "shards are changing hands"));
+  if (forget.dry_run()) return respond(wire::ResponseMessage(shards_->Names(dead) ? wire::OK : wire::MISS));
 
   const auto waiting = std::make_shared<size_t>(1);
   const auto counted = [waiting, respond] {
-    if (--*waiting == 0) respond(wire::VerdictMessage(wire::OK));
+    if (--*waiting == 0) respond(wire::ResponseMessage(wire::OK));
   };
   shards_->ForEach([&](Shard& shard) {
     ++*waiting;
@@ -303,23 +303,23 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
   counted();
 }
 
-void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
+void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
   Peer& self = peers_.at(peer);
-  if (pulse.goodbye()) {
+  if (heartbeat.goodbye()) {
     if (self.node != nullptr) roster_.SaidGoodbye(*self.node);
     return Close(peer, "it has been stopped");
   }
-  if (!std::exchange(self.node_clock_ns, pulse.clock_ns())) self.channel->LimitSilence(kSilenceLimit);
-  if (pulse.choosing()) return SendPulse(peer);
-  if (reception_.Note(peer, pulse)) CountReception();
+  if (!std::exchange(self.node_clock_ns, heartbeat.clock_ns())) self.channel->LimitSilence(kSilenceLimit);
+  if (heartbeat.choosing()) return SendHeartbeat(peer);
+  if (reception_.Note(peer, heartbeat)) CountReception();
 
   const bool stranger = reception_.IsStranger(peer, membership_->map());
   if (self.node != nullptr && stranger)
     return Close(peer, "it belongs to another pool, or follows another ledger");
   if (self.node != nullptr && shards_->IsOverdue(self.node->id))
     return Close(peer, "it does not answer a shard's new owner");
-  if (self.node == nullptr && !stranger && pulse.dialed() == address()) {
-    NodeInfo* node = roster_.Enrol(pulse, self.host);
+  if (self.node == nullptr && !stranger && heartbeat.dialed() == address()) {
+    NodeInfo* node = roster_.Enrol(heartbeat, self.host);
     if (node == nullptr) return Close(peer, "it cannot be enrolled");
     if (node->up()) Close(node_peers_.at(node->id), "it has opened a newer stream");
     node_peers_[node->id] = peer;
@@ -328,30 +328,30 @@ void Server::HandlePulse(uint64_t peer, wire::NodePulse& pulse) {
     self.node = node;
   }
   if (self.node != nullptr) {
-    membership_->NoteDomain(pulse.domain());
-    bool drain_begins = pulse.draining() && !self.node->draining();
-    roster_.Pulsed(*self.node, std::move(pulse));
+    membership_->NoteDomain(heartbeat.domain());
+    bool drain_begins = heartbeat.draining() && !self.node->draining();
+    roster_.TakeHeartbeat(*self.node, std::move(heartbeat));
     address_checks_.Check(*self.node);
-    if (self.node->pulse.lease_overdue()) shards_->polls().NoteOverdue();
+    if (self.node->heartbeat.lease_overdue()) shards_->polls().NoteOverdue();
     if (drain_begins) shards_->ReviewAll();
   }
-  SendPulse(peer);
+  SendHeartbeat(peer);
 }
 
-void Server::PulseSoon(NodeId node) {
-  pulses_due_.insert(node);
-  if (pulse_timer_->pending()) return;
-  pulse_timer_->Set(loop_.Now(), [this] {
-    for (NodeId due : std::exchange(pulses_due_, {})) {
-      if (const auto peer = node_peers_.find(due); peer != node_peers_.end()) SendPulse(peer->second);
+void Server::HeartbeatSoon(NodeId node) {
+  heartbeats_due_.insert(node);
+  if (heartbeat_timer_->pending()) return;
+  heartbeat_timer_->Set(loop_.Now(), [this] {
+    for (NodeId due : std::exchange(heartbeats_due_, {})) {
+      if (const auto peer = node_peers_.find(due); peer != node_peers_.end()) SendHeartbeat(peer->second);
     }
   });
 }
 
-void Server::SendPulse(uint64_t peer) {
+void Server::SendHeartbeat(uint64_t peer) {
   const wire::PoolMap& map = membership_->map();
   wire::Message answer;
-  wire::MetaPulse& reply = *answer.mutable_meta_pulse();
+  wire::MetaHeartbeat& reply = *answer.mutable_meta_heartbeat();
   reply.set_pool_id(map.pool_id());
   reply.set_generation(map.generation());
   reply.set_shard_count(map.shards_size());
@@ -368,23 +368,23 @@ void Server::SendPulse(uint64_t peer) {
   }
   if (const NodeInfo* node = peers_.at(peer).node; node != nullptr && !reception_.IsStranger(peer, map)) {
     reply.set_unreachable(node->reach == NodeInfo::kUnreachable);
-    reply.set_clock_ns(node->pulsed_at.time_since_epoch().count());
+    reply.set_clock_ns(node->heartbeat_at.time_since_epoch().count());
     // A node stays with the first pool that attaches it, so the others get time to say that it is the wrong
     // one.
-    if (node->pulse.pool_id() != 0 || loop_.Now() >= membership_->listening_since() + kGatherNodesFor)
-      shards_->FillPulse(*node, reply);
+    if (node->heartbeat.pool_id() != 0 || loop_.Now() >= membership_->listening_since() + kGatherNodesFor)
+      shards_->FillHeartbeat(*node, reply);
   }
   Send(peer, 0, std::move(answer));
 }
 
 void Server::HandleReport(NodeInfo& node, wire::Message& message) {
-  if (message.has_verdict()) roster_.Answered(node, message.id(), *message.mutable_verdict());
+  if (message.has_response()) roster_.Answered(node, message.id(), *message.mutable_response());
   for (const wire::ShardReport& report : message.shard_reports().reports()) shards_->TakeReport(node, report);
   if (message.has_vote()) shards_->polls().TakeVote(node.id, message.vote());
   if (message.has_inventory()) {
     shards_->TakeInventory(node.id, message.inventory());
     // It queues behind the orders that these items caused, so a node cannot cause them faster than it obeys.
-    node.channel->Send(wire::VerdictMessage(wire::OK));
+    node.channel->Send(wire::ResponseMessage(wire::OK));
   }
   for (const wire::Losses::Loss& loss : message.losses().losses()) {
     if (Shard* shard = shards_->ForKey(loss.key())) shard->TakeLoss(node.id, loss);
@@ -401,7 +401,7 @@ wire::Description Server::Describe() {
   if (const Time began = loop_.Now(); began >= description_good_until_) {
     description_ = DescribeAfresh();
     description_good_until_ =
-        began + std::min(kReuseDescriptionPerWork * (loop_.Now() - began), kPulseInterval);
+        began + std::min(kReuseDescriptionPerWork * (loop_.Now() - began), kHeartbeatInterval);
   }
   return description_;
 }
@@ -429,8 +429,8 @@ wire::Description Server::DescribeAfresh() {
   for (const NodeInfo& node : roster_.nodes()) {
     if (node.displaced || (!node.up() && loop_.Now() - node.down_since > kListDownNodesFor)) continue;
     wire::Description::Node& listed = *description.add_nodes();
-    *listed.mutable_pulse() = node.pulse;
-    listed.mutable_pulse()->clear_hot();  // The caller may have no right to those keys.
+    *listed.mutable_heartbeat() = node.heartbeat;
+    listed.mutable_heartbeat()->clear_hot();  // The caller may have no right to those keys.
     listed.set_stranded(stranded[node.id]);
     listed.set_up(node.up());
     listed.set_reached(node.answering());

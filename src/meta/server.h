@@ -13,7 +13,7 @@
 #include "meta/forwarder.h"
 #include "meta/shard_set.h"
 #include "rangewell/status.h"
-#include "wire/door.h"
+#include "wire/acceptor.h"
 
 namespace rangewell::meta {
 
@@ -32,7 +32,7 @@ class Server {
   const std::deque<NodeInfo>& nodes() { return roster_.nodes(); }
   // False from when it gives the key's shard up, which may be long before the map says so.
   bool Owns(const std::string& key) const { return shards_->Owns(key); }
-  // The ledger takes no entry of this server's logs, although it takes its beats.
+  // The ledger takes no entry of this server's logs, although it takes its renewals.
   bool logs_stalled() const { return shards_->logs_stalled(); }
   uint64_t lease_renewals() { return shards_->polls().renewals(); }
   bool mirrors_caught_up() const { return shards_->mirrors_caught_up(); }
@@ -43,7 +43,7 @@ class Server {
     std::unique_ptr<wire::Channel> channel;
     std::string host;
     NodeInfo* node = nullptr;              // If this is a node's stream.
-    std::optional<int64_t> node_clock_ns;  // In its latest pulse, even if it is a stranger.
+    std::optional<int64_t> node_clock_ns;  // In its latest heartbeat, even if it is a stranger.
     bool follows_map = false;              // It has asked for the map.
   };
 
@@ -63,9 +63,9 @@ class Server {
   Respond Measured(const wire::Message& change, Respond respond);
   wire::Message Drain(const wire::Drain& drain);
   void Forget(const wire::Forget& forget, const Respond& respond);
-  void HandlePulse(uint64_t peer, wire::NodePulse& pulse);
-  void SendPulse(uint64_t peer);
-  void PulseSoon(NodeId node);
+  void HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat);
+  void SendHeartbeat(uint64_t peer);
+  void HeartbeatSoon(NodeId node);
   void HandleReport(NodeInfo& node, wire::Message& message);
   wire::Message Lookup(const wire::Lookup& lookup, const std::string& reader_host, wire::Channel* reader);
   void Spread(const wire::Spread& spread, const std::string& reader_host, const Respond& respond);
@@ -74,13 +74,13 @@ class Server {
   const ledger::Ledger& ledger_;
   Config config_;
   Stats stats_;
-  std::optional<wire::Door> door_;
+  std::optional<wire::Acceptor> acceptor_;
   wire::FairQueue clients_{loop_};
   std::map<uint64_t, Peer> peers_;
   std::map<NodeId, uint64_t> node_peers_;
   uint64_t last_peer_ = 0;
-  std::set<NodeId> pulses_due_;
-  std::unique_ptr<io::Timer> pulse_timer_ = loop_.NewTimer();
+  std::set<NodeId> heartbeats_due_;
+  std::unique_ptr<io::Timer> heartbeat_timer_ = loop_.NewTimer();
   Reception reception_;
   uint64_t announced_pool_ = 0;
   std::vector<std::string> announced_members_;

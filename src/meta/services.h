@@ -2,15 +2,15 @@
 #pragma once
 
 #include "base/budget.h"
-#include "meta/announcer.h"
-#include "meta/feed.h"
-#include "meta/log_reader.h"
-#include "meta/log_writer.h"
-#include "meta/membership.h"
-#include "meta/polls.h"
-#include "meta/repair_queue.h"
+#include "meta/index/feed.h"
+#include "meta/index/standby.h"
+#include "meta/log/log_reader.h"
+#include "meta/log/log_writer.h"
+#include "meta/ownership/announcer.h"
+#include "meta/ownership/membership.h"
+#include "meta/ownership/polls.h"
+#include "meta/repair/repair_queue.h"
 #include "meta/roster.h"
-#include "meta/standby.h"
 #include "meta/stats.h"
 #include "wire/fair_queue.h"
 
@@ -23,7 +23,7 @@ struct Services {
   Membership& membership;
   Roster& roster;
   Stats& stats;
-  std::function<void(NodeId)> pulse_soon;  // The shards have news for that node.
+  std::function<void(NodeId)> heartbeat_soon;  // The shards have news for that node.
   Feed feed;
 
   LogWriter writer{loop, ledger, membership};
@@ -38,7 +38,7 @@ struct Services {
   // For the manifests that no stored bytes pay for: see Catalog::KeepManifest.
   Budget unbacked_manifests{64 * kMiB};
   RepairQueue repairs{loop};
-  wire::FairQueue upkeep_turns{loop};
+  wire::FairQueue reconciler_turns{loop};
 };
 
 // Answers one call. It may be kept, and does nothing if the caller has gone.

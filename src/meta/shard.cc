@@ -24,7 +24,7 @@ bool Shard::HeardFromAllNodes() { return open() && tenure_.attachments().AllAre(
 void Shard::ReviewAll() {
   if (!open()) return;
   catalog_.NoteAttachmentChanged();
-  upkeep_.ReviewAll();
+  reconciler_.ReviewAll();
   retirements_.AdvanceAll();
 }
 
@@ -65,7 +65,7 @@ void Shard::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_ho
   }
   if (entry != nullptr && entry->phase == Entry::kRetiring)
     return Refuse(placement, wire::UNAVAILABLE, "it is being removed");
-  if (services_.loop.Now() < catalog_.taken_over() + kPulseInterval || !HeardFromAllNodes() ||
+  if (services_.loop.Now() < catalog_.taken_over() + kHeartbeatInterval || !HeardFromAllNodes() ||
       services_.roster.young() || tenure_.views().place_of_unnamed() == Views::kMember) {
     return Refuse(placement, wire::RETRY, "nodes that may hold it have not yet reported to its new owner");
   }
@@ -126,11 +126,11 @@ void Shard::AskForManifest(Entry& entry, NodeId holder) {
   if (!catalog_.attached(holder) || services_.roster[holder].backlogged() ||
       std::exchange(entry.manifest_asked, true))
     return;
-  catalog_.Order(holder, wire::Order::SEND_MANIFEST, entry, [this](Entry* asked, wire::Verdict* verdict) {
+  catalog_.Order(holder, wire::Order::SEND_MANIFEST, entry, [this](Entry* asked, wire::Response* response) {
     if (asked == nullptr) return;
     asked->manifest_asked = false;
-    if (!Confirms(verdict)) return;
-    auto manifest = Manifest::ParseIfDigest(std::move(*verdict->mutable_manifest()), asked->digest);
+    if (!Confirms(response)) return;
+    auto manifest = Manifest::ParseIfDigest(std::move(*response->mutable_manifest()), asked->digest);
     if (!manifest) return;
     catalog_.KeepManifest(*asked, std::move(manifest));
     asked->manifest_asked = !asked->manifest;  // If there was no room, each lookup would fetch it again.
@@ -176,11 +176,11 @@ void Shard::TakeCensus() {
   if (!open()) return;
   catalog_.ForEach([&](const Entry& entry) {
     census_.lost += std::ranges::none_of(entry.copies, &Copy::expected) ? 1 : 0;
-    census_.under_replicated += upkeep_.UnderReplicated(entry) ? 1 : 0;
+    census_.under_replicated += reconciler_.UnderReplicated(entry) ? 1 : 0;
     census_.single_copies += entry.Count(Copy::kHeld) == 1 ? 1 : 0;
     for (const Copy& copy : entry.copies) {
       bool leaving = copy.state == Copy::kHeld && services_.roster[copy.node].draining();
-      if (leaving && upkeep_.Stranded(entry)) ++census_.stranded[copy.node];
+      if (leaving && reconciler_.Stranded(entry)) ++census_.stranded[copy.node];
     }
   });
 }

@@ -3,12 +3,12 @@
 
 #include <map>
 
-#include "meta/catalog.h"
-#include "meta/node_reports.h"
-#include "meta/puts.h"
-#include "meta/relays.h"
-#include "meta/retirements.h"
-#include "meta/upkeep.h"
+#include "meta/index/catalog.h"
+#include "meta/index/node_reports.h"
+#include "meta/index/puts.h"
+#include "meta/index/retirements.h"
+#include "meta/placement/relays.h"
+#include "meta/repair/reconciler.h"
 
 namespace rangewell::meta {
 
@@ -86,10 +86,10 @@ class Shard {
   Tenure tenure_;
   Catalog catalog_{services_, tenure_};
   Retirements retirements_{catalog_};
-  Upkeep upkeep_{catalog_, retirements_};
-  Puts puts_{catalog_, retirements_, upkeep_};
+  Reconciler reconciler_{catalog_, retirements_};
+  Puts puts_{catalog_, retirements_, reconciler_};
   Relays relays_{catalog_};
-  NodeReports reports_{catalog_, upkeep_, puts_};
+  NodeReports reports_{catalog_, reconciler_, puts_};
   Lifetime lifetime_;
 };
 

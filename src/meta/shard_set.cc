@@ -20,7 +20,8 @@ constexpr Duration kLongestWaitForMirror = 5min;
 // A change that is cut off leaves its client waiting and in doubt. But one may be waiting for a silent node.
 constexpr Duration kLongestWaitForChanges = 250ms;
 constexpr Duration kHandoverCheckInterval = 5ms;
-// Work on every entry of every shard could take seconds, in which this server would neither answer nor beat.
+// Work on every entry of every shard could take seconds, in which this server would neither answer nor
+// renewal.
 constexpr Duration kLongestTurn = 20ms;
 // So that two owners on copies of a ledger do not keep outbidding each other.
 constexpr Duration kLongestRest = 50ms;
@@ -29,7 +30,7 @@ constexpr Duration kLongestRest = 50ms;
 
 ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::Ledger& ledger,
                    Membership& membership, Roster& roster, Stats& stats,
-                   std::function<void(NodeId)> pulse_soon)
+                   std::function<void(NodeId)> heartbeat_soon)
     : loop_(loop),
       membership_(membership),
       services_{loop,
@@ -38,7 +39,7 @@ ShardSet::ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::L
                 membership,
                 roster,
                 stats,
-                std::move(pulse_soon),
+                std::move(heartbeat_soon),
                 Feed(loop, roster,
                      [this](uint32_t index) {
                        if (Shard* shard = Find(index)) shard->tenure().AdvanceSoon();
@@ -106,7 +107,7 @@ void ShardSet::EndEpoch(uint32_t index) {
   shard->AbandonChanges();
   // Its nodes refuse any other owner until they hear of this.
   for (const NodeInfo& node : services_.roster.nodes()) {
-    if (node.up()) services_.pulse_soon(node.id);
+    if (node.up()) services_.heartbeat_soon(node.id);
   }
   if (const auto& own = shard->tenure().index()) services_.standby.Keep(index, own);
   slots_[index].least_epoch = std::max(slots_[index].least_epoch, shard->tenure().epoch() + 1);
@@ -227,10 +228,10 @@ void ShardSet::RefreshCensuses() {
   }
 }
 
-void ShardSet::FillPulse(const NodeInfo& node, wire::MetaPulse& pulse) const {
+void ShardSet::FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat) const {
   ForEach([&](Shard& shard) {
-    pulse.add_shards(shard.tenure().shard());
-    if (pulse.confirmed_for_us() > 0) shard.tenure().FillPulse(node, pulse);
+    heartbeat.add_shards(shard.tenure().shard());
+    if (heartbeat.confirmed_for_us() > 0) shard.tenure().FillHeartbeat(node, heartbeat);
   });
 }
 

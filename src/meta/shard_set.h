@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "meta/ledger_sweeper.h"
+#include "meta/log/ledger_sweeper.h"
 #include "meta/shard.h"
 
 namespace rangewell::meta {
@@ -12,7 +12,7 @@ namespace rangewell::meta {
 class ShardSet {
  public:
   ShardSet(io::Loop& loop, access::CredentialsPtr credentials, ledger::Ledger& ledger, Membership& membership,
-           Roster& roster, Stats& stats, std::function<void(NodeId)> pulse_soon);
+           Roster& roster, Stats& stats, std::function<void(NodeId)> heartbeat_soon);
 
   void FollowMap();
 
@@ -38,7 +38,7 @@ class ShardSet {
     ForEach([](Shard& shard) { shard.ReviewAll(); });
   }
 
-  void FillPulse(const NodeInfo& node, wire::MetaPulse& pulse) const;
+  void FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat) const;
   void TakeReport(const NodeInfo& node, const wire::ShardReport& report);
   void TakeInventory(NodeId node, const wire::Inventory& inventory);
   bool IsOverdue(NodeId node) const;  // As in Tenure.

@@ -30,7 +30,7 @@ void AddNodes(const wire::Description& description, Metrics& metrics) {
   std::map<std::string, int> nodes = {{"up", 0}, {"draining", 0}, {"down", 0}};
   uint64_t stranded = 0;
   for (const auto& node : description.nodes()) {
-    ++nodes[!node.up() ? "down" : node.pulse().draining() ? "draining" : "up"];
+    ++nodes[!node.up() ? "down" : node.heartbeat().draining() ? "draining" : "up"];
     stranded += node.stranded();
   }
   for (const auto& [state, count] : nodes) {
@@ -46,9 +46,9 @@ Response Scrape(meta::Server& server) {
   const meta::Stats& stats = server.stats();
   const Ownership shards = OwnershipOf(membership);
   Metrics metrics("meta");
-  metrics.Gauge("confirmed", "1 while this server's beats are landing in the ledger.",
+  metrics.Gauge("confirmed", "1 while this server's renewals are landing in the ledger.",
                 membership.confirmed());
-  metrics.Gauge("records_stalled", "1 while the ledger takes this server's beats but not its logs.",
+  metrics.Gauge("records_stalled", "1 while the ledger takes this server's renewals but not its logs.",
                 server.logs_stalled());
   metrics.Gauge("ledger_used_share", "How much of etcd's quota is in use. Tombstones are refused from 0.9.",
                 server.ledger_space().share_used());
@@ -87,7 +87,8 @@ Response Scrape(meta::Server& server) {
   metrics.Counter("relays_total", "Relays ordered for hot objects.", stats.relays);
   metrics.Durations("commit_wait_seconds", "From a put's commit to its answer.", stats.commit_waits);
   metrics.Durations("remove_wait_seconds", "From a remove of a version to its answer.", stats.remove_waits);
-  metrics.Durations("ledger_wait_seconds", "How long the ledger took over a beat.", membership.beat_waits());
+  metrics.Durations("ledger_wait_seconds", "How long the ledger took over a renewal.",
+                    membership.renewal_waits());
   return metrics.Render();
 }
 
@@ -127,8 +128,8 @@ Site MetaSite(meta::Server& server, io::Loop& loop, access::CredentialsPtr crede
   return {{"/", [](const Request&) { return StatusPage(); }},
           {"/status.json", on_loop(report)},
           {"/metrics", on_loop([&server](const Request&) { return Scrape(server); })},
-          {"/healthz", on_loop([](const Request&) { return Verdict(""); })},
-          {"/readyz", on_loop([&server](const Request&) { return Verdict(WhyNotReady(server)); })}};
+          {"/healthz", on_loop([](const Request&) { return CheckResult(""); })},
+          {"/readyz", on_loop([&server](const Request&) { return CheckResult(WhyNotReady(server)); })}};
 }
 
 }  // namespace rangewell::monitor

@@ -65,16 +65,18 @@ Response Health(const std::vector<io::Loop*>& loops) {
   for (io::Loop* loop : loops) {
     if (Response stuck = OnLoop(*loop, [] { return Response{}; }); stuck.status != 200) return stuck;
   }
-  return Verdict("");
+  return CheckResult("");
 }
 
 }  // namespace
 
 Site NodeSite(node::Node& node, std::vector<io::Loop*> loops) {
   auto ready = [&node](const Request&) {
-    if (node.stats().draining) return Verdict("it is being drained, or has been");
-    if (node.traffic().unreachable) return Verdict("a meta server cannot reach it at its advertised address");
-    return Verdict(node.traffic().unattached_shards > 0 ? "it is not in touch with every shard's owner" : "");
+    if (node.stats().draining) return CheckResult("it is being drained, or has been");
+    if (node.traffic().unreachable)
+      return CheckResult("a meta server cannot reach it at its advertised address");
+    return CheckResult(node.traffic().unattached_shards > 0 ? "it is not in touch with every shard's owner"
+                                                            : "");
   };
   return {{"/metrics", [&node](const Request&) { return Scrape(node); }},
           {"/healthz", [loops = std::move(loops)](const Request&) { return Health(loops); }},

@@ -21,7 +21,7 @@ inline Response OnLoop(io::Loop& loop, std::function<Response()> look) {
 }
 
 // For /healthz and /readyz. An empty `trouble` means none.
-inline Response Verdict(const std::string& trouble) {
+inline Response CheckResult(const std::string& trouble) {
   return trouble.empty() ? Response{.body = "ok\n"} : Response{.status = 503, .body = trouble + "\n"};
 }
 

@@ -18,31 +18,31 @@ constexpr size_t kHotObjectsShown = 8;
 json Nodes(const wire::Description& description) {
   json nodes = json::array();
   for (const auto& node : description.nodes()) {
-    const wire::NodePulse& pulse = node.pulse();
-    const char* const up = pulse.draining() ? "draining" : "up";
-    nodes.push_back({{"address", pulse.address()},
-                     {"domain", pulse.domain()},
+    const wire::NodeHeartbeat& heartbeat = node.heartbeat();
+    const char* const up = heartbeat.draining() ? "draining" : "up";
+    nodes.push_back({{"address", heartbeat.address()},
+                     {"domain", heartbeat.domain()},
                      {"state", node.up() ? up : "down"},
-                     {"memory", pulse.memory()},
-                     {"used", pulse.used()},
-                     {"replicas", pulse.replicas()},
-                     {"evictions", pulse.evictions()},
-                     {"read_rate", pulse.read_rate()},
-                     {"write_rate", pulse.write_rate()}});
+                     {"memory", heartbeat.memory()},
+                     {"used", heartbeat.used()},
+                     {"replicas", heartbeat.replicas()},
+                     {"evictions", heartbeat.evictions()},
+                     {"read_rate", heartbeat.read_rate()},
+                     {"write_rate", heartbeat.write_rate()}});
   }
   return nodes;
 }
 
 json HotObjects(const std::deque<meta::NodeInfo>& nodes, const std::optional<access::Grant>& visitor) {
   struct Heat {
-    const wire::NodePulse::Hot* object = nullptr;
+    const wire::NodeHeartbeat::Hot* object = nullptr;
     uint64_t reads = 0;
     int nodes = 0;
   };
   std::map<Version, Heat> by_version;
   for (const meta::NodeInfo& node : nodes) {
     if (!node.up()) continue;
-    for (const wire::NodePulse::Hot& object : node.pulse.hot()) {
+    for (const wire::NodeHeartbeat::Hot& object : node.heartbeat.hot()) {
       if (visitor && !visitor->Allows(access::Right::kRead, object.key())) continue;
       Heat& heat = by_version[wire::VersionOf(object.version())];
       heat = {&object, heat.reads + object.reads(), heat.nodes + 1};

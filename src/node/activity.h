@@ -14,7 +14,7 @@ class Activity {
   void Tick(Time now);
 
   // Has only the fields about the last period.
-  const wire::NodePulse& pulse() const { return pulse_; }
+  const wire::NodeHeartbeat& heartbeat() const { return heartbeat_; }
 
  private:
   void AddHot(const Version& version, uint64_t reads);
@@ -24,7 +24,7 @@ class Activity {
   Time since_;
   uint64_t bytes_read_ = 0;
   uint64_t bytes_written_ = 0;
-  wire::NodePulse pulse_;
+  wire::NodeHeartbeat heartbeat_;
 };
 
 }  // namespace rangewell::node

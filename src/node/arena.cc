@@ -18,7 +18,7 @@ namespace {
 // Each namespace that has slabs of its own leaves about half of one unused. So there are this many slabs for
 // each, and further namespaces get slabs that are shown to nobody.
 constexpr size_t kSlabsPerAudience = 8;
-constexpr size_t kLeastAudiences = 2;
+constexpr size_t kMinAudiences = 2;
 
 // A slab costs a descriptor, and a mapping in each client, so they are large. But where namespaces must be
 // kept apart, memory passes between them a slab at a time.
@@ -73,7 +73,7 @@ Arena::Audience Arena::AudienceFor(std::string_view name_space) const {
     if (slab.used > 0 && !slab.audience.nobody() && slab.audience.name_space != name_space)
       others.insert(slab.audience.name_space);
   }
-  return others.size() < std::max(kLeastAudiences, slabs_.size() / kSlabsPerAudience) ? own : Audience();
+  return others.size() < std::max(kMinAudiences, slabs_.size() / kSlabsPerAudience) ? own : Audience();
 }
 
 bool Arena::Allocate(std::string_view name_space, size_t count, std::vector<PageNumber>& pages) {

@@ -18,7 +18,7 @@
 #include <vector>
 
 #include "access/credentials.h"
-#include "io/shared_memory.h"
+#include "io/memory/shared_memory.h"
 #include "rangewell/status.h"
 
 namespace rangewell::node {

@@ -8,17 +8,17 @@ namespace rangewell::node {
 namespace {
 
 // These are shares of the node's memory, and are compared with how much has been written to it.
-constexpr double kLeastYouth = 0.1;
+constexpr double kMinYouth = 0.1;
 constexpr double kPeriod = 0.25;
 // Nodes evict at slightly different ages, so a parent needs a lead to outlive children on other nodes. The
 // lead grows by this much whenever the number of its followers doubles.
 constexpr double kLeadPerDoubling = 0.1;
-constexpr uint32_t kMostFollowers = 255;
+constexpr uint32_t kMaxFollowers = 255;
 // After a time of reads alone, millions may grow old with one write. The rest are still first among the
 // young.
-constexpr int kMostAgedAtOnce = 1024;
+constexpr int kMaxAgedAtOnce = 1024;
 constexpr size_t kSamplesPerTurnover = 1024;
-constexpr size_t kMostSamples = 16 * kSamplesPerTurnover;
+constexpr size_t kMaxSamples = 16 * kSamplesPerTurnover;
 
 // An object is being read while each request follows the last within this time.
 constexpr Duration kLongestPause = 1s;
@@ -41,7 +41,7 @@ void EvictionOrder::Add(Entry& entry, Group& group, const Version& version, size
   written_ += std::max<size_t>(pages, 1);
   if (written_by_.empty() || written_ - written_by_.back().second > capacity_ / kSamplesPerTurnover) {
     written_by_.emplace_back(now, written_);
-    if (written_by_.size() > kMostSamples) written_by_.pop_front();
+    if (written_by_.size() > kMaxSamples) written_by_.pop_front();
   }
   if (written_ - period_began_ > ShareOf(capacity_, kPeriod)) {
     period_began_ = written_;
@@ -66,15 +66,15 @@ uint64_t EvictionOrder::WrittenBy(Time time) const {
 
 uint64_t EvictionOrder::Lead(const Entry& entry) const {
   if (entry.followers_ == 0) return 0;
-  return ShareOf(capacity_, kLeadPerDoubling * std::log2(1 + std::min(entry.followers_, kMostFollowers)));
+  return ShareOf(capacity_, kLeadPerDoubling * std::log2(1 + std::min(entry.followers_, kMaxFollowers)));
 }
 
 bool EvictionOrder::IsYoung(uint64_t used_at) const {
-  return written_ - used_at <= ShareOf(capacity_, kLeastYouth);
+  return written_ - used_at <= ShareOf(capacity_, kMinYouth);
 }
 
 void EvictionOrder::EndYouths() {
-  for (int i = 0; i < kMostAgedAtOnce; ++i) {
+  for (int i = 0; i < kMaxAgedAtOnce; ++i) {
     const auto eldest = all_.lower_bound({.young_since = 1});
     if (eldest == all_.end() || IsYoung(eldest->first.young_since)) return;
     Move(*eldest->second, {.rank = eldest->first.rank, .when = eldest->first.when});
@@ -165,7 +165,7 @@ size_t EvictionOrder::PagesOfOldSpares() {
 // Shedding a spare makes room for an older object, and risks the reads of a younger one. If the oldest third
 // of what the node holds is never read, that is a bad trade, so spares stay for as long as reads still come.
 uint64_t EvictionOrder::YouthOfSpares() const {
-  const uint64_t least = ShareOf(capacity_, kLeastYouth);
+  const uint64_t least = ShareOf(capacity_, kMinYouth);
   const uint64_t oldest_read = std::max(oldest_read_, oldest_read_before_);
   const uint64_t oldest_held = written_ - std::min(written_, all_.begin()->first.rank);
   return oldest_read > oldest_held * 2 / 3 ? least : std::max(least, oldest_read + oldest_read / 10);

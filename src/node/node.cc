@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/owner_links.h"
+#include "node/control/owner_links.h"
 #include "node/worker.h"
 
 namespace rangewell::node {
@@ -37,7 +37,7 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& con
                   [this, &first_loop](const std::string& keeper) {
                     first_loop.Post([this, keeper] { owner_links_->shedder().Ask(keeper); });
                   }}),
-      outflow_(first_loop) {}
+      egress_(first_loop) {}
 
 Node::~Node() = default;
 
@@ -85,7 +85,7 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
   for (io::Loop* loop : loops) {
     node->workers_.push_back(std::make_unique<Worker>(*loop, config.credentials, identity, budgets,
                                                       node->store_, node->sharing_, node->traffic_,
-                                                      node->outflow_));
+                                                      node->egress_));
   }
   node->owner_links_ =
       std::make_unique<OwnerLinks>(first_loop, std::move(config), node->store_, node->traffic_);

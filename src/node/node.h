@@ -6,8 +6,8 @@
 
 #include "io/loop.h"
 #include "node/config.h"
-#include "node/outflow.h"
-#include "node/sharing.h"
+#include "node/serve/egress_tracker.h"
+#include "node/serve/sharing.h"
 #include "node/store.h"
 #include "node/traffic.h"
 #include "rangewell/status.h"
@@ -42,7 +42,7 @@ class Node {
   Sharing sharing_;
   Store store_;
   Traffic traffic_;
-  Outflow outflow_;
+  EgressTracker egress_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::unique_ptr<OwnerLinks> owner_links_;
   std::unique_ptr<io::Listener> listener_;

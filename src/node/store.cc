@@ -6,7 +6,7 @@ namespace rangewell::node {
 namespace {
 
 constexpr size_t kOverheadPerReplica = 544;  // Its places in the containers, and the allocator's headers.
-constexpr size_t kMostUsedReported = 4;
+constexpr size_t kMaxUsedReported = 4;
 // Puts go on into this share of the memory, and of the allowance, while keepers are being asked about spares.
 constexpr size_t kReserveOneIn = 128;
 // Uses are exchanged at least this often while the node turns over once. A report and its delivery then take
@@ -21,14 +21,15 @@ Store::Store(std::shared_ptr<Arena> arena, Hooks hooks)
       max_overhead_(MaxOverhead(capacity())),
       order_(arena_->page_count()),
       shares_(max_overhead_ / arena_->page_count()),
-      relays_(arena_,
-              {.wanted = hooks_.on_wanted,
-               .lost =
-                   [this](const Relay& relay) {
-                     std::lock_guard lock(mutex_);
-                     NoteLoss({.key = relay.terms().key, .version = relay.terms().version, .relay = true});
-                   },
-               .compact = [this](std::string_view name_space) { return Compact(name_space); }}) {}
+      relays_(
+          arena_,
+          {.wanted = hooks_.on_wanted,
+           .lost =
+               [this](const Relay& relay) {
+                 std::lock_guard lock(mutex_);
+                 NoteLoss({.key = relay.options().key, .version = relay.options().version, .relay = true});
+               },
+           .compact = [this](std::string_view name_space) { return Compact(name_space); }}) {}
 
 bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t page_count,
                      std::vector<PageNumber>& pages, Awaited& awaited, InTheWay* in_the_way) {
@@ -368,7 +369,7 @@ Pin Store::Use(const Version& version, bool first) {
 std::vector<Usage> Store::TakeUsage() {
   std::vector<Usage> usage;
   for (const auto& [relay, reads] : relays_.TakeReads())
-    usage.push_back({relay->terms().key, relay->terms().version, reads});
+    usage.push_back({relay->options().key, relay->options().version, reads});
   std::lock_guard lock(mutex_);
   written_at_report_ = order_.written();
   for (const Version& version : std::exchange(unreported_, {})) {
@@ -506,7 +507,7 @@ bool Store::DrainIfEmpty() {
 
 std::vector<HeavyHitters::Count> Store::TakeMostUsed() {
   std::lock_guard lock(mutex_);
-  return most_used_.Take(kMostUsedReported);
+  return most_used_.Take(kMaxUsedReported);
 }
 
 bool Store::IsUnpublished(const Version& version, const std::weak_ptr<StoredObject>& object) const {

@@ -16,12 +16,12 @@
 #include "base/replica_set.h"
 #include "base/stamp.h"
 #include "node/allowance_shares.h"
+#include "node/control/leases.h"
 #include "node/eviction_order.h"
-#include "node/heavy_hitters.h"
-#include "node/leases.h"
 #include "node/preemption.h"
-#include "node/relay_shelf.h"
+#include "node/relay/relay_cache.h"
 #include "node/replica_event.h"
+#include "node/serve/heavy_hitters.h"
 #include "node/stored_object.h"
 
 namespace rangewell::node {
@@ -110,7 +110,7 @@ class Store {
   // objects are evicted even if pages are free. See AllowanceShares for whose.
   static size_t MaxOverhead(uint64_t capacity) { return capacity / 32 + 32 * kMiB; }
 
-  RelayShelf& relays() { return relays_; }
+  RelayCache& relays() { return relays_; }
   Leases& leases() { return leases_; }
 
   // Lists the version as filling. `size` is only the writer's word, so nothing is taken or evicted for it.
@@ -344,7 +344,7 @@ class Store {
   HeavyHitters most_used_;
   Histogram eviction_ages_;
 
-  RelayShelf relays_;
+  RelayCache relays_;
   Leases leases_;
 };
 

@@ -1,20 +1,20 @@
 #include "node/worker.h"
 
-#include "node/session.h"
-#include "node/sharing_stream.h"
+#include "node/serve/session.h"
+#include "node/serve/sharing_stream.h"
 
 namespace rangewell::node {
 
 Worker::Worker(io::Loop& loop, access::CredentialsPtr credentials, wire::ServerIdentity identity,
                wire::ConnectionBudgets budgets, Store& store, Sharing& sharing, Traffic& traffic,
-               Outflow& outflow)
+               EgressTracker& egress)
     : loop_(loop),
       store_(store),
       sharing_(sharing),
       traffic_(traffic),
-      outflow_(outflow),
-      door_(loop, std::move(credentials), std::move(identity), std::move(budgets),
-            [&traffic] { ++traffic.turned_away; }),
+      egress_(egress),
+      acceptor_(loop, std::move(credentials), std::move(identity), std::move(budgets),
+                [&traffic] { ++traffic.turned_away; }),
       expiry_timer_(loop.NewTimer()) {}
 
 Worker::~Worker() = default;
@@ -22,13 +22,13 @@ Worker::~Worker() = default;
 void Worker::Serve(std::unique_ptr<io::Stream> stream) {
   if (sessions_.size() >= wire::ConnectionBudgets::kMaxConnections) return;
   uint64_t id = ++last_session_;
-  sessions_[id] = std::make_unique<Session>(*this, id, door_.Admit(std::move(stream)));
+  sessions_[id] = std::make_unique<Session>(*this, id, acceptor_.Admit(std::move(stream)));
 }
 
 void Worker::ServeLocally(std::unique_ptr<io::Stream> socket) {
   if (sessions_.size() >= wire::ConnectionBudgets::kMaxConnections) return;
   const Session::Local local{socket.get()};
-  wire::Door::Entrant entrant = door_.Admit(std::move(socket));
+  wire::Acceptor::Entrant entrant = acceptor_.Admit(std::move(socket));
   entrant.stream =
       std::make_unique<SharingStream>(loop_, std::move(entrant.stream), *entrant.principal, sharing_);
   uint64_t id = ++last_session_;

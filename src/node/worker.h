@@ -5,11 +5,11 @@
 #include <memory>
 
 #include "io/loop.h"
-#include "node/outflow.h"
-#include "node/sharing.h"
+#include "node/serve/egress_tracker.h"
+#include "node/serve/sharing.h"
 #include "node/store.h"
 #include "node/traffic.h"
-#include "wire/door.h"
+#include "wire/acceptor.h"
 #include "wire/fair_queue.h"
 
 namespace rangewell::node {
@@ -19,7 +19,8 @@ class Session;
 class Worker {
  public:
   Worker(io::Loop& loop, access::CredentialsPtr credentials, wire::ServerIdentity identity,
-         wire::ConnectionBudgets budgets, Store& store, Sharing& sharing, Traffic& traffic, Outflow& outflow);
+         wire::ConnectionBudgets budgets, Store& store, Sharing& sharing, Traffic& traffic,
+         EgressTracker& egress);
   ~Worker();
 
   void Serve(std::unique_ptr<io::Stream> stream);
@@ -36,7 +37,7 @@ class Worker {
   Store& store() const { return store_; }
   Sharing& sharing() const { return sharing_; }
   Traffic& traffic() const { return traffic_; }
-  Outflow& outflow() const { return outflow_; }
+  EgressTracker& egress() const { return egress_; }
   wire::FairQueue& turns() { return turns_; }
 
  private:
@@ -46,9 +47,9 @@ class Worker {
   Store& store_;
   Sharing& sharing_;
   Traffic& traffic_;
-  Outflow& outflow_;
+  EgressTracker& egress_;
   wire::FairQueue turns_{loop_};
-  wire::Door door_;
+  wire::Acceptor acceptor_;
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;
   uint64_t last_session_ = 0;
   std::multimap<Time, std::pair<Version, std::weak_ptr<StoredObject>>> expiries_;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "transfer/inquiry.h"
+#include "transfer/jobs/node_request.h"
 #include "wire/dial.h"
 
 namespace rangewell::transfer {
@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kMaxIdleTime = 60s;
 constexpr Duration kFlushIdleAfter = 10ms;
-constexpr size_t kMostHandshakes = 4;  // With one node.
+constexpr size_t kMaxHandshakes = 4;  // With one node.
 constexpr size_t kMaxTold = 64;
 constexpr Duration kTellTimeout = 1s;
 
@@ -96,9 +96,9 @@ void ConnectionPool::Tell(const std::string& node, wire::Message message,
                           const std::function<void(wire::Answer)>& answered) {
   if (told_.size() >= kMaxTold) return loop_.Post([answered] { answered(wire::UNAVAILABLE); });
   const auto place = told_.emplace(told_.end());
-  *place = std::make_unique<Inquiry>(
-      *this, node, std::move(message), kTellTimeout, [this, place, answered](wire::Verdict* verdict) {
-        const wire::Answer answer = verdict != nullptr ? verdict->answer() : wire::UNAVAILABLE;
+  *place = std::make_unique<NodeRequest>(
+      *this, node, std::move(message), kTellTimeout, [this, place, answered](wire::Response* response) {
+        const wire::Answer answer = response != nullptr ? response->answer() : wire::UNAVAILABLE;
         told_.erase(place);
         answered(answer);
       });
@@ -113,7 +113,7 @@ bool ConnectionPool::MustWait(const std::string& node) const {
   auto line = lines_.find(node);
   if (line == lines_.end()) return false;
   return !line->second.waiting.empty() ||
-         (line->second.handshakes.size() >= kMostHandshakes && !HasIdle(node));
+         (line->second.handshakes.size() >= kMaxHandshakes && !HasIdle(node));
 }
 
 void ConnectionPool::LineChanged(Lines::iterator line) {
@@ -127,7 +127,7 @@ void ConnectionPool::LineChanged(Lines::iterator line) {
 void ConnectionPool::ServeWaiting() {
   auto can_serve = [this](const Lines::value_type& entry) {
     const auto& [node, line] = entry;
-    return !line.waiting.empty() && (line.handshakes.size() < kMostHandshakes || HasIdle(node));
+    return !line.waiting.empty() && (line.handshakes.size() < kMaxHandshakes || HasIdle(node));
   };
   // One at a time, since being served may change any line.
   auto line = std::ranges::find_if(lines_, can_serve);

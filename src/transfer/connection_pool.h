@@ -18,7 +18,7 @@
 namespace rangewell::transfer {
 
 class ConnectionPool;
-class Inquiry;
+class NodeRequest;
 
 // Resets the connection when destroyed, which tells the node at once to forget what was under way on it.
 class Connection {
@@ -139,7 +139,7 @@ class ConnectionPool {
   std::unordered_map<std::string, std::vector<std::list<Idle>::iterator>> by_node_;
   std::unique_ptr<io::Timer> flush_timer_;
   std::unique_ptr<io::Timer> timer_;
-  std::list<std::unique_ptr<Inquiry>> told_;  // Last, since they hold connections.
+  std::list<std::unique_ptr<NodeRequest>> told_;  // Last, since they hold connections.
 };
 
 }  // namespace rangewell::transfer

@@ -1,6 +1,6 @@
 #include "transfer/mapped_slabs.h"
 
-#include "io/background_unmap.h"
+#include "io/memory/background_unmap.h"
 
 namespace rangewell::transfer {
 

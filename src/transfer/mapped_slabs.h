@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "io/loop.h"
-#include "io/shared_memory.h"
+#include "io/memory/shared_memory.h"
 #include "rangewell/view.h"
 
 namespace rangewell::transfer {

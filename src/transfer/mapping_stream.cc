@@ -9,7 +9,7 @@ namespace {
 using wire::StreamRecord;
 
 // For less, the socket's copies cost no more than the ring's bookkeeping.
-constexpr size_t kLeastBytesForRing = 16 * kKiB;
+constexpr size_t kMinBytesForRing = 16 * kKiB;
 
 }  // namespace
 
@@ -20,7 +20,7 @@ io::Moved MappingStream::Write(std::span<const iovec> from) {
   if (!MayWrite() || AwaitsRecord()) return Wrote(0);
   size_t offered = 0;
   for (const iovec& buffer : from) offered += buffer.iov_len;
-  if (offered < kLeastBytesForRing || ring_state_ == Ring::kRefused)
+  if (offered < kMinBytesForRing || ring_state_ == Ring::kRefused)
     return Wrote(QueueInline(from, kMaxInlinePerWrite));
   if (ring_state_ == Ring::kOpen) return Wrote(QueueInRing(from, offered));
   ring_state_ = Ring::kAskedFor;

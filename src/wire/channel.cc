@@ -22,7 +22,7 @@ Channel::Channel(io::Loop& loop, std::unique_ptr<io::Stream> stream, OnMessage o
   stream_->WhenReadable(lifetime_.Guard([this] { Receive(); }));
 }
 
-Channel::Channel(io::Loop& loop, Door::Entrant entrant, FairQueue& clients, OnRequest on_request,
+Channel::Channel(io::Loop& loop, Acceptor::Entrant entrant, FairQueue& clients, OnRequest on_request,
                  OnClosed on_closed)
     : Channel(loop, std::move(entrant.stream), nullptr, std::move(on_closed)) {
   peer_ = entrant.principal;

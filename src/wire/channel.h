@@ -6,7 +6,7 @@
 
 #include "base/lifetime.h"
 #include "io/loop.h"
-#include "wire/door.h"
+#include "wire/acceptor.h"
 #include "wire/fair_queue.h"
 #include "wire/framing.h"
 
@@ -24,7 +24,7 @@ class Channel {
 
   // The end that accepted. It reads no further request from a client that is behind with reading its answers.
   // A client's requests wait their turn in `clients`, which outlives the channel. Those of servers never do.
-  Channel(io::Loop& loop, Door::Entrant entrant, FairQueue& clients, OnRequest on_request,
+  Channel(io::Loop& loop, Acceptor::Entrant entrant, FairQueue& clients, OnRequest on_request,
           OnClosed on_closed);
 
   // Messages sent in one turn of the loop leave together.

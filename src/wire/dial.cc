@@ -1,34 +1,34 @@
 #include "wire/dial.h"
 
 #include "base/ids.h"
-#include "io/tls_stream.h"
+#include "io/tls/tls_stream.h"
 #include "wire/fields.h"
-#include "wire/greeting.h"
+#include "wire/handshake.h"
 
 namespace rangewell::wire {
 namespace {
 
-// Has nothing to prove, so it writes at once, and looks at the server's greeting when the answer comes.
-class AnonymousStream final : public GreetingStream {
+// Has nothing to prove, so it writes at once, and looks at the server's handshake when the answer comes.
+class AnonymousStream final : public HandshakeStream {
  public:
   AnonymousStream(io::Loop& loop, std::unique_ptr<io::Stream> inner)
-      : GreetingStream(loop, std::move(inner)) {
-    SayGreeting({});
+      : HandshakeStream(loop, std::move(inner)) {
+    WriteHandshake({});
   }
 
   io::Moved Read(std::span<const iovec> into) override {
-    if (!greeted_ && Open()) {
-      const std::optional<Hello> theirs = HearGreeting();
-      greeted_ = theirs && theirs->refusal().empty();
-      if (theirs && !greeted_) Fail({Code::kDenied, theirs->refusal()});
+    if (!handshake_done_ && Open()) {
+      const std::optional<Hello> theirs = ReadHandshake();
+      handshake_done_ = theirs && theirs->refusal().empty();
+      if (theirs && !handshake_done_) Fail({Code::kDenied, theirs->refusal()});
     }
-    return greeted_ ? inner().Read(into) : io::Moved{.closed = failed()};
+    return handshake_done_ ? inner().Read(into) : io::Moved{.closed = failed()};
   }
 
  private:
   Need Shake() override { return Need::kNothing; }
 
-  bool greeted_ = false;
+  bool handshake_done_ = false;
 };
 
 std::unique_ptr<io::Stream> WithTls(io::Loop& loop, const access::Keys& keys, const std::string& address,
@@ -42,11 +42,11 @@ std::unique_ptr<io::Stream> WithTls(io::Loop& loop, const access::Keys& keys, co
 //
 // A load balancer or an address translator looks just like such a stranger. So a meta server that was reached
 // by another name, and has proved itself, is dialed again at the address that it advertises.
-class ProvingStream final : public GreetingStream {
+class ProvingStream final : public HandshakeStream {
  public:
   ProvingStream(io::Loop& loop, std::shared_ptr<const access::Keys> keys, std::string address,
                 std::unique_ptr<io::Stream> socket, bool local)
-      : GreetingStream(loop, nullptr), keys_(std::move(keys)), local_(local) {
+      : HandshakeStream(loop, nullptr), keys_(std::move(keys)), local_(local) {
     Begin(std::move(address), std::move(socket));
   }
 
@@ -65,17 +65,17 @@ class ProvingStream final : public GreetingStream {
     ReplaceInner(WithTls(loop(), *keys_, address_, std::move(socket)));
     ours_.set_claims(keys_->token->claims);
     ours_.set_challenge(NewNonce());
-    SayGreeting(ours_);
+    WriteHandshake(ours_);
   }
 
   Need Shake() override {
     if (!Flush()) return Need::kRoom;
-    const std::optional<Hello> theirs = HearGreeting();
+    const std::optional<Hello> theirs = ReadHandshake();
     if (!theirs) return Need::kInput;
     if (!theirs->refusal().empty()) return Fail({Code::kDenied, theirs->refusal()});
     if (theirs->challenge().empty()) {
       if (!std::exchange(heard_no_secret_, true))
-        return DialAgain(address_);  // A server also says this to a greeting that was damaged.
+        return DialAgain(address_);  // A server also says this to a handshake that was damaged.
       return Fail({Code::kDenied,
                    "the server has no secret, so it cannot prove that it is of the token's "
                    "pool: check the address, or connect without a token"});
@@ -116,9 +116,9 @@ class ProvingStream final : public GreetingStream {
   Hello ours_;
 };
 
-std::unique_ptr<io::Stream> Greet(io::Loop& loop, const access::CredentialsPtr& credentials,
-                                  const std::string& address, std::unique_ptr<io::Stream> socket,
-                                  bool local) {
+std::unique_ptr<io::Stream> StartHandshake(io::Loop& loop, const access::CredentialsPtr& credentials,
+                                           const std::string& address, std::unique_ptr<io::Stream> socket,
+                                           bool local) {
   auto keys = access::KeysOf(credentials);
   if (keys->token)
     return std::make_unique<ProvingStream>(loop, std::move(keys), address, std::move(socket), local);
@@ -129,13 +129,13 @@ std::unique_ptr<io::Stream> Greet(io::Loop& loop, const access::CredentialsPtr& 
 
 std::unique_ptr<io::Stream> Dial(io::Loop& loop, const access::CredentialsPtr& credentials,
                                  const std::string& address) {
-  return Greet(loop, credentials, address, loop.Connect(address), /*local=*/false);
+  return StartHandshake(loop, credentials, address, loop.Connect(address), /*local=*/false);
 }
 
 std::unique_ptr<io::Stream> DialLocally(io::Loop& loop, const access::CredentialsPtr& credentials,
                                         const std::string& address) {
   std::unique_ptr<io::Stream> socket = loop.ConnectLocally(address);
-  return socket ? Greet(loop, credentials, address, std::move(socket), /*local=*/true) : nullptr;
+  return socket ? StartHandshake(loop, credentials, address, std::move(socket), /*local=*/true) : nullptr;
 }
 
 }  // namespace rangewell::wire

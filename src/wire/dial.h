@@ -1,4 +1,4 @@
-// The end of a connection that opens it. greeting.h describes the exchange.
+// The end of a connection that opens it. handshake.h describes the exchange.
 #pragma once
 
 #include <memory>

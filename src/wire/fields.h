@@ -53,17 +53,17 @@ inline Duration FromMicros(uint64_t micros) {
   return std::chrono::microseconds(std::min(micros, ToMicros(kMaxCallTime)));
 }
 
-inline Message VerdictMessage(Answer answer, std::string reason = {}) {
+inline Message ResponseMessage(Answer answer, std::string reason = {}) {
   Message message;
-  message.mutable_verdict()->set_answer(answer);
-  message.mutable_verdict()->set_reason(std::move(reason));
+  message.mutable_response()->set_answer(answer);
+  message.mutable_response()->set_reason(std::move(reason));
   return message;
 }
 
-inline Message ReceiptMessage(uint64_t bytes, Duration held) {
+inline Message AckMessage(uint64_t bytes, Duration held) {
   Message message;
-  message.mutable_receipt()->set_bytes(bytes);
-  message.mutable_receipt()->set_held_us(ToMicros(held));
+  message.mutable_ack()->set_bytes(bytes);
+  message.mutable_ack()->set_held_us(ToMicros(held));
   return message;
 }
 

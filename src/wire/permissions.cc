@@ -67,12 +67,12 @@ constexpr FieldLimit kAnnouncement[] = {
     Repeated(kMaxShards, Nested(Announcement::kShardsFieldNumber, kAnnounced))};
 constexpr FieldLimit kOrigin[] = {Nested(PutOrigin::kStampFieldNumber)};
 
-constexpr FieldLimit kHot[] = {Key(NodePulse::Hot::kKeyFieldNumber),
-                               Nested(NodePulse::Hot::kVersionFieldNumber)};
-constexpr FieldLimit kNodePulse[] = {Address(NodePulse::kAddressFieldNumber),
-                                     Text(NodePulse::kDomainFieldNumber), Nested(NodePulse::kRoomFieldNumber),
-                                     Address(NodePulse::kDialedFieldNumber),
-                                     Repeated(kMaxItemsPerReport, Nested(NodePulse::kHotFieldNumber, kHot))};
+constexpr FieldLimit kHot[] = {Key(NodeHeartbeat::Hot::kKeyFieldNumber),
+                               Nested(NodeHeartbeat::Hot::kVersionFieldNumber)};
+constexpr FieldLimit kNodeHeartbeat[] = {
+    Address(NodeHeartbeat::kAddressFieldNumber), Text(NodeHeartbeat::kDomainFieldNumber),
+    Nested(NodeHeartbeat::kRoomFieldNumber), Address(NodeHeartbeat::kDialedFieldNumber),
+    Repeated(kMaxItemsPerReport, Nested(NodeHeartbeat::kHotFieldNumber, kHot))};
 constexpr FieldLimit kItem[] = {
     Key(Inventory::Item::kKeyFieldNumber), Nested(Inventory::Item::kVersionFieldNumber),
     Bytes(Inventory::Item::kReplicaSetFieldNumber, sizeof(uint64_t) * kMaxReplicas),
@@ -85,14 +85,15 @@ constexpr FieldLimit kLoss[] = {Key(Losses::Loss::kKeyFieldNumber),
 constexpr FieldLimit kLosses[] = {Repeated(kMaxItemsPerReport, Nested(Losses::kLossesFieldNumber, kLoss))};
 constexpr FieldLimit kUse[] = {Key(Uses::Use::kKeyFieldNumber), Nested(Uses::Use::kVersionFieldNumber)};
 constexpr FieldLimit kUses[] = {Repeated(kMaxItemsPerReport, Nested(Uses::kUsesFieldNumber, kUse))};
-constexpr FieldLimit kVerdict[] = {Text(Verdict::kReasonFieldNumber),
-                                   Nested(Verdict::kVersionFieldNumber),
-                                   Nested(Verdict::kFoundAtFieldNumber),
-                                   Nested(Verdict::kNodeRoomFieldNumber),
-                                   Bytes(Verdict::kKeptFieldNumber, kMaxSparesPerQuestion),
-                                   Bytes(Verdict::kIncarnationsFieldNumber, sizeof(uint64_t) * kMaxReplicas),
-                                   Repeated(kMaxReplicas, Address(Verdict::kNodesFieldNumber)),
-                                   ManifestBytes(Verdict::kManifestFieldNumber)};
+constexpr FieldLimit kResponse[] = {
+    Text(Response::kReasonFieldNumber),
+    Nested(Response::kVersionFieldNumber),
+    Nested(Response::kFoundAtFieldNumber),
+    Nested(Response::kNodeRoomFieldNumber),
+    Bytes(Response::kKeptFieldNumber, kMaxSparesPerQuestion),
+    Bytes(Response::kIncarnationsFieldNumber, sizeof(uint64_t) * kMaxReplicas),
+    Repeated(kMaxReplicas, Address(Response::kNodesFieldNumber)),
+    ManifestBytes(Response::kManifestFieldNumber)};
 constexpr FieldLimit kHeard[] = {Bytes(Heard::kNodesFieldNumber, sizeof(uint64_t) * kMaxNodes)};
 constexpr FieldLimit kSync[] = {Bytes(Sync::kShardsFieldNumber, size_t{2} * kMaxShards),
                                 Bytes(Sync::kFollowingFieldNumber, size_t{2} * kMaxShards),
@@ -141,7 +142,7 @@ const Rule* RuleFor(Message::BodyCase type) {
               }))
     case Message::kSpread:
       RW_RULE(Right::kRead, kSpread, MayRead(grant, message.spread().key()))
-    case Message::kReceipt:
+    case Message::kAck:
     case Message::kListSlabs:
     case Message::kGetMap:
     case Message::kDescribe:
@@ -165,8 +166,8 @@ const Rule* RuleFor(Message::BodyCase type) {
 
     case Message::kForget:
       RW_RULE(Right::kAdmin, kForget, Unscoped(grant, message))
-    case Message::kNodePulse:
-      RW_RULE(Right::kServer, kNodePulse, Unscoped(grant, message))
+    case Message::kNodeHeartbeat:
+      RW_RULE(Right::kServer, kNodeHeartbeat, Unscoped(grant, message))
     case Message::kShardReports:
       RW_RULE(Right::kServer, kShardReports, Unscoped(grant, message))
     case Message::kVote:
@@ -179,8 +180,8 @@ const Rule* RuleFor(Message::BodyCase type) {
       RW_RULE(Right::kServer, kLosses, Unscoped(grant, message))
     case Message::kUses:
       RW_RULE(Right::kServer, kUses, Unscoped(grant, message))
-    case Message::kVerdict:
-      RW_RULE(Right::kServer, kVerdict, Unscoped(grant, message))
+    case Message::kResponse:
+      RW_RULE(Right::kServer, kResponse, Unscoped(grant, message))
     case Message::kIdentify:
       RW_RULE(Right::kServer, {}, Unscoped(grant, message))
     case Message::kWillKeep:
@@ -193,7 +194,7 @@ const Rule* RuleFor(Message::BodyCase type) {
     case Message::kPlacements:
     case Message::kMap:
     case Message::kDescription:
-    case Message::kMetaPulse:
+    case Message::kMetaHeartbeat:
     case Message::kPoll:
     case Message::kRenewal:
     case Message::kOrder:

@@ -85,7 +85,7 @@ const Member* StandbyOf(const PoolMap& map, uint32_t shard) {
 uint32_t ReplicasOf(const PoolMap& map) {
   const uint32_t own = map.settings().replicas() != 0 ? map.settings().replicas() : kDefaultReplicas;
   const uint32_t wish = CommonWishes(map.members()).replicas();
-  return wish <= map.most_domains() ? std::max(own, wish) : own;
+  return wish <= map.max_domains() ? std::max(own, wish) : own;
 }
 
 bool Sheds(const PoolMap& map) {

@@ -28,7 +28,8 @@ uint64_t EvenestSeed(const PoolMap& map, const std::string& address);
 // way to the preferred member, it is in another failure domain than the owner, if any member is.
 const Member* StandbyOf(const PoolMap& map, uint32_t shard);
 
-// The pool's settings, or safer ones for as long as every member asks for them. See meta/settings.h.
+// The pool's settings, or safer ones for as long as every member asks for them. See
+// meta/ownership/settings.h.
 uint32_t ReplicasOf(const PoolMap& map);
 bool Sheds(const PoolMap& map);
 Duration OutageLimitOf(const PoolMap& map);

@@ -13,17 +13,19 @@ namespace rangewell::wire {
 // Of a fixed size, so that a reader can take it and the first bytes, into their places, in one call.
 // If the answer is OK, the body follows, laid out as SpanWalk says.
 struct ReadHeader {
-  // The reader sends a receipt when it has the whole body. Until then the node counts it as in flight.
-  static constexpr uint8_t kWantsReceipt = 1;
+  // The reader sends an acknowledgement when it has the whole body. Until then the node counts it as in
+  // flight.
+  static constexpr uint8_t kWantsAck = 1;
   // The version takes much of the node's link, so the reader should ask its owner to spread it.
   static constexpr uint8_t kHot = 2;
   // The node is a relay that has yet to get some of the parts, so it may fall silent through no fault of its
   // own.
   static constexpr uint8_t kFilling = 8;
-  // The body refers to shared memory, which the node may reuse once it has the receipt or has hung up.
+  // The body refers to shared memory, which the node may reuse once it has the acknowledgement or has hung
+  // up.
   static constexpr uint8_t kLent = 32;
-  // The node does not time the receipt, so it may leave with the reader's next request.
-  static constexpr uint8_t kReceiptMayWait = 64;
+  // The node does not time the acknowledgement, so it may leave with the reader's next request.
+  static constexpr uint8_t kAckMayWait = 64;
 
   uint8_t answer = RETRY;
   uint8_t flags = 0;
@@ -31,10 +33,10 @@ struct ReadHeader {
 
   ReadHeader Sealed() const;  // With its checksum.
   bool sound() const { return checksum == Sealed().checksum; }
-  bool wants_receipt() const { return (flags & kWantsReceipt) != 0; }
+  bool wants_ack() const { return (flags & kWantsAck) != 0; }
   bool filling() const { return (flags & kFilling) != 0; }
   bool lent() const { return (flags & kLent) != 0; }
-  bool receipt_may_wait() const { return (flags & kReceiptMayWait) != 0; }
+  bool ack_may_wait() const { return (flags & kAckMayWait) != 0; }
   bool hot() const { return (flags & kHot) != 0; }
 };
 static_assert(sizeof(ReadHeader) == 6);

@@ -7,7 +7,7 @@ namespace rangewell::wire {
 namespace {
 
 // A process may have thousands of connections, so buffers start small.
-constexpr size_t kLeastInputBytes = 1 * kKiB;
+constexpr size_t kMinInputBytes = 1 * kKiB;
 constexpr size_t kMaxInputBytes = 32 * kKiB;
 constexpr size_t kMaxIdleOutputBytes = 8 * kKiB;
 // Writes wait for the queue to empty, so only answers to a peer that never reads can fill it.
@@ -28,7 +28,7 @@ bool RecordStream::ReadMore() {
   const bool was_full = input_end_ == input_.size();
   std::memmove(input_.data(), input_.data() + input_begin_, input_end_ - input_begin_);
   input_end_ -= std::exchange(input_begin_, 0);
-  if (was_full) input_.resize(std::clamp(2 * input_.size(), kLeastInputBytes, kMaxInputBytes));
+  if (was_full) input_.resize(std::clamp(2 * input_.size(), kMinInputBytes, kMaxInputBytes));
   iovec room{&input_[input_end_], input_.size() - input_end_};
   const io::Moved moved = inner().Read({&room, 1});
   if (moved.closed) Fail();

@@ -3,7 +3,7 @@
 // To its user it is a stream of bytes like any other. But the socket beneath it carries records, and for
 // bulk bytes a record says only where they lie in shared memory. The receiver's Read copies them from there.
 // Towards the client that memory is the node's arena. Towards the node it is a small ring, since no client
-// may write the arena. node/sharing_stream.h and transfer/mapping_stream.h are the two ends.
+// may write the arena. node/serve/sharing_stream.h and transfer/mapping_stream.h are the two ends.
 //
 // It lies above TLS and the handshake, so records are authenticated, and bulk bytes are never encrypted.
 #pragma once

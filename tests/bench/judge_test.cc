@@ -88,7 +88,7 @@ class JudgeTest : public testing::Test {
       promises.push_back(violation.promise);
     return promises;
   }
-  Verdict VerdictOn(OpId read) const { return Judge(record_).verdicts[read]; }
+  Verdict ResponseTo(OpId read) const { return Judge(record_).verdicts[read]; }
 
   Record record_;
 
@@ -105,14 +105,14 @@ TEST_F(JudgeTest, AnOrdinaryLifePasses) {
   const OpId early = Miss(0), first = Put(1), hit = Read(2, first);
   PutToldExists(3), Stat(3.5, {0, 1}), Remove(4), Miss(5), Remove(6, Code::kOk, false), Read(8, Put(7));
   EXPECT_THAT(Broken(), IsEmpty());
-  EXPECT_EQ(VerdictOn(early), Verdict::kMiss);
-  EXPECT_EQ(VerdictOn(hit), Verdict::kHit);
+  EXPECT_EQ(ResponseTo(early), Verdict::kMiss);
+  EXPECT_EQ(ResponseTo(hit), Verdict::kHit);
 }
 
 TEST_F(JudgeTest, BytesOfNoPutOfARefusedPutOrOfAFuturePutAreWrong) {
   Put(0);
   for (const OpId source : {kNoOp, PutToldExists(1), Put(2, Code::kBusy), Put(9, Code::kTimeout)}) {
-    EXPECT_EQ(VerdictOn(Read(3, source)), Verdict::kWrong);
+    EXPECT_EQ(ResponseTo(Read(3, source)), Verdict::kWrong);
   }
   EXPECT_THAT(Broken(), testing::Each(Promise::kRightBytes));
 }
@@ -120,8 +120,8 @@ TEST_F(JudgeTest, BytesOfNoPutOfARefusedPutOrOfAFuturePutAreWrong) {
 TEST_F(JudgeTest, ARemovedVersionMayBeReadOnlyUntilTheRemoveIsAcknowledged) {
   const OpId put = Put(0);
   Remove(1);
-  EXPECT_EQ(VerdictOn(Read(1.009, put)), Verdict::kHit);
-  EXPECT_EQ(VerdictOn(Read(1.011, put)), Verdict::kWrong);
+  EXPECT_EQ(ResponseTo(Read(1.009, put)), Verdict::kHit);
+  EXPECT_EQ(ResponseTo(Read(1.011, put)), Verdict::kWrong);
   EXPECT_THAT(Broken(), ElementsAre(Promise::kNotRetired));
   EXPECT_THAT(Broken({.clock_skew = 0.002}), IsEmpty());
 }
@@ -141,7 +141,7 @@ TEST_F(JudgeTest, APutThatTimedOutMayLandLateButIsRetiredOnceSeen) {
   const OpId put = Put(0, Code::kTimeout);
   Remove(1, Code::kOk, false), Read(2, put), Remove(3);
   EXPECT_THAT(Broken(), IsEmpty());
-  EXPECT_EQ(VerdictOn(Read(4, put)), Verdict::kWrong);
+  EXPECT_EQ(ResponseTo(Read(4, put)), Verdict::kWrong);
 }
 
 TEST_F(JudgeTest, AReplacedVersionNeverComesBack) {
@@ -149,14 +149,14 @@ TEST_F(JudgeTest, AReplacedVersionNeverComesBack) {
   const OpId old = Put(0);
   Put(1);
   EXPECT_THAT(Broken(), IsEmpty());
-  EXPECT_EQ(VerdictOn(Read(2, old)), Verdict::kWrong);
+  EXPECT_EQ(ResponseTo(Read(2, old)), Verdict::kWrong);
 }
 
 TEST_F(JudgeTest, TwoVersionsCannotTakeTurns) {
   const OpId a = Put(0, Code::kTimeout), b = Put(0, Code::kTimeout);
   Read(1, a), Read(2, b);
   EXPECT_THAT(Broken(), IsEmpty());
-  EXPECT_EQ(VerdictOn(Read(3, a)), Verdict::kWrong);
+  EXPECT_EQ(ResponseTo(Read(3, a)), Verdict::kWrong);
 }
 
 TEST_F(JudgeTest, OneByteIsRightIfTheLiveVersionHasItToo) {
@@ -170,7 +170,7 @@ TEST_F(JudgeTest, OneByteIsRightIfTheLiveVersionHasItToo) {
   for (uint64_t offset = 0; offset < a.size(); ++offset) {
     const bool same = a[offset] == b[offset];
     twins += same;
-    EXPECT_EQ(VerdictOn(Read(3, old, {offset, 1})), same ? Verdict::kHit : Verdict::kWrong);
+    EXPECT_EQ(ResponseTo(Read(3, old, {offset, 1})), same ? Verdict::kHit : Verdict::kWrong);
   }
   EXPECT_GT(twins, 0);
 }
@@ -188,11 +188,11 @@ TEST_F(JudgeTest, NothingExistsAfterARemove) {
 TEST_F(JudgeTest, EvictionExcusesAMissOnlyIfItHappenedMeanwhileAndTheObjectStaysGone) {
   const OpId put = Put(5), miss = Miss(7);
   record_.evicting = {{0, 4}, {8, 9}};
-  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kFailure);
   record_.evicting = {{6, 6.5}};
-  EXPECT_EQ(VerdictOn(miss), Verdict::kMiss);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kMiss);
   Read(8, put);
-  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kFailure);
 }
 
 TEST_F(JudgeTest, ItTakesAsManyDeathsAsReplicasToLoseAnObject) {
@@ -200,86 +200,86 @@ TEST_F(JudgeTest, ItTakesAsManyDeathsAsReplicasToLoseAnObject) {
   Put(1);
   const OpId miss = Miss(30);
   Node(2, Action::kKill, 0);
-  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kFailure);
   Node(3, Action::kKill, 1);
-  EXPECT_EQ(VerdictOn(miss), Verdict::kMiss);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kMiss);
   Stat(1.5, {0, 2});  // So they were not both its holders.
-  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kFailure);
 }
 
 TEST_F(JudgeTest, SilentHoldersExcuseAMissOnlyAfterALeaseAndUntilTheyReturn) {
   Put(0);
   Node(1, Action::kPause, 0), Node(1, Action::kCut, 1), Node(20, Action::kResume, 0),
       Node(20, Action::kHeal, 1);
-  EXPECT_EQ(VerdictOn(Miss(3)), Verdict::kFailure);
-  EXPECT_EQ(VerdictOn(Miss(12)), Verdict::kMiss);
-  EXPECT_EQ(VerdictOn(Miss(40)), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(Miss(3)), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(Miss(12)), Verdict::kMiss);
+  EXPECT_EQ(ResponseTo(Miss(40)), Verdict::kFailure);
 }
 
 TEST_F(JudgeTest, WithLogsAMissNeedsEveryReplicaToHaveBeenEvicted) {
   LoggedPut(0);
   const OpId early = Miss(3), late = Miss(5);
-  EXPECT_EQ(VerdictOn(late), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(late), Verdict::kFailure);
   Log(1, ReplicaEvent::kShed, 0);
-  EXPECT_EQ(VerdictOn(late), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(late), Verdict::kFailure);
   Log(4, ReplicaEvent::kEvicted, 1);
-  EXPECT_EQ(VerdictOn(late), Verdict::kMiss);
-  EXPECT_EQ(VerdictOn(early), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(late), Verdict::kMiss);
+  EXPECT_EQ(ResponseTo(early), Verdict::kFailure);
 }
 
 TEST_F(JudgeTest, AReplicaThatWasDroppedForNoReasonIsALoss) {
   LoggedPut(0), Log(1, ReplicaEvent::kShed, 0), Log(2, ReplicaEvent::kDropped, 1);
-  EXPECT_EQ(VerdictOn(Miss(3)), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(Miss(3)), Verdict::kFailure);
 }
 
 TEST_F(JudgeTest, AKillAccountsOnlyForTheReplicasThatItsNodeHad) {
   Node(0, Action::kRestart, 1);
   LoggedPut(1), Log(2, ReplicaEvent::kShed, 0), Node(3, Action::kKill, 2);
   const OpId miss = Miss(30);
-  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kFailure);
   Node(4, Action::kKill, 1);
-  EXPECT_EQ(VerdictOn(miss), Verdict::kMiss);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kMiss);
   Log(3, ReplicaEvent::kPublished, 3);  // A repair.
-  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kFailure);
 }
 
 TEST_F(JudgeTest, TheSilenceOfTheLastHolderExcusesAMissUntilItReturns) {
   LoggedPut(0), Log(1, ReplicaEvent::kShed, 0), Node(2, Action::kPause, 1), Node(20, Action::kResume, 1);
-  EXPECT_EQ(VerdictOn(Miss(3)), Verdict::kFailure);
-  EXPECT_EQ(VerdictOn(Miss(15)), Verdict::kMiss);
-  EXPECT_EQ(VerdictOn(Miss(40)), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(Miss(3)), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(Miss(15)), Verdict::kMiss);
+  EXPECT_EQ(ResponseTo(Miss(40)), Verdict::kFailure);
 }
 
 TEST_F(JudgeTest, NoSilenceIsLongEnoughToExcuseAMissAfterIt) {
   LoggedPut(0), Log(1, ReplicaEvent::kShed, 0), Node(2, Action::kPause, 1), Node(9000, Action::kResume, 1);
-  EXPECT_EQ(VerdictOn(Miss(9020)), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(Miss(9020)), Verdict::kFailure);
 }
 
 TEST_F(JudgeTest, AHolderThatReturnsMayDropTheLastReplicaOnlyIfItWasReplaced) {
   LoggedPut(0), Log(1, ReplicaEvent::kShed, 0), Node(2, Action::kPause, 1), Node(20, Action::kResume, 1);
   Log(20.1, ReplicaEvent::kDropped, 1);
   const OpId miss = Miss(40);
-  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kFailure);
   Put(15, Code::kTimeout);
-  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kFailure);
   Log(15.005, ReplicaEvent::kPublished, 2, 2);
-  EXPECT_EQ(VerdictOn(miss), Verdict::kMiss);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kMiss);
 }
 
 TEST_F(JudgeTest, ARelayMayServeAnObjectForALeaseAfterItsHoldersWereKilled) {
   const OpId put = LoggedPut(0), miss = Miss(3);
   Node(1, Action::kRestart, 0), Read(4, put);
-  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kFailure);
   Node(2, Action::kRestart, 1);
-  EXPECT_EQ(VerdictOn(miss), Verdict::kMiss);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kMiss);
   Read(13.1, put);
-  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kFailure);
 }
 
 TEST_F(JudgeTest, TheEvictionOfOneVersionDoesNotExcuseTheLossOfTheNext) {
   LoggedPut(0), Log(1, ReplicaEvent::kEvicted, 0), Log(1, ReplicaEvent::kEvicted, 1), LoggedPut(2, 2);
   EXPECT_THAT(Broken(), IsEmpty());
-  EXPECT_EQ(VerdictOn(Miss(3)), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(Miss(3)), Verdict::kFailure);
 }
 
 TEST_F(JudgeTest, APutMayBeAnsweredAfterItsObjectWasEvictedAndStoredAgain) {
@@ -331,9 +331,9 @@ TEST_F(JudgeTest, TheEvictionOfAThirdPutsVersionDoesNotExcuseASlowPut) {
 TEST_F(JudgeTest, ThePutThatOvertookASlowOneMustBeKept) {
   SlowPut(0, 4), EvictBoth(1), LoggedPut(2, 2);
   const OpId miss = Miss(6);
-  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kFailure);
   EvictBoth(5, 2);
-  EXPECT_EQ(VerdictOn(miss), Verdict::kMiss);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kMiss);
 }
 
 TEST_F(JudgeTest, AReadThatNamesAVersionIsJudgedByThatVersion) {
@@ -341,9 +341,9 @@ TEST_F(JudgeTest, AReadThatNamesAVersionIsJudgedByThatVersion) {
   Log(1, ReplicaEvent::kEvicted, 0), Log(1, ReplicaEvent::kEvicted, 1);
   const OpId live = LoggedPut(2, 2), miss = Miss(3);
   record_.outcomes[miss].named = old;
-  EXPECT_EQ(VerdictOn(miss), Verdict::kMiss);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kMiss);
   record_.outcomes[miss].named = live;
-  EXPECT_EQ(VerdictOn(miss), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(miss), Verdict::kFailure);
 }
 
 TEST_F(JudgeTest, TwoNodesMayNotBothShedAnObject) {
@@ -438,9 +438,9 @@ TEST_F(JudgeTest, SickHoldersExcuseNoMissUnlessTheyLoseMostPackets) {
   Node(1, Action::kThrottle, 0, 80), Node(1, Action::kStarve, 0, 0.05), Node(1, Action::kLose, 1, 2);
   Node(20, Action::kLose, 0, 100), Node(20, Action::kLose, 1, 100);
   Node(40, Action::kHeal, 0), Node(40, Action::kHeal, 1);
-  EXPECT_EQ(VerdictOn(Miss(19)), Verdict::kFailure);
-  EXPECT_EQ(VerdictOn(Miss(32)), Verdict::kMiss);
-  EXPECT_EQ(VerdictOn(Miss(60)), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(Miss(19)), Verdict::kFailure);
+  EXPECT_EQ(ResponseTo(Miss(32)), Verdict::kMiss);
+  EXPECT_EQ(ResponseTo(Miss(60)), Verdict::kFailure);
 }
 
 TEST_F(JudgeTest, ASickHolderMayBeLeftOutOfAListingUntilThePoolHasSettled) {

@@ -4,7 +4,7 @@
 #include <netinet/ip.h>
 #include <sys/socket.h>
 
-#include "closed/socket.h"
+#include "closed/systems/socket.h"
 #include "common/sandbox.h"
 #include "pool/network.h"
 #include "pool/warnings.h"

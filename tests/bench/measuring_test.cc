@@ -6,7 +6,7 @@
 #include "common/contents.h"
 #include "common/report.h"
 #include "replay/buffer_arena.h"
-#include "scenarios/prefix_cache.h"
+#include "scenarios/chat/prefix_cache.h"
 #include "scenarios/traffic.h"
 
 namespace rangewell::bench {

@@ -12,7 +12,7 @@
 #include <thread>
 
 #include "base/limits.h"
-#include "io/kernel_copier.h"
+#include "io/memory/kernel_copier.h"
 #include "kernel_hooks.h"
 #include "launch/certificates.h"
 #include "launch/ports.h"
@@ -359,7 +359,7 @@ TEST_P(ShortOfProcessors, AReadTouchesNoNewHugePageUntilTheShortageIsOver) {
 TEST_P(ShortOfProcessors, AStepAsksAboutEachHugePageOnceHoweverManyRangesItHas) {
   if (prctl(PR_GET_SECCOMP) > 0) GTEST_SKIP() << "the library does not ask which pages are present";
   constexpr size_t kRun = 100, kRuns = 80;
-  constexpr int kMostHugePages = 4;  // The buffer and the residues may each lie across a boundary.
+  constexpr int kMaxHugePages = 4;  // The buffer and the residues may each lie across a boundary.
   const Buffer into = memory_.subspan(kSize / 2, kRun * kRuns);
   std::ranges::fill(into, std::byte{1});
   const auto copies = std::make_shared<std::atomic<int>>(0);
@@ -372,7 +372,7 @@ TEST_P(ShortOfProcessors, AStepAsksAboutEachHugePageOnceHoweverManyRangesItHas) 
     const Status status = client_->Read("k", {{1, kRun, kSize / kRuns, kRuns}}, into, {.timeout = 900ms});
     queries = hooks_->page_queries;
     // The header has a step of its own, and a step may find that nothing has arrived.
-    return status.ok() && *copies > 0 && queries <= kMostHugePages * 2 * (*copies + 1);
+    return status.ok() && *copies > 0 && queries <= kMaxHugePages * 2 * (*copies + 1);
   });
   EXPECT_TRUE(few) << queries << " queries for " << *copies << " copies";
 }

@@ -1,4 +1,4 @@
-"""What a pool's ledger holds, and damage to it. See src/meta/ledger_keys.h."""
+"""What a pool's ledger holds, and damage to it. See src/meta/log/ledger_keys.h."""
 
 import base64
 import contextlib

@@ -1,4 +1,4 @@
-"""The protocol by hand, for saying what no real client would. See src/wire/{greeting.h,messages.proto}."""
+"""The protocol by hand, for saying what no real client would. See src/wire/{handshake.h,messages.proto}."""
 
 import hmac
 import os
@@ -120,8 +120,8 @@ class RawPeer:
         answer, flags, *_ = self.receive(READ_HEADER_BYTES)
         return answer, flags
 
-    def verdict(self, number: int, body: bytes = b"") -> int:
-        """OK also if the answer is something other than a verdict."""
+    def response(self, number: int, body: bytes = b"") -> int:
+        """OK also if the answer is something other than a response."""
         answer = self.call(number, body)
         return fields(answer[3]).get(1, 0) if 3 in answer else OK
 

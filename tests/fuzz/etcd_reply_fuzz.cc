@@ -1,6 +1,6 @@
 // Whatever answers on etcd's port must not crash a meta server.
 #include "fuzzing.h"
-#include "ledger/etcd_json.h"
+#include "ledger/etcd/etcd_json.h"
 
 namespace rangewell::fuzz {
 

@@ -3,8 +3,8 @@
 // part pass. residues_fuzz.cc covers damage.
 #include "base/crc.h"
 #include "fuzzing.h"
-#include "transfer/fetch.h"
-#include "wire/greeting.h"
+#include "transfer/jobs/fetch.h"
+#include "wire/handshake.h"
 #include "world/loop.h"
 
 namespace rangewell::fuzz {
@@ -67,7 +67,7 @@ void Fuzz(Input input) {
                                .on_late =
                                    [&](const transfer::Progress& progress) {
                                      const Time due = progress.last_byte + 10ms;
-                                     return transfer::Ruling{.abort = loop.Now() >= due, .check_at = due};
+                                     return transfer::Decision{.abort = loop.Now() >= due, .check_at = due};
                                    }},
                               [&](transfer::FetchResult ended) { result = std::move(ended); });
   RW_CHECK(scheduler.RunUntil([&] { return result.has_value(); }, 1s));

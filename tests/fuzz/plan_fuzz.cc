@@ -1,9 +1,9 @@
 // The range planner against a model that copies one byte at a time.
 #include <algorithm>
 
-#include "client/plan.h"
+#include "client/operations/plan.h"
 #include "fuzzing.h"
-#include "transfer/chunk_queue.h"
+#include "transfer/schedule/chunk_queue.h"
 
 namespace rangewell::fuzz {
 namespace {

@@ -42,7 +42,8 @@ void Complete(Target& target, wire::Message& message) {
   if (message.has_lookup()) std::ranges::for_each(*message.mutable_lookup()->mutable_keys(), key);
   if (message.has_inventory()) std::ranges::for_each(*message.mutable_inventory()->mutable_items(), both);
   if (message.has_losses()) std::ranges::for_each(*message.mutable_losses()->mutable_losses(), both);
-  if (message.has_node_pulse()) message.mutable_node_pulse()->set_dialed(target.pool.metas()[0].address);
+  if (message.has_node_heartbeat())
+    message.mutable_node_heartbeat()->set_dialed(target.pool.metas()[0].address);
   if (message.has_commit()) {
     both(*message.mutable_commit());
     for (std::string& holder : *message.mutable_commit()->mutable_holders()) {

@@ -1,11 +1,11 @@
-// Tokens, files of secrets, and a stranger's greeting to a server that has a secret. No input gets in.
+// Tokens, files of secrets, and a stranger's handshake to a server that has a secret. No input gets in.
 
 #include <spdlog/spdlog.h>
 
 #include "fuzzing.h"
 #include "io/loop_threads.h"
 #include "tape.h"
-#include "wire/door.h"
+#include "wire/acceptor.h"
 #include "wire/messages.pb.h"
 
 namespace rangewell::fuzz {
@@ -16,7 +16,7 @@ void Fuzz(Input input) {
   static const access::Secrets secrets = *access::Secrets::Parse(std::string(64, 'a'));
   static const auto credentials = std::make_shared<access::Credentials>(access::Keys::OfServer(secrets));
   static io::LoopThreads idle(1, "fuzz");
-  static wire::Door door(*idle.loops().front(), credentials, {}, wire::ConnectionBudgets(), [] {});
+  static wire::Acceptor acceptor(*idle.loops().front(), credentials, {}, wire::ConnectionBudgets(), [] {});
 
   // Claims are public, so a stranger may well know these. '$' stands for them.
   std::string text(input.Rest());
@@ -30,7 +30,7 @@ void Fuzz(Input input) {
   std::ignore = access::Secrets::Parse(text);
 
   std::string said;
-  const auto stream = door.Admit(std::make_unique<Tape>(text, SIZE_MAX, said)).stream;
+  const auto stream = acceptor.Admit(std::make_unique<Tape>(text, SIZE_MAX, said)).stream;
   char byte = 0;
   const iovec into{&byte, 1};
   for (int tries = 0; tries < 3; ++tries) RW_CHECK(stream->Read({&into, 1}).bytes == 0);

@@ -1,7 +1,7 @@
 // Sizes and ranges as they are typed on the command line.
 #include <fmt/format.h>
 
-#include "cli/units.h"
+#include "cli/settings/units.h"
 #include "fuzzing.h"
 
 namespace rangewell::fuzz {

@@ -1,3 +1,3 @@
 """The tests that `make test` runs on host memory, with this folder's `device`."""
 
-from cluster.test_pipeline import *  # noqa: F403
+from cluster.kv.test_pipeline import *  # noqa: F403

@@ -1,4 +1,4 @@
-#include "ledger/etcd.h"
+#include "ledger/etcd/etcd.h"
 
 #include <gtest/gtest.h>
 

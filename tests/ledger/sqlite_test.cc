@@ -211,7 +211,7 @@ class SqliteLedgerFile : public SqliteLedger {
   // The first try of each may only find the damage.
   static bool Write(BlockingLedger& ledger, const std::vector<Cell>& cells) {
     Transaction transaction{{}, cells};
-    transaction.urgent = true;  // The other lane still has the pages that it read when it was opened.
+    transaction.urgent = true;  // The other thread still has the pages that it read when it was opened.
     return ledger.Apply(transaction).outcome == Outcome::kCommitted ||
            ledger.Apply(transaction).outcome == Outcome::kCommitted;
   }

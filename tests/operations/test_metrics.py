@@ -12,7 +12,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 import rangewell
-from cluster.test_damage import DATA, flip_a_bit
+from cluster.faults.test_damage import DATA, flip_a_bit
 from cluster.workload import fill
 from local_pool import DIRECT, PATIENCE, ROOT, LocalPool, contents, eventually, free_address, run_program
 

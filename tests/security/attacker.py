@@ -36,7 +36,7 @@ def write_header(key: str, version: str, size: int) -> bytes:
 
 
 def sealed_empty(key: str, version: str) -> bytes:
-    """The frames that leave an empty replica awaiting its commit. They are answered by one verdict."""
+    """The frames that leave an empty replica awaiting its commit. They are answered by one response."""
     return write_header(key, version, 0) + frame(field(SEAL, field(1, EMPTY_MANIFEST)))
 
 
@@ -45,7 +45,7 @@ def commit(key: str, version: str, manifest: bytes, *holders: str) -> bytes:
 
 
 def pipeline(peer: RawPeer, requests: list[bytes]) -> set[int]:
-    """Sends requests that each get one verdict, and returns the answers."""
+    """Sends requests that each get one response, and returns the answers."""
     answers, deadline = set(), time.monotonic() + PATIENCE
     for first in range(0, len(requests), 128):
         batch = requests[first : first + 128]
@@ -77,7 +77,7 @@ class Attacker(contextlib.ExitStack):
         """Leaves an empty replica that awaits its commit."""
         peer = self.dial(node)
         peer.send(write_header(key, version, 0))
-        assert peer.verdict(SEAL, field(1, EMPTY_MANIFEST)) == OK
+        assert peer.response(SEAL, field(1, EMPTY_MANIFEST)) == OK
 
 
 def peak_mib(cluster: LocalPool, name: str) -> int:

@@ -84,7 +84,7 @@ class LocalPeer(RawPeer):
         self.send_inline(read_request(version, length, viewer))
         return self.receive_answer(length)
 
-    def send_receipt(self) -> None:
+    def send_ack(self) -> None:
         self.send_inline(frame(field(5, field(2, 1))))
 
     def everything_visible(self) -> bytes:

@@ -92,16 +92,16 @@ def test_a_version_is_committed_again_while_its_drop_is_unanswered(start_pool):
             attacker.seal_empty(draining, key, version)
             attacker.seal_empty(staying, key, version)
         administrator = attacker.dial(attacker.metas[0], token=make_token(cluster, "admin", "*"))
-        assert administrator.verdict(DRAIN, field(1, draining)) == OK
+        assert administrator.response(DRAIN, field(1, draining)) == OK
         eventually(lambda: any(node["draining"] for node in client.status()["nodes"]))
         cluster.pause("node:2")
         for key, version in versions.items():
             # The drain can copy a replica only to the paused node, which is then told to drop it.
-            assert meta.verdict(COMMIT, commit(key, version, EMPTY_MANIFEST, draining, staying)) == OK
-            assert meta.verdict(REMOVE, naming(key, version)) == OK
+            assert meta.response(COMMIT, commit(key, version, EMPTY_MANIFEST, draining, staying)) == OK
+            assert meta.response(REMOVE, naming(key, version)) == OK
             attacker.seal_empty(staying, key, version)
-            assert meta.verdict(COMMIT, commit(key, version, EMPTY_MANIFEST, staying)) == OK
-        assert administrator.verdict(DRAIN, field(1, draining) + field(2, 1)) == OK  # Cancels it.
+            assert meta.response(COMMIT, commit(key, version, EMPTY_MANIFEST, staying)) == OK
+        assert administrator.response(DRAIN, field(1, draining) + field(2, 1)) == OK  # Cancels it.
         cluster.resume("node:2")
         cluster.await_ready()
         assert_serves(cluster)
@@ -115,8 +115,8 @@ def test_a_replica_backs_only_the_key_and_manifest_that_it_was_written_with(star
     with Attacker(cluster) as attacker, cluster.connect("evil") as client:
         node, meta, version = attacker.nodes[0], attacker.dial(attacker.metas[0]), new_version()
         attacker.seal_empty(node, "real", version)
-        assert meta.verdict(COMMIT, commit("other", version, EMPTY_MANIFEST, node)) != OK
-        assert meta.verdict(COMMIT, commit("real", version, huge, node)) != OK
+        assert meta.response(COMMIT, commit("other", version, EMPTY_MANIFEST, node)) != OK
+        assert meta.response(COMMIT, commit("real", version, huge, node)) != OK
         for i in range(40):
             meta.send(frame(field(COMMIT, commit(f"k{i}", version, huge, node))))
         assert OK not in {fields(meta.hear()[VERDICT]).get(1) for _ in range(40)}
@@ -133,7 +133,7 @@ def test_a_commit_that_names_nodes_which_were_sent_nothing_is_undone_and_not_rep
         version = new_version()
         attacker.seal_empty(attacker.nodes[0], "k", version)
         meta = attacker.dial(attacker.metas[0])
-        assert meta.verdict(COMMIT, commit("k", version, EMPTY_MANIFEST, *attacker.nodes)) != OK
+        assert meta.response(COMMIT, commit("k", version, EMPTY_MANIFEST, *attacker.nodes)) != OK
         assert client.stat_many(["k"], timeout=PATIENCE) == [None]
         eventually(lambda: sum(node["replicas"] for node in client.status()["nodes"]) == 0)
         assert client.status()["metas"][0]["repairs"] == 0
@@ -162,9 +162,9 @@ def test_two_objects_with_one_version_do_not_share_a_relay(start_pool):
             writer.send(
                 write_header(key, version, size) + bytes(size) + frame(field(SEAL, field(1, manifest)))
             )
-            while VERDICT not in writer.hear():  # Receipts may come first.
+            while VERDICT not in writer.hear():  # Acknowledgements may come first.
                 pass
-            assert meta.verdict(COMMIT, commit(key, version, manifest, node)) == OK
+            assert meta.response(COMMIT, commit(key, version, manifest, node)) == OK
         for key, size in sizes.items():
             whole = field(2, bytes([0]) + field(1, size)[1:] + bytes([0, 1]))
             for _ in range(2):

@@ -47,10 +47,10 @@ def test_a_frame_that_grows_when_it_is_parsed(start_pool, right):
     with Attacker(cluster, right) as attacker:
         meta = attacker.dial(attacker.metas[0])
         for number, body in bombs:
-            assert attacker.dial(attacker.nodes[0]).verdict(number, body) in (DENIED, INVALID)
-            assert meta.verdict(number, body) in (DENIED, INVALID)
+            assert attacker.dial(attacker.nodes[0]).response(number, body) in (DENIED, INVALID)
+            assert meta.response(number, body) in (DENIED, INVALID)
             assert max(peak_mib(cluster, "node:0"), peak_mib(cluster, "meta:0")) < MOST_MIB
-        assert meta.verdict(GET_MAP) == OK
+        assert meta.response(GET_MAP) == OK
 
 
 def test_many_large_frames_that_never_end(start_pool):

@@ -13,7 +13,7 @@ from cluster.secured import connect_to, make_token, pass_on, serving
 from local_pool import PATIENCE, TRANSIENT, eventually
 
 
-def hear_greeting(peer: RawPeer) -> bytes:
+def hear_handshake(peer: RawPeer) -> bytes:
     head = peer.receive(8)
     return head + peer.receive(struct.unpack("<H", head[6:])[0] + 4)
 
@@ -21,7 +21,7 @@ def hear_greeting(peer: RawPeer) -> bytes:
 def steal_proof(caller: RawPeer, greeting: bytes, target: str) -> bytes:
     with eventually(lambda: RawPeer(target), despite=(ConnectionError,)) as server:
         server.send(greeting)
-        caller.send(hear_greeting(server))
+        caller.send(hear_handshake(server))
         return caller.receive(32)
 
 
@@ -47,7 +47,7 @@ def forwarding(target: str):
 def test_on_the_port_of_a_stopped_server(start_pool, target):
     cluster = start_pool(secure=True)
     with take_port(cluster, "meta:1") as listener, RawPeer(listener.accept()[0]) as caller:
-        greeting = hear_greeting(caller)
+        greeting = hear_handshake(caller)
         assert b"/server/" in greeting
         assert steal_proof(caller, greeting, cluster.processes[target]["listen"]) == b""
 
@@ -62,7 +62,7 @@ def test_that_gives_the_port_back_to_its_owner(start_pool):
             greeting = b""
             while b"/victim" not in greeting:
                 caller = callers.enter_context(RawPeer(listener.accept()[0]))
-                greeting = hear_greeting(caller)
+                greeting = hear_handshake(caller)
         cluster.restart("meta:1")
         assert steal_proof(caller, greeting, address) == b""
         client.result()

@@ -8,9 +8,9 @@ import struct
 import pytest
 
 import rangewell
+from cluster.api.test_shared_memory import ending_of, metric, reader_stopped_in_mid_read, used
 from cluster.raw_peer import OK, RawPeer, field, frame, greeting, version_id
 from cluster.secured import make_token
-from cluster.test_shared_memory import ending_of, metric, reader_stopped_in_mid_read, used
 from local_pool import PATIENCE, LocalPool, eventually
 from security.attacker import READ
 from security.local_peer import LocalPeer

@@ -1,4 +1,4 @@
-"""A node learns its link's speed from readers' receipts, and must not let one reader mislead it."""
+"""A node learns its link's speed from readers' acknowledgements, and must not let one reader mislead it."""
 
 import time
 
@@ -18,7 +18,7 @@ def ask(peer: RawPeer, version: str, size: int, time_left_us: int = TEN_MINUTES_
     return peer.hear_read_header()
 
 
-def test_a_late_receipt_does_not_get_other_tenants_refused(start_pool):
+def test_a_late_ack_does_not_get_other_tenants_refused(start_pool):
     cluster = start_pool(secure=True, metas=1, nodes=1, replicas=1)
     versions = {}
     for namespace in ["evil", "victim"]:

@@ -106,7 +106,7 @@ def test_a_reader_that_stalls_at_a_relay(start_pool, removed):
             with attacker.dial(relay) as peer:
                 peer.send(write_header("x", new_version(), MEMORY - MIB) + bytes(MEMORY - MIB))
                 peer.send(frame(field(SEAL, field(1, EMPTY_MANIFEST))))
-                while VERDICT not in (message := peer.hear()):  # Receipts may come first.
+                while VERDICT not in (message := peer.hear()):  # Acknowledgements may come first.
                     pass
             return fields(message[VERDICT])[1] == CORRUPT
 

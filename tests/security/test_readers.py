@@ -48,7 +48,7 @@ def test_two_names_with_one_hash_are_two_namespaces(start_pool):
         assert spy.ask(bait, 65536) == OK
         assert spy.descriptors and secret not in spy.everything_visible()
     with RawPeer(node).log_in(token) as spy:
-        assert spy.verdict(GET_MANIFEST, version_id(version)) != OK
+        assert spy.response(GET_MANIFEST, version_id(version)) != OK
         assert spy.read(version) != OK
 
 
@@ -190,7 +190,7 @@ def test_a_token_with_many_busy_connections_takes_turns_with_the_others(start_po
         # Without turns, each connection gets an answer for each of the victim's.
         while (before := answers_to_one_peer()) < 300:
             for _ in range(20):
-                assert victim.verdict(GET_MANIFEST, version_id(own)) == OK
+                assert victim.response(GET_MANIFEST, version_id(own)) == OK
             if answers_to_one_peer() - before < 10:
                 return
         pytest.fail("the victim never got ahead")

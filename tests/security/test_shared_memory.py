@@ -10,9 +10,9 @@ import socket
 import pytest
 
 import rangewell
+from cluster.api.test_shared_memory import mapped_slabs, metric
 from cluster.raw_peer import DENIED, OK, RawPeer, proof
 from cluster.secured import make_token, replace
-from cluster.test_shared_memory import mapped_slabs, metric
 from local_pool import PATIENCE, LocalPool, contents, eventually
 from security.local_peer import (
     CREDIT,
@@ -106,7 +106,7 @@ def test_a_client_never_sees_another_namespaces_bytes_old_or_new(cluster):
             if i // 10 % 2 == 0 or i % 5 == 0:
                 assert spy.ask(put(cluster, "theirs", str(i), theirs), MIB) == DENIED
             assert spy.ask(put(cluster, "ours", str(i), contents(3 * MIB - 99 * i, i)), 2 * MIB) == OK
-            spy.send_receipt()
+            spy.send_ack()
         visible = spy.everything_visible()
     assert metric(cluster, "evictions_total") > 0
     assert contents(2 * MIB, 39) in visible
@@ -116,7 +116,7 @@ def test_a_client_never_sees_another_namespaces_bytes_old_or_new(cluster):
 def test_a_revoked_client_sees_nothing_that_is_written_later(cluster):
     with spy_on(cluster, "ours") as spy:
         assert spy.ask(put(cluster, "ours", "old", contents(60 * MIB, 2)), 60 * MIB) == OK
-        spy.send_receipt()
+        spy.send_ack()
         revoke_spy(cluster)
         version = put(cluster, "ours", "new", SECRET * (50 * MIB // len(SECRET)))
         assert spy.ask(version, MIB) is None

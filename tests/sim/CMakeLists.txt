@@ -15,7 +15,7 @@ if(TARGET bench_scenarios)
   set_tests_properties(sim.model PROPERTIES PASS_REGULAR_EXPRESSION "\"reads\":[1-9][0-9]+,\"failures\":0,")
 endif()
 
-file(GLOB stories CONFIGURE_DEPENDS stories/*.cc)
+file(GLOB_RECURSE stories CONFIGURE_DEPENDS stories/*.cc)
 add_executable(sim_stories ${stories})
 target_link_libraries(sim_stories sim GTest::gtest_main)
 

@@ -1,8 +1,9 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 add_executable(unit_tests ${sources})
+target_include_directories(unit_tests PRIVATE .)
 # permissions_test reads the description of the messages, which needs the whole of protobuf.
 target_link_libraries(unit_tests PRIVATE protobuf::libprotobuf)
-set_property(SOURCE permissions_test.cc PROPERTY COMPILE_DEFINITIONS
+set_property(SOURCE wire/permissions_test.cc PROPERTY COMPILE_DEFINITIONS
              RANGEWELL_MESSAGE_DESCRIPTORS="${PROJECT_BINARY_DIR}/generated/wire/messages.desc")
 foreach(library base io wire transfer client ledger node meta launch)
   target_link_libraries(unit_tests PRIVATE $<TARGET_NAME_IF_EXISTS:rangewell_${library}>)

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "guard/rule.h"
+#include "ledger/guard/rule.h"
 
 namespace rangewell::guard {
 namespace {

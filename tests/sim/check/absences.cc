@@ -9,8 +9,8 @@ namespace {
 
 // A node gives up on a silent stream, and dials again.
 constexpr Duration kComingBack = kSilenceLimit + 750ms;
-// The last pulse may have been some time before the trouble, and the owner's clock may be fast.
-constexpr Duration kLongAbsence = kLease - kPulseInterval - 750ms;
+// The last heartbeat may have been some time before the trouble, and the owner's clock may be fast.
+constexpr Duration kLongAbsence = kLease - kHeartbeatInterval - 750ms;
 // A node whose stream has closed gets 6 s before its replicas are rebuilt, and may need over 5 of them to
 // dial again once its trouble is over.
 constexpr Duration kLongSilence = 750ms;
@@ -47,7 +47,7 @@ void Absences::Observe() {
     for (const Program& meta : pool_.metas()) {
       if (!node.paused() && !pool_.network().IsCutOff(node.id(), meta.id())) continue;
       Spell& spell = trouble.silences[meta.id()];
-      if (now - spell.last_seen > kPulseInterval) spell.began = now;
+      if (now - spell.last_seen > kHeartbeatInterval) spell.began = now;
       spell.last_seen = now;
     }
     if (InTrouble(node) || !node.running()) trouble.last_out_of_touch = now;

@@ -23,7 +23,7 @@ PoolShape ShapeOf(const bench::Workload& workload, const Conditions& conditions)
           .domains = conditions.zones > 1 ? conditions.zones : 0,
           .shards = 256,
           .node_memory = workload.pool.node_bytes,
-          .most_events = UINT64_MAX,
+          .max_events = UINT64_MAX,
           .network = {.latency = round_trip / 3,
                       .socket_buffer = 4 << 20,
                       .zones = conditions.zones,

@@ -1,6 +1,6 @@
 // The faults that only the seeds of a Variant have.
 #include "base/ids.h"
-#include "meta/ledger_keys.h"
+#include "meta/log/ledger_keys.h"
 #include "random/faults.h"
 
 namespace rangewell::sim {

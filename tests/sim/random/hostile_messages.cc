@@ -123,7 +123,7 @@ wire::Message HostileMessages::Any() {
   for (uint64_t n = message.has_commit() ? Pick({0, 1, 2, 20}) : 0; n > 0; --n)
     message.mutable_commit()->add_holders(Address());
   if (message.has_read()) FillRead(object.version, *message.mutable_read());
-  if (message.has_receipt()) message = wire::ReceiptMessage(Number(), wire::FromMicros(Number()));
+  if (message.has_ack()) message = wire::AckMessage(Number(), wire::FromMicros(Number()));
   if (message.has_get_manifest()) wire::SetVersion(message.mutable_get_manifest(), object.version);
   if (message.has_recheck()) message = wire::RecheckMessage(object.version, Number());
   if (message.has_withdraw()) Name(*message.mutable_withdraw(), object);

@@ -7,8 +7,8 @@
 
 namespace rangewell::sim {
 
-inline constexpr int kLeastCalls = 200;
-inline constexpr int kLeastFaults = 3;
+inline constexpr int kMinCalls = 200;
+inline constexpr int kMinFaults = 3;
 
 struct RunResult {
   std::string violation;  // Empty if every promise held.

@@ -2,7 +2,7 @@
 
 #include "base/ids.h"
 #include "check/recovery.h"
-#include "meta/ledger_keys.h"
+#include "meta/log/ledger_keys.h"
 
 namespace rangewell::sim {
 namespace {

@@ -24,7 +24,7 @@ bool Scheduler::Step(Instant end) {
     now_ = end;
     return false;
   }
-  if (++events_ > most_events_)
+  if (++events_ > max_events_)
     throw std::runtime_error("something spins: too many events by " + ToString(now_));
   std::ranges::pop_heap(heap_, std::less());
   const Entry entry = heap_.back();

@@ -21,10 +21,10 @@ class Scheduler {
  public:
   using Event = std::function<void()>;
 
-  // After `most_events` it throws, since something spins. This is a hundred times what a random run needs.
-  static constexpr uint64_t kMostEvents = 30'000'000;
-  explicit Scheduler(uint64_t seed, uint64_t most_events = kMostEvents)
-      : dice_(seed), most_events_(most_events) {}
+  // After `max_events` it throws, since something spins. This is a hundred times what a random run needs.
+  static constexpr uint64_t kMaxEvents = 30'000'000;
+  explicit Scheduler(uint64_t seed, uint64_t max_events = kMaxEvents)
+      : dice_(seed), max_events_(max_events) {}
 
   Instant now() const { return now_; }
   Dice& dice() { return dice_; }
@@ -56,7 +56,7 @@ class Scheduler {
   bool Step(Instant end);
 
   Dice dice_;
-  const uint64_t most_events_;
+  const uint64_t max_events_;
   Instant now_{};
   std::vector<Entry> heap_;
   std::vector<Event> slots_;

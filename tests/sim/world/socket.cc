@@ -10,9 +10,9 @@ namespace {
 constexpr size_t kSegmentBytes = 5 * kPacketBytes;
 constexpr size_t kFirstWindow = 10 * kPacketBytes;
 constexpr Duration kForgetWindowAfter = 200ms;
-constexpr Duration kLeastRetransmissionTimeout = 200ms;
-constexpr Duration kLeastProbeDelay = 2ms;
-constexpr int kMostSegmentsInHost = 2;
+constexpr Duration kMinRetransmissionTimeout = 200ms;
+constexpr Duration kMinProbeDelay = 2ms;
+constexpr int kMaxSegmentsInHost = 2;
 constexpr size_t kLargestIdleInbox = 1024;
 
 size_t TotalBytes(std::span<const iovec> buffers) {
@@ -162,7 +162,7 @@ void Socket::SendSegments() {
     lossy_ = false;
   }
   while (peer_ && sent_ < peer_->written_by_peer_ && sent_ - acknowledged_ < window_ &&
-         segments_in_host_ < kMostSegmentsInHost) {
+         segments_in_host_ < kMaxSegmentsInHost) {
     const size_t bytes = std::min(kSegmentBytes, peer_->written_by_peer_ - sent_);
     sent_ += bytes;
     const Duration repair = network_.Loses(place(), peer_place_, bytes) ? NoteLoss() : 0s;
@@ -189,8 +189,7 @@ Duration Socket::NoteLoss() {
   lossy_ = true;
   const Duration round_trip = 2 * network_.Latency(place(), peer_place_);
   if (sent_ < peer_->written_by_peer_) return round_trip;
-  return sent_ - acknowledged_ > kPacketBytes ? 3 * round_trip + kLeastProbeDelay
-                                              : kLeastRetransmissionTimeout;
+  return sent_ - acknowledged_ > kPacketBytes ? 3 * round_trip + kMinProbeDelay : kMinRetransmissionTimeout;
 }
 
 void Socket::Deliver(Socket& peer, uint64_t up_to, size_t bytes) {

@@ -1,0 +1,163 @@
+// `rangewell node` and `rangewell meta`.
+
+#include <fmt/core.h>
+#include <sched.h>
+#include <spdlog/spdlog.h>
+#include <sys/time.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <future>
+
+#include "base/ids.h"
+#include "cli/commands.h"
+#include "cli/network_stack.h"
+#include "cli/settings/addresses.h"
+#include "cli/settings/memory_limit.h"
+#include "cli/settings/units.h"
+#include "cli/stop_signals.h"
+#include "io/loop_threads.h"
+#include "launch/process.h"
+#include "ledger/open.h"
+#include "meta/server.h"
+#include "monitor/replica_log.h"
+#include "monitor/sites.h"
+#include "node/node.h"
+
+namespace rangewell::cli {
+namespace {
+
+// A handover waits up to 2 s for its heirs to catch up, and then for the ledger.
+constexpr Duration kHandoverLimit = 4500ms;
+// Freeing millions of entries takes seconds, and is not worth breaking the promise to exit within five.
+constexpr Duration kExitLimit = kHandoverLimit + 100ms;
+
+void ExitAfter(Duration limit) {
+  std::signal(SIGALRM, [](int) { _exit(0); });
+  const itimerval timer{.it_value = {.tv_sec = limit / 1s, .tv_usec = limit % 1s / 1us}};
+  setitimer(ITIMER_REAL, &timer, nullptr);
+}
+
+// What every server needs before it starts its threads.
+struct ServerProcess {
+  StopSignals stop;
+  access::KeyWatcher keys;
+  std::string host;  // As peers name it.
+};
+
+Result<ServerProcess> Prepare(const std::string& listen, const std::string& advertise,
+                              const ServerOptions& options, std::initializer_list<int> more_signals = {}) {
+  if (Status status = CheckAddresses(listen, advertise, options); !status.ok()) return status;
+  const io::TlsFiles& tls = options.tls;
+  if (!tls.empty() && (tls.authority.empty() || tls.certificate.empty() || tls.key.empty())) {
+    return Status(Code::kInvalid, "TLS needs all of --tls-ca, --tls-cert and --tls-key");
+  }
+  const StopSignals stop(more_signals);
+  launch::RaiseOpenFileLimit();
+  const std::string host(HostOf(advertise.empty() ? listen : advertise));
+  auto keys =
+      access::KeyWatcher::Start({.secrets = SecretSource(options.secret_file),
+                                 .tls = tls,
+                                 .host = host,
+                                 .only_user = options.insecure ? std::nullopt : std::optional(geteuid())});
+  if (!keys.ok()) return keys.status();
+  return ServerProcess{stop, std::move(*keys), host};
+}
+
+// A node shares its host with serving, and the small nodes of a local pool share theirs with each other.
+int DefaultNodeThreads(uint64_t memory) {
+  constexpr uint64_t kMemoryPerThread = uint64_t{128} << 20;
+  cpu_set_t allowed;
+  const uint64_t cores =
+      sched_getaffinity(0, sizeof(allowed), &allowed) == 0 ? CPU_COUNT(&allowed) : CPU_SETSIZE;
+  return static_cast<int>(std::clamp<uint64_t>(std::min(cores / 2, memory / kMemoryPerThread), 1, 8));
+}
+
+// Null if no address was given.
+Result<std::unique_ptr<monitor::HttpServer>> ServeHttp(const std::string& address, monitor::Site site) {
+  if (address.empty()) return std::unique_ptr<monitor::HttpServer>();
+  return monitor::HttpServer::Start(address, std::move(site));
+}
+
+}  // namespace
+
+Status RunNode(const NodeOptions& options) {
+  node::Config config = options.config;
+  if (Status fits = CheckMemoryFits(config.memory, 1); !fits.ok() && !options.overcommit) return fits;
+  config.network_stack = NetworkStack();
+  const auto process = Prepare(config.listen, config.advertise, options.server, {SIGUSR1});
+  if (!process.ok()) return process.status();
+  config.credentials = process->keys.credentials();
+  config.max_connections = sysconf(_SC_OPEN_MAX);
+  if (!options.replica_log.empty()) {
+    auto log = monitor::OpenReplicaLog(options.replica_log);
+    if (!log.ok()) return log.status();
+    config.observer = std::move(*log);
+  }
+
+  const int thread_count = options.threads > 0 ? options.threads : DefaultNodeThreads(config.memory);
+  io::LoopThreads threads(thread_count, "node");
+  auto node = node::Node::Start(threads.loops(), config);
+  if (!node.ok()) return node.status();
+  auto http = ServeHttp(options.server.http, monitor::NodeSite(**node, threads.loops()));
+  if (!http.ok()) return http.status();
+  spdlog::info("node on {} with {} and {} threads", (*node)->address(), FormatSize(config.memory),
+               thread_count);
+  threads.Start();
+  // For whoever is about to stop an empty node, and can't have a meta server drain it.
+  while (process->stop.Wait() == SIGUSR1) {
+    if ((*node)->store().DrainIfEmpty()) spdlog::info("empty, and nothing new is taken until a restart");
+  }
+  std::promise<void> said;
+  threads.loops().front()->Post([&] {
+    (*node)->SayGoodbye();
+    said.set_value();
+  });
+  said.get_future().wait();
+  (*http).reset();
+  threads.Stop();
+  return {};
+}
+
+Status RunMeta(const MetaOptions& options) {
+  meta::Config config = options.config;
+  const auto process = Prepare(config.listen, config.advertise, options.server);
+  if (!process.ok()) return process.status();
+  config.credentials = process->keys.credentials();
+  config.max_connections = sysconf(_SC_OPEN_MAX);
+  const auto ledger_keys = access::KeyWatcher::Start(
+      options.ledger_tls.empty() ? access::KeySources{.tls = options.server.tls, .host = process->host}
+                                 : access::KeySources{.tls = options.ledger_tls});
+  if (!ledger_keys.ok()) return ledger_keys.status();
+
+  io::LoopThreads threads(1, "meta");
+  io::Loop& loop = *threads.loops().front();
+  config.to_unix_time = std::chrono::system_clock::now().time_since_epoch() - loop.Now().time_since_epoch();
+  // The etcd member that takes a call has twice the work of the others, so the servers spread over them.
+  auto ledger =
+      ledger::Open(loop, options.ledger, ledger_keys->credentials(), /*first_member=*/loop.Random());
+  if (!ledger.ok()) return ledger.status();
+  auto server = meta::Server::Start(loop, **ledger, config);
+  if (!server.ok()) return server.status();
+  auto http = ServeHttp(options.server.http, monitor::MetaSite(**server, loop, config.credentials));
+  if (!http.ok()) return http.status();
+  spdlog::info("meta server on {} with ledger {}", (*server)->address(), options.ledger);
+  threads.Start();
+  process->stop.Wait();
+
+  ExitAfter(kExitLimit);
+  std::promise<void> left;
+  loop.Post([&] { (*server)->Leave([&] { left.set_value(); }); });
+  if (left.get_future().wait_for(kHandoverLimit) == std::future_status::ready) {
+    spdlog::info("this server has left the pool, and owns no shard");
+  } else {
+    spdlog::warn(
+        "the ledger did not record a handover, so the other meta servers will take over by themselves");
+  }
+  (*http).reset();
+  threads.Stop();
+  return {};
+}
+
+}  // namespace rangewell::cli

@@ -1,0 +1,47 @@
+// Makes the lookups for one server that arise in one turn of the loop travel together.
+#pragma once
+
+#include <map>
+
+#include "client/lookup/router.h"
+#include "client/runtime/tallies.h"
+
+namespace rangewell::client {
+
+class LookupBatcher {
+ public:
+  static constexpr Duration kTimeout = 500ms;
+
+  // Is given a placement that says RETRY if the server did not answer.
+  using Done = std::function<void(wire::Placement&)>;
+
+  LookupBatcher(io::Loop& loop, Router& router, Tallies& tallies)
+      : loop_(loop), router_(router), tallies_(tallies), timer_(loop.NewTimer()) {}
+
+  void Add(wire::Caller& server, wire::Lookup::Key key, Done done);
+
+  // Rises whenever lookups are sent.
+  uint64_t flushes() const { return flushes_; }
+
+  // How long to wait for an owner before asking its standby too. It follows how long answers have been
+  // taking, so that a storm of lookups is not doubled.
+  Duration HedgeDelay() const;
+
+ private:
+  struct Batch {
+    wire::Message call;
+    std::vector<Done> done;
+  };
+
+  void Flush();
+
+  io::Loop& loop_;
+  Router& router_;
+  Tallies& tallies_;
+  std::map<std::string, std::vector<Batch>> batches_;  // By server.
+  uint64_t flushes_ = 0;
+  Duration usual_wait_{};
+  std::unique_ptr<io::Timer> timer_;
+};
+
+}  // namespace rangewell::client

@@ -1,0 +1,372 @@
+#include "client/lookup/router.h"
+
+#include <fmt/format.h>
+
+#include "base/ids.h"
+#include "base/limits.h"
+#include "wire/fields.h"
+#include "wire/pool_map.h"
+
+namespace rangewell::client {
+namespace {
+
+constexpr Duration kCallTimeout = 1s;
+// A commit that is given up leaves its put in doubt. So it is waited for longer, while its owner shows that
+// it is alive and still the owner.
+constexpr Duration kCommitTimeout = 5s;
+constexpr Duration kSecondOpinionTimeout = 200ms;
+constexpr Duration kKeepInTouchEvery = 50s;  // A server closes a connection that is idle for 120 s.
+constexpr Duration kMinTimeBetweenFetches = 50ms;
+constexpr Duration kCheckSeedsEvery = 1s;
+// A server that has been silent this long would have been replaced if it had failed, unless the ledger is
+// away.
+constexpr Duration kForwardAfter = 2 * kTakeoverWait;
+
+bool SamePool(const wire::PoolMap& one, const wire::PoolMap& other) {
+  return one.pool_id() == other.pool_id();
+}
+
+bool ShareALedger(const wire::PoolMap& one, const wire::PoolMap& other) {
+  return std::ranges::find_first_of(one.ledger(), other.ledger()) != one.ledger().end();
+}
+
+}  // namespace
+
+Router::Router(io::Loop& loop, access::CredentialsPtr credentials, std::vector<std::string> seeds)
+    : loop_(loop), credentials_(std::move(credentials)), seeds_(std::move(seeds)) {
+  for (const std::string& seed : seeds_) doubtful_seeds_[seed] = Seed::kUnheard;
+}
+
+Router::Route Router::RouteFor(const std::string& key) const {
+  if (routes_.empty() || given_two_pools()) return {};
+  return routes_[ShardOf(StableHash(key), routes_.size())];
+}
+
+std::string Router::TwoPoolsMessage() const {
+  return fmt::format(
+      "the meta servers {} are of different pools: name only one pool's, or mend their --ledger",
+      fmt::join(seeds_, ","));
+}
+
+wire::Caller& Router::CallerFor(const std::string& address) {
+  auto& caller = callers_[address];
+  if (caller) return *caller;
+  caller = std::make_unique<wire::Caller>(loop_, credentials_, address, [this](wire::Message& news) {
+    if (news.has_map() && SamePool(news.map(), map_)) Adopt(news);
+  });
+  return *caller;
+}
+
+wire::Caller& Router::WayTo(wire::Caller& server, wire::Message& call) {
+  const Time now = loop_.Now();
+  const bool unreachable = server.silent_since() < now - kForwardAfter && !server.denied();
+  if (!unreachable || !(call.has_lookup() || call.has_place() || call.has_commit() || call.has_remove()))
+    return server;
+  uint64_t target = 0;
+  std::vector<wire::Caller*> others;
+  for (const wire::Member& member : map_.members()) {
+    wire::Caller& caller = CallerFor(member.address());
+    if (&caller == &server) target = member.id();
+    if (caller.silent_since() > now - kCallTimeout) others.push_back(&caller);
+  }
+  if (target == 0 || others.empty()) return server;
+  if (probing_.insert(&server).second)
+    FetchMap(server, kCallTimeout, [this, &server](bool) { probing_.erase(&server); });
+  call.set_forward_to(target);
+  return *others[loop_.Random() % others.size()];
+}
+
+void Router::Call(wire::Caller& addressee, wire::Message& call, Duration timeout, wire::Caller::Done done) {
+  call.set_for_pool(map_.pool_id());
+  wire::Caller& server = WayTo(addressee, call);
+  server.Call(call, timeout, [this, &server, done = std::move(done)](wire::Message* answer) {
+    if (answer != nullptr && answer->map_version() != wire::Fingerprint(map_)) {
+      // A later map is fetched at once, since calls may be going to a server that has handed their shard
+      // over.
+      const bool news =
+          wire::IsLaterVersion(answer->map_version(), map_) && !std::exchange(newer_map_exists_, true);
+      if (news || MayFetchMap()) FetchMap(server, kCallTimeout, [](bool) {});
+    }
+    done(answer != nullptr && answer->body_case() != wire::Message::BODY_NOT_SET ? answer : nullptr);
+  });
+}
+
+struct Router::Commit {
+  void Finish(wire::Message* answer) {
+    timer->Cancel();
+    if (done) std::exchange(done, nullptr)(answer);
+  }
+
+  std::string key;
+  wire::Caller& server;
+  wire::Caller::Done done;
+  std::unique_ptr<io::Timer> timer;
+};
+
+void Router::CallAboutKey(const std::string& key, wire::Caller& server, wire::Message& call,
+                          wire::Caller::Done done) {
+  if (!call.has_commit()) return Call(server, call, kCallTimeout, std::move(done));
+  auto commit = std::make_shared<Commit>(Commit{key, server, std::move(done), loop_.NewTimer()});
+  Call(server, call, kCommitTimeout, [commit](wire::Message* answer) { commit->Finish(answer); });
+  WatchOwner(commit);
+}
+
+void Router::WatchOwner(const std::shared_ptr<Commit>& commit) {
+  auto answered = [this, weak = std::weak_ptr(commit)](wire::Message* answer) {
+    const auto commit = weak.lock();
+    if (!commit || !commit->done) return;
+    if (answer != nullptr && SamePool(answer->map(), map_) && !answer->unconfirmed()) {
+      Adopt(*answer);
+      if (RouteFor(commit->key).owner == &commit->server) return WatchOwner(commit);
+    }
+    commit->Finish(nullptr);
+  };
+  commit->timer->Set(loop_.Now() + kCallTimeout / 2, [&server = commit->server, answered] {
+    wire::Message call;
+    call.mutable_get_map();
+    server.Call(call, kCallTimeout / 2, answered);
+  });
+}
+
+void Router::AskOwner(const std::string& key, wire::Message& call,
+                      const std::function<void(wire::Response, bool)>& done) {
+  if (given_two_pools())
+    return done(wire::ResponseMessage(wire::UNAVAILABLE, TwoPoolsMessage()).response(), true);
+  auto unheard = [this, done](std::string reason) {
+    Refresh();
+    wire::Response response;
+    response.set_reason(std::move(reason));
+    done(std::move(response), false);
+  };
+  wire::Caller* server = RouteFor(key).owner;
+  if (server == nullptr) return unheard("no meta server is known to own the key");
+  CallAboutKey(key, *server, call, [this, key, server, unheard, done](wire::Message* answer) {
+    if (answer == nullptr) {
+      const std::string& error = server->last_error();
+      std::string reason = "the meta server " + server->address() + ": " +
+                           (error.empty() ? "it may no longer own the key" : error);
+      return server->denied() ? done(wire::ResponseMessage(wire::DENIED, reason).response(), true)
+                              : unheard(reason);
+    }
+    if (answer->response().answer() != wire::NO_LEDGER)
+      return done(std::move(*answer->mutable_response()), true);
+    CheckForNewOwner(key, server, [done, response = answer->response()](bool moved) mutable {
+      if (moved) response.set_answer(wire::RETRY);
+      done(std::move(response), true);
+    });
+  });
+}
+
+// The pool that answered first may be the wrong one, so a silent seed is asked until it says where it
+// belongs.
+void Router::CheckSeeds() {
+  if (doubtful_seeds_.empty() || (seed_timer_ && seed_timer_->pending())) return;
+  if (!seed_timer_) seed_timer_ = loop_.NewTimer();
+  seed_timer_->Set(loop_.Now() + kCheckSeedsEvery, [this] {
+    for (const auto& [address, seed] : doubtful_seeds_)
+      FetchMap(CallerFor(address), kCallTimeout, [](bool) {});
+    CheckSeeds();
+  });
+}
+
+// A server that no node has come to makes no pool, and a pool in the same ledger may be this one's successor.
+void Router::NoteSeed(const std::string& address, const wire::Message& answer) {
+  const auto seed = doubtful_seeds_.find(address);
+  if (seed == doubtful_seeds_.end() || answer.unproven() || answer.map().shards().empty()) return;
+  const wire::PoolMap& theirs = answer.map();
+  if (!proven_ || theirs.pool_id() == map_.pool_id()) return VouchFor(address);
+  if (ShareALedger(map_, theirs) && theirs.pool_id() != stranger_) return;
+  seed->second = Seed::kInAnotherPool;
+  given_two_pools_ = true;
+}
+
+void Router::VouchFor(const std::string& address) {
+  if (doubtful_seeds_.erase(address) == 0) return;
+  given_two_pools_ = std::ranges::any_of(
+      doubtful_seeds_, [](const auto& seed) { return seed.second == Seed::kInAnotherPool; });
+}
+
+// An idle client would otherwise not hear of new servers, and all that it knows might leave.
+void Router::KeepInTouch() {
+  if (!in_touch_timer_) in_touch_timer_ = loop_.NewTimer();
+  in_touch_timer_->Set(loop_.Now() + kKeepInTouchEvery, [this] {
+    Refresh();
+    KeepInTouch();
+  });
+}
+
+bool Router::MayFetchMap() {
+  if (loop_.Now() - last_fetch_ < kMinTimeBetweenFetches) return false;
+  last_fetch_ = loop_.Now();
+  return true;
+}
+
+void Router::CheckForNewOwner(const std::string& key, const wire::Caller* owner,
+                              std::function<void(bool)> done) {
+  waiting_for_all_.emplace_back(
+      [this, key, owner, done = std::move(done)] { done(RouteFor(key).owner != owner); });
+  if (unanswered_by_all_ > 0) return;
+  for (const std::string& address : KnownServers()) {
+    ++unanswered_by_all_;
+    FetchMap(CallerFor(address), kSecondOpinionTimeout, [this](bool) {
+      if (--unanswered_by_all_ > 0) return;
+      for (const io::Callback& waiting : std::exchange(waiting_for_all_, {})) waiting();
+    });
+  }
+}
+
+void Router::Refresh() {
+  if (!MayFetchMap()) return;
+  std::vector<std::string> servers = KnownServers();
+  if (!proven_) {
+    for (const std::string& address : servers) FetchMap(CallerFor(address), kCallTimeout, [](bool) {});
+    return;
+  }
+  if (next_server_ == 0) next_server_ = loop_.Random() % servers.size();
+  wire::Caller* server = nullptr;
+  for (size_t tried = 0; tried <= servers.size(); ++tried) {
+    server = &CallerFor(servers[next_server_++ % servers.size()]);
+    if (server->silent_since() == kNever) break;
+  }
+  FetchMap(*server, kCallTimeout, [](bool) {});
+}
+
+void Router::Reach(Duration timeout, std::function<void(Status)> done) {
+  struct Attempt {
+    std::vector<std::string> waiting;
+    std::function<void(Status)> done;
+    std::unique_ptr<io::Timer> patience = nullptr;  // Set once there is an answer.
+    std::string errors = {};
+    bool denied = false;
+
+    void Succeed() {
+      if (done) std::exchange(done, nullptr)(Status());
+    }
+  };
+  std::vector<std::string> servers = KnownServers();
+  auto attempt = std::make_shared<Attempt>(Attempt{servers, std::move(done)});
+  const bool connecting = routes_.empty();  // Afterwards the status helps to find the mistake.
+  for (const std::string& address : servers) {
+    wire::Caller& server = CallerFor(address);
+    FetchMap(server, timeout, [this, attempt, &server, connecting](bool answered) {
+      if (!attempt->done) return;
+      if (connecting && (stranger_ != 0 || given_two_pools()))
+        return std::exchange(attempt->done, nullptr)({Code::kInvalid, TwoPoolsMessage()});
+      attempt->waiting.erase(std::ranges::find(attempt->waiting, server.address()));
+      const bool last = attempt->waiting.empty();
+      const bool rest_are_members = std::ranges::all_of(attempt->waiting, [&](const std::string& address) {
+        return std::ranges::count(map_.members(), address, &wire::Member::address) > 0;
+      });
+      if (answered && !attempt->patience) {
+        attempt->patience = loop_.NewTimer();
+        attempt->patience->Set(loop_.Now() + kSecondOpinionTimeout,
+                               [self = attempt.get()] { self->Succeed(); });
+      }
+      if (attempt->patience) return (proven_ && rest_are_members) || last ? attempt->Succeed() : void();
+      std::string error = server.last_error().empty() ? "it is not a meta server" : server.last_error();
+      attempt->errors += (attempt->errors.empty() ? "" : "; ") + server.address() + ": " + error;
+      attempt->denied |= server.denied();
+      if (!last) return;
+      if (attempt->denied) return attempt->done({Code::kDenied, attempt->errors});
+      attempt->done({Code::kUnavailable, "no pool answers (" + attempt->errors +
+                                             "). Check the address, or start one with `rangewell up`, "
+                                             "which `make` builds in the source's build/bin"});
+    });
+  }
+}
+
+std::vector<std::string> Router::KnownServers() const {
+  std::vector<std::string> servers = seeds_;
+  for (const wire::Member& member : map_.members()) {
+    if (std::count(seeds_.begin(), seeds_.end(), member.address()) == 0) servers.push_back(member.address());
+  }
+  return servers;
+}
+
+void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done) {
+  wire::Message call;
+  call.mutable_get_map();
+  server.Call(call, timeout, [this, &server, done = std::move(done)](wire::Message* answer) {
+    bool answered = answer != nullptr && answer->has_map();
+    // Even if this fetch failed, since the server that had the newer map may be gone.
+    newer_map_exists_ = false;
+    if (!answered) return done(false);
+    NoteSeed(server.address(), *answer);
+    if (!proven_ || SamePool(answer->map(), map_)) {
+      Adopt(*answer);
+    } else if (!answer->unconfirmed() && !answer->unproven()) {
+      return ChangePool(*answer, [done] { done(true); });
+    }
+    done(true);
+  });
+}
+
+// The other pool may have replaced this one, or have nothing to do with it, and would then call every object
+// a miss. A successor never lives beside this pool. And it is in the same ledger, or else it has taken the
+// place of every server that the client was given.
+void Router::ChangePool(wire::Message& other, io::Callback done) {
+  if (!map_.settled() && !given_two_pools()) {
+    Adopt(other);
+    return done();
+  }
+  if (!other.map().settled()) return done();
+  waiting_for_change_.push_back(std::move(done));
+  if (waiting_for_change_.size() > 1) return;
+  struct NodeRequest {
+    wire::Message other;
+    uint64_t own;
+    size_t unanswered;
+    size_t seeds_in_other = 0;
+  };
+  const std::vector<std::string> servers = KnownServers();
+  auto node_request =
+      std::make_shared<NodeRequest>(NodeRequest{std::move(other), map_.pool_id(), servers.size()});
+  for (size_t i = 0; i < servers.size(); ++i) {
+    wire::Message call;
+    call.mutable_get_map();
+    CallerFor(servers[i])
+        .Call(call, kCallTimeout, [this, node_request, seed = i < seeds_.size()](wire::Message* answer) {
+          if (node_request->unanswered == 0) return;
+          const wire::PoolMap& other = node_request->other.map();
+          const uint64_t pool = answer != nullptr ? answer->map().pool_id() : 0;
+          const bool lives = pool == node_request->own && !answer->unconfirmed();
+          node_request->seeds_in_other += seed && pool == other.pool_id() ? 1 : 0;
+          node_request->unanswered = lives ? 0 : node_request->unanswered - 1;
+          if (node_request->unanswered > 0) return;
+          if (lives) {
+            if (!answer->unproven()) stranger_ = other.pool_id();
+            Adopt(*answer);
+          } else if (other.pool_id() != stranger_ &&
+                     (ShareALedger(map_, other) || node_request->seeds_in_other == seeds_.size())) {
+            Adopt(node_request->other);
+          }
+          for (const io::Callback& waiting : std::exchange(waiting_for_change_, {})) waiting();
+        });
+  }
+}
+
+// A map that is not proven may come from a copy of the ledger, where its version can be anything.
+void Router::Adopt(wire::Message& message) {
+  wire::PoolMap& map = *message.mutable_map();
+  if (map.shards().empty() || (proven_ && message.unproven())) return;
+  const bool first_proven = !message.unproven() && !std::exchange(proven_, true);
+  // A confirmed server would have read any later map by now, so its ledger has gone back, or is another copy.
+  const bool gone_back = proven_ && !message.unconfirmed() &&
+                         wire::Fingerprint(map) != wire::Fingerprint(map_) &&
+                         loop_.Now() > adopted_at_ + kTakeoverWait;
+  if (!first_proven && !gone_back && SamePool(map, map_) && map.version() <= map_.version()) return;
+  adopted_at_ = loop_.Now();
+  map_ = std::move(map);
+  auto caller = [&](const wire::Member* member) { return member ? &CallerFor(member->address()) : nullptr; };
+  KeepInTouch();
+  if (proven_) {
+    for (const wire::Member& member : map_.members()) VouchFor(member.address());
+  }
+  CheckSeeds();
+  routes_.clear();
+  for (int shard = 0; shard < map_.shards_size(); ++shard) {
+    routes_.push_back({caller(wire::OwnerOf(map_, shard)), caller(wire::StandbyOf(map_, shard))});
+  }
+}
+
+}  // namespace rangewell::client

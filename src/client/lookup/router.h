@@ -1,0 +1,97 @@
+// Knows the meta servers, and which of them owns and stands by for each key. Lives on the first loop.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "rangewell/status.h"
+#include "wire/caller.h"
+
+namespace rangewell::client {
+
+// The map may be out of date. That costs a retry, since a server that is not the owner says so.
+class Router {
+ public:
+  Router(io::Loop& loop, access::CredentialsPtr credentials, std::vector<std::string> seeds);
+
+  struct Route {
+    wire::Caller* owner = nullptr;
+    wire::Caller* standby = nullptr;
+  };
+  Route RouteFor(const std::string& key) const;
+
+  // Whether the servers that the client was given have turned out to be of two pools. It cannot tell which
+  // was meant, so there is no route, and nothing cached may be used. Any thread may ask.
+  bool given_two_pools() const { return given_two_pools_.load(std::memory_order_relaxed); }
+  std::string TwoPoolsMessage() const;
+
+  // Caller::Call, which also notices when the server has a different map, and goes through another server if
+  // this one has long been out of reach.
+  void Call(wire::Caller& addressee, wire::Message& call, Duration timeout, wire::Caller::Done done);
+
+  // Calls the key's owner once. If no response comes, `done` is given one that says RETRY and is not `heard`.
+  void AskOwner(const std::string& key, wire::Message& call,
+                const std::function<void(wire::Response, bool heard)>& done);
+
+  // For when a server says that the ledger is away. It may be just that server which is cut off, and then the
+  // others have moved its shards, so this asks them all.
+  void CheckForNewOwner(const std::string& key, const wire::Caller* owner,
+                        std::function<void(bool moved)> done);
+
+  // Fetches the map soon, from the next server in turn. Cheap to call often.
+  void Refresh();
+
+  // Fetches the map from whichever known server answers first. If that is not proven, or does not list
+  // the rest, it waits a moment for them.
+  void Reach(Duration timeout, std::function<void(Status)> done);
+
+  wire::Caller& CallerFor(const std::string& address);
+  const wire::PoolMap& map() const { return map_; }
+  // Whether there is no map yet, or a server has shown that it has a newer one which is not here yet.
+  bool map_outdated() const { return routes_.empty() || newer_map_exists_; }
+
+ private:
+  struct Commit;
+
+  wire::Caller& WayTo(wire::Caller& server, wire::Message& call);
+  void CallAboutKey(const std::string& key, wire::Caller& server, wire::Message& call,
+                    wire::Caller::Done done);
+  void WatchOwner(const std::shared_ptr<Commit>& commit);
+  std::vector<std::string> KnownServers() const;
+  void FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done);
+  void ChangePool(wire::Message& other, io::Callback done);
+  void CheckSeeds();
+  void NoteSeed(const std::string& address, const wire::Message& answer);
+  void VouchFor(const std::string& address);
+  void KeepInTouch();
+  bool MayFetchMap();
+  void Adopt(wire::Message& message);
+
+  io::Loop& loop_;
+  const access::CredentialsPtr credentials_;
+  const std::vector<std::string> seeds_;
+  // The seeds that have never been seen in the client's pool. One that leaves it later is just a stray.
+  enum class Seed { kUnheard, kInAnotherPool };
+  std::map<std::string, Seed> doubtful_seeds_;
+  std::atomic<bool> given_two_pools_ = false;
+  std::unique_ptr<io::Timer> seed_timer_;
+  std::map<std::string, std::unique_ptr<wire::Caller>> callers_;
+  wire::PoolMap map_;
+  bool proven_ = false;        // See wire::Message.
+  uint64_t stranger_ = 0;      // A pool that has been seen to live beside the client's.
+  std::vector<Route> routes_;  // By shard.
+  Time adopted_at_ = kLongAgo;
+  bool newer_map_exists_ = false;
+  Time last_fetch_ = kLongAgo;
+  std::unique_ptr<io::Timer> in_touch_timer_;
+  std::set<const wire::Caller*> probing_;  // Whether they can be reached again.
+  size_t next_server_ = 0;
+  int unanswered_by_all_ = 0;
+  std::vector<io::Callback> waiting_for_all_;
+  std::vector<io::Callback> waiting_for_change_;
+};
+
+}  // namespace rangewell::client

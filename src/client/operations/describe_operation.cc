@@ -1,0 +1,124 @@
+#include "client/operations/describe_operation.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "wire/pool_map.h"
+
+namespace rangewell::client {
+namespace {
+
+NodeStatus StatusOf(const wire::Description::Node& node) {
+  const wire::NodeHeartbeat& heartbeat = node.heartbeat();
+  return {.address = heartbeat.address(),
+          .domain = heartbeat.domain(),
+          .up = node.up(),
+          .draining = heartbeat.draining(),
+          .memory = heartbeat.memory(),
+          .used = heartbeat.used(),
+          .object_bytes = heartbeat.object_bytes(),
+          .replicas = heartbeat.replicas(),
+          .relay_bytes = heartbeat.relay_bytes(),
+          .evictions = heartbeat.evictions(),
+          .sheds = heartbeat.sheds(),
+          .bytes_read = heartbeat.bytes_read(),
+          .bytes_written = heartbeat.bytes_written(),
+          .read_rate = heartbeat.read_rate(),
+          .write_rate = heartbeat.write_rate(),
+          .incoming = heartbeat.incoming(),
+          .incarnation = heartbeat.incarnation(),
+          .clock_ns = heartbeat.clock_ns(),
+          .drain_order = heartbeat.drain_order()};
+}
+
+bool Supersedes(const wire::Description::Node& node, const NodeStatus& known) {
+  if (!known.up || !node.up()) return !known.up;
+  if (node.heartbeat().incarnation() == known.incarnation)
+    return node.heartbeat().clock_ns() > known.clock_ns;
+  // One server's stale word must not make a node that is back in service look safe to stop.
+  return known.draining && !node.heartbeat().draining();
+}
+
+bool Balanced(const wire::PoolMap& map) {
+  for (int shard = 0; shard < map.shards_size(); ++shard) {
+    const wire::Member* owner = wire::OwnerOf(map, shard);
+    if (owner == nullptr || owner != wire::PreferredFor(map, shard)) return false;
+  }
+  return map.shards_size() > 0;
+}
+
+}  // namespace
+
+void DescribeOperation::Launch(Context& context, Duration timeout,
+                               std::function<void(Result<PoolStatus>)> done) {
+  IoThread& io_thread = *context.io_threads.front();
+  const auto call = NewCall<Result<PoolStatus>>(io_thread.loop().Now() + timeout,
+                                                Status(Code::kUnavailable, "no meta server answered in time"),
+                                                std::move(done));
+  context.calls.Add(call);
+  io_thread.Launch(std::make_unique<DescribeOperation>(context, timeout, call), call);
+}
+
+void DescribeOperation::Start() {
+  context_.router.Reach(timeout_ / 2, lifetime_.Guard([this](Status status) {
+    status.ok() ? AskMembers() : End(std::move(status));
+  }));
+}
+
+void DescribeOperation::AskMembers() {
+  map_ = context_.router.map();
+  waiting_ = map_.members_size();
+  descriptions_.resize(waiting_);
+  if (waiting_ == 0) return Finish(*call_, Combine());
+  for (int index = 0; index < map_.members_size(); ++index) {
+    wire::Message call;
+    call.mutable_describe();
+    wire::Caller& server = context_.router.CallerFor(map_.members(index).address());
+    context_.router.Call(server, call, timeout_ / 2, lifetime_.Guard([this, index](wire::Message* answer) {
+      if (answer != nullptr) descriptions_[index] = std::move(*answer->mutable_description());
+      if (--waiting_ == 0) Finish(*call_, Combine());
+    }));
+  }
+}
+
+PoolStatus DescribeOperation::Combine() const {
+  PoolStatus status{.pool_id = fmt::format("{:016x}", map_.pool_id()),
+                    .shards = static_cast<uint32_t>(map_.shards_size())};
+  std::map<std::string, NodeStatus> nodes;
+  std::set<std::set<std::string_view>> views_of_nodes_up;
+  std::set<std::string> awaited;
+  uint32_t served = 0;
+  for (int index = 0; index < map_.members_size(); ++index) {
+    MetaStatus& meta = status.metas.emplace_back(MetaStatus{.address = map_.members(index).address()});
+    const auto& description = descriptions_[index];
+    if (!description) continue;
+    meta.up = true;
+    meta.shards = description->shards_served();
+    meta.objects = description->objects();
+    meta.under_replicated = description->under_replicated();
+    meta.single_copy = description->single_copy();
+    meta.repairs = description->repairs();
+    meta.lookups = description->lookups();
+    awaited.insert(description->awaited_servers().begin(), description->awaited_servers().end());
+    status.replicas = description->default_replicas();
+    if (wire::Fingerprint(description->map()) == wire::Fingerprint(map_)) served += meta.shards;
+    std::set<std::string_view> up;
+    for (const auto& node : description->nodes()) {
+      NodeStatus& known = nodes[node.heartbeat().address()];
+      const uint64_t stranded = known.stranded + node.stranded();
+      const bool reached = known.reached && (node.reached() || !node.up());
+      if (Supersedes(node, known)) known = StatusOf(node);
+      known.reached = reached;
+      known.stranded = stranded;
+      if (node.up()) up.insert(node.heartbeat().address());
+    }
+    views_of_nodes_up.insert(std::move(up));
+  }
+  for (auto& [address, node] : nodes) status.nodes.push_back(std::move(node));
+  status.awaited.assign(awaited.begin(), awaited.end());
+  status.serving = Balanced(map_) && served == status.shards && views_of_nodes_up.size() == 1;
+  return status;
+}
+
+}  // namespace rangewell::client

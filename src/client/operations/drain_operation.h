@@ -1,0 +1,55 @@
+// Tells a node to drain, and then watches it empty. The shards' owners do the moving, so a drain goes on if
+// this call ends early. Runs on the first I/O thread.
+#pragma once
+
+#include "base/lifetime.h"
+#include "client/runtime/context.h"
+#include "transfer/jobs/node_request.h"
+
+namespace rangewell::client {
+
+class DrainOperation final : public Operation {
+ public:
+  // With `cancel`, it puts a draining node back in service instead.
+  DrainOperation(Context& context, std::string node, bool cancel, DrainOptions options, CallPtr<Status> call)
+      : context_(context),
+        node_(std::move(node)),
+        cancel_(cancel),
+        options_(std::move(options)),
+        call_(std::move(call)) {}
+
+  void Start() override;
+  void End(Status status) override { Finish(*call_, std::move(status)); }
+
+ private:
+  void Look();
+  void LookSoon();
+  void Saw(const PoolStatus& pool);
+  void BeginIfOthersAnswer(const PoolStatus& pool, const NodeStatus& node);
+  void Withdraw(const PoolStatus& pool, const NodeStatus& node);
+  void Tell(const PoolStatus& pool, const NodeStatus& node, uint64_t order, bool cancel);
+  void Follow(const NodeStatus& node);
+  void EndIfItLasts(Status obstacle);
+
+  Context& context_;
+  const std::string node_;
+  const bool cancel_;
+  const DrainOptions options_;
+  const CallPtr<Status> call_;
+
+  uint64_t order_ = 0;
+  bool begins_drain_ = false;          // The node was not draining when it was last told.
+  std::optional<uint64_t> withdrawn_;  // An earlier order of this call, which is to be undone.
+  std::optional<NodeStatus> obeyed_;   // The first report that showed the order.
+  Time first_asked_ = kNever;          // The other nodes.
+  // Unlike the I/O thread's, these go to the port of a node on this host too.
+  std::optional<transfer::ConnectionPool> connections_;
+  std::vector<std::unique_ptr<transfer::NodeRequest>> questions_;
+  DrainProgress progress_;
+  Time obstructed_since_ = kNever;
+  Duration pause_ = 10ms;
+  std::unique_ptr<io::Timer> look_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::client

@@ -1,0 +1,85 @@
+#include "client/operations/read_operation.h"
+
+#include "base/limits.h"
+
+namespace rangewell::client {
+namespace {
+
+// Every object that is under way may take a turn of the loop before another call gets one.
+constexpr size_t kMaxObjectsAtOnce = 32;
+constexpr size_t kMaxPiecesAtOnce = kMaxExtentsPerRequest;
+// Most reads are over before they first look for silent nodes.
+constexpr Duration kFirstLookForSilence = 20ms;
+// A node that is overloaded or short of processors is seldom silent for this long.
+constexpr Duration kStrandedAfter = 500ms;
+
+}  // namespace
+
+void ReadOperation::Start() {
+  context_.admission.Started(ticket_, loop().Now());
+  if (objects_.empty()) return End(Status());
+  if (loop().Now() >= call_->deadline()) return End(ReadTimedOut());
+  for (const ObjectPlan& object : objects_) bytes_ += object.plan.fetched_bytes();
+  silence_timer_ = loop().NewTimer();
+  WatchForSilence(kFirstLookForSilence);
+  StartMore();
+}
+
+void ReadOperation::StartMore() {
+  std::vector<Resolver::Request> lookups;
+  while (started_ < objects_.size() && readers_.size() < kMaxObjectsAtOnce &&
+         their_pieces_ < kMaxPiecesAtOnce) {
+    size_t index = started_++;
+    their_pieces_ += objects_[index].plan.pieces().size();
+    auto reader = readers_.emplace(readers_.end());
+    ObjectReader::Options options{
+        .began = ticket_.issued,
+        .deadline = call_->deadline(),
+        .accept_expired = options_.accept_expired,
+        .fail_fast = options_.fail_fast,
+        .call_bytes = bytes_,
+        .access = call_.get(),
+        .on_stranded = [this] { Withdraw(); },
+        .done = [this, reader](const Status& status) { ObjectDone(reader, status); }};
+    if (options_.on_progress)
+      options.on_progress = [this, index](uint64_t bytes) { options_.on_progress(index, bytes); };
+    reader->emplace(context_, io_thread(), std::move(objects_[index]), std::move(options)).Start(lookups);
+  }
+  if (!lookups.empty()) context_.resolver.Resolve(std::move(lookups));
+}
+
+void ReadOperation::ObjectDone(Readers::iterator reader, const Status& status) {
+  their_pieces_ -= (*reader)->plan().pieces().size();
+  readers_.erase(reader);
+  if (!status.ok()) Fail(status);
+  if (status_.ok()) StartMore();
+  if (readers_.empty()) End(status_);
+}
+
+void ReadOperation::Fail(const Status& why) {
+  if (!status_.ok()) return;
+  status_ = why;
+  for (auto& reader : readers_) reader->Stop(why);
+}
+
+// A silent node counts as down only after seconds, and a read that waits for its turn there makes no lookup.
+void ReadOperation::WatchForSilence(Duration pause) {
+  const Duration patience = std::min(kStrandedAfter, (call_->deadline() - ticket_.issued) / 2);
+  silence_timer_->Set(loop().Now() + std::min(pause, patience), [this, patience] {
+    Duration longest{};
+    for (const auto& reader : readers_) longest = std::max(longest, reader->Silence());
+    longest >= patience ? Withdraw() : WatchForSilence(std::max(patience - longest, patience / 4));
+  });
+}
+
+void ReadOperation::Withdraw() {
+  if (!std::exchange(withdrawn_, true)) context_.admission.Withdraw(ticket_, loop().Now());
+}
+
+void ReadOperation::End(Status status) {
+  const bool served = status.code() != Code::kTimeout && status.code() != Code::kBusy;
+  if (!withdrawn_) context_.admission.Finished(ticket_, served, loop().Now());
+  Finish(*call_, std::move(status));
+}
+
+}  // namespace rangewell::client

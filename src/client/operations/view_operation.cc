@@ -1,0 +1,125 @@
+#include "client/operations/view_operation.h"
+
+#include <fmt/format.h>
+
+#include "wire/fields.h"
+
+namespace rangewell::client {
+
+Result<std::vector<Extent>> PlanView(const std::vector<Range>& ranges) {
+  std::vector<Extent> extents;
+  uint64_t runs = 0;
+  for (const Range& range : ranges) {
+    if (range.length == 0) continue;
+    if (range.count > kMaxExtentsPerRequest - runs ||
+        std::max({range.offset, range.length, range.count > 1 ? range.stride : 0}) > kMaxObjectBytes) {
+      return Status(Code::kInvalid, fmt::format("a view has at most {} ranges, all inside its object",
+                                                kMaxExtentsPerRequest));
+    }
+    runs += range.count;
+    for (uint64_t run = 0; run < range.count; ++run) {
+      const uint64_t offset = range.offset + run * range.stride;
+      if (extents.empty() || offset > extents.back().end()) {
+        extents.push_back({offset, range.length});
+      } else if (offset == extents.back().end()) {
+        extents.back().length += range.length;
+      } else {
+        return Status(Code::kInvalid, "the ranges of a view must ascend, and must not overlap");
+      }
+    }
+  }
+  if (extents.empty()) return Status(Code::kInvalid, "a view needs at least one byte");
+  return extents;
+}
+
+ViewOperation::ViewOperation(Context& context, std::string key, std::vector<Extent> extents,
+                             ViewOptions options, Time began, CallPtr<Result<View>> call)
+    : context_(context),
+      key_(std::move(key)),
+      extents_(std::move(extents)),
+      options_(options),
+      began_(began),
+      call_(std::move(call)) {}
+
+void ViewOperation::Start() {
+  if (!context_.local_nodes)
+    return End({Code::kUnavailable, "this client does not share memory: read the object instead"});
+  if (context_.views.full())
+    return End(
+        {Code::kBusy, fmt::format("this client has {} views open: release some", OpenViews::kMaxViews)});
+  PlacementPtr cached = context_.resolver.Cached(key_, began_);
+  cached ? Resolved(std::move(cached), /*fresh=*/false) : Resolve();
+}
+
+void ViewOperation::Resolve() {
+  auto done = lifetime_.Guard([this](Result<PlacementPtr> placement) {
+    placement.ok() ? Resolved(std::move(*placement), /*fresh=*/true) : End(placement.status());
+  });
+  context_.resolver.Resolve({{.key = key_,
+                              .began = began_,
+                              .deadline = began_ + options_.timeout,
+                              .fresh = true,
+                              .reply_on = &loop(),
+                              .done = std::move(done),
+                              .fail_fast = options_.fail_fast}});
+}
+
+void ViewOperation::Resolved(PlacementPtr placement, bool fresh) {
+  Status unsuitable;
+  if (options_.version && placement->version != *options_.version) {
+    unsuitable = {Code::kMiss, "the version asked for has been replaced"};
+  } else if (extents_.back().end() > placement->manifest->size()) {
+    unsuitable = {Code::kInvalid,
+                  fmt::format("a range ends at byte {}, past the end of the object, which has {}",
+                              extents_.back().end(), placement->manifest->size())};
+  }
+  if (!unsuitable.ok()) {
+    if (!fresh) return Resolve();
+    if (placement->latest) return End(std::move(unsuitable));
+    pause_ = loop().NewTimer();  // A standby may be behind.
+    return pause_->Set(loop().Now() + backoff_.Next(loop()), [this] { Resolve(); });
+  }
+  placement_ = std::move(placement);
+  fresh_ = fresh;
+  next_source_ = 0;
+  failure_ = {Code::kUnavailable, "no node on this host holds the object: read it instead"};
+  AskNextHolder();
+}
+
+void ViewOperation::AskNextHolder() {
+  while (next_source_ < placement_->sources.size()) {
+    const Source& source = placement_->sources[next_source_++];
+    if (!source.nearby || source.relay) continue;
+    context_.tallies.Add(&Counters::requests);
+    fetch_ = std::make_unique<transfer::ViewFetch>(
+        io_thread().connections(),
+        transfer::ViewRequest{source.address, placement_->version, placement_->manifest, extents_,
+                              context_.views.viewer(), began_ + options_.timeout, options_.accept_expired},
+        [this, node = source.address](Result<View> view) { Fetched(node, std::move(view)); });
+    return;
+  }
+  if (!fresh_ && !placement_->IsRecent(began_)) return Resolve();
+  // Only a meta server can say that an object is gone.
+  if (failure_.code() != Code::kMiss) return End(failure_);
+  if (!fresh_) return Resolve();
+  End({Code::kUnavailable, "the node on this host no longer holds the object: read it instead"});
+}
+
+void ViewOperation::Fetched(const std::string& node, Result<View> view) {
+  if (view.ok()) {
+    context_.tallies.Add(&Counters::views);
+    for (const View::Span& span : view->spans)
+      context_.tallies.Add(&Counters::bytes_received, span.bytes.size());
+    view->pin = context_.views.Keep(loop(), std::move(fetch_));
+    return Finish(*call_, std::move(view));
+  }
+  failure_ = view.status();
+  if (failure_.code() == Code::kCorrupt) {
+    context_.tallies.Add(&Counters::failed_checks);
+    io_thread().connections().Tell(node, wire::RecheckMessage(placement_->version, fetch_->failed_part()));
+    failure_ = {Code::kUnavailable, failure_.message() + ": read the object instead"};
+  }
+  AskNextHolder();
+}
+
+}  // namespace rangewell::client

@@ -1,0 +1,101 @@
+#include "client/runtime/admission.h"
+
+#include <algorithm>
+
+#include "base/limits.h"
+
+namespace rangewell::client {
+namespace {
+
+constexpr uint64_t kCostOfAsking = 32 * kKiB;  // A request takes about as long as this many bytes do.
+// Waits scatter widely, so a read is refused if its expected wait is half its timeout.
+constexpr double kTimeoutsPerWait = 2;
+// The typical wait rises by at most this factor with each read, and falls by it.
+constexpr double kStepOfTypicalWait = 1.5;
+constexpr Duration kMinTypicalWait = 100us;
+// When processors are short, every queue costs processor time and delays the timers that end calls at their
+// deadlines. So the client then refuses sooner. While it goes on refusing it keeps a very short queue, and
+// counts a smaller lag as a shortage, since its refusals are what keeps the lag down.
+struct Caution {
+  double timeouts_per_lag;
+  double timeouts_per_wait;
+};
+constexpr Caution kOnShortage{.timeouts_per_lag = 160, .timeouts_per_wait = 5};
+constexpr Caution kWhileRefusing{.timeouts_per_lag = 400, .timeouts_per_wait = 10};
+// A lasting overload of any kind gets the short queue too, which serves as many reads, and each of them
+// sooner. A burst on a link that is merely busy does not have this many refused.
+constexpr double kShareRefusedInOverload = 0.25;
+constexpr double kWeightOfOneCall = 1.0 / 64;
+// No refusal makes a call faster than it is with no queue. A limit below that would go on refusing for ever,
+// after the overload had ended. When threads lag badly, even a lone call is in a queue, for a processor.
+constexpr double kRoomAboveUnqueued = 1.25;
+
+Duration StepTowards(Duration typical, Duration sample) {
+  const double from = Seconds(std::max(typical, kMinTypicalWait));
+  return std::clamp(sample, FromSeconds(from / kStepOfTypicalWait), FromSeconds(from * kStepOfTypicalWait));
+}
+
+}  // namespace
+
+void Admission::Advance(Time now) {
+  const Duration passed = std::max(now, advanced_) - advanced_;
+  advanced_ += passed;
+  if (reads_ > 0) recent_seconds_ += Seconds(passed);
+}
+
+Duration Admission::ExpectedWait(uint64_t cost) const {
+  // A small read passes large ones, so it does not wait for all their bytes.
+  const auto ahead = static_cast<double>(std::min(costs_, reads_ * cost));
+  return FromSeconds(std::min(ahead * recent_seconds_ / std::max(recent_costs_, 1.0), Seconds(24h)));
+}
+
+std::optional<Admission::Ticket> Admission::Admit(uint64_t bytes, Duration timeout, Time now) {
+  const uint64_t cost = std::min(bytes, kMaxObjectBytes) + kCostOfAsking;
+  const std::lock_guard lock(mutex_);
+  const bool refusing = now < refused_ + timeout && timeout <= 2 * refused_timeout_;
+  const Caution& caution = refusing ? kWhileRefusing : kOnShortage;
+  const bool shortage = caution.timeouts_per_lag * Seconds(typical_lag_) > Seconds(timeout);
+  const bool cautious = shortage || (refusing && share_refused_ > kShareRefusedInOverload);
+  const double limit = Seconds(timeout) / (cautious ? caution.timeouts_per_wait : kTimeoutsPerWait);
+  const bool starved = kOnShortage.timeouts_per_lag * Seconds(typical_lag_) > Seconds(timeout);
+  const Duration longest_wait =
+      FromSeconds(starved ? limit : std::max(limit, kRoomAboveUnqueued * Seconds(unqueued_wait_)));
+  share_refused_ *= 1 - kWeightOfOneCall;
+  Advance(now);
+  // The prediction is believed only if the reads that have just finished bear it out.
+  if (reads_ >= kAlwaysAdmitted && typical_wait_ > longest_wait / 2 && ExpectedWait(cost) > longest_wait) {
+    share_refused_ += kWeightOfOneCall;
+    refused_ = now;
+    refused_timeout_ = timeout;
+    return std::nullopt;
+  }
+  ++reads_;
+  costs_ += cost;
+  return Ticket{.issued = now, .cost = cost, .unqueued = reads_ <= kAlwaysAdmitted};
+}
+
+void Admission::Started(const Ticket& ticket, Time now) {
+  typical_lag_ = StepTowards(typical_lag_, now - ticket.issued);
+}
+
+void Admission::Finished(const Ticket& ticket, bool served, Time now) {
+  const std::lock_guard lock(mutex_);
+  Advance(now);
+  // The rate is that of the last few times through the queue.
+  const double kept = 1 - 1 / (4 * static_cast<double>(reads_ + 1));
+  recent_seconds_ *= kept;
+  recent_costs_ = recent_costs_ * kept + (served ? static_cast<double>(ticket.cost) : 0);
+  typical_wait_ = StepTowards(typical_wait_, now - ticket.issued);
+  if (served && ticket.unqueued) unqueued_wait_ = StepTowards(unqueued_wait_, now - ticket.issued);
+  --reads_;
+  costs_ -= ticket.cost;
+}
+
+void Admission::Withdraw(const Ticket& ticket, Time now) {
+  const std::lock_guard lock(mutex_);
+  Advance(now);
+  --reads_;
+  costs_ -= ticket.cost;
+}
+
+}  // namespace rangewell::client

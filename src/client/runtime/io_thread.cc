@@ -1,0 +1,76 @@
+#include "client/runtime/io_thread.h"
+
+namespace rangewell::client {
+namespace {
+
+constexpr size_t kMaxIdleConnections = 768;
+constexpr int kMaxLoad = 16384;
+
+}  // namespace
+
+void Operation::Finish() {
+  const std::shared_ptr<Call> call = call_;
+  {
+    std::unique_ptr<Operation> self;  // Goes after the lock is released.
+    std::lock_guard lock(io_thread_->mutex_);
+    self = std::move(io_thread_->operations_.extract(id_).mapped());
+    --io_thread_->load_;
+  }
+  if (call) call->Revoke();
+}
+
+IoThread::IoThread(io::Loop& loop, access::CredentialsPtr credentials, transfer::LocalNodes* local_nodes)
+    : connections_(loop, std::move(credentials), kMaxIdleConnections, local_nodes) {}
+
+bool IoThread::full() const { return load_ >= kMaxLoad; }
+
+void IoThread::Launch(std::unique_ptr<Operation> operation, std::shared_ptr<Call> call) {
+  Operation& launched = *operation;
+  launched.call_ = std::move(call);
+  launched.io_thread_ = this;
+  launched.id_ = ++last_id_;
+  bool room = ++load_ <= kMaxLoad;
+  {
+    std::lock_guard lock(mutex_);
+    operations_.emplace(launched.id_, std::move(operation));
+  }
+  loop().Post([&launched, room] {
+    if (!room) return launched.End({Code::kBusy, "this client has too many calls in flight"});
+    if (launched.call_) {
+      launched.deadline_ = launched.loop().NewTimer();
+      launched.deadline_->Set(launched.call_->deadline(), [&launched] {
+        launched.call_->Revoke();
+        launched.Abandon();
+      });
+    }
+    launched.Start();
+  });
+}
+
+uint64_t IoThread::StartFetch(transfer::FetchRequest request, io::Loop& home,
+                              std::function<void(transfer::FetchResult)> done) {
+  const uint64_t id = ++last_id_;
+  ++load_;
+  auto finished = [this, id, &home, done = std::move(done)](transfer::FetchResult result) {
+    fetches_.erase(id);
+    --load_;
+    home.Post([done, result = std::move(result)] { done(result); });
+  };
+  loop().Post([this, id, request = std::move(request), finished = std::move(finished)]() mutable {
+    fetches_[id] = std::make_unique<transfer::Fetch>(connections_, std::move(request), std::move(finished));
+  });
+  return id;
+}
+
+void IoThread::CancelFetch(uint64_t id) {
+  loop().Post([this, id] {
+    if (auto found = fetches_.find(id); found != fetches_.end()) found->second->Cancel();
+  });
+}
+
+void IoThread::EndOperations() {
+  while (!operations_.empty())
+    operations_.begin()->second->End({Code::kUnavailable, "the client was closed"});
+}
+
+}  // namespace rangewell::client

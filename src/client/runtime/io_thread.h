@@ -1,0 +1,83 @@
+// One of a client's loops, with the calls and transfers that run on it.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "client/runtime/call.h"
+#include "rangewell/status.h"
+#include "transfer/jobs/download.h"
+
+namespace rangewell::client {
+
+class IoThread;
+
+// The work for one call of the public API. It is made on the caller's thread, and lives on an I/O thread from
+// Start.
+class Operation {
+ public:
+  virtual ~Operation() = default;
+  virtual void Start() = 0;
+  // Ends the call with `status` at once. No fetch of its is running.
+  virtual void End(Status status) = 0;
+  // The deadline has ended its call, so it is to stop and tidy up.
+  virtual void Abandon() { End({Code::kTimeout, ""}); }
+
+ protected:
+  IoThread& io_thread() const { return *io_thread_; }
+  io::Loop& loop() const;
+
+  // Destroys the operation, and ends its call with the answer that the call holds, or with `answer`.
+  void Finish();
+  template <typename T>
+  void Finish(CallFor<T>& call, std::type_identity_t<T> answer) {
+    call.Set(std::move(answer));
+    Finish();
+  }
+
+ private:
+  friend class IoThread;
+
+  std::shared_ptr<Call> call_;  // Null if it only helps another operation.
+  std::unique_ptr<io::Timer> deadline_;
+  IoThread* io_thread_ = nullptr;
+  uint64_t id_ = 0;
+};
+
+class IoThread final : public transfer::FetchThread {
+ public:
+  IoThread(io::Loop& loop, access::CredentialsPtr credentials, transfer::LocalNodes* local_nodes);
+
+  io::Loop& loop() const { return connections_.loop(); }
+  transfer::ConnectionPool& connections() { return connections_; }
+
+  // These may be used from any thread.
+  void Launch(std::unique_ptr<Operation> operation, std::shared_ptr<Call> call = nullptr);
+  bool full() const;
+  // Its operations, and the transfers that it runs for other I/O threads'.
+  int load() const { return load_; }
+  uint64_t StartFetch(transfer::FetchRequest request, io::Loop& home,
+                      std::function<void(transfer::FetchResult)> done) override;
+  void CancelFetch(uint64_t id) override;
+
+  // For shutting down, with the loops stopped. The first is done on every I/O thread before the second on
+  // any.
+  void DropFetches() { fetches_.clear(); }
+  void EndOperations();
+
+ private:
+  friend class Operation;
+
+  transfer::ConnectionPool connections_;
+  std::atomic<uint64_t> last_id_ = 0;
+  std::atomic<int> load_ = 0;
+  std::map<uint64_t, std::unique_ptr<transfer::Fetch>> fetches_;
+  std::mutex mutex_;
+  std::map<uint64_t, std::unique_ptr<Operation>> operations_;
+};
+
+inline io::Loop& Operation::loop() const { return io_thread_->loop(); }
+
+}  // namespace rangewell::client

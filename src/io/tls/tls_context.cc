@@ -1,0 +1,114 @@
+#include "io/tls/tls_context.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include "base/check.h"
+
+namespace rangewell::io {
+namespace {
+
+Status Unusable(std::string_view what, const std::string& path) {
+  return {Code::kInvalid, fmt::format("cannot use '{}' as the TLS {}: {}", path, what, TakeOpenSslError())};
+}
+
+// OpenSSL parses a certificate's extensions when a handshake first needs them, and publishes the result to
+// other threads in a way that ThreadSanitizer cannot see. Done now, it leaves nothing for them to share but
+// constants.
+void ParseExtensions(X509_STORE* authorities) {
+  STACK_OF(X509)* all = X509_STORE_get1_all_certs(authorities);
+  for (int i = 0; i < sk_X509_num(all); ++i) X509_check_purpose(sk_X509_value(all, i), -1, 0);
+  sk_X509_pop_free(all, X509_free);
+}
+
+}  // namespace
+
+TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+  SSL_CTX* context = native();
+  RW_CHECK(context != nullptr);
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context,
+                           "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  // Whatever openssl.cnf says. A stranger's hello that asked for a large finite field would cost 140 ms.
+  RW_CHECK(SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1);
+  SSL_CTX_set_num_tickets(context, 0);  // Connections are kept, not resumed.
+  // Most of a process's connections are idle at any moment. The chain is sent just as the file has it.
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  // An encrypted key fails, instead of asking for its password on a terminal that nobody watches.
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });
+}
+
+Result<TlsContext::Ptr> TlsContext::Load(const TlsFiles& files) {
+  if (files.authority.empty() || files.certificate.empty() != files.key.empty()) {
+    return Status(Code::kInvalid, "TLS needs an authority's certificate, and a certificate needs its key");
+  }
+  Ptr loaded(new TlsContext);
+  SSL_CTX* context = loaded->native();
+  ERR_clear_error();
+  if (SSL_CTX_load_verify_file(context, files.authority.c_str()) != 1) {
+    return Unusable("authority", files.authority);
+  }
+  ParseExtensions(SSL_CTX_get_cert_store(context));
+  if (files.certificate.empty()) return loaded;
+  if (SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) != 1) {
+    return Unusable("certificate", files.certificate);
+  }
+  if (SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return Unusable("key", files.key);
+  }
+  return loaded;
+}
+
+Status TlsContext::CheckOwnCertificate(const std::string& host) const {
+  X509* const own = SSL_CTX_get0_certificate(native());
+  if (own == nullptr) return {};
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(native(), &chain);
+  const std::unique_ptr<X509_STORE_CTX, void (*)(X509_STORE_CTX*)> check(X509_STORE_CTX_new(),
+                                                                         X509_STORE_CTX_free);
+  RW_CHECK(check && X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(native()), own, chain) == 1);
+  X509_VERIFY_PARAM* const expected = X509_STORE_CTX_get0_param(check.get());
+  if (!host.empty()) {
+    X509_VERIFY_PARAM_set_purpose(expected, X509_PURPOSE_SSL_SERVER);
+    if (X509_VERIFY_PARAM_set1_ip_asc(expected, host.c_str()) != 1)
+      X509_VERIFY_PARAM_set1_host(expected, host.c_str(), 0);
+  }
+  const bool accepted = X509_verify_cert(check.get()) == 1;
+  ERR_clear_error();
+  if (accepted) return {};
+  return {Code::kInvalid,
+          fmt::format("peers would refuse the TLS certificate{}: {}", host.empty() ? "" : " for " + host,
+                      X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())))};
+}
+
+bool TlsContext::HasCertificateOf(const TlsContext& other) const {
+  const auto signature = [](const TlsContext& of) {
+    const ASN1_BIT_STRING* bits = nullptr;
+    if (const X509* own = SSL_CTX_get0_certificate(of.native())) X509_get0_signature(&bits, nullptr, own);
+    return bits;
+  };
+  const ASN1_BIT_STRING *ours = signature(*this), *theirs = signature(other);
+  return ours != nullptr && theirs != nullptr && ASN1_STRING_cmp(ours, theirs) == 0;
+}
+
+void ExpectHost(SSL* session, const std::string& host) {
+  SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) == 1) return;
+  // With no name to compare, OpenSSL would accept any certificate of the authority's.
+  if (host.empty() || SSL_set1_host(session, host.c_str()) != 1)
+    return SSL_set_verify(session, SSL_VERIFY_PEER, [](int, X509_STORE_CTX*) { return 0; });
+  SSL_set_tlsext_host_name(session, host.c_str());
+}
+
+std::string TakeOpenSslError() {
+  const unsigned long first = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(first)) return std::generic_category().message(ERR_GET_REASON(first));
+  const char* reason = ERR_reason_error_string(first);
+  return reason != nullptr ? reason : "OpenSSL gives no reason";
+}
+
+}  // namespace rangewell::io

@@ -1,0 +1,105 @@
+#include "ledger/etcd/etcd.h"
+
+#include <boost/asio/co_spawn.hpp>
+
+#include "base/values.h"
+#include "ledger/etcd/etcd_space.h"
+#include "ledger/etcd/etcd_vetting.h"
+#include "ledger/worker.h"
+
+namespace rangewell::ledger {
+namespace {
+
+namespace asio = boost::asio;
+
+// However slow etcd has been, beats must leave a frozen member while their server is still confirmed.
+constexpr Duration kLongestUrgentWait = 200ms;
+constexpr Duration kLongestBulkWait = 500ms;
+// A restore keeps the revision, and may keep the cluster's id, but it begins the Raft log afresh.
+constexpr uint64_t kEntriesInANewLog = 64;
+
+class Etcd final : public Backend {
+ public:
+  Etcd(const std::vector<etcd::Address>& members, Duration compaction_period)
+      : urgent_(members, kLongestUrgentWait),
+        bulk_(members, kLongestBulkWait),
+        space_(bulk_.worker.context(), bulk_.cluster, members, compaction_period),
+        vetting_(bulk_.worker.context(), members),
+        members_(members) {}
+  ~Etcd() override { bulk_.worker.Stop(); }
+
+  void Apply(Transaction transaction, Deadline deadline, std::function<void(Commit)> done) override {
+    IoThread& io_thread = transaction.urgent ? urgent_ : bulk_;
+    io_thread.Call(etcd::TransactionRequest(transaction), deadline, [done](std::optional<etcd::Reply> reply) {
+      if (!reply || reply->too_large) return done({.too_large = reply.has_value()});
+      done({reply->succeeded ? Outcome::kCommitted : Outcome::kRefused, reply->page.revision});
+    });
+  }
+
+  void Read(Scan scan, Deadline deadline, std::function<void(std::optional<Page>)> done) override {
+    IoThread& io_thread = scan.urgent ? urgent_ : bulk_;
+    io_thread.Call(etcd::ScanRequest(scan), deadline, [=, &io_thread](std::optional<etcd::Reply> reply) {
+      if (!reply || !scan.with_age) return done(reply ? std::optional(std::move(reply->page)) : std::nullopt);
+      io_thread.Call(etcd::StatusRequest(), deadline,
+                     [done, page = std::move(reply->page)](std::optional<etcd::Reply> status) mutable {
+                       page.new_log = status && status->log_entries < kEntriesInANewLog;
+                       done(status ? std::optional(std::move(page)) : std::nullopt);
+                     });
+    });
+  }
+
+  Space space() const override { return space_.space(); }
+  std::vector<std::string> addresses() const override {
+    std::vector<std::string> listed;
+    for (const etcd::Address& member : members_) listed.push_back(member.name.WithPort());
+    return listed;
+  }
+  std::vector<std::string> vetted_addresses() const override {
+    std::vector<std::string> believed;
+    for (const etcd::Address& member : members_) {
+      if (!member.standing || member.standing->borne_out) believed.push_back(member.name.WithPort());
+    }
+    return believed;
+  }
+
+ private:
+  struct IoThread {
+    IoThread(const std::vector<etcd::Address>& members, Duration longest_usual_wait)
+        : cluster(worker.context(), members, longest_usual_wait) {}
+    ~IoThread() { worker.Stop(); }
+
+    void Call(etcd::Request request, Deadline deadline,
+              std::function<void(std::optional<etcd::Reply>)> done) {
+      asio::co_spawn(worker.context(), cluster.Call(std::move(request), deadline),
+                     [done = std::move(done)](const std::exception_ptr&, std::optional<etcd::Reply> reply) {
+                       done(std::move(reply));
+                     });
+    }
+
+    Worker worker;
+    etcd::Cluster cluster;
+  };
+
+  IoThread urgent_;
+  IoThread bulk_;
+  etcd::SpaceKeeper space_;
+  etcd::Vetting vetting_;
+  const std::vector<etcd::Address> members_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Backend>> OpenEtcd(const EtcdOptions& options) {
+  std::vector<etcd::Address> members;
+  for (const std::string& member : options.members) {
+    const Result<HostAndPort> parsed = ParseAddress(member);
+    if (!parsed.ok()) return parsed.status();
+    etcd::Address& address = members.emplace_back(etcd::Address{{parsed->host, parsed->port}});
+    address.credentials = options.credentials;
+    if (options.members.size() > 1) address.standing = std::make_shared<etcd::Standing>();
+  }
+  if (members.empty()) return Status(Code::kInvalid, "an etcd ledger needs at least one HOST:PORT");
+  return std::unique_ptr<Backend>(std::make_unique<Etcd>(members, options.compaction_period));
+}
+
+}  // namespace rangewell::ledger

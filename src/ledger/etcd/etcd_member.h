@@ -1,0 +1,64 @@
+// HTTP to one etcd member, over connections that are kept alive. Used on one thread.
+#pragma once
+
+#include <atomic>
+#include <boost/asio/awaitable.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <list>
+#include <optional>
+#include <string>
+
+#include "access/credentials.h"
+#include "ledger/backend.h"
+#include "ledger/etcd/etcd_json.h"
+#include "ledger/etcd/host_name.h"
+
+namespace rangewell::ledger::etcd {
+
+// What Vetting has found out about a member. Several threads read it.
+struct Standing {
+  std::atomic<uint64_t> cluster = 0;  // The id that its answers must carry, once that is known.
+  std::atomic<bool> shunned = false;
+  std::atomic<bool> borne_out = false;  // It has answered with that id, and is not shunned.
+};
+
+struct Address {
+  HostName name;
+  access::CredentialsPtr credentials = nullptr;
+  std::shared_ptr<Standing> standing = nullptr;  // Null if whatever it says is believed.
+};
+
+struct Exchange {
+  std::optional<Reply> reply;
+  bool sent = false;  // The member may have received the request.
+  std::string error;  // Why there is no reply.
+};
+
+class Member {
+ public:
+  explicit Member(Address address) : address_(std::move(address)) {}
+
+  // Calls made at the same time get a connection each.
+  boost::asio::awaitable<Exchange> Call(const Request& request, Deadline deadline);
+
+  // Ends the calls under way, without a reply.
+  void HangUp();
+
+  bool vetted() const { return !address_.standing || address_.standing->cluster != 0; }
+  std::string name() const { return address_.name.WithPort(); }
+
+ private:
+  struct Connection : boost::beast::tcp_stream {
+    using boost::beast::tcp_stream::tcp_stream;
+    std::optional<boost::asio::ssl::stream<boost::beast::tcp_stream&>> tls;
+  };
+
+  boost::asio::awaitable<void> Connect(Connection& connection, Deadline deadline);
+
+  Address address_;
+  std::list<Connection> idle_;
+  std::list<Connection> busy_;
+};
+
+}  // namespace rangewell::ledger::etcd

@@ -1,0 +1,276 @@
+#include "meta/index/catalog.h"
+
+#include "base/check.h"
+#include "base/ids.h"
+#include "wire/fields.h"
+
+namespace rangewell::meta {
+
+namespace {
+
+constexpr Duration kSurveyGoodFor = 20ms;  // It takes a pass over the nodes.
+
+}  // namespace
+
+// Whatever an earlier tenure was doing with the entry is over.
+Entry* Catalog::Current(Entry* entry) {
+  if (entry == nullptr) return nullptr;
+  if (std::exchange(entry->term, tenure_.term()) != tenure_.term()) {
+    entry->described &= std::exchange(entry->phase, Entry::kLive) == Entry::kLive;
+    entry->inherited = true;
+    entry->manifest_asked = false;
+    entry->review_at = kNever;
+    entry->repair_ticket.reset();
+    for (Copy& copy : entry->copies) copy.drop_sent = copy.vacating = copy.opening = false;
+  }
+  DropUnlisted(*entry);
+  return entry;
+}
+
+Entry* Catalog::Next(const std::optional<std::string>& key) { return Current(index().Next(key)); }
+
+Entry* Catalog::Find(std::string_view key) { return Current(index().Find(key)); }
+
+Entry* Catalog::Find(std::string_view key, const Version& version) {
+  Entry* entry = Find(key);
+  return entry != nullptr && entry->version == version ? entry : nullptr;
+}
+
+Entry* Catalog::Find(std::string_view key, uint64_t serial) {
+  Entry* entry = Find(key);
+  return entry != nullptr && entry->serial == serial ? entry : nullptr;
+}
+
+Entry& Catalog::Begin(const std::string& key, const Version& version) {
+  decltype(Entry::copies) away;
+  if (Entry* earlier = Find(key)) {
+    for (const Copy& copy : earlier->copies) {
+      if (copy.state == Copy::kGone) continue;
+      if (!attached(copy.node)) away.push_back({copy.node, Copy::kAway});
+      if (copy.state != Copy::kAway && services_.roster[copy.node].up() && earlier->version != version)
+        Order(copy.node, OrderFor(wire::Order::DROP, key, earlier->version), {});
+    }
+    Erase(*earlier);
+  }
+  Entry& entry = index().Add(key);
+  entry.version = version;
+  entry.term = tenure_.term();
+  entry.copies = std::move(away);
+  return entry;
+}
+
+void Catalog::Erase(Entry& entry) {
+  ++services_.stats.retirements;
+  services_.feed.Changed(shard(), entry.key, /*urgent=*/false);
+  index().Erase(entry);
+}
+
+void Catalog::Set(Entry& entry, NodeId node, Copy::State state) {
+  Copy& copy = entry.AddCopyOn(node);
+  const Copy::State before = std::exchange(copy.state, state);
+  copy.drop_sent = false;
+  if (state != Copy::kRelay) copy.depth = 0;
+  if (state != Copy::kAway) copy.attachment = tenure_.attachments()[node].serial;
+  if (before == state) return;
+
+  // The standby names a node from when its copy is ordered. If it names one too many, a reader tries another.
+  services_.feed.Changed(shard(), entry.key, /*urgent=*/state == Copy::kHeld && before != Copy::kOrdered);
+  if (before == Copy::kHeld || state == Copy::kHeld) copy.role = Copy::kKeeps;
+  if (state == Copy::kHeld) copy.failed = copy.reported_gone = false;
+}
+
+bool Catalog::TakesPuts(NodeId node) const {
+  const Attachment& attachment = tenure_.attachments()[node];
+  return attached(node) ||
+         (attachment.state == Attachment::kListing && attachment.leased && index().Knows(node));
+}
+
+bool Catalog::IsUnlisted(const Copy& copy) const {
+  const Attachment& attachment = tenure_.attachments()[copy.node];
+  if (attachment.state == Attachment::kSynced) return copy.attachment != attachment.serial;
+  const Views::Place place = tenure_.views().PlaceOf(copy.node);
+  // A node whose lease has run out drops its relays, and a stranger drops everything.
+  return place == Views::kStranger ||
+         (place == Views::kAbsent &&
+          (copy.state == Copy::kRelay || (copy.state == Copy::kAway && !index().Knows(copy.node))));
+}
+
+void Catalog::DropUnlisted(Entry& entry) {
+  for (const Copy& copy : entry.copies) {
+    if (copy.state != Copy::kGone && IsUnlisted(copy)) Set(entry, copy.node, Copy::kGone);
+  }
+}
+
+// The standby must cease to know them before it loses any of their entries.
+void Catalog::ForgetAbsentNodes(const io::Callback& done) {
+  const auto absent = [this](NodeId node) { return tenure_.views().PlaceOf(node) == Views::kAbsent; };
+  for (const NodeInfo& node : services_.roster.nodes()) {
+    if (!absent(node.id) || !index().Knows(node.id)) continue;
+    services_.feed.NoteKnown(shard(), node.id, false);
+    services_.feed.WhenMirrored(shard(), lifetime_.Guard([this, absent, done, id = node.id] {
+      if (!absent(id)) return;
+      index().SetKnown(id, false);
+      services_.feed.NoteKnown(shard(), id, false);  // Another standby may have begun a copy meanwhile.
+      NoteAttachmentChanged();
+      done();
+    }));
+  }
+}
+
+// Nodes evict what they store, which bounds the manifests that are in proportion to a replica. Any other is
+// charged to its namespace: one whose replica no node has confirmed, or one that is mostly attributes.
+void Catalog::KeepManifest(Entry& entry, Manifest::Ptr manifest) {
+  const uint64_t backed = kKiB + (entry.Count(Copy::kHeld) > 0 ? entry.size / 256 : 0);
+  const uint64_t bytes = manifest ? manifest->bytes().size() : 0;
+  entry.manifest_charge = {services_.unbacked_manifests, MarkOf(entry.version)};
+  entry.manifest = bytes <= backed || entry.manifest_charge.Grow(bytes) ? std::move(manifest) : nullptr;
+}
+
+Catalog::Standing Catalog::StandingOf(const Entry& entry) const {
+  if (entry.phase == Entry::kRetiring) return entry.was_lost ? Standing::kLost : Standing::kUnknown;
+  if (entry.Count(Copy::kHeld) > 0) return Standing::kReadable;
+  return entry.Count(Copy::kOrdered) > 0 || UnheardOf(&entry).awaited ? Standing::kUnknown : Standing::kLost;
+}
+
+// An absent node has been silent for a lease already. But it may be back, and still looking for this server.
+Time Catalog::SilentAt(const NodeInfo& node) const {
+  const Roster& roster = services_.roster;
+  if (tenure_.views().PlaceOf(node.id) == Views::kMember)
+    return std::max(roster.SilentForALeaseAt(node), taken_over() + kLeaseWait);
+  const Time hearing_since = std::min(roster.connected_since(), services_.loop.Now());
+  return node.stream > 0 ? roster.SilentForALeaseAt(node)
+                         : std::max(roster.UnheardForALeaseAt(node), hearing_since + Roster::kReconnectTime);
+}
+
+void Catalog::Count(NodeId node, Unheard& unheard) const {
+  unheard.passed_by = true;
+  unheard.leased |= tenure_.views().PlaceOf(node) == Views::kMember;
+  unheard.awaited = unheard.awaited || services_.loop.Now() < SilentAt(services_.roster[node]);
+}
+
+const Catalog::Findings& Catalog::Survey() const {
+  const Time now = services_.loop.Now();
+  const Views& views = tenure_.views();
+  if (now < survey_.good_until && survey_.places_changes == views.changes()) return survey_;
+
+  survey_ = {.good_until = now + kSurveyGoodFor, .places_changes = views.changes()};
+  Roster& roster = services_.roster;
+  const Views::Place unnamed = views.place_of_unnamed();
+  if (unnamed != Views::kStranger) {
+    const bool leased = unnamed == Views::kMember;
+    const bool may_be_cut_off = now < std::min(roster.connected_since(), now) + Roster::kReconnectTime;
+    const bool newly_silent = leased && now < taken_over() + kLeaseWait;
+    survey_.unknown = {newly_silent || may_be_cut_off || roster.StrangerHeardElsewhere(), leased, true};
+  }
+  for (const NodeInfo& node : roster.nodes()) {
+    const Views::Place place = views.PlaceOf(node.id);
+    if (attached(node.id) || std::max(place, unnamed) == Views::kStranger) continue;
+    if (!index().Knows(node.id)) Count(node.id, survey_.unknown);
+  }
+  return survey_;
+}
+
+Catalog::Unheard Catalog::UnheardOf(const Entry* entry) const {
+  Unheard unheard = Survey().unknown;
+  if (entry == nullptr) return unheard;
+  for (const Copy& copy : entry->copies) {
+    if (copy.state == Copy::kGone || attached(copy.node)) continue;
+    if (entry->phase == Entry::kPreparing && copy.state == Copy::kOrdered && TakesPuts(copy.node)) continue;
+    if (copy.state == Copy::kRelay) {
+      unheard.leased |= tenure_.views().PlaceOf(copy.node) == Views::kMember;
+    } else {
+      Count(copy.node, unheard);
+    }
+  }
+  return unheard;
+}
+
+std::optional<wire::Message> Catalog::Refusal(const Unheard& unheard) const {
+  if (const auto& servers = tenure_.views().awaited_servers(); unheard.leased && !servers.empty())
+    return wire::ResponseMessage(wire::UNAVAILABLE, wire::AdviceToForget({servers.begin(), servers.end()}));
+  if (unheard.passed_by && tenure_.tombstones().full()) {
+    return wire::ResponseMessage(
+        wire::BUSY,
+        "the ledger has no room to note the change for nodes that are away: change fewer keys a second, "
+        "raise "
+        "etcd's --quota-backend-bytes, or `rangewell forget` the nodes that are dead");
+  }
+  return std::nullopt;
+}
+
+bool Catalog::IsVouchedFor(const Entry& entry) const {
+  return std::ranges::any_of(entry.copies, [&](const Copy& copy) {
+    return copy.state == Copy::kHeld && tenure_.attachments().IsOfThisEpoch(copy.attachment);
+  });
+}
+
+std::vector<NodeInfo*> Catalog::Holders(const Entry& entry) const {
+  std::vector<NodeInfo*> holders;
+  for (bool need_up : {true, false}) {
+    for (const Copy& copy : entry.copies) {
+      NodeInfo& node = services_.roster[copy.node];
+      if (copy.state == Copy::kHeld && (node.up() || !need_up)) holders.push_back(&node);
+    }
+    if (!holders.empty()) break;
+  }
+  return holders;
+}
+
+wire::Order Catalog::OrderFor(wire::Order::Kind kind, const std::string& key, const Version& version) {
+  wire::Order order;
+  order.set_kind(kind);
+  order.set_key(key);
+  wire::SetVersion(order.mutable_version(), version);
+  return order;
+}
+
+wire::Order Catalog::OrderFor(wire::Order::Kind kind, const Entry& entry) {
+  wire::Order order = OrderFor(kind, entry.key, entry.version);
+  order.set_digest(entry.digest);
+  wire::SetOrigin(order.mutable_origin(), entry.origin);
+  order.mutable_replica_set()->Assign(entry.replica_set.begin(), entry.replica_set.end());
+  return order;
+}
+
+void Catalog::Order(NodeId node, wire::Order order, OnResponse on_response) {
+  RW_CHECK(services_.roster[node].up());
+  if (!on_response) return services_.roster.Send(services_.roster[node], std::move(order), {});
+  const Entry* subject = Find(order.key(), wire::VersionOf(order.version()));
+  auto answered = [this, key = order.key(), serial = subject != nullptr ? subject->serial : 0,
+                   on_response = std::move(on_response)](wire::Response* response) {
+    on_response(Find(key, serial), response);
+  };
+  services_.roster.Send(services_.roster[node], std::move(order), lifetime_.Guard(std::move(answered)));
+}
+
+void Catalog::Order(NodeId node, wire::Order::Kind kind, const Entry& entry, OnResponse on_response) {
+  Order(node, OrderFor(kind, entry), std::move(on_response));
+}
+
+void Catalog::OrderCopy(Entry& entry, NodeId node, Copy::State state, wire::Order order,
+                        OnResponse on_response) {
+  Set(entry, node, state);
+  auto send = [this, node, state, serial = entry.serial, attachment = entry.CopyOn(node)->attachment,
+               order = std::move(order), on_response = std::move(on_response)]() mutable {
+    Entry* noted = Find(order.key(), serial);
+    const Copy* copy = noted != nullptr && noted->phase != Entry::kRetiring ? noted->CopyOn(node) : nullptr;
+    const Attachment& now = tenure_.attachments()[node];
+    const bool wanted = copy != nullptr && copy->state == state && !copy->drop_sent &&
+                        now.serial == attachment && now.state >= Attachment::kListing;
+    wanted ? Order(node, std::move(order), std::move(on_response)) : on_response(noted, nullptr);
+  };
+  services_.feed.WhenMirrored(shard(), lifetime_.Guard(std::move(send)));
+}
+
+size_t CountDomains(const std::vector<NodeInfo*>& nodes) {
+  size_t domains = 0;
+  for (auto node = nodes.begin(); node != nodes.end(); ++node) {
+    auto beside = [&](const NodeInfo* other) {
+      return other->heartbeat.domain() == (*node)->heartbeat.domain();
+    };
+    domains += std::none_of(nodes.begin(), node, beside) ? 1 : 0;
+  }
+  return domains;
+}
+
+}  // namespace rangewell::meta

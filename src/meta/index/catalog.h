@@ -1,0 +1,113 @@
+// What a shard's owner makes of its index, and the only code that changes it.
+#pragma once
+
+#include <optional>
+
+#include "meta/ownership/tenure.h"
+
+namespace rangewell::meta {
+
+// Is used only while the shard is open.
+class Catalog {
+ public:
+  enum class Standing {
+    kReadable,
+    kUnknown,  // Not readable, but it is too soon to call it lost.
+    kLost,
+  };
+
+  // Of the nodes that may hold a key, and are not attached.
+  struct Unheard {
+    bool awaited = false;    // One has not been silent for a lease, so the key is not yet a miss.
+    bool leased = false;     // One may still serve it, so no change can take effect.
+    bool passed_by = false;  // A change needs a tombstone.
+  };
+
+  Catalog(Services& services, Tenure& tenure) : services_(services), tenure_(tenure) {}
+
+  Services& services() const { return services_; }
+  Tenure& tenure() const { return tenure_; }
+  uint32_t shard() const { return tenure_.shard(); }
+  Time taken_over() const { return tenure_.views().began(); }
+  size_t size() const { return index().size(); }
+
+  // These first apply DropUnlisted.
+  Entry* Find(std::string_view key);
+  Entry* Find(std::string_view key, const Version& version);
+  Entry* Find(std::string_view key, uint64_t serial);
+  Entry* Next(const std::optional<std::string>& key);  // As in Index.
+
+  // Begins an entry for another version. Nodes that may hold the one before it are told to drop that, and
+  // those that are not attached count as away.
+  Entry& Begin(const std::string& key, const Version& version);
+  void Erase(Entry& entry);
+
+  template <typename F>
+  void ForEach(F visit) const {
+    index().ForEach(visit);
+  }
+
+  // Every change of a copy's state goes through here, which tells the standby.
+  void Set(Entry& entry, NodeId node, Copy::State state);
+  // A copy that the node's latest inventory did not list is gone. Each entry finds that out when it is next
+  // used, so that neither an inventory nor a takeover costs a pass over all of them.
+  void DropUnlisted(Entry& entry);
+  // Frees the entries that only absent nodes may hold, at the cost of a tombstone for every change.
+  void ForgetAbsentNodes(const io::Callback& done);
+  // Caches the manifest in the entry, if there is room. Without it, readers get the manifest from a holder.
+  void KeepManifest(Entry& entry, Manifest::Ptr manifest);
+
+  Standing StandingOf(const Entry& entry) const;
+  Unheard UnheardOf(const Entry* entry) const;  // Null stands for a key that has no entry.
+  Time SilentAt(const NodeInfo& node) const;    // From when on the node holds up no miss, at the earliest.
+  // Why a change cannot begin, if waiting a moment will not help.
+  std::optional<wire::Message> Refusal(const Unheard& unheard) const;
+  // The holders that are up, or if none is, those that a client might still reach.
+  std::vector<NodeInfo*> Holders(const Entry& entry) const;
+  // Whether a node has told this very owner that it holds the version.
+  bool IsVouchedFor(const Entry& entry) const;
+
+  // A node is attached from the end of its inventory until its stream closes. Only then are all its copies
+  // known for certain.
+  bool attached(NodeId node) const { return tenure_.attachments().StateOf(node) == Attachment::kSynced; }
+  // One that has kept its lease through a warm takeover takes new keys while its inventory is under way.
+  bool TakesPuts(NodeId node) const;
+  void NoteAttachmentChanged() { survey_.good_until = kLongAgo; }
+
+  // The node is up. `on_response`, if there is one, is given the entry that the order was about, if it is
+  // still there, and the response, if one came.
+  using OnResponse = std::function<void(Entry*, wire::Response*)>;
+  void Order(NodeId node, wire::Order order, OnResponse on_response);
+  void Order(NodeId node, wire::Order::Kind kind, const Entry& entry, OnResponse on_response);
+  // For an order that makes a further copy readable. That is noted first, here and at the standby.
+  void OrderCopy(Entry& entry, NodeId node, Copy::State state, wire::Order order, OnResponse on_response);
+  static wire::Order OrderFor(wire::Order::Kind kind, const std::string& key, const Version& version);
+  static wire::Order OrderFor(wire::Order::Kind kind, const Entry& entry);
+
+ private:
+  // What holds for every key.
+  struct Findings {
+    Unheard unknown;  // Of the nodes whose inventories are unknown.
+    Time good_until = kLongAgo;
+    uint64_t places_changes = 0;
+  };
+
+  Index& index() const { return *tenure_.index(); }
+  Entry* Current(Entry* entry);
+  bool IsUnlisted(const Copy& copy) const;
+  void Count(NodeId node, Unheard& unheard) const;
+  const Findings& Survey() const;
+
+  Services& services_;
+  Tenure& tenure_;
+  mutable Findings survey_;
+  Lifetime lifetime_;
+};
+
+size_t CountDomains(const std::vector<NodeInfo*>& nodes);
+
+inline bool Confirms(const wire::Response* response) {
+  return response != nullptr && response->answer() == wire::OK;
+}
+
+}  // namespace rangewell::meta

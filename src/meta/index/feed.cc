@@ -1,0 +1,260 @@
+#include "meta/index/feed.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "wire/fields.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr Duration kHoldFor = 250ms;
+// Puts wait this long for a standby that has stalled. Doing without it then costs an entry in each log.
+constexpr Duration kPatience = 200ms;
+constexpr int kChangesPerAnswer = 2048;
+constexpr size_t kMaxQueuedChanges = size_t{1} << 22;
+
+}  // namespace
+
+void Feed::Offer(uint32_t shard, std::shared_ptr<const Index> index, uint64_t term) {
+  if (offered_[shard].index != index) Withdraw(shard);
+  offered_[shard] = {std::move(index), term};
+  for (auto& [stream, subscriber] : subscribers_) {
+    const auto found = subscriber.shards.find(shard);
+    if (found == subscriber.shards.end()) continue;
+    found->second = {.begins_after = found->second.begins_after};
+    AnswerBy(subscriber, loop_.Now());
+  }
+}
+
+void Feed::Withdraw(uint32_t shard) {
+  offered_.erase(shard);
+  for (auto& [stream, subscriber] : subscribers_) subscriber.shards.erase(shard);
+}
+
+void Feed::Sync(uint64_t stream, const wire::Sync& sync, std::function<void(wire::Message)> respond) {
+  Subscriber& subscriber = subscribers_[stream];
+  if (!subscriber.hold_timer) {
+    subscriber.hold_timer = loop_.NewTimer();
+    subscriber.patience_timer = loop_.NewTimer();
+  }
+  subscriber.member = sync.member();
+  subscriber.nodes = sync.nodes();
+  subscriber.lagging = false;
+  Subscribe(subscriber, sync);
+  Acknowledged(subscriber);
+
+  const bool copying = std::ranges::any_of(
+      subscriber.shards, [](const auto& shard) { return shard.second.progress == Progress::kCopying; });
+  subscriber.respond = std::move(respond);
+  AnswerBy(
+      subscriber,
+      loop_.Now() + (copying || subscriber.behind || subscriber.sent < subscriber.urgent ? 0s : kHoldFor));
+}
+
+void Feed::Subscribe(Subscriber& subscriber, const wire::Sync& sync) {
+  for (auto next = subscriber.shards.begin(); next != subscriber.shards.end();) {
+    const uint32_t shard = next++->first;
+    if (!std::ranges::binary_search(sync.following(), shard)) Unsubscribe(subscriber, shard);
+  }
+  // Only an answer that empties the queue completes the copies so far, so no more are begun until one has.
+  if (subscriber.behind) return;
+  const size_t queued_before = subscriber.queue.size();
+  for (uint32_t shard : sync.shards()) {
+    // The rest wait for a later call. Listing millions of keys at once would hold up this server's renewals.
+    if (subscriber.queue.size() >= queued_before + kChangesPerAnswer) return;
+    if (subscriber.shards.contains(shard)) continue;
+    if (const auto found = offered_.find(shard); found != offered_.end())
+      BeginCopy(subscriber, shard, *found->second.index);
+  }
+}
+
+void Feed::BeginCopy(Subscriber& subscriber, uint32_t shard, const Index& index) {
+  subscriber.shards[shard] = {.begins_after = subscriber.queued()};
+  subscriber.restarted.push_back(shard);
+  index.ForEach([&](const Entry& entry) { subscriber.queue.push_back({shard, entry.key}); });
+  for (const NodeInfo& node : roster_.nodes()) {
+    if (index.Knows(node.id)) subscriber.queue.push_back({.shard = shard, .node = node.id, .known = true});
+  }
+}
+
+void Feed::Unsubscribe(Subscriber& subscriber, uint32_t shard) {
+  subscriber.shards.erase(shard);
+  on_change_(shard);
+}
+
+void Feed::StreamClosed(uint64_t stream) {
+  const auto closed = subscribers_.extract(stream);
+  if (!closed) return;
+  for (const auto& [shard, subscription] : closed.mapped().shards) on_change_(shard);
+}
+
+void Feed::Acknowledged(Subscriber& subscriber) {
+  const bool awaited = std::exchange(subscriber.acknowledged, subscriber.sent) < subscriber.awaited;
+  std::vector<io::Callback> released;
+  for (auto& [shard, subscription] : subscriber.shards) {
+    if (subscription.progress == Progress::kSent) {
+      subscription.progress = Progress::kMirrored;
+      on_change_(shard);
+    }
+    if (!awaited || !subscription.waited_for) continue;
+    auto& waiting = offered_.at(shard).waiting;
+    for (; !waiting.empty() && waiting.front().first <= subscriber.acknowledged; waiting.pop_front())
+      released.push_back(std::move(waiting.front().second));
+  }
+  subscriber.patience_timer->Cancel();
+  if (subscriber.acknowledged < subscriber.awaited) BePatient(subscriber);
+  for (const io::Callback& done : released) done();
+}
+
+void Feed::BePatient(Subscriber& subscriber) {
+  if (subscriber.patience_timer->pending()) return;
+  subscriber.patience_timer->Set(loop_.Now() + kPatience, [this, &subscriber] {
+    subscriber.lagging = true;
+    for (const auto& [shard, subscription] : subscriber.shards) on_change_(shard);
+  });
+}
+
+void Feed::Hurry(Subscriber& subscriber) {
+  subscriber.urgent = subscriber.queued();
+  if (!subscriber.queue.empty()) AnswerBy(subscriber, loop_.Now());
+}
+
+void Feed::AnswerBy(Subscriber& subscriber, Time when) {
+  if (subscriber.respond) subscriber.hold_timer->Set(when, [this, &subscriber] { Answer(subscriber); });
+}
+
+void Feed::AnswerNow() {
+  for (auto& [stream, subscriber] : subscribers_) AnswerBy(subscriber, loop_.Now());
+}
+
+void Feed::Answer(Subscriber& subscriber) {
+  wire::Message message;
+  wire::Changes& changes = *message.mutable_changes();
+  for (uint32_t shard : std::exchange(subscriber.restarted, {})) changes.add_restarted(shard);
+  changes.set_first_node(static_cast<uint32_t>(subscriber.nodes_named));
+  for (; subscriber.nodes_named < roster_.nodes().size(); ++subscriber.nodes_named)
+    *changes.add_nodes() = roster_.nodes()[subscriber.nodes_named].Name();
+
+  for (; !subscriber.queue.empty() && changes.changes_size() < kChangesPerAnswer; ++subscriber.sent) {
+    const auto subscription = subscriber.shards.find(subscriber.queue.front().shard);
+    if (subscription != subscriber.shards.end() && subscriber.sent >= subscription->second.begins_after)
+      Describe(subscriber.queue.front(), *changes.add_changes());
+    subscriber.queue.pop_front();
+  }
+  subscriber.behind = !subscriber.queue.empty();
+  for (auto& [shard, subscription] : subscriber.shards) {
+    if (subscriber.behind || subscription.progress != Progress::kCopying) continue;
+    subscription.progress = Progress::kSent;
+    changes.add_whole(shard);
+    changes.add_terms(offered_.at(shard).term);
+  }
+  std::exchange(subscriber.respond, nullptr)(std::move(message));
+}
+
+void Feed::Describe(const Change& change, wire::Changes::Change& message) const {
+  message.set_shard(change.shard);
+  if (change.key.empty()) {
+    message.set_node(change.node);
+    return message.set_known(change.known);
+  }
+  message.set_key(change.key);
+  const Entry* entry = offered_.at(change.shard).index->Find(change.key);
+  if (entry == nullptr) return;
+  wire::SetVersion(message.mutable_version(), entry->version);
+  message.set_digest(entry->digest);
+  for (const Copy& copy : entry->copies) {
+    if (copy.state == Copy::kGone) continue;
+    message.add_nodes(copy.node);
+    message.mutable_states()->push_back(static_cast<char>(copy.state));
+  }
+}
+
+void Feed::Changed(uint32_t shard, const std::string& key, bool urgent) { Queue({shard, key}, urgent); }
+
+void Feed::NoteKnown(uint32_t shard, NodeId node, bool known) {
+  Queue({.shard = shard, .node = node, .known = known}, /*urgent=*/true);
+}
+
+void Feed::Queue(const Change& change, bool urgent) {
+  for (auto& [stream, subscriber] : subscribers_) {
+    const auto subscription = subscriber.shards.find(change.shard);
+    if (subscription == subscriber.shards.end()) continue;
+    if (subscriber.queue.size() >= kMaxQueuedChanges) {
+      Unsubscribe(subscriber, change.shard);  // It gets the whole shard again when it catches up.
+      continue;
+    }
+    // A key is described as it is when it is sent.
+    const bool queued = !change.key.empty() && !subscriber.queue.empty() &&
+                        subscriber.queued() > subscription->second.begins_after &&
+                        subscriber.queue.back().key == change.key;
+    if (!queued) subscriber.queue.push_back(change);
+    if (urgent || subscriber.queue.size() >= kChangesPerAnswer) Hurry(subscriber);
+  }
+}
+
+bool Feed::WaitFor(uint32_t shard, uint64_t member) {
+  for (auto& [stream, subscriber] : std::views::reverse(subscribers_)) {
+    if (subscriber.member != member) continue;
+    const auto found = subscriber.shards.find(shard);
+    if (subscriber.lagging || found == subscriber.shards.end() ||
+        found->second.progress != Progress::kMirrored)
+      return false;
+    found->second.waited_for = true;
+    offered_.at(shard).standby = stream;
+    return true;
+  }
+  return false;
+}
+
+void Feed::StopWaiting(uint32_t shard) {
+  Offered& offered = offered_.at(shard);
+  for (auto& [stream, subscriber] : subscribers_) {
+    if (const auto found = subscriber.shards.find(shard); found != subscriber.shards.end())
+      found->second.waited_for = false;
+  }
+  offered.standby = 0;
+  for (const auto& [change, done] : std::exchange(offered.waiting, {})) done();
+}
+
+bool Feed::KeepsUp(uint32_t shard) const {
+  const auto standby = subscribers_.find(offered_.at(shard).standby);
+  if (standby == subscribers_.end() || standby->second.lagging) return false;
+  const auto subscription = standby->second.shards.find(shard);
+  return subscription != standby->second.shards.end() && subscription->second.waited_for;
+}
+
+bool Feed::IsInTheWay(uint32_t shard) const {
+  const auto copies_afresh = [&](const auto& stream) {
+    const auto subscription = stream.second.shards.find(shard);
+    return subscription != stream.second.shards.end() && !subscription->second.waited_for;
+  };
+  return !KeepsUp(shard) &&
+         (!offered_.at(shard).waiting.empty() || std::ranges::any_of(subscribers_, copies_afresh));
+}
+
+void Feed::WhenMirrored(uint32_t shard, io::Callback done) {
+  Offered& offered = offered_.at(shard);
+  if (offered.standby == 0) return done();
+  const bool keeps_up = KeepsUp(shard);
+  if (!keeps_up) on_change_(shard);
+  const auto standby = subscribers_.find(offered.standby);
+  if (standby == subscribers_.end()) return void(offered.waiting.emplace_back(UINT64_MAX, std::move(done)));
+
+  Subscriber& subscriber = standby->second;
+  if (subscriber.acknowledged == subscriber.queued() && keeps_up) return done();
+  subscriber.awaited = subscriber.queued();
+  offered.waiting.emplace_back(subscriber.awaited, std::move(done));
+  Hurry(subscriber);
+  BePatient(subscriber);
+}
+
+size_t Feed::NodesOf(uint64_t member) const {
+  for (const auto& [stream, subscriber] : std::views::reverse(subscribers_)) {
+    if (subscriber.member == member) return subscriber.nodes;
+  }
+  return 0;
+}
+
+}  // namespace rangewell::meta

@@ -1,0 +1,109 @@
+// The owner's side of mirroring: it tells each standby what has changed in the shards that it stands by for.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/loop.h"
+#include "meta/index/index.h"
+
+namespace rangewell::meta {
+
+class Feed {
+ public:
+  // `on_change` is told of a shard whose standby has caught up, or has ceased to keep up.
+  Feed(io::Loop& loop, Roster& roster, std::function<void(uint32_t shard)> on_change)
+      : loop_(loop), roster_(roster), on_change_(std::move(on_change)) {}
+
+  // A standby that has this very index already goes on from where it is.
+  void Offer(uint32_t shard, std::shared_ptr<const Index> index, uint64_t term);
+  void Withdraw(uint32_t shard);
+
+  // `stream` tells the standbys' connections apart.
+  void Sync(uint64_t stream, const wire::Sync& sync, std::function<void(wire::Message)> respond);
+  void StreamClosed(uint64_t stream);
+
+  // A change that is not urgent travels with the next that is, or within a quarter of a second.
+  void Changed(uint32_t shard, const std::string& key, bool urgent);
+  void NoteKnown(uint32_t shard, NodeId node, bool known);
+
+  // Between these two, WhenMirrored waits for that member, even if it fails. False unless it has the shard.
+  bool WaitFor(uint32_t shard, uint64_t member);
+  void StopWaiting(uint32_t shard);
+  // Whether that standby has fallen behind, and either a change waits for it or it has begun another copy.
+  // Until then its mirror lacks nothing.
+  bool IsInTheWay(uint32_t shard) const;
+  // Calls `done` when the standby that is waited for, if there is one, has the changes so far.
+  void WhenMirrored(uint32_t shard, io::Callback done);
+
+  // Answers the calls that are being held. An answer shows the version of the map, so this is how an heir
+  // learns at once that a shard has become its own.
+  void AnswerNow();
+  // How many nodes that member has to serve a shard with.
+  size_t NodesOf(uint64_t member) const;
+
+ private:
+  enum class Progress { kCopying, kSent, kMirrored };
+
+  struct Subscription {
+    Progress progress = Progress::kCopying;
+    uint64_t begins_after = 0;  // Earlier changes in the queue were for an earlier one.
+    bool waited_for = false;
+  };
+  struct Change {
+    uint32_t shard = 0;
+    std::string key = {};  // If it is empty, the change is to whether the node is known.
+    NodeId node = 0;
+    bool known = false;
+  };
+  // Changes are numbered in the order in which they were queued.
+  struct Subscriber {
+    uint64_t member = 0;
+    uint32_t nodes = 0;
+    std::map<uint32_t, Subscription> shards;
+    std::vector<uint32_t> restarted;
+    std::deque<Change> queue;
+    size_t nodes_named = 0;
+    uint64_t sent = 0;
+    uint64_t acknowledged = 0;
+    uint64_t urgent = 0;                         // The last that should not wait,
+    uint64_t awaited = 0;                        // and the last that somebody waits for.
+    std::function<void(wire::Message)> respond;  // Set while a call is held.
+    std::unique_ptr<io::Timer> hold_timer;
+    std::unique_ptr<io::Timer> patience_timer;
+    bool lagging = false;
+    bool behind = false;  // The last answer left changes in the queue.
+
+    uint64_t queued() const { return sent + queue.size(); }
+  };
+  struct Offered {
+    std::shared_ptr<const Index> index;
+    uint64_t term = 0;
+    uint64_t standby = 0;  // The stream that is waited for.
+    std::deque<std::pair<uint64_t, io::Callback>> waiting;
+  };
+
+  bool KeepsUp(uint32_t shard) const;
+  void Subscribe(Subscriber& subscriber, const wire::Sync& sync);
+  void BeginCopy(Subscriber& subscriber, uint32_t shard, const Index& index);
+  void Unsubscribe(Subscriber& subscriber, uint32_t shard);
+  void Queue(const Change& change, bool urgent);
+  void Hurry(Subscriber& subscriber);
+  void AnswerBy(Subscriber& subscriber, Time when);
+  void Answer(Subscriber& subscriber);
+  void Describe(const Change& change, wire::Changes::Change& message) const;
+  void Acknowledged(Subscriber& subscriber);
+  void BePatient(Subscriber& subscriber);
+
+  io::Loop& loop_;
+  Roster& roster_;
+  std::function<void(uint32_t)> on_change_;
+  std::map<uint32_t, Offered> offered_;
+  std::map<uint64_t, Subscriber> subscribers_;
+};
+
+}  // namespace rangewell::meta

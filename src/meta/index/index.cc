@@ -1,0 +1,57 @@
+#include "meta/index/index.h"
+
+#include "base/check.h"
+#include "base/ids.h"
+#include "wire/fields.h"
+
+namespace rangewell::meta {
+
+Entry* Index::Find(std::string_view key) const {
+  const auto found = entries_.find({StableHash(key), key});
+  return found != entries_.end() ? found->second.get() : nullptr;
+}
+
+Entry* Index::Next(const std::optional<std::string>& key) const {
+  const auto found = key ? entries_.upper_bound({StableHash(*key), *key}) : entries_.begin();
+  return found != entries_.end() ? found->second.get() : nullptr;
+}
+
+Entry& Index::Add(const std::string& key) {
+  auto entry = std::make_unique<Entry>();
+  entry->key = key;
+  entry->serial = ++last_serial_;
+  const std::string_view own_key = entry->key;
+  const auto [place, added] = entries_.try_emplace({StableHash(key), own_key}, std::move(entry));
+  RW_CHECK(added);
+  return *place->second;
+}
+
+void Index::Erase(Entry& entry) { entries_.erase(entries_.find({StableHash(entry.key), entry.key})); }
+
+void Index::SetKnown(NodeId node, bool known) {
+  if (node >= known_.size()) known_.resize(node + 1);
+  known_[node] = known;
+}
+
+bool Index::Suggest(const std::string& key, Roster& roster, wire::Placement& placement) const {
+  const Entry* entry = Find(key);
+  if (entry == nullptr || entry->phase == Entry::kPreparing || entry->phase == Entry::kRetiring ||
+      std::ranges::none_of(entry->copies, &Copy::expected))
+    return false;
+
+  placement.Clear();
+  placement.set_answer(wire::OK);
+  wire::SetVersion(placement.mutable_version(), entry->version);
+  placement.set_digest(entry->digest);
+  placement.set_more_holders(true);
+  for (const Copy& copy : entry->copies) {
+    if (copy.expected()) AddOnce(*placement.mutable_holders(), roster[copy.node].address());
+  }
+  return true;
+}
+
+void AddOnce(google::protobuf::RepeatedPtrField<std::string>& addresses, const std::string& address) {
+  if (std::ranges::count(addresses, address) == 0) *addresses.Add() = address;
+}
+
+}  // namespace rangewell::meta

@@ -1,0 +1,111 @@
+#include "meta/index/node_reports.h"
+
+#include "base/ids.h"
+#include "wire/fields.h"
+
+namespace rangewell::meta {
+
+void NodeReports::TakeItem(NodeId node, const wire::Inventory::Item& item) {
+  if (item.state() == wire::Inventory::FAILED) return TakeFailure(node, item);
+  if (item.state() == wire::Inventory::RELAY ? TakeRelay(node, item) : TakeReplica(node, item)) return;
+  // The inventory does not end until the node has obeyed.
+  catalog_.Order(node, Catalog::OrderFor(wire::Order::DROP, item.key(), wire::VersionOf(item.version())), {});
+  if (item.state() == wire::Inventory::PREPARED) TakeFailure(node, item);
+}
+
+bool NodeReports::TakeReplica(NodeId node, const wire::Inventory::Item& item) {
+  const Version version = wire::VersionOf(item.version());
+  const Origin origin = wire::OriginOf(item.origin());
+  const Tombstones& tombstones = catalog_.tenure().tombstones();
+  Entry* entry = catalog_.Find(item.key());
+  if (tombstones.Ends(item.key(), origin.stamp) || (entry != nullptr && entry->phase == Entry::kRetiring))
+    return false;
+
+  // A writer chooses its versions, and can give one to other bytes or to a later put.
+  const bool same = entry != nullptr && entry->version == version && entry->digest == item.digest() &&
+                    (!entry->described || entry->origin.stamp == origin.stamp);
+  if (same && IsListed(*entry, node)) return true;  // It was put after this inventory began.
+  const bool took_effect = entry != nullptr && entry->described && entry->phase != Entry::kPreparing;
+  const bool prepared = item.state() == wire::Inventory::PREPARED;
+  if (prepared && !(same && took_effect) && !tombstones.Commits(item.key(), origin.stamp)) return false;
+
+  if (!same) {
+    // Two versions that both took effect can meet only after a ledger has forgotten one.
+    if (took_effect && entry->origin.stamp > origin.stamp) return false;
+    entry = &catalog_.Begin(item.key(), version);
+    entry->digest = item.digest();
+    entry->inherited = true;
+  }
+  if (!entry->described) {
+    entry->size = item.size();
+    entry->origin = origin;
+  }
+  if (entry->phase == Entry::kLive) {
+    const Time used = catalog_.services().loop.Now() - std::chrono::milliseconds(item.unused_ms());
+    entry->last_used = std::max(entry->last_used, used);
+  }
+  ReplicaSets::TakeReport(*entry, {item.replica_set().begin(), item.replica_set().end()});
+  if (!same) RecallFailures(*entry);
+  if (prepared) {
+    puts_.CommitFurther(*entry, node, [](bool) {});
+  } else {
+    catalog_.Set(*entry, node, Copy::kHeld);
+    entry->CopyOn(node)->role = Copy::kKeeps;  // A node forgets its spares before it sends an inventory.
+  }
+  return true;
+}
+
+bool NodeReports::IsListed(const Entry& entry, NodeId node) const {
+  const Copy* copy = entry.CopyOn(node);
+  return copy != nullptr && copy->state != Copy::kGone &&
+         copy->attachment == catalog_.tenure().attachments()[node].serial;
+}
+
+bool NodeReports::TakeRelay(NodeId node, const wire::Inventory::Item& item) {
+  Entry* entry = catalog_.Find(item.key(), wire::VersionOf(item.version()));
+  if (entry == nullptr || entry->phase != Entry::kLive) return false;
+  if (IsListed(*entry, node)) return true;
+  catalog_.Set(*entry, node, Copy::kRelay);
+  entry->CopyOn(node)->parent = node;  // Not known, and it no longer matters.
+  entry->CopyOn(node)->depth = static_cast<uint16_t>(item.relay_depth());
+  return true;
+}
+
+void NodeReports::RecallFailures(Entry& entry) {
+  for (Incarnation member : entry.replica_set) {
+    const NodeInfo* node = failures_.empty() ? nullptr : catalog_.services().roster.FindIncarnation(member);
+    const auto failures = node != nullptr ? failures_.find(node->id) : failures_.end();
+    if (failures != failures_.end() &&
+        failures->second.replicas.contains({entry.version, StableHash(entry.key + entry.digest)}))
+      entry.AddCopyOn(node->id).failed = true;
+  }
+}
+
+void NodeReports::TakeFailure(NodeId node, const wire::Inventory::Item& item) {
+  const Version version = wire::VersionOf(item.version());
+  Entry* entry = catalog_.Find(item.key(), version);
+  if (entry == nullptr || entry->phase != Entry::kLive || entry->digest != item.digest()) {
+    Failures& failures = failures_[node];
+    const uint32_t attachment = catalog_.tenure().attachments()[node].serial;
+    if (failures.attachment != attachment) failures = {attachment};
+    failures.replicas.emplace(version, StableHash(item.key() + item.digest()));
+    return;
+  }
+  const bool held = IsListed(*entry, node) && entry->CopyOn(node)->state == Copy::kHeld;
+  entry->AddCopyOn(node).failed = !held;
+}
+
+void NodeReports::TakeLoss(NodeId node, const wire::Losses::Loss& loss) {
+  Entry* entry = catalog_.Find(loss.key(), wire::VersionOf(loss.version()));
+  Copy* copy = entry != nullptr ? entry->CopyOn(node) : nullptr;
+  if (copy == nullptr || copy->state != (loss.relay() ? Copy::kRelay : Copy::kHeld)) return;
+  reconciler_.replica_sets().Update(*entry);  // The copy may have just taken a failed member's place.
+  copy->reported_gone |= !loss.relay();
+  copy->failed |= !loss.relay() && !loss.evicted();
+  catalog_.Set(*entry, node, Copy::kGone);
+  // At once, because if the node went down before the review, its eviction would look like a failure.
+  reconciler_.replica_sets().Update(*entry);
+  reconciler_.Review(*entry);
+}
+
+}  // namespace rangewell::meta

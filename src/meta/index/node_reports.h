@@ -1,0 +1,43 @@
+// Brings a shard's index into line with what nodes say that they hold.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "meta/index/catalog.h"
+#include "meta/index/puts.h"
+#include "meta/repair/reconciler.h"
+
+namespace rangewell::meta {
+
+class NodeReports {
+ public:
+  NodeReports(Catalog& catalog, Reconciler& reconciler, Puts& puts)
+      : catalog_(catalog), reconciler_(reconciler), puts_(puts) {}
+
+  // The items of an inventory take effect as they arrive, and losses may come between them.
+  void TakeItem(NodeId node, const wire::Inventory::Item& item);
+  void TakeLoss(NodeId node, const wire::Losses::Loss& loss);
+
+ private:
+  // The failures in a node's latest inventory that were of no entry. Another holder may yet report.
+  struct Failures {
+    uint32_t attachment = 0;
+    std::set<std::pair<Version, uint64_t>> replicas;  // With the hash of the key and the digest.
+  };
+
+  // Each says whether the node may keep the copy.
+  bool TakeReplica(NodeId node, const wire::Inventory::Item& item);
+  bool TakeRelay(NodeId node, const wire::Inventory::Item& item);
+  void TakeFailure(NodeId node, const wire::Inventory::Item& item);
+
+  void RecallFailures(Entry& entry);
+  bool IsListed(const Entry& entry, NodeId node) const;
+
+  Catalog& catalog_;
+  Reconciler& reconciler_;
+  Puts& puts_;
+  std::map<NodeId, Failures> failures_;
+};
+
+}  // namespace rangewell::meta

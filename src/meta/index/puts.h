@@ -1,0 +1,75 @@
+// The owner's part in a put: choosing nodes, and then preparing, committing and acknowledging.
+//
+// The object exists once any holder has committed, and none does before all have prepared and the standby has
+// heard. The ledger takes no part, unless an absent node may hold an older version.
+#pragma once
+
+#include <deque>
+
+#include "meta/index/catalog.h"
+#include "meta/index/retirements.h"
+#include "meta/repair/reconciler.h"
+
+namespace rangewell::meta {
+
+// Is called only while the owner is confirmed.
+class Puts {
+ public:
+  Puts(Catalog& catalog, Retirements& retirements, Reconciler& reconciler)
+      : catalog_(catalog),
+        retirements_(retirements),
+        reconciler_(reconciler),
+        services_(catalog.services()) {}
+
+  wire::Message Place(const wire::Place& place, const std::string& writer_host);
+  void Commit(wire::Commit& commit, const std::string& writer_host, const Respond& respond);
+
+  // Commits another replica of a version that has taken effect, and counts it if that works.
+  void CommitFurther(Entry& entry, NodeId node, std::function<void(bool committed)> done);
+
+ private:
+  // A commit, from when it has been checked until it is answered.
+  struct Put {
+    std::string key;
+    Version version;
+    uint64_t serial;  // Of its entry.
+    std::vector<NodeId> holders;
+    std::vector<uint32_t> attachments;
+    std::string writer_host;
+    Respond respond;
+  };
+  using PutPtr = std::shared_ptr<Put>;
+
+  // Returns a function to be called `count` times, after which `done` is told whether all said true.
+  static std::function<void(bool)> WhenAll(size_t count, std::function<void(bool)> done);
+  static wire::Message Exists(const Entry& entry, bool complete = false);
+  std::optional<wire::Message> ObstacleTo(const std::string& key);
+  wire::Message Choose(const wire::Place& place, size_t replicas, const std::string& writer_host,
+                       const Entry* entry = nullptr);
+  bool NodesAreAttaching() const;
+  wire::Message WhyTooFewNodes(const wire::Place& place, size_t replicas);
+  std::vector<uint32_t> AttachmentsOf(const std::vector<NodeId>& holders) const;
+  void Prepare(Entry& entry, const PutPtr& put);
+  void Decide(const PutPtr& put, bool prepared);
+  void CommitAll(const PutPtr& put);
+  void ConfirmAll(const PutPtr& put);
+  Catalog::OnResponse WhenCommitted(NodeId node, std::function<void(bool)> done);
+  void GoLive(const PutPtr& put, bool committed);
+  void Abort(const Put& put);
+
+  // See puts_in_doubt.cc.
+  wire::Message PlaceMissing(Entry& entry, const wire::Place& place, const std::string& writer_host);
+  void AddReplicas(const wire::Commit& commit, const Respond& respond);
+  bool IsComplete(Entry& entry);
+  std::vector<NodeInfo*> Present(const Entry& entry) const;
+  static bool HasPartIn(const Entry& entry, NodeId node);
+
+  Catalog& catalog_;
+  Retirements& retirements_;
+  Reconciler& reconciler_;
+  Services& services_;
+  std::deque<Version> aborted_;  // The latest.
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::meta

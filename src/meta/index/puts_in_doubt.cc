@@ -1,0 +1,81 @@
+// A writer that has not heard of its commit may find that the key has its version, but too few replicas. No
+// repair can be relied on for those: they may have been shed or evicted, and there may be none to copy. The
+// writer still has the bytes, so it writes them again, as the same version.
+#include "meta/index/puts.h"
+#include "wire/fields.h"
+
+namespace rangewell::meta {
+
+// The nodes that are up, and have a replica or are making one.
+std::vector<NodeInfo*> Puts::Present(const Entry& entry) const {
+  std::vector<NodeInfo*> present;
+  for (const Copy& copy : entry.copies) {
+    NodeInfo& node = services_.roster[copy.node];
+    if (copy.expected() && node.up()) present.push_back(&node);
+  }
+  return present;
+}
+
+bool Puts::HasPartIn(const Entry& entry, NodeId node) {
+  const Copy* copy = entry.CopyOn(node);
+  return copy != nullptr && copy->state != Copy::kGone;
+}
+
+// Inventories and repairs show replicas one at a time, and the first may have died before the last was made.
+// So the holders are asked again, and the writer comes back for the answer. What is shed or evicted after
+// that is not missed, just as after any other put.
+bool Puts::IsComplete(Entry& entry) {
+  const std::vector<NodeInfo*> holders = catalog_.Holders(entry);
+  if (holders.empty() || !holders.front()->up()) return false;
+  const size_t domains = CountDomains(holders);
+  if (entry.seen_together || entry.origin.replicas == 1) return domains >= entry.wanted();
+  if (domains < entry.origin.replicas || std::ranges::any_of(holders, &NodeInfo::backlogged)) return false;
+  const auto count = WhenAll(holders.size(), [this, key = entry.key, serial = entry.serial](bool present) {
+    if (Entry* asked = catalog_.Find(key, serial)) asked->seen_together |= present;
+  });
+  for (const NodeInfo* holder : holders) {
+    catalog_.Order(holder->id, wire::Order::CONFIRM, entry,
+                   [count](Entry*, wire::Response* response) { count(Confirms(response)); });
+  }
+  return false;
+}
+
+wire::Message Puts::PlaceMissing(Entry& entry, const wire::Place& place, const std::string& writer_host) {
+  if (IsComplete(entry)) return Exists(entry, /*complete=*/true);
+  // A holder that has yet to report needs no stand-in.
+  const bool reporting =
+      NodesAreAttaching() || (services_.roster.young() && catalog_.UnheardOf(&entry).leased);
+  if (reporting || CountDomains(Present(entry)) >= entry.origin.replicas)
+    return wire::ResponseMessage(wire::RETRY, "it was stored, but not all its replicas are confirmed");
+  wire::Message targets = Choose(place, entry.origin.replicas, writer_host, &entry);
+  wire::SetVersion(targets.mutable_response()->mutable_version(), entry.version);
+  return targets;
+}
+
+void Puts::AddReplicas(const wire::Commit& commit, const Respond& respond) {
+  const Version version = wire::VersionOf(commit.version());
+  const auto count = WhenAll(commit.holders_size(), [this, key = commit.key(), version, respond](bool) {
+    // At once, before the next review can make a spare of one.
+    Entry* entry = catalog_.Find(key, version);
+    if (entry != nullptr && entry->phase == Entry::kLive) IsComplete(*entry);
+    respond(wire::ResponseMessage(wire::RETRY, "it was stored, but not all its replicas are confirmed"));
+  });
+  Entry* entry = catalog_.Find(commit.key(), version);
+  const auto needed = [&](NodeInfo& node) {
+    if (entry == nullptr || entry->phase != Entry::kLive) return false;
+    std::vector<NodeInfo*> present = Present(*entry);
+    const size_t domains = CountDomains(present);
+    present.push_back(&node);
+    return domains < entry->origin.replicas && CountDomains(present) > domains && !HasPartIn(*entry, node.id);
+  };
+  for (const std::string& address : commit.holders()) {
+    NodeInfo* node = services_.roster.Find(address);
+    if (node == nullptr || !catalog_.attached(node->id) || !needed(*node)) {
+      count(false);
+      continue;
+    }
+    CommitFurther(*entry, node->id, count);
+  }
+}
+
+}  // namespace rangewell::meta

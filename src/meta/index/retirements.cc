@@ -1,0 +1,116 @@
+#include "meta/index/retirements.h"
+
+#include <utility>
+
+#include "wire/fields.h"
+
+namespace rangewell::meta {
+namespace {
+
+// Past this, a remove learns the outcome by asking again.
+constexpr size_t kMaxWaiting = 1024;
+
+}  // namespace
+
+void Retirements::Remove(const wire::Remove& remove, const Respond& respond) {
+  Entry* entry = catalog_.Find(remove.key());
+  if (entry != nullptr && entry->phase < Entry::kLive)
+    return respond(wire::ResponseMessage(wire::RETRY, "the key is being written"));
+  const Catalog::Unheard unheard = catalog_.UnheardOf(entry);
+  if (auto refusal = catalog_.Refusal(unheard)) return respond(std::move(*refusal));
+  const auto wait = [&] {
+    respond(wire::ResponseMessage(wire::RETRY, "a node that may hold the key has not been heard from"));
+  };
+
+  if (const auto busy = retirements_.find(remove.key());
+      busy != retirements_.end() && busy->second.waiting.size() == kMaxWaiting)
+    return wait();
+
+  Stamp before = catalog_.tenure().NextStamp();
+  if (remove.has_version()) {
+    before = std::min(before, wire::StampOf(remove.found_at()));
+  } else if (entry == nullptr) {
+    if (unheard.awaited) return wait();
+  } else if (entry->phase == Entry::kLive) {
+    const Catalog::Standing standing = catalog_.StandingOf(*entry);
+    if (standing == Catalog::Standing::kUnknown) return wait();
+    if (standing == Catalog::Standing::kReadable) {
+      wire::Message found = wire::ResponseMessage(wire::EXISTS);
+      wire::SetVersion(found.mutable_response()->mutable_version(), entry->version);
+      wire::SetStamp(found.mutable_response()->mutable_found_at(), before);
+      return respond(std::move(found));
+    }
+  }
+
+  // A version that is lost is not there for this caller to remove, but it must not come back either.
+  io::Callback done = [this, respond, answer = remove.has_version() ? wire::OK : wire::MISS] {
+    // The standby hears first, or else after a takeover another remove could find the version too.
+    services_.feed.WhenMirrored(catalog_.shard(),
+                                [respond, answer] { respond(wire::ResponseMessage(answer)); });
+  };
+  if (entry != nullptr && (!remove.has_version() || entry->version == wire::VersionOf(remove.version())))
+    return Retire(*entry, std::move(done));
+  if (unheard.leased) return wait();
+  if (!unheard.passed_by) return done();
+  catalog_.tenure().tombstones().Add(remove.key(), before, /*of_put=*/false, std::move(done));
+}
+
+void Retirements::Retire(Entry& entry, io::Callback done) {
+  Retirement& retirement = retirements_[entry.key];
+  retirement.waiting.push_back(std::move(done));
+  if (std::exchange(retirement.entry, &entry) != nullptr) return;
+
+  retirement.before = catalog_.tenure().NextStamp();
+  entry.was_lost = catalog_.StandingOf(entry) == Catalog::Standing::kLost;
+  entry.phase = Entry::kRetiring;
+  for (const Copy& copy : entry.copies) {
+    if (copy.state == Copy::kHeld) catalog_.Set(entry, copy.node, Copy::kOrdered);
+  }
+  services_.feed.Changed(catalog_.shard(), entry.key, /*urgent=*/true);
+  Advance(retirement);
+}
+
+void Retirements::AdvanceAll() {
+  for (auto next = retirements_.begin(); next != retirements_.end();) Advance(next++->second);
+}
+
+void Retirements::Advance(Retirement& retirement) {
+  if (retirement.decided) return;
+  Entry& entry = *retirement.entry;
+  catalog_.DropUnlisted(entry);
+  SendDrops(entry);
+  const bool dropping = std::ranges::any_of(entry.copies, [&](const Copy& copy) {
+    return copy.state != Copy::kGone && catalog_.attached(copy.node);
+  });
+  const Catalog::Unheard unheard = catalog_.UnheardOf(&entry);
+  if (dropping || unheard.leased || !services_.membership.confirmed()) return;
+
+  retirement.decided = true;
+  auto finish = lifetime_.Guard([this, key = entry.key] { Finish(key); });
+  if (!unheard.passed_by) return finish();
+  catalog_.tenure().tombstones().Add(entry.key, retirement.before, /*of_put=*/false, std::move(finish));
+}
+
+void Retirements::SendDrops(Entry& entry) {
+  for (Copy& copy : entry.copies) {
+    if (copy.state == Copy::kGone || !catalog_.attached(copy.node) || std::exchange(copy.drop_sent, true))
+      continue;
+    // Without a response, the node's next inventory settles it.
+    catalog_.Order(copy.node, wire::Order::DROP, entry,
+                   [this, node = copy.node](Entry* ending, wire::Response* response) {
+                     if (ending == nullptr || !Confirms(response)) return;
+                     // The copy may have been struck off meanwhile, and have been the last.
+                     const Copy* dropped = ending->CopyOn(node);
+                     if (dropped != nullptr && dropped->drop_sent) catalog_.Set(*ending, node, Copy::kGone);
+                     if (ending->phase == Entry::kRetiring) Advance(retirements_.at(ending->key));
+                   });
+  }
+}
+
+void Retirements::Finish(const std::string& key) {
+  const auto retirement = retirements_.extract(key);
+  catalog_.Erase(*retirement.mapped().entry);
+  for (const io::Callback& done : retirement.mapped().waiting) done();
+}
+
+}  // namespace rangewell::meta

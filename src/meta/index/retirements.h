@@ -1,0 +1,43 @@
+// The owner's part in a remove.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "meta/index/catalog.h"
+
+namespace rangewell::meta {
+
+// A remove is answered once each node that may hold the version has dropped it, or has lost its lease and
+// will find a tombstone before it gets another.
+class Retirements {
+ public:
+  explicit Retirements(Catalog& catalog) : catalog_(catalog), services_(catalog.services()) {}
+
+  // Is called only while the owner is confirmed.
+  void Remove(const wire::Remove& remove, const Respond& respond);
+  // Has the nodes that are attached drop their copies. Those of an entry that is lost can only be relays.
+  void SendDrops(Entry& entry);
+  // For when more is known about the nodes.
+  void AdvanceAll();
+
+ private:
+  struct Retirement {
+    Entry* entry = nullptr;
+    Stamp before;
+    std::vector<io::Callback> waiting;
+    bool decided = false;
+  };
+
+  void Retire(Entry& entry, io::Callback done);
+  void Advance(Retirement& retirement);
+  void Finish(const std::string& key);
+
+  Catalog& catalog_;
+  Services& services_;
+  std::map<std::string, Retirement> retirements_;
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::meta

@@ -1,0 +1,181 @@
+#include "meta/index/standby.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "wire/fields.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr Duration kSyncTimeout = 2s;
+constexpr Duration kRetryAfter = 100ms;
+
+}  // namespace
+
+void Standby::FollowMap() {
+  const wire::PoolMap& map = membership_.map();
+  if (map.pool_id() == 0) return;
+  if (std::exchange(pool_id_, map.pool_id()) != map.pool_id())
+    mirrors_ = std::vector<Mirror>(map.shards_size());
+  if (std::exchange(member_, membership_.id()) != membership_.id()) caught_up_ = false;
+
+  std::set<uint64_t> owners;
+  for (uint32_t shard = 0; shard < mirrors_.size(); ++shard) {
+    const wire::Member* owner = wire::OwnerOf(map, shard);
+    const wire::Member* standby = wire::StandbyOf(map, shard);
+    const uint64_t followed =
+        owner != nullptr && standby != nullptr && standby->id() == member_ ? owner->id() : 0;
+    if (followed != 0) owners.insert(followed);
+    Mirror& mirror = mirrors_[shard];
+    if (std::exchange(mirror.owner, followed) == followed) continue;
+    mirror.following = false;
+    Replace(mirror.incoming, nullptr);
+  }
+
+  std::erase_if(links_, [&](const auto& link) { return !owners.contains(link.first); });
+  for (uint64_t owner : owners) {
+    Link& link = links_[owner];
+    if (link.caller) continue;
+    link = {std::make_unique<wire::Caller>(loop_, credentials_, wire::FindMember(map, owner)->address()),
+            loop_.NewTimer()};
+    Ask(owner);
+  }
+  if (!tidy_timer_->pending()) Tidy();
+}
+
+// Another server has long been there to answer instead.
+bool Standby::IsOutOfDate(uint32_t shard) const {
+  const Time now = loop_.Now();
+  return now - kLease >= std::max(mirrors_[shard].fed_at, membership_.confirmed_since()) &&
+         membership_.map().shards(static_cast<int>(shard)).owner() != membership_.id();
+}
+
+void Standby::Keep(uint32_t shard, std::shared_ptr<Index> index) {
+  Replace(mirrors_[shard].index, std::move(index));
+  mirrors_[shard].fed_at = loop_.Now();
+  mirrors_[shard].following = false;
+}
+
+void Standby::Replace(std::shared_ptr<Index>& index, std::shared_ptr<Index> next) {
+  if (index && index != next) {
+    discarded_.push_back(std::move(index));
+    tidy_timer_->Set(loop_.Now(), [this] { Tidy(); });
+  }
+  index = std::move(next);
+}
+
+// Freeing a large index takes a while, so only one goes in each turn of the loop.
+void Standby::Tidy() {
+  for (uint32_t shard = 0; discarded_.empty() && shard < mirrors_.size(); ++shard) {
+    if (mirrors_[shard].owner == 0 && IsOutOfDate(shard)) Replace(mirrors_[shard].index, nullptr);
+  }
+  tidy_timer_->Set(loop_.Now() + (discarded_.empty() ? kLease : 0s), [this] { Tidy(); });
+  if (!discarded_.empty()) discarded_.pop_front();
+}
+
+bool Standby::caught_up() const {
+  return caught_up_ |= std::ranges::all_of(mirrors_, [&](const Mirror& mirror) {
+           return mirror.owner == 0 || (mirror.following && !mirror.incoming);
+         });
+}
+
+void Standby::Ask(uint64_t owner) {
+  wire::Message call;
+  call.set_for_pool(pool_id_);
+  wire::Sync& sync = *call.mutable_sync();
+  sync.set_member(membership_.id());
+  sync.set_nodes(static_cast<uint32_t>(roster_.count_up()));
+  for (uint32_t shard = 0; shard < mirrors_.size(); ++shard) {
+    if (mirrors_[shard].owner != owner) continue;
+    sync.add_shards(shard);
+    if (mirrors_[shard].following) sync.add_following(shard);
+  }
+  if (Time& told = links_.at(owner).told_of_nodes; loop_.Now() >= told + kHeartbeatInterval) {
+    told = loop_.Now();
+    *sync.mutable_heard() = roster_.Heard();
+  }
+
+  links_.at(owner).caller->Call(call, kSyncTimeout, [this, owner](wire::Message* answer) {
+    Link& link = links_.at(owner);
+    if (answer == nullptr || !answer->has_changes() || !Apply(owner, answer->changes())) {
+      // The changes in a lost answer are not sent again, so start over on a new stream.
+      link.caller->HangUp("it did not answer a sync");
+      membership_.PollNow();  // It may have handed its shards over and gone.
+      return link.retry->Set(loop_.Now() + kRetryAfter, [this, owner] { Ask(owner); });
+    }
+    if (answer->map_version() != wire::Fingerprint(membership_.map())) membership_.PollNow();
+    Ask(owner);
+  });
+}
+
+bool Standby::Apply(uint64_t owner, const wire::Changes& changes) {
+  Link& link = links_.at(owner);
+  if (changes.first_node() > link.nodes.size() || changes.whole_size() != changes.terms_size()) return false;
+  link.nodes.resize(changes.first_node());
+  for (const wire::NodeName& name : changes.nodes()) {
+    const NodeInfo* node = roster_.Enrol(name);
+    if (node == nullptr) return false;
+    link.nodes.push_back(node->id);
+  }
+
+  for (uint32_t shard : changes.restarted()) {
+    if (shard >= mirrors_.size() || mirrors_[shard].owner != owner) continue;
+    mirrors_[shard].following = true;
+    Replace(mirrors_[shard].incoming, std::make_shared<Index>());
+  }
+  const auto followed = [&](uint32_t shard) {
+    return shard < mirrors_.size() && mirrors_[shard].owner == owner && mirrors_[shard].following;
+  };
+  for (const wire::Changes::Change& change : changes.changes()) {
+    if (!followed(change.shard())) continue;
+    Mirror& mirror = mirrors_[change.shard()];
+    if (!Apply(link, change, mirror.incoming ? *mirror.incoming : *mirror.index)) return false;
+  }
+  for (int i = 0; i < changes.whole_size(); ++i) {
+    if (!followed(changes.whole(i))) continue;
+    Mirror& mirror = mirrors_[changes.whole(i)];
+    if (mirror.incoming) Replace(mirror.index, std::exchange(mirror.incoming, nullptr));
+    mirror.index->terms = {changes.terms(i)};
+  }
+  const Time now = loop_.Now();
+  for (uint32_t shard = 0; shard < mirrors_.size(); ++shard) {
+    if (followed(shard) && !mirrors_[shard].incoming) mirrors_[shard].fed_at = now;
+  }
+  return true;
+}
+
+bool Standby::Apply(const Link& link, const wire::Changes::Change& change, Index& index) {
+  const auto unnamed = [&](uint32_t node) { return node >= link.nodes.size(); };
+  if (change.key().empty()) {
+    if (!unnamed(change.node())) index.SetKnown(link.nodes[change.node()], change.known());
+    return !unnamed(change.node());
+  }
+  if (std::ranges::any_of(change.nodes(), unnamed) || std::ssize(change.states()) != change.nodes_size())
+    return false;
+
+  Entry* entry = index.Find(change.key());
+  if (change.nodes().empty()) {
+    if (entry != nullptr) index.Erase(*entry);
+    return true;
+  }
+  if (entry == nullptr) entry = &index.Add(change.key());
+  entry->version = wire::VersionOf(change.version());
+  entry->digest = change.digest();
+  entry->copies.clear();
+  for (int i = 0; i < change.nodes_size(); ++i) {
+    const auto state = static_cast<Copy::State>(change.states()[i]);
+    entry->copies.push_back({link.nodes[change.nodes(i)], std::min(state, Copy::kAway)});
+  }
+  return true;
+}
+
+bool Standby::Lookup(uint32_t shard, const std::string& key, wire::Placement& placement) const {
+  if (shard >= mirrors_.size() || !mirrors_[shard].index || IsOutOfDate(shard)) return false;
+  if (mirrors_[shard].index->Suggest(key, roster_, placement)) return true;
+  placement.set_absent_from_mirror(true);
+  return false;
+}
+
+}  // namespace rangewell::meta

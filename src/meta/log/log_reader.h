@@ -1,0 +1,54 @@
+// Reads the heads of the shards' logs, in one pass for all the shards that a server takes over together.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "meta/log/ledger_scan.h"
+#include "meta/log/log_state.h"
+
+namespace rangewell::meta {
+
+class LogReader {
+ public:
+  struct Found {
+    std::optional<LogState> log;  // None if it is missing, damaged or another pool's.
+    bool damaged = false;
+    bool leftovers = false;  // There is no log, but there may be tombstones.
+  };
+
+  LogReader(io::Loop& loop, ledger::Ledger& ledger, const Membership& membership, NodeLists& lists)
+      : loop_(loop), ledger_(ledger), membership_(membership), lists_(lists), timer_(loop.NewTimer()) {}
+
+  // Gives the log as it is at some time after this call.
+  void Read(uint32_t shard, std::function<void(Found)> done);
+
+ private:
+  struct Request {
+    uint32_t shard;
+    std::function<void(Found)> done;
+  };
+  struct StoredList {
+    ledger::Cell cell;
+    NodeListPtr parsed = nullptr;
+  };
+
+  void Begin();
+  void Finish(const std::vector<Request>& requests);
+  Found Assemble(uint32_t shard);
+  bool AddList(LogState& log, uint64_t id);
+
+  io::Loop& loop_;
+  ledger::Ledger& ledger_;
+  const Membership& membership_;
+  NodeLists& lists_;
+  std::vector<Request> waiting_;  // For the next pass.
+  std::optional<LedgerScan> scan_;
+  std::map<std::string, ledger::Cell> heads_;
+  std::map<uint64_t, StoredList> stored_lists_;
+  std::unique_ptr<io::Timer> timer_;
+};
+
+}  // namespace rangewell::meta

@@ -1,0 +1,98 @@
+#include "meta/log/log_state.h"
+
+#include <algorithm>
+
+namespace rangewell::meta {
+namespace {
+
+constexpr int kEpochsRemembered = 16;
+
+}  // namespace
+
+const NodeList::Members& LogState::Nodes(uint64_t list) const {
+  static const NodeList::Members none;
+  return list != 0 ? lists.at(list)->members : none;
+}
+
+uint64_t LogState::Keep(const NodeListPtr& list) {
+  lists[list->id] = list;
+  return list->id;
+}
+
+void LogState::ForgetUnusedLists() {
+  std::erase_if(lists, [&](const auto& list) {
+    return std::ranges::count(head.views(), list.first, &wire::View::members) == 0 &&
+           std::ranges::count(head.absences(), list.first, &wire::LogHead::Absence::nodes) == 0;
+  });
+}
+
+const wire::Position& LogState::position() const {
+  return head.history().empty() ? wire::Position::default_instance() : *head.history().rbegin();
+}
+
+void LogState::RaiseFloor(Stamp to) { wire::SetStamp(head.mutable_floor(), std::max(floor(), to)); }
+
+void LogState::RaiseBase(Stamp to) {
+  wire::SetStamp(head.mutable_base(), std::max(base(), to));
+  RaiseFloor(to);
+}
+
+bool LogState::Contains(const wire::Mark& mark) const {
+  const wire::Position& marked = mark.position();
+  if (marked.term() == 0) return true;
+  if (wire::StampOf(mark.floor()) > floor()) return false;
+  const auto last = std::ranges::find(head.history(), marked.term(), &wire::Position::term);
+  return last != head.history().end() ? last->index() >= marked.index()
+                                      : marked.epoch() <= head.forgotten_epoch();
+}
+
+void LogState::Repair(std::span<const wire::Mark* const> marks, uint64_t epoch) {
+  // The latest first, since it makes the earlier marks of its term needless.
+  std::vector<const wire::Mark*> by_age(marks.begin(), marks.end());
+  std::ranges::stable_sort(by_age, std::greater(), [](auto* mark) { return mark->position().index(); });
+  auto& history = *head.mutable_history();
+  for (const wire::Mark* mark : by_age) {
+    if (Contains(*mark)) continue;
+    const auto last = std::ranges::find(history, mark->position().term(), &wire::Position::term);
+    if (last == history.end()) {
+      *history.Add() = mark->position();
+    } else {
+      last->set_index(std::max(last->index(), mark->position().index()));
+    }
+    RaiseFloor(wire::StampOf(mark->floor()));
+    for (const wire::View& view : mark->views()) {
+      const auto same = [&](const wire::View& own) { return wire::TagOf(own) == wire::TagOf(view); };
+      if (std::ranges::none_of(head.views(), same)) {
+        wire::View& added = *head.add_views() = view;
+        added.clear_members();
+        added.clear_has_this_node();
+      }
+    }
+  }
+  // The marks stand for the epochs before them too, which a node that has been away may yet name.
+  for (const wire::Mark* mark : marks) {
+    if (mark->position().epoch() > head.forgotten_epoch())
+      head.set_forgotten_epoch(mark->position().epoch() - 1);
+  }
+  // A backup has those too, but only as far as they had got.
+  const auto forgotten = [&](const wire::Position& last) { return last.epoch() <= head.forgotten_epoch(); };
+  history.erase(std::ranges::remove_if(history, forgotten).begin(), history.end());
+  RaiseBase(floor());
+  head.set_trusted_from(epoch);
+  // Nodes that nobody here has heard of may have leases too.
+  head.add_views()->mutable_id()->set_term(epoch);
+}
+
+void LogState::BeginEpoch(uint64_t epoch, uint64_t term) {
+  auto& history = *head.mutable_history();
+  while (history.size() >= kEpochsRemembered) {
+    const auto oldest = std::ranges::min_element(history, {}, &wire::Position::epoch);
+    head.set_forgotten_epoch(std::max(head.forgotten_epoch(), oldest->epoch()));
+    history.erase(oldest);
+  }
+  wire::Position& first = *history.Add();
+  first.set_epoch(epoch);
+  first.set_term(term);
+}
+
+}  // namespace rangewell::meta

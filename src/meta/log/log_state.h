@@ -1,0 +1,34 @@
+// A shard's log at one position, but for its older tombstones, and the rules for trusting it.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "meta/log/node_lists.h"
+#include "wire/fields.h"
+
+namespace rangewell::meta {
+
+struct LogState {
+  // The id 0 stands for the nodes that nobody can name, and gives none.
+  const NodeList::Members& Nodes(uint64_t list) const;
+  uint64_t Keep(const NodeListPtr& list);
+  void ForgetUnusedLists();
+
+  const wire::Position& position() const;
+  Stamp base() const { return wire::StampOf(head.base()); }
+  Stamp floor() const { return wire::StampOf(head.floor()); }
+  void RaiseFloor(Stamp to);
+  void RaiseBase(Stamp to);
+
+  // False if the node that has this mark knows of an entry that the log has lost.
+  bool Contains(const wire::Mark& mark) const;
+  // Makes a log that cannot be trusted safe to go on with. It keeps all that nodes hold which missed nothing.
+  void Repair(std::span<const wire::Mark* const> marks, uint64_t epoch);
+  void BeginEpoch(uint64_t epoch, uint64_t term);
+
+  wire::LogHead head;
+  std::map<uint64_t, NodeListPtr> lists;  // Those that the head refers to.
+};
+
+}  // namespace rangewell::meta

@@ -1,0 +1,47 @@
+#include "meta/log/node_lists.h"
+
+#include <algorithm>
+
+#include "meta/log/cell_checksum.h"
+#include "meta/log/ledger_keys.h"
+
+namespace rangewell::meta {
+
+NodeListPtr NodeLists::Make(NodeList::Members members) {
+  std::ranges::sort(members);
+  std::erase_if(made_, [](const auto& made) { return made.second.expired(); });
+  std::weak_ptr<const NodeList>& known = made_[members];
+  if (NodeListPtr list = known.lock()) return list;
+
+  const auto list = std::make_shared<NodeList>(NodeList{loop_.Random() | 1, std::move(members)});
+  wire::NodeNames names;
+  for (const NodeList::Member& member : list->members) {
+    wire::NodeName& name = *names.add_nodes() = roster_[member.node].Name();
+    name.set_incarnation(member.incarnation);
+  }
+  writer_.Write(CheckedCell(keys::List(writer_.member(), list->id), names));
+  known = list;
+  return list;
+}
+
+NodeListPtr NodeLists::Parse(const ledger::Cell& cell) {
+  wire::NodeNames names;
+  if (!ParseChecked(cell, names)) return nullptr;
+  const auto list = std::make_shared<NodeList>(NodeList{keys::LastNumberOf(cell.key), {}});
+  for (const wire::NodeName& name : names.nodes()) {
+    const NodeInfo* node = roster_.Enrol(name);
+    if (node == nullptr) return nullptr;
+    list->members.push_back({node->id, name.incarnation()});
+  }
+  std::ranges::sort(list->members);
+  return list;
+}
+
+bool NodeLists::InUse(uint64_t id) const {
+  return std::ranges::any_of(made_, [&](const auto& made) {
+    const NodeListPtr list = made.second.lock();
+    return list && list->id == id;
+  });
+}
+
+}  // namespace rangewell::meta

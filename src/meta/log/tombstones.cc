@@ -1,0 +1,171 @@
+#include "meta/log/tombstones.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "base/digest.h"
+#include "meta/log/cell_checksum.h"
+#include "meta/log/ledger_keys.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr int kPerBatch = 32;
+constexpr uint64_t kBytesPerBatch = 1280;  // In the ledger, with its key and the ledger's own overhead.
+constexpr double kShareOfQuota = 0.3;
+// Renewals must always find room.
+constexpr double kRefuseFrom = 0.9;
+static_assert(kRefuseFrom < ledger::Space::kNearlyFull);
+
+}  // namespace
+
+// Nobody can find another key with the same hash, and so remove another namespace's object.
+Tombstones::KeyHash Tombstones::HashOf(std::string_view key) {
+  const std::string digest = DigestOf(key);
+  KeyHash hash;
+  std::memcpy(&hash.first, digest.data(), sizeof hash.first);
+  std::memcpy(&hash.second, digest.data() + sizeof hash.first, sizeof hash.second);
+  return hash;
+}
+
+const Tombstones::Latest* Tombstones::Find(std::string_view key) const {
+  const auto found = by_key_.empty() ? by_key_.end() : by_key_.find(HashOf(key));
+  return found != by_key_.end() ? &found->second : nullptr;
+}
+
+bool Tombstones::Ends(std::string_view key, Stamp version) const {
+  const Latest* latest = Find(key);
+  return latest != nullptr && version < latest->stamp;
+}
+
+bool Tombstones::Commits(std::string_view key, Stamp version) const {
+  const Latest* latest = Find(key);
+  return latest != nullptr && latest->of_put && latest->stamp == version &&
+         version.epoch >= log_.draft().head.trusted_from();
+}
+
+void Tombstones::Note(const wire::Tombstone& tombstone, uint64_t batch) {
+  Latest& latest = by_key_[{tombstone.key_high(), tombstone.key_low()}];
+  const Stamp stamp = wire::StampOf(tombstone.stamp());
+  if (std::pair(stamp, batch) > std::pair(latest.stamp, latest.batch))
+    latest = {stamp, tombstone.of_put(), batch};
+}
+
+Tombstones::Batch Tombstones::Summarize(uint64_t number, const wire::TombstoneBatch& stored) {
+  Batch batch{number, wire::StampOf(stored.logged()), stored.token(), {}};
+  batch.keys.reserve(stored.tombstones_size());
+  for (const wire::Tombstone& tombstone : stored.tombstones())
+    batch.keys.emplace_back(tombstone.key_high(), tombstone.key_low());
+  return batch;
+}
+
+void Tombstones::Load(bool leftovers, io::Callback on_loaded) {
+  if (log_.draft().head.next_batch() == 0) {
+    wire::LogHead& fresh = log_.Amend().head;  // Its cells must not be mistaken for an earlier log's.
+    fresh.set_first_batch(services_.loop.Random() / 2 + 1);
+    fresh.set_next_batch(fresh.first_batch());
+  }
+  const auto head = std::make_shared<const wire::LogHead>(log_.draft().head);
+  for (const wire::Tombstone& tombstone : head->tombstones()) Note(tombstone, head->next_batch());
+  if (!leftovers && head->first_batch() == head->next_batch()) return;
+
+  const auto found = std::make_shared<std::deque<Batch>>();
+  auto take = [this, head, found](const ledger::Cell& cell) {
+    const uint64_t number = keys::LastNumberOf(cell.key);
+    if (number < head->first_batch() || number >= log_.draft().head.next_batch())
+      return services_.writer.Write({cell.key});
+    wire::TombstoneBatch stored;
+    if (number >= head->next_batch() || !ParseChecked(cell, stored)) return;
+    for (const wire::Tombstone& tombstone : stored.tombstones()) Note(tombstone, number);
+    found->push_back(Summarize(number, stored));
+  };
+  scan_.emplace(services_.loop, services_.ledger, keys::Under(keys::Tombstones(log_.shard())), take,
+                [this, head, found, on_loaded = std::move(on_loaded)] {
+                  Loaded(*head, std::move(*found));
+                  on_loaded();
+                });
+}
+
+// `head` is as it was when the load began.
+void Tombstones::Loaded(const wire::LogHead& head, std::deque<Batch> found) {
+  scan_.reset();
+  uint64_t missing = head.batch_tokens();
+  for (const Batch& batch : found) missing ^= batch.token;
+  batches_.insert(batches_.begin(), std::make_move_iterator(found.begin()),
+                  std::make_move_iterator(found.end()));
+  if (missing == 0) return;
+
+  spdlog::error(
+      "the ledger has lost tombstones of shard {}, so nodes that have missed a change drop that shard",
+      log_.shard());
+  ++services_.stats.log_repairs;
+  LogState& log = log_.Amend();
+  log.RaiseBase(log.floor());
+  log.head.set_trusted_from(log_.epoch());
+  log.head.set_batch_tokens(log.head.batch_tokens() ^ missing);
+}
+
+size_t Tombstones::MostBatches() const {
+  const uint64_t quota = services_.ledger.space().quota;
+  const auto bytes = static_cast<double>(quota != UINT64_MAX ? quota : ledger::Space::kDefaultQuota);
+  return 1 + static_cast<size_t>(bytes * kShareOfQuota) / kBytesPerBatch /
+                 services_.membership.map().shards_size();
+}
+
+// The slack is for those that come between two trims.
+bool Tombstones::full() const {
+  return batches_.size() > MostBatches() + MostBatches() / 8 + 1 ||
+         services_.ledger.space().share_used() >= kRefuseFrom;
+}
+
+void Tombstones::Add(std::string_view key, Stamp stamp, bool of_put, io::Callback counted) {
+  LogState& log = log_.Amend();
+  for (const auto& absence : log.head.absences()) log.RaiseFloor(wire::StampOf(absence.left()));
+
+  wire::Tombstone& tombstone = *log.head.add_tombstones();
+  const KeyHash hash = HashOf(key);
+  tombstone.set_key_high(hash.first);
+  tombstone.set_key_low(hash.second);
+  wire::SetStamp(tombstone.mutable_stamp(), stamp);
+  tombstone.set_of_put(of_put);
+  Note(tombstone, log.head.next_batch());
+  ++services_.stats.tombstones;
+  if (log.head.tombstones_size() >= kPerBatch) MoveOutOfHead(log.head);
+  log_.WhenCounted(std::move(counted));
+}
+
+void Tombstones::MoveOutOfHead(wire::LogHead& head) {
+  wire::TombstoneBatch stored;
+  stored.mutable_tombstones()->Swap(head.mutable_tombstones());
+  wire::SetStamp(stored.mutable_logged(), StampAt(log_.epoch(), services_.loop.Now()));
+  stored.set_token(services_.loop.Random());
+  services_.writer.Write(CheckedCell(keys::TombstoneBatch(log_.shard(), head.next_batch()), stored));
+  batches_.push_back(Summarize(head.next_batch(), stored));
+  head.set_next_batch(head.next_batch() + 1);
+  head.set_batch_tokens(head.batch_tokens() ^ stored.token());
+}
+
+Stamp Tombstones::BaseToFit(Stamp limit) const {
+  Stamp base;
+  for (size_t i = 0; loaded() && i + MostBatches() < batches_.size() && batches_[i].logged <= limit; ++i)
+    base = std::max(base, batches_[i].logged);
+  return base;
+}
+
+void Tombstones::DropUpToBase() {
+  for (; loaded() && !batches_.empty() && batches_.front().logged <= log_.draft().base();
+       batches_.pop_front()) {
+    const Batch& oldest = batches_.front();
+    for (const KeyHash& key : oldest.keys) {
+      const auto found = by_key_.find(key);
+      if (found != by_key_.end() && found->second.batch == oldest.number) by_key_.erase(found);
+    }
+    wire::LogHead& head = log_.Amend().head;
+    head.set_first_batch(oldest.number + 1);
+    head.set_batch_tokens(head.batch_tokens() ^ oldest.token);
+    log_.DeleteWhenLanded(keys::TombstoneBatch(log_.shard(), oldest.number));
+  }
+}
+
+}  // namespace rangewell::meta

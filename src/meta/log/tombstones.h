@@ -1,0 +1,66 @@
+// What a shard's absent nodes have missed. A tombstone ends the versions of a key that are older than it.
+//
+// The latest few are in the log's head, and the rest in cells of their own, which a new owner reads in the
+// background. When they outgrow their budget the oldest go, and the log's base rises past them.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <optional>
+
+#include "meta/log/ledger_scan.h"
+#include "meta/log/shard_log.h"
+
+namespace rangewell::meta {
+
+class Tombstones {
+ public:
+  Tombstones(Services& services, ShardLog& log) : services_(services), log_(log) {}
+
+  // Once the log has begun. `leftovers` says that an earlier log's may be in the ledger.
+  void Load(bool leftovers, io::Callback on_loaded);
+  bool loaded() const { return !scan_; }
+
+  bool Ends(std::string_view key, Stamp version) const;
+  // Whether the put with this very stamp has ended the key's older versions, and so must take effect.
+  bool Commits(std::string_view key, Stamp version) const;
+
+  // Changes that need a tombstone are refused meanwhile.
+  bool full() const;
+  void Add(std::string_view key, Stamp stamp, bool of_put, io::Callback counted);
+
+  // How far the base must rise for them to fit their budget, but not beyond `limit`.
+  Stamp BaseToFit(Stamp limit) const;
+  void DropUpToBase();
+
+ private:
+  using KeyHash = std::pair<uint64_t, uint64_t>;
+  struct Latest {
+    Stamp stamp;
+    bool of_put = false;
+    uint64_t batch = 0;
+  };
+  struct Batch {
+    uint64_t number = 0;
+    Stamp logged;
+    uint64_t token = 0;
+    std::vector<KeyHash> keys;
+  };
+
+  static KeyHash HashOf(std::string_view key);
+  const Latest* Find(std::string_view key) const;
+  void Note(const wire::Tombstone& tombstone, uint64_t batch);
+  static Batch Summarize(uint64_t number, const wire::TombstoneBatch& stored);
+  void Loaded(const wire::LogHead& head, std::deque<Batch> found);
+  void MoveOutOfHead(wire::LogHead& head);
+  size_t MostBatches() const;
+
+  Services& services_;
+  ShardLog& log_;
+  absl::btree_map<KeyHash, Latest> by_key_;
+  std::deque<Batch> batches_;
+  std::optional<LedgerScan> scan_;
+};
+
+}  // namespace rangewell::meta

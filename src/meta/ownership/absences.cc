@@ -1,0 +1,65 @@
+#include "meta/ownership/absences.h"
+
+#include <algorithm>
+
+namespace rangewell::meta {
+namespace {
+
+using Absence = wire::LogHead::Absence;
+
+constexpr int kMaxAbsences = 16;  // The head is written again with every entry.
+
+Stamp LeftAt(const Absence& absence) { return wire::StampOf(absence.left()); }
+
+void EraseIf(LogState& log, const std::function<bool(const Absence&)>& chosen) {
+  auto& absences = *log.head.mutable_absences();
+  absences.erase(std::ranges::remove_if(absences, chosen).begin(), absences.end());
+}
+
+void MergeOldest(LogState& log, NodeLists& lists) {
+  auto& absences = *log.head.mutable_absences();
+  const auto first = std::ranges::find_if(absences, &Absence::nodes);
+  const auto second = std::ranges::find_if(first + 1, absences.end(), &Absence::nodes);
+  NodeList::Members both = log.Nodes(first->nodes());
+  std::ranges::copy(log.Nodes(second->nodes()), std::back_inserter(both));
+  second->set_nodes(log.Keep(lists.Make(std::move(both))));
+  wire::SetStamp(second->mutable_left(), std::max(LeftAt(*first), LeftAt(*second)));
+  absences.erase(first);
+}
+
+}  // namespace
+
+void AddAbsence(LogState& log, NodeLists& lists, const NodeList::Members& nodes, Stamp left) {
+  if (nodes.empty()) EraseIf(log, [](const Absence& absence) { return absence.nodes() == 0; });
+  Absence& absence = *log.head.add_absences();
+  if (!nodes.empty()) absence.set_nodes(log.Keep(lists.Make(nodes)));
+  wire::SetStamp(absence.mutable_left(), left);
+  if (log.head.absences_size() > kMaxAbsences) MergeOldest(log, lists);
+}
+
+void EndAbsences(LogState& log, NodeLists& lists, const std::function<bool(NodeId)>& chosen) {
+  const auto ends = [&](const NodeList::Member& member) { return chosen(member.node); };
+  EraseIf(log, [&](const Absence& absence) {
+    return absence.nodes() != 0 && std::ranges::all_of(log.Nodes(absence.nodes()), ends);
+  });
+  for (Absence& absence : *log.head.mutable_absences()) {
+    NodeList::Members rest = log.Nodes(absence.nodes());
+    if (std::erase_if(rest, ends) > 0) absence.set_nodes(log.Keep(lists.Make(std::move(rest))));
+  }
+}
+
+void DropAbsencesUpToBase(LogState& log) {
+  EraseIf(log, [&](const Absence& absence) { return LeftAt(absence) <= log.base(); });
+}
+
+size_t CountAbsent(const LogState& log) {
+  size_t count = 0;
+  for (const Absence& absence : log.head.absences()) count += log.Nodes(absence.nodes()).size();
+  return count;
+}
+
+Stamp EarliestAbsence(const LogState& log) {
+  return LeftAt(*std::ranges::min_element(log.head.absences(), {}, LeftAt));
+}
+
+}  // namespace rangewell::meta

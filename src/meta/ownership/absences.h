@@ -1,0 +1,20 @@
+// The absent nodes in a shard's log. Those that left together share a list, and a stamp that is above the
+// last sync of each.
+#pragma once
+
+#include <functional>
+
+#include "meta/log/log_state.h"
+
+namespace rangewell::meta {
+
+// With no nodes, it is of those that nobody can name.
+void AddAbsence(LogState& log, NodeLists& lists, const NodeList::Members& nodes, Stamp left);
+void EndAbsences(LogState& log, NodeLists& lists, const std::function<bool(NodeId)>& chosen);
+// Their nodes will drop the shard if they return.
+void DropAbsencesUpToBase(LogState& log);
+
+size_t CountAbsent(const LogState& log);
+Stamp EarliestAbsence(const LogState& log);  // There is one.
+
+}  // namespace rangewell::meta

@@ -1,0 +1,41 @@
+// Tells other meta servers of this one's views: the standby, so that it can poll, and the servers of earlier
+// views, so that they stop.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "meta/ownership/membership.h"
+#include "wire/caller.h"
+
+namespace rangewell::meta {
+
+class Announcer {
+ public:
+  static constexpr Duration kTimeout = 1s;
+
+  Announcer(io::Loop& loop, access::CredentialsPtr credentials, const Membership& membership)
+      : loop_(loop), credentials_(std::move(credentials)), membership_(membership), timer_(loop.NewTimer()) {}
+
+  // `adopted` is called only if a server answers at that address. That has then adopted the view, or is
+  // another run than the one that any earlier view names.
+  void Tell(const std::string& address, uint32_t shard, const wire::View& view, io::Callback adopted);
+
+ private:
+  struct Peer {
+    std::unique_ptr<wire::Caller> caller;
+    wire::Message call;
+    std::vector<io::Callback> waiting;
+    Time last_told;
+  };
+
+  void Flush();
+
+  io::Loop& loop_;
+  access::CredentialsPtr credentials_;
+  const Membership& membership_;
+  std::map<std::string, Peer> peers_;
+  std::unique_ptr<io::Timer> timer_;
+};
+
+}  // namespace rangewell::meta

@@ -1,0 +1,505 @@
+#include "meta/ownership/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/ids.h"
+#include "base/limits.h"
+#include "meta/log/ledger_keys.h"
+#include "meta/ownership/founding.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr Duration kCallTimeout = 1s;
+constexpr Duration kLongestElection = 4s;
+constexpr Duration kComplainEvery = 1min;
+constexpr int kMaxMembers = 100;  // Founding a new pool expels them all in one transaction.
+constexpr size_t kMaxExpulsionsAtOnce = 32;
+// Nodes that start, or that come back, reach all the servers within this time of each other.
+constexpr Duration kCutOffAfter = kLongestRedialPause + kHeartbeatInterval;
+
+bool Continues(const wire::PoolMap& map, const wire::PoolMap& earlier) {
+  if (map.pool_id() != earlier.pool_id()) return false;
+  return map.version() > earlier.version() || map.SerializeAsString() == earlier.SerializeAsString();
+}
+
+bool LacksGroups(const ledger::Page& page, uint64_t member, uint64_t groups) {
+  const auto count = std::ranges::find(page.cells, keys::WriteCount(member), &ledger::Cell::key);
+  return count != page.cells.end() && keys::CountIsBelow(*count->value, groups);
+}
+
+}  // namespace
+
+Membership::Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& config, Roster& roster,
+                       io::Callback on_change)
+    : loop_(loop),
+      ledger_(ledger),
+      address_(config.advertise),
+      domain_(config.domain.empty() ? std::string(HostOf(config.advertise)) : config.domain),
+      to_unix_time_(config.to_unix_time),
+      shards_if_founding_(config.shards),
+      wishes_(WishesOf(config)),
+      gossip_(roster),
+      on_change_(std::move(on_change)),
+      id_(loop.Random() | 1),
+      listening_since_(loop.Now()),
+      last_poll_(loop.Now()),
+      last_tick_(loop.Now()),
+      timer_(loop.NewTimer()) {
+  timer_->Set(loop_.Now(), [this] { Tick(); });
+}
+
+bool Membership::ledger_lost() const {
+  const Time last_renewal = confirmed_until_ - kConfirmedFor;
+  return !confirmed() && failed_polls_ >= 2 &&
+         loop_.Now() > std::max(last_poll_, last_renewal) + kLongestElection;
+}
+
+Time Membership::in_touch_since() const {
+  return loop_.Now() < confirmed_until_ - kConfirmedFor + kSilenceLimit ? in_touch_since_ : kNever;
+}
+
+bool Membership::waking() const {
+  return loop_.Now() > last_tick_ + kConfirmedFor || last_poll_began_ < woke_at_;
+}
+
+void Membership::Tick() {
+  if (const Time asleep = std::exchange(last_tick_, loop_.Now()); loop_.Now() > asleep + kConfirmedFor) {
+    only_dozed_ = loop_.Now() < asleep + kLease / 2 && asleep >= listening_since_ + kGatherNodesFor;
+    woke_at_ = listening_since_ = loop_.Now();
+  }
+  // A link that lets a renewal through now and then may be too brief for a handover. Silence has the same
+  // effect.
+  if (steadiness_.Relapsing(loop_.Now()) && loop_.Now() > last_answer_ + kCallTimeout)
+    withdrawn_until_ = loop_.Now() + kTakeoverWait;
+  timer_->Set(loop_.Now() + kRenewalInterval, [this] { Tick(); });
+  if (joined_) MayRenew() ? Renewal() : Probe();
+  if (!polling_) PollNow();
+}
+
+// A renewal whose answer does not come in time confirms nothing, and yet it keeps the others from taking
+// over.
+bool Membership::MayRenew() const {
+  if (loop_.Now() < withdrawn_until_ && map_.members_size() > 1 && OwnsShards(map_)) return false;
+  if (confirmed()) return true;
+  return loop_.Now() < last_answer_ + kConfirmedFor && !(cut_off() && OwnsShards(map_));
+}
+
+// In place of a renewal, so that renewals begin again as soon as the ledger is back, and not when a poll
+// times out.
+void Membership::Probe() {
+  ledger::Scan scan = keys::Under(keys::kWatched);
+  scan.urgent = true;
+  ledger_.Read(std::move(scan), kCallTimeout, lifetime_.Guard([this](std::optional<ledger::Page> page) {
+    if (page) Answered(*page);
+  }));
+}
+
+// Whether the ledger has served a member that could take over, since this server last read the renewals.
+bool Membership::AnotherWentOn(const ledger::Page& page) const {
+  return std::ranges::any_of(map_.members(), [&](const wire::Member& other) {
+    const auto cell = std::ranges::find(page.cells, keys::Renewal(other.id()), &ledger::Cell::key);
+    const auto watch = watches_.find(other.id());
+    wire::MemberRenewal now;
+    wire::MemberRenewal before;
+    return other.id() != id_ && !other.leaving() && !other.cut_off() && cell != page.cells.end() &&
+           watch != watches_.end() && now.ParseFromString(*cell->value) &&
+           before.ParseFromString(watch->second.renewal) && !now.unsteady() &&
+           now.landed() >= before.landed() + kCallTimeout / kRenewalInterval;
+  });
+}
+
+void Membership::Answered(const ledger::Page& page) {
+  const bool was_renewing = MayRenew();
+  if (steadiness_.Relapsing(loop_.Now()) && !AnotherWentOn(page)) withdrawn_until_ = kLongAgo;
+  if (!joined_ || !was_renewing) steadiness_.InTouch(loop_.Now());
+  last_answer_ = loop_.Now();
+  if (joined_ && !was_renewing && MayRenew()) Renewal();
+}
+
+std::string Membership::NextRenewal(size_t nodes) {
+  wire::MemberRenewal renewal;
+  renewal.set_count(++renewals_);
+  renewal.set_landed(renewals_landed_);
+  renewal.set_nodes(static_cast<uint32_t>(nodes));
+  renewal.set_unsteady(!steadiness_.Steady(loop_.Now()));
+  gossip_.AddTo(renewal);
+  return renewal.SerializeAsString();
+}
+
+// Renewals don't wait for each other, so one that is stuck at a frozen ledger member delays no other.
+void Membership::Renewal() {
+  ledger::Transaction renewal{.guards = {{keys::Membership(id_), keys::kPresent}},
+                              .writes = {{keys::Renewal(id_), NextRenewal(UsableNodes())}},
+                              .urgent = true};
+  auto landed = [this, id = id_, sent = loop_.Now(), expected = revision_](ledger::Commit commit) {
+    renewal_waits_.Add(loop_.Now() - sent);
+    if (id != id_ || commit.outcome == ledger::Outcome::kUnknown) return;
+    if (commit.revision < expected) return DistrustLedger();
+    if (commit.outcome == ledger::Outcome::kRefused) return StartOver();
+    revision_ = std::max(revision_, commit.revision);
+    steadiness_.InTouch(loop_.Now());
+    ++renewals_landed_;
+    in_touch_since_ = std::min(in_touch_since(), loop_.Now());
+    bool was_confirmed = confirmed();
+    confirmed_until_ = std::max(confirmed_until_, sent + kConfirmedFor);
+    if (was_confirmed) return;
+    confirmed_since_ = loop_.Now();
+    if (cut_off()) PollNow();
+    on_change_();
+  };
+  ledger_.Apply(std::move(renewal), kCallTimeout, lifetime_.Guard(landed));
+}
+
+void Membership::PollNow() {
+  poll_again_ = std::exchange(polling_, true);
+  if (poll_again_) return;
+  ledger::Scan scan = keys::Under(keys::kWatched);
+  scan.urgent = true;
+  auto polled = [this, began = loop_.Now(), id = id_, groups = groups_landed_,
+                 expected = revision_](std::optional<ledger::Page> page) {
+    failed_polls_ = page ? 0 : failed_polls_ + 1;
+    if (failed_polls_ == 4) spdlog::warn("the ledger does not answer: puts and removes fail until it does");
+    if (page) Answered(*page);
+    // Others' writes soon hide a short loss from the revision. But only a member moves its own count on.
+    if (page) Polled(*page, id == id_ && (page->revision < expected || LacksGroups(*page, id, groups)));
+    last_poll_began_ = began;
+    polling_ = false;
+    if (poll_again_ && page) PollNow();
+  };
+  ledger_.Read(std::move(scan), kCallTimeout, lifetime_.Guard(polled));
+}
+
+void Membership::Polled(const ledger::Page& page, bool lost_writes) {
+  StoredMap stored = StoredMap::In(page);
+  if (!stored.map && map_.pool_id() != 0 && stored.stamp == StoredMap::Of(map_).stamp) stored.map = map_;
+  if (!stored.map && !stored.absent()) {
+    if (loop_.Now() < next_complaint_) return;
+    next_complaint_ = loop_.Now() + kComplainEvery;
+    return spdlog::error(
+        "the pool's map in the ledger is damaged, or of another release. Unless another meta server mends "
+        "it, "
+        "`rangewell init --replace` begins a new, empty pool");
+  }
+  // Writes whose answers were lost can bring a restored ledger's revision up again, but not its map.
+  if (map_.pool_id() != 0 && (lost_writes || !stored.map || !Continues(*stored.map, map_))) DistrustLedger();
+  if (!stored.map) return Found(stored);
+
+  Adopt(*stored.map);
+  revision_ = std::max(revision_, page.revision);
+  WatchRenewals(page);
+  // A server has founded this pool on an empty ledger, and the nodes show that the ledger had been wiped.
+  if (!map_.settled() && map_.generation() == 0 && reception_.orphaned &&
+      loop_.Now() >= pool_first_seen_ + kGatherNodesFor)
+    return Swap(Founding(stored, *reception_.orphaned, Ground::kWiped));
+  // The ledger has been restored to before `init --replace`.
+  if (reception_.successor && reception_.successor->generation > map_.generation())
+    return Swap(Founding(stored, *reception_.successor, Ground::kWiped));
+  Amend(stored);
+}
+
+void Membership::Found(const StoredMap& stored) {
+  last_poll_ = loop_.Now();
+  const Identity pool = last_pool_.pool_id() != 0 ? Identity{last_pool_.pool_id(), last_pool_.generation(),
+                                                             static_cast<uint32_t>(last_pool_.shards_size())}
+                                                  : Identity{loop_.Random() | 1, 0, shards_if_founding_};
+  Swap(Founding(stored, pool, last_pool_.settled() ? Ground::kWiped : Ground::kEmpty));
+}
+
+// The server takes the ledger as it now is. Each shard's next owner compares its log with the nodes' marks.
+void Membership::DistrustLedger() {
+  spdlog::error("the ledger was wiped, restored or replaced, or has lost writes");
+  map_.Clear();
+  revision_ = 0;
+  only_dozed_ = false;
+  proven_ = false;
+  watches_.clear();
+  logged_.clear();
+  StartOver();
+}
+
+void Membership::NoteLogged(uint32_t shard) {
+  logged_.insert(shard);
+  has_served_ = true;
+}
+
+void Membership::ComplainOfLostLogs() {
+  if (loop_.Now() < complained_of_logs_ + kLease) return;
+  complained_of_logs_ = loop_.Now();
+  spdlog::error(
+      "logs in the ledger are missing, damaged or behind the nodes, and are being repaired. Misses and "
+      "changes "
+      "wait for {} s, and a node that has missed a change drops that shard",
+      kLeaseWait / 1s);
+}
+
+void Membership::StartOver() {
+  if (joined_ && !leaving_)
+    spdlog::warn("no longer a member, so this server gives up its shards and joins again");
+  id_ = loop_.Random() | 1;
+  joined_ = false;
+  confirmed_until_ = kLongAgo;
+  groups_landed_ = 0;
+  released_.clear();
+  on_change_();
+}
+
+bool Membership::cut_off() const {
+  const wire::Member* self = wire::FindMember(map_, id_);
+  return self != nullptr && self->cut_off();
+}
+
+void Membership::set_nodes_up(size_t count) {
+  nodes_up_ = count;
+  if (cut_off() && !Outdone(map_)) PollNow();
+}
+
+void Membership::set_reception(Reception::Count count) {
+  const bool was_disowned = std::exchange(reception_, std::move(count)).disowned();
+  proven_ = (proven_ || reception_.welcome()) && !disowned();
+  has_served_ &= !disowned();
+  if (!was_disowned && disowned()) {
+    spdlog::error(
+        "the nodes belong to another pool than the one in this server's ledger, or follow another copy of "
+        "that "
+        "ledger, so it serves nothing: mend its --ledger. Restart the nodes only if the pool is meant to "
+        "begin "
+        "again in this ledger, without its objects");
+  }
+}
+
+// Only by a member that may own shards, so there is always one left that does.
+bool Membership::Outdone(const wire::PoolMap& map) const {
+  return std::ranges::any_of(map.members(), [&](const wire::Member& other) {
+    const auto watch = watches_.find(other.id());
+    if (other.id() == id_ || other.leaving() || other.cut_off() || watch == watches_.end()) return false;
+    const size_t theirs = watch->second.nodes;
+    const bool steadier = !watch->second.unsteady && !steadiness_.Steady(loop_.Now());
+    // An owner never learns what a node that it does not hear holds or evicts, nor may it give that node up.
+    const bool better_informed =
+        watch->second.hearing_more_for >= kLease && !watch->second.unsteady && theirs >= nodes_up_;
+    return better_informed || theirs > 2 * UsableNodes() || (steadier && 2 * theirs > nodes_up_);
+  });
+}
+
+// Another member with this server's address: an earlier run, or a twin.
+const wire::Member* Membership::Namesake(const wire::PoolMap& map) const {
+  const auto found = std::ranges::find_if(map.members(), [&](const wire::Member& other) {
+    return other.id() != id_ && other.address() == address_;
+  });
+  return found != map.members().end() ? &*found : nullptr;
+}
+
+const Membership::Watch* Membership::LiveWatchOf(const wire::Member* member) const {
+  const auto watch = member != nullptr ? watches_.find(member->id()) : watches_.end();
+  return watch != watches_.end() && watch->second.lives() ? &watch->second : nullptr;
+}
+
+const Membership::Watch* Membership::SilentWatchOf(const wire::Member& member) const {
+  const auto watch = watches_.find(member.id());
+  return watch != watches_.end() && watch->second.unchanged_for >= kTakeoverWait ? &watch->second : nullptr;
+}
+
+bool Membership::OwnsShards(const wire::PoolMap& map) const {
+  return std::ranges::any_of(map.shards(), [&](const auto& shard) { return shard.owner() == id_; });
+}
+
+void Membership::NoteDomain(const std::string& domain) {
+  if (domains_.size() < kMaxReplicas) domains_.insert(domain);
+}
+
+void Membership::Adopt(wire::PoolMap map) {
+  if (map_.pool_id() == 0) {
+    pool_first_seen_ = loop_.Now();
+    // Only from now on can nodes say that this is not their pool, or that a later one has replaced it.
+    if (!ever_joined_ || map.generation() < last_pool_.generation()) listening_since_ = loop_.Now();
+    if (!map.settled())
+      spdlog::info(
+          "this is a new pool: it serves once it has a node, and any earlier pool's leases have run out");
+  } else if (map.version() <= map_.version()) {
+    return;
+  }
+  if (map.settled() && std::ranges::none_of(map.shards(), &wire::PoolMap::Shard::logged))
+    listening_since_ = kLongAgo;
+  if (map.settled() || map.generation() > 0) last_pool_ = map;
+  WarnOfChanges(map_, map);
+  map_ = std::move(map);
+  if (map_.has_settings()) last_with_settings_ = map_;
+  bool member = wire::FindMember(map_, id_) != nullptr;
+  if (joined_ && !member) return StartOver();
+  if (!joined_ && member) {
+    joined_ = ever_joined_ = true;
+    WarnOfUngrantedWishes(map_, wishes_);
+    Renewal();
+  }
+  on_change_();
+}
+
+// Only time in which this server could itself reach the ledger counts against a member. Otherwise every
+// election in the ledger would end with the servers expelling each other.
+void Membership::WatchRenewals(const ledger::Page& page) {
+  Time now = loop_.Now();
+  Duration watched = std::min(now - std::exchange(last_poll_, now), 2 * kRenewalInterval);
+  std::map<uint64_t, Watch> watches;
+  std::vector<wire::MemberRenewal> others;
+  for (const wire::Member& member : map_.members()) {
+    auto cell = std::ranges::find_if(
+        page.cells, [key = keys::Renewal(member.id())](const ledger::Cell& c) { return c.key == key; });
+    if (cell == page.cells.end()) continue;  // It joined after this page was read.
+    Watch& watch = watches[member.id()] = {*cell->value};
+    bool hears_more = false;
+    if (wire::MemberRenewal renewal; renewal.ParseFromString(watch.renewal)) {
+      hears_more = member.id() != id_ && gossip_.HearsMore(renewal);
+      watch.nodes = renewal.nodes();
+      watch.unsteady = renewal.unsteady();
+      if (member.id() != id_) others.push_back(std::move(renewal));
+    }
+    const auto found = watches_.find(member.id());
+    if (found == watches_.end()) continue;
+    const Watch& before = found->second;
+    watch.watched_for = before.watched_for + watched;
+    if (before.renewal == watch.renewal) watch.unchanged_for = before.unchanged_for + watched;
+    if (hears_more) watch.hearing_more_for = before.hearing_more_for + watched;
+    if (watch.nodes > 0) continue;
+    watch.without_nodes_for = before.without_nodes_for + watched;
+    if (watch.without_nodes_for < kTakeoverWait) watch.nodes = before.nodes;
+  }
+  watches_ = std::move(watches);
+  gossip_.Take(others);
+}
+
+void Membership::Amend(const StoredMap& stored) {
+  if (wire::Fingerprint(*stored.map) != wire::Fingerprint(map_)) return;
+  wire::PoolMap next = map_;
+  ledger::Transaction transaction{.urgent = true};
+  for (uint32_t shard : logged_) next.mutable_shards(static_cast<int>(shard))->set_logged(true);
+  if (loop_.Now() - pool_first_seen_ >= kTakeoverWait + kLeaseWait && reception_.welcome())
+    next.set_settled(true);
+  next.set_max_domains(std::max<uint32_t>(next.max_domains(), domains_.size()));
+  departures_.ForgetOld(next, loop_.Now());
+  ExpelSilent(next, transaction);
+  UpdateSelf(next, transaction);
+  if (next.members_size() > 0) GrantSaferWishes(next);
+  AssignShards(next);
+  // It also differs if it was damaged, and is then written again.
+  if (const StoredMap wanted = StoredMap::Of(next);
+      wanted.cell == stored.cell && wanted.stamp == stored.stamp) {
+    if (on_left_ && !joined_) std::exchange(on_left_, nullptr)();
+    return;
+  }
+  next.set_version(map_.version() + 1);
+  next.set_salt(loop_.Random() % (1 << wire::kSaltBits));
+  stored.Replace(next, transaction);
+  Swap(std::move(transaction));
+}
+
+void Membership::ExpelSilent(wire::PoolMap& next, ledger::Transaction& transaction) const {
+  for (auto member = next.mutable_members()->begin(); member != next.mutable_members()->end();) {
+    const Watch* watch = SilentWatchOf(*member);
+    if (member->id() == id_ || watch == nullptr || transaction.guards.size() > kMaxExpulsionsAtOnce) {
+      ++member;
+      continue;
+    }
+    transaction.guards.push_back({keys::Renewal(member->id()), watch->renewal});
+    keys::Expel(member->id(), transaction);
+    NoteDeparture(next, *member);
+    member = next.mutable_members()->erase(member);
+  }
+}
+
+void Membership::UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction) {
+  const bool outdone = Outdone(next);
+  outdone_since_ = outdone ? std::min(outdone_since_, loop_.Now()) : kNever;
+  auto& members = *next.mutable_members();
+  auto self = std::ranges::find_if(members, [&](auto& m) { return m.id() == id_; });
+  // An earlier run at this address has to be expelled like anyone else. A twin keeps renewing, so there the
+  // nodes decide: the one that they reach joins, and the other makes way.
+  const Watch* twin = LiveWatchOf(Namesake(next));
+  const bool may_join = Namesake(next) == nullptr || (twin != nullptr && twin->nodes == 0 && nodes_up_ > 0);
+  const bool make_way = twin != nullptr && twin->nodes > 0 && nodes_up_ == 0;
+  if (make_way && loop_.Now() >= next_complaint_) {
+    next_complaint_ = loop_.Now() + kComplainEvery;
+    spdlog::error(
+        "another meta server answers at {}, so this one is kept out: stop it, or correct its --advertise",
+        address_);
+  }
+  if (self == members.end() && may_join && !leaving_ && members.size() < kMaxMembers) {
+    const uint64_t seed = wire::EvenestSeed(next, address_);
+    wire::Member& member = *members.Add();
+    member.set_seed(seed);
+    member.set_id(id_);
+    member.set_address(address_);
+    member.set_domain(domain_);
+    member.set_cut_off(outdone);
+    *member.mutable_wishes() = wishes_;
+    if (!next.has_settings()) InheritSettings(next, last_with_settings_);
+    TakeDepartedPlace(next, member);
+    if (!ever_joined_) GrantCommonWishes(next);
+    transaction.writes.push_back({keys::Membership(id_), keys::kPresent});
+    transaction.writes.push_back({keys::WriteCount(id_), keys::Count(0)});
+    transaction.writes.push_back({keys::Renewal(id_), NextRenewal(0)});
+    return;
+  }
+  if (self == members.end()) return;
+  self->set_cut_off(outdone && (self->cut_off() || loop_.Now() >= outdone_since_ + kCutOffAfter));
+  if (self->cut_off() && loop_.Now() >= outdone_since_ + kCutOffAfter && loop_.Now() >= next_complaint_) {
+    next_complaint_ = loop_.Now() + kComplainEvery;
+    spdlog::error("this server is given no shards, since {}",
+                  confirmed() && steadiness_.Steady(loop_.Now())
+                      ? fmt::format("only {} nodes reach it at {}: check its --advertise, its secret, its "
+                                    "certificate and its network",
+                                    nodes_up_, address_)
+                      : "the ledger does not answer its renewals in time");
+  }
+  self->set_leaving(leaving_);
+  if ((leaving_ || make_way) && !OwnsShards(next)) {
+    if (leaving_) next.add_stopped(id_);
+    if (next.stopped_size() > kMaxMembers) next.mutable_stopped()->erase(next.stopped().begin());
+    NoteDeparture(next, *self);
+    members.erase(self);
+    keys::Expel(id_, transaction);
+  }
+}
+
+void Membership::AssignShards(wire::PoolMap& next) const {
+  if (!next.settled()) return;
+  for (int index = 0; index < next.shards_size(); ++index) {
+    wire::PoolMap::Shard& shard = *next.mutable_shards(index);
+    auto released = released_.find(index);
+    bool free =
+        wire::FindMember(next, shard.owner()) == nullptr ||
+        (shard.owner() == id_ && released != released_.end() && released->second == shard.assignment());
+    if (!free) continue;
+    // An owner that has just been expelled is followed by its standby, which has a mirror.
+    const wire::Member* standby = wire::OwnerOf(map_, index) != nullptr && shard.owner() != id_
+                                      ? wire::StandbyOf(map_, index)
+                                      : nullptr;
+    const wire::Member* heir = standby != nullptr ? wire::FindMember(next, standby->id()) : nullptr;
+    if (heir == nullptr || heir->cut_off() || heir->leaving()) heir = wire::HeirOf(next, index);
+    if (heir == nullptr && shard.owner() == 0) continue;
+    shard.set_owner(heir != nullptr ? heir->id() : 0);
+    shard.set_assignment(shard.assignment() + 1);
+  }
+}
+
+// Whatever the outcome, the next poll shows what happened.
+void Membership::Swap(ledger::Transaction transaction) {
+  if (std::exchange(swapping_, true)) return;
+  ledger_.Apply(std::move(transaction), kCallTimeout, lifetime_.Guard([this](ledger::Commit commit) {
+    swapping_ = false;
+    if (commit.outcome != ledger::Outcome::kUnknown) PollNow();
+  }));
+}
+
+void Membership::Release(uint32_t shard, uint64_t assignment) {
+  released_[shard] = assignment;
+  PollNow();
+}
+
+void Membership::Leave(io::Callback done) {
+  leaving_ = true;
+  on_left_ = std::move(done);
+  PollNow();
+}
+
+}  // namespace rangewell::meta

@@ -1,0 +1,192 @@
+// A meta server's place in the pool: joining, renewing, expelling the silent, and moving shards.
+//
+// There is no coordinator. The PoolMap is one value in the ledger, and any server that sees something to put
+// right in it does so by compare-and-swap. A shard changes hands in only two ways: its owner releases it, or
+// its owner is expelled, in a transaction that holds only if the owner has not renewed for kTakeoverWait.
+// So a server that cannot serve must see to it that one of the two happens.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "base/histogram.h"
+#include "base/lifetime.h"
+#include "base/limits.h"
+#include "io/loop.h"
+#include "ledger/ledger.h"
+#include "meta/config.h"
+#include "meta/ownership/gossip.h"
+#include "meta/ownership/reception.h"
+#include "meta/ownership/settings.h"
+#include "meta/ownership/steadiness.h"
+#include "meta/ownership/stored_map.h"
+#include "wire/pool_map.h"
+
+namespace rangewell::meta {
+
+class Membership {
+ public:
+  // `on_change` is called when the map, the id or confirmed() may have changed.
+  Membership(io::Loop& loop, ledger::Ledger& ledger, const Config& config, Roster& roster,
+             io::Callback on_change);
+
+  // Changes when this server finds itself expelled, after which it owns nothing and joins afresh.
+  uint64_t id() const { return id_; }
+  const std::string& address() const { return address_; }
+  const wire::PoolMap& map() const { return map_; }
+
+  // While confirmed, no other server can have taken the shards that the map gives to this one.
+  bool confirmed() const { return loop_.Now() < confirmed_until_; }
+  Time confirmed_until() const { return confirmed_until_; }
+  // Since when it has been confirmed without a gap, or kNever if it is not confirmed.
+  Time confirmed_since() const { return confirmed() ? confirmed_since_ : kNever; }
+  // The same, but for gaps between renewals that a node's stream would have outlasted.
+  Time in_touch_since() const;
+
+  // True once the ledger has been away for longer than an election takes.
+  bool ledger_lost() const;
+  // True from when this server wakes from a long pause until it has asked the ledger what happened meanwhile.
+  bool waking() const;
+  uint64_t least_epoch() const {
+    return to_unix_time_ ? std::max<int64_t>((loop_.Now().time_since_epoch() + *to_unix_time_) / 1s, 0) : 0;
+  }
+  // Since when it has been running without a pause. It is long ago if no node can know more than the ledger.
+  Time listening_since() const { return listening_since_; }
+  // Whether that pause was too short for an owner on another copy of the ledger to have changed anything.
+  bool only_dozed() const { return only_dozed_; }
+  const Histogram& renewal_waits() const { return renewal_waits_; }
+
+  // The shard is no longer served here and its writes have landed, so it may go to whoever should have it.
+  void Release(uint32_t shard, uint64_t assignment);
+  // The shard has opened. From then on, a log that is missing has been lost.
+  void NoteLogged(uint32_t shard);
+  void ComplainOfLostLogs();
+
+  // Asks for no shards from now on, and leaves the map once it has none. `done` is called then.
+  void Leave(io::Callback done);
+  bool leaving() const { return leaving_; }
+
+  // The groups of writes that this member has made. If the ledger shows fewer, it has lost some.
+  uint64_t groups_landed() const { return groups_landed_; }
+  void NoteGroupLanded() { ++groups_landed_; }
+
+  // Whether it is kept from owning shards, since another member is steadier, or is reached by far more nodes.
+  bool cut_off() const;
+  void set_nodes_up(size_t count);
+
+  // A new pool begins to serve only once nodes would join it, and one that they disown serves nothing.
+  void set_reception(Reception::Count count);
+  size_t nodes_of_pool() const { return reception_.joined + reception_.rivals; }
+  size_t nodes_served() const { return has_served_ ? reception_.joined : 0; }
+  bool disowned() const { return reception_.disowned(); }
+  // Until the nodes have borne it out, its ledger may be an old one.
+  bool unproven() const { return !proven_; }
+  static constexpr char kUnproven[] =
+      "no node has come to the key's meta server: start one, or check that server's --ledger";
+
+  // Of a node that has been heard from.
+  void NoteDomain(const std::string& domain);
+
+  // For when the ledger shows in some other way that this server has been expelled.
+  void StartOver();
+  void PollNow();
+
+ private:
+  struct Watch {
+    std::string renewal;
+    Duration unchanged_for{};
+    Duration watched_for{};
+    Duration without_nodes_for{};
+    Duration hearing_more_for{};  // Than this server does.
+    uint32_t nodes =
+        0;  // By its renewals. A moment with none, as after a stall of the ledger, does not count.
+    bool unsteady = false;
+
+    // It has renewed well after this server first saw it, so it is no earlier run of this one.
+    bool lives() const { return watched_for > unchanged_for + kTakeoverWait / 2; }
+  };
+
+  void Tick();
+  void Renewal();
+  std::string NextRenewal(size_t nodes);
+  void Probe();
+  bool AnotherWentOn(const ledger::Page& page) const;
+  void Answered(const ledger::Page& page);
+  bool MayRenew() const;
+  bool OwnsShards(const wire::PoolMap& map) const;
+  size_t UsableNodes() const { return confirmed() ? nodes_up_ : 0; }
+  bool Outdone(const wire::PoolMap& map) const;
+  const wire::Member* Namesake(const wire::PoolMap& map) const;
+  const Watch* LiveWatchOf(const wire::Member* member) const;
+  const Watch* SilentWatchOf(const wire::Member& member) const;
+  void Polled(const ledger::Page& page, bool lost_writes);
+  void Found(const StoredMap& stored);
+  void DistrustLedger();
+  void Adopt(wire::PoolMap map);
+  void WatchRenewals(const ledger::Page& page);
+  void Amend(const StoredMap& stored);
+  void ExpelSilent(wire::PoolMap& next, ledger::Transaction& transaction) const;
+  void UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction);
+  void AssignShards(wire::PoolMap& next) const;
+  void Swap(ledger::Transaction transaction);
+
+  io::Loop& loop_;
+  ledger::Ledger& ledger_;
+  const std::string address_;
+  std::string domain_;
+  std::optional<Duration> to_unix_time_;
+  const uint32_t shards_if_founding_;
+  const wire::PoolMap::Settings wishes_;
+  Gossip gossip_;
+  io::Callback on_change_;
+
+  uint64_t id_ = 0;
+  bool joined_ = false;
+  bool ever_joined_ = false;
+  uint64_t renewals_ = 0;
+  uint64_t groups_landed_ = 0;
+  Time last_answer_ = kLongAgo;  // Of the ledger's, to any call that had not timed out.
+  size_t nodes_up_ = 0;
+  Reception::Count reception_;
+  bool proven_ = false;
+  bool has_served_ = false;
+  std::set<uint32_t> logged_;
+  wire::PoolMap last_pool_;  // Of the last that had settled, or that an operator had founded.
+  Time listening_since_;
+  bool only_dozed_ = false;
+  Time withdrawn_until_ = kLongAgo;
+  uint64_t renewals_landed_ = 0;
+  Time complained_of_logs_ = kLongAgo;
+  Time outdone_since_ = kNever;
+  Steadiness steadiness_;
+  Histogram renewal_waits_;
+  Time confirmed_since_ = kNever;
+  Time in_touch_since_ = kNever;
+  Time confirmed_until_ = kLongAgo;
+  std::map<uint32_t, uint64_t> released_;  // Shard to assignment.
+  bool leaving_ = false;
+  io::Callback on_left_;
+
+  wire::PoolMap map_;
+  wire::PoolMap last_with_settings_;  // They outlast a wipe.
+  DepartureClock departures_;
+  Time pool_first_seen_;
+  uint64_t revision_ = 0;
+  std::map<uint64_t, Watch> watches_;
+  std::set<std::string> domains_;
+
+  bool polling_ = false;
+  bool poll_again_ = false;
+  bool swapping_ = false;
+  Time last_poll_;
+  Time last_tick_;
+  Time woke_at_ = kLongAgo;
+  Time last_poll_began_ = kLongAgo;  // Of those that have ended, with or without an answer.
+  int failed_polls_ = 0;
+  Time next_complaint_ = kLongAgo;
+  std::unique_ptr<io::Timer> timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::meta

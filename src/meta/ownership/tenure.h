@@ -1,0 +1,80 @@
+// One server's ownership of one shard, for one epoch: the takeover, and then all that concerns the shard's
+// nodes and its log, and not its keys.
+//
+// The new owner reads the log, attaches every node that has dialed it, and compares their marks with the
+// log. It then logs its epoch, gives all those nodes the new mark, and only then opens the shard.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "meta/ownership/views.h"
+
+namespace rangewell::meta {
+
+class Tenure {
+ public:
+  // The server is confirmed, and the tenure must end before it is confirmed again after a lapse.
+  // `on_places_changed` says that nodes have joined or left the views or the roster.
+  Tenure(Services& services, uint32_t shard, uint64_t least_epoch, io::Callback on_places_changed);
+
+  uint32_t shard() const { return log_.shard(); }
+  uint64_t epoch() const { return log_.epoch(); }
+  uint64_t term() const { return log_.term(); }
+  bool open() const { return phase_ == Phase::kOpen; }
+  // Null until the log has been judged. The index is then empty, unless the log vouches for an earlier one.
+  const std::shared_ptr<Index>& index() const { return index_; }
+
+  Attachments& attachments() { return attachments_; }
+  Views& views() { return views_; }
+  Tombstones& tombstones() { return tombstones_; }
+  ShardLog& log() { return log_; }
+
+  Stamp NextStamp();  // Later than any before.
+  bool NamesStandby(uint64_t member) const;
+
+  void FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat);
+  // False if the tenure must end, and another begin with an epoch above any that the report names.
+  [[nodiscard]] bool TakeReport(const NodeInfo& node, const wire::ShardReport& report);
+  void EndInventory(NodeId node);
+  void NodeDown(NodeId node);
+  // Whether it keeps the shard from opening, and has had time to answer.
+  bool IsOverdue(NodeId node);
+
+  void AdvanceSoon(Duration delay = 0s);
+
+ private:
+  enum class Phase { kReading, kAttaching, kOpening, kOpen };
+
+  void LogRead(LogReader::Found found, uint64_t least_epoch);
+  void Advance();
+  bool HeardEveryone() const;
+  bool IsWholeFor(const Index* index, const LogState& log) const;
+  void JudgeLog();
+  void Admit(const NodeInfo& node, const wire::ShardReport& report);
+  void NoteKnown(NodeId node);
+  void EntryLanded();
+  void GatherWitnesses();
+
+  Services& services_;
+  io::Callback on_places_changed_;
+  Phase phase_ = Phase::kReading;
+  ShardLog log_;
+  Tombstones tombstones_{services_, log_};
+  Attachments attachments_{services_, log_, tombstones_};
+  Views views_{services_, log_, attachments_, tombstones_, [this] { AdvanceSoon(); }};
+  std::shared_ptr<Index> index_;
+
+  // These two last until the log has been judged.
+  LogReader::Found found_;
+  std::map<NodeId, wire::ShardReport> reports_;
+
+  Time more_witnesses_at_ = kNever;
+  uint64_t places_changes_ = 0;
+  Stamp last_stamp_;
+  Time advance_at_ = kNever;
+  std::unique_ptr<io::Timer> timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::meta

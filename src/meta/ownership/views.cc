@@ -1,0 +1,305 @@
+#include "meta/ownership/views.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "meta/ownership/absences.h"
+
+namespace rangewell::meta {
+namespace {
+
+// Each view stays in the log for seconds, so hundreds of nodes that start together must share a few.
+constexpr Duration kPausePerView = 25ms;
+constexpr int kViewsWithoutPause = 4;
+constexpr Duration kLogProgressEvery = 1min;
+constexpr size_t kAbsentNodesKept = 1024;  // Or as many as there are members.
+
+}  // namespace
+
+Views::Views(Services& services, ShardLog& log, Attachments& attachments, Tombstones& tombstones,
+             io::Callback on_change)
+    : services_(services),
+      log_(log),
+      attachments_(attachments),
+      tombstones_(tombstones),
+      on_change_(std::move(on_change)),
+      standby_(services, log, on_change_) {}
+
+void Views::Begin() {
+  began_ = services_.loop.Now();
+  Recount();
+}
+
+// A node that the draft has taken off the roster needs tombstones until that counts.
+void Views::Recount() {
+  const std::vector<Listed> before =
+      std::exchange(places_, std::vector<Listed>(services_.roster.nodes().size()));
+  const Place unnamed_before = std::exchange(unnamed_, kStranger);
+  const auto note = [&](const LogState& log, uint64_t list, Place place) {
+    if (list == 0) unnamed_ = place;
+    for (const NodeList::Member& member : log.Nodes(list)) places_[member.node] = {place, member.incarnation};
+  };
+  for (const LogState* log : {&log_.counted(), &log_.draft()}) {
+    for (const auto& absence : log->head.absences()) note(*log, absence.nodes(), kAbsent);
+    for (const wire::View& view : log->head.views())
+      note(*log, view.members(), log == &log_.draft() ? kMember : kAbsent);
+  }
+  for (NodeId node = 0; node < places_.size(); ++node)
+    changes_ += places_[node].place != (node < before.size() ? before[node].place : kStranger) ? 1 : 0;
+  changes_ += unnamed_ != unnamed_before ? 1 : 0;
+  on_change_();
+}
+
+void Views::Changed() {
+  Recount();
+  log_.WhenCounted([this] { Recount(); });
+}
+
+bool Views::IsOnRoster(const NodeInfo& node) const {
+  return unnamed_ != kStranger || PlaceOf(node.id) != kStranger ||
+         std::ranges::count(places_, node.incarnation(), &Listed::incarnation) > 0;
+}
+
+bool Views::Advance() {
+  Roster& roster = services_.roster;
+  if (std::exchange(goodbyes_, roster.goodbyes()) != roster.goodbyes()) {
+    StrikeOff([&](NodeId node) { return roster[node].stopped_run == places_[node].incarnation; });
+  }
+  const bool settled = Propose();
+  if (const wire::View* current = log_.CurrentView(log_.counted())) {
+    Announce(*current);
+    Retire(*current);
+  }
+  Trim();
+  return !settled || log_.draft().head.views_size() > 1;
+}
+
+// A member that only other servers hear stays, so that the standby can renew its lease.
+NodeList::Members Views::WantedMembers() const {
+  const LogState& log = log_.draft();
+  NodeList::Members members;
+  for (const NodeInfo& node : services_.roster.nodes()) {
+    if (attachments_.StateOf(node.id) >= Attachment::kReported)
+      members.push_back({node.id, node.incarnation()});
+  }
+  if (log.head.views().empty()) return members;
+  for (const NodeList::Member& member : log.Nodes(log.head.views().rbegin()->members())) {
+    if (attachments_.StateOf(member.node) < Attachment::kReported &&
+        services_.roster.HeardOfLate(services_.roster[member.node]))
+      members.insert(std::ranges::lower_bound(members, member), member);
+  }
+  return members;
+}
+
+// Says whether the latest view is as it should be, and all its members are attached.
+bool Views::Propose() {
+  const Time now = services_.loop.Now();
+  const wire::View::Server* standby = standby_.Choose();
+  const uint32_t outage_limit = wire::OutageLimitOf(services_.membership.map()) / 1s;
+  NodeList::Members members = WantedMembers();
+  const bool all_attached = members.size() == attachments_.CountFrom(Attachment::kReported);
+
+  if (const wire::View* last = log_.CurrentView(log_.draft())) {
+    const bool had_standby = last->servers_size() > 1;
+    if (had_standby == (standby != nullptr) && last->outage_limit_s() == outage_limit &&
+        last->size() == members.size() && log_.draft().Nodes(last->members()) == members) {
+      standby_.Logged();
+      return all_attached;
+    }
+    const Duration pause = kPausePerView * (log_.draft().head.views_size() - kViewsWithoutPause);
+    const bool changes_wait = had_standby && standby == nullptr;
+    if (!changes_wait && now < proposed_ + pause) return false;
+    if (log_.IsInDraftOnly(last->id())) return false;  // A view goes by the entry that logs it.
+  }
+
+  proposed_ = now;
+  LogState& log = log_.Amend();
+  EndAbsences(log, services_.lists, [&](NodeId node) {
+    return std::ranges::binary_search(members, node, {}, &NodeList::Member::node);
+  });
+  wire::View& view = *log.head.add_views();
+  *view.mutable_id() = log.position();
+  view.set_size(static_cast<uint32_t>(members.size()));
+  view.set_members(log.Keep(services_.lists.Make(std::move(members))));
+  view.set_outage_limit_s(outage_limit);
+  wire::View::Server& self = *view.add_servers();
+  self.set_id(services_.membership.id());
+  self.set_address(services_.membership.address());
+  if (standby != nullptr) *view.add_servers() = *standby;
+  standby_.Logged();
+  Changed();
+  log_.WhenCounted([this] { attachments_.Prompt(Attachment::kReported); });
+  return all_attached;
+}
+
+void Views::Announce(const wire::View& current) {
+  const Time now = services_.loop.Now();
+  const uint64_t index = current.id().index();
+  services_.polls.Adopt(log_.shard(), current, services_.membership.id());
+  adopted_[services_.membership.address()] = index;
+
+  for (const wire::View& view : log_.counted().head.views()) {
+    const auto closing = closings_.find(wire::TagOf(view));
+    if (closing != closings_.end() && closing->second.closed != kNever) continue;
+    for (const wire::View::Server& server : view.servers()) {
+      const std::string& address = server.address();
+      if (adopted_[address] >= index || HasLeft(server, view)) continue;
+      auto& [told_index, told_at] = told_[address];
+      if (told_index == index && now < told_at + Announcer::kTimeout / 2) continue;
+      told_[address] = {index, now};
+      services_.announcer.Tell(address, log_.shard(), current, lifetime_.Guard([this, address, index] {
+        adopted_[address] = std::max(adopted_[address], index);
+        on_change_();
+      }));
+    }
+  }
+}
+
+// Whether it is older than the view that this owner logged at that index, if that is not 0.
+bool Views::IsBefore(const wire::View& view, uint64_t index) const {
+  return index > (view.id().term() == log_.term() ? view.id().index() : 0);
+}
+
+bool Views::HasLeft(const wire::View::Server& server, const wire::View& view) const {
+  const auto adopted = adopted_.find(server.address());
+  return (adopted != adopted_.end() && IsBefore(view, adopted->second)) ||
+         std::ranges::count(services_.membership.map().stopped(), server.id()) > 0;
+}
+
+void Views::NoteMark(NodeId node, const wire::Mark& mark) {
+  for (const wire::View& view : mark.views()) {
+    const auto unnamed = [&](const wire::View& own) {
+      return own.members() == 0 && wire::TagOf(own) == wire::TagOf(view);
+    };
+    if (view.has_this_node() && std::ranges::any_of(log_.draft().head.views(), unnamed))
+      self_named_[wire::TagOf(view)].insert(node);
+  }
+}
+
+bool Views::IsClosed(const wire::View& view, Time superseded) {
+  if (services_.loop.Now() >= superseded + WithClockMargin(std::chrono::seconds(view.outage_limit_s())) ||
+      std::ranges::all_of(view.servers(), [&](const auto& server) { return HasLeft(server, view); }))
+    return true;
+  const auto moved_on = [&](NodeId node) {
+    return IsBefore(view, attachments_[node].view_held) ||
+           services_.roster.IsReplaced(services_.roster[node]);
+  };
+  const size_t moved = view.members() != 0 ? std::ranges::count_if(log_.draft().Nodes(view.members()),
+                                                                   moved_on, &NodeList::Member::node)
+                                           : std::ranges::count_if(self_named_[wire::TagOf(view)], moved_on);
+  return moved + view.gone() >= MembersToClose(view);
+}
+
+// Whether every lease under the superseded view at that place in the draft has. If not, notes how far it is.
+bool Views::HasRunOut(int place, bool leaves_any, Time last_lease) {
+  const Time now = services_.loop.Now();
+  const wire::View& view = log_.draft().head.views(place);
+  const Duration waited = std::chrono::seconds(view.waited_s());
+  Closing& closing = closings_.try_emplace(wire::TagOf(view), Closing{now - waited}).first->second;
+  if (closing.closed == kNever && IsClosed(view, closing.superseded)) closing.closed = now;
+  if (closing.closed != kNever)
+    return now >= closing.closed + kRenewalWait && (!leaves_any || now >= last_lease + kLeaseWait);
+
+  // So that a takeover does not begin the count again.
+  if (now >= closing.superseded + waited + kLogProgressEvery)
+    log_.Amend().head.mutable_views(place)->set_waited_s((now - closing.superseded) / 1s);
+  if (leaves_any && now >= std::max(closing.superseded, began_) + kLeaseWait) {
+    for (const wire::View::Server& server : view.servers()) {
+      if (!HasLeft(server, view)) awaited_servers_.insert(server.address());
+    }
+  }
+  return false;
+}
+
+void Views::Retire(const wire::View& current) {
+  awaited_servers_.clear();
+  if (log_.draft().head.views_size() == 1) return;
+  std::vector<bool> in_later_view(places_.size());
+  bool retired = false;
+  for (int i = log_.draft().head.views_size() - 1; i >= 0; --i) {
+    const wire::View& view = log_.draft().head.views(i);
+    NodeList::Members leaving;
+    Time last_lease = began_;
+    for (const NodeList::Member& member : log_.draft().Nodes(view.members())) {
+      if (in_later_view[member.node]) continue;
+      leaving.push_back(member);
+      last_lease = std::max(last_lease, attachments_[member.node].granted);
+    }
+    const bool leaves_any = !leaving.empty() || view.members() == 0;
+
+    if (IsBefore(view, current.id().index()) && HasRunOut(i, leaves_any, last_lease)) {
+      LogState& log = log_.Amend();
+      if (leaves_any) AddAbsence(log, services_.lists, leaving, StampAt(log_.epoch(), last_lease + 1ns));
+      closings_.erase(wire::TagOf(view));
+      self_named_.erase(wire::TagOf(view));
+      log.head.mutable_views()->DeleteSubrange(i, 1);
+      retired = true;
+      continue;
+    }
+    for (const NodeList::Member& member : leaving) in_later_view[member.node] = true;
+  }
+  if (retired) Changed();
+}
+
+void Views::StrikeOff(const std::function<bool(NodeId)>& gone) {
+  const auto struck = [&](NodeId node) { return !services_.roster[node].up() && gone(node); };
+  bool any = false;
+  for (NodeId node = 0; node < places_.size(); ++node) any |= PlaceOf(node) != kStranger && struck(node);
+  if (!any) return;
+
+  LogState& log = log_.Amend();
+  for (wire::View& view : *log.head.mutable_views()) {
+    NodeList::Members rest = log.Nodes(view.members());
+    const size_t count = std::erase_if(rest, [&](const auto& member) { return struck(member.node); });
+    if (count == 0) continue;
+    view.set_gone(static_cast<uint32_t>(view.gone() + count));
+    view.set_members(log.Keep(services_.lists.Make(std::move(rest))));
+  }
+  EndAbsences(log, services_.lists, struck);
+  Changed();
+}
+
+bool Views::Names(const std::string& address) const {
+  const auto node_there = [&](const NodeInfo& node) {
+    return node.address() == address && PlaceOf(node.id) != kStranger;
+  };
+  const auto server_there = [&](const wire::View& view) {
+    return std::ranges::count(view.servers(), address, &wire::View::Server::address) > 0;
+  };
+  return std::ranges::any_of(services_.roster.nodes(), node_there) ||
+         std::ranges::any_of(log_.draft().head.views(), server_there);
+}
+
+void Views::Forget(const std::string& address) {
+  StrikeOff([&](NodeId node) { return services_.roster[node].address() == address; });
+  for (int i = 0; i < log_.draft().head.views_size(); ++i) {
+    const wire::View& view = log_.draft().head.views(i);
+    const auto server = std::ranges::find(view.servers(), address, &wire::View::Server::address);
+    if (server != view.servers().end()) log_.Amend().head.mutable_views(i)->mutable_servers()->erase(server);
+  }
+  on_change_();
+}
+
+// The base stays a lease behind, so that it passes no node that is in touch.
+void Views::Trim() {
+  const Time before = services_.loop.Now() - kLeaseWait;
+  if (before < began_) return;
+  const LogState& log = log_.draft();
+  Stamp limit = StampAt(log_.epoch(), before);
+  for (const Attachment& attachment : attachments_.all()) {
+    if (attachment.state == Attachment::kListing && attachment.synced < log.floor())
+      limit = std::min(limit, attachment.synced);
+  }
+
+  Stamp base = tombstones_.BaseToFit(limit);
+  const size_t members = log.head.views().rbegin()->size();
+  if (CountAbsent(log) > std::max(kAbsentNodesKept, members) && EarliestAbsence(log) <= limit)
+    base = std::max(base, EarliestAbsence(log));
+  if (base > log.base()) log_.Amend().RaiseBase(base);
+  tombstones_.DropUpToBase();
+  if (log.head.absences().empty() || EarliestAbsence(log) > log.base()) return;
+  DropAbsencesUpToBase(log_.Amend());
+  Changed();
+}
+
+}  // namespace rangewell::meta

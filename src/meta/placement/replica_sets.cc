@@ -1,0 +1,76 @@
+#include "meta/placement/replica_sets.h"
+
+namespace rangewell::meta {
+
+// A holder that was out of touch may have missed a change, so reports can differ. The shorter one shows an
+// eviction that the other does not know of.
+void ReplicaSets::TakeReport(Entry& entry, const ReplicaSet& reported) {
+  const bool first = !std::exchange(entry.described, true);
+  if (!first && reported != entry.replica_set) entry.holders_out_of_date = true;
+  if (first || reported.size() < entry.replica_set.size()) entry.replica_set = reported;
+}
+
+void ReplicaSets::Update(Entry& entry) {
+  if (entry.phase != Entry::kLive || !entry.described) return;
+
+  ReplicaSet& members = entry.replica_set;
+  const ReplicaSet before = members;
+  const auto evicted = [&](Incarnation member) { return HasEvicted(entry, member); };
+  members.erase(std::ranges::remove_if(members, evicted).begin(), members.end());
+  for (const Copy& copy : entry.copies) {
+    if (copy.state == Copy::kHeld && catalog_.attached(copy.node)) Admit(entry, roster_[copy.node]);
+  }
+
+  if (!std::exchange(entry.holders_out_of_date, false) && members == before) return;
+  // A holder that is down is told when its next inventory shows the old set.
+  for (const Copy& copy : entry.copies) {
+    if (copy.state == Copy::kHeld && roster_[copy.node].up())
+      catalog_.Order(copy.node, wire::Order::CONFIRM, entry, {});
+  }
+}
+
+bool ReplicaSets::HasEvicted(const Entry& entry, Incarnation member) const {
+  const NodeInfo* node = roster_.FindIncarnation(member);
+  if (node == nullptr || !catalog_.attached(node->id)) return false;
+  const Copy* copy = entry.CopyOn(node->id);
+  // What a node lost when it had to drop the whole shard is no eviction.
+  const Attachment& attachment = catalog_.tenure().attachments()[node->id];
+  if (entry.origin.stamp.epoch <= attachment.emptied_in && (copy == nullptr || !copy->reported_gone))
+    return false;
+  return copy == nullptr || (!copy->expected() && !copy->failed);
+}
+
+bool ReplicaSets::IsSound(const Entry& entry, Incarnation member) const {
+  const NodeInfo* node = roster_.FindIncarnation(member);
+  if (node == nullptr || !catalog_.attached(node->id) || !node->stays()) return false;
+  const Copy* copy = entry.CopyOn(node->id);
+  return copy != nullptr && copy->state == Copy::kHeld;
+}
+
+// A holder that is no member has finished a repair, or has come back after it was replaced.
+void ReplicaSets::Admit(Entry& entry, const NodeInfo& holder) const {
+  ReplicaSet& members = entry.replica_set;
+  const auto sound = [&](Incarnation member) { return IsSound(entry, member); };
+  const auto in_domain_of = [&](const NodeInfo& node) {
+    return [&](Incarnation member) {
+      return sound(member) && roster_.FindIncarnation(member)->heartbeat.domain() == node.heartbeat.domain();
+    };
+  };
+  if (std::ranges::count(members, holder.incarnation()) > 0 ||
+      std::ranges::any_of(members, in_domain_of(holder)))
+    return;
+  // A draining node counts only if it has the last replica, which the drain must then move.
+  if (!holder.stays() && !members.empty()) return;
+  // A member that was away may have come back to find that its domain has another.
+  const auto needed = [&](const Incarnation& member) {
+    return sound(member) && std::none_of(std::as_const(members).data(), &member,
+                                         in_domain_of(*roster_.FindIncarnation(member)));
+  };
+  if (const auto place = std::ranges::find_if_not(members, needed); place != members.end()) {
+    *place = holder.incarnation();
+  } else if (members.size() < entry.origin.replicas) {
+    members.push_back(holder.incarnation());
+  }
+}
+
+}  // namespace rangewell::meta

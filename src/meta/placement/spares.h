@@ -1,0 +1,38 @@
+// Decides which replicas are spares, which their nodes shed before anything else.
+//
+// One holder, the keeper, confirms that its replica is not a spare, and then the others are told that theirs
+// are. A node asks the keeper before it sheds, so a wrong choice here can waste memory, but lose nothing. A
+// copy counts as a spare from when that order is sent until its node confirms an order to keep it. Earlier
+// owners' spares need no thought, since a node forgets them before it sends a new owner its inventory.
+#pragma once
+
+#include "meta/index/catalog.h"
+
+namespace rangewell::meta {
+
+class Spares {
+ public:
+  // `review` has an entry looked at again as soon as possible.
+  Spares(Catalog& catalog, std::function<void(Entry&)> review)
+      : catalog_(catalog), services_(catalog.services()), review_(std::move(review)) {}
+
+  // For a put whose holders have all just confirmed that they published it. The writer's host is preferred as
+  // the keeper, since it is the likeliest to read the object.
+  void Published(Entry& entry, const std::string& writer_host);
+
+  // For a live entry whose copies or nodes may have changed. Returns when it should next be looked at.
+  Time Review(Entry& entry);
+
+ private:
+  bool CanKeep(const Copy& copy) const;
+  bool MayMakeSpares(const Entry& entry) const;
+  Copy& ChooseKeeper(Entry& entry, const std::string& writer_host);
+  void OrderToKeep(Entry& entry, Copy& copy, bool then_spare_the_rest);
+  void SpareAllBut(Entry& entry, const Copy& keeper);
+
+  Catalog& catalog_;
+  Services& services_;
+  std::function<void(Entry&)> review_;
+};
+
+}  // namespace rangewell::meta

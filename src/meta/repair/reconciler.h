@@ -1,0 +1,75 @@
+// What an owner does unasked: it repairs replicas lost to failures, moves those of draining nodes, keeps the
+// spares safe, and tidies away versions that are lost.
+#pragma once
+
+#include <optional>
+
+#include "meta/index/catalog.h"
+#include "meta/index/retirements.h"
+#include "meta/placement/replica_sets.h"
+#include "meta/placement/spares.h"
+#include "meta/repair/departures.h"
+
+namespace rangewell::meta {
+
+class Reconciler {
+ public:
+  Reconciler(Catalog& catalog, Retirements& retirements);
+
+  // Has the entry looked at by `when`, or as soon as possible. Call it whenever its copies change.
+  void Review(Entry& entry, Time when = kLongAgo);
+
+  // Has every entry looked at, a few at a time. Call it whenever a node comes, goes or begins to drain. Calls
+  // that come while a pass is under way lead to just one more.
+  void ReviewAll();
+
+  // Whether a replica of it failed and has not been made good.
+  bool UnderReplicated(const Entry& entry) const;
+
+  // Whether it needs another replica before one can leave a draining node, and no node could take that.
+  bool Stranded(const Entry& entry) const;
+
+  ReplicaSets& replica_sets() { return replica_sets_; }
+  Spares& spares() { return spares_; }
+
+ private:
+  struct ByReviewTime {
+    bool operator()(const Entry& a, const Entry& b) const { return a.review_at < b.review_at; }
+  };
+
+  io::Callback InTurn(void (Reconciler::*step)());
+  void ReviewDue();
+  void ContinuePass();
+  void ReviewNow(Entry& entry);
+  Time NoteAbsences(Entry& entry);
+  Time SilenceCountsFrom() const;
+  Time FailuresCertainAt(const Entry& entry) const;
+  Time Repair(Entry& entry);
+  Time RepairDueAt(const Entry& entry) const;
+  RepairQueue::Outcome TryRepair(Entry& entry);
+  void OrderRepair(Entry& entry, NodeId target);
+  Time NextRetry(Duration pause);
+  void TidyAway(Entry& entry);
+  std::vector<NodeInfo*> Counted(const Entry& entry) const;
+
+  Catalog& catalog_;
+  Retirements& retirements_;
+  Services& services_;
+  ReplicaSets replica_sets_;
+  Departures departures_;
+  Spares spares_;
+  boost::intrusive::multiset<
+      Entry, boost::intrusive::member_hook<Entry, decltype(Entry::in_agenda), &Entry::in_agenda>,
+      boost::intrusive::compare<ByReviewTime>, boost::intrusive::constant_time_size<false>>
+      agenda_;
+  std::unique_ptr<io::Timer> timer_;
+  Time last_retry_ = kLongAgo;
+  std::optional<std::string> passed_;  // The last key that the pass under way has looked at.
+  size_t lost_ = 0;                    // The entries found in that pass that only absent nodes may hold.
+  bool passing_ = false;
+  bool pass_again_ = false;
+  std::unique_ptr<io::Timer> pass_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::meta

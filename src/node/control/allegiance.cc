@@ -1,0 +1,119 @@
+#include "node/control/allegiance.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/limits.h"
+#include "wire/fields.h"
+
+namespace rangewell::node {
+namespace {
+
+// A wipe leaves the old pool's servers confirmed for a moment, and never for this long.
+constexpr Duration kLongestOverlap = kConfirmedFor + kHeartbeatInterval;
+// A new pool waits longer than this anyway.
+constexpr Duration kOverAfter = kLease;
+constexpr size_t kMaxRemembered = 256;
+
+}  // namespace
+
+bool Allegiance::orphaned(Time now) const { return pool_id_ != 0 && now > alive_at_ + kSilenceLimit; }
+
+void Allegiance::Heard(const wire::MetaHeartbeat& heartbeat, Time now) {
+  if (heartbeat.metas().empty()) return;
+  const std::string& address = heartbeat.metas(0);
+  std::erase_if(servers_, [&](const auto& server) {
+    return now >= server.second.confirmed_until || server.second.address == address;
+  });
+  if (heartbeat.pool_id() == 0) return;
+  const Time asked{Duration(heartbeat.node_clock_ns())};
+  servers_[heartbeat.member()] = {
+      address,           heartbeat.pool_id(),      {heartbeat.members().begin(), heartbeat.members().end()},
+      heartbeat.nodes(), heartbeat.nodes_served(), asked + wire::FromMicros(heartbeat.confirmed_for_us())};
+
+  if (heartbeat.pool_id() != pool_id_) {
+    if (others_.size() >= kMaxRemembered) others_.erase(others_.begin());
+    others_.try_emplace(heartbeat.pool_id(), OtherPool{now}).first->second.servers.insert(address);
+  } else if (heartbeat.confirmed_for_us() > 0) {
+    if (!IsOutranked(heartbeat.member(), now)) NoteLedger(heartbeat);
+    alive_at_ = std::max(alive_at_, asked);
+    // A pool whose servers have all gone over to this one is not alive beside it.
+    for (auto& [id, other] : others_) other.servers.erase(address);
+    std::erase_if(others_,
+                  [](const auto& other) { return other.second.servers.empty() && !other.second.stranger; });
+    for (auto& [id, other] : others_) other.stranger |= alive_at_ > other.first_heard + kLongestOverlap;
+  }
+}
+
+Allegiance::Stance Allegiance::StanceTo(const wire::MetaHeartbeat& heartbeat, Time now) const {
+  if (pool_id_ == 0 || heartbeat.pool_id() == pool_id_)
+    return IsOutranked(heartbeat.member(), now) ? wire::NodeHeartbeat::REFUSES : wire::NodeHeartbeat::WILLING;
+
+  const auto other = others_.find(heartbeat.pool_id());
+  if (other == others_.end()) return wire::NodeHeartbeat::UNDECIDED;
+  if (!HasSameLedger(heartbeat) || other->second.stranger) return wire::NodeHeartbeat::REFUSES;
+  if (heartbeat.generation() > generation_)
+    return now < alive_at_ + kOverAfter ? wire::NodeHeartbeat::UNDECIDED : wire::NodeHeartbeat::WILLING;
+  if (heartbeat.generation() == generation_ || !orphaned(now)) return wire::NodeHeartbeat::REFUSES;
+  return left_.contains(heartbeat.pool_id()) ? wire::NodeHeartbeat::HAS_LEFT
+                                             : wire::NodeHeartbeat::SUPERSEDES;
+}
+
+// One that has just joined, or been expelled, is missing from only one of the two maps.
+bool Allegiance::AreColleagues(uint64_t one, uint64_t other) const {
+  return one == other || servers_.at(one).colleagues.contains(other) ||
+         servers_.at(other).colleagues.contains(one);
+}
+
+Allegiance::Following Allegiance::FollowingOf(uint64_t member, Time now) const {
+  Following following;
+  for (const auto& [id, server] : servers_) {
+    if (id != member && (now >= server.confirmed_until || !AreColleagues(member, id))) continue;
+    following = {std::max(following.nodes, server.nodes),
+                 std::max(following.nodes_served, server.nodes_served),
+                 std::max(following.members, server.colleagues.size()), std::max(following.highest_id, id)};
+  }
+  return following;
+}
+
+// All nodes come to the same choice, and stay with servers that serve them unless others have far more nodes.
+bool Allegiance::IsOutranked(uint64_t member, Time now) const {
+  const auto self = servers_.find(member);
+  if (self == servers_.end() || now >= self->second.confirmed_until) return false;
+  return std::ranges::any_of(servers_, [&](const auto& other) {
+    if (now >= other.second.confirmed_until || AreColleagues(member, other.first) ||
+        (pool_id_ != 0 && other.second.pool_id != pool_id_))
+      return false;
+    const Following ours = FollowingOf(member, now);
+    const Following theirs = FollowingOf(other.first, now);
+    return std::tuple(theirs.nodes > 2 * ours.nodes, theirs.nodes_served, theirs.members, theirs.highest_id) >
+           std::tuple(ours.nodes > 2 * theirs.nodes, ours.nodes_served, ours.members, ours.highest_id);
+  });
+}
+
+void Allegiance::Join(const wire::MetaHeartbeat& heartbeat, Time now) {
+  ledger_.clear();
+  if (pool_id_ != 0) left_.insert(pool_id_);
+  pool_id_ = heartbeat.pool_id();
+  generation_ = heartbeat.generation();
+  others_.erase(pool_id_);
+  alive_at_ = now;
+  NoteLedger(heartbeat);
+}
+
+bool Allegiance::HasSameLedger(const wire::MetaHeartbeat& heartbeat) const {
+  return std::ranges::any_of(ledger_, [&](const auto& of_server) {
+    return std::ranges::find_first_of(heartbeat.ledger(), of_server.second) != heartbeat.ledger().end();
+  });
+}
+
+// A server lists itself first, and then the pool's other members.
+void Allegiance::NoteLedger(const wire::MetaHeartbeat& heartbeat) {
+  if (heartbeat.metas().empty()) return;
+  std::erase_if(ledger_, [&](const auto& of_server) {
+    return std::ranges::count(heartbeat.metas(), of_server.first) == 0;
+  });
+  ledger_[heartbeat.metas(0)] = {heartbeat.ledger().begin(), heartbeat.ledger().end()};
+}
+
+}  // namespace rangewell::node

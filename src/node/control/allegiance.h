@@ -1,0 +1,70 @@
+// Which pool a node belongs to, and which meta servers it would obey.
+//
+// It drops everything only for a pool that an operator has founded in place of its own: later, in the same
+// ledger, and never alive beside it. Any other pool is a stranger's, most likely that of a server with a
+// wrong --ledger. Servers of its own pool that do not know of each other have copies of one ledger, and it
+// obeys only those that have more of the nodes.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "base/time.h"
+#include "wire/messages.pb.h"
+
+namespace rangewell::node {
+
+class Allegiance {
+ public:
+  using Stance = wire::NodeHeartbeat::Stance;
+
+  uint64_t pool_id() const { return pool_id_; }  // 0 until it has joined one.
+  uint64_t generation() const { return generation_; }
+  // Whether no server of its pool has been confirmed of late.
+  bool orphaned(Time now) const;
+
+  void Heard(const wire::MetaHeartbeat& heartbeat, Time now);
+  // Towards the server whose latest heartbeat this is.
+  Stance StanceTo(const wire::MetaHeartbeat& heartbeat, Time now) const;
+  void Join(const wire::MetaHeartbeat& heartbeat, Time now);
+
+ private:
+  struct Server {
+    std::string address;
+    uint64_t pool_id = 0;
+    std::set<uint64_t> colleagues;  // The members of its map.
+    uint32_t nodes = 0;
+    uint32_t nodes_served = 0;
+    Time confirmed_until = kLongAgo;
+  };
+  struct OtherPool {
+    Time first_heard;
+    bool stranger = false;
+    std::set<std::string> servers = {};
+  };
+  // Of the servers that share a ledger.
+  struct Following {
+    uint32_t nodes = 0;
+    uint32_t nodes_served = 0;
+    size_t members = 0;
+    uint64_t highest_id = 0;
+  };
+
+  bool AreColleagues(uint64_t one, uint64_t other) const;
+  Following FollowingOf(uint64_t member, Time now) const;
+  bool IsOutranked(uint64_t member, Time now) const;
+  bool HasSameLedger(const wire::MetaHeartbeat& heartbeat) const;
+  void NoteLedger(const wire::MetaHeartbeat& heartbeat);
+
+  uint64_t pool_id_ = 0;
+  uint64_t generation_ = 0;
+  // The hashes of its ledger's addresses, by the server that has them now. A former one may be anybody's.
+  std::map<std::string, std::set<uint64_t>> ledger_;
+  Time alive_at_ = kLongAgo;            // A server of the pool has been confirmed at this time or later.
+  std::map<uint64_t, Server> servers_;  // By their ids as members.
+  std::map<uint64_t, OtherPool> others_;
+  std::set<uint64_t> left_;  // The pools that it was in before.
+};
+
+}  // namespace rangewell::node

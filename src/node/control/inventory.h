@@ -1,0 +1,32 @@
+// Lists what a node holds for one meta server, a message at a time.
+//
+// Each message waits for the answer to the one before. So however much the node holds, neither end queues
+// more than one, the store is never locked for long, and heartbeats and orders pass in between.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "node/store.h"
+#include "wire/messages.pb.h"
+
+namespace rangewell::node {
+
+class InventoryStream {
+ public:
+  // Each of these gives the message to send now, if there is one.
+  // `terms` has the shards that the server has just asked for. They wait for the end of a pass under way.
+  std::optional<wire::Message> Add(const std::map<uint32_t, uint64_t>& terms, Store& store,
+                                   size_t shard_count, Time now);
+  std::optional<wire::Message> Answered(Store& store, size_t shard_count, Time now);
+
+ private:
+  std::optional<wire::Message> Next(Store& store, size_t shard_count, Time now);
+
+  std::map<uint32_t, uint64_t> listing_;  // The term of each shard in the pass that is under way.
+  std::map<uint32_t, uint64_t> waiting_;
+  std::optional<Version> resume_at_;  // None once all has been listed.
+  bool unanswered_ = false;
+};
+
+}  // namespace rangewell::node

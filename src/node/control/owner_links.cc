@@ -1,0 +1,480 @@
+#include "node/control/owner_links.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "node/serve/short_requests.h"
+#include "wire/dial.h"
+#include "wire/fields.h"
+#include "wire/pool_map.h"
+
+namespace rangewell::node {
+namespace {
+
+constexpr Duration kRedialAfter = 200ms;
+// A server that the others no longer name is dialed more rarely. They say so at once if it joins again.
+constexpr Duration kUnnamedAfter = 2 * kHeartbeatInterval;
+// Nodes learn of a new secret together, and a put fails if it loses touch with all its holders at once.
+constexpr Duration kScatterRenewalsOver = 500ms;
+constexpr Duration kForgetMetaAfter = 60s;
+constexpr size_t kMaxLinks = 1024;
+constexpr size_t kMaxIdleConnections = 16;
+
+// A new pool serves nothing until every server of the old one has been unconfirmed for longer than this.
+// So a heartbeat that is known to be younger cannot be a leftover, and may make the node drop everything.
+constexpr Duration kFreshHeartbeat = 5s;
+static_assert(kFreshHeartbeat + kConfirmedFor < kLease);
+
+void SetRoom(wire::Room* message, const Room& room) {
+  message->set_free(room.free);
+  message->set_with_spares(room.with_spares);
+}
+
+}  // namespace
+
+OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& traffic)
+    : loop_(loop),
+      config_(std::move(config)),
+      store_(store),
+      traffic_(traffic),
+      activity_(store, traffic, loop.Now()),
+      heartbeat_timer_(loop.NewTimer()),
+      incarnation_(loop.Random()),
+      started_(loop.Now()),
+      connections_(loop, config_.credentials, kMaxIdleConnections),
+      dispatcher_(loop.Random()),
+      repairer_(connections_, dispatcher_, store),
+      relay_puller_(connections_, dispatcher_, store.relays()),
+      shedder_(loop, config_.credentials, config_.max_connections, store,
+               [this] { repairer_.OffersEnded(); }) {
+  traffic_.incarnation = incarnation_;
+  for (const std::string& address : config_.metas) AddLink(address);
+  heartbeat_timer_->Set(loop_.Now() + kHeartbeatInterval, [this] { Heartbeat(); });
+}
+
+void OwnerLinks::AddLink(const std::string& address) {
+  if (links_.size() >= kMaxLinks) return;
+  Link& link = links_[address];
+  link.last_named = loop_.Now();
+  if (std::exchange(link.resting, false)) link.redial->Set(loop_.Now(), [this, &link] { Dial(link); });
+  if (link.redial) return;
+  link.address = address;
+  link.number = ++last_number_;
+  by_number_[link.number] = &link;
+  link.redial = loop_.NewTimer();
+  Dial(link);
+}
+
+std::string OwnerLinks::Claims() const {
+  const auto keys = access::KeysOf(config_.credentials);
+  return keys->token ? keys->token->claims : "";
+}
+
+void OwnerLinks::Dial(Link& link) {
+  link.resting = false;
+  link.claims = Claims();
+  link.channel = std::make_unique<wire::Channel>(
+      loop_, wire::Dial(loop_, config_.credentials, link.address),
+      [this, &link](wire::Message& message) { Handle(link, message); },
+      [this, &link](const std::string& why) { Closed(link, why); });
+  link.channel->LimitSilence(kSilenceLimit);
+  SendHeartbeat(link);
+}
+
+void OwnerLinks::Closed(Link& link, const std::string& why) {
+  bool news = std::exchange(link.last_fate, why) != why;
+  if (std::exchange(link.answered, false)) {
+    spdlog::warn("lost the meta server {}: {}", link.address, why);
+  } else if (news) {
+    spdlog::warn("cannot join the meta server {}, and will keep trying: {}", link.address, why);
+  }
+  link.channel.reset();
+  link.inventory = {};
+  if (choosing_ && ReadyToChoose()) Choose();
+  NoteReach(link, /*unreachable=*/false);
+  Detach(shards_.StreamClosed(link.number));
+  bool configured = std::ranges::count(config_.metas, link.address) > 0;
+  bool others_answer = std::ranges::any_of(links_, [](auto& other) { return other.second.answered; });
+  // By what servers have said, and not by the clock, which runs on while this node is paused.
+  if (!configured && others_answer && metas_last_listed_ > link.last_named + kForgetMetaAfter) {
+    by_number_.erase(link.number);
+    links_.erase(links_.find(link.address));
+    return;
+  }
+  link.resting = others_answer && loop_.Now() - link.last_named > kUnnamedAfter;
+  link.redial->Set(loop_.Now() + (link.resting ? kLongestRedialPause : kRedialAfter),
+                   [this, &link] { Dial(link); });
+}
+
+void OwnerLinks::Heartbeat() {
+  activity_.Tick(loop_.Now());
+  if (choosing_) Choose();
+  ReportUses();
+  for (auto& [address, link] : links_) {
+    if (!link.channel) continue;
+    SendHeartbeat(link);
+    if (link.claims == Claims()) continue;
+    link.redial->Set(loop_.Now() + Duration(loop_.Random() % kScatterRenewalsOver.count()),
+                     [this, &link = link] { Renew(link); });
+  }
+  heartbeat_timer_->Set(loop_.Now() + kHeartbeatInterval, [this] { Heartbeat(); });
+}
+
+// Otherwise every node's stream would be closed under it when the old secret is withdrawn.
+void OwnerLinks::Renew(Link& link) {
+  link.last_named = loop_.Now();  // So that Closed keeps the link.
+  link.channel->FlushLast();      // An owner that missed a response could take a new object for lost.
+  Closed(link, "reconnecting with the pool's new secret");
+  link.redial->Cancel();
+  Dial(link);
+}
+
+void OwnerLinks::SendHeartbeat(Link& link) {
+  wire::Message message;
+  wire::NodeHeartbeat& heartbeat = *message.mutable_node_heartbeat() = activity_.heartbeat();
+  StoreStats stats = store_.stats();
+  heartbeat.set_address(config_.advertise);
+  heartbeat.set_incarnation(incarnation_);
+  heartbeat.set_seat(config_.network_stack.empty()
+                         ? incarnation_
+                         : StableHash(config_.network_stack + " " + config_.listen));
+  heartbeat.set_uptime_us(wire::ToMicros(loop_.Now() - started_));
+  heartbeat.set_domain(config_.domain);
+  heartbeat.set_memory(config_.memory);
+  heartbeat.set_largest_object(store_.capacity());
+  heartbeat.set_used(stats.used);
+  SetRoom(heartbeat.mutable_room(), store_.room());
+  heartbeat.set_object_bytes(stats.object_bytes);
+  heartbeat.set_replicas(stats.replicas);
+  heartbeat.set_incoming(stats.unpublished);
+  heartbeat.set_draining(stats.draining);
+  heartbeat.set_drain_order(drain_order_);
+  heartbeat.set_relay_bytes(stats.relay_bytes);
+  heartbeat.set_evictions(stats.evictions);
+  heartbeat.set_sheds(stats.sheds);
+  heartbeat.set_bytes_read(traffic_.bytes_read);
+  heartbeat.set_bytes_written(traffic_.bytes_written);
+  heartbeat.set_clock_ns(loop_.Now().time_since_epoch().count());
+  heartbeat.set_pool_id(allegiance_.pool_id());
+  heartbeat.set_generation(allegiance_.generation());
+  heartbeat.set_shard_count(static_cast<uint32_t>(shards_.size()));
+  heartbeat.set_orphaned(allegiance_.orphaned(loop_.Now()));
+  heartbeat.set_lease_overdue(shards_.AnyLeaseIsOverdue(loop_.Now()));
+  heartbeat.set_choosing(choosing_);
+  heartbeat.set_stance_to(link.told.first);
+  heartbeat.set_stance(link.told.second);
+  heartbeat.set_dialed(link.address);
+  link.channel->Send(message);
+}
+
+void OwnerLinks::Handle(Link& link, wire::Message& message) {
+  link.answered = true;
+  // An owner must hear of a loss before it hears the outcome of any later order.
+  ReportLosses();
+  if (message.has_meta_heartbeat()) return HandleHeartbeat(link, message.meta_heartbeat());
+  if (message.has_poll()) {
+    wire::Message vote;
+    *vote.mutable_vote() = shards_.Vote(message.poll());
+    link.channel->Send(vote);
+  }
+  if (message.has_renewal()) {
+    shards_.TakeRenewal(message.renewal());
+    store_.leases().Set(shards_.LeaseEnds());
+  }
+  if (message.has_response()) {
+    if (auto next = link.inventory.Answered(store_, shards_.size(), loop_.Now())) link.channel->Send(*next);
+  }
+  if (message.has_uses()) HandleUses(message.uses());
+  if (message.has_drain()) HandleDrain(message.drain());
+  if (message.has_order()) HandleOrder(link, message.id(), message.order());
+}
+
+void OwnerLinks::HandleHeartbeat(Link& link, const wire::MetaHeartbeat& heartbeat) {
+  link.heartbeat = heartbeat;
+  allegiance_.Heard(heartbeat, loop_.Now());
+  if (!choosing_) TakeStance(link);
+  if (link.told.second < wire::NodeHeartbeat::REFUSES) {
+    metas_last_listed_ = loop_.Now();
+    for (const std::string& address : heartbeat.metas()) AddLink(address);
+  }
+  if (choosing_ && ReadyToChoose()) Choose();
+  NoteReach(link, heartbeat.unreachable());
+  HandleShards(link);
+}
+
+// One of the servers that a new node is given may have the wrong ledger, and with a node it would serve. So
+// the node first looks for a pool that has nodes, or hears every server out, for up to one heartbeat's time.
+bool OwnerLinks::ReadyToChoose() const {
+  const auto links = std::views::values(links_);
+  const auto has_nodes = [](const Link& link) {
+    return link.heartbeat.confirmed_for_us() > 0 && link.heartbeat.nodes_served() > 0;
+  };
+  const auto heard = [](const Link& link) { return link.heartbeat.pool_id() != 0; };
+  const auto awaited = [&](const Link& link) { return !heard(link) && link.last_fate.empty(); };
+  return std::ranges::any_of(links, has_nodes) ||
+         (std::ranges::any_of(links, heard) && std::ranges::none_of(links, awaited));
+}
+
+void OwnerLinks::Choose() {
+  choosing_ = false;
+  for (auto& [address, link] : links_) {
+    if (!link.channel) continue;
+    TakeStance(link);
+    SendHeartbeat(link);
+  }
+}
+
+void OwnerLinks::TakeStance(Link& link) {
+  const std::pair told(link.heartbeat.pool_id(), allegiance_.StanceTo(link.heartbeat, loop_.Now()));
+  if (std::exchange(link.told, told) == told || told.first == 0) return;
+  if (told.second >= wire::NodeHeartbeat::REFUSES) {
+    spdlog::error(
+        "the meta server {} is of another pool, or has an old copy of the ledger, and is ignored: mend its "
+        "--ledger, or this node's --pool. To "
+        "move this node to that pool, without its objects, restart it",
+        link.address);
+  }
+  SendHeartbeat(link);
+}
+
+void OwnerLinks::NoteReach(Link& link, bool unreachable) {
+  if (std::exchange(link.unreachable, unreachable) == unreachable) return;
+  traffic_.unreachable = std::ranges::any_of(links_, [](auto& other) { return other.second.unreachable; });
+  if (!unreachable) return;
+  spdlog::error(
+      "the meta server {} cannot reach this node at {}, and gives it nothing to store. Correct --listen or "
+      "--advertise, or let the meta servers through to that port",
+      link.address, config_.advertise);
+}
+
+void OwnerLinks::HandleUses(const wire::Uses& uses) {
+  for (const wire::Uses::Use& use : uses.uses()) {
+    store_.NoteUseElsewhere(wire::VersionOf(use.version()), use.reads(),
+                            use.touched() ? std::optional(use.followers()) : std::nullopt);
+  }
+}
+
+// The owners see it in the heartbeat, and move the replicas. Relays are not worth moving.
+void OwnerLinks::HandleDrain(const wire::Drain& drain) {
+  if (drain.follows() != 0 && drain.follows() != drain_order_) return;
+  if (drain.id() != 0) drain_order_ = drain.id();
+  if (store_.draining() == drain.cancel()) {
+    spdlog::info(drain.cancel() ? "the drain is cancelled"
+                                : "draining: nothing new is taken until a restart");
+    store_.SetDraining(!drain.cancel());
+    // They were for a node that stays, or for one that leaves.
+    repairer_.Cancel([](const Repairer::Job&) { return true; });
+  }
+  if (store_.draining()) {
+    for (const auto& relay : store_.relays().List()) store_.relays().Lose(*relay);
+  }
+  for (auto& [address, link] : links_) {
+    if (link.channel) SendHeartbeat(link);
+  }
+}
+
+void OwnerLinks::Detach(const std::set<uint32_t>& shards) {
+  if (shards_.size() > 0) traffic_.unattached_shards = shards_.CountUnattached();
+  if (shards.empty()) return;
+  // No owner would hear of these finishing, and a copy that no owner knows of must not exist.
+  repairer_.Cancel([&](const Repairer::Job& job) { return shards.contains(ShardOfKey(job.key)); });
+  store_.KeepSpares(shards);
+}
+
+void OwnerLinks::HandleShards(Link& link) {
+  const wire::MetaHeartbeat& heartbeat = link.heartbeat;
+  const Time now = loop_.Now();
+  if (std::ranges::any_of(heartbeat.news(), &wire::ShardNews::term)) {
+    const bool own = heartbeat.pool_id() == allegiance_.pool_id();
+    const bool may_join = Time(Duration(heartbeat.node_clock_ns())) > now - kFreshHeartbeat &&
+                          heartbeat.shard_count() > 0 && heartbeat.shard_count() <= kMaxShards;
+    if (link.told.second != wire::NodeHeartbeat::WILLING || !(own || may_join))
+      return Closed(link, "it spoke for another pool, or another copy of the ledger");
+    if (!own) JoinPool(heartbeat);
+  }
+  if (heartbeat.pool_id() != allegiance_.pool_id()) return Detach(shards_.StreamClosed(link.number));
+
+  ShardTable::Effects effects = shards_.TakeHeartbeat(link.number, heartbeat, now);
+  Detach(effects.detached);
+  if (!effects.without_relays.empty()) {
+    for (const auto& relay : store_.relays().List()) {
+      if (effects.without_relays.contains(ShardOfKey(relay->options().key)))
+        relay_puller_.Drop(relay->options().version);
+    }
+  }
+  if (!effects.emptied.empty()) {
+    spdlog::warn("dropping {} shards, since the pool no longer knows which changes this node has missed",
+                 effects.emptied.size());
+    for (const Holding& holding : store_.List()) {
+      if (effects.emptied.contains(ShardOf(holding.key_hash, shards_.size())))
+        Drop(holding.key, holding.version);
+    }
+  }
+  store_.leases().Set(shards_.LeaseEnds());
+  SendReports(std::move(effects.reports));
+  if (auto first = link.inventory.Add(effects.to_list, store_, shards_.size(), now))
+    link.channel->Send(*first);
+}
+
+void OwnerLinks::SendReports(std::map<uint64_t, std::vector<wire::ShardReport>> reports) {
+  for (auto& [server, of_server] : reports) {
+    wire::Message message;
+    for (wire::ShardReport& report : of_server) {
+      const auto prepared = prepared_.lower_bound({report.index(), {}});
+      report.set_has_prepared(prepared != prepared_.end() && prepared->first == report.index());
+      *message.mutable_shard_reports()->add_reports() = std::move(report);
+    }
+    by_number_.at(server)->channel->Send(message);
+  }
+}
+
+void OwnerLinks::JoinPool(const wire::MetaHeartbeat& heartbeat) {
+  if (allegiance_.pool_id() != 0) {
+    spdlog::warn("an operator has founded a new pool in place of this node's: dropping every object");
+    repairer_.Cancel([](const Repairer::Job&) { return true; });
+    for (const auto& relay : store_.relays().List()) relay_puller_.Drop(relay->options().version);
+    store_.Clear();
+    prepared_.clear();
+  }
+  allegiance_.Join(heartbeat, loop_.Now());
+  shards_ = ShardTable(heartbeat.shard_count());
+  Choose();
+}
+
+void OwnerLinks::SayGoodbye() {
+  shards_.EndLeases();
+  store_.leases().Set(shards_.LeaseEnds());
+  heartbeat_timer_->Cancel();
+  wire::Message goodbye;
+  goodbye.mutable_node_heartbeat()->set_goodbye(true);
+  for (auto& [address, link] : links_) {
+    link.redial->Cancel();
+    if (!link.channel) continue;
+    link.channel->Send(goodbye);
+    link.channel->FlushLast();
+    link.channel.reset();
+    Detach(shards_.StreamClosed(link.number));
+  }
+}
+
+void OwnerLinks::Drop(const std::string& key, const Version& version) {
+  repairer_.Cancel([&](const Repairer::Job& job) { return job.version == version; });
+  relay_puller_.Drop(version);
+  prepared_.erase({ShardOfKey(key), version});
+  store_.Drop(key, version);
+}
+
+void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) {
+  auto answer = [this, &link, id](bool done) {
+    Answer(link, id, wire::ResponseMessage(done ? wire::OK : wire::MISS));
+  };
+  if (LinkFor(order.key()) != &link) return Answer(link, id, wire::ResponseMessage(wire::RETRY));
+  Version version = wire::VersionOf(order.version());
+  const ReplicaSet replica_set(order.replica_set().begin(), order.replica_set().end());
+  const Origin origin = wire::OriginOf(order.origin());
+  switch (order.kind()) {
+    case wire::Order::DROP:
+      Drop(order.key(), version);
+      return answer(true);
+    case wire::Order::PREPARE:
+      if (!store_.Prepare(order.key(), version, order.digest(), replica_set, origin)) return answer(false);
+      prepared_.emplace(ShardOfKey(order.key()), version);
+      return answer(true);
+    case wire::Order::COMMIT:
+      prepared_.erase({ShardOfKey(order.key()), version});
+      return answer(store_.Publish(order.key(), version, order.digest(), replica_set, origin));
+    case wire::Order::CONFIRM:
+      return answer(store_.Confirm(order.key(), version, order.digest(), replica_set));
+    case wire::Order::SPARE:
+      return answer(
+          order.sources_size() == 1 &&
+          store_.MakeSpare(version, order.sources(0), ShardOf(StableHash(order.key()), shards_.size())));
+    case wire::Order::KEEP:
+      return answer(store_.Keep(version));
+    case wire::Order::RELAY:
+      return answer(!store_.draining() && relay_puller_.Open(order));
+    case wire::Order::REPAIR:
+      // The owner now notes the repair instead, and a copy that no owner knows of must not exist.
+      relay_puller_.Drop(version);
+      if (store_.draining()) return answer(false);
+      return repairer_.Add(
+          {.key = order.key(),
+           .version = version,
+           .digest = order.digest(),
+           .replica_set = replica_set,
+           .origin = origin,
+           .sources = {order.sources().begin(), order.sources().end()},
+           .done =
+               [this, answer](bool published) {
+                 traffic_.repairs += published ? 1 : 0;
+                 answer(published);
+               },
+           .hand_back = [this, &link, id] { Answer(link, id, wire::ResponseMessage(wire::BUSY)); }});
+    case wire::Order::VACATE:
+      if (!store_.draining()) return answer(false);
+      return repairer_.Add({.key = order.key(),
+                            .version = version,
+                            .digest = order.digest(),
+                            .replica_set = replica_set,
+                            .sources = {order.sources().begin(), order.sources().end()},
+                            .done = answer,
+                            .vacate = true});
+    case wire::Order::SEND_MANIFEST:
+      return Answer(link, id, AnswerGetManifest(store_, traffic_, version, loop_.Now()));
+    default:
+      return answer(false);
+  }
+}
+
+void OwnerLinks::Answer(Link& link, uint64_t id, wire::Message response) {
+  if (id == 0) return;
+  response.set_id(id);
+  const StoreStats stats = store_.stats();
+  response.mutable_response()->set_node_used(stats.used);
+  response.mutable_response()->set_node_spare(stats.spare_bytes);
+  SetRoom(response.mutable_response()->mutable_node_room(), store_.room());
+  if (link.channel) link.channel->Send(response);
+}
+
+// A loss that no stream is attached for needs no report: the next inventory will lack it.
+void OwnerLinks::ReportLosses() {
+  std::map<std::string, wire::Message> reports;
+  for (Loss& loss : store_.TakeLosses()) {
+    Link* link = LinkFor(loss.key);
+    if (link == nullptr) continue;
+    wire::Message& report = reports[link->address];
+    wire::Losses::Loss& item = *report.mutable_losses()->add_losses();
+    item.set_key(std::move(loss.key));
+    wire::SetVersion(item.mutable_version(), loss.version);
+    item.set_evicted(loss.evicted);
+    item.set_relay(loss.relay);
+    if (report.losses().losses_size() == kMaxItemsPerReport) link->channel->Send(std::exchange(report, {}));
+  }
+  for (const auto& [address, report] : reports) links_.at(address).channel->Send(report);
+}
+
+void OwnerLinks::ReportUses() {
+  std::map<std::string, wire::Message> reports;
+  for (const auto& [address, link] : links_) {
+    if (link.answered && !link.heartbeat.shards().empty() && link.channel) reports[address].mutable_uses();
+  }
+  for (Usage& usage : store_.TakeUsage()) {
+    Link* link = LinkFor(usage.key);
+    if (link == nullptr) continue;
+    wire::Message& report = reports[link->address];
+    if (report.uses().uses_size() == kMaxItemsPerReport) link->channel->Send(std::exchange(report, {}));
+    wire::Uses::Use& use = *report.mutable_uses()->add_uses();
+    use.set_key(std::move(usage.key));
+    wire::SetVersion(use.mutable_version(), usage.version);
+    use.set_reads(usage.reads);
+  }
+  for (const auto& [address, report] : reports) links_.at(address).channel->Send(report);
+}
+
+OwnerLinks::Link* OwnerLinks::LinkFor(const std::string& key) const {
+  const uint64_t server = shards_.size() > 0 ? shards_.ServerOf(ShardOfKey(key)) : 0;
+  return server != 0 ? by_number_.at(server) : nullptr;
+}
+
+}  // namespace rangewell::node

@@ -1,0 +1,106 @@
+// A node's side of its streams to the meta servers: heartbeats, inventories, orders, uses and losses.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "node/activity.h"
+#include "node/config.h"
+#include "node/control/allegiance.h"
+#include "node/control/inventory.h"
+#include "node/control/shard_table.h"
+#include "node/relay/relay_puller.h"
+#include "node/repair/repairer.h"
+#include "node/repair/shedder.h"
+#include "node/store.h"
+#include "node/traffic.h"
+#include "wire/channel.h"
+
+namespace rangewell::node {
+
+// Each shard is attached to at most one stream: the one on which its newest owner last asked for it. Only
+// that stream's orders for the shard are obeyed, and it hears of every change after its inventory.
+//
+// A replica is a spare only for as long as the attachment under which it was made one. Without that stream
+// the node could not be told that the other replica has gone, and a new owner may rely on this one.
+class OwnerLinks {
+ public:
+  // `config` has its address and domain filled in.
+  OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& traffic);
+
+  void SayGoodbye();
+  void ReportLosses();
+  // Each server answers with the uses of this node's objects that it has heard of from elsewhere.
+  void ReportUses();
+  RelayPuller& relay_puller() { return relay_puller_; }
+  Shedder& shedder() { return shedder_; }
+
+ private:
+  struct Link {
+    uint64_t number = 0;  // For the ShardTable.
+    std::string address;
+    std::unique_ptr<wire::Channel> channel;  // Null while waiting to dial again.
+    std::unique_ptr<io::Timer> redial;
+    Time last_named;       // When a meta server last listed this one.
+    bool resting = false;  // It is waiting longer than usual to dial again.
+    bool answered = false;
+    bool unreachable = false;  // It cannot reach this node.
+    std::string claims;        // Those that it was dialed with.
+    std::string last_fate;     // Why it closed last time.
+    InventoryStream inventory;
+    wire::MetaHeartbeat heartbeat;                   // The latest.
+    std::pair<uint64_t, Allegiance::Stance> told{};  // What it was last told about its pool.
+  };
+  void AddLink(const std::string& address);
+  void Dial(Link& link);
+  void Closed(Link& link, const std::string& why);
+  std::string Claims() const;
+  void Heartbeat();
+  void Renew(Link& link);
+  void SendHeartbeat(Link& link);
+
+  void Handle(Link& link, wire::Message& message);
+  void HandleHeartbeat(Link& link, const wire::MetaHeartbeat& heartbeat);
+  bool ReadyToChoose() const;
+  void Choose();
+  void TakeStance(Link& link);
+  void NoteReach(Link& link, bool unreachable);
+  void HandleUses(const wire::Uses& uses);
+  void HandleDrain(const wire::Drain& drain);
+  void Detach(const std::set<uint32_t>& shards);
+  void Drop(const std::string& key, const Version& version);
+  void HandleShards(Link& link);
+  void SendReports(std::map<uint64_t, std::vector<wire::ShardReport>> reports);
+  void JoinPool(const wire::MetaHeartbeat& heartbeat);
+  void HandleOrder(Link& link, uint64_t id, const wire::Order& order);
+  void Answer(Link& link, uint64_t id, wire::Message response);
+  uint32_t ShardOfKey(const std::string& key) const { return ShardOf(StableHash(key), shards_.size()); }
+  Link* LinkFor(const std::string& key) const;
+
+  io::Loop& loop_;
+  Config config_;
+  Store& store_;
+  Traffic& traffic_;
+  Activity activity_;
+  std::map<std::string, Link> links_;
+  std::map<uint64_t, Link*> by_number_;
+  uint64_t last_number_ = 0;
+  Time metas_last_listed_ = kLongAgo;
+  std::unique_ptr<io::Timer> heartbeat_timer_;
+
+  const Incarnation incarnation_;
+  const Time started_;
+  uint64_t drain_order_ = incarnation_;  // The last that it obeyed. See wire::Drain.
+  bool choosing_ = true;                 // Its first pool.
+  Allegiance allegiance_;
+  ShardTable shards_;
+  std::set<std::pair<uint32_t, Version>> prepared_;  // With their shards.
+
+  transfer::ConnectionPool connections_;
+  transfer::Dispatcher dispatcher_;
+  Repairer repairer_;
+  RelayPuller relay_puller_;
+  Shedder shedder_;
+};
+
+}  // namespace rangewell::node

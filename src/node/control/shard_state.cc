@@ -1,0 +1,112 @@
+#include "node/control/shard_state.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/limits.h"
+#include "wire/fields.h"
+
+namespace rangewell::node {
+namespace {
+
+constexpr Duration kOverdueAfter = 2 * kHeartbeatInterval;
+
+}  // namespace
+
+Time ShardState::lease_ends() const { return std::max(granted_ + kLease, renewed_until_); }
+
+bool ShardState::LeaseIsOverdue(Time now) const {
+  return now > granted_ + kOverdueAfter && now < granted_ + outage_limit_;
+}
+
+wire::ShardReport ShardState::Attach(uint64_t server, const wire::ShardNews& news, Time now) {
+  wire::ShardReport report;
+  report.set_index(news.index());
+  report.set_term(news.term());
+  if (news.term() != term_ && now < claimed_until_ && claimant_ != server) {
+    report.set_kind(wire::ShardReport::CLAIMED);
+  } else if (news.term() != term_ && news.epoch() <= epoch_) {
+    report.set_kind(wire::ShardReport::SUPERSEDED);
+    report.set_epoch(epoch_);
+  } else {
+    epoch_ = news.epoch();
+    term_ = news.term();
+    offered_view_ = held_view_ = 0;
+    unreported_ = false;
+    if (news.reset()) {
+      listed_ = false;
+      emptied_in_ = epoch_;
+      view_ = 0;
+      EndLease();
+    }
+    report.set_kind(wire::ShardReport::ATTACHED);
+    report.set_empty(!listed_);
+    report.set_emptied_in(emptied_in_);
+    wire::SetStamp(report.mutable_synced(), synced_);
+    *report.mutable_mark() = mark_;
+  }
+  return report;
+}
+
+void ShardState::NoteClaim(uint64_t server, Time until) {
+  claimed_until_ = std::exchange(claimant_, server) == server ? std::max(claimed_until_, until) : until;
+}
+
+void ShardState::Release(uint64_t server) {
+  if (claimant_ == server) claimed_until_ = kLongAgo;
+}
+
+void ShardState::TakeNews(const wire::ShardNews& news) {
+  if (news.view() != 0) {
+    offered_view_ = news.view();
+    offered_limit_ = std::chrono::seconds(news.outage_limit_s());
+  }
+  if (!news.has_mark()) return;
+  wire::Mark before = std::exchange(mark_, news.mark());
+  unreported_ = true;
+  if (mark_.views().empty()) return mark_.mutable_views()->Swap(before.mutable_views());
+  // An owner that has a view only from marks does not know its members.
+  for (const wire::View& known : before.views()) {
+    const auto same = std::ranges::find(*mark_.mutable_views(), wire::TagOf(known), wire::TagOf);
+    if (known.has_this_node() && same != mark_.mutable_views()->end()) same->set_has_this_node(true);
+  }
+}
+
+void ShardState::TakeLease(Time asked, int64_t owner_clock_ns) {
+  Grant(asked);
+  synced_ = {epoch_, owner_clock_ns};
+}
+
+void ShardState::ExtendLease(Time asked, Time now) {
+  if (now < lease_ends()) Grant(asked);
+}
+
+void ShardState::Grant(Time asked) {
+  granted_ = std::max(granted_, asked);
+  view_ = term_ + offered_view_;
+  outage_limit_ = offered_limit_;
+  unreported_ |= std::exchange(held_view_, offered_view_) != offered_view_;
+}
+
+void ShardState::TakeRenewal(uint64_t view, Time asked) {
+  if (view != view_) return;
+  renewed_until_ = std::max(renewed_until_, std::min(asked + kRenewal, granted_ + outage_limit_));
+}
+
+std::optional<wire::ShardReport> ShardState::TakeProgress() {
+  if (!std::exchange(unreported_, false)) return std::nullopt;
+  wire::ShardReport report;
+  report.set_term(term_);
+  report.set_mark_held(mark_.position().term() == term_ ? mark_.position().index() : 0);
+  report.set_view_held(held_view_);
+  return report;
+}
+
+bool ShardState::BeginInventory(Stamp base, Time now) {
+  const bool behind = std::exchange(listed_, true) && synced_ < base && now >= lease_ends();
+  synced_ = std::max(synced_, base);
+  if (behind) emptied_in_ = epoch_;
+  return behind;
+}
+
+}  // namespace rangewell::node

@@ -1,0 +1,51 @@
+// Which server each of a node's shards is attached to, and what that server's heartbeats mean for them.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "node/control/shard_state.h"
+
+namespace rangewell::node {
+
+// Servers go by numbers of the caller's choosing, which are never 0.
+class ShardTable {
+ public:
+  // What the node must do about a heartbeat, in this order, before its leases take effect.
+  struct Effects {
+    std::set<uint32_t> detached;
+    std::set<uint32_t> without_relays;  // No tombstone ends a relay, so they go once a lease has run out.
+    std::set<uint32_t> emptied;
+    std::map<uint64_t, std::vector<wire::ShardReport>> reports;  // By server.
+    std::map<uint32_t, uint64_t> to_list;                        // With their terms.
+  };
+
+  explicit ShardTable(size_t shards = 0) : shards_(shards) {}
+
+  size_t size() const { return shards_.size(); }
+  uint64_t ServerOf(uint32_t shard) const { return shards_[shard].server; }
+  size_t CountUnattached() const;
+
+  Effects TakeHeartbeat(uint64_t server, const wire::MetaHeartbeat& heartbeat, Time now);
+  std::set<uint32_t> StreamClosed(uint64_t server);  // Gives the shards that are detached.
+
+  wire::Vote Vote(const wire::Poll& poll) const;
+  void TakeRenewal(const wire::Renewal& renewal);
+  void EndLeases();
+  std::vector<Time> LeaseEnds() const;
+  bool AnyLeaseIsOverdue(Time now) const;
+
+ private:
+  struct Shard {
+    ShardState state;
+    uint64_t server = 0;
+  };
+
+  void Attach(uint64_t server, const wire::ShardNews& news, Time now, Effects& effects);
+  ShardState* AttachedTo(uint64_t server, uint32_t shard);
+
+  std::vector<Shard> shards_;
+};
+
+}  // namespace rangewell::node

@@ -1,0 +1,152 @@
+#include "node/repair/repairer.h"
+
+#include "base/limits.h"
+#include "wire/fields.h"
+
+namespace rangewell::node {
+namespace {
+
+constexpr size_t kMaxJobs = 4096;
+constexpr Duration kIdleLimit = 1s;
+constexpr Duration kHandBackEvery = 500ms;
+
+}  // namespace
+
+Repairer::Repairer(transfer::ConnectionPool& connections, transfer::Dispatcher& dispatcher, Store& store)
+    : connections_(connections),
+      dispatcher_(dispatcher),
+      store_(store),
+      next_timer_(connections.loop().NewTimer()),
+      hand_back_timer_(connections.loop().NewTimer()) {}
+
+void Repairer::Add(Job job) {
+  if (jobs_.size() >= kMaxJobs || job.sources.empty()) return job.done(false);
+  job.added = connections_.loop().Now();
+  jobs_.push_back(std::move(job));
+  if (!hand_back_timer_->pending()) HandBackOverdue();
+  if (!copy_ && !next_timer_->pending()) StartNext();
+}
+
+// If this node is the slow one, another will make them sooner.
+void Repairer::HandBackOverdue() {
+  const Time now = connections_.loop().Now();
+  for (auto job = jobs_.begin() + (copy_ ? 1 : 0);
+       job != jobs_.end() && now >= job->added + kRepairPatience;) {
+    if (job->hand_back) job->hand_back();
+    job = job->hand_back ? jobs_.erase(job) : std::next(job);
+  }
+  if (!jobs_.empty()) hand_back_timer_->Set(now + kHandBackEvery, [this] { HandBackOverdue(); });
+}
+
+void Repairer::Cancel(const std::function<bool(const Job&)>& matches) {
+  if (copy_ && matches(jobs_.front())) Finish(false);
+  for (auto job = jobs_.begin(); job != jobs_.end();) {
+    if (!matches(*job)) {
+      ++job;
+      continue;
+    }
+    job->done(false);
+    job = jobs_.erase(job);
+  }
+}
+
+void Repairer::StartNext() {
+  if (jobs_.empty()) return;
+  const Job& job = jobs_.front();
+  copy_ = std::make_unique<Copy>();
+  copy_->began = connections_.loop().Now();
+  if (job.vacate) return Vacate();
+  copy_->search = std::make_unique<transfer::ManifestSearch>(
+      connections_, job.version, job.digest, job.sources, kIdleLimit,
+      [this](Manifest::Ptr manifest) { Allocate(std::move(manifest)); });
+}
+
+void Repairer::Vacate() {
+  const Job& job = jobs_.front();
+  copy_->roll_call.emplace(connections_, job.version, job.digest, job.sources, [this](bool all_present) {
+    if (!all_present) return GiveUpOnSources();
+    store_.Drop(jobs_.front().key, jobs_.front().version);  // Cancel may have moved `job`.
+    Finish(true);
+  });
+}
+
+void Repairer::Allocate(Manifest::Ptr manifest) {
+  const Job& job = jobs_.front();
+  if (store_.Publish(job.key, job.version, job.digest, job.replica_set, job.origin))
+    return Finish(true);  // It was here all along.
+  if (!manifest) return GiveUpOnSources();
+  copy_->manifest = std::move(manifest);
+  copy_->found = connections_.loop().Now();
+  MakeRoom();
+}
+
+void Repairer::MakeRoom() {
+  const uint64_t needed = std::max<uint64_t>(copy_->manifest->size(), 1);
+  copy_->awaits_room = store_.OfferForRepair(jobs_.front().version, needed);
+  if (!copy_->awaits_room) store_.room().free >= needed ? Fill() : Finish(false);
+}
+
+void Repairer::OffersEnded() {
+  if (copy_ && copy_->awaits_room) MakeRoom();
+}
+
+void Repairer::Fill() {
+  const Job& job = jobs_.front();
+  const uint64_t size = copy_->manifest->size();
+  copy_->object = store_.Begin(job.key, job.version, size, Arrival::kRepair);
+  if (!copy_->object || !store_.Grow(job.version, *copy_->object, size, Arrival::kRepair))
+    return Finish(false);
+  uint64_t offset = 0;
+  copy_->object->ForEachBuffer(0, copy_->object->size(), [&](Buffer page) {
+    copy_->pieces.push_back({offset, page.size(), page.data()});
+    offset += page.size();
+  });
+  if (offset == 0) return OnEnd(transfer::Download::Ending::kComplete);
+  copy_->download.emplace(
+      connections_, dispatcher_,
+      transfer::Download::Options{
+          .version = job.version,
+          .manifest = copy_->manifest,
+          .job = {.pieces = copy_->pieces, .bytes = offset, .kind = transfer::JobKind::kRepair},
+          .idle_limit = kIdleLimit,
+          .copy = true,
+          .report_progress = true},
+      static_cast<Observer&>(*this));
+  std::vector<transfer::Provider> sources;
+  for (const std::string& address : job.sources)
+    sources.push_back({.address = address, .rank = static_cast<int>(sources.size())});
+  copy_->download->SetSources(sources, /*insist=*/false);
+}
+
+void Repairer::OnEnd(transfer::Download::Ending ending) {
+  const Job& job = jobs_.front();
+  Age age = copy_->search->age();
+  age.unused_for += connections_.loop().Now() - copy_->found;
+  Finish(ending == transfer::Download::Ending::kComplete &&
+         store_.Seal(job.version, *copy_->object, copy_->manifest) &&
+         store_.Publish(job.key, job.version, job.digest, job.replica_set, job.origin, age));
+}
+
+void Repairer::OnVerified(uint64_t offset) {
+  const Parts& parts = copy_->object->parts();
+  while (copy_->marked_parts < parts.count() && parts.End(copy_->marked_parts) <= offset) {
+    copy_->object->Mark(copy_->marked_parts++);
+  }
+}
+
+// Otherwise each job that needs a silent node would wait for it in turn, and hold up those that do not.
+void Repairer::GiveUpOnSources() {
+  if (connections_.loop().Now() < copy_->began + kIdleLimit) return Finish(false);
+  Cancel([sources = jobs_.front().sources](const Job& job) { return job.sources == sources; });
+}
+
+void Repairer::Finish(bool succeeded) {
+  Job job = std::move(jobs_.front());
+  jobs_.pop_front();
+  if (copy_->object) store_.Withdraw(job.version, copy_->object);
+  copy_.reset();
+  next_timer_->Set(connections_.loop().Now(), [this] { StartNext(); });
+  job.done(succeeded);
+}
+
+}  // namespace rangewell::node

@@ -1,0 +1,79 @@
+// Copies replicas from other nodes, to make good those that were lost to a failure or are being drained.
+// On a draining node, it drops those that have been made good.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "node/repair/roll_call.h"
+#include "node/store.h"
+#include "transfer/jobs/download.h"
+#include "transfer/jobs/manifest_search.h"
+
+namespace rangewell::node {
+
+// It copies one object at a time, at a priority that gives way to reads.
+class Repairer final : transfer::Download::Observer {
+ public:
+  struct Job {
+    std::string key;
+    Version version;
+    std::string digest;
+    ReplicaSet replica_set;
+    Origin origin = {};
+    std::vector<std::string> sources;
+    std::function<void(bool succeeded)> done;
+    bool vacate = false;  // The replica here is to be dropped, if all the sources have theirs.
+    // If set, it is called in place of `done` when the job has waited for kRepairPatience without beginning.
+    std::function<void()> hand_back = nullptr;
+    Time added = {};
+  };
+
+  Repairer(transfer::ConnectionPool& connections, transfer::Dispatcher& dispatcher, Store& store);
+
+  void Add(Job job);
+
+  // Ends the jobs that `matches`, as failed.
+  void Cancel(const std::function<bool(const Job&)>& matches);
+
+  // Some spares have been shed, or will not be. A copy may be waiting for their memory.
+  void OffersEnded();
+
+ private:
+  struct Copy {
+    Time began;
+    std::unique_ptr<transfer::ManifestSearch> search;
+    std::optional<RollCall> roll_call;
+    Manifest::Ptr manifest;
+    Time found;  // The manifest, and the object's age.
+    bool awaits_room = false;
+    Pin object;
+    std::vector<transfer::Piece> pieces;
+    size_t marked_parts = 0;
+    std::optional<transfer::Download> download;
+  };
+
+  void HandBackOverdue();
+  void StartNext();
+  void Vacate();
+  void Allocate(Manifest::Ptr manifest);
+  void MakeRoom();
+  void Fill();
+  void GiveUpOnSources();
+  void Finish(bool succeeded);
+
+  void OnFetched(const std::string&, const transfer::FetchResult&) override {}
+  void OnOutOfSources() override { copy_->download->Stop(); }
+  void OnVerified(uint64_t offset) override;
+  void OnEnd(transfer::Download::Ending ending) override;
+
+  transfer::ConnectionPool& connections_;
+  transfer::Dispatcher& dispatcher_;
+  Store& store_;
+  std::deque<Job> jobs_;
+  std::unique_ptr<Copy> copy_;  // Of the first job.
+  std::unique_ptr<io::Timer> next_timer_;
+  std::unique_ptr<io::Timer> hand_back_timer_;
+};
+
+}  // namespace rangewell::node

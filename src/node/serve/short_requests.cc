@@ -1,0 +1,81 @@
+#include "node/serve/short_requests.h"
+
+#include <spdlog/spdlog.h>
+
+#include "wire/fields.h"
+
+namespace rangewell::node {
+
+wire::Answer CheckLease(Store& store, const Version& version, Time now) {
+  if (store.leases().CoverAll(now)) return wire::OK;
+  const std::optional<std::string> key = store.KeyOf(version);
+  const auto relay = store.relays().Peek(version);
+  if (!key && !relay) return wire::MISS;
+  const auto covered = [&](const std::string& held) { return store.leases().Cover(StableHash(held), now); };
+  return (!key || covered(*key)) && (!relay || covered(relay->options().key)) ? wire::OK : wire::NO_LEASE;
+}
+
+wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& version, Time now) {
+  const wire::Answer lease = CheckLease(store, version, now);
+  const Age age = store.AgeOf(version);
+  Pin object = lease != wire::MISS ? store.Peek(version) : nullptr;
+  if (object && !object->ManifestIntact()) {
+    ++traffic.corrupt_copies;
+    spdlog::error(
+        "the checksums of version {} are damaged in memory, so the copy is dropped. Check this host's RAM.",
+        version.ToString());
+    store.ReportDamage(version);
+    return wire::ResponseMessage(wire::CORRUPT);
+  }
+  wire::Message reply = wire::ResponseMessage(object ? lease : wire::MISS);
+  if (object) reply.mutable_response()->set_manifest(object->manifest()->bytes());
+  reply.mutable_response()->set_unused_us(wire::ToMicros(age.unused_for));
+  reply.mutable_response()->set_followers(age.followers);
+  return reply;
+}
+
+bool IsOfAnotherNamespace(Store& store, const Version& version, const access::Grant& grant) {
+  const std::optional<std::string> key = store.KeyOf(version);
+  const auto relay = store.relays().Peek(version);
+  return (key && !grant.Allows(access::Right::kRead, *key)) ||
+         (relay && !grant.Allows(access::Right::kRead, relay->options().key));
+}
+
+wire::Message AnswerIdentify(Incarnation incarnation) {
+  wire::Message reply = wire::ResponseMessage(wire::OK);
+  reply.mutable_response()->add_incarnations(incarnation);
+  return reply;
+}
+
+wire::Message AnswerWillKeep(Store& store, const wire::WillKeep& question) {
+  wire::Message reply = wire::ResponseMessage(wire::OK);
+  for (const wire::WillKeep::Replica& replica : question.replicas())
+    reply.mutable_response()->add_kept(
+        store.WillKeep({wire::VersionOf(replica.version()), replica.fingerprint()}));
+  return reply;
+}
+
+wire::Message AnswerWithdraw(Store& store, const Version& version) {
+  return wire::ResponseMessage(store.WithdrawSealed(version) ? wire::OK : wire::MISS);
+}
+
+wire::Message AnswerRecheck(Store& store, Traffic& traffic, const wire::Recheck& recheck) {
+  Version version = wire::VersionOf(recheck.version());
+  const size_t part = recheck.part();
+  const Pin replica = store.Peek(version);
+  const auto relay = replica ? nullptr : store.relays().Peek(version);
+  const auto partial_copy = relay && part < relay->parts().count() ? relay->Arrived(part) : nullptr;
+  const bool damaged = replica ? part < replica->parts().count() && !replica->Intact(part)
+                               : partial_copy && !partial_copy->Intact(part);
+  ++traffic.corrupt_reads;
+  if (damaged) {
+    ++traffic.corrupt_copies;
+    spdlog::error(
+        "part {} of version {} is damaged in memory, so the copy is dropped. Check this host's RAM.",
+        recheck.part(), version.ToString());
+    relay ? store.relays().Lose(*relay) : store.ReportDamage(version);
+  }
+  return wire::ResponseMessage(damaged ? wire::CORRUPT : wire::OK);
+}
+
+}  // namespace rangewell::node

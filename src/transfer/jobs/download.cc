@@ -1,0 +1,190 @@
+#include "transfer/jobs/download.h"
+
+#include "base/limits.h"
+#include "wire/fields.h"
+
+namespace rangewell::transfer {
+namespace {
+
+// Handing a chunk to another thread costs two wakings, which only this much copying repays.
+constexpr uint64_t kMinCallToShare = 4 * kMiB;
+constexpr uint64_t kMinChunkToShare = 256 * kKiB;
+
+JobSpec AlignedToParts(JobSpec job, const Manifest& manifest) {
+  job.alignment = manifest.parts().part_size();
+  return job;
+}
+
+Reply ReplyOf(const FetchResult& result) {
+  Reply reply = result.timing;
+  reply.good_to = result.verified_to;
+  reply.filling = result.header && result.header->filling();
+  switch (result.outcome) {
+    case FetchResult::kDone:
+      reply.outcome = Reply::kDelivered;
+      break;
+    case FetchResult::kOverdue:
+    case FetchResult::kCancelled:
+      reply.outcome = Reply::kAborted;
+      break;
+    case FetchResult::kQueued:
+      reply.outcome = Reply::kDeclined;
+      break;
+    case FetchResult::kBroken:
+      reply.outcome = Reply::kUnreachable;
+      break;
+    default:
+      reply.outcome = Reply::kRefused;
+  }
+  return reply;
+}
+
+}  // namespace
+
+Download::Download(ConnectionPool& connections, Dispatcher& dispatcher, Options options, Observer& observer)
+    : connections_(connections),
+      loop_(connections.loop()),
+      options_(std::move(options)),
+      observer_(observer),
+      id_(dispatcher.process_id() << 32 | loop_.Random() >> 32),
+      job_(dispatcher, AlignedToParts(options_.job, *options_.manifest), loop_,
+           lifetime_.Guard([this](Dispatcher::Orders orders) { Obey(std::move(orders)); })),
+      verified_to_(options_.job.pieces.front().offset) {
+  if (options_.idle_limit > 0s) WatchForIdleness();
+}
+
+void Download::SetSources(std::span<const Provider> sources, bool insist) {
+  if (ending_) return;
+  has_sources_ = !sources.empty();
+  insist_ = insist;
+  Obey(job_.SetSources(sources));
+}
+
+void Download::Obey(Dispatcher::Orders orders) {
+  if (ending_) return;
+  for (Permit& permit : orders.permits) Start(std::move(permit));
+}
+
+void Download::Start(Permit permit) {
+  const uint64_t call_bytes = options_.job.call ? options_.job.call->bytes : options_.job.bytes;
+  const auto on_this_loop = [](const Request& other) { return other.fetch != nullptr; };
+  const bool loop_has_work = call_bytes > options_.job.bytes || std::ranges::any_of(requests_, on_this_loop);
+  const bool share = call_bytes >= kMinCallToShare && permit.chunk.bytes >= kMinChunkToShare && loop_has_work;
+  const auto request = requests_.insert(requests_.end(), {std::move(permit)});
+  auto done = [this, request](const FetchResult& result) { Fetched(request, result); };
+  request->thread = share ? observer_.SpareThread() : nullptr;
+  FetchRequest fetch = RequestFor(request->permit, request->thread == nullptr);
+  if (request->thread != nullptr) {
+    request->id_on_thread = request->thread->StartFetch(std::move(fetch), loop_, done);
+  } else {
+    request->fetch = std::make_unique<Fetch>(connections_, std::move(fetch), done);
+  }
+}
+
+// The download outlives a fetch on another thread, and what that posts arrives before its result.
+FetchRequest Download::RequestFor(const Permit& permit, bool on_this_loop) {
+  FetchRequest request{.node = permit.node,
+                       .version = options_.version,
+                       .manifest = options_.manifest,
+                       .pieces = PiecesBetween(options_.job.pieces, permit.chunk.begin, permit.chunk.end),
+                       .access = options_.access,
+                       .deadline = std::min(options_.job.deadline, loop_.Now() + kLongestRequest),
+                       .read_id = id_,
+                       .read_bytes = permit.outlook,
+                       .max_delay = permit.max_delay,
+                       .insist = insist_,
+                       .copy = options_.copy,
+                       .relay_depth = options_.relay_depth,
+                       .accept_expired = options_.accept_expired,
+                       .check_at = permit.check_at};
+  request.on_late = [this, id = permit.id](const Progress& progress) {
+    const Decision decision = job_.OnTick(id, progress);
+    if (decision.stalled) {
+      loop_.Post(lifetime_.Guard([this] {
+        if (!ending_) observer_.OnStalled();
+      }));
+    }
+    return decision;
+  };
+  if (options_.report_progress) {
+    request.on_verified = [this, begin = permit.chunk.begin, on_this_loop](uint64_t end) {
+      if (on_this_loop) return NoteVerified(begin, end);
+      loop_.Post([this, begin, end] { NoteVerified(begin, end); });
+    };
+  }
+  if (options_.keep_residues)
+    request.on_residue = [this](size_t part, uint32_t residue) { observer_.OnResidue(part, residue); };
+  return request;
+}
+
+void Download::Fetched(Requests::iterator request, const FetchResult& result) {
+  const Permit permit = std::move(request->permit);
+  requests_.erase(request);
+  advanced_ |= result.verified_to > 0;
+  // The node looks for itself, since the damage may have been done on the way.
+  if (result.outcome == FetchResult::kCorrupt) {
+    connections_.Tell(permit.node, wire::RecheckMessage(options_.version, result.failed_part),
+                      lifetime_.Guard([this, node = permit.node](wire::Answer answer) {
+                        observer_.OnRechecked(node, answer == wire::CORRUPT);
+                      }));
+  }
+  // The observer hears first, so that the sources that it then sets are those for the chunk's rest.
+  observer_.OnFetched(permit.node, result);
+  if (options_.report_progress)
+    NoteVerified(permit.chunk.begin,
+                 result.outcome == FetchResult::kDone ? permit.chunk.end : result.verified_to);
+  Dispatcher::Orders orders = job_.OnReply(permit.id, ReplyOf(result));
+  if (ending_) return EndOnceQuiet();
+  if (orders.complete) {
+    ending_ = Ending::kComplete;
+    return observer_.OnEnd(*ending_);
+  }
+  const bool out_of_sources = orders.out_of_sources;
+  has_sources_ &= !out_of_sources;
+  Obey(std::move(orders));
+  if (out_of_sources && !ending_) observer_.OnOutOfSources();
+}
+
+void Download::NoteVerified(uint64_t begin, uint64_t end) {
+  if (ending_ || end <= std::max(begin, verified_to_)) return;
+  advanced_ = true;
+  uint64_t& known_end = verified_beyond_[begin];
+  known_end = std::max(known_end, end);
+  const uint64_t before = verified_to_;
+  while (!verified_beyond_.empty() && verified_beyond_.begin()->first <= verified_to_)
+    verified_to_ = std::max(verified_to_, verified_beyond_.extract(verified_beyond_.begin()).mapped());
+  if (verified_to_ > before) observer_.OnVerified(verified_to_);
+}
+
+void Download::WatchForIdleness() {
+  if (!idle_timer_) idle_timer_ = loop_.NewTimer();
+  idle_timer_->Set(loop_.Now() + options_.idle_limit,
+                   [this] { std::exchange(advanced_, false) ? WatchForIdleness() : Stop(Ending::kIdle); });
+}
+
+// This may be called from inside a fetch's callback, so the fetches on this loop are cancelled a moment
+// later.
+void Download::Stop(Ending ending) {
+  if (ending_) return;
+  ending_ = ending;
+  job_.SetSources({});
+  for (const Request& request : requests_) {
+    if (request.thread != nullptr) request.thread->CancelFetch(request.id_on_thread);
+  }
+  loop_.Post(lifetime_.Guard([this] {
+    const auto alive = lifetime_.Watch();
+    const auto on_this_loop = [](const Request& request) { return request.fetch != nullptr; };
+    if (requests_.empty()) return EndOnceQuiet();
+    for (Requests::iterator request;
+         !alive.expired() && (request = std::ranges::find_if(requests_, on_this_loop)) != requests_.end();)
+      request->fetch->Cancel();
+  }));
+}
+
+void Download::EndOnceQuiet() {
+  if (!requests_.empty()) return;
+  lifetime_.Renew();  // So that it ends only once.
+  observer_.OnEnd(*ending_);
+}
+
+}  // namespace rangewell::transfer

@@ -1,0 +1,127 @@
+// One read request to one node: ask, scatter the answer into its places, and check it as it comes.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/lifetime.h"
+#include "base/part_checker.h"
+#include "base/revocable.h"
+#include "io/buffer_list.h"
+#include "transfer/contact.h"
+#include "transfer/schedule/job.h"
+#include "wire/read_format.h"
+
+namespace rangewell::transfer {
+
+// The request for sorted `pieces` of a version.
+wire::Read ReadOf(const Version& version, std::span<const Piece> pieces);
+
+struct FetchRequest {
+  std::string node;
+  Version version;
+  Manifest::Ptr manifest;
+  std::vector<Piece> pieces;  // Sorted and disjoint.
+  // If set, the pieces may be touched only under this, which outlives the Fetch. Once it has been revoked
+  // the Fetch receives nothing more, and waits to be cancelled.
+  Revocable* access = nullptr;
+  Time deadline;
+  uint64_t read_id = 0;  // These seven are as in wire::Read.
+  uint64_t read_bytes = 0;
+  Duration max_delay{};
+  bool insist = false;
+  bool copy = false;
+  uint32_t relay_depth = 0;
+  bool accept_expired = false;
+  // If the Fetch has not ended at this time, it asks `on_late` whether to go on, and when to ask again.
+  Time check_at = kNever;
+  std::function<Decision(const Progress&)> on_late = {};
+  // If set, is told whenever every piece's bytes before `offset` have been verified.
+  std::function<void(uint64_t offset)> on_verified = {};
+  // If set, is given the residue of each partly read part that has passed its check.
+  std::function<void(size_t part, uint32_t residue)> on_residue = {};
+};
+
+struct FetchResult {
+  enum Outcome {
+    kDone,
+    kLacks,  // The node does not hold the version.
+    kNoLease,
+    kBusy,
+    kCrowded,
+    kLoaded,
+    kQueued,
+    kDenied,
+    kBroken,   // No connection, or it closed.
+    kOverdue,  // `on_late` aborted it.
+    kCorrupt,  // A part failed its check.
+    kCancelled,
+  };
+
+  Outcome outcome = kCancelled;
+  uint64_t verified_to = 0;  // Whatever the outcome, the pieces' bytes before this offset are good.
+  size_t failed_part = 0;
+  std::optional<wire::ReadHeader> header;
+  Reply timing;  // Its bytes and times are set.
+  std::string error;
+
+  // Whether asking the same node again would be in vain, at least for now.
+  bool rules_out_node() const {
+    return outcome != kDone && outcome != kQueued && outcome != kOverdue && outcome != kCancelled;
+  }
+};
+
+// Writes to the pieces only until it calls `done` or is destroyed. `done` may destroy it; `on_verified`
+// may not. Neither runs inside the constructor.
+class Fetch {
+ public:
+  Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(FetchResult)> done);
+
+  void Cancel() { Finish(FetchResult::kCancelled); }
+
+ private:
+  // What is left to check of a span.
+  struct Expected {
+    Span span;
+    const std::byte* bytes;
+    uint32_t residue = 0;
+  };
+
+  void Ask();
+  void SendAndWait();
+  void Receive();
+  void ExpectMore();
+  bool Absorb(size_t bytes, const std::byte* copy_end);
+  bool AbsorbHeader();
+  void Broke();
+  void CheckAt(Time when);
+  void Check(Time due);
+  bool HandshakeMayFinish() const;
+  bool ConnectionSeemsDead() const;
+  void ReleaseConnection(FetchResult::Outcome outcome);
+  void Finish(FetchResult::Outcome outcome);
+
+  io::Loop& loop_;
+  FetchRequest request_;
+  std::function<void(FetchResult)> done_;
+  FetchResult result_;
+  Contact contact_;
+
+  SpanWalk<Piece> walk_;
+  PartChecker checker_;
+  wire::ReadHeader header_;
+  io::BufferList buffers_;       // Where the next bytes go.
+  std::vector<Expected> batch_;  // What they are.
+  size_t checked_ = 0;           // How many of `batch_`.
+  size_t unchecked_bytes_ = 0;   // Received, but not yet a whole header or residue.
+
+  bool shaking_hands_ = false;
+  bool asked_ = false;  // The whole request has been written.
+  Time began_;
+  Duration opening_took_{};  // Until the first byte, the time in which the connection was getting ready.
+  Duration held_up_{};       // By which this thread has been late to look.
+  std::unique_ptr<io::Timer> timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::transfer

@@ -1,0 +1,99 @@
+// Sends one replica of a new object to one node, straight from the caller's buffers.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "base/lifetime.h"
+#include "base/manifest.h"
+#include "base/revocable.h"
+#include "io/buffer_list.h"
+#include "io/memory/kernel_copier.h"
+#include "transfer/contact.h"
+#include "transfer/schedule/dispatcher.h"
+
+namespace rangewell::transfer {
+
+struct UploadRequest {
+  std::string node;
+  std::string key;
+  Version version;
+  std::span<const ConstBuffer> data;  // It and `manifest` outlive the Upload.
+  uint64_t size = 0;
+  ManifestBuilder* manifest = nullptr;
+  // If set, the bytes of `data` may be read only under this, which outlives the Upload.
+  Revocable* data_access = nullptr;
+  Time deadline;
+  Duration idle_timeout;  // How long the node may take nothing and say nothing.
+  // Otherwise a wait for this process's own credit ends it with RETRY, and the put is placed again.
+  bool waits_for_credit = true;
+  io::Callback on_progress = {};
+  // Is called at most once, if starting afresh with another node would probably be quicker. The Upload goes
+  // on.
+  io::Callback on_overdue = {};
+};
+
+// The node keeps the replica, unpublished, until the deadline or until the Upload's connection closes. So
+// destroying an Upload withdraws it, and a writer that dies leaves nothing behind.
+class Upload {
+ public:
+  // The answer is OK if the node has the replica and has checked it, and UNAVAILABLE if it did not answer.
+  // `done` may destroy the Upload, and never runs in the constructor.
+  using Done = std::function<void(wire::Answer answer, const std::string& reason)>;
+
+  Upload(ConnectionPool& pool, Dispatcher& dispatcher, UploadRequest request, Done done);
+
+  // After an OK: leaves the replica to its deadline, since an owner may be about to publish it.
+  void Release();
+
+  const std::string& node() const { return request_.node; }
+  uint64_t sent() const { return queued_ - buffers_.bytes(); }
+
+ private:
+  // A chunk that the scheduler has granted, and the node has not yet acknowledged.
+  struct Unacknowledged {
+    Permit permit;
+    Reply timing{};
+    bool sent = false;
+  };
+
+  void Begin();
+  void Announce();
+  void Obey(Dispatcher::Orders orders);
+  void Send();
+  std::optional<io::Moved> SendData(size_t most);
+  void QueueMore(size_t most);
+  bool CopyBatch(io::KernelCopier& copier);
+  void Receive();
+  void Acknowledged(const wire::Ack& ack);
+  void CheckAt(Time when);
+  void WatchForSilence();
+  void Finish(wire::Answer answer, const std::string& reason);
+
+  io::Loop& loop_;
+  Dispatcher& dispatcher_;
+  UploadRequest request_;
+  Done done_;
+  Contact contact_;
+
+  io::BufferList buffers_;
+  std::vector<std::byte> copy_;  // Unless it is empty, `buffers_` is in here and not in the data.
+  uint64_t queued_ = 0;          // How much of the object has been put in `buffers_`,
+  size_t next_buffer_ = 0;       // which is up to this buffer of the data,
+  size_t next_offset_ = 0;       // and this far into it.
+  bool sealed_ = false;
+  bool announced_ = false;
+
+  const Piece whole_;
+  std::optional<Dispatcher::Job> job_;  // Unless the node is on this host, where there is no link to share.
+  std::deque<Unacknowledged> chunks_;
+  uint64_t granted_ = 0;  // The bytes before this offset may be sent.
+  uint64_t acknowledged_ = 0;
+
+  std::unique_ptr<io::Timer> check_timer_;
+  std::unique_ptr<io::Timer> timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace rangewell::transfer

@@ -1,0 +1,51 @@
+#include "transfer/schedule/peer_table.h"
+
+namespace rangewell::transfer {
+namespace {
+
+constexpr size_t kMaxPeers = 16384;
+constexpr int kMaxChunksOnProbation = 24;
+constexpr int kMeetingsToTrust = 3;
+constexpr int kAverageOverSamples = 64;
+
+}  // namespace
+
+Peer::Peer(std::string_view address) : address(address), probation{.max_chunks = kMaxChunksOnProbation} {}
+
+std::shared_ptr<Peer> PeerTable::Find(std::string_view address) {
+  if (const auto found = peers_.find(address); found != peers_.end()) return found->second;
+  if (peers_.size() >= kMaxPeers)
+    std::erase_if(peers_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  auto peer = std::make_shared<Peer>(address);
+  peers_.emplace(peer->address, peer);
+  return peer;
+}
+
+void PeerTable::AddRoundTrip(Peer& peer, Duration sample, bool behind_own_bytes, Time now) {
+  peer.round_trip.Add(sample, behind_own_bytes, now);
+  if (peer.round_trip.meetings() < kMeetingsToTrust) return;
+  const Duration usual = usual_distance_.value_or(peer.round_trip.least());
+  usual_distance_ = usual + (peer.round_trip.least() - usual) / kAverageOverSamples;
+}
+
+Duration PeerTable::Distance(const Peer& peer) const {
+  const RoundTrip& measured = peer.round_trip;
+  if (measured.meetings() == 0) return usual_distance_.value_or(0s);
+  if (measured.meetings() >= kMeetingsToTrust) return measured.least();
+  return std::min(measured.least(), usual_distance_.value_or(Duration::max()));
+}
+
+Duration PeerTable::Silence(std::string_view address, Time now) const {
+  const auto found = peers_.find(address);
+  return found == peers_.end() ? 0s : found->second->breaker.Silence(now);
+}
+
+std::vector<std::string> PeerTable::Distrusted(size_t most, Time now) const {
+  std::vector<std::string> addresses;
+  for (const auto& [address, peer] : peers_) {
+    if (addresses.size() < most && peer->breaker.Distrusted(now)) addresses.push_back(peer->address);
+  }
+  return addresses;
+}
+
+}  // namespace rangewell::transfer

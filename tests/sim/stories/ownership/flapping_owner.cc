@@ -1,0 +1,110 @@
+// A meta server's own trouble is no reason to refuse a put that has time to outlast it.
+#include "stories/story.h"
+
+namespace rangewell::sim {
+
+TEST_P(Story, AnOwnerWhoseRenewalsStillLandDoesNotSayThatTheLedgerIsLost) {
+  Begin({.metas = 1});
+  sim->ledger().loses_read = [] { return true; };
+  std::vector<const Call*> puts;
+  for (int round = 0; round < 4; ++round) {
+    Cut(Owner("k").id(), sim->ledger().place().id);
+    sim->RunFor(1900ms);
+    puts.push_back(&sim->Put(0, std::to_string(round), 100, 20s));
+    sim->RunFor(100ms);
+    Heal();
+    sim->RunFor(1200ms);
+  }
+  sim->ledger().loses_read = nullptr;
+  for (const Call* put : puts) EXPECT_CODE(sim->Await(*put), kOk);
+}
+
+TEST_P(Story, AnOwnerThatWasCutOffWaitsForItsNodesToComeBack) {
+  Begin({.nodes = 2, .metas = 1});
+  Program& owner = Owner("k");
+  Cut(owner.id());
+  sim->RunFor(8s);
+  Heal();
+  Cut(owner, sim->nodes()[0]);  // Its next try to connect is the last to come.
+  Until([&] { return owner.meta->membership().confirmed(); });
+  const Call& put = sim->Put(0, "k", 100, 20s);
+  sim->RunFor(2s);
+  Heal();
+  EXPECT_CODE(sim->Await(put), kOk);
+}
+
+TEST_P(Story, AnOwnerWhoseLinkKeepsFailingGivesItsShardsUp) {
+  Begin();
+  Put("k");
+  Program& flapping = Owner("k");
+  for (int round = 0; round < 12; ++round) {
+    Cut(flapping.id());
+    sim->RunFor(1300ms);
+    Heal();
+    sim->RunFor(600ms);
+    if (round >= 6) {
+      ASSERT_NE(&Owner("k"), &flapping) << round;
+    }
+  }
+  EXPECT_CODE(Read("k", 1), kOk);
+  sim->RunFor(20s);
+  EXPECT_EQ(&Owner("k"), &flapping);
+}
+
+TEST_P(Story, AnOwnerWhoseLinkFailsAgainHasNoShardsFromThenOn) {
+  Begin();
+  Put("k");
+  Program& flapping = Owner("k");
+  for (int round = 0; round < 12; ++round) {
+    Cut(flapping.id());
+    sim->RunFor(1500ms);
+    Heal();
+    sim->RunFor(400ms);
+    if (round >= 3) {
+      ASSERT_NE(&Owner("k"), &flapping) << round;
+    }
+  }
+}
+
+TEST_P(Story, AnOwnerThatWakesJustBeforeItIsReplacedServesAtOnce) {
+  Begin();
+  Put("k");
+  sim->RunFor(5s);
+  Program& owner = Owner("new");
+  sim->Pause(owner);
+  sim->RunFor(1800ms);
+  sim->Resume(owner);
+  EXPECT_CODE(sim->Await(sim->Put(0, "new", 100, 1700ms)), kOk);
+}
+
+TEST_P(Story, AServerThatHasGivenItsShardsUpStillStandsByForTheOnlyOther) {
+  Begin();
+  Put("k");
+  Program& stalled = Owner("k");
+  for (int round = 0; round < 2; ++round) {
+    sim->Pause(stalled);
+    sim->RunFor(1200ms);
+    sim->Resume(stalled);
+    sim->RunFor(500ms);
+  }
+  Until([&] { return &Owner("k") != &stalled; });
+  sim->RunFor(1s);
+  ASSERT_TRUE(stalled.meta->membership().cut_off());
+  sim->Kill(Owner("k"));
+  EXPECT_CODE(Read("k", 1, 500ms), kOk);
+}
+
+TEST_P(Story, ALedgerThatKeepsStallingMovesNoShard) {
+  Begin();
+  const uint64_t version = sim->Map().version();
+  for (int round = 0; round < 12; ++round) {
+    Cut(sim->ledger().place().id);
+    sim->RunFor(1300ms);
+    Heal();
+    sim->RunFor(600ms);
+  }
+  sim->RunFor(20s);
+  EXPECT_EQ(sim->Map().version(), version);
+}
+
+}  // namespace rangewell::sim

@@ -1,0 +1,91 @@
+// A ledger that is slow to read keeps a new owner from its shards' logs for longer than a lease.
+#include "meta/log/ledger_keys.h"
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+void StallLoads(Simulation& sim, Duration span, const std::string& prefix = meta::keys::kLogs) {
+  sim.ledger().ignores = [&sim, prefix, until = sim.now() + span](const ledger::Scan& scan) {
+    return sim.now() < until && scan.begin.starts_with(prefix);
+  };
+}
+
+// The leases that polls have granted. Without any, the stall has held nobody up.
+uint64_t Renewals(Simulation& sim) {
+  uint64_t renewals = 0;
+  for (Program& meta : sim.metas()) renewals += meta.running() ? meta.meta->lease_renewals() : 0;
+  return renewals;
+}
+
+}  // namespace
+
+TEST_P(Story, ReadsGoOnWhileANewOwnerLoadsForLongerThanALease) {
+  Begin();
+  Put("k");
+  StallLoads(*sim, 30s);
+  GetParam() % 2 == 0 ? sim->Kill(Owner("k")) : sim->Leave(Owner("k"));
+  for (int i = 0; i < 40; ++i, sim->RunFor(1s)) EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_GT(Renewals(*sim), 0);
+}
+
+TEST_P(Story, ALeaseFromAnOwnerThatIsStillLoadingHoldsBackARemove) {
+  Begin();
+  Put("k", /*replicas=*/1);
+  Program& heir = Standby("k");
+  StallLoads(*sim, 30s);
+  sim->Kill(Owner("k"));
+  sim->RunFor(29s);
+  EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_GT(Renewals(*sim), 0);
+  Cut(Client(1), heir);
+  CutFromMetas(*Holders("k")[0]);
+  EXPECT_TRUE(Remove("k").ok());
+  EXPECT_FALSE(Read("k", 1).ok());
+}
+
+// Only a node that has missed a change has to wait for them.
+TEST_P(Story, AShardOpensBeforeItsTombstonesAreLoaded) {
+  Begin({.shards = 1});
+  for (const char* key : {"k", "removed"}) Put(key, /*replicas=*/4);
+  Read("removed", 1);
+  Program& sleeper = sim->nodes()[1];
+  MakeAbsentAndUnknown(sleeper);
+  EXPECT_TRUE(Remove("removed").yes);
+  for (int i = 0; i < 40; ++i) Remove(std::to_string(i));  // These move its tombstone out of the log's head.
+  StallLoads(*sim, 20s, meta::keys::kTombstones);
+  RestartMetas();
+  EXPECT_CODE(Read("k", 0, 8s), kOk);
+  EXPECT_TRUE(sim->Await(sim->Put(0, "new", kSize, 5s)).yes);
+  sim->Resume(sleeper);
+  for (int i = 0; i < 100; ++i, sim->RunFor(200ms)) EXPECT_FALSE(Read("removed", 1, 100ms).ok());
+  EXPECT_CODE(Read("removed", 1), kMiss);
+}
+
+// Only the owner that is still loading has a mirror, so it must not pass the shard straight on.
+TEST_P(Story, ReadsGoOnWhenAServerReturnsBeforeItsHeirHasLoadedItsShards) {
+  Begin();
+  Put("k");
+  Program& returner = Owner("k");
+  StallLoads(*sim, 30s);
+  sim->Leave(returner);
+  sim->RunFor(15s);
+  sim->Start(returner);
+  for (int i = 0; i < 30; ++i, sim->RunFor(1s)) EXPECT_CODE(Read("k", 1), kOk);
+  EXPECT_GT(Renewals(*sim), 0);
+}
+
+TEST_P(Story, AShardIsNotHandedToAnHeirThatHasNoMirrorOfIt) {
+  Begin();
+  Put("k");
+  Program& heir = Owner("k");
+  Program& other = Standby("k");
+  sim->Leave(heir);
+  sim->RunFor(15s);
+  Cut(heir, other);
+  StallLoads(*sim, 30s);
+  sim->Start(heir);
+  for (int i = 0; i < 30; ++i, sim->RunFor(1s)) EXPECT_CODE(Read("k", 1), kOk);
+}
+
+}  // namespace rangewell::sim

@@ -1,0 +1,127 @@
+#include "client/runtime/admission.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "base/limits.h"
+
+namespace rangewell::client {
+namespace {
+
+// A client whose reads of a mebibyte are served in order, one a millisecond.
+struct Queue {
+  void Offer(int reads, Duration timeout) {
+    for (int i = 0; i < reads; ++i) {
+      auto ticket = admission.Admit(kMiB, timeout, now);
+      ticket ? waiting.push_back(*ticket) : void(++refused);
+    }
+  }
+
+  void Run(int milliseconds, int offered_each, Duration timeout) {
+    for (int i = 0; i < milliseconds; ++i) {
+      Offer(offered_each, timeout);
+      now += 1ms;
+      if (waiting.empty()) continue;
+      longest_wait = std::max(longest_wait, now - waiting.front().issued);
+      admission.Finished(waiting.front(), /*served=*/true, now);
+      waiting.pop_front();
+      ++served;
+    }
+  }
+
+  Admission admission;
+  Time now;
+  std::deque<Admission::Ticket> waiting;
+  int served = 0;
+  int refused = 0;
+  Duration longest_wait{};
+};
+
+TEST(Admission, AnOverloadIsShedAndTheRestServedInTime) {
+  Queue queue;
+  queue.Run(3000, 3, 400ms);
+  EXPECT_EQ(queue.served, 3000);
+  queue.longest_wait = {};
+  queue.Run(3000, 3, 400ms);
+  EXPECT_EQ(queue.served, 6000);
+  EXPECT_LT(queue.longest_wait, 100ms);
+}
+
+TEST(Admission, NothingIsRefusedOnceTheOverloadEnds) {
+  Queue queue;
+  queue.Run(3000, 3, 400ms);
+  queue.Run(500, 0, 400ms);
+  queue.refused = 0;
+  queue.Offer(150, 400ms);
+  queue.Run(3000, 1, 400ms);
+  EXPECT_EQ(queue.refused, 0);
+}
+
+TEST(Admission, ALongQueueIsFineForPatientReadsAndForSmallOnes) {
+  Queue queue;
+  queue.Offer(1000, 5s);
+  queue.Run(3000, 1, 5s);
+  EXPECT_TRUE(queue.admission.Admit(kKiB, 200ms, queue.now));
+  EXPECT_FALSE(queue.admission.Admit(kMiB, 200ms, queue.now));
+  queue.Run(1000, 1, 5s);
+  EXPECT_EQ(queue.refused, 0);
+}
+
+TEST(Admission, AQueueIsCutShortSoonerWhenThreadsWaitForProcessors) {
+  for (const Duration lag : {Duration(0s), Duration(5ms)}) {
+    Queue queue;
+    queue.Offer(100, 400ms);
+    queue.Run(500, 1, 400ms);
+    for (int i = 0; i < 20; ++i) queue.admission.Started({queue.now - lag}, queue.now);
+    EXPECT_EQ(queue.admission.Admit(kMiB, 400ms, queue.now).has_value(), lag == 0s);
+  }
+}
+
+TEST(Admission, AFewStalledReadsRefuseNoOthers) {
+  Queue queue;
+  queue.Offer(31, 10s);
+  EXPECT_TRUE(queue.admission.Admit(kMiB, 10ms, queue.now + 5s));
+}
+
+// Each read takes as long as there are reads in the whole pool, as when all hosts are short of processors.
+TEST(Admission, AClientWithFewReadsInFlightStillShedsItsShareOfAnOverload) {
+  Admission admission;
+  Time now;
+  std::deque<Admission::Ticket> waiting;
+  Duration longest_wait{};
+  for (int ms = 0; ms < 10'000; ++ms, now += 1ms) {
+    if (auto ticket = ms % 12 == 0 ? admission.Admit(40 * kKiB, 250ms, now) : std::nullopt)
+      waiting.push_back(*ticket);
+    if (ms % 18 != 0 || waiting.empty()) continue;
+    if (ms > 2000) longest_wait = std::max(longest_wait, now - waiting.front().issued);
+    admission.Finished(waiting.front(), /*served=*/true, now);
+    waiting.pop_front();
+  }
+  EXPECT_LT(longest_wait, 60ms);
+}
+
+// Reads of a distant pool take a good part of their timeout, however few or many there are.
+TEST(Admission, ADistantPoolIsUsedFullyAgainAfterAStall) {
+  Admission admission;
+  Time now;
+  std::deque<Admission::Ticket> waiting;
+  int refused = 0;
+  for (int ms = 0; ms < 8000; ++ms, now += 1ms) {
+    if (ms == 3000) {
+      EXPECT_GT(refused, 100);
+    }
+    if (ms == 5000) refused = 0;
+    const auto ticket = admission.Admit(kMiB, 100ms, now);
+    ticket ? waiting.push_back(*ticket) : void(++refused);
+    const bool stalled = ms >= 1000 && ms < 2000;
+    while (!waiting.empty() && now - waiting.front().issued >= (stalled ? 100ms : 20ms)) {
+      admission.Finished(waiting.front(), /*served=*/!stalled, now);
+      waiting.pop_front();
+    }
+  }
+  EXPECT_EQ(refused, 0);
+}
+
+}  // namespace
+}  // namespace rangewell::client
