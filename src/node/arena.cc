@@ -19,24 +19,28 @@ namespace {
 // each, and further namespaces get slabs that are shown to nobody.
 constexpr size_t kSlabsPerAudience = 8;
 constexpr size_t kMinAudiences = 2;
+constexpr size_t kBlocksInLargeObject = 4;  // From this size on, objects take only whole blocks.
+constexpr size_t kMaxLentOneIn = 4;
 
 // A slab costs a descriptor, and a mapping in each client, so they are large. But where namespaces must be
 // kept apart, memory passes between them a slab at a time.
-size_t SlabBytes(size_t arena_bytes, size_t page_bytes, bool keeps_apart) {
+size_t SlabBytes(size_t arena_bytes, size_t block_bytes, bool keeps_apart) {
   const size_t large = std::max(256 * kMiB, std::bit_floor(arena_bytes / 1024));
   if (!keeps_apart) return large;
   const size_t small = std::min(io::kHugePageBytes, std::bit_floor(arena_bytes / 16));
-  return std::max({std::clamp(std::bit_floor(arena_bytes / 256), small, large), page_bytes,
+  return std::max({std::clamp(std::bit_floor(arena_bytes / 256), small, large), block_bytes,
                    static_cast<size_t>(getpagesize())});
 }
 
 }  // namespace
 
 Result<std::unique_ptr<Arena>> Arena::Reserve(uint64_t bytes, access::CredentialsPtr credentials) {
-  // Small pages waste less on small objects, and large ones need smaller tables: 4 KiB in an arena below
-  // 1 GiB, up to 64 KiB from 8 GiB.
-  int page_shift = std::clamp(static_cast<int>(std::bit_width(bytes >> 18)), 12, 16);
-  size_t page_count = bytes >> page_shift;
+  // Blocks have 4 KiB in an arena below 1 GiB, up to 64 KiB from 8 GiB. Small pages waste less on small
+  // objects, and large ones need smaller tables: 4 KiB in an arena below 32 GiB, up to 64 KiB from 256 GiB.
+  const int block_bits = std::clamp(static_cast<int>(std::bit_width(bytes >> 18)), 12, 16);
+  const int page_shift = std::clamp(static_cast<int>(std::bit_width(bytes >> 23)), 12, 16);
+  const int block_shift = block_bits - page_shift;
+  const size_t page_count = bytes >> block_bits << block_shift;
   if (page_count == 0 || page_count > UINT32_MAX / 2) {
     return Status(Code::kInvalid, fmt::format("a node cannot have {} bytes of memory: try 256MiB", bytes));
   }
@@ -45,21 +49,29 @@ Result<std::unique_ptr<Arena>> Arena::Reserve(uint64_t bytes, access::Credential
     return Status(Code::kInvalid, fmt::format("cannot reserve {} bytes: give the node less memory", bytes));
   }
   if (!access::KeysOf(credentials)->secrets) credentials = nullptr;
-  return std::unique_ptr<Arena>(new Arena(std::move(*memory), page_shift, std::move(credentials)));
+  return std::unique_ptr<Arena>(
+      new Arena(std::move(*memory), page_shift, block_shift, std::move(credentials)));
 }
 
-Arena::Arena(io::MappedRange memory, int page_shift, access::CredentialsPtr credentials)
+Arena::Arena(io::MappedRange memory, int page_shift, int block_shift, access::CredentialsPtr credentials)
     : memory_(std::move(memory)),
       page_shift_(page_shift),
+      pages_per_block_(size_t{1} << block_shift),
       credentials_(std::move(credentials)),
-      pages_per_slab_(SlabBytes(memory_.bytes().size(), page_size(), credentials_ != nullptr) >> page_shift),
+      pages_per_slab_(
+          SlabBytes(memory_.bytes().size(), page_size() << block_shift, credentials_ != nullptr) >>
+          page_shift),
       filled_(memory_.bytes().size() / io::kHugePageBytes + 1),
       free_pages_(page_count()) {
   for (size_t first = 0; first < page_count(); first += pages_per_slab_) {
-    Slab& slab = slabs_.emplace_back();
-    slab.size = std::min(pages_per_slab_, page_count() - first);
-    slab.free.resize(slab.size, true);
+    slabs_.emplace_back(first, std::min(pages_per_slab_, page_count() - first), block_shift);
   }
+}
+
+size_t Arena::PagesFor(uint64_t bytes) const {
+  const size_t pages = (bytes + page_size() - 1) >> page_shift_;
+  if (pages < kBlocksInLargeObject * pages_per_block_) return pages;
+  return (pages + pages_per_block_ - 1) & -pages_per_block_;
 }
 
 Arena::Audience Arena::AudienceFor(std::string_view name_space) const {
@@ -83,33 +95,33 @@ bool Arena::Allocate(std::string_view name_space, size_t count, std::vector<Page
   const Audience audience = AudienceFor(name_space);
   size_t room = 0;
   for (const Slab& slab : slabs_) {
-    if (slab.Serves(audience) || slab.used == 0) room += slab.size - slab.used;
+    if (slab.Serves(audience) || slab.vacant()) room += slab.size - slab.used;
   }
   if (room < count) return false;
 
   if (pages.empty()) pages.reserve(count);
-  for (size_t index = 0; index < slabs_.size() && count > 0; ++index) {
-    if (slabs_[index].Serves(audience)) count -= Take(index, count, pages);
-  }
-  // Slabs that have never been used go first, since another audience may want its empty ones again.
-  for (const bool has_memory : {false, true}) {
-    for (size_t index = 0; index < slabs_.size() && count > 0; ++index) {
-      if (slabs_[index].used > 0 || (slabs_[index].serial != 0) != has_memory) continue;
-      replaced.push_back(Renew(index, audience));
-      count -= Take(index, count, pages);
+  for (const bool whole_blocks : {true, false}) {
+    const size_t least = whole_blocks ? pages_per_block_ : 1;
+    for (size_t index = 0; index < slabs_.size() && count >= least; ++index) {
+      if (slabs_[index].Serves(audience)) count -= Take(index, count, pages, whole_blocks);
+    }
+    // Slabs that have never been used go first, since another audience may want its empty ones again.
+    for (const bool has_memory : {false, true}) {
+      for (size_t index = 0; index < slabs_.size() && count >= least; ++index) {
+        if (!slabs_[index].vacant() || (slabs_[index].serial != 0) != has_memory) continue;
+        replaced.push_back(Renew(index, audience));
+        count -= Take(index, count, pages, whole_blocks);
+      }
     }
   }
   return true;
 }
 
-size_t Arena::Take(size_t index, size_t most, std::vector<PageNumber>& pages) {
+size_t Arena::Take(size_t index, size_t most, std::vector<PageNumber>& pages, bool whole_blocks) {
   Slab& slab = slabs_[index];
-  const size_t count = std::min(most, slab.size - slab.used);
-  for (size_t taken = 0, page = 0; taken < count; ++taken) {
-    page = taken == 0 ? slab.free.find_first() : slab.free.find_next(page);
-    slab.free.reset(page);
-    pages.push_back(static_cast<PageNumber>(index * pages_per_slab_ + page));
-  }
+  most = std::min(most, slab.size - slab.used);
+  size_t count = most >= pages_per_block_ ? slab.free.TakeBlocks(most, pages) : 0;
+  for (; count < most && !whole_blocks; ++count) pages.push_back(slab.free.TakePage());
   slab.used += count;
   free_pages_ -= count;
   return count;
@@ -140,7 +152,7 @@ void Arena::Free(std::span<const PageNumber> pages) {
   std::lock_guard lock(mutex_);
   for (const PageNumber page : pages) {
     Slab& slab = slabs_[SlabOf(page)];
-    slab.free.set(page % pages_per_slab_);
+    slab.free.Add(page);
     --slab.used;
   }
   free_pages_ += pages.size();
@@ -223,6 +235,43 @@ std::optional<PageNumber> Arena::Copy(PageNumber page) {
 bool Arena::IsEmpty(size_t slab) const {
   std::lock_guard lock(mutex_);
   return slabs_[slab].used == 0;
+}
+
+size_t Arena::LendableBytes(size_t pages_to_keep) const {
+  std::lock_guard lock(mutex_);
+  const auto empty = std::ranges::count_if(slabs_, [&](const Slab& slab) { return MayLend(slab); });
+  const size_t unneeded = (free_pages() - std::min(free_pages(), pages_to_keep)) / pages_per_slab_;
+  return slab_bytes() *
+         std::min({static_cast<size_t>(empty), unneeded, slabs_.size() / kMaxLentOneIn - lent_slabs_});
+}
+
+io::Descriptor Arena::LendSlab() {
+  std::lock_guard lock(mutex_);
+  for (size_t index = slabs_.size(); index-- > 0;) {
+    Slab& slab = slabs_[index];
+    if (!MayLend(slab)) continue;
+    io::Descriptor memory = Renew(index, Audience());
+    slab.serial = 0;
+    slab.lent = true;
+    ++lent_slabs_;
+    free_pages_ -= slab.size;
+    return memory;
+  }
+  return io::Descriptor();
+}
+
+void Arena::ReclaimSlab() {
+  std::lock_guard lock(mutex_);
+  std::ranges::find(slabs_, true, &Slab::lent)->lent = false;
+  --lent_slabs_;
+  free_pages_ += pages_per_slab_;
+}
+
+size_t Arena::PrivateBytes() const {
+  std::lock_guard lock(mutex_);
+  size_t pages = 0;
+  for (const Slab& slab : slabs_) pages += slab.descriptor ? 0 : slab.used;
+  return pages << page_shift_;
 }
 
 }  // namespace rangewell::node

@@ -7,7 +7,7 @@
 #pragma once
 
 #include <atomic>
-#include <boost/dynamic_bitset.hpp>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -19,11 +19,10 @@
 
 #include "access/credentials.h"
 #include "io/memory/shared_memory.h"
+#include "node/free_pages.h"
 #include "rangewell/status.h"
 
 namespace rangewell::node {
-
-using PageNumber = uint32_t;
 
 // Safe to use from any thread.
 class Arena {
@@ -65,9 +64,16 @@ class Arena {
   std::optional<PageNumber> Copy(PageNumber page);
   bool IsEmpty(size_t slab) const;
 
+  // An empty slab can be put out of use, so that the node may spend its memory on something else.
+  size_t LendableBytes(size_t pages_to_keep) const;
+  io::Descriptor LendSlab();  // If one is empty. Closing the result frees its memory.
+  void ReclaimSlab();         // One must be lent.
+  size_t lent_bytes() const { return lent_slabs_ * slab_bytes(); }
+  size_t PrivateBytes() const;  // Those in use that are not in shared memory.
+
   std::byte* Address(PageNumber page) const { return memory_.bytes().data() + (size_t{page} << page_shift_); }
-  size_t PagesFor(uint64_t bytes) const { return (bytes + page_size() - 1) >> page_shift_; }
-  size_t SlabOf(PageNumber page) const { return page / pages_per_slab_; }
+  size_t PagesFor(uint64_t bytes) const;
+  size_t SlabOf(PageNumber page) const { return page >> std::countr_zero(pages_per_slab_); }
   int page_shift() const { return page_shift_; }
   size_t page_size() const { return size_t{1} << page_shift_; }
   size_t page_count() const { return memory_.bytes().size() >> page_shift_; }
@@ -75,6 +81,7 @@ class Arena {
   size_t pages_blocked_by_one() const { return credentials_ ? pages_per_slab_ : 1; }
   bool keeps_namespaces_apart() const { return credentials_ != nullptr; }
   size_t slab_count() const { return slabs_.size(); }
+  size_t slab_bytes() const { return pages_per_slab_ << page_shift_; }
   size_t free_pages() const { return free_pages_; }
 
  private:
@@ -89,35 +96,42 @@ class Arena {
 
   // While a slab has a page allocated, only `free` and `used` change.
   struct Slab {
-    size_t size = 0;  // In pages. The last slab may be short.
+    Slab(size_t first, size_t pages, int block_shift) : size(pages), free(first, pages, block_shift) {}
+
+    size_t size;  // In pages. The last slab may be short.
     size_t used = 0;
     uint64_t serial = 0;  // 0 until it has memory.
     Audience audience;
     io::Descriptor descriptor;  // None if its memory is private.
-    boost::dynamic_bitset<> free;
+    bool lent = false;
+    FreePages free;
 
+    bool vacant() const { return used == 0 && !lent; }
     bool Serves(const Audience& wanted) const { return serial != 0 && audience == wanted; }
     bool ReadableWith(const access::Grant& grant) const;
     bool MayTakePagesOf(const Slab& other) const;
   };
 
-  Arena(io::MappedRange memory, int page_shift, access::CredentialsPtr credentials);
+  Arena(io::MappedRange memory, int page_shift, int block_shift, access::CredentialsPtr credentials);
 
   Audience AudienceFor(std::string_view name_space) const;
   Buffer BytesOf(size_t slab) const;
   io::Descriptor Renew(size_t slab, const Audience& audience);
-  size_t Take(size_t slab, size_t most, std::vector<PageNumber>& pages);
+  size_t Take(size_t slab, size_t most, std::vector<PageNumber>& pages, bool whole_blocks = false);
+  bool MayLend(const Slab& slab) const { return slab.vacant() && slab.size == pages_per_slab_; }
 
   const io::MappedRange memory_;
   const int page_shift_;
+  const size_t pages_per_block_;
   const access::CredentialsPtr credentials_;  // Null if they have no secret.
-  const size_t pages_per_slab_;
-  std::vector<std::atomic<bool>> filled_;  // For each huge page, whether NoteFilled has seen it.
+  const size_t pages_per_slab_;               // A power of two.
+  std::vector<std::atomic<bool>> filled_;     // For each huge page, whether NoteFilled has seen it.
 
   mutable std::mutex mutex_;
   std::vector<Slab> slabs_;
   uint64_t last_serial_ = 0;
   std::atomic<size_t> free_pages_;
+  std::atomic<size_t> lent_slabs_ = 0;
 };
 
 }  // namespace rangewell::node

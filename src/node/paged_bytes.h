@@ -31,9 +31,12 @@ class PagedBytes {
 
   // The start of the bytes from `offset` to `end` that is contiguous in memory.
   Buffer At(uint64_t offset, uint64_t end) const {
-    size_t within = offset & (arena_->page_size() - 1);
-    return {arena_->Address(pages_[offset >> arena_->page_shift()]) + within,
-            std::min<size_t>(end - offset, arena_->page_size() - within)};
+    const int shift = arena_->page_shift();
+    const size_t first = offset >> shift;
+    size_t next = first + 1;
+    while ((next << shift) < end && pages_[next] == pages_[next - 1] + 1) ++next;
+    return {arena_->Address(pages_[first]) + (offset - (first << shift)),
+            std::min<uint64_t>(end, next << shift) - offset};
   }
 
   template <typename F>

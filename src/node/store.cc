@@ -5,7 +5,7 @@
 namespace rangewell::node {
 namespace {
 
-constexpr size_t kOverheadPerReplica = 544;  // Its places in the containers, and the allocator's headers.
+constexpr size_t kOverheadPerReplica = 768;  // Its places in the containers, and the allocator's headers.
 constexpr size_t kMaxUsedReported = 4;
 // Puts go on into this share of the memory, and of the allowance, while keepers are being asked about spares.
 constexpr size_t kReserveOneIn = 128;
@@ -76,6 +76,8 @@ bool Store::SparesAreLeaving() const {
 }
 
 Pin Store::Begin(const std::string& key, const Version& version, uint64_t size, Arrival::Cause cause) {
+  Repay();
+  Borrow();
   const size_t page_count = arena_->PagesFor(size);
   if (!CouldFit(page_count)) Preempt({version, cause}, page_count);
   if (!CouldFit(page_count)) {
@@ -88,7 +90,7 @@ Pin Store::Begin(const std::string& key, const Version& version, uint64_t size, 
   // Writes that could not all finish would starve each other halfway. But only a writer's own namespace is
   // counted, since the sizes that others have announced may be lies.
   if (const auto own = unpublished_.find(MarkOf(version)); own != unpublished_.end()) {
-    if (own->second.pages + page_count > arena_->page_count()) return nullptr;
+    if (own->second.pages + page_count > arena_->PagesFor(capacity() - arena_->lent_bytes())) return nullptr;
   }
   if (draining_ ||
       !replicas_.try_emplace(version, Replica{{key, StableHash(key), version}, object, cause}).second)
@@ -559,7 +561,7 @@ StoreStats Store::stats() const {
   stats.draining = draining_;
   // With tiny objects it is the allowance that runs out, and placement must see that the node is full.
   const double allowance_used =
-      std::min(1.0, static_cast<double>(overhead_) / static_cast<double>(max_overhead_));
+      std::min(1.0, static_cast<double>(overhead_) / static_cast<double>(max_overhead_ + BorrowableBytes()));
   stats.used = std::max(capacity() - arena_->free_pages() * arena_->page_size(),
                         static_cast<uint64_t>(allowance_used * static_cast<double>(capacity())));
   stats.relay_bytes = relays_.pages() * arena_->page_size();

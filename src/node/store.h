@@ -88,6 +88,9 @@ struct StoreStats {
   bool draining = false;
 };
 
+// Gives the heap's free memory back to the kernel, and says how much private memory the process still has.
+size_t TrimHeap();
+
 // Safe to use from any thread.
 class Store {
  public:
@@ -103,11 +106,13 @@ class Store {
     std::function<void()> on_turnover = [] {};  // So much has been written that it is time to exchange uses.
     std::function<Time()> now = [] { return Time(); };
     std::function<void(const std::string& keeper)> on_offer = {};  // TakeOffers has something new.
+    std::function<size_t()> trim_heap = TrimHeap;
   };
   Store(std::shared_ptr<Arena> arena, Hooks hooks);
 
   // Keys, manifests and tables live outside the arena. They have an allowance of their own, past which
-  // objects are evicted even if pages are free. See AllowanceShares for whose.
+  // objects are evicted even if pages are free. See AllowanceShares for whose. Small objects can add empty
+  // slabs to it.
   static size_t MaxOverhead(uint64_t capacity) { return capacity / 32 + 32 * kMiB; }
 
   RelayCache& relays() { return relays_; }
@@ -268,6 +273,10 @@ class Store {
   void Preempt(const Arrival& arrival, size_t page_count);
   void EvictInUse(const Arrival& arrival, size_t page_count);
   bool HasAllowance();
+  // See store_loans.cc.
+  size_t BorrowableBytes() const;
+  void Borrow();
+  void Repay();
   void SweepLingering();
   bool SetOverhead(Replica& replica, size_t overhead);
   void EndUnpublished(const Replica& replica);
@@ -308,7 +317,7 @@ class Store {
 
   const std::shared_ptr<Arena> arena_;
   const Hooks hooks_;
-  const size_t max_overhead_;
+  std::atomic<size_t> max_overhead_;  // With what is borrowed. Changed under `mutex_`.
 
   // Held while making room, so that one writer does not take what another has just freed. Readers never
   // wait for it: they need only `mutex_`, which is released between victims.
@@ -323,6 +332,7 @@ class Store {
   AllowanceShares shares_;
   size_t published_pages_ = 0;
   size_t overhead_ = 0;
+  Time next_trim_ = kLongAgo;
   std::map<uint64_t, Unpublished> unpublished_;  // By the mark of the namespace.
   std::atomic<size_t> unpublished_count_ = 0;
   size_t unpublished_overhead_ = 0;

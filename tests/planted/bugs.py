@@ -53,11 +53,7 @@ BUGS = [
         # The object is leaked, so that its pages are not freed a second time.
         """Pin object = std::move(replica.object);
         if (replica.holding.stage == Stage::kPublished) {
-          std::vector<PageNumber> pages;
-          object->ForEachBuffer(0, object->size(), [&](Buffer page) {
-            pages.push_back((page.data() - arena_->Address(0)) >> arena_->page_shift());
-          });
-          arena_->Free(pages);
+          arena_->Free(object->pages());
           new Pin(object);
         }""",
     ),

@@ -1,0 +1,105 @@
+// Small objects must fill a large node, and cost large ones nothing. No page is written to, so none takes
+// memory.
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+#include "base/limits.h"
+#include "node/store.h"
+
+namespace rangewell::node {
+namespace {
+
+TEST(SmallPages, LargeObjectsStayInLongRunsAmongSmallOnesAndNoPageIsGivenTwice) {
+  const std::shared_ptr<Arena> arena = std::move(*Arena::Reserve(8 * kGiB));
+  EXPECT_EQ(arena->PagesFor(4000) * arena->page_size(), 4 * kKiB);
+  std::mt19937 random(1);
+  std::vector<std::unique_ptr<PagedBytes>> objects(500);
+  for (int i = 0; i < 20'000; ++i) {
+    const uint64_t size = i % 4 == 0 ? kMiB + random() % kMiB : 1 + random() % (100 * kKiB);
+    std::vector<PageNumber> pages;
+    ASSERT_TRUE(arena->Allocate("", arena->PagesFor(size), pages));
+    ASSERT_EQ(pages.size(), arena->PagesFor(size));
+    objects[random() % objects.size()] = std::make_unique<PagedBytes>(arena, std::move(pages), size);
+  }
+  std::set<PageNumber> seen;
+  for (const auto& object : objects) {
+    for (const PageNumber page : object->pages()) ASSERT_TRUE(seen.insert(page).second);
+    object->ForEachBuffer(0, object->size() / kMiB * kMiB,
+                          [](Buffer run) { EXPECT_GE(run.size(), 64 * kKiB); });
+  }
+  objects.clear();
+  std::vector<PageNumber> pages;
+  ASSERT_TRUE(arena->Allocate("", arena->page_count(), pages));
+  EXPECT_EQ(PagedBytes(arena, pages, 8 * kGiB).At(0, 8 * kGiB).size(), 8 * kGiB);
+}
+
+TEST(SmallPages, ALargeObjectTakesLoosePagesIfNoBlockIsFree) {
+  const std::shared_ptr<Arena> arena = std::move(*Arena::Reserve(2 * kGiB));
+  std::vector<PageNumber> freed, taken;
+  ASSERT_TRUE(arena->Allocate("", arena->page_count(), freed));
+  std::erase_if(freed, [](PageNumber page) { return page % 100 != 0; });
+  arena->Free(freed);
+  ASSERT_TRUE(arena->Allocate("", freed.size(), taken));
+  EXPECT_EQ(taken, freed);
+}
+
+class Loans : public testing::Test {
+ protected:
+  static constexpr uint64_t kMemory = kGiB;
+  static constexpr uint64_t kBeyondTheAllowance = 100'000;
+
+  void Put(uint64_t size, std::string_view attributes = "") {
+    const Version version = NewVersion(key_, {0, ++puts_});
+    const Pin object = store_.Begin(key_, version, size);
+    ASSERT_TRUE(object && store_.Grow(version, *object, size));
+    const Manifest::Ptr manifest =
+        Manifest::Make(size, std::vector<uint32_t>(object->parts().count()), attributes);
+    ASSERT_TRUE(store_.Seal(version, *object, manifest) &&
+                store_.Publish(key_, version, manifest->Digest(), {}));
+  }
+
+  const std::string key_ = "space/key";
+  size_t heap_ = 0;
+  Time now_;
+  uint64_t puts_ = 0;
+  std::shared_ptr<Arena> arena_ = std::move(*Arena::Reserve(kMemory));
+  Store store_{arena_,
+               {.on_loss = [] {},
+                .on_wanted = [](const Version&) {},
+                .now = [this] { return now_; },
+                .trim_heap = [this] { return heap_; }}};
+};
+
+TEST_F(Loans, SmallObjectsOutgrowTheAllowanceAndGiveTheMemoryBack) {
+  while (puts_ < kBeyondTheAllowance) Put(4000);
+  EXPECT_EQ(store_.stats().replicas, kBeyondTheAllowance);
+  EXPECT_EQ(arena_->free_pages() * 4 * kKiB, kMemory - arena_->slab_bytes() - kBeyondTheAllowance * 4 * kKiB);
+  std::vector<PageNumber> pages;
+  EXPECT_FALSE(arena_->Allocate("space", arena_->free_pages() + 1, pages));
+  store_.Clear();
+  EXPECT_EQ(store_.room().free, kMemory);
+  EXPECT_EQ(store_.stats().used, 0U);
+  Put(kMemory);
+}
+
+TEST_F(Loans, MemoryThatTheHeapKeepsIsNotGivenBack) {
+  while (puts_ < kBeyondTheAllowance) Put(4000);
+  heap_ = Store::MaxOverhead(kMemory) + kMiB;
+  for (uint64_t i = 1; i <= kBeyondTheAllowance * 9 / 10; ++i) store_.Drop(key_, NewVersion(key_, {0, i}));
+  Put(1);
+  EXPECT_EQ(arena_->lent_bytes(), arena_->slab_bytes());
+  heap_ = 0;
+  now_ += 10s;
+  store_.Clear();
+  Put(kMemory);
+}
+
+TEST_F(Loans, AttributesBorrowNothing) {
+  while (store_.stats().evictions == 0) ASSERT_NO_FATAL_FAILURE(Put(1, std::string(256 * kKiB, 'a')));
+  EXPECT_EQ(arena_->lent_bytes(), 0U);
+}
+
+}  // namespace
+}  // namespace rangewell::node
