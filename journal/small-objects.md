@@ -1,7 +1,5 @@
 # Small objects
 
-**This is not in the product yet.** Its code is commits `81eece7` to `2bb5ea5`, merged without effect. It has not met the simulator, nor been timed on quiet cores.
-
 ## The problem
 
 A page grew with its node, to 64 KiB at 8 GiB, and a replica took a whole one. The allowance for keys and tables, a 32nd of the
@@ -55,7 +53,7 @@ so how long a trim of a heap of several GiB holds a node up is not known.
 | 256 at once, each on the idlest thread | 7.0 | 6.5 | 6.3 | 5.2 |
 | 256 at once, on the call's thread | 6.2 | 4.5 | 6.0 | 4.8 |
 
-Small puts now share one thread. It is the idlest when the call begins, since the call's own is usually the one that serves lookups.
+The trial (commit `55c81a5`, not taken in) had small puts share one thread. It is the idlest when the call begins, since the call's own is usually the one that serves lookups.
 256 at once was not worth four times the connections.
 
 A second or two is not reached. The profile is flat: the kernel has 29%, the allocator about 13%, and no function of ours has over 4%.

@@ -4,6 +4,7 @@
 namespace rangewell::node {
 
 Room Store::room() {
+  Repay();
   const bool allowance_left = HasAllowance();
   std::lock_guard lock(mutex_);
   // The next put would evict to get the relays' reserve back.
