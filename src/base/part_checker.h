@@ -1,4 +1,5 @@
-// The reader's half of verification. node/stored_object.h has the sender's half, which makes residues.
+// The reader's half of verification. storage/memory/stored_object.h has the sender's half, which makes
+// residues.
 #pragma once
 
 #include "base/crc.h"

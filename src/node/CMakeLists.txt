@@ -1,1 +1,1 @@
-rangewell_library(node rangewell_transfer)
+rangewell_library(node rangewell_storage rangewell_transfer)

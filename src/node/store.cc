@@ -31,8 +31,8 @@ Store::Store(std::shared_ptr<Arena> arena, Hooks hooks)
                },
            .compact = [this](std::string_view name_space) { return Compact(name_space); }}) {}
 
-bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t page_count,
-                     std::vector<PageNumber>& pages, Awaited& awaited, InTheWay* in_the_way) {
+bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t page_count, PageRuns& pages,
+                     Awaited& awaited, InTheWay* in_the_way) {
   std::lock_guard making_room(room_mutex_);
   awaited.keepers = false;
   if (!CouldFit(page_count)) return false;
@@ -84,8 +84,7 @@ Pin Store::Begin(const std::string& key, const Version& version, uint64_t size, 
     EvictInUse({version, cause}, page_count);
     return nullptr;
   }
-  auto object =
-      std::make_shared<StoredObject>(arena_, std::vector<PageNumber>(), size, std::string(NamespaceOf(key)));
+  auto object = std::make_shared<StoredObject>(arena_, PageRuns(), size, std::string(NamespaceOf(key)));
   std::lock_guard lock(mutex_);
   // Writes that could not all finish would starve each other halfway. But only a writer's own namespace is
   // counted, since the sizes that others have announced may be lies.
@@ -105,7 +104,7 @@ Pin Store::Begin(const std::string& key, const Version& version, uint64_t size, 
 bool Store::Grow(const Version& version, StoredObject& object, uint64_t bytes, Arrival::Cause cause,
                  Awaited* awaited) {
   const size_t page_count = arena_->PagesFor(bytes) - object.page_count();
-  std::vector<PageNumber> pages;
+  PageRuns pages;
   Awaited nothing;
   Awaited& wait = awaited != nullptr ? *awaited : nothing;
   if (const Arrival arrival{version, cause};

@@ -15,14 +15,14 @@
 #include "base/limits.h"
 #include "base/replica_set.h"
 #include "base/stamp.h"
-#include "node/allowance_shares.h"
 #include "node/control/leases.h"
-#include "node/eviction_order.h"
-#include "node/preemption.h"
 #include "node/relay/relay_cache.h"
 #include "node/replica_event.h"
 #include "node/serve/heavy_hitters.h"
-#include "node/stored_object.h"
+#include "node/storage_names.h"
+#include "storage/eviction/allowance_shares.h"
+#include "storage/eviction/eviction_order.h"
+#include "storage/eviction/preemption.h"
 
 namespace rangewell::node {
 
@@ -87,6 +87,10 @@ struct StoreStats {
   uint64_t relay_bytes = 0;
   bool draining = false;
 };
+
+using storage::AllowanceShares;
+using storage::EvictionOrder;
+using storage::Hold;
 
 // Gives the heap's free memory back to the kernel, and says how much private memory the process still has.
 size_t TrimHeap();
@@ -280,15 +284,15 @@ class Store {
   void SweepLingering();
   bool SetOverhead(Replica& replica, size_t overhead);
   void EndUnpublished(const Replica& replica);
-  bool MakeRoom(const Arrival& arrival, std::string_view name_space, size_t page_count,
-                std::vector<PageNumber>& pages, Awaited& awaited, InTheWay* in_the_way = nullptr);
+  bool MakeRoom(const Arrival& arrival, std::string_view name_space, size_t page_count, PageRuns& pages,
+                Awaited& awaited, InTheWay* in_the_way = nullptr);
   bool MakeAllowance(const Arrival& arrival, Awaited& awaited);
   bool WillHaveRoomFor(size_t page_count) const;
   bool SparesAreLeaving() const;
   // Tries to empty a slab for that namespace's use, and says whether it did. See store_compaction.cc.
   bool Compact(std::string_view name_space);
   bool AllocateOrCompact(const Arrival& arrival, std::string_view name_space, size_t page_count,
-                         std::vector<PageNumber>& pages, Awaited& awaited, InTheWay* in_the_way);
+                         PageRuns& pages, Awaited& awaited, InTheWay* in_the_way);
   void OfferASlab(const Arrival& arrival, size_t page_count);
   struct Unpinned;
   Unpinned FindUnpinned() const;

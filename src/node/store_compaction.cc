@@ -31,9 +31,9 @@ Store::Unpinned Store::FindUnpinned() const {
   std::lock_guard lock(mutex_);
   for (const auto& [version, replica] : replicas_) {
     if (!IsOnlyPin(replica.object)) continue;
-    for (const PageNumber page : replica.object->pages()) {
-      const size_t slab = arena_->SlabOf(page);
-      ++found.pages[slab];
+    for (const PageRun& run : replica.object->runs()) {
+      const size_t slab = arena_->SlabOf(run.first);
+      found.pages[slab] += run.count;
       if (found.versions[slab].empty() || found.versions[slab].back() != version)
         found.versions[slab].push_back(version);
     }
@@ -53,9 +53,9 @@ std::optional<Store::InTheWay> Store::FindReadsInTheWay(std::string_view name_sp
   std::lock_guard lock(mutex_);
   const auto count = [&](const Version& version, const Pin& object, bool being_read) {
     if (!object || object->viewed()) return;
-    for (const PageNumber page : object->owned_pages()) {
-      const size_t slab = arena_->SlabOf(page);
-      ++pages[slab];
+    for (const PageRun& run : object->owned_runs()) {
+      const size_t slab = arena_->SlabOf(run.first);
+      pages[slab] += run.count;
       if (being_read && (read[slab].empty() || read[slab].back().second != object))
         read[slab].emplace_back(version, object);
     }
@@ -74,7 +74,7 @@ std::optional<Store::InTheWay> Store::FindReadsInTheWay(std::string_view name_sp
 }
 
 bool Store::AllocateOrCompact(const Arrival& arrival, std::string_view name_space, size_t page_count,
-                              std::vector<PageNumber>& pages, Awaited& awaited, InTheWay* in_the_way) {
+                              PageRuns& pages, Awaited& awaited, InTheWay* in_the_way) {
   for (int attempts = 0;;) {
     // First, since their answers may come at any moment.
     const bool await_keepers = awaited.may_await_keepers && SparesAreLeaving();
@@ -120,23 +120,18 @@ void Store::ClearTheWay(const InTheWay& in_the_way, Awaited& awaited) {
 // Lists an heir in the object's place, with copies of the pages that lie in the slab.
 void Store::MoveFromUnderReaders(const Version& version, const Pin& object, size_t slab) {
   if (Peek(version) != object) return;
-  std::vector<PageNumber> pages(object->pages().begin(), object->pages().end()), copies;
-  for (PageNumber& page : pages) {
-    if (arena_->SlabOf(page) != slab) continue;
-    const std::optional<PageNumber> copy = arena_->Copy(page);
-    if (!copy) return arena_->Free(copies);
-    copies.push_back(page = *copy);
-  }
+  const auto moved = object->CopyOutOf(slab);
+  if (!moved) return;
   Pin heir = StoredObject::HeirOf(object);
   std::lock_guard lock(mutex_);
   Replica* replica = FindPublished(version);
-  if (replica == nullptr || replica->object != object) return arena_->Free(copies);
-  object->Bequeath(heir, std::move(pages));
+  if (replica == nullptr || replica->object != object) return arena_->Free(moved->copies);
+  object->Bequeath(heir, *moved);
   replica->object = std::move(heir);
-  lingering_.push_back({{version, copies.size()}, object, object->Overhead()});
+  lingering_.push_back({{version, PagesIn(moved->copies)}, object, object->Overhead()});
   lingering_overhead_ += object->Overhead();
   if (lingering_.size() > sweep_lingering_at_) SweepLingering();
-  stats_.moved_bytes += copies.size() * arena_->page_size();
+  stats_.moved_bytes += PagesIn(moved->copies) * arena_->page_size();
 }
 
 bool Store::Compact(std::string_view name_space) {
@@ -153,18 +148,15 @@ bool Store::Compact(std::string_view name_space) {
 
 // It gives up if the replica comes into use meanwhile.
 void Store::MoveOut(const Version& version, size_t slab) {
-  for (size_t next = 0;;) {
+  while (true) {
     std::lock_guard lock(mutex_);
     const auto found = replicas_.find(version);
     if (found == replicas_.end() || !IsOnlyPin(found->second.object)) return;
     StoredObject& object = *found->second.object;
-    for (size_t moved = 0; moved < kBytesMovedPerLock; ++next) {
-      if (next >= object.pages().size()) return;
-      if (arena_->SlabOf(object.pages()[next]) != slab) continue;
-      if (!object.MovePage(next)) return;
-      moved += arena_->page_size();
-      stats_.moved_bytes += arena_->page_size();
-    }
+    const auto moved = object.CopyOutOf(slab, kBytesMovedPerLock / arena_->page_size());
+    if (!moved || moved->copies.empty()) return;
+    object.MoveTo(*moved);
+    stats_.moved_bytes += PagesIn(moved->copies) * arena_->page_size();
   }
 }
 

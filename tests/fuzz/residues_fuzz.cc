@@ -4,7 +4,7 @@
 
 #include "base/part_checker.h"
 #include "fuzzing.h"
-#include "node/stored_object.h"
+#include "storage/memory/stored_object.h"
 
 namespace rangewell::fuzz {
 namespace {
@@ -30,11 +30,12 @@ struct Object {
     const ConstBuffer whole = data;
     manifest = ManifestBuilder({&whole, 1}, size, "").Finish();
 
-    const std::shared_ptr arena = std::move(*node::Arena::Reserve(size + 4096));
-    std::vector<node::PageNumber> pages;
-    arena->Allocate("", arena->PagesFor(size), pages);
+    const std::shared_ptr arena = std::move(*storage::Arena::Reserve(size + 4096));
+    storage::PageRuns pages;
+    for (size_t left = arena->PagesFor(size); left > 0; left -= pages.back().count)
+      arena->Allocate("", std::min<size_t>(left, 1 + random() % 64), pages);
     std::shuffle(pages.begin(), pages.end(), random);
-    stored = std::make_unique<node::StoredObject>(arena, pages, size);
+    stored = std::make_unique<storage::StoredObject>(arena, pages, size);
     const std::byte* next = data.data();
     stored->ForEachBuffer(0, size, [&](Buffer page) {
       std::copy_n(std::exchange(next, next + page.size()), page.size(), page.data());
@@ -45,7 +46,7 @@ struct Object {
 
   std::vector<std::byte> data;
   Manifest::Ptr manifest;
-  std::unique_ptr<node::StoredObject> stored;
+  std::unique_ptr<storage::StoredObject> stored;
 };
 
 }  // namespace
@@ -66,7 +67,7 @@ void Fuzz(Input input) {
   }
 
   const Parts& parts = object.manifest->parts();
-  node::ResidueMaker maker(*object.stored);
+  storage::ResidueMaker maker(*object.stored);
   PartChecker checker(*object.manifest);
   std::vector<std::byte> unsent;
   uint64_t sent = 0;

@@ -53,7 +53,7 @@ BUGS = [
         # The object is leaked, so that its pages are not freed a second time.
         """Pin object = std::move(replica.object);
         if (replica.holding.stage == Stage::kPublished) {
-          arena_->Free(object->pages());
+          arena_->Free(object->runs());
           new Pin(object);
         }""",
     ),
@@ -81,7 +81,7 @@ BUGS = [
     ),
     Bug(
         "a residue taken from the sent bytes",
-        "src/node/stored_object.cc",
+        "src/storage/memory/stored_object.cc",
         """state_ = object_.Fold(state_, std::max(position_, parts.Begin(span.part)), span.offset);
         state_ = crc::Skip(state_, span.length);
         position_ = span.offset + span.length;
@@ -450,20 +450,20 @@ BUGS = [
     ),
     Bug(
         "shared memory: a slab passes to another namespace with its old memory",
-        "src/node/arena.cc",
+        "src/storage/memory/arena.cc",
         "io::Descriptor old = std::move(slab.descriptor);",
         """if (slab.serial != 0) return slab.audience = audience, io::Descriptor();
         io::Descriptor old = std::move(slab.descriptor);""",
     ),
     Bug(
         "shared memory: slabs take new objects after a revocation",
-        "src/node/arena.cc",
+        "src/storage/memory/arena.cc",
         "own{std::string(name_space), credentials_->revocations()}",
         "own{std::string(name_space), 0}",
     ),
     Bug(
         "shared memory: pages are moved into another namespace's slab",
-        "src/node/arena.cc",
+        "src/storage/memory/arena.cc",
         "used > 0 && audience.name_space == other.audience.name_space &&",
         "used > 0 &&",
     ),

@@ -5,7 +5,7 @@ target_include_directories(unit_tests PRIVATE .)
 target_link_libraries(unit_tests PRIVATE protobuf::libprotobuf)
 set_property(SOURCE wire/permissions_test.cc PROPERTY COMPILE_DEFINITIONS
              RANGEWELL_MESSAGE_DESCRIPTORS="${PROJECT_BINARY_DIR}/generated/wire/messages.desc")
-foreach(library base io wire transfer client ledger node meta launch)
+foreach(library base io wire transfer client ledger storage node meta launch)
   target_link_libraries(unit_tests PRIVATE $<TARGET_NAME_IF_EXISTS:rangewell_${library}>)
 endforeach()
 target_link_libraries(unit_tests PRIVATE GTest::gmock GTest::gtest_main)

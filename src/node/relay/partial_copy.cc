@@ -4,9 +4,9 @@
 
 namespace rangewell::node {
 
-PartialCopy::PartialCopy(std::shared_ptr<Arena> arena, std::vector<PageNumber> pages, Manifest::Ptr manifest,
+PartialCopy::PartialCopy(std::shared_ptr<Arena> arena, std::span<const PageRun> pages, Manifest::Ptr manifest,
                          std::span<const Extent> extents)
-    : PagedBytes(std::move(arena), std::move(pages), BytesIn(extents)), manifest_(std::move(manifest)) {
+    : PagedBytes(std::move(arena), pages, BytesIn(extents)), manifest_(std::move(manifest)) {
   runs_.reserve(extents.size());
   uint64_t packed = 0;
   for (const Extent& extent : extents) {

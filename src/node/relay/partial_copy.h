@@ -5,7 +5,7 @@
 
 #include "base/manifest.h"
 #include "io/buffer_list.h"
-#include "node/paged_bytes.h"
+#include "node/storage_names.h"
 #include "transfer/jobs/fetch.h"
 
 namespace rangewell::node {
@@ -18,7 +18,7 @@ namespace rangewell::node {
 class PartialCopy : public PagedBytes {
  public:
   // `extents` are sorted. None crosses from one part to the next, or touches another within a part.
-  PartialCopy(std::shared_ptr<Arena> arena, std::vector<PageNumber> pages, Manifest::Ptr manifest,
+  PartialCopy(std::shared_ptr<Arena> arena, std::span<const PageRun> pages, Manifest::Ptr manifest,
               std::span<const Extent> extents);
 
   // Where its bytes go.

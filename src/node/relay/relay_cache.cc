@@ -112,24 +112,21 @@ std::vector<std::shared_ptr<PartialCopy>> RelayCache::Allocate(
   size_t count = 0;
   for (std::span<const Extent> batch : batches) count += arena_->PagesFor(BytesIn(batch));
   if (displace_idle_since != kNever && !MakeRoomToStay(count, displace_idle_since)) return {};
-  std::vector<PageNumber> pages;
+  PageRuns pages;
   if (!TakePages(NamespaceOf(options.key), count, pages)) return {};
   const auto release = [this](PartialCopy* partial_copy) {
     pages_ -= partial_copy->page_count();
     delete partial_copy;
   };
   std::vector<std::shared_ptr<PartialCopy>> partial_copies;
-  std::span<const PageNumber> left = pages;
   for (std::span<const Extent> batch : batches) {
-    const std::span<const PageNumber> own = left.first(arena_->PagesFor(BytesIn(batch)));
-    partial_copies.emplace_back(new PartialCopy(arena_, {own.begin(), own.end()}, options.manifest, batch),
-                                release);
-    left = left.subspan(own.size());
+    const PageRuns own = SplitOff(pages, arena_->PagesFor(BytesIn(batch)));
+    partial_copies.emplace_back(new PartialCopy(arena_, own, options.manifest, batch), release);
   }
   return partial_copies;
 }
 
-bool RelayCache::TakePages(std::string_view name_space, size_t count, std::vector<PageNumber>& pages) {
+bool RelayCache::TakePages(std::string_view name_space, size_t count, PageRuns& pages) {
   size_t most = arena_->page_count() / kMaxOfMemory;
   if (count > std::min(most, pages_ + arena_->free_pages())) return false;
   while (pages_ + count > most || !arena_->Allocate(name_space, count, pages)) {

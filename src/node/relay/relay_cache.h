@@ -49,7 +49,7 @@ class RelayCache {
   bool MakeRoomToStay(size_t count, Time idle_since);
 
   size_t pages() const { return pages_; }
-  size_t reserve() const { return arena_->page_count() * 3 / 100; }
+  size_t reserve() const { return arena_->InWholeBlocks(arena_->page_count() * 3 / 100); }
 
   // For relays.
   // An empty partial copy for each batch of extents, or none if there is no room for all. Unless the time is
@@ -67,7 +67,7 @@ class RelayCache {
   };
 
   std::shared_ptr<Relay> Take(const Version& version, const Relay* only);
-  bool TakePages(std::string_view name_space, size_t count, std::vector<PageNumber>& pages);
+  bool TakePages(std::string_view name_space, size_t count, PageRuns& pages);
 
   const std::shared_ptr<Arena> arena_;
   const Hooks hooks_;

@@ -7,7 +7,7 @@ namespace {
 
 // After this much, the thread's other transfers get a turn.
 constexpr size_t kBytesPerTurn = 1 * kMiB;
-// One span adds at most 17 pages and a residue.
+// A span seldom adds more than a few runs of pages and a residue.
 constexpr size_t kBuffersPerTurn = io::Stream::kMaxBuffers - 18;
 // Residues are made from cold memory, and would wait for each cache line in turn.
 constexpr size_t kPrefetchExtents = 4;

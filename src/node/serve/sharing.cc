@@ -63,8 +63,8 @@ bool Sharing::Pay(Viewer viewer, size_t pages, Charge& charge) const {
 
 bool Sharing::PayForSlabs(Viewer viewer, const StoredObject& object, Charge& charge) {
   std::vector<bool> seen(arena_->slab_count());
-  for (const PageNumber page : object.pages()) {
-    const size_t slab = arena_->SlabOf(page);
+  for (const PageRun& run : object.runs()) {
+    const size_t slab = arena_->SlabOf(run.first);
     if (seen[slab]) continue;
     seen[slab] = true;
     charge.slabs.push_back(slab);

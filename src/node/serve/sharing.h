@@ -7,7 +7,7 @@
 #include <mutex>
 
 #include "base/budget.h"
-#include "node/stored_object.h"
+#include "node/storage_names.h"
 #include "wire/messages.pb.h"
 
 namespace rangewell::node {

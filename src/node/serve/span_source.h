@@ -2,7 +2,7 @@
 #pragma once
 
 #include "node/relay/relay.h"
-#include "node/stored_object.h"
+#include "node/storage_names.h"
 
 namespace rangewell::node {
 

@@ -5,10 +5,10 @@
 
 #include "base/ids.h"
 #include "base/limits.h"
-#include "node/arena.h"
 #include "server_keys.h"
+#include "storage/memory/arena.h"
 
-namespace rangewell::node {
+namespace rangewell::storage {
 namespace {
 
 using io::MappedRange;
@@ -18,19 +18,19 @@ class SharedSlabs : public testing::Test {
   void SetUp() override { ASSERT_TRUE(arena_->Allocate(NamespaceOf("ours/key"), 1, pages_)); }
 
   std::optional<Arena::SharedSlab> SlabFor(const std::string& name_space) {
-    return arena_->SharedSlabAt(arena_->Address(pages_[0]), {access::Right::kRead, {name_space}});
+    return arena_->SharedSlabAt(arena_->Address(pages_[0].first), {access::Right::kRead, {name_space}});
   }
 
   std::shared_ptr<Arena> arena_ =
       std::move(*Arena::Reserve(32 * kMiB, std::make_shared<access::Credentials>(ServerKeys())));
-  std::vector<PageNumber> pages_;
+  PageRuns pages_;
 };
 
 // tests/security/test_shared_memory.py tries the other routes, against a running node.
 TEST_F(SharedSlabs, AClientSeesWhatTheNodeWritesAndCannotWriteItself) {
   const io::Descriptor& memory = *SlabFor("ours").value().descriptor;
   const MappedRange mapped = MappedRange::Map(memory, MappedRange::Access::kRead).value();
-  *arena_->Address(pages_[0]) = std::byte{42};
+  *arena_->Address(pages_[0].first) = std::byte{42};
   EXPECT_EQ(mapped.bytes()[0], std::byte{42});
   EXPECT_FALSE(MappedRange::Map(memory, MappedRange::Access::kWrite));
   EXPECT_NE(mprotect(mapped.bytes().data(), mapped.bytes().size(), PROT_READ | PROT_WRITE), 0);
@@ -49,4 +49,4 @@ TEST_F(SharedSlabs, MemoryThatItsMakerCouldShrinkIsNotMapped) {
 }
 
 }  // namespace
-}  // namespace rangewell::node
+}  // namespace rangewell::storage

@@ -26,7 +26,7 @@ class FullCache : public testing::Test {
 
   std::shared_ptr<Arena> arena_ = std::move(*Arena::Reserve(16 * kMiB));
   RelayCache cache_{arena_, {.wanted = [](const Version&) {}, .lost = [](const Relay&) {}}};
-  std::vector<PageNumber> replicas_;
+  PageRuns replicas_;
 };
 
 TEST_F(FullCache, KeepsARelayThatIsInUse) {

@@ -30,7 +30,7 @@ class Relayed : public testing::Test {
     for (std::byte& byte : data_) byte = static_cast<std::byte>(random_());
     const ConstBuffer whole = data_;
     manifest_ = ManifestBuilder({&whole, 1}, size, "").Finish();
-    std::vector<PageNumber> pages;
+    PageRuns pages;
     ASSERT_TRUE(arena_->Allocate("", arena_->PagesFor(size), pages));
     replica_ = std::make_shared<StoredObject>(arena_, std::move(pages), size);
     const std::byte* next = data_.data();
@@ -178,7 +178,7 @@ TEST_F(Relayed, LendsAReadOnlyIfEveryPartialCopyInItMayBeLent) {
       std::move(*Arena::Reserve(32 * kMiB, std::make_shared<access::Credentials>(ServerKeys())));
   std::vector<std::shared_ptr<PartialCopy>> partial_copies;
   for (const char* key : {"first/k", "second/k", "one-too-many/k"}) {
-    std::vector<PageNumber> pages;
+    PageRuns pages;
     ASSERT_TRUE(arena->Allocate(NamespaceOf(key), 1, pages));
     partial_copies.push_back(std::make_shared<PartialCopy>(arena, pages, manifest_, Extents{{0, 100}}));
   }

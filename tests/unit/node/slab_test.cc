@@ -49,9 +49,9 @@ class Slabs : public testing::Test {
     std::map<size_t, std::string> key_in_slab;
     for (const auto& [holding, object] : Held()) {
       for (size_t part = 0; part < object->parts().count(); ++part) ASSERT_TRUE(object->Intact(part));
-      for (const PageNumber page : object->pages()) {
-        if (!arena_->MayExpose(page)) continue;
-        ASSERT_EQ(key_in_slab.try_emplace(arena_->SlabOf(page), holding.key).first->second, holding.key);
+      for (const PageRun& run : object->runs()) {
+        if (!arena_->MayExpose(run.first)) continue;
+        ASSERT_EQ(key_in_slab.try_emplace(arena_->SlabOf(run.first), holding.key).first->second, holding.key);
       }
     }
   }
@@ -81,9 +81,9 @@ TEST_F(Slabs, FreePagesPassToAnotherNamespaceWithoutAnEviction) {
 
 TEST_F(Slabs, PinnedPagesAreNotMoved) {
   const Pin pinned = store_.Peek(FillAndThin("first").back());
-  const std::vector<PageNumber> before(pinned->pages().begin(), pinned->pages().end());
+  const std::vector<PageRun> before(pinned->runs().begin(), pinned->runs().end());
   Put("second", kMemory * 4 / 10);
-  EXPECT_TRUE(std::ranges::equal(pinned->pages(), before));
+  EXPECT_TRUE(std::ranges::equal(pinned->runs(), before));
   ExpectIntactAndApart();
 }
 
@@ -219,11 +219,11 @@ TEST_F(Slabs, AfterARevocationNewObjectsGoInNewSlabsAndOldOnesStay) {
   credentials_->Replace(ServerKeys("revoke someone"));
   const Pin fresh = store_.Peek(Put("first", kMemory * 4 / 10));
   std::set<size_t> its_slabs;
-  for (const PageNumber page : fresh->pages()) its_slabs.insert(arena_->SlabOf(page));
+  for (const PageRun& run : fresh->runs()) its_slabs.insert(arena_->SlabOf(run.first));
   for (const Version& version : old) {
     const Pin object = store_.Peek(version);
     ASSERT_TRUE(object);
-    for (const PageNumber page : object->pages()) ASSERT_FALSE(its_slabs.contains(arena_->SlabOf(page)));
+    for (const PageRun& run : object->runs()) ASSERT_FALSE(its_slabs.contains(arena_->SlabOf(run.first)));
   }
 }
 

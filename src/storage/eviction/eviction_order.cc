@@ -1,10 +1,10 @@
-#include "node/eviction_order.h"
+#include "storage/eviction/eviction_order.h"
 
 #include <algorithm>
 #include <cmath>
 #include <vector>
 
-namespace rangewell::node {
+namespace rangewell::storage {
 namespace {
 
 // These are shares of the node's memory, and are compared with how much has been written to it.
@@ -204,4 +204,4 @@ std::optional<Version> EvictionOrder::ChooseLeastRecent(const IsPinned& pinned, 
   return coldest != nullptr ? std::optional(coldest->version_) : std::nullopt;
 }
 
-}  // namespace rangewell::node
+}  // namespace rangewell::storage

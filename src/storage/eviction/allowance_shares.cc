@@ -1,6 +1,6 @@
-#include "node/allowance_shares.h"
+#include "storage/eviction/allowance_shares.h"
 
-namespace rangewell::node {
+namespace rangewell::storage {
 
 int64_t AllowanceShares::Excess(size_t pages, size_t overhead) const {
   return static_cast<int64_t>(overhead) - static_cast<int64_t>(pages * allowance_per_page_);
@@ -26,4 +26,4 @@ void AllowanceShares::Remove(uint64_t mark, size_t pages, size_t overhead) {
   by_excess_[{share.excess, mark}] = &share.group;
 }
 
-}  // namespace rangewell::node
+}  // namespace rangewell::storage

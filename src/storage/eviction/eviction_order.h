@@ -19,7 +19,7 @@
 #include "base/fading_count.h"
 #include "rangewell/types.h"
 
-namespace rangewell::node {
+namespace rangewell::storage {
 
 class EvictionOrder {
  public:
@@ -123,4 +123,4 @@ class EvictionOrder {
   uint64_t period_began_ = 0;
 };
 
-}  // namespace rangewell::node
+}  // namespace rangewell::storage

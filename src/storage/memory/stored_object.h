@@ -6,15 +6,15 @@
 
 #include "base/manifest.h"
 #include "base/parts.h"
-#include "node/paged_bytes.h"
+#include "storage/memory/paged_bytes.h"
 
-namespace rangewell::node {
+namespace rangewell::storage {
 
 // One thread fills a part and calls Mark on it. After that the part never changes, and any thread may read
 // it.
 class StoredObject : public PagedBytes {
  public:
-  StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber> pages, uint64_t size,
+  StoredObject(std::shared_ptr<Arena> arena, std::span<const PageRun> runs, uint64_t size,
                std::string name_space = "");
 
   // A complete object's like, which has no pages until they are bequeathed to it.
@@ -89,4 +89,4 @@ class ResidueMaker {
   uint64_t position_ = 0;
 };
 
-}  // namespace rangewell::node
+}  // namespace rangewell::storage

@@ -1,11 +1,11 @@
-#include "node/eviction_order.h"
+#include "storage/eviction/eviction_order.h"
 
 #include <gtest/gtest.h>
 
 #include <map>
 #include <set>
 
-namespace rangewell::node {
+namespace rangewell::storage {
 namespace {
 
 constexpr uint64_t kCapacity = 100;
@@ -192,4 +192,4 @@ TEST_F(EvictionOrderTest, IfAllAreYoungTheLeastRecentGoAndAChainFromItsEnd) {
 }
 
 }  // namespace
-}  // namespace rangewell::node
+}  // namespace rangewell::storage

@@ -1,9 +1,9 @@
-#include "node/stored_object.h"
+#include "storage/memory/stored_object.h"
 
 #include "base/crc.h"
 #include "base/limits.h"
 
-namespace rangewell::node {
+namespace rangewell::storage {
 namespace {
 
 // An extent's residue costs reading about one mark's worth of bytes. A small object has short extents, which
@@ -13,9 +13,9 @@ int MarkShift(uint64_t size) { return size < 1 * kMiB ? 8 : size < 16 * kMiB ? 1
 
 }  // namespace
 
-StoredObject::StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber> pages, uint64_t size,
+StoredObject::StoredObject(std::shared_ptr<Arena> arena, std::span<const PageRun> runs, uint64_t size,
                            std::string name_space)
-    : PagedBytes(std::move(arena), std::move(pages), size),
+    : PagedBytes(std::move(arena), runs, size),
       name_space_(std::move(name_space)),
       parts_(size),
       mark_shift_(MarkShift(size)),
@@ -23,8 +23,7 @@ StoredObject::StoredObject(std::shared_ptr<Arena> arena, std::vector<PageNumber>
 
 // Nothing is worked out afresh, so that any damage still shows.
 Pin StoredObject::HeirOf(const Pin& object) {
-  Pin heir = std::make_shared<StoredObject>(object->arena(), std::vector<PageNumber>(), object->size(),
-                                            object->name_space_);
+  Pin heir = std::make_shared<StoredObject>(object->arena(), PageRuns(), object->size(), object->name_space_);
   std::copy_n(object->marks_.get(), heir->MarkAfter(heir->size()) >> heir->mark_shift_, heir->marks_.get());
   heir->manifest_ = object->manifest_;
   heir->manifest_checksum_ = object->manifest_checksum_;
@@ -39,7 +38,7 @@ bool StoredObject::viewed() const {
 
 size_t StoredObject::Overhead() const {
   return sizeof(StoredObject) + (bytes_with_pages() >> mark_shift_) * sizeof(uint32_t) +
-         page_count() * sizeof(PageNumber);
+         runs().size() * (sizeof(PageRun) + sizeof(uint32_t));
 }
 
 uint32_t StoredObject::Mark(size_t part) {
@@ -109,4 +108,4 @@ uint32_t ResidueMaker::Add(const Span& span) {
   return object_.Fold(std::exchange(state_, 0), position_, parts.End(span.part));
 }
 
-}  // namespace rangewell::node
+}  // namespace rangewell::storage

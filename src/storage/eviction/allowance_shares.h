@@ -8,9 +8,9 @@
 #include <map>
 #include <ranges>
 
-#include "node/eviction_order.h"
+#include "storage/eviction/eviction_order.h"
 
-namespace rangewell::node {
+namespace rangewell::storage {
 
 class AllowanceShares {
  public:
@@ -36,4 +36,4 @@ class AllowanceShares {
   std::map<std::pair<int64_t, uint64_t>, EvictionOrder::Group*> by_excess_;  // And then by mark.
 };
 
-}  // namespace rangewell::node
+}  // namespace rangewell::storage

@@ -1,8 +1,8 @@
-#include "node/preemption.h"
+#include "storage/eviction/preemption.h"
 
 #include <gmock/gmock.h>
 
-namespace rangewell::node {
+namespace rangewell::storage {
 namespace {
 
 using testing::ElementsAre;
@@ -20,4 +20,4 @@ TEST(Preemption, ANamespaceNeverPreemptsItselfOrOneThatHoldsLess) {
 }
 
 }  // namespace
-}  // namespace rangewell::node
+}  // namespace rangewell::storage

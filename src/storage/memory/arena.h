@@ -1,4 +1,4 @@
-// A node's memory, in pages of one size, so that objects of any sizes mix without fragmenting it.
+// A node's memory, in small pages. An object takes any free ones, so objects of all sizes mix without waste.
 //
 // A reader that has mapped a page can go on seeing it long after its read, and a mapping cannot be taken
 // back. So pages are grouped in slabs, and a slab holds objects for only one audience, all of whom may read
@@ -19,10 +19,10 @@
 
 #include "access/credentials.h"
 #include "io/memory/shared_memory.h"
-#include "node/free_pages.h"
 #include "rangewell/status.h"
+#include "storage/memory/free_runs.h"
 
-namespace rangewell::node {
+namespace rangewell::storage {
 
 // Safe to use from any thread.
 class Arena {
@@ -33,11 +33,11 @@ class Arena {
 
   // Appends all `count` pages for an object of that namespace, or none. They are adjacent where they can be.
   // It can fail though enough pages are free, if those lie in other audiences' slabs: see SlabsToVacate.
-  bool Allocate(std::string_view name_space, size_t count, std::vector<PageNumber>& pages);
-  void Free(std::span<const PageNumber> pages);
+  bool Allocate(std::string_view name_space, size_t count, PageRuns& runs);
+  void Free(std::span<const PageRun> runs);
 
   // Says that an allocated page has been written to, so that the memory around it can become a huge page.
-  void NoteFilled(PageNumber page);
+  void NoteFilled(const std::byte* address);
 
   // Whether a reader of the object in this allocated page may be left able to see the page.
   bool MayExpose(PageNumber page) const { return !slabs_[SlabOf(page)].audience.nobody(); }
@@ -60,8 +60,8 @@ class Arena {
     size_t used_pages;
   };
   std::vector<Occupancy> SlabsToVacate(std::string_view name_space) const;
-  // Copies a page that nobody is writing to another slab, and gives the copy. Nothing if none has room.
-  std::optional<PageNumber> Copy(PageNumber page);
+  // Copies pages that nobody is writing to other slabs, and gives the copies. None if there is no room.
+  PageRuns Copy(PageRun run);
   bool IsEmpty(size_t slab) const;
 
   // An empty slab can be put out of use, so that the node may spend its memory on something else.
@@ -73,6 +73,7 @@ class Arena {
 
   std::byte* Address(PageNumber page) const { return memory_.bytes().data() + (size_t{page} << page_shift_); }
   size_t PagesFor(uint64_t bytes) const;
+  size_t InWholeBlocks(size_t pages) const { return pages & -pages_per_block_; }  // Rounded down.
   size_t SlabOf(PageNumber page) const { return page >> std::countr_zero(pages_per_slab_); }
   int page_shift() const { return page_shift_; }
   size_t page_size() const { return size_t{1} << page_shift_; }
@@ -96,7 +97,7 @@ class Arena {
 
   // While a slab has a page allocated, only `free` and `used` change.
   struct Slab {
-    Slab(size_t first, size_t pages, int block_shift) : size(pages), free(first, pages, block_shift) {}
+    explicit Slab(PageRun pages) : size(pages.count), free(pages) {}
 
     size_t size;  // In pages. The last slab may be short.
     size_t used = 0;
@@ -104,7 +105,7 @@ class Arena {
     Audience audience;
     io::Descriptor descriptor;  // None if its memory is private.
     bool lent = false;
-    FreePages free;
+    FreeRuns free;
 
     bool vacant() const { return used == 0 && !lent; }
     bool Serves(const Audience& wanted) const { return serial != 0 && audience == wanted; }
@@ -117,12 +118,13 @@ class Arena {
   Audience AudienceFor(std::string_view name_space) const;
   Buffer BytesOf(size_t slab) const;
   io::Descriptor Renew(size_t slab, const Audience& audience);
-  size_t Take(size_t slab, size_t most, std::vector<PageNumber>& pages, bool whole_blocks = false);
+  Slab* BestFit(const Audience& audience, size_t count);
+  PageRun Take(Slab& slab, size_t most);
   bool MayLend(const Slab& slab) const { return slab.vacant() && slab.size == pages_per_slab_; }
 
   const io::MappedRange memory_;
   const int page_shift_;
-  const size_t pages_per_block_;
+  const size_t pages_per_block_;  // Large objects take multiples of this, so they leave no slivers.
   const access::CredentialsPtr credentials_;  // Null if they have no secret.
   const size_t pages_per_slab_;               // A power of two.
   std::vector<std::atomic<bool>> filled_;     // For each huge page, whether NoteFilled has seen it.
@@ -134,4 +136,4 @@ class Arena {
   std::atomic<size_t> lent_slabs_ = 0;
 };
 
-}  // namespace rangewell::node
+}  // namespace rangewell::storage

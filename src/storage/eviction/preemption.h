@@ -9,7 +9,7 @@
 
 #include "rangewell/types.h"
 
-namespace rangewell::node {
+namespace rangewell::storage {
 
 // Pages that eviction cannot free. Its version tells its namespace.
 struct Hold {
@@ -21,4 +21,4 @@ struct Hold {
 // hold only while it holds more than that one then would, so nobody is pushed below an equal share.
 std::vector<size_t> ChooseToPreempt(const std::vector<Hold>& holds, const Hold& wanted);
 
-}  // namespace rangewell::node
+}  // namespace rangewell::storage

@@ -1,11 +1,11 @@
-#include "node/preemption.h"
+#include "storage/eviction/preemption.h"
 
 #include <algorithm>
 #include <map>
 
 #include "base/ids.h"
 
-namespace rangewell::node {
+namespace rangewell::storage {
 
 std::vector<size_t> ChooseToPreempt(const std::vector<Hold>& holds, const Hold& wanted) {
   std::map<uint64_t, size_t> held = {{MarkOf(wanted.version), wanted.pages}};
@@ -26,4 +26,4 @@ std::vector<size_t> ChooseToPreempt(const std::vector<Hold>& holds, const Hold& 
   return chosen;
 }
 
-}  // namespace rangewell::node
+}  // namespace rangewell::storage

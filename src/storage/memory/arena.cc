@@ -1,4 +1,4 @@
-#include "node/arena.h"
+#include "storage/memory/arena.h"
 
 #include <fmt/format.h>
 #include <unistd.h>
@@ -12,7 +12,7 @@
 #include "base/ids.h"
 #include "base/limits.h"
 
-namespace rangewell::node {
+namespace rangewell::storage {
 namespace {
 
 // Each namespace that has slabs of its own leaves about half of one unused. So there are this many slabs for
@@ -35,10 +35,10 @@ size_t SlabBytes(size_t arena_bytes, size_t block_bytes, bool keeps_apart) {
 }  // namespace
 
 Result<std::unique_ptr<Arena>> Arena::Reserve(uint64_t bytes, access::CredentialsPtr credentials) {
-  // Blocks have 4 KiB in an arena below 1 GiB, up to 64 KiB from 8 GiB. Small pages waste less on small
-  // objects, and large ones need smaller tables: 4 KiB in an arena below 32 GiB, up to 64 KiB from 256 GiB.
+  // Blocks have 4 KiB in an arena below 1 GiB, up to 64 KiB from 8 GiB. Pages grow only when their numbers
+  // would run out, which is from 256 GiB.
   const int block_bits = std::clamp(static_cast<int>(std::bit_width(bytes >> 18)), 12, 16);
-  const int page_shift = std::clamp(static_cast<int>(std::bit_width(bytes >> 23)), 12, 16);
+  const int page_shift = std::clamp(static_cast<int>(std::bit_width(bytes >> 31)), 7, 16);
   const int block_shift = block_bits - page_shift;
   const size_t page_count = bytes >> block_bits << block_shift;
   if (page_count == 0 || page_count > UINT32_MAX / 2) {
@@ -64,14 +64,15 @@ Arena::Arena(io::MappedRange memory, int page_shift, int block_shift, access::Cr
       filled_(memory_.bytes().size() / io::kHugePageBytes + 1),
       free_pages_(page_count()) {
   for (size_t first = 0; first < page_count(); first += pages_per_slab_) {
-    slabs_.emplace_back(first, std::min(pages_per_slab_, page_count() - first), block_shift);
+    const size_t pages = std::min(pages_per_slab_, page_count() - first);
+    slabs_.emplace_back(PageRun{static_cast<PageNumber>(first), static_cast<uint32_t>(pages)});
   }
 }
 
 size_t Arena::PagesFor(uint64_t bytes) const {
   const size_t pages = (bytes + page_size() - 1) >> page_shift_;
   if (pages < kBlocksInLargeObject * pages_per_block_) return pages;
-  return (pages + pages_per_block_ - 1) & -pages_per_block_;
+  return InWholeBlocks(pages + pages_per_block_ - 1);
 }
 
 Arena::Audience Arena::AudienceFor(std::string_view name_space) const {
@@ -88,43 +89,70 @@ Arena::Audience Arena::AudienceFor(std::string_view name_space) const {
   return others.size() < std::max(kMinAudiences, slabs_.size() / kSlabsPerAudience) ? own : Audience();
 }
 
-bool Arena::Allocate(std::string_view name_space, size_t count, std::vector<PageNumber>& pages) {
+// An object is split only if no run can hold it, and then over the longest ones. So short runs are left to
+// small objects, or to grow as their neighbours go, and churn does not cut large objects ever shorter.
+bool Arena::Allocate(std::string_view name_space, size_t count, PageRuns& runs) {
   std::vector<io::Descriptor>
       replaced;  // Closing these frees memory, so it waits until the lock is released.
   std::lock_guard lock(mutex_);
   const Audience audience = AudienceFor(name_space);
+  if (Slab* slab = BestFit(audience, count)) {
+    runs.push_back(Take(*slab, count));
+    return true;
+  }
+
   size_t room = 0;
-  for (const Slab& slab : slabs_) {
-    if (slab.Serves(audience) || slab.vacant()) room += slab.size - slab.used;
+  std::vector<Slab*> in_use;  // A heap, by their longest runs.
+  std::vector<Slab*> vacant;
+  for (Slab& slab : slabs_) {
+    if (slab.used == slab.size || !(slab.vacant() || slab.Serves(audience))) continue;
+    (slab.vacant() ? vacant : in_use).push_back(&slab);
+    room += slab.size - slab.used;
   }
   if (room < count) return false;
+  const auto shorter = [](const Slab* a, const Slab* b) {
+    return std::pair(a->free.longest(), b) < std::pair(b->free.longest(), a);
+  };
+  std::ranges::make_heap(in_use, shorter);
+  // After its own come slabs that have never been used, since another audience may want its empty ones again.
+  std::ranges::stable_sort(vacant, {}, [&](const Slab* slab) {
+    return slab->Serves(audience) ? 0 : slab->serial == 0 ? 1 : 2;
+  });
 
-  if (pages.empty()) pages.reserve(count);
-  for (const bool whole_blocks : {true, false}) {
-    const size_t least = whole_blocks ? pages_per_block_ : 1;
-    for (size_t index = 0; index < slabs_.size() && count >= least; ++index) {
-      if (slabs_[index].Serves(audience)) count -= Take(index, count, pages, whole_blocks);
+  for (auto next_vacant = vacant.begin(); count > 0;) {
+    const size_t longest = in_use.empty() ? 0 : in_use.front()->free.longest();
+    if (longest < std::min(count, pages_per_block_) && next_vacant != vacant.end()) {
+      Slab* slab = in_use.emplace_back(*next_vacant++);
+      if (!slab->Serves(audience)) replaced.push_back(Renew(slab - slabs_.data(), audience));
+    } else {
+      std::ranges::pop_heap(in_use, shorter);
     }
-    // Slabs that have never been used go first, since another audience may want its empty ones again.
-    for (const bool has_memory : {false, true}) {
-      for (size_t index = 0; index < slabs_.size() && count >= least; ++index) {
-        if (!slabs_[index].vacant() || (slabs_[index].serial != 0) != has_memory) continue;
-        replaced.push_back(Renew(index, audience));
-        count -= Take(index, count, pages, whole_blocks);
-      }
-    }
+    count -= runs.emplace_back(Take(*in_use.back(), count)).count;
+    std::ranges::push_heap(in_use, shorter);
   }
   return true;
 }
 
-size_t Arena::Take(size_t index, size_t most, std::vector<PageNumber>& pages, bool whole_blocks) {
-  Slab& slab = slabs_[index];
-  most = std::min(most, slab.size - slab.used);
-  size_t count = most >= pages_per_block_ ? slab.free.TakeBlocks(most, pages) : 0;
-  for (; count < most && !whole_blocks; ++count) pages.push_back(slab.free.TakePage());
-  slab.used += count;
-  free_pages_ -= count;
-  return count;
+// The slab in use that has the shortest run of at least `count` pages, or null.
+Arena::Slab* Arena::BestFit(const Audience& audience, size_t count) {
+  Slab* best = nullptr;
+  size_t best_length = SIZE_MAX;
+  for (Slab& slab : slabs_) {
+    if (count == 0 || best_length == count) break;
+    if (slab.free.longest() < count || slab.used == 0 || !slab.Serves(audience)) continue;
+    if (const size_t length = slab.free.BestFit(count); length < best_length) {
+      best = &slab;
+      best_length = length;
+    }
+  }
+  return best;
+}
+
+PageRun Arena::Take(Slab& slab, size_t most) {
+  const PageRun run = slab.free.Take(most);
+  slab.used += run.count;
+  free_pages_ -= run.count;
+  return run;
 }
 
 Buffer Arena::BytesOf(size_t slab) const {
@@ -148,19 +176,20 @@ io::Descriptor Arena::Renew(size_t index, const Audience& audience) {
   return old;
 }
 
-void Arena::Free(std::span<const PageNumber> pages) {
+void Arena::Free(std::span<const PageRun> runs) {
+  if (runs.empty()) return;
   std::lock_guard lock(mutex_);
-  for (const PageNumber page : pages) {
-    Slab& slab = slabs_[SlabOf(page)];
-    slab.free.Add(page);
-    --slab.used;
+  for (const PageRun& run : runs) {
+    Slab& slab = slabs_[SlabOf(run.first)];
+    slab.free.Add(run);
+    slab.used -= run.count;
   }
-  free_pages_ += pages.size();
+  free_pages_ += PagesIn(runs);
 }
 
 // Doing this as pages are filled, and not when they are allocated, spreads its cost over a large write.
-void Arena::NoteFilled(PageNumber page) {
-  const size_t index = (size_t{page} << page_shift_) / io::kHugePageBytes;
+void Arena::NoteFilled(const std::byte* address) {
+  const size_t index = static_cast<size_t>(address - Address(0)) / io::kHugePageBytes;
   if (filled_[index].load(std::memory_order_relaxed) || filled_[index].exchange(true)) return;
   const size_t end = (index + 1) * io::kHugePageBytes;
   if (end <= memory_.bytes().size() && pages_per_slab_ * page_size() >= io::kHugePageBytes)
@@ -219,17 +248,25 @@ std::vector<Arena::Occupancy> Arena::SlabsToVacate(std::string_view name_space) 
   return found;
 }
 
-std::optional<PageNumber> Arena::Copy(PageNumber page) {
-  std::vector<PageNumber> copy;
+PageRuns Arena::Copy(PageRun run) {
+  PageRuns copies;
+  size_t left = run.count;
   {
     std::lock_guard lock(mutex_);
-    for (size_t index = 0; index < slabs_.size() && copy.empty(); ++index) {
-      if (slabs_[index].MayTakePagesOf(slabs_[SlabOf(page)])) Take(index, 1, copy);
+    for (Slab& slab : slabs_) {
+      if (!slab.MayTakePagesOf(slabs_[SlabOf(run.first)])) continue;
+      while (left > 0 && slab.used < slab.size) left -= copies.emplace_back(Take(slab, left)).count;
     }
   }
-  if (copy.empty()) return std::nullopt;
-  std::memcpy(Address(copy.front()), Address(page), page_size());
-  return copy.front();
+  if (left > 0) {
+    Free(copies);
+    return {};
+  }
+  for (const PageRun& copy : copies) {
+    std::memcpy(Address(copy.first), Address(run.first), size_t{copy.count} << page_shift_);
+    run.first += copy.count;
+  }
+  return copies;
 }
 
 bool Arena::IsEmpty(size_t slab) const {
@@ -274,4 +311,4 @@ size_t Arena::PrivateBytes() const {
   return pages << page_shift_;
 }
 
-}  // namespace rangewell::node
+}  // namespace rangewell::storage

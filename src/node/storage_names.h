@@ -1,0 +1,16 @@
+// The names from src/storage that most of a node's code uses.
+#pragma once
+
+#include "storage/memory/stored_object.h"
+
+namespace rangewell::node {
+
+using storage::Arena;
+using storage::PagedBytes;
+using storage::PageRun;
+using storage::PageRuns;
+using storage::Pin;
+using storage::ResidueMaker;
+using storage::StoredObject;
+
+}  // namespace rangewell::node

@@ -1,0 +1,1 @@
+rangewell_library(storage rangewell_access rangewell_io)
