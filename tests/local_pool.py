@@ -1,6 +1,7 @@
 """A pool of real processes, driven only as a user could: through `rangewell` and cluster.json."""
 
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -147,6 +148,15 @@ class LocalPool:
         variables = {"token_file": "RANGEWELL_TOKEN_FILE", "tls_ca_file": "RANGEWELL_TLS_CA"}
         keys = {variables[name]: str(path) for name, path in self._keys.items()}
         return run_program(*arguments, env={"RANGEWELL_POOL": self.address} | keys, **options)
+
+    def ledger_flags(self, tls_prefix: str = "--ledger-tls") -> list[str]:
+        """What a meta server needs to reach the ledger, or with "--tls", what `rangewell init` needs."""
+        pairs = itertools.pairwise(self.processes["meta:0"]["argv"])
+        return [
+            f"{flag.replace('--ledger-tls', tls_prefix)}={value}"
+            for flag, value in pairs
+            if flag.startswith("--ledger")
+        ]
 
     def names(self, role: str) -> list[str]:
         return [name for name in self.processes if name.startswith(f"{role}:")]

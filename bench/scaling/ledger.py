@@ -83,7 +83,9 @@ def main() -> None:
     options = parser.parse_args()
     memory = options.objects * 2 * len(DATA) // NODES
     with (
-        running_pool(nodes=NODES, metas=options.metas, memory=memory, ledger="etcd") as cluster,
+        running_pool(
+            nodes=NODES, metas=options.metas, memory=memory, ledger="etcd", insecure=True
+        ) as cluster,
         cluster.connect() as client,
         workers(options.writers) as writers,
     ):

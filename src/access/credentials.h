@@ -15,7 +15,9 @@ struct Keys {
   std::optional<Token> token;      // Proved on the connections that this process opens.
   std::optional<Secrets> secrets;  // A server without them lets those whom it admits do everything.
   io::TlsContext::Ptr tls;
-  std::optional<uid_t> only_user = {};  // Whom such a server admits, if not everybody.
+  // Whom such a server admits, and whose servers on loopback a dialer without a token or TLS speaks to, if
+  // not everybody.
+  std::optional<uid_t> only_user = {};
 
   static Keys OfServer(Secrets secrets) { return {secrets.IssueForServer(), std::move(secrets), nullptr}; }
 };

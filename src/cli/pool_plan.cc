@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <fstream>
 
+#include "launch/certificates.h"
 #include "launch/etcd.h"
 
 namespace rangewell::cli {
@@ -56,6 +58,7 @@ Result<std::string> PlanEtcd(std::vector<Member>& members, const fs::path& folde
 }  // namespace
 
 fs::path LedgerFolder(const fs::path& folder) { return folder / "rangewell-ledger"; }
+fs::path LedgerTlsFolder(const fs::path& folder) { return folder / "rangewell-ledger-tls"; }
 
 Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, const launch::PoolKeys& keys,
                           launch::PortReservations& ports) {
@@ -70,11 +73,18 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, cons
   for (const auto* members : {&metas, &nodes, &etcd}) {
     if (!members->ok()) return members->status();
   }
+  // Certificates are all that can keep the host's other users out of etcd, and from posing as it.
+  const bool own_certificates = !etcd->empty() && keys.tls.empty() && !options.insecure;
+  if (own_certificates) fs::create_directory(LedgerTlsFolder(folder));
+  const Result<io::TlsFiles> ledger_tls =
+      own_certificates ? launch::WriteCertificates(LedgerTlsFolder(folder), {"127.0.0.1", "localhost"})
+                       : keys.tls;
+  if (!ledger_tls.ok()) return ledger_tls.status();
   const Result<std::string> ledger = etcd->empty() ? "sqlite:" + (LedgerFolder(folder) / "ledger.db").string()
-                                                   : PlanEtcd(*etcd, folder, keys.tls);
+                                                   : PlanEtcd(*etcd, folder, *ledger_tls);
   if (!ledger.ok()) return ledger.status();
 
-  PoolPlan plan{.ledger = *ledger};
+  PoolPlan plan{.ledger = *ledger, .ledger_tls = *ledger_tls};
   const std::string program = launch::ThisProgram();
   launch::Argv access_flags = keys.ServerFlags();
   if (options.insecure) access_flags.emplace_back("--insecure");
@@ -82,6 +92,11 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, cons
   for (Member& meta : *metas) {
     meta.argv = {program,   "meta",     "--listen",  meta.listen,  "--http",
                  meta.http, "--ledger", plan.ledger, "--replicas", std::to_string(options.replicas)};
+    if (own_certificates) {
+      meta.argv.insert(std::ranges::find(meta.argv, "--ledger"),
+                       {"--ledger-tls-ca", ledger_tls->authority, "--ledger-tls-cert",
+                        ledger_tls->certificate, "--ledger-tls-key", ledger_tls->key});
+    }
     if (!options.shedding) meta.argv.insert(meta.argv.end(), {"--shedding", "off"});
     std::ranges::copy(access_flags, std::back_inserter(meta.argv));
     address += (address.empty() ? "" : ",") + meta.listen;

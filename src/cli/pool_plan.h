@@ -13,11 +13,14 @@ namespace rangewell::cli {
 
 struct PoolPlan {
   std::string ledger;  // As --ledger takes it.
-  Cluster cluster;     // With no pids yet.
+  io::TlsFiles ledger_tls;
+  Cluster cluster;  // With no pids yet.
 };
 
 // Where the pool in `folder` keeps its ledger, of either kind.
 std::filesystem::path LedgerFolder(const std::filesystem::path& folder);
+// Where it keeps the certificates of an etcd that has its own.
+std::filesystem::path LedgerTlsFolder(const std::filesystem::path& folder);
 
 inline bool IsEtcd(const Member& member) { return member.name.starts_with("etcd:"); }
 

@@ -32,20 +32,21 @@ constexpr Duration kStuckAfter = 25ms;
 
 int DefaultThreads() { return std::clamp(static_cast<int>(std::thread::hardware_concurrency()) / 2, 1, 16); }
 
-access::KeySources KeySourcesOf(const ClientOptions& options) {
+Result<bool> SwitchFromEnvironment(const std::string& variable, bool if_unset) {
+  const std::string text = FromEnvironment(variable);
+  Result<bool> value = text.empty() ? if_unset : ParseSwitch(text);
+  if (!value.ok()) return Status(Code::kInvalid, variable + ": " + value.status().message());
+  return value;
+}
+
+access::KeySources KeySourcesOf(const ClientOptions& options, bool insecure) {
   access::KeySources sources{.token = {options.token, Unwrapped(options.token_file)},
-                             .tls = {Unwrapped(options.tls_ca_file)}};
+                             .tls = {Unwrapped(options.tls_ca_file)},
+                             .only_user = insecure ? std::nullopt : std::optional(geteuid())};
   if (sources.token.empty())
     sources.token = {FromEnvironment("RANGEWELL_TOKEN"), FromEnvironment("RANGEWELL_TOKEN_FILE")};
   if (sources.tls.empty()) sources.tls.authority = FromEnvironment("RANGEWELL_TLS_CA");
   return sources;
-}
-
-Result<bool> SharesMemory(const ClientOptions& options) {
-  const std::string text = FromEnvironment("RANGEWELL_SHARED_MEMORY");
-  const Result<bool> allowed = text.empty() ? true : ParseSwitch(text);
-  if (!allowed.ok()) return Status(Code::kInvalid, "RANGEWELL_SHARED_MEMORY: " + allowed.status().message());
-  return *allowed && options.shared_memory;
 }
 
 Status CannotStart(const std::exception& error) {
@@ -135,14 +136,17 @@ Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(std::vector<std::strin
     delete impl;
   };
   try {
-    auto keys = access::KeyWatcher::Start(KeySourcesOf(options));
+    const Result<bool> insecure = SwitchFromEnvironment("RANGEWELL_INSECURE", false);
+    if (!insecure.ok()) return insecure.status();
+    auto keys = access::KeyWatcher::Start(KeySourcesOf(options, *insecure));
     if (!keys.ok()) return keys.status();
     const io::ForkGuard guard;
     const int threads = options.threads != 0 ? options.threads : DefaultThreads();
-    const Result<bool> shares = SharesMemory(options);
+    const Result<bool> shares = SwitchFromEnvironment("RANGEWELL_SHARED_MEMORY", true);
     if (!shares.ok()) return shares.status();
-    return std::shared_ptr<Impl>(
-        new Impl(threads, std::move(metas), options.name_space, std::move(*keys), *shares), destroy);
+    return std::shared_ptr<Impl>(new Impl(threads, std::move(metas), options.name_space, std::move(*keys),
+                                          *shares && options.shared_memory),
+                                 destroy);
   } catch (const std::exception& error) {
     return CannotStart(error);
   }

@@ -65,6 +65,16 @@ bool Endpoint::IsOfThisHost() const {
   return probe && bind(probe.number(), reinterpret_cast<sockaddr*>(&any_port), size()) == 0;
 }
 
+bool Endpoint::IsLoopback() const {
+  const std::string ip = host();
+  return ip.starts_with("127.") || ip.starts_with("::ffff:127.") || ip == "::1";
+}
+
+bool Endpoint::IsWildcard() const {
+  const std::string ip = host();
+  return ip == "0.0.0.0" || ip == "::ffff:0.0.0.0" || ip == "::";
+}
+
 std::string Endpoint::ToString() const {
   return family() == AF_INET6 ? fmt::format("[{}]:{}", host(), port()) : fmt::format("{}:{}", host(), port());
 }

@@ -29,6 +29,10 @@ class Endpoint {
   std::string host() const;
   uint16_t port() const;
   bool IsOfThisHost() const;
+  bool IsLoopback() const;
+  bool IsWildcard() const;
+  // Dialing a wildcard reaches loopback too.
+  bool LeadsToLoopback() const { return IsLoopback() || IsWildcard(); }
   std::string ToString() const;
 
  private:

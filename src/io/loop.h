@@ -88,8 +88,10 @@ class Stream {
   virtual std::string local_host() const = 0;
   virtual std::string peer_host() const = 0;
   bool crosses_link() const { return local_host() != peer_host(); }
-  // Known only while a process on this host has the other end open.
+  // Known only while a process on this host has the other end open, and so not before it has accepted.
   virtual std::optional<uid_t> peer_user() const { return std::nullopt; }
+  // Whether the address that was dialed is a loopback address. Not known while its name is being resolved.
+  virtual std::optional<bool> dialed_loopback() const { return false; }
 
   // How long ago the bytes last read reached this host, or 0 if that is not known. It is time that they
   // waited for a processor, which says nothing about the network.

@@ -58,7 +58,8 @@ class UnixStream final : public Stream {
     if (socket_.number() >= 0) shutdown(socket_.number(), SHUT_RDWR);
   }
 
-  void Adopt(Descriptor connected) {
+  void Adopt(Descriptor connected, bool dialed_loopback = false) {
+    dialed_loopback_ = dialed_loopback;
     if (!socket_.Adopt(std::move(connected))) return Fail(std::generic_category().message(errno));
     socket_.WatchOutput(false);
   }
@@ -68,7 +69,8 @@ class UnixStream final : public Stream {
     auto held = std::make_shared<Descriptor>(std::move(connected));
     loop.names().Resolve(address, lifetime_.Guard([=, this, &loop](const NameResolver::Found& found) {
       if (!found.ok()) return Fail(found.status().message());
-      if (std::ranges::any_of(*found, &Endpoint::IsOfThisHost)) return Adopt(std::move(*held));
+      if (std::ranges::any_of(*found, &Endpoint::IsOfThisHost))
+        return Adopt(std::move(*held), std::ranges::any_of(*found, &Endpoint::LeadsToLoopback));
       loop.distant_addresses().insert(address);
       Fail("a process on this host has taken the name of another host's node");
     }));
@@ -133,6 +135,8 @@ class UnixStream final : public Stream {
     if (getsockopt(socket_.number(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return std::nullopt;
     return peer.uid;
   }
+
+  std::optional<bool> dialed_loopback() const override { return dialed_loopback_; }
 
   // If the kernel will not say, it counts as closed.
   bool closed_by_peer() const override {
@@ -202,6 +206,7 @@ class UnixStream final : public Stream {
   Poller::Socket socket_;
   const std::string host_;
   const End end_;
+  std::optional<bool> dialed_loopback_;
   bool watching_output_ = false;
   bool lost_descriptors_ = false;  // Then no more pass, since they would be taken for the lost ones.
   std::vector<Descriptor> attached_;
@@ -221,7 +226,8 @@ std::unique_ptr<Stream> ConnectToUnixSocket(EpollLoop& loop, const std::string& 
   // Any process may take any free name. Without this check, one could stand in for the nodes of other hosts.
   if (numeric && !numeric->IsOfThisHost()) return nullptr;
   auto stream = std::make_unique<UnixStream>(loop, address, UnixStream::End::kDialer);
-  numeric ? stream->Adopt(std::move(made)) : stream->AdoptIfOfThisHost(loop, address, std::move(made));
+  numeric ? stream->Adopt(std::move(made), numeric->LeadsToLoopback())
+          : stream->AdoptIfOfThisHost(loop, address, std::move(made));
   return stream;
 }
 

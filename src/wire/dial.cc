@@ -1,5 +1,7 @@
 #include "wire/dial.h"
 
+#include <fmt/format.h>
+
 #include "base/ids.h"
 #include "io/tls/tls_stream.h"
 #include "wire/fields.h"
@@ -9,10 +11,13 @@ namespace rangewell::wire {
 namespace {
 
 // Has nothing to prove, so it writes at once, and looks at the server's handshake when the answer comes.
+//
+// A pool that admits only its own user listens only on loopback, where any user can take a port that is free.
+// So with `only_user`, nothing is written to a loopback address until the kernel has said whose server it is.
 class AnonymousStream final : public HandshakeStream {
  public:
-  AnonymousStream(io::Loop& loop, std::unique_ptr<io::Stream> inner)
-      : HandshakeStream(loop, std::move(inner)) {
+  AnonymousStream(io::Loop& loop, std::unique_ptr<io::Stream> inner, std::optional<uid_t> only_user)
+      : HandshakeStream(loop, std::move(inner)), only_user_(only_user) {
     WriteHandshake({});
   }
 
@@ -26,8 +31,35 @@ class AnonymousStream final : public HandshakeStream {
   }
 
  private:
-  Need Shake() override { return Need::kNothing; }
+  static constexpr uid_t kRoot = 0;  // Who can read our memory anyway, and runs containers' port forwarders.
+  static constexpr Duration kLongestPause = 10ms;
 
+  Need Shake() override {
+    if (!only_user_ || inner().dialed_loopback() == false) return Need::kNothing;
+    const std::optional<uid_t> user = inner().dialed_loopback() ? peer_user() : std::nullopt;
+    if (!user) return AskAgainSoon();
+    if (*user == *only_user_ || *user == kRoot) return Need::kNothing;
+    // Not kDenied, which would keep the caller from trying the pool's other servers.
+    return Fail({Code::kUnavailable,
+                 fmt::format("the server is run by another user, uid {}, who may have taken its port: if you "
+                             "trust that user, and the pool has --insecure, set RANGEWELL_INSECURE=1",
+                             *user)});
+  }
+
+  // No event says that a server has accepted a connection.
+  Need AskAgainSoon() {
+    if (Hear(1)) return Fail({Code::kUnavailable, "the peer is not a Rangewell process"});
+    if (!retry_) retry_ = loop().NewTimer();
+    if (!failed() && !retry_->pending()) {
+      retry_->Set(loop().Now() + pause_, [this] { Open(); });
+      pause_ = std::min(2 * pause_, kLongestPause);
+    }
+    return Need::kTime;
+  }
+
+  const std::optional<uid_t> only_user_;
+  std::unique_ptr<io::Timer> retry_;
+  Duration pause_ = 50us;
   bool handshake_done_ = false;
 };
 
@@ -122,7 +154,8 @@ std::unique_ptr<io::Stream> StartHandshake(io::Loop& loop, const access::Credent
   auto keys = access::KeysOf(credentials);
   if (keys->token)
     return std::make_unique<ProvingStream>(loop, std::move(keys), address, std::move(socket), local);
-  return std::make_unique<AnonymousStream>(loop, WithTls(loop, *keys, address, std::move(socket)));
+  return std::make_unique<AnonymousStream>(loop, WithTls(loop, *keys, address, std::move(socket)),
+                                           keys->tls ? std::nullopt : keys->only_user);
 }
 
 }  // namespace

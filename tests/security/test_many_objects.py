@@ -78,7 +78,7 @@ def test_objects_whose_keys_outweigh_the_ledgers_quota_are_all_kept_even_after_a
 
 def test_the_pool_serves_again_after_etcd_has_run_out_of_space(start_pool, monkeypatch):
     monkeypatch.setitem(NATIVE_ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(16 << 20))
-    cluster = start_pool(ledger="etcd", metas=1)
+    cluster = start_pool(ledger="etcd", insecure=True, metas=1)
     with cluster.connect() as client:
         client.put("old", b"x", timeout=PATIENCE)
     cluster.kill("meta:0")

@@ -63,6 +63,7 @@ Status Dismantle(const fs::path& folder, const Cluster& cluster) {
   if (!servers.ok()) return servers;
   if (!etcd.ok()) return etcd;
   fs::remove_all(LedgerFolder(folder));
+  fs::remove_all(LedgerTlsFolder(folder));
   fs::remove(ClusterFile(folder));
   return {};
 }
@@ -85,8 +86,10 @@ class LocalPool {
     cluster_ = plan->cluster;
 
     if (Status status = Launch("etcd:"); !status.ok()) return status;
-    const InitOptions init{
-        .ledger = plan->ledger, .just_created = true, .timeout = Seconds(kStartLimit), .tls = keys_.tls};
+    const InitOptions init{.ledger = plan->ledger,
+                           .just_created = true,
+                           .timeout = Seconds(kStartLimit),
+                           .tls = plan->ledger_tls};
     if (Status status = FoundPool(init, [this] { return CheckStartup(); }); !status.ok()) return status;
     if (Status status = Launch("meta:"); !status.ok()) return status;
     if (Status status = Launch("node:"); !status.ok()) return status;
@@ -227,8 +230,6 @@ Status Up(const UpOptions& options) {
   if (options.secure)
     fmt::print("  Clients need a token: export RANGEWELL_TOKEN_FILE={}\n", pool.keys().token);
   if (options.tls) fmt::print("  Clients need TLS: export RANGEWELL_TLS_CA={}\n", pool.keys().tls.authority);
-  if (options.ledger == "etcd" && !options.tls && !options.insecure)
-    fmt::print("  Without --tls, every user of this host can read and change what etcd holds\n");
   std::fflush(stdout);
   if (!options.detach) return pool.Watch();
   pool.Detach();

@@ -20,9 +20,8 @@ Result<Reach> ReachOf(const std::string& address) {
   }
   Reach reach = Reach::kLoopback;
   for (const io::Endpoint& endpoint : *found) {
-    const std::string ip = endpoint.host();
-    if (ip.starts_with("127.") || ip == "::1") continue;
-    reach = std::max(reach, ip == "0.0.0.0" || ip == "::" ? Reach::kAllInterfaces : Reach::kOneInterface);
+    if (endpoint.IsLoopback()) continue;
+    reach = std::max(reach, endpoint.IsWildcard() ? Reach::kAllInterfaces : Reach::kOneInterface);
   }
   return reach;
 }

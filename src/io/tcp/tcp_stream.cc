@@ -66,6 +66,7 @@ TcpStream::TcpStream(EpollLoop& loop, const std::string& address) : socket_(loop
 // The outcome is not waited for. Until there is one the kernel says "not now" to reads and writes, and if it
 // is a failure, the next of them reports it.
 void TcpStream::ConnectTo(const Endpoint& endpoint) {
+  dialed_loopback_ = endpoint.LeadsToLoopback();
   Descriptor made = NewSocket(endpoint.family());
   if (!BeginConnecting(made, endpoint) || !socket_.Adopt(std::move(made))) FailWithErrno();
 }
@@ -74,6 +75,8 @@ void TcpStream::ConnectToAny(EpollLoop& loop, const std::vector<Endpoint>& endpo
   race_ = std::make_unique<ConnectionRace>(loop, endpoints, [this](Descriptor connected, int error) {
     race_.reset();
     if (!connected) return FailWithErrno(error);
+    const auto peer = Endpoint::PeerOf(connected.number());
+    dialed_loopback_ = !peer || peer->IsLoopback();
     if (!socket_.Adopt(std::move(connected))) FailWithErrno();
   });
 }
@@ -174,7 +177,7 @@ std::optional<uid_t> TcpStream::peer_user() const {
   if (!local || !peer) return std::nullopt;
   const std::optional<uid_t> user = OwnerBySockDiag(*peer, *local);
   static std::atomic<bool> has_sock_diag = false;
-  if (user) has_sock_diag = true;
+  if (!has_sock_diag && (user || OwnerBySockDiag(*local, *peer))) has_sock_diag = true;
   return has_sock_diag ? user : OwnerByProc(*peer, *local);
 }
 

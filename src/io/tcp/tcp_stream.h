@@ -28,6 +28,7 @@ class TcpStream final : public Stream {
   std::string local_host() const override;
   std::string peer_host() const override;
   std::optional<uid_t> peer_user() const override;
+  std::optional<bool> dialed_loopback() const override { return dialed_loopback_; }
   Duration since_arrival() const override;
   std::string error() const override { return error_; }
   bool nobody_listens() const override { return nobody_listens_; }
@@ -43,6 +44,7 @@ class TcpStream final : public Stream {
 
   Poller::Socket socket_;  // Has no descriptor while a name is being resolved, or during the race.
   std::unique_ptr<ConnectionRace> race_;
+  std::optional<bool> dialed_loopback_;
   bool nobody_listens_ = false;
   std::string error_;                                             // Set once the stream has closed.
   std::optional<std::chrono::system_clock::time_point> arrival_;  // The kernel stamps packets by this clock.

@@ -112,7 +112,7 @@ def test_meta_servers_join_and_leave(start_pool, ledger):
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reservation.bind(("127.0.0.1", 0))
         address = f"127.0.0.1:{reservation.getsockname()[1]}"
-        argv = [first["argv"][0], "meta", "--listen", address, "--ledger", ledger_address(cluster)]
+        argv = [first["argv"][0], "meta", "--listen", address, *cluster.ledger_flags()]
         cluster.processes["meta:1"] = {"listen": address, "argv": argv}
         cluster.restart("meta:1")
         eventually(lambda: shards_owned(cluster, "meta:1"))
@@ -170,11 +170,6 @@ def test_without_a_quorum_calls_fail_and_then_all_resumes(start_pool, polls):
         assert eventually(lambda: pool.put("newer", b"x"), despite=TRANSIENT)
     del objects["k1"]  # A remove that failed may still have taken effect.
     assert_readable_again(cluster, objects)
-
-
-def ledger_address(cluster: LocalPool) -> str:
-    argv = cluster.processes["meta:0"]["argv"]
-    return argv[argv.index("--ledger") + 1]
 
 
 def test_a_move_to_a_stale_copy_of_the_ledger_costs_nothing_and_can_be_made_again(start_pool):
@@ -252,7 +247,7 @@ def test_a_restored_ledger_brings_back_no_old_data(start_pool, tmp_path, declare
     shutil.rmtree(folder)
     shutil.copytree(tmp_path / "backup", folder)
     if declared:
-        assert run_program("init", "--replace", "--ledger", ledger_address(cluster)).returncode == 0
+        assert run_program("init", "--replace", *cluster.ledger_flags("--tls")).returncode == 0
     cluster.restart(*metas)
     with cluster.connect() as pool:
         if not declared:  # It is then a ledger that has lost writes, and the nodes know better.

@@ -9,7 +9,7 @@ from local_pool import DIRECT, NATIVE_ENVIRONMENT, TRANSIENT, eventually
 
 
 def test_several_meta_servers_clear_the_alarm_and_lose_nothing(start_pool):
-    cluster = start_pool(ledger="etcd", metas=3)
+    cluster = start_pool(ledger="etcd", insecure=True, metas=3)
     objects = fill(cluster)
     metas, members = cluster.names("meta"), cluster.names("etcd")
     cluster.kill(*metas)  # Or they would compact the history in time.
@@ -27,7 +27,7 @@ def test_several_meta_servers_clear_the_alarm_and_lose_nothing(start_pool):
 
 def test_writes_resume_though_a_stalled_snapshot_keeps_one_member_full(start_pool, monkeypatch):
     monkeypatch.setitem(NATIVE_ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(QUOTA))
-    cluster = start_pool(ledger="etcd", metas=1)
+    cluster = start_pool(ledger="etcd", insecure=True, metas=1)
     objects = fill(cluster, count=2)
     cluster.kill("meta:0")  # So that the alarm stands until it is seen.
     with filled_by_snapshots(cluster, "etcd:1"):
@@ -39,7 +39,7 @@ def test_writes_resume_though_a_stalled_snapshot_keeps_one_member_full(start_poo
 
 def test_writes_resume_though_snapshots_of_all_members_have_stalled(start_pool, monkeypatch):
     monkeypatch.setitem(NATIVE_ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(QUOTA))
-    cluster = start_pool(ledger="etcd", metas=1)
+    cluster = start_pool(ledger="etcd", insecure=True, metas=1)
     objects, members = fill(cluster, count=2), cluster.names("etcd")
 
     def snapshot_has_ended(member: str) -> bool:

@@ -111,7 +111,7 @@ def test_files_that_were_put_back_while_etcd_ran_are_not_trusted(start_pool, tmp
 
 
 def test_a_disk_that_is_replaced_while_the_guard_waits_is_judged_afresh(start_pool):
-    cluster = start_pool(ledger="etcd", metas=1)
+    cluster = start_pool(ledger="etcd", insecure=True, metas=1)
     eventually((disk(cluster, "etcd:1") / "member" / "wal").exists)
     cluster.kill("etcd:0", "etcd:1")
     reboot(cluster, "etcd:1")

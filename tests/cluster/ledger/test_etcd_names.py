@@ -28,7 +28,7 @@ int getaddrinfo(const char* name, const char* port, const struct addrinfo* hints
 @pytest.mark.skipif("san" in BUILD.name, reason="a sanitizer must see the calls that this replaces")
 @pytest.mark.parametrize("first_member", ["etcd.test", "hangs.test"])
 def test_a_name_server_that_hangs_keeps_no_meta_server_from_etcd(start_pool, tmp_path, first_member):
-    cluster = start_pool(ledger="etcd", metas=1)
+    cluster = start_pool(ledger="etcd", insecure=True, metas=1)
     library, stalled = tmp_path / "names.so", tmp_path / "stalled"
     subprocess.run(
         ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=NAME_SERVER, text=True, check=True

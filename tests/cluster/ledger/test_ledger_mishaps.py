@@ -38,7 +38,7 @@ def set_option(cluster: LocalPool, name: str, flag: str, value: str) -> None:
 
 
 def init(cluster: LocalPool, *flags: str) -> None:
-    result = run_program("init", "--ledger", option(cluster, "meta:0", "--ledger"), *flags)
+    result = run_program("init", *cluster.ledger_flags("--tls"), *flags)
     assert result.returncode == 0, result.stderr
 
 
