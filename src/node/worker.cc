@@ -27,7 +27,7 @@ void Worker::Serve(std::unique_ptr<io::Stream> stream) {
 
 void Worker::ServeLocally(std::unique_ptr<io::Stream> socket) {
   if (sessions_.size() >= wire::ConnectionBudgets::kMaxConnections) return;
-  const Session::Local local{socket.get()};
+  io::Stream* const local = socket.get();
   wire::Acceptor::Entrant entrant = acceptor_.Admit(std::move(socket));
   entrant.stream =
       std::make_unique<SharingStream>(loop_, std::move(entrant.stream), *entrant.principal, sharing_);

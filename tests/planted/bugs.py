@@ -197,11 +197,11 @@ BUGS = [
     ),
     Bug(
         "a read whose later requests are refused once its node has evicted something else",
-        "src/node/serve/session.cc",
-        "if (!replica && !relay) return RefuseRead(wire::MISS);",
-        """if (!replica && !relay) return RefuseRead(wire::MISS);
-        if (recent_reads.Contains(read.read_id()) && !read.copy() && worker_.store().stats().evictions > 0)
-          return RefuseRead(wire::MISS);""",
+        "src/node/serve/answer_handler.cc",
+        "if (!replica && !relay) return {wire::MISS};",
+        """if (!replica && !relay) return {wire::MISS};
+        if (recent_reads.Contains(read.read_id()) && !read.copy() && store.stats().evictions > 0)
+          return {wire::MISS};""",
     ),
     Bug(
         "a put that says 'exists' although its own attempt may have been stored",
@@ -390,7 +390,7 @@ BUGS = [
     ),
     Bug(
         "shared memory: pages are let go without waiting for the reader's acknowledgement",
-        "src/node/serve/session.cc",
+        "src/node/serve/read_handler.cc",
         "if (header.lent() || (transfer_",
         "if ((transfer_",
     ),
@@ -402,8 +402,8 @@ BUGS = [
     ),
     Bug(
         "shared memory: a view ends at the deadline for opening it",
-        "src/node/serve/session.cc",
-        "if (view_) deadline_->Cancel();",
+        "src/node/serve/view_handler.cc",
+        "session().CancelDeadline();",
         "",
     ),
     Bug(

@@ -1,95 +1,88 @@
-// One connection from a client or another node. It carries one request at a time.
+// One connection from a client or another node. It carries one request at a time. It answers short requests
+// itself, and passes reads, views and writes to a handler each.
 #pragma once
 
 #include <memory>
 #include <optional>
 
 #include "base/lifetime.h"
-#include "node/serve/incoming_write.h"
-#include "node/serve/read_answer.h"
+#include "node/serve/read_handler.h"
+#include "node/serve/view_handler.h"
+#include "node/serve/write_handler.h"
 #include "node/worker.h"
 
 namespace rangewell::node {
 
 class Session {
  public:
-  // What a connection that shares memory has besides.
-  struct Local {
-    io::Stream* socket;  // The bottom of the entrant's stream.
-  };
+  // What a tenant's socket takes beyond what it can send.
+  static constexpr size_t kMaxUnsent = 64 * kKiB;
 
-  Session(Worker& worker, uint64_t id, wire::Acceptor::Entrant entrant, std::optional<Local> local = {});
-  ~Session();
+  // A connection that shares memory has a `local_socket`: the bottom of the entrant's stream.
+  Session(Worker& worker, uint64_t id, wire::Acceptor::Entrant entrant, io::Stream* local_socket = nullptr);
 
   uint64_t id() const { return id_; }
   void CloseIfPreempted();
 
- private:
-  // A callback that takes that step when the token's turn comes.
-  io::Callback InTurn(void (Session::*step)());
+  // The rest is for handlers.
+  Worker& worker() const { return worker_; }
+  io::Loop& loop() const { return worker_.loop(); }
+  io::Stream& stream() const { return *stream_; }
+  io::Stream* local_socket() const { return local_socket_; }
+  const wire::Principal& peer() const { return peer_; }
+  wire::FrameReader& reader() { return reader_; }
+  wire::FrameWriter& writer() { return writer_; }
+  bool remote();  // Whether its bytes use this host's link.
 
-  // Each of these ends by waiting for the stream, or by closing the session.
-  void AwaitMessage();
-  void ReceiveMessage();
-  void Handle(wire::Message& message);
-  void RefuseRequest(const wire::Request& request);
-  void StartRead(const wire::Read& read);
-  std::unique_ptr<SpanSource> SupplyFrom(std::shared_ptr<Relay> relay, const wire::Read& read,
-                                         std::span<const Extent> extents, wire::ReadHeader& header);
-  std::optional<wire::Answer> OpenView(uint64_t viewer, const StoredObject* replica);
-  void AwaitEndOfView();
-  void RefuseRead(wire::Answer answer);
-  void SendAnswer();
-  void Received(const wire::Ack& ack);
-  void StartWrite(const wire::Write& write);
-  void ReceiveWrite();
-  size_t BytesToNextStep() const;
-  void Seal(wire::Seal& seal);
-  void Refuse(wire::Answer answer, std::string reason);
-  void DiscardInput();
-  void Reply(const wire::Message& message);
-  void FinishReply();
-  void Close();
-
-  bool Charge(size_t bytes);
-  void AddAck(uint64_t bytes);
-  void SendWhileReading();
+  // Puts the handler in charge, or with null takes it out without calling OnEnd.
+  void Begin(RequestHandler* handler) { handler_ = handler; }
+  // A callback that takes that step when the token's turn comes, unless CancelSteps comes first.
+  template <typename Step>
+  io::Callback InTurn(Step step) {
+    return lifetime_.Guard([this, step] { worker_.turns().Run(peer_.tenant, lifetime_.Guard(step)); });
+  }
+  void CancelSteps() { lifetime_.Renew(); }
+  // This is what stops a stalled peer from holding a pin.
   void CloseAt(Time deadline);
-  void CountWait();  // Once for each read.
-  void EndAnswer();
+  void CancelDeadline() { deadline_->Cancel(); }
+  // For memory that a request keeps outside the arena until the session is idle. False if the token has too
+  // much.
+  bool Charge(size_t bytes);
+  // Sends what is in the writer, while the peer goes on sending.
+  void SendWhileReading();
+
+  // Each of these ends a step.
+  void AwaitMessage();
+  void Reply(const wire::Message& message);  // And then becomes idle.
   void BecomeIdle();
-  bool remote();
+  // Replies to a peer that may still be sending, and ignores all that follows.
+  void Refuse(wire::Answer answer, std::string reason);
+  void Close();
+  void Reset();  // Closes, and discards what has not been delivered.
+
+ private:
+  void ReceiveMessage();
+  void Dispatch(wire::Message& message);
+  wire::Message AnswerShortRequest(const wire::Message& message);
+  void DiscardInput();
+  void FinishReply();
 
   Worker& worker_;
-  io::Loop& loop_;
   const uint64_t id_;
-  // It outlives `stream_`, since a reader trusts what it copies from lent pages for as long as that is open.
-  std::unique_ptr<ReadAnswer> answer_;
+  // These two outlive `stream_`, since a reader trusts lent pages for as long as that is open.
+  ReadHandler reads_{*this};
+  ViewHandler views_{*this};
   std::unique_ptr<io::Stream> stream_;
   const wire::Principal& peer_;
-  const std::optional<Local> local_;
+  io::Stream* const local_socket_;
   wire::FrameReader reader_;
   wire::FrameWriter writer_;
-  Budget::Reservation charge_;  // For what the answer under way keeps outside the arena, if that is much.
+  Budget::Reservation charge_;
   std::unique_ptr<io::Timer> deadline_;
-
   std::optional<bool> remote_;
-
-  const StoredObject* sending_ = nullptr;  // The replica that `answer_` pins.
-  uint32_t preemptions_before_ = 0;        // Of `sending_`.
   bool limited_unsent_ = false;
-  std::shared_ptr<void> view_;  // Set if `answer_` is for a view, and so must last until the client says.
-  std::optional<EgressTracker::Transfer> transfer_;
-  std::unique_ptr<IncomingWrite> write_;
-  std::unique_ptr<io::Timer> wait_for_room_;
-  Time began_;               // Of the read or write.
-  uint64_t write_step_ = 1;  // As in wire::Write.
-  Duration ack_interval_{};
-  Time last_ack_;
-  bool timed_write_ = false;
-  // The latest write, which is withdrawn if the writer goes away before it is published.
-  Version written_version_;
-  std::weak_ptr<StoredObject> written_;
+  WriteHandler writes_{*this, worker_};
+  RequestHandler* handler_ = nullptr;  // Null between requests, and during short ones.
   Lifetime lifetime_;
 };
 

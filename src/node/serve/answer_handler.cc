@@ -1,0 +1,96 @@
+#include "node/serve/answer_handler.h"
+
+#include "node/serve/session.h"
+#include "node/serve/short_requests.h"
+#include "wire/fields.h"
+
+namespace rangewell::node {
+namespace {
+
+// What an answer keeps in the socket and in TLS, more or less, if its reader stalls.
+constexpr size_t kStalledAnswerBytes = 2 * Session::kMaxUnsent;
+
+}  // namespace
+
+AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
+  Store& store = session_.worker().store();
+  const access::Grant& grant = session_.peer().grant;
+  const Time now = session_.loop().Now();
+  const Duration time_left = wire::FromMicros(read.time_left_us());
+  session_.CloseAt(now + time_left);
+  // The reader has already given up on a request that waited this long for a processor.
+  if (session_.stream().since_arrival() >= time_left) return {wire::BUSY};
+  const Version version = wire::VersionOf(read.version());
+  // A node that makes a copy needs a lease of its own to serve that.
+  const wire::Answer lease =
+      read.copy() || read.accept_expired() ? wire::OK : CheckLease(store, version, now);
+  if (lease != wire::OK) return {IsOfAnotherNamespace(store, version, grant) ? wire::MISS : lease};
+  // A read counts once, however many requests it makes. A repair is no use of the object, since it copies
+  // that whether or not anybody wants it.
+  RecentReads& recent_reads = session_.worker().egress().reads();
+  const bool for_repair = read.copy() && read.relay_depth() == 0;
+  session_.stream().MarkAsBackground(for_repair);
+  Pin replica = for_repair ? store.Peek(version) : store.Use(version, !recent_reads.Contains(read.read_id()));
+  auto relay = replica ? nullptr : store.relays().Peek(version);
+  if (relay && read.relay_depth() != 0 && read.relay_depth() <= relay->options().depth) relay.reset();
+  if (!replica && !relay) return {wire::MISS};
+  if (!grant.AllowsReadingIn(replica ? replica->name_space() : NamespaceOf(relay->options().key)))
+    return {wire::MISS};
+  auto extents = wire::DecodeExtents(read, replica ? replica->size() : relay->parts().object_size());
+  if (!extents) return {wire::INVALID};
+  const bool may_stall = BytesIn(*extents) > Session::kMaxUnsent && session_.local_socket() == nullptr;
+  if (!session_.Charge(extents->capacity() * sizeof(Extent) + (may_stall ? kStalledAnswerBytes : 0)))
+    return {wire::BUSY};
+  return {wire::OK, std::move(replica), std::move(relay), std::move(*extents)};
+}
+
+void AnswerHandler::Answer(wire::ReadHeader header, std::unique_ptr<SpanSource> source,
+                           std::vector<Extent> extents) {
+  Traffic& traffic = session_.worker().traffic();
+  ++traffic.reads;
+  traffic.bytes_read += BytesIn(extents);
+  began_ = session_.loop().Now();
+  answer_ = std::make_unique<ReadAnswer>(header, std::move(source), std::move(extents));
+  session_.Begin(this);
+  Send();
+}
+
+void AnswerHandler::Refuse(wire::Answer answer) {
+  ++session_.worker().traffic().refusals[answer];
+  answer_ = std::make_unique<ReadAnswer>(wire::ReadHeader{.answer = static_cast<uint8_t>(answer)});
+  session_.Begin(this);
+  Send();
+}
+
+void AnswerHandler::Send() {
+  if (!refusing()) OnSending();
+  switch (answer_->Send(session_.stream())) {
+    case wire::Progress::kWait:
+      return answer_->WhenSendable(session_.loop(), session_.stream(), session_.InTurn([this] { Send(); }));
+    case wire::Progress::kFailed:
+      return session_.Close();
+    case wire::Progress::kDone:
+      if (!refusing()) OnSent();
+      return answer_->header().wants_ack() ? session_.AwaitMessage() : session_.BecomeIdle();
+  }
+}
+
+void AnswerHandler::OnMessage(wire::Message& message) {
+  message.has_ack() ? OnAcknowledged(message.ack()) : session_.Close();
+}
+
+void AnswerHandler::OnForbiddenMessage(const wire::Request& /*request*/) { session_.Close(); }
+
+void AnswerHandler::OnConnectionEnded() { session_.Close(); }
+
+void AnswerHandler::CountWait() {
+  if (began_ != kNever)
+    session_.worker().traffic().read_waits.Add(session_.loop().Now() - std::exchange(began_, kNever));
+}
+
+void AnswerHandler::OnEnd(bool closing) {
+  CountWait();  // Answers that are given up count too, or the slowest reads would be missing from the waits.
+  if (!closing) answer_.reset();  // Otherwise its pages stay pinned until the connection has closed.
+}
+
+}  // namespace rangewell::node

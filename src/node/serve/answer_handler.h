@@ -1,0 +1,56 @@
+// What reads and views share: finding the bytes that a wire::Read names, and sending them or a refusal.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "node/serve/read_answer.h"
+#include "node/serve/request_handler.h"
+
+namespace rangewell::node {
+
+class Session;
+
+class AnswerHandler : public RequestHandler {
+ public:
+  explicit AnswerHandler(Session& session) : session_(session) {}
+
+  void Refuse(wire::Answer answer);
+
+  void OnMessage(wire::Message& message) final;
+  void OnForbiddenMessage(const wire::Request& request) final;
+  void OnConnectionEnded() override;
+  void OnEnd(bool closing) override;
+
+ protected:
+  struct Found {
+    wire::Answer answer = wire::OK;  // Otherwise the rest is empty.
+    Pin replica;
+    std::shared_ptr<Relay> relay;  // If there is no replica.
+    std::vector<Extent> extents;
+  };
+
+  // Also sets the deadline, and charges the token for the answer.
+  Found Find(const wire::Read& read);
+  void Answer(wire::ReadHeader header, std::unique_ptr<SpanSource> source, std::vector<Extent> extents);
+  void CountWait();  // It counts once for each answer.
+
+  // For an answer that is not a refusal: before each turn at sending, after the last, and when the reader has
+  // acknowledged it. That last one ends a step.
+  virtual void OnSending() {}
+  virtual void OnSent() = 0;
+  virtual void OnAcknowledged(const wire::Ack& ack) = 0;
+
+  Session& session() const { return session_; }
+  const ReadAnswer& answer() const { return *answer_; }
+  bool refusing() const { return answer_->header().answer != wire::OK; }
+
+ private:
+  void Send();
+
+  Session& session_;
+  std::unique_ptr<ReadAnswer> answer_;
+  Time began_ = kNever;
+};
+
+}  // namespace rangewell::node
