@@ -164,3 +164,17 @@ No run gave a wrong answer, and no read was late in `kestrel`.
 
 Other fixes cost availability, and their entries say how: [etcd's guard](bugs/old-disk-votes.md), [the Kubernetes hook](bugs/rollout-outran-the-drain.md), and
 [engines that download their model as they start](bugs/hub-cache-was-trusted.md). The protocol's version is 7.
+
+## Beside Redis and Mooncake
+
+The release, `a42bcae`, took turns with `d553a18` and the other systems, three times each, on 32 quiet AMD cores over loopback. The runs took 3 to 20 s, and `full` warned that the benchmark lagged.
+No run gave a wrong byte. Only these ranges were kept.
+
+| | `a42bcae` | `d553a18` | Floor | Redis | Mooncake over TCP |
+| --- | --- | --- | --- | --- | --- |
+| `full`, reads/s | 247-291 | 457-538 | 414-469 | 160-172 | 193-222 |
+| `full`, CPU seconds per GB | **1.22-1.38** | 0.68-0.80 | 0.71-0.80 | 1.46-1.51 | 1.35-1.53 |
+| `storm`, reads/s | 13,700-16,900 | 21,100-21,400 | 24,400-28,800 | 11,000-11,700 | 2,400-2,600 |
+| `storm`, CPU seconds per GB | 1.45-1.77 | 1.16-1.18 | 0.85-1.01 | 2.00-2.20 | 7.7-8.5 |
+
+So the fixes took away most of the lead on large reads, which had cost half as much as in either peer.
