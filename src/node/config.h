@@ -6,6 +6,7 @@
 
 #include "access/credentials.h"
 #include "node/replica_event.h"
+#include "storage/eviction/policy.h"
 
 namespace rangewell::node {
 
@@ -31,6 +32,7 @@ struct Config {
   access::CredentialsPtr credentials = nullptr;
   ReplicaObserver observer = {};
   SealObserver on_sealed = {};
+  storage::MakePolicy eviction_policy = {};  // Empty means storage::RecencyPolicy.
 };
 
 }  // namespace rangewell::node

@@ -36,7 +36,8 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& con
               .on_offer =
                   [this, &first_loop](const std::string& keeper) {
                     first_loop.Post([this, keeper] { owner_links_->shedder().Ask(keeper); });
-                  }}),
+                  }},
+             config.eviction_policy),
       egress_(first_loop) {}
 
 Node::~Node() = default;

@@ -5,17 +5,11 @@
 #include <string>
 #include <string_view>
 
-#include "rangewell/types.h"
+#include "storage/index/arrival.h"
 
 namespace rangewell::node {
 
-// A replica on its way into a node. Relays are not among them, since they take only free memory.
-struct Arrival {
-  enum Cause { kPut, kRepair };  // The copy that a drain makes is a repair too.
-
-  Version version;
-  Cause cause = kPut;
-};
+using storage::Arrival;
 
 struct ReplicaEvent {
   enum Kind {

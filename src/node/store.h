@@ -1,37 +1,34 @@
-// What a node holds: its replicas, in each stage of their lives.
+// What a node holds: its replicas, in each stage of their lives. It puts the parts of src/storage together
+// under one lock, and decides what may be given up for what.
 #pragma once
 
-#include <boost/intrusive/list.hpp>
-#include <deque>
+#include <absl/functional/function_ref.h>
+
 #include <functional>
-#include <map>
 #include <mutex>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "base/histogram.h"
-#include "base/ids.h"
 #include "base/limits.h"
-#include "base/replica_set.h"
-#include "base/stamp.h"
 #include "node/control/leases.h"
 #include "node/relay/relay_cache.h"
 #include "node/replica_event.h"
 #include "node/serve/heavy_hitters.h"
 #include "node/storage_names.h"
-#include "storage/eviction/allowance_shares.h"
-#include "storage/eviction/eviction_order.h"
-#include "storage/eviction/preemption.h"
+#include "storage/eviction/policy.h"
+#include "storage/eviction/spares.h"
+#include "storage/index/failure_log.h"
+#include "storage/index/index.h"
+#include "storage/memory/allowance.h"
+#include "storage/memory/memory_tier.h"
 
 namespace rangewell::node {
 
-enum class Stage {
-  kFilling,   // By a writer or a repair.
-  kSealed,    // Complete and checked. It cannot be read or evicted yet.
-  kPrepared,  // The same, but only its owner may drop it.
-  kPublished,
-};
+using storage::Holding;
+using storage::Replica;
+using storage::Stage;
 
 // A replica that went without its owner's asking.
 struct Loss {
@@ -46,18 +43,6 @@ struct Usage {
   std::string key;
   Version version;
   uint32_t reads = 0;
-};
-
-struct Holding {
-  std::string key;
-  uint64_t key_hash = 0;
-  Version version;
-  Stage stage = Stage::kFilling;
-  std::string digest = {};      // Of its manifest, once sealed.
-  ReplicaSet replica_set = {};  // Once prepared. The node only keeps it, for the next owner.
-  uint64_t size = 0;            // Once sealed.
-  Origin origin = {};           // It too is only kept.
-  Time last_used = kNever;      // Only as List gives it, and if published.
 };
 
 // The bytes that a repair could have. It takes nothing that would make a put evict sooner for the relays'
@@ -88,17 +73,10 @@ struct StoreStats {
   bool draining = false;
 };
 
-using storage::AllowanceShares;
-using storage::EvictionOrder;
-using storage::Hold;
-
-// Gives the heap's free memory back to the kernel, and says how much private memory the process still has.
-size_t TrimHeap();
-
 // Safe to use from any thread.
 class Store {
  public:
-  static constexpr size_t kFailuresRemembered = 1024;  // Of those that were damaged, and of the rest.
+  static constexpr size_t kFailuresRemembered = storage::FailureLog::kRemembered;
 
   // These are called on any thread.
   struct Hooks {
@@ -110,14 +88,11 @@ class Store {
     std::function<void()> on_turnover = [] {};  // So much has been written that it is time to exchange uses.
     std::function<Time()> now = [] { return Time(); };
     std::function<void(const std::string& keeper)> on_offer = {};  // TakeOffers has something new.
-    std::function<size_t()> trim_heap = TrimHeap;
+    std::function<size_t()> trim_heap = storage::TrimHeap;
   };
-  Store(std::shared_ptr<Arena> arena, Hooks hooks);
-
-  // Keys, manifests and tables live outside the arena. They have an allowance of their own, past which
-  // objects are evicted even if pages are free. See AllowanceShares for whose. Small objects can add empty
-  // slabs to it.
-  static size_t MaxOverhead(uint64_t capacity) { return capacity / 32 + 32 * kMiB; }
+  // Without a policy, it has a storage::RecencyPolicy.
+  Store(std::shared_ptr<Arena> arena, Hooks hooks, const storage::MakePolicy& policy = {});
+  ~Store();
 
   RelayCache& relays() { return relays_; }
   Leases& leases() { return leases_; }
@@ -138,7 +113,7 @@ class Store {
   bool Grow(const Version& version, StoredObject& object, uint64_t bytes,
             Arrival::Cause cause = Arrival::kPut, Awaited* awaited = nullptr);
   // How much a write may take before it has sent anything like it. All such advances together stay small.
-  uint64_t advance() const { return capacity() / 256 / (1 + unpublished_count_); }
+  uint64_t advance() const { return capacity() / 256 / (1 + allowance_.unpublished()); }
 
   // Each is false, and does nothing, if the version has been taken off the list.
   // Or if the manifest would take its namespace over its share of the memory outside the arena.
@@ -164,7 +139,7 @@ class Store {
 
   // A spare is a replica that may be shed before all others, because another node keeps its own. False if the
   // version is not published here.
-  bool MakeSpare(const Version& version, const std::string& keeper, uint32_t shard);
+  bool MakeSpare(const Version& version, const std::string& keeper);
   bool Keep(const Version& version);
   bool IsSpare(const Version& version) const;
   void KeepSpares(const std::set<uint32_t>& shards);
@@ -207,154 +182,85 @@ class Store {
   std::optional<std::string> KeyOf(const Version& version) const;
 
   std::vector<Loss> TakeLosses();
-  // In the order of their versions.
-  std::vector<Holding> List() const;
-  // Looks at `most` replicas, starting at `from`, and copies those whose key's hash is `wanted`.
-  struct Stretch {
-    std::vector<Holding> holdings;
-    std::optional<Version> next;
-  };
-  Stretch ListFrom(const Version& from, size_t most, const std::function<bool(uint64_t)>& wanted) const;
-  // The complete replicas that have lately gone in any other way than to make room. An owner takes any other
-  // replica that this node should have, and lacks, for evicted.
-  std::deque<Holding> RecentFailures() const;
+
+  // It must be told before it can list a shard, and is best told while it is empty.
+  void SetShardCount(size_t count);
+  size_t shard_count() const;
+  // Shows up to `budget` of a shard's replicas from `from` on, takes that many off `budget`, and says where
+  // to go on if any are left. The version {} comes first. `visit` runs under the lock that reads need.
+  std::optional<Version> VisitShard(uint32_t shard, const Version& from, size_t& budget,
+                                    absl::FunctionRef<void(const Replica&)> visit) const;
+  // Neither is a snapshot, since others get the lock in between.
+  std::vector<Holding> ListShard(uint32_t shard) const;
+  std::vector<Holding> List() const;  // In the order of their versions.
+  std::optional<Holding> Find(const Version& version) const;
+  std::vector<Holding> RecentFailures() const;  // As storage::FailureLog has them.
+
   StoreStats stats() const;
   uint64_t capacity() const { return arena_->page_count() * arena_->page_size(); }
 
  private:
-  struct Keeper;
-  using Hook = boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
-  struct Replica {
-    Holding holding;
-    Pin object;
-    Arrival::Cause cause = Arrival::kPut;
-    size_t overhead = 0;
-    size_t pages = 0;                 // Those that it has so far.
-    EvictionOrder::Entry place = {};  // If published.
-    uint32_t unreported_reads = 0;
-    // The rest are for a spare.
-    bool leaving = false;  // It is on offer to a keeper that is not silent, so its memory counts as room.
-    Keeper* keeper = nullptr;
-    std::optional<Arrival> offered_for = {};  // Unless it has been read since.
-    Hook in_shard = {};
-    Hook with_keeper = {};
-  };
-  template <Hook Replica::*hook>
-  using ListBy = boost::intrusive::list<Replica, boost::intrusive::member_hook<Replica, Hook, hook>,
-                                        boost::intrusive::constant_time_size<false>>;
-  // A spare is either among `order_`'s spares or in one of these lists.
-  struct Keeper {
-    explicit Keeper(std::string at) : address(std::move(at)) {}
+  using InTheWay = storage::MemoryTier::InTheWay;
+  enum class Lacking { kPages, kAllowance };
+  enum class Step { kNone, kDone, kUnfinished };    // The last is as in EvictionPolicy::Choice.
+  static constexpr size_t kReplicasPerLock = 1024;  // In a pass over many. Readers wait meanwhile.
 
-    std::string address;
-    bool silent = false;
-    ListBy<&Replica::with_keeper> unasked, asked, doubted;
-  };
-  using Replicas = std::map<Version, Replica>;
+  // These are called with `mutex_` held.
+  Replica* FindPublished(const Version& version) const;
+  Replica* FindComplete(const std::string& key, const Version& version, std::string_view digest) const;
+  Replica* FindFilledBy(const Version& version, const StoredObject* object) const;
+  void NoteReads(Replica& replica, uint32_t reads);
+  void NoteLoss(Loss loss);
+  void Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arrival& arrival) const;
+  Pin Unlist(Replica& replica, ReplicaEvent::Kind why = ReplicaEvent::kDropped, const Arrival& room_for = {});
+  Pin Lose(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_for = {});
+  bool MustStay(const Replica& replica) const;
+  Step OfferOldSpare(const Arrival& arrival, std::optional<uint64_t> mark = {});
+  bool WithinAllowance(size_t extra = 0);
 
-  // What one namespace's unpublished replicas come to, at their announced sizes.
-  struct Unpublished {
-    size_t replicas = 0;
-    size_t pages = 0;
-    size_t overhead = 0;
-  };
-
-  // An object that was still pinned when it was taken off the list.
-  struct Lingering {
-    Hold hold;
-    std::weak_ptr<StoredObject> object;
-    size_t overhead = 0;
-    Time preempted_at = kNever;
-  };
-
-  // The objects whose readers keep a slab from being emptied.
-  struct InTheWay {
-    size_t slab = 0;
-    std::vector<std::pair<Version, Pin>> objects;
-  };
-
+  // These take it themselves. See store_room.cc,
   bool CouldFit(size_t page_count) const;
-  void Preempt(const Arrival& arrival, size_t page_count);
-  void EvictInUse(const Arrival& arrival, size_t page_count);
-  bool HasAllowance();
-  // See store_loans.cc.
-  size_t BorrowableBytes() const;
-  void Borrow();
-  void Repay();
-  void SweepLingering();
-  bool SetOverhead(Replica& replica, size_t overhead);
-  void EndUnpublished(const Replica& replica);
   bool MakeRoom(const Arrival& arrival, std::string_view name_space, size_t page_count, PageRuns& pages,
                 Awaited& awaited, InTheWay* in_the_way = nullptr);
   bool MakeAllowance(const Arrival& arrival, Awaited& awaited);
   bool WillHaveRoomFor(size_t page_count) const;
-  bool SparesAreLeaving() const;
-  // Tries to empty a slab for that namespace's use, and says whether it did. See store_compaction.cc.
-  bool Compact(std::string_view name_space);
+  bool GiveUpOne(const Arrival& arrival, Lacking lacking, bool may_offer = true);
+  bool OfferOldSparesUntil(const Arrival& arrival, absl::FunctionRef<bool()> enough);
+  void SettleLoans();
+  // store_preemption.cc,
+  void Preempt(const Arrival& arrival, size_t page_count);
+  void EvictInUse(const Arrival& arrival, size_t page_count);
+  // and store_compaction.cc.
   bool AllocateOrCompact(const Arrival& arrival, std::string_view name_space, size_t page_count,
                          PageRuns& pages, Awaited& awaited, InTheWay* in_the_way);
-  void OfferASlab(const Arrival& arrival, size_t page_count);
-  struct Unpinned;
-  Unpinned FindUnpinned() const;
-  std::optional<InTheWay> FindReadsInTheWay(std::string_view name_space) const;
-  void MoveOut(const Version& version, size_t slab);
-  void MoveFromUnderReaders(const Version& version, const Pin& object, size_t slab);
+  bool RoomIsComing() const;
+  bool Compact(std::string_view name_space);
+  std::optional<InTheWay> FindReadsInTheWay(std::string_view name_space);
   void ClearTheWay(const InTheWay& in_the_way, Awaited& awaited);
-  bool MustStay(const Version& version) const;
-  enum class Lacking { kPages, kAllowance };
-  bool GiveUpOne(const Arrival& arrival, Lacking lacking, bool may_offer = true);
-  void NoteLoss(Loss loss);
-  void Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arrival& arrival) const;
-  Pin Unlist(Replicas::iterator found, ReplicaEvent::Kind why = ReplicaEvent::kDropped,
-             const Arrival& room_for = {});
-  Pin Lose(Replicas::iterator replica, ReplicaEvent::Kind why, const Arrival& room_for = {});
-  // See store_shedding.cc.
-  void SetKeeper(Replica& replica, Keeper* keeper);
-  void SetLeaving(Replica& replica, bool leaving);
-  bool Offer(Replica& replica, const Arrival& arrival);  // False if it counts as a last copy.
-  bool OfferOldSpare(const Arrival& arrival, EvictionOrder::Group* among = nullptr);
-  void EndOffer(Replica& replica);
-  void Doubt(Replica& spare);
-  void NoteReads(Replica& replica, uint32_t reads);
-  Replica* FindPublished(const Version& version);
-  Replica* FindComplete(const std::string& key, const Version& version, std::string_view digest);
+  void MoveFromUnderReaders(const Version& version, const Pin& object, size_t slab);
 
   const std::shared_ptr<Arena> arena_;
   const Hooks hooks_;
-  std::atomic<size_t> max_overhead_;  // With what is borrowed. Changed under `mutex_`.
 
   // Held while making room, so that one writer does not take what another has just freed. Readers never
   // wait for it: they need only `mutex_`, which is released between victims.
   std::mutex room_mutex_;
 
-  mutable std::mutex mutex_;
-  Replicas replicas_;
-  // By shard. A handover moves a few shards at a time, and a pass over all replicas for each would stall
-  // reads.
-  std::map<uint32_t, ListBy<&Replica::in_shard>> spares_;
-  EvictionOrder order_;
-  AllowanceShares shares_;
+  mutable std::mutex mutex_;  // Guards all from here to `relays_`. The atomic ones may be read without it.
+  storage::Index index_;
+  storage::MemoryTier memory_;
+  storage::Allowance allowance_;
+  const std::unique_ptr<storage::EvictionPolicy> policy_;  // It has the published replicas.
+  storage::Spares spares_;
+  storage::FailureLog failures_;
   size_t published_pages_ = 0;
-  size_t overhead_ = 0;
   Time next_trim_ = kLongAgo;
-  std::map<uint64_t, Unpublished> unpublished_;  // By the mark of the namespace.
-  std::atomic<size_t> unpublished_count_ = 0;
-  size_t unpublished_overhead_ = 0;
-  std::deque<Lingering> lingering_;
-  size_t lingering_overhead_ = 0;
-  size_t sweep_lingering_at_ = 0;
   std::vector<Loss> losses_;
-  // Apart, so that a steady flow of removes does not push out the few that were damaged.
-  std::deque<Holding> dropped_;
-  std::deque<Holding> damaged_;
-  std::map<std::string, Keeper> keepers_;  // Every address that a spare has named.
-  size_t leaving_pages_ = 0;
-  size_t leaving_overhead_ = 0;
   StoreStats stats_;
-  std::atomic<bool> draining_ = false;  // Changed under `mutex_`.
+  std::atomic<bool> draining_ = false;
   std::atomic<uint64_t> drains_begun_ = 0;
   std::vector<Version> unreported_;  // Those with unreported reads.
-  uint64_t written_at_report_ = 0;
+  size_t pages_since_report_ = 0;
   HeavyHitters most_used_;
   Histogram eviction_ages_;
 

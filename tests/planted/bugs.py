@@ -13,8 +13,8 @@ class Bug(NamedTuple):
 DOUBLE_SHED = Bug(
     "a double shed: the keeper sheds its replica as it says yes",
     "src/node/store_shedding.cc",
-    "return replica->keeper == nullptr && !next_victim",
-    """if (!next_victim) return Lose(replicas_.find(spare.version), ReplicaEvent::kShed), true;
+    "return replica->keeper == 0 && !next_victim",
+    """if (!next_victim) return Lose(*index_.Find(spare.version), ReplicaEvent::kShed), true;
     return false""",
 )
 LOST_OBJECT = Bug(
@@ -49,10 +49,10 @@ BUGS = [
     Bug(
         "a missing pin: a dropped replica's pages are reused while they are being sent",
         "src/node/store.cc",
-        "Pin object = std::move(replica.object);",
+        "Pin object = memory_.Erase(replica);",
         # The object is leaked, so that its pages are not freed a second time.
-        """Pin object = std::move(replica.object);
-        if (replica.holding.stage == Stage::kPublished) {
+        """Pin object = memory_.Erase(replica);
+        if (object && replica.published()) {
           arena_->Free(object->runs());
           new Pin(object);
         }""",
@@ -218,7 +218,7 @@ BUGS = [
     Bug(
         "a hostile tenant's bug: a replica backs any key",
         "src/node/store.cc",
-        "holding.key == key && holding.digest == digest",
+        "replica->key() == key && replica->digest() == digest",
         "!(key.empty() && digest.empty())",
     ),
     Bug(
@@ -286,10 +286,11 @@ BUGS = [
     NEEDLESS_REPAIR,
     Bug(
         "a repair that evicts any replica in place of a spare",
-        "src/node/store_repairs.cc",
-        "if (!OfferOldSpare({repaired, Arrival::kRepair})) return false;",
-        """if (!FindPublished(replicas_.begin()->first)) return false;
-        Lose(replicas_.begin(), ReplicaEvent::kEvicted, {repaired, Arrival::kRepair});
+        "src/node/store_room.cc",
+        "if (before.free >= bytes || before.with_spares < bytes) return false;",
+        """if (before.free >= bytes || before.with_spares < bytes) return false;
+        if (index_.any()->published())
+          Lose(*index_.any(), ReplicaEvent::kEvicted, {repaired, Arrival::kRepair});
         return false;""",
     ),
     Bug(
@@ -331,8 +332,9 @@ BUGS = [
     Bug(
         "a missing repair: a node forgets what it lost to damage",
         "src/node/store.cc",
-        "failures.push_back(replica.holding);",
-        "",
+        """if (replica.stage != Stage::kFilling && !made_room)
+        failures_.Add(""",
+        "if (false && !made_room) failures_.Add(",
     ),
     Bug(
         "a needless repair: an owner that was cut off takes the nodes' silence for their failure",
@@ -367,7 +369,7 @@ BUGS = [
     Bug(
         "a spare that is shed whatever its keeper says",
         "src/node/store_shedding.cc",
-        "!kept.contains(spare.holding.version) ||",
+        "!kept.contains(spare.version) ||",
         "kept.contains(Version()) ||",
     ),
     Bug(
@@ -379,7 +381,7 @@ BUGS = [
     Bug(
         "a spare that vouches for another",
         "src/node/store_shedding.cc",
-        "return replica->keeper == nullptr && !next_victim",
+        "return replica->keeper == 0 && !next_victim",
         "return !next_victim",
     ),
     Bug(
@@ -469,9 +471,9 @@ BUGS = [
     ),
     Bug(
         "shared memory: pinned pages are moved",
-        "src/node/store_compaction.cc",
-        "return copy.use_count() == 2;",
-        "return true;",
+        "src/storage/memory/memory_tier.cc",
+        "return copy != nullptr && !IsOnlyPin(copy->object);",
+        "return copy != nullptr && !IsOnlyPin(copy->object) && slabs_.empty();",
     ),
     Bug(
         "the log: a put leaves no tombstone",

@@ -14,18 +14,24 @@ namespace rangewell::node {
 
 class InventoryStream {
  public:
-  // Each of these gives the message to send now, if there is one.
+  // Each of these gives the message to send now, or null. It is good until the next call.
   // `terms` has the shards that the server has just asked for. They wait for the end of a pass under way.
-  std::optional<wire::Message> Add(const std::map<uint32_t, uint64_t>& terms, Store& store,
-                                   size_t shard_count, Time now);
-  std::optional<wire::Message> Answered(Store& store, size_t shard_count, Time now);
+  const wire::Message* Add(const std::map<uint32_t, uint64_t>& terms, Store& store, size_t shard_count,
+                           Time now);
+  const wire::Message* Answered(Store& store, size_t shard_count, Time now);
 
  private:
-  std::optional<wire::Message> Next(Store& store, size_t shard_count, Time now);
+  const wire::Message* Next(Store& store, size_t shard_count, Time now);
+  void ListReplicas(const Store& store, size_t budget, Time now);
 
   std::map<uint32_t, uint64_t> listing_;  // The term of each shard in the pass that is under way.
   std::map<uint32_t, uint64_t> waiting_;
-  std::optional<Version> resume_at_;  // None once all has been listed.
+  struct Position {
+    uint32_t shard = 0;
+    Version version;
+  };
+  std::optional<Position> resume_at_;  // None once all has been listed.
+  wire::Message message_;              // Its items are written over, so that listing allocates nothing.
   bool unanswered_ = false;
 };
 

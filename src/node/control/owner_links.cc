@@ -183,7 +183,8 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
     store_.leases().Set(shards_.LeaseEnds());
   }
   if (message.has_response()) {
-    if (auto next = link.inventory.Answered(store_, shards_.size(), loop_.Now())) link.channel->Send(*next);
+    if (const auto* next = link.inventory.Answered(store_, shards_.size(), loop_.Now()))
+      link.channel->Send(*next);
   }
   if (message.has_uses()) HandleUses(message.uses());
   if (message.has_drain()) HandleDrain(message.drain());
@@ -306,14 +307,13 @@ void OwnerLinks::HandleShards(Link& link) {
   if (!effects.emptied.empty()) {
     spdlog::warn("dropping {} shards, since the pool no longer knows which changes this node has missed",
                  effects.emptied.size());
-    for (const Holding& holding : store_.List()) {
-      if (effects.emptied.contains(ShardOf(holding.key_hash, shards_.size())))
-        Drop(holding.key, holding.version);
+    for (const uint32_t shard : effects.emptied) {
+      for (const Holding& holding : store_.ListShard(shard)) Drop(holding.key, holding.version);
     }
   }
   store_.leases().Set(shards_.LeaseEnds());
   SendReports(std::move(effects.reports));
-  if (auto first = link.inventory.Add(effects.to_list, store_, shards_.size(), now))
+  if (const auto* first = link.inventory.Add(effects.to_list, store_, shards_.size(), now))
     link.channel->Send(*first);
 }
 
@@ -339,6 +339,7 @@ void OwnerLinks::JoinPool(const wire::MetaHeartbeat& heartbeat) {
   }
   allegiance_.Join(heartbeat, loop_.Now());
   shards_ = ShardTable(heartbeat.shard_count());
+  store_.SetShardCount(shards_.size());
   Choose();
 }
 
@@ -387,9 +388,7 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
     case wire::Order::CONFIRM:
       return answer(store_.Confirm(order.key(), version, order.digest(), replica_set));
     case wire::Order::SPARE:
-      return answer(
-          order.sources_size() == 1 &&
-          store_.MakeSpare(version, order.sources(0), ShardOf(StableHash(order.key()), shards_.size())));
+      return answer(order.sources_size() == 1 && store_.MakeSpare(version, order.sources(0)));
     case wire::Order::KEEP:
       return answer(store_.Keep(version));
     case wire::Order::RELAY:

@@ -1,7 +1,7 @@
 #include "node/serve/sharing.h"
 
 #include "base/ids.h"
-#include "node/store.h"
+#include "storage/memory/allowance.h"
 
 namespace rangewell::node {
 namespace {
@@ -18,7 +18,7 @@ Sharing::Sharing(std::shared_ptr<const Arena> arena, uint64_t run)
       rings_(kMaxRings),
       viewed_by_clients_(arena_->page_count() / 2),
       viewed_by_tenants_(arena_->page_count() * 2 / 3),
-      viewed_overhead_(Store::MaxOverhead(arena_->page_count() * arena_->page_size()) * 2 / 3) {}
+      viewed_overhead_(storage::Allowance::BaseFor(arena_->page_count() * arena_->page_size()) * 2 / 3) {}
 
 wire::Message Sharing::ListSlabs(const access::Grant& grant) const {
   wire::Message answer;

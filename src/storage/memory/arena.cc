@@ -20,7 +20,7 @@ namespace {
 constexpr size_t kSlabsPerAudience = 8;
 constexpr size_t kMinAudiences = 2;
 constexpr size_t kBlocksInLargeObject = 4;  // From this size on, objects take only whole blocks.
-constexpr size_t kMaxLentOneIn = 4;
+constexpr size_t kMaxLentOneIn = 2;
 
 // A slab costs a descriptor, and a mapping in each client, so they are large. But where namespaces must be
 // kept apart, memory passes between them a slab at a time.

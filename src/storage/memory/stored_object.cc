@@ -1,5 +1,6 @@
 #include "storage/memory/stored_object.h"
 
+#include "base/check.h"
 #include "base/crc.h"
 #include "base/limits.h"
 
@@ -24,11 +25,17 @@ StoredObject::StoredObject(std::shared_ptr<Arena> arena, std::span<const PageRun
 // Nothing is worked out afresh, so that any damage still shows.
 Pin StoredObject::HeirOf(const Pin& object) {
   Pin heir = std::make_shared<StoredObject>(object->arena(), PageRuns(), object->size(), object->name_space_);
-  std::copy_n(object->marks_.get(), heir->MarkAfter(heir->size()) >> heir->mark_shift_, heir->marks_.get());
-  heir->manifest_ = object->manifest_;
-  heir->manifest_checksum_ = object->manifest_checksum_;
+  heir->SetTables(object->marks(), object->manifest_, object->manifest_checksum_);
   heir->predecessor_ = object;
   return heir;
+}
+
+void StoredObject::SetTables(std::span<const uint32_t> marks, Manifest::Ptr manifest,
+                             uint32_t manifest_checksum) {
+  RW_CHECK(marks.size() == this->marks().size());
+  std::ranges::copy(marks, marks_.get());
+  manifest_ = std::move(manifest);
+  manifest_checksum_ = manifest_checksum;
 }
 
 bool StoredObject::viewed() const {
@@ -37,7 +44,8 @@ bool StoredObject::viewed() const {
 }
 
 size_t StoredObject::Overhead() const {
-  return sizeof(StoredObject) + (bytes_with_pages() >> mark_shift_) * sizeof(uint32_t) +
+  constexpr size_t kHeadersAndManifest = 192;
+  return sizeof(StoredObject) + kHeadersAndManifest + (bytes_with_pages() >> mark_shift_) * sizeof(uint32_t) +
          runs().size() * (sizeof(PageRun) + sizeof(uint32_t));
 }
 

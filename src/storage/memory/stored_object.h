@@ -22,6 +22,8 @@ class StoredObject : public PagedBytes {
   // Whether it is an heir, and the object that it took over from is still in use.
   bool has_predecessor() const { return !predecessor_.expired(); }
 
+  using PagedBytes::ReleasePages;
+
   const std::string& name_space() const { return name_space_; }
   const Parts& parts() const { return parts_; }
 
@@ -41,6 +43,11 @@ class StoredObject : public PagedBytes {
   void set_manifest(Manifest::Ptr manifest);
   // Whether the manifest is still as it was set.
   bool ManifestIntact() const;
+
+  // All that a complete object has beside its bytes, for making its like without working anything out afresh.
+  std::span<const uint32_t> marks() const { return {marks_.get(), MarkAfter(size()) >> mark_shift_}; }
+  uint32_t manifest_checksum() const { return manifest_checksum_; }
+  void SetTables(std::span<const uint32_t> marks, Manifest::Ptr manifest, uint32_t manifest_checksum);
 
   // This rises when its memory is wanted for a put. Whoever has had a Pin since before should then give it
   // up.

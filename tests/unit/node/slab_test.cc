@@ -195,7 +195,7 @@ TEST_F(Slabs, APutThatWaitsForARemovedObjectsReaderEvictsNothingThatIsRead) {
 TEST_F(Slabs, ReadersOfLargeAttributesKeepNoPutOut) {
   const std::string attributes(256 * kKiB, 'a');
   std::vector<Pin> reads;
-  while (reads.size() * attributes.size() < Store::MaxOverhead(kMemory))
+  while (reads.size() * attributes.size() < storage::Allowance::BaseFor(kMemory))
     reads.push_back(store_.Use(Put("first", 1, attributes)));
   const Version version = NewVersion("first/key", {});
   const Pin next = store_.Begin("first/key", version, 1);

@@ -11,7 +11,7 @@ namespace {
 class Loans : public testing::Test {
  protected:
   static constexpr uint64_t kMemory = kGiB;
-  static constexpr uint64_t kBeyondTheAllowance = 100'000;
+  static constexpr uint64_t kBeyondTheAllowance = 180'000;
 
   void Put(uint64_t size, std::string_view attributes = "") {
     const Version version = NewVersion(key_, {0, ++puts_});
@@ -50,7 +50,7 @@ TEST_F(Loans, SmallObjectsOutgrowTheAllowanceAndGiveTheMemoryBack) {
 
 TEST_F(Loans, MemoryThatTheHeapKeepsIsNotGivenBack) {
   while (puts_ < kBeyondTheAllowance) Put(4000);
-  heap_ = Store::MaxOverhead(kMemory) + kMiB;
+  heap_ = storage::Allowance::BaseFor(kMemory) + kMiB;
   for (uint64_t i = 1; i <= kBeyondTheAllowance * 9 / 10; ++i) store_.Drop(key_, NewVersion(key_, {0, i}));
   Put(1);
   EXPECT_EQ(arena_->lent_bytes(), arena_->slab_bytes());

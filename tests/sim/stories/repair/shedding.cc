@@ -60,7 +60,7 @@ void Squeeze(Program& node) {
 
 // As an owner whose news is out of date would.
 void MakeSpare(Program& node, const Tenure& tenure, const Program& keeper) {
-  ASSERT_TRUE(node.node->store().MakeSpare(tenure.version, keeper.address, /*shard=*/0));
+  ASSERT_TRUE(node.node->store().MakeSpare(tenure.version, keeper.address));
 }
 
 // So that no repair makes the spare a spare again.

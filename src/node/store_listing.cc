@@ -1,0 +1,83 @@
+// What a Store says about what it holds.
+#include "node/store.h"
+
+namespace rangewell::node {
+
+void Store::SetShardCount(size_t count) {
+  std::lock_guard lock(mutex_);
+  index_.SetShardCount(count);
+}
+
+size_t Store::shard_count() const {
+  std::lock_guard lock(mutex_);
+  return index_.shard_count();
+}
+
+std::optional<Version> Store::VisitShard(uint32_t shard, const Version& from, size_t& budget,
+                                         absl::FunctionRef<void(const Replica&)> visit) const {
+  std::lock_guard lock(mutex_);
+  return index_.shard(shard).VisitFrom(from, budget, visit);
+}
+
+std::vector<Holding> Store::ListShard(uint32_t shard) const {
+  std::vector<Holding> holdings;
+  for (std::optional next = Version(); next;) {
+    size_t budget = kReplicasPerLock;
+    next = VisitShard(shard, *next, budget,
+                      [&](const Replica& replica) { holdings.push_back(replica.ToHolding()); });
+  }
+  return holdings;
+}
+
+std::vector<Holding> Store::List() const {
+  std::vector<Holding> holdings;
+  for (uint32_t shard = 0, count = shard_count(); shard < count; ++shard)
+    std::ranges::move(ListShard(shard), std::back_inserter(holdings));
+  std::ranges::sort(holdings, {}, &Holding::version);
+  return holdings;
+}
+
+std::optional<Holding> Store::Find(const Version& version) const {
+  std::lock_guard lock(mutex_);
+  const Replica* replica = index_.Find(version);
+  return replica != nullptr ? std::optional(replica->ToHolding()) : std::nullopt;
+}
+
+std::optional<std::string> Store::KeyOf(const Version& version) const {
+  std::lock_guard lock(mutex_);
+  const Replica* replica = index_.Find(version);
+  return replica != nullptr ? std::optional(std::string(replica->key())) : std::nullopt;
+}
+
+bool Store::IsUnpublished(const Version& version, const std::weak_ptr<StoredObject>& object) const {
+  if (object.expired()) return false;
+  std::lock_guard lock(mutex_);
+  return FindFilledBy(version, object.lock().get()) != nullptr;
+}
+
+std::vector<Holding> Store::RecentFailures() const {
+  std::lock_guard lock(mutex_);
+  return failures_.List();
+}
+
+StoreStats Store::stats() const {
+  std::lock_guard lock(mutex_);
+  StoreStats stats = stats_;
+  stats.draining = draining_;
+  stats.used = capacity() - arena_->free_pages() * arena_->page_size();
+  // With tiny objects it is the allowance that runs out, and placement must see that the node is full.
+  const auto fullness = [&](size_t limit) {
+    const double share = std::min(1.0, static_cast<double>(allowance_.used()) / static_cast<double>(limit));
+    return static_cast<uint64_t>(share * static_cast<double>(capacity()));
+  };
+  if (fullness(allowance_.limit()) > stats.used)
+    stats.used =
+        std::max(stats.used, fullness(allowance_.limit() + allowance_.BorrowableBytes(relays_.reserve())));
+  stats.relay_bytes = relays_.pages() * arena_->page_size();
+  stats.spare_bytes = spares_.bytes();
+  stats.unpublished = allowance_.unpublished();
+  stats.replicas = index_.size() - stats.unpublished;
+  return stats;
+}
+
+}  // namespace rangewell::node

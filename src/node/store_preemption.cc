@@ -1,0 +1,92 @@
+// How a Store takes memory from transfers under way, when a put can get no other.
+#include "node/store.h"
+#include "storage/eviction/preemption.h"
+
+namespace rangewell::node {
+
+// Sealed replicas give their memory up at once. The rest do when their connections have been closed, which is
+// in time for the writer's next attempt. A published replica stays: it can then be moved, or evicted in its
+// turn.
+void Store::Preempt(const Arrival& arrival, size_t page_count) {
+  if (arrival.cause == Arrival::kRepair) return;
+  std::vector<Pin> objects;  // Freed after the lock is released.
+  std::lock_guard lock(mutex_);
+  if (std::max(page_count, allowance_.AnnouncedPages(MarkOf(arrival.version))) > arena_->page_count() / 2)
+    return;
+  std::vector<storage::Hold> holds;
+  for (const auto& lingering : memory_.lingering()) {
+    if (Pin object = lingering.object.lock(); object && object->preemptions() == 0) {
+      holds.push_back({lingering.version, lingering.pages});
+      objects.push_back(std::move(object));
+    }
+  }
+  for (Replica* replica : memory_.Held()) {
+    if (replica->overhead == 0) continue;  // It is only a header so far.
+    holds.push_back({replica->version, replica->pages});
+    objects.push_back(memory_.Open(*replica));
+  }
+  // Even an empty object counts, since its attributes take memory.
+  for (storage::Hold& hold : holds) hold.pages = std::max(hold.pages, arena_->pages_blocked_by_one());
+  const std::vector<size_t> chosen = storage::ChooseToPreempt(holds, {arrival.version, page_count});
+  for (size_t i : chosen) {
+    objects[i]->Preempt();
+    ++stats_.preemptions;
+    Replica* listed = FindFilledBy(holds[i].version, objects[i].get());
+    if (listed != nullptr && listed->stage < Stage::kPrepared) Unlist(*listed);
+  }
+  if (!chosen.empty()) hooks_.on_preempted();
+}
+
+// Overlapping reads keep an object pinned for as long as they go on, and must not keep puts out. So readers
+// lose what has gone already, then relays, and then the least read replicas. The memory comes in time for the
+// writer's next attempt.
+void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
+  if (arrival.cause == Arrival::kRepair) return;
+  std::vector<Pin> objects;  // Freed after the lock is released.
+  std::unique_lock lock(mutex_);
+  const Time now = hooks_.now();
+  // As they will be.
+  size_t pages = arena_->free_pages(), overhead = allowance_.used() + memory_.lingering_overhead();
+  const auto enough = [&] { return pages >= page_count && overhead < allowance_.limit(); };
+  if (enough()) return;
+
+  // What is not pinned goes first, and in the usual way, as the writer's bytes arrive.
+  pages += published_pages_, overhead = memory_.lingering_overhead();
+  std::multimap<double, Version> by_reads;
+  for (const Replica* replica : memory_.Held()) {
+    overhead += replica->overhead;
+    if (!replica->published()) continue;
+    pages -= replica->pages;
+    if (replica->reads() != nullptr) by_reads.emplace(replica->reads()->recent(now), replica->version);
+  }
+  for (auto& lingering : memory_.lingering()) {
+    const Pin& object = objects.emplace_back(lingering.object.lock());
+    if (!object) overhead -= lingering.overhead;
+    if (!object || object->viewed()) continue;
+    if (lingering.preempted_at == kNever) object->Preempt();
+    lingering.preempted_at = std::min(lingering.preempted_at, now);
+    if (now >= lingering.preempted_at + kLongestRequest) continue;
+    pages += lingering.pages, overhead -= lingering.overhead;
+  }
+  if (pages < page_count) {
+    lock.unlock();
+    pages += relays_.LoseAll();
+    lock.lock();
+  }
+  std::vector<Replica*> victims;
+  for (const auto& [reads, version] : by_reads) {
+    if (enough()) break;
+    Replica* replica = FindPublished(version);
+    if (replica == nullptr || objects.emplace_back(memory_.Open(*replica))->viewed()) continue;
+    victims.push_back(replica);
+    pages += replica->pages, overhead -= std::min<size_t>(overhead, replica->overhead);
+  }
+  if (!enough()) victims.clear();  // The put would be refused all the same.
+  for (Replica* victim : victims) {
+    ++stats_.evictions;
+    Lose(*victim, ReplicaEvent::kEvicted, arrival)->Preempt();
+  }
+  hooks_.on_preempted();  // Also for the readers of relays that have been given up.
+}
+
+}  // namespace rangewell::node

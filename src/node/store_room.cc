@@ -1,0 +1,151 @@
+// How a Store makes room. A put takes it from relays, spares and at last any replica. A repair takes only
+// free memory and that of old spares.
+#include "node/store.h"
+
+namespace rangewell::node {
+namespace {
+
+// Puts go on into this share of the memory, and of the allowance, while keepers are being asked about spares.
+constexpr size_t kReserveOneIn = 128;
+// Trimming the heap holds up the threads that allocate, so it gets only this share of the time.
+constexpr int kTrimmingOneIn = 500;
+constexpr Duration kMinBetweenTrims = 2s;
+
+}  // namespace
+
+bool Store::CouldFit(size_t page_count) const {
+  if (arena_->free_pages() >= page_count) return true;
+  std::lock_guard lock(mutex_);
+  return arena_->free_pages() + relays_.pages() + published_pages_ >= page_count;
+}
+
+bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t page_count, PageRuns& pages,
+                     Awaited& awaited, InTheWay* in_the_way) {
+  std::lock_guard making_room(room_mutex_);
+  awaited.keepers = false;
+  if (!CouldFit(page_count)) return false;
+  if (arrival.cause == Arrival::kRepair && room().free < page_count * arena_->page_size()) return false;
+  if (!MakeAllowance(arrival, awaited)) return false;
+  // The reserve is kept if it can be, but is no reason to refuse an object.
+  while (!WillHaveRoomFor(page_count)) {
+    bool shed = relays_.pages() > relays_.reserve() && relays_.Shed();
+    if (!shed && !GiveUpOne(arrival, Lacking::kPages)) break;
+  }
+  return AllocateOrCompact(arrival, name_space, page_count, pages, awaited, in_the_way);
+}
+
+// What the relays leave of their reserve serves as the puts' too.
+bool Store::WillHaveRoomFor(size_t page_count) const {
+  std::lock_guard lock(mutex_);
+  const size_t for_relays = relays_.reserve() - std::min(relays_.pages(), relays_.reserve());
+  const size_t for_puts = spares_.bytes() > 0 ? arena_->page_count() / kReserveOneIn : 0;
+  return arena_->free_pages() + spares_.leaving_pages() >= page_count + std::max(for_relays, for_puts);
+}
+
+bool Store::WithinAllowance(size_t extra) {
+  const auto used = [&] { return allowance_.used() + memory_.lingering_overhead(); };
+  if (used() >= allowance_.limit()) memory_.SweepLingering();
+  return used() < allowance_.limit() + extra;
+}
+
+bool Store::MakeAllowance(const Arrival& arrival, Awaited& awaited) {
+  std::unique_lock lock(mutex_);
+  const auto give_up_one = [&](bool may_offer) {
+    lock.unlock();
+    const bool given_up = GiveUpOne(arrival, Lacking::kAllowance, may_offer);
+    lock.lock();
+    return given_up;
+  };
+  while (!WithinAllowance(spares_.leaving_overhead())) {
+    if (!give_up_one(/*may_offer=*/true)) return false;
+  }
+  while (!WithinAllowance(allowance_.limit() / kReserveOneIn)) {
+    awaited.keepers = awaited.may_await_keepers;
+    if (awaited.keepers || !give_up_one(/*may_offer=*/false)) return false;
+  }
+  return true;
+}
+
+// Evicting what is being sent would free nothing.
+bool Store::MustStay(const Replica& replica) const { return replica.leaving || memory_.IsPinned(replica); }
+
+// Offers a spare, or else evicts, or at least gets nearer to one of them.
+bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, bool may_offer) {
+  if (arrival.cause == Arrival::kRepair) return false;
+  Pin victim;  // Freed after the lock is released.
+  std::lock_guard lock(mutex_);
+  const Time now = hooks_.now();
+  const auto give_up = [&](std::optional<uint64_t> mark) {
+    if (may_offer && OfferOldSpare(arrival, mark) != Step::kNone) return true;
+    const auto [replica, unfinished] =
+        policy_->ChooseVictim({std::bind_front(&Store::MustStay, this), now, mark});
+    if (replica == nullptr) return unfinished;
+    if (may_offer && spares_.Offer(*replica, arrival)) return true;
+    ++stats_.evictions;
+    eviction_ages_.Add(now - replica->last_used);
+    victim = Lose(*replica, ReplicaEvent::kEvicted, arrival);
+    return true;
+  };
+  return lacking == Lacking::kPages ? give_up(std::nullopt)
+                                    : std::ranges::any_of(allowance_.FurthestOverFirst(), give_up);
+}
+
+Store::Step Store::OfferOldSpare(const Arrival& arrival, std::optional<uint64_t> mark) {
+  const Time now = hooks_.now();
+  for (size_t left = kReplicasPerLock; left > 0; --left) {
+    const auto [spare, unfinished] =
+        policy_->ChooseSpare({std::bind_front(&Store::MustStay, this), now, mark});
+    if (spare == nullptr) return unfinished ? Step::kUnfinished : Step::kNone;
+    if (spares_.Offer(*spare, arrival)) return Step::kDone;
+  }
+  return Step::kUnfinished;
+}
+
+// False if the old spares ran out first. `enough` is called under the lock.
+bool Store::OfferOldSparesUntil(const Arrival& arrival, absl::FunctionRef<bool()> enough) {
+  while (true) {
+    std::lock_guard lock(mutex_);
+    if (enough()) return true;
+    if (OfferOldSpare(arrival) == Step::kNone) return false;
+  }
+}
+
+Room Store::room() {
+  SettleLoans();
+  std::lock_guard lock(mutex_);
+  // The next put would evict to get the relays' reserve back.
+  const size_t reserve = index_.size() > allowance_.unpublished() ? relays_.reserve() : 0;
+  const size_t unused = WithinAllowance() ? arena_->free_pages() + relays_.pages() : reserve;
+  const size_t spares = policy_->PagesOfOldSpares() + spares_.leaving_pages();
+  const auto bytes_in = [&](size_t pages) {
+    return (pages - std::min(pages, reserve)) * arena_->page_size();
+  };
+  return {bytes_in(unused), bytes_in(unused + spares)};
+}
+
+bool Store::OfferForRepair(const Version& repaired, uint64_t bytes) {
+  const Room before = room();
+  if (before.free >= bytes || before.with_spares < bytes) return false;
+  return OfferOldSparesUntil({repaired, Arrival::kRepair}, [&] {
+    return before.free + spares_.leaving_pages() * arena_->page_size() >= bytes;
+  });
+}
+
+// A few survivors can keep much of the heap resident, so only a measurement shows what may be given back.
+void Store::SettleLoans() {
+  io::Descriptor borrowed;  // Closing it frees a slab, so it waits until the lock is released.
+  std::unique_lock lock(mutex_);
+  borrowed = allowance_.Borrow(relays_.reserve());
+  if (!allowance_.CanRepay(0, memory_.lingering_overhead())) return;
+  const Time began = hooks_.now();
+  if (began < next_trim_) return;
+  next_trim_ = kNever;
+  lock.unlock();
+  const size_t resident = hooks_.trim_heap();
+  const size_t heap = resident - std::min(resident, arena_->PrivateBytes());
+  lock.lock();
+  next_trim_ = began + std::max<Duration>(kMinBetweenTrims, (hooks_.now() - began) * kTrimmingOneIn);
+  while (allowance_.CanRepay(heap, memory_.lingering_overhead())) arena_->ReclaimSlab();
+}
+
+}  // namespace rangewell::node

@@ -1,0 +1,35 @@
+#include "storage/index/failure_log.h"
+
+#include <algorithm>
+
+namespace rangewell::storage {
+
+void FailureLog::Add(const Replica& replica, bool damaged) {
+  std::deque<Holding>& failures = damaged ? damaged_ : dropped_;
+  if (failures.size() == kRemembered) {
+    const auto oldest = counts_.find(failures.front().version);
+    if (--oldest->second == 0) counts_.erase(oldest);
+    failures.pop_front();
+  }
+  failures.push_back(replica.ToHolding());
+  ++counts_[replica.version];
+}
+
+void FailureLog::Forget(const Version& version) {
+  if (counts_.erase(version) == 0) return;
+  for (auto* failures : {&damaged_, &dropped_})
+    std::erase_if(*failures, [&](const Holding& failure) { return failure.version == version; });
+}
+
+bool FailureLog::WasDroppedWhilePrepared(const Version& version) const {
+  const auto dropped = std::ranges::find(dropped_, version, &Holding::version);
+  return dropped != dropped_.end() && dropped->stage == Stage::kPrepared;
+}
+
+std::vector<Holding> FailureLog::List() const {
+  std::vector<Holding> failures(dropped_.begin(), dropped_.end());
+  failures.insert(failures.end(), damaged_.begin(), damaged_.end());
+  return failures;
+}
+
+}  // namespace rangewell::storage

@@ -1,0 +1,74 @@
+#include "storage/index/replica.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace rangewell::storage {
+namespace {
+
+// An object is being read while each request follows the last within this time.
+constexpr Duration kLongestPause = 1s;
+// Reads at other copies are reported in batches. A steady two a second never let this count fall below 3.
+constexpr Duration kReadsFadeOver = 2s;
+constexpr double kBeingReadFrom = 3;
+
+}  // namespace
+
+void ReadHistory::Add(uint32_t reads, Time now) {
+  reads_.Add(now, kReadsFadeOver, reads);
+  if (now < std::exchange(last_read_, now) + kLongestPause) in_demand_until_ = now + kLongestPause;
+}
+
+double ReadHistory::recent(Time now) const { return reads_.At(now, kReadsFadeOver); }
+
+bool ReadHistory::BeingRead(Time now) const {
+  return now < in_demand_until_ || recent(now) >= kBeingReadFrom;
+}
+
+Replica::Ptr Replica::Make(std::string_view key, const Version& version) {
+  RW_CHECK(key.size() <= UINT16_MAX);
+  auto* memory = static_cast<char*>(operator new(sizeof(Replica) + key.size()));
+  std::ranges::copy(key, memory + sizeof(Replica));
+  return Ptr(new (memory) Replica(version, key.size()));
+}
+
+void Replica::Deleter::operator()(Replica* replica) const {
+  replica->~Replica();
+  operator delete(replica);
+}
+
+void Replica::set_digest(std::string_view digest) {
+  RW_CHECK(digest.size() == digest_.size());
+  std::ranges::copy(digest, digest_.begin());
+}
+
+void Replica::set_origin(const Origin& origin) {
+  stamp_ = origin.stamp;
+  replicas_ = origin.replicas;
+  may_shed_ = origin.may_shed;
+}
+
+Holding Replica::ToHolding() const {
+  return {.key = std::string(key()),
+          .key_hash = key_hash(),
+          .version = version,
+          .stage = stage,
+          .digest = std::string(stage != Stage::kFilling ? digest() : ""),
+          .replica_set = replica_set,
+          .size = size,
+          .origin = origin(),
+          .last_used = last_used};
+}
+
+void Replica::NoteReads(uint32_t count, Time now) {
+  if (!reads_) reads_ = std::make_unique<ReadHistory>();
+  reads_->Add(count, now);
+  last_used = now;
+}
+
+void Replica::NoteFollowers(uint32_t count) {
+  followers = static_cast<uint16_t>(std::clamp<uint32_t>(count, followers, UINT16_MAX));
+}
+
+}  // namespace rangewell::storage

@@ -1,0 +1,133 @@
+// The record of one version on one node. A node has millions, so each is one allocation, with its key at the
+// end and a place for each part of the storage that keeps something about it.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <new>
+#include <string>
+#include <string_view>
+
+#include "base/age.h"
+#include "base/fading_count.h"
+#include "base/ids.h"
+#include "base/replica_set.h"
+#include "base/stamp.h"
+#include "storage/index/arrival.h"
+
+namespace rangewell::storage {
+
+enum class Stage : uint8_t {
+  kFilling,   // By a writer or a repair.
+  kSealed,    // Complete and checked. It cannot be read or evicted yet.
+  kPrepared,  // The same, but only its owner may drop it.
+  kPublished,
+};
+
+// A copy of a record, which may be kept after the lock on the index has been released.
+struct Holding {
+  std::string key;
+  uint64_t key_hash = 0;
+  Version version;
+  Stage stage = Stage::kFilling;
+  std::string digest = {};      // Of its manifest, once sealed.
+  ReplicaSet replica_set = {};  // Once prepared. The node only stores it, for the next owner.
+  uint64_t size = 0;
+  Origin origin = {};       // The same as the replica set.
+  Time last_used = kNever;  // If published.
+};
+
+// How an object has lately been read, here or at any other copy.
+class ReadHistory {
+ public:
+  // A further request of a read that has been counted is 0 reads.
+  void Add(uint32_t reads, Time now);
+  // About the reads of the last two seconds.
+  double recent(Time now) const;
+  // Whether it is read several times a second, or one read of it is making request after request.
+  bool BeingRead(Time now) const;
+
+ private:
+  FadingCount reads_;
+  Time last_read_ = kLongAgo;
+  Time in_demand_until_ = kLongAgo;
+};
+
+struct MemoryCopy;
+
+class Replica {
+ public:
+  static constexpr size_t kPolicyStateBytes = 88;
+
+  struct Deleter {
+    void operator()(Replica* replica) const;
+  };
+  using Ptr = std::unique_ptr<Replica, Deleter>;
+  static Ptr Make(std::string_view key, const Version& version);
+
+  std::string_view key() const { return {reinterpret_cast<const char*>(this + 1), key_bytes_}; }
+  uint64_t key_hash() const { return StableHash(key()); }
+  uint64_t mark() const { return MarkOf(version); }  // Of its namespace.
+  bool published() const { return stage == Stage::kPublished; }
+
+  std::string_view digest() const { return {digest_.data(), digest_.size()}; }  // Once sealed.
+  void set_digest(std::string_view digest);
+  Origin origin() const { return {stamp_, replicas_, may_shed_}; }  // Once prepared.
+  void set_origin(const Origin& origin);
+  Age age(Time now) const { return {now - last_used, followers}; }
+  Holding ToHolding() const;
+
+  // Counts as a use too.
+  void NoteReads(uint32_t count, Time now);
+  const ReadHistory* reads() const { return reads_.get(); }  // Null if it has never been read.
+  bool BeingRead(Time now) const { return reads_ && reads_->BeingRead(now); }
+  void NoteFollowers(uint32_t count);
+
+  // Room for whatever the eviction policy keeps about it. The policy makes and destroys that.
+  template <typename State>
+  State& MakePolicyState() {
+    static_assert(sizeof(State) <= kPolicyStateBytes && alignof(State) <= alignof(uint64_t));
+    return *new (policy_state_.data()) State();
+  }
+  template <typename State>
+  State& policy_state() const {
+    return *std::launder(reinterpret_cast<State*>(policy_state_.data()));
+  }
+  template <typename State>
+  static Replica& OfPolicyState(const State& state) {
+    return *std::launder(reinterpret_cast<Replica*>(const_cast<State*>(&state)));
+  }
+
+ private:
+  Replica(const Version& named, size_t key_bytes)
+      : version(named), key_bytes_(static_cast<uint16_t>(key_bytes)) {}
+
+  // It must come first, for OfPolicyState.
+  alignas(uint64_t) mutable std::array<std::byte, kPolicyStateBytes> policy_state_;
+
+ public:
+  const Version version;
+  uint64_t size = 0;  // Until it is sealed, only its writer's word.
+  ReplicaSet replica_set;
+  Time last_used = kNever;        // Once published.
+  MemoryCopy* memory = nullptr;   // The MemoryTier's,
+  uint32_t pages = 0;             // and the pages that it has there so far.
+  uint32_t overhead = 0;          // The bytes of the Allowance that it takes.
+  uint32_t keeper = 0;            // For Spares: 0 unless it is one.
+  uint32_t unreported_reads = 0;  // Those that its owner has not heard of.
+  uint16_t followers = 0;         // The most objects that have been known to come after it in a chain.
+  Stage stage : 2 = Stage::kFilling;
+  Arrival::Cause cause : 1 = Arrival::kPut;
+  bool offered : 1 = false;  // For Spares too.
+  bool leaving : 1 = false;
+
+ private:
+  bool may_shed_ : 1 = false;
+  uint8_t replicas_ = 0;
+  const uint16_t key_bytes_;
+  Stamp stamp_;
+  std::array<char, 16> digest_ = {};
+  std::unique_ptr<ReadHistory> reads_;
+};
+
+}  // namespace rangewell::storage

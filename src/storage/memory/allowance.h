@@ -1,0 +1,81 @@
+// Keys, manifests and tables live on the heap, outside the arena. They have an allowance of their own, past
+// which objects are evicted even if pages are free.
+//
+// A small replica takes about as much there as in the arena, so the allowance can borrow empty slabs. See
+// journal/small-objects.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <atomic>
+#include <ranges>
+
+#include "base/limits.h"
+#include "storage/index/replica.h"
+#include "storage/memory/arena.h"
+
+namespace rangewell::storage {
+
+// Gives the heap's free memory back to the kernel, and says how much private memory the process still has.
+size_t TrimHeap();
+
+// Its user has a lock around it, which `unpublished` does not need.
+class Allowance {
+ public:
+  // Without loans.
+  static size_t BaseFor(uint64_t capacity) { return capacity / 32 + 32 * kMiB; }
+
+  explicit Allowance(std::shared_ptr<Arena> arena);
+
+  size_t limit() const { return base_ + arena_->lent_bytes(); }
+  size_t used() const { return used_; }
+  size_t unpublished() const { return unpublished_count_; }
+  // What a namespace's unpublished replicas come to, at their announced sizes.
+  size_t AnnouncedPages(uint64_t mark) const;
+
+  // Each of `tables` is the bytes that the replica's tier takes for it on the heap.
+  void Begin(const Replica& replica);
+  // For an unpublished replica. False if its namespace would then have more than is left to the others.
+  bool Raise(Replica& replica, size_t tables);
+  void Publish(Replica& replica, size_t tables);
+  void End(const Replica& replica);
+
+  // The marks of the namespaces, in the order in which they give way when the allowance is full. Each page
+  // that one holds entitles it to a little, and the one that is furthest over that comes first. Large objects
+  // are never over, so they do not pay for others' attributes or tiny objects.
+  auto FurthestOverFirst() const { return by_excess_ | std::views::reverse | std::views::values; }
+
+  // `reserve` is the free pages that a loan must leave.
+  size_t BorrowableBytes(size_t reserve) const;
+  // If it will soon be needed. Closing the result frees the slab's memory.
+  io::Descriptor Borrow(size_t reserve);
+  // Whether a slab could go back if the heap had `resident` bytes, and `more` than is used were counted.
+  bool CanRepay(size_t resident, size_t more) const;
+
+ private:
+  struct Unpublished {
+    size_t replicas = 0;
+    size_t pages = 0;
+    size_t overhead = 0;
+  };
+  struct Share {
+    size_t replicas = 0;
+    int64_t excess = 0;
+  };
+
+  void EndUnpublished(const Replica& replica);
+  void CountShare(const Replica& replica, int sign);
+
+  const std::shared_ptr<Arena> arena_;
+  const size_t base_;
+  size_t used_ = 0;
+  size_t replicas_ = 0;
+  std::atomic<size_t> unpublished_count_ = 0;
+  size_t unpublished_overhead_ = 0;
+  absl::btree_map<uint64_t, Unpublished> unpublished_;  // By mark, as is the next.
+  absl::btree_map<uint64_t, Share> shares_;             // Of the published.
+  absl::btree_set<std::pair<int64_t, uint64_t>> by_excess_;
+};
+
+}  // namespace rangewell::storage

@@ -1,0 +1,148 @@
+#include "storage/memory/memory_tier.h"
+
+namespace rangewell::storage {
+namespace {
+
+// For a Pin that is copied only under a lock which the caller holds. Taking and dropping a copy orders what
+// follows after whatever the last user of another copy did, which use_count alone does not.
+bool IsOnlyPin(const Pin& pin) {
+  const Pin copy = pin;  // NOLINT(performance-unnecessary-copy-initialization)
+  return copy.use_count() == 2;
+}
+
+}  // namespace
+
+MemoryTier::MemoryTier(std::shared_ptr<Arena> arena)
+    : arena_(std::move(arena)), slabs_(arena_->keeps_namespaces_apart() ? arena_->slab_count() : 0) {}
+
+MemoryTier::Unpacked* MemoryTier::UnpackedOf(const Replica& replica) {
+  return replica.memory != nullptr && !replica.memory->packed ? static_cast<Unpacked*>(replica.memory)
+                                                              : nullptr;
+}
+
+void MemoryTier::Admit(Replica& replica, Pin object) {
+  replica.pages = static_cast<uint32_t>(object->page_count());
+  Occupy(replica, object->runs());
+  auto* copy = new Unpacked(replica, std::move(object));
+  replica.memory = copy;
+  Watch(*copy);
+}
+
+void MemoryTier::AddPages(Replica& replica, std::span<const PageRun> runs) {
+  StoredObject& object = *ObjectOf(replica);
+  object.AddPages(runs);
+  replica.pages = static_cast<uint32_t>(object.page_count());
+  Occupy(replica, runs);
+}
+
+size_t MemoryTier::Settle(Replica& replica) {
+  Unpacked& copy = *UnpackedOf(replica);
+  const StoredObject& object = *copy.object;
+  const size_t heap =
+      PackedObject::SizeFor(object).value_or(object.Overhead() + object.manifest()->bytes().size());
+  Unwatch(copy);
+  return heap;
+}
+
+MemoryTier::Unpacked& MemoryTier::Unpack(Replica& replica) {
+  if (replica.memory->packed) {
+    const PackedObject::Ptr packed(static_cast<PackedObject*>(replica.memory));
+    replica.memory = new Unpacked(replica, packed->Unpack(arena_, NamespaceOf(replica.key()), replica.size));
+  }
+  return *UnpackedOf(replica);
+}
+
+Pin MemoryTier::Open(Replica& replica) {
+  Unpacked& copy = Unpack(replica);
+  Pin pin = copy.object;
+  if (!copy.is_linked()) Watch(copy);
+  return pin;
+}
+
+// Each that joins the list has two others looked at, so it holds few that are no longer pinned.
+void MemoryTier::Watch(Unpacked& copy) {
+  for (int i = 0; i < 2 && !watched_.empty(); ++i) {
+    if (!Unwatch(watched_.front())) watched_.splice(watched_.end(), watched_, watched_.begin());
+  }
+  watched_.push_back(copy);
+}
+
+// False if it must still be watched.
+bool MemoryTier::Unwatch(Unpacked& copy) {
+  if (!copy.replica.published() || !IsOnlyPin(copy.object)) return false;
+  copy.unlink();
+  if (PackedObject::SizeFor(*copy.object)) {
+    copy.replica.memory = PackedObject::Pack(*copy.object).release();
+    delete &copy;
+  }
+  return true;
+}
+
+Pin MemoryTier::Erase(Replica& replica) {
+  Pin object;
+  if (Unpacked* copy = UnpackedOf(replica)) {
+    object = std::move(copy->object);
+    delete copy;
+    Vacate(replica, object->runs());
+    if (object.use_count() > 1 && replica.overhead > 0) Linger(replica.version, object, replica.overhead);
+  } else {
+    const PackedObject::Ptr packed(static_cast<PackedObject*>(replica.memory));
+    Vacate(replica, packed->runs());
+    arena_->Free(packed->runs());
+  }
+  replica.memory = nullptr;
+  replica.pages = 0;
+  return object;
+}
+
+bool MemoryTier::IsPinned(const Replica& replica) const {
+  const Unpacked* copy = UnpackedOf(replica);
+  return copy != nullptr && !IsOnlyPin(copy->object);
+}
+
+StoredObject* MemoryTier::ObjectOf(const Replica& replica) const {
+  const Unpacked* copy = UnpackedOf(replica);
+  return copy != nullptr ? copy->object.get() : nullptr;
+}
+
+std::vector<Replica*> MemoryTier::Held() const {
+  std::vector<Replica*> held;
+  for (const Unpacked& copy : watched_) {
+    if (!copy.replica.published() || !IsOnlyPin(copy.object)) held.push_back(&copy.replica);
+  }
+  return held;
+}
+
+void MemoryTier::Linger(const Version& version, const Pin& object, size_t overhead) {
+  lingering_.push_back({version, PagesIn(object->owned_runs()), overhead, object});
+  lingering_overhead_ += overhead;
+  if (lingering_.size() > sweep_lingering_at_) SweepLingering();
+}
+
+void MemoryTier::SweepLingering() {
+  std::erase_if(lingering_, [](const Lingering& entry) { return entry.object.expired(); });
+  lingering_overhead_ = 0;
+  for (const Lingering& entry : lingering_) lingering_overhead_ += entry.overhead;
+  sweep_lingering_at_ = 2 * lingering_.size();
+}
+
+void MemoryTier::Occupy(Replica& replica, std::span<const PageRun> runs) {
+  if (slabs_.empty()) return;
+  for (const PageRun& run : runs) {
+    Occupants& occupants = slabs_[arena_->SlabOf(run.first)];
+    occupants.pages += run.count;
+    occupants.replicas.Insert(replica);
+  }
+}
+
+// `runs` are all that it has.
+void MemoryTier::Vacate(Replica& replica, std::span<const PageRun> runs) {
+  if (slabs_.empty()) return;
+  for (const PageRun& run : runs) {
+    Occupants& occupants = slabs_[arena_->SlabOf(run.first)];
+    occupants.pages -= run.count;
+    occupants.replicas.Erase(replica);
+  }
+}
+
+}  // namespace rangewell::storage

@@ -1,0 +1,98 @@
+// The bytes of the replicas that are in memory, and who is using them.
+//
+// A replica's bytes are reached only through a Pin from Admit or Open, and its pages are not reused while one
+// exists. The tier keeps a list of the few replicas that may be pinned, so nothing here passes over the rest.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <deque>
+#include <vector>
+
+#include "storage/index/replica_tree.h"
+#include "storage/memory/packed_object.h"
+
+namespace rangewell::storage {
+
+// Its user has a lock around it, and erases every replica before destroying it.
+class MemoryTier {
+ public:
+  explicit MemoryTier(std::shared_ptr<Arena> arena);
+
+  // `object` may get more pages through AddPages until the replica is sealed.
+  void Admit(Replica& replica, Pin object);
+  void AddPages(Replica& replica, std::span<const PageRun> runs);
+  // The replica is now published. Gives the bytes that its tables take on the heap.
+  size_t Settle(Replica& replica);
+  Pin Open(Replica& replica);
+  // The pages are free when the result and all other pins have gone. Until then the object *lingers*.
+  Pin Erase(Replica& replica);
+
+  bool IsPinned(const Replica& replica) const;
+  // Null if nobody can be using it. That does not pin it, so it is only good while the lock is held.
+  StoredObject* ObjectOf(const Replica& replica) const;
+
+  // The replicas whose pages eviction would not free: those that are pinned or unpublished.
+  std::vector<Replica*> Held() const;
+
+  struct Lingering {
+    Version version;
+    size_t pages = 0;
+    size_t overhead = 0;
+    std::weak_ptr<StoredObject> object;
+    Time preempted_at = kNever;
+  };
+  // Both count those that have gone since the last sweep.
+  std::deque<Lingering>& lingering() { return lingering_; }
+  size_t lingering_overhead() const { return lingering_overhead_; }
+  void SweepLingering();
+
+  // The rest is for passing a slab from one namespace to another, and is in memory_tier_moves.cc.
+
+  // The first of these slabs that holds only replicas that nobody is using.
+  std::optional<size_t> FirstMovable(std::span<const Arena::Occupancy> slabs) const;
+  // Moves up to `max_pages` to other slabs, and says how many. None if its next replica is pinned.
+  size_t MoveSomeOutOf(size_t slab, size_t max_pages);
+
+  // The objects whose readers keep a slab from being emptied.
+  struct InTheWay {
+    size_t slab = 0;
+    std::vector<std::pair<Version, Pin>> objects;
+  };
+  // For the first of these slabs that could be emptied once the transfers under way had ended.
+  std::optional<InTheWay> FindReadsInTheWay(std::span<const Arena::Occupancy> slabs);
+  // Lists an heir in the place of a pinned replica's object, which keeps only the pages that were copied.
+  void Relocate(Replica& replica, Pin heir, const PagedBytes::Relocation& relocation);
+
+ private:
+  struct Unpacked
+      : MemoryCopy,
+        boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    Unpacked(Replica& of, Pin pin) : MemoryCopy{.packed = false}, replica(of), object(std::move(pin)) {}
+
+    Replica& replica;
+    Pin object;
+  };
+  // The listed replicas that have pages in a slab. It is kept only if slabs can have different audiences.
+  struct Occupants {
+    size_t pages = 0;
+    ReplicaTree replicas;
+  };
+
+  static Unpacked* UnpackedOf(const Replica& replica);
+  Unpacked& Unpack(Replica& replica);
+  void Watch(Unpacked& copy);
+  bool Unwatch(Unpacked& copy);
+  void Linger(const Version& version, const Pin& object, size_t overhead);
+  void Occupy(Replica& replica, std::span<const PageRun> runs);
+  void Vacate(Replica& replica, std::span<const PageRun> runs);
+
+  const std::shared_ptr<Arena> arena_;
+  // Every replica that is pinned or unpublished is among these.
+  boost::intrusive::list<Unpacked, boost::intrusive::constant_time_size<false>> watched_;
+  std::vector<Occupants> slabs_;
+  std::deque<Lingering> lingering_;
+  size_t lingering_overhead_ = 0;
+  size_t sweep_lingering_at_ = 0;
+};
+
+}  // namespace rangewell::storage

@@ -1,0 +1,66 @@
+// How a MemoryTier empties a slab. node/store_compaction.cc says when.
+#include "storage/memory/memory_tier.h"
+
+namespace rangewell::storage {
+
+// Relays and lingering objects are in the arena's count of a slab, and not in the tier's.
+std::optional<size_t> MemoryTier::FirstMovable(std::span<const Arena::Occupancy> slabs) const {
+  std::vector<bool> pinned(slabs_.size());
+  for (const Replica* replica : Held()) {
+    if (!IsPinned(*replica)) continue;
+    for (const PageRun& run : ObjectOf(*replica)->runs()) pinned[arena_->SlabOf(run.first)] = true;
+  }
+  for (const auto& [slab, used_pages] : slabs) {
+    if (!pinned[slab] && slabs_[slab].pages == used_pages) return slab;
+  }
+  return std::nullopt;
+}
+
+size_t MemoryTier::MoveSomeOutOf(size_t slab, size_t max_pages) {
+  if (slabs_[slab].replicas.empty()) return 0;
+  Replica& replica = slabs_[slab].replicas.front();
+  if (IsPinned(replica)) return 0;
+  const Pin object = Open(replica);
+  const auto relocation = object->CopyOutOf(slab, max_pages);
+  if (!relocation) return 0;
+  Vacate(replica, object->runs());
+  object->MoveTo(*relocation);
+  Occupy(replica, object->runs());
+  return PagesIn(relocation->copies);
+}
+
+// A view may last for ever, so a slab that has one never qualifies.
+std::optional<MemoryTier::InTheWay> MemoryTier::FindReadsInTheWay(std::span<const Arena::Occupancy> slabs) {
+  std::vector<size_t> pages;  // Those that would move or be freed.
+  for (const Occupants& occupants : slabs_) pages.push_back(occupants.pages);
+  std::vector<std::vector<std::pair<Version, Pin>>> read(slabs_.size());
+  const auto count = [&](const Version& version, const Pin& object, bool listed, bool being_read) {
+    const bool viewed = object->viewed();
+    for (const PageRun& run : object->owned_runs()) {
+      const size_t slab = arena_->SlabOf(run.first);
+      if (listed && viewed) pages[slab] -= run.count;
+      if (!listed && !viewed) pages[slab] += run.count;
+      if (being_read && !viewed && (read[slab].empty() || read[slab].back().second != object))
+        read[slab].emplace_back(version, object);
+    }
+  };
+  for (const Replica* replica : Held())
+    count(replica->version, UnpackedOf(*replica)->object, /*listed=*/true, replica->published());
+  for (const Lingering& entry : lingering_) {
+    if (const Pin object = entry.object.lock()) count(entry.version, object, /*listed=*/false, true);
+  }
+  for (const auto& [slab, used_pages] : slabs) {
+    if (pages[slab] == used_pages) return InTheWay{slab, std::move(read[slab])};
+  }
+  return std::nullopt;
+}
+
+void MemoryTier::Relocate(Replica& replica, Pin heir, const PagedBytes::Relocation& relocation) {
+  const Pin object = std::exchange(UnpackedOf(replica)->object, std::move(heir));
+  Vacate(replica, object->runs());
+  object->Bequeath(UnpackedOf(replica)->object, relocation);
+  Occupy(replica, relocation.runs);
+  Linger(replica.version, object, object->Overhead());
+}
+
+}  // namespace rangewell::storage
