@@ -83,3 +83,22 @@ client whose timeouts were shorter than a handshake never read anything, so a re
 
 `chaos --tokens --tls --seconds 360` **did not pass**: 53 of 250,274 calls were late. All the other promises held. The 53
 all ended between seconds 232 and 248, while that 120-host run was overloading the same machine. It was not run again.
+
+## The summary that `SECURITY.md` had
+
+From the runs above, on one shared 32-core machine. [costs-of-the-fixes.md](costs-of-the-fixes.md) has later figures for TLS.
+
+| | Open | Tokens | Tokens and TLS |
+| --- | --- | --- | --- |
+| Checking one read | | 5 ns | 5 ns |
+| Opening a connection: extra round trips | 0 | 1 | 2 |
+| Opening a connection: processor time of both ends | 26 µs | 48 µs | 5 ms |
+| `full`, reads/s | 608 to 624 | 685 to 691 | 222 |
+| `storm`, reads/s | 35,100 to 37,000 | 28,800 to 38,600 | 11,500 |
+| `kestrel --scale 0.2 --no-faults`, p99 | 40 ms | 39 ms | 40 ms |
+
+What tokens cost is below what these runs can resolve. TLS takes about one more core for each GB/s, which leaves a third
+of the throughput where processors are the limit, and changes little where links are. Four fifths of its handshake was
+key exchange on P-384, which that machine's `openssl.cnf` preferred; Rangewell no longer follows that choice. Many new
+connections at once are the case to plan for: before handshakes took turns, they overwhelmed `kestrel --tls` at full size. At `bfafdef` it has a p99 of
+26 ms after its warm-up, against about 21 without TLS, and no failure.
