@@ -83,4 +83,3 @@ Each looks exactly like a pool whose other nodes have died, whose objects must b
 
 - An inventory still passes over the node's whole store, 1,024 replicas at a time, once for each server that asks.
 - `put_many` still runs each put's rounds separately.
-- A server that joins within 1.75 s of the only other one's leaving is refused by the nodes for that long, and logs that it is disowned.

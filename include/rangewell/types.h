@@ -186,7 +186,8 @@ struct PoolStatus {
   std::string pool_id;
   uint32_t shards = 0;
   uint32_t replicas = 0;  // The default for puts.
-  // Every shard is being served, and every meta server that answered sees the same nodes as up.
+  // Every shard is being served, every meta server that answered sees the same nodes as up, and `awaited` is
+  // empty.
   bool serving = false;
   std::vector<MetaStatus> metas;
   std::vector<NodeStatus> nodes;

@@ -13,3 +13,6 @@ The audit still failed, since its operator reaches the node that the pool cannot
 Such an operator can still begin a drain in the 5 s or so before the first check fails.
 
 **The tests.** `ADrainDoesNotCountOnANodeThatHasJustBeenCutOff` and `AnOperatorWhoReachesOnlyTheMetaServersCanStillDrain`.
+
+**The second fix.** The caller no longer asks the nodes. It has every meta server that owns shards ask one node of each of a few other domains, at that moment, and begins only if each gets enough answers.
+That closes the 5 s, and an operator who reaches only the meta servers no longer waits 20 s. `ADrainDoesNotCountOnANodeThatOnlyItsOperatorStillReaches` failed on all 8 seeds before.

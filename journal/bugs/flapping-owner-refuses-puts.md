@@ -26,3 +26,17 @@ on all 8 seeds before.
 
 **What that broke.** A server that is given no shards was no standby either. A tester stalled one of two servers twice, and then killed the other: 54 reads failed until the takeover.
 Such a server now stands by where there is no other. `AServerThatHasGivenItsShardsUpStillStandsByForTheOnlyOther` failed on all 8 seeds before, and the tester's script shows no harm.
+
+## It lost them too late
+
+**How it showed.** `flapping_owner` (1.5 s down, 0.4 s up) failed in every run: the shards moved 6.0 s after the first cut, and puts of 6 s timed out.
+
+**The cause.** The server stopped renewing 1 s into its second outage. But the renewals that it had sent in that second were still in the kernel's queues, landed when the link came back, and began the others' wait of 2 s again.
+
+**The fix.** The others judge, and not the server. When a member's renewals pause for 0.9 s for the second time within 4 s, one that has itself been in touch deletes the cell that guards them. Late renewals are then refused,
+and the usual expulsion follows, after the usual 2 s, so nothing about safety changes. The server's own rule for falling silent went, with the count in each renewal that told its trouble from the ledger's.
+A client also ends its calls to a server as soon as a map shows it expelled, where it waited out 1 s.
+
+**Not chosen.** Giving the shards up after one outage would move them twice for every hiccup. Resetting timed-out connections stops only the late renewals that are still on this host.
+
+**The tests.** `AnOwnerWhoseLinkBeginsToFlapHoldsNoPutUpForFiveSeconds` failed on all 8 seeds before, and on one with the fence but without the client's part. `flapping_owner` passes with seeds 20270553 and 50871, and the shards move after about 4 s.

@@ -13,26 +13,56 @@ constexpr Duration kTimePerNode = 20ms;
 
 void AddressChecks::Check(NodeInfo& node) {
   const Duration pause = std::max(kMinTimeBetweenChecks, kTimePerNode * std::ssize(roster_.nodes()));
-  if ((node.answering() && loop_.Now() < node.checked + pause) || under_way_.contains(node.id)) return;
+  if (!node.answering() || loop_.Now() >= node.checked + pause) Ask(node);
+}
+
+void AddressChecks::CheckOthers(const std::string& leaver, size_t needed, std::function<void(bool)> done) {
+  std::map<std::string_view, NodeInfo*> by_domain;
+  const size_t count = roster_.nodes().size();
+  for (size_t i = 0, first = loop_.Random(); i < count && by_domain.size() < 2 * needed; ++i) {
+    NodeInfo& node = roster_.nodes()[(first % count + i) % count];
+    if (node.up() && node.answering() && !node.draining() && node.address() != leaver)
+      by_domain.try_emplace(node.heartbeat.domain(), &node);
+  }
+  if (by_domain.size() < needed) return done(false);
+
+  struct Tally {
+    size_t needed;
+    size_t may_fail;
+    std::function<void(bool)> done;
+  };
+  const auto tally = std::make_shared<Tally>(needed, by_domain.size() - needed, std::move(done));
+  for (const auto& [domain, node] : by_domain) {
+    Ask(*node).waiting.emplace_back([tally](bool answered) {
+      if (answered ? --tally->needed == 0 : tally->may_fail-- == 0) tally->done(answered);
+    });
+  }
+}
+
+AddressChecks::Question& AddressChecks::Ask(NodeInfo& node) {
+  Question& question = under_way_[node.id];
+  if (question.channel) return question;
   node.checked = loop_.Now();
   const Incarnation asked = node.incarnation();
-  auto& channel = under_way_[node.id] = std::make_unique<wire::Channel>(
+  question.channel = std::make_unique<wire::Channel>(
       loop_, wire::Dial(loop_, credentials_, node.address()),
       [this, &node, asked](wire::Message& answer) {
         Conclude(node, asked, std::ranges::count(answer.response().incarnations(), asked) > 0);
       },
       [this, &node, asked](const std::string&) { Conclude(node, asked, false); });
-  channel->LimitSilence(kSilenceLimit);
-  wire::Message question;
-  question.mutable_identify();
-  channel->Send(question);
+  question.channel->LimitSilence(kSilenceLimit);
+  wire::Message identify;
+  identify.mutable_identify();
+  question.channel->Send(identify);
+  return question;
 }
 
 void AddressChecks::Conclude(NodeInfo& node, Incarnation asked, bool answered) {
   const bool was_out_of_reach = node.out_of_reach();
   if (node.up() && asked == node.incarnation()) roster_.Checked(node, answered);
   if (node.out_of_reach() != was_out_of_reach) on_change_();
-  under_way_.erase(node.id);
+  const auto ended = under_way_.extract(node.id);
+  for (const auto& waiting : ended.mapped().waiting) waiting(answered);
 }
 
 }  // namespace rangewell::meta

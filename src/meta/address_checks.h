@@ -23,14 +23,24 @@ class AddressChecks {
   // firewall may change.
   void Check(NodeInfo& node);
 
+  // Asks one node of each failure domain now, of those that would stay without `leaver`. `done` is told
+  // whether `needed` of them have answered.
+  void CheckOthers(const std::string& leaver, size_t needed, std::function<void(bool)> done);
+
  private:
+  struct Question {
+    std::unique_ptr<wire::Channel> channel;
+    std::vector<std::function<void(bool answered)>> waiting;
+  };
+
+  Question& Ask(NodeInfo& node);
   void Conclude(NodeInfo& node, Incarnation asked, bool answered);
 
   io::Loop& loop_;
   access::CredentialsPtr credentials_;
   Roster& roster_;
   io::Callback on_change_;
-  std::map<NodeId, std::unique_ptr<wire::Channel>> under_way_;
+  std::map<NodeId, Question> under_way_;
 };
 
 }  // namespace rangewell::meta

@@ -184,6 +184,7 @@ const std::vector<NodeInfo*>& Roster::OnHost(const std::string& host) const {
 
 void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string& host) {
   node.channel = &channel;
+  node.forgotten = false;
   ++node.stream;
   ++count_up_;
   node.host = host;

@@ -42,6 +42,7 @@ struct NodeInfo {
   Incarnation stopped_run = 0;  // The last that said goodbye.
   Time down_since = kLongAgo;
   Time started = kLongAgo;
+  bool forgotten = false;  // By an operator, since it was last up.
   bool displaced = false;  // Its address is taken to be another node's, so it is given nothing.
   uint64_t assigned = 0;   // Bytes placed on it that its reports don't show yet.
   double given =

@@ -152,7 +152,8 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
       }
       return respond(wire::ResponseMessage(wire::OK));
     case wire::Message::kDrain:
-      return respond(Drain(message.drain()));
+      return message.drain().dry_run() ? CheckDrain(message.drain(), respond)
+                                       : respond(Drain(message.drain()));
     case wire::Message::kForget:
       return Forget(message.forget(), respond);
     case wire::Message::kGetMap:
@@ -262,6 +263,15 @@ Respond Server::Measured(const wire::Message& change, Respond respond) {
   };
 }
 
+// A node that has been cut off is missed only after some seconds.
+void Server::CheckDrain(const wire::Drain& drain, const Respond& respond) {
+  if (membership_->cut_off() || !membership_->OwnsShards(membership_->map()))
+    return respond(wire::ResponseMessage(wire::OK));
+  address_checks_.CheckOthers(drain.node(), wire::ReplicasOf(membership_->map()), [respond](bool enough) {
+    respond(wire::ResponseMessage(enough ? wire::OK : wire::UNAVAILABLE));
+  });
+}
+
 wire::Message Server::Drain(const wire::Drain& drain) {
   const NodeInfo* node = roster_.Find(drain.node());
   if (node == nullptr || !node->up()) return wire::ResponseMessage(wire::UNAVAILABLE, "the node is not up");
@@ -289,7 +299,10 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
   if (membership_->ledger_lost())
     return respond(wire::ResponseMessage(wire::NO_LEDGER, "the ledger does not answer"));
   if (!shards_->AllOpen()) return respond(wire::ResponseMessage(wire::RETRY, "shards are changing hands"));
-  if (forget.dry_run()) return respond(wire::ResponseMessage(shards_->Names(dead) ? wire::OK : wire::MISS));
+  NodeInfo* listed = roster_.Find(dead);
+  const bool known = shards_->Names(dead) || (listed != nullptr && IsListed(*listed));
+  if (forget.dry_run()) return respond(wire::ResponseMessage(known ? wire::OK : wire::MISS));
+  if (listed != nullptr) listed->forgotten = true;
 
   const auto waiting = std::make_shared<size_t>(1);
   const auto counted = [waiting, respond] {
@@ -361,6 +374,7 @@ void Server::SendHeartbeat(uint64_t peer) {
   for (const std::string& place : ledger_.vetted_addresses()) reply.add_ledger(StableHash(place));
   reply.set_nodes(static_cast<uint32_t>(membership_->nodes_of_pool()));
   reply.set_nodes_served(static_cast<uint32_t>(membership_->nodes_served()));
+  if (roster_.young()) *reply.mutable_stopped() = map.stopped();
   reply.add_metas(address());
   for (const wire::Member& member : map.members()) {
     reply.add_members(member.id());
@@ -406,6 +420,17 @@ wire::Description Server::Describe() {
   return description_;
 }
 
+// One that is down stays for as long as it costs every change a tombstone, so that it can be forgotten.
+bool Server::IsListed(const NodeInfo& node) const {
+  if (node.displaced || node.forgotten) return false;
+  bool listed = node.up() || loop_.Now() < node.down_since + kListDownNodesFor;
+  shards_->ForEach([&](Shard& shard) {
+    listed = listed || (shard.open() && shard.tenure().views().PlaceOf(node.id) != Views::kStranger &&
+                        !shard.tenure().index()->Knows(node.id));
+  });
+  return listed;
+}
+
 wire::Description Server::DescribeAfresh() {
   wire::Description description;
   *description.mutable_map() = membership_->map();
@@ -427,7 +452,7 @@ wire::Description Server::DescribeAfresh() {
   });
   description.mutable_awaited_servers()->Assign(awaited.begin(), awaited.end());
   for (const NodeInfo& node : roster_.nodes()) {
-    if (node.displaced || (!node.up() && loop_.Now() - node.down_since > kListDownNodesFor)) continue;
+    if (!IsListed(node)) continue;
     wire::Description::Node& listed = *description.add_nodes();
     *listed.mutable_heartbeat() = node.heartbeat;
     listed.mutable_heartbeat()->clear_hot();  // The caller may have no right to those keys.

@@ -50,6 +50,7 @@ class Server {
   Server(io::Loop& loop, const ledger::Ledger& ledger, Config config)
       : loop_(loop), ledger_(ledger), config_(std::move(config)), roster_(loop) {}
 
+  bool IsListed(const NodeInfo& node) const;
   wire::Description DescribeAfresh();
   void FollowMap();
   wire::Message MapMessage() const;
@@ -61,6 +62,7 @@ class Server {
   void Forward(uint64_t peer, const wire::Message& call, const Respond& respond);
   void HandleChange(wire::Message& message, const std::string& writer_host, const Respond& respond);
   Respond Measured(const wire::Message& change, Respond respond);
+  void CheckDrain(const wire::Drain& drain, const Respond& respond);
   wire::Message Drain(const wire::Drain& drain);
   void Forget(const wire::Forget& forget, const Respond& respond);
   void HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat);

@@ -34,8 +34,8 @@ void AddNodes(const wire::Description& description, Metrics& metrics) {
     stranded += node.stranded();
   }
   for (const auto& [state, count] : nodes) {
-    metrics.Gauge("nodes", "Nodes as this server sees them. One that is down is forgotten in ten minutes.",
-                  count, {{"state", state}});
+    metrics.Gauge("nodes", "Nodes as this server sees them, and as `rangewell status` lists them.", count,
+                  {{"state", state}});
   }
   metrics.Gauge("stranded_replicas", "Replicas on draining nodes that no other node can take.", stranded);
 }
@@ -55,6 +55,8 @@ Response Scrape(meta::Server& server) {
   metrics.Gauge("awaited_servers",
                 "Silent meta servers that hold up changes. `rangewell status` says what to do.",
                 description.awaited_servers_size());
+  for (const std::string& address : description.awaited_servers())
+    metrics.Gauge("awaited_server", "1 for each of those servers.", 1, {{"address", address}});
   metrics.Counter("log_entries_total", "Entries written to the shards' logs.", stats.log_entries);
   metrics.Counter("tombstones_total", "Changes that were logged for nodes that are away.", stats.tombstones);
   metrics.Counter("log_repairs_total", "Logs found missing, damaged or behind the nodes.", stats.log_repairs);

@@ -82,6 +82,8 @@ Response StatusReport(meta::Server& server, const std::optional<access::Grant>& 
                  {"confirmed", server.membership().confirmed()},
                  {"objects", description.objects()},
                  {"under_replicated", description.under_replicated()},
+                 {"awaited", json(std::vector<std::string>(description.awaited_servers().begin(),
+                                                           description.awaited_servers().end()))},
                  {"nodes", Nodes(description)},
                  {"hot", HotObjects(server.nodes(), visitor)},
                  {"metas", json::array()},

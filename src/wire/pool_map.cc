@@ -12,11 +12,13 @@ constexpr uint64_t kSeedsTried = 256;
 uint64_t Score(uint64_t seed, uint32_t shard) { return Scramble(seed + shard); }
 
 // Of the members other than `owner`, if that is given. Those in other domains than its go first.
-const Member* HighestFor(const PoolMap& map, uint32_t shard, const Member* owner, bool even_cut_off) {
+const Member* HighestFor(const PoolMap& map, uint32_t shard, const Member* owner, bool even_cut_off,
+                         const Member* except = nullptr) {
   const Member* best = nullptr;
   std::pair<bool, uint64_t> best_rank;
   for (const Member& member : map.members()) {
-    if (member.leaving() || (member.cut_off() && !even_cut_off) || &member == owner) continue;
+    if (member.leaving() || (member.cut_off() && !even_cut_off) || &member == owner || &member == except)
+      continue;
     const std::pair rank(owner != nullptr && member.domain() != owner->domain(), Score(member.seed(), shard));
     if (best == nullptr || rank > best_rank) {
       best = &member;
@@ -80,6 +82,10 @@ const Member* StandbyOf(const PoolMap& map, uint32_t shard) {
   if (standby == owner) standby = HighestFor(map, shard, owner, /*even_cut_off=*/false);
   // One that is cut off is better than none, since its trouble may be over.
   return standby != nullptr ? standby : HighestFor(map, shard, owner, /*even_cut_off=*/true);
+}
+
+const Member* FormerStandbyOf(const PoolMap& map, uint32_t shard) {
+  return HighestFor(map, shard, OwnerOf(map, shard), /*even_cut_off=*/false, StandbyOf(map, shard));
 }
 
 uint32_t ReplicasOf(const PoolMap& map) {

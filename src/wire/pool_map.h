@@ -27,6 +27,8 @@ uint64_t EvenestSeed(const PoolMap& map, const std::string& address);
 // The member that would own the shard next, which is why it keeps a mirror of it. Unless the shard is on its
 // way to the preferred member, it is in another failure domain than the owner, if any member is.
 const Member* StandbyOf(const PoolMap& map, uint32_t shard);
+// The one that stood by until that one joined. It keeps its mirror for a lease, while the other copies one.
+const Member* FormerStandbyOf(const PoolMap& map, uint32_t shard);
 
 // The pool's settings, or safer ones for as long as every member asks for them. See
 // meta/ownership/settings.h.

@@ -71,8 +71,9 @@ std::string Format(PoolStatus pool) {
                      node.up ? FormatSize(node.read_rate) : "-",
                      node.up ? FormatSize(node.write_rate) : "-"});
   }
+  const bool serving = pool.serving && std::ranges::any_of(pool.nodes, &NodeStatus::up);
   return fmt::format("Pool {}: {}, {} shards, {} replicas by default\n", pool.pool_id,
-                     pool.serving ? "serving" : "not fully serving", pool.shards, pool.replicas) +
+                     serving ? "serving" : "not fully serving", pool.shards, pool.replicas) +
          Totals(pool) +
          (pool.awaited.empty() ? "" : "\nChanges wait: " + wire::AdviceToForget(pool.awaited) + "\n") +
          Format(metas) + Format(nodes) + "\nNodes report once a second.\n";

@@ -74,9 +74,10 @@ void Resolver::StartRound(Entry& entry) {
   search.no_ledger = false;
 
   if (router_.given_two_pools()) return Settle(entry, Status(Code::kUnavailable, router_.TwoPoolsMessage()));
-  auto [owner, standby] = router_.RouteFor(key);
+  auto [owner, standby, former_standby] = router_.RouteFor(key);
   search.owner = owner;
   search.standby = standby;
+  search.former_standby = former_standby;
   if (owner == nullptr) {
     router_.Refresh();
     return RetryLater(entry, "no meta server owns its shard yet");
@@ -98,8 +99,8 @@ void Resolver::GiveUpIfAllSilent(Entry& entry) {
     return server == nullptr ||
            (server->timed_out() && server->silent_since() <= loop_.Now() - LookupBatcher::kTimeout);
   };
-  const auto [owner, standby] = router_.RouteFor(entry.first);
-  if (!silent(owner) || !silent(standby)) return;
+  const Router::Route route = router_.RouteFor(entry.first);
+  if (!silent(route.owner) || !silent(route.standby)) return;
   router_.Refresh();
   Settle(entry, Status(Code::kUnavailable, "its meta servers do not answer"));
 }
@@ -112,9 +113,10 @@ void Resolver::Ask(Entry& entry, wire::Caller& server) {
   ++search.unanswered;
   Searches& searches = SearchesFor(search.fail_fast);
   batcher_.Add(server, std::move(wanted),
-               [this, &searches, key = key, round = search.round](wire::Placement& answer) {
+               [this, &searches, key = key, round = search.round, &server](wire::Placement& answer) {
                  auto found = searches.find(key);
-                 if (found != searches.end() && found->second.round == round) Answered(*found, answer);
+                 if (found != searches.end() && found->second.round == round)
+                   Answered(*found, server, answer);
                });
 }
 
@@ -122,7 +124,7 @@ void Resolver::AskStandby(Entry& entry) {
   if (wire::Caller* standby = std::exchange(entry.second.standby, nullptr)) Ask(entry, *standby);
 }
 
-void Resolver::Answered(Entry& entry, wire::Placement& answer) {
+void Resolver::Answered(Entry& entry, const wire::Caller& server, wire::Placement& answer) {
   Search& search = entry.second;
   --search.unanswered;
   if (!answer.silent_holders().empty() && !search.fail_fast) return TrySilentHolders(entry, answer);
@@ -142,6 +144,9 @@ void Resolver::Answered(Entry& entry, wire::Placement& answer) {
   search.no_ledger |= answer.answer() == wire::NO_LEDGER;
   // The standby is asked only once the owner is overdue, and all that an owner could add is "miss".
   const bool probably_absent = search.fail_fast && answer.absent_from_mirror() && search.standby == nullptr;
+  // A standby that has just joined has no mirror yet.
+  if (&server != search.owner && !server.timed_out() && !answer.absent_from_mirror())
+    search.standby = std::exchange(search.former_standby, nullptr);
   AskStandby(entry);
   if (search.unanswered > 0 && !probably_absent) return;  // Any answer also says whether the map has changed.
   router_.Refresh();

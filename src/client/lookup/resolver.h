@@ -59,7 +59,8 @@ class Resolver {
     int unanswered = 0;
     int silences = 0;  // Of its holders, when asked for the manifest.
     wire::Caller* owner = nullptr;
-    wire::Caller* standby = nullptr;  // Until it is asked.
+    wire::Caller* standby = nullptr;  // Each of these two, until it is asked.
+    wire::Caller* former_standby = nullptr;
     bool no_ledger = false;
     Time unavailable_since = kNever;
     Backoff backoff;
@@ -76,7 +77,7 @@ class Resolver {
   void Ask(Entry& entry, wire::Caller& server);
   void AskStandby(Entry& entry);
   void GiveUpIfAllSilent(Entry& entry);
-  void Answered(Entry& entry, wire::Placement& answer);
+  void Answered(Entry& entry, const wire::Caller& server, wire::Placement& answer);
   PlacementPtr Keep(const std::string& key, const wire::Placement& answer, Manifest::Ptr manifest,
                     Time asked);
   void TrySilentHolders(Entry& entry, const wire::Placement& answer);

@@ -356,7 +356,7 @@ void Router::Adopt(wire::Message& message) {
                          loop_.Now() > adopted_at_ + kTakeoverWait;
   if (!first_proven && !gone_back && SamePool(map, map_) && map.version() <= map_.version()) return;
   adopted_at_ = loop_.Now();
-  map_ = std::move(map);
+  const wire::PoolMap before = std::exchange(map_, std::move(map));
   auto caller = [&](const wire::Member* member) { return member ? &CallerFor(member->address()) : nullptr; };
   KeepInTouch();
   if (proven_) {
@@ -365,7 +365,15 @@ void Router::Adopt(wire::Message& message) {
   CheckSeeds();
   routes_.clear();
   for (int shard = 0; shard < map_.shards_size(); ++shard) {
-    routes_.push_back({caller(wire::OwnerOf(map_, shard)), caller(wire::StandbyOf(map_, shard))});
+    routes_.push_back({caller(wire::OwnerOf(map_, shard)), caller(wire::StandbyOf(map_, shard)),
+                       caller(wire::FormerStandbyOf(map_, shard))});
+  }
+  // Calls to a server that has been expelled would wait out their timeouts.
+  for (const wire::Member& member : before.members()) {
+    wire::Caller& server = CallerFor(member.address());
+    if (server.silent_since() != kNever && std::ranges::count(map_.stopped(), member.id()) == 0 &&
+        std::ranges::count(map_.members(), member.address(), &wire::Member::address) == 0)
+      server.HangUp("it does not answer, and has been replaced");
   }
 }
 

@@ -20,6 +20,7 @@ class Router {
   struct Route {
     wire::Caller* owner = nullptr;
     wire::Caller* standby = nullptr;
+    wire::Caller* former_standby = nullptr;
   };
   Route RouteFor(const std::string& key) const;
 

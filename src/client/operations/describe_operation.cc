@@ -117,7 +117,8 @@ PoolStatus DescribeOperation::Combine() const {
   }
   for (auto& [address, node] : nodes) status.nodes.push_back(std::move(node));
   status.awaited.assign(awaited.begin(), awaited.end());
-  status.serving = Balanced(map_) && served == status.shards && views_of_nodes_up.size() == 1;
+  status.serving =
+      Balanced(map_) && served == status.shards && views_of_nodes_up.size() == 1 && awaited.empty();
   return status;
 }
 

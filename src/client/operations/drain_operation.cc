@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <map>
+#include <set>
 
 #include "base/limits.h"
 #include "client/operations/describe_operation.h"
@@ -12,25 +12,13 @@ namespace {
 
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kLongestPause = 500ms;  // Each look costs every meta server a pass over its objects.
-constexpr Duration kAnswerTimeout = 1s;
-constexpr size_t kMaxAsked = 2 * kMaxReplicas;
-// If the meta servers reach a node for this long while the caller cannot, the fault is the caller's.
-constexpr Duration kMetasNoticeWithin = 20s;
-
-using Domains = std::map<std::string_view, std::vector<const NodeStatus*>>;
-
-Domains DomainsWithout(const std::string& leaver, const PoolStatus& pool) {
-  Domains domains;
-  for (const NodeStatus& node : pool.nodes) {
-    if (node.up && node.reached && !node.draining && node.address != leaver)
-      domains[node.domain].push_back(&node);
-  }
-  return domains;
-}
 
 // Without this, a drain would make every put fail, and still not finish.
 Status CheckRoomWithout(const std::string& leaver, const PoolStatus& pool) {
-  const Domains domains = DomainsWithout(leaver, pool);
+  std::set<std::string_view> domains;
+  for (const NodeStatus& node : pool.nodes) {
+    if (node.up && node.reached && !node.draining && node.address != leaver) domains.insert(node.domain);
+  }
   if (domains.size() >= pool.replicas) return {};
   return {
       Code::kUnavailable,
@@ -44,7 +32,6 @@ Status CheckRoomWithout(const std::string& leaver, const PoolStatus& pool) {
 void DrainOperation::Start() {
   order_ = loop().Random() | 1;
   look_timer_ = loop().NewTimer();
-  connections_.emplace(loop(), context_.credentials, kMaxAsked);
   Look();
 }
 
@@ -88,8 +75,7 @@ void DrainOperation::Saw(const PoolStatus& pool) {
     Status room = cancel_ || node->draining ? Status() : CheckRoomWithout(node_, pool);
     if (!room.ok()) return EndIfItLasts(std::move(room));
     begins_drain_ = !cancel_ && !node->draining;
-    if (begins_drain_ && loop().Now() - kMetasNoticeWithin < first_asked_)
-      return BeginIfOthersAnswer(pool, *node);
+    if (begins_drain_) return BeginIfOthersAnswer(pool, *node);
     Tell(pool, *node, order_, cancel_);
     return LookSoon();
   }
@@ -101,32 +87,38 @@ void DrainOperation::Saw(const PoolStatus& pool) {
                 fmt::format("{} was restarted, or its drain cancelled, before it was empty", node_)});
 }
 
-// The meta servers take some seconds to notice that a node has been cut off, so the nodes are asked too.
+// The report may be seconds old, so each meta server first asks the nodes that the drain counts on.
 void DrainOperation::BeginIfOthersAnswer(const PoolStatus& pool, const NodeStatus& node) {
   struct Round {
     PoolStatus pool;
     NodeStatus node;
-    size_t ended = 0;
-    size_t answered = 0;
+    size_t waiting = 0;
+    std::optional<std::string> doubter = {};
   };
-  const auto heard =
-      lifetime_.Guard([this, round = std::make_shared<Round>(pool, node)](wire::Response* response) {
-        round->answered += response != nullptr ? 1 : 0;
-        const bool enough = round->answered >= round->pool.replicas;
-        if (++round->ended < questions_.size() && !enough) return;
-        questions_.clear();
-        if (enough) Tell(round->pool, round->node, order_, /*cancel=*/false);
-        LookSoon();
-      });
-  first_asked_ = std::min(first_asked_, loop().Now());
-  wire::Message question;  // Any answer will do, and every token may ask this.
-  question.mutable_list_slabs();
-  for (const auto& [domain, nodes] : DomainsWithout(node_, pool)) {
-    if (questions_.size() == kMaxAsked) break;
-    questions_.push_back(std::make_unique<transfer::NodeRequest>(
-        *connections_, nodes[loop().Random() % nodes.size()]->address, question, kAnswerTimeout, heard));
+  const auto round = std::make_shared<Round>(pool, node);
+  for (const MetaStatus& meta : pool.metas) {
+    if (!meta.up) continue;
+    ++round->waiting;
+    wire::Message call;
+    call.mutable_drain()->set_node(node_);
+    call.mutable_drain()->set_dry_run(true);
+    const auto answered = [this, round, server = meta.address](wire::Message* answer) {
+      const wire::Answer code = answer != nullptr ? answer->response().answer() : wire::RETRY;
+      if (code == wire::DENIED) return End({Code::kDenied, answer->response().reason()});
+      if (code != wire::OK) round->doubter = server;
+      if (--round->waiting > 0) return;
+      if (round->doubter) {
+        return EndIfItLasts({Code::kUnavailable,
+                             fmt::format("{} cannot be drained, and is left as it was: too few of the other "
+                                         "nodes answer the meta server {}",
+                                         node_, *round->doubter)});
+      }
+      Tell(round->pool, round->node, order_, /*cancel=*/false);
+      LookSoon();
+    };
+    context_.router.Call(context_.router.CallerFor(meta.address), call, kCallTimeout,
+                         lifetime_.Guard(answered));
   }
-  if (questions_.empty()) LookSoon();
 }
 
 // If the other drain withdraws too, chance decides which of the two asks again first.

@@ -4,7 +4,6 @@
 
 #include "base/lifetime.h"
 #include "client/runtime/context.h"
-#include "transfer/jobs/node_request.h"
 
 namespace rangewell::client {
 
@@ -41,10 +40,6 @@ class DrainOperation final : public Operation {
   bool begins_drain_ = false;          // The node was not draining when it was last told.
   std::optional<uint64_t> withdrawn_;  // An earlier order of this call, which is to be undone.
   std::optional<NodeStatus> obeyed_;   // The first report that showed the order.
-  Time first_asked_ = kNever;          // The other nodes.
-  // Unlike the I/O thread's, these go to the port of a node on this host too.
-  std::optional<transfer::ConnectionPool> connections_;
-  std::vector<std::unique_ptr<transfer::NodeRequest>> questions_;
   DrainProgress progress_;
   Time obstructed_since_ = kNever;
   Duration pause_ = 10ms;

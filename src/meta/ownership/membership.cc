@@ -11,6 +11,7 @@ namespace rangewell::meta {
 namespace {
 
 constexpr Duration kCallTimeout = 1s;
+constexpr Duration kGap = 900ms;  // In another member's renewals.
 constexpr Duration kLongestElection = 4s;
 constexpr Duration kComplainEvery = 1min;
 constexpr int kMaxMembers = 100;  // Founding a new pool expels them all in one transaction.
@@ -68,10 +69,6 @@ void Membership::Tick() {
     only_dozed_ = loop_.Now() < asleep + kLease / 2 && asleep >= listening_since_ + kGatherNodesFor;
     woke_at_ = listening_since_ = loop_.Now();
   }
-  // A link that lets a renewal through now and then may be too brief for a handover. Silence has the same
-  // effect.
-  if (steadiness_.Relapsing(loop_.Now()) && loop_.Now() > last_answer_ + kCallTimeout)
-    withdrawn_until_ = loop_.Now() + kTakeoverWait;
   timer_->Set(loop_.Now() + kRenewalInterval, [this] { Tick(); });
   if (joined_) MayRenew() ? Renewal() : Probe();
   if (!polling_) PollNow();
@@ -80,7 +77,6 @@ void Membership::Tick() {
 // A renewal whose answer does not come in time confirms nothing, and yet it keeps the others from taking
 // over.
 bool Membership::MayRenew() const {
-  if (loop_.Now() < withdrawn_until_ && map_.members_size() > 1 && OwnsShards(map_)) return false;
   if (confirmed()) return true;
   return loop_.Now() < last_answer_ + kConfirmedFor && !(cut_off() && OwnsShards(map_));
 }
@@ -90,28 +86,14 @@ bool Membership::MayRenew() const {
 void Membership::Probe() {
   ledger::Scan scan = keys::Under(keys::kWatched);
   scan.urgent = true;
-  ledger_.Read(std::move(scan), kCallTimeout, lifetime_.Guard([this](std::optional<ledger::Page> page) {
-    if (page) Answered(*page);
-  }));
+  ledger_.Read(std::move(scan), kCallTimeout,
+               lifetime_.Guard([this](const std::optional<ledger::Page>& page) {
+                 if (page) Answered();
+               }));
 }
 
-// Whether the ledger has served a member that could take over, since this server last read the renewals.
-bool Membership::AnotherWentOn(const ledger::Page& page) const {
-  return std::ranges::any_of(map_.members(), [&](const wire::Member& other) {
-    const auto cell = std::ranges::find(page.cells, keys::Renewal(other.id()), &ledger::Cell::key);
-    const auto watch = watches_.find(other.id());
-    wire::MemberRenewal now;
-    wire::MemberRenewal before;
-    return other.id() != id_ && !other.leaving() && !other.cut_off() && cell != page.cells.end() &&
-           watch != watches_.end() && now.ParseFromString(*cell->value) &&
-           before.ParseFromString(watch->second.renewal) && !now.unsteady() &&
-           now.landed() >= before.landed() + kCallTimeout / kRenewalInterval;
-  });
-}
-
-void Membership::Answered(const ledger::Page& page) {
+void Membership::Answered() {
   const bool was_renewing = MayRenew();
-  if (steadiness_.Relapsing(loop_.Now()) && !AnotherWentOn(page)) withdrawn_until_ = kLongAgo;
   if (!joined_ || !was_renewing) steadiness_.InTouch(loop_.Now());
   last_answer_ = loop_.Now();
   if (joined_ && !was_renewing && MayRenew()) Renewal();
@@ -120,7 +102,6 @@ void Membership::Answered(const ledger::Page& page) {
 std::string Membership::NextRenewal(size_t nodes) {
   wire::MemberRenewal renewal;
   renewal.set_count(++renewals_);
-  renewal.set_landed(renewals_landed_);
   renewal.set_nodes(static_cast<uint32_t>(nodes));
   renewal.set_unsteady(!steadiness_.Steady(loop_.Now()));
   gossip_.AddTo(renewal);
@@ -139,7 +120,6 @@ void Membership::Renewal() {
     if (commit.outcome == ledger::Outcome::kRefused) return StartOver();
     revision_ = std::max(revision_, commit.revision);
     steadiness_.InTouch(loop_.Now());
-    ++renewals_landed_;
     in_touch_since_ = std::min(in_touch_since(), loop_.Now());
     bool was_confirmed = confirmed();
     confirmed_until_ = std::max(confirmed_until_, sent + kConfirmedFor);
@@ -160,7 +140,7 @@ void Membership::PollNow() {
                  expected = revision_](std::optional<ledger::Page> page) {
     failed_polls_ = page ? 0 : failed_polls_ + 1;
     if (failed_polls_ == 4) spdlog::warn("the ledger does not answer: puts and removes fail until it does");
-    if (page) Answered(*page);
+    if (page) Answered();
     // Others' writes soon hide a short loss from the revision. But only a member moves its own count on.
     if (page) Polled(*page, id == id_ && (page->revision < expected || LacksGroups(*page, id, groups)));
     last_poll_began_ = began;
@@ -359,6 +339,11 @@ void Membership::WatchRenewals(const ledger::Page& page) {
     const Watch& before = found->second;
     watch.watched_for = before.watched_for + watched;
     if (before.renewal == watch.renewal) watch.unchanged_for = before.unchanged_for + watched;
+    const bool gap_ends = watch.unchanged_for == 0s && before.unchanged_for >= kGap;
+    watch.gap_ended = gap_ends ? now : before.gap_ended;
+    if (watch.unchanged_for >= kGap &&
+        now - watch.unchanged_for < watch.gap_ended + Steadiness::kShortestCalm)
+      Fence(member.id(), watch);
     if (hears_more) watch.hearing_more_for = before.hearing_more_for + watched;
     if (watch.nodes > 0) continue;
     watch.without_nodes_for = before.without_nodes_for + watched;
@@ -366,6 +351,16 @@ void Membership::WatchRenewals(const ledger::Page& page) {
   }
   watches_ = std::move(watches);
   gossip_.Take(others);
+}
+
+// A link that lets a renewal through now and then may be too brief for a handover. With no more renewals, the
+// member is expelled as soon as that is safe.
+void Membership::Fence(uint64_t member, const Watch& watch) {
+  if (!confirmed() || leaving_ || cut_off() || !steadiness_.Calm(loop_.Now())) return;
+  ledger_.Apply({.guards = {{keys::Renewal(member), watch.renewal}},
+                 .writes = {{keys::Membership(member)}},
+                 .urgent = true},
+                kCallTimeout, [](ledger::Commit) {});
 }
 
 void Membership::Amend(const StoredMap& stored) {

@@ -73,6 +73,7 @@ class Membership {
 
   // Whether it is kept from owning shards, since another member is steadier, or is reached by far more nodes.
   bool cut_off() const;
+  bool OwnsShards(const wire::PoolMap& map) const;
   void set_nodes_up(size_t count);
 
   // A new pool begins to serve only once nodes would join it, and one that they disown serves nothing.
@@ -99,8 +100,9 @@ class Membership {
     Duration watched_for{};
     Duration without_nodes_for{};
     Duration hearing_more_for{};  // Than this server does.
-    uint32_t nodes =
-        0;  // By its renewals. A moment with none, as after a stall of the ledger, does not count.
+    Time gap_ended = kLongAgo;
+    // By its renewals. A moment with none, as after a stall of the ledger, does not count.
+    uint32_t nodes = 0;
     bool unsteady = false;
 
     // It has renewed well after this server first saw it, so it is no earlier run of this one.
@@ -111,10 +113,8 @@ class Membership {
   void Renewal();
   std::string NextRenewal(size_t nodes);
   void Probe();
-  bool AnotherWentOn(const ledger::Page& page) const;
-  void Answered(const ledger::Page& page);
+  void Answered();
   bool MayRenew() const;
-  bool OwnsShards(const wire::PoolMap& map) const;
   size_t UsableNodes() const { return confirmed() ? nodes_up_ : 0; }
   bool Outdone(const wire::PoolMap& map) const;
   const wire::Member* Namesake(const wire::PoolMap& map) const;
@@ -125,6 +125,7 @@ class Membership {
   void DistrustLedger();
   void Adopt(wire::PoolMap map);
   void WatchRenewals(const ledger::Page& page);
+  void Fence(uint64_t member, const Watch& watch);
   void Amend(const StoredMap& stored);
   void ExpelSilent(wire::PoolMap& next, ledger::Transaction& transaction) const;
   void UpdateSelf(wire::PoolMap& next, ledger::Transaction& transaction);
@@ -155,8 +156,6 @@ class Membership {
   wire::PoolMap last_pool_;  // Of the last that had settled, or that an operator had founded.
   Time listening_since_;
   bool only_dozed_ = false;
-  Time withdrawn_until_ = kLongAgo;
-  uint64_t renewals_landed_ = 0;
   Time complained_of_logs_ = kLongAgo;
   Time outdone_since_ = kNever;
   Steadiness steadiness_;

@@ -10,20 +10,21 @@ namespace rangewell::meta {
 
 class Steadiness {
  public:
+  static constexpr Duration kShortestCalm = 4s;
+
   void InTouch(Time now) {
-    if (Relapsing(now)) unsteady_until_ = now + kRememberedFor;
-    if (now > std::exchange(last_touch_, now) + kLongestGap) last_gap_ended_ = now;
+    const Time before = std::exchange(last_touch_, now);
+    if (now <= before + kLongestGap) return;
+    if (before < std::exchange(last_gap_ended_, now) + kShortestCalm) unsteady_until_ = now + kRememberedFor;
   }
 
-  // Whether it is out of touch, soon after the last time.
-  bool Relapsing(Time now) const {
-    return now > last_touch_ + kLongestGap && last_touch_ < last_gap_ended_ + kShortestCalm;
-  }
+  // It has not had two gaps close together of late.
   bool Steady(Time now) const { return now >= unsteady_until_; }
+  // Nor even one.
+  bool Calm(Time now) const { return now >= last_gap_ended_ + kRememberedFor; }
 
  private:
   static constexpr Duration kLongestGap = 1s;
-  static constexpr Duration kShortestCalm = 4s;
   static constexpr Duration kRememberedFor = 6s;
 
   Time last_touch_ = kNever - kLongestGap;  // Its start is no gap.

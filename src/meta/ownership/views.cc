@@ -128,7 +128,11 @@ bool Views::Propose() {
   if (standby != nullptr) *view.add_servers() = *standby;
   standby_.Logged();
   Changed();
-  log_.WhenCounted([this] { attachments_.Prompt(Attachment::kReported); });
+  // Until three quarters of the members have it, no poll can succeed.
+  log_.WhenCounted([this] {
+    for (const auto state : {Attachment::kReported, Attachment::kListing, Attachment::kSynced})
+      attachments_.Prompt(state);
+  });
   return all_attached;
 }
 

@@ -23,7 +23,8 @@ void Allegiance::Heard(const wire::MetaHeartbeat& heartbeat, Time now) {
   if (heartbeat.metas().empty()) return;
   const std::string& address = heartbeat.metas(0);
   std::erase_if(servers_, [&](const auto& server) {
-    return now >= server.second.confirmed_until || server.second.address == address;
+    return now >= server.second.confirmed_until || server.second.address == address ||
+           std::ranges::count(heartbeat.stopped(), server.first) > 0;
   });
   if (heartbeat.pool_id() == 0) return;
   const Time asked{Duration(heartbeat.node_clock_ns())};

@@ -1,5 +1,6 @@
 """`rangewell forget` ends the wait for dead processes, and refuses those that are alive."""
 
+import json
 import os
 import pty
 import re
@@ -30,18 +31,31 @@ def forget_on_a_terminal(
         os.close(terminal)
 
 
+def move(cluster: LocalPool, *names: str) -> None:
+    """Starts processes that have ended, each at a new address."""
+    moves = {cluster.processes[name]["listen"]: free_address() for name in names}
+    for process in cluster.processes.values():
+        process["argv"] = [
+            ",".join(moves.get(part, part) for part in word.split(",")) for word in process["argv"]
+        ]
+        process["listen"] = moves.get(process["listen"], process["listen"])
+    cluster.address = ",".join(moves.get(part, part) for part in cluster.address.split(","))
+    cluster.restart(*names)
+
+
+def listed(pool: rangewell.Pool) -> set[str]:
+    return {node["address"] for node in pool.status()["nodes"]}
+
+
 def test_changes_wait_for_the_dead_until_they_are_forgotten(start_pool) -> None:
     cluster = start_pool(nodes=2, metas=1)
     with cluster.connect() as pool:
         assert pool.put_many(dict.fromkeys(KEYS, b"old"), PATIENCE) == [True] * len(KEYS)
 
     dead = cluster.address
+    dead_nodes = {cluster.processes[name]["listen"] for name in cluster.names("node")}
     cluster.kill(*cluster.processes)
-    moves = {process["listen"]: free_address() for process in cluster.processes.values()}
-    for process in cluster.processes.values():
-        process["argv"] = [moves.get(word, word) for word in process["argv"]]
-    cluster.address = moves[dead]
-    cluster.restart(*cluster.processes)
+    move(cluster, *cluster.processes)
 
     command = f"`rangewell forget {dead}`"
     new = dict.fromkeys(KEYS, b"new")
@@ -51,7 +65,11 @@ def test_changes_wait_for_the_dead_until_they_are_forgotten(start_pool) -> None:
         with pytest.raises(rangewell.Unavailable, match=re.escape(command)):
             pool.remove(KEYS[0], PATIENCE)
         eventually(lambda: command.encode() in cluster.run("status").stdout)
-        assert "rangewell_meta_awaited_servers 1\n" in cluster.get("meta:0", "/metrics")[1]
+        assert not pool.status()["serving"]
+        metrics = cluster.get("meta:0", "/metrics")[1]
+        assert "rangewell_meta_awaited_servers 1\n" in metrics
+        assert f'rangewell_meta_awaited_server{{address="{dead}"}} 1\n' in metrics  # The alert names it.
+        assert json.loads(cluster.get("meta:0", "/status.json")[1])["awaited"] == [dead]
 
         unconfirmed = forget(cluster, dead)
         assert unconfirmed.returncode == BAD_INPUT and b"--yes" in unconfirmed.stderr
@@ -63,6 +81,38 @@ def test_changes_wait_for_the_dead_until_they_are_forgotten(start_pool) -> None:
         assert pool.put_many(new, PATIENCE) == [True] * len(KEYS)
         assert pool.read(KEYS[0], timeout=PATIENCE) == b"new"
         assert pool.remove(KEYS[0], PATIENCE)
+        eventually(lambda: pool.status()["serving"])
+
+        # Nobody knows what the old nodes held, so they cost tombstones, and are listed until forgotten.
+        assert dead_nodes < listed(pool)
+        assert forget(cluster, *dead_nodes, "--yes").returncode == 0
+        eventually(lambda: not dead_nodes & listed(pool))
+
+
+@pytest.mark.parametrize("order", ["in turn", "nodes first", "servers first", "at once"])
+def test_replacing_every_process_gracefully_needs_no_operator(start_pool, order: str) -> None:
+    cluster = start_pool(nodes=3, metas=2)
+    with cluster.connect() as pool:
+        assert pool.put_many(dict.fromkeys(KEYS, b"old"), PATIENCE) == [True] * len(KEYS)
+
+    nodes, metas = cluster.names("node"), cluster.names("meta")
+    if order == "in turn":
+        for name in metas + nodes:
+            cluster.terminate(name)
+            move(cluster, name)
+            cluster.await_ready()
+    else:
+        for names in {"nodes first": [nodes, metas], "servers first": [metas, nodes]}.get(
+            order, [nodes + metas]
+        ):
+            cluster.terminate(*names)
+        move(cluster, *nodes, *metas)
+
+    with cluster.connect() as pool:
+        for key in KEYS:
+            pool.remove(key, PATIENCE)
+        assert pool.put_many(dict.fromkeys(KEYS, b"new"), PATIENCE) == [True] * len(KEYS)
+        eventually(lambda: pool.status()["serving"])
 
 
 def test_a_live_process_is_refused(start_pool) -> None:
@@ -85,3 +135,5 @@ def test_on_a_terminal_only_a_yes_forgets(start_pool) -> None:
     assert forget_on_a_terminal(cluster, dead, b"y\n").stdout.decode() == f"{dead} is forgotten\n"
     again = forget(cluster, dead)
     assert (again.returncode, again.stdout.decode()) == (0, f"nothing waits for {dead}\n")
+    with cluster.connect() as pool:
+        eventually(lambda: dead not in listed(pool))

@@ -107,4 +107,19 @@ TEST_P(Story, ALedgerThatKeepsStallingMovesNoShard) {
   EXPECT_EQ(sim->Map().version(), version);
 }
 
+// Its renewals from the second outage land when that ends, and must not put the takeover off again.
+TEST_P(Story, AnOwnerWhoseLinkBeginsToFlapHoldsNoPutUpForFiveSeconds) {
+  Begin();
+  sim->RunFor(5s);
+  Program& flapping = Owner("k");
+  for (int round = 0; round < 2; ++round) {
+    Cut(flapping.id());
+    sim->RunFor(1600ms);
+    Heal();
+    sim->RunFor(400ms);
+  }
+  Cut(flapping.id());
+  EXPECT_CODE(sim->Await(sim->Put(0, "k", 100, 900ms)), kOk);
+}
+
 }  // namespace rangewell::sim

@@ -34,4 +34,28 @@ TEST_P(Story, ARestartedMetaServerStallsNoPut) {
   EXPECT_EQ(&Owner("k"), &meta);
 }
 
+TEST_P(Story, AServerThatJoinsJustAfterAnotherHasDiedFailsNoLookup) {
+  Begin({.spare_metas = 1, .shards = 16});
+  for (int key = 0; key < 32; ++key) Put(std::to_string(key));
+  sim->Kill(sim->metas()[0], /*lose_power=*/GetParam() % 2 == 0);
+  sim->Start(sim->metas()[2]);
+  sim->RunFor(500ms);
+  ASSERT_EQ(sim->Map().members_size(), 3);
+  for (int key = 0; key < 32; ++key) EXPECT_CODE(Read(std::to_string(key), 1, 250ms), kOk);
+}
+
+TEST_P(Story, AServerThatJoinsJustAfterTheOnlyOtherHasLeftIsNotDisowned) {
+  Begin();
+  Put("k");
+  for (Program& meta : sim->metas()) {
+    sim->RunFor(3s);
+    sim->Leave(meta);
+    Until([&] { return !meta.running(); });
+  }
+  Program& successor = sim->metas()[0];
+  sim->Start(successor);
+  EXPECT_FALSE(sim->RunUntil([&] { return successor.meta && successor.meta->membership().disowned(); }, 5s));
+  EXPECT_CODE(Read("k", 1), kOk);
+}
+
 }  // namespace rangewell::sim

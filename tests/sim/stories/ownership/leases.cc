@@ -204,6 +204,15 @@ TEST_P(Leases, ReadsOutlastTheLedgerAServerAndUnderAQuarterOfTheNodes) {
   EXPECT_CODE(sim->Await(sim->Read(1, {{"k", {{0, 10}}}}, 1s, /*accept_expired=*/true)), kOk);
 }
 
+TEST_P(Leases, ReadsOutlastTheLedgerAndAServerThatDieJustAfterAViewHasChanged) {
+  BeginWithOneReplica({.nodes = 6});
+  sim->Stop(NodeOtherThan(*holder));
+  sim->RunFor(100ms);
+  Cut(sim->ledger().place().id);
+  sim->Kill(Owner("k"));
+  ExpectServedFor(20s);
+}
+
 TEST_P(Leases, PollsEndAtTheOutageLimit) {
   const Duration limit = GetParam() % 2 == 0 ? 0s : 40s;
   BeginWithOneReplica({.outage_limit = limit});

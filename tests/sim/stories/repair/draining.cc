@@ -242,4 +242,16 @@ TEST_P(Story, ADrainWaitsUntilItsNodeCanAskEveryOtherHolder) {
   EXPECT_TRUE(drained->ok()) << drained->ToString();
 }
 
+TEST_P(Story, ADrainDoesNotCountOnANodeThatOnlyItsOperatorStillReaches) {
+  Begin({.nodes = 3});
+  Put("k");
+  CutFromMetas(sim->nodes()[2]);
+  std::optional<Status> drained;
+  sim->Drain(1, sim->nodes()[0], 50s, [&](const Status& status) { drained = status; });
+  Until([&] { return drained.has_value(); });
+  EXPECT_EQ(drained->code(), Code::kUnavailable) << drained->ToString();
+  EXPECT_EQ(sim->nodes()[0].node->store().drains_begun(), 0);
+  EXPECT_CODE(Put("another"), kOk);
+}
+
 }  // namespace rangewell::sim
