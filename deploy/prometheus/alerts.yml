@@ -34,10 +34,10 @@ groups:
         annotations: {summary: "The ledger does not take a meta server's logs."}
 
       - alert: RangewellChangesWait
-        expr: rangewell_meta_awaited_server > 0
+        expr: rangewell_meta_awaited_servers > 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "Changes wait for a silent meta server. If it is dead, start it again at its address, or run `rangewell forget {{ $labels.address }}`."}
+        annotations: {summary: "Changes wait for a silent meta server. If it is dead, start it again at its address, or run `rangewell forget {{ $labels.addresses }}`."}
 
       - alert: RangewellLedgerSlow
         expr: histogram_quantile(0.99, rate(rangewell_meta_ledger_wait_seconds_bucket[5m])) > 0.25

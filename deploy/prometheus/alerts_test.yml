@@ -77,13 +77,13 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'rangewell_meta_awaited_server{job="rangewell-ill", address="10.0.0.2:7400"}', values: 1x90}
+      - {series: 'rangewell_meta_awaited_servers{job="rangewell-ill", addresses="10.0.0.2:7400"}', values: 1x90}
       - {series: 'rangewell_meta_awaited_servers{job="rangewell-well"}', values: 0x90}
     alert_rule_test:
       - eval_time: 75m
         alertname: RangewellChangesWait
         exp_alerts:
-          - exp_labels: {job: rangewell-ill, address: "10.0.0.2:7400", severity: page}
+          - exp_labels: {job: rangewell-ill, addresses: "10.0.0.2:7400", severity: page}
             exp_annotations: {summary: "Changes wait for a silent meta server. If it is dead, start it again at its address, or run `rangewell forget 10.0.0.2:7400`."}
 
   - interval: 1m

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "monitor/metrics.h"
 #include "monitor/on_loop.h"
 #include "monitor/sites.h"
@@ -53,10 +55,9 @@ Response Scrape(meta::Server& server) {
   metrics.Gauge("ledger_used_share", "How much of etcd's quota is in use. Tombstones are refused from 0.9.",
                 server.ledger_space().share_used());
   metrics.Gauge("awaited_servers",
-                "Silent meta servers that hold up changes. `rangewell status` says what to do.",
-                description.awaited_servers_size());
-  for (const std::string& address : description.awaited_servers())
-    metrics.Gauge("awaited_server", "1 for each of those servers.", 1, {{"address", address}});
+                "Silent meta servers that hold up changes, and what to `rangewell forget`.",
+                description.awaited_servers_size(),
+                {{"addresses", fmt::to_string(fmt::join(description.awaited_servers(), " "))}});
   metrics.Counter("log_entries_total", "Entries written to the shards' logs.", stats.log_entries);
   metrics.Counter("tombstones_total", "Changes that were logged for nodes that are away.", stats.tombstones);
   metrics.Counter("log_repairs_total", "Logs found missing, damaged or behind the nodes.", stats.log_repairs);

@@ -67,8 +67,7 @@ def test_changes_wait_for_the_dead_until_they_are_forgotten(start_pool) -> None:
         eventually(lambda: command.encode() in cluster.run("status").stdout)
         assert not pool.status()["serving"]
         metrics = cluster.get("meta:0", "/metrics")[1]
-        assert "rangewell_meta_awaited_servers 1\n" in metrics
-        assert f'rangewell_meta_awaited_server{{address="{dead}"}} 1\n' in metrics  # The alert names it.
+        assert f'rangewell_meta_awaited_servers{{addresses="{dead}"}} 1\n' in metrics  # The alert names it.
         assert json.loads(cluster.get("meta:0", "/status.json")[1])["awaited"] == [dead]
 
         unconfirmed = forget(cluster, dead)
