@@ -3,7 +3,7 @@ include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
 add_library(rangewell_shared SHARED)
-foreach(library base io access wire transfer client)
+foreach(library base io access wire transport transfer client)
   target_sources(rangewell_shared PRIVATE $<TARGET_OBJECTS:rangewell_${library}>)
 endforeach()
 target_link_libraries(rangewell_shared PRIVATE rangewell_client)

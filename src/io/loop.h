@@ -42,7 +42,21 @@ struct Moved {
   bool closed = false;
 };
 
-// One end of a connection. No call blocks. Destroying it closes the connection after what was written.
+// How a stream can send bytes without copying them.
+enum class Lending {
+  kNone,
+  // It sends their places. The peer gets whatever lies there when it reads them, and can see whether this end
+  // had been destroyed by then.
+  kSharedMemory,
+  // It gives the kernel their pages. The peer may get whatever those hold at any later time, even after this
+  // end has been destroyed, and cannot tell.
+  kToKernel,
+};
+
+class SocketStream;
+
+// One end of a connection: a socket, or a layer over one. No call blocks. Destroying it closes the connection
+// after what was written.
 class Stream {
  public:
   virtual ~Stream() = default;
@@ -53,17 +67,12 @@ class Stream {
   virtual Moved Read(std::span<const iovec> into) = 0;
   virtual Moved Write(std::span<const iovec> from) = 0;
 
-  // As Write, except that a stream which shares memory may send references to the bytes. The peer then gets
-  // whatever lies there when it reads them, unless this end has been destroyed by then.
+  // What Lend would do with so many bytes in so many runs, or kNone if Write would cost less.
+  virtual Lending HowToLend(uint64_t /*bytes*/, size_t /*runs*/) const { return Lending::kNone; }
+  // As Write, but without a copy if it can. The kernel is never lent a buffer of up to kMaxCopiedByLend
+  // bytes.
+  static constexpr size_t kMaxCopiedByLend = 256;
   virtual Moved Lend(std::span<const iovec> from) { return Write(from); }
-  virtual bool shares_memory() const { return false; }
-
-  // For connections within a host. The descriptors that a server attaches, kMaxAttached at most, leave with
-  // the next bytes that it writes. The dialer takes them in order once it has read those, and gets none for
-  // one that was lost.
-  static constexpr size_t kMaxAttached = 8;
-  virtual void Attach(Descriptor) {}
-  virtual Descriptor TakeAttached() { return Descriptor(); }
 
   // Runs `callback` once, as soon as a Read (or Write) is worth trying, which may be right away. Replaces
   // a callback that has not run yet.
@@ -74,13 +83,33 @@ class Stream {
   // not wake its thread for fewer. It holds until it is replaced; 1 is the usual.
   virtual void WakeOnlyFor(size_t /*bytes*/) {}
 
+  // Why the stream closed, for messages.
+  virtual std::string error() const = 0;
+  // Whether that was because one end did not accept the other's credentials.
+  virtual bool denied() const { return false; }
+
+  // Whether a handshake is still going on, in which case Write has taken nothing yet.
+  virtual bool opening() const { return false; }
+  // How long the handshake has waited for this thread in all. That is no silence of the peer's.
+  virtual Duration held_up() const { return {}; }
+  // Bytes that are the same at both ends, but not across a go-between, once a byte has been moved. Plain TCP
+  // has none.
+  virtual std::string binding() const { return {}; }
+
+  // The bottom layer. A dialer's handshake may replace it.
+  virtual SocketStream& socket() = 0;
+};
+
+// What only the kernel knows or does about a connection.
+class SocketStream : public Stream {
+ public:
+  SocketStream& socket() final { return *this; }
+
   // Whether the packets sent from now on are marked as background traffic (DSCP CS1), which a network with
   // priorities serves last.
   virtual void MarkAsBackground(bool /*marked*/) {}
-
   // From now on the kernel takes only about this much more than it can send.
   virtual void LimitUnsent(size_t /*bytes*/) {}
-
   // Makes the destructor reset the connection, discarding whatever has not been delivered.
   virtual void DiscardOnClose() = 0;
 
@@ -92,31 +121,22 @@ class Stream {
   virtual std::optional<uid_t> peer_user() const { return std::nullopt; }
   // Whether the address that was dialed is a loopback address. Not known while its name is being resolved.
   virtual std::optional<bool> dialed_loopback() const { return false; }
+  // Whether it never opened because the peer's host said that nothing listens there.
+  virtual bool nobody_listens() const { return false; }
 
   // How long ago the bytes last read reached this host, or 0 if that is not known. It is time that they
   // waited for a processor, which says nothing about the network.
   virtual Duration since_arrival() const { return {}; }
 
-  // Why the stream closed, for messages.
-  virtual std::string error() const = 0;
-  // Whether it never opened because the peer's host said that nothing listens there.
-  virtual bool nobody_listens() const { return false; }
-  // Whether that was because one end did not accept the other's credentials.
-  virtual bool denied() const { return false; }
-
-  // For a connection within a host: whether the peer's end is gone at this instant, even if its bytes are
-  // still unread. TCP can never tell, since the news takes time and may be lost.
+  // The rest is for connections within a host. The descriptors that a server attaches, kMaxAttached at most,
+  // leave with the next bytes that it writes. The dialer takes them in order once it has read those, and gets
+  // none for one that was lost.
+  static constexpr size_t kMaxAttached = 8;
+  virtual void Attach(Descriptor) {}
+  virtual Descriptor TakeAttached() { return Descriptor(); }
+  // Whether the peer's end is gone at this instant, even if its bytes are still unread. TCP can never tell,
+  // since the news takes time and may be lost.
   virtual bool closed_by_peer() const { return false; }
-
-  // Whether a handshake is still going on, in which case Write has taken nothing yet.
-  virtual bool opening() const { return false; }
-
-  // How long the handshake has waited for this thread in all. That is no silence of the peer's.
-  virtual Duration held_up() const { return {}; }
-
-  // Bytes that are the same at both ends, but not across a go-between, once a byte has been moved. Plain TCP
-  // has none.
-  virtual std::string binding() const { return {}; }
 };
 
 class Listener {

@@ -12,19 +12,9 @@ class OpeningStream : public Stream {
  public:
   void WhenReadable(Callback callback) override;
   void WhenWritable(Callback callback) override;
-  void MarkAsBackground(bool marked) override { inner_->MarkAsBackground(marked); }
-  void LimitUnsent(size_t bytes) override { inner_->LimitUnsent(bytes); }
-  void DiscardOnClose() override { inner_->DiscardOnClose(); }
-  void Attach(Descriptor descriptor) override { inner_->Attach(std::move(descriptor)); }
-  Descriptor TakeAttached() override { return inner_->TakeAttached(); }
-  std::string local_host() const override { return inner_->local_host(); }
-  std::string peer_host() const override { return inner_->peer_host(); }
-  std::optional<uid_t> peer_user() const override { return inner_->peer_user(); }
-  Duration since_arrival() const override { return inner_->since_arrival(); }
+  SocketStream& socket() final { return inner_->socket(); }
   std::string error() const override { return failure_.ok() ? inner_->error() : failure_.message(); }
-  bool nobody_listens() const override { return inner_->nobody_listens(); }
   bool denied() const override { return failure_.code() == Code::kDenied || inner_->denied(); }
-  bool closed_by_peer() const override { return inner_->closed_by_peer(); }
   Duration held_up() const override { return inner_->held_up(); }
   bool opening() const override { return state_ == State::kOpening || (!failed() && inner_->opening()); }
 

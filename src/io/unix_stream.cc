@@ -24,7 +24,7 @@ constexpr int kNetworkNamespaceCookie = 71;  // SO_NETNS_COOKIE
 constexpr int kPassDescriptors = 83;         // SO_PASSRIGHTS
 
 constexpr size_t kMaxUntaken = 1024;  // Descriptors that have arrived.
-using ControlBuffer = std::array<char, CMSG_SPACE(Stream::kMaxAttached * sizeof(int))>;
+using ControlBuffer = std::array<char, CMSG_SPACE(SocketStream::kMaxAttached * sizeof(int))>;
 
 class SocketName {
  public:
@@ -47,7 +47,7 @@ Descriptor NewUnixSocket() {
   return Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
 }
 
-class UnixStream final : public Stream {
+class UnixStream final : public SocketStream {
  public:
   enum class End { kDialer, kServer };
 

@@ -76,7 +76,7 @@ void Server::CountReception() {
 
 void Server::Accept(std::unique_ptr<io::Stream> stream) {
   // A connection that has been reset has no host. Its heartbeat would make one node look like two.
-  std::string host = stream->peer_host();
+  std::string host = stream->socket().peer_host();
   if (peers_.size() >= kMaxPeers || host.empty()) return;
   uint64_t peer = ++last_peer_;
   peers_[peer].host = std::move(host);

@@ -1,1 +1,1 @@
-rangewell_library(transfer rangewell_wire)
+rangewell_library(transfer rangewell_transport)

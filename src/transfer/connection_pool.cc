@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "transfer/jobs/node_request.h"
+#include "transport/shm/shm_transport.h"
+#include "transport/tcp/tcp_transport.h"
 #include "wire/dial.h"
 
 namespace rangewell::transfer {
@@ -18,20 +20,23 @@ constexpr Duration kTellTimeout = 1s;
 }  // namespace
 
 Connection::Connection(ConnectionPool& pool, std::string node)
-    : node(std::move(node)),
-      dialed(pool.loop_.Now()),
-      stream(pool.local_nodes_ != nullptr ? pool.local_nodes_->Dial(pool.loop_, this->node) : nullptr),
-      pool_(pool) {
-  if (!stream) stream = wire::Dial(pool.loop_, pool.credentials_, this->node);
+    : node(std::move(node)), dialed(pool.loop_.Now()), pool_(pool) {
+  if (auto local = pool.local_nodes_ != nullptr ? pool.local_nodes_->Dial(pool.loop_, this->node) : nullptr) {
+    transport = std::make_unique<transport::ShmTransport>(*local);
+    stream = std::move(local);
+  } else {
+    stream = wire::Dial(pool.loop_, pool.credentials_, this->node);
+    transport = std::make_unique<transport::TcpTransport>(*stream);
+  }
   pool_.lines_[this->node].handshakes.push_back(this);
 }
 
 Connection::~Connection() {
-  stream->DiscardOnClose();
+  stream->socket().DiscardOnClose();
   if (!opening_) return;
   auto line = pool_.lines_.find(node);
   std::erase(line->second.handshakes, this);
-  if (stream->nobody_listens()) line->second.refused = std::max(line->second.refused, dialed);
+  if (stream->socket().nobody_listens()) line->second.refused = std::max(line->second.refused, dialed);
   pool_.LineChanged(line);
 }
 
@@ -81,7 +86,7 @@ Duration ConnectionPool::Wait::NewlyHeldUp() {
 }
 
 ConnectionPool::ConnectionPool(io::Loop& loop, access::CredentialsPtr credentials, size_t max_idle,
-                               LocalNodes* local_nodes)
+                               transport::LocalNodes* local_nodes)
     : loop_(loop),
       credentials_(std::move(credentials)),
       max_idle_(max_idle),

@@ -12,7 +12,8 @@
 
 #include "access/credentials.h"
 #include "io/loop.h"
-#include "transfer/local_nodes.h"
+#include "transport/shm/local_nodes.h"
+#include "transport/transport.h"
 #include "wire/framing.h"
 
 namespace rangewell::transfer {
@@ -40,6 +41,7 @@ class Connection {
   std::unique_ptr<io::Stream> stream;
   wire::FrameReader reader{};
   wire::FrameWriter writer;
+  std::unique_ptr<transport::Transport> transport;  // For the answers to reads.
   bool reused = false;  // If so it may have gone stale while idle, and a failure says little about the node.
 
  private:
@@ -81,7 +83,7 @@ class ConnectionPool {
 
   // With `local_nodes`, connections to the nodes on this host share their memory.
   ConnectionPool(io::Loop& loop, access::CredentialsPtr credentials, size_t max_idle,
-                 LocalNodes* local_nodes = nullptr);
+                 transport::LocalNodes* local_nodes = nullptr);
   ~ConnectionPool();
 
   io::Loop& loop() const { return loop_; }
@@ -132,7 +134,7 @@ class ConnectionPool {
   io::Loop& loop_;
   access::CredentialsPtr credentials_;
   size_t max_idle_;
-  LocalNodes* local_nodes_;
+  transport::LocalNodes* local_nodes_;
   Lines lines_;
   std::unique_ptr<io::Timer> serve_timer_;
   std::list<Idle> idle_;  // Oldest first, here and in `by_node_`.

@@ -81,7 +81,7 @@ class Acceptor::CheckingStream final : public HandshakeStream {
   }
 
   void CheckUser(uid_t only_user) {
-    const std::optional<uid_t> user = peer_user();
+    const std::optional<uid_t> user = socket().peer_user();
     if (!user)
       return TurnAway({Code::kUnavailable, "it has hung up, or the kernel does not say whose it is"});
     if (*user == only_user) return;
@@ -179,11 +179,11 @@ Acceptor::Entrant Acceptor::Admit(std::unique_ptr<io::Stream> stream) {
   return {std::move(checking), principal};
 }
 
-void Acceptor::NoteRefusal(const io::Stream& stream) {
+void Acceptor::NoteRefusal(io::Stream& stream) {
   on_refusal_();
   if (loop_.Now() - complained_ < kComplainEvery) return;
   complained_ = loop_.Now();
-  spdlog::warn("turned away a connection from {}: {}", stream.peer_host(), stream.error());
+  spdlog::warn("turned away a connection from {}: {}", stream.socket().peer_host(), stream.error());
 }
 
 }  // namespace rangewell::wire

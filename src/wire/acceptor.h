@@ -61,7 +61,7 @@ class Acceptor {
  private:
   class CheckingStream;
 
-  void NoteRefusal(const io::Stream& stream);
+  void NoteRefusal(io::Stream& stream);
 
   io::Loop& loop_;
   const access::CredentialsPtr credentials_;

@@ -112,7 +112,7 @@ void Channel::Close(const std::string& why) {
   flushing_ = true;
   flush_timer_->Cancel();
   silence_timer_->Cancel();
-  stream_->DiscardOnClose();
+  stream_->socket().DiscardOnClose();
   std::exchange(on_closed_, nullptr)(why);
 }
 

@@ -35,8 +35,8 @@ class AnonymousStream final : public HandshakeStream {
   static constexpr Duration kLongestPause = 10ms;
 
   Need Shake() override {
-    if (!only_user_ || inner().dialed_loopback() == false) return Need::kNothing;
-    const std::optional<uid_t> user = inner().dialed_loopback() ? peer_user() : std::nullopt;
+    if (!only_user_ || socket().dialed_loopback() == false) return Need::kNothing;
+    const std::optional<uid_t> user = socket().dialed_loopback() ? socket().peer_user() : std::nullopt;
     if (!user) return AskAgainSoon();
     if (*user == *only_user_ || *user == kRoot) return Need::kNothing;
     // Not kDenied, which would keep the caller from trying the pool's other servers.
@@ -133,9 +133,9 @@ class ProvingStream final : public HandshakeStream {
   }
 
   Need DialAgain(std::string address) {
-    std::unique_ptr<io::Stream> socket = local_ ? loop().ConnectLocally(address_) : loop().Connect(address);
-    if (!socket) return Fail({Code::kUnavailable, "the server has stopped listening"});
-    Begin(local_ ? address_ : std::move(address), std::move(socket));
+    std::unique_ptr<io::Stream> next = local_ ? loop().ConnectLocally(address_) : loop().Connect(address);
+    if (!next) return Fail({Code::kUnavailable, "the server has stopped listening"});
+    Begin(local_ ? address_ : std::move(address), std::move(next));
     return Need::kRoom;
   }
 

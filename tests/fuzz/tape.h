@@ -8,7 +8,7 @@
 namespace rangewell::fuzz {
 
 // Gives `bytes`, `step` at a time, and closes. What is written goes to `written`.
-class Tape final : public io::Stream {
+class Tape final : public io::SocketStream {
  public:
   Tape(std::string_view bytes, size_t step, std::string& written)
       : bytes_(bytes), step_(step), written_(written) {}

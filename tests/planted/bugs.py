@@ -59,9 +59,9 @@ BUGS = [
     ),
     Bug(
         "a skipped check: the reader trusts parts that it reads only in part",
-        "src/transfer/jobs/fetch.cc",
-        "if (!checker_.Check(span, data, residue))",
-        "if (!checker_.Check(span, data, residue) && !span.needs_residue)",
+        "src/transport/incoming_chunk.cc",
+        "&& !failed_part_) failed_part_",
+        "&& !span_.needs_residue && !failed_part_) failed_part_",
     ),
     Bug(
         "a skipped check: the node trusts what a writer sends",
@@ -166,7 +166,7 @@ BUGS = [
     ),
     Bug(
         "a read that goes on receiving after its call has ended",
-        "src/transfer/jobs/fetch.cc",
+        "src/transport/incoming_chunk.cc",
         "if (!use) return;",
         "",
     ),
@@ -398,8 +398,8 @@ BUGS = [
     ),
     Bug(
         "shared memory: a reader takes bytes from lent pages after the node has hung up",
-        "src/transfer/mapping_stream.cc",
-        "return closed_by_peer();",
+        "src/transport/shm/mapping_stream.cc",
+        "return socket().closed_by_peer();",
         "return false;",
     ),
     Bug(
@@ -410,9 +410,9 @@ BUGS = [
     ),
     Bug(
         "shared memory: a view is not checked",
-        "src/transfer/jobs/view_fetch.cc",
-        "if (checker_.Check(span_, nullptr, std::exchange(residue_, 0))) return true;",
-        "if (checker_.Check(span_, nullptr, std::exchange(residue_, 0)) || true) return true;",
+        "src/transport/incoming_chunk.cc",
+        "&& !failed_part_) failed_part_",
+        "&& options_.view == nullptr && !failed_part_) failed_part_",
     ),
     Bug(
         "shared memory: a client may view as much as it likes",
@@ -422,7 +422,7 @@ BUGS = [
     ),
     Bug(
         "shared memory: a client keeps a dead node's memory mapped",
-        "src/transfer/local_nodes.cc",
+        "src/transport/shm/local_nodes.cc",
         "forgotten.mapped()->Close();",
         "new auto(forgotten.mapped());",
     ),

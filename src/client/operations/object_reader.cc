@@ -3,7 +3,7 @@
 #include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
-#include "transfer/jobs/step.h"
+#include "transport/caller_memory.h"
 #include "wire/fields.h"
 
 namespace rangewell::client {
@@ -199,8 +199,9 @@ void ObjectReader::OnEnd(Download::Ending ending) {
 
 // There may be gigabytes of repeats, so other reads get turns.
 void ObjectReader::Deliver() {
-  transfer::PrepareStep(loop_, options_.access, options_.deadline);
-  if (const Revocable::Use use(options_.access); !use) {
+  const transport::CallerMemory memory(loop_, options_.access, options_.deadline);
+  memory.PrepareStep();
+  if (const Revocable::Use use = memory.Use(); !use) {
     ending_ = {Code::kTimeout, ""};
   } else if (ending_->ok() && !object_.plan.FillRepeats(kRepeatBytesPerTurn)) {
     return timer_->Set(loop_.Now(), [this] { Deliver(); });

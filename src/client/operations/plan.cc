@@ -8,7 +8,7 @@
 
 #include "base/ids.h"
 #include "base/limits.h"
-#include "transfer/jobs/step.h"
+#include "transport/caller_memory.h"
 
 namespace rangewell::client {
 namespace {
@@ -181,7 +181,7 @@ bool Plan::Reorder(Cutoff& cutoff) {
 
 bool Plan::FillRepeats(uint64_t most) {
   constexpr uint64_t kMinCharge = 256;  // Finding a source costs about as much as copying this.
-  transfer::FaultLimit faults;
+  transport::CallerMemory::FaultLimit faults;
   for (uint64_t done = 0; filled_repeats_ < repeats_.size();) {
     if (done >= most || faults.reached()) return false;
     Piece& repeat = repeats_[filled_repeats_];

@@ -23,7 +23,7 @@ struct Context {
       : credentials(std::move(own_credentials)),
         calls(timer_loop, loops),
         dispatcher(loops.front()->Random()),
-        local_nodes(shared_memory ? std::make_unique<transfer::LocalNodes>(*loops.front(), credentials)
+        local_nodes(shared_memory ? std::make_unique<transport::LocalNodes>(*loops.front(), credentials)
                                   : nullptr),
         io_threads(MakeIoThreads(loops, credentials, local_nodes.get())),
         views(loops.front()->Random()),
@@ -48,7 +48,7 @@ struct Context {
   Admission put_admission;  // Puts give way to reads, so they have a queue of their own.
   CallTable calls;
   transfer::Dispatcher dispatcher;
-  std::unique_ptr<transfer::LocalNodes> local_nodes;  // Null if it shares no memory.
+  std::unique_ptr<transport::LocalNodes> local_nodes;  // Null if it shares no memory.
   std::vector<std::unique_ptr<IoThread>> io_threads;
   OpenViews views;
   Router router;
@@ -58,7 +58,7 @@ struct Context {
  private:
   static std::vector<std::unique_ptr<IoThread>> MakeIoThreads(const std::vector<io::Loop*>& loops,
                                                               const access::CredentialsPtr& credentials,
-                                                              transfer::LocalNodes* local_nodes) {
+                                                              transport::LocalNodes* local_nodes) {
     std::vector<std::unique_ptr<IoThread>> io_threads;
     for (io::Loop* loop : loops)
       io_threads.push_back(std::make_unique<IoThread>(*loop, credentials, local_nodes));

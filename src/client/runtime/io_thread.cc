@@ -19,7 +19,7 @@ void Operation::Finish() {
   if (call) call->Revoke();
 }
 
-IoThread::IoThread(io::Loop& loop, access::CredentialsPtr credentials, transfer::LocalNodes* local_nodes)
+IoThread::IoThread(io::Loop& loop, access::CredentialsPtr credentials, transport::LocalNodes* local_nodes)
     : connections_(loop, std::move(credentials), kMaxIdleConnections, local_nodes) {}
 
 bool IoThread::full() const { return load_ >= kMaxLoad; }

@@ -48,7 +48,7 @@ class Operation {
 
 class IoThread final : public transfer::FetchThread {
  public:
-  IoThread(io::Loop& loop, access::CredentialsPtr credentials, transfer::LocalNodes* local_nodes);
+  IoThread(io::Loop& loop, access::CredentialsPtr credentials, transport::LocalNodes* local_nodes);
 
   io::Loop& loop() const { return connections_.loop(); }
   transfer::ConnectionPool& connections() { return connections_; }

@@ -12,7 +12,7 @@ Descriptor NewSocket(int family);
 // False, with errno set, if there is no socket or it fails at once.
 bool BeginConnecting(const Descriptor& socket, const Endpoint& endpoint);
 
-class TcpStream final : public Stream {
+class TcpStream final : public SocketStream {
  public:
   TcpStream(EpollLoop& loop, Descriptor accepted);
   TcpStream(EpollLoop& loop, const std::string& address);

@@ -19,7 +19,7 @@ AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
   const Duration time_left = wire::FromMicros(read.time_left_us());
   session_.CloseAt(now + time_left);
   // The reader has already given up on a request that waited this long for a processor.
-  if (session_.stream().since_arrival() >= time_left) return {wire::BUSY};
+  if (session_.stream().socket().since_arrival() >= time_left) return {wire::BUSY};
   const Version version = wire::VersionOf(read.version());
   // A node that makes a copy needs a lease of its own to serve that.
   const wire::Answer lease =
@@ -29,7 +29,7 @@ AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
   // that whether or not anybody wants it.
   RecentReads& recent_reads = session_.worker().egress().reads();
   const bool for_repair = read.copy() && read.relay_depth() == 0;
-  session_.stream().MarkAsBackground(for_repair);
+  session_.stream().socket().MarkAsBackground(for_repair);
   Pin replica = for_repair ? store.Peek(version) : store.Use(version, !recent_reads.Contains(read.read_id()));
   auto relay = replica ? nullptr : store.relays().Peek(version);
   if (relay && read.relay_depth() != 0 && read.relay_depth() <= relay->options().depth) relay.reset();

@@ -14,16 +14,7 @@ constexpr size_t kPrefetchExtents = 4;
 
 constexpr uint64_t kBytesPerWaking = 64 * kKiB;
 
-// Lending costs an acknowledgement, and a record for each extent.
-constexpr uint64_t kMinBytesToShare = 16 * kKiB;
-constexpr uint64_t kMinExtentToShare = 128;
-
 }  // namespace
-
-bool WorthLending(std::span<const Extent> extents, const io::Stream& stream) {
-  return stream.shares_memory() &&
-         BytesIn(extents) >= std::max(kMinBytesToShare, extents.size() * kMinExtentToShare);
-}
 
 ReadAnswer::ReadAnswer(wire::ReadHeader header) : header_(header.Sealed()), walk_(Parts(0), extents_) {
   buffers_.Add(&header_, sizeof header_);
@@ -66,7 +57,7 @@ wire::Progress ReadAnswer::Send(io::Stream& stream) {
 void ReadAnswer::WhenSendable(io::Loop& loop, io::Stream& stream, io::Callback callback) {
   if (!header_.filling() || !buffers_.empty()) return stream.WhenWritable(std::move(callback));
   // Across a link each part goes on at once, to keep the link busy. Within a host, several go together.
-  const uint64_t together = stream.crosses_link() ? 0 : kBytesPerWaking;
+  const uint64_t together = stream.socket().crosses_link() ? 0 : kBytesPerWaking;
   SpanWalk ahead = walk_;
   size_t part = NextPart();
   for (uint64_t bytes = 0; bytes < together && !ahead.done();) {

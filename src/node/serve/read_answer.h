@@ -10,9 +10,6 @@
 
 namespace rangewell::node {
 
-// Whether sending these by Stream::Lend would cost less than copying them.
-bool WorthLending(std::span<const Extent> extents, const io::Stream& stream);
-
 class ReadAnswer {
  public:
   // A refusal: just the header.

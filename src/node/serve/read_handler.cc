@@ -30,7 +30,8 @@ void ReadHandler::Start(const wire::Read& read) {
                                            ? SupplyFrom(std::move(found.relay), read, found.extents, header)
                                            : SpanSource::Of(std::move(found.replica));
   if (!source) return Decline(read.insist() ? wire::MISS : wire::LOADED);
-  if (WorthLending(found.extents, session().stream()) && !header.filling() && source->MayLend())
+  if (session().stream().HowToLend(bytes, found.extents.size()) == io::Lending::kSharedMemory &&
+      !header.filling() && source->MayLend())
     header.flags |= wire::ReadHeader::kLent;
   if (header.lent() || (transfer_ && transfer_->wants_ack())) header.flags |= wire::ReadHeader::kWantsAck;
   if (header.lent() && !transfer_ && bytes < kPromptAckFrom) header.flags |= wire::ReadHeader::kAckMayWait;

@@ -47,7 +47,7 @@ void Session::ReceiveMessage() {
 
 void Session::Dispatch(wire::Message& message) {
   writes_.ForgetLastWrite();
-  if (peer_.is_tenant() && !std::exchange(limited_unsent_, true)) stream_->LimitUnsent(kMaxUnsent);
+  if (peer_.is_tenant() && !std::exchange(limited_unsent_, true)) stream_->socket().LimitUnsent(kMaxUnsent);
   switch (message.body_case()) {
     case wire::Message::kRead:
       return message.read().viewer() != 0 ? views_.Start(message.read()) : reads_.Start(message.read());
@@ -85,7 +85,7 @@ wire::Message Session::AnswerShortRequest(const wire::Message& message) {
 }
 
 bool Session::remote() {
-  if (!remote_) remote_ = stream_->crosses_link();
+  if (!remote_) remote_ = stream_->socket().crosses_link();
   return *remote_;
 }
 
@@ -159,7 +159,7 @@ void Session::CloseIfPreempted() {
 }
 
 void Session::Reset() {
-  stream_->DiscardOnClose();
+  stream_->socket().DiscardOnClose();
   Close();
 }
 

@@ -3,7 +3,7 @@
 namespace rangewell::node {
 namespace {
 
-using wire::StreamRecord;
+using transport::StreamRecord;
 
 // Small enough to stay in the processors' caches, so that of a put's two copies only one goes to memory.
 constexpr size_t kRingBytes = 1 * kMiB;
@@ -31,6 +31,14 @@ io::Moved SharingStream::Write(std::span<const iovec> from) {
   return Wrote(HasSentAll() ? QueueInline(from, kMaxInlinePerWrite) : 0);
 }
 
+// Lending costs an acknowledgement, and a record for each run.
+io::Lending SharingStream::HowToLend(uint64_t bytes, size_t runs) const {
+  constexpr uint64_t kMinBytes = 16 * kKiB;
+  constexpr uint64_t kMinBytesPerRun = 128;
+  return bytes >= std::max(kMinBytes, runs * kMinBytesPerRun) ? io::Lending::kSharedMemory
+                                                              : io::Lending::kNone;
+}
+
 io::Moved SharingStream::Lend(std::span<const iovec> from) {
   if (!HasSentAll()) return Wrote(0);
   size_t referenced = 0;
@@ -39,7 +47,7 @@ io::Moved SharingStream::Lend(std::span<const iovec> from) {
   for (const iovec& buffer : from) {
     ConstBuffer left(static_cast<const std::byte*>(buffer.iov_base), buffer.iov_len);
     // One descriptor is left for a ring.
-    while (!left.empty() && copied < kMaxInlinePerWrite && attached_ + 1 < kMaxAttached) {
+    while (!left.empty() && copied < kMaxInlinePerWrite && attached_ + 1 < io::SocketStream::kMaxAttached) {
       const std::optional<Arena::SharedSlab> slab = sharing_.arena().SharedSlabAt(left.data(), peer_.grant);
       size_t length = 0;
       if (slab && HandOver(*slab)) {
@@ -67,7 +75,7 @@ bool SharingStream::HandOver(const Arena::SharedSlab& slab) {
   io::Descriptor copy = ChargeForDescriptor() ? slab.descriptor->Duplicate() : io::Descriptor();
   if (!copy) return false;
   handed = slab.serial;
-  inner().Attach(std::move(copy));
+  socket().Attach(std::move(copy));
   ++attached_;
   Queue({.kind = StreamRecord::kSlab, .slab = sharing_.IdOf(slab.serial)});
   return true;
@@ -95,7 +103,7 @@ void SharingStream::OfferRing() {
   if (ring_)
     memory = io::PlaceSharedMemory(ring_->bytes(), "rangewell-ring", io::MappedRange::Access::kWrite);
   if (memory) {
-    inner().Attach(std::move(memory));
+    socket().Attach(std::move(memory));
   } else {
     ring_.reset();
     ring_reservation_.Release();

@@ -1,4 +1,4 @@
-// The node's end of a connection that shares memory. wire/record_stream.h describes it.
+// The node's end of a connection that shares memory. transport/shm/record_stream.h describes it.
 #pragma once
 
 #include <map>
@@ -6,12 +6,12 @@
 
 #include "io/memory/shared_memory.h"
 #include "node/serve/sharing.h"
-#include "wire/record_stream.h"
+#include "transport/shm/record_stream.h"
 #include "wire/requests.h"
 
 namespace rangewell::node {
 
-class SharingStream final : public wire::RecordStream {
+class SharingStream final : public transport::RecordStream {
  public:
   // `peer` is part of `inner`.
   SharingStream(io::Loop& loop, std::unique_ptr<io::Stream> inner, const wire::Principal& peer,
@@ -21,11 +21,12 @@ class SharingStream final : public wire::RecordStream {
   ~SharingStream() override;
 
   io::Moved Write(std::span<const iovec> from) override;
+  io::Lending HowToLend(uint64_t bytes, size_t runs) const override;
   // Of buffers that lie in the arena it sends only the place, and hands the peer their slabs for good.
   io::Moved Lend(std::span<const iovec> from) override;
 
  private:
-  ConstBuffer Handle(const wire::StreamRecord& record) override;
+  ConstBuffer Handle(const transport::StreamRecord& record) override;
   void Consumed(size_t bytes) override;
   bool HandOver(const Arena::SharedSlab& slab);
   void OfferRing();

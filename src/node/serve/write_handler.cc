@@ -72,7 +72,7 @@ size_t WriteHandler::BytesToNextStep() const {
 }
 
 void WriteHandler::AddAck(uint64_t bytes) {
-  session_.writer().Add(wire::AckMessage(bytes, session_.stream().since_arrival()));
+  session_.writer().Add(wire::AckMessage(bytes, session_.stream().socket().since_arrival()));
 }
 
 void WriteHandler::OnMessage(wire::Message& message) {

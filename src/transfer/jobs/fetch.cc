@@ -1,16 +1,11 @@
 #include "transfer/jobs/fetch.h"
 
 #include "base/limits.h"
-#include "transfer/jobs/step.h"
 #include "wire/fields.h"
 
 namespace rangewell::transfer {
 namespace {
 
-// Bytes are checked while they are still in the processor's cache, so few are received at a time.
-constexpr size_t kBatchBytes = 256 * kKiB;
-constexpr size_t kBatchSpans = io::Stream::kMaxBuffers / 2 - 1;
-constexpr size_t kUsualSpans = 128;
 // After this much, the loop's other transfers get a turn.
 constexpr size_t kBytesPerTurn = 1 * kMiB;
 // If a node's machine lost power, all idle connections to it are dead, and each would cost another wait. A
@@ -49,6 +44,8 @@ std::pair<FetchResult::Outcome, const char*> RefusalOf(uint8_t answer) {
       return {FetchResult::kBusy, ""};
     case wire::DENIED:
       return {FetchResult::kDenied, "the token does not allow its holder to read in that namespace"};
+    case wire::UNAVAILABLE:
+      return {FetchResult::kNotShared, ""};
     default:
       return {FetchResult::kBroken, "it did not understand the request"};
   }
@@ -68,19 +65,22 @@ Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(Fetc
       request_(std::move(request)),
       done_(std::move(done)),
       contact_(pool, request_.node),
-      walk_(request_.manifest->parts(), request_.pieces),
-      checker_(*request_.manifest),
+      chunk_({.manifest = *request_.manifest,
+              .pieces = request_.pieces,
+              .memory = {loop_, request_.access, request_.deadline},
+              .view = request_.view,
+              .on_residue = std::move(request_.on_residue)}),
       timer_(loop_.NewTimer()) {
   contact_.Heard(began_ = loop_.Now());
   contact_.Open([this] { Ask(); });
   CheckAt(request_.check_at);
-  batch_.reserve(kUsualSpans);
-  buffers_.Reserve(2 * kUsualSpans);
-  buffers_.Add(&header_, sizeof header_);
-  ExpectMore();
 }
 
 void Fetch::Ask() {
+  if (request_.view != nullptr && !contact_->transport->maps_memory()) {
+    contact_.GiveBack();
+    return loop_.Post(lifetime_.Guard([this] { Finish(FetchResult::kNotShared); }));
+  }
   shaking_hands_ = asked_ = false;
   wire::Message message;
   wire::Read& read = *message.mutable_read() = ReadOf(request_.version, request_.pieces);
@@ -91,6 +91,7 @@ void Fetch::Ask() {
   read.set_insist(request_.insist);
   read.set_relay_depth(request_.relay_depth);
   read.set_accept_expired(request_.accept_expired);
+  read.set_viewer(request_.viewer);
   read.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));
   contact_->writer.Add(message);
   SendAndWait();
@@ -110,108 +111,50 @@ void Fetch::SendAndWait() {
     contact_.ShookHands(loop_.Now());
 }
 
-void Fetch::ExpectMore() {
-  batch_.clear();
-  checked_ = 0;
-  size_t bytes = 0;
-  for (FaultLimit faults;
-       !walk_.done() && bytes < kBatchBytes && batch_.size() < kBatchSpans && !faults.reached();) {
-    Expected& expected = batch_.emplace_back();
-    expected.span = walk_.Next();
-    const Piece& piece = request_.pieces[expected.span.extent];
-    expected.bytes = piece.into + (expected.span.offset - piece.offset);
-    bytes += expected.span.length;
-    if (request_.access != nullptr) faults.Touch(expected.bytes);
-  }
-  for (const Expected& expected : batch_) {
-    buffers_.Add(expected.bytes, expected.span.length);
-    if (expected.span.needs_residue) buffers_.Add(&expected.residue, sizeof expected.residue);
-  }
-}
-
 void Fetch::Receive() {
-  Reply& timing = result_.timing;
-  if (timing.bytes == 0) {
-    timing.first_byte = loop_.Now();
+  using Step = transport::Transport::Progress;
+  if (chunk_.bytes() == 0) {
+    result_.timing.first_byte = loop_.Now();
     opening_took_ = contact_.last_heard() - began_;
   }
-  for (size_t this_turn = 0; this_turn < kBytesPerTurn;) {
-    io::KernelCopier* const copier = PrepareStep(loop_, request_.access, request_.deadline);
-    if (copier != nullptr && request_.access->revoked()) return;
-    if (copier != nullptr && MustPutOff(loop_, buffers_.next(), request_.deadline)) break;
-    Revocable::Use use(copier == nullptr ? request_.access : nullptr);
-    if (!use) return;
-    const Buffer scratch = copier != nullptr ? copier->Scratch(buffers_.bytes()) : Buffer();
-    const iovec aside{scratch.data(), scratch.size()};
-    io::Moved moved = contact_->stream->Read(copier != nullptr ? std::span(&aside, 1) : buffers_.next());
-    if (moved.closed) return Broke();
-    if (moved.bytes == 0) break;
-    timing.last_byte = loop_.Now();
-    timing.last_held = contact_->stream->since_arrival();
-    if (timing.bytes == 0) timing.first_held = timing.last_held - (timing.last_byte - timing.first_byte);
-    contact_.Heard(timing.last_byte);
-    this_turn += moved.bytes;
-    if (copier != nullptr && !copier->Scatter(scratch.first(moved.bytes), buffers_.next(), *request_.access))
-      return;
-    if (!Absorb(moved.bytes, copier != nullptr ? scratch.data() + moved.bytes : nullptr)) return;
-    use.End();
-    if (!buffers_.empty()) break;
-    if (walk_.done()) return Finish(FetchResult::kDone);
-    ExpectMore();
+  Step step = Step::kMore;
+  for (const uint64_t end = chunk_.bytes() + kBytesPerTurn; step == Step::kMore && chunk_.bytes() < end;) {
+    step = contact_->transport->Receive(chunk_);
+    if (step == Step::kRevoked) return;
+    if (chunk_.bytes() > result_.timing.bytes) NoteArrival();
+    if (chunk_.verified_to() == result_.verified_to) continue;
+    result_.verified_to = chunk_.verified_to();
+    if (request_.on_verified) request_.on_verified(result_.verified_to);
   }
-  SendAndWait();
+  if (step == Step::kBroken) return Broke();
+  step == Step::kEnded ? Ended() : SendAndWait();
 }
 
-// False if the Fetch has finished. Given the end of a copy of the new bytes, it does not look at the pieces.
-bool Fetch::Absorb(size_t bytes, const std::byte* copy_end) {
-  buffers_.Consume(bytes);
-  result_.timing.bytes += bytes;
-  unchecked_bytes_ += bytes;
-  if (!result_.header) {
-    if (unchecked_bytes_ < sizeof header_) return true;
-    if (!AbsorbHeader()) return false;
-  }
-  uint64_t verified_before = result_.verified_to;
-  for (; checked_ < batch_.size(); ++checked_) {
-    auto& [span, place, residue] = batch_[checked_];
-    const std::byte* data = copy_end != nullptr && span.length > 0 ? copy_end - unchecked_bytes_ : place;
-    size_t size = span.length + (span.needs_residue ? sizeof residue : 0);
-    if (unchecked_bytes_ < size) {
-      const auto length = static_cast<uint32_t>(std::min<size_t>(span.length, unchecked_bytes_));
-      if (length > 0) checker_.Check({.part = span.part, .offset = span.offset, .length = length}, data, 0);
-      span.offset += length;
-      span.length -= length;
-      place += length;
-      unchecked_bytes_ -= length;
-      break;
-    }
-    unchecked_bytes_ -= size;
-    if (!checker_.Check(span, data, residue)) {
-      result_.failed_part = span.part;
-      Finish(FetchResult::kCorrupt);
-      return false;
-    }
-    if (span.needs_residue && request_.on_residue) request_.on_residue(span.part, residue);
-    if (span.ends_part) result_.verified_to = span.offset + span.length;
-  }
-  if (request_.on_verified && result_.verified_to != verified_before)
-    request_.on_verified(result_.verified_to);
-  return true;
+void Fetch::NoteArrival() {
+  Reply& timing = result_.timing;
+  const Time now = loop_.Now();
+  const Duration held = contact_->stream->socket().since_arrival();
+  if (timing.bytes == 0) timing.first_held = held - (now - timing.first_byte);
+  timing.bytes = chunk_.bytes();
+  timing.last_byte = now;
+  timing.last_held = held;
+  contact_.Heard(now);
+  result_.header = chunk_.header();
 }
 
-bool Fetch::AbsorbHeader() {
-  unchecked_bytes_ -= sizeof header_;
-  if (!header_.sound()) {
-    result_.error = "its answer was damaged on the way";
-    Finish(FetchResult::kBroken);
-    return false;
+void Fetch::Ended() {
+  if (chunk_.nonsense() != nullptr) {
+    result_.error = chunk_.nonsense();
+    return Finish(FetchResult::kBroken);
   }
-  result_.header = header_;
-  if (header_.answer == wire::OK) return true;
-  auto [outcome, error] = RefusalOf(header_.answer);
+  if (chunk_.damaged_part()) {
+    result_.failed_part = *chunk_.damaged_part();
+    return Finish(FetchResult::kCorrupt);
+  }
+  if (result_.header->answer == wire::OK) return Finish(FetchResult::kDone);
+  const auto [outcome, error] = RefusalOf(result_.header->answer);
   result_.error = error;
   Finish(outcome);
-  return false;
 }
 
 void Fetch::Broke() {
@@ -235,7 +178,7 @@ void Fetch::Check(Time due) {
   const Decision decision = request_.on_late({.bytes = result_.timing.bytes,
                                               .last_byte = contact_.last_heard(),
                                               .excused = opening_took_ + held_up_,
-                                              .filling = result_.header && header_.filling()});
+                                              .filling = result_.header && result_.header->filling()});
   if (!decision.abort) return CheckAt(decision.check_at);
   if (contact_.open() && ConnectionSeemsDead()) contact_.CloseIdle();
   Finish(FetchResult::kOverdue);
@@ -250,28 +193,33 @@ bool Fetch::ConnectionSeemsDead() const {
 }
 
 void Fetch::ReleaseConnection(FetchResult::Outcome outcome) {
-  if (outcome == FetchResult::kDone && header_.wants_ack()) {
-    contact_->writer.Add(wire::AckMessage(result_.timing.bytes, contact_->stream->since_arrival()));
-    if (header_.ack_may_wait()) return contact_.GiveBack();
+  if (outcome == FetchResult::kDone && result_.header->wants_ack()) {
+    contact_->writer.Add(wire::AckMessage(result_.timing.bytes, contact_->stream->socket().since_arrival()));
+    if (result_.header->ack_may_wait()) return contact_.GiveBack();
   }
   bool refused = outcome == FetchResult::kLacks || outcome == FetchResult::kNoLease ||
                  outcome == FetchResult::kBusy || outcome == FetchResult::kCrowded ||
-                 outcome == FetchResult::kLoaded || outcome == FetchResult::kQueued;
+                 outcome == FetchResult::kLoaded || outcome == FetchResult::kQueued ||
+                 outcome == FetchResult::kNotShared;
   // A handshake is left to finish, or reads that cannot wait for one would start them for ever.
   bool unasked = contact_->stream->opening() && (outcome == FetchResult::kCancelled ||
                                                  (outcome == FetchResult::kOverdue && HandshakeMayFinish()));
   if (unasked) contact_->writer = {};
-  if ((outcome == FetchResult::kDone || (refused && unchecked_bytes_ == 0) || unasked) &&
+  if ((outcome == FetchResult::kDone || refused || unasked) &&
       contact_->writer.Flush(*contact_->stream) == wire::Progress::kDone) {
     contact_.GiveBack();
   }
 }
 
+void Fetch::EndView() { ReleaseConnection(FetchResult::kDone); }
+
 void Fetch::Finish(FetchResult::Outcome outcome) {
   lifetime_.Renew();
   timer_->Cancel();
-  if (contact_.open()) ReleaseConnection(outcome);
-  contact_.Close();
+  if (request_.view == nullptr || outcome != FetchResult::kDone) {
+    if (contact_.open()) ReleaseConnection(outcome);
+    contact_.Close();
+  }
   result_.outcome = outcome;
   std::exchange(done_, nullptr)(std::move(result_));
 }

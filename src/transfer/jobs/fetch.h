@@ -1,13 +1,12 @@
-// One read request to one node: ask, scatter the answer into its places, and check it as it comes.
+// One read request to one node: ask, have the connection's transport take the answer, and give up if it is
+// late.
 #pragma once
 
 #include <functional>
 #include <optional>
 
 #include "base/lifetime.h"
-#include "base/part_checker.h"
 #include "base/revocable.h"
-#include "io/buffer_list.h"
 #include "transfer/contact.h"
 #include "transfer/schedule/job.h"
 #include "wire/read_format.h"
@@ -33,6 +32,10 @@ struct FetchRequest {
   bool copy = false;
   uint32_t relay_depth = 0;
   bool accept_expired = false;
+  // If set, the pieces have no places. The bytes stay in the node's memory, and this is filled with where
+  // they lie. A Fetch that is done then keeps its connection, and so the node keeps the pages, until EndView.
+  View* view = nullptr;
+  uint64_t viewer = 0;  // As in wire::Read.
   // If the Fetch has not ended at this time, it asks `on_late` whether to go on, and when to ask again.
   Time check_at = kNever;
   std::function<Decision(const Progress&)> on_late = {};
@@ -52,9 +55,10 @@ struct FetchResult {
     kLoaded,
     kQueued,
     kDenied,
-    kBroken,   // No connection, or it closed.
-    kOverdue,  // `on_late` aborted it.
-    kCorrupt,  // A part failed its check.
+    kNotShared,  // It is for a view, and the node cannot share that memory with this process.
+    kBroken,     // No connection, or it closed.
+    kOverdue,    // `on_late` aborted it.
+    kCorrupt,    // A part failed its check.
     kCancelled,
   };
 
@@ -78,21 +82,14 @@ class Fetch {
   Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(FetchResult)> done);
 
   void Cancel() { Finish(FetchResult::kCancelled); }
+  void EndView();
 
  private:
-  // What is left to check of a span.
-  struct Expected {
-    Span span;
-    const std::byte* bytes;
-    uint32_t residue = 0;
-  };
-
   void Ask();
   void SendAndWait();
   void Receive();
-  void ExpectMore();
-  bool Absorb(size_t bytes, const std::byte* copy_end);
-  bool AbsorbHeader();
+  void NoteArrival();
+  void Ended();
   void Broke();
   void CheckAt(Time when);
   void Check(Time due);
@@ -106,14 +103,7 @@ class Fetch {
   std::function<void(FetchResult)> done_;
   FetchResult result_;
   Contact contact_;
-
-  SpanWalk<Piece> walk_;
-  PartChecker checker_;
-  wire::ReadHeader header_;
-  io::BufferList buffers_;       // Where the next bytes go.
-  std::vector<Expected> batch_;  // What they are.
-  size_t checked_ = 0;           // How many of `batch_`.
-  size_t unchecked_bytes_ = 0;   // Received, but not yet a whole header or residue.
+  transport::IncomingChunk chunk_;
 
   bool shaking_hands_ = false;
   bool asked_ = false;  // The whole request has been written.

@@ -40,7 +40,7 @@ void NodeRequest::Receive() {
     case wire::Progress::kWait:
       return Send();
     case wire::Progress::kFailed:
-      nobody_listens_ = contact_->stream->nobody_listens();
+      nobody_listens_ = contact_->stream->socket().nobody_listens();
       return contact_.Reopen() ? Ask() : Finish(nullptr);
     case wire::Progress::kDone:
       contact_.GiveBack();

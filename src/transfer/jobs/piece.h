@@ -1,5 +1,4 @@
-// A run of an object's bytes together with its place in the reader's memory. Transfers work on sorted lists
-// of these.
+// Transfers work on sorted lists of pieces.
 #pragma once
 
 #include <cstddef>
@@ -7,15 +6,11 @@
 #include <span>
 #include <vector>
 
+#include "transport/piece.h"
+
 namespace rangewell::transfer {
 
-struct Piece {
-  uint64_t offset = 0;
-  uint64_t length = 0;
-  std::byte* into = nullptr;
-
-  uint64_t end() const { return offset + length; }
-};
+using transport::Piece;
 
 // The tail of sorted `pieces` that starts with the first piece to reach beyond `offset`.
 std::span<const Piece> PiecesAfter(std::span<const Piece> pieces, uint64_t offset);

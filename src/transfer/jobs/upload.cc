@@ -3,7 +3,7 @@
 #include <bit>
 
 #include "base/limits.h"
-#include "transfer/jobs/step.h"
+#include "transport/caller_memory.h"
 #include "wire/fields.h"
 
 namespace rangewell::transfer {
@@ -48,8 +48,8 @@ void Upload::Begin() {
 void Upload::Announce() {
   const uint64_t step =
       std::clamp(std::bit_floor(dispatcher_.UploadedIn(kStepTime)), kMinStep, kMaxWriteStep);
-  if (request_.size > 0 && contact_->stream->crosses_link()) {
-    contact_->stream->MarkAsBackground(true);
+  if (request_.size > 0 && contact_->stream->socket().crosses_link()) {
+    contact_->stream->socket().MarkAsBackground(true);
     const JobSpec spec{.pieces = {&whole_, 1},
                        .bytes = request_.size,
                        .alignment = step,
@@ -139,7 +139,8 @@ void Upload::Send() {
 
 // Null if the data may no longer be read.
 std::optional<io::Moved> Upload::SendData(size_t most) {
-  io::KernelCopier* const copier = PrepareStep(loop_, request_.data_access, request_.deadline);
+  io::KernelCopier* const copier =
+      transport::CallerMemory(loop_, request_.data_access, request_.deadline).PrepareStep();
   const bool new_batch = buffers_.empty();
   if (new_batch) {
     QueueMore(copier != nullptr ? kCopiedBatchBytes : kBatchBytes);
@@ -208,7 +209,8 @@ void Upload::Acknowledged(const wire::Ack& ack) {
     reply.outcome = Reply::kDelivered;
     reply.bytes = permit.chunk.bytes;
     reply.first_byte = reply.last_byte = now;
-    reply.first_held = reply.last_held = wire::FromMicros(ack.held_us()) + contact_->stream->since_arrival();
+    reply.first_held = reply.last_held =
+        wire::FromMicros(ack.held_us()) + contact_->stream->socket().since_arrival();
     Obey(job_->OnReply(permit.id, reply));
   }
 }
@@ -260,7 +262,7 @@ void Upload::Finish(wire::Answer answer, const std::string& reason) {
 
 void Upload::Release() {
   if (!contact_.open() || done_) return;
-  contact_->stream->MarkAsBackground(false);
+  contact_->stream->socket().MarkAsBackground(false);
   contact_.GiveBack();
 }
 

@@ -2,13 +2,9 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 
-#include "base/lifetime.h"
-#include "base/part_checker.h"
 #include "rangewell/view.h"
-#include "transfer/contact.h"
-#include "wire/read_format.h"
+#include "transfer/jobs/fetch.h"
 
 namespace rangewell::transfer {
 
@@ -31,40 +27,21 @@ class ViewFetch {
   // constructor.
   using Done = std::function<void(Result<View>)>;
 
-  ViewFetch(ConnectionPool& pool, ViewRequest request, Done done);
+  ViewFetch(ConnectionPool& pool, const ViewRequest& request, Done done);
 
   // For a view that was given. It keeps the connection for further use.
-  void Release();
+  void Release() { fetch_.EndView(); }
 
-  size_t failed_part() const { return span_.part; }
+  size_t failed_part() const { return failed_part_; }
 
  private:
-  void Ask();
-  void SendAndWait();
-  void Receive();
-  bool ReceiveField(void* field, size_t size);
-  bool ReceiveBytes();
-  bool CheckResidue();
-  void Refused();
-  void Broke();
-  void Finish(Result<View> result);
+  Result<View> ResultOf(const FetchResult& result);
 
   io::Loop& loop_;
-  const ViewRequest request_;
-  Done done_;
-  Contact contact_;
-
-  wire::ReadHeader header_;
-  bool has_header_ = false;
-  size_t field_bytes_ = 0;  // Received so far, of the header or a residue.
-  SpanWalk<Extent> walk_;
-  Span span_;  // What is left of the current one.
-  bool in_span_ = false;
-  uint32_t residue_ = 0;
-  PartChecker checker_;
-  uint64_t checked_bytes_ = 0;
+  const Time deadline_;
   View view_;
-  Lifetime lifetime_;
+  size_t failed_part_ = 0;
+  Fetch fetch_;
 };
 
 }  // namespace rangewell::transfer

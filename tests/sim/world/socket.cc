@@ -26,7 +26,7 @@ size_t TotalBytes(std::span<const iovec> buffers) {
 
 }  // namespace
 
-class Stream final : public io::Stream {
+class Stream final : public io::SocketStream {
  public:
   explicit Stream(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {}
   ~Stream() override { socket_->Close(discard_); }

@@ -82,7 +82,7 @@ TEST_F(RealLoop, SaysHowLongBytesWaitedToBeRead) {
     server_->WhenReadable([&] {
       std::this_thread::sleep_for(5ms);
       server_->Read({&one, 1});
-      server_->since_arrival() >= 5ms ? loop_.Stop() : send();
+      server_->socket().since_arrival() >= 5ms ? loop_.Stop() : send();
     });
   };
   on_accept_ = [&] { client_->WhenWritable(send); };

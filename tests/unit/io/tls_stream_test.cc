@@ -16,7 +16,7 @@ struct Pipe {
   Callback reader;
 };
 
-class ChoppyStream final : public Stream {
+class ChoppyStream final : public SocketStream {
  public:
   ChoppyStream(Loop& loop, std::mt19937& random, Pipe& in, Pipe& out)
       : loop_(loop), random_(random), in_(in), out_(out) {}

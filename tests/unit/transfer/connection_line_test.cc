@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kPatience = 500ms;
 
 // Its handshake waits for the thread until `turn`, and then for a peer that never answers.
-class StuckStream final : public io::Stream {
+class StuckStream final : public io::SocketStream {
  public:
   StuckStream(io::Loop& loop, Time turn) : loop_(loop), dialed_(loop.Now()), turn_(turn) {}
 
@@ -35,7 +35,7 @@ class StuckStream final : public io::Stream {
 };
 
 // It takes whatever is written, as the kernel of a paused node does.
-class MuteStream : public io::Stream {
+class MuteStream : public io::SocketStream {
  public:
   io::Moved Read(std::span<const iovec>) override { return {}; }
   io::Moved Write(std::span<const iovec> from) override { return {.bytes = from.front().iov_len}; }

@@ -206,8 +206,9 @@ TEST_P(Story, NodesSeldomDialAServerThatHasLeftButAreBackAsSoonAsItJoins) {
   std::map<std::string, int> dials;
   const auto dials_of_node = [&] { return dials[node.address.substr(0, node.address.rfind(':'))]; };
   {
-    const auto counter = sim->network().Listen(*Client(0).process, gone.address, 1,
-                                               [&](size_t, auto stream) { ++dials[stream->peer_host()]; });
+    const auto counter = sim->network().Listen(*Client(0).process, gone.address, 1, [&](size_t, auto stream) {
+      ++dials[stream->socket().peer_host()];
+    });
     ASSERT_TRUE(counter.ok());
     sim->RunFor(10s);
     EXPECT_LE(dials_of_node(), 6);

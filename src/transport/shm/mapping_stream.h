@@ -1,17 +1,17 @@
-// The client's end of a connection that shares memory. wire/record_stream.h describes it.
+// The client's end of a connection that shares memory. transport/shm/record_stream.h describes it.
 #pragma once
 
 #include <optional>
 
-#include "transfer/local_nodes.h"
-#include "wire/record_stream.h"
+#include "transport/shm/local_nodes.h"
+#include "transport/shm/record_stream.h"
 
-namespace rangewell::transfer {
+namespace rangewell::transport {
 
 // A node that gives up on a reader closes the connection, and only then reuses its pages. So Read looks at
 // the connection after it has copied. Checksums alone would not do, since a writer can choose bytes that
 // match.
-class MappingStream final : public wire::RecordStream {
+class MappingStream final : public RecordStream {
  public:
   MappingStream(io::Loop& loop, std::unique_ptr<io::Stream> inner, LocalNodes& nodes,
                 std::shared_ptr<MappedSlabs> slabs)
@@ -19,23 +19,22 @@ class MappingStream final : public wire::RecordStream {
 
   io::Moved Write(std::span<const iovec> from) override;
 
-  // As Read, but leaves the bytes where they are in the node's memory. No bytes and not closed means "not
-  // now". The stream closes if the node has sent copies instead.
+  // As Read, but leaves the bytes where they are until the next call. It gives none if it has failed, or has
+  // none for now. Those that have a mapping count only if FailIfReferencesEnded then lets them.
   struct InPlace {
     ConstBuffer bytes;
-    std::shared_ptr<const Mapping> mapping;
-    bool closed = false;
+    std::shared_ptr<const Mapping> mapping;  // Null if the node has sent a copy.
   };
   InPlace ReadInPlace(size_t most);
 
  private:
   enum class Ring { kNotAskedFor, kAskedFor, kOpen, kRefused };
 
-  ConstBuffer Handle(const wire::StreamRecord& record) override;
+  ConstBuffer Handle(const StreamRecord& record) override;
   void Consumed(size_t bytes) override;
-  bool ReferencesEnded() const override;
+  bool ReferencesEnded() override;
   bool AwaitsRecord() const override;
-  ConstBuffer Locate(const wire::StreamRecord& reference);
+  ConstBuffer Locate(const StreamRecord& reference);
   void OpenRing(size_t bytes);
   size_t QueueInRing(std::span<const iovec> from, size_t offered);
 
@@ -50,4 +49,4 @@ class MappingStream final : public wire::RecordStream {
   size_t ring_room_ = 0;
 };
 
-}  // namespace rangewell::transfer
+}  // namespace rangewell::transport

@@ -1,9 +1,9 @@
-#include "wire/record_stream.h"
+#include "transport/shm/record_stream.h"
 
 #include <algorithm>
 #include <cstring>
 
-namespace rangewell::wire {
+namespace rangewell::transport {
 namespace {
 
 // A process may have thousands of connections, so buffers start small.
@@ -59,10 +59,20 @@ bool RecordStream::Receive() {
   return !failed();
 }
 
-ConstBuffer RecordStream::TakeReferenced(size_t most) {
+RecordStream::Taken RecordStream::Take(size_t most) {
+  if (const size_t length = std::min({most, inline_left_, input_end_ - input_begin_}); length > 0) {
+    const ConstBuffer taken = std::as_bytes(std::span(input_)).subspan(input_begin_, length);
+    input_begin_ += length;
+    inline_left_ -= length;
+    return {taken};
+  }
   const ConstBuffer taken = referenced_.first(std::min(most, referenced_.size()));
   referenced_ = referenced_.subspan(taken.size());
-  return taken;
+  return {taken, true};
+}
+
+void RecordStream::FailIfReferencesEnded() {
+  if (ReferencesEnded()) FailOn("it hung up, and may have reused its memory");
 }
 
 io::Moved RecordStream::Read(std::span<const iovec> into) {
@@ -71,27 +81,18 @@ io::Moved RecordStream::Read(std::span<const iovec> into) {
   for (const iovec& buffer : into) {
     Buffer room(static_cast<std::byte*>(buffer.iov_base), buffer.iov_len);
     // With some bytes to give, it does not ask the socket for more: there seldom are any.
-    while (!room.empty() && (total == 0 || HasBytes() || input_begin_ < input_end_) && Receive()) {
-      size_t length = std::min({room.size(), inline_left_, input_end_ - input_begin_});
-      if (length > 0) {
-        std::memcpy(room.data(), &input_[input_begin_], length);
-        input_begin_ += length;
-        inline_left_ -= length;
-      } else {
-        const ConstBuffer bytes = TakeReferenced(room.size());
-        std::memcpy(room.data(), bytes.data(), length = bytes.size());
-        Consumed(length);
-        by_reference = true;
-      }
-      room = room.subspan(length);
-      total += length;
+    while (!room.empty() && (total == 0 || HasInput()) && Receive()) {
+      const auto [bytes, referenced] = Take(room.size());
+      std::memcpy(room.data(), bytes.data(), bytes.size());
+      if (referenced) Consumed(bytes.size());
+      by_reference |= referenced;
+      room = room.subspan(bytes.size());
+      total += bytes.size();
     }
     if (!room.empty()) break;
   }
-  if (by_reference && ReferencesEnded()) {
-    FailOn("it hung up, and may have reused its memory");
-    total = 0;
-  }
+  if (by_reference) FailIfReferencesEnded();
+  if (by_reference && failed()) total = 0;
   Flush();
   Await();
   return {.bytes = total, .closed = total == 0 && failed()};
@@ -179,4 +180,4 @@ void RecordStream::RoomCame() {
   if (callback) callback();
 }
 
-}  // namespace rangewell::wire
+}  // namespace rangewell::transport

@@ -9,9 +9,11 @@
 #include <string>
 
 #include "access/credentials.h"
-#include "transfer/mapped_slabs.h"
+#include "transport/shm/mapped_slabs.h"
 
-namespace rangewell::transfer {
+namespace rangewell::transport {
+
+class MappingStream;
 
 // Safe to use from any thread. It outlives its streams, and is destroyed while `loop` is not running.
 class LocalNodes {
@@ -19,8 +21,8 @@ class LocalNodes {
   LocalNodes(io::Loop& loop, access::CredentialsPtr credentials);
   ~LocalNodes();
 
-  // A MappingStream on the caller's loop. Null if the node is not on this host, or memory cannot be shared.
-  std::unique_ptr<io::Stream> Dial(io::Loop& loop, const std::string& node);
+  // On the caller's loop. Null if the node is not on this host, or memory cannot be shared.
+  std::unique_ptr<MappingStream> Dial(io::Loop& loop, const std::string& node);
 
   // For when `loop` has stopped, and can no longer learn which memory to let go of.
   void RetireAll();
@@ -46,4 +48,4 @@ class LocalNodes {
   std::map<std::string, std::unique_ptr<Watch>> watches_;  // Used only on `loop_`.
 };
 
-}  // namespace rangewell::transfer
+}  // namespace rangewell::transport

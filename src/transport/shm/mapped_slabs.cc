@@ -1,8 +1,8 @@
-#include "transfer/mapped_slabs.h"
+#include "transport/shm/mapped_slabs.h"
 
 #include "io/memory/background_unmap.h"
 
-namespace rangewell::transfer {
+namespace rangewell::transport {
 
 class MappedSlabs::Slab final : public Mapping {
  public:
@@ -52,4 +52,4 @@ void MappedSlabs::Close() {
   for (const uint64_t id : Ids()) Retire(id);
 }
 
-}  // namespace rangewell::transfer
+}  // namespace rangewell::transport

@@ -11,7 +11,7 @@
 #include "io/memory/shared_memory.h"
 #include "rangewell/view.h"
 
-namespace rangewell::transfer {
+namespace rangewell::transport {
 
 // Safe to use from any thread.
 class MappedSlabs {
@@ -41,4 +41,4 @@ class MappedSlabs {
   std::atomic<bool> closed_ = false;
 };
 
-}  // namespace rangewell::transfer
+}  // namespace rangewell::transport

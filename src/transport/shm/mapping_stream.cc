@@ -1,12 +1,10 @@
-#include "transfer/mapping_stream.h"
+#include "transport/shm/mapping_stream.h"
 
 #include <atomic>
 #include <cstring>
 
-namespace rangewell::transfer {
+namespace rangewell::transport {
 namespace {
-
-using wire::StreamRecord;
 
 // For less, the socket's copies cost no more than the ring's bookkeeping.
 constexpr size_t kMinBytesForRing = 16 * kKiB;
@@ -51,7 +49,7 @@ size_t MappingStream::QueueInRing(std::span<const iovec> from, size_t offered) {
 ConstBuffer MappingStream::Handle(const StreamRecord& record) {
   if (record.kind == StreamRecord::kReference) return Locate(record);
   if (record.kind == StreamRecord::kSlab) {
-    if (slabs_->Add(record.slab, inner().TakeAttached())) return {};
+    if (slabs_->Add(record.slab, socket().TakeAttached())) return {};
     if (!slabs_->closed()) nodes_.MappingFailed();
     FailOn("this process could not map its memory");
   } else if (record.kind == StreamRecord::kRing && ring_state_ == Ring::kAskedFor) {
@@ -77,7 +75,7 @@ ConstBuffer MappingStream::Locate(const StreamRecord& reference) {
 }
 
 void MappingStream::OpenRing(size_t bytes) {
-  if (bytes > 0) ring_ = io::MappedRange::Map(inner().TakeAttached(), io::MappedRange::Access::kWrite);
+  if (bytes > 0) ring_ = io::MappedRange::Map(socket().TakeAttached(), io::MappedRange::Access::kWrite);
   ring_state_ = ring_ ? Ring::kOpen : Ring::kRefused;
   if (ring_) ring_room_ = ring_->bytes().size();
 }
@@ -88,22 +86,20 @@ void MappingStream::Consumed(size_t bytes) {
   if (unread_ == 0) reading_from_.reset();  // An idle connection must not keep a slab mapped.
 }
 
-bool MappingStream::ReferencesEnded() const {
+bool MappingStream::ReferencesEnded() {
 #ifndef __SANITIZE_THREAD__  // It supports no fences.
   std::atomic_thread_fence(std::memory_order_acquire);
 #endif
-  return closed_by_peer();
+  return socket().closed_by_peer();
 }
 
 MappingStream::InPlace MappingStream::ReadInPlace(size_t most) {
-  if (!Receive()) return {.closed = failed()};
-  InPlace result{TakeReferenced(most), reading_from_};
-  if (result.bytes.empty()) {
-    FailOn("it could not share the object's pages");
-    return {.closed = true};
-  }
-  Consumed(result.bytes.size());
+  if (!Receive()) return {};
+  const auto [bytes, referenced] = Take(most);
+  if (!referenced) return {bytes};
+  InPlace result{bytes, reading_from_};
+  Consumed(bytes.size());
   return result;
 }
 
-}  // namespace rangewell::transfer
+}  // namespace rangewell::transport

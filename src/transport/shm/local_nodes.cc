@@ -1,12 +1,12 @@
-#include "transfer/local_nodes.h"
+#include "transport/shm/local_nodes.h"
 
 #include <set>
 
-#include "transfer/mapping_stream.h"
+#include "transport/shm/mapping_stream.h"
 #include "wire/channel.h"
 #include "wire/dial.h"
 
-namespace rangewell::transfer {
+namespace rangewell::transport {
 namespace {
 
 // What the node writes in this time is about how far slabs that it has given up can take it past its memory.
@@ -58,7 +58,7 @@ LocalNodes::LocalNodes(io::Loop& loop, access::CredentialsPtr credentials)
 
 LocalNodes::~LocalNodes() = default;
 
-std::unique_ptr<io::Stream> LocalNodes::Dial(io::Loop& loop, const std::string& node) {
+std::unique_ptr<MappingStream> LocalNodes::Dial(io::Loop& loop, const std::string& node) {
   if (loop.Now() < failed_at_.load() + kRetryMappingAfter) return nullptr;
   std::unique_ptr<io::Stream> stream = wire::DialLocally(loop, credentials_, node);
   if (!stream) return nullptr;
@@ -95,4 +95,4 @@ void LocalNodes::Forget(const std::string& node) {
   watches_.erase(node);
 }
 
-}  // namespace rangewell::transfer
+}  // namespace rangewell::transport

@@ -3,7 +3,7 @@
 // To its user it is a stream of bytes like any other. But the socket beneath it carries records, and for
 // bulk bytes a record says only where they lie in shared memory. The receiver's Read copies them from there.
 // Towards the client that memory is the node's arena. Towards the node it is a small ring, since no client
-// may write the arena. node/serve/sharing_stream.h and transfer/mapping_stream.h are the two ends.
+// may write the arena. node/serve/sharing_stream.h and transport/shm/mapping_stream.h are the two ends.
 //
 // It lies above TLS and the handshake, so records are authenticated, and bulk bytes are never encrypted.
 #pragma once
@@ -13,7 +13,7 @@
 #include "base/limits.h"
 #include "io/opening_stream.h"
 
-namespace rangewell::wire {
+namespace rangewell::transport {
 
 struct StreamRecord {
   enum Kind : uint32_t {
@@ -37,7 +37,11 @@ class RecordStream : public io::OpeningStream {
   io::Moved Read(std::span<const iovec> into) final;
   void WhenReadable(io::Callback callback) final;
   void WhenWritable(io::Callback callback) final;
-  bool shares_memory() const final { return true; }
+  // Whether a Read might give bytes without asking the socket.
+  bool HasInput() const { return HasBytes() || input_begin_ < input_end_; }
+  // For after bytes in shared memory have been used.
+  void FailIfReferencesEnded();
+  using OpeningStream::failed;
 
  protected:
   static constexpr size_t kMaxInlinePerWrite = 64 * kKiB;
@@ -50,7 +54,7 @@ class RecordStream : public io::OpeningStream {
   // The user has taken so many more of the bytes that Handle gave.
   virtual void Consumed(size_t bytes) = 0;
   // Whether the bytes that have just been copied may have been overwritten first.
-  virtual bool ReferencesEnded() const { return false; }
+  virtual bool ReferencesEnded() { return false; }
   // Whether a Write can do nothing until some record arrives.
   virtual bool AwaitsRecord() const { return false; }
 
@@ -62,8 +66,13 @@ class RecordStream : public io::OpeningStream {
 
   // Handles the records that have arrived, as far as the first bytes for the user. True if there are some.
   bool Receive();
-  // The next of those bytes, if they lie in shared memory. They count as read.
-  ConstBuffer TakeReferenced(size_t most);
+  // The next of those bytes, which count as read, and stay in place until the next call.
+  struct Taken {
+    ConstBuffer bytes;
+    bool referenced =
+        false;  // They lie in shared memory, and Consumed must be called when they have been used.
+  };
+  Taken Take(size_t most);
   void FailOn(const char* what);
 
  private:
@@ -90,4 +99,4 @@ class RecordStream : public io::OpeningStream {
   Lifetime alive_;
 };
 
-}  // namespace rangewell::wire
+}  // namespace rangewell::transport

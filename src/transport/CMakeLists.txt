@@ -1,0 +1,1 @@
+rangewell_library(transport rangewell_wire)

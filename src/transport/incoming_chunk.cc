@@ -1,0 +1,165 @@
+#include "transport/incoming_chunk.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/limits.h"
+
+namespace rangewell::transport {
+namespace {
+
+constexpr size_t kBatchBytes = 256 * kKiB;
+constexpr size_t kBatchSpans = io::Stream::kMaxBuffers / 2 - 1;
+constexpr size_t kMaxBatchBytes = kBatchBytes + 64 * kKiB + sizeof(uint32_t);  // With one more span.
+
+// A small read is likely to be used while it is in the cache. A larger one would only push other data out.
+constexpr uint64_t kBypassCacheFrom = 256 * kKiB;
+constexpr uint64_t kMinPieceToBypassCache = 2 * kKiB;
+
+crc::Stores StoresFor(std::span<const Piece> pieces) {
+  uint64_t bytes = 0;
+  for (const Piece& piece : pieces) bytes += piece.length;
+  const bool large = bytes >= std::max(kBypassCacheFrom, pieces.size() * kMinPieceToBypassCache);
+  return large ? crc::Stores::kBypassCache : crc::Stores::kCached;
+}
+
+void Append(ConstBuffer bytes, const std::shared_ptr<const Mapping>& mapping, View& view) {
+  if (!view.spans.empty() && view.mappings[view.spans.back().mapping] == mapping) {
+    const auto [last, index] = view.spans.back();
+    if (last.data() + last.size() != bytes.data()) return view.spans.push_back({bytes, index});
+    view.spans.back().bytes = {last.data(), last.size() + bytes.size()};
+    return;
+  }
+  const auto index = static_cast<size_t>(std::ranges::find(view.mappings, mapping) - view.mappings.begin());
+  if (index == view.mappings.size()) view.mappings.push_back(mapping);
+  view.spans.push_back({bytes, index});
+}
+
+}  // namespace
+
+IncomingChunk::IncomingChunk(Options options)
+    : options_(std::move(options)),
+      stores_(StoresFor(options_.pieces)),
+      checker_(options_.manifest),
+      walk_(options_.manifest.parts(), options_.pieces) {
+  PlanBatch();
+}
+
+std::byte* IncomingChunk::PlaceOf(const Span& span) const {
+  const Piece& piece = options_.pieces[span.extent];
+  return piece.into + (span.offset - piece.offset);
+}
+
+void IncomingChunk::PlanBatch() {
+  SpanWalk ahead = walk_;
+  CallerMemory::FaultLimit faults;
+  for (size_t spans = 0; !ahead.done() && wanted_ < kBatchBytes && spans < kBatchSpans && !faults.reached();
+       ++spans) {
+    const Span span = ahead.Next();
+    wanted_ += span.length + (span.needs_residue ? sizeof residue_ : 0);
+    if (options_.memory.guarded()) faults.Touch(PlaceOf(span));
+  }
+}
+
+bool IncomingChunk::BeginStep() {
+  if (wanted_ == 0) PlanBatch();
+  copier_ = options_.memory.PrepareStep();
+  if (revoked()) return false;
+  if (copier_ == nullptr) return true;
+  ListPlaces();
+  return !options_.memory.MustPutOff(places_.next());
+}
+
+// There is a place for every byte that is wanted, so that a copier needs only one call for them all.
+void IncomingChunk::ListPlaces() {
+  static thread_local std::array<std::byte, sizeof(wire::ReadHeader)> discarded;
+  places_.Consume(places_.bytes());
+  if (!header_) places_.Add(discarded.data(), sizeof arriving_header_ - bytes_);
+  const auto add = [&](const Span& span, size_t residue_bytes) {
+    places_.Add(PlaceOf(span), span.length);
+    if (span.needs_residue) places_.Add(discarded.data(), sizeof residue_ - residue_bytes);
+  };
+  if (in_span_) add(span_, residue_bytes_);
+  for (SpanWalk ahead = walk_; places_.bytes() < wanted_;) add(ahead.Next(), 0);
+}
+
+io::Moved IncomingChunk::ReadFrom(io::Stream& stream) {
+  static thread_local const auto buffer = std::make_unique_for_overwrite<std::byte[]>(kMaxBatchBytes);
+  const iovec room{buffer.get(), wanted_};
+  const io::Moved moved = stream.Read({&room, 1});
+  if (moved.bytes > 0) Absorb({buffer.get(), moved.bytes});
+  return moved;
+}
+
+void IncomingChunk::Absorb(ConstBuffer bytes, const std::shared_ptr<const Mapping>& mapping) {
+  if (copier_ != nullptr) {
+    if (!options_.memory.Scatter(*copier_, bytes, places_.next())) return;
+    places_.Consume(bytes.size());
+  }
+  const Revocable::Use use = copier_ == nullptr ? options_.memory.Use() : Revocable::Use(nullptr);
+  if (!use) return;
+  wanted_ -= bytes.size();
+  const size_t of_header = header_ ? 0 : AbsorbHeader(bytes);
+  bytes_ += bytes.size();
+  if (nonsense_ != nullptr) return;
+  if (refused())
+    return of_header < bytes.size() ? GiveUp("it sent bytes after a refusal") : void(wanted_ = 0);
+  AbsorbBody(bytes.subspan(of_header), mapping);
+  if (stores_ == crc::Stores::kBypassCache) crc::FinishStores();
+}
+
+size_t IncomingChunk::AbsorbHeader(ConstBuffer bytes) {
+  const size_t length = std::min(bytes.size(), sizeof arriving_header_ - bytes_);
+  std::memcpy(reinterpret_cast<std::byte*>(&arriving_header_) + bytes_, bytes.data(), length);
+  if (bytes_ + length < sizeof arriving_header_) return length;
+  if (arriving_header_.sound()) {
+    header_ = arriving_header_;
+  } else {
+    GiveUp("its answer was damaged on the way");
+  }
+  return length;
+}
+
+void IncomingChunk::AbsorbBody(ConstBuffer bytes, const std::shared_ptr<const Mapping>& mapping) {
+  while (!bytes.empty()) {
+    if (!std::exchange(in_span_, true)) span_ = walk_.Next();
+    const ConstBuffer some = bytes.first(
+        std::min(bytes.size(), span_.length > 0 ? span_.length : sizeof residue_ - residue_bytes_));
+    bytes = bytes.subspan(some.size());
+    if (span_.length == 0) {
+      std::memcpy(reinterpret_cast<std::byte*>(&residue_) + residue_bytes_, some.data(), some.size());
+      residue_bytes_ += some.size();
+    } else {
+      if (options_.view != nullptr && !mapping) return GiveUp("it could not share the object's pages");
+      if (options_.view != nullptr) Append(some, mapping, *options_.view);
+      const bool copies = options_.view == nullptr && copier_ == nullptr;
+      copies ? checker_.CopyAndAdd(span_, some, PlaceOf(span_), stores_) : checker_.Add(span_, some);
+      span_.offset += some.size();
+      span_.length -= static_cast<uint32_t>(some.size());
+    }
+    if (span_.length == 0 && (!span_.needs_residue || residue_bytes_ == sizeof residue_)) EndSpan();
+  }
+}
+
+void IncomingChunk::EndSpan() {
+  in_span_ = false;
+  residue_bytes_ = 0;
+  if (!span_.ends_part) return;
+  const uint32_t residue = std::exchange(residue_, 0);
+  if (!checker_.EndPart(span_.part, residue) && !failed_part_) failed_part_ = span_.part;
+  if (failed_part_) return;
+  checked_to_ = span_.offset;
+  if (span_.needs_residue && options_.on_residue) options_.on_residue(span_.part, residue);
+}
+
+void IncomingChunk::GiveUp(const char* nonsense) {
+  nonsense_ = nonsense;
+  wanted_ = 0;
+}
+
+void IncomingChunk::Vouch() {
+  verified_to_ = checked_to_;
+  damaged_part_ = failed_part_;
+}
+
+}  // namespace rangewell::transport
