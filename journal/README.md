@@ -97,6 +97,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [into-the-gpu.md](into-the-gpu.md) | Streaming to and from a GPU, and what is still untried there |
 | [access.md](access.md), [drain.md](drain.md) | Tokens and TLS, and emptying a node |
 | [hostile-peers.md](hostile-peers.md) | Eight holes, and the classes that they belonged to |
+| [documents.md](documents.md) | Turning the documents into a manual, and what a test can check in them |
 | [new-user.md](new-user.md) | Every documented command, on a bare Debian |
 
 ## Bugs

@@ -17,7 +17,7 @@ late each emptied a pool. A pool ended at 4.1 million objects, where a takeover 
 | Limit on objects | etcd's quota | The meta servers' memory |
 
 The first was built as a fallback, in case the second did not work in time. It is commit `1d09ae8`, merged without effect so that its code stays in the history.
-[docs/architecture.md](../docs/architecture.md#metadata) describes the second.
+[docs/metadata.md](../docs/metadata.md) describes the second.
 
 ## Where the code differs from the plan
 
