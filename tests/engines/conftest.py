@@ -39,7 +39,7 @@ def model(tmp_path_factory) -> Callable[[str], Path]:
     @functools.cache
     def write(kind: str) -> Path:
         folder = tmp_path_factory.mktemp(kind)
-        subprocess.run([sys.executable, ROOT / "tests/engines/models.py", kind, folder], check=True)
+        subprocess.run([sys.executable, ROOT / "tests/engines/harness/models.py", kind, folder], check=True)
         return folder
 
     return write

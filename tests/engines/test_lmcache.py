@@ -17,10 +17,10 @@ from lmcache.cli.commands.bench.l2_adapter_bench.data import make_memory_objects
 from lmcache.v1.distributed.l2_adapters import create_l2_adapter
 from lmcache.v1.distributed.l2_adapters.native_plugin_l2_adapter import NativePluginL2AdapterConfig
 
-from engines.pool_site import SETTINGS, PoolSite, pool_that_is_down
-from engines.server import Server
-from engines.support import damage, random_tokens, write_adapter
-from engines.vllm_server import CPU_RELEASE, VllmServer
+from engines.harness.pool_site import SETTINGS, PoolSite, pool_that_is_down
+from engines.harness.server import Server
+from engines.harness.support import damage, random_tokens, write_adapter
+from engines.harness.vllm_server import CPU_RELEASE, VllmServer
 from local_pool import PATIENCE, contents, eventually, free_address
 from rangewell.lmcache import RangewellConnector
 

@@ -10,7 +10,7 @@ import sys
 import pytest
 import transformers
 
-from engines.support import damage, edit_slightly, random_tokens
+from engines.harness.support import damage, edit_slightly, random_tokens
 from local_pool import ROOT
 from rangewell import kv
 from rangewell.kv.weights import Weights

@@ -5,11 +5,11 @@ from pathlib import Path
 
 import pytest
 
-from engines.pool_site import SETTINGS
-from engines.server import running
-from engines.sglang_server import PAGE, SglangServer
-from engines.support import random_tokens
-from engines.vllm_server import CPU_RELEASE, NEWEST_RELEASE, VllmServer
+from engines.harness.pool_site import SETTINGS
+from engines.harness.server import running
+from engines.harness.sglang_server import PAGE, SglangServer
+from engines.harness.support import random_tokens
+from engines.harness.vllm_server import CPU_RELEASE, NEWEST_RELEASE, VllmServer
 from local_pool import LocalPool, eventually
 
 pytestmark = pytest.mark.timeout(900)

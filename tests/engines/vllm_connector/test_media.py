@@ -8,9 +8,9 @@ import numpy as np
 import PIL.Image
 import pytest
 
-from engines.support import in_one_process, random_tokens
-from engines.vllm_server import CPU_RELEASE, NEWEST_RELEASE, Completion, VllmServer
-from engines.vllm_site import Site, start_site
+from engines.harness.support import in_one_process, random_tokens
+from engines.harness.vllm_server import CPU_RELEASE, NEWEST_RELEASE, Completion, VllmServer
+from engines.harness.vllm_site import Site, start_site
 
 pytestmark = pytest.mark.timeout(900)  # The first test waits for the engines to start.
 

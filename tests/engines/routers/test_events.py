@@ -9,11 +9,11 @@ from pathlib import Path
 import httpx
 import pytest
 
-from engines.pool_site import SETTINGS
-from engines.server import Server, running
-from engines.sglang_server import PAGE, SglangServer
-from engines.support import random_tokens
-from engines.vllm_server import CPU_RELEASE, NEWEST_RELEASE, VllmServer
+from engines.harness.pool_site import SETTINGS
+from engines.harness.server import Server, running
+from engines.harness.sglang_server import PAGE, SglangServer
+from engines.harness.support import random_tokens
+from engines.harness.vllm_server import CPU_RELEASE, NEWEST_RELEASE, VllmServer
 from local_pool import PATIENCE, LocalPool, eventually, free_address
 
 

@@ -5,8 +5,8 @@ import types
 
 import pytest
 
-from engines.test_sglang_identity import published
-from engines.test_vllm_settings import config_of, start
+from engines.sglang_backend.test_identity import published
+from engines.vllm_connector.test_settings import config_of, start
 from rangewell.sglang.storage import RangewellStorage
 
 ORIGINAL = 512

@@ -5,11 +5,11 @@ from pathlib import Path
 
 import pytest
 
-from engines.pool_site import SETTINGS
-from engines.server import running
-from engines.sglang_server import SglangServer
-from engines.support import damage, random_tokens
-from engines.test_sglang import Site
+from engines.harness.pool_site import SETTINGS
+from engines.harness.server import running
+from engines.harness.sglang_server import SglangServer
+from engines.harness.support import damage, random_tokens
+from engines.sglang_backend.test_servers import Site
 from local_pool import LocalPool
 
 # Recurrent layers are interpreted, so their prompts are short. SGLang keeps such a state every 64 tokens.

@@ -2,10 +2,10 @@
 
 import pytest
 
-from engines.pool_site import SETTINGS
-from engines.server import running
-from engines.support import random_tokens
-from engines.vllm_server import CPU_RELEASE, VllmServer
+from engines.harness.pool_site import SETTINGS
+from engines.harness.server import running
+from engines.harness.support import random_tokens
+from engines.harness.vllm_server import CPU_RELEASE, VllmServer
 from local_pool import free_address
 
 pytestmark = pytest.mark.timeout(900)

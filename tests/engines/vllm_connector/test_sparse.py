@@ -11,7 +11,7 @@ import pytest
 import torch
 from vllm.v1 import kv_cache_interface as specs
 
-from engines.test_vllm_settings import config_of
+from engines.vllm_connector.test_settings import config_of
 from local_pool import PATIENCE, eventually
 from rangewell import kv
 from rangewell.kv.weights import Weights
@@ -30,7 +30,7 @@ SHAPES = {"mla": (1, 64, 656), "indexer": (1, 64, 132), "compressed": (1, 16, 13
 @pytest.mark.skipif(not torch.cpu._is_amx_tile_supported(), reason="vLLM's kernels for this model need AMX")
 def test_a_second_deepseek_v4_hits_the_first_and_damage_changes_its_answer(cluster, tmp_path):
     def run() -> dict[str, dict]:
-        script = Path(__file__).with_name("vllm_deepseek_v4.py")
+        script = Path(__file__).with_name("deepseek_v4.py")
         subprocess.run([sys.executable, "-P", script, tmp_path, cluster.address], check=True)
         return json.loads((tmp_path / "answers.json").read_text())
 

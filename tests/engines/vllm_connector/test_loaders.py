@@ -9,7 +9,7 @@ from vllm.model_executor.model_loader.base_loader import BaseModelLoader
 from vllm.model_executor.model_loader.default_loader import DefaultModelLoader
 from vllm.model_executor.model_loader.sharded_state_loader import ShardedStateLoader
 
-from engines.support import some_weights
+from engines.harness.support import some_weights
 from rangewell.vllm import loading
 
 

@@ -8,10 +8,10 @@ from pathlib import Path
 
 import pytest
 
-from engines.pool_site import SETTINGS
-from engines.server import running
-from engines.support import damage, edit_slightly, random_tokens, write_adapter
-from engines.vllm_server import CPU_RELEASE, NEWEST_RELEASE, Completion, VllmServer, environment_for
+from engines.harness.pool_site import SETTINGS
+from engines.harness.server import running
+from engines.harness.support import damage, edit_slightly, random_tokens, write_adapter
+from engines.harness.vllm_server import CPU_RELEASE, NEWEST_RELEASE, Completion, VllmServer, environment_for
 from known.harm import known_issue, promise
 
 pytestmark = pytest.mark.timeout(900)
@@ -73,14 +73,14 @@ def test_no_state_crosses_a_reload(release, llama, retrained_llama, cluster, set
 def test_an_engine_in_process_saves_and_sleeps_and_every_way_to_its_weights_is_noticed(
     release, llama, cluster, tmp_path
 ):
-    script = Path(__file__).with_name("vllm_in_process.py")
+    script = Path(__file__).with_name("in_process.py")
     environment = os.environ | environment_for(release, tmp_path)
     subprocess.run([sys.executable, "-P", script, llama, cluster.address], env=environment, check=True)
 
 
 @known_issue()
 def test_so_is_code_that_finds_the_weights_without_asking_the_worker(llama, cluster, tmp_path):
-    script = Path(__file__).with_name("vllm_in_process.py")
+    script = Path(__file__).with_name("in_process.py")
     output = subprocess.check_output(
         [sys.executable, "-P", script, llama, cluster.address, "--by-another-road"],
         env=os.environ | environment_for(CPU_RELEASE, tmp_path),

@@ -1,6 +1,6 @@
 """Runs a tiny DeepSeek-V4 in vLLM 0.32, and writes its answers to one prompt in FOLDER/answers.json.
 
-    python -P tests/engines/vllm_deepseek_v4.py FOLDER POOL
+    python -P tests/engines/vllm_connector/deepseek_v4.py FOLDER POOL
 
 After a hit, it answers once more for each part of the state, with that part zeroed in the pool.
 """

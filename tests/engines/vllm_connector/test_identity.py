@@ -8,7 +8,7 @@ from vllm import EngineArgs
 from vllm.model_executor.layers.quantization.fp8 import Fp8Config
 from vllm.platforms import current_platform
 
-from engines.support import some_weights
+from engines.harness.support import some_weights
 from rangewell.vllm.identity import model_of
 from rangewell.vllm.settings import Settings
 

@@ -5,8 +5,8 @@ import dataclasses
 from collections.abc import Iterator
 from pathlib import Path
 
-from engines.pool_site import SETTINGS, PoolSite, pool_that_is_down
-from engines.vllm_server import Completion, VllmServer
+from engines.harness.pool_site import SETTINGS, PoolSite, pool_that_is_down
+from engines.harness.vllm_server import Completion, VllmServer
 
 
 @dataclasses.dataclass

@@ -9,7 +9,7 @@ from sglang.kernels.ops.quantization import fp8_kernel
 from sglang.srt import runtime_context
 from sglang.srt.server_args import ServerArgs
 
-from engines.support import some_weights
+from engines.harness.support import some_weights
 from rangewell.sglang.identity import model_of
 from rangewell.sglang.storage import RangewellStorage
 

@@ -1,6 +1,6 @@
 """Tiny models with seeded random weights, one for each kind of state that engines keep.
 
-    python tests/engines/models.py KIND FOLDER
+    python tests/engines/harness/models.py KIND FOLDER
 
 All but "llava" have no tokenizer: prompts are token ids below 1024.
 """

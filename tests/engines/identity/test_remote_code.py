@@ -9,8 +9,9 @@ import pytest
 from huggingface_hub import constants
 from transformers import dynamic_module_utils
 
-from engines import test_sglang_identity, test_vllm_identity
-from engines.support import some_weights
+from engines.harness.support import some_weights
+from engines.sglang_backend import test_identity as test_sglang_identity
+from engines.vllm_connector import test_identity as test_vllm_identity
 from rangewell.kv import carried_code
 
 COMMIT, OTHER_COMMIT = "a" * 40, "b" * 40

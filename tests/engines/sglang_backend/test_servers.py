@@ -11,9 +11,9 @@ from collections.abc import Iterator
 
 import pytest
 
-from engines.pool_site import SETTINGS, PoolSite, pool_that_is_down
-from engines.sglang_server import PAGE, Generation, SglangServer
-from engines.support import damage, in_one_process, random_tokens
+from engines.harness.pool_site import SETTINGS, PoolSite, pool_that_is_down
+from engines.harness.sglang_server import PAGE, Generation, SglangServer
+from engines.harness.support import damage, in_one_process, random_tokens
 from local_pool import eventually
 from rangewell.sglang.storage import RangewellStorage
 

@@ -1,7 +1,7 @@
 """Runs vLLM in this process, as trainers do. Checks that it saves and sleeps, and which uses of it the
 connector takes for a change of weights.
 
-python -P tests/engines/vllm_in_process.py MODEL POOL [--by-another-road]
+python -P tests/engines/vllm_connector/in_process.py MODEL POOL [--by-another-road]
 """
 
 import contextlib

@@ -5,10 +5,10 @@ import json
 
 import pytest
 
-from engines.pool_site import SETTINGS
-from engines.server import running
-from engines.support import damage, random_tokens
-from engines.vllm_server import CPU_RELEASE, NEWEST_RELEASE, VllmServer
+from engines.harness.pool_site import SETTINGS
+from engines.harness.server import running
+from engines.harness.support import damage, random_tokens
+from engines.harness.vllm_server import CPU_RELEASE, NEWEST_RELEASE, VllmServer
 
 pytestmark = pytest.mark.timeout(900)
 

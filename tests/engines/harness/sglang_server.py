@@ -10,7 +10,7 @@ from pathlib import Path
 
 import httpx
 
-from engines.server import Server, with_plugin
+from engines.harness.server import Server, with_plugin
 from local_pool import PATIENCE, eventually, free_address
 
 PAGE = 16

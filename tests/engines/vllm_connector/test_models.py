@@ -9,9 +9,9 @@ from collections.abc import Iterator
 
 import pytest
 
-from engines.support import damage, in_one_process, random_tokens
-from engines.vllm_server import CPU_RELEASE, NEWEST_RELEASE
-from engines.vllm_site import Site, one_test_at, start_site
+from engines.harness.support import damage, in_one_process, random_tokens
+from engines.harness.vllm_server import CPU_RELEASE, NEWEST_RELEASE
+from engines.harness.vllm_site import Site, one_test_at, start_site
 from local_pool import eventually
 
 pytestmark = pytest.mark.timeout(900)  # The first test waits for the engines to start.

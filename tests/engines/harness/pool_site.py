@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import rangewell
-from engines.server import Server
+from engines.harness.server import Server
 from local_pool import LocalPool, eventually
 
 SETTINGS = {"match_timeout": 5, "load_timeout": 8, "save_timeout": 20}

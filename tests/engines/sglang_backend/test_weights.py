@@ -3,10 +3,10 @@
 import pytest
 from sglang.srt.lora.lora_registry import LoRARef
 
-from engines.pool_site import SETTINGS
-from engines.server import running
-from engines.sglang_server import PAGE, SglangServer
-from engines.support import random_tokens, write_adapter
+from engines.harness.pool_site import SETTINGS
+from engines.harness.server import running
+from engines.harness.sglang_server import PAGE, SglangServer
+from engines.harness.support import random_tokens, write_adapter
 
 pytestmark = pytest.mark.timeout(900)
 
