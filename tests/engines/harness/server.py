@@ -9,6 +9,7 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
+from typing import ClassVar
 
 import httpx
 
@@ -37,11 +38,13 @@ def running(*servers: "Server") -> Iterator[tuple]:
 
 
 class Server:
+    recent: ClassVar[list["Server"]] = []  # Those that the current test may have used.
+
     def __init__(
         self, arguments: list[object], environment: dict[str, str], log: Path, http: httpx.Client, ready: str
     ) -> None:
         """Runs Python. Returns at once, so that several can start together: call `wait_until_ready` next."""
-        self._log = log
+        self.log_path = log
         self._http = http
         # A server closes a connection that has been idle for 5 s, and could do so just as it was used again.
         self._http.headers["Connection"] = "close"
@@ -55,10 +58,15 @@ class Server:
                 start_new_session=True,
             )
         self._threads = concurrent.futures.ThreadPoolExecutor(32)
+        Server.recent.append(self)
+
+    @property
+    def is_running(self) -> bool:
+        return self._process.poll() is None
 
     def wait_until_ready(self) -> None:
         def ready() -> bool:
-            if self._process.poll() is not None:
+            if not self.is_running:
                 raise RuntimeError(f"The server ended:\n{self.log[-6000:]}")
             return self._http.get(self._ready).is_success
 
@@ -79,7 +87,7 @@ class Server:
 
     @property
     def log(self) -> str:
-        return self._log.read_text(errors="replace")
+        return self.log_path.read_text(errors="replace")
 
     def wait_until_using_the_pool(self) -> None:
         """After a fault, a connector leaves the pool alone until it has heard from it again."""

@@ -21,25 +21,24 @@ _SERVE = "vllm.entrypoints.openai.api_server"
 _request_numbers = itertools.count()
 
 CPU_RELEASE, NEWEST_RELEASE = "0.32", "0.36"
+# As on a GPU, an engine of one rank has its worker in the scheduler's process, unless it is given this.
+WORKER_APART = "--distributed-executor-backend=mp"
 
 
 def environment_for(release: str, folder: Path, interpreted: bool = False) -> dict[str, str]:
     """The variables that make `import vllm` give that release. It may write in `folder`."""
     if release == CPU_RELEASE:
         return {}
+    newest = Path(sys.prefix, "vllm-newest")
+    # With one cache, each release would replace what the other has learnt of a model's class.
+    variables = {"VLLM_TARGET_DEVICE": "cpu", "VLLM_CACHE_ROOT": str(newest / "cache")}
     if interpreted:
         # The model runner that GPUs use, which alone can run a draft model. Triton's interpreter is slow, but
         # needs no patch. With no device visible, vLLM accepts a Triton that has no driver.
-        return {
-            "PYTHONPATH": str(Path(sys.prefix, "vllm-newest")),
-            "VLLM_TARGET_DEVICE": "cpu",
-            "TRITON_INTERPRET": "1",
-            "CUDA_VISIBLE_DEVICES": "",
-        }
-    path = [Path(sys.prefix, "vllm-newest"), *with_plugin(folder, "vllm.general_plugins", "vllm_newest")]
-    return {
+        return variables | {"PYTHONPATH": str(newest), "TRITON_INTERPRET": "1", "CUDA_VISIBLE_DEVICES": ""}
+    path = [newest, *with_plugin(folder, "vllm.general_plugins", "vllm_newest")]
+    return variables | {
         "PYTHONPATH": os.pathsep.join(map(str, path)),
-        "VLLM_TARGET_DEVICE": "cpu",
         "VLLM_RELOAD_MODE": "layerwise",  # Its default way to reload weights fails on a CPU.
     }
 
@@ -72,6 +71,7 @@ class VllmServer(Server):
         environment = {
             "VLLM_SERVER_DEV_MODE": "1",
             "VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1",
+            "VLLM_ENABLE_V1_MULTIPROCESSING": "0",  # For a server, this only lets a CPU do as a GPU does.
             "VLLM_CPU_OMP_THREADS_BIND": "nobind",
             "TORCHDYNAMO_DISABLE": "1",  # Or the first request for logprobs compiles for half a minute.
             "VLLM_HOST_IP": "127.0.0.1",

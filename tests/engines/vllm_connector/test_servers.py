@@ -9,7 +9,7 @@ from collections.abc import Iterator
 import pytest
 
 from engines.harness.support import damage, in_one_process, random_tokens, write_tokenizer
-from engines.harness.vllm_server import CPU_RELEASE, NEWEST_RELEASE
+from engines.harness.vllm_server import CPU_RELEASE, NEWEST_RELEASE, WORKER_APART
 from engines.harness.vllm_site import Site, one_test_at, start_site
 from local_pool import eventually
 
@@ -20,7 +20,8 @@ pytestmark = pytest.mark.timeout(900)  # The first test waits for the engines to
 def running_site(request, llama, tmp_path_factory) -> Iterator[Site]:
     (release,) = request.param
     split = ["-tp=2", "--no-enable-prefix-caching"]
-    words = ["--no-skip-tokenizer-init", f"--tokenizer={write_tokenizer(tmp_path_factory.mktemp('words'))}"]
+    tokenizer = write_tokenizer(tmp_path_factory.mktemp("words"))
+    words = ["--no-skip-tokenizer-init", f"--tokenizer={tokenizer}", WORKER_APART]
     chunks = [*words, "--max-num-batched-tokens=1024"]
     with start_site(release, llama, tmp_path_factory.mktemp("vllm"), chunks, words, split) as site:
         yield site

@@ -11,7 +11,14 @@ import pytest
 from engines.harness.pool_site import SETTINGS
 from engines.harness.server import running
 from engines.harness.support import damage, edit_slightly, random_tokens, write_adapter
-from engines.harness.vllm_server import CPU_RELEASE, NEWEST_RELEASE, Completion, VllmServer, environment_for
+from engines.harness.vllm_server import (
+    CPU_RELEASE,
+    NEWEST_RELEASE,
+    WORKER_APART,
+    Completion,
+    VllmServer,
+    environment_for,
+)
 from known.harm import known_issue, promise
 
 pytestmark = pytest.mark.timeout(900)
@@ -28,7 +35,7 @@ def test_no_state_crosses_a_reload(release, llama, retrained_llama, cluster, set
         server.post("/collective_rpc", method="reload_weights", kwargs={"weights_path": str(retrained_llama)})
 
     with running(
-        VllmServer(release, llama, tmp_path / "changed.log", settings),
+        VllmServer(release, llama, tmp_path / "changed.log", settings, WORKER_APART),
         VllmServer(release, llama, tmp_path / "untouched.log", settings),
         VllmServer(release, llama, tmp_path / "plain.log", None),
     ) as (changed, untouched, plain):
@@ -96,9 +103,19 @@ def test_an_adapter_is_shared_by_its_weights_though_it_is_retrained_at_the_same_
     with running(
         *(
             VllmServer(
-                CPU_RELEASE, llama, tmp_path / f"{name}.log", given, "--enable-lora", "--dtype=bfloat16"
+                CPU_RELEASE,
+                llama,
+                tmp_path / f"{name}.log",
+                given,
+                "--enable-lora",
+                "--dtype=bfloat16",
+                *executor,
             )
-            for name, given in (("first", settings), ("second", settings), ("plain", None))
+            for name, given, *executor in (
+                ("first", settings, WORKER_APART),
+                ("second", settings),
+                ("plain", None),
+            )
         )
     ) as (first, second, plain):
         prompt = random_tokens("adapter", 600)
