@@ -30,7 +30,7 @@ fi
 site=$("$venv/bin/python" -c 'import site; print(site.getsitepackages()[0])')
 
 # The newest vLLM has no build for the CPU. It gets a folder of its own, with links to the kernels of the
-# release that has one. tests/engines/harness/on_cpu/ supplies the rest.
+# release that has one. tests/engines/harness/plugins/ supplies the rest.
 newest=$venv/vllm-newest
 if [ ! -e "$newest/$newest_vllm" ]; then
   echo "Installing into $newest: vllm==$newest_vllm"

@@ -30,6 +30,11 @@ def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.Tes
     return report
 
 
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Those that start engines go first, or one worker would still be at them when the others have ended."""
+    items.sort(key=lambda item: item.get_closest_marker("timeout") is None)
+
+
 @pytest.fixture
 def cluster(start_pool) -> LocalPool:
     return start_pool(nodes=3, metas=1, replicas=2)

@@ -20,6 +20,12 @@ class PoolSite:
     def holders(self, key: str) -> list[str]:
         return [self.cluster.name_at(address) for address in self.pool.stat(key).holders]
 
+    @contextlib.contextmanager
+    def nodes_paused(self) -> Iterator[None]:
+        self.cluster.pause(*self.cluster.names("node"))
+        yield
+        self.cluster.resume(*self.cluster.names("node"))
+
     def heal(self) -> None:
         names = list(self.cluster.processes)
         self.cluster.restart(*(name for name in names if not self.cluster.alive(name)))

@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import ClassVar
@@ -15,16 +16,24 @@ import httpx
 
 from local_pool import PATIENCE, eventually
 
-_START_PATIENCE = 5  # Times PATIENCE: an engine imports a great deal, once in each of its processes.
+
+def with_plugins(folder: Path, group: str, *modules: str) -> list[Path]:
+    """The PYTHONPATH under which an engine finds these modules of plugins/ among its entry points."""
+    package = folder / "for_tests.dist-info"
+    package.mkdir()
+    (package / "METADATA").write_text("Metadata-Version: 2.1\nName: for-tests\nVersion: 0\n")
+    entries = [f"{module} = {module}:patch\n" for module in modules]
+    (package / "entry_points.txt").write_text("".join([f"[{group}]\n", *entries]))
+    return [Path(__file__).with_name("plugins"), folder]
 
 
-def with_plugin(folder: Path, group: str, module: str) -> list[Path]:
-    """The PYTHONPATH under which an engine finds a module of on_cpu/ among its entry points."""
-    plugin = folder / "on_cpu.dist-info"
-    plugin.mkdir()
-    (plugin / "METADATA").write_text("Metadata-Version: 2.1\nName: on-cpu\nVersion: 0\n")
-    (plugin / "entry_points.txt").write_text(f"[{group}]\non_cpu = {module}:patch\n")
-    return [Path(__file__).with_name("on_cpu"), folder]
+@contextlib.contextmanager
+def existing(file: Path) -> Iterator[None]:
+    file.touch()
+    try:
+        yield
+    finally:
+        file.unlink()
 
 
 @contextlib.contextmanager
@@ -58,6 +67,7 @@ class Server:
                 start_new_session=True,
             )
         self._threads = concurrent.futures.ThreadPoolExecutor(32)
+        self._calls = concurrent.futures.ThreadPoolExecutor(64)
         Server.recent.append(self)
 
     @property
@@ -65,16 +75,13 @@ class Server:
         return self._process.poll() is None
 
     def wait_until_ready(self) -> None:
-        def ready() -> bool:
-            if not self.is_running:
-                raise RuntimeError(f"The server ended:\n{self.log[-6000:]}")
-            return self._http.get(self._ready).is_success
-
-        for _ in range(_START_PATIENCE):
+        """It imports a great deal in each of its processes, so only the test's own timeout limits this."""
+        while self.is_running:
             with contextlib.suppress(httpx.TransportError):
-                eventually(ready, despite=(httpx.TransportError,))
-                return
-        raise TimeoutError(f"The server did not start:\n{self.log[-6000:]}")
+                if self._http.get(self._ready).is_success:
+                    return
+            time.sleep(0.2)
+        raise RuntimeError(f"The server ended:\n{self.log[-6000:]}")
 
     def stop(self) -> None:
         self._process.terminate()
@@ -84,6 +91,7 @@ class Server:
             os.killpg(self._process.pid, signal.SIGKILL)
         self._process.wait()
         self._threads.shutdown()
+        self._calls.shutdown()
 
     @property
     def log(self) -> str:
@@ -99,7 +107,13 @@ class Server:
         eventually(resumed)
 
     def post(self, path: str, **body) -> httpx.Response:
-        response = self._http.post(path, json=body)
+        """Gives up after PATIENCE, unless the engine is still making tokens: a slow machine is no fault."""
+        call = self._calls.submit(self._http.post, path, json=body, timeout=None)
+        tokens = None
+        while not concurrent.futures.wait([call], PATIENCE / 2).done:
+            before, tokens = tokens, self.metric("(?:generation|realtime)_tokens_total")
+            assert tokens != before, f"{path} has no answer, and the engine makes no tokens"
+        response = call.result()
         assert response.is_success, f"{response.text}\n{self.log[-6000:]}"
         return response
 

@@ -5,12 +5,11 @@ import contextlib
 import json
 import os
 import re
-from collections.abc import Iterator
 from pathlib import Path
 
 import httpx
 
-from engines.harness.server import Server, with_plugin
+from engines.harness.server import Server, existing, with_plugins
 from local_pool import PATIENCE, eventually, free_address
 
 PAGE = 16
@@ -41,7 +40,9 @@ class SglangServer(Server):
             command += ["--hicache-storage-backend-extra-config", json.dumps(_BACKEND | settings)]
         self._hold = folder / "hold"
         environment = {
-            "PYTHONPATH": os.pathsep.join(map(str, with_plugin(folder, "sglang.srt.plugins", "sglang_host"))),
+            "PYTHONPATH": os.pathsep.join(
+                map(str, with_plugins(folder, "sglang.srt.plugins", "sglang_host"))
+            ),
             "TORCHDYNAMO_DISABLE": "1",  # Or the first request compiles for half a minute.
             "TRITON_INTERPRET": "1",
             "HOLD_LOADS": str(self._hold),
@@ -61,13 +62,8 @@ class SglangServer(Server):
         }
         return self._http.put("/hicache/storage-backend", json=body)
 
-    @contextlib.contextmanager
-    def loads_held(self) -> Iterator[None]:
-        self._hold.touch()
-        try:
-            yield
-        finally:
-            self._hold.unlink()
+    def loads_held(self) -> contextlib.AbstractContextManager[None]:
+        return existing(self._hold)
 
     def empty_own_cache(self) -> None:
         """SGLang refuses while a load or save is under way, and ends itself if a page has leaked."""

@@ -39,15 +39,18 @@ class Site(PoolSite):
 
 
 @contextlib.contextmanager
-def start_site(release: str, model: Path, folder: Path, *engines: list[str]) -> Iterator[Site]:
+def start_site(
+    release: str, model: Path, folder: Path, *engines: list[str], holdable: bool = False
+) -> Iterator[Site]:
     """Each of `engines` is the options of one: first, second and perhaps split."""
     with contextlib.ExitStack() as stack:
         cluster, pool = stack.enter_context(pool_that_is_down(folder))
         # These models can compute a prefix faster than it loads.
-        settings = {"pool": cluster.address, "always_load": True, "handoff_timeout": 20, **SETTINGS}
+        settings = {"pool": cluster.address, "always_load": True, "handoff_timeout": 900, **SETTINGS}
         servers = []
         for index, options in enumerate(engines):
-            servers.append(VllmServer(release, model, folder / f"engine-{index}.log", settings, *options))
+            log = folder / f"engine-{index}.log"
+            servers.append(VllmServer(release, model, log, settings, *options, holdable=holdable))
             stack.callback(servers[-1].stop)
         for server in servers:
             server.wait_until_ready()

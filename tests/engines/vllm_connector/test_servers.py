@@ -23,7 +23,9 @@ def running_site(request, llama, tmp_path_factory) -> Iterator[Site]:
     tokenizer = write_tokenizer(tmp_path_factory.mktemp("words"))
     words = ["--no-skip-tokenizer-init", f"--tokenizer={tokenizer}", WORKER_APART]
     chunks = [*words, "--max-num-batched-tokens=1024"]
-    with start_site(release, llama, tmp_path_factory.mktemp("vllm"), chunks, words, split) as site:
+    with start_site(
+        release, llama, tmp_path_factory.mktemp("vllm"), chunks, words, split, holdable=True
+    ) as site:
         yield site
 
 
@@ -94,14 +96,20 @@ def test_a_decoder_behind_a_prefill_engine_hits_every_time(site):
 
 
 def test_a_prefill_ends_once_it_is_saved_and_holds_up_no_other_request(site):
-    site.cluster.pause(*site.cluster.names("node"))
-    prefill = site.first.submit(random_tokens("stuck handoff", 400), max_tokens=1)
-    prefill.wait_for("is saving")
-    assert len(site.first.submit(random_tokens("short", 20)).tokens) == 16
-    assert not prefill.has_ended
-    site.cluster.resume(*site.cluster.names("node"))
+    with site.first.transfers_held():
+        prefill = site.first.submit(random_tokens("stuck handoff", 400), max_tokens=1)
+        prefill.wait_for("is saving")
+        assert len(site.first.submit(random_tokens("short", 20)).tokens) == 16
+        assert not prefill.has_ended
     assert len(prefill.tokens) == 1
-    assert prefill.logged("(saved|did not save)")
+    assert prefill.logged(r"saved (\d+)") == ["384"]
+
+
+def test_a_prefill_ends_once_its_save_has_failed(site):
+    site.cluster.pause(*site.cluster.names("node"))
+    prefill = site.first.submit(random_tokens("failed handoff", 400), max_tokens=1)
+    assert len(prefill.tokens) == 1
+    assert prefill.logged("did not save")
 
 
 def test_a_reset_of_the_pool_is_not_reported_as_done(site):
@@ -144,20 +152,23 @@ def test_many_requests_at_once_reuse_pages_without_mixing_them(site):
     assert [completion.loaded() for completion in completions] == [[896]] * len(prompts)
 
 
-def test_requests_that_are_preempted_while_their_saves_are_stuck_leave_only_right_state(site):
-    prompts = [random_tokens(f"preempted {index}", 500) for index in range(15)]  # 60 pages, growing to 75.
+@pytest.mark.parametrize("where", ["in the pool", "in the engine"])
+def test_requests_that_are_preempted_while_their_saves_are_stuck_leave_only_right_state(site, where):
+    """The pool gives up on paused nodes after 3 s, so only saves that the engine holds are sure to land."""
+    name = "preempted" if where == "in the pool" else "held"
+    prompts = [random_tokens(f"{name} {index}", 500) for index in range(15)]  # 60 pages, growing to 75.
     preemptions = site.first.metric("num_preemptions_total")
-    site.cluster.pause(*site.cluster.names("node"))
-    completions = [site.first.submit(prompt, max_tokens=60) for prompt in prompts]
-    eventually(lambda: site.first.metric("num_preemptions_total") > preemptions)
-    site.cluster.resume(*site.cluster.names("node"))
+    with site.nodes_paused() if where == "in the pool" else site.first.transfers_held():
+        completions = [site.first.submit(prompt, max_tokens=60) for prompt in prompts]
+        eventually(lambda: site.first.metric("num_preemptions_total") > preemptions)
     turns = [prompt + completion.tokens for prompt, completion in zip(prompts, completions, strict=True)]
     site.first.empty_own_cache()  # So its saves have ended.
 
     hits = [site.second.submit(turn, max_tokens=4) for turn in turns]
     computed = [site.first.submit(turn, max_tokens=4, cache_salt="apart") for turn in turns]
     assert [each.tokens for each in hits] == [each.tokens for each in computed]
-    assert sum(bool(each.loaded()) for each in hits) >= 10  # So many prompts fit in half of the pages.
+    if where == "in the engine":
+        assert sum(bool(each.loaded()) for each in hits) >= 10  # So many prompts fit in half of the pages.
 
 
 def test_an_object_lost_after_the_match_is_recomputed_and_those_before_it_are_kept(site):
@@ -180,6 +191,17 @@ def test_a_slow_pool_costs_a_recomputation(site):
     assert completion.loaded() == [0]
 
 
+def test_another_request_is_served_while_a_load_is_stuck(site):
+    prompt = random_tokens("stuck load", 600)
+    expected = site.fill(prompt)
+    with site.second.transfers_held():
+        with site.matched(prompt) as (completion, _):
+            pass
+        assert len(site.second.submit(random_tokens("short", 20)).tokens) == 16
+        assert not completion.has_ended
+    assert (completion.tokens, completion.loaded()) == (expected, [512])
+
+
 @pytest.mark.parametrize(("killed", "loaded"), [(1, 512), (2, 0)])
 def test_holders_that_die_in_mid_load(site, killed, loaded):
     prompt = random_tokens(f"kill {killed}", 600)
@@ -188,8 +210,8 @@ def test_holders_that_die_in_mid_load(site, killed, loaded):
         holders = site.holders(key)
         site.cluster.pause(*holders)
     completion.wait_for("is loading")
-    # The load is asynchronous: another request is served while it is stuck.
-    assert len(site.second.submit(random_tokens("short", 20)).tokens) == 16
+    if killed == 2:  # With a survivor, a slow machine could keep it paused for longer than the pool waits.
+        assert len(site.second.submit(random_tokens("short", 20)).tokens) == 16
     site.cluster.kill(*holders[:killed])
     site.cluster.resume(*holders[killed:])
     assert completion.tokens == expected
