@@ -21,8 +21,7 @@ Only the last was built. Reading the engines turned up four things that it would
 - A rank may be given only its own experts, so the ranks exchange their digests.
 - `--max-model-len` changes the state under "longrope" and "dynamic" scaling, and in Llama 4 past 32,768. It stays in the identity for those, and for models from outside vLLM.
 
-**Not covered.** A text model that reads a second file by itself: the only one found that affects state is SGLang's DeepSeek-V4 under ModelSlim, with a rotation that is made with the weights.
-And a model that copies tensors on other threads could take one after our second digest, from a file in which only tensors that we had passed were overwritten in place.
+Two gaps were left at first, and [closed later](bugs/weights-named-in-part.md): files that a text model reads by itself, and tensors that are copied on other threads.
 
 **The cost.** Sixteen tensors of 64 MiB passed at 0.9 to 1.05 GB/s on one core and 1.8 GB/s on four, both digests included, with a load average near 90 on the machine.
 No large model has been timed, and no GPU loader has been run.

@@ -10,7 +10,7 @@ Each of the model's kernels then spun at a barrier until its slowest thread had 
 | As it was | 5.9 to 7.5 | 39 to 46 |
 | `NUMBA_NUM_THREADS=1` | 0.33 to 0.36, and 2.3 for the first, which compiles | the same |
 
-I had expected the compiling to be the cause. OLDUNDERLOAD
+I had expected the compiling to be the cause. Beside the rest of the suite, the same first request took 94 s, still with no connector.
 
 **The fix.** `tests/engines/conftest.py` gives Numba one thread, and has OpenMP sleep where it would spin. In a whole run, no engine's third busiest thread used more than 0.3 s.
 
@@ -24,5 +24,6 @@ I had expected the compiling to be the cause. OLDUNDERLOAD
 A failure now shows the end of each engine's log.
 
 **The cost of the suite** is nearly all imports, 12 to 18 s in each process. An engine of one rank now has two processes and not three, as on a GPU, except where a test asks for three.
-Idle SGLang servers sleep, the workers share the models, and vLLM's two releases no longer overwrite each other's cache. FIGURES
+Idle SGLang servers sleep, the workers share the models, and vLLM's two releases no longer overwrite each other's cache.
+A run with 16 more tests took 70 processor-minutes at a load of 40 to 50, which makes each import dearer. CI had measured 77 for the old suite. The two were not run in turns.
 Forking the processes would save about half of the rest, but would no longer show that the plug-ins and settings survive a spawn.

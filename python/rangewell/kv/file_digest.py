@@ -6,7 +6,8 @@ import pathlib
 
 from blake3 import blake3
 
-_SUFFIXES = (".safetensors", ".bin", ".pt", ".pth", ".gguf", ".ckpt", ".npy", ".npz", ".json", ".yaml", ".py")
+TENSOR_SUFFIXES = (".safetensors", ".bin", ".pt", ".pth", ".gguf", ".ckpt", ".npy", ".npz")
+_SUFFIXES = (*TENSOR_SUFFIXES, ".json", ".yaml", ".py")
 _THREADS = 16
 
 

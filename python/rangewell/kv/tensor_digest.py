@@ -5,6 +5,7 @@ stores, and after it they are split among ranks and packed for kernels, at times
 """
 
 import concurrent.futures
+import queue
 import weakref
 from collections.abc import Iterable, Iterator
 
@@ -23,18 +24,22 @@ class TensorDigest:
     def __init__(self) -> None:
         self._threads = concurrent.futures.ThreadPoolExecutor(_THREADS, "rangewell-digest")
         self._entries: list[tuple[str, str]] = []
-        self._kept: list[tuple[str, str, torch.Tensor]] = []
+        # Other views of the tensors that the model has been given, and those that it has since let go of.
+        self._lent: dict[int, tuple[str, str, torch.Tensor]] = {}
+        self._returned: queue.SimpleQueue[int] = queue.SimpleQueue()
 
-    def passing(self, tensors: NamedTensors) -> Iterator[tuple[str, torch.Tensor]]:
-        """A tensor may lie in a file that someone is writing, so it is read again once it has been taken."""
-        seen = []
+    def passing(self, tensors: NamedTensors, *, mapped: bool = True) -> Iterator[tuple[str, torch.Tensor]]:
+        """A `mapped` tensor may lie in a file that someone is writing.
+
+        It is read again when the model lets go of it, which is long after if it copies on other threads.
+        """
         for name, tensor in tensors:
-            digest = self.add(name, tensor)
+            while not self._returned.empty():
+                self._add_if_changed(*self._lent.pop(self._returned.get()))
+            if (digest := self.add(name, tensor)) and mapped and tensor.is_cpu:
+                self._lent[len(self._entries)] = name, digest, tensor.data
+                weakref.finalize(tensor, self._returned.put, len(self._entries))
             yield name, tensor
-            if digest:
-                self._add_if_changed(name, digest, tensor)
-                seen.append((name, digest, weakref.ref(tensor)))
-        self._kept += [(name, digest, kept) for name, digest, weak in seen if (kept := weak()) is not None]
 
     def add(self, name: str, tensor: torch.Tensor) -> str:
         self._entries.append((name, self._digest_of(tensor)))
@@ -42,8 +47,8 @@ class TensorDigest:
 
     def finish(self) -> str:
         """Empty if there were no tensors, or if one could not be read."""
-        while self._kept:  # Some models gather all of them before they copy any.
-            self._add_if_changed(*self._kept.pop())
+        while self._lent:
+            self._add_if_changed(*self._lent.popitem()[1])
         self._threads.shutdown()
         if not self._entries or not all(digest for _, digest in self._entries):
             return ""

@@ -13,13 +13,13 @@ import torch
 
 from rangewell.kv import file_digest, remote_code
 from rangewell.kv.mapped_files import MappedFiles
+from rangewell.kv.side_files import SideFiles
 from rangewell.kv.tensor_digest import NamedTensors, TensorDigest
 
 # The load formats, of either engine, that give every tensor to the model's `load_weights`.
-WHOLE_LOADERS = (
-    *("auto", "hf", "safetensors", "fastsafetensors", "instanttensor", "runai_streamer"),
-    *("pt", "npcache", "mistral", "gguf", "bitsandbytes"),
-)
+# The first kind may map its files. The second reads them into buffers, which it soon uses again or frees.
+_MAPPING_LOADERS = ("auto", "hf", "safetensors", "pt", "npcache", "mistral", "gguf", "bitsandbytes")
+WHOLE_LOADERS = (*_MAPPING_LOADERS, "fastsafetensors", "instanttensor", "runai_streamer")
 
 
 class Weights:
@@ -31,6 +31,7 @@ class Weights:
         self._loaded: list[str] = []
         self._contents: dict[str, str | None] = {}
         self._mapped = MappedFiles()
+        self._side_files = SideFiles()
 
     @property
     def trusted(self) -> bool:
@@ -62,16 +63,22 @@ class Weights:
             for name, tensor in tensors:
                 digest.add(name, tensor)
 
-    def follow(self, model: torch.nn.Module, *, multimodal: bool) -> None:
-        """For a model of vLLM's or SGLang's whose `load_weights` has yet to be called."""
+    def follow(
+        self, make: Callable[[], torch.nn.Module], load_format: str, *, multimodal: bool
+    ) -> torch.nn.Module:
+        """Makes a model of vLLM's or SGLang's, and names what it goes on to load."""
+        with self._side_files.noting():
+            model = make()
         load = model.load_weights
         self.add_unseen()  # In case it never is.
 
         def load_and_name(weights: NamedTensors, *arguments: Any, **options: Any) -> Any:
             del model.load_weights
             self._loaded.remove("")
-            with self.loading() as digest:
-                result = load(digest.passing(weights), *arguments, **options)
+            with self.loading() as digest, self._side_files.noting():
+                given = self._side_files.apart_from(weights)
+                given = digest.passing(given, mapped=load_format in _MAPPING_LOADERS)
+                result = load(given, *arguments, **options)
                 self._watch([*model.parameters(), *model.buffers()])
                 # Some fetch their encoders by themselves. Those are made of torch's layers, not the engine's.
                 for name, tensor in model.named_parameters() if multimodal else ():
@@ -80,6 +87,7 @@ class Weights:
             return result
 
         model.load_weights = load_and_name
+        return model
 
     @contextlib.contextmanager
     def expecting_a_model(self) -> Iterator[None]:
@@ -95,7 +103,8 @@ class Weights:
 
     def name(self, model_id: str = "", of_all_ranks: Callable[[str], list[str]] = lambda own: [own]) -> str:
         """Empty if only `model_id` can name them. A rank's state depends on the others' weights too."""
-        names = of_all_ranks("+".join(self._loaded) if all(self._loaded) else "")
+        seen = self._loaded and all(self._loaded)
+        names = of_all_ranks("+".join([*self._loaded, *sorted(self._side_files.digests)]) if seen else "")
         if all(names):
             return names[0] if len(set(names)) == 1 else ",".join(names)
         if not model_id:

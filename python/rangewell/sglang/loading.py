@@ -1,5 +1,6 @@
 """Sees the tensors that SGLang loads, long before it makes its back end."""
 
+import functools
 import logging
 from collections.abc import Callable
 from typing import Any
@@ -18,12 +19,11 @@ adapters: list[object] = []
 def make_model(
     make: Callable[..., Any], model_config: Any, load_config: Any, *rest: Any, **options: Any
 ) -> torch.nn.Module:
-    model = make(model_config, load_config, *rest, **options)
+    make = functools.partial(make, model_config, load_config, *rest, **options)
     if load_config.load_format in WHOLE_LOADERS:
-        weights.follow(model, multimodal=model_config.is_multimodal)
-    else:
-        weights.add_unseen()
-    return model
+        return weights.follow(make, load_config.load_format, multimodal=model_config.is_multimodal)
+    weights.add_unseen()
+    return make()
 
 
 def add_adapter(adapter: LoRAAdapter) -> None:

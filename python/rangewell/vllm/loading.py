@@ -30,12 +30,12 @@ def install() -> None:
     def create_and_follow(
         loader: BaseModelLoader, vllm_config: VllmConfig, model_config: ModelConfig, prefix: str = ""
     ) -> torch.nn.Module:
-        model = create(loader, vllm_config, model_config, prefix)
-        if loader.load_config.load_format in WHOLE_LOADERS:
-            weights.follow(model, multimodal=model_config.multimodal_config is not None)
-        elif not isinstance(loader, ShardedStateLoader):
+        make = functools.partial(create, loader, vllm_config, model_config, prefix)
+        if (load_format := loader.load_config.load_format) in WHOLE_LOADERS:
+            return weights.follow(make, load_format, multimodal=model_config.multimodal_config is not None)
+        if not isinstance(loader, ShardedStateLoader):
             weights.add_unseen()
-        return model
+        return make()
 
     def iterate_and_name(*arguments: Any, **options: Any) -> Iterator[tuple[str, torch.Tensor]]:
         with weights.loading() as digest:

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 import safetensors.torch
 import torch
+from torch.multiprocessing.reductions import StorageWeakRef
 
 from rangewell.kv.tensor_digest import NamedTensors
 from rangewell.kv.weights import Weights
@@ -27,10 +28,15 @@ class Model(torch.nn.Module):
             self.register_buffer(name, tensor if self.in_place else tensor.clone())
 
 
-def loaded(tensors: dict[str, torch.Tensor], model: Model | None = None, multimodal: bool = False) -> Weights:
+def loaded(
+    tensors: dict[str, torch.Tensor] | NamedTensors,
+    model: Model | None = None,
+    multimodal: bool = False,
+    load_format: str = "auto",
+) -> Weights:
     weights, model = Weights(logging.getLogger()), model or Model()
-    weights.follow(model, multimodal=multimodal)
-    model.load_weights(tensors.items())
+    weights.follow(lambda: model, load_format, multimodal=multimodal)
+    model.load_weights(tensors.items() if isinstance(tensors, dict) else tensors)
     return weights
 
 
@@ -93,6 +99,90 @@ def test_a_file_that_is_written_during_the_load_gives_a_name_that_no_other_engin
     assert name not in [loaded({"a": torch.full((1,), value)}).name() for value in (1.0, 2.0)]
 
 
+@pytest.mark.parametrize("part", [lambda tensor: tensor, lambda tensor: tensor[:1]], ids=["whole", "view"])
+def test_so_it_does_if_the_model_copies_a_tensor_while_it_is_given_later_ones(
+    tmp_path: Path, part: Callable[[torch.Tensor], torch.Tensor]
+) -> None:
+    """As SGLang's DeepSeek does, on other threads. It lets go of each when it has."""
+
+    def take(weights: NamedTensors) -> NamedTensors:
+        waiting = []
+        for name, tensor in weights:
+            if name == "a":
+                waiting.append(part(tensor))
+            elif waiting:
+                overwrite(tmp_path / "model", 2.0)
+                model.a = waiting.pop().clone()
+        return ()
+
+    def checkpoint(first: dict[str, torch.Tensor]) -> NamedTensors:
+        yield first.popitem()
+        yield from [(name, torch.zeros(1)) for name in "bcd"]
+
+    name = loaded(checkpoint(mapped(tmp_path / "model", 1.0)), model := Model(take)).name()
+    assert model.a == 2
+    assert name not in [loaded(checkpoint({"a": torch.full((1,), value)})).name() for value in (1.0, 2.0)]
+
+
+def test_a_tensor_is_not_kept_for_long_after_the_model_has_let_go_of_it() -> None:
+    given: list[StorageWeakRef] = []
+
+    def checkpoint() -> NamedTensors:
+        for index in range(10):
+            assert sum(not each.expired() for each in given) <= 2
+            tensor = torch.zeros(1)
+            given.append(StorageWeakRef(tensor.untyped_storage()))
+            yield f"t{index}", tensor
+
+    assert loaded(checkpoint()).name()
+
+
+def test_a_loader_that_uses_its_buffer_again_gives_the_same_name() -> None:
+    buffer = torch.zeros(1)
+    streamed = ((name, buffer.fill_(value)[:]) for name, value in [("a", 1), ("b", 2)])
+    expected = loaded({"a": torch.ones(1), "b": torch.full((1,), 2.0)}).name()
+    assert loaded(streamed, load_format="runai_streamer").name() == expected
+
+
+def read_lazily(file: Path) -> None:
+    with safetensors.safe_open(str(file), framework="pt") as tensors:
+        tensors.get_tensor("a")
+
+
+def read_bytes(file: Path) -> None:
+    with open(file, "rb") as opened:
+        safetensors.torch.load(opened.read())
+
+
+@pytest.mark.parametrize("read", [safetensors.torch.load_file, read_lazily, read_bytes])
+@pytest.mark.parametrize("when", ["made", "loaded"])
+def test_a_file_that_the_models_own_code_reads_is_named_and_the_checkpoints_files_are_not(
+    tmp_path: Path, read: Callable[[Path], object], when: str
+) -> None:
+    class Merging(Model):
+        def __init__(self) -> None:
+            super().__init__()
+            if when == "made":
+                read(tmp_path / "adapter.safetensors")
+
+        def load_weights(self, weights: NamedTensors) -> None:
+            super().load_weights(weights)
+            if when == "loaded":
+                read(tmp_path / "adapter.safetensors")
+
+    def checkpoint(note: str) -> NamedTensors:
+        safetensors.torch.save_file({"a": torch.ones(1)}, tmp_path / "model.safetensors", {"note": note})
+        yield from safetensors.torch.load_file(tmp_path / "model.safetensors").items()
+
+    names = []
+    for adapter, note in [(1.0, "one"), (2.0, "one"), (1.0, "another")]:
+        mapped(tmp_path / "adapter.safetensors", adapter)
+        weights = Weights(logging.getLogger())
+        weights.follow(Merging, "auto", multimodal=False).load_weights(checkpoint(note))
+        names.append(weights.name())
+    assert names[0] == names[2] != names[1]
+
+
 @pytest.mark.parametrize("in_place", [True, False])
 def test_later_only_a_write_to_bytes_that_the_engine_uses_ends_the_trust(
     tmp_path: Path, in_place: bool
@@ -117,7 +207,7 @@ def test_so_does_a_change_to_a_settings_file_while_the_engine_reads_it(tmp_path:
 
 def test_tensors_that_were_not_all_seen_must_be_named_by_the_user() -> None:
     never_loaded, by_another_road = loaded({"a": torch.ones(1)}), loaded({"a": torch.ones(1)})
-    never_loaded.follow(Model(), multimodal=False)
+    never_loaded.follow(Model, "auto", multimodal=False)
     by_another_road.add_unseen()
     unreadable = loaded({"a": torch.ones(1), "b": torch.ones(1, device="meta")})
     for weights in (Weights(logging.getLogger()), never_loaded, by_another_road, unreadable, loaded({})):

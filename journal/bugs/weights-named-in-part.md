@@ -1,0 +1,19 @@
+# Two sets of weights could get one name
+
+**Files beside the checkpoint.** Only the tensors that an engine's loader gave to the model were named. We had found one model that reads a second file by itself. A search of both engines' models for calls that open files found more:
+Jina's embeddings in vLLM and Kev's in SGLang merge an adapter from another file, and DFlash reads its mask's embedding from one. Two adapters on one base would have shared state under default settings.
+
+While a model is made and loaded, `open` and `safetensors.safe_open` are now wrapped, and each file of tensors or `adapter_config.json` that its own code opens is named by its bytes.
+
+| Option | Why not |
+| --- | --- |
+| Name every file of tensors in the model's folder | A folder and the hub's copy differ in files that nobody reads |
+| An audit hook | It can't be removed, so it would slow the engine for good, and it does not see `safe_open` |
+| A list of such models | It misses those of plug-ins |
+
+Code that opens a file in another way, or bound `safe_open` when it was imported, is still unseen. No model of vLLM 0.32, 0.36 or SGLang 1.0.1 was found to read a second file so. The README's known issue covers it.
+
+**Copies on other threads.** A tensor was digested again as soon as the model asked for the next. SGLang's DeepSeek copies it later, so a file that was overwritten in place meanwhile gave new weights the old name.
+It is now digested again when the model lets go of it, which also replaces the rule for models that gather their tensors first. Loaders that stream into buffers are left out: they use those again, and no write to a file reaches them.
+
+**Tests.** Eight cases in `tests/engines/identity/test_weights.py`, which failed before. They use a stand-in for the model: neither Jina nor Kev has been run.
