@@ -24,8 +24,9 @@ class Settings(settings.Settings):
     # than waiting, or to test the loads. See journal/engines-vllm-connector.md.
     always_load: bool = False
     # Stores attention heads in so many shares, so engines of all tensor-parallel sizes that divide it hit
-    # each other. It is off because each share is a chain of objects to look up and read. Turn it on where
-    # prefill and decode engines differ in size. See journal/engines-vllm-parallelism.md.
+    # each other, where otherwise they share nothing. It is off because each share is a chain of objects to
+    # look up and read: 8 made a single rank's hit 1.6 to 4.6 times as slow. Turn it on where prefill and
+    # decode engines differ in size. See journal/engines-vllm-parallelism.md.
     shared_tp_size: int = 1
     handoff_timeout: float = 1.0
     max_pending_saves: int = 256

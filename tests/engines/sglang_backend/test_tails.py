@@ -1,4 +1,4 @@
-"""Models with sliding windows or recurrent layers, in real SGLang."""
+"""State beside full attention's, in real SGLang: sliding windows, recurrent layers and drafts."""
 
 from collections.abc import Callable
 from pathlib import Path
@@ -42,3 +42,15 @@ def test_a_second_engine_hits_and_a_damaged_tail_would_show_and_a_lost_one_is_co
         loaded, agrees = second_engine("lost", pool.remove)
         assert loaded < tokens and agrees
         site.second.empty_own_cache()
+
+
+@pytest.mark.timeout(900)
+def test_an_engine_with_state_that_the_back_end_cannot_keep_does_not_start(
+    llama: Path, tmp_path: Path
+) -> None:
+    drafts = f"""algorithm=STANDALONE draft-model-path={llama} draft-attention-backend=triton
+        num-steps=1 eagle-topk=1 num-draft-tokens=2"""
+    options = [f"--speculative-{each}" for each in drafts.split()]
+    server = SglangServer(llama, tmp_path / "engine", {"pool": "127.0.0.1:1"}, *options)
+    with pytest.raises(RuntimeError, match="does not support this model's 'draft' state"), running(server):
+        pass
