@@ -13,8 +13,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array kScenarios = {&kKestrel, &kCrowd,   &kFailover, &kMixed, &kFleet, &kZones,
-                                   &kLimp,    &kStarved, &kOutage,   &kMany,  &kWide,  &kChaos};
+constexpr std::array kScenarios = {&kKestrel, &kCrowd,  &kFailover, &kMixed, &kFleet,   &kZones, &kLimp,
+                                   &kStarved, &kOutage, &kMany,     &kWide,  &kUpgrade, &kChaos};
 
 // Where the options of these commands land. Only one command runs.
 struct Arguments {
@@ -179,6 +179,8 @@ void AddTuningOptions(CLI::App& command, const Scenario& scenario, Tuning& tunin
   }
   if (&scenario == &kZones)
     command.add_flag("--no-idle", tuning.no_idle, "Leave out the idle reads and puts");
+  if (&scenario == &kUpgrade)
+    command.add_flag("--no-idle", tuning.no_idle, "Leave out the restarts of one large node");
   if (&scenario == &kMany) {
     command.add_option("--objects", tuning.objects, "Put first (default 5,000,000). More are also smaller")
         ->check(CLI::Range(100, 1'000'000'000));

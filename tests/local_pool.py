@@ -124,6 +124,7 @@ class LocalPool:
         description = json.loads((directory / "cluster.json").read_text())
         self.address: str = description["address"]
         self.processes: dict[str, dict] = {process["name"]: process for process in description["processes"]}
+        self.custodian: dict = description["custodian"]
         self._keys = {  # Arguments of `connect`.
             name: directory / file
             for option, name, file in [("secure", "token_file", "token"), ("tls", "tls_ca_file", "ca.pem")]

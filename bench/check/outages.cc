@@ -25,7 +25,7 @@ constexpr double kSilencingLoss = 50;
 
 Outages::Outages(const Record& record) : evicting_(record.evicting) {
   struct State {
-    bool paused = false, cut = false, lossy = false;
+    bool paused = false, suspended = false, cut = false, lossy = false;
     std::optional<size_t> silence, death;  // In outages_.
     std::optional<size_t> sickness;        // In sicknesses_.
   };
@@ -43,12 +43,14 @@ Outages::Outages(const Record& record) : evicting_(record.evicting) {
     const bool restarts =
         action == Action::kRestart || action == Action::kRestore || action == Action::kReplace;
     if (action == Action::kKill || action == Action::kStop || restarts)
-      track(state.death, true, fault, true), state.paused = false;
+      track(state.death, true, fault, true), state.paused = state.suspended = false;
     if (restarts) track(state.death, false, fault, true);
     if (action == Action::kPause || action == Action::kResume) state.paused = action == Action::kPause;
+    // A node that restarts with its memory has only been silent.
+    if (action == Action::kSuspend || action == Action::kReturn) state.suspended = action == Action::kSuspend;
     if (action == Action::kCut || action == Action::kHeal) state.cut = action == Action::kCut;
     if (action == Action::kLose || action == Action::kHeal) state.lossy = fault.amount >= kSilencingLoss;
-    track(state.silence, state.paused || state.cut || state.lossy, fault, false);
+    track(state.silence, state.paused || state.suspended || state.cut || state.lossy, fault, false);
     if (action == Action::kHeal && state.sickness)
       sicknesses_[*std::exchange(state.sickness, {})].span.to = std::max(fault.t, 0.0);
     if (fault.is_sickness() && !state.sickness) {

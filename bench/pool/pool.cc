@@ -74,6 +74,11 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
       if (shape.replica_logs) add({"--replica-log", ReplicaLogOf(server.log)});
       add({shape.sockets_only ? "--sockets-only" : "--share-memory"});
       if (shape.node_threads > 0) add({"--threads", std::to_string(shape.node_threads)});
+      if (!shape.custodians) continue;
+      add({"--custodian", server.listen});
+      const auto visit = VisitHost(server.target.index);
+      const fs::path log = fs::path(server.log).replace_extension("custodian");
+      server.custodian = Must(launch::Process::Start({program, "custodian", server.listen}, {.log = log}));
     }
   }
 
@@ -205,6 +210,18 @@ void Pool::Resume(Target target) {
   if (server.process) server.process->Signal(SIGCONT);
   server.paused = false;
   UpdateCpuLimit(server);
+}
+
+void Pool::Suspend(Target node) {
+  Resume(node);
+  Kill(node, SIGTERM);
+}
+
+void Pool::Return(Target node) {
+  Server& server = servers_[IndexOf(node)];
+  for (const double limit = Now() + kStartSeconds; server.dying && server.dying->Running() && Now() < limit;)
+    SleepFor(0.001);
+  if (!server.process) Restart(node);
 }
 
 void Pool::Cut(Target target) { network_.value().Cut(IndexOf(target), kServerGroup, kServerPort); }

@@ -51,6 +51,8 @@ class Pool {
   void Restart(Target target);
   void Pause(Target target);
   void Resume(Target target);
+  void Suspend(Target node);
+  void Return(Target node);
   void Cut(Target target);
 
   // These make a server sick. The first two act on its host's link, and so on the clients there too.
@@ -88,6 +90,7 @@ class Pool {
     std::filesystem::path log;
     std::optional<launch::Process> process;
     std::optional<launch::Process> dying;
+    std::optional<launch::Process> custodian;
     double earlier_cpu_seconds = 0;
     bool paused = false;
     double cores = 0;                   // If it is starved.

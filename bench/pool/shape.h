@@ -34,6 +34,7 @@ struct PoolShape {
   bool link_faults = false;   // Links will be throttled or lose packets. Needs `hosts`.
   Zones zones = {};           // Delays need `hosts`.
   bool sockets_only = false;  // Nodes share no memory.
+  bool custodians = false;    // Each node has one, so that it can be suspended.
 };
 
 enum class Role : uint8_t { kNode, kMeta, kEtcd };

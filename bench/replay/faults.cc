@@ -30,13 +30,17 @@ void Inflict(const Fault& fault, Pool& pool) {
     case Action::kKill:
       return pool.Kill(target);
     case Action::kStop:
-      return pool.Kill(target, SIGTERM);
+      return pool.Kill(target, target.role == Role::kNode ? SIGINT : SIGTERM);  // For good.
     case Action::kRestart:
       return pool.Restart(target);
     case Action::kPause:
       return pool.Pause(target);
     case Action::kResume:
       return pool.Resume(target);
+    case Action::kSuspend:
+      return pool.Suspend(target);
+    case Action::kReturn:
+      return pool.Return(target);
     case Action::kCut:
       return pool.Cut(target);
     case Action::kHeal:

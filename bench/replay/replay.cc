@@ -90,6 +90,7 @@ class Driver {
       return std::ranges::count(faults_, action, &Fault::action) > 0;
     };
     shape.sockets_only = planned(Action::kCut) && !workload_.cuts_spare_shared_memory;
+    shape.custodians = planned(Action::kSuspend);
     shape.link_faults = planned(Action::kThrottle) || planned(Action::kLose);
     if (!shape.hosts &&
         (shape.link_mbit > 0 || shape.zones.delayed() || shape.link_faults || planned(Action::kCut))) {

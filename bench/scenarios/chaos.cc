@@ -23,7 +23,10 @@ constexpr double kFillerBytes = 400'000;
 class Planner {
  public:
   Planner(const Options& options, Workload& workload)
-      : workload_(workload), random_(options.seed), load_(std::min(options.scale, 1.0)) {
+      : workload_(workload),
+        random_(options.seed),
+        restart_random_(~options.seed),
+        load_(std::min(options.scale, 1.0)) {
     for (uint32_t i = 0; i < kContendedKeys; ++i) contended_.push_back({NewKey("contended"), AnySize()});
     // Enough that most spares are shed.
     for (double bytes = 0; bytes < PoolBytes(); bytes += kFillerBytes) {
@@ -39,6 +42,7 @@ class Planner {
     AddCrowds();
     number % 4 == 1 ? AddFillers(0.75, 0, 30) : AddFillers(0.25, kFaultsUntil, 33);
     number % 3 == 2 ? AddMetadataFaults(number / 3) : AddFaults(number - number / 3);
+    if (number % 3 != 2) AddRestartsWithMemory();
   }
 
  private:
@@ -204,6 +208,26 @@ class Planner {
     }
   }
 
+  // Of the nodes that the round's other faults spare. Some are away for a moment, some for longer than a
+  // lease, and some restart again at once.
+  void AddRestartsWithMemory() {
+    const auto between = [&](double from, double to) {
+      return std::uniform_real_distribution(from, to)(restart_random_);
+    };
+    for (uint32_t index = 0; index < workload_.pool.nodes; ++index) {
+      const Target node = {Role::kNode, index};
+      const auto hits_it = [&](const Fault& fault) { return fault.t >= start_ && fault.target == node; };
+      if (std::ranges::any_of(workload_.faults, hits_it) || AnyOf(restart_random_, 2) == 0) continue;
+      double t = start_ + between(kFaultsFrom, kFaultsUntil - 3);
+      for (uint32_t times = 1 + AnyOf(restart_random_, 2); times > 0 && t < start_ + kFaultsUntil; --times) {
+        workload_.faults.push_back({t, Action::kSuspend, node});
+        t = std::min(t + (AnyOf(restart_random_, 4) == 0 ? between(2, 16) : 0), start_ + kFaultsUntil);
+        workload_.faults.push_back({t, Action::kReturn, node});
+        t += between(0.2, 1);
+      }
+    }
+  }
+
   void HitMetas(uint32_t count, Sort sort, double t) {
     const uint32_t metas = workload_.pool.metas, first = AnyOf(random_, metas);
     for (uint32_t i = 0; i < count; ++i) AddOutage({Role::kMeta, (first + i) % metas}, sort, t);
@@ -242,6 +266,7 @@ class Planner {
 
   Workload& workload_;
   Random random_;
+  Random restart_random_;
   const double load_;
   std::vector<Object> contended_;
   std::vector<double> crowds_;

@@ -23,7 +23,8 @@ struct Tuning {
   // Turn it on to see what keeping every replica costs in hits, which has no usable run
   // (journal/shedding.md).
   bool no_shedding = false;
-  // Turn it on for a shorter run of `zones`, without its idle part (journal/distance-and-sickness.md).
+  // Turn it on for a shorter run of `zones` or `upgrade`, without its idle part
+  // (journal/distance-and-sickness.md).
   bool no_idle = false;
   // Turn it on to see small reads beside large ones (journal/scheduler.md).
   bool vary_prefix = false;
@@ -53,7 +54,7 @@ struct Scenario {
 };
 
 extern const Scenario kKestrel, kFleet, kCrowd, kFailover, kMixed, kChaos;
-extern const Scenario kZones, kLimp, kStarved, kOutage, kMany, kWide;
+extern const Scenario kZones, kLimp, kStarved, kOutage, kMany, kWide, kUpgrade;
 
 // A workload with no operations yet: a pool on three etcd members with clients on each host, measured for
 // 60 s. The arguments are the scenario's own figures, which `options` and `tuning` override.

@@ -14,9 +14,9 @@ using Json = nlohmann::json;
 
 constexpr std::array<std::string_view, 4> kKinds = {"put", "read", "remove", "stat"};
 constexpr std::array<std::string_view, 3> kRoles = {"node", "meta", "etcd"};
-constexpr std::array<std::string_view, 13> kActions = {"kill",    "stop",    "restart",  "pause", "resume",
-                                                       "cut",     "heal",    "throttle", "lose",  "starve",
-                                                       "back-up", "restore", "replace"};
+constexpr std::array<std::string_view, 15> kActions = {"kill",    "stop",   "restart", "pause",   "resume",
+                                                       "suspend", "return", "cut",     "heal",    "throttle",
+                                                       "lose",    "starve", "back-up", "restore", "replace"};
 constexpr std::array<std::string_view, 2> kDomains = {"host", "zone"};
 constexpr uint64_t kMaxServers = 4096;
 constexpr uint64_t kMaxClients = 1 << 16;
@@ -190,6 +190,9 @@ void LineReader::ReadFault(const Json& line, double t) {
         Whole(Json::parse(target.substr(std::min(colon + 1, target.size())), nullptr, false),
               "the target's number", 0, (fault.target.role == Role::kNode ? pool.nodes : kMaxServers) - 1);
   }
+  if ((fault.action == Action::kSuspend || fault.action == Action::kReturn) &&
+      fault.target.role != Role::kNode)
+    throw std::invalid_argument("only a node can be suspended, or return");
   if (fault.action >= Action::kBackUp && fault.target.role != Role::kEtcd) {
     throw std::invalid_argument("only an etcd member can be backed up, restored or replaced");
   }

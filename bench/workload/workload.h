@@ -47,6 +47,8 @@ enum class Action : uint8_t {
   kRestart,
   kPause,
   kResume,
+  kSuspend,  // A node gets SIGTERM, and leaves its memory with a custodian,
+  kReturn,   // and is started again once it has ended.
   kCut,
   kHeal,
   kThrottle,

@@ -161,9 +161,14 @@ struct NodeStatus {
   uint64_t bytes_written = 0;
   uint64_t read_rate = 0;  // Bytes in the last second.
   uint64_t write_rate = 0;
-  uint64_t incoming = 0;  // Replicas that are being written or copied to it.
-  uint64_t stranded = 0;  // Replicas that its drain has nowhere to put.
-  bool reached = true;    // False if a meta server that hears it has not got through to its address.
+  uint64_t incoming = 0;    // Replicas that are being written or copied to it.
+  uint64_t stranded = 0;    // Replicas that its drain has nowhere to put.
+  bool reached = true;      // False if a meta server that hears it has not got through to its address.
+  bool restarting = false;  // It is not up, but has lately said that it will be back with its replicas.
+  // What it kept through its last restart,
+  uint64_t kept_replicas = 0;
+  uint64_t kept_bytes = 0;
+  uint64_t abandoned_replicas = 0;  // and what was left for it that it could not keep.
 
   // A meta server's word can be seconds old. With these, a drain tells a report from an earlier one.
   uint64_t incarnation = 0;  // New for every run of the node.

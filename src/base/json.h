@@ -12,7 +12,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counters, reads, puts, lookups, renewals, req
                                    shared_bytes_received, shared_bytes_sent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, domain, up, draining, memory, used, object_bytes,
                                    replicas, relay_bytes, evictions, sheds, bytes_read, bytes_written,
-                                   read_rate, write_rate, incoming, stranded)
+                                   read_rate, write_rate, incoming, stranded, restarting, kept_replicas,
+                                   kept_bytes, abandoned_replicas)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetaStatus, address, up, shards, objects, under_replicated, single_copy,
                                    repairs, lookups)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolStatus, pool_id, shards, replicas, serving, metas, nodes, awaited)

@@ -13,7 +13,16 @@ namespace rangewell::cli {
 namespace fs = std::filesystem;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, name, pid, argv, listen, http, log)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Cluster, address, processes)
+
+void to_json(nlohmann::json& json, const Cluster& cluster) {
+  json = {{"address", cluster.address}, {"processes", cluster.processes}, {"custodian", cluster.custodian}};
+}
+
+void from_json(const nlohmann::json& json, Cluster& cluster) {
+  json.at("address").get_to(cluster.address);
+  json.at("processes").get_to(cluster.processes);
+  cluster.custodian = json.value("custodian", Member());  // Release 0.1 has none.
+}
 
 Result<fs::path> PoolFolder(const std::string& dir) {
   if (!dir.empty()) return fs::absolute(dir).lexically_normal();

@@ -23,6 +23,7 @@ struct Member {
 struct Cluster {
   std::string address;
   std::vector<Member> processes;
+  Member custodian;  // Of all the nodes. It has no port.
 };
 
 // `dir` as an absolute path, or if it is empty the default folder, which must be this user's own.

@@ -8,6 +8,7 @@
 
 #include "access/key_sources.h"
 #include "base/limits.h"
+#include "launch/custodian.h"
 #include "meta/config.h"
 #include "node/config.h"
 #include "rangewell/status.h"
@@ -71,8 +72,13 @@ struct NodeOptions {
   // It is off because it writes a line for each replica, without bound. Set it for a fault test. See
   // journal/exact-checker.md.
   std::string replica_log;
+  // The custodian that holds its memory after SIGTERM. With one, a rolling restart of a full pool keeps all
+  // of it, and without, 6%. It is off because a custodian must be running: `up`, the systemd unit and the
+  // chart start one, and set this. Set it wherever nodes are restarted. See journal/restarts.md.
+  std::string custodian;
 };
 Status RunNode(const NodeOptions& options);
+Status RunCustodian(const launch::CustodianOptions& options);
 
 struct MetaOptions {
   meta::Config config = {.listen = "127.0.0.1:7400"};

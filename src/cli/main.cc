@@ -243,6 +243,23 @@ class CommandLine {
     node->add_option("--replica-log", node_.replica_log,
                      "Append a line to this file for each replica that is stored, evicted or dropped")
         ->transform(kText);
+    node->add_option("--custodian", node_.custodian,
+                     "Leave the objects with this `rangewell custodian` on SIGTERM, for the next start")
+        ->transform(kText);
+
+    CLI::App* custodian = Add(group, "custodian", "Hold a node's memory while the node restarts",
+                              [this] { return RunCustodian(custodian_); });
+    custodian->add_option("NAME", custodian_.name, "What the node's --custodian says")
+        ->transform(kText)
+        ->required();
+    custodian
+        ->add_option("--keep-for", custodian_.keep_for,
+                     "Seconds after which memory that nobody has come for is freed")
+        ->transform(kSeconds);
+    custodian->add_flag("--many-nodes", custodian_.many_nodes,
+                        "Several nodes use it, so one that starts does not free what another has left");
+    custodian->footer(
+        "Run it as the node's user, in the node's network namespace. Stopping it frees what it holds.\n");
 
     CLI::App* meta = Add(group, "meta", "Run a meta server", [this] { return RunMeta(meta_); });
     AddAddresses(meta, meta_.config.listen, meta_.config.advertise, meta_.server);
@@ -385,6 +402,7 @@ class CommandLine {
 
   UpOptions up_;
   NodeOptions node_;
+  launch::CustodianOptions custodian_;
   MetaOptions meta_;
   InitOptions init_;
   std::vector<std::string> etcd_command_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <random>
 
 #include "launch/certificates.h"
 #include "launch/etcd.h"
@@ -89,9 +90,11 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, cons
   launch::Argv access_flags = keys.ServerFlags();
   if (options.insecure) access_flags.emplace_back("--insecure");
   std::string& address = plan.cluster.address;
+  // In every command line, since `down` goes by those, and another pool may have the same ports.
+  const std::string name = fmt::format("up-{:08x}{:08x}", std::random_device()(), std::random_device()());
   for (Member& meta : *metas) {
-    meta.argv = {program,   "meta",     "--listen",  meta.listen,  "--http",
-                 meta.http, "--ledger", plan.ledger, "--replicas", std::to_string(options.replicas)};
+    meta.argv = {program,    "meta", "--listen", meta.listen, "--http",     meta.http,
+                 "--domain", name,   "--ledger", plan.ledger, "--replicas", std::to_string(options.replicas)};
     if (own_certificates) {
       meta.argv.insert(std::ranges::find(meta.argv, "--ledger"),
                        {"--ledger-tls-ca", ledger_tls->authority, "--ledger-tls-cert",
@@ -101,11 +104,14 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, cons
     std::ranges::copy(access_flags, std::back_inserter(meta.argv));
     address += (address.empty() ? "" : ",") + meta.listen;
   }
+  plan.cluster.custodian = {.name = "custodian",
+                            .argv = {program, "custodian", name, "--many-nodes"},
+                            .log = folder / "custodian.log"};
   for (Member& node : *nodes) {
     // Here a process is what fails, so each node is a failure domain of its own.
-    node.argv = {program,    "node",   "--listen", node.listen, "--http",
-                 node.http,  "--pool", address,    "--memory",  std::to_string(options.memory),
-                 "--domain", node.name};
+    node.argv = {program,    "node",    "--listen",    node.listen, "--http",
+                 node.http,  "--pool",  address,       "--memory",  std::to_string(options.memory),
+                 "--domain", node.name, "--custodian", name};
     if (options.overcommit) node.argv.emplace_back("--overcommit");
     if (options.share_memory) node.argv.emplace_back("--share-memory");
     std::ranges::copy(access_flags, std::back_inserter(node.argv));

@@ -1,6 +1,7 @@
 // Ctrl-C and its kin as something to wait for.
 #pragma once
 
+#include <algorithm>
 #include <csignal>
 #include <ctime>
 #include <initializer_list>
@@ -32,10 +33,10 @@ class StopSignals {
     }
   }
 
-  // True if one came.
-  bool WaitFor(Duration limit) const {
+  // The same, or 0 if none came.
+  int WaitFor(Duration limit) const {
     const timespec timeout{limit.count() / std::nano::den, limit.count() % std::nano::den};
-    return sigtimedwait(&signals_, nullptr, &timeout) > 0;
+    return std::max(sigtimedwait(&signals_, nullptr, &timeout), 0);
   }
 
  private:

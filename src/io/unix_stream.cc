@@ -3,11 +3,9 @@
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <poll.h>
-#include <sys/un.h>
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 #include <deque>
 #include <system_error>
 
@@ -15,6 +13,7 @@
 #include "base/ids.h"
 #include "base/lifetime.h"
 #include "io/acceptor.h"
+#include "io/unix_socket.h"
 
 namespace rangewell::io {
 namespace {
@@ -25,23 +24,6 @@ constexpr int kPassDescriptors = 83;         // SO_PASSRIGHTS
 
 constexpr size_t kMaxUntaken = 1024;  // Descriptors that have arrived.
 using ControlBuffer = std::array<char, CMSG_SPACE(SocketStream::kMaxAttached * sizeof(int))>;
-
-class SocketName {
- public:
-  explicit SocketName(const std::string& address) {
-    std::string name = "rangewell/" + address;
-    if (name.size() >= sizeof name_.sun_path) name = fmt::format("rangewell/{:016x}", StableHash(address));
-    name.copy(&name_.sun_path[1], name.size());  // The leading zero byte makes it abstract.
-    size_ = static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + 1 + name.size());
-  }
-
-  const sockaddr* data() const { return reinterpret_cast<const sockaddr*>(&name_); }
-  socklen_t size() const { return size_; }
-
- private:
-  sockaddr_un name_{.sun_family = AF_UNIX};
-  socklen_t size_;
-};
 
 Descriptor NewUnixSocket() {
   return Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -156,32 +138,11 @@ class UnixStream final : public SocketStream {
  private:
   bool usable() const { return socket_.number() >= 0 && error_.empty(); }
 
-  ssize_t Send(std::span<const iovec> from) {
-    msghdr message{.msg_iov = const_cast<iovec*>(from.data()), .msg_iovlen = from.size()};
-    alignas(cmsghdr) ControlBuffer control{};
-    if (!attached_.empty()) {
-      message.msg_control = control.data();
-      message.msg_controllen = CMSG_SPACE(attached_.size() * sizeof(int));
-      cmsghdr* note = CMSG_FIRSTHDR(&message);
-      note->cmsg_level = SOL_SOCKET;
-      note->cmsg_type = SCM_RIGHTS;
-      note->cmsg_len = CMSG_LEN(attached_.size() * sizeof(int));
-      for (size_t i = 0; i < attached_.size(); ++i) {
-        const int number = attached_[i].number();
-        std::memcpy(CMSG_DATA(note) + i * sizeof number, &number, sizeof number);
-      }
-    }
-    return sendmsg(socket_.number(), &message, MSG_NOSIGNAL);
-  }
+  ssize_t Send(std::span<const iovec> from) { return SendWithDescriptors(socket_.number(), from, attached_); }
 
   void KeepDescriptors(msghdr& message) {
-    for (cmsghdr* note = CMSG_FIRSTHDR(&message); note != nullptr; note = CMSG_NXTHDR(&message, note)) {
-      if (note->cmsg_level != SOL_SOCKET || note->cmsg_type != SCM_RIGHTS) continue;
-      for (size_t at = 0; CMSG_LEN(at + sizeof(int)) <= note->cmsg_len; at += sizeof(int)) {
-        int number = -1;
-        std::memcpy(&number, CMSG_DATA(note) + at, sizeof number);
-        if (Descriptor arrived(number); !lost_descriptors_) arrived_.push_back(std::move(arrived));
-      }
+    for (Descriptor& arrived : DescriptorsIn(message)) {
+      if (!lost_descriptors_) arrived_.push_back(std::move(arrived));
     }
     if ((message.msg_flags & MSG_CTRUNC) != 0 && end_ == End::kDialer) lost_descriptors_ = true;
     if (arrived_.size() > kMaxUntaken) Fail("the peer sent too many file descriptors");

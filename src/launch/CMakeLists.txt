@@ -1,1 +1,1 @@
-rangewell_library(launch rangewell_access)
+rangewell_library(launch rangewell_access rangewell_io)

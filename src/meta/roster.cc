@@ -185,6 +185,7 @@ const std::vector<NodeInfo*>& Roster::OnHost(const std::string& host) const {
 void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string& host) {
   node.channel = &channel;
   node.forgotten = false;
+  EndRestartAt(node.address());
   ++node.stream;
   ++count_up_;
   node.host = host;
@@ -219,6 +220,12 @@ void Roster::Disconnected(NodeInfo& node) {
   node.pending_uses = {};
   AwardAddress(node.address());
   for (auto& [id, on_response] : std::exchange(node.orders, {})) on_response(nullptr);
+}
+
+void Roster::EndRestartAt(const std::string& address) {
+  const auto found = by_address_.find(address);
+  if (found == by_address_.end()) return;
+  for (NodeId id : found->second) nodes_[id].back_by = kLongAgo;
 }
 
 void Roster::SaidGoodbye(NodeInfo& node) {

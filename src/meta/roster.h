@@ -27,6 +27,10 @@ struct NodeInfo {
   // puts nor start repairs.
   static constexpr int kMaxChecksMissed = 5;
   static constexpr Duration kDoubtedFor = 30s;
+  // Long enough for a container to be replaced. See journal/restarts.md.
+  static constexpr Duration kRestartAllowance = 60s;
+  // Readers wait only for a process to be replaced.
+  static constexpr Duration kQuickRestart = 5s;
 
   NodeId id = 0;
   uint64_t name_hash = 0;  // What other servers know it by, since ids differ from server to server.
@@ -41,6 +45,9 @@ struct NodeInfo {
   Time heartbeat_at = kLongAgo;
   Incarnation stopped_run = 0;  // The last that said goodbye.
   Time down_since = kLongAgo;
+  Time back_by =
+      kLongAgo;  // If it has said that it is restarting, its replicas are not repaired before this.
+  Time restart_began = kLongAgo;
   Time started = kLongAgo;
   bool forgotten = false;  // By an operator, since it was last up.
   bool displaced = false;  // Its address is taken to be another node's, so it is given nothing.
@@ -83,6 +90,7 @@ class Roster {
 
   // Whether healthy nodes may still be waiting on a dead stream to an earlier run of this server.
   bool young() const;
+  Time started() const { return started_; }
 
   // Since when heartbeats, from whichever nodes, have kept coming, or kNever if they have stopped.
   Time connected_since() const;
@@ -127,6 +135,7 @@ class Roster {
   void TakeHeartbeat(NodeInfo& node, wire::NodeHeartbeat heartbeat);
   void Disconnected(NodeInfo& node);
   void SaidGoodbye(NodeInfo& node);
+  void EndRestartAt(const std::string& address);  // Repairs wait no longer for whatever ran there.
   // This run of the node has, or has not, answered at its address.
   void Checked(NodeInfo& node, bool answered);
   // The repair counts against the node for as long as the result is kept.

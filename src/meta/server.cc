@@ -304,6 +304,7 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
   if (forget.dry_run()) return respond(wire::ResponseMessage(known ? wire::OK : wire::MISS));
   if (listed != nullptr) listed->forgotten = true;
 
+  roster_.EndRestartAt(dead);
   const auto waiting = std::make_shared<size_t>(1);
   const auto counted = [waiting, respond] {
     if (--*waiting == 0) respond(wire::ResponseMessage(wire::OK));
@@ -321,6 +322,14 @@ void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
   if (heartbeat.goodbye()) {
     if (self.node != nullptr) roster_.SaidGoodbye(*self.node);
     return Close(peer, "it has been stopped");
+  }
+  if (heartbeat.restarting()) {
+    if (NodeInfo* node = self.node) {
+      node->restart_began = loop_.Now();
+      node->back_by = loop_.Now() + NodeInfo::kRestartAllowance;
+      shards_->ForEach([&](Shard& shard) { shard.tenure().attachments().NoteResignation(node->id); });
+    }
+    return Close(peer, "it is restarting");
   }
   if (!std::exchange(self.node_clock_ns, heartbeat.clock_ns())) self.channel->LimitSilence(kSilenceLimit);
   if (heartbeat.choosing()) return SendHeartbeat(peer);
@@ -459,6 +468,7 @@ wire::Description Server::DescribeAfresh() {
     listed.set_stranded(stranded[node.id]);
     listed.set_up(node.up());
     listed.set_reached(node.answering());
+    listed.set_restarting(loop_.Now() < node.back_by);
   }
   return description;
 }

@@ -76,7 +76,10 @@ void Shard::ListSilentHolders(const Entry& entry, wire::Placement& placement) {
   const auto may_hold = [](const Copy& copy) { return copy.expected() || copy.state == Copy::kAway; };
   const auto heard = [&](const Copy& copy) {
     const NodeInfo& node = services_.roster[copy.node];
-    return may_hold(copy) && (node.up() || services_.loop.Now() < services_.roster.UnheardForALeaseAt(node));
+    // One that stopped just before this server started may be restarting, and refuse readers only for now.
+    const Time unheard_at =
+        std::max(services_.roster.UnheardForALeaseAt(node), services_.roster.started() + kLease);
+    return may_hold(copy) && (node.up() || services_.loop.Now() < unheard_at);
   };
   if (std::ranges::any_of(entry.copies, heard) || !services_.membership.confirmed() ||
       entry.phase == Entry::kRetiring || catalog_.UnheardOf(nullptr).awaited)
@@ -97,6 +100,9 @@ void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::stri
   auto holders = catalog_.Holders(entry);
   for (const NodeInfo* holder : holders) AddOnce(*placement.mutable_holders(), holder->address());
   placement.set_holders_down(!holders.front()->up());
+  placement.set_holder_restarting(std::ranges::any_of(holders, [&](const NodeInfo* holder) {
+    return services_.loop.Now() < holder->restart_began + NodeInfo::kQuickRestart;
+  }));
   for (const NodeInfo* relay : relays_.Offer(entry, reader_host)) placement.add_relays(relay->address());
   // A holder that came back after its replica was rebuilt is in no replica set, and may be the sound one.
   const Catalog::Unheard unknown = catalog_.UnheardOf(nullptr);

@@ -29,10 +29,11 @@ Ownership OwnershipOf(const meta::Membership& membership) {
 }
 
 void AddNodes(const wire::Description& description, Metrics& metrics) {
-  std::map<std::string, int> nodes = {{"up", 0}, {"draining", 0}, {"down", 0}};
+  std::map<std::string, int> nodes = {{"up", 0}, {"draining", 0}, {"restarting", 0}, {"down", 0}};
   uint64_t stranded = 0;
   for (const auto& node : description.nodes()) {
-    ++nodes[!node.up() ? "down" : node.heartbeat().draining() ? "draining" : "up"];
+    const char* const down = node.restarting() ? "restarting" : "down";
+    ++nodes[!node.up() ? down : node.heartbeat().draining() ? "draining" : "up"];
     stranded += node.stranded();
   }
   for (const auto& [state, count] : nodes) {

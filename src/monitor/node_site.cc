@@ -20,6 +20,14 @@ Response Scrape(node::Node& node) {
   metrics.Gauge("draining", "1 from the start of a drain until the node restarts.", store.draining);
   metrics.Gauge("unattached_shards", "Shards whose owner this node is not in touch with.",
                 traffic.unattached_shards);
+  metrics.Gauge("kept_replicas", "Replicas that this process took over from the one before.",
+                traffic.kept_replicas);
+  metrics.Gauge("kept_bytes", "The sizes of the replicas that it took over.", traffic.kept_bytes);
+  metrics.Gauge("abandoned_replicas",
+                "Replicas that the process before left, and that this one could not keep.",
+                traffic.abandoned_replicas);
+  metrics.Gauge("frozen_slabs", "Slabs kept through a restart that take no puts until they have been copied.",
+                node.arena().frozen_slabs());
 
   metrics.Counter("reads_total", "Read requests accepted.", traffic.reads);
   metrics.Counter("read_bytes_total", "Bytes asked for by accepted read requests.", traffic.bytes_read);
@@ -71,10 +79,12 @@ Response Health(const std::vector<io::Loop*>& loops) {
 }  // namespace
 
 Site NodeSite(node::Node& node, std::vector<io::Loop*> loops) {
-  auto ready = [&node](const Request&) {
+  auto ready = [&node, &clock = *loops.front()](const Request&) {
     if (node.stats().draining) return CheckResult("it is being drained, or has been");
     if (node.traffic().unreachable)
       return CheckResult("a meta server cannot reach it at its advertised address");
+    if (node.traffic().kept_replicas > 0 && !node.store().leases().CoverAll(clock.Now()))
+      return CheckResult("it lacks a lease for some of the replicas that it kept through its restart");
     return CheckResult(node.traffic().unattached_shards > 0 ? "it is not in touch with every shard's owner"
                                                             : "");
   };

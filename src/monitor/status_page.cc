@@ -22,7 +22,9 @@ json Nodes(const wire::Description& description) {
     const char* const up = heartbeat.draining() ? "draining" : "up";
     nodes.push_back({{"address", heartbeat.address()},
                      {"domain", heartbeat.domain()},
-                     {"state", node.up() ? up : "down"},
+                     {"state", node.up()           ? up
+                               : node.restarting() ? "restarting"
+                                                   : "down"},
                      {"memory", heartbeat.memory()},
                      {"used", heartbeat.used()},
                      {"replicas", heartbeat.replicas()},

@@ -14,10 +14,27 @@ size_t MostTenantConnections(uint64_t memory) {
   return std::max(128 * kMiB, memory / 64) / kBytesEach;
 }
 
+void NoteKept(const Restored& restored, const StoreStats& held, Traffic& traffic) {
+  const uint64_t abandoned = restored.replicas_left - std::min(restored.replicas_left, held.replicas);
+  traffic.kept_replicas = held.replicas;
+  traffic.kept_bytes = held.object_bytes;
+  traffic.abandoned_replicas = abandoned;
+  spdlog::info("kept {} of {} replicas through the restart, with {} bytes", held.replicas,
+               restored.replicas_left, held.object_bytes);
+  if (restored.damaged > 0) spdlog::warn("{} of the replicas that were kept are damaged", restored.damaged);
+  if (abandoned > restored.damaged) {
+    spdlog::warn("{} of the replicas that were kept do not fit this node's --memory and --share-memory",
+                 abandoned - restored.damaged);
+  }
+}
+
 }  // namespace
 
 Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& config)
-    : sharing_(arena, first_loop.Random()),
+    : first_loop_(first_loop),
+      arena_(arena),
+      observer_(config.observer),
+      sharing_(arena, first_loop.Random()),
       store_(std::move(arena),
              {.on_loss = [this, &first_loop] { first_loop.Post([this] { owner_links_->ReportLosses(); }); },
               .on_wanted =
@@ -42,15 +59,47 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& con
 
 Node::~Node() = default;
 
-void Node::SayGoodbye() { owner_links_->SayGoodbye(); }
+void Node::SayGoodbye() { owner_links_->Stop(OwnerLinks::Farewell::kForGood); }
+
+bool Node::SayRestarting() {
+  const bool has_replicas = store_.stats().replicas > 0;
+  owner_links_->Stop(has_replicas ? OwnerLinks::Farewell::kRestarting : OwnerLinks::Farewell::kForGood);
+  return has_replicas;
+}
+
+Result<KeptMemory> Node::Save() { return SaveMemory(store_, *arena_, address_, owner_links_->Save()); }
+
+void Node::Join(KeptMemory memory) {
+  std::optional<Restored> restored;
+  if (!memory.empty()) {
+    Result<Restored> result = RestoreMemory(std::move(memory), store_, arena_, address_, observer_);
+    if (result.ok()) {
+      restored = std::move(*result);
+      NoteKept(*restored, store_.stats(), traffic_);
+    } else {
+      spdlog::warn("starting empty, and freeing the memory that was kept: {}", result.status().message());
+    }
+  }
+  first_loop_.Post([this, restored = std::move(restored)] {
+    if (restored) owner_links_->Resume(restored->control, restored->damaged > 0);
+    owner_links_->Start();
+  });
+}
 
 Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config config) {
+  Result<std::unique_ptr<Node>> node = Open(std::move(loops), std::move(config));
+  if (node.ok()) (*node)->owner_links_->Start();
+  return node;
+}
+
+Result<std::unique_ptr<Node>> Node::Open(std::vector<io::Loop*> loops, Config config) {
   const bool shares =
       !config.sockets_only && (config.share_memory || !access::KeysOf(config.credentials)->secrets);
   auto arena = Arena::Reserve(config.memory, shares ? config.credentials : nullptr);
   if (!arena.ok()) return arena.status();
   io::Loop& first_loop = *loops.front();
   std::unique_ptr<Node> node(new Node(first_loop, std::move(*arena), config));
+  node->store_.leases().Set(std::array{kLongAgo});
   auto listener = first_loop.Listen(config.listen, loops,
                                     [self = node.get()](size_t worker, std::unique_ptr<io::Stream> stream) {
                                       self->workers_[worker]->Serve(std::move(stream));

@@ -6,6 +6,7 @@
 
 #include "io/loop.h"
 #include "node/config.h"
+#include "node/restart/kept_memory.h"
 #include "node/serve/egress_tracker.h"
 #include "node/serve/sharing.h"
 #include "node/store.h"
@@ -22,14 +23,28 @@ class Node {
  public:
   // Every loop serves transfers. The first also accepts connections and talks to the meta servers.
   static Result<std::unique_ptr<Node>> Start(std::vector<io::Loop*> loops, Config config);
+  // The same in two steps, between which it has its port, refuses reads, and dials nobody. Join may be called
+  // on any thread but the loops', with what the process before this one left, if anything.
+  static Result<std::unique_ptr<Node>> Open(std::vector<io::Loop*> loops, Config config);
+  void Join(KeptMemory memory);
   ~Node();
+
+  // Memory that was kept can be read at once, but takes no new objects until it has been copied. This copies
+  // some, if there is any left. It takes long, so it is for the thread that called Join.
+  bool Thaw() { return arena_->ThawOne(); }
 
   // On the first loop, just before the process ends. It serves nothing more, and the pool does not wait for
   // it.
   void SayGoodbye();
+  // The same, but it tells the pool that it will be back. False if it is empty, and has said goodbye instead.
+  bool SayRestarting();
+  // After SayRestarting, once its loops have stopped for good.
+  Result<KeptMemory> Save();
 
   // These may be used from any thread.
   const std::string& address() const { return address_; }
+  std::string listen_address() const { return listener_->address(); }
+  const Arena& arena() const { return *arena_; }
   StoreStats stats() const { return store_.stats(); }
   const Traffic& traffic() const { return traffic_; }
   const Sharing& sharing() const { return sharing_; }
@@ -38,6 +53,9 @@ class Node {
  private:
   Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& config);
 
+  io::Loop& first_loop_;
+  const std::shared_ptr<Arena> arena_;
+  const ReplicaObserver observer_;
   std::string address_;
   Sharing sharing_;
   Store store_;

@@ -156,14 +156,9 @@ bool Store::Publish(const std::string& key, const Version& version, std::string_
   if (replica.published()) return true;
 
   const Time now = hooks_.now();
-  replica.stage = Stage::kPublished;
   replica.last_used = now - of_copy.value_or(Age()).unused_for;
   replica.NoteFollowers(of_copy.value_or(Age()).followers);
-  allowance_.Publish(replica, memory_.Settle(replica));
-  failures_.Forget(version);
-  policy_->Add(replica, now);
-  published_pages_ += replica.pages;
-  stats_.object_bytes += replica.size;
+  MakeReadable(replica, now);
   pages_since_report_ += std::max(replica.pages, 1U);
   if (pages_since_report_ > arena_->page_count() / kReportsPerTurnover) {
     pages_since_report_ = 0;
@@ -171,6 +166,15 @@ bool Store::Publish(const std::string& key, const Version& version, std::string_
   }
   Observe(ReplicaEvent::kPublished, replica, {version, replica.cause});
   return true;
+}
+
+void Store::MakeReadable(Replica& replica, Time now) {
+  replica.stage = Stage::kPublished;
+  allowance_.Publish(replica, memory_.Settle(replica));
+  failures_.Forget(replica.version);
+  policy_->Add(replica, now);
+  published_pages_ += replica.pages;
+  stats_.object_bytes += replica.size;
 }
 
 Pin Store::Use(const Version& version, bool first) {
@@ -241,7 +245,8 @@ void Store::Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arriv
 
 Pin Store::Unlist(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_for) {
   const bool made_room = why == ReplicaEvent::kShed || why == ReplicaEvent::kEvicted;
-  if (replica.stage != Stage::kFilling && !made_room) failures_.Add(replica, why == ReplicaEvent::kDamaged);
+  if (replica.stage != Stage::kFilling && !made_room)
+    failures_.Add(replica.ToHolding(), why == ReplicaEvent::kDamaged);
   if (replica.published()) {
     Observe(why, replica, room_for);
     spares_.Keep(replica);
@@ -310,6 +315,32 @@ void Store::Clear() {
     failures_ = {};
     return;
   }
+}
+
+void Store::Adopt(const Holding& holding, Pin object, uint32_t followers) {
+  SettleLoans();
+  Awaited nothing;
+  MakeAllowance({holding.version}, nothing);
+  Replica::Ptr record = Replica::Make(holding.key, holding.version);
+  record->size = holding.size;
+  record->set_digest(holding.digest);
+  record->replica_set = holding.replica_set;
+  record->set_origin(holding.origin);
+  record->last_used = holding.last_used;
+  record->NoteFollowers(followers);
+  std::lock_guard lock(mutex_);
+  Replica* replica = index_.Add(std::move(record));
+  if (replica == nullptr) return;
+  memory_.Admit(*replica, std::move(object));
+  allowance_.Begin(*replica);
+  MakeReadable(*replica, holding.last_used);
+}
+
+void Store::AdoptFailures(std::vector<Holding> failures) {
+  std::lock_guard lock(mutex_);
+  // The damaged come last.
+  for (size_t left = failures.size(); Holding & failure : failures)
+    failures_.Add(std::move(failure), /*damaged=*/left-- <= kFailuresRemembered);
 }
 
 void Store::SetDraining(bool draining) {

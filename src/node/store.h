@@ -169,6 +169,10 @@ class Store {
   void ReportDamage(const Version& version);
   void Clear();
 
+  // For what the process before this one held. Replicas come complete, the least recently used first.
+  void Adopt(const Holding& holding, Pin object, uint32_t followers);
+  void AdoptFailures(std::vector<Holding> failures);  // As RecentFailures gave them.
+
   // While it is draining, Begin gives null. So stats() that show it draining and empty are final.
   void SetDraining(bool draining);
   bool DrainIfEmpty();  // Says whether it was. No write can come in between.
@@ -209,6 +213,7 @@ class Store {
   Replica* FindPublished(const Version& version) const;
   Replica* FindComplete(const std::string& key, const Version& version, std::string_view digest) const;
   Replica* FindFilledBy(const Version& version, const StoredObject* object) const;
+  void MakeReadable(Replica& replica, Time now);
   void NoteReads(Replica& replica, uint32_t reads);
   void NoteLoss(Loss loss);
   void Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arrival& arrival) const;

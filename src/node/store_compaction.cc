@@ -18,7 +18,12 @@ bool Store::AllocateOrCompact(const Arrival& arrival, std::string_view name_spac
     const bool await_keepers = awaited.may_await_keepers && RoomIsComing();
     awaited.keepers = await_keepers && arena_->free_pages() < page_count;
     if (awaited.keepers) return false;
+    const bool thawing = arena_->frozen_slabs() > 0;
     if (arena_->Allocate(name_space, page_count, pages)) return true;
+    if (thawing && arena_->free_pages() >= page_count) {  // The room is there, and will soon be writable.
+      awaited.keepers = awaited.may_await_keepers;
+      return false;
+    }
     if (Compact(name_space)) continue;
     std::optional<InTheWay> reads = FindReadsInTheWay(name_space);
     if (!reads) {

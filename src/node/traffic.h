@@ -27,6 +27,10 @@ struct Traffic {
   std::atomic<uint32_t> unattached_shards = 1;  // Never 0 before the node has joined a pool.
   std::atomic<bool> unreachable = false;        // Some meta server cannot reach it at its advertised address.
   std::atomic<uint64_t> incarnation = 0;
+  // Of the replicas that the process before this one left: those that were taken over, and the rest.
+  std::atomic<uint64_t> kept_replicas = 0;
+  std::atomic<uint64_t> kept_bytes = 0;
+  std::atomic<uint64_t> abandoned_replicas = 0;
 };
 
 }  // namespace rangewell::node

@@ -1,5 +1,6 @@
 """Runs the commands of the recipes in deploy/ on loopback."""
 
+import re
 import subprocess
 from collections import defaultdict
 from pathlib import Path
@@ -25,6 +26,8 @@ class Host:
         output_of("certs", folder, "127.0.0.1")
 
     def localise(self, text: str) -> str:
+        custodian = f"test-{self.moved['custodian']}"  # Tests share this machine's names.
+        text = re.sub(r"(?<=custodian )rangewell-node|pool\.cache\.node", custodian, text)
         return text.replace("/etc/rangewell", str(self.folder)).replace(
             "/usr/local/bin/rangewell", str(PROGRAM)
         )

@@ -38,7 +38,7 @@ def rendered(*settings: str) -> dict[str, Manifest]:
 
 
 def pod_spec(role: str, *settings: str) -> Manifest:
-    kind = "DaemonSet" if role == "node" else "StatefulSet"
+    kind = "DaemonSet" if role in ("node", "custodian") else "StatefulSet"
     return rendered(*settings)[f"{kind}/pool-{role}"]["spec"]["template"]["spec"]
 
 
@@ -100,17 +100,22 @@ class Pod:
         self.variables = variables
         self.addresses = {
             port["name"]: self.expand(f"{self.name}:{port['containerPort']}")
-            for port in self.container["ports"]
+            for port in self.container.get("ports", [])
         }
         for source in self.container.get("envFrom", []):
             self.variables |= rendered()[f"ConfigMap/{source['configMapRef']['name']}"]["data"]
-        for variable in self.container["env"]:  # The pod's name stands for its IP address too.
+        for variable in self.container.get("env", []):  # The pod's name stands for its IP address too.
             self.variables[variable["name"]] = self.expand(variable.get("value", self.name))
         for name, value in settings.items():
             if f"RANGEWELL_{name.upper()}" in self.variables:
                 self.variables[f"RANGEWELL_{name.upper()}"] = value
         (host.folder / self.name).mkdir(exist_ok=True)
-        self.process = host.start(["rangewell", *map(self.expand, self.container["args"])], self.variables)
+        self.start()
+
+    def start(self) -> None:
+        self.process = self.host.start(
+            ["rangewell", *map(self.expand, self.container["args"])], self.variables
+        )
 
     def expand(self, text: str) -> str:
         text = re.sub(r"\$\((\w+)\)", lambda match: self.variables[match[1]], text)

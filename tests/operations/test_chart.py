@@ -32,7 +32,7 @@ def keys_in(api: ApiServer) -> dict[str, bytes]:
 
 def test_the_chart_passes_its_linter_and_matches_the_schemas() -> None:
     helm("lint", "--strict", CHART, "--set=existingSecret=own")
-    assert len(rendered()) == 9
+    assert len(rendered()) == 10
     for manifest in rendered().values():
         kubernetes_validate.validate(manifest, kubernetes_validate.latest_version(), strict=True)
     version = yaml.safe_load((CHART / "Chart.yaml").read_text())["appVersion"]
@@ -102,6 +102,21 @@ def test_the_containers_make_a_pool_whose_nodes_drain_themselves(api: ApiServer,
             trust.wrap_socket(
                 socket.create_connection(address.split(":")), server_hostname=name + suffix
             ).close()
+
+
+def test_a_pod_that_is_replaced_beside_a_custodian_keeps_its_objects(host: Host) -> None:
+    settings = {"ledger": host.ledger, "memory": "8MiB"}
+    meta = Pod(host, "meta", settings)
+    Pod(host, "custodian", {})
+    node = Pod(host, "node", settings | {"pool": meta.addresses["pool"]})  # It has nowhere to drain to.
+    node.await_probes()
+    with host.connect(meta.addresses["pool"]) as pool:
+        eventually(lambda: [pool.put("k", b"data", replicas=1)], despite=TRANSIENT)
+        node.delete()
+        node.start()
+        node.await_probes()
+        assert pool.read("k", timeout=PATIENCE) == b"data"
+    assert rendered()["DaemonSet/pool-custodian"]["spec"]["updateStrategy"] == {"type": "OnDelete"}
 
 
 @pytest.mark.parametrize(

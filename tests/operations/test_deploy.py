@@ -27,17 +27,19 @@ def test_the_systemd_units_start_a_pool(host, monkeypatch, sharing):
     output_of("init", "--ledger", host.ledger)
     # The environment outranks the settings files.
     for role, variables in {
+        "custodian": {},
         "meta": {"RANGEWELL_LISTEN": meta, "RANGEWELL_LEDGER": host.ledger},
         "node": {"RANGEWELL_LISTEN": free_address(), "RANGEWELL_POOL": meta, "RANGEWELL_MEMORY": "8MiB"}
         | sharing,
     }.items():
         unit = host.folder / f"rangewell-{role}.service"
-        for file in unit, host.folder / f"{role}.conf":
-            file.write_text(host.localise((DEPLOY / "systemd" / file.name).read_text()))
+        for file in (DEPLOY / "systemd").glob(f"*{role}.*"):
+            (host.folder / file.name).write_text(host.localise(file.read_text()))
         verdict = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
         assert verdict.returncode == 0 and unit.name not in verdict.stderr, verdict.stderr
         command = shlex.split(re.search("^ExecStart=(.*)", unit.read_text(), re.M)[1])
-        host.start(command, variables | {"RANGEWELL_HTTP": free_address()})
+        variables["RANGEWELL_HTTP"] = free_address()
+        process = host.start(command, variables)
     with host.connect(meta) as pool:
         eventually(lambda: pool.status()["nodes"])
         eventually(lambda: pool.put("k", b"data", replicas=1), despite=TRANSIENT)
@@ -45,9 +47,13 @@ def test_the_systemd_units_start_a_pool(host, monkeypatch, sharing):
         pool.put("large", bytes(1 << 20), PATIENCE, replicas=1)
         assert pool.read("large", timeout=PATIENCE) == bytes(1 << 20)
         assert (pool.counters()["shared_bytes_received"] > 0) == bool(sharing)
+        process.terminate()  # As `systemctl restart rangewell-node` does.
+        assert process.wait(PATIENCE) == 0
+        host.start(command, variables)
+        assert eventually(lambda: pool.read("k"), despite=TRANSIENT) == b"data"
 
 
-@pytest.mark.parametrize("role", ["meta", "node"])
+@pytest.mark.parametrize("role", ["meta", "node", "custodian"])
 def test_systemd_restarts_a_server_whatever_its_exit_code(role):
     unit = (DEPLOY / "systemd" / f"rangewell-{role}.service").read_text()
     assert "\nRestart=always\n" in unit and "RestartPreventExitStatus" not in unit

@@ -1,4 +1,4 @@
-{{/* These take (list $ ROLE), where ROLE is node, meta or etcd. */}}
+{{/* These take (list $ ROLE), where ROLE is node, meta or etcd, or for labels custodian. */}}
 
 {{- define "rangewell.labels" -}}
 {app.kubernetes.io/name: rangewell, app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}, app.kubernetes.io/component: {{ last . }}}
@@ -49,6 +49,11 @@ volumes:
 {{/* A class belongs to no namespace, so its name has ours in it. */}}
 {{- define "rangewell.priorityClass" -}}
 {{ .Values.priorityClass.existing | default (printf "%s.%s" .Release.Name .Release.Namespace) }}
+{{- end }}
+
+{{/* Two pools may have nodes on one host. */}}
+{{- define "rangewell.custodian" -}}
+{{ .Release.Name }}.{{ .Release.Namespace }}.node
 {{- end }}
 
 {{- define "rangewell.nodeBytes" -}}

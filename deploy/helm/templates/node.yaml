@@ -41,6 +41,7 @@ spec:
             - {name: RANGEWELL_HTTP, value: "$(HOST_IP):{{ .Values.node.httpPort }}"}
             - {name: RANGEWELL_POOL, value: "{{ include "rangewell.pool" . }}"}
             - {name: RANGEWELL_MEMORY, value: "{{ $bytes }}"}
+            - {name: RANGEWELL_CUSTODIAN, value: "{{ include "rangewell.custodian" . }}"}
             - {name: RANGEWELL_TLS_CA, value: /etc/rangewell/ca.pem}
             - {name: RANGEWELL_TLS_CERT, value: /etc/rangewell/cert.pem}
             - {name: RANGEWELL_TLS_KEY, value: /etc/rangewell/key.pem}
@@ -54,6 +55,9 @@ spec:
                   - bash
                   - -c
                   - |
+                    # With a custodian there is nothing to move. When the host's label goes, the custodian goes too.
+                    sleep 2
+                    grep -q " @rangewell/custodian/$RANGEWELL_CUSTODIAN$" /proc/net/unix && exit
                     drain() {
                       RANGEWELL_TOKEN=$(rangewell token --secret-file=/etc/rangewell/secret --allow=admin '*') \
                         rangewell drain --timeout=600 "$RANGEWELL_LISTEN"

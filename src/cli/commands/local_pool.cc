@@ -57,9 +57,12 @@ std::vector<pid_t> Running(const Cluster& cluster, bool etcd) {
 
 // The ledger goes too: what it names was in the nodes' memory.
 Status Dismantle(const fs::path& folder, const Cluster& cluster) {
+  // First, so that the nodes stop for good.
+  Status custodian = launch::StopProcesses(launch::FindProcesses({cluster.custodian.argv}), /*grace=*/0s);
   Status servers = launch::StopProcesses(Running(cluster, /*etcd=*/false));
   // Asked politely, each etcd member would spend seconds handing over to others that are leaving too.
   Status etcd = launch::StopProcesses(Running(cluster, /*etcd=*/true), /*grace=*/0s);
+  if (!custodian.ok()) return custodian;
   if (!servers.ok()) return servers;
   if (!etcd.ok()) return etcd;
   fs::remove_all(LedgerFolder(folder));
@@ -91,6 +94,7 @@ class LocalPool {
                            .timeout = Seconds(kStartLimit),
                            .tls = plan->ledger_tls};
     if (Status status = FoundPool(init, [this] { return CheckStartup(); }); !status.ok()) return status;
+    if (Status status = Launch(cluster_.custodian); !status.ok()) return status;
     if (Status status = Launch("meta:"); !status.ok()) return status;
     if (Status status = Launch("node:"); !status.ok()) return status;
     if (Status status = AwaitServing(); !status.ok()) return status;
@@ -139,7 +143,7 @@ class LocalPool {
                           "choose another --dir",
                           folder_.string())};
     }
-    if (Status status = Dismantle(folder_, {}); !status.ok()) return status;
+    if (Status status = Dismantle(folder_, old.ok() ? *old : Cluster()); !status.ok()) return status;
     fs::create_directory(LedgerFolder(folder_));
     return {};
   }
@@ -147,13 +151,18 @@ class LocalPool {
   Status Launch(std::string_view role) {
     for (Member& member : cluster_.processes) {
       if (!member.name.starts_with(role)) continue;
-      fs::remove(member.log);
-      auto process =
-          launch::Process::Start(member.argv, {.log = member.log, .die_with_parent = !options_.detach});
-      if (!process.ok()) return process.status();
-      member.pid = process->pid();
-      children_.push_back({&member, std::move(*process)});
+      if (Status status = Launch(member); !status.ok()) return status;
     }
+    return {};
+  }
+
+  Status Launch(Member& member) {
+    fs::remove(member.log);
+    auto process =
+        launch::Process::Start(member.argv, {.log = member.log, .die_with_parent = !options_.detach});
+    if (!process.ok()) return process.status();
+    member.pid = process->pid();
+    children_.push_back({&member, std::move(*process)});
     return {};
   }
 

@@ -32,6 +32,8 @@ namespace {
 constexpr Duration kHandoverLimit = 4500ms;
 // Freeing millions of entries takes seconds, and is not worth breaking the promise to exit within five.
 constexpr Duration kExitLimit = kHandoverLimit + 100ms;
+// The same for a node whose successor is waiting for its port.
+constexpr Duration kTidyingLimit = 50ms;
 
 void ExitAfter(Duration limit) {
   std::signal(SIGALRM, [](int) { _exit(0); });
@@ -80,6 +82,45 @@ Result<std::unique_ptr<monitor::HttpServer>> ServeHttp(const std::string& addres
   return monitor::HttpServer::Start(address, std::move(site));
 }
 
+bool HasCustodian(const std::string& custodian) {
+  const Status found = launch::FindCustodian(custodian);
+  if (!found.ok()) spdlog::warn("without its custodian, this node stops for good: {}", found.message());
+  return found.ok();
+}
+
+// Even a node without a custodian does this, so that no later one takes what has gone stale meanwhile.
+node::KeptMemory ClaimMemory(const node::Node& node, const std::string& custodian) {
+  Result<node::KeptMemory> memory = launch::ClaimDeposit(node.listen_address());
+  if (!memory.ok())
+    spdlog::warn("starting empty, since memory that was kept for it cannot be had: {}",
+                 memory.status().message());
+  if (memory.ok() && !memory->empty()) return std::move(*memory);
+  if (const Status told = custodian.empty() ? Status() : launch::TellCustodianOfEmptyStart(custodian);
+      !told.ok())
+    spdlog::warn("run `rangewell custodian {}`, or a restart will lose this node's objects: {}", custodian,
+                 told.message());
+  return {};
+}
+
+Status DepositMemory(node::Node& node, const std::string& custodian) {
+  const Result<node::KeptMemory> memory = node.Save();
+  if (!memory.ok()) return memory.status();
+  const Status status = launch::DepositWithCustodian(custodian, node.listen_address(), *memory);
+  if (status.ok()) spdlog::info("left {} replicas with the custodian {}", node.stats().replicas, custodian);
+  return status;
+}
+
+// Gives the signal that stops the node.
+int AwaitStop(node::Node& node, const StopSignals& stop) {
+  for (;;) {
+    const int signal = node.Thaw() ? stop.WaitFor(0s) : stop.Wait();
+    if (signal != 0 && signal != SIGUSR1) return signal;
+    // For whoever is about to stop an empty node, and can't have a meta server drain it.
+    if (signal == SIGUSR1 && node.store().DrainIfEmpty())
+      spdlog::info("empty, and nothing new is taken until a restart");
+  }
+}
+
 }  // namespace
 
 Status RunNode(const NodeOptions& options) {
@@ -98,26 +139,36 @@ Status RunNode(const NodeOptions& options) {
 
   const int thread_count = options.threads > 0 ? options.threads : DefaultNodeThreads(config.memory);
   io::LoopThreads threads(thread_count, "node");
-  auto node = node::Node::Start(threads.loops(), config);
+  auto node = node::Node::Open(threads.loops(), config);
   if (!node.ok()) return node.status();
   auto http = ServeHttp(options.server.http, monitor::NodeSite(**node, threads.loops()));
   if (!http.ok()) return http.status();
   spdlog::info("node on {} with {} and {} threads", (*node)->address(), FormatSize(config.memory),
                thread_count);
   threads.Start();
-  // For whoever is about to stop an empty node, and can't have a meta server drain it.
-  while (process->stop.Wait() == SIGUSR1) {
-    if ((*node)->store().DrainIfEmpty()) spdlog::info("empty, and nothing new is taken until a restart");
-  }
-  std::promise<void> said;
+  (*node)->Join(ClaimMemory(**node, options.custodian));
+
+  const bool may_restart = AwaitStop(**node, process->stop) == SIGTERM && !options.custodian.empty() &&
+                           HasCustodian(options.custodian);
+  std::promise<bool> said;
   threads.loops().front()->Post([&] {
-    (*node)->SayGoodbye();
-    said.set_value();
+    if (!may_restart) (*node)->SayGoodbye();
+    said.set_value(may_restart && (*node)->SayRestarting());
   });
-  said.get_future().wait();
+  const bool restarting = said.get_future().get();
   (*http).reset();
   threads.Stop();
+  if (!restarting) return {};
+  const Status status = DepositMemory(**node, options.custodian);
+  if (!status.ok()) return {status.code(), "its objects are not kept: " + status.message()};
+  ExitAfter(kTidyingLimit);
   return {};
+}
+
+Status RunCustodian(const launch::CustodianOptions& options) {
+  const StopSignals stop;
+  launch::RaiseOpenFileLimit();  // It also limits the descriptors that this user's sockets may hold.
+  return launch::RunCustodian(options, [&] { return stop.WaitFor(0s) != 0; });
 }
 
 Status RunMeta(const MetaOptions& options) {

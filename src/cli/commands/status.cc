@@ -51,6 +51,12 @@ std::string Totals(const PoolStatus& pool) {
                      FormatSize(all.write_rate));
 }
 
+// The replicas that the node kept through its last restart.
+std::string Kept(const NodeStatus& node) {
+  const uint64_t left = node.kept_replicas + node.abandoned_replicas;
+  return left == 0 ? "-" : fmt::format("{}/{}", node.kept_replicas, left);
+}
+
 std::string Format(PoolStatus pool) {
   using std::to_string;
   Table metas = {{"META SERVER", "STATE", "SHARDS", "OBJECTS", "TO REPAIR", "REPAIRS", "LOOKUPS"}};
@@ -63,13 +69,14 @@ std::string Format(PoolStatus pool) {
   std::ranges::stable_sort(pool.nodes, {},
                            [](const NodeStatus& node) { return std::pair(node.up, !node.draining); });
   Table nodes = {
-      {"NODE", "STATE", "DOMAIN", "USED", "MEMORY", "REPLICAS", "EVICTIONS", "READ/S", "WRITTEN/S"}};
+      {"NODE", "STATE", "DOMAIN", "USED", "MEMORY", "REPLICAS", "EVICTIONS", "READ/S", "WRITTEN/S", "KEPT"}};
   for (const NodeStatus& node : pool.nodes) {
     const char* const up = !node.draining ? "up" : node.replicas + node.incoming > 0 ? "draining" : "drained";
-    nodes.push_back({node.address, node.up ? up : "down", node.domain, FormatSize(node.used),
+    const char* const down = node.restarting ? "restarting" : "down";
+    nodes.push_back({node.address, node.up ? up : down, node.domain, FormatSize(node.used),
                      FormatSize(node.memory), to_string(node.replicas), to_string(node.evictions),
-                     node.up ? FormatSize(node.read_rate) : "-",
-                     node.up ? FormatSize(node.write_rate) : "-"});
+                     node.up ? FormatSize(node.read_rate) : "-", node.up ? FormatSize(node.write_rate) : "-",
+                     Kept(node)});
   }
   const bool serving = pool.serving && std::ranges::any_of(pool.nodes, &NodeStatus::up);
   return fmt::format("Pool {}: {}, {} shards, {} replicas by default\n", pool.pool_id,

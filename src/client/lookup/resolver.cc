@@ -204,6 +204,7 @@ void Resolver::Granted(Entry& entry, wire::Placement& answer) {
         // The server that answered will hear of that, and then say "miss" or name another holder.
         if (entry.second.manifest_search->all_lack_it())
           return RetryLater(entry, "the nodes that its meta server names no longer hold it");
+        if (answer.holder_restarting()) return RetryLater(entry, "its holder is restarting");
         if (loop_.Now() < gives_up) return Unavailable(entry, "none of its holders can give its checksums");
         // A holder that is silent may only be slow, as when many connections open at once.
         ++entry.second.silences;
@@ -218,6 +219,7 @@ PlacementPtr Resolver::Keep(const std::string& key, const wire::Placement& answe
                                                          .manifest = std::move(manifest),
                                                          .more_holders = answer.more_holders(),
                                                          .holders_down = answer.holders_down(),
+                                                         .holder_restarting = answer.holder_restarting(),
                                                          .relay_count = answer.relay_count(),
                                                          .demand = answer.demand(),
                                                          .asked = asked,

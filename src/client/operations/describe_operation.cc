@@ -27,13 +27,18 @@ NodeStatus StatusOf(const wire::Description::Node& node) {
           .read_rate = heartbeat.read_rate(),
           .write_rate = heartbeat.write_rate(),
           .incoming = heartbeat.incoming(),
+          .restarting = node.restarting(),
+          .kept_replicas = heartbeat.kept_replicas(),
+          .kept_bytes = heartbeat.kept_bytes(),
+          .abandoned_replicas = heartbeat.abandoned_replicas(),
           .incarnation = heartbeat.incarnation(),
           .clock_ns = heartbeat.clock_ns(),
           .drain_order = heartbeat.drain_order()};
 }
 
 bool Supersedes(const wire::Description::Node& node, const NodeStatus& known) {
-  if (!known.up || !node.up()) return !known.up;
+  if (!node.up()) return !known.up && !known.restarting;
+  if (!known.up) return true;
   if (node.heartbeat().incarnation() == known.incarnation)
     return node.heartbeat().clock_ns() > known.clock_ns;
   // One server's stale word must not make a node that is back in service look safe to stop.

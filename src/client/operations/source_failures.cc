@@ -60,7 +60,7 @@ Status SourceFailures::StartOver(const Placement& placement, bool fail_fast, Tim
                              return failure.second == FetchResult::kLacks ||
                                     (failure.second == FetchResult::kNoLease && lease_is_coming);
                            });
-  const bool waits = AwaitsRecheck() || (all_lack_it && !fail_fast);
+  const bool waits = AwaitsRecheck() || ((all_lack_it || placement.holder_restarting) && !fail_fast);
   if (refreshes_++ >= (fail_fast ? kMaxRefreshesToFailFast : kMaxRefreshes) && !waits) {
     if (AllDamaged(placement, now)) return Corrupt();
     return {Code::kUnavailable, "none of its holders can be read (" + last_error_ + ")"};

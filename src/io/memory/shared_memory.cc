@@ -40,10 +40,9 @@ std::optional<MappedRange> MappedRange::Reserve(size_t bytes) {
 }
 
 std::optional<MappedRange> MappedRange::Map(const Descriptor& memory, Access access) {
-  const int seals = fcntl(memory.number(), F_GET_SEALS);
-  struct stat file {};
-  if (seals < 0 || (seals & F_SEAL_SHRINK) == 0 || fstat(memory.number(), &file) != 0) return std::nullopt;
-  std::optional<MappedRange> range = Reserve(static_cast<size_t>(file.st_size));
+  const std::optional<size_t> size = SealedSize(memory);
+  if (!size) return std::nullopt;
+  std::optional<MappedRange> range = Reserve(*size);
   const int protection = access == Access::kWrite ? PROT_READ | PROT_WRITE : PROT_READ;
   if (range && !MapAt(range->bytes(), protection, MAP_SHARED, memory.number())) range.reset();
   if (range) ReserveInChildren(range->bytes());
@@ -54,6 +53,23 @@ MappedRange::~MappedRange() {
   if (bytes_.empty()) return;
   StopReservingInChildren(bytes_);
   munmap(bytes_.data(), bytes_.size());
+}
+
+void MappedRange::MoveTo(Buffer place) {
+  RW_CHECK(mremap(bytes_.data(), bytes_.size(), place.size(), MREMAP_MAYMOVE | MREMAP_FIXED, place.data()) ==
+           place.data());
+  bytes_ = {};
+}
+
+std::optional<size_t> SealedSize(const Descriptor& memory) {
+  const int seals = fcntl(memory.number(), F_GET_SEALS);
+  struct stat file {};
+  if (seals < 0 || (seals & F_SEAL_SHRINK) == 0 || fstat(memory.number(), &file) != 0) return std::nullopt;
+  return static_cast<size_t>(file.st_size);
+}
+
+void PlaceForReading(Buffer place, const Descriptor& memory) {
+  RW_CHECK(MapAt(place, PROT_READ, MAP_SHARED, memory.number()));
 }
 
 Descriptor PlaceSharedMemory(Buffer place, const char* name, MappedRange::Access for_others) {

@@ -32,11 +32,21 @@ class MappedRange {
 
   Buffer bytes() const { return bytes_; }
 
+  // Puts its memory at `place`, which is as long and part of another range. A thread that reads there
+  // meanwhile sees either the old memory or this.
+  void MoveTo(Buffer place);
+
  private:
   explicit MappedRange(Buffer bytes) : bytes_(bytes) {}
 
   Buffer bytes_;
 };
+
+// The size of shared memory, if nobody can shrink it.
+std::optional<size_t> SealedSize(const Descriptor& memory);
+
+// Maps another process's shared memory, whose SealedSize is that of `place`.
+void PlaceForReading(Buffer place, const Descriptor& memory);
 
 // These two put new, zeroed memory at `place`, which is part of a MappedRange. Whatever still refers to the
 // memory that was there, such as a socket or another process, keeps it unchanged.

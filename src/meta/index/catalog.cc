@@ -138,8 +138,9 @@ Time Catalog::SilentAt(const NodeInfo& node) const {
   if (tenure_.views().PlaceOf(node.id) == Views::kMember)
     return std::max(roster.SilentForALeaseAt(node), taken_over() + kLeaseWait);
   const Time hearing_since = std::min(roster.connected_since(), services_.loop.Now());
-  return node.stream > 0 ? roster.SilentForALeaseAt(node)
-                         : std::max(roster.UnheardForALeaseAt(node), hearing_since + Roster::kReconnectTime);
+  return node.stream > 0 || tenure_.views().HasResigned(node.id)
+             ? roster.SilentForALeaseAt(node)
+             : std::max(roster.UnheardForALeaseAt(node), hearing_since + Roster::kReconnectTime);
 }
 
 void Catalog::Count(NodeId node, Unheard& unheard) const {

@@ -24,16 +24,18 @@ void MergeOldest(LogState& log, NodeLists& lists) {
   std::ranges::copy(log.Nodes(second->nodes()), std::back_inserter(both));
   second->set_nodes(log.Keep(lists.Make(std::move(both))));
   wire::SetStamp(second->mutable_left(), std::max(LeftAt(*first), LeftAt(*second)));
+  second->set_resigned(first->resigned() || second->resigned());
   absences.erase(first);
 }
 
 }  // namespace
 
-void AddAbsence(LogState& log, NodeLists& lists, const NodeList::Members& nodes, Stamp left) {
+void AddAbsence(LogState& log, NodeLists& lists, const NodeList::Members& nodes, Stamp left, bool resigned) {
   if (nodes.empty()) EraseIf(log, [](const Absence& absence) { return absence.nodes() == 0; });
   Absence& absence = *log.head.add_absences();
   if (!nodes.empty()) absence.set_nodes(log.Keep(lists.Make(nodes)));
   wire::SetStamp(absence.mutable_left(), left);
+  absence.set_resigned(resigned);
   if (log.head.absences_size() > kMaxAbsences) MergeOldest(log, lists);
 }
 

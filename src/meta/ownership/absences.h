@@ -9,7 +9,8 @@
 namespace rangewell::meta {
 
 // With no nodes, it is of those that nobody can name.
-void AddAbsence(LogState& log, NodeLists& lists, const NodeList::Members& nodes, Stamp left);
+void AddAbsence(LogState& log, NodeLists& lists, const NodeList::Members& nodes, Stamp left,
+                bool resigned = false);
 void EndAbsences(LogState& log, NodeLists& lists, const std::function<bool(NodeId)>& chosen);
 // Their nodes will drop the shard if they return.
 void DropAbsencesUpToBase(LogState& log);

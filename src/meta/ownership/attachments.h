@@ -28,6 +28,9 @@ struct Attachment {
   bool has_prepared = false;
   Stamp synced;
   bool leased = false;  // It has said that it has a lease from this attachment.
+  // It gave up its leases while it was attached. Having accepted this epoch, and forgotten its view, it can
+  // get another only by being attached again.
+  bool resigned = false;
 
   uint32_t serial = 0;  // No other attachment at this server has the same.
   Time asked;
@@ -61,6 +64,7 @@ class Attachments {
   void FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeartbeat& heartbeat);
   // Has a heartbeat sent to each node in that state.
   void Prompt(Attachment::State state) const;
+  void NoteResignation(NodeId node) { (*this)[node].resigned = StateOf(node) >= Attachment::kReported; }
 
   // Asks up to `more` nodes that have not been asked to take the mark of the entry that has landed. Says
   // whether `needed` of them have it, or all if they are fewer.

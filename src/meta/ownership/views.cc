@@ -14,6 +14,16 @@ constexpr int kViewsWithoutPause = 4;
 constexpr Duration kLogProgressEvery = 1min;
 constexpr size_t kAbsentNodesKept = 1024;  // Or as many as there are members.
 
+void RemoveFromViews(LogState& log, NodeLists& lists, const std::function<bool(NodeId)>& chosen) {
+  for (wire::View& view : *log.head.mutable_views()) {
+    NodeList::Members rest = log.Nodes(view.members());
+    const size_t count = std::erase_if(rest, [&](const auto& member) { return chosen(member.node); });
+    if (count == 0) continue;
+    view.set_gone(static_cast<uint32_t>(view.gone() + count));
+    view.set_members(log.Keep(lists.Make(std::move(rest))));
+  }
+}
+
 }  // namespace
 
 Views::Views(Services& services, ShardLog& log, Attachments& attachments, Tombstones& tombstones,
@@ -56,6 +66,10 @@ void Views::Changed() {
 }
 
 bool Views::IsOnRoster(const NodeInfo& node) const {
+  // Another run in its seat has proved it gone, so changes since then have left no tombstones for it.
+  if (node.heartbeat.kept_replicas() > 0 && PlaceOf(node.id) != kStranger &&
+      places_[node.id].incarnation != node.incarnation())
+    return false;
   return unnamed_ != kStranger || PlaceOf(node.id) != kStranger ||
          std::ranges::count(places_, node.incarnation(), &Listed::incarnation) > 0;
 }
@@ -68,6 +82,7 @@ bool Views::Advance() {
   const bool settled = Propose();
   if (const wire::View* current = log_.CurrentView(log_.counted())) {
     Announce(*current);
+    Release(*current);
     Retire(*current);
   }
   Trim();
@@ -215,6 +230,39 @@ bool Views::HasRunOut(int place, bool leaves_any, Time last_lease) {
   return false;
 }
 
+// A member that has resigned has no lease to wait for, so it is absent as soon as no view would give it one.
+void Views::Release(const wire::View& current) {
+  const auto may_get_lease = [&](NodeId node) {
+    return std::ranges::any_of(log_.draft().head.views(), [&](const wire::View& view) {
+      return !IsBefore(view, current.id().index()) &&
+             std::ranges::binary_search(log_.draft().Nodes(view.members()), node, {},
+                                        &NodeList::Member::node);
+    });
+  };
+  NodeList::Members leaving;
+  Time last_lease = began_;
+  for (NodeId node = 0; node < attachments_.all().size(); ++node) {
+    if (!attachments_[node].resigned || PlaceOf(node) != kMember || may_get_lease(node)) continue;
+    leaving.push_back({node, places_[node].incarnation});
+    last_lease = std::max(last_lease, attachments_[node].granted);
+  }
+  if (leaving.empty()) return;
+
+  LogState& log = log_.Amend();
+  RemoveFromViews(log, services_.lists, [&](NodeId node) {
+    return std::ranges::binary_search(leaving, node, {}, &NodeList::Member::node);
+  });
+  AddAbsence(log, services_.lists, leaving, StampAt(log_.epoch(), last_lease + 1ns), /*resigned=*/true);
+  Changed();
+}
+
+bool Views::HasResigned(NodeId node) const {
+  return std::ranges::any_of(log_.draft().head.absences(), [&](const wire::LogHead::Absence& absence) {
+    return absence.resigned() &&
+           std::ranges::binary_search(log_.draft().Nodes(absence.nodes()), node, {}, &NodeList::Member::node);
+  });
+}
+
 void Views::Retire(const wire::View& current) {
   awaited_servers_.clear();
   if (log_.draft().head.views_size() == 1) return;
@@ -252,13 +300,7 @@ void Views::StrikeOff(const std::function<bool(NodeId)>& gone) {
   if (!any) return;
 
   LogState& log = log_.Amend();
-  for (wire::View& view : *log.head.mutable_views()) {
-    NodeList::Members rest = log.Nodes(view.members());
-    const size_t count = std::erase_if(rest, [&](const auto& member) { return struck(member.node); });
-    if (count == 0) continue;
-    view.set_gone(static_cast<uint32_t>(view.gone() + count));
-    view.set_members(log.Keep(services_.lists.Make(std::move(rest))));
-  }
+  RemoveFromViews(log, services_.lists, struck);
   EndAbsences(log, services_.lists, struck);
   Changed();
 }

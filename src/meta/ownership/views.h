@@ -32,6 +32,7 @@ class Views {
   // Of the nodes that a log which could not be trusted may have left out.
   Place place_of_unnamed() const { return unnamed_; }
   bool IsOnRoster(const NodeInfo& node) const;
+  bool HasResigned(NodeId node) const;  // It is absent, but may have been silent for less than a lease.
   uint64_t changes() const { return changes_; }  // Of places.
 
   void NoteMark(NodeId node, const wire::Mark& mark);
@@ -61,6 +62,7 @@ class Views {
   bool IsClosed(const wire::View& view, Time superseded);
   bool HasRunOut(int place, bool leaves_any, Time last_lease);
   void Retire(const wire::View& current);
+  void Release(const wire::View& current);
   void StrikeOff(const std::function<bool(NodeId)>& gone);
   void Trim();
 

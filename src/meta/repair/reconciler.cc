@@ -170,8 +170,8 @@ Time Reconciler::FailuresCertainAt(const Entry& entry) const {
     const NodeInfo* node = services_.roster.FindIncarnation(member);
     if (node != nullptr ? catalog_.attached(node->id) : all_known) continue;
     if (node != nullptr && node->up()) return kNever;  // The end of its inventory leads to a review.
-    certain =
-        std::max({certain, SilenceCountsFrom(), node != nullptr ? node->down_since + kGrace : kLongAgo});
+    certain = std::max(certain, SilenceCountsFrom());
+    if (node != nullptr) certain = std::max({certain, node->down_since + kGrace, node->back_by});
   }
   return certain;
 }

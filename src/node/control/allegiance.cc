@@ -17,6 +17,33 @@ constexpr size_t kMaxRemembered = 256;
 
 }  // namespace
 
+Allegiance::Allegiance(const kept::Allegiance& saved)
+    : pool_id_(saved.pool_id()),
+      generation_(saved.generation()),
+      alive_at_(Duration(saved.alive_at_ns())),
+      left_(saved.left().begin(), saved.left().end()) {
+  for (const auto& ledger : saved.ledgers())
+    ledger_[ledger.server()] = {ledger.addresses().begin(), ledger.addresses().end()};
+  for (uint64_t pool : saved.strangers()) others_[pool] = {alive_at_, /*stranger=*/true};
+}
+
+kept::Allegiance Allegiance::Save() const {
+  kept::Allegiance saved;
+  saved.set_pool_id(pool_id_);
+  saved.set_generation(generation_);
+  saved.set_alive_at_ns(alive_at_.time_since_epoch().count());
+  saved.mutable_left()->Assign(left_.begin(), left_.end());
+  for (const auto& [server, addresses] : ledger_) {
+    kept::Allegiance::Ledger& ledger = *saved.add_ledgers();
+    ledger.set_server(server);
+    ledger.mutable_addresses()->Assign(addresses.begin(), addresses.end());
+  }
+  for (const auto& [pool, other] : others_) {
+    if (other.stranger) saved.add_strangers(pool);
+  }
+  return saved;
+}
+
 bool Allegiance::orphaned(Time now) const { return pool_id_ != 0 && now > alive_at_ + kSilenceLimit; }
 
 void Allegiance::Heard(const wire::MetaHeartbeat& heartbeat, Time now) {

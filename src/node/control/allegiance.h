@@ -11,6 +11,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "node/restart/kept.pb.h"
 #include "wire/messages.pb.h"
 
 namespace rangewell::node {
@@ -18,6 +19,10 @@ namespace rangewell::node {
 class Allegiance {
  public:
   using Stance = wire::NodeHeartbeat::Stance;
+
+  Allegiance() = default;
+  explicit Allegiance(const kept::Allegiance& saved);
+  kept::Allegiance Save() const;
 
   uint64_t pool_id() const { return pool_id_; }  // 0 until it has joined one.
   uint64_t generation() const { return generation_; }

@@ -47,8 +47,32 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
       repairer_(connections_, dispatcher_, store),
       relay_puller_(connections_, dispatcher_, store.relays()),
       shedder_(loop, config_.credentials, config_.max_connections, store,
-               [this] { repairer_.OffersEnded(); }) {
+               [this] { repairer_.OffersEnded(); }) {}
+
+void OwnerLinks::Resume(kept::Control saved, bool damaged) {
+  // In another time namespace, a claim could seem to last for years.
+  const int64_t latest_claim = (loop_.Now() + kConfirmedFor).time_since_epoch().count();
+  for (kept::Shard& shard : *saved.mutable_shards())
+    shard.set_claimed_until_ns(std::min(shard.claimed_until_ns(), latest_claim));
+  incarnation_ = saved.incarnation();
+  started_ = Time(Duration(saved.started_ns()));
+  resumed_ = loop_.Now();
+  allegiance_ = Allegiance(saved.allegiance());
+  shards_ = ShardTable(saved, damaged);
+}
+
+kept::Control OwnerLinks::Save() const {
+  kept::Control saved;
+  saved.set_incarnation(incarnation_);
+  saved.set_started_ns(started_.time_since_epoch().count());
+  *saved.mutable_allegiance() = allegiance_.Save();
+  shards_.Save(saved);
+  return saved;
+}
+
+void OwnerLinks::Start() {
   traffic_.incarnation = incarnation_;
+  store_.leases().Set(shards_.LeaseEnds());
   for (const std::string& address : config_.metas) AddLink(address);
   heartbeat_timer_->Set(loop_.Now() + kHeartbeatInterval, [this] { Heartbeat(); });
 }
@@ -109,6 +133,7 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
 
 void OwnerLinks::Heartbeat() {
   activity_.Tick(loop_.Now());
+  if (resumed_ != kNever) MoveIfOnlyStrangersAnswer();
   if (choosing_) Choose();
   ReportUses();
   for (auto& [address, link] : links_) {
@@ -153,6 +178,9 @@ void OwnerLinks::SendHeartbeat(Link& link) {
   heartbeat.set_relay_bytes(stats.relay_bytes);
   heartbeat.set_evictions(stats.evictions);
   heartbeat.set_sheds(stats.sheds);
+  heartbeat.set_kept_replicas(traffic_.kept_replicas);
+  heartbeat.set_kept_bytes(traffic_.kept_bytes);
+  heartbeat.set_abandoned_replicas(traffic_.abandoned_replicas);
   heartbeat.set_bytes_read(traffic_.bytes_read);
   heartbeat.set_bytes_written(traffic_.bytes_written);
   heartbeat.set_clock_ns(loop_.Now().time_since_epoch().count());
@@ -193,6 +221,7 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
 
 void OwnerLinks::HandleHeartbeat(Link& link, const wire::MetaHeartbeat& heartbeat) {
   link.heartbeat = heartbeat;
+  if (heartbeat.pool_id() == allegiance_.pool_id()) resumed_ = kNever;
   allegiance_.Heard(heartbeat, loop_.Now());
   if (!choosing_) TakeStance(link);
   if (link.told.second < wire::NodeHeartbeat::REFUSES) {
@@ -332,10 +361,7 @@ void OwnerLinks::SendReports(std::map<uint64_t, std::vector<wire::ShardReport>> 
 void OwnerLinks::JoinPool(const wire::MetaHeartbeat& heartbeat) {
   if (allegiance_.pool_id() != 0) {
     spdlog::warn("an operator has founded a new pool in place of this node's: dropping every object");
-    repairer_.Cancel([](const Repairer::Job&) { return true; });
-    for (const auto& relay : store_.relays().List()) relay_puller_.Drop(relay->options().version);
-    store_.Clear();
-    prepared_.clear();
+    DropEverything();
   }
   allegiance_.Join(heartbeat, loop_.Now());
   shards_ = ShardTable(heartbeat.shard_count());
@@ -343,12 +369,40 @@ void OwnerLinks::JoinPool(const wire::MetaHeartbeat& heartbeat) {
   Choose();
 }
 
-void OwnerLinks::SayGoodbye() {
+void OwnerLinks::DropEverything() {
+  repairer_.Cancel([](const Repairer::Job&) { return true; });
+  for (const auto& relay : store_.relays().List()) relay_puller_.Drop(relay->options().version);
+  store_.Clear();
+  prepared_.clear();
+  traffic_.abandoned_replicas += traffic_.kept_replicas.exchange(0);
+  traffic_.kept_bytes = 0;
+  resumed_ = kNever;
+}
+
+// A restart with another --pool is how an operator moves a node. But a server that does not answer may be of
+// its own pool, and the one that does may have the wrong ledger.
+void OwnerLinks::MoveIfOnlyStrangersAnswer() {
+  const auto is_stranger = [&](const std::string& address) {
+    const Link& link = links_.at(address);
+    return link.channel && link.told.second == wire::NodeHeartbeat::REFUSES;
+  };
+  const size_t strangers = std::ranges::count_if(config_.metas, is_stranger);
+  const Duration patience = strangers == config_.metas.size() ? kLease : kForgetMetaAfter;
+  if (strangers == 0 || loop_.Now() < resumed_ + patience) return;
+  spdlog::warn("the objects that this node kept are of another pool than its --pool: dropping them all");
+  DropEverything();
+  allegiance_ = {};
+  shards_ = ShardTable();
+  Choose();
+}
+
+void OwnerLinks::Stop(Farewell farewell) {
   shards_.EndLeases();
   store_.leases().Set(shards_.LeaseEnds());
   heartbeat_timer_->Cancel();
   wire::Message goodbye;
-  goodbye.mutable_node_heartbeat()->set_goodbye(true);
+  goodbye.mutable_node_heartbeat()->set_goodbye(farewell == Farewell::kForGood);
+  goodbye.mutable_node_heartbeat()->set_restarting(farewell == Farewell::kRestarting);
   for (auto& [address, link] : links_) {
     link.redial->Cancel();
     if (!link.channel) continue;

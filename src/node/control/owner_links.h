@@ -28,7 +28,14 @@ class OwnerLinks {
   // `config` has its address and domain filled in.
   OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& traffic);
 
-  void SayGoodbye();
+  // It dials nobody until Start, before which it may take the place of the process before this one.
+  void Resume(kept::Control saved, bool damaged);
+  void Start();
+  // Gives up its leases, and closes its streams.
+  enum class Farewell { kForGood, kRestarting };
+  void Stop(Farewell farewell);
+  kept::Control Save() const;
+
   void ReportLosses();
   // Each server answers with the uses of this node's objects that it has heard of from elsewhere.
   void ReportUses();
@@ -72,6 +79,8 @@ class OwnerLinks {
   void HandleShards(Link& link);
   void SendReports(std::map<uint64_t, std::vector<wire::ShardReport>> reports);
   void JoinPool(const wire::MetaHeartbeat& heartbeat);
+  void DropEverything();
+  void MoveIfOnlyStrangersAnswer();
   void HandleOrder(Link& link, uint64_t id, const wire::Order& order);
   void Answer(Link& link, uint64_t id, wire::Message response);
   uint32_t ShardOfKey(const std::string& key) const { return ShardOf(StableHash(key), shards_.size()); }
@@ -88,8 +97,9 @@ class OwnerLinks {
   Time metas_last_listed_ = kLongAgo;
   std::unique_ptr<io::Timer> heartbeat_timer_;
 
-  const Incarnation incarnation_;
-  const Time started_;
+  Incarnation incarnation_;
+  Time started_;
+  Time resumed_ = kNever;  // Until it has heard a server of the pool that its predecessor was in.
   uint64_t drain_order_ = incarnation_;  // The last that it obeyed. See wire::Drain.
   bool choosing_ = true;                 // Its first pool.
   Allegiance allegiance_;

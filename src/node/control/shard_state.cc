@@ -13,6 +13,27 @@ constexpr Duration kOverdueAfter = 2 * kHeartbeatInterval;
 
 }  // namespace
 
+ShardState::ShardState(const kept::Shard& saved, bool damaged)
+    : epoch_(saved.epoch()),
+      term_(saved.term()),
+      claimed_until_(Duration(saved.claimed_until_ns())),
+      listed_(saved.listed()),
+      emptied_in_(damaged ? epoch_ : saved.emptied_in()),
+      synced_(wire::StampOf(saved.synced())),
+      mark_(saved.mark()) {}
+
+kept::Shard ShardState::Save() const {
+  kept::Shard saved;
+  saved.set_epoch(epoch_);
+  saved.set_term(term_);
+  saved.set_claimed_until_ns(claimed_until_.time_since_epoch().count());
+  saved.set_listed(listed_);
+  saved.set_emptied_in(emptied_in_);
+  wire::SetStamp(saved.mutable_synced(), synced_);
+  *saved.mutable_mark() = mark_;
+  return saved;
+}
+
 Time ShardState::lease_ends() const { return std::max(granted_ + kLease, renewed_until_); }
 
 bool ShardState::LeaseIsOverdue(Time now) const {

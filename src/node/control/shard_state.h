@@ -4,12 +4,18 @@
 #include <optional>
 
 #include "base/stamp.h"
+#include "node/restart/kept.pb.h"
 #include "wire/messages.pb.h"
 
 namespace rangewell::node {
 
 class ShardState {
  public:
+  ShardState() = default;
+  // With `damaged`, replicas may be missing that were not evicted.
+  ShardState(const kept::Shard& saved, bool damaged);
+  kept::Shard Save() const;
+
   uint64_t epoch() const { return epoch_; }
   uint64_t term() const { return term_; }
   uint64_t view() const { return view_; }  // Its tag.

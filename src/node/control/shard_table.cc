@@ -6,6 +6,14 @@
 
 namespace rangewell::node {
 
+ShardTable::ShardTable(const kept::Control& saved, bool damaged) {
+  for (const kept::Shard& shard : saved.shards()) shards_.push_back({ShardState(shard, damaged)});
+}
+
+void ShardTable::Save(kept::Control& saved) const {
+  for (const Shard& shard : shards_) *saved.add_shards() = shard.state.Save();
+}
+
 size_t ShardTable::CountUnattached() const { return std::ranges::count(shards_, 0, &Shard::server); }
 
 ShardState* ShardTable::AttachedTo(uint64_t server, uint32_t shard) {

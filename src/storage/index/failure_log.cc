@@ -4,15 +4,15 @@
 
 namespace rangewell::storage {
 
-void FailureLog::Add(const Replica& replica, bool damaged) {
+void FailureLog::Add(Holding failure, bool damaged) {
   std::deque<Holding>& failures = damaged ? damaged_ : dropped_;
   if (failures.size() == kRemembered) {
     const auto oldest = counts_.find(failures.front().version);
     if (--oldest->second == 0) counts_.erase(oldest);
     failures.pop_front();
   }
-  failures.push_back(replica.ToHolding());
-  ++counts_[replica.version];
+  ++counts_[failure.version];
+  failures.push_back(std::move(failure));
 }
 
 void FailureLog::Forget(const Version& version) {

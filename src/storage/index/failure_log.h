@@ -16,7 +16,7 @@ class FailureLog {
  public:
   static constexpr size_t kRemembered = 1024;  // Of those that were damaged, and of the rest.
 
-  void Add(const Replica& replica, bool damaged);
+  void Add(Holding failure, bool damaged);
   void Forget(const Version& version);  // It is here again.
   bool WasDroppedWhilePrepared(const Version& version) const;
   std::vector<Holding> List() const;

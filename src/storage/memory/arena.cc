@@ -164,11 +164,8 @@ io::Descriptor Arena::Renew(size_t index, const Audience& audience) {
   Slab& slab = slabs_[index];
   const Buffer bytes = BytesOf(index);
   io::Descriptor old = std::move(slab.descriptor);
-  if (audience.nobody()) {
-    io::PlacePrivateMemory(bytes);
-  } else {
-    slab.descriptor = io::PlaceSharedMemory(bytes, "rangewell-slab", io::MappedRange::Access::kRead);
-  }
+  // Even if it is for nobody, since only shared memory can outlive the process.
+  slab.descriptor = io::PlaceSharedMemory(bytes, kSlabName, io::MappedRange::Access::kRead);
   slab.serial = ++last_serial_;
   slab.audience = audience;
   const size_t first_huge_page = (bytes.data() - memory_.bytes().data()) / io::kHugePageBytes;
@@ -197,7 +194,7 @@ void Arena::NoteFilled(const std::byte* address) {
 }
 
 bool Arena::Slab::ReadableWith(const access::Grant& grant) const {
-  return descriptor && grant.AllowsReadingIn(audience.name_space);
+  return !frozen && !audience.nobody() && descriptor && grant.AllowsReadingIn(audience.name_space);
 }
 
 std::optional<Arena::SharedSlab> Arena::SharedSlabAt(const std::byte* address,
@@ -206,7 +203,7 @@ std::optional<Arena::SharedSlab> Arena::SharedSlabAt(const std::byte* address,
   if (offset >= memory_.bytes().size()) return std::nullopt;
   const size_t index = SlabOf(static_cast<PageNumber>(offset >> page_shift_));
   const Slab& slab = slabs_[index];
-  if (!slab.ReadableWith(grant)) return std::nullopt;
+  if (IsFrozen(index) || !slab.ReadableWith(grant)) return std::nullopt;
   return SharedSlab{index, slab.serial, BytesOf(index), &slab.descriptor};
 }
 
@@ -227,6 +224,7 @@ bool Arena::Slab::MayTakePagesOf(const Slab& other) const {
 }
 
 std::vector<Arena::Occupancy> Arena::SlabsToVacate(std::string_view name_space) const {
+  if (frozen_slabs_ > 0) return {};
   std::lock_guard lock(mutex_);
   const Audience audience = AudienceFor(name_space);
   std::map<std::string_view, std::vector<const Slab*>> with_room;  // By namespace.

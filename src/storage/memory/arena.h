@@ -40,7 +40,9 @@ class Arena {
   void NoteFilled(const std::byte* address);
 
   // Whether a reader of the object in this allocated page may be left able to see the page.
-  bool MayExpose(PageNumber page) const { return !slabs_[SlabOf(page)].audience.nobody(); }
+  bool MayExpose(PageNumber page) const {
+    return !IsFrozen(SlabOf(page)) && !slabs_[SlabOf(page)].audience.nobody();
+  }
 
   // A slab as a client on this host may map it.
   struct SharedSlab {
@@ -71,6 +73,21 @@ class Arena {
   size_t lent_bytes() const { return lent_slabs_ * slab_bytes(); }
   size_t PrivateBytes() const;  // Those in use that are not in shared memory.
 
+  // For restarts: see arena_restarts.cc.
+  struct SlabMemory {
+    size_t index = 0;
+    size_t bytes = 0;
+    std::string audience;  // Its namespace.
+    io::Descriptor descriptor;
+  };
+  std::vector<SlabMemory> SlabsInUse() const;
+  // Freezes a slab that has never been used around that memory, and allocates its `used` pages, which are in
+  // order. A frozen slab's free pages count as free, but cannot be allocated, and it is shown to no client.
+  void Adopt(SlabMemory memory, std::span<const PageRun> used);
+  // Copies a frozen slab, if there is one. That takes long, and only one thread may call it.
+  bool ThawOne();
+  size_t frozen_slabs() const { return frozen_slabs_; }
+
   std::byte* Address(PageNumber page) const { return memory_.bytes().data() + (size_t{page} << page_shift_); }
   size_t PagesFor(uint64_t bytes) const;
   size_t InWholeBlocks(size_t pages) const { return pages & -pages_per_block_; }  // Rounded down.
@@ -95,19 +112,22 @@ class Arena {
     bool operator==(const Audience&) const = default;
   };
 
-  // While a slab has a page allocated, only `free` and `used` change.
+  static constexpr char kSlabName[] = "rangewell-slab";
+
+  // While a slab has a page allocated, only `free` and `used` change, unless it is frozen.
   struct Slab {
     explicit Slab(PageRun pages) : size(pages.count), free(pages) {}
 
     size_t size;  // In pages. The last slab may be short.
     size_t used = 0;
-    uint64_t serial = 0;  // 0 until it has memory.
+    uint64_t serial = 0;  // 0 until it has memory of its own.
     Audience audience;
     io::Descriptor descriptor;  // None if its memory is private.
     bool lent = false;
+    bool frozen = false;
     FreeRuns free;
 
-    bool vacant() const { return used == 0 && !lent; }
+    bool vacant() const { return used == 0 && !lent && !frozen; }
     bool Serves(const Audience& wanted) const { return serial != 0 && audience == wanted; }
     bool ReadableWith(const access::Grant& grant) const;
     bool MayTakePagesOf(const Slab& other) const;
@@ -117,6 +137,7 @@ class Arena {
 
   Audience AudienceFor(std::string_view name_space) const;
   Buffer BytesOf(size_t slab) const;
+  bool IsFrozen(size_t slab) const;
   io::Descriptor Renew(size_t slab, const Audience& audience);
   Slab* BestFit(const Audience& audience, size_t count);
   PageRun Take(Slab& slab, size_t most);
@@ -134,6 +155,7 @@ class Arena {
   uint64_t last_serial_ = 0;
   std::atomic<size_t> free_pages_;
   std::atomic<size_t> lent_slabs_ = 0;
+  std::atomic<size_t> frozen_slabs_ = 0;  // Changed under `mutex_`.
 };
 
 }  // namespace rangewell::storage

@@ -13,6 +13,7 @@ class FreeRuns {
   explicit FreeRuns(PageRun all) { Insert(all); }
 
   uint32_t longest() const { return longest_; }
+  const absl::btree_map<PageNumber, uint32_t>& by_place() const { return by_place_; }
   // The length of the shortest run that has `count` pages. There must be one.
   uint32_t BestFit(size_t count) const;
 

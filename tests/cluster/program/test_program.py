@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import signal
 import socket
 import sqlite3
@@ -171,6 +172,29 @@ def test_pools_that_want_the_same_ports_start_at_once(tmp_path):
     finally:
         for home in homes:
             run_program("down", env={"TMPDIR": str(home)})
+
+
+def test_down_of_a_dead_pool_spares_the_one_that_has_taken_its_ports(tmp_path, ledger):
+    dead, live = ({"TMPDIR": str(tmp_path / name), "RANGEWELL_POOL": ""} for name in ("dead", "live"))
+
+    def start(env: dict[str, str]) -> list[int]:
+        os.mkdir(env["TMPDIR"])
+        assert (
+            run_program("up", "--detach", "--memory=16MiB", f"--ledger={ledger}", env=env).returncode == DONE
+        )
+        with open(f"{env['TMPDIR']}/rangewell-{os.getuid()}/cluster.json") as file:
+            return [process["pid"] for process in json.load(file)["processes"]]
+
+    try:
+        for pid in start(dead):
+            os.kill(pid, signal.SIGKILL)
+            eventually(lambda pid=pid: not thread_states(pid))
+        pids = start(live)
+        assert run_program("down", env=dead).returncode == DONE
+        assert all(map(thread_states, pids))
+    finally:
+        for env in dead, live:
+            run_program("down", env=env)
 
 
 def test_up_explains_a_server_that_cannot_start(tmp_path):

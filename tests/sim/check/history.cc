@@ -62,7 +62,7 @@ Tenure* History::Committed(const std::string& key, const Version& version) {
 
 void History::Damaged(const Program& node, const Version& version) {
   for (auto& [name, key] : keys_) {
-    if (Tenure* tenure = FindIn(key.tenures, version)) tenure->damaged_on.insert(node.process);
+    if (Tenure* tenure = FindIn(key.tenures, version)) tenure->damaged_on.insert(node.first_process);
   }
 }
 

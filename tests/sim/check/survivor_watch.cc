@@ -67,7 +67,7 @@ void SurvivorWatch::Observe(Program& node, const Event& event) {
   if (event.kind == Event::kPublished) {
     const auto sealed = sealed_.extract({node.process, event.version});
     const Instant complete = std::max(sealed ? sealed.mapped() : pool_.now(), pool_.now() - kQuickCommits);
-    return replicas.push_back({&node, node.process, complete, pool_.now()});
+    return replicas.push_back({&node, node.first_process, complete, pool_.now()});
   }
   Replica& gone = *std::ranges::find(replicas.rbegin(), replicas.rend(), &node, &Replica::node);
   gone.until = pool_.now();

@@ -65,6 +65,9 @@ void Faults::KillForGood() {
   node.dead_for_good = true;
   simulation_.Tell(node.name + " dies for good");
   simulation_.Kill(node, dice_.Percent(50));
+  // If its last word was that it would be back, the fault lasts until the pool stops waiting for that.
+  const Instant awaited_until = node.said_restarting_at + WithClockMargin(meta::NodeInfo::kRestartAllowance);
+  if (awaited_until > simulation_.now()) Later(awaited_until - simulation_.now(), [] {});
 }
 
 void Faults::CancelDrain() {
@@ -157,6 +160,8 @@ void Faults::StrikeAt(Program& program, Program& peer) {
     return Later(length, [this, &program] { simulation_.Resume(program); });
   }
   if (roll < 82 && program.role == Program::Role::kMeta) return RestartInTurn({&program});
+  if (roll >= 86 && program.role == Program::Role::kNode && dice_.Percent(50))
+    return RestartWithMemory(program, length);
   if (roll < 76 && program.role == Program::Role::kNode)
     return simulation_.Drain(0, program, length, [](const Status&) {});
   if (program.role != Program::Role::kClient || roll > 95) Crash(program, length);

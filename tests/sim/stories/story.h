@@ -61,7 +61,7 @@ class Story : public testing::TestWithParam<int> {
   // Puts the key on one node, and makes that absent.
   Program& PutOnAbsentNode(const std::string& key);
   void ExcuseDrop(const Program& node, const std::string& key) {
-    sim->truth().history().TenuresOf(key).back().behind_the_log = node.process;
+    sim->truth().history().TenuresOf(key).back().behind_the_log = node.first_process;
   }
   // Decides the fate of the next transaction that writes to the log of the key's shard.
   void NextLogWrite(const std::string& key, LedgerService::Mishap mishap, Duration delay = 0s);

@@ -51,7 +51,7 @@ std::unique_ptr<io::Stream> Network::Connect(Process& process, const std::string
 
 std::unique_ptr<io::Stream> Network::ConnectLocally(Process& process, const std::string& address) {
   const auto port = ports_.find(LocalName(address));
-  if (port == ports_.end() || !port->second.on_accept ||
+  if (port == ports_.end() || !port->second.on_accept || port->second.process->unstarted() ||
       port->second.process->place().host != process.place().host)
     return nullptr;
   return Connect(process, port->first);
@@ -61,7 +61,7 @@ std::unique_ptr<io::Stream> Network::ConnectLocally(Process& process, const std:
 void Network::Accept(const std::shared_ptr<Socket>& caller, Port& port) {
   Process& process = *port.process;
   if (process.lost_power()) return;
-  if (!port.on_accept) {
+  if (!port.on_accept || process.unstarted()) {
     Send(process.place(), caller->place(), 0, [caller] { caller->Break("connection refused"); });
     return;
   }

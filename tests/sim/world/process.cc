@@ -15,6 +15,13 @@ Process::Process(Scheduler& scheduler, Place place, int64_t drift_ppm)
       drift_ppm_(drift_ppm),
       clock_offset_(scheduler.dice().Magnitude(1ms, 1000h)) {}
 
+Process Process::SuccessorOf(const Process& process) {
+  Process successor(process.scheduler_, process.place_, process.drift_ppm_);
+  successor.clock_offset_ = process.clock_offset_;
+  successor.paused_ = successor.unstarted_ = true;
+  return successor;
+}
+
 Time Process::Now() const {
   const Instant now = scheduler_.now();
   return Time(clock_offset_ + now + now * drift_ppm_ / kMillion);
@@ -28,7 +35,7 @@ Duration Process::TrueLength(Duration on_its_clock) const {
 
 // A process that wakes finds expired timers and waiting messages, and may see either first.
 void Process::Resume() {
-  paused_ = false;
+  paused_ = unstarted_ = false;
   for (auto& event : std::exchange(held_, {})) After(scheduler_.dice().Between(0us, 100us), std::move(event));
 }
 

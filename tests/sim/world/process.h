@@ -20,11 +20,15 @@ class Process {
  public:
   // The clock starts at a random value, and gains `drift_ppm` millionths, which may be negative.
   Process(Scheduler& scheduler, Place place, int64_t drift_ppm);
+  // The next run in the same kernel, which has the same clock. It is paused, and until it resumes it refuses
+  // connections, as if it had not yet been started.
+  static Process SuccessorOf(const Process& process);
 
   Scheduler& scheduler() const { return scheduler_; }
   Place place() const { return place_; }
   bool alive() const { return alive_; }
   bool paused() const { return paused_; }
+  bool unstarted() const { return unstarted_; }
   bool lost_power() const { return lost_power_; }
 
   Time Now() const;
@@ -53,6 +57,7 @@ class Process {
   Duration clock_offset_;
   bool alive_ = true;
   bool paused_ = false;
+  bool unstarted_ = false;
   bool lost_power_ = false;
   std::vector<Scheduler::Event> held_;
 };

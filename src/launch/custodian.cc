@@ -1,0 +1,201 @@
+#include "launch/custodian.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <list>
+
+#include "base/time.h"
+#include "io/unix_socket.h"
+
+namespace rangewell::launch {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// A message is one of these letters, and for a deposit the node's address.
+constexpr char kDeposit = 'D';  // With the parcel and the listening socket.
+constexpr char kStartingEmpty = 'E';
+constexpr char kParcel = 'P';
+constexpr char kContents = 'C';
+
+constexpr size_t kMaxMessageBytes = 512;
+constexpr timeval kPatience{.tv_sec = 5};
+constexpr int kMillisecondsPerLook = 50;
+
+struct Message {
+  std::string text;  // Empty if none came.
+  std::vector<io::Descriptor> descriptors;
+};
+
+struct Deposit {
+  std::string node;
+  io::Descriptor parcel;
+  io::Descriptor listener;
+  Clock::time_point expires;
+};
+
+std::string CustodianAddress(const std::string& name) { return "custodian/" + name; }
+std::string DepositAddress(const std::string& listen) { return "kept/" + listen; }
+
+Status Failure(const std::string& what) {
+  return {Code::kUnavailable, "cannot " + what + ": " + std::generic_category().message(errno)};
+}
+
+io::Descriptor WithPatience(int number) {
+  for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO})
+    setsockopt(number, SOL_SOCKET, option, &kPatience, sizeof kPatience);
+  return io::Descriptor(number);
+}
+
+io::Descriptor NewSocket() { return WithPatience(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0)); }
+
+Result<io::Descriptor> Listen(const std::string& address) {
+  io::Descriptor listener = NewSocket();
+  const io::SocketName name(address);
+  if (bind(listener.number(), name.data(), name.size()) != 0 || listen(listener.number(), SOMAXCONN) != 0)
+    return Failure("listen on the Unix socket @rangewell/" + address);
+  return listener;
+}
+
+uid_t UserOfPeer(const io::Descriptor& socket) {
+  ucred peer{.uid = static_cast<uid_t>(-1)};
+  socklen_t size = sizeof peer;
+  getsockopt(socket.number(), SOL_SOCKET, SO_PEERCRED, &peer, &size);
+  return peer.uid;
+}
+
+// kMiss if nobody listens there.
+Result<io::Descriptor> Connect(const std::string& address) {
+  io::Descriptor socket = NewSocket();
+  const io::SocketName name(address);
+  if (connect(socket.number(), name.data(), name.size()) != 0) {
+    if (errno != ECONNREFUSED) return Failure("connect to the Unix socket @rangewell/" + address);
+    return Status(Code::kMiss, "nothing listens on the Unix socket @rangewell/" + address);
+  }
+  if (UserOfPeer(socket) != geteuid())
+    return Status(Code::kDenied, "the Unix socket @rangewell/" + address + " is another user's");
+  return socket;
+}
+
+io::Descriptor Accept(const io::Descriptor& listener) {
+  return WithPatience(accept4(listener.number(), nullptr, nullptr, SOCK_CLOEXEC));
+}
+
+bool Send(const io::Descriptor& socket, std::string text, std::span<const io::Descriptor> descriptors = {}) {
+  const iovec bytes{text.data(), text.size()};
+  return io::SendWithDescriptors(socket.number(), {&bytes, 1}, descriptors) > 0;
+}
+
+Message Receive(const io::Descriptor& socket) {
+  Message message{std::string(kMaxMessageBytes, '\0')};
+  iovec room{message.text.data(), message.text.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(io::kMaxDescriptorsPerMessage * sizeof(int))> control{};
+  msghdr received{
+      .msg_iov = &room, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  // With a timeout, a call also fails when its process has been stopped and continued.
+  const ssize_t bytes = TEMP_FAILURE_RETRY(recvmsg(socket.number(), &received, MSG_CMSG_CLOEXEC));
+  if (bytes <= 0) return {};
+  message.descriptors = io::DescriptorsIn(received);
+  message.text.resize((received.msg_flags & MSG_CTRUNC) != 0 ? 0 : bytes);
+  return message;
+}
+
+Status Tell(const std::string& name, std::string text, std::span<const io::Descriptor> descriptors = {}) {
+  const Result<io::Descriptor> custodian = Connect(CustodianAddress(name));
+  if (!custodian.ok()) return custodian.status();
+  return Send(*custodian, std::move(text), descriptors) ? Status() : Failure("write to the custodian");
+}
+
+// Says whether the deposit is over.
+bool HandOver(const Deposit& deposit) {
+  const io::Descriptor claimant = Accept(deposit.listener);
+  const uid_t user = UserOfPeer(claimant);
+  // Root gets nothing either, but may well be running a node there.
+  if (user != geteuid() && user != 0) return false;
+  if (user == geteuid() && Send(claimant, {kParcel}, {&deposit.parcel, 1})) {
+    spdlog::info("the node {} has taken its memory back", deposit.node);
+  } else {
+    spdlog::warn("freeing the memory of the node {}, which has started without it", deposit.node);
+  }
+  return true;
+}
+
+void Serve(const io::Descriptor& node, const CustodianOptions& options, std::list<Deposit>& deposits) {
+  if (UserOfPeer(node) != geteuid()) return;
+  Message message = Receive(node);
+  if (message.text.starts_with(kDeposit) && message.descriptors.size() == 2) {
+    deposits.push_back({message.text.substr(1), std::move(message.descriptors[0]),
+                        std::move(message.descriptors[1]), Clock::now() + FromSeconds(options.keep_for)});
+    spdlog::info("keeping the memory of the node {} for {} s", deposits.back().node, options.keep_for);
+  } else if (message.text.starts_with(kStartingEmpty) && !options.many_nodes) {
+    for (const Deposit& deposit : std::exchange(deposits, {})) {
+      spdlog::warn(
+          "freeing the memory of the node {}, since one has started at another address. A custodian of "
+          "several "
+          "nodes needs --many-nodes",
+          deposit.node);
+    }
+  }
+}
+
+}  // namespace
+
+Status RunCustodian(const CustodianOptions& options, const std::function<bool()>& stop) {
+  const Result<io::Descriptor> listener = Listen(CustodianAddress(options.name));
+  if (!listener.ok())
+    return {Code::kUnavailable, listener.status().message() + ". Is a custodian running already?"};
+  spdlog::info("custodian {} is ready", options.name);
+  for (std::list<Deposit> deposits; !stop();) {
+    std::vector<pollfd> sockets{{listener->number(), POLLIN}};
+    for (const Deposit& deposit : deposits) sockets.push_back({deposit.listener.number(), POLLIN});
+    poll(sockets.data(), sockets.size(), kMillisecondsPerLook);
+    deposits.remove_if([socket = sockets.begin()](const Deposit& deposit) mutable {
+      if ((++socket)->revents != 0 && HandOver(deposit)) return true;
+      if (Clock::now() < deposit.expires) return false;
+      spdlog::warn("freeing the memory of the node {}, which has not come back", deposit.node);
+      return true;
+    });
+    if (sockets.front().revents != 0) Serve(Accept(*listener), options, deposits);
+  }
+  return {};
+}
+
+Status FindCustodian(const std::string& name) { return Connect(CustodianAddress(name)).status(); }
+
+Status DepositWithCustodian(const std::string& name, const std::string& listen,
+                            std::span<const io::Descriptor> descriptors) {
+  std::array<int, 2> ends{-1, -1};
+  socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, ends.data());
+  const io::Descriptor inlet(ends[0]);
+  std::array<io::Descriptor, 2> deposit{io::Descriptor(ends[1]), io::Descriptor()};
+  while (!descriptors.empty()) {
+    const size_t count = std::min(descriptors.size(), io::kMaxDescriptorsPerMessage);
+    if (!Send(inlet, {kContents}, descriptors.first(count))) return Failure("queue the memory's descriptors");
+    descriptors = descriptors.subspan(count);
+  }
+  Result<io::Descriptor> listener = Listen(DepositAddress(listen));
+  if (!listener.ok()) return listener.status();
+  deposit[1] = std::move(*listener);
+  return Tell(name, kDeposit + listen, deposit);
+}
+
+Result<std::vector<io::Descriptor>> ClaimDeposit(const std::string& listen) {
+  std::vector<io::Descriptor> descriptors;
+  const Result<io::Descriptor> custodian = Connect(DepositAddress(listen));
+  if (custodian.status().code() == Code::kMiss) return descriptors;
+  if (!custodian.ok()) return custodian.status();
+  const Message answer = Receive(*custodian);
+  if (!answer.text.starts_with(kParcel) || answer.descriptors.size() != 1)
+    return Status(Code::kUnavailable, "its custodian does not answer");
+  for (Message part; !(part = Receive(answer.descriptors.front())).text.empty();)
+    std::ranges::move(part.descriptors, std::back_inserter(descriptors));
+  return descriptors;
+}
+
+Status TellCustodianOfEmptyStart(const std::string& name) { return Tell(name, {kStartingEmpty}); }
+
+}  // namespace rangewell::launch

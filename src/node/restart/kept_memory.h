@@ -1,0 +1,33 @@
+// How a node's replicas pass from one process to the next. journal/restarts.md has the reasons.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/descriptor.h"
+#include "node/restart/kept.pb.h"
+#include "node/store.h"
+#include "rangewell/status.h"
+
+namespace rangewell::node {
+
+// The index, and then the slabs that it lists. None of them is ever written again.
+using KeptMemory = std::vector<io::Descriptor>;
+
+// Nothing may use the store meanwhile, or afterwards. `advertise` is the node's address.
+Result<KeptMemory> SaveMemory(Store& store, const storage::Arena& arena, const std::string& advertise,
+                              kept::Control control);
+
+struct Restored {
+  kept::Control control;
+  uint64_t replicas_left = 0;  // By the predecessor.
+  uint64_t damaged = 0;        // Of those. Any others that the store lacks did not fit.
+};
+
+// Fills an empty store, whose arena has given out no pages. If it fails, the store is still empty.
+// `observer` hears of the replicas that are given up.
+Result<Restored> RestoreMemory(KeptMemory memory, Store& store, const std::shared_ptr<storage::Arena>& arena,
+                               const std::string& advertise, const ReplicaObserver& observer);
+
+}  // namespace rangewell::node

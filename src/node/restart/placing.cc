@@ -1,0 +1,146 @@
+#include "node/restart/placing.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstring>
+#include <ranges>
+
+#include "base/check.h"
+#include "base/limits.h"
+
+namespace rangewell::node {
+namespace {
+
+using storage::Arena;
+using storage::PageRun;
+using Objects = std::span<KeptObject* const>;
+
+constexpr size_t kBytesPerCopy =
+    64 * kKiB;  // The rest of a huge page is then written after it has become one.
+
+// One extent of one object.
+struct Piece {
+  Extent source;
+  KeptObject* kept;
+  uint64_t offset;                    // In the object.
+  size_t first_run = 0, end_run = 0;  // Of its new pages, if it is copied.
+};
+
+std::vector<Piece> PiecesInMemoryOrder(Objects objects) {
+  std::vector<Piece> pieces;
+  for (KeptObject* kept : objects) {
+    for (uint64_t offset = 0; const Extent& extent : kept->extents) {
+      pieces.push_back({extent, kept, offset});
+      offset += extent.length;
+    }
+  }
+  std::ranges::sort(pieces, {}, [](const Piece& piece) { return piece.source.offset; });
+  return pieces;
+}
+
+PageRun RunOf(uint64_t begin, uint64_t end, const Arena& arena) {
+  return {static_cast<storage::PageNumber>(begin >> arena.page_shift()),
+          static_cast<uint32_t>((end - begin) >> arena.page_shift())};
+}
+
+bool MayStayInPlace(const std::vector<Piece>& pieces, const KeptSlabs& slabs, const Arena& arena) {
+  const auto fits = [&](const auto& slab) {
+    return slab.first * slabs.slab_bytes + slab.second.bytes <= arena.page_count() * arena.page_size();
+  };
+  uint64_t end = 0;
+  const auto has_own_pages = [&](const Piece& piece) {
+    return std::exchange(end, piece.source.end()) <= piece.source.offset &&
+           (piece.source.offset | piece.source.length) % arena.page_size() == 0;
+  };
+  return slabs.slab_bytes == arena.slab_bytes() && std::ranges::all_of(slabs.by_index, fits) &&
+         std::ranges::all_of(pieces, has_own_pages);
+}
+
+void LeaveInPlace(Objects objects, const std::vector<Piece>& pieces, KeptSlabs& slabs, Arena& arena) {
+  for (auto piece = pieces.begin(); piece != pieces.end();) {
+    const size_t index = piece->source.offset / slabs.slab_bytes;
+    storage::PageRuns used;
+    for (; piece != pieces.end() && piece->source.offset / slabs.slab_bytes == index; ++piece)
+      used.push_back(RunOf(piece->source.offset, piece->source.end(), arena));
+    arena.Adopt(std::move(slabs.by_index.at(index)), used);
+  }
+  for (KeptObject* kept : objects) {
+    for (const Extent& extent : kept->extents)
+      kept->object->AddPages(std::array{RunOf(extent.offset, extent.end(), arena)});
+  }
+}
+
+void GiveUpWhatCannotFit(Objects objects, const Arena& arena) {
+  size_t room = arena.free_pages();
+  for (KeptObject* kept : objects | std::views::reverse) {
+    const size_t pages = arena.PagesFor(kept->object->size());
+    pages <= room ? void(room -= pages) : kept->object.reset();
+  }
+}
+
+// In the order of the old memory. Otherwise copying the first old slab could touch every new huge page, and
+// the node would need its memory twice.
+void Allocate(std::vector<Piece>& pieces, Arena& arena) {
+  std::vector<Piece*> by_offset;
+  storage::PageRuns runs;
+  for (Piece& piece : pieces) {
+    storage::Pin& object = piece.kept->object;
+    if (!object) continue;
+    const auto pages_before = [&](uint64_t offset) {
+      return offset < object->size() ? (offset + arena.page_size() - 1) >> arena.page_shift()
+                                     : arena.PagesFor(object->size());
+    };
+    const size_t count = pages_before(piece.offset + piece.source.length) - pages_before(piece.offset);
+    piece.first_run = runs.size();
+    if (!arena.Allocate(object->name_space(), count, runs)) object.reset();
+    piece.end_run = runs.size();
+    by_offset.push_back(&piece);
+  }
+  std::ranges::sort(by_offset, {}, &Piece::offset);
+  for (const Piece* piece : by_offset) {
+    const std::span pages(runs.begin() + piece->first_run, runs.begin() + piece->end_run);
+    piece->kept->object ? piece->kept->object->AddPages(pages) : arena.Free(pages);
+  }
+}
+
+void Copy(const std::vector<Piece>& pieces, KeptSlabs& slabs, Arena& arena) {
+  auto piece = pieces.begin();
+  for (; !slabs.by_index.empty(); slabs.by_index.erase(slabs.by_index.begin())) {
+    const auto& [index, slab] = *slabs.by_index.begin();
+    const auto mapped = io::MappedRange::Map(slab.descriptor, io::MappedRange::Access::kRead);
+    RW_CHECK(mapped.has_value());
+    for (; piece != pieces.end() && piece->source.offset / slabs.slab_bytes == index; ++piece) {
+      if (!piece->kept->object) continue;
+      const storage::StoredObject& object = *piece->kept->object;
+      const std::byte* from = mapped->bytes().data() + piece->source.offset % slabs.slab_bytes;
+      const uint64_t end = std::min(object.size(), piece->offset + piece->source.length);
+      for (uint64_t offset = piece->offset; offset < end;) {
+        const Buffer to = object.At(offset, std::min(end, offset + kBytesPerCopy));
+        std::memcpy(to.data(), from + (offset - piece->offset), to.size());
+        arena.NoteFilled(to.data());
+        offset += to.size();
+      }
+    }
+  }
+}
+
+}  // namespace
+
+bool KeptSlabs::Hold(const Extent& extent) const {
+  const auto slab = by_index.find(extent.offset / slab_bytes);
+  return slab != by_index.end() && extent.length > 0 && extent.length <= slab->second.bytes &&
+         extent.offset % slab_bytes <= slab->second.bytes - extent.length;
+}
+
+void PlaceObjects(Objects objects, KeptSlabs slabs, Arena& arena) {
+  std::vector<Piece> pieces = PiecesInMemoryOrder(objects);
+  if (MayStayInPlace(pieces, slabs, arena)) return LeaveInPlace(objects, pieces, slabs, arena);
+  spdlog::info(
+      "this node's settings lay its memory out differently, so it copies what it kept before it serves");
+  GiveUpWhatCannotFit(objects, arena);
+  Allocate(pieces, arena);
+  Copy(pieces, slabs, arena);
+}
+
+}  // namespace rangewell::node

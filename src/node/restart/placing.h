@@ -1,0 +1,28 @@
+// Gives the objects that a node's predecessor left their pages in its own arena.
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "storage/memory/stored_object.h"
+
+namespace rangewell::node {
+
+struct KeptObject {
+  storage::Pin object;          // It has no pages yet. Null once it has been found not to fit.
+  std::vector<Extent> extents;  // In the predecessor's arena. Each lies in one slab.
+};
+
+struct KeptSlabs {
+  uint64_t slab_bytes = 0;
+  std::map<size_t, storage::Arena::SlabMemory> by_index;
+
+  bool Hold(const Extent& extent) const;
+};
+
+// The objects come in the order in which they should be given up, if not all fit. If the arena is laid out
+// like the predecessor's, they stay where they are. Otherwise they are copied, a slab at a time.
+void PlaceObjects(std::span<KeptObject* const> objects, KeptSlabs slabs, storage::Arena& arena);
+
+}  // namespace rangewell::node

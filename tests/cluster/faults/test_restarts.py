@@ -1,0 +1,300 @@
+"""A node keeps its objects when it gets SIGTERM and is started again."""
+
+import os
+import re
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+import rangewell
+from cluster.secured import logs, make_token, replace
+from cluster.workload import Objects, assert_readable, await_miss, fill, reading, writing
+from local_pool import (
+    NATIVE_ENVIRONMENT,
+    PATIENCE,
+    TRANSIENT,
+    LocalPool,
+    contents,
+    eventually,
+    run_program,
+    run_python,
+    thread_states,
+)
+
+StartPool = Callable[..., LocalPool]
+MIB = 1 << 20
+NODE = "node:0"
+ONE_NODE = {"nodes": 1, "replicas": 1, "metas": 1}
+
+
+def start(cluster: LocalPool, name: str = NODE) -> None:
+    cluster.restart(name)
+    cluster.await_page(name, "/readyz")
+
+
+def metric(cluster: LocalPool, name: str, server: str = NODE) -> float:
+    line = f"^rangewell_{server.split(':')[0]}_{re.escape(name)} (.+)"
+    return sum(map(float, re.findall(line, cluster.get(server, "/metrics")[1], re.M)))
+
+
+def set_flag(cluster: LocalPool, flag: str, value: object) -> None:
+    argv = cluster.processes[NODE]["argv"]
+    argv[argv.index(flag) + 1] = str(value)
+
+
+def deposit_name(cluster: LocalPool) -> str:
+    return f"rangewell/kept/{cluster.processes[NODE]['listen']}"
+
+
+def is_deposited(cluster: LocalPool) -> bool:
+    return f"@{deposit_name(cluster)}\n" in Path("/proc/net/unix").read_text(errors="replace")
+
+
+def overfill(cluster: LocalPool, count: int, size: int) -> Objects:
+    """Gives those that have not been evicted, oldest first."""
+    written = {f"k{i}": contents(size, i) for i in range(count)}
+    with cluster.connect() as pool:
+        for key, data in written.items():
+            eventually(lambda key=key, data=data: [pool.put(key, data)], despite=TRANSIENT)
+        time.sleep(2)  # For the nodes to finish shedding, and to report it.
+        infos = eventually(lambda: pool.stat_many(list(written)), despite=TRANSIENT)
+    held = {key: written[key] for key, info in zip(written, infos, strict=True) if info}
+    assert 0 < len(held) < count
+    return held
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"secure": True}, {"secure": True, "share_memory": False, "tls": True}], ids=str
+)
+def test_a_rolling_restart_of_a_full_pool_loses_nothing(start_pool: StartPool, options: dict) -> None:
+    cluster = start_pool(nodes=6, memory="16MiB", **options)
+    objects = overfill(cluster, 400, 400_000)
+    with reading(cluster, objects):
+        for name in cluster.names("meta") + cluster.names("node"):
+            cluster.terminate(name)
+            start(cluster, name)
+    assert_readable(cluster, objects)
+    assert all(metric(cluster, "abandoned_replicas", name) == 0 for name in cluster.names("node"))
+    assert sum(metric(cluster, "kept_replicas", name) for name in cluster.names("node")) >= len(objects)
+
+
+def test_puts_go_on_and_nothing_is_repaired(start_pool: StartPool) -> None:
+    cluster = start_pool(memory="256MiB")
+    objects = fill(cluster)
+    cluster.terminate(NODE)
+    time.sleep(11)  # Repairs after a crash have begun by now.
+    assert metric(cluster, 'nodes{state="restarting"}', "meta:0") == 1
+    assert re.search(rb"\d+ +restarting ", cluster.run("status").stdout)
+    start(cluster)
+    assert sum(metric(cluster, "repairs_total", name) for name in cluster.names("node")) == 0
+    kept = int(metric(cluster, "kept_replicas"))
+    assert f" {kept}/{kept}\n".encode() in cluster.run("status").stdout
+
+    with writing(cluster) as written:
+        for name in 2 * cluster.names("node"):
+            cluster.terminate(name)
+            start(cluster, name)
+    assert_readable(cluster, objects | written)
+
+
+def test_what_was_removed_or_replaced_meanwhile_does_not_come_back(start_pool: StartPool) -> None:
+    cluster = start_pool(nodes=2, replicas=1)
+    objects = fill(cluster)
+    with cluster.connect() as stale, cluster.connect() as pool:
+        assert all(stale.read(key, timeout=PATIENCE) == data for key, data in objects.items())
+        cluster.terminate(NODE)
+        removed, replaced = list(objects)[:8], list(objects)[8:16]
+        for key in removed + replaced:
+            eventually(lambda key=key: [pool.remove(key)], despite=TRANSIENT)
+            del objects[key]
+        for key in replaced:
+            assert eventually(lambda key=key: [pool.put(key, b"new")], despite=TRANSIENT) == [True]
+            objects[key] = b"new"
+        cluster.kill(*cluster.names("meta"))
+        cluster.restart(NODE)
+        cluster.await_page(NODE, "/healthz")
+        cluster.terminate(NODE)  # Before it has heard of any of that.
+        cluster.restart(NODE, *cluster.names("meta"))
+        cluster.await_ready()
+        for key in removed:
+            await_miss(stale, key)
+        assert all(stale.read(key, timeout=PATIENCE) == data for key, data in objects.items())
+
+
+def test_a_view_outlasts_the_restart_and_all_that_is_put_after_it(
+    start_pool: StartPool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delenv("RANGEWELL_SHARED_MEMORY", raising=False)
+    cluster = start_pool(**ONE_NODE, memory="16MiB")
+    data = contents(MIB, "viewed")
+    with cluster.connect() as pool:
+        pool.put("viewed", data, PATIENCE)
+        with pool.view("viewed", [(0, MIB)], timeout=PATIENCE) as view:
+            cluster.terminate(NODE)
+            start(cluster)
+            with eventually(lambda: [pool.view("viewed", [(0, MIB)])], despite=TRANSIENT)[0] as again:
+                assert b"".join(again.buffers()) == data
+            assert pool.remove("viewed", PATIENCE)
+            overfill(cluster, 40, MIB)
+            assert b"".join(view.buffers()) == data
+
+
+def test_a_token_that_was_revoked_meanwhile_reads_nothing(start_pool: StartPool) -> None:
+    cluster = start_pool(**ONE_NODE, secure=True)
+    objects = fill(cluster, count=2)
+    token = make_token(cluster, "read", "default", name="leaver")
+    with rangewell.connect(cluster.address, token=token, timeout=PATIENCE) as leaver:
+        assert leaver.read("k0", timeout=PATIENCE) == objects["k0"]
+        cluster.terminate(NODE)
+        secret = cluster.directory / "secret"
+        replace(secret, secret.read_text(), "revoke leaver")
+        start(cluster)
+        with pytest.raises(rangewell.Error):
+            leaver.read("k0", timeout=2)
+    assert_readable(cluster, objects)
+
+
+@pytest.mark.parametrize("memory", [8 * MIB, 600 * MIB])
+def test_with_other_memory_it_keeps_the_newest_that_fit(start_pool: StartPool, memory: int) -> None:
+    cluster = start_pool(**ONE_NODE, memory="16MiB")
+    objects = overfill(cluster, 60, 400_000)
+    cluster.terminate(NODE)
+    set_flag(cluster, "--memory", memory)
+    start(cluster)
+    fitting = min(len(objects), 20 if memory == 8 * MIB else 60)
+    assert metric(cluster, "kept_replicas") == fitting
+    assert metric(cluster, "abandoned_replicas") == len(objects) - fitting
+    assert ("do not fit" in logs(cluster)[NODE]) == (fitting < len(objects))
+    assert_readable(cluster, dict(list(objects.items())[-fitting:]))
+
+
+def test_a_start_that_fails_leaves_the_memory_for_the_next(start_pool: StartPool) -> None:
+    cluster = start_pool(**ONE_NODE)
+    objects = fill(cluster)
+    cluster.terminate(NODE)
+    argv = cluster.processes[NODE]["argv"]
+    assert run_program(*argv[1:], "--secret-file=/nonexistent").returncode != 0
+    start(cluster)
+    assert run_program(*argv[1:]).returncode == 3  # Nor does a twin disturb it.
+    assert_readable(cluster, objects)
+
+
+def test_a_node_that_is_given_another_pool_joins_it_empty(start_pool: StartPool) -> None:
+    cluster, other = start_pool(**ONE_NODE), start_pool(**ONE_NODE)
+    fill(cluster)
+    cluster.terminate(NODE)
+    set_flag(cluster, "--pool", other.address)
+    start(cluster)
+    other.await_ready(nodes=2)
+    assert "of another pool" in logs(cluster)[NODE]
+    assert metric(cluster, "replicas") == 0
+
+
+@pytest.mark.parametrize("how", ["SIGINT", "SIGKILL", "drained", "no custodian"])
+def test_a_node_that_stops_for_good_leaves_nothing(start_pool: StartPool, how: str) -> None:
+    cluster = start_pool()
+    fill(cluster)
+    if how == "drained":
+        assert cluster.run("drain", cluster.processes[NODE]["listen"]).returncode == 0
+    if how == "no custodian":
+        os.kill(cluster.custodian["pid"], signal.SIGTERM)
+        eventually(lambda: not thread_states(cluster.custodian["pid"]))
+    cluster.send(getattr(signal, how, signal.SIGTERM), NODE)
+    eventually(lambda: not cluster.alive(NODE))
+    assert not is_deposited(cluster)
+    assert metric(cluster, 'nodes{state="restarting"}', "meta:0") == 0
+    start(cluster)
+    assert metric(cluster, "kept_replicas") == 0
+
+
+def test_down_frees_what_was_kept(start_pool: StartPool) -> None:
+    cluster = start_pool()
+    fill(cluster)
+    cluster.terminate(NODE)
+    assert is_deposited(cluster)
+    assert run_program("down", "--dir", cluster.directory).returncode == 0
+    assert not is_deposited(cluster) and not thread_states(cluster.custodian["pid"])
+
+
+@pytest.mark.parametrize("keep_for", ["0.2", "600"], ids=["nobody comes", "one comes at another address"])
+def test_a_custodian_frees_what_will_not_be_claimed(start_pool: StartPool, keep_for: str) -> None:
+    cluster = start_pool(**ONE_NODE)
+    program, _, name, _ = cluster.custodian["argv"]
+    command = [program, "custodian", name + "-own", "--keep-for", keep_for]
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, env=NATIVE_ENVIRONMENT
+    ) as custodian:
+        try:
+            assert b"is ready" in custodian.stdout.readline()
+            cluster.kill(NODE)
+            set_flag(cluster, "--custodian", name + "-own")
+            start(cluster)
+            fill(cluster, count=2)
+            cluster.terminate(NODE)
+            assert b"keeping the memory" in custodian.stdout.readline()
+            if keep_for == "600":
+                cluster.add_node("node:1")
+            assert b"freeing the memory" in custodian.stdout.readline()
+            eventually(lambda: not is_deposited(cluster))
+        finally:
+            custodian.kill()
+
+
+@pytest.mark.parametrize("why", ["it has no custodian", "the custodian is paused"])
+def test_no_deposit_outlives_another_run(start_pool: StartPool, why: str) -> None:
+    cluster = start_pool(**ONE_NODE)
+    fill(cluster, count=2)
+    cluster.terminate(NODE)
+    argv = cluster.processes[NODE]["argv"]
+    if why == "it has no custodian":
+        at = argv.index("--custodian")
+        cluster.processes[NODE]["argv"] = argv[:at] + argv[at + 2 :]
+    else:
+        os.kill(cluster.custodian["pid"], signal.SIGSTOP)
+    start(cluster)
+    with cluster.connect() as pool:
+        eventually(lambda: [pool.remove("k0")], despite=TRANSIENT)
+        cluster.kill(NODE)
+        os.kill(cluster.custodian["pid"], signal.SIGCONT)
+        cluster.processes[NODE]["argv"] = argv
+        start(cluster)
+        assert metric(cluster, "kept_replicas") == 0
+        await_miss(pool, "k0")
+
+
+CLAIM_AS_ANOTHER = """
+import os, socket, sys
+os.setuid(65534)
+with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as claimant:
+    claimant.connect("\\0" + sys.argv[1])
+    print(socket.recv_fds(claimant, 10, 10)[:2])
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can become another user")
+def test_another_user_can_neither_take_the_memory_nor_spoil_it(start_pool: StartPool) -> None:
+    cluster = start_pool(**ONE_NODE)
+    objects = fill(cluster)
+    cluster.terminate(NODE)
+    assert run_python(CLAIM_AS_ANOTHER, deposit_name(cluster)) == "(b'', [])\n"
+    start(cluster)
+    assert_readable(cluster, objects)
+
+
+def test_what_a_custodian_holds_can_be_taken_only_once(start_pool: StartPool) -> None:
+    cluster = start_pool(**ONE_NODE)
+    fill(cluster)
+    cluster.terminate(NODE)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as claimant:
+        claimant.connect("\0" + deposit_name(cluster))
+        text, [descriptor] = socket.recv_fds(claimant, 10, 10)[:2]
+    assert text == b"P"
+    with socket.socket(fileno=descriptor) as parcel, parcel.dup() as copy:
+        assert parcel.recv(10) == b"C" and copy.recv(10) == b""
+    start(cluster)
+    assert metric(cluster, "kept_replicas") == 0
