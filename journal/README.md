@@ -45,6 +45,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [metadata-old-against-new.md](metadata-old-against-new.md) | `fleet`, `lookups` and `kestrel`, timed in turns before and after the records went |
 | [many-objects.md](many-objects.md) | A streamed inventory, a budget for records, and five million keys |
 | [shedding.md](shedding.md) | Spare replicas go first: the hits that it buys, and what a dead node then takes |
+| [restarts.md](restarts.md) | Who holds a restarting node's memory, when it is copied, and what the pool sees |
 | [asking-the-keeper.md](asking-the-keeper.md) | A node asks the keeper before it sheds a spare, and puts do not wait for that |
 
 | Proof | |

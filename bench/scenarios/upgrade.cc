@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/time.h"
 #include "common/clock.h"
 #include "common/contents.h"
 #include "common/must.h"

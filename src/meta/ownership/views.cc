@@ -240,11 +240,11 @@ void Views::Release(const wire::View& current) {
     });
   };
   NodeList::Members leaving;
-  Time last_lease = began_;
+  Time granted = began_;
   for (NodeId node = 0; node < attachments_.all().size(); ++node) {
     if (!attachments_[node].resigned || PlaceOf(node) != kMember || may_get_lease(node)) continue;
     leaving.push_back({node, places_[node].incarnation});
-    last_lease = std::max(last_lease, attachments_[node].granted);
+    granted = std::max(granted, attachments_[node].granted);
   }
   if (leaving.empty()) return;
 
@@ -252,7 +252,7 @@ void Views::Release(const wire::View& current) {
   RemoveFromViews(log, services_.lists, [&](NodeId node) {
     return std::ranges::binary_search(leaving, node, {}, &NodeList::Member::node);
   });
-  AddAbsence(log, services_.lists, leaving, StampAt(log_.epoch(), last_lease + 1ns), /*resigned=*/true);
+  AddAbsence(log, services_.lists, leaving, StampAt(log_.epoch(), granted + 1ns), /*resigned=*/true);
   Changed();
 }
 
