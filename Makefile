@@ -12,7 +12,7 @@ PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
 .PHONY: all demo bench bench-engines bench-lmcache test test-engines test-large test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
-.PHONY: audit test-gpu bench-gpu gpu-deps wheel test-wheel test-engines-wheel
+.PHONY: test-model audit test-gpu bench-gpu gpu-deps wheel test-wheel test-engines-wheel
 .PHONY: compile compile-package compile-messages compile-asan compile-asan-starved compile-tsan
 .PHONY: test-asan-real test-asan-simulator test-tsan-real test-tsan-simulator tidy-new
 .NOTPARALLEL:
@@ -103,6 +103,13 @@ test-seeds: configure ## Run the simulator on SEEDS seeds, and a quarter as many
 	cmake --build build -j $(JOBS) --target rangewell-sim
 	build/bin/rangewell-sim --seeds $(SEEDS) --jobs $(JOBS)
 	build/bin/rangewell-sim --first 10000000 --seeds $$(($(SEEDS) / 4)) --jobs $(JOBS)
+
+MODEL_SEEDS ?= 5000
+test-model: ## Check the model of the metadata protocol on MODEL_SEEDS seeds of each of its four kinds (about a minute)
+	@scripts/install-deps.sh build
+	@mkdir -p build-model
+	$(CXX) -std=c++20 -O2 tests/model/model.cpp -o build-model/metadata-model
+	echo 1 10000000 20000000 30000000 | tr ' ' '\n' | xargs -P $(JOBS) -I FIRST build-model/metadata-model check FIRST $(MODEL_SEEDS)
 
 test-planted: all ## Plant bugs in a copy of the tree, one at a time, and show that the tests catch each
 	$(VENV_PYTHON) tests/planted/plant.py --jobs $(JOBS)
