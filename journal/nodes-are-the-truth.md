@@ -21,7 +21,7 @@ The first was built as a fallback, in case the second did not work in time. It i
 
 ## Where the code differs from the plan
 
-The plan came with an exhaustive model of one shard. **None of these differences has been put into that model.** They have met only the simulator and real processes.
+The plan came with a randomized model of one shard. Most of these differences [were put into it](metadata-model.md) only after they had been built.
 
 | Difference | Why |
 | --- | --- |
