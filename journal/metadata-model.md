@@ -19,7 +19,7 @@ All four were also seen by reading the code of the time. None was reproduced on 
 | 3. A removed object returns | X spends a while with an owner on another ledger, and the real pool removes its key with a tombstone. X returns synced above the floor, so it may list before the tombstones are loaded | 22 of 2,000 | `AwaitLoadAfterRepair`: that shortcut is only for nodes synced since the last repair |
 | 4. A removed object returns | X reconnects while the entry that forgets it is on its way, and is admitted. It is then kept out of the view, a remove leaves it no tombstone, and it joins | 1 of 24,000 | `AdmitByDraft`: a node is admitted by the draft's roster alone |
 
-These counts are from the model as it was at each finding, and its seeds have shifted since. The fourth has not recurred in the final model, in 25,000 runs without its fix.
+These counts are from the model as it was at each finding, and its seeds have shifted since. The fourth has not recurred in the final model, in 65,000 runs without its fix.
 
 **A wrong first fix for 1** had a repair raise the base to the last `forget`. It emptied sleepers that were on the roster by name, in 11 of 16,000 runs.
 Even with fix 2, a node that fell asleep before the forgotten one died loses its shards to a later wipe, since no floor can tell the two apart.
