@@ -42,6 +42,8 @@ Response Scrape(node::Node& node) {
                   traffic.turned_away);
   metrics.Counter("overdue_transfers_total", "Reads and writes cut off at their deadline.", traffic.overdue);
 
+  metrics.Counter("zero_copy_bytes_total", "Bytes of reads that were sent over TCP without a copy.",
+                  traffic.bytes_lent_to_kernel);
   const std::string shared = "Bytes that went to or came from clients on this host through shared memory.";
   metrics.Counter("shared_memory_bytes_total", shared, node.sharing().bytes_lent, {{"direction", "read"}});
   metrics.Counter("shared_memory_bytes_total", shared, node.sharing().bytes_from_rings,

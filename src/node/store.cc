@@ -318,6 +318,7 @@ void Store::Clear() {
 }
 
 void Store::Adopt(const Holding& holding, Pin object, uint32_t followers) {
+  arena_->NoteNamespace(object->name_space());
   SettleLoans();
   Awaited nothing;
   MakeAllowance({holding.version}, nothing);

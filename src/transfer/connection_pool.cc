@@ -26,7 +26,7 @@ Connection::Connection(ConnectionPool& pool, std::string node)
     stream = std::move(local);
   } else {
     stream = wire::Dial(pool.loop_, pool.credentials_, this->node);
-    transport = std::make_unique<transport::TcpTransport>(*stream);
+    transport = std::make_unique<transport::TcpTransport>(*stream, reader, writer);
   }
   pool_.lines_[this->node].handshakes.push_back(this);
 }

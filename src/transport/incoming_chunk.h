@@ -50,6 +50,7 @@ class IncomingChunk {
   uint64_t bytes() const { return bytes_; }  // Absorbed so far.
   const std::optional<wire::ReadHeader>& header() const { return header_; }
   const char* nonsense() const { return nonsense_; }  // If set, what is wrong with the answer's form.
+  bool has_passed_a_check() const { return checked_to_ > 0; }
   // These two count only what has been vouched for. The pieces' bytes before the offset are good.
   uint64_t verified_to() const { return verified_to_; }
   std::optional<size_t> damaged_part() const { return damaged_part_; }

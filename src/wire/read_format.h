@@ -26,6 +26,10 @@ struct ReadHeader {
   static constexpr uint8_t kLent = 32;
   // The node does not time the acknowledgement, so it may leave with the reader's next request.
   static constexpr uint8_t kAckMayWait = 64;
+  // The kernel was lent the node's pages, which the node may reuse once it has hung up. So the body counts
+  // only when the node has responded to the acknowledgement with OK, which shows that it kept them until
+  // then.
+  static constexpr uint8_t kToBeConfirmed = 128;
 
   uint8_t answer = RETRY;
   uint8_t flags = 0;
@@ -37,6 +41,7 @@ struct ReadHeader {
   bool filling() const { return (flags & kFilling) != 0; }
   bool lent() const { return (flags & kLent) != 0; }
   bool ack_may_wait() const { return (flags & kAckMayWait) != 0; }
+  bool to_be_confirmed() const { return (flags & kToBeConfirmed) != 0; }
   bool hot() const { return (flags & kHot) != 0; }
 };
 static_assert(sizeof(ReadHeader) == 6);

@@ -403,6 +403,18 @@ BUGS = [
         "return false;",
     ),
     Bug(
+        "a reader believes pages that were lent to its socket, and asks for no confirmation",
+        "src/transport/tcp/tcp_transport.cc",
+        "const bool lent = chunk.header() &&",
+        "const bool lent = false &&",
+    ),
+    Bug(
+        "a reader keeps the first parts of an answer that the node never confirmed",
+        "src/transport/tcp/tcp_transport.cc",
+        "if (!lent) chunk.Vouch();",
+        "chunk.Vouch();",
+    ),
+    Bug(
         "shared memory: a view ends at the deadline for opening it",
         "src/node/serve/view_handler.cc",
         "session().CancelDeadline();",

@@ -9,6 +9,8 @@
 #include <cstring>
 #include <system_error>
 
+#include "base/limits.h"
+#include "io/tcp/page_lender.h"
 #include "io/tcp/socket_owner.h"
 
 namespace rangewell::io {
@@ -26,6 +28,11 @@ T ValueOf(const cmsghdr* note) {
   T value{};
   std::memcpy(&value, CMSG_DATA(note), sizeof value);
   return value;
+}
+
+PageLender& ThisThreadsLender() {
+  static thread_local PageLender lender;
+  return lender;
 }
 
 }  // namespace
@@ -113,6 +120,20 @@ Moved TcpStream::Write(std::span<const iovec> from) {
   if (!usable()) return {.closed = !error_.empty()};
   const msghdr message = MessageOf(from);
   return Outcome(sendmsg(socket_.number(), &message, MSG_NOSIGNAL), socket_.output);
+}
+
+// A loan costs its reader a round trip, and the kernel some work for each run. journal/sending.md has the
+// trials.
+Lending TcpStream::HowToLend(uint64_t bytes, size_t runs) const {
+  constexpr uint64_t kMinBytes = 512 * kKiB;
+  constexpr uint64_t kMinBytesPerRun = 32 * kKiB;
+  const bool pays = bytes >= std::max(kMinBytes, runs * kMinBytesPerRun);
+  return pays && ThisThreadsLender().usable() ? Lending::kToKernel : Lending::kNone;
+}
+
+Moved TcpStream::Lend(std::span<const iovec> from) {
+  if (!usable() || !ThisThreadsLender().usable()) return Write(from);
+  return Outcome(ThisThreadsLender().Send(socket_.number(), from), socket_.output);
 }
 
 Moved TcpStream::Outcome(ssize_t result, Poller::Waiter& direction) {

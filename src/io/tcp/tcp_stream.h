@@ -19,6 +19,8 @@ class TcpStream final : public SocketStream {
 
   Moved Read(std::span<const iovec> into) override;
   Moved Write(std::span<const iovec> from) override;
+  Lending HowToLend(uint64_t bytes, size_t runs) const override;
+  Moved Lend(std::span<const iovec> from) override;
   void WhenReadable(Callback callback) override { socket_.input.When(std::move(callback)); }
   void WhenWritable(Callback callback) override { socket_.output.When(std::move(callback)); }
   void WakeOnlyFor(size_t bytes) override;

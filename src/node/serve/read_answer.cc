@@ -14,6 +14,9 @@ constexpr size_t kPrefetchExtents = 4;
 
 constexpr uint64_t kBytesPerWaking = 64 * kKiB;
 
+// Unlike the arena's pages, the memory of a header or a residue may next hold anything.
+static_assert(sizeof(wire::ReadHeader) <= io::Stream::kMaxCopiedByLend);
+
 }  // namespace
 
 ReadAnswer::ReadAnswer(wire::ReadHeader header) : header_(header.Sealed()), walk_(Parts(0), extents_) {
@@ -48,7 +51,8 @@ void ReadAnswer::Gather() {
 wire::Progress ReadAnswer::Send(io::Stream& stream) {
   if (buffers_.empty()) Gather();
   if (buffers_.empty()) return source_->ended() ? wire::Progress::kFailed : wire::Progress::kWait;
-  io::Moved moved = header_.lent() ? stream.Lend(buffers_.next()) : stream.Write(buffers_.next());
+  io::Moved moved = header_.lent() || header_.to_be_confirmed() ? stream.Lend(buffers_.next())
+                                                                : stream.Write(buffers_.next());
   if (moved.closed) return wire::Progress::kFailed;
   buffers_.Consume(moved.bytes);
   return sent() ? wire::Progress::kDone : wire::Progress::kWait;

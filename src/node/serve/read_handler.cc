@@ -30,9 +30,14 @@ void ReadHandler::Start(const wire::Read& read) {
                                            ? SupplyFrom(std::move(found.relay), read, found.extents, header)
                                            : SpanSource::Of(std::move(found.replica));
   if (!source) return Decline(read.insist() ? wire::MISS : wire::LOADED);
-  if (session().stream().HowToLend(bytes, found.extents.size()) == io::Lending::kSharedMemory &&
-      !header.filling() && source->MayLend())
+  const io::Lending lending = session().stream().HowToLend(bytes, found.extents.size());
+  if (lending == io::Lending::kSharedMemory && !header.filling() && source->MayLend())
     header.flags |= wire::ReadHeader::kLent;
+  if (lending == io::Lending::kToKernel && read.will_confirm() && sending_ != nullptr &&
+      sending_->BeginLoanToKernel()) {
+    header.flags |= wire::ReadHeader::kToBeConfirmed | wire::ReadHeader::kWantsAck;
+    session().worker().traffic().bytes_lent_to_kernel += bytes;
+  }
   if (header.lent() || (transfer_ && transfer_->wants_ack())) header.flags |= wire::ReadHeader::kWantsAck;
   if (header.lent() && !transfer_ && bytes < kPromptAckFrom) header.flags |= wire::ReadHeader::kAckMayWait;
   Answer(header, std::move(source), std::move(found.extents));
@@ -72,7 +77,8 @@ void ReadHandler::OnSent() {
 
 void ReadHandler::OnAcknowledged(const wire::Ack& ack) {
   if (transfer_ && !answer().header().filling()) transfer_->Delivered(wire::FromMicros(ack.held_us()));
-  session().BecomeIdle();
+  answer().header().to_be_confirmed() ? session().Reply(wire::ResponseMessage(wire::OK))
+                                      : session().BecomeIdle();
 }
 
 void ReadHandler::OnPreemption() {
@@ -82,6 +88,8 @@ void ReadHandler::OnPreemption() {
 }
 
 void ReadHandler::OnEnd(bool closing) {
+  // Otherwise the kernel would keep the pages, and go on sending them, for minutes.
+  if (closing && answer().header().to_be_confirmed()) session().stream().socket().DiscardOnClose();
   sending_ = nullptr;
   AnswerHandler::OnEnd(closing);
   transfer_.reset();

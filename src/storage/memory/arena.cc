@@ -23,10 +23,10 @@ constexpr size_t kBlocksInLargeObject = 4;  // From this size on, objects take o
 constexpr size_t kMaxLentOneIn = 2;
 
 // A slab costs a descriptor, and a mapping in each client, so they are large. But where namespaces must be
-// kept apart, memory passes between them a slab at a time.
+// kept apart, memory passes between them a slab at a time. Elsewhere it does so once: see BeginLoanToKernel.
 size_t SlabBytes(size_t arena_bytes, size_t block_bytes, bool keeps_apart) {
   const size_t large = std::max(256 * kMiB, std::bit_floor(arena_bytes / 1024));
-  if (!keeps_apart) return large;
+  if (!keeps_apart) return std::clamp(std::bit_floor(arena_bytes / 16), io::kHugePageBytes, large);
   const size_t small = std::min(io::kHugePageBytes, std::bit_floor(arena_bytes / 16));
   return std::max({std::clamp(std::bit_floor(arena_bytes / 256), small, large), block_bytes,
                    static_cast<size_t>(getpagesize())});
@@ -75,8 +75,27 @@ size_t Arena::PagesFor(uint64_t bytes) const {
   return InWholeBlocks(pages + pages_per_block_ - 1);
 }
 
+void Arena::NoteNamespace(std::string_view name_space) {
+  std::lock_guard lock(mutex_);
+  NoteNamespaceLocked(name_space);
+}
+
+void Arena::NoteNamespaceLocked(std::string_view name_space) {
+  if (!first_namespace_) first_namespace_ = name_space;
+  if (*first_namespace_ != name_space) has_several_namespaces_ = true;
+}
+
+bool Arena::BeginLoanToKernel(std::string_view name_space) {
+  if (credentials_ || has_several_namespaces_) return false;
+  std::lock_guard lock(mutex_);
+  NoteNamespaceLocked(name_space);
+  if (has_several_namespaces_) return false;
+  has_lent_to_kernel_ = true;
+  return true;
+}
+
 Arena::Audience Arena::AudienceFor(std::string_view name_space) const {
-  if (!credentials_) return {std::string(access::kEveryNamespace)};
+  if (!credentials_) return {std::string(access::kEveryNamespace), KernelLoansRevoked() ? 1U : 0U};
   const Audience own{std::string(name_space), credentials_->revocations()};
   if (std::ranges::any_of(slabs_, [&](const Slab& slab) { return slab.used > 0 && slab.audience == own; }))
     return own;
@@ -95,6 +114,7 @@ bool Arena::Allocate(std::string_view name_space, size_t count, PageRuns& runs) 
   std::vector<io::Descriptor>
       replaced;  // Closing these frees memory, so it waits until the lock is released.
   std::lock_guard lock(mutex_);
+  NoteNamespaceLocked(name_space);
   const Audience audience = AudienceFor(name_space);
   if (Slab* slab = BestFit(audience, count)) {
     runs.push_back(Take(*slab, count));

@@ -44,6 +44,12 @@ class Arena {
     return !IsFrozen(SlabOf(page)) && !slabs_[SlabOf(page)].audience.nobody();
   }
 
+  // Whether the kernel may be lent pages of this namespace's, for a socket. It can show their later contents
+  // to that socket's reader, so this is true only while the arena has seen no other namespace. The first
+  // other one acts as a revocation: from then on nothing is put in a slab until that has new memory.
+  bool BeginLoanToKernel(std::string_view name_space);
+  void NoteNamespace(std::string_view name_space);  // For an object whose pages were adopted.
+
   // A slab as a client on this host may map it.
   struct SharedSlab {
     size_t index;
@@ -96,7 +102,7 @@ class Arena {
   size_t page_size() const { return size_t{1} << page_shift_; }
   size_t page_count() const { return memory_.bytes().size() >> page_shift_; }
   // How many pages one that is in use can keep from another namespace.
-  size_t pages_blocked_by_one() const { return credentials_ ? pages_per_slab_ : 1; }
+  size_t pages_blocked_by_one() const { return credentials_ || KernelLoansRevoked() ? pages_per_slab_ : 1; }
   bool keeps_namespaces_apart() const { return credentials_ != nullptr; }
   size_t slab_count() const { return slabs_.size(); }
   size_t slab_bytes() const { return pages_per_slab_ << page_shift_; }
@@ -135,6 +141,8 @@ class Arena {
 
   Arena(io::MappedRange memory, int page_shift, int block_shift, access::CredentialsPtr credentials);
 
+  void NoteNamespaceLocked(std::string_view name_space);
+  bool KernelLoansRevoked() const { return has_lent_to_kernel_ && has_several_namespaces_; }
   Audience AudienceFor(std::string_view name_space) const;
   Buffer BytesOf(size_t slab) const;
   bool IsFrozen(size_t slab) const;
@@ -153,6 +161,9 @@ class Arena {
   mutable std::mutex mutex_;
   std::vector<Slab> slabs_;
   uint64_t last_serial_ = 0;
+  std::optional<std::string> first_namespace_;  // `mutex_` guards this, and changes to the next two.
+  std::atomic<bool> has_several_namespaces_ = false;
+  std::atomic<bool> has_lent_to_kernel_ = false;
   std::atomic<size_t> free_pages_;
   std::atomic<size_t> lent_slabs_ = 0;
   std::atomic<size_t> frozen_slabs_ = 0;  // Changed under `mutex_`.

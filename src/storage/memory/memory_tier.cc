@@ -13,7 +13,7 @@ bool IsOnlyPin(const Pin& pin) {
 }  // namespace
 
 MemoryTier::MemoryTier(std::shared_ptr<Arena> arena)
-    : arena_(std::move(arena)), slabs_(arena_->keeps_namespaces_apart() ? arena_->slab_count() : 0) {}
+    : arena_(std::move(arena)), slabs_(arena_->slab_count()) {}
 
 MemoryTier::Unpacked* MemoryTier::UnpackedOf(const Replica& replica) {
   return replica.memory != nullptr && !replica.memory->packed ? static_cast<Unpacked*>(replica.memory)
@@ -127,7 +127,6 @@ void MemoryTier::SweepLingering() {
 }
 
 void MemoryTier::Occupy(Replica& replica, std::span<const PageRun> runs) {
-  if (slabs_.empty()) return;
   for (const PageRun& run : runs) {
     Occupants& occupants = slabs_[arena_->SlabOf(run.first)];
     occupants.pages += run.count;
@@ -137,7 +136,6 @@ void MemoryTier::Occupy(Replica& replica, std::span<const PageRun> runs) {
 
 // `runs` are all that it has.
 void MemoryTier::Vacate(Replica& replica, std::span<const PageRun> runs) {
-  if (slabs_.empty()) return;
   for (const PageRun& run : runs) {
     Occupants& occupants = slabs_[arena_->SlabOf(run.first)];
     occupants.pages -= run.count;

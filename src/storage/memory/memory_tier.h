@@ -72,7 +72,7 @@ class MemoryTier {
     Replica& replica;
     Pin object;
   };
-  // The listed replicas that have pages in a slab. It is kept only if slabs can have different audiences.
+  // The listed replicas that have pages in a slab.
   struct Occupants {
     size_t pages = 0;
     ReplicaTree replicas;

@@ -27,6 +27,9 @@ class StoredObject : public PagedBytes {
   const std::string& name_space() const { return name_space_; }
   const Parts& parts() const { return parts_; }
 
+  // As Arena has it.
+  bool BeginLoanToKernel() const { return MayLend() && arena()->BeginLoanToKernel(name_space()); }
+
   // Notes the running checksum through a part that has been filled, and returns the part's checksum.
   uint32_t Mark(size_t part);
 

@@ -9,6 +9,8 @@ namespace {
 // Handing a chunk to another thread costs two wakings, which only this much copying repays.
 constexpr uint64_t kMinCallToShare = 4 * kMiB;
 constexpr uint64_t kMinChunkToShare = 256 * kKiB;
+// From a more distant node, the copy that a confirmation spares is not worth its round trip.
+constexpr Duration kMaxDistanceToConfirm = 1ms;
 
 JobSpec AlignedToParts(JobSpec job, const Manifest& manifest) {
   job.alignment = manifest.parts().part_size();
@@ -97,6 +99,8 @@ FetchRequest Download::RequestFor(const Permit& permit, bool on_this_loop) {
                        .relay_depth = options_.relay_depth,
                        .accept_expired = options_.accept_expired,
                        .check_at = permit.check_at};
+  // A relay passes each part on as it comes. After a chunk has been cut short, every byte that comes is kept.
+  request.will_confirm = !options_.keep_residues && !cut_short_ && permit.distance <= kMaxDistanceToConfirm;
   request.on_late = [this, id = permit.id](const Progress& progress) {
     const Decision decision = job_.OnTick(id, progress);
     if (decision.stalled) {
@@ -121,6 +125,7 @@ void Download::Fetched(Requests::iterator request, const FetchResult& result) {
   const Permit permit = std::move(request->permit);
   requests_.erase(request);
   advanced_ |= result.verified_to > 0;
+  cut_short_ |= result.outcome != FetchResult::kDone && result.header && result.header->to_be_confirmed();
   // The node looks for itself, since the damage may have been done on the way.
   if (result.outcome == FetchResult::kCorrupt) {
     connections_.Tell(permit.node, wire::RecheckMessage(options_.version, result.failed_part),

@@ -105,6 +105,7 @@ class Download {
   Requests requests_;
   bool has_sources_ = false;
   bool insist_ = false;
+  bool cut_short_ = false;  // A chunk has ended without its confirmation.
   std::optional<Ending> ending_;
 
   uint64_t verified_to_;

@@ -91,6 +91,7 @@ void Fetch::Ask() {
   read.set_insist(request_.insist);
   read.set_relay_depth(request_.relay_depth);
   read.set_accept_expired(request_.accept_expired);
+  read.set_will_confirm(request_.will_confirm);
   read.set_viewer(request_.viewer);
   read.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));
   contact_->writer.Add(message);
@@ -138,6 +139,7 @@ void Fetch::NoteArrival() {
   timing.bytes = chunk_.bytes();
   timing.last_byte = now;
   timing.last_held = held;
+  timing.advanced = chunk_.has_passed_a_check();
   contact_.Heard(now);
   result_.header = chunk_.header();
 }
@@ -193,7 +195,7 @@ bool Fetch::ConnectionSeemsDead() const {
 }
 
 void Fetch::ReleaseConnection(FetchResult::Outcome outcome) {
-  if (outcome == FetchResult::kDone && result_.header->wants_ack()) {
+  if (outcome == FetchResult::kDone && result_.header->wants_ack() && !result_.header->to_be_confirmed()) {
     contact_->writer.Add(wire::AckMessage(result_.timing.bytes, contact_->stream->socket().since_arrival()));
     if (result_.header->ack_may_wait()) return contact_.GiveBack();
   }

@@ -32,6 +32,8 @@ struct FetchRequest {
   bool copy = false;
   uint32_t relay_depth = 0;
   bool accept_expired = false;
+  // Lets the node send without a copy. That adds a round trip, and nothing is verified before the end.
+  bool will_confirm = false;
   // If set, the pieces have no places. The bytes stay in the node's memory, and this is filled with where
   // they lie. A Fetch that is done then keeps its connection, and so the node keeps the pages, until EndView.
   View* view = nullptr;

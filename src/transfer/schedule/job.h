@@ -51,6 +51,7 @@ struct Permit {
   Time check_at;         // If it has not ended by then, the scheduler wants to hear how far it is.
   uint64_t outlook = 0;  // About how many bytes the job expects to ask this node for, these included.
   Duration max_delay{};  // If set, the node should decline the chunk rather than delay it by more.
+  Duration distance{};   // The round trip to the node.
 };
 
 // How far a chunk has got.
@@ -87,7 +88,8 @@ struct Reply {
   // How long the first and the last byte lay in a host, waiting for a processor.
   Duration first_held{};
   Duration last_held{};
-  bool filling = false;  // As in Progress.
+  bool filling = false;   // As in Progress.
+  bool advanced = false;  // Some bytes seemed good, even if they must be moved again.
 };
 
 }  // namespace rangewell::transfer

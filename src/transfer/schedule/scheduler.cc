@@ -162,9 +162,9 @@ void Scheduler::Send(Job& job, const Candidate& source, Time now) {
   peer.bytes_in_flight += sent.chunk.bytes;
   peer.breaker.OnRequest(now);
   const bool may_decline = sent.flow == nullptr && MayDecline(job, source, now);
-  orders_.push_back(
-      {&job, Permit{sent.id, peer.address, sent.chunk, sent.expected + Timeout(job, sent),
-                    std::max(outlook, sent.chunk.bytes), may_decline ? kMaxDelay + 2 * distance : 0s}});
+  orders_.push_back({&job, Permit{sent.id, peer.address, sent.chunk, sent.expected + Timeout(job, sent),
+                                  std::max(outlook, sent.chunk.bytes),
+                                  may_decline ? kMaxDelay + 2 * distance : 0s, distance}});
 }
 
 }  // namespace rangewell::transfer

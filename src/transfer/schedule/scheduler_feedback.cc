@@ -79,7 +79,7 @@ void Scheduler::Learn(const Job& job, const InFlight& chunk, const Reply& reply,
     peers_.AddRoundTrip(peer, OnPath(reply.first_byte - reply.sent, reply.first_held), chunk.behind_own_bytes,
                         now);
   // A relay that is filling sends at its own source's pace, which says nothing of it or of the path.
-  if (reply.filling || (!delivered && reply.good_to == 0)) return;
+  if (reply.filling || (!delivered && reply.good_to == 0 && !reply.advanced)) return;
   const Duration trip = reply.last_byte - reply.sent;
   if (delivered) NoteLateness(job, chunk, trip - (chunk.expected - chunk.granted));
   if (chunk.flow == nullptr)

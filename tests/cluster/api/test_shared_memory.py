@@ -141,7 +141,7 @@ def test_a_node_may_refuse_to_share_and_may_have_a_host_name(cluster, change):
 def test_a_client_that_may_not_map_the_memory_uses_sockets(start_pool):
     if "LD_PRELOAD" in os.environ:
         pytest.skip("a sanitizer needs the address space")
-    cluster = start_pool(nodes=1, replicas=1, memory="256MiB")
+    cluster = start_pool(nodes=1, replicas=1, memory="4GiB")  # Its slabs have 256 MiB.
     code = """
 import re, resource, sys, rangewell
 with rangewell.connect(sys.argv[1], threads=1, timeout=60) as pool:

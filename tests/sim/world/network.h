@@ -24,6 +24,7 @@ struct NetworkOptions {
   uint64_t link_bytes_per_second = 1'000'000'000;  // What one host can send.
   size_t socket_buffer = 64 << 10;                 // Bytes written and not yet read, each way.
   uint64_t short_percent = 0;                      // Reads and writes that move less than they could.
+  uint64_t lend_from = 512 << 10;                  // Shorter answers are copied into their sockets.
   int zones = 1;                                   // Host h is in zone h mod zones.
   Duration zone_latency{};                         // Added one way, between hosts in different zones.
   double jitter = 0;  // Between hosts, each segment is later by up to this share of its latency.

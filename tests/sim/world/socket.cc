@@ -32,11 +32,11 @@ class Stream final : public io::SocketStream {
   ~Stream() override { socket_->Close(discard_); }
 
   io::Moved Read(std::span<const iovec> into) override { return socket_->Read(into); }
-  io::Moved Write(std::span<const iovec> from) override {
-    const io::Moved moved = socket_->Write(from);
-    if (background_) socket_->network_.background_bytes += moved.bytes;
-    return moved;
+  io::Moved Write(std::span<const iovec> from) override { return Count(socket_->Write(from)); }
+  io::Lending HowToLend(uint64_t bytes, size_t /*runs*/) const override {
+    return bytes >= socket_->network_.options().lend_from ? io::Lending::kToKernel : io::Lending::kNone;
   }
+  io::Moved Lend(std::span<const iovec> from) override { return Count(socket_->Lend(from)); }
   void MarkAsBackground(bool marked) override { background_ = marked; }
   void WhenReadable(io::Callback callback) override { Await(socket_->reader_, std::move(callback)); }
   void WhenWritable(io::Callback callback) override { Await(socket_->writer_, std::move(callback)); }
@@ -61,6 +61,10 @@ class Stream final : public io::SocketStream {
   }
 
  private:
+  io::Moved Count(io::Moved written) {
+    if (background_) socket_->network_.background_bytes += written.bytes;
+    return written;
+  }
   void Await(Socket::Waiter& waiter, io::Callback callback) {
     waiter.callback = std::move(callback);
     socket_->WakeWaiters();
@@ -93,6 +97,7 @@ void Socket::Join(const std::shared_ptr<Socket>& caller, const std::shared_ptr<S
 io::Moved Socket::Read(std::span<const iovec> into) {
   const size_t bytes = Shorten(std::min<size_t>(TotalBytes(into), arrived_ - read_));
   if (bytes == 0) return {0, peer_finished_ || !error_.empty()};
+  FollowLoans(read_ + bytes);
   size_t left = bytes;
   for (const iovec* buffer = into.data(); left > 0; ++buffer) {
     const size_t length = std::min(left, buffer->iov_len);
@@ -109,6 +114,46 @@ io::Moved Socket::Read(std::span<const iovec> into) {
   network_.on_read(read);
   peer_->WakeWaiters();
   return {bytes};
+}
+
+io::Moved Socket::Lend(std::span<const iovec> from) {
+  const io::Moved moved = Write(from);
+  size_t left = moved.bytes;
+  for (const iovec* buffer = from.data(); left > 0; ++buffer) {
+    const size_t length = std::min(left, buffer->iov_len);
+    const auto* source = static_cast<const char*>(buffer->iov_base);
+    if (buffer->iov_len > io::Stream::kMaxCopiedByLend)
+      peer_->loans_.push_back({peer_->written_by_peer_ - left, source, std::string(source, length)});
+    left -= length;
+  }
+  return moved;
+}
+
+// The reader gets what lent memory holds when it reads. Damage that was done on the way stays.
+void Socket::FollowLoans(uint64_t up_to) {
+  for (const Loan& loan : loans_) {
+    if (loan.position >= up_to) break;
+    const size_t begin = std::max(loan.position, read_) - loan.position;
+    const size_t end = std::min<size_t>(loan.seen.size(), up_to - loan.position);
+    if (std::memcmp(&loan.seen[begin], &loan.source[begin], end - begin) == 0) continue;
+    for (size_t i = begin; i < end; ++i) {
+      char& byte = inbox_[loan.position + i - inbox_start_];
+      byte = static_cast<char>(byte ^ loan.seen[i] ^ loan.source[i]);
+    }
+  }
+  while (!loans_.empty() && loans_.front().position + loans_.front().seen.size() <= up_to) loans_.pop_front();
+}
+
+// The lender has hung up, so its memory may now hold anything. The worst is other bytes with the same
+// checksums: adding CRC32C's own polynomial to a message leaves its remainder as it was.
+void Socket::ForgeLoans() {
+  constexpr std::string_view kPolynomial = "\xf1\x76\xec\x05\x01";
+  for (const Loan& loan : std::exchange(loans_, {})) {
+    const uint64_t first = std::max(loan.position, read_);
+    if (first + kPolynomial.size() > loan.position + loan.seen.size()) continue;
+    const size_t length = process_.scheduler().dice().Percent(80) ? kPolynomial.size() : 1;
+    for (size_t i = 0; i < length; ++i) inbox_[first + i - inbox_start_] ^= kPolynomial[i];
+  }
 }
 
 io::Moved Socket::Write(std::span<const iovec> from) {
@@ -218,6 +263,7 @@ void Socket::Receive(uint64_t up_to, bool last) {
 void Socket::Close(bool discard) {
   closed_ = true;
   const auto peer = std::exchange(peer_, nullptr);
+  if (peer) peer->ForgeLoans();
   const auto callbacks =
       std::pair(std::exchange(reader_.callback, nullptr), std::exchange(writer_.callback, nullptr));
   if (!peer || !connected_ || !error_.empty() || process_.lost_power()) return;

@@ -34,6 +34,16 @@ class Socket : public std::enable_shared_from_this<Socket> {
     bool woken = false;
   };
 
+  // Bytes that the peer has lent, and this end has not read all of.
+  struct Loan {
+    uint64_t position;
+    const char* source;
+    std::string seen;  // What was there at the last look.
+  };
+
+  io::Moved Lend(std::span<const iovec> from);
+  void FollowLoans(uint64_t up_to);
+  void ForgeLoans();
   io::Moved Read(std::span<const iovec> into);
   io::Moved Write(std::span<const iovec> from);
   void Close(bool discard);
@@ -67,7 +77,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   uint64_t arrived_ = 0;
   uint64_t written_by_peer_ = 0;
   std::list<std::pair<uint64_t, Instant>> unread_writes_;  // Where each ends, and when it was made.
-  std::vector<io::Descriptor> attached_;                   // To the next bytes that this end writes.
+  std::list<Loan> loans_;
+  std::vector<io::Descriptor> attached_;  // To the next bytes that this end writes.
   std::list<io::Descriptor> attached_by_peer_;
 
   uint64_t sent_ = 0;  // How far this end has sent what it wrote.

@@ -1,0 +1,71 @@
+// The only node sends to client 1, on another host, without a copy. The network forges what a reader has not
+// yet taken when the node hangs up.
+#include "stories/story.h"
+
+namespace rangewell::sim {
+namespace {
+
+constexpr size_t kObject = 30'000;  // One chunk.
+
+// With every other seed, the reader takes an answer in several steps.
+PoolShape OneNode(int seed, bool tokens = false) {
+  return {.nodes = 1,
+          .replicas = 1,
+          .node_memory = 2 * kObject,
+          .network = {.short_percent = seed % 2 == 0 ? 0U : 90U, .lend_from = 1000},
+          .tokens = tokens};
+}
+
+node::Node& TheNode(Simulation& sim) { return *sim.nodes()[0].node; }
+uint64_t Lent(Simulation& sim) { return TheNode(sim).traffic().bytes_lent_to_kernel; }
+
+// Begins a read of all of "k", and pauses its client while the whole answer lies in its socket.
+const Call& PauseInMidRead(Simulation& sim, Duration timeout) {
+  EXPECT_TRUE(sim.Await(sim.Put(0, "k", kObject)).yes);
+  const Call& read = sim.Read(1, {{"k", {{0, kObject}}}}, timeout);
+  EXPECT_TRUE(sim.RunUntil([&] { return Lent(sim) > 0; }));
+  sim.Pause(sim.clients()[1]);
+  sim.RunFor(10ms);
+  EXPECT_FALSE(read.ended());
+  return read;
+}
+
+}  // namespace
+
+TEST_P(Story, OnlyAPoolWithoutASecretLendsPagesToSockets) {
+  const bool tokens = GetParam() % 2 == 0;
+  Begin(OneNode(GetParam(), tokens));
+  EXPECT_TRUE(sim->Await(sim->Put(0, "k", kObject)).yes);
+  EXPECT_CODE(sim->Await(sim->Read(1, {{"k", {{100, 3000, 5000, 6}}}}, 1s)), kOk);
+  EXPECT_EQ(Lent(*sim), tokens ? 0U : 18'000U);
+}
+
+TEST_P(Story, PagesLentToASocketOutlastTheirObjectsRemoval) {
+  Begin(OneNode(GetParam()));
+  const Call& read = PauseInMidRead(*sim, 30s);
+  EXPECT_TRUE(sim->Await(sim->Remove(0, "k")).yes);
+  EXPECT_TRUE(sim->Await(sim->Put(0, "other", kObject / 2)).yes);
+  sim->Resume(Client(1));
+  EXPECT_CODE(sim->Await(read), kOk);
+}
+
+TEST_P(Story, APausedReaderOfASocketKeepsNoPutOutAndTakesNothingFromIt) {
+  Begin(OneNode(GetParam()));
+  const Call& read = PauseInMidRead(*sim, 8s);
+  EXPECT_TRUE(sim->Await(sim->Put(0, "other", kObject * 3 / 2)).yes);
+  sim->Resume(Client(1));
+  EXPECT_CODE(sim->Await(read), kMiss);
+  EXPECT_EQ(Client(1).client->counters().failed_checks, 0U);
+}
+
+TEST_P(Story, AnAnswerThatWasNeverConfirmedIsFetchedAgain) {
+  Begin(OneNode(GetParam()));
+  const Call& read = PauseInMidRead(*sim, 30s);
+  sim->network().ResetConnections(sim->nodes()[0].id(), 100);
+  sim->RunFor(3s);
+  sim->Resume(Client(1));
+  EXPECT_CODE(sim->Await(read), kOk);
+  EXPECT_EQ(Client(1).client->counters().failed_checks, 0U);
+}
+
+}  // namespace rangewell::sim
