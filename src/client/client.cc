@@ -16,6 +16,7 @@
 #include "client/engine.h"
 #include "io/endpoint.h"
 #include "io/fork_guard.h"
+#include "io/host_limits.h"
 #include "io/loop_threads.h"
 
 namespace rangewell {
@@ -30,7 +31,7 @@ constexpr Duration kFirstWaitForAName = 2s;
 // An attempt to connect gets this long past its deadline to say why it failed.
 constexpr Duration kStuckAfter = 25ms;
 
-int DefaultThreads() { return std::clamp(static_cast<int>(std::thread::hardware_concurrency()) / 2, 1, 16); }
+int DefaultThreads() { return std::clamp(io::UsableCores() / 2, 1, 16); }
 
 Result<bool> SwitchFromEnvironment(const std::string& variable, bool if_unset) {
   const std::string text = FromEnvironment(variable);

@@ -1,7 +1,6 @@
 // `rangewell node` and `rangewell meta`.
 
 #include <fmt/core.h>
-#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/time.h>
 #include <unistd.h>
@@ -17,6 +16,7 @@
 #include "cli/settings/memory_limit.h"
 #include "cli/settings/units.h"
 #include "cli/stop_signals.h"
+#include "io/host_limits.h"
 #include "io/loop_threads.h"
 #include "launch/process.h"
 #include "ledger/open.h"
@@ -70,9 +70,7 @@ Result<ServerProcess> Prepare(const std::string& listen, const std::string& adve
 // A node shares its host with serving, and the small nodes of a local pool share theirs with each other.
 int DefaultNodeThreads(uint64_t memory) {
   constexpr uint64_t kMemoryPerThread = uint64_t{128} << 20;
-  cpu_set_t allowed;
-  const uint64_t cores =
-      sched_getaffinity(0, sizeof(allowed), &allowed) == 0 ? CPU_COUNT(&allowed) : CPU_SETSIZE;
+  const uint64_t cores = io::UsableCores();
   return static_cast<int>(std::clamp<uint64_t>(std::min(cores / 2, memory / kMemoryPerThread), 1, 8));
 }
 

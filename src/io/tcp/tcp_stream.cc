@@ -35,6 +35,20 @@ PageLender& ThisThreadsLender() {
   return lender;
 }
 
+// BBR, the default of some kernels, paces in software and halves the throughput of a fast link. Such a kernel
+// gives CUBIC only to a process with CAP_NET_ADMIN, but Reno to any, and over short round trips the two are
+// alike.
+void AvoidBbr(int socket) {
+  const auto choose = [&](std::string_view name) {
+    return setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+  };
+  if (choose("cubic")) return;
+  std::array<char, 16> name{};
+  socklen_t size = name.size();
+  getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+  if (std::string_view(name.data(), name.size()).starts_with("bbr")) choose("reno");
+}
+
 }  // namespace
 
 Descriptor NewSocket(int family) {
@@ -44,10 +58,7 @@ Descriptor NewSocket(int family) {
   setsockopt(made.number(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   setsockopt(made.number(), IPPROTO_TCP, TCP_INQ, &on, sizeof on);
   setsockopt(made.number(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on);
-  // BBR, the default of some kernels, paces in software and halves the throughput of a fast link. Failing
-  // to change it costs only speed.
-  constexpr std::string_view kCubic = "cubic";
-  setsockopt(made.number(), IPPROTO_TCP, TCP_CONGESTION, kCubic.data(), kCubic.size());
+  AvoidBbr(made.number());
   return made;
 }
 

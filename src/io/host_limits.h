@@ -1,0 +1,17 @@
+// What this process may use of its host, which in a container is far less than the host has.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+namespace rangewell::io {
+
+// `root` is where /proc and /sys are found. Tests give another.
+
+// The processors that it may run on, or its quota of them, rounded up, if that is less.
+int UsableCores(const std::filesystem::path& root = "/");
+
+// In bytes. UINT64_MAX if its control groups set none.
+uint64_t ControlGroupMemoryLimit(const std::filesystem::path& root = "/");
+
+}  // namespace rangewell::io
