@@ -107,7 +107,8 @@ class Client {
 
   // Declares that the meta server or node at this address is dead, so that no change waits for it. If it
   // still runs beyond a partition, readers there may see removed objects. Returns false if the pool counts on
-  // no such process, and kInvalid if the pool still hears it.
+  // no such process, and kInvalid if the pool still hears it. The address "absent" means every node that has
+  // been away for longer than a lease.
   Result<bool> Forget(std::string_view address, ForgetOptions options = {});
 
   Result<PoolStatus> Describe(Duration timeout = std::chrono::seconds(2));

@@ -211,7 +211,11 @@ class CommandLine {
 
     CLI::App* forget = add("forget", "Declare silent processes dead, so that no change waits for them",
                            [this] { return Forget(pool_, forget_); });
-    forget->add_option("ADDRESS", forget_.addresses, "As `status` shows them")->required()->default_str("");
+    forget
+        ->add_option("ADDRESS", forget_.addresses,
+                     "As `status` shows them, or `absent` for every node that is away")
+        ->required()
+        ->default_str("");
     forget->add_flag("--yes", forget_.yes, "Do not ask for confirmation");
   }
 

@@ -14,6 +14,7 @@
 #include "client/operations/remove_operation.h"
 #include "client/operations/stat_operation.h"
 #include "client/operations/view_operation.h"
+#include "wire/absent_nodes.h"
 
 namespace rangewell::client {
 namespace {
@@ -255,12 +256,14 @@ void Engine::DrainAsync(std::string_view node, bool cancel, DrainOptions options
 
 void Engine::ForgetAsync(std::string_view process, ForgetOptions options, Done<Result<bool>> done) {
   const Result<HostAndPort> address = ParseAddress(process);
-  if (!address.ok()) return Reject(address.status(), std::move(done));
+  const bool absent = process == wire::kAbsentNodes;
+  if (!absent && !address.ok()) return Reject(address.status(), std::move(done));
   const auto call = NewCall<Result<bool>>(
       Now() + Bounded(options.timeout),
       Status(Code::kTimeout, "not every meta server has answered. Ask again"), std::move(done));
   Launch(*context_, call, *context_->io_threads.front(), [&] {
-    return std::make_unique<ForgetOperation>(*context_, address->ToString(), options.dry_run, call);
+    return std::make_unique<ForgetOperation>(*context_, absent ? std::string(process) : address->ToString(),
+                                             options.dry_run, call);
   });
 }
 

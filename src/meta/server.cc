@@ -306,12 +306,15 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
 
   roster_.EndRestartAt(dead);
   const auto waiting = std::make_shared<size_t>(1);
-  const auto counted = [waiting, respond] {
-    if (--*waiting == 0) respond(wire::ResponseMessage(wire::OK));
+  const auto done = std::make_shared<bool>(true);
+  const auto counted = [waiting, done, respond] {
+    if (--*waiting > 0) return;
+    respond(*done ? wire::ResponseMessage(wire::OK)
+                  : wire::ResponseMessage(wire::RETRY, "nodes are joining"));
   };
   shards_->ForEach([&](Shard& shard) {
     ++*waiting;
-    shard.tenure().views().Forget(dead);
+    *done &= shard.tenure().views().Forget(dead);
     shard.tenure().log().WhenCounted(counted);
   });
   counted();
@@ -404,11 +407,7 @@ void Server::HandleReport(NodeInfo& node, wire::Message& message) {
   if (message.has_response()) roster_.Answered(node, message.id(), *message.mutable_response());
   for (const wire::ShardReport& report : message.shard_reports().reports()) shards_->TakeReport(node, report);
   if (message.has_vote()) shards_->polls().TakeVote(node.id, message.vote());
-  if (message.has_inventory()) {
-    shards_->TakeInventory(node.id, message.inventory());
-    // It queues behind the orders that these items caused, so a node cannot cause them faster than it obeys.
-    node.channel->Send(wire::ResponseMessage(wire::OK));
-  }
+  if (message.has_inventory()) shards_->TakeInventory(node.id, message.inventory());
   for (const wire::Losses::Loss& loss : message.losses().losses()) {
     if (Shard* shard = shards_->ForKey(loss.key())) shard->TakeLoss(node.id, loss);
   }

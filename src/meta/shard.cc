@@ -28,6 +28,13 @@ void Shard::ReviewAll() {
   retirements_.AdvanceAll();
 }
 
+bool Shard::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
+  const bool was_reached = open() && catalog_.TakesPuts(node.id);
+  if (!tenure_.TakeReport(node, report)) return false;
+  if (open() && !was_reached && catalog_.TakesPuts(node.id)) retirements_.AdvanceAll();
+  return true;
+}
+
 void Shard::EndInventory(NodeId node) {
   tenure_.EndInventory(node);
   ReviewAll();
@@ -53,6 +60,9 @@ void Shard::Lookup(const wire::Lookup::Key& wanted, const std::string& reader_ho
   } else if (catalog_.UnheardOf(nullptr).awaited) {
     standing = Catalog::Standing::kUnknown;
   }
+  if (standing == Catalog::Standing::kLost && catalog_.UnheardOf(entry).stuck)
+    standing = Catalog::Standing::kUnknown;
+  reports_.AskAbout(entry, NodeReports::For::kReader);
   if (standing == Catalog::Standing::kReadable)
     return Grant(*entry, wanted, reader_host, with_manifest, placement);
 
@@ -96,7 +106,7 @@ void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::stri
   placement.set_answer(wire::OK);
   placement.set_latest(services_.membership.confirmed() && catalog_.IsVouchedFor(entry));
   wire::SetVersion(placement.mutable_version(), entry.version);
-  placement.set_digest(entry.digest);
+  placement.set_digest(entry.digest.str());
   auto holders = catalog_.Holders(entry);
   for (const NodeInfo* holder : holders) AddOnce(*placement.mutable_holders(), holder->address());
   placement.set_holders_down(!holders.front()->up());
@@ -112,7 +122,7 @@ void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::stri
   placement.set_relay_count(static_cast<uint32_t>(entry.Count(Copy::kRelay)));
   placement.set_demand(relays_.NoteLookup(entry));
   if (!with_manifest || wire::VersionOf(wanted.known()) == entry.version) return;
-  if (entry.manifest) return placement.set_manifest(entry.manifest->bytes());
+  if (!entry.manifest.empty()) return placement.set_manifest(entry.manifest);
   AskForManifest(entry, holders[services_.loop.Random() % holders.size()]->id);
 }
 
@@ -123,7 +133,7 @@ void Shard::Spread(const wire::Spread& spread, const std::string& reader_host,
       catalog_.StandingOf(*entry) != Catalog::Standing::kReadable) {
     return done(nullptr);
   }
-  if (!entry->manifest) AskForManifest(*entry, catalog_.Holders(*entry).front()->id);
+  if (entry->manifest.empty()) AskForManifest(*entry, catalog_.Holders(*entry).front()->id);
   relays_.Spread(*entry, reader_host, spread, std::move(done));
 }
 
@@ -136,10 +146,11 @@ void Shard::AskForManifest(Entry& entry, NodeId holder) {
     if (asked == nullptr) return;
     asked->manifest_asked = false;
     if (!Confirms(response)) return;
-    auto manifest = Manifest::ParseIfDigest(std::move(*response->mutable_manifest()), asked->digest);
+    auto manifest = Manifest::ParseIfDigest(std::move(*response->mutable_manifest()), asked->digest.str());
     if (!manifest) return;
-    catalog_.KeepManifest(*asked, std::move(manifest));
-    asked->manifest_asked = !asked->manifest;  // If there was no room, each lookup would fetch it again.
+    catalog_.KeepManifest(*asked, manifest->bytes());
+    asked->manifest_asked =
+        asked->manifest.empty();  // If there was no room, each lookup would fetch it again.
   });
 }
 

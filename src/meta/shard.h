@@ -38,15 +38,19 @@ class Shard {
 
   // These three are called only while the shard is open and not closing, and the owner is confirmed.
   wire::Message Place(const wire::Place& place, const std::string& writer_host) {
+    AskAbout(place.key());
     return puts_.Place(place, writer_host);
   }
   void Commit(wire::Commit& commit, const std::string& writer_host, const Respond& respond) {
+    AskAbout(commit.key());
     puts_.Commit(commit, writer_host, Counted(respond));
   }
   void Remove(const wire::Remove& remove, const Respond& respond) {
+    AskAbout(remove.key());
     retirements_.Remove(remove, Counted(respond));
   }
 
+  [[nodiscard]] bool TakeReport(const NodeInfo& node, const wire::ShardReport& report);  // As in Tenure.
   // These two are called only while the node is listing what it holds.
   void TakeItem(NodeId node, const wire::Inventory::Item& item) { reports_.TakeItem(node, item); }
   void EndInventory(NodeId node);
@@ -74,6 +78,7 @@ class Shard {
   void Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::string& reader_host,
              bool with_manifest, wire::Placement& placement);
   void ListSilentHolders(const Entry& entry, wire::Placement& placement);
+  void AskAbout(const std::string& key) { reports_.AskAbout(catalog_.Find(key), NodeReports::For::kChange); }
   Respond Counted(Respond respond);
   void NoteUse(Entry& entry) const;
   void AskForManifest(Entry& entry, NodeId holder);

@@ -237,7 +237,7 @@ void ShardSet::FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbea
 
 void ShardSet::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
   Shard* shard = Find(report.index());
-  if (shard == nullptr || shard->tenure().TakeReport(node, report)) return;
+  if (shard == nullptr || shard->TakeReport(node, report)) return;
   Slot& slot = slots_[report.index()];
   slot.least_epoch = report.epoch() + 1;
   slot.start_at = loop_.Now() + Duration(loop_.Random() % kLongestRest.count());
@@ -249,15 +249,15 @@ void ShardSet::TakeInventory(NodeId node, const wire::Inventory& inventory) {
   std::map<uint32_t, Shard*> listed;
   for (const wire::Inventory::Shard& asked : inventory.shards()) {
     Shard* shard = Find(asked.index());
-    if (shard != nullptr && shard->tenure().term() == asked.term() &&
-        shard->tenure().attachments().StateOf(node) == Attachment::kListing)
-      listed[asked.index()] = shard;
+    if (shard == nullptr || shard->tenure().term() != asked.term()) continue;
+    if (shard->tenure().attachments().StateOf(node) == Attachment::kListing) listed[asked.index()] = shard;
+    if (!inventory.more()) shard->tenure().EndTrial(node);
   }
-  if (listed.empty()) return;
   for (const wire::Inventory::Item& item : inventory.items()) {
     if (const auto found = listed.find(IndexOf(item.key())); found != listed.end())
       found->second->TakeItem(node, item);
   }
+  inventory_pacer_.Answer(services_.roster[node], inventory);
   if (inventory.more()) return;
   for (const auto& [index, shard] : listed) {
     shard->EndInventory(node);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "meta/index/inventory_pacer.h"
 #include "meta/log/ledger_sweeper.h"
 #include "meta/shard.h"
 
@@ -75,6 +76,7 @@ class ShardSet {
   io::Loop& loop_;
   Membership& membership_;
   Services services_;
+  InventoryPacer inventory_pacer_{loop_, services_.roster};
   std::optional<LedgerSweeper> sweeper_;
   std::vector<Slot> slots_;
   Time confirmed_since_ = kNever;  // When the epochs under way began.

@@ -194,6 +194,8 @@ class Store {
   // to go on if any are left. The version {} comes first. `visit` runs under the lock that reads need.
   std::optional<Version> VisitShard(uint32_t shard, const Version& from, size_t& budget,
                                     absl::FunctionRef<void(const Replica&)> visit) const;
+  void Visit(const Version& version,
+             absl::FunctionRef<void(const Replica&)> visit) const;  // If it is listed.
   // Neither is a snapshot, since others get the lock in between.
   std::vector<Holding> ListShard(uint32_t shard) const;
   std::vector<Holding> List() const;  // In the order of their versions.

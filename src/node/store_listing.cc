@@ -19,6 +19,11 @@ std::optional<Version> Store::VisitShard(uint32_t shard, const Version& from, si
   return index_.shard(shard).VisitFrom(from, budget, visit);
 }
 
+void Store::Visit(const Version& version, absl::FunctionRef<void(const Replica&)> visit) const {
+  std::lock_guard lock(mutex_);
+  if (const Replica* replica = index_.Find(version)) visit(*replica);
+}
+
 std::vector<Holding> Store::ListShard(uint32_t shard) const {
   std::vector<Holding> holdings;
   for (std::optional next = Version(); next;) {

@@ -89,6 +89,7 @@ constexpr FieldLimit kResponse[] = {
     Text(Response::kReasonFieldNumber),
     Nested(Response::kVersionFieldNumber),
     Nested(Response::kFoundAtFieldNumber),
+    Nested(Response::kItemFieldNumber, kItem),
     Nested(Response::kNodeRoomFieldNumber),
     Bytes(Response::kKeptFieldNumber, kMaxSparesPerQuestion),
     Bytes(Response::kIncarnationsFieldNumber, sizeof(uint64_t) * kMaxReplicas),

@@ -60,19 +60,27 @@ def filled_by_snapshots(cluster: LocalPool, *members: str) -> Iterator[None]:
             )
         return refused
 
-    signal_snapshot_watches(cluster, signal.SIGSTOP)
-    for i in range(12):  # More than the sockets on a snapshot's way can hold.
+    for i in range(12):  # More than the buffers on a snapshot's way usually hold.
         eventually(lambda i=i: [overfill(cluster, b"ballast%d" % i)], despite=(OSError,))
     with contextlib.ExitStack() as snapshots:
-        for member in members:
-            eventually(lambda member=member: int(status(member)["dbSizeInUse"]) > 12 << 20)
+
+        def stall(member: str) -> None:
+            eventually(lambda: int(status(member)["dbSizeInUse"]) > 12 << 20)
             host, port = cluster.processes[member]["listen"].split(":")
             snapshot = snapshots.enter_context(socket.create_connection((host, int(port))))
             snapshot.sendall(
                 b"POST /v3/maintenance/snapshot HTTP/1.1\r\nHost: etcd\r\nContent-Length: 2\r\n\r\n{}"
             )
             assert snapshot.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
-        eventually(alarmed, despite=(OSError,))
+
+        # Those buffers grow with the machine's load, and may take a whole snapshot after all.
+        def fills() -> bool:
+            signal_snapshot_watches(cluster, signal.SIGSTOP)
+            for member in members:
+                stall(member)
+            return any(alarmed() for _ in range(QUOTA >> 20))
+
+        eventually(fills, despite=(OSError,))
         for other in set(cluster.names("etcd")) - set(members):
             assert int(status(other)["dbSize"]) < 0.9 * QUOTA
         yield

@@ -526,8 +526,8 @@ BUGS = [
     Bug(
         "the log: a repair does not raise the base",
         "src/meta/log/log_state.cc",
-        "RaiseBase(floor());",
-        "",
+        "RaiseBase(wire::StampOf(mark->floor()));",
+        "RaiseFloor(wire::StampOf(mark->floor()));",
     ),
     Bug(
         "the log: a repair leaves out the views in the nodes' marks",
@@ -556,7 +556,7 @@ BUGS = [
     Bug(
         "the log: a node that is not on the roster keeps its replicas",
         "src/meta/ownership/tenure.cc",
-        "if (!views_.IsOnRoster(node))",
+        "if (!views_.IsOnRoster(node, wire::StampOf(report.synced())))",
         "if (false)",
     ),
     Bug(

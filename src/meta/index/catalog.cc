@@ -9,6 +9,7 @@ namespace rangewell::meta {
 namespace {
 
 constexpr Duration kSurveyGoodFor = 20ms;  // It takes a pass over the nodes.
+constexpr Duration kStuckNodeHoldsUpMissesFor = 1min;
 
 }  // namespace
 
@@ -21,7 +22,7 @@ Entry* Catalog::Current(Entry* entry) {
     entry->manifest_asked = false;
     entry->review_at = kNever;
     entry->repair_ticket.reset();
-    for (Copy& copy : entry->copies) copy.drop_sent = copy.vacating = copy.opening = false;
+    for (Copy& copy : entry->copies) copy.drop_sent = copy.vacating = copy.opening = copy.item_asked = false;
   }
   DropUnlisted(*entry);
   return entry;
@@ -119,11 +120,15 @@ void Catalog::ForgetAbsentNodes(const io::Callback& done) {
 
 // Nodes evict what they store, which bounds the manifests that are in proportion to a replica. Any other is
 // charged to its namespace: one whose replica no node has confirmed, or one that is mostly attributes.
-void Catalog::KeepManifest(Entry& entry, Manifest::Ptr manifest) {
+void Catalog::KeepManifest(Entry& entry, std::string manifest) {
   const uint64_t backed = kKiB + (entry.Count(Copy::kHeld) > 0 ? entry.size / 256 : 0);
-  const uint64_t bytes = manifest ? manifest->bytes().size() : 0;
-  entry.manifest_charge = {services_.unbacked_manifests, MarkOf(entry.version)};
-  entry.manifest = bytes <= backed || entry.manifest_charge.Grow(bytes) ? std::move(manifest) : nullptr;
+  entry.manifest_charge.reset();
+  if (manifest.size() > backed) {
+    entry.manifest_charge =
+        std::make_unique<Budget::Reservation>(services_.unbacked_manifests, MarkOf(entry.version));
+    if (!entry.manifest_charge->Grow(manifest.size())) std::string().swap(manifest);
+  }
+  entry.manifest.swap(manifest);  // An assignment could keep the old one's memory.
 }
 
 Catalog::Standing Catalog::StandingOf(const Entry& entry) const {
@@ -146,7 +151,14 @@ Time Catalog::SilentAt(const NodeInfo& node) const {
 void Catalog::Count(NodeId node, Unheard& unheard) const {
   unheard.passed_by = true;
   unheard.leased |= tenure_.views().PlaceOf(node) == Views::kMember;
-  unheard.awaited = unheard.awaited || services_.loop.Now() < SilentAt(services_.roster[node]);
+  if (tenure_.views().PlaceOf(node) == Views::kAbsent && tenure_.attachments().IsStuck(node)) {
+    const Time now = services_.loop.Now();
+    const Attachment& trial = tenure_.attachments()[node];
+    const bool lasts = trial.state != Attachment::kDetached && now > trial.asked + 2 * kSilenceLimit;
+    unheard.stuck |= lasts || now < taken_over() + kStuckNodeHoldsUpMissesFor;
+  } else {
+    unheard.awaited = unheard.awaited || services_.loop.Now() < SilentAt(services_.roster[node]);
+  }
 }
 
 const Catalog::Findings& Catalog::Survey() const {
@@ -176,7 +188,7 @@ Catalog::Unheard Catalog::UnheardOf(const Entry* entry) const {
   if (entry == nullptr) return unheard;
   for (const Copy& copy : entry->copies) {
     if (copy.state == Copy::kGone || attached(copy.node)) continue;
-    if (entry->phase == Entry::kPreparing && copy.state == Copy::kOrdered && TakesPuts(copy.node)) continue;
+    if (Reaches(copy) && IsListed(copy)) continue;
     if (copy.state == Copy::kRelay) {
       unheard.leased |= tenure_.views().PlaceOf(copy.node) == Views::kMember;
     } else {
@@ -227,7 +239,7 @@ wire::Order Catalog::OrderFor(wire::Order::Kind kind, const std::string& key, co
 
 wire::Order Catalog::OrderFor(wire::Order::Kind kind, const Entry& entry) {
   wire::Order order = OrderFor(kind, entry.key, entry.version);
-  order.set_digest(entry.digest);
+  order.set_digest(entry.digest.str());
   wire::SetOrigin(order.mutable_origin(), entry.origin);
   order.mutable_replica_set()->Assign(entry.replica_set.begin(), entry.replica_set.end());
   return order;

@@ -16,11 +16,12 @@ class Catalog {
     kLost,
   };
 
-  // Of the nodes that may hold a key, and are not attached.
+  // Of the nodes that may hold a key, and have not said whether they do.
   struct Unheard {
     bool awaited = false;    // One has not been silent for a lease, so the key is not yet a miss.
     bool leased = false;     // One may still serve it, so no change can take effect.
     bool passed_by = false;  // A change needs a tombstone.
+    bool stuck = false;      // One is heard but cannot list. For a while that holds up misses, but no change.
   };
 
   Catalog(Services& services, Tenure& tenure) : services_(services), tenure_(tenure) {}
@@ -55,7 +56,7 @@ class Catalog {
   // Frees the entries that only absent nodes may hold, at the cost of a tombstone for every change.
   void ForgetAbsentNodes(const io::Callback& done);
   // Caches the manifest in the entry, if there is room. Without it, readers get the manifest from a holder.
-  void KeepManifest(Entry& entry, Manifest::Ptr manifest);
+  void KeepManifest(Entry& entry, std::string manifest);
 
   Standing StandingOf(const Entry& entry) const;
   Unheard UnheardOf(const Entry* entry) const;  // Null stands for a key that has no entry.
@@ -70,8 +71,17 @@ class Catalog {
   // A node is attached from the end of its inventory until its stream closes. Only then are all its copies
   // known for certain.
   bool attached(NodeId node) const { return tenure_.attachments().StateOf(node) == Attachment::kSynced; }
-  // One that has kept its lease through a warm takeover takes new keys while its inventory is under way.
+  // One that has kept its lease through a warm takeover takes part in changes while its inventory is under
+  // way.
   bool TakesPuts(NodeId node) const;
+  // Whether an order can settle what became of the copy. A node that was away may have another version.
+  bool Reaches(const Copy& copy) const {
+    return copy.state == Copy::kAway ? attached(copy.node) : TakesPuts(copy.node);
+  }
+  // Whether its state was ordered or reported under its node's present attachment.
+  bool IsListed(const Copy& copy) const {
+    return copy.state != Copy::kGone && copy.attachment == tenure_.attachments()[copy.node].serial;
+  }
   void NoteAttachmentChanged() { survey_.good_until = kLongAgo; }
 
   // The node is up. `on_response`, if there is one, is given the entry that the order was about, if it is

@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/intrusive/set.hpp>
 #include <string>
 
@@ -43,6 +44,7 @@ struct Copy {
   bool reported_gone = false;  // By the node, and not just missing from its inventory.
   bool vacating = false;       // Its node is draining, and has been told to drop it.
   bool opening = false;        // A relay whose order waits for the standby, or is on its way.
+  bool item_asked = false;     // See NodeReports::AskAbout.
   uint16_t depth = 0;          // Of a relay, which is fed by `parent`.
   NodeId parent = 0;
   NodeId keeper = 0;        // Of a spare.
@@ -53,6 +55,24 @@ struct Copy {
   bool expected() const { return state == kHeld || state == kOrdered; }
 };
 
+// A manifest's digest, which as a string would not fit without an allocation.
+class Digest {
+ public:
+  Digest& operator=(std::string_view digest) {
+    bytes_ = {};
+    digest.copy(bytes_.data(), bytes_.size());
+    return *this;
+  }
+  bool operator==(std::string_view digest) const {
+    return digest == std::string_view(bytes_.data(), bytes_.size());
+  }
+  std::string str() const { return {bytes_.data(), bytes_.size()}; }
+
+ private:
+  std::array<char, 16> bytes_{};
+};
+
+// A pool has two for each object, so every byte here counts.
 struct Entry {
   enum Phase : uint8_t {
     kPreparing,
@@ -69,13 +89,15 @@ struct Entry {
   uint64_t term = 0;  // Of the tenure that last used it.
   Origin origin;
   uint64_t size = 0;
-  std::string digest;
-  Manifest::Ptr manifest;  // Null after a takeover, until a holder has been asked for it.
-  Budget::Reservation manifest_charge;
+  Digest digest;
+  std::string manifest;  // Its bytes. Empty after a takeover, until a holder has been asked for it.
+  std::unique_ptr<Budget::Reservation> manifest_charge;
   absl::InlinedVector<Copy, 2> copies;
   ReplicaSet replica_set;
   Time review_at = kNever;
-  boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> in_agenda;
+  boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>,
+                                    boost::intrusive::optimize_size<true>>
+      in_agenda;
   std::unique_ptr<RepairQueue::Ticket> repair_ticket;
   Time last_used = kLongAgo;    // It orders repairs. Until the entry is live, it is when the commit came.
   Time may_grow_at = kLongAgo;  // For the sake of heat alone: see Relays.

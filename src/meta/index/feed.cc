@@ -13,7 +13,19 @@ constexpr Duration kHoldFor = 250ms;
 // Puts wait this long for a standby that has stalled. Doing without it then costs an entry in each log.
 constexpr Duration kPatience = 200ms;
 constexpr int kChangesPerAnswer = 2048;
+// A copy of a shard takes only the room that changes leave, so a put waits for no more than one such step.
+constexpr int kCopiedPerAnswer = 256;
 constexpr size_t kMaxQueuedChanges = size_t{1} << 22;
+
+void DescribeEntry(const Entry& entry, wire::Changes::Change& message) {
+  wire::SetVersion(message.mutable_version(), entry.version);
+  message.set_digest(entry.digest.str());
+  for (const Copy& copy : entry.copies) {
+    if (copy.state == Copy::kGone) continue;
+    message.add_nodes(copy.node);
+    message.mutable_states()->push_back(static_cast<char>(copy.state));
+  }
+}
 
 }  // namespace
 
@@ -23,7 +35,8 @@ void Feed::Offer(uint32_t shard, std::shared_ptr<const Index> index, uint64_t te
   for (auto& [stream, subscriber] : subscribers_) {
     const auto found = subscriber.shards.find(shard);
     if (found == subscriber.shards.end()) continue;
-    found->second = {.begins_after = found->second.begins_after};
+    found->second.progress = std::min(found->second.progress, Progress::kCopied);
+    found->second.waited_for = false;
     AnswerBy(subscriber, loop_.Now());
   }
 }
@@ -46,11 +59,9 @@ void Feed::Sync(uint64_t stream, const wire::Sync& sync, std::function<void(wire
   Acknowledged(subscriber);
 
   const bool copying = std::ranges::any_of(
-      subscriber.shards, [](const auto& shard) { return shard.second.progress == Progress::kCopying; });
+      subscriber.shards, [](const auto& shard) { return shard.second.progress < Progress::kSent; });
   subscriber.respond = std::move(respond);
-  AnswerBy(
-      subscriber,
-      loop_.Now() + (copying || subscriber.behind || subscriber.sent < subscriber.urgent ? 0s : kHoldFor));
+  AnswerBy(subscriber, loop_.Now() + (copying || subscriber.sent < subscriber.urgent ? 0s : kHoldFor));
 }
 
 void Feed::Subscribe(Subscriber& subscriber, const wire::Sync& sync) {
@@ -58,24 +69,9 @@ void Feed::Subscribe(Subscriber& subscriber, const wire::Sync& sync) {
     const uint32_t shard = next++->first;
     if (!std::ranges::binary_search(sync.following(), shard)) Unsubscribe(subscriber, shard);
   }
-  // Only an answer that empties the queue completes the copies so far, so no more are begun until one has.
-  if (subscriber.behind) return;
-  const size_t queued_before = subscriber.queue.size();
   for (uint32_t shard : sync.shards()) {
-    // The rest wait for a later call. Listing millions of keys at once would hold up this server's renewals.
-    if (subscriber.queue.size() >= queued_before + kChangesPerAnswer) return;
-    if (subscriber.shards.contains(shard)) continue;
-    if (const auto found = offered_.find(shard); found != offered_.end())
-      BeginCopy(subscriber, shard, *found->second.index);
-  }
-}
-
-void Feed::BeginCopy(Subscriber& subscriber, uint32_t shard, const Index& index) {
-  subscriber.shards[shard] = {.begins_after = subscriber.queued()};
-  subscriber.restarted.push_back(shard);
-  index.ForEach([&](const Entry& entry) { subscriber.queue.push_back({shard, entry.key}); });
-  for (const NodeInfo& node : roster_.nodes()) {
-    if (index.Knows(node.id)) subscriber.queue.push_back({.shard = shard, .node = node.id, .known = true});
+    if (offered_.contains(shard) && subscriber.shards.try_emplace(shard).second)
+      subscriber.restarted.push_back(shard);
   }
 }
 
@@ -138,19 +134,38 @@ void Feed::Answer(Subscriber& subscriber) {
     *changes.add_nodes() = roster_.nodes()[subscriber.nodes_named].Name();
 
   for (; !subscriber.queue.empty() && changes.changes_size() < kChangesPerAnswer; ++subscriber.sent) {
-    const auto subscription = subscriber.shards.find(subscriber.queue.front().shard);
-    if (subscription != subscriber.shards.end() && subscriber.sent >= subscription->second.begins_after)
+    if (subscriber.shards.contains(subscriber.queue.front().shard))
       Describe(subscriber.queue.front(), *changes.add_changes());
     subscriber.queue.pop_front();
   }
-  subscriber.behind = !subscriber.queue.empty();
+  subscriber.urgent = subscriber.queued();
+  if (subscriber.queue.empty()) ContinueCopies(subscriber, changes);
+  std::exchange(subscriber.respond, nullptr)(std::move(message));
+}
+
+// The queue is empty, so these override whatever it said of the nodes for an earlier copy.
+void Feed::ContinueCopies(Subscriber& subscriber, wire::Changes& changes) {
+  const int full = changes.changes_size() + kCopiedPerAnswer;
   for (auto& [shard, subscription] : subscriber.shards) {
-    if (subscriber.behind || subscription.progress != Progress::kCopying) continue;
+    if (subscription.progress == Progress::kCopying && changes.changes_size() < full) {
+      const Index& index = *offered_.at(shard).index;
+      const auto add = [&, of = shard](const Entry& entry) {
+        wire::Changes::Change& change = *changes.add_changes();
+        change.set_shard(of);
+        change.set_key(entry.key);
+        DescribeEntry(entry, change);
+      };
+      subscription.copied_to = index.ForSome(subscription.copied_to, full - changes.changes_size(), add);
+      if (subscription.copied_to) continue;
+      for (const NodeInfo& node : roster_.nodes())
+        Describe({.shard = shard, .node = node.id, .known = index.Knows(node.id)}, *changes.add_changes());
+      subscription.progress = Progress::kCopied;
+    }
+    if (subscription.progress != Progress::kCopied) continue;
     subscription.progress = Progress::kSent;
     changes.add_whole(shard);
     changes.add_terms(offered_.at(shard).term);
   }
-  std::exchange(subscriber.respond, nullptr)(std::move(message));
 }
 
 void Feed::Describe(const Change& change, wire::Changes::Change& message) const {
@@ -160,15 +175,7 @@ void Feed::Describe(const Change& change, wire::Changes::Change& message) const 
     return message.set_known(change.known);
   }
   message.set_key(change.key);
-  const Entry* entry = offered_.at(change.shard).index->Find(change.key);
-  if (entry == nullptr) return;
-  wire::SetVersion(message.mutable_version(), entry->version);
-  message.set_digest(entry->digest);
-  for (const Copy& copy : entry->copies) {
-    if (copy.state == Copy::kGone) continue;
-    message.add_nodes(copy.node);
-    message.mutable_states()->push_back(static_cast<char>(copy.state));
-  }
+  if (const Entry* entry = offered_.at(change.shard).index->Find(change.key)) DescribeEntry(*entry, message);
 }
 
 void Feed::Changed(uint32_t shard, const std::string& key, bool urgent) { Queue({shard, key}, urgent); }
@@ -179,16 +186,14 @@ void Feed::NoteKnown(uint32_t shard, NodeId node, bool known) {
 
 void Feed::Queue(const Change& change, bool urgent) {
   for (auto& [stream, subscriber] : subscribers_) {
-    const auto subscription = subscriber.shards.find(change.shard);
-    if (subscription == subscriber.shards.end()) continue;
+    if (!subscriber.shards.contains(change.shard)) continue;
     if (subscriber.queue.size() >= kMaxQueuedChanges) {
       Unsubscribe(subscriber, change.shard);  // It gets the whole shard again when it catches up.
       continue;
     }
     // A key is described as it is when it is sent.
-    const bool queued = !change.key.empty() && !subscriber.queue.empty() &&
-                        subscriber.queued() > subscription->second.begins_after &&
-                        subscriber.queue.back().key == change.key;
+    const bool queued =
+        !change.key.empty() && !subscriber.queue.empty() && subscriber.queue.back().key == change.key;
     if (!queued) subscriber.queue.push_back(change);
     if (urgent || subscriber.queue.size() >= kChangesPerAnswer) Hurry(subscriber);
   }

@@ -47,11 +47,11 @@ class Feed {
   size_t NodesOf(uint64_t member) const;
 
  private:
-  enum class Progress { kCopying, kSent, kMirrored };
+  enum class Progress { kCopying, kCopied, kSent, kMirrored };
 
   struct Subscription {
     Progress progress = Progress::kCopying;
-    uint64_t begins_after = 0;  // Earlier changes in the queue were for an earlier one.
+    std::optional<std::string> copied_to = {};  // The last key that the copy has sent.
     bool waited_for = false;
   };
   struct Change {
@@ -76,7 +76,6 @@ class Feed {
     std::unique_ptr<io::Timer> hold_timer;
     std::unique_ptr<io::Timer> patience_timer;
     bool lagging = false;
-    bool behind = false;  // The last answer left changes in the queue.
 
     uint64_t queued() const { return sent + queue.size(); }
   };
@@ -89,13 +88,13 @@ class Feed {
 
   bool KeepsUp(uint32_t shard) const;
   void Subscribe(Subscriber& subscriber, const wire::Sync& sync);
-  void BeginCopy(Subscriber& subscriber, uint32_t shard, const Index& index);
   void Unsubscribe(Subscriber& subscriber, uint32_t shard);
   void Queue(const Change& change, bool urgent);
   void Hurry(Subscriber& subscriber);
   void AnswerBy(Subscriber& subscriber, Time when);
   void Answer(Subscriber& subscriber);
   void Describe(const Change& change, wire::Changes::Change& message) const;
+  void ContinueCopies(Subscriber& subscriber, wire::Changes& changes);
   void Acknowledged(Subscriber& subscriber);
   void BePatient(Subscriber& subscriber);
 

@@ -1,32 +1,34 @@
 #include "meta/index/index.h"
 
 #include "base/check.h"
-#include "base/ids.h"
 #include "wire/fields.h"
 
 namespace rangewell::meta {
 
 Entry* Index::Find(std::string_view key) const {
-  const auto found = entries_.find({StableHash(key), key});
-  return found != entries_.end() ? found->second.get() : nullptr;
+  const auto found = entries_.find(Wanted(key));
+  return found != entries_.end() ? found->entry.get() : nullptr;
+}
+
+Index::Entries::const_iterator Index::After(const std::optional<std::string>& key) const {
+  return key ? entries_.upper_bound(Wanted(*key)) : entries_.begin();
 }
 
 Entry* Index::Next(const std::optional<std::string>& key) const {
-  const auto found = key ? entries_.upper_bound({StableHash(*key), *key}) : entries_.begin();
-  return found != entries_.end() ? found->second.get() : nullptr;
+  const auto found = After(key);
+  return found != entries_.end() ? found->entry.get() : nullptr;
 }
 
 Entry& Index::Add(const std::string& key) {
   auto entry = std::make_unique<Entry>();
   entry->key = key;
   entry->serial = ++last_serial_;
-  const std::string_view own_key = entry->key;
-  const auto [place, added] = entries_.try_emplace({StableHash(key), own_key}, std::move(entry));
+  const auto [place, added] = entries_.insert(Slot{StableHash(key), std::move(entry)});
   RW_CHECK(added);
-  return *place->second;
+  return *place->entry;
 }
 
-void Index::Erase(Entry& entry) { entries_.erase(entries_.find({StableHash(entry.key), entry.key})); }
+void Index::Erase(Entry& entry) { entries_.erase(entries_.find(Wanted(entry.key))); }
 
 void Index::SetKnown(NodeId node, bool known) {
   if (node >= known_.size()) known_.resize(node + 1);
@@ -42,7 +44,7 @@ bool Index::Suggest(const std::string& key, Roster& roster, wire::Placement& pla
   placement.Clear();
   placement.set_answer(wire::OK);
   wire::SetVersion(placement.mutable_version(), entry->version);
-  placement.set_digest(entry->digest);
+  placement.set_digest(entry->digest.str());
   placement.set_more_holders(true);
   for (const Copy& copy : entry->copies) {
     if (copy.expected()) AddOnce(*placement.mutable_holders(), roster[copy.node].address());

@@ -1,12 +1,13 @@
 // Which nodes may hold each key of one shard. Its owner keeps it, and its standby mirrors it.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <array>
 #include <memory>
 #include <optional>
 
+#include "base/ids.h"
 #include "meta/index/entry.h"
 
 namespace rangewell::meta {
@@ -23,7 +24,18 @@ class Index {
   // `visit` neither adds nor erases.
   template <typename F>
   void ForEach(F visit) const {
-    for (auto& [key, entry] : entries_) visit(*entry);
+    for (const Slot& slot : entries_) visit(*slot.entry);
+  }
+
+  // Visits up to `most` entries, beginning with Next(key). Gives the last one's key, unless it reached the
+  // end.
+  template <typename F>
+  std::optional<std::string> ForSome(const std::optional<std::string>& key, size_t most, F visit) const {
+    for (auto next = After(key); next != entries_.end(); ++next) {
+      visit(*next->entry);
+      if (--most == 0) return next->entry->key;
+    }
+    return std::nullopt;
   }
 
   // Whether the entries list all that the node may hold. Any other node on the roster may hold any key.
@@ -39,8 +51,32 @@ class Index {
   bool own = false;  // This server has been its owner. A mirror is whole only while a view names the server.
 
  private:
+  struct Slot {
+    uint64_t hash = 0;
+    std::unique_ptr<Entry> entry;
+  };
+  struct Wanted {
+    explicit Wanted(std::string_view of) : hash(StableHash(of)), key(of) {}
+
+    uint64_t hash;
+    std::string_view key;
+  };
   // By the key's hash and then the key, so that a search seldom has to look at a key.
-  absl::btree_map<std::pair<uint64_t, std::string_view>, std::unique_ptr<Entry>> entries_;
+  struct Order {
+    using is_transparent = void;
+
+    static std::string_view KeyOf(const Slot& slot) { return slot.entry->key; }
+    static std::string_view KeyOf(const Wanted& wanted) { return wanted.key; }
+    template <typename A, typename B>
+    bool operator()(const A& a, const B& b) const {
+      return a.hash != b.hash ? a.hash < b.hash : KeyOf(a) < KeyOf(b);
+    }
+  };
+  using Entries = absl::btree_set<Slot, Order>;
+
+  Entries::const_iterator After(const std::optional<std::string>& key) const;
+
+  Entries entries_;
   uint64_t last_serial_ = 0;
   std::vector<bool> known_;
 };

@@ -57,8 +57,33 @@ bool NodeReports::TakeReplica(NodeId node, const wire::Inventory::Item& item) {
 
 bool NodeReports::IsListed(const Entry& entry, NodeId node) const {
   const Copy* copy = entry.CopyOn(node);
-  return copy != nullptr && copy->state != Copy::kGone &&
-         copy->attachment == catalog_.tenure().attachments()[node].serial;
+  return copy != nullptr && catalog_.IsListed(*copy);
+}
+
+void NodeReports::AskAbout(Entry* entry, For caller) {
+  if (entry == nullptr || entry->phase != Entry::kLive) return;
+  for (Copy& copy : entry->copies) {
+    if (copy.state == Copy::kGone || catalog_.IsListed(copy) || !catalog_.Reaches(copy)) continue;
+    if ((caller == For::kReader && catalog_.services().roster[copy.node].backlogged()) ||
+        std::exchange(copy.item_asked, true))
+      continue;
+    const uint32_t attachment = catalog_.tenure().attachments()[copy.node].serial;
+    catalog_.Order(copy.node, Catalog::OrderFor(wire::Order::SEND_ITEM, entry->key, entry->version),
+                   [this, node = copy.node, attachment](Entry* asked, wire::Response* response) {
+                     if (asked != nullptr) TakeAnswer(*asked, node, attachment, response);
+                   });
+  }
+}
+
+void NodeReports::TakeAnswer(Entry& entry, NodeId node, uint32_t attachment, const wire::Response* response) {
+  Copy* copy = entry.CopyOn(node);
+  if (copy == nullptr) return;
+  copy->item_asked = false;
+  if (response == nullptr || entry.phase != Entry::kLive || catalog_.IsListed(*copy) ||
+      catalog_.tenure().attachments()[node].serial != attachment)
+    return;
+  if (response->answer() == wire::MISS) return catalog_.Set(entry, node, Copy::kGone);
+  if (response->has_item()) TakeItem(node, response->item());
 }
 
 bool NodeReports::TakeRelay(NodeId node, const wire::Inventory::Item& item) {
@@ -76,7 +101,7 @@ void NodeReports::RecallFailures(Entry& entry) {
     const NodeInfo* node = failures_.empty() ? nullptr : catalog_.services().roster.FindIncarnation(member);
     const auto failures = node != nullptr ? failures_.find(node->id) : failures_.end();
     if (failures != failures_.end() &&
-        failures->second.replicas.contains({entry.version, StableHash(entry.key + entry.digest)}))
+        failures->second.replicas.contains({entry.version, StableHash(entry.key + entry.digest.str())}))
       entry.AddCopyOn(node->id).failed = true;
   }
 }

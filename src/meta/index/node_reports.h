@@ -18,6 +18,10 @@ class NodeReports {
   // The items of an inventory take effect as they arrive, and losses may come between them.
   void TakeItem(NodeId node, const wire::Inventory::Item& item);
   void TakeLoss(NodeId node, const wire::Losses::Loss& loss);
+  // An inventory takes time in proportion to the objects. So that no call waits that long, this asks the
+  // nodes that have yet to list their copies of the key for just those.
+  enum class For { kReader, kChange };
+  void AskAbout(Entry* entry, For caller);
 
  private:
   // The failures in a node's latest inventory that were of no entry. Another holder may yet report.
@@ -31,6 +35,7 @@ class NodeReports {
   bool TakeRelay(NodeId node, const wire::Inventory::Item& item);
   void TakeFailure(NodeId node, const wire::Inventory::Item& item);
 
+  void TakeAnswer(Entry& entry, NodeId node, uint32_t attachment, const wire::Response* response);
   void RecallFailures(Entry& entry);
   bool IsListed(const Entry& entry, NodeId node) const;
 

@@ -105,7 +105,7 @@ bool Puts::NodesAreAttaching() const {
   const Time now = services_.loop.Now();
   return now < catalog_.taken_over() + kNodesKnownAfter ||
          std::ranges::any_of(services_.roster.nodes(), [&](const NodeInfo& node) {
-           return node.up() ? !catalog_.attached(node.id) : now < node.down_since + kNodesKnownAfter;
+           return node.up() ? !catalog_.TakesPuts(node.id) : now < node.down_since + kNodesKnownAfter;
          });
 }
 
@@ -187,7 +187,7 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, const Re
   entry.replica_set = std::move(replica_set);
   entry.described = true;
   entry.last_used = services_.loop.Now();
-  catalog_.KeepManifest(entry, std::move(manifest));
+  catalog_.KeepManifest(entry, manifest->bytes());
   Prepare(entry, std::make_shared<Put>(Put{commit.key(), version, entry.serial, holders,
                                            AttachmentsOf(holders), writer_host, respond}));
 }
@@ -298,7 +298,7 @@ void Puts::GoLive(const PutPtr& put, bool committed) {
   Entry* entry = catalog_.Find(put->key, put->serial);
   if (entry == nullptr) return put->respond({});
   entry->phase = Entry::kLive;
-  catalog_.KeepManifest(*entry, entry->manifest);
+  catalog_.KeepManifest(*entry, std::move(entry->manifest));
   reconciler_.Review(*entry);
   if (!committed || AttachmentsOf(put->holders) != put->attachments ||
       std::ranges::any_of(entry->copies, &Copy::failed))

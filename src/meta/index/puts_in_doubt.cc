@@ -70,7 +70,7 @@ void Puts::AddReplicas(const wire::Commit& commit, const Respond& respond) {
   };
   for (const std::string& address : commit.holders()) {
     NodeInfo* node = services_.roster.Find(address);
-    if (node == nullptr || !catalog_.attached(node->id) || !needed(*node)) {
+    if (node == nullptr || !catalog_.TakesPuts(node->id) || !needed(*node)) {
       count(false);
       continue;
     }

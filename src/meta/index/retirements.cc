@@ -79,9 +79,8 @@ void Retirements::Advance(Retirement& retirement) {
   Entry& entry = *retirement.entry;
   catalog_.DropUnlisted(entry);
   SendDrops(entry);
-  const bool dropping = std::ranges::any_of(entry.copies, [&](const Copy& copy) {
-    return copy.state != Copy::kGone && catalog_.attached(copy.node);
-  });
+  const bool dropping = std::ranges::any_of(
+      entry.copies, [&](const Copy& copy) { return copy.state != Copy::kGone && catalog_.Reaches(copy); });
   const Catalog::Unheard unheard = catalog_.UnheardOf(&entry);
   if (dropping || unheard.leased || !services_.membership.confirmed()) return;
 
@@ -93,8 +92,7 @@ void Retirements::Advance(Retirement& retirement) {
 
 void Retirements::SendDrops(Entry& entry) {
   for (Copy& copy : entry.copies) {
-    if (copy.state == Copy::kGone || !catalog_.attached(copy.node) || std::exchange(copy.drop_sent, true))
-      continue;
+    if (copy.state == Copy::kGone || !catalog_.Reaches(copy) || std::exchange(copy.drop_sent, true)) continue;
     // Without a response, the node's next inventory settles it.
     catalog_.Order(copy.node, wire::Order::DROP, entry,
                    [this, node = copy.node](Entry* ending, wire::Response* response) {

@@ -17,7 +17,7 @@ class Retirements {
 
   // Is called only while the owner is confirmed.
   void Remove(const wire::Remove& remove, const Respond& respond);
-  // Has the nodes that are attached drop their copies. Those of an entry that is lost can only be relays.
+  // Has the nodes that an order reaches drop their copies. Those of an entry that is lost can only be relays.
   void SendDrops(Entry& entry);
   // For when more is known about the nodes.
   void AdvanceAll();

@@ -49,7 +49,10 @@ bool LogState::Contains(const wire::Mark& mark) const {
 void LogState::Repair(std::span<const wire::Mark* const> marks, uint64_t epoch) {
   // The latest first, since it makes the earlier marks of its term needless.
   std::vector<const wire::Mark*> by_age(marks.begin(), marks.end());
-  std::ranges::stable_sort(by_age, std::greater(), [](auto* mark) { return mark->position().index(); });
+  std::ranges::stable_sort(by_age, std::greater(), [](auto* mark) {
+    return std::pair(mark->position().epoch(), mark->position().index());
+  });
+  uint64_t latest_lost = 0;
   auto& history = *head.mutable_history();
   for (const wire::Mark* mark : by_age) {
     if (Contains(*mark)) continue;
@@ -59,7 +62,12 @@ void LogState::Repair(std::span<const wire::Mark* const> marks, uint64_t epoch) 
     } else {
       last->set_index(std::max(last->index(), mark->position().index()));
     }
-    RaiseFloor(wire::StampOf(mark->floor()));
+    // The log's own tombstones are all there, so only those that it has lost cost any node its shard.
+    RaiseBase(wire::StampOf(mark->floor()));
+    // A view that a later epoch's mark lacks was retired. Few nodes still name it, so it could not close
+    // again.
+    latest_lost = std::max(latest_lost, mark->position().epoch());
+    if (mark->position().epoch() < latest_lost) continue;
     for (const wire::View& view : mark->views()) {
       const auto same = [&](const wire::View& own) { return wire::TagOf(own) == wire::TagOf(view); };
       if (std::ranges::none_of(head.views(), same)) {
@@ -69,15 +77,11 @@ void LogState::Repair(std::span<const wire::Mark* const> marks, uint64_t epoch) 
       }
     }
   }
-  // The marks stand for the epochs before them too, which a node that has been away may yet name.
-  for (const wire::Mark* mark : marks) {
-    if (mark->position().epoch() > head.forgotten_epoch())
-      head.set_forgotten_epoch(mark->position().epoch() - 1);
-  }
+  // That mark stands for the epochs before it too, which a node that has been away may yet name.
+  if (latest_lost > head.forgotten_epoch()) head.set_forgotten_epoch(latest_lost - 1);
   // A backup has those too, but only as far as they had got.
   const auto forgotten = [&](const wire::Position& last) { return last.epoch() <= head.forgotten_epoch(); };
   history.erase(std::ranges::remove_if(history, forgotten).begin(), history.end());
-  RaiseBase(floor());
   head.set_trusted_from(epoch);
   // Nodes that nobody here has heard of may have leases too.
   head.add_views()->mutable_id()->set_term(epoch);

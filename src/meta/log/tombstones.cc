@@ -153,8 +153,9 @@ Stamp Tombstones::BaseToFit(Stamp limit) const {
   return base;
 }
 
+// A repair raises the base too. But a node that was synced by an owner on another ledger still needs these.
 void Tombstones::DropUpToBase() {
-  for (; loaded() && !batches_.empty() && batches_.front().logged <= log_.draft().base();
+  for (; loaded() && batches_.size() > MostBatches() && batches_.front().logged <= log_.draft().base();
        batches_.pop_front()) {
     const Batch& oldest = batches_.front();
     for (const KeyHash& key : oldest.keys) {

@@ -31,7 +31,7 @@ void MergeOldest(LogState& log, NodeLists& lists) {
 }  // namespace
 
 void AddAbsence(LogState& log, NodeLists& lists, const NodeList::Members& nodes, Stamp left, bool resigned) {
-  if (nodes.empty()) EraseIf(log, [](const Absence& absence) { return absence.nodes() == 0; });
+  if (nodes.empty()) EndUnnamedAbsence(log);
   Absence& absence = *log.head.add_absences();
   if (!nodes.empty()) absence.set_nodes(log.Keep(lists.Make(nodes)));
   wire::SetStamp(absence.mutable_left(), left);
@@ -48,6 +48,10 @@ void EndAbsences(LogState& log, NodeLists& lists, const std::function<bool(NodeI
     NodeList::Members rest = log.Nodes(absence.nodes());
     if (std::erase_if(rest, ends) > 0) absence.set_nodes(log.Keep(lists.Make(std::move(rest))));
   }
+}
+
+void EndUnnamedAbsence(LogState& log) {
+  EraseIf(log, [](const Absence& absence) { return absence.nodes() == 0; });
 }
 
 void DropAbsencesUpToBase(LogState& log) {

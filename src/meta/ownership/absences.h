@@ -13,6 +13,7 @@ void AddAbsence(LogState& log, NodeLists& lists, const NodeList::Members& nodes,
                 bool resigned = false);
 void EndAbsences(LogState& log, NodeLists& lists, const std::function<bool(NodeId)>& chosen);
 // Their nodes will drop the shard if they return.
+void EndUnnamedAbsence(LogState& log);
 void DropAbsencesUpToBase(LogState& log);
 
 size_t CountAbsent(const LogState& log);

@@ -4,10 +4,19 @@
 #include <utility>
 
 namespace rangewell::meta {
+namespace {
+
+constexpr int kBreaksForgiven = 2;
+
+}  // namespace
 
 Attachment& Attachments::operator[](NodeId node) {
   if (node >= by_node_.size()) by_node_.resize(node + 1);
   return by_node_[node];
+}
+
+bool Attachments::IsStuck(NodeId node) const {
+  return node < by_node_.size() && by_node_[node].broken_off > kBreaksForgiven;
 }
 
 bool Attachments::AllAre(Attachment::State state) const {
@@ -44,11 +53,17 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
                   .serial = ++services_.last_attachment,
                   .asked = services_.loop.Now(),
                   .granted = attachment.granted,
-                  .view_held = attachment.view_held};
+                  .view_held = attachment.view_held,
+                  .broken_off = attachment.broken_off};
   }
   if (attachment.state < Attachment::kReported) return;
   if (attachment.mark_sent < log_.landed().position().index())
     AddMark(node, attachment, *news().mutable_mark());
+
+  if (IsStuck(node.id)) {
+    if (!std::exchange(attachment.on_trial, true)) AskForInventory(attachment, news());
+    return;
+  }
 
   const wire::View* view = log_.CurrentView(log_.counted());
   if (!open || view == nullptr || !IsMember(log_.counted(), *view, node)) return;
@@ -57,9 +72,7 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
     news().set_outage_limit_s(view->outage_limit_s());
   }
   if (attachment.state == Attachment::kReported && MayList(attachment)) {
-    wire::SetStamp(news().mutable_list_from(), log_.draft().base());
-    if (!attachment.empty && attachment.synced < log_.draft().base()) attachment.emptied_in = log_.epoch();
-    attachment.synced = std::max(attachment.synced, log_.draft().base());
+    AskForInventory(attachment, news());
     attachment.state = Attachment::kListing;
   }
   attachment.granted = node.heartbeat_at;
@@ -67,8 +80,18 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
                                           : heartbeat.add_extended(log_.shard());
 }
 
+void Attachments::AskForInventory(Attachment& attachment, wire::ShardNews& news) const {
+  wire::SetStamp(news.mutable_list_from(), log_.draft().base());
+  if (!attachment.empty && attachment.synced < log_.draft().base()) attachment.emptied_in = log_.epoch();
+  attachment.synced = std::max(attachment.synced, log_.draft().base());
+}
+
 bool Attachments::MayList(const Attachment& attachment) const {
-  return tombstones_.loaded() || (attachment.synced >= log_.draft().floor() && !attachment.has_prepared);
+  // A sync from before a repair may have been by an owner on another ledger, and says nothing of this floor.
+  const LogState& log = log_.draft();
+  return tombstones_.loaded() ||
+         (attachment.synced >= log.floor() && attachment.synced.epoch >= log.head.trusted_from() &&
+          !attachment.has_prepared);
 }
 
 void Attachments::AddMark(const NodeInfo& node, Attachment& attachment, wire::Mark& mark) const {

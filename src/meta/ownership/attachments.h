@@ -40,6 +40,8 @@ struct Attachment {
   uint64_t mark_held = 0;
   uint64_t view_sent = 0;
   uint64_t view_held = 0;
+  int broken_off = 0;  // Earlier attachments in a row that ended while it might hold any key.
+  bool on_trial = false;
 };
 
 class Attachments {
@@ -55,6 +57,9 @@ class Attachments {
   Attachment::State StateOf(NodeId node) const {
     return node < by_node_.size() ? by_node_[node].state : Attachment::kDetached;
   }
+  // Whether its stream keeps breaking before its inventory ends. In a view it would hold up every key, so it
+  // is left out until it has got through a trial inventory, whose items are ignored.
+  bool IsStuck(NodeId node) const;
   bool IsOfThisEpoch(uint32_t serial) const { return serial >= first_serial_; }
   // Whether every node that is up has come at least so far.
   bool AllAre(Attachment::State state) const;
@@ -74,6 +79,7 @@ class Attachments {
  private:
   bool IsMember(const LogState& log, const wire::View& view, const NodeInfo& node) const;
   void AddMark(const NodeInfo& node, Attachment& attachment, wire::Mark& mark) const;
+  void AskForInventory(Attachment& attachment, wire::ShardNews& news) const;
   bool MayList(const Attachment& attachment) const;
 
   Services& services_;

@@ -9,6 +9,9 @@ namespace rangewell::meta {
 namespace {
 
 constexpr size_t kWitnesses = 3;
+// Just after a wipe, nodes hang up on this server while one that has not noticed it is still confirmed. They
+// may be the only ones with the latest mark.
+constexpr Duration kRedialTime = 1s;
 constexpr Duration kLookAgainAfter = 50ms;
 
 }  // namespace
@@ -91,10 +94,12 @@ void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
   views_.NoteMark(node.id, report.mark());
   if (report.empty()) return NoteKnown(node.id);
   // Changes have left no tombstones for it.
-  if (!views_.IsOnRoster(node)) attachments_[node.id].state = Attachment::kToReset;
+  if (!views_.IsOnRoster(node, wire::StampOf(report.synced())))
+    attachments_[node.id].state = Attachment::kToReset;
 }
 
 void Tenure::NoteKnown(NodeId node) {
+  attachments_[node].broken_off = 0;
   index_->SetKnown(node, true);
   services_.feed.NoteKnown(shard(), node, true);
 }
@@ -105,7 +110,19 @@ void Tenure::EndInventory(NodeId node) {
   services_.heartbeat_soon(node);
 }
 
+void Tenure::EndTrial(NodeId node) {
+  Attachment& attachment = attachments_[node];
+  if (!std::exchange(attachment.on_trial, false)) return;
+  attachment.broken_off = 0;
+  AdvanceSoon();
+}
+
 void Tenure::NodeDown(NodeId node) {
+  if (open() && !index_->Knows(node) && attachments_.StateOf(node) != Attachment::kDetached) {
+    // Unless most others have got through, the fault may well be this server's.
+    const bool alone = 2 * attachments_.CountFrom(Attachment::kSynced) > services_.roster.count_up();
+    attachments_[node].broken_off += alone ? 1 : 0;
+  }
   attachments_[node].state = Attachment::kDetached;
   reports_.erase(node);
   AdvanceSoon();
@@ -172,6 +189,8 @@ void Tenure::JudgeLog() {
                                       : services_.standby.FedAt(shard()) > listening_since) &&
                         !log.head.views().empty() && all_reported(*log.head.views().rbegin());
   if (!informed && services_.loop.Now() < listening_since + kGatherNodesFor) return;
+  const bool all_up = services_.roster.count_up() == services_.roster.nodes().size();
+  if (!trusted && !all_up && services_.loop.Now() < began_ + kRedialTime) return;
 
   index_ = warm ? earlier : std::make_shared<Index>();
   index_->terms = {warm ? log.position().term() : 0, term()};
@@ -181,6 +200,7 @@ void Tenure::JudgeLog() {
   if (!trusted) {
     services_.membership.ComplainOfLostLogs();
     ++services_.stats.log_repairs;
+    if (found_.damaged) log.RaiseBase(log.floor());
     log.Repair(marks, epoch());
   }
 

@@ -37,6 +37,7 @@ class Tenure {
   // False if the tenure must end, and another begin with an epoch above any that the report names.
   [[nodiscard]] bool TakeReport(const NodeInfo& node, const wire::ShardReport& report);
   void EndInventory(NodeId node);
+  void EndTrial(NodeId node);  // See Attachments::IsStuck.
   void NodeDown(NodeId node);
   // Whether it keeps the shard from opening, and has had time to answer.
   bool IsOverdue(NodeId node);
@@ -58,6 +59,7 @@ class Tenure {
 
   Services& services_;
   io::Callback on_places_changed_;
+  const Time began_ = services_.loop.Now();
   Phase phase_ = Phase::kReading;
   ShardLog log_;
   Tombstones tombstones_{services_, log_};

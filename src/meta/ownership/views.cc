@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "meta/ownership/absences.h"
+#include "wire/absent_nodes.h"
 
 namespace rangewell::meta {
 namespace {
@@ -13,6 +14,11 @@ constexpr Duration kPausePerView = 25ms;
 constexpr int kViewsWithoutPause = 4;
 constexpr Duration kLogProgressEvery = 1min;
 constexpr size_t kAbsentNodesKept = 1024;  // Or as many as there are members.
+
+bool HasUnnamed(const wire::LogHead& head) {
+  return std::ranges::count(head.views(), 0, &wire::View::members) > 0 ||
+         std::ranges::count(head.absences(), 0, &wire::LogHead::Absence::nodes) > 0;
+}
 
 void RemoveFromViews(LogState& log, NodeLists& lists, const std::function<bool(NodeId)>& chosen) {
   for (wire::View& view : *log.head.mutable_views()) {
@@ -47,7 +53,8 @@ void Views::Recount() {
   const Place unnamed_before = std::exchange(unnamed_, kStranger);
   const auto note = [&](const LogState& log, uint64_t list, Place place) {
     if (list == 0) unnamed_ = place;
-    for (const NodeList::Member& member : log.Nodes(list)) places_[member.node] = {place, member.incarnation};
+    for (const NodeList::Member& member : log.Nodes(list))
+      places_[member.node] = {place, member.incarnation, &log == &log_.draft()};
   };
   for (const LogState* log : {&log_.counted(), &log_.draft()}) {
     for (const auto& absence : log->head.absences()) note(*log, absence.nodes(), kAbsent);
@@ -65,13 +72,19 @@ void Views::Changed() {
   log_.WhenCounted([this] { Recount(); });
 }
 
-bool Views::IsOnRoster(const NodeInfo& node) const {
+// One that the draft has struck off will soon get no tombstones.
+bool Views::IsOnRoster(const NodeInfo& node, Stamp synced) const {
   // Another run in its seat has proved it gone, so changes since then have left no tombstones for it.
   if (node.heartbeat.kept_replicas() > 0 && PlaceOf(node.id) != kStranger &&
       places_[node.id].incarnation != node.incarnation())
     return false;
-  return unnamed_ != kStranger || PlaceOf(node.id) != kStranger ||
-         std::ranges::count(places_, node.incarnation(), &Listed::incarnation) > 0;
+  const wire::LogHead& head = log_.draft().head;
+  const auto same_run = [&](const Listed& each) {
+    return each.in_draft && each.incarnation == node.incarnation();
+  };
+  return (node.id < places_.size() && places_[node.id].in_draft) ||
+         (HasUnnamed(head) && synced >= wire::StampOf(head.unnamed_from())) ||
+         std::ranges::any_of(places_, same_run);
 }
 
 bool Views::Advance() {
@@ -94,12 +107,12 @@ NodeList::Members Views::WantedMembers() const {
   const LogState& log = log_.draft();
   NodeList::Members members;
   for (const NodeInfo& node : services_.roster.nodes()) {
-    if (attachments_.StateOf(node.id) >= Attachment::kReported)
+    if (attachments_.StateOf(node.id) >= Attachment::kReported && !attachments_.IsStuck(node.id))
       members.push_back({node.id, node.incarnation()});
   }
   if (log.head.views().empty()) return members;
   for (const NodeList::Member& member : log.Nodes(log.head.views().rbegin()->members())) {
-    if (attachments_.StateOf(member.node) < Attachment::kReported &&
+    if (attachments_.StateOf(member.node) < Attachment::kReported && !attachments_.IsStuck(member.node) &&
         services_.roster.HeardOfLate(services_.roster[member.node]))
       members.insert(std::ranges::lower_bound(members, member), member);
   }
@@ -306,6 +319,7 @@ void Views::StrikeOff(const std::function<bool(NodeId)>& gone) {
 }
 
 bool Views::Names(const std::string& address) const {
+  if (address == wire::kAbsentNodes) return !log_.draft().head.absences().empty();
   const auto node_there = [&](const NodeInfo& node) {
     return node.address() == address && PlaceOf(node.id) != kStranger;
   };
@@ -316,14 +330,52 @@ bool Views::Names(const std::string& address) const {
          std::ranges::any_of(log_.draft().head.views(), server_there);
 }
 
-void Views::Forget(const std::string& address) {
-  StrikeOff([&](NodeId node) { return services_.roster[node].address() == address; });
+bool Views::Forget(const std::string& address) {
+  const bool absent = address == wire::kAbsentNodes;
+  const auto named = [&](NodeId node) {
+    return absent ? PlaceOf(node) == kAbsent : services_.roster[node].address() == address;
+  };
+  // Changes leave no tombstones for them from now on. If one returns after all, to a log that has been lost
+  // meanwhile, only the floor in the other nodes' marks shows that it has missed some.
+  Stamp last_sync;
+  for (const auto& absence : log_.draft().head.absences()) {
+    if (absent || std::ranges::any_of(log_.draft().Nodes(absence.nodes()), named, &NodeList::Member::node))
+      last_sync = std::max(last_sync, wire::StampOf(absence.left()));
+  }
+  for (NodeId node = 0; node < places_.size(); ++node) {
+    if (PlaceOf(node) == kMember && named(node))
+      last_sync =
+          std::max(last_sync, StampAt(log_.epoch(), std::max(began_, attachments_[node].granted) + 1ns));
+  }
+  if (last_sync > log_.draft().floor()) log_.Amend().RaiseFloor(last_sync);
+  StrikeOff(named);
+  if (last_sync != Stamp()) ShutOutStrangers();
+  if (absent) return ForgetUnnamed();
   for (int i = 0; i < log_.draft().head.views_size(); ++i) {
     const wire::View& view = log_.draft().head.views(i);
     const auto server = std::ranges::find(view.servers(), address, &wire::View::Server::address);
     if (server != view.servers().end()) log_.Amend().head.mutable_views(i)->mutable_servers()->erase(server);
   }
   on_change_();
+  return true;
+}
+
+// A node that has been let in as one of them needs their tombstones until it is in a view.
+bool Views::ForgetUnnamed() {
+  if (unnamed_ != kAbsent) return true;
+  for (NodeId node = 0; node < attachments_.all().size(); ++node) {
+    if (attachments_.StateOf(node) >= Attachment::kReported && PlaceOf(node) == kStranger) return false;
+  }
+  EndUnnamedAbsence(log_.Amend());
+  ShutOutStrangers();
+  Changed();
+  return true;
+}
+
+// From now on changes leave no tombstones for a node that the log does not name.
+void Views::ShutOutStrangers() {
+  if (!HasUnnamed(log_.draft().head))
+    wire::SetStamp(log_.Amend().head.mutable_unnamed_from(), StampAt(log_.epoch(), services_.loop.Now()));
 }
 
 // The base stays a lease behind, so that it passes no node that is in touch.
@@ -345,6 +397,7 @@ void Views::Trim() {
   tombstones_.DropUpToBase();
   if (log.head.absences().empty() || EarliestAbsence(log) > log.base()) return;
   DropAbsencesUpToBase(log_.Amend());
+  ShutOutStrangers();
   Changed();
 }
 

@@ -31,14 +31,14 @@ class Views {
   Place PlaceOf(NodeId node) const { return node < places_.size() ? places_[node].place : kStranger; }
   // Of the nodes that a log which could not be trusted may have left out.
   Place place_of_unnamed() const { return unnamed_; }
-  bool IsOnRoster(const NodeInfo& node) const;
+  bool IsOnRoster(const NodeInfo& node, Stamp synced) const;
   bool HasResigned(NodeId node) const;  // It is absent, but may have been silent for less than a lease.
   uint64_t changes() const { return changes_; }  // Of places.
 
   void NoteMark(NodeId node, const wire::Mark& mark);
   bool Names(const std::string& address) const;  // As a node or a server.
-  // An operator has declared whatever ran at that address dead.
-  void Forget(const std::string& address);
+  // An operator has declared whatever ran at that address dead. False if they must ask again.
+  bool Forget(const std::string& address);
   // The addresses of the servers whose silence keeps a view from closing, beyond the usual wait.
   const std::set<std::string>& awaited_servers() const { return awaited_servers_; }
 
@@ -46,6 +46,7 @@ class Views {
   struct Listed {
     Place place = kStranger;
     Incarnation incarnation = 0;  // The latest.
+    bool in_draft = false;
   };
   struct Closing {
     Time superseded;
@@ -64,6 +65,8 @@ class Views {
   void Retire(const wire::View& current);
   void Release(const wire::View& current);
   void StrikeOff(const std::function<bool(NodeId)>& gone);
+  bool ForgetUnnamed();
+  void ShutOutStrangers();
   void Trim();
 
   Services& services_;

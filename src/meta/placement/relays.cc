@@ -30,7 +30,7 @@ void Relays::Spread(Entry& entry, const std::string& reader_host, const wire::Sp
   }
   if (spread.reason() == wire::Spread::HOT && !NeedsMore(entry, spread.known_relays())) return done(nullptr);
   const Copy* parent = ChooseParent(entry);
-  bool possible = parent != nullptr && entry.manifest && entry.Count(Copy::kRelay) < kMaxRelays;
+  bool possible = parent != nullptr && !entry.manifest.empty() && entry.Count(Copy::kRelay) < kMaxRelays;
   NodeInfo* node = possible ? ChooseNode(entry, reader_host) : nullptr;
   if (node == nullptr) return done(nullptr);
   if (spread.reason() == wire::Spread::OFTEN && node->host != reader_host) return done(nullptr);
@@ -38,7 +38,7 @@ void Relays::Spread(Entry& entry, const std::string& reader_host, const wire::Sp
   if (!extents || !wire::Spread::Reason_IsValid(spread.reason())) return done(nullptr);
 
   wire::Order order = Catalog::OrderFor(wire::Order::RELAY, entry.key, entry.version);
-  order.set_manifest(entry.manifest->bytes());
+  order.set_manifest(entry.manifest);
   order.set_depth(parent->depth + 1);
   order.set_reason(spread.reason());
   extents->resize(std::min(extents->size(), kMaxFirstExtents));

@@ -255,7 +255,7 @@ void Reconciler::OrderRepair(Entry& entry, NodeId target) {
 void Reconciler::TidyAway(Entry& entry) {
   if (entry.Count(Copy::kGone) == entry.copies.size()) return catalog_.Erase(entry);
   ++lost_;
-  catalog_.KeepManifest(entry, nullptr);
+  catalog_.KeepManifest(entry, "");
   entry.manifest_asked = false;
   if (entry.Count(Copy::kRelay) == 0) return;
   retirements_.SendDrops(entry);

@@ -44,7 +44,11 @@ kept::Allegiance Allegiance::Save() const {
   return saved;
 }
 
-bool Allegiance::orphaned(Time now) const { return pool_id_ != 0 && now > alive_at_ + kSilenceLimit; }
+bool Allegiance::IsOrphanTo(const wire::MetaHeartbeat& heartbeat, Time now) const {
+  const auto other = others_.find(heartbeat.pool_id());
+  return pool_id_ != 0 && now > std::max(alive_at_, answered_at_) + kSilenceLimit && other != others_.end() &&
+         !other->second.stranger;
+}
 
 void Allegiance::Heard(const wire::MetaHeartbeat& heartbeat, Time now) {
   if (heartbeat.metas().empty()) return;
@@ -59,6 +63,7 @@ void Allegiance::Heard(const wire::MetaHeartbeat& heartbeat, Time now) {
       address,           heartbeat.pool_id(),      {heartbeat.members().begin(), heartbeat.members().end()},
       heartbeat.nodes(), heartbeat.nodes_served(), asked + wire::FromMicros(heartbeat.confirmed_for_us())};
 
+  if (heartbeat.pool_id() == pool_id_) answered_at_ = now;
   if (heartbeat.pool_id() != pool_id_) {
     if (others_.size() >= kMaxRemembered) others_.erase(others_.begin());
     others_.try_emplace(heartbeat.pool_id(), OtherPool{now}).first->second.servers.insert(address);
@@ -82,7 +87,8 @@ Allegiance::Stance Allegiance::StanceTo(const wire::MetaHeartbeat& heartbeat, Ti
   if (!HasSameLedger(heartbeat) || other->second.stranger) return wire::NodeHeartbeat::REFUSES;
   if (heartbeat.generation() > generation_)
     return now < alive_at_ + kOverAfter ? wire::NodeHeartbeat::UNDECIDED : wire::NodeHeartbeat::WILLING;
-  if (heartbeat.generation() == generation_ || !orphaned(now)) return wire::NodeHeartbeat::REFUSES;
+  if (heartbeat.generation() == generation_ || !IsOrphanTo(heartbeat, now))
+    return wire::NodeHeartbeat::REFUSES;
   return left_.contains(heartbeat.pool_id()) ? wire::NodeHeartbeat::HAS_LEFT
                                              : wire::NodeHeartbeat::SUPERSEDES;
 }

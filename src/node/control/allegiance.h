@@ -26,8 +26,10 @@ class Allegiance {
 
   uint64_t pool_id() const { return pool_id_; }  // 0 until it has joined one.
   uint64_t generation() const { return generation_; }
-  // Whether no server of its pool has been confirmed of late.
-  bool orphaned(Time now) const;
+  // Whether that server may take this node's pool for its own, as after a wipe. It may not while a server of
+  // the pool still answers, since the ledger may only be away, nor if it has had another pool beside this
+  // one.
+  bool IsOrphanTo(const wire::MetaHeartbeat& heartbeat, Time now) const;
 
   void Heard(const wire::MetaHeartbeat& heartbeat, Time now);
   // Towards the server whose latest heartbeat this is.
@@ -67,6 +69,7 @@ class Allegiance {
   // The hashes of its ledger's addresses, by the server that has them now. A former one may be anybody's.
   std::map<std::string, std::set<uint64_t>> ledger_;
   Time alive_at_ = kLongAgo;            // A server of the pool has been confirmed at this time or later.
+  Time answered_at_ = kLongAgo;         // One has answered then, confirmed or not.
   std::map<uint64_t, Server> servers_;  // By their ids as members.
   std::map<uint64_t, OtherPool> others_;
   std::set<uint64_t> left_;  // The pools that it was in before.

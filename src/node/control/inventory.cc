@@ -110,4 +110,18 @@ void InventoryStream::ListReplicas(const Store& store, size_t budget, Time now) 
   items.DeleteSubrange(count, items.size() - count);
 }
 
+wire::Message AnswerSendItem(Store& store, const std::string& key, const Version& version, Time now) {
+  wire::Message answer;
+  wire::Response& response = *answer.mutable_response();
+  store.Visit(version, [&](const Replica& replica) {
+    if (replica.stage >= Stage::kPrepared && replica.key() == key)
+      Describe(replica, now, *response.mutable_item());
+  });
+  const auto relay = store.relays().Peek(version);
+  if (!response.has_item() && relay && relay->options().key == key)
+    Describe(relay->options(), *response.mutable_item());
+  response.set_answer(response.has_item() ? wire::OK : wire::MISS);
+  return answer;
+}
+
 }  // namespace rangewell::node

@@ -35,4 +35,7 @@ class InventoryStream {
   bool unanswered_ = false;
 };
 
+// One item, for an owner that cannot wait until the inventory gets to it.
+wire::Message AnswerSendItem(Store& store, const std::string& key, const Version& version, Time now);
+
 }  // namespace rangewell::node

@@ -187,7 +187,7 @@ void OwnerLinks::SendHeartbeat(Link& link) {
   heartbeat.set_pool_id(allegiance_.pool_id());
   heartbeat.set_generation(allegiance_.generation());
   heartbeat.set_shard_count(static_cast<uint32_t>(shards_.size()));
-  heartbeat.set_orphaned(allegiance_.orphaned(loop_.Now()));
+  heartbeat.set_orphaned(allegiance_.IsOrphanTo(link.heartbeat, loop_.Now()));
   heartbeat.set_lease_overdue(shards_.AnyLeaseIsOverdue(loop_.Now()));
   heartbeat.set_choosing(choosing_);
   heartbeat.set_stance_to(link.told.first);
@@ -473,6 +473,8 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
                             .sources = {order.sources().begin(), order.sources().end()},
                             .done = answer,
                             .vacate = true});
+    case wire::Order::SEND_ITEM:
+      return Answer(link, id, AnswerSendItem(store_, order.key(), version, loop_.Now()));
     case wire::Order::SEND_MANIFEST:
       return Answer(link, id, AnswerGetManifest(store_, traffic_, version, loop_.Now()));
     default:

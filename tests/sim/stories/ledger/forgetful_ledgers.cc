@@ -316,6 +316,41 @@ TEST_P(ForgetfulLedger, AnInventoryThatTakesOverAMinuteCostsNoObject) {
   for (uint64_t i = 1; i <= kFillers; ++i) node.node->store().Drop("other/k", {0, i});
 }
 
+// The puts leave tombstones for nodes that nobody can name, and the second repair has all of those.
+TEST_P(ForgetfulLedger, NodesThatWereCutOffThroughAWipeKeepWhatNoChangeHasEnded) {
+  Begin({.nodes = 5, .shards = 1});
+  for (const char* key : {"kept", "removed"}) Put(key, /*replicas=*/5);
+  for (int i = 0; i < 3; ++i) CutFromMetas(sim->nodes()[i]);
+  for (int i = 3; i < 5; ++i) Restart(sim->nodes()[i]);
+  sim->ReplaceLedger({});
+  sim->RunFor(30s);
+  EXPECT_TRUE(Put("new").yes);
+  EXPECT_TRUE(Remove("removed").ok());
+  Heal();
+  sim->RunFor(25s);
+  EXPECT_CODE(Read("kept", 1), kOk);
+  EXPECT_CODE(Read("new", 1), kOk);
+  EXPECT_CODE(Read("removed", 1), kMiss);
+}
+
+// It has missed the retirement of views that only its own mark still has.
+TEST_P(ForgetfulLedger, ASleepersOldMarkHoldsUpNoChangeAfterAWipe) {
+  Begin({.nodes = 5, .metas = 3, .shards = 1});
+  Put("k");
+  Program& sleeper = sim->nodes()[GetParam() % 5];
+  sim->Pause(sleeper);
+  sim->Kill(Owner("k"));
+  sim->RunFor(25s);
+  sim->ledger().Close();
+  sim->RunFor(5s);
+  sim->Resume(sleeper);
+  sim->RunFor(3s);
+  sim->ReplaceLedger({});
+  sim->ledger().Reopen();
+  sim->RunFor(5s);
+  EXPECT_TRUE(sim->Await(sim->Put(0, "new", kSize, 30s)).yes);
+}
+
 // A repaired log, after which one node's inventory is long and gets no further, since its stream keeps
 // breaking.
 class StuckInventory : public ForgetfulLedger {
@@ -357,15 +392,12 @@ class StuckInventory : public ForgetfulLedger {
 
 INSTANTIATE_TEST_SUITE_P(, StuckInventory, testing::Range(1, 9), testing::PrintToStringParamName());
 
-// A known issue. When it is fixed this fails, and should then expect the miss and the put before the Heal.
-TEST_P(StuckInventory, StillHoldsUpMissesAndPutsButNoRead) {
-  KeepBreakingFor(180s);
-  EXPECT_CODE(Read("absent", 1), kUnavailable);
-  EXPECT_CODE(Read("k", 1), kOk);
-  EXPECT_FALSE(sim->Await(sim->Put(0, "new", 100, 3s)).ok());
-  Heal();
-  sim->RunFor(2s);
+TEST_P(StuckInventory, DoesNotKeepTheShardClosed) {
+  KeepBreakingFor(24s);
+  EXPECT_TRUE(sim->Await(sim->Put(0, "early", 100, 1s)).yes);
+  KeepBreakingFor(156s);
   EXPECT_CODE(Read("absent", 1), kMiss);
+  EXPECT_CODE(Read("k", 1), kOk);
   EXPECT_TRUE(sim->Await(sim->Put(0, "new", 100, 3s)).yes);
 }
 
@@ -401,7 +433,8 @@ TEST_P(ForgetfulLedger, ALongInventoryThatMustBeginAgainCostsNoObject) {
   sim->network().ResetConnections(node.id(), 100);
   sim->RunFor(75s);
   Heal();
-  EXPECT_CODE(Read("k", 1, 20s), kOk);
+  sim->RunFor(3s);  // Dialing over such a link can outlast the lease, and a read is then refused at once.
+  EXPECT_CODE(Read("k", 1, 17s), kOk);
   for (uint64_t i = 1; i <= kFillers; ++i) node.node->store().Drop("other/k", {0, i});
 }
 

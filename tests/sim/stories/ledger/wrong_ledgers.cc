@@ -90,6 +90,32 @@ TEST_P(LedgerStory, TheOnlyServerIsStartedWithTheWrongLedger) {
   EXPECT_CODE(Read("k", 1, 10s), kOk);
 }
 
+// On odd seeds it has long been ignored, and the right servers then stop. On even ones it starts in the
+// outage.
+TEST_P(LedgerStory, AServerWithAnEmptyLedgerDoesNotTakeThePoolOverInAnOutage) {
+  Begin({.metas = 3, .shards = 1});
+  const bool early = GetParam() % 2 == 1;
+  Program& stray = sim->metas()[2];
+  if (early) RestartWith(stray, &OtherLedger());
+  sim->RunFor(10s);
+  Put("removed", /*replicas=*/4);
+  Put("k", /*replicas=*/1);
+  Program& sleeper = *Holders("k")[0];
+  MakeAbsent(sleeper);
+  EXPECT_TRUE(Remove("removed").yes);
+  sim->ledger().Close();
+  if (!early) RestartWith(stray, &OtherLedger());
+  for (int i = 0; early && i < 2; ++i) sim->Kill(sim->metas()[i]);
+  sim->RunFor(15s);
+  sim->ledger().Reopen();
+  for (int i = 0; early && i < 2; ++i) sim->Start(sim->metas()[i]);
+  sim->RunFor(20s);
+  sim->Resume(sleeper);
+  sim->RunFor(5s);
+  EXPECT_EQ(Total(&meta::Stats::log_repairs), 0);
+  EXPECT_CODE(Read("k", 1, 10s), kOk);
+}
+
 TEST_P(LedgerStory, AServerIsStartedWithAnOldCopyOfTheLedger) {
   Begin();
   LedgerService& copy = OtherLedger();

@@ -51,9 +51,10 @@ class Leases : public Story {
   }
 
   // As `rangewell forget` asks it of each meta server.
-  wire::Answer Forget(const Program& dead) {
+  wire::Answer Forget(const Program& dead) { return Forget(dead.address); }
+  wire::Answer Forget(const std::string& address) {
     wire::Message forget;
-    forget.mutable_forget()->set_address(dead.address);
+    forget.mutable_forget()->set_address(address);
     std::optional<wire::Caller> caller;
     std::optional<wire::Answer> answer;
     Client(0).process->After(0s, [&] {
@@ -318,6 +319,42 @@ TEST_P(Leases, ANodeThatWasForgottenByMistakeBringsNothingBack) {
   sim->Resume(*holder);
   ExpectNeverServed();
   EXPECT_TRUE(HasLease(*holder));
+}
+
+TEST_P(Leases, NorDoesItAfterTheLedgerIsWiped) {
+  BeginWithOneReplica();
+  MakeAbsent(*holder);
+  EXPECT_EQ(GetParam() % 2 == 0 ? Forget(*holder) : Forget("absent"), wire::OK);
+  EXPECT_CODE(Remove("k"), kOk);
+  sim->ReplaceLedger({});
+  if (GetParam() <= 4) sim->RunFor(20s);
+  sim->Resume(*holder);
+  ExpectNeverServed();
+}
+
+// Its mark is later than the repaired log, and so causes a second repair.
+TEST_P(Leases, NorIfItWasForgottenAfterTheWipe) {
+  BeginWithOneReplica();
+  for (Program& node : sim->nodes()) &node == holder ? sim->Pause(node) : Restart(node);
+  sim->ReplaceLedger({});
+  sim->RunFor(40s);
+  EXPECT_EQ(Forget("absent"), wire::OK);
+  EXPECT_CODE(Remove("k"), kOk);
+  sim->Resume(*holder);
+  ExpectNeverServed();
+}
+
+TEST_P(Leases, ForgettingTheAbsentEndsTheTombstonesThatAWipeCosts) {
+  BeginWithOneReplica({.shards = 1});
+  sim->ReplaceLedger({});
+  sim->RunFor(40s);
+  Put("first");
+  const uint64_t tombstones = Total(&Stats::tombstones);
+  EXPECT_GT(tombstones, 0);
+  EXPECT_EQ(Forget("absent"), wire::OK);
+  EXPECT_TRUE(Put("second").yes);
+  EXPECT_EQ(Total(&Stats::tombstones), tombstones);
+  EXPECT_CODE(Read("k", 1), kOk);
 }
 
 }  // namespace

@@ -1,0 +1,15 @@
+# What a tester found after wiping the ledger
+
+| How it showed | Cause | Fix | Story |
+| --- | --- | --- | --- |
+| A paused node was forgotten, keys were removed, and the ledger was wiped. When the node woke, 89 of 200 came back | Changes leave no tombstones for a forgotten node, so no floor showed that it had missed any | `forget` raises the floor | `NorDoesItAfterTheLedgerIsWiped` |
+| That story still failed on one seed in eight | Nodes hang up on a server that has noticed a wipe while another has not. It repaired the log in the 200 ms before they redialled, from the sleeper's mark alone | A repair waits up to 1 s if a node is down | The same |
+| Changes were refused for 2.2 hours with every node up | The repair took long-retired views from a sleeper's old mark, and only the sleeper named itself in them | Only the latest lost epoch's marks give views | `ASleepersOldMarkHoldsUpNoChangeAfterAWipe` |
+| Every put wrote to etcd from then on, and no command could end that | The nodes that nobody can name are absent for good | `rangewell forget absent` | `ForgettingTheAbsentEndsTheTombstonesThatAWipeCosts` |
+
+[The model](../metadata-model.md) then found four holes in these fixes and those for [a wrong ledger](a-wrong-ledger-took-the-pool.md), none of which a story had shown.
+
+- `forget` raised the floor to the present, which cost innocent sleepers their shards after a wipe. It now goes only to the forgotten nodes' last sync.
+- A node that a stray had synced could list before the tombstones were loaded.
+- A node that reconnected while its `forget` was being logged was let in without dropping its shard.
+- A later repair brought the nameless nodes back, and a forgotten node with them. The head now says from when on they can have been synced (`NorIfItWasForgottenAfterTheWipe`).
