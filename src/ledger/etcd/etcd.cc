@@ -12,7 +12,7 @@ namespace {
 
 namespace asio = boost::asio;
 
-// However slow etcd has been, beats must leave a frozen member while their server is still confirmed.
+// However slow etcd has been, renewals must leave a frozen member while their server is still confirmed.
 constexpr Duration kLongestUrgentWait = 200ms;
 constexpr Duration kLongestBulkWait = 500ms;
 // A restore keeps the revision, and may keep the cluster's id, but it begins the Raft log afresh.

@@ -18,7 +18,7 @@ constexpr Duration kIntervalAtFirst = 25ms;
 constexpr Duration kTimeout = 1s;
 constexpr Duration kLookForAnswersEvery = 10ms;
 
-// The meta servers' beats are here, so two histories differ here within a moment of parting.
+// The meta servers' renewals are here, so two histories differ here within a moment of parting.
 const Scan kBusiestCells = {"rangewell/watched/", "rangewell/watched0"};
 
 }  // namespace
