@@ -110,6 +110,10 @@ class Roster {
   bool StrangerHeardElsewhere() const;
   // Whether any server has heard it in the last few seconds.
   bool HeardOfLate(const NodeInfo& node) const;
+  // Whether it has so lately begun a restart that a reader with no other source should wait for it.
+  bool IsWorthAwaiting(const NodeInfo& node) const {
+    return loop_.Now() < node.restart_began + NodeInfo::kQuickRestart;
+  }
   // Whether it is not heard, and another node answers at its address.
   bool IsReplaced(const NodeInfo& node);
 

@@ -110,9 +110,8 @@ void Shard::Grant(Entry& entry, const wire::Lookup::Key& wanted, const std::stri
   auto holders = catalog_.Holders(entry);
   for (const NodeInfo* holder : holders) AddOnce(*placement.mutable_holders(), holder->address());
   placement.set_holders_down(!holders.front()->up());
-  placement.set_holder_restarting(std::ranges::any_of(holders, [&](const NodeInfo* holder) {
-    return services_.loop.Now() < holder->restart_began + NodeInfo::kQuickRestart;
-  }));
+  placement.set_holder_restarting(std::ranges::any_of(
+      holders, [&](const NodeInfo* holder) { return services_.roster.IsWorthAwaiting(*holder); }));
   for (const NodeInfo* relay : relays_.Offer(entry, reader_host)) placement.add_relays(relay->address());
   // A holder that came back after its replica was rebuilt is in no replica set, and may be the sound one.
   const Catalog::Unheard unknown = catalog_.UnheardOf(nullptr);

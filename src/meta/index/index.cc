@@ -47,7 +47,9 @@ bool Index::Suggest(const std::string& key, Roster& roster, wire::Placement& pla
   placement.set_digest(entry->digest.str());
   placement.set_more_holders(true);
   for (const Copy& copy : entry->copies) {
-    if (copy.expected()) AddOnce(*placement.mutable_holders(), roster[copy.node].address());
+    if (!copy.expected()) continue;
+    AddOnce(*placement.mutable_holders(), roster[copy.node].address());
+    if (roster.IsWorthAwaiting(roster[copy.node])) placement.set_holder_restarting(true);
   }
   return true;
 }

@@ -82,6 +82,17 @@ TEST_P(Restarts, AReadWaitsForAQuickOne) {
   EXPECT_CODE(sim->Await(stat), kOk);
 }
 
+TEST_P(Restarts, AlsoIfTheStandbyAnswersForASlowOwner) {
+  BeginWithOneReplica();
+  if (GetParam() % 4 < 2) Read("k", 1);
+  Slow(Owner("k").id(), Client(1).id(), 200ms);
+  Stop(*holder);
+  const Call& read = sim->Read(1, {{"k", {{0, 100}}}}, 10s);
+  sim->RunFor(3s);
+  sim->Resume(*holder);
+  EXPECT_CODE(sim->Await(read), kOk);
+}
+
 TEST_P(Restarts, RepairsWaitForAMinute) {
   Begin();
   Put("k");
