@@ -326,6 +326,7 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [wrong-tokens-beside-nixl.md](bugs/wrong-tokens-beside-nixl.md): Beside NIXL a recurrent model gave wrong tokens, and on vLLM 0.32 the two did not start
 - [zone-shed-last-copies.md](bugs/zone-shed-last-copies.md): When a zone died, healthy nodes shed last copies
 - [drain-evicted-the-newest.md](bugs/drain-evicted-the-newest.md): A drain made the newest objects the first to be evicted
+- [down-stopped-another-pool.md](bugs/down-stopped-another-pool.md): `rangewell down` stopped the nodes of another pool
 - [attributes-emptied-a-pool.md](bugs/attributes-emptied-a-pool.md): One tenant's attributes emptied a pool
 - [drain-counted-a-node-just-cut-off.md](bugs/drain-counted-a-node-just-cut-off.md): A drain counted on a node that had just been cut off
 - [huge-put-beside-views.md](bugs/huge-put-beside-views.md): A put that could not fit beside views evicted the rest, and was refused late
