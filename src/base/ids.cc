@@ -1,11 +1,11 @@
 #include "base/ids.h"
 
 #include <fmt/format.h>
-#include <openssl/sha.h>
 
 #include <charconv>
 
 #include "base/crc.h"
+#include "base/digest.h"
 #include "base/limits.h"
 
 namespace rangewell {
@@ -48,10 +48,9 @@ bool IsQualifiedKey(std::string_view key) {
 }
 
 uint64_t MarkOfNamespace(std::string_view name_space) {
-  unsigned char digest[SHA256_DIGEST_LENGTH];
-  SHA256(reinterpret_cast<const unsigned char*>(name_space.data()), name_space.size(), digest);
+  const std::string digest = DigestOf(name_space);
   uint64_t mark = 0;
-  for (int i = 0; i < 7; ++i) mark = mark << 8 | digest[i];
+  for (int i = 0; i < 7; ++i) mark = mark << 8 | static_cast<unsigned char>(digest[i]);
   return mark;
 }
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "base/ids.h"
 
 namespace rangewell::meta {
@@ -244,10 +245,15 @@ std::shared_ptr<void> Roster::CountRepair(NodeInfo& node, uint64_t size) {
 
 void Roster::Send(NodeInfo& node, wire::Order order, NodeInfo::OnResponse on_response) {
   wire::Message message;
-  message.set_id(on_response ? ++last_order_ : 0);
   *message.mutable_order() = std::move(order);
-  node.channel->Send(message);
-  if (on_response) node.orders.emplace(message.id(), std::move(on_response));
+  Send(node, message, std::move(on_response));
+}
+
+void Roster::Send(NodeInfo& node, wire::Message& order, NodeInfo::OnResponse on_response) {
+  RW_CHECK(node.up());
+  order.set_id(on_response ? ++last_order_ : 0);
+  node.channel->Send(order);
+  if (on_response) node.orders.emplace_hint(node.orders.end(), order.id(), std::move(on_response));
 }
 
 void Roster::Repaired(NodeInfo& node, wire::Answer answer, Time ordered) {

@@ -148,6 +148,8 @@ class Roster {
 
   // The node is up. It sends no response unless there is an `on_response`.
   void Send(NodeInfo& node, wire::Order order, NodeInfo::OnResponse on_response);
+  // The same for an order that goes to several nodes, and is made only once.
+  void Send(NodeInfo& node, wire::Message& order, NodeInfo::OnResponse on_response);
   void Answered(NodeInfo& node, uint64_t order, wire::Response& response);
 
  private:

@@ -7,20 +7,22 @@ Status ChangeTimedOut(const std::string& obstacle) {
   return {Code::kTimeout, "it did not finish in time" + because + ", and may or may not take effect"};
 }
 
-void ChangeOperation::Start() {
-  pause_timer_ = loop().NewTimer();
-  Begin();
-}
+void ChangeOperation::Start() { Begin(); }
 
 void ChangeOperation::AskOwner(wire::Message call,
                                std::function<void(const wire::Response&, bool)> answered) {
   if (call_->revoked()) return;  // The caller has moved on, and the operation is about to be abandoned.
-  context_.meta_loop().Post([&router = context_.router, &home = loop(), key = key_, call = std::move(call),
-                             answered = lifetime_.Guard(std::move(answered))]() mutable {
-    router.AskOwner(key, call, [&home, answered](wire::Response response, bool heard) {
-      home.Post([answered, response = std::move(response), heard]() mutable { answered(response, heard); });
+  // The answer is always posted, since the router may give it at once, and it may end the operation.
+  Router::Answered post_home = [&home = loop(), answered = lifetime_.Guard(std::move(answered))](
+                                   wire::Response response, bool heard) mutable {
+    home.Post([answered = std::move(answered), response = std::move(response), heard]() mutable {
+      answered(response, heard);
     });
-  });
+  };
+  if (&loop() == &context_.meta_loop()) return context_.router.AskOwner(key_, call, std::move(post_home));
+  context_.meta_loop().Post(
+      [&router = context_.router, key = key_, call = std::move(call),
+       post_home = std::move(post_home)]() mutable { router.AskOwner(key, call, std::move(post_home)); });
 }
 
 void ChangeOperation::RetryOrFail(const wire::Response& response, io::Callback again) {
@@ -47,6 +49,7 @@ void ChangeOperation::RetryOrFail(const wire::Response& response, io::Callback a
 
 void ChangeOperation::Pause(const std::string& reason, io::Callback again) {
   call_->Set(ChangeTimedOut(reason));
+  if (!pause_timer_) pause_timer_ = loop().NewTimer();
   pause_timer_->Set(loop().Now() + backoff_.Next(loop()), std::move(again));
 }
 

@@ -25,7 +25,7 @@ struct Context {
         dispatcher(loops.front()->Random()),
         local_nodes(shared_memory ? std::make_unique<transport::LocalNodes>(*loops.front(), credentials)
                                   : nullptr),
-        io_threads(MakeIoThreads(loops, credentials, local_nodes.get())),
+        io_threads(MakeIoThreads(loops, credentials, dispatcher, local_nodes.get())),
         views(loops.front()->Random()),
         router(*loops.front(), credentials, std::move(metas)),
         resolver(io_threads.front()->connections(), router, tallies) {}
@@ -37,6 +37,12 @@ struct Context {
     bool spare_first = io_threads.size() > 4 && io_threads[0]->load() + io_threads[1]->load() > 0;
     return **std::min_element(io_threads.begin() + (spare_first ? 1 : 0), io_threads.end(),
                               [](auto& a, auto& b) { return a->load() < b->load(); });
+  }
+
+  // A small put is mostly calls to its owner. Beside the router it wakes no other thread, and it shares its
+  // messages with all the others.
+  IoThread& IoThreadForPut(bool small) const {
+    return small && !io_threads.front()->crowded() ? *io_threads.front() : IdlestIoThread();
   }
 
   // The loop on which `router` may be used.
@@ -58,10 +64,11 @@ struct Context {
  private:
   static std::vector<std::unique_ptr<IoThread>> MakeIoThreads(const std::vector<io::Loop*>& loops,
                                                               const access::CredentialsPtr& credentials,
+                                                              transfer::Dispatcher& dispatcher,
                                                               transport::LocalNodes* local_nodes) {
     std::vector<std::unique_ptr<IoThread>> io_threads;
     for (io::Loop* loop : loops)
-      io_threads.push_back(std::make_unique<IoThread>(*loop, credentials, local_nodes));
+      io_threads.push_back(std::make_unique<IoThread>(*loop, credentials, dispatcher, local_nodes));
     return io_threads;
   }
 };
