@@ -56,7 +56,7 @@ inline Duration FromMicros(uint64_t micros) {
 inline Message ResponseMessage(Answer answer, std::string reason = {}) {
   Message message;
   message.mutable_response()->set_answer(answer);
-  message.mutable_response()->set_reason(std::move(reason));
+  if (!reason.empty()) message.mutable_response()->set_reason(std::move(reason));
   return message;
 }
 

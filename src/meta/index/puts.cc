@@ -144,7 +144,7 @@ wire::Message Puts::WhyTooFewNodes(const wire::Place& place, size_t replicas) {
   return too_few;
 }
 
-void Puts::Commit(wire::Commit& commit, const std::string& writer_host, const Respond& respond) {
+void Puts::Commit(wire::Commit& commit, const std::string& writer_host, Respond respond) {
   Manifest::Ptr manifest = Manifest::Parse(std::move(*commit.mutable_manifest()));
   if (!manifest || commit.holders().empty()) {
     return respond(wire::ResponseMessage(wire::INVALID, "the commit is malformed"));
@@ -152,15 +152,16 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, const Re
   if (commit.completes()) return AddReplicas(commit, respond);
   if (auto obstacle = ObstacleTo(commit.key())) return respond(std::move(*obstacle));
 
-  std::vector<NodeId> holders;
-  std::set<std::string_view> domains;
+  NodeIds holders;
+  absl::InlinedVector<std::string_view, 4> domains;
   for (const std::string& address : commit.holders()) {
     NodeInfo* node = services_.roster.Find(address);
     if (node == nullptr || !catalog_.TakesPuts(node->id) ||
-        !domains.insert(node->heartbeat.domain()).second) {
+        std::ranges::count(domains, node->heartbeat.domain()) > 0) {
       return respond(wire::ResponseMessage(wire::RETRY, "the node " + address + " can no longer be used"));
     }
     holders.push_back(node->id);
+    domains.push_back(node->heartbeat.domain());
   }
 
   ReplicaSet replica_set;
@@ -183,12 +184,12 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, const Re
   entry.last_used = services_.loop.Now();
   catalog_.KeepManifest(entry, manifest->bytes());
   Prepare(entry, std::make_shared<Put>(Put{commit.key(), version, entry.serial, holders,
-                                           AttachmentsOf(holders), writer_host, respond}));
+                                           AttachmentsOf(holders), writer_host, std::move(respond)}));
 }
 
 // While these stay the same, no holder has failed as far as this owner knows, or shown a new inventory.
-std::vector<uint32_t> Puts::AttachmentsOf(const std::vector<NodeId>& holders) const {
-  std::vector<uint32_t> serials;
+Puts::Serials Puts::AttachmentsOf(const NodeIds& holders) const {
+  Serials serials;
   for (NodeId node : holders)
     serials.push_back(catalog_.TakesPuts(node) ? catalog_.tenure().attachments()[node].serial : 0);
   return serials;

@@ -22,19 +22,22 @@ class Puts {
         services_(catalog.services()) {}
 
   wire::Message Place(const wire::Place& place, const std::string& writer_host);
-  void Commit(wire::Commit& commit, const std::string& writer_host, const Respond& respond);
+  void Commit(wire::Commit& commit, const std::string& writer_host, Respond respond);
 
   // Commits another replica of a version that has taken effect, and counts it if that works.
   void CommitFurther(Entry& entry, NodeId node, std::function<void(bool committed)> done);
 
  private:
+  using NodeIds = absl::InlinedVector<NodeId, 4>;
+  using Serials = absl::InlinedVector<uint32_t, 4>;
+
   // A commit, from when it has been checked until it is answered.
   struct Put {
     std::string key;
     Version version;
     uint64_t serial;  // Of its entry.
-    std::vector<NodeId> holders;
-    std::vector<uint32_t> attachments;
+    NodeIds holders;
+    Serials attachments;
     std::string writer_host;
     Respond respond;
   };
@@ -62,7 +65,7 @@ class Puts {
                        const Entry* entry = nullptr);
   bool NodesAreAttaching() const;
   wire::Message WhyTooFewNodes(const wire::Place& place, size_t replicas);
-  std::vector<uint32_t> AttachmentsOf(const std::vector<NodeId>& holders) const;
+  Serials AttachmentsOf(const NodeIds& holders) const;
   void Prepare(Entry& entry, const PutPtr& put);
   void Decide(const PutPtr& put, bool prepared);
   void CommitAll(const PutPtr& put);
