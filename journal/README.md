@@ -38,6 +38,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [tls-records.md](tls-records.md) | TLS in the kernel, or without OpenSSL's copies |
 | [small-puts.md](small-puts.md) | Why small puts waited for each other, and `put_many` |
 | [small-objects.md](small-objects.md) | Small pages in blocks, an allowance that borrows slabs, and what a `put_many` costs |
+| [small-puts-in-batches.md](small-puts-in-batches.md) | Many small replicas in one message, and why a wide pool gains less from that |
 | [eviction.md](eviction.md) | LRU, SIEVE and S3-FIFO, before there was shedding |
 | [what-to-keep.md](what-to-keep.md) | Back to LRU, with chains kept whole and use counted at every copy |
 | [replica-sets.md](replica-sets.md) | Telling a failure from an eviction, after every meta server has forgotten |

@@ -57,4 +57,4 @@ The trial (commit `55c81a5`, not taken in) had small puts share one thread. It i
 256 at once was not worth four times the connections.
 
 A second or two is not reached. The profile is flat: the kernel has 29%, the allocator about 13%, and no function of ours has over 4%.
-The next step is a message that carries many replicas, and one that commits many keys.
+[Batches](small-puts-in-batches.md) have reached it since.

@@ -205,7 +205,7 @@ BUGS = [
     ),
     Bug(
         "a put that says 'exists' although its own attempt may have been stored",
-        "src/client/operations/put_operation.cc",
+        "src/client/operations/put/put_operation.cc",
         "if (!doubt_ || wire::VersionOf(response.version()) != doubt_->version()) {",
         "if (!doubt_ || wire::VersionOf(response.version()) != doubt_->version()) { return Conclude(false);",
     ),

@@ -1,4 +1,4 @@
-#include "client/operations/replica_upload.h"
+#include "client/operations/put/replica_upload.h"
 
 #include "wire/fields.h"
 

@@ -4,7 +4,7 @@
 // again would undo the remove. So the put starts over only on proof that the attempt was never readable.
 #pragma once
 
-#include "client/operations/replica_upload.h"
+#include "client/operations/put/replica_upload.h"
 #include "transfer/jobs/node_request.h"
 
 namespace rangewell::client {

@@ -5,7 +5,7 @@
 // I/O thread, and not after this object is destroyed.
 #pragma once
 
-#include "client/operations/put_source.h"
+#include "client/operations/put/put_source.h"
 #include "client/runtime/io_thread.h"
 
 namespace rangewell::client {

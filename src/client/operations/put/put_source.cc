@@ -1,4 +1,4 @@
-#include "client/operations/put_source.h"
+#include "client/operations/put/put_source.h"
 
 #include "transport/caller_memory.h"
 

@@ -1,4 +1,4 @@
-#include "client/operations/put_retries.h"
+#include "client/operations/put/put_retries.h"
 
 #include "base/limits.h"
 #include "wire/fields.h"

@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "client/operations/change_operation.h"
-#include "client/operations/put_doubt.h"
-#include "client/operations/put_retries.h"
+#include "client/operations/put/put_doubt.h"
+#include "client/operations/put/put_retries.h"
 
 namespace rangewell::client {
 

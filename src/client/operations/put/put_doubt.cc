@@ -1,4 +1,4 @@
-#include "client/operations/put_doubt.h"
+#include "client/operations/put/put_doubt.h"
 
 #include "wire/fields.h"
 

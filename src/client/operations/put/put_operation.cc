@@ -1,4 +1,4 @@
-#include "client/operations/put_operation.h"
+#include "client/operations/put/put_operation.h"
 
 #include "base/ids.h"
 #include "base/limits.h"

@@ -1,7 +1,7 @@
-#include "client/operations/put_many_operation.h"
+#include "client/operations/put/put_many_operation.h"
 
 #include "base/limits.h"
-#include "client/operations/put_operation.h"
+#include "client/operations/put/put_operation.h"
 
 namespace rangewell::client {
 namespace {
