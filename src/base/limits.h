@@ -36,6 +36,9 @@ inline constexpr size_t kMaxKeysPerLookup = 256;
 inline constexpr size_t kMaxItemsPerReport = 4096;  // From a node to a meta server.
 inline constexpr size_t kMaxSparesPerQuestion = 1024;
 inline constexpr uint64_t kMaxWriteStep = 512 * kKiB;
+// An object whose bytes and attributes come to no more than this travels in one message, with others like it.
+inline constexpr size_t kMaxSmallObjectBytes = 16 * kKiB;
+inline constexpr size_t kMaxSmallWrites = 64;  // In that message.
 inline constexpr size_t kMaxFrameBytes = 16 * kMiB;
 
 // No server holds anything for a call longer than this, whatever the call's deadline.

@@ -122,7 +122,7 @@ void Engine::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOp
   const Result<uint64_t> size = CheckObject(data, options.attributes);
   if (!size.ok()) return Reject(size.status(), std::move(done));
   options.timeout = Bounded(options.timeout);
-  IoThread& io_thread = context_->IdlestIoThread();
+  IoThread& io_thread = context_->IoThreadForPut(IsSmallObject(*size, options.attributes));
   const auto ticket =
       io_thread.full() ? std::nullopt : context_->put_admission.Admit(*size, options.timeout, began);
   if (!ticket) return Reject(Overloaded("puts"), std::move(done));

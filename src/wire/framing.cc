@@ -26,7 +26,21 @@ uint32_t OwnCrc(const FrameHeader& header) {
   return crc::Of(std::as_bytes(std::span(&header, 1)).first(offsetof(FrameHeader, own_crc)));
 }
 
+// `message` has just been measured, and `frame` has room for it and its header.
+void WriteFrame(const Message& message, char* frame) {
+  char* body = frame + sizeof(FrameHeader);
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(body));
+  const FrameHeader header = FrameHeader::Of({body, static_cast<size_t>(message.GetCachedSize())});
+  std::memcpy(frame, &header, sizeof header);
+}
+
 }  // namespace
+
+std::string FrameOf(const Message& message) {
+  std::string frame(sizeof(FrameHeader) + message.ByteSizeLong(), '\0');
+  WriteFrame(message, frame.data());
+  return frame;
+}
 
 FrameHeader FrameHeader::Of(std::string_view message) {
   FrameHeader header{.length = static_cast<uint32_t>(message.size()),
@@ -156,10 +170,7 @@ void FrameWriter::Add(const Message& message) {
   const size_t length = message.ByteSizeLong();
   size_t begin = std::exchange(end_, end_ + sizeof(FrameHeader) + length);
   if (end_ > buffer_.size()) buffer_.resize(end_);
-  char* body = buffer_.data() + begin + sizeof(FrameHeader);
-  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(body));
-  const FrameHeader header = FrameHeader::Of({body, length});
-  std::memcpy(&buffer_[begin], &header, sizeof header);
+  WriteFrame(message, &buffer_[begin]);
 }
 
 void FrameWriter::FreeBufferOver(size_t bytes) {

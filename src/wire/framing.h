@@ -28,6 +28,8 @@ struct FrameHeader {
   static FrameHeader Of(std::string_view message);
 };
 
+std::string FrameOf(const Message& message);
+
 class FrameReader {
  public:
   // The buffer grows to `read_ahead` if the stream keeps filling it, and further only for a longer frame.

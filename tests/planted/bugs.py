@@ -206,8 +206,8 @@ BUGS = [
     Bug(
         "a put that says 'exists' although its own attempt may have been stored",
         "src/client/operations/put_operation.cc",
-        "if (!doubt_ || wire::VersionOf(response.version()) != doubt_->version) {",
-        "if (!doubt_ || wire::VersionOf(response.version()) != doubt_->version) { return Conclude(false);",
+        "if (!doubt_ || wire::VersionOf(response.version()) != doubt_->version()) {",
+        "if (!doubt_ || wire::VersionOf(response.version()) != doubt_->version()) { return Conclude(false);",
     ),
     Bug(
         "a hostile tenant's bug: an answer about an old entry is given to a new one of the same version",

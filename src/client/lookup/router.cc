@@ -128,25 +128,25 @@ void Router::WatchOwner(const std::shared_ptr<Commit>& commit) {
   });
 }
 
-void Router::AskOwner(const std::string& key, wire::Message& call,
-                      const std::function<void(wire::Response, bool)>& done) {
+void Router::Unheard(std::string reason, const Answered& done) {
+  Refresh();
+  wire::Response response;
+  response.set_reason(std::move(reason));
+  done(std::move(response), false);
+}
+
+void Router::AskOwner(const std::string& key, wire::Message& call, Answered done) {
   if (given_two_pools())
     return done(wire::ResponseMessage(wire::UNAVAILABLE, TwoPoolsMessage()).response(), true);
-  auto unheard = [this, done](std::string reason) {
-    Refresh();
-    wire::Response response;
-    response.set_reason(std::move(reason));
-    done(std::move(response), false);
-  };
   wire::Caller* server = RouteFor(key).owner;
-  if (server == nullptr) return unheard("no meta server is known to own the key");
-  CallAboutKey(key, *server, call, [this, key, server, unheard, done](wire::Message* answer) {
+  if (server == nullptr) return Unheard("no meta server is known to own the key", done);
+  CallAboutKey(key, *server, call, [this, key, server, done = std::move(done)](wire::Message* answer) {
     if (answer == nullptr) {
       const std::string& error = server->last_error();
       std::string reason = "the meta server " + server->address() + ": " +
                            (error.empty() ? "it may no longer own the key" : error);
       return server->denied() ? done(wire::ResponseMessage(wire::DENIED, reason).response(), true)
-                              : unheard(reason);
+                              : Unheard(reason, done);
     }
     if (answer->response().answer() != wire::NO_LEDGER)
       return done(std::move(*answer->mutable_response()), true);

@@ -33,8 +33,8 @@ class Router {
   void Call(wire::Caller& addressee, wire::Message& call, Duration timeout, wire::Caller::Done done);
 
   // Calls the key's owner once. If no response comes, `done` is given one that says RETRY and is not `heard`.
-  void AskOwner(const std::string& key, wire::Message& call,
-                const std::function<void(wire::Response, bool heard)>& done);
+  using Answered = std::function<void(wire::Response, bool heard)>;
+  void AskOwner(const std::string& key, wire::Message& call, Answered done);
 
   // For when a server says that the ledger is away. It may be just that server which is cut off, and then the
   // others have moved its shards, so this asks them all.
@@ -56,6 +56,7 @@ class Router {
  private:
   struct Commit;
 
+  void Unheard(std::string reason, const Answered& done);
   wire::Caller& WayTo(wire::Caller& server, wire::Message& call);
   void CallAboutKey(const std::string& key, wire::Caller& server, wire::Message& call,
                     wire::Caller::Done done);

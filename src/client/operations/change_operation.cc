@@ -15,12 +15,18 @@ void ChangeOperation::Start() {
 void ChangeOperation::AskOwner(wire::Message call,
                                std::function<void(const wire::Response&, bool)> answered) {
   if (call_->revoked()) return;  // The caller has moved on, and the operation is about to be abandoned.
-  context_.meta_loop().Post([&router = context_.router, &home = loop(), key = key_, call = std::move(call),
-                             answered = lifetime_.Guard(std::move(answered))]() mutable {
-    router.AskOwner(key, call, [&home, answered](wire::Response response, bool heard) {
-      home.Post([answered, response = std::move(response), heard]() mutable { answered(response, heard); });
+  // The answer is always posted, since the router may give it at once, and it may end the operation.
+  Router::Answered post_home = [&home = loop(), answered = lifetime_.Guard(std::move(answered))](
+                                   wire::Response response, bool heard) mutable {
+    home.Post([answered = std::move(answered), response = std::move(response), heard]() mutable {
+      answered(response, heard);
     });
-  });
+  };
+  if (&loop() == &context_.meta_loop()) return context_.router.AskOwner(key_, call, std::move(post_home));
+  context_.meta_loop().Post(
+      [&router = context_.router, key = key_, call = std::move(call), post_home = std::move(post_home)]() mutable {
+        router.AskOwner(key, call, std::move(post_home));
+      });
 }
 
 void ChangeOperation::RetryOrFail(const wire::Response& response, io::Callback again) {

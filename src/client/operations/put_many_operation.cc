@@ -6,50 +6,77 @@
 namespace rangewell::client {
 namespace {
 
-// A running put holds a connection to each of its nodes, and memory there that can't be evicted. These limits
-// let a call of any length pass through a small pool.
-constexpr size_t kMaxRunningPuts = 64;
-constexpr uint64_t kMaxRunningBytes = 64 * kMiB;
+// A running put holds memory at its nodes that can't be evicted, and a connection to each, which small puts
+// share. So 64 puts run at once, or fewer if they are over a MiB each, or up to 1,024 if they are small.
+constexpr uint64_t kMaxWindow = 64 * kMiB;
+
+uint64_t WeightOf(const PutManyOperation::Item& item) {
+  const uint64_t bytes = item.size + item.object.attributes.size();
+  return std::max(item.size, std::clamp<uint64_t>(bytes * (kMiB / kMaxSmallObjectBytes), 64 * kKiB, kMiB));
+}
+
+// Many calls at once must not fill a thread between them, or it would refuse their puts.
+constexpr size_t kMaxRunningOnCrowdedThread = 64;
 
 }  // namespace
 
 PutManyOperation::PutManyOperation(Context& context, std::vector<Item> items, PutManyOptions options,
                                    CallPtr<Outcomes> call)
-    : context_(context), items_(std::move(items)), options_(options), call_(std::move(call)) {}
+    : context_(context),
+      items_(std::move(items)),
+      options_(options),
+      call_(std::move(call)),
+      timed_out_(ChangeTimedOut()) {
+  for (const Item& item : items_) window_ = std::min(kMaxWindow, window_ + WeightOf(item));
+}
 
 void PutManyOperation::StartMore() {
-  while (!call_->revoked() && next_ < items_.size() && HasRoomFor(items_[next_])) StartPut(next_++);
+  while (!call_->revoked()) {
+    const size_t index = refused_.empty() ? next_ : *refused_.begin();
+    if (index == items_.size() || !HasRoomFor(items_[index])) break;
+    if (refused_.erase(index) == 0) ++next_;
+    StartPut(index);
+  }
   if (running_keys_.empty()) Finish();
 }
 
 bool PutManyOperation::HasRoomFor(const Item& item) const {
+  if (running_keys_.empty()) return true;
+  if (running_keys_.size() >= kMaxRunningOnCrowdedThread && io_thread().crowded()) return false;
   // A repeated key waits, so that the first of them wins.
-  if (running_keys_.contains(item.object.key) || running_keys_.size() == kMaxRunningPuts) return false;
-  return running_keys_.empty() || running_bytes_ + item.size <= kMaxRunningBytes;
+  return running_weight_ + WeightOf(item) <= window_ && !running_keys_.contains(item.object.key);
 }
 
 void PutManyOperation::StartPut(size_t index) {
-  auto& [object, size] = items_[index];
+  const auto& [object, size] = items_[index];
   running_keys_.insert(object.key);
-  running_bytes_ += size;
-  auto ended = lifetime_.Guard([this, index](Result<bool> outcome) { PutEnded(index, std::move(outcome)); });
-  call_->Update([&](Outcomes& outcomes) { outcomes[index] = ChangeTimedOut(); });
+  running_weight_ += WeightOf(items_[index]);
+  call_->Update([&](Outcomes& outcomes) { outcomes[index] = timed_out_; });
+  auto ended = lifetime_.Guard(
+      [this, index, window = window_](Result<bool> outcome) { PutEnded(index, window, std::move(outcome)); });
   const auto put = NewCall<Result<bool>>(
-      call_->deadline(), ChangeTimedOut(), [&home = loop(), ended](Result<bool> outcome) {
+      call_->deadline(), timed_out_, [&home = loop(), ended = std::move(ended)](Result<bool> outcome) {
         home.Post([ended, outcome = std::move(outcome)]() mutable { ended(std::move(outcome)); });
       });
-  PutOptions options{
-      .timeout = options_.timeout, .replicas = options_.replicas, .attributes = std::move(object.attributes)};
-  context_.IdlestIoThread().Launch(
-      std::make_unique<PutOperation>(context_, object.key, std::move(object.data), size, std::move(options),
-                                     put, /*data_access=*/call_, std::nullopt),
-      put);
+  PutOptions options{.timeout = options_.timeout, .replicas = options_.replicas, .attributes = object.attributes};
+  context_.IoThreadForPut(IsSmallObject(size, object.attributes))
+      .Launch(std::make_unique<PutOperation>(context_, object.key, object.data, size, std::move(options), put,
+                                             /*data_access=*/call_, std::nullopt),
+              put);
 }
 
-void PutManyOperation::PutEnded(size_t index, Result<bool> outcome) {
+// A put that is busy has changed nothing. The call's other puts may have had the room that it lacked, so it
+// is tried again beside fewer. Once one is refused alone, the pool itself is busy, and refusals are final.
+void PutManyOperation::PutEnded(size_t index, uint64_t window, Result<bool> outcome) {
+  const uint64_t weight = WeightOf(items_[index]);
+  if (outcome.status().code() == Code::kBusy && !pool_is_busy_) {
+    pool_is_busy_ = window <= weight;
+    if (!pool_is_busy_) refused_.insert(index);
+    window_ = pool_is_busy_ ? kMaxWindow : std::min(window_, window / 4);
+  }
   call_->Update([&](Outcomes& outcomes) { outcomes[index] = std::move(outcome); });
   running_keys_.erase(items_[index].object.key);
-  running_bytes_ -= items_[index].size;
+  running_weight_ -= weight;
   StartMore();
 }
 

@@ -1,9 +1,10 @@
 // Many puts in one call, with an outcome for each.
 //
-// Each key is an ordinary put, with all of a put's guarantees, so one that fails or stalls holds up no other.
-// They run side by side, and their commits therefore share messages to an owner and transactions in the
-// ledger (meta/record_log.h), which is most of the time that a small put takes.
+// Each key is an ordinary put, with all of a put's guarantees, so one that fails or stalls holds up no other
+// for long. They run side by side, and so share their messages to each owner and node.
 #pragma once
+
+#include <absl/container/flat_hash_set.h>
 
 #include <set>
 
@@ -30,16 +31,20 @@ class PutManyOperation final : public Operation {
   void StartMore();
   bool HasRoomFor(const Item& item) const;
   void StartPut(size_t index);
-  void PutEnded(size_t index, Result<bool> outcome);
+  void PutEnded(size_t index, uint64_t window, Result<bool> outcome);
 
   Context& context_;
-  std::vector<Item> items_;
+  const std::vector<Item> items_;
   const PutManyOptions options_;
   const CallPtr<Outcomes> call_;
+  const Status timed_out_;
 
   size_t next_ = 0;
-  std::set<std::string_view> running_keys_;
-  uint64_t running_bytes_ = 0;
+  std::set<size_t> refused_;  // To be tried again, before the rest.
+  absl::flat_hash_set<std::string_view> running_keys_;
+  uint64_t running_weight_ = 0;
+  uint64_t window_ = 0;        // The most that the running puts may weigh, unless there is only one.
+  bool pool_is_busy_ = false;  // It has refused a put that ran alone.
   Lifetime lifetime_;
 };
 

@@ -3,11 +3,10 @@
 
 #include <list>
 #include <optional>
-#include <set>
 
 #include "client/operations/change_operation.h"
-#include "client/operations/replica_upload.h"
-#include "transfer/jobs/node_request.h"
+#include "client/operations/put_doubt.h"
+#include "client/operations/put_retries.h"
 
 namespace rangewell::client {
 
@@ -30,23 +29,6 @@ class PutOperation final : public ChangeOperation {
     bool overdue = false;  // It goes on only until another node has been found.
   };
 
-  // An attempt whose commit may or may not have happened.
-  struct Doubt {
-    Doubt(const Version& version, std::list<Replica> holders)
-        : version(version), holders(std::move(holders)) {}
-    ~Doubt() {
-      for (Replica& holder : holders) holder.upload->Release();
-    }
-
-    Version version;
-    // Their connections are kept from other use. If one closed, its node would drop the replica, and could
-    // then no longer show that it was never published.
-    std::list<Replica> holders;
-    std::vector<std::unique_ptr<transfer::NodeRequest>> withdrawals;
-    size_t withdrawn = 0;
-    bool stored = false;  // An owner has had it, so no sealed replica shows anything any more.
-  };
-
   void Begin() override;
   bool in_doubt() const override { return may_have_stored_; }
   void Place();
@@ -56,39 +38,29 @@ class PutOperation final : public ChangeOperation {
   void Placed(const wire::Response& response);
   IoThread& IoThreadForUpload() const;
   void StartUpload(const std::string& node, uint64_t incarnation);
-  void Uploaded(std::list<Replica>::iterator replica, wire::Answer answer, const std::string& reason);
-  bool SoughtRoomEnough();  // Counts a refusal.
+  void Uploaded(std::list<Replica>::iterator replica, const wire::Response& response);
   void Proceed();
   void Commit();
   void Committed(const wire::Response& response, bool heard);
   void Exists(const wire::Response& response);
+  void BeginDoubt();
   void ClearDoubt();
   void ReportProgress();
 
   const std::shared_ptr<PutSource> source_;
   const Time deadline_;
   const std::optional<Admission::Ticket> ticket_;
-  const uint64_t size_;
   PutOptions options_;
 
   Version version_;
   size_t replica_count_ = 0;  // Known once the owner has chosen nodes.
   std::list<Replica> replicas_;
   bool placing_ = false;
-  bool choosy_ = true;  // It avoids nodes that are slow, until that leaves too few.
   std::unique_ptr<io::Timer> look_again_;
   uint64_t reported_ = 0;
 
-  std::vector<std::string> failed_nodes_;
-  wire::Response last_failure_;
-  int second_chances_ = 0;
-  int silences_ = 0;
-  std::set<std::string> silent_nodes_;
-  int replacements_ = 0;
-  size_t refusals_ = 0;
-  Time first_refused_ = kNever;
-  Time rechecking_since_ = kNever;
-  std::optional<Doubt> doubt_;
+  PutRetries retries_;
+  std::optional<PutDoubt> doubt_;
   bool may_have_stored_ = false;  // Even a withdrawn attempt may have ended a lost version.
 };
 

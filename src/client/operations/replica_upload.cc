@@ -1,5 +1,7 @@
 #include "client/operations/replica_upload.h"
 
+#include "wire/fields.h"
+
 namespace rangewell::client {
 
 struct ReplicaUpload::Shared {
@@ -26,14 +28,14 @@ class ReplicaUpload::Helper final : public Operation {
       if (tell) tell();
     };
     upload_.emplace(io_thread().connections(), dispatcher_, std::move(request_),
-                    [this](wire::Answer answer, const std::string& reason) {
-                      std::exchange(done_, nullptr)(answer, reason);
+                    [this](const wire::Response& response) {
+                      std::exchange(done_, nullptr)(response);
                     });
   }
 
   void End(Status why) override {
     shared_->helper = nullptr;
-    if (done_ && !why.ok()) done_(wire::BUSY, why.message());
+    if (done_ && !why.ok()) done_(wire::ResponseMessage(wire::BUSY, why.message()).response());
     Finish();
   }
 
@@ -51,13 +53,18 @@ ReplicaUpload::ReplicaUpload(IoThread& home, IoThread& io_thread, transfer::Disp
                              std::shared_ptr<PutSource> source, transfer::UploadRequest request,
                              transfer::Upload::Done done)
     : node_(request.node), io_thread_(io_thread) {
+  if (source->small()) {
+    small_.emplace(home.small_uploads(), std::move(request), std::move(done));
+    return;
+  }
   if (&io_thread == &home) {
     upload_ = std::make_unique<transfer::Upload>(io_thread.connections(), dispatcher, std::move(request),
                                                  std::move(done));
     return;
   }
+  lifetime_.emplace();
   const auto at_home = [this, &loop = home.loop()](auto callback) {
-    return [&loop, guarded = lifetime_.Guard(std::move(callback))](auto... arguments) {
+    return [&loop, guarded = lifetime_->Guard(std::move(callback))](auto... arguments) {
       loop.Post([guarded, arguments...]() mutable { guarded(arguments...); });
     };
   };
@@ -77,12 +84,13 @@ ReplicaUpload::~ReplicaUpload() {
 }
 
 void ReplicaUpload::Release() {
+  if (small_) return small_->Release();
   if (upload_) return upload_->Release();
   io_thread_.loop().Post([shared = shared_] {
     if (shared->helper != nullptr) shared->helper->Release();
   });
 }
 
-uint64_t ReplicaUpload::sent() const { return upload_ ? upload_->sent() : shared_->sent.load(); }
+uint64_t ReplicaUpload::sent() const { return small_ ? small_->sent() : upload_ ? upload_->sent() : shared_->sent.load(); }
 
 }  // namespace rangewell::client

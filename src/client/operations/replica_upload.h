@@ -1,26 +1,14 @@
-// The upload of one replica of a put, on the put's own I/O thread or on another.
+// The upload of one replica of a put: in a batch of small ones, on the put's own I/O thread, or on another.
 //
 // One thread copies a few GB a second into sockets, which is less than a fast link carries. So a large put
 // gives each further replica to an idle I/O thread. The put sees no difference: its callbacks run on its own
 // I/O thread, and not after this object is destroyed.
 #pragma once
 
+#include "client/operations/put_source.h"
 #include "client/runtime/io_thread.h"
-#include "transfer/jobs/upload.h"
 
 namespace rangewell::client {
-
-// What an upload's request points to. It is shared, since an upload on another I/O thread may outlive its
-// put.
-struct PutSource {
-  PutSource(std::vector<ConstBuffer> buffers, uint64_t size, std::string attributes,
-            std::shared_ptr<Call> call)
-      : data(std::move(buffers)), manifest(data, size, std::move(attributes)), access(std::move(call)) {}
-
-  const std::vector<ConstBuffer> data;
-  ManifestBuilder manifest;
-  const std::shared_ptr<Call> access;
-};
 
 // The calls are those of transfer::Upload.
 class ReplicaUpload {
@@ -40,9 +28,11 @@ class ReplicaUpload {
 
   const std::string node_;
   IoThread& io_thread_;
-  std::unique_ptr<transfer::Upload> upload_;  // If it is on the put's I/O thread.
-  std::shared_ptr<Shared> shared_;            // If it is not.
-  Lifetime lifetime_;
+  // It has one of these three.
+  std::optional<transfer::SmallUpload> small_;
+  std::unique_ptr<transfer::Upload> upload_;
+  std::shared_ptr<Shared> shared_;  // With the other I/O thread.
+  std::optional<Lifetime> lifetime_;  // Only with `shared_`.
 };
 
 }  // namespace rangewell::client

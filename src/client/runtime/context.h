@@ -25,7 +25,7 @@ struct Context {
         dispatcher(loops.front()->Random()),
         local_nodes(shared_memory ? std::make_unique<transfer::LocalNodes>(*loops.front(), credentials)
                                   : nullptr),
-        io_threads(MakeIoThreads(loops, credentials, local_nodes.get())),
+        io_threads(MakeIoThreads(loops, credentials, dispatcher, local_nodes.get())),
         views(loops.front()->Random()),
         router(*loops.front(), credentials, std::move(metas)),
         resolver(io_threads.front()->connections(), router, tallies) {}
@@ -38,6 +38,10 @@ struct Context {
     return **std::min_element(io_threads.begin() + (spare_first ? 1 : 0), io_threads.end(),
                               [](auto& a, auto& b) { return a->load() < b->load(); });
   }
+
+  // A small put is mostly calls to its owner. Beside the router it wakes no other thread, and it shares its
+  // messages with all the others.
+  IoThread& IoThreadForPut(bool small) const { return small && !io_threads.front()->crowded() ? *io_threads.front() : IdlestIoThread(); }
 
   // The loop on which `router` may be used.
   io::Loop& meta_loop() const { return io_threads.front()->loop(); }
@@ -58,10 +62,10 @@ struct Context {
  private:
   static std::vector<std::unique_ptr<IoThread>> MakeIoThreads(const std::vector<io::Loop*>& loops,
                                                               const access::CredentialsPtr& credentials,
-                                                              transfer::LocalNodes* local_nodes) {
+                                                              transfer::Dispatcher& dispatcher, transfer::LocalNodes* local_nodes) {
     std::vector<std::unique_ptr<IoThread>> io_threads;
     for (io::Loop* loop : loops)
-      io_threads.push_back(std::make_unique<IoThread>(*loop, credentials, local_nodes));
+      io_threads.push_back(std::make_unique<IoThread>(*loop, credentials, dispatcher, local_nodes));
     return io_threads;
   }
 };

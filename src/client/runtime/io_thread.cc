@@ -19,10 +19,12 @@ void Operation::Finish() {
   if (call) call->Revoke();
 }
 
-IoThread::IoThread(io::Loop& loop, access::CredentialsPtr credentials, transfer::LocalNodes* local_nodes)
-    : connections_(loop, std::move(credentials), kMaxIdleConnections, local_nodes) {}
+IoThread::IoThread(io::Loop& loop, access::CredentialsPtr credentials, transfer::Dispatcher& dispatcher, transfer::LocalNodes* local_nodes)
+    : connections_(loop, std::move(credentials), kMaxIdleConnections, local_nodes), small_uploads_(connections_, dispatcher) {}
 
 bool IoThread::full() const { return load_ >= kMaxLoad; }
+
+bool IoThread::crowded() const { return load_ >= kMaxLoad / 4; }
 
 void IoThread::Launch(std::unique_ptr<Operation> operation, std::shared_ptr<Call> call) {
   Operation& launched = *operation;

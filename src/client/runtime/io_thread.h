@@ -9,6 +9,7 @@
 #include "client/runtime/call.h"
 #include "rangewell/status.h"
 #include "transfer/jobs/download.h"
+#include "transfer/jobs/small_uploads.h"
 
 namespace rangewell::client {
 
@@ -48,14 +49,16 @@ class Operation {
 
 class IoThread final : public transfer::FetchThread {
  public:
-  IoThread(io::Loop& loop, access::CredentialsPtr credentials, transfer::LocalNodes* local_nodes);
+  IoThread(io::Loop& loop, access::CredentialsPtr credentials, transfer::Dispatcher& dispatcher, transfer::LocalNodes* local_nodes);
 
   io::Loop& loop() const { return connections_.loop(); }
   transfer::ConnectionPool& connections() { return connections_; }
+  transfer::SmallUploads& small_uploads() { return small_uploads_; }
 
   // These may be used from any thread.
   void Launch(std::unique_ptr<Operation> operation, std::shared_ptr<Call> call = nullptr);
   bool full() const;
+  bool crowded() const;  // It is far from full, but work that can go elsewhere or wait should.
   // Its operations, and the transfers that it runs for other I/O threads'.
   int load() const { return load_; }
   uint64_t StartFetch(transfer::FetchRequest request, io::Loop& home,
@@ -71,6 +74,7 @@ class IoThread final : public transfer::FetchThread {
   friend class Operation;
 
   transfer::ConnectionPool connections_;
+  transfer::SmallUploads small_uploads_;
   std::atomic<uint64_t> last_id_ = 0;
   std::atomic<int> load_ = 0;
   std::map<uint64_t, std::unique_ptr<transfer::Fetch>> fetches_;

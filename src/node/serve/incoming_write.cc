@@ -31,6 +31,19 @@ wire::Progress IncomingWrite::Receive(wire::FrameReader& reader, io::Stream& str
   return wire::Progress::kDone;
 }
 
+bool IncomingWrite::Fill(ConstBuffer whole) {
+  do {
+    if (!TakePages()) return false;
+    ConstBuffer rest = whole.subspan(received_);
+    object_->ForEachBuffer(received_, std::min<uint64_t>(object_->bytes_with_pages(), whole.size()), [&](Buffer room) {
+      std::memcpy(room.data(), rest.data(), room.size());
+      rest = rest.subspan(room.size());
+    });
+    Arrived(whole.size() - rest.size() - received_);
+  } while (!complete());
+  return true;
+}
+
 // A header alone takes nothing. The first byte is usually in the reader's buffer already.
 wire::Progress IncomingWrite::Start(wire::FrameReader& reader, io::Stream& stream) {
   if (complete()) return TakePages() ? wire::Progress::kDone : wire::Progress::kFailed;

@@ -18,6 +18,8 @@ class IncomingWrite {
 
   // Receives a turn's worth. kWait means: call again when the stream is readable.
   wire::Progress Receive(wire::FrameReader& reader, io::Stream& stream);
+  // In place of Receive, for bytes that are all at hand. False for lack of memory.
+  bool Fill(ConstBuffer whole);
   // Whether Receive failed for lack of memory. Otherwise the stream closed.
   bool out_of_room() const { return out_of_room_; }
   // Then, whether the room is only waiting for readers to go or keepers to answer, and Receive may soon be

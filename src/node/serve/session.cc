@@ -53,6 +53,8 @@ void Session::Dispatch(wire::Message& message) {
       return message.read().viewer() != 0 ? views_.Start(message.read()) : reads_.Start(message.read());
     case wire::Message::kWrite:
       return writes_.Start(message.write());
+    case wire::Message::kSmallWrites:
+      return writes_.Start(*message.mutable_small_writes());
     default:
       return Reply(AnswerShortRequest(message));
   }

@@ -46,7 +46,8 @@ void Upload::Begin() {
 }
 
 void Upload::Announce() {
-  const uint64_t step =
+  // A node acknowledges no part of a frame, so that is one chunk.
+  const uint64_t step = framed() ? request_.size :
       std::clamp(std::bit_floor(dispatcher_.UploadedIn(kStepTime)), kMinStep, kMaxWriteStep);
   if (request_.size > 0 && contact_->stream->crosses_link()) {
     contact_->stream->MarkAsBackground(true);
@@ -64,6 +65,7 @@ void Upload::Announce() {
   } else {
     granted_ = request_.size;
   }
+  if (framed()) return;
   wire::Message message;
   wire::Write& write = *message.mutable_write();
   write.set_key(request_.key);
@@ -125,7 +127,7 @@ void Upload::Send() {
     }
   }
   if (progress == wire::Progress::kDone) {
-    if (!std::exchange(sealed_, true)) {
+    if (!std::exchange(sealed_, true) && !framed()) {
       const Revocable::Use use(request_.data_access);  // The checksums may have some way to catch up.
       if (!use) return;
       wire::Message seal;
@@ -148,7 +150,7 @@ std::optional<io::Moved> Upload::SendData(size_t most) {
   }
   const Revocable::Use use(copy_.empty() ? request_.data_access : nullptr);
   if (!use) return std::nullopt;
-  if (new_batch && copy_.empty()) request_.manifest->AdvanceTo(queued_);
+  if (new_batch && copy_.empty() && !framed()) request_.manifest->AdvanceTo(queued_);
   return contact_->writer.FlushBefore(*contact_->stream, buffers_.next(most));
 }
 
@@ -185,10 +187,10 @@ void Upload::Receive() {
         return contact_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
       case wire::Progress::kFailed:
         if (contact_.Reopen()) return Begin();
-        return Finish(contact_->stream->denied() ? wire::DENIED : wire::UNAVAILABLE,
+        return Fail(contact_->stream->denied() ? wire::DENIED : wire::UNAVAILABLE,
                       contact_->stream->error());
       case wire::Progress::kDone:
-        if (message.has_response()) return Finish(message.response().answer(), message.response().reason());
+        if (message.has_response()) return Finish(message.response());
         Acknowledged(message.ack());
         if (contact_->reader.has_buffered()) continue;
         contact_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
@@ -201,7 +203,7 @@ void Upload::Receive() {
 void Upload::Acknowledged(const wire::Ack& ack) {
   const Time now = loop_.Now();
   contact_.Heard(now);
-  acknowledged_ = std::clamp(ack.bytes(), acknowledged_, sent());
+  acknowledged_ = framed() ? sent() : std::clamp(ack.bytes(), acknowledged_, sent());
   while (!chunks_.empty() && chunks_.front().permit.chunk.end <= acknowledged_) {
     auto [permit, reply, sent] = std::move(chunks_.front());
     chunks_.pop_front();
@@ -235,7 +237,7 @@ void Upload::WatchForSilence() {
     contact_.CatchUp();
     // A node that has been sent nothing more, for lack of this process's own credit, has nothing to answer.
     if (job_ && chunks_.empty() && granted_ < request_.size) {
-      if (!request_.waits_for_credit) return Finish(wire::RETRY, "this client had no credit for it");
+      if (!request_.waits_for_credit) return Fail(wire::RETRY, "this client had no credit for it");
       contact_.Heard(loop_.Now());
     }
     auto silent = [this] { return loop_.Now() - contact_.last_heard() >= request_.idle_timeout; };
@@ -245,17 +247,21 @@ void Upload::WatchForSilence() {
     if (alive.expired()) return;
     if (!silent()) return WatchForSilence();
     contact_.CloseIdle();
-    Finish(wire::UNAVAILABLE, "it stopped answering");
+    Fail(wire::UNAVAILABLE, "it stopped answering");
   });
 }
 
-void Upload::Finish(wire::Answer answer, const std::string& reason) {
+void Upload::Fail(wire::Answer answer, std::string reason) {
+  Finish(wire::ResponseMessage(answer, std::move(reason)).response());
+}
+
+void Upload::Finish(const wire::Response& response) {
   lifetime_.Renew();
   timer_->Cancel();
   check_timer_->Cancel();
   job_.reset();
-  if (answer != wire::OK) contact_.Close();
-  std::exchange(done_, nullptr)(answer, reason);
+  if (response.answer() != wire::OK) contact_.Close();
+  std::exchange(done_, nullptr)(response);
 }
 
 void Upload::Release() {

@@ -17,10 +17,11 @@ namespace rangewell::transfer {
 
 struct UploadRequest {
   std::string node;
-  std::string key;
-  Version version;
+  std::string key = {};
+  Version version = {};
   std::span<const ConstBuffer> data;  // It and `manifest` outlive the Upload.
   uint64_t size = 0;
+  // Without one, `data` is a whole frame of wire::SmallWrites, and is sent as it is.
   ManifestBuilder* manifest = nullptr;
   // If set, the bytes of `data` may be read only under this, which outlives the Upload.
   Revocable* data_access = nullptr;
@@ -40,7 +41,7 @@ class Upload {
  public:
   // The answer is OK if the node has the replica and has checked it, and UNAVAILABLE if it did not answer.
   // `done` may destroy the Upload, and never runs in the constructor.
-  using Done = std::function<void(wire::Answer answer, const std::string& reason)>;
+  using Done = std::function<void(const wire::Response&)>;
 
   Upload(ConnectionPool& pool, Dispatcher& dispatcher, UploadRequest request, Done done);
 
@@ -69,7 +70,9 @@ class Upload {
   void Acknowledged(const wire::Ack& ack);
   void CheckAt(Time when);
   void WatchForSilence();
-  void Finish(wire::Answer answer, const std::string& reason);
+  void Fail(wire::Answer answer, std::string reason);
+  void Finish(const wire::Response& response);
+  bool framed() const { return request_.manifest == nullptr; }
 
   io::Loop& loop_;
   Dispatcher& dispatcher_;

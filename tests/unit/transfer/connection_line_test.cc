@@ -61,7 +61,7 @@ class ConnectionLine : public testing::Test {
   void StartUploads(int count) {
     for (int i = 0; i < count; ++i) {
       uploads_.emplace_back(pool_, dispatcher_, UploadRequest{.node = "node:1", .idle_timeout = kPatience},
-                            [this](wire::Answer, const std::string&) { ++given_up_; });
+                            [this](const wire::Response&) { ++given_up_; });
     }
   }
 

@@ -1,0 +1,34 @@
+#include "client/operations/put_doubt.h"
+
+#include "wire/fields.h"
+
+namespace rangewell::client {
+namespace {
+
+constexpr Duration kWithdrawalTimeout = 2s;
+
+}  // namespace
+
+PutDoubt::~PutDoubt() {
+  for (const auto& holder : holders_) holder->Release();
+}
+
+void PutDoubt::Clear(transfer::ConnectionPool& connections, const std::string& key,
+                     const std::function<void(Status)>& done) {
+  if (stored_)
+    return done({Code::kUnavailable, "it was stored, and then removed or evicted before it was complete"});
+  wire::Message question;
+  question.mutable_withdraw()->set_key(key);
+  wire::SetVersion(question.mutable_withdraw()->mutable_version(), version_);
+  const auto answered = [this, done](const wire::Response* response) {
+    if (response == nullptr || response->answer() != wire::OK)
+      return done({Code::kUnavailable, "a server failed during the put, and the key is empty: put it again"});
+    if (++withdrawn_ == holders_.size()) done({});
+  };
+  for (const auto& holder : holders_) {
+    withdrawals_.push_back(std::make_unique<transfer::NodeRequest>(connections, holder->node(), question,
+                                                                   kWithdrawalTimeout, answered));
+  }
+}
+
+}  // namespace rangewell::client

@@ -1,0 +1,39 @@
+// An attempt of a put whose commit may or may not have happened.
+//
+// If the key is then found empty, the attempt may have been stored, read and removed, and storing the bytes
+// again would undo the remove. So the put starts over only on proof that the attempt was never readable.
+#pragma once
+
+#include "client/operations/replica_upload.h"
+#include "transfer/jobs/node_request.h"
+
+namespace rangewell::client {
+
+class PutDoubt {
+ public:
+  // The holders' connections are kept from other use. If one closed, its node would drop the replica, and
+  // could then no longer show that it was never published.
+  PutDoubt(const Version& version, std::vector<std::unique_ptr<ReplicaUpload>> holders)
+      : version_(version), holders_(std::move(holders)) {}
+  ~PutDoubt();
+
+  const Version& version() const { return version_; }
+
+  // An owner has had the version, so no sealed replica shows anything any more.
+  void NoteStored() { stored_ = true; }
+
+  // Asks every holder to withdraw its replica. `done` is given OK if all have shown that it was never
+  // published, and otherwise the error with which the put must end. It may destroy this, and may run inside
+  // the call.
+  void Clear(transfer::ConnectionPool& connections, const std::string& key,
+             const std::function<void(Status)>& done);
+
+ private:
+  const Version version_;
+  const std::vector<std::unique_ptr<ReplicaUpload>> holders_;
+  std::vector<std::unique_ptr<transfer::NodeRequest>> withdrawals_;
+  size_t withdrawn_ = 0;
+  bool stored_ = false;
+};
+
+}  // namespace rangewell::client
