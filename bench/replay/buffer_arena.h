@@ -15,7 +15,8 @@ namespace rangewell::bench {
 // One thread takes buffers; any may give them back.
 class BufferArena {
  public:
-  explicit BufferArena(uint64_t capacity);
+  // Each buffer takes at least `least` bytes. Thousands of unequal ones would leave as many gaps to search.
+  explicit BufferArena(uint64_t capacity, uint64_t least = 0);
   BufferArena(const BufferArena&) = delete;
   ~BufferArena();
 
@@ -29,6 +30,9 @@ class BufferArena {
   void GiveUncleared(Buffer buffer);
 
  private:
+  uint64_t Padded(uint64_t bytes) const;
+
+  const uint64_t least_;
   const uint64_t capacity_;
   std::byte* memory_;
   uint64_t touched_ = 0;

@@ -13,6 +13,7 @@ namespace {
 
 constexpr double kLookAhead = 0.5;
 constexpr uint64_t kSetUpBufferBytes = 32 << 20;
+constexpr uint64_t kLeastBufferBytes = 8 << 10;
 
 // Threads poll, since waking one would be work for a library thread and would count against the system.
 template <typename Condition>
@@ -41,7 +42,7 @@ Worker::Worker(const Job& job, WorkerState& state, std::map<uint32_t, std::uniqu
       control_(job.shared.control()),
       state_(state),
       clients_(std::move(clients)),
-      buffers_(std::max(job.memory, LargestCall(job.workload))) {
+      buffers_(std::max(job.memory, LargestCall(job.workload)), kLeastBufferBytes) {
   for (OpId id = 0; id < shared_.ops.size(); ++id) {
     const Op& op = job.workload.ops[id];
     if (op.starts_call() && clients_.contains(op.client)) ids_.push_back(id);
@@ -104,11 +105,12 @@ void Worker::PrepareAll() {
 // The most that timed calls hold at once, if each takes a moment.
 uint64_t Worker::PeakBufferBytes() const {
   const std::vector<Op>& ops = job_.workload.ops;
+  const auto room = [&](OpId id) { return std::max(job_.workload.CallBytes(id), kLeastBufferBytes); };
   uint64_t held = 0, peak = 0;
   auto oldest = std::ranges::partition_point(ids_, [&](OpId id) { return ops[id].set_up(); });
   for (const OpId id : std::span(oldest, ids_.end())) {
-    held += job_.workload.CallBytes(id);
-    while (ops[*oldest].t < ops[id].t - 2 * kLookAhead) held -= job_.workload.CallBytes(*oldest++);
+    held += room(id);
+    while (ops[*oldest].t < ops[id].t - 2 * kLookAhead) held -= room(*oldest++);
     peak = std::max(peak, held);
   }
   return peak;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "base/ids.h"
 
 namespace rangewell::meta {
@@ -240,6 +241,14 @@ void Roster::Send(NodeInfo& node, wire::Order order, NodeInfo::OnResponse on_res
   *message.mutable_order() = std::move(order);
   node.channel->Send(message);
   if (on_response) node.orders.emplace(message.id(), std::move(on_response));
+}
+
+void Roster::SendForPut(NodeInfo& node, wire::Message& order, NodeInfo::OnResponse on_response) {
+  RW_CHECK(node.up());
+  order.set_id(++last_order_);
+  static const bool on = !getenv("NO_D");  // TRIAL
+  on && node.orders.size() >= wire::Channel::kUnansweredToHold ? node.channel->SendSoon(order) : node.channel->Send(order);
+  node.orders.emplace_hint(node.orders.end(), order.id(), std::move(on_response));
 }
 
 void Roster::Repaired(NodeInfo& node, wire::Answer answer, Time ordered) {

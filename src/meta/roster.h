@@ -134,6 +134,8 @@ class Roster {
 
   // The node is up. It sends no response unless there is an `on_response`.
   void Send(NodeInfo& node, wire::Order order, NodeInfo::OnResponse on_response);
+  // The same for a step of a put, whose `order` may be sent to several nodes.
+  void SendForPut(NodeInfo& node, wire::Message& order, NodeInfo::OnResponse on_response);
   void Answered(NodeInfo& node, uint64_t order, wire::Response& response);
 
  private:

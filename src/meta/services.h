@@ -9,6 +9,7 @@
 #include "meta/ownership/announcer.h"
 #include "meta/ownership/membership.h"
 #include "meta/ownership/polls.h"
+#include "meta/placement/convoy.h"
 #include "meta/repair/repair_queue.h"
 #include "meta/roster.h"
 #include "meta/stats.h"
@@ -37,6 +38,7 @@ struct Services {
   uint32_t last_attachment = 0;
   // For the manifests that no stored bytes pay for: see Catalog::KeepManifest.
   Budget unbacked_manifests{64 * kMiB};
+  Convoy convoy{loop};
   RepairQueue repairs{loop};
   wire::FairQueue reconciler_turns{loop};
 };

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxQueuedBytes = 128 * kMiB;
 constexpr int kMessagesPerTurn = 64;
+constexpr Duration kLongestHold = 1ms;
 
 }  // namespace
 
@@ -41,14 +42,27 @@ void Channel::Send(const Message& message) {
     return;
   }
   writer_.Add(message);
-  if (!std::exchange(flushing_, true)) flush_timer_->Set(loop_.Now(), [this] { Flush(); });
+  FlushBy(kLongAgo);
+}
+
+void Channel::SendSoon(const Message& message) {
+  if (writer_.queued() > kLargeFrameBytes) return Send(message);
+  writer_.Add(message);
+  if (flush_at_ == kNever) FlushBy(loop_.Now() + kLongestHold);
+}
+
+void Channel::FlushBy(Time when) {
+  if (when >= flush_at_) return;
+  flush_at_ = when;
+  flush_timer_->Set(std::max(when, loop_.Now()), [this] { Flush(); });
 }
 
 void Channel::Flush() {
+  flush_at_ = kLongAgo;
   if (writer_.queued() > kMaxQueuedBytes) return Close("the peer does not read what it is sent");
   switch (writer_.Flush(*stream_)) {
     case Progress::kDone:
-      flushing_ = false;
+      flush_at_ = kNever;
       if (answers_.amount() > 0) writer_.FreeBufferOver(0);
       answers_.Release();
       if (std::exchange(paused_, false)) loop_.Post(lifetime_.Guard([this] { Receive(); }));
@@ -81,6 +95,7 @@ void Channel::ReceiveNow() {
     }
     if (progress == Progress::kDone) {
       last_heard_ = loop_.Now();
+      if (flush_at_ != kNever) FlushBy(kLongAgo);
       on_request(request);
       if (alive.expired()) return;
     }
@@ -109,7 +124,7 @@ void Channel::CheckSilence() {
 void Channel::Close(const std::string& why) {
   if (!on_closed_) return;
   lifetime_.Renew();
-  flushing_ = true;
+  flush_at_ = kLongAgo;
   flush_timer_->Cancel();
   silence_timer_->Cancel();
   stream_->DiscardOnClose();

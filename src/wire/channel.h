@@ -27,8 +27,14 @@ class Channel {
   Channel(io::Loop& loop, Acceptor::Entrant entrant, FairQueue& clients, OnRequest on_request,
           OnClosed on_closed);
 
+  // So many unanswered messages of puts show a load at which SendSoon saves more than it delays.
+  static constexpr size_t kUnansweredToHold = 4;
+
   // Messages sent in one turn of the loop leave together.
   void Send(const Message& message);
+  // For a peer that has several messages to answer already. This one waits for company until the peer is
+  // heard, or Send is called, but only for a millisecond or two.
+  void SendSoon(const Message& message);
 
   // At the end that accepted: charges the peer for the large part of an answer that is about to be sent,
   // until that has left. False if its tenant has no more to spend.
@@ -49,6 +55,7 @@ class Channel {
   bool from_client() const { return peer_ != nullptr && peer_->buffers != nullptr; }
   void Receive();
   void ReceiveNow();
+  void FlushBy(Time when);
   void Flush();
   void CheckSilence();
   void Close(const std::string& why);
@@ -62,7 +69,7 @@ class Channel {
   FrameReader reader_;
   FrameWriter writer_;
   Budget::Reservation answers_;
-  bool flushing_ = false;
+  Time flush_at_ = kNever;  // It stays in the past until everything has left.
   bool paused_ = false;  // Until the answers have left.
   Time last_heard_;
   Duration silence_limit_{};

@@ -43,7 +43,7 @@ BUGS = [
     Bug(
         "an early acknowledgement, although a replica was not published",
         "src/meta/index/puts.cc",
-        "tally->all_published &= published;",
+        "tally_->all_published &= published;",
         "(void)published;",
     ),
     Bug(

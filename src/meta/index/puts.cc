@@ -19,15 +19,9 @@ constexpr Duration kConfirmCommitsAfter = 50ms;
 
 }  // namespace
 
-std::function<void(bool)> Puts::WhenAll(size_t count, std::function<void(bool)> done) {
-  struct Tally {
-    size_t waiting;
-    bool all_published = true;
-  };
-  return [tally = std::make_shared<Tally>(Tally{count}), done = std::move(done)](bool published) {
-    tally->all_published &= published;
-    if (--tally->waiting == 0) done(tally->all_published);
-  };
+void Puts::WhenAll::operator()(bool published) const {
+  tally_->all_published &= published;
+  if (--tally_->waiting == 0) tally_->done(tally_->all_published);
 }
 
 wire::Message Puts::Exists(const Entry& entry, bool complete) {
@@ -86,13 +80,19 @@ wire::Message Puts::Choose(const wire::Place& place, size_t replicas, const std:
            (entry == nullptr || !HasPartIn(*entry, node.id));
   };
   const size_t missing = replicas - std::min(replicas, entry != nullptr ? CountDomains(kept) : kept.size());
+  static const bool on = !getenv("NO_A");  // TRIAL
+  const bool in_convoy = place.size() <= kMaxSmallObjectBytes && kept.empty()
+ && on  // TRIAL
+;
   auto chosen = ChooseNodes(services_.loop, services_.roster, services_.membership.map().members_size(),
                             {.size = place.size(),
                              .count = missing,
                              .beside = kept,
                              .writer_host = writer_host,
-                             .allowed = allowed});
+                             .allowed = allowed,
+ .preferred = in_convoy ? services_.convoy.NodesFor(writer_host) : std::span<NodeInfo* const>()});
   if (chosen.size() < missing) return WhyTooFewNodes(place, replicas);
+  if (in_convoy) services_.convoy.Placed(writer_host, chosen);
   wire::Message targets = wire::ResponseMessage(wire::OK);
   for (const NodeInfo* node : chosen) {
     targets.mutable_response()->add_nodes(node->address());
@@ -204,10 +204,12 @@ std::vector<uint32_t> Puts::AttachmentsOf(const std::vector<NodeId>& holders) co
 // word.
 void Puts::Prepare(Entry& entry, const PutPtr& put) {
   const auto count = WhenAll(put->holders.size() + 1, [this, put](bool prepared) { Decide(put, prepared); });
+  wire::Message order;
+  *order.mutable_order() = Catalog::OrderFor(wire::Order::PREPARE, entry);
   for (NodeId node : put->holders) {
     catalog_.Set(entry, node, Copy::kOrdered);
-    catalog_.Order(node, wire::Order::PREPARE, entry,
-                   [count](Entry*, wire::Response* response) { count(Confirms(response)); });
+    services_.roster.SendForPut(services_.roster[node], order,
+                   lifetime_.Guard([count](wire::Response* response) { count(Confirms(response)); }));
   }
   services_.feed.WhenMirrored(catalog_.shard(), lifetime_.Guard([count] { count(true); }));
 }
@@ -257,9 +259,17 @@ void Puts::CommitAll(const PutPtr& put) {
     const bool slow = put->holders.size() > 1 && services_.loop.Now() > began + kConfirmCommitsAfter;
     committed&& slow ? ConfirmAll(put) : GoLive(put, committed);
   });
+  wire::Message order;
+  *order.mutable_order() = Catalog::OrderFor(wire::Order::COMMIT, *entry);
   for (NodeId node : put->holders) {
-    const bool ordered = catalog_.TakesPuts(node) && entry->CopyOn(node)->state == Copy::kOrdered;
-    ordered ? catalog_.Order(node, wire::Order::COMMIT, *entry, WhenCommitted(node, count)) : count(false);
+    if (!catalog_.TakesPuts(node) || entry->CopyOn(node)->state != Copy::kOrdered) {
+      count(false);
+      continue;
+    }
+    services_.roster.SendForPut(services_.roster[node], order,
+                                lifetime_.Guard([this, put, node, count](wire::Response* response) {
+                                  count(NoteCommit(catalog_.Find(put->key, put->serial), node, response));
+                                }));
   }
 }
 
@@ -274,24 +284,20 @@ void Puts::ConfirmAll(const PutPtr& put) {
   }
 }
 
-Catalog::OnResponse Puts::WhenCommitted(NodeId node, std::function<void(bool)> done) {
-  return [this, node, done = std::move(done)](Entry* entry, wire::Response* response) {
-    // Without a response it stays ordered, until the node's next inventory. A retirement drops it in any
-    // case.
-    Copy* copy = entry != nullptr && entry->phase != Entry::kRetiring ? entry->CopyOn(node) : nullptr;
-    const bool settled = response != nullptr && copy != nullptr && copy->expected();
-    if (settled) {
-      copy->failed = true;
-      catalog_.Set(*entry, node, Confirms(response) ? Copy::kHeld : Copy::kGone);
-      if (entry->phase == Entry::kLive) reconciler_.Review(*entry);
-    }
-    done(settled && Confirms(response));
-  };
+// Says whether the node has committed its replica.
+bool Puts::NoteCommit(Entry* entry, NodeId node, const wire::Response* response) {
+  // Without a response it stays ordered, until the node's next inventory. A retirement drops it in any case.
+  Copy* copy = entry != nullptr && entry->phase != Entry::kRetiring ? entry->CopyOn(node) : nullptr;
+  if (response == nullptr || copy == nullptr || !copy->expected()) return false;
+  copy->failed = true;
+  catalog_.Set(*entry, node, Confirms(response) ? Copy::kHeld : Copy::kGone);
+  if (entry->phase == Entry::kLive) reconciler_.Review(*entry);
+  return Confirms(response);
 }
 
 void Puts::CommitFurther(Entry& entry, NodeId node, std::function<void(bool)> done) {
   catalog_.OrderCopy(entry, node, Copy::kOrdered, Catalog::OrderFor(wire::Order::COMMIT, entry),
-                     WhenCommitted(node, std::move(done)));
+                     [this, node, done = std::move(done)](Entry* committed, wire::Response* response) { done(NoteCommit(committed, node, response)); });
 }
 
 void Puts::GoLive(const PutPtr& put, bool committed) {

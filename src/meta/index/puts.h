@@ -40,8 +40,22 @@ class Puts {
   };
   using PutPtr = std::shared_ptr<Put>;
 
-  // Returns a function to be called `count` times, after which `done` is told whether all said true.
-  static std::function<void(bool)> WhenAll(size_t count, std::function<void(bool)> done);
+  // A function to be called `count` times, after which `done` is told whether all said true.
+  class WhenAll {
+   public:
+    WhenAll(size_t count, std::function<void(bool)> done)
+        : tally_(std::make_shared<Tally>(Tally{count, std::move(done)})) {}
+    void operator()(bool published) const;
+
+   private:
+    struct Tally {
+      size_t waiting;
+      std::function<void(bool)> done;
+      bool all_published = true;
+    };
+    std::shared_ptr<Tally> tally_;
+  };
+
   static wire::Message Exists(const Entry& entry, bool complete = false);
   std::optional<wire::Message> ObstacleTo(const std::string& key);
   wire::Message Choose(const wire::Place& place, size_t replicas, const std::string& writer_host,
@@ -53,7 +67,7 @@ class Puts {
   void Decide(const PutPtr& put, bool prepared);
   void CommitAll(const PutPtr& put);
   void ConfirmAll(const PutPtr& put);
-  Catalog::OnResponse WhenCommitted(NodeId node, std::function<void(bool)> done);
+  bool NoteCommit(Entry* entry, NodeId node, const wire::Response* response);
   void GoLive(const PutPtr& put, bool committed);
   void Abort(const Put& put);
 

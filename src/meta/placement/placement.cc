@@ -43,13 +43,9 @@ class Chooser {
         vacancies_(std::move(vacancies)) {}
 
   NodeInfo* Next() {
-    NodeInfo* best = BestOfDraws();
+    const auto preferred = std::ranges::find_if(vacancies_.preferred, [&](NodeInfo* node) { return Suits(*node); });
+    NodeInfo* best = preferred != vacancies_.preferred.end() ? *preferred : Best();
     if (best == nullptr) return nullptr;
-    if (MustEvict(*best) && PoolHasAmpleRoom()) best = BestWithRoom(best);
-    NodeInfo* own = best->host != vacancies_.writer_host ? WritersNode() : nullptr;
-    if (own != nullptr && MustEvict(*own) && !MustEvict(*best) && PoolHasAmpleRoom()) own = nullptr;
-    if (own != nullptr && Cost(*own) <= Cost(*best) + kMaxFuller && own->given <= best->given + kMaxAhead)
-      best = own;
     best->assigned += vacancies_.size;
     best->given +=
         meta_servers_ * static_cast<double>(vacancies_.size) / static_cast<double>(best->heartbeat.memory());
@@ -58,6 +54,17 @@ class Chooser {
   }
 
  private:
+  NodeInfo* Best() {
+    NodeInfo* best = BestOfDraws();
+    if (best == nullptr) return nullptr;
+    if (MustEvict(*best) && PoolHasAmpleRoom()) best = BestWithRoom(best);
+    NodeInfo* own = best->host != vacancies_.writer_host ? WritersNode() : nullptr;
+    if (own != nullptr && MustEvict(*own) && !MustEvict(*best) && PoolHasAmpleRoom()) own = nullptr;
+    if (own != nullptr && Cost(*own) <= Cost(*best) + kMaxFuller && own->given <= best->given + kMaxAhead)
+      best = own;
+    return best;
+  }
+
   bool Suits(const NodeInfo& node) const {
     auto same_domain = [&](const NodeInfo* taken) {
       return taken->heartbeat.domain() == node.heartbeat.domain();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,7 @@ struct Vacancies {
   std::vector<NodeInfo*> beside;  // The nodes that have the object already.
   std::string writer_host;        // Empty for a repair.
   std::function<bool(const NodeInfo&)> allowed;
+  std::span<NodeInfo* const> preferred = {};  // These are taken without a draw, if they suit.
 };
 
 // Chooses up to `count` nodes, each in a failure domain of its own, and counts `size` against each.

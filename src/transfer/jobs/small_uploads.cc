@@ -8,12 +8,20 @@ namespace {
 constexpr size_t kOverheadPerItem = 64;  // Its version, and the tags and lengths of its fields.
 // A node charges a larger frame to the token, and may refuse it.
 constexpr size_t kMaxBatchBytes = wire::kLargeFrameBytes - kOverheadPerItem;
+// For the answer to the batch before. A node that is far or slow is not worth waiting for.
+constexpr Duration kLongestHold = 2ms;
 
 }  // namespace
 
 struct SmallUploads::Batch : std::enable_shared_from_this<Batch> {
+  explicit Batch(SmallUploads& owner) : owner(owner) {}
   ~Batch() {
+    LeaveLine();
     if (upload && !withdraw) upload->Release();
+  }
+
+  void LeaveLine() {
+    if (line) owner.Ended(*std::exchange(line, std::nullopt));
   }
 
   // A callback may destroy any of the members.
@@ -27,6 +35,7 @@ struct SmallUploads::Batch : std::enable_shared_from_this<Batch> {
 
   void Answered(const wire::Response& response) {
     const auto self = shared_from_this();
+    LeaveLine();
     wire::Response own;
     for (uint32_t item = 0; item < members.size(); ++item) {
       if (members[item] != nullptr && members[item]->request_.on_progress) members[item]->request_.on_progress();
@@ -40,6 +49,8 @@ struct SmallUploads::Batch : std::enable_shared_from_this<Batch> {
     }
   }
 
+  SmallUploads& owner;
+  std::optional<Lines::iterator> line;  // While it is unanswered.
   std::vector<SmallUpload*> members;  // In the order of the message. Null for those that have gone.
   size_t bytes = 0;
   Duration idle_timeout{};  // These two are the same for all members.
@@ -54,26 +65,40 @@ void SmallUploads::Add(SmallUpload& upload) {
   const UploadRequest& request = upload.request_;
   const size_t bytes =
       kOverheadPerItem + request.key.size() + request.size + request.manifest->Finish()->bytes().size();
-  std::shared_ptr<Batch>& batch = unsent_[request.node];
+  const auto line = lines_.try_emplace(request.node).first;
+  std::shared_ptr<Batch>& batch = line->second.unsent;
   if (batch && (batch->members.size() == kMaxSmallWrites || batch->bytes + bytes > kMaxBatchBytes ||
                 batch->idle_timeout != request.idle_timeout ||
                 batch->waits_for_credit != request.waits_for_credit))
-    Send(*std::exchange(batch, nullptr));
+    Send(line);
   if (!batch) {
-    batch = std::make_shared<Batch>();
+    static const auto hold = atoi(getenv("HOLD") ?: "2") * 1ms;  // TRIAL
+    SendAt(line, pool_.loop().Now() + (line->second.unanswered > 0 ? hold : 0s));
+    batch = std::make_shared<Batch>(*this);
     batch->idle_timeout = request.idle_timeout;
     batch->waits_for_credit = request.waits_for_credit;
   }
   batch->members.push_back(&upload);
   batch->bytes += bytes;
   upload.batch_ = batch;
-  if (timer_->pending()) return;
-  timer_->Set(pool_.loop().Now(), [this] {
-    for (const auto& [node, unsent] : std::exchange(unsent_, {})) Send(*unsent);
+}
+
+// Only this timer ends a line, so nothing that is under way loses its line.
+void SmallUploads::SendAt(Lines::iterator line, Time when) {
+  if (!line->second.timer) line->second.timer = pool_.loop().NewTimer();
+  line->second.timer->Set(when, [this, line] {
+    if (line->second.unsent) Send(line);
+    if (line->second.unanswered == 0) lines_.erase(line);
   });
 }
 
-void SmallUploads::Send(Batch& batch) {
+void SmallUploads::Ended(Lines::iterator line) {
+  if (--line->second.unanswered == 0) SendAt(line, pool_.loop().Now());
+}
+
+void SmallUploads::Send(Lines::iterator line) {
+  const std::shared_ptr<Batch> unsent = std::move(line->second.unsent);
+  Batch& batch = *unsent;
   std::erase(batch.members, nullptr);
   if (batch.members.empty()) return;
   const Time now = pool_.loop().Now();
@@ -94,8 +119,10 @@ void SmallUploads::Send(Batch& batch) {
   batch.frame = wire::FrameOf(message_);
   batch.data = std::as_bytes(std::span(batch.frame));
   batch.withdraw = false;
+  batch.line = line;
+  ++line->second.unanswered;
   batch.upload.emplace(pool_, dispatcher_,
-                       UploadRequest{.node = batch.members.front()->request_.node,
+                       UploadRequest{.node = line->first,
                                      .data = {&batch.data, 1},
                                      .size = batch.data.size(),
                                      .deadline = deadline,

@@ -1,8 +1,9 @@
-// Sends small replicas in batches: all that one turn of the loop has for a node go in one message.
+// Sends small replicas in batches, each of which is one message to one node.
 //
 // For a few kilobytes, the system calls and wakeups of an upload cost far more than the bytes. A batch pays
-// them once. It is one Upload, so it is scheduled, timed and given up like any other, and a lone replica
-// waits for nothing.
+// them once. It is one Upload, so it is scheduled, timed and given up like any other. It has what one turn
+// of the loop had for the node, and what came while the batch before it was unanswered. So a lone replica
+// waits for nothing, and batches grow with the load.
 #pragma once
 
 #include <map>
@@ -18,20 +19,28 @@ class SmallUpload;
 class SmallUploads {
  public:
   SmallUploads(ConnectionPool& pool, Dispatcher& dispatcher)
-      : pool_(pool), dispatcher_(dispatcher), timer_(pool.loop().NewTimer()) {}
+      : pool_(pool), dispatcher_(dispatcher) {}
 
  private:
   friend class SmallUpload;
   struct Batch;
+  // Exists while a node has a batch that is unsent or unanswered.
+  struct Line {
+    std::shared_ptr<Batch> unsent;
+    std::unique_ptr<io::Timer> timer;
+    size_t unanswered = 0;
+  };
+  using Lines = std::map<std::string, Line>;
 
   void Add(SmallUpload& upload);
-  void Send(Batch& batch);
+  void Send(Lines::iterator line);
+  void Ended(Lines::iterator line);
+  void SendAt(Lines::iterator line, Time when);
 
   ConnectionPool& pool_;
   Dispatcher& dispatcher_;
-  std::map<std::string, std::shared_ptr<Batch>> unsent_;  // By node.
+  Lines lines_;
   wire::Message message_;                                 // Kept for the sake of its memory.
-  const std::unique_ptr<io::Timer> timer_;
 };
 
 // One replica of a batch. The calls are those of Upload, but one that is destroyed without Release is
