@@ -10,4 +10,6 @@
 
 **The cost.** An object of over 32 MiB may no longer be sent while the one before it commits. We did not measure that.
 
-**What is left.** Nodes with less than those 64 MiB: see the README's known issues. Trying a refused put again alone should cure it, but would slow every refusal by a pool that really is busy. We did not try it.
+**On nodes with less than those 64 MiB** the same happened. A refused put is now tried again with a quarter of the window, down to running alone. The first that is refused alone shows
+that the pool itself is busy, and later refusals are final. So a busy pool costs a call at most five more rounds of refusals, and not five for each object.
+`test_the_objects_of_a_put_many_do_not_refuse_each_other_on_tiny_nodes` was an expected failure before.

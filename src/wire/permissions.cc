@@ -92,7 +92,9 @@ constexpr FieldLimit kLoss[] = {Key(Losses::Loss::kKeyFieldNumber),
 constexpr FieldLimit kLosses[] = {Repeated(kMaxItemsPerReport, Nested(Losses::kLossesFieldNumber, kLoss))};
 constexpr FieldLimit kUse[] = {Key(Uses::Use::kKeyFieldNumber), Nested(Uses::Use::kVersionFieldNumber)};
 constexpr FieldLimit kUses[] = {Repeated(kMaxItemsPerReport, Nested(Uses::kUsesFieldNumber, kUse))};
+constexpr FieldLimit kRefusal[] = {Text(Response::Refusal::kReasonFieldNumber)};
 constexpr FieldLimit kResponse[] = {
+    Repeated(kMaxSmallWrites, Nested(Response::kRefusalsFieldNumber, kRefusal)),
     Text(Response::kReasonFieldNumber),
     Nested(Response::kVersionFieldNumber),
     Nested(Response::kFoundAtFieldNumber),

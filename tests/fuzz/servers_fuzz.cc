@@ -37,6 +37,13 @@ void Complete(Target& target, wire::Message& message) {
   if (message.has_read()) version(*message.mutable_read());
   if (message.has_recheck()) version(*message.mutable_recheck());
   if (message.has_write()) both(*message.mutable_write());
+  if (message.has_small_writes()) {
+    for (wire::SmallWrites::Item& item : *message.mutable_small_writes()->mutable_items()) {
+      both(item);
+      const ConstBuffer data = std::as_bytes(std::span(item.data()));
+      if (item.manifest().empty()) item.set_manifest(ManifestBuilder({&data, 1}, data.size(), "").Finish()->bytes());
+    }
+  }
   if (message.has_remove()) both(*message.mutable_remove());
   if (message.has_place()) key(*message.mutable_place());
   if (message.has_lookup()) std::ranges::for_each(*message.mutable_lookup()->mutable_keys(), key);

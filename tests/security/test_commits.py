@@ -11,14 +11,19 @@ from cluster.workload import outlast_confirmations
 from local_pool import PATIENCE, TRANSIENT, eventually
 from security.attacker import (
     COMMIT,
+    CORRUPT,
     DRAIN,
     EMPTY_MANIFEST,
     INVALID,
     MIB,
+    REFUSALS,
     REMOVE,
     SEAL,
+    SMALL_WRITES,
     SPREAD,
+    TEN_MINUTES_US,
     VERDICT,
+    WITHDRAW,
     Attacker,
     assert_serves,
     commit,
@@ -171,3 +176,31 @@ def test_two_objects_with_one_version_do_not_share_a_relay(start_pool):
                 meta.call(SPREAD, field(1, f"evil/{key}") + field(2, field(1, version_id(version)) + whole))
     assert all(map(cluster.alive, cluster.processes))
     assert_serves(cluster)
+
+
+def test_small_writes_are_judged_one_by_one_and_go_with_their_writer(start_pool):
+    cluster = start_pool(secure=True, metas=1)
+    assert_serves(cluster)
+
+    def item(version: str, data: bytes = b"") -> bytes:
+        return field(1, naming("k", version) + field(3, TEN_MINUTES_US) + field(4, EMPTY_MANIFEST) + field(5, data))
+
+    def withdraws(version: str) -> bool:
+        return attacker.dial(attacker.nodes[0]).response(WITHDRAW, naming("k", version)) == OK
+
+    before, damaged, after = (new_version() for _ in range(3))
+    with Attacker(cluster) as attacker:
+        writer = attacker.dial(attacker.nodes[0])
+        writer.send(frame(field(SMALL_WRITES, item(before) + item(damaged, b"not in the manifest") + item(after))))
+        writer.hear()  # The acknowledgement.
+        refusal = fields(fields(writer.hear()[VERDICT])[REFUSALS])
+        assert (refusal[1], refusal[2]) == (1, CORRUPT)
+        assert [withdraws(damaged), withdraws(after)] == [False, True]
+        with cluster.connect() as client:
+
+            def incoming() -> int:
+                return sum(node["incoming"] for node in client.status()["nodes"])
+
+            eventually(lambda: incoming() == 1)
+            attacker.close()
+            eventually(lambda: incoming() == 0)

@@ -96,3 +96,20 @@ def test_objects_of_over_half_a_node_do_not_refuse_each_other(start_pool):
     data = bytes(40 << 20)
     with start_pool(nodes=2, memory="64MiB").connect() as pool:
         assert pool.put_many({f"k{i}": data for i in range(12)}, timeout=2 * PATIENCE) == [True] * 12
+
+
+@pytest.mark.parametrize(("count", "size"), [(24, 10 << 20), (100, 1 << 20), (5000, 16_000)])
+def test_the_objects_of_a_put_many_do_not_refuse_each_other_on_tiny_nodes(start_pool, count, size):
+    data = bytes(size)
+    with start_pool(nodes=2, memory="16MiB").connect() as pool:
+        assert pool.put_many({f"k{i}": data for i in range(count)}, timeout=2 * PATIENCE) == [True] * count
+
+
+def test_objects_on_both_sides_of_the_size_that_is_batched_keep_their_bytes_and_attributes(pool):
+    sizes = [0, 1, 127, 128, 129, *range(16_380, 16_390), 70_000]
+    objects = [(f"{size}+{more}", contents(size, more), b"a" * more) for size in sizes for more in (0, 3, 16_384)]
+    in_pieces = [(key, [data[:100], data[100:]], attributes) for key, data, attributes in objects]
+    assert pool.put_many(in_pieces, timeout=PATIENCE) == [True] * len(objects)
+    for key, data, attributes in objects:
+        assert pool.read(key, timeout=PATIENCE) == data
+        assert pool.stat(key, timeout=PATIENCE).attributes == attributes

@@ -83,6 +83,19 @@ wire::Message HostileMessages::Write(const Object& object) {
   return message;
 }
 
+wire::Message HostileMessages::SmallWrites(const std::vector<Object>& objects) {
+  wire::Message message;
+  message.mutable_small_writes();
+  for (const Object& object : objects) {
+    wire::SmallWrites::Item& item = *message.mutable_small_writes()->add_items();
+    Name(item, object);
+    item.set_time_left_us(choose_(7) == 7 ? Number() : UINT64_MAX);
+    item.set_manifest(object.manifest);
+    item.mutable_data()->resize(std::min(object.size, kMaxSmallObjectBytes + choose_(1)));
+  }
+  return message;
+}
+
 wire::Message HostileMessages::Seal(const Object& object) {
   wire::Message message;
   message.mutable_seal()->set_manifest(object.manifest);
@@ -114,8 +127,13 @@ void HostileMessages::FillRead(const Version& version, wire::Read& read) {
 wire::Message HostileMessages::Any() {
   const Object object = AnyObject();
   wire::Message message =
-      OfType(choose_(3) == 3 ? 1 + choose_(126) : Pick({4, 5, 6, 7, 8, 9, 10, 12, 13, 14, 19, 40, 41}));
+      OfType(choose_(3) == 3 ? 1 + choose_(126) : Pick({4, 5, 6, 7, 8, 9, 10, 12, 13, 14, 19, 40, 41, 42}));
   if (message.has_write()) message = Write(object);
+  if (message.has_small_writes()) {
+    std::vector<Object> objects(Pick<size_t>({0, 1, 5, kMaxSmallWrites - 1, kMaxSmallWrites}), OwnObject());
+    objects.insert(objects.begin() + static_cast<int>(choose_(objects.size())), object);
+    message = SmallWrites(objects);
+  }
   if (message.has_seal()) message = Seal(object);
   if (message.has_remove() && choose_(3) > 0) message = Remove(object);
   if (message.has_remove()) message.mutable_remove()->set_key(object.key);

@@ -36,6 +36,7 @@ class HostileMessages {
 
   // The steps of a put and a remove, as an honest client would take them.
   wire::Message Write(const Object& object);
+  wire::Message SmallWrites(const std::vector<Object>& objects);
   static wire::Message Seal(const Object& object);
   static wire::Message Commit(const Object& object, const std::vector<std::string>& holders);
   static wire::Message Remove(const Object& object);

@@ -6,6 +6,8 @@
 
 #include <fstream>
 
+#include "base/ids.h"
+#include "wire/fields.h"
 #include "wire/requests.h"
 
 namespace rangewell::wire {
@@ -43,8 +45,8 @@ TEST(Permissions, EveryFieldOfEveryRequestHasALimit) {
   }
 }
 
-Answer Check(const std::string& frame) {
-  const access::Grant grant(access::Right::kRead, {"a"});
+Answer Check(const std::string& frame, access::Right right = access::Right::kRead) {
+  const access::Grant grant(right, {"a"});
   Request request;
   CheckHead(frame.substr(0, kFrameHeadBytes), frame.size(), grant, request);
   if (!request.refused()) CheckAndParse(frame, grant, request);
@@ -64,6 +66,27 @@ TEST(Permissions, CountsAndLengthsAreLimited) {
   EXPECT_EQ(Check(LookupOf(257, "a/k").SerializeAsString()), INVALID);
   EXPECT_EQ(Check(LookupOf(1, "a/" + std::string(2000, 'k')).SerializeAsString()), INVALID);
   EXPECT_EQ(Check(LookupOf(1, "b/k").SerializeAsString()), DENIED);
+}
+
+TEST(Permissions, EveryOneOfSomeSmallWritesIsAuthorisedAndLimited) {
+  const auto check = [](size_t count, const std::string& last_key, const std::string& last_version_of,
+                        size_t last_bytes, access::Right right = access::Right::kWrite) {
+    Message message;
+    message.set_id(7);
+    for (size_t i = 1; i <= count; ++i) {
+      SmallWrites::Item& item = *message.mutable_small_writes()->add_items();
+      item.set_key(i < count ? "a/k" : last_key);
+      SetVersion(item.mutable_version(), NewVersion(i < count ? "a/k" : last_version_of, {i, i}));
+      item.mutable_data()->resize(i < count ? 1 : last_bytes);
+    }
+    return Check(message.SerializeAsString(), right);
+  };
+  EXPECT_EQ(check(kMaxSmallWrites, "a/k", "a/k", kMaxSmallObjectBytes), OK);
+  EXPECT_EQ(check(kMaxSmallWrites + 1, "a/k", "a/k", 1), INVALID);
+  EXPECT_EQ(check(2, "a/k", "a/k", kMaxSmallObjectBytes + 1), INVALID);
+  EXPECT_EQ(check(2, "b/k", "a/k", 1), DENIED);
+  EXPECT_EQ(check(2, "a/k", "b/k", 1), DENIED);
+  EXPECT_EQ(check(2, "a/k", "a/k", 1, access::Right::kRead), DENIED);
 }
 
 TEST(Permissions, ASecondBodyCannotRideBehindAnAllowedOne) {
