@@ -11,7 +11,8 @@ namespace rangewell::bench {
 
 uint64_t BufferArena::Padded(uint64_t bytes) const { return std::max(least_, (bytes + 63) / 64 * 64); }
 
-BufferArena::BufferArena(uint64_t capacity, uint64_t least) : least_(least), capacity_(Padded(capacity)), free_{{0, capacity_}} {
+BufferArena::BufferArena(uint64_t capacity, uint64_t least)
+    : least_(least), capacity_(Padded(capacity)), free_{{0, capacity_}} {
   void* memory =
       mmap(nullptr, capacity_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   MustCall(memory == MAP_FAILED ? -1 : 0, "map " + std::to_string(capacity_) + " bytes for buffers");

@@ -247,7 +247,8 @@ void Roster::SendForPut(NodeInfo& node, wire::Message& order, NodeInfo::OnRespon
   RW_CHECK(node.up());
   order.set_id(++last_order_);
   static const bool on = !getenv("NO_D");  // TRIAL
-  on && node.orders.size() >= wire::Channel::kUnansweredToHold ? node.channel->SendSoon(order) : node.channel->Send(order);
+  on&& node.orders.size() >= wire::Channel::kUnansweredToHold ? node.channel->SendSoon(order)
+                                                              : node.channel->Send(order);
   node.orders.emplace_hint(node.orders.end(), order.id(), std::move(on_response));
 }
 

@@ -19,7 +19,8 @@ void Caller::Call(Message& call, Duration timeout, Done done) {
   uint64_t id = ++last_id_;
   call.set_id(id);
   static const bool on = !getenv("NO_C");  // TRIAL
-  const bool may_wait = on && (call.has_place() || call.has_commit()) && waiting_.size() >= Channel::kUnansweredToHold;
+  const bool may_wait =
+      on && (call.has_place() || call.has_commit()) && waiting_.size() >= Channel::kUnansweredToHold;
   may_wait ? channel_->SendSoon(call) : channel_->Send(call);
   Time now = loop_.Now();
   silent_since_ = std::min(silent_since_, now);

@@ -70,7 +70,7 @@ class Channel {
   FrameWriter writer_;
   Budget::Reservation answers_;
   Time flush_at_ = kNever;  // It stays in the past until everything has left.
-  bool paused_ = false;  // Until the answers have left.
+  bool paused_ = false;     // Until the answers have left.
   Time last_heard_;
   Duration silence_limit_{};
   std::unique_ptr<io::Timer> flush_timer_;

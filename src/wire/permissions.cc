@@ -27,11 +27,12 @@ constexpr FieldLimit kRead[] = {
     Bytes(Read::kPatternsFieldNumber, kMaxExtentsPerRequest* kMaxBytesPerPattern)};
 constexpr FieldLimit kWrite[] = {Key(Write::kKeyFieldNumber), Nested(Write::kVersionFieldNumber)};
 constexpr FieldLimit kSeal[] = {ManifestBytes(Seal::kManifestFieldNumber)};
-constexpr FieldLimit kSmallWrite[] = {
-    Key(SmallWrites::Item::kKeyFieldNumber), Nested(SmallWrites::Item::kVersionFieldNumber),
-    // Its size and one checksum, and then the attributes.
-    Bytes(SmallWrites::Item::kManifestFieldNumber, sizeof(uint64_t) + sizeof(uint32_t) + kMaxSmallObjectBytes),
-    Bytes(SmallWrites::Item::kDataFieldNumber, kMaxSmallObjectBytes)};
+constexpr FieldLimit kSmallWrite[] = {Key(SmallWrites::Item::kKeyFieldNumber),
+                                      Nested(SmallWrites::Item::kVersionFieldNumber),
+                                      // Its size and one checksum, and then the attributes.
+                                      Bytes(SmallWrites::Item::kManifestFieldNumber,
+                                            sizeof(uint64_t) + sizeof(uint32_t) + kMaxSmallObjectBytes),
+                                      Bytes(SmallWrites::Item::kDataFieldNumber, kMaxSmallObjectBytes)};
 constexpr FieldLimit kSmallWrites[] = {
     Repeated(kMaxSmallWrites, Nested(SmallWrites::kItemsFieldNumber, kSmallWrite))};
 constexpr FieldLimit kRecheck[] = {Nested(Recheck::kVersionFieldNumber)};
@@ -162,9 +163,9 @@ const Rule* RuleFor(Message::BodyCase type) {
     case Message::kSeal:
       RW_RULE(Right::kWrite, kSeal, Unscoped(grant, message))
     case Message::kSmallWrites:
-      RW_RULE(Right::kWrite, kSmallWrites, std::ranges::all_of(message.small_writes().items(), [&](auto& item) {
-                return MayCreate(grant, item);
-              }))
+      RW_RULE(Right::kWrite, kSmallWrites,
+              std::ranges::all_of(message.small_writes().items(),
+                                  [&](auto& item) { return MayCreate(grant, item); }))
     case Message::kWithdraw:
       RW_RULE(Right::kWrite, kWithdraw, MayCreate(grant, message.withdraw()))
     case Message::kPlace:

@@ -41,7 +41,8 @@ void Complete(Target& target, wire::Message& message) {
     for (wire::SmallWrites::Item& item : *message.mutable_small_writes()->mutable_items()) {
       both(item);
       const ConstBuffer data = std::as_bytes(std::span(item.data()));
-      if (item.manifest().empty()) item.set_manifest(ManifestBuilder({&data, 1}, data.size(), "").Finish()->bytes());
+      if (item.manifest().empty())
+        item.set_manifest(ManifestBuilder({&data, 1}, data.size(), "").Finish()->bytes());
     }
   }
   if (message.has_remove()) both(*message.mutable_remove());

@@ -183,7 +183,9 @@ def test_small_writes_are_judged_one_by_one_and_go_with_their_writer(start_pool)
     assert_serves(cluster)
 
     def item(version: str, data: bytes = b"") -> bytes:
-        return field(1, naming("k", version) + field(3, TEN_MINUTES_US) + field(4, EMPTY_MANIFEST) + field(5, data))
+        return field(
+            1, naming("k", version) + field(3, TEN_MINUTES_US) + field(4, EMPTY_MANIFEST) + field(5, data)
+        )
 
     def withdraws(version: str) -> bool:
         return attacker.dial(attacker.nodes[0]).response(WITHDRAW, naming("k", version)) == OK
@@ -191,7 +193,9 @@ def test_small_writes_are_judged_one_by_one_and_go_with_their_writer(start_pool)
     before, damaged, after = (new_version() for _ in range(3))
     with Attacker(cluster) as attacker:
         writer = attacker.dial(attacker.nodes[0])
-        writer.send(frame(field(SMALL_WRITES, item(before) + item(damaged, b"not in the manifest") + item(after))))
+        writer.send(
+            frame(field(SMALL_WRITES, item(before) + item(damaged, b"not in the manifest") + item(after)))
+        )
         writer.hear()  # The acknowledgement.
         refusal = fields(fields(writer.hear()[VERDICT])[REFUSALS])
         assert (refusal[1], refusal[2]) == (1, CORRUPT)

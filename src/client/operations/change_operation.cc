@@ -24,9 +24,8 @@ void ChangeOperation::AskOwner(wire::Message call,
   };
   if (&loop() == &context_.meta_loop()) return context_.router.AskOwner(key_, call, std::move(post_home));
   context_.meta_loop().Post(
-      [&router = context_.router, key = key_, call = std::move(call), post_home = std::move(post_home)]() mutable {
-        router.AskOwner(key, call, std::move(post_home));
-      });
+      [&router = context_.router, key = key_, call = std::move(call),
+       post_home = std::move(post_home)]() mutable { router.AskOwner(key, call, std::move(post_home)); });
 }
 
 void ChangeOperation::RetryOrFail(const wire::Response& response, io::Callback again) {

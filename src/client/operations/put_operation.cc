@@ -132,17 +132,16 @@ IoThread& PutOperation::IoThreadForUpload() const {
 }
 
 void PutOperation::StartUpload(const std::string& node, uint64_t incarnation) {
-  transfer::UploadRequest request{
-      .node = node,
-      .key = key_,
-      .version = version_,
-      .data = source_->data(),
-      .size = source_->size(),
-      .manifest = &source_->manifest(),
-      .data_access = source_->access(),
-      .deadline = deadline_,
-      .idle_timeout = retries_.idle_timeout(),
-      .waits_for_credit = retries_.any_failed()};
+  transfer::UploadRequest request{.node = node,
+                                  .key = key_,
+                                  .version = version_,
+                                  .data = source_->data(),
+                                  .size = source_->size(),
+                                  .manifest = &source_->manifest(),
+                                  .data_access = source_->access(),
+                                  .deadline = deadline_,
+                                  .idle_timeout = retries_.idle_timeout(),
+                                  .waits_for_credit = retries_.any_failed()};
   if (options_.on_progress) request.on_progress = [this] { ReportProgress(); };
   auto replica = replicas_.emplace(replicas_.end());
   replica->incarnation = incarnation;
@@ -164,7 +163,8 @@ void PutOperation::Uploaded(std::list<Replica>::iterator replica, const wire::Re
   }
   retries_.UploadFailed(replica->upload->node(), response);
   replicas_.erase(replica);
-  if (answer == wire::DENIED || (answer == wire::BUSY && retries_.SoughtRoomEnough(replica_count_, loop().Now())))
+  if (answer == wire::DENIED ||
+      (answer == wire::BUSY && retries_.SoughtRoomEnough(replica_count_, loop().Now())))
     return RetryOrFail(retries_.LastFailure(), nullptr);
   Proceed();
 }

@@ -28,9 +28,7 @@ class ReplicaUpload::Helper final : public Operation {
       if (tell) tell();
     };
     upload_.emplace(io_thread().connections(), dispatcher_, std::move(request_),
-                    [this](const wire::Response& response) {
-                      std::exchange(done_, nullptr)(response);
-                    });
+                    [this](const wire::Response& response) { std::exchange(done_, nullptr)(response); });
   }
 
   void End(Status why) override {
@@ -91,6 +89,8 @@ void ReplicaUpload::Release() {
   });
 }
 
-uint64_t ReplicaUpload::sent() const { return small_ ? small_->sent() : upload_ ? upload_->sent() : shared_->sent.load(); }
+uint64_t ReplicaUpload::sent() const {
+  return small_ ? small_->sent() : upload_ ? upload_->sent() : shared_->sent.load();
+}
 
 }  // namespace rangewell::client

@@ -31,7 +31,7 @@ class ReplicaUpload {
   // It has one of these three.
   std::optional<transfer::SmallUpload> small_;
   std::unique_ptr<transfer::Upload> upload_;
-  std::shared_ptr<Shared> shared_;  // With the other I/O thread.
+  std::shared_ptr<Shared> shared_;    // With the other I/O thread.
   std::optional<Lifetime> lifetime_;  // Only with `shared_`.
 };
 

@@ -41,7 +41,9 @@ struct Context {
 
   // A small put is mostly calls to its owner. Beside the router it wakes no other thread, and it shares its
   // messages with all the others.
-  IoThread& IoThreadForPut(bool small) const { return small && !io_threads.front()->crowded() ? *io_threads.front() : IdlestIoThread(); }
+  IoThread& IoThreadForPut(bool small) const {
+    return small && !io_threads.front()->crowded() ? *io_threads.front() : IdlestIoThread();
+  }
 
   // The loop on which `router` may be used.
   io::Loop& meta_loop() const { return io_threads.front()->loop(); }
@@ -62,7 +64,8 @@ struct Context {
  private:
   static std::vector<std::unique_ptr<IoThread>> MakeIoThreads(const std::vector<io::Loop*>& loops,
                                                               const access::CredentialsPtr& credentials,
-                                                              transfer::Dispatcher& dispatcher, transfer::LocalNodes* local_nodes) {
+                                                              transfer::Dispatcher& dispatcher,
+                                                              transfer::LocalNodes* local_nodes) {
     std::vector<std::unique_ptr<IoThread>> io_threads;
     for (io::Loop* loop : loops)
       io_threads.push_back(std::make_unique<IoThread>(*loop, credentials, dispatcher, local_nodes));

@@ -19,8 +19,10 @@ void Operation::Finish() {
   if (call) call->Revoke();
 }
 
-IoThread::IoThread(io::Loop& loop, access::CredentialsPtr credentials, transfer::Dispatcher& dispatcher, transfer::LocalNodes* local_nodes)
-    : connections_(loop, std::move(credentials), kMaxIdleConnections, local_nodes), small_uploads_(connections_, dispatcher) {}
+IoThread::IoThread(io::Loop& loop, access::CredentialsPtr credentials, transfer::Dispatcher& dispatcher,
+                   transfer::LocalNodes* local_nodes)
+    : connections_(loop, std::move(credentials), kMaxIdleConnections, local_nodes),
+      small_uploads_(connections_, dispatcher) {}
 
 bool IoThread::full() const { return load_ >= kMaxLoad; }
 

@@ -49,7 +49,8 @@ class Operation {
 
 class IoThread final : public transfer::FetchThread {
  public:
-  IoThread(io::Loop& loop, access::CredentialsPtr credentials, transfer::Dispatcher& dispatcher, transfer::LocalNodes* local_nodes);
+  IoThread(io::Loop& loop, access::CredentialsPtr credentials, transfer::Dispatcher& dispatcher,
+           transfer::LocalNodes* local_nodes);
 
   io::Loop& loop() const { return connections_.loop(); }
   transfer::ConnectionPool& connections() { return connections_; }

@@ -80,17 +80,17 @@ wire::Message Puts::Choose(const wire::Place& place, size_t replicas, const std:
            (entry == nullptr || !HasPartIn(*entry, node.id));
   };
   const size_t missing = replicas - std::min(replicas, entry != nullptr ? CountDomains(kept) : kept.size());
-  static const bool on = !getenv("NO_A");  // TRIAL
-  const bool in_convoy = place.size() <= kMaxSmallObjectBytes && kept.empty()
- && on  // TRIAL
-;
-  auto chosen = ChooseNodes(services_.loop, services_.roster, services_.membership.map().members_size(),
-                            {.size = place.size(),
-                             .count = missing,
-                             .beside = kept,
-                             .writer_host = writer_host,
-                             .allowed = allowed,
- .preferred = in_convoy ? services_.convoy.NodesFor(writer_host) : std::span<NodeInfo* const>()});
+  static const bool on = !getenv("NO_A");                                            // TRIAL
+  const bool in_convoy = place.size() <= kMaxSmallObjectBytes && kept.empty() && on  // TRIAL
+      ;
+  auto chosen = ChooseNodes(
+      services_.loop, services_.roster, services_.membership.map().members_size(),
+      {.size = place.size(),
+       .count = missing,
+       .beside = kept,
+       .writer_host = writer_host,
+       .allowed = allowed,
+       .preferred = in_convoy ? services_.convoy.NodesFor(writer_host) : std::span<NodeInfo* const>()});
   if (chosen.size() < missing) return WhyTooFewNodes(place, replicas);
   if (in_convoy) services_.convoy.Placed(writer_host, chosen);
   wire::Message targets = wire::ResponseMessage(wire::OK);
@@ -208,8 +208,9 @@ void Puts::Prepare(Entry& entry, const PutPtr& put) {
   *order.mutable_order() = Catalog::OrderFor(wire::Order::PREPARE, entry);
   for (NodeId node : put->holders) {
     catalog_.Set(entry, node, Copy::kOrdered);
-    services_.roster.SendForPut(services_.roster[node], order,
-                   lifetime_.Guard([count](wire::Response* response) { count(Confirms(response)); }));
+    services_.roster.SendForPut(
+        services_.roster[node], order,
+        lifetime_.Guard([count](wire::Response* response) { count(Confirms(response)); }));
   }
   services_.feed.WhenMirrored(catalog_.shard(), lifetime_.Guard([count] { count(true); }));
 }
@@ -297,7 +298,9 @@ bool Puts::NoteCommit(Entry* entry, NodeId node, const wire::Response* response)
 
 void Puts::CommitFurther(Entry& entry, NodeId node, std::function<void(bool)> done) {
   catalog_.OrderCopy(entry, node, Copy::kOrdered, Catalog::OrderFor(wire::Order::COMMIT, entry),
-                     [this, node, done = std::move(done)](Entry* committed, wire::Response* response) { done(NoteCommit(committed, node, response)); });
+                     [this, node, done = std::move(done)](Entry* committed, wire::Response* response) {
+                       done(NoteCommit(committed, node, response));
+                     });
 }
 
 void Puts::GoLive(const PutPtr& put, bool committed) {

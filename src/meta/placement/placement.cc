@@ -43,7 +43,8 @@ class Chooser {
         vacancies_(std::move(vacancies)) {}
 
   NodeInfo* Next() {
-    const auto preferred = std::ranges::find_if(vacancies_.preferred, [&](NodeInfo* node) { return Suits(*node); });
+    const auto preferred =
+        std::ranges::find_if(vacancies_.preferred, [&](NodeInfo* node) { return Suits(*node); });
     NodeInfo* best = preferred != vacancies_.preferred.end() ? *preferred : Best();
     if (best == nullptr) return nullptr;
     best->assigned += vacancies_.size;

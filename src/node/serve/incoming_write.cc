@@ -35,10 +35,11 @@ bool IncomingWrite::Fill(ConstBuffer whole) {
   do {
     if (!TakePages()) return false;
     ConstBuffer rest = whole.subspan(received_);
-    object_->ForEachBuffer(received_, std::min<uint64_t>(object_->bytes_with_pages(), whole.size()), [&](Buffer room) {
-      std::memcpy(room.data(), rest.data(), room.size());
-      rest = rest.subspan(room.size());
-    });
+    object_->ForEachBuffer(received_, std::min<uint64_t>(object_->bytes_with_pages(), whole.size()),
+                           [&](Buffer room) {
+                             std::memcpy(room.data(), rest.data(), room.size());
+                             rest = rest.subspan(room.size());
+                           });
     Arrived(whole.size() - rest.size() - received_);
   } while (!complete());
   return true;

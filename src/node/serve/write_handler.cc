@@ -16,8 +16,9 @@ WriteHandler::~WriteHandler() {
   for (const auto& [version, object] : written_) worker_.store().Withdraw(version, object);
 }
 
-std::optional<WriteHandler::Refusal> WriteHandler::BeginReplica(const std::string& key, const Version& version,
-                                                                uint64_t size, Time deadline) {
+std::optional<WriteHandler::Refusal> WriteHandler::BeginReplica(const std::string& key,
+                                                                const Version& version, uint64_t size,
+                                                                Time deadline) {
   Store& store = worker_.store();
   if (!IsQualifiedKey(key) || size > std::min(store.capacity(), kMaxObjectBytes))
     return Refusal{wire::INVALID, "the key is malformed, or the object is larger than the node"};
@@ -47,7 +48,8 @@ std::optional<WriteHandler::Refusal> WriteHandler::SealReplica(std::string manif
 }
 
 void WriteHandler::DropReplica() {
-  if (std::exchange(write_, nullptr)) worker_.store().Withdraw(written_.back().version, written_.back().object);
+  if (std::exchange(write_, nullptr))
+    worker_.store().Withdraw(written_.back().version, written_.back().object);
 }
 
 void WriteHandler::AwaitRoom(void (WriteHandler::*step)()) {
@@ -92,7 +94,8 @@ void WriteHandler::ContinueBatch() {
 std::optional<WriteHandler::Refusal> WriteHandler::BeginItem(const wire::SmallWrites::Item& item) {
   const Version version = wire::VersionOf(item.version());
   const auto begin = [&] {
-    return BeginReplica(item.key(), version, item.data().size(), began_ + wire::FromMicros(item.time_left_us()));
+    return BeginReplica(item.key(), version, item.data().size(),
+                        began_ + wire::FromMicros(item.time_left_us()));
   };
   const std::optional<Refusal> refusal = begin();
   // A put that returns to this node may find its earlier replica, whose batch is kept open by other puts.
@@ -114,7 +117,8 @@ void WriteHandler::EndItem(const std::optional<Refusal>& refusal) {
 void WriteHandler::Start(const wire::Write& write) {
   const Time deadline = worker_.loop().Now() + wire::FromMicros(write.time_left_us());
   session_.CloseAt(deadline);
-  if (const auto refusal = BeginReplica(write.key(), wire::VersionOf(write.version()), write.size(), deadline))
+  if (const auto refusal =
+          BeginReplica(write.key(), wire::VersionOf(write.version()), write.size(), deadline))
     return Refuse(refusal->answer, refusal->reason);
   // Even a writer with no window needs signs of life, since its kernel may take the bytes long before we do.
   ack_interval_ = write.windowed() ? 0s : kAckInterval;

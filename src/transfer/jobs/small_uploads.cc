@@ -38,7 +38,8 @@ struct SmallUploads::Batch : std::enable_shared_from_this<Batch> {
     LeaveLine();
     wire::Response own;
     for (uint32_t item = 0; item < members.size(); ++item) {
-      if (members[item] != nullptr && members[item]->request_.on_progress) members[item]->request_.on_progress();
+      if (members[item] != nullptr && members[item]->request_.on_progress)
+        members[item]->request_.on_progress();
       if (members[item] == nullptr) continue;
       const auto refusal = std::ranges::find(response.refusals(), item, &wire::Response::Refusal::item);
       const bool refused = refusal != response.refusals().end();
@@ -51,7 +52,7 @@ struct SmallUploads::Batch : std::enable_shared_from_this<Batch> {
 
   SmallUploads& owner;
   std::optional<Lines::iterator> line;  // While it is unanswered.
-  std::vector<SmallUpload*> members;  // In the order of the message. Null for those that have gone.
+  std::vector<SmallUpload*> members;    // In the order of the message. Null for those that have gone.
   size_t bytes = 0;
   Duration idle_timeout{};  // These two are the same for all members.
   bool waits_for_credit = false;
@@ -67,9 +68,9 @@ void SmallUploads::Add(SmallUpload& upload) {
       kOverheadPerItem + request.key.size() + request.size + request.manifest->Finish()->bytes().size();
   const auto line = lines_.try_emplace(request.node).first;
   std::shared_ptr<Batch>& batch = line->second.unsent;
-  if (batch && (batch->members.size() == kMaxSmallWrites || batch->bytes + bytes > kMaxBatchBytes ||
-                batch->idle_timeout != request.idle_timeout ||
-                batch->waits_for_credit != request.waits_for_credit))
+  if (batch &&
+      (batch->members.size() == kMaxSmallWrites || batch->bytes + bytes > kMaxBatchBytes ||
+       batch->idle_timeout != request.idle_timeout || batch->waits_for_credit != request.waits_for_credit))
     Send(line);
   if (!batch) {
     static const auto hold = atoi(getenv("HOLD") ?: "2") * 1ms;  // TRIAL
@@ -142,6 +143,8 @@ SmallUpload::~SmallUpload() {
   batch_->withdraw |= withdraw_;
 }
 
-uint64_t SmallUpload::sent() const { return batch_->upload && batch_->upload->sent() > 0 ? request_.size : 0; }
+uint64_t SmallUpload::sent() const {
+  return batch_->upload && batch_->upload->sent() > 0 ? request_.size : 0;
+}
 
 }  // namespace rangewell::transfer

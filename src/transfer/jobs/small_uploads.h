@@ -18,8 +18,7 @@ class SmallUpload;
 // Belongs to one loop, and outlives its uploads.
 class SmallUploads {
  public:
-  SmallUploads(ConnectionPool& pool, Dispatcher& dispatcher)
-      : pool_(pool), dispatcher_(dispatcher) {}
+  SmallUploads(ConnectionPool& pool, Dispatcher& dispatcher) : pool_(pool), dispatcher_(dispatcher) {}
 
  private:
   friend class SmallUpload;
@@ -40,7 +39,7 @@ class SmallUploads {
   ConnectionPool& pool_;
   Dispatcher& dispatcher_;
   Lines lines_;
-  wire::Message message_;                                 // Kept for the sake of its memory.
+  wire::Message message_;  // Kept for the sake of its memory.
 };
 
 // One replica of a batch. The calls are those of Upload, but one that is destroyed without Release is

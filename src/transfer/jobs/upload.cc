@@ -47,8 +47,9 @@ void Upload::Begin() {
 
 void Upload::Announce() {
   // A node acknowledges no part of a frame, so that is one chunk.
-  const uint64_t step = framed() ? request_.size :
-      std::clamp(std::bit_floor(dispatcher_.UploadedIn(kStepTime)), kMinStep, kMaxWriteStep);
+  const uint64_t step =
+      framed() ? request_.size
+               : std::clamp(std::bit_floor(dispatcher_.UploadedIn(kStepTime)), kMinStep, kMaxWriteStep);
   if (request_.size > 0 && contact_->stream->crosses_link()) {
     contact_->stream->MarkAsBackground(true);
     const JobSpec spec{.pieces = {&whole_, 1},
@@ -187,8 +188,7 @@ void Upload::Receive() {
         return contact_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
       case wire::Progress::kFailed:
         if (contact_.Reopen()) return Begin();
-        return Fail(contact_->stream->denied() ? wire::DENIED : wire::UNAVAILABLE,
-                      contact_->stream->error());
+        return Fail(contact_->stream->denied() ? wire::DENIED : wire::UNAVAILABLE, contact_->stream->error());
       case wire::Progress::kDone:
         if (message.has_response()) return Finish(message.response());
         Acknowledged(message.ack());

@@ -107,7 +107,9 @@ def test_the_objects_of_a_put_many_do_not_refuse_each_other_on_tiny_nodes(start_
 
 def test_objects_on_both_sides_of_the_size_that_is_batched_keep_their_bytes_and_attributes(pool):
     sizes = [0, 1, 127, 128, 129, *range(16_380, 16_390), 70_000]
-    objects = [(f"{size}+{more}", contents(size, more), b"a" * more) for size in sizes for more in (0, 3, 16_384)]
+    objects = [
+        (f"{size}+{more}", contents(size, more), b"a" * more) for size in sizes for more in (0, 3, 16_384)
+    ]
     in_pieces = [(key, [data[:100], data[100:]], attributes) for key, data, attributes in objects]
     assert pool.put_many(in_pieces, timeout=PATIENCE) == [True] * len(objects)
     for key, data, attributes in objects:

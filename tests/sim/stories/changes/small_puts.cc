@@ -7,7 +7,8 @@ namespace {
 using enum node::Stage;
 
 // They begin in one instant, and so travel in batches.
-std::vector<const Call*> PutBurst(Simulation& sim, int count, Duration timeout, const std::string& prefix = "k") {
+std::vector<const Call*> PutBurst(Simulation& sim, int count, Duration timeout,
+                                  const std::string& prefix = "k") {
   std::vector<const Call*> puts;
   for (int i = 0; i < count; ++i)
     puts.push_back(&sim.Put(0, prefix + std::to_string(i), i % 7 == 0 ? 15'000 : 100 + 37 * i, timeout));
@@ -26,7 +27,8 @@ TEST_P(Story, ABurstOfSmallPutsIsStoredAndSpreadOverAllNodes) {
   Begin();
   for (const Call* put : PutBurst(*sim, 300, 5s)) EXPECT_TRUE(sim->Await(*put).yes) << put->ToString();
   for (Program& node : sim->nodes()) EXPECT_GT(node.node->stats().replicas, 50u) << node.name;
-  for (int i = 0; i < 300; i += 13) EXPECT_CODE(sim->Await(sim->Read(1, {{"k" + std::to_string(i), {{0, 100}}}})), kOk);
+  for (int i = 0; i < 300; i += 13)
+    EXPECT_CODE(sim->Await(sim->Read(1, {{"k" + std::to_string(i), {{0, 100}}}})), kOk);
 }
 
 TEST_P(Story, ABurstOfSmallPutsOutlastsANodeOrItsOwner) {
@@ -65,7 +67,8 @@ TEST_P(Story, TheLosersOfARaceOfSmallPutsLeaveNothing) {
   Begin();
   const auto firsts = PutBurst(*sim, 30, 60s);
   const auto seconds = PutBurst(*sim, 30, 60s);
-  for (size_t i = 0; i < firsts.size(); ++i) EXPECT_NE(sim->Await(*firsts[i]).yes, sim->Await(*seconds[i]).yes);
+  for (size_t i = 0; i < firsts.size(); ++i)
+    EXPECT_NE(sim->Await(*firsts[i]).yes, sim->Await(*seconds[i]).yes);
   sim->RunFor(1s);
   EXPECT_EQ(Unpublished(*sim), 0u);
 }
