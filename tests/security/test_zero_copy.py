@@ -9,9 +9,11 @@ from pathlib import Path
 
 import pytest
 
+import rangewell
 from cluster.api.test_shared_memory import READER, ending_of, metric
 from cluster.raw_peer import OK, RawPeer, _varint, field, frame, greeting, version_id
 from cluster.secured import make_token
+from known.harm import Harm, known_issue
 from local_pool import PATIENCE, TRANSIENT, LocalPool, contents, eventually, start_python
 from security.attacker import READ, TEN_MINUTES_US
 from security.test_lent_pages import assert_nearly_all_is_to_be_had, await_end_of_answer, fill, reset
@@ -137,6 +139,54 @@ def test_a_second_namespace_costs_a_half_empty_node_no_object(cluster: LocalPool
         for key in range(10):
             assert theirs.put(str(key), bytes(MIB), PATIENCE)
         assert {key: ours.read(key, timeout=PATIENCE) for key in objects} == objects
+
+
+@contextlib.contextmanager
+def views_in_every_lent_slab(cluster: LocalPool, ours: rangewell.Pool) -> Iterator[None]:
+    """They hold next to nothing, and over half of the node is free."""
+    for i in range(56):
+        ours.put(f"large{i}", bytes(MIB), PATIENCE)
+        ours.put(f"tiny{i}", bytes(20_000), PATIENCE)
+    reader, was_lent = ask(cluster, ours.stat("large0", PATIENCE).version, MIB)
+    reset(reader)
+    assert was_lent
+    with contextlib.ExitStack() as views:
+        for i in range(56):
+            views.enter_context(ours.view(f"tiny{i}", [(0, 1)], timeout=PATIENCE))
+        for i in range(40):
+            ours.remove(f"large{i}", PATIENCE)
+        yield
+
+
+def test_views_in_lent_slabs_keep_no_put_of_their_namespace_out(
+    start_pool: StartPool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("RANGEWELL_SHARED_MEMORY", "1")
+    cluster = start_pool(metas=1, nodes=1, replicas=1, memory="64MiB")
+    with cluster.connect("ours") as ours, cluster.connect("theirs") as theirs:
+        with views_in_every_lent_slab(cluster, ours):
+            with contextlib.suppress(rangewell.Busy):
+                theirs.put("k", b"B", PATIENCE)
+            for i in range(16):
+                assert ours.put(f"new{i}", bytes(MIB), PATIENCE)
+        assert theirs.put("after", bytes(16 * MIB), PATIENCE)
+
+
+@known_issue()
+def test_views_in_lent_slabs_keep_no_other_namespaces_put_out(
+    start_pool: StartPool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("RANGEWELL_SHARED_MEMORY", "1")
+    cluster = start_pool(metas=1, nodes=1, replicas=1, memory="64MiB")
+    with (
+        cluster.connect("ours") as ours,
+        cluster.connect("theirs") as theirs,
+        views_in_every_lent_slab(cluster, ours),
+    ):
+        try:
+            theirs.put("k", bytes(16 * MIB), PATIENCE)
+        except rangewell.Busy as error:
+            raise Harm("the put was refused") from error
 
 
 @pytest.mark.parametrize("share_memory", [True, False])

@@ -136,8 +136,8 @@ Moved TcpStream::Write(std::span<const iovec> from) {
 // A loan costs its reader a round trip, and the kernel some work for each run. journal/sending.md has the
 // trials.
 Lending TcpStream::HowToLend(uint64_t bytes, size_t runs) const {
-  constexpr uint64_t kMinBytes = 512 * kKiB;
-  constexpr uint64_t kMinBytesPerRun = 32 * kKiB;
+  constexpr uint64_t kMinBytes = 256 * kKiB;
+  constexpr uint64_t kMinBytesPerRun = 8 * kKiB;
   const bool pays = bytes >= std::max(kMinBytes, runs * kMinBytesPerRun);
   return pays && ThisThreadsLender().usable() ? Lending::kToKernel : Lending::kNone;
 }

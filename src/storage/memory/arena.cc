@@ -115,7 +115,14 @@ bool Arena::Allocate(std::string_view name_space, size_t count, PageRuns& runs) 
       replaced;  // Closing these frees memory, so it waits until the lock is released.
   std::lock_guard lock(mutex_);
   NoteNamespaceLocked(name_space);
-  const Audience audience = AudienceFor(name_space);
+  Audience audience = AudienceFor(name_space);
+  // The slabs that sockets may still see are safe for the namespace that they were shown.
+  if (KernelLoansRevoked() && name_space == *first_namespace_) {
+    const Audience earlier{audience.name_space};
+    size_t room = 0;
+    for (const Slab& slab : slabs_) room += slab.Serves(earlier) ? slab.size - slab.used : 0;
+    if (room >= count) audience = earlier;
+  }
   if (Slab* slab = BestFit(audience, count)) {
     runs.push_back(Take(*slab, count));
     return true;

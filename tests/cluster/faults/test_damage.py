@@ -19,9 +19,10 @@ def flip_a_bit(cluster: LocalPool, node: str) -> None:
     process = Path("/proc", str(cluster.processes[node]["pid"]))
     needle, flips = DATA[SPOT : SPOT + 32], 0
     with (process / "mem").open("r+b", buffering=0) as memory:
-        for bounds in re.findall(r"^(\w+)-(\w+) rw", (process / "maps").read_text(), re.M):
+        for *bounds, name in re.findall(r"^(\w+)-(\w+) rw(.*)", (process / "maps").read_text(), re.M):
             start, end = (int(bound, 16) for bound in bounds)
-            if not 16 << 20 <= end - start <= 256 << 20:  # Neither the arena, nor a sanitizer's vast shadow.
+            # A slab that cannot be shared has no name. A sanitizer's shadow is vast.
+            if "rangewell-slab" not in name and not 16 << 20 <= end - start <= 256 << 20:
                 continue
             for found in re.finditer(re.escape(needle), os.pread(memory.fileno(), end - start, start)):
                 flips += os.pwrite(memory.fileno(), bytes([needle[0] ^ 1]), start + found.start())
