@@ -26,6 +26,7 @@ import vllm_engines
 PREFIX_TOKENS, TAIL_TOKENS, TURN_TOKENS, FRESH_TOKENS = 2048, 32, 240, 512
 CHATS = 4  # In each round. Their next turns run all at once.
 PEERS = ("mooncake", "lmcache")
+SPIN_SECONDS = 1  # vLLM's processes spin for so long after their last step.
 
 
 class Trial:
@@ -46,14 +47,22 @@ class Trial:
         names, results = names or list(self.engines), {}
         for name in self._random.sample(names, len(names)):
             results[name] = self.engines[name].bench(prompts, 4 if len(prompts) == 1 else 16, CHATS)
+            if (figure, name) == ("hit_ms", "none"):
+                self._hit_own_cache(prompts[0])
             self.engines[name].empty_own_cache()
-            time.sleep(1)  # vLLM's processes spin for so long after their last step.
+            time.sleep(SPIN_SECONDS)
         for name, result in results.items():
             value = result["median_ttft_ms" if len(prompts) == 1 else "request_throughput"]
             self.samples[figure].setdefault(name, []).append(float(value))
             pairs = zip(result["generated_texts"], results["none"]["generated_texts"], strict=True)
             self.wrong[name] += sum(answer != right for answer, right in pairs)
             self.answers[name] += len(prompts)
+
+    def _hit_own_cache(self, prompt: str) -> None:
+        """The plain engine has just computed this prompt. Its hit is the floor for any store."""
+        time.sleep(SPIN_SECONDS)
+        wait = self.engines["none"].bench([prompt], 4)["median_ttft_ms"]
+        self.samples["hit_ms"].setdefault("own_cache", []).append(float(wait))
 
     def healthy_round(self, chats: int) -> None:
         prefixes = [self.text(PREFIX_TOKENS) for _ in range(chats)]
@@ -65,9 +74,9 @@ class Trial:
     def broken_round(self, figure: str) -> None:
         self.turns(figure, [self.text(FRESH_TOKENS) for _ in range(2 * CHATS)], ["none", "rangewell"])
 
-    def ratio(self, figure: str, other: str) -> float:
-        """Rangewell's over the other's: the median of their turns at the same prompts."""
-        pairs = zip(self.samples[figure]["rangewell"], self.samples[figure][other], strict=True)
+    def ratio(self, figure: str, other: str, one: str = "rangewell") -> float:
+        """One's over the other's: the median of their turns at the same prompts."""
+        pairs = zip(self.samples[figure][one], self.samples[figure][other], strict=True)
         return round(statistics.median(ours / theirs for ours, theirs in pairs), 3)
 
     def targets(self) -> dict[str, dict]:
@@ -114,6 +123,7 @@ def main() -> None:
     report = {"model": args.model, "cores": len(os.sched_getaffinity(0)), "load_average": os.getloadavg()[1]}
     for figure, by_name in trial.samples.items():
         report[figure] = {name: [round(value, 2) for value in values] for name, values in by_name.items()}
+    report["own_cache_over_best_peer"] = max(trial.ratio("hit_ms", peer, "own_cache") for peer in PEERS)
     report |= {"tokens_loaded": loaded, "answers": trial.answers, "wrong": trial.wrong, "targets": targets}
     print(json.dumps(report))
     if missed := [name for name, target in targets.items() if not target["met"]]:

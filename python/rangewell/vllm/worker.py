@@ -2,12 +2,15 @@
 
 import concurrent.futures
 import functools
+import multiprocessing
+import os
 import queue
 import time
 import weakref
 from collections.abc import Sequence
 
 from vllm.logger import init_logger
+from vllm.platforms import current_platform
 
 from rangewell import kv
 from rangewell.kv.link import Link, seconds_until
@@ -45,8 +48,8 @@ class WorkerSide:
         self._link = Link(settings, lambda pool: kv.HybridCache(pool, self.groups), _log)
         self._warnings = ThrottledLog(_log)
         # Separate threads, so that no load waits behind a save.
-        self._loaders = concurrent.futures.ThreadPoolExecutor(settings.threads, "rangewell-load")
-        self._savers = concurrent.futures.ThreadPoolExecutor(settings.threads, "rangewell-save")
+        self._loaders = concurrent.futures.ThreadPoolExecutor(settings.threads, "rangewell-load", _unbind)
+        self._savers = concurrent.futures.ThreadPoolExecutor(settings.threads, "rangewell-save", _unbind)
         self._ended_loads: queue.SimpleQueue[tuple[Load, int]] = queue.SimpleQueue()
         self._copied_saves: queue.SimpleQueue[int] = queue.SimpleQueue()
         self._ended_saves: queue.SimpleQueue[int] = queue.SimpleQueue()
@@ -149,3 +152,12 @@ class WorkerSide:
         )
         release_pages()
         self._ended_saves.put(save.number)
+
+
+def _unbind() -> None:
+    """Lets this thread, and the client's threads that it goes on to start, use all of the engine's cores.
+
+    On a CPU, vLLM binds the model's thread to one core, and a new thread inherits that.
+    """
+    if current_platform.is_cpu() and (engine := multiprocessing.parent_process()) and engine.pid:
+        os.sched_setaffinity(0, os.sched_getaffinity(engine.pid))

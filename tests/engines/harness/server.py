@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import ClassVar
 
 import httpx
+import psutil
 
 from local_pool import PATIENCE, eventually
 
@@ -92,6 +93,17 @@ class Server:
         self._process.wait()
         self._threads.shutdown()
         self._calls.shutdown()
+
+    def cores_of(self, name: str) -> set[frozenset[int]]:
+        """Where the threads whose names begin so may run, in its processes that are called workers."""
+        workers = [
+            each for each in psutil.Process(self._process.pid).children(True) if "Worker" in each.name()
+        ]
+        threads = [
+            Path(f"/proc/{each.pid}/task/{thread.id}") for each in workers for thread in each.threads()
+        ]
+        named = [thread for thread in threads if (thread / "comm").read_text().startswith(name)]
+        return {frozenset(os.sched_getaffinity(int(thread.name))) for thread in named}
 
     @property
     def log(self) -> str:

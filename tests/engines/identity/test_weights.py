@@ -10,6 +10,7 @@ import safetensors.torch
 import torch
 from torch.multiprocessing.reductions import StorageWeakRef
 
+from known.harm import known_issue, promise
 from rangewell.kv.tensor_digest import NamedTensors
 from rangewell.kv.weights import Weights
 
@@ -181,6 +182,20 @@ def test_a_file_that_the_models_own_code_reads_is_named_and_the_checkpoints_file
         weights.follow(Merging, "auto", multimodal=False).load_weights(checkpoint(note))
         names.append(weights.name())
     assert names[0] == names[2] != names[1]
+
+
+@known_issue()
+def test_so_is_a_file_that_a_model_reads_by_a_road_of_its_own(tmp_path: Path) -> None:
+    class Mapping(Model):
+        def load_weights(self, weights: NamedTensors) -> None:
+            super().load_weights(weights)
+            self.a += torch.from_file(str(tmp_path / "adapter.bin"), size=1, dtype=torch.uint8)
+
+    names = set()
+    for adapter in (b"1", b"2"):
+        (tmp_path / "adapter.bin").write_bytes(adapter)
+        names.add(loaded({"a": torch.ones(1)}, Mapping()).name())
+    promise(len(names) == 2, "two sets of weights have one name")
 
 
 @pytest.mark.parametrize("in_place", [True, False])
