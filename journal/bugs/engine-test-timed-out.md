@@ -20,6 +20,7 @@ I had expected the compiling to be the cause. Beside the rest of the suite, the 
   A plug-in now holds the transfer in the engine, for as long as it takes. The paused nodes stay, with the checks that hold at any speed.
 - A request of 150 tokens took 27 of its 60 s. A request now fails after 60 s only if its engine has stopped making tokens.
 - A start took 163 of its 300 s. Only the test's own timeout limits it now.
+- SGLang chooses a port for torch as it starts, and binds it 20 s later. Once it had been taken by then. The tests now reserve one for it.
 
 A failure now shows the end of each engine's log.
 

@@ -31,6 +31,7 @@ class SglangServer(Server):
             *("-m", "sglang.launch_server", "--model-path", model, "--port", address.split(":")[1]),
             *("--device=cpu", "--dtype=float32", "--skip-tokenizer-init", "--attention-backend=torch_native"),
             *("--max-total-tokens=8192", "--disable-overlap-schedule", "--skip-server-warmup"),
+            f"--nccl-port={free_address().split(':')[1]}",  # Its own choice is not reserved while it starts.
             *(f"--admin-api-key={_ADMIN_KEY}", "--sleep-on-idle"),
             *(f"--page-size={PAGE}", "--enable-hierarchical-cache", "--enable-metrics"),
             *("--hicache-storage-prefetch-policy=wait_complete", *options),
