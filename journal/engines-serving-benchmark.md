@@ -48,3 +48,5 @@ What stays on that core is vLLM's own threads. The mean wait for a load went fro
 **A miss** costs the worker those 25 to 45 ms, and the request its match, which took 10 ms. That is about 1% of the benchmark's prefill of 4 s, so I take most of its 6% for noise. The node's own work was not counted.
 
 **A paused pool** cost the first request its `match_timeout`, 257 ms, and each later one 3 to 14 ms of waiting in which the engine is free. The one wait is 3% of a turn of 8 s, and the first run had only two turns to take a median of.
+
+The benchmark itself ran once more, only to check its code: one turn with a prefix of 256, at a load of 102. It missed four targets (1.14, 0.94, 1.23 and 0.79), and vLLM's own hit was slower than Mooncake's. Its answers were all right.
