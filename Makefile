@@ -154,7 +154,7 @@ compile-package: configure
 	cmake --build build -j $(JOBS) --target src/cli/all python/all
 
 compile-messages: configure
-	cmake --build build -j $(JOBS) --target rangewell_wire
+	cmake --build build -j $(JOBS) --target rangewell_wire rangewell_storage
 
 # The first run of CTest writes the lists of tests. That happens here, since two later runs may start together.
 compile-asan compile-tsan: compile-%: test-deps

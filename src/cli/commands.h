@@ -76,6 +76,10 @@ struct NodeOptions {
   // of it, and without, 6%. It is off because a custodian must be running: `up`, the systemd unit and the
   // chart start one, and set this. Set it wherever nodes are restarted. See journal/restarts.md.
   std::string custodian;
+  // A folder on each drive. What memory evicts is then kept there, which lifts the hits of a pool that is too
+  // small for its traffic. There is none by default, since it wears the drive. See journal/disk-tier.md.
+  std::vector<std::string> disks;
+  uint64_t disk_size = 0;  // Of each.
 };
 Status RunNode(const NodeOptions& options);
 Status RunCustodian(const launch::CustodianOptions& options);

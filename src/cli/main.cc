@@ -234,6 +234,7 @@ class CommandLine {
         ->required()
         ->default_str("");
     AddMemory(node, node_.config.memory, node_.overcommit)->required()->default_str("");
+    AddDisks(node);
     node->add_option("--threads", node_.threads, "Threads that move bytes")
         ->transform(Kind(ParseCount, 1, 256))
         ->default_str("to suit the cores and memory");
@@ -372,6 +373,25 @@ class CommandLine {
     return command->add_option("--memory", memory, "Memory for objects on a node, such as 512MiB or 200GB")
         ->transform(kSize)
         ->type_name("SIZE");
+  }
+
+  void AddDisks(CLI::App* node) {
+    CLI::Option* disk =
+        node->add_option("--disk", node_.disks, "Keep what memory evicts in these folders, one on each SSD")
+            ->delimiter(',')
+            ->transform(kText)
+            ->type_name("DIR,...")
+            ->default_str("");
+    CLI::Option* size = node->add_option("--disk-size", node_.disk_size, "Room to take in each, such as 2TB")
+                            ->transform(Kind(ParseSize, storage::kMinDriveBytes, INT64_MAX))
+                            ->type_name("SIZE")
+                            ->default_str("");
+    disk->needs(size);
+    size->needs(disk);
+    node->add_option("--disk-writes-per-day", node_.config.disks.writes_per_day,
+                     "Write each at most this many times its --disk-size a day")
+        ->check(CLI::Range(0.001, 1e6))
+        ->needs(disk);
   }
 
   static void AddAddresses(CLI::App* command, std::string& listen, std::string& advertise,

@@ -5,6 +5,28 @@
 namespace rangewell::monitor {
 namespace {
 
+void AddDisk(Metrics& metrics, node::Node& node, const node::StoreStats& store) {
+  const storage::DiskCounters* disk = node.store().disk_counters();
+  if (disk == nullptr) return;
+  metrics.Gauge("disk_capacity_bytes", "Room for objects on the drives.", store.disk_capacity);
+  metrics.Gauge("disk_object_bytes", "The sizes of the replicas on the drives.", store.disk_bytes);
+  metrics.Gauge("disk_replicas", "Replicas on the drives, some of which are in memory too.",
+                store.disk_replicas);
+  metrics.Counter("disk_reads_total", "Read requests answered from a drive.", node.traffic().disk_reads);
+  metrics.Counter("disk_read_bytes_total", "Bytes read from the drives.", disk->bytes_read);
+  metrics.Counter("disk_written_bytes_total", "Bytes written to the drives, which wears them.",
+                  disk->bytes_written);
+  metrics.Durations("disk_wait_seconds", "How long a drive took over up to about 512 KiB of a read.",
+                    disk->read_waits);
+  metrics.Counter("disk_errors_total", "Reads and writes that failed, and blocks that were damaged.",
+                  disk->errors);
+  metrics.Counter("disk_demotions_total", "Replicas that left memory and stayed on a drive.",
+                  store.demotions);
+  metrics.Counter("disk_promotions_total", "Replicas brought back from a drive to memory.", store.promotions);
+  metrics.Counter("disk_evictions_total", "Those of the evictions that were from a drive.",
+                  store.disk_evictions);
+}
+
 Response Scrape(node::Node& node) {
   const node::StoreStats store = node.stats();
   const node::Traffic& traffic = node.traffic();
@@ -68,6 +90,7 @@ Response Scrape(node::Node& node) {
   metrics.Counter("failed_checks_total", checks, traffic.corrupt_copies, {{"where", "memory"}});
   metrics.Counter("repairs_total", "Replicas copied here, for a repair or a drain.", traffic.repairs);
   metrics.Counter("relay_reads_total", "Read requests answered from a relay.", traffic.relay_reads);
+  AddDisk(metrics, node, store);
   return metrics.Render();
 }
 

@@ -6,6 +6,7 @@
 
 #include "access/credentials.h"
 #include "node/replica_event.h"
+#include "storage/disk/disk_copy.h"
 #include "storage/eviction/policy.h"
 
 namespace rangewell::node {
@@ -28,6 +29,7 @@ struct Config {
   // memory that the node has given up. Turn it on for hosts whose clients you trust. See
   // journal/shared-memory.md for the gain, and journal/bugs/old-slabs-kept.md for the risk.
   bool share_memory = false;
+  storage::DiskOptions disks = {};    // For what memory evicts.
   size_t max_connections = SIZE_MAX;  // If the process has too few descriptors for the usual limit.
   access::CredentialsPtr credentials = nullptr;
   ReplicaObserver observer = {};

@@ -100,6 +100,7 @@ Result<std::unique_ptr<Node>> Node::Open(std::vector<io::Loop*> loops, Config co
   io::Loop& first_loop = *loops.front();
   std::unique_ptr<Node> node(new Node(first_loop, std::move(*arena), config));
   node->store_.leases().Set(std::array{kLongAgo});
+  if (!config.disks.drives.empty()) node->store_.AddDrives(config.disks, first_loop.Random());
   auto listener = first_loop.Listen(config.listen, loops,
                                     [self = node.get()](size_t worker, std::unique_ptr<io::Stream> stream) {
                                       self->workers_[worker]->Serve(std::move(stream));

@@ -2,6 +2,7 @@
 #include "node/store.h"
 
 #include "base/check.h"
+#include "node/store_disk.h"
 #include "storage/eviction/recency_policy.h"
 
 namespace rangewell::node {
@@ -33,10 +34,29 @@ Store::Store(std::shared_ptr<Arena> arena, Hooks hooks, const storage::MakePolic
            .compact = [this](std::string_view name_space) { return Compact(name_space); }}) {}
 
 Store::~Store() {
+  if (disk_) disk_->tier().Stop();
   index_.ForEach([&](Replica& replica) {
-    if (replica.published()) policy_->Remove(replica);
-    memory_.Erase(replica);
+    if (InPolicy(replica)) policy_->Remove(replica);
+    if (replica.memory != nullptr) memory_.Erase(replica);
   });
+}
+
+void Store::AddDrives(const storage::DiskOptions& options, uint64_t log_id) {
+  disk_ = std::make_unique<Disk>(*this, options, log_id);
+}
+
+void Store::AbandonDrives() {
+  if (!disk_) return;
+  disk_->tier().Stop();
+  while (true) {
+    std::lock_guard lock(mutex_);
+    Replica* replica = disk_->tier().OldestOn(nullptr);
+    if (replica == nullptr) return;
+    disk_->tier().EraseCopy(*replica);
+    if (replica->memory != nullptr) continue;
+    ++stats_.evictions;
+    Unlist(*replica, ReplicaEvent::kEvicted);
+  }
 }
 
 Pin Store::Begin(const std::string& key, const Version& version, uint64_t size, Arrival::Cause cause) {
@@ -177,20 +197,18 @@ void Store::MakeReadable(Replica& replica, Time now) {
   stats_.object_bytes += replica.size;
 }
 
-Pin Store::Use(const Version& version, bool first) {
+Store::Opened Store::Open(const Version& version, Purpose purpose) {
+  const bool first = purpose == kRead;
   std::lock_guard lock(mutex_);
   if (first) most_used_.Add(version);  // Even if it is not here, since a relay may have it.
   Replica* replica = FindPublished(version);
-  if (replica == nullptr) return nullptr;
-  NoteReads(*replica, first ? 1 : 0);
+  if (replica == nullptr) return {};
+  if (purpose != kNoUse) NoteReads(*replica, first ? 1 : 0);
   if (first && replica->unreported_reads++ == 0) unreported_.push_back(version);
-  return memory_.Open(*replica);
-}
-
-Pin Store::Peek(const Version& version) {
-  std::lock_guard lock(mutex_);
-  Replica* replica = FindPublished(version);
-  return replica != nullptr ? memory_.Open(*replica) : nullptr;
+  if (replica->memory != nullptr) return {.in_memory = memory_.Open(*replica)};
+  storage::DiskPin copy = disk_->tier().Open(*replica);
+  if (first) disk_->ConsiderPromoting(*replica, copy);
+  return {.on_disk = std::move(copy)};
 }
 
 Age Store::AgeOf(const Version& version) {
@@ -224,13 +242,15 @@ void Store::NoteUseElsewhere(const Version& version, uint32_t reads, std::option
   if (!followers) return;
   replica->NoteFollowers(*followers);
   replica->last_used = hooks_.now();
-  policy_->Touch(*replica, replica->last_used);
+  ReturnToPolicy(*replica);
+  if (InPolicy(*replica)) policy_->Touch(*replica, replica->last_used);
 }
 
 void Store::NoteReads(Replica& replica, uint32_t reads) {
   const Time now = hooks_.now();
   replica.NoteReads(reads, now);
-  policy_->Read(replica, now);
+  ReturnToPolicy(replica);
+  if (InPolicy(replica)) policy_->Read(replica, now);
   spares_.NoteRead(replica);
 }
 
@@ -243,19 +263,48 @@ void Store::Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arriv
   if (hooks_.observer) hooks_.observer({kind, replica.key(), replica.version, arrival});
 }
 
+bool Store::InPolicy(const Replica& replica) {
+  return replica.published() && replica.memory != nullptr && !replica.outgoing;
+}
+
+// For one that has just been used.
+void Store::ReturnToPolicy(Replica& replica) {
+  if (!replica.outgoing) return;
+  disk_->tier().Recall(replica);
+  policy_->Add(replica, replica.last_used);
+}
+
+void Store::LeavePolicy(Replica& replica) {
+  if (!InPolicy(replica)) return;
+  spares_.Keep(replica);
+  policy_->Remove(replica);
+}
+
+Pin Store::LeaveMemory(Replica& replica) {
+  if (replica.published()) published_pages_ -= replica.pages;
+  allowance_.End(replica);
+  return memory_.Erase(replica);
+}
+
+// One that a drive has loses only its memory.
+Pin Store::Evict(Replica& replica, const Arrival& room_for) {
+  if (disk_ && disk_->tier().Open(replica)) return disk_->Demote(replica);
+  ++stats_.evictions;
+  eviction_ages_.Add(hooks_.now() - replica.last_used);
+  return Lose(replica, ReplicaEvent::kEvicted, room_for);
+}
+
 Pin Store::Unlist(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_for) {
   const bool made_room = why == ReplicaEvent::kShed || why == ReplicaEvent::kEvicted;
   if (replica.stage != Stage::kFilling && !made_room)
     failures_.Add(replica.ToHolding(), why == ReplicaEvent::kDamaged);
   if (replica.published()) {
     Observe(why, replica, room_for);
-    spares_.Keep(replica);
-    policy_->Remove(replica);
-    published_pages_ -= replica.pages;
     stats_.object_bytes -= replica.size;
   }
-  allowance_.End(replica);
-  Pin object = memory_.Erase(replica);
+  LeavePolicy(replica);
+  if (disk_) disk_->tier().Erase(replica);
+  Pin object = replica.memory != nullptr ? LeaveMemory(replica) : nullptr;
   index_.Erase(replica);
   return object;
 }

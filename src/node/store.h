@@ -17,6 +17,7 @@
 #include "node/replica_event.h"
 #include "node/serve/heavy_hitters.h"
 #include "node/storage_names.h"
+#include "storage/disk/disk_copy.h"
 #include "storage/eviction/policy.h"
 #include "storage/eviction/spares.h"
 #include "storage/index/failure_log.h"
@@ -71,6 +72,13 @@ struct StoreStats {
   uint64_t moved_bytes = 0;  // To pass memory from one namespace to another.
   uint64_t relay_bytes = 0;
   bool draining = false;
+  // All are 0 without drives. What is on them counts among the replicas and their bytes too.
+  uint64_t disk_capacity = 0;
+  uint64_t disk_replicas = 0;
+  uint64_t disk_bytes = 0;
+  uint64_t demotions = 0;       // Replicas that left memory, and stayed on a drive.
+  uint64_t promotions = 0;      // Those that came back.
+  uint64_t disk_evictions = 0;  // The evictions of replicas that were only on a drive.
 };
 
 // Safe to use from any thread.
@@ -93,6 +101,10 @@ class Store {
   // Without a policy, it has a storage::RecencyPolicy.
   Store(std::shared_ptr<Arena> arena, Hooks hooks, const storage::MakePolicy& policy = {});
   ~Store();
+  // Once, before any other call. What memory evicts then goes to the drives.
+  void AddDrives(const storage::DiskOptions& options, uint64_t log_id);
+  // For a node that is stopping. What is only on the drives is evicted, and no read of it ends.
+  void AbandonDrives();
 
   RelayCache& relays() { return relays_; }
   Leases& leases() { return leases_; }
@@ -127,10 +139,23 @@ class Store {
   bool Confirm(const std::string& key, const Version& version, std::string_view digest,
                const ReplicaSet& replica_set);
 
-  // A published replica, or null. Use counts as a use of it, and Peek does not.
-  // A further request of a read that has been counted is not `first`.
-  Pin Use(const Version& version, bool first = true);
-  Pin Peek(const Version& version);
+  // A published replica has one of these.
+  struct Opened {
+    Pin in_memory;
+    storage::DiskPin on_disk;
+
+    explicit operator bool() const { return in_memory || on_disk; }
+    const Manifest& manifest() const { return in_memory ? *in_memory->manifest() : *on_disk->manifest; }
+    bool ManifestIntact() const {
+      return in_memory ? in_memory->ManifestIntact() : on_disk->ManifestIntact();
+    }
+  };
+  // A further request of a read that has been counted is a use, but not another read.
+  enum Purpose { kRead, kFurtherRequest, kNoUse };
+  Opened Open(const Version& version, Purpose purpose);
+  // These two are null unless it is in memory.
+  Pin Use(const Version& version) { return Open(version, kRead).in_memory; }
+  Pin Peek(const Version& version) { return Open(version, kNoUse).in_memory; }
   Age AgeOf(const Version& version);
 
   // Use at any copy counts for the object. So a node reports its own with TakeUsage, and is told of the rest.
@@ -203,9 +228,11 @@ class Store {
   std::vector<Holding> RecentFailures() const;  // As storage::FailureLog has them.
 
   StoreStats stats() const;
+  const storage::DiskCounters* disk_counters() const;  // Null without drives.
   uint64_t capacity() const { return arena_->page_count() * arena_->page_size(); }
 
  private:
+  class Disk;
   using InTheWay = storage::MemoryTier::InTheWay;
   enum class Lacking { kPages, kAllowance };
   enum class Step { kNone, kDone, kUnfinished };    // The last is as in EvictionPolicy::Choice.
@@ -221,6 +248,11 @@ class Store {
   void Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arrival& arrival) const;
   Pin Unlist(Replica& replica, ReplicaEvent::Kind why = ReplicaEvent::kDropped, const Arrival& room_for = {});
   Pin Lose(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_for = {});
+  Pin Evict(Replica& replica, const Arrival& room_for);
+  static bool InPolicy(const Replica& replica);
+  void ReturnToPolicy(Replica& replica);
+  void LeavePolicy(Replica& replica);
+  Pin LeaveMemory(Replica& replica);
   bool MustStay(const Replica& replica) const;
   Step OfferOldSpare(const Arrival& arrival, std::optional<uint64_t> mark = {});
   bool WithinAllowance(size_t extra = 0);
@@ -257,7 +289,7 @@ class Store {
   storage::Index index_;
   storage::MemoryTier memory_;
   storage::Allowance allowance_;
-  const std::unique_ptr<storage::EvictionPolicy> policy_;  // It has the published replicas.
+  const std::unique_ptr<storage::EvictionPolicy> policy_;  // It has what is published and stays in memory.
   storage::Spares spares_;
   storage::FailureLog failures_;
   size_t published_pages_ = 0;
@@ -273,6 +305,7 @@ class Store {
 
   RelayCache relays_;
   Leases leases_;
+  std::unique_ptr<Disk> disk_;  // Null without drives.
 };
 
 }  // namespace rangewell::node

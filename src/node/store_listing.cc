@@ -1,5 +1,5 @@
 // What a Store says about what it holds.
-#include "node/store.h"
+#include "node/store_disk.h"
 
 namespace rangewell::node {
 
@@ -82,7 +82,16 @@ StoreStats Store::stats() const {
   stats.spare_bytes = spares_.bytes();
   stats.unpublished = allowance_.unpublished();
   stats.replicas = index_.size() - stats.unpublished;
+  if (disk_) {
+    stats.disk_capacity = disk_->tier().capacity();
+    stats.disk_replicas = disk_->tier().copies();
+    stats.disk_bytes = disk_->tier().bytes();
+  }
   return stats;
+}
+
+const storage::DiskCounters* Store::disk_counters() const {
+  return disk_ ? &disk_->tier().counters() : nullptr;
 }
 
 }  // namespace rangewell::node

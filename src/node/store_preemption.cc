@@ -77,15 +77,13 @@ void Store::EvictInUse(const Arrival& arrival, size_t page_count) {
   for (const auto& [reads, version] : by_reads) {
     if (enough()) break;
     Replica* replica = FindPublished(version);
-    if (replica == nullptr || objects.emplace_back(memory_.Open(*replica))->viewed()) continue;
+    if (replica == nullptr || replica->memory == nullptr) continue;
+    if (objects.emplace_back(memory_.Open(*replica))->viewed()) continue;
     victims.push_back(replica);
     pages += replica->pages, overhead -= std::min<size_t>(overhead, replica->overhead);
   }
   if (!enough()) victims.clear();  // The put would be refused all the same.
-  for (Replica* victim : victims) {
-    ++stats_.evictions;
-    Lose(*victim, ReplicaEvent::kEvicted, arrival)->Preempt();
-  }
+  for (Replica* victim : victims) Evict(*victim, arrival)->Preempt();
   hooks_.on_preempted();  // Also for the readers of relays that have been given up.
 }
 

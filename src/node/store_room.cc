@@ -1,9 +1,11 @@
 // How a Store makes room. A put takes it from relays, spares and at last any replica. A repair takes only
 // free memory and that of old spares.
-#include "node/store.h"
+#include "node/store_disk.h"
 
 namespace rangewell::node {
 namespace {
+
+using Among = storage::DiskTier::Among;
 
 // Puts go on into this share of the memory, and of the allowance, while keepers are being asked about spares.
 constexpr size_t kReserveOneIn = 128;
@@ -26,6 +28,7 @@ bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t
   if (!CouldFit(page_count)) return false;
   if (arrival.cause == Arrival::kRepair && room().free < page_count * arena_->page_size()) return false;
   if (!MakeAllowance(arrival, awaited)) return false;
+  if (disk_ && arrival.cause != Arrival::kRepair) disk_->SaveAhead(arrival, page_count);
   // The reserve is kept if it can be, but is no reason to refuse an object.
   while (!WillHaveRoomFor(page_count)) {
     bool shed = relays_.pages() > relays_.reserve() && relays_.Shed();
@@ -75,19 +78,23 @@ bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, bool may_offer) {
   Pin victim;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   const Time now = hooks_.now();
+  const auto must_stay = std::bind_front(&Store::MustStay, this);
+  const auto take_outgoing = [&](Among among) {
+    Replica* replica = disk_ ? disk_->tier().NextToLeave(among, must_stay) : nullptr;
+    if (replica != nullptr) victim = Evict(*replica, arrival);
+    return replica != nullptr;
+  };
   const auto give_up = [&](std::optional<uint64_t> mark) {
     if (may_offer && OfferOldSpare(arrival, mark) != Step::kNone) return true;
-    const auto [replica, unfinished] =
-        policy_->ChooseVictim({std::bind_front(&Store::MustStay, this), now, mark});
+    if (!mark && take_outgoing(Among::kAllButSaving)) return true;
+    const auto [replica, unfinished] = policy_->ChooseVictim({must_stay, now, mark});
     if (replica == nullptr) return unfinished;
-    if (may_offer && spares_.Offer(*replica, arrival)) return true;
-    ++stats_.evictions;
-    eviction_ages_.Add(now - replica->last_used);
-    victim = Lose(*replica, ReplicaEvent::kEvicted, arrival);
+    if (!may_offer || !spares_.Offer(*replica, arrival)) victim = Evict(*replica, arrival);
     return true;
   };
-  return lacking == Lacking::kPages ? give_up(std::nullopt)
-                                    : std::ranges::any_of(allowance_.FurthestOverFirst(), give_up);
+  if (lacking == Lacking::kPages) return give_up(std::nullopt) || take_outgoing(Among::kSaving);
+  return std::ranges::any_of(allowance_.FurthestOverFirst(), give_up) ||
+         take_outgoing(Among::kAllButSaving) || take_outgoing(Among::kSaving);
 }
 
 Store::Step Store::OfferOldSpare(const Arrival& arrival, std::optional<uint64_t> mark) {

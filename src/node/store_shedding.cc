@@ -3,7 +3,7 @@
 // Two holders cannot both shed. A keeper says yes only while its replica is no spare, and a yes counts only
 // if the asker's has been a spare since the question. So questions get later along every chain of reliance,
 // which therefore has an end. That needs no owner and no clock. See journal/asking-the-keeper.md.
-#include "node/store.h"
+#include "node/store_disk.h"
 
 namespace rangewell::node {
 namespace {
@@ -18,14 +18,17 @@ bool Store::WillKeep(const Spare& spare) {
   std::lock_guard lock(mutex_);
   const Replica* replica = FindPublished(spare.version);
   if (draining_ || replica == nullptr || FingerprintOf(*replica) != spare.fingerprint) return false;
-  const bool next_victim = room_left + policy_->PagesAhead(*replica) < relays_.reserve();
+  const storage::DiskPin copy = InPolicy(*replica) ? nullptr : disk_->tier().Open(*replica);
+  const bool next_victim = InPolicy(*replica) ? room_left + policy_->PagesAhead(*replica) < relays_.reserve()
+                                              : !copy || storage::DiskTier::IsNearItsEnd(*copy, 32);
   return replica->keeper == 0 && !next_victim && leases_.Cover(replica->key_hash(), hooks_.now());
 }
 
 bool Store::MakeSpare(const Version& version, const std::string& keeper) {
   std::lock_guard lock(mutex_);
   Replica* replica = FindPublished(version);
-  if (replica != nullptr) spares_.Make(*replica, keeper);
+  // One that has left memory, or is about to, has nothing more to give.
+  if (replica != nullptr && InPolicy(*replica)) spares_.Make(*replica, keeper);
   return replica != nullptr;
 }
 

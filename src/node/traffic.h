@@ -14,6 +14,7 @@ struct Traffic {
   std::atomic<uint64_t> reads = 0;
   std::atomic<uint64_t> turned_away = 0;  // Connections.
   std::atomic<uint64_t> relay_reads = 0;
+  std::atomic<uint64_t> disk_reads = 0;
   std::atomic<uint64_t> bytes_read = 0;
   std::atomic<uint64_t> bytes_lent_to_kernel = 0;
   std::atomic<uint64_t> bytes_written = 0;

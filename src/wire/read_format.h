@@ -18,8 +18,8 @@ struct ReadHeader {
   static constexpr uint8_t kWantsAck = 1;
   // The version takes much of the node's link, so the reader should ask its owner to spread it.
   static constexpr uint8_t kHot = 2;
-  // The node is a relay that has yet to get some of the parts, so it may fall silent through no fault of its
-  // own.
+  // The node has yet to get some of the parts, as a relay or from a drive, so its pace says nothing about the
+  // path.
   static constexpr uint8_t kFilling = 8;
   // The body refers to shared memory, which the node may reuse once it has the acknowledgement or has hung
   // up.

@@ -49,13 +49,14 @@ BUGS = [
     Bug(
         "a missing pin: a dropped replica's pages are reused while they are being sent",
         "src/node/store.cc",
-        "Pin object = memory_.Erase(replica);",
+        "return memory_.Erase(replica);",
         # The object is leaked, so that its pages are not freed a second time.
         """Pin object = memory_.Erase(replica);
         if (object && replica.published()) {
           arena_->Free(object->runs());
           new Pin(object);
-        }""",
+        }
+        return object;""",
     ),
     Bug(
         "a skipped check: the reader trusts parts that it reads only in part",
@@ -81,19 +82,19 @@ BUGS = [
     ),
     Bug(
         "a residue taken from the sent bytes",
-        "src/storage/memory/stored_object.cc",
-        """state_ = object_.Fold(state_, std::max(position_, parts.Begin(span.part)), span.offset);
+        "src/storage/residues.h",
+        """state_ = Fold(object_, state_, std::max(position_, parts.Begin(span.part)), span.offset);
         state_ = crc::Skip(state_, span.length);
         position_ = span.offset + span.length;
         if (!span.ends_part) return 0;
-        return object_.Fold(std::exchange(state_, 0), position_, parts.End(span.part));""",
+        return Fold(object_, std::exchange(state_, 0), position_, parts.End(span.part));""",
         """if (position_ <= parts.Begin(span.part)) {
           position_ = parts.Begin(span.part);
           state_ = crc::kStart;
         }
         state_ = crc::Skip(state_, span.offset - position_);
         position_ = span.offset + span.length;
-        object_.ForEachBuffer(span.offset, position_, [&](Buffer b) { state_ = crc::Extend(state_, b); });
+        state_ = object_.Extend(state_, span.offset, position_);
         if (!span.ends_part) return 0;
         return ~object_.manifest()->checksum(span.part) ^
                crc::Skip(state_, parts.End(span.part) - position_);""",
@@ -198,8 +199,8 @@ BUGS = [
     Bug(
         "a read whose later requests are refused once its node has evicted something else",
         "src/node/serve/answer_handler.cc",
-        "if (!replica && !relay) return {wire::MISS};",
-        """if (!replica && !relay) return {wire::MISS};
+        "if (!replica && !on_disk && !relay) return {wire::MISS};",
+        """if (!replica && !on_disk && !relay) return {wire::MISS};
         if (recent_reads.Contains(read.read_id()) && !read.copy() && store.stats().evictions > 0)
           return {wire::MISS};""",
     ),

@@ -24,6 +24,7 @@
 #include "monitor/replica_log.h"
 #include "monitor/sites.h"
 #include "node/node.h"
+#include "storage/disk/file_drive.h"
 
 namespace rangewell::cli {
 namespace {
@@ -133,6 +134,12 @@ Status RunNode(const NodeOptions& options) {
     auto log = monitor::OpenReplicaLog(options.replica_log);
     if (!log.ok()) return log.status();
     config.observer = std::move(*log);
+  }
+
+  for (const std::string& folder : options.disks) {
+    auto file = storage::OpenDriveFile(folder, options.disk_size);
+    if (!file.ok()) return file.status();
+    config.disks.drives.push_back(storage::DriveOn(std::move(*file)));
   }
 
   const int thread_count = options.threads > 0 ? options.threads : DefaultNodeThreads(config.memory);

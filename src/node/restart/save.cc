@@ -35,6 +35,7 @@ Result<KeptMemory> SaveMemory(Store& store, const storage::Arena& arena, const s
                               kept::Control control) {
   kept::Header header;
   // Their puts have not been acknowledged. As failures, they are made good if another holder has committed.
+  store.AbandonDrives();
   if (store.stats().unpublished > 0) {
     ForEachHolding(store, [&](const Holding& holding) {
       if (holding.stage != Stage::kPublished) store.Drop(holding.key, holding.version);

@@ -2,6 +2,7 @@
 
 #include "node/serve/session.h"
 #include "node/serve/short_requests.h"
+#include "storage/disk/disk_read.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -30,18 +31,27 @@ AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
   RecentReads& recent_reads = session_.worker().egress().reads();
   const bool for_repair = read.copy() && read.relay_depth() == 0;
   session_.stream().socket().MarkAsBackground(for_repair);
-  Pin replica = for_repair ? store.Peek(version) : store.Use(version, !recent_reads.Contains(read.read_id()));
-  auto relay = replica ? nullptr : store.relays().Peek(version);
+  const Store::Purpose purpose = for_repair                              ? Store::kNoUse
+                                 : recent_reads.Contains(read.read_id()) ? Store::kFurtherRequest
+                                                                         : Store::kRead;
+  auto [replica, on_disk] = store.Open(version, purpose);
+  auto relay = replica || on_disk ? nullptr : store.relays().Peek(version);
   if (relay && read.relay_depth() != 0 && read.relay_depth() <= relay->options().depth) relay.reset();
-  if (!replica && !relay) return {wire::MISS};
-  if (!grant.AllowsReadingIn(replica ? replica->name_space() : NamespaceOf(relay->options().key)))
-    return {wire::MISS};
-  auto extents = wire::DecodeExtents(read, replica ? replica->size() : relay->parts().object_size());
+  if (!replica && !on_disk && !relay) return {wire::MISS};
+  const std::string_view name_space = replica   ? replica->name_space()
+                                      : on_disk ? on_disk->name_space
+                                                : NamespaceOf(relay->options().key);
+  if (!grant.AllowsReadingIn(name_space)) return {wire::MISS};
+  const Parts& parts = replica ? replica->parts() : on_disk ? on_disk->manifest->parts() : relay->parts();
+  auto extents = wire::DecodeExtents(read, parts.object_size());
   if (!extents) return {wire::INVALID};
   const bool may_stall = BytesIn(*extents) > Session::kMaxUnsent && session_.local_socket() == nullptr;
-  if (!session_.Charge(extents->capacity() * sizeof(Extent) + (may_stall ? kStalledAnswerBytes : 0)))
+  const size_t buffers =
+      (may_stall ? kStalledAnswerBytes : 0) + (on_disk ? storage::DiskRead::MemoryFor(*extents) : 0);
+  if (!session_.Charge(extents->capacity() * sizeof(Extent) + buffers) ||
+      (on_disk && on_disk->log.overloaded()))
     return {wire::BUSY};
-  return {wire::OK, std::move(replica), std::move(relay), std::move(*extents)};
+  return {wire::OK, std::move(replica), std::move(on_disk), std::move(relay), std::move(*extents)};
 }
 
 void AnswerHandler::Answer(wire::ReadHeader header, std::unique_ptr<SpanSource> source,

@@ -26,6 +26,7 @@ class AnswerHandler : public RequestHandler {
   struct Found {
     wire::Answer answer = wire::OK;  // Otherwise the rest is empty.
     Pin replica;
+    storage::DiskPin on_disk;      // If the replica is not in memory.
     std::shared_ptr<Relay> relay;  // If there is no replica.
     std::vector<Extent> extents;
   };

@@ -26,9 +26,14 @@ void ReadHandler::Start(const wire::Read& read) {
   }
   sending_ = found.replica.get();
   if (sending_ != nullptr) preemptions_before_ = sending_->preemptions();
+  if (found.on_disk) {
+    header.flags |= wire::ReadHeader::kFilling;
+    ++session().worker().traffic().disk_reads;
+  }
   std::unique_ptr<SpanSource> source = found.relay
                                            ? SupplyFrom(std::move(found.relay), read, found.extents, header)
-                                           : SpanSource::Of(std::move(found.replica));
+                                       : found.on_disk ? SpanSource::Of(found.on_disk, found.extents)
+                                                       : SpanSource::Of(std::move(found.replica));
   if (!source) return Decline(read.insist() ? wire::MISS : wire::LOADED);
   const io::Lending lending = session().stream().HowToLend(bytes, found.extents.size());
   if (lending == io::Lending::kSharedMemory && !header.filling() && source->MayLend())

@@ -18,8 +18,8 @@ wire::Answer CheckLease(Store& store, const Version& version, Time now) {
 wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& version, Time now) {
   const wire::Answer lease = CheckLease(store, version, now);
   const Age age = store.AgeOf(version);
-  Pin object = lease != wire::MISS ? store.Peek(version) : nullptr;
-  if (object && !object->ManifestIntact()) {
+  const Store::Opened object = lease != wire::MISS ? store.Open(version, Store::kNoUse) : Store::Opened();
+  if (object && !object.ManifestIntact()) {
     ++traffic.corrupt_copies;
     spdlog::error(
         "the checksums of version {} are damaged in memory, so the copy is dropped. Check this host's RAM.",
@@ -28,7 +28,7 @@ wire::Message AnswerGetManifest(Store& store, Traffic& traffic, const Version& v
     return wire::ResponseMessage(wire::CORRUPT);
   }
   wire::Message reply = wire::ResponseMessage(object ? lease : wire::MISS);
-  if (object) reply.mutable_response()->set_manifest(object->manifest()->bytes());
+  if (object) reply.mutable_response()->set_manifest(object.manifest().bytes());
   reply.mutable_response()->set_unused_us(wire::ToMicros(age.unused_for));
   reply.mutable_response()->set_followers(age.followers);
   return reply;

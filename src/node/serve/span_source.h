@@ -1,8 +1,9 @@
-// Where the bytes of one answer come from: a replica, or a relay.
+// Where the bytes of one answer come from: a replica in memory or on a drive, or a relay.
 #pragma once
 
 #include "node/relay/relay.h"
 #include "node/storage_names.h"
+#include "storage/disk/disk_copy.h"
 
 namespace rangewell::node {
 
@@ -11,6 +12,7 @@ class SpanSource {
  public:
   static std::unique_ptr<SpanSource> Of(Pin replica);
   static std::unique_ptr<SpanSource> Of(std::shared_ptr<Relay> relay, Relay::Supply supply);
+  static std::unique_ptr<SpanSource> Of(const storage::DiskPin& copy, std::vector<Extent> extents);
   virtual ~SpanSource() = default;
 
   virtual const Parts& parts() const = 0;
@@ -23,7 +25,7 @@ class SpanSource {
   // How many unsent bytes it may have to read for one residue, if that is many.
   virtual uint64_t residue_cost() const { return 0; }
 
-  // Only a relay's bytes may still be on their way. If it is `ended`, they will not come.
+  // A relay's bytes, or a drive's, may still be on their way. If it is `ended`, they will not come.
   virtual bool ready(size_t /*part*/) const { return true; }
   virtual bool ended() const { return false; }
   virtual void WhenReady(size_t /*part*/, io::Loop& loop, io::Callback callback) {

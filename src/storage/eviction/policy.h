@@ -24,7 +24,7 @@ class EvictionPolicy {
   struct Search {
     absl::FunctionRef<bool(const Replica&)> must_stay;
     Time now;
-    std::optional<uint64_t> mark = {};  // Only that namespace's replicas will do.
+    std::optional<uint64_t> mark = {};  // Only that namespace's replicas will do. It may have none.
   };
   struct Choice {
     Replica* replica = nullptr;

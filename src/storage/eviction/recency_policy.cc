@@ -141,7 +141,8 @@ size_t RecencyPolicy::PagesOfOldSpares() {
     counted_pages_ += next->replica().pages;
     counted_before_ = next->used_at() + 1;
   }
-  for (int steps = 0; next != spares_.begin() && (--next)->used_at() >= old_before; ++steps) {
+  for (int steps = 0; next != spares_.begin() && std::prev(next)->used_at() >= old_before; ++steps) {
+    --next;
     if (steps >= kMaxStepsPerCall && next->used_at() < counted_before_) return counted_pages_;
     counted_pages_ -= next->replica().pages;
     counted_before_ = next->used_at();
@@ -161,6 +162,7 @@ uint64_t RecencyPolicy::YouthOfSpares() const {
 
 // Here and below, a replica that is passed over goes to the back, so that it is not looked at for every page.
 EvictionPolicy::Choice RecencyPolicy::ChooseSpare(const Search& search) {
+  if (search.mark && !groups_.contains(*search.mark)) return {};
   Group* group = search.mark ? &groups_.at(*search.mark) : nullptr;
   const SparePlace began = group != nullptr ? group->first_spare : SparePlace();
   auto next = group != nullptr ? spares_.lower_bound(began) : spares_.begin();
@@ -178,6 +180,7 @@ EvictionPolicy::Choice RecencyPolicy::ChooseSpare(const Search& search) {
 }
 
 EvictionPolicy::Choice RecencyPolicy::ChooseVictim(const Search& search) {
+  if (search.mark && !groups_.contains(*search.mark)) return {};
   Group* group = search.mark ? &groups_.at(*search.mark) : nullptr;
   const Place began = group != nullptr ? group->first : Place();
   Choice coldest;  // Readers must not be able to keep writers out, so it goes if all are being read.

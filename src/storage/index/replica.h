@@ -110,7 +110,7 @@ class Replica {
   uint64_t size = 0;  // Until it is sealed, only its writer's word.
   ReplicaSet replica_set;
   Time last_used = kNever;        // Once published.
-  MemoryCopy* memory = nullptr;   // The MemoryTier's,
+  MemoryCopy* memory = nullptr;   // The MemoryTier's, unless it is only on a drive,
   uint32_t pages = 0;             // and the pages that it has there so far.
   uint32_t overhead = 0;          // The bytes of the Allowance that it takes.
   uint32_t keeper = 0;            // For Spares: 0 unless it is one.
@@ -120,6 +120,7 @@ class Replica {
   Arrival::Cause cause : 1 = Arrival::kPut;
   bool offered : 1 = false;  // For Spares too.
   bool leaving : 1 = false;
+  bool outgoing : 1 = false;  // For the DiskTier.
 
  private:
   bool may_shed_ : 1 = false;

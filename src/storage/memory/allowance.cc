@@ -70,6 +70,12 @@ void Allowance::EndUnpublished(const Replica& replica) {
 void Allowance::Publish(Replica& replica, size_t tables) {
   EndUnpublished(replica);
   used_ -= replica.overhead;
+  --replicas_;
+  Readmit(replica, tables);
+}
+
+void Allowance::Readmit(Replica& replica, size_t tables) {
+  ++replicas_;
   used_ += replica.overhead = static_cast<uint32_t>(OverheadOf(replica, tables));
   CountShare(replica, 1);
 }

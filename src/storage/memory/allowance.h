@@ -39,6 +39,7 @@ class Allowance {
   // For an unpublished replica. False if its namespace would then have more than is left to the others.
   bool Raise(Replica& replica, size_t tables);
   void Publish(Replica& replica, size_t tables);
+  void Readmit(Replica& replica, size_t tables);  // One that had ended, since it left for a drive.
   void End(const Replica& replica);
 
   // The marks of the namespaces, in the order in which they give way when the allowance is full. Each page

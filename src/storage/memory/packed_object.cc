@@ -33,7 +33,7 @@ PackedObject::PackedObject(const StoredObject& object)
       manifest_checksum_(object.manifest_checksum()) {}
 
 PackedObject::Ptr PackedObject::Pack(StoredObject& object) {
-  Ptr packed(new (*SizeFor(object)) PackedObject(object));
+  Ptr packed(::new (operator new(*SizeFor(object))) PackedObject(object));
   auto* next = reinterpret_cast<std::byte*>(packed.get() + 1);
   for (const ConstBuffer table :
        {std::as_bytes(object.runs()), std::as_bytes(object.marks()), TailOf(*object.manifest())})

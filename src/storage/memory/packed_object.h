@@ -27,7 +27,8 @@ class PackedObject : public MemoryCopy {
 
   std::span<const PageRun> runs() const { return {reinterpret_cast<const PageRun*>(this + 1), run_count_}; }
 
-  static void* operator new(size_t, size_t bytes) { return ::operator new(bytes); }
+  // Pack allocates more than sizeof, so the size must not be passed on.
+  static void* operator new(size_t bytes) { return ::operator new(bytes); }
   static void operator delete(void* memory) { ::operator delete(memory); }
 
  private:

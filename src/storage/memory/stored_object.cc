@@ -60,12 +60,10 @@ uint32_t StoredObject::Mark(size_t part) {
 
 void StoredObject::set_manifest(Manifest::Ptr manifest) {
   manifest_ = std::move(manifest);
-  manifest_checksum_ = crc::Extend(crc::kStart, std::as_bytes(std::span(manifest_->bytes())));
+  manifest_checksum_ = ChecksumOf(*manifest_);
 }
 
-bool StoredObject::ManifestIntact() const {
-  return manifest_checksum_ == crc::Extend(crc::kStart, std::as_bytes(std::span(manifest_->bytes())));
-}
+bool StoredObject::ManifestIntact() const { return manifest_checksum_ == ChecksumOf(*manifest_); }
 
 bool StoredObject::Intact(size_t part) const {
   uint32_t state = crc::kStart;
@@ -74,19 +72,6 @@ bool StoredObject::Intact(size_t part) const {
     if (state != marks_[offset >> mark_shift_]) return false;
   }
   return ~state == manifest_->checksum(part);
-}
-
-uint32_t StoredObject::Fold(uint32_t state, uint64_t begin, uint64_t end) const {
-  uint64_t first = MarkAfter(begin);
-  uint64_t last = MarkBefore(end);
-  if (first >= last) return Extend(state, begin, end);
-
-  // The marks at `first` and `last` differ by just what the bytes between them add.
-  uint32_t mark_at_first = first % parts_.part_size() == 0 ? crc::kStart : marks_[(first >> mark_shift_) - 1];
-  state = Extend(state, begin, first);
-  state = crc::Skip(state ^ mark_at_first, static_cast<uint32_t>(last - first)) ^
-          marks_[(last >> mark_shift_) - 1];
-  return Extend(state, last, end);
 }
 
 void StoredObject::PrefetchEdges(const Extent& extent) const {
@@ -101,19 +86,6 @@ void StoredObject::PrefetchEdges(const Extent& extent) const {
   ForEachBuffer(MarkBefore(extent.offset), extent.offset, prefetch);
   ForEachBuffer(extent.end(), std::min(size(), next_mark), prefetch);
   __builtin_prefetch(&marks_[(next_mark >> mark_shift_) - 1]);
-}
-
-uint32_t ResidueMaker::Add(const Span& span) {
-  if (span.ends_part && !span.needs_residue) {
-    state_ = 0;
-    return 0;
-  }
-  const Parts& parts = object_.parts();
-  state_ = object_.Fold(state_, std::max(position_, parts.Begin(span.part)), span.offset);
-  state_ = crc::Skip(state_, span.length);
-  position_ = span.offset + span.length;
-  if (!span.ends_part) return 0;
-  return object_.Fold(std::exchange(state_, 0), position_, parts.End(span.part));
 }
 
 }  // namespace rangewell::storage

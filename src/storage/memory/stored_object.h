@@ -7,8 +7,13 @@
 #include "base/manifest.h"
 #include "base/parts.h"
 #include "storage/memory/paged_bytes.h"
+#include "storage/residues.h"
 
 namespace rangewell::storage {
+
+inline uint32_t ChecksumOf(const Manifest& manifest) {
+  return crc::Extend(crc::kStart, std::as_bytes(std::span(manifest.bytes())));
+}
 
 // One thread fills a part and calls Mark on it. After that the part never changes, and any thread may read
 // it.
@@ -36,8 +41,9 @@ class StoredObject : public PagedBytes {
   // Whether a part's bytes and marks still agree with the manifest.
   bool Intact(size_t part) const;
 
-  // Carries a CRC state over the bytes from `begin` to `end` of one part, reading few of them.
-  uint32_t Fold(uint32_t state, uint64_t begin, uint64_t end) const;
+  // As storage/residues.h has them.
+  int mark_shift() const { return mark_shift_; }
+  uint32_t mark(size_t block) const { return marks_[block]; }
 
   // Starts to bring into the cache what Fold will read on either side of `extent`.
   void PrefetchEdges(const Extent& extent) const;
@@ -83,20 +89,6 @@ class StoredObject : public PagedBytes {
 // While any Pin exists, the object's memory is not reused.
 using Pin = std::shared_ptr<StoredObject>;
 
-// The sender's half of verification: see PartChecker for the reader's. It is given the spans of a SpanWalk
-// in order, and looks only at the bytes between them. A residue worked out from the bytes that are sent
-// would make every check pass, whatever those bytes were.
-class ResidueMaker {
- public:
-  explicit ResidueMaker(const StoredObject& object) : object_(object) {}
-
-  // The result means something if the span needs a residue.
-  uint32_t Add(const Span& span);
-
- private:
-  const StoredObject& object_;
-  uint32_t state_ = 0;
-  uint64_t position_ = 0;
-};
+using ResidueMaker = ResiduesOf<StoredObject>;
 
 }  // namespace rangewell::storage

@@ -18,9 +18,11 @@ struct Variant {
   bool long_faults = false;  // Of up to 12 minutes.
   bool for_good = false;     // Some servers never return.
   bool one_fault = false;    // And then every read of a survivor must succeed.
+  bool disks = false;        // Nodes have drives.
 };
 
 inline constexpr uint64_t kFirstHardSeed = 10'000'000;
+inline constexpr uint64_t kFirstSeedWithDisks = 20'000'000;
 
 inline Variant VariantOf(uint64_t seed) {
   constexpr std::array<Variant, 9> kVariants = {{
@@ -34,6 +36,9 @@ inline Variant VariantOf(uint64_t seed) {
       {.for_good = true},
       {.one_fault = true},
   }};
+  if (seed >= kFirstSeedWithDisks)
+    return {
+        .full = true, .aim = seed % 3 == 1, .dense = seed % 3 == 2, .drains = seed % 3 == 2, .disks = true};
   return seed < kFirstHardSeed ? Variant() : kVariants[(seed - kFirstHardSeed) % kVariants.size()];
 }
 

@@ -1,0 +1,167 @@
+#include "storage/disk/disk_tier.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace rangewell::storage {
+namespace {
+
+// Its entry and DiskCopy, its places in the index, and the allocator's headers.
+constexpr size_t kBytesBesideRecord = 512;
+
+size_t HeapBytesOf(const Replica& replica, const DiskCopy& copy) {
+  return sizeof(Replica) + replica.key().size() + copy.manifest->bytes().size() +
+         copy.fragments.size() * sizeof(Fragment) + kBytesBesideRecord;
+}
+
+}  // namespace
+
+DiskTier::DiskTier(const DiskOptions& options, uint64_t log_id, DiskLog::Owner& owner) {
+  for (const auto& drive : options.drives)
+    drives_.push_back({std::make_unique<DiskLog>(drive, log_id++, options.writes_per_day, owner, counters_)});
+}
+
+void DiskTier::Stop() {
+  for (const OnDrive& drive : drives_) drive.log->Stop();
+}
+
+uint64_t DiskTier::capacity() const {
+  uint64_t bytes = 0;
+  for (const OnDrive& drive : drives_) bytes += drive.log->geometry().bytes();
+  return bytes;
+}
+
+DiskTier::OnDrive& DiskTier::DriveOf(const DiskCopy& copy) {
+  return *std::ranges::find(drives_, &copy.log, [](const OnDrive& drive) { return drive.log.get(); });
+}
+
+bool DiskTier::IsNearItsEnd(const DiskCopy& copy, uint64_t one_in) {
+  return copy.log.SegmentsLeftFor(copy) <= 1 + copy.log.geometry().segment_count / one_in;
+}
+
+void DiskTier::Unqueue(Entry& entry) {
+  entry.in_queue.unlink();
+  if (std::exchange(entry.waiting, false)) waiting_pages_ -= entry.replica->pages;
+}
+
+void DiskTier::Requeue(Entry& entry, Queue& queue) {
+  Unqueue(entry);
+  if (!entry.replica->outgoing) return;
+  queue.push_back(entry);
+  if (&queue != &waiting_) return;
+  entry.waiting = true;
+  waiting_pages_ += entry.replica->pages;
+  for (const OnDrive& drive : drives_) drive.log->Wake();
+}
+
+void DiskTier::Admit(Replica& replica) {
+  Entry& entry = entries_[replica.version];
+  entry.replica = &replica;
+  replica.outgoing = true;
+  outgoing_pages_ += replica.pages;
+  // It has been used since it was saved, and deserves more time than that copy has left.
+  if (entry.saved() && IsNearItsEnd(*entry.copy, 4)) DropCopy(entry);
+  Requeue(entry, entry.saved() ? saved_ : entry.copy ? saving_ : waiting_);
+}
+
+void DiskTier::Recall(Replica& replica) {
+  if (!replica.outgoing) return;
+  Entry& entry = entries_.at(replica.version);
+  replica.outgoing = false;
+  outgoing_pages_ -= replica.pages;
+  Unqueue(entry);
+  EraseIfIdle(entry);
+}
+
+void DiskTier::EraseIfIdle(Entry& entry) {
+  if (!entry.copy && !entry.replica->outgoing) entries_.erase(entry.replica->version);
+}
+
+DiskPin DiskTier::Open(const Replica& replica) const {
+  const auto found = entries_.find(replica.version);
+  return found != entries_.end() && found->second.saved() ? found->second.copy : nullptr;
+}
+
+void DiskTier::DropCopy(Entry& entry) {
+  if (entry.saved()) {
+    entry.on_drive.unlink();
+    --DriveOf(*entry.copy).count;
+    --copies_;
+    bytes_ -= entry.replica->size;
+    heap_bytes_ -= HeapBytesOf(*entry.replica, *entry.copy);
+  }
+  entry.copy.reset();
+}
+
+void DiskTier::Erase(Replica& replica) {
+  Recall(replica);
+  EraseCopy(replica);
+}
+
+void DiskTier::EraseCopy(Replica& replica) {
+  const auto found = entries_.find(replica.version);
+  if (found == entries_.end()) return;
+  DropCopy(found->second);
+  Requeue(found->second, waiting_);
+  EraseIfIdle(found->second);
+}
+
+// Drives should fill and wear evenly. So one that is ahead leaves the work to the others, until they let a
+// backlog grow.
+Replica* DiskTier::NextFor(const DiskLog& log) const {
+  if (waiting_.empty()) return nullptr;
+  Replica* next = waiting_.front().replica;
+  const bool ahead = std::ranges::any_of(drives_, [&](const OnDrive& other) {
+    return other.log->segments_begun() < log.segments_begun() && !other.log->resting();
+  });
+  return ahead && waiting_pages_ - next->pages < outgoing_pages_ / 4 ? nullptr : next;
+}
+
+void DiskTier::Decline(Replica& replica) { Requeue(entries_.at(replica.version), declined_); }
+
+DiskLog::Job DiskTier::BeginSaving(Replica& replica, const StoredObject& object, DiskLog& log) {
+  Entry& entry = entries_.at(replica.version);
+  entry.copy = std::make_shared<DiskCopy>(
+      DiskCopy{log, replica.version, object.name_space(), object.manifest(), object.manifest_checksum()});
+  Requeue(entry, saving_);
+  return {entry.copy, replica.ToHolding()};
+}
+
+Replica* DiskTier::Find(const DiskCopy& copy) const {
+  const auto found = entries_.find(copy.version);
+  return found != entries_.end() && found->second.copy.get() == &copy ? found->second.replica : nullptr;
+}
+
+void DiskTier::Saved(Replica& replica) {
+  Entry& entry = entries_.at(replica.version);
+  OnDrive& drive = DriveOf(*entry.copy);
+  drive.entries.push_back(entry);
+  ++drive.count;
+  ++copies_;
+  bytes_ += replica.size;
+  heap_bytes_ += HeapBytesOf(replica, *entry.copy);
+  Requeue(entry, saved_);
+}
+
+// Of those that wait, the last is the least likely to be saved in time.
+Replica* DiskTier::NextToLeave(Among among, absl::FunctionRef<bool(const Replica&)> must_stay) const {
+  const auto first_in = [&](auto begin, auto end) {
+    const auto found =
+        std::find_if(begin, end, [&](const Entry& entry) { return !must_stay(*entry.replica); });
+    return found != end ? found->replica : nullptr;
+  };
+  if (among == Among::kSaving) return first_in(saving_.begin(), saving_.end());
+  Replica* saved = first_in(saved_.begin(), saved_.end());
+  if (among == Among::kSaved) return saved;
+  Replica* declined = first_in(declined_.begin(), declined_.end());
+  if (declined != nullptr && (saved == nullptr || declined->last_used < saved->last_used)) return declined;
+  return saved != nullptr ? saved : first_in(waiting_.rbegin(), waiting_.rend());
+}
+
+Replica* DiskTier::OldestOn(const DiskLog* log) const {
+  const OnDrive& drive = *std::ranges::max_element(
+      drives_, {}, [&](const OnDrive& each) { return std::pair(each.log.get() == log, each.count); });
+  return drive.entries.empty() ? nullptr : drive.entries.front().replica;
+}
+
+}  // namespace rangewell::storage

@@ -1,0 +1,46 @@
+#include "storage/disk/file_drive.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <cstring>
+
+namespace rangewell::storage {
+
+Result<DriveFile> OpenDriveFile(const std::string& folder, uint64_t size) {
+  DriveFile file{folder + "/rangewell.disk", io::Descriptor(), size / kBlockBytes * kBlockBytes};
+  const auto refusal = [&](std::string_view why) {
+    return Status(Code::kInvalid, fmt::format("cannot use {} as a disk: {}", file.path, why));
+  };
+  if (mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) return refusal(std::strerror(errno));
+  const int number =
+      open(file.path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (number < 0)
+    return refusal(errno == EINVAL ? "its file system has no direct I/O" : std::strerror(errno));
+  file.descriptor = io::Descriptor(number);
+
+  // Another user who made the file, or could once open it, may still have it open.
+  struct stat status {};
+  if (fstat(number, &status) != 0 || !S_ISREG(status.st_mode) || status.st_nlink != 1 ||
+      status.st_uid != geteuid() || (status.st_mode & (S_IRWXG | S_IRWXO)) != 0)
+    return refusal("it is not a plain file that only this user can open. Remove it");
+  if (flock(number, LOCK_EX | LOCK_NB) != 0)
+    return refusal("it is in use already. Give each node, and each --disk, a folder of its own");
+
+  if (ftruncate(number, 0) != 0 || fallocate(number, 0, 0, static_cast<off_t>(file.size)) != 0) {
+    const int error = errno;
+    unlink(file.path.c_str());  // It may have taken all the space that there was.
+    return refusal(fmt::format("{} bytes could not be reserved: {}", file.size, std::strerror(error)));
+  }
+  return file;
+}
+
+std::unique_ptr<Drive> DriveOn(DriveFile file) {
+  if (auto drive = UringDriveOn(file)) return drive;
+  spdlog::info("io_uring is not allowed here, so threads read and write {}", file.path);
+  return ThreadDriveOn(std::move(file));
+}
+
+}  // namespace rangewell::storage

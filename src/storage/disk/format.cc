@@ -1,0 +1,184 @@
+#include "storage/disk/format.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "base/crc.h"
+#include "storage/disk/disk.pb.h"
+
+namespace rangewell::storage {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kMagic = 0x6b645752;  // "RWdk"
+
+// Large segments make few summaries to read at a start. But a whole one is lost each time that one is reused.
+constexpr uint64_t kMinSegments = 8;
+constexpr uint64_t kUsualSegments = 64;
+constexpr uint64_t kMinSegmentBytes = 1 * kMiB;
+constexpr uint64_t kMaxSegmentBytes = 256 * kMiB;
+
+struct Trailer {
+  uint32_t length;
+  uint32_t format_version;
+  uint32_t checksum;  // Of the message and the two above.
+  uint32_t magic;
+};
+
+std::optional<Trailer> TrailerOf(ConstBuffer frame) {
+  if (frame.size() < sizeof(Trailer)) return std::nullopt;
+  Trailer trailer{};
+  std::memcpy(&trailer, frame.last(sizeof trailer).data(), sizeof trailer);
+  return trailer.magic == kMagic && trailer.format_version == kFormatVersion ? std::optional(trailer)
+                                                                             : std::nullopt;
+}
+
+bool Parse(ConstBuffer frame, google::protobuf::MessageLite& message) {
+  const std::optional<Trailer> trailer = TrailerOf(frame);
+  if (!trailer || trailer->length > frame.size() - sizeof(Trailer)) return false;
+  const ConstBuffer checked =
+      frame.last(trailer->length + sizeof(Trailer)).first(trailer->length + offsetof(Trailer, checksum));
+  return crc::Of(checked) == trailer->checksum &&
+         message.ParseFromArray(checked.data(), static_cast<int>(trailer->length));
+}
+
+disk::SegmentStart StartOf(const Geometry& geometry, uint64_t sequence) {
+  disk::SegmentStart start;
+  start.set_log_id(geometry.log_id);
+  start.set_sequence(sequence);
+  return start;
+}
+
+std::optional<Listing> ListingOf(disk::Summary::Object& object, const Geometry& geometry, uint64_t sequence) {
+  Listing listing{.manifest = Manifest::Parse(std::move(*object.mutable_manifest()))};
+  if (!listing.manifest || !IsQualifiedKey(object.key()) || object.replicas() > kMaxReplicas ||
+      static_cast<size_t>(object.replica_set_size()) > kMaxReplicas || object.fragments().empty() ||
+      static_cast<uint64_t>(object.fragments_size()) > std::min(geometry.segment_count - 1, sequence) + 1)
+    return std::nullopt;
+  uint64_t blocks = 0;
+  uint64_t expected = sequence + 1 - object.fragments_size();  // They lie in the segments up to this one.
+  for (const disk::Summary::Fragment& fragment : object.fragments()) {
+    if (fragment.sequence() != expected++ || fragment.block() == 0 || fragment.blocks() == 0 ||
+        fragment.block() >= geometry.segment_blocks ||
+        fragment.blocks() >= geometry.segment_blocks - fragment.block())
+      return std::nullopt;
+    listing.fragments.push_back({fragment.sequence(), static_cast<uint32_t>(fragment.block()),
+                                 static_cast<uint32_t>(fragment.blocks())});
+    blocks += fragment.blocks();
+  }
+  if (blocks != BlocksOf(listing.manifest->parts())) return std::nullopt;
+  listing.holding = {
+      .key = object.key(),
+      .key_hash = StableHash(object.key()),
+      .version = {object.version_high(), object.version_low()},
+      .stage = Stage::kPublished,
+      .digest = listing.manifest->Digest(),
+      .replica_set = {object.replica_set().begin(), object.replica_set().end()},
+      .size = listing.manifest->size(),
+      .origin = {
+          {object.epoch(), object.time()}, static_cast<uint8_t>(object.replicas()), object.may_shed()}};
+  return listing;
+}
+
+}  // namespace
+
+Geometry Geometry::For(uint64_t drive_bytes, uint64_t log_id) {
+  RW_CHECK(drive_bytes >= kMinDriveBytes);
+  const uint64_t usable = drive_bytes / kBlockBytes - kFirstSegmentBlock;
+  const uint64_t blocks =
+      std::clamp(usable / kUsualSegments, kMinSegmentBytes / kBlockBytes, kMaxSegmentBytes / kBlockBytes);
+  return {log_id, blocks, usable / blocks};
+}
+
+BlockBuffer Frame(std::string_view message) {
+  BlockBuffer frame(BlocksFor(message.size() + sizeof(Trailer)));
+  std::ranges::fill(frame.bytes(), std::byte{});
+  const Buffer used = frame.bytes().last(message.size() + sizeof(Trailer));
+  Trailer trailer{static_cast<uint32_t>(message.size()), kFormatVersion, 0, kMagic};
+  std::ranges::copy(std::as_bytes(std::span(message)), used.begin());
+  std::memcpy(&used[message.size()], &trailer, sizeof trailer);
+  trailer.checksum = crc::Of(used.first(message.size() + offsetof(Trailer, checksum)));
+  std::memcpy(&used[message.size()], &trailer, sizeof trailer);
+  return frame;
+}
+
+std::optional<uint64_t> BlocksOfFrame(ConstBuffer end) {
+  const std::optional<Trailer> trailer = TrailerOf(end);
+  return trailer ? std::optional(BlocksFor(trailer->length + sizeof(Trailer))) : std::nullopt;
+}
+
+BlockBuffer EncodeHeader(const Geometry& geometry) {
+  disk::Header header;
+  header.set_log_id(geometry.log_id);
+  header.set_segment_blocks(geometry.segment_blocks);
+  header.set_segment_count(geometry.segment_count);
+  return Frame(header.SerializeAsString());
+}
+
+std::optional<Geometry> DecodeHeader(ConstBuffer frame, uint64_t drive_bytes) {
+  disk::Header header;
+  if (!Parse(frame, header) || drive_bytes < kMinDriveBytes) return std::nullopt;
+  const Geometry geometry{header.log_id(), header.segment_blocks(), header.segment_count()};
+  const bool fits = geometry.segment_blocks >= kMinSegmentBytes / kBlockBytes &&
+                    geometry.segment_blocks <= kMaxSegmentBytes / kBlockBytes &&
+                    geometry.segment_count >= kMinSegments &&
+                    geometry.segment_count <=
+                        (drive_bytes / kBlockBytes - Geometry::kFirstSegmentBlock) / geometry.segment_blocks;
+  return fits ? std::optional(geometry) : std::nullopt;
+}
+
+BlockBuffer EncodeSegmentStart(const Geometry& geometry, uint64_t sequence) {
+  return Frame(StartOf(geometry, sequence).SerializeAsString());
+}
+
+std::optional<uint64_t> DecodeSegmentStart(ConstBuffer frame, const Geometry& geometry) {
+  disk::SegmentStart start;
+  const bool ours = Parse(frame, start) && start.log_id() == geometry.log_id && start.sequence() <= INT64_MAX;
+  return ours ? std::optional(start.sequence()) : std::nullopt;
+}
+
+size_t SummaryBytesFor(const Holding& holding, const Manifest& manifest, size_t fragments) {
+  return 72 + holding.key.size() + manifest.bytes().size() + 8 * holding.replica_set.size() + 24 * fragments;
+}
+
+BlockBuffer EncodeSummary(const Geometry& geometry, uint64_t sequence, std::span<const Listing> listings) {
+  disk::Summary summary;
+  *summary.mutable_start() = StartOf(geometry, sequence);
+  for (const auto& [holding, manifest, fragments] : listings) {
+    disk::Summary::Object& object = *summary.add_objects();
+    object.set_key(holding.key);
+    object.set_version_high(holding.version.high);
+    object.set_version_low(holding.version.low);
+    object.set_manifest(manifest->bytes());
+    object.set_epoch(holding.origin.stamp.epoch);
+    object.set_time(holding.origin.stamp.time);
+    object.set_replicas(holding.origin.replicas);
+    object.set_may_shed(holding.origin.may_shed);
+    object.mutable_replica_set()->Assign(holding.replica_set.begin(), holding.replica_set.end());
+    for (const Fragment& fragment : fragments) {
+      disk::Summary::Fragment& added = *object.add_fragments();
+      added.set_sequence(fragment.sequence);
+      added.set_block(fragment.block);
+      added.set_blocks(fragment.blocks);
+    }
+  }
+  return Frame(summary.SerializeAsString());
+}
+
+std::optional<std::vector<Listing>> DecodeSummary(ConstBuffer frame, const Geometry& geometry,
+                                                  uint64_t sequence) {
+  disk::Summary summary;
+  if (!Parse(frame, summary) || summary.start().log_id() != geometry.log_id ||
+      summary.start().sequence() != sequence)
+    return std::nullopt;
+  std::vector<Listing> listings;
+  for (disk::Summary::Object& object : *summary.mutable_objects()) {
+    std::optional<Listing> listing = ListingOf(object, geometry, sequence);
+    if (!listing) return std::nullopt;
+    listings.push_back(std::move(*listing));
+  }
+  return listings;
+}
+
+}  // namespace rangewell::storage

@@ -1,0 +1,99 @@
+// Each thread makes one blocking transfer at a time.
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "storage/disk/file_drive.h"
+
+namespace rangewell::storage {
+namespace {
+
+constexpr int kThreads = 32;
+
+class ThreadDrive final : public Drive {
+ public:
+  explicit ThreadDrive(DriveFile file) : file_(std::move(file)) {
+    for (int i = 0; i < kThreads; ++i) threads_.emplace_back([this] { Run(); });
+  }
+
+  ~ThreadDrive() override { Stop(); }
+
+  void Stop() override {
+    {
+      std::lock_guard lock(mutex_);
+      stopping_ = true;
+    }
+    news_.notify_all();
+    for (std::thread& thread : threads_) thread.join();
+    threads_.clear();
+  }
+
+  std::string name() const override { return file_.path; }
+  uint64_t size() const override { return file_.size; }
+
+  void Submit(std::vector<Transfer> transfers, Done done) override {
+    if (transfers.empty()) transfers.emplace_back();
+    const auto batch = std::make_shared<Batch>(Batch{std::move(done), transfers.size()});
+    {
+      std::lock_guard lock(mutex_);
+      for (const Transfer& transfer : transfers) queue_.emplace_back(transfer, batch);
+    }
+    for (size_t i = 0; i < std::min<size_t>(transfers.size(), kThreads); ++i) news_.notify_one();
+  }
+
+ private:
+  struct Batch {
+    Done done;
+    size_t left = 0;  // Guarded by `mutex_`, as is the next.
+    int error = 0;
+  };
+
+  void Run() {
+    pthread_setname_np(pthread_self(), "disk");
+    std::unique_lock lock(mutex_);
+    while (true) {
+      news_.wait(lock, [&] { return stopping_ || !queue_.empty(); });
+      if (stopping_) return;
+      const auto [transfer, batch] = std::move(queue_.front());
+      queue_.pop_front();
+      lock.unlock();
+      const int error = transfer.bytes.empty() ? 0 : Make(transfer);
+      lock.lock();
+      if (error != 0) batch->error = error;
+      if (--batch->left > 0 || stopping_) continue;
+      lock.unlock();
+      {
+        std::lock_guard one_at_a_time(callback_mutex_);
+        std::exchange(batch->done, nullptr)(batch->error);
+      }
+      lock.lock();
+    }
+  }
+
+  int Make(const Transfer& transfer) const {
+    const int number = file_.descriptor.number();
+    const auto offset = static_cast<off_t>(transfer.offset);
+    const ssize_t moved = transfer.direction == Transfer::kRead
+                              ? pread(number, transfer.bytes.data(), transfer.bytes.size(), offset)
+                              : pwrite(number, transfer.bytes.data(), transfer.bytes.size(), offset);
+    return moved == std::ssize(transfer.bytes) ? 0 : moved < 0 ? errno : EIO;
+  }
+
+  const DriveFile file_;
+  std::mutex callback_mutex_;
+  std::mutex mutex_;  // Guards the next two.
+  std::deque<std::pair<Transfer, std::shared_ptr<Batch>>> queue_;
+  bool stopping_ = false;
+  std::condition_variable news_;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace
+
+std::unique_ptr<Drive> ThreadDriveOn(DriveFile file) {
+  return std::make_unique<ThreadDrive>(std::move(file));
+}
+
+}  // namespace rangewell::storage

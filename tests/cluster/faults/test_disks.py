@@ -1,0 +1,187 @@
+"""Nodes with --disk keep what their memory evicts. A bad disk costs only hits."""
+
+import contextlib
+import os
+import random
+import shutil
+import tempfile
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import rangewell
+from cluster.workload import await_miss
+from local_pool import (
+    PATIENCE,
+    PROGRAM,
+    TRANSIENT,
+    LocalPool,
+    contents,
+    eventually,
+    free_address,
+    run_program,
+)
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def disks() -> Iterator[Path]:
+    """Beside the program, since /tmp may have no direct I/O."""
+    folder = Path(tempfile.mkdtemp(prefix="disks-", dir=Path(PROGRAM).parent))
+    yield folder
+    shutil.rmtree(folder)
+
+
+def with_disks(start_pool: Callable[..., LocalPool], disks: Path, nodes: int, size: str) -> LocalPool:
+    cluster = start_pool(nodes=nodes, replicas=min(nodes, 2), memory="32MiB")
+    for name in cluster.names("node"):
+        cluster.terminate(name)
+        folders = ",".join(str(disks / f"{name}-{drive}") for drive in "ab")
+        cluster.processes[name]["argv"] += [
+            "--disk",
+            folders,
+            "--disk-size",
+            size,
+            "--disk-writes-per-day=999",
+        ]
+        cluster.restart(name)
+        cluster.await_page(name, "/readyz")
+    cluster.await_ready()
+    return cluster
+
+
+def metric(cluster: LocalPool, name: str) -> float:
+    lines = [line for node in cluster.names("node") for line in cluster.get(node, "/metrics")[1].splitlines()]
+    return sum(float(line.split()[1]) for line in lines if line.startswith(f"rangewell_node_{name} "))
+
+
+def fill(cluster: LocalPool, pool: rangewell.Pool, count: int) -> dict[str, bytes]:
+    """Of one node. Puts never wait for a drive, so this does: all but what stays in memory must be saved."""
+    objects: dict[str, bytes] = {}
+    for i in range(count):
+        key = f"key{i}"
+        objects[key] = contents(random.Random(i).randrange(5000, MIB), key)
+        pool.put(key, objects[key], timeout=PATIENCE)
+        due = sum(map(len, objects.values())) - 29 * MIB
+        eventually(lambda due=due: metric(cluster, "disk_object_bytes") >= due)
+    return objects
+
+
+def test_a_node_holds_many_times_its_memory_and_serves_ranges_of_it(start_pool, disks):
+    cluster = with_disks(start_pool, disks, nodes=1, size="128MiB")
+    with cluster.connect() as pool:
+        objects = fill(cluster, pool, 300)
+        for key, data in objects.items():
+            ranges = [(7, 100), (len(data) // 2, 2000), (len(data) - 1, 1)]
+            wanted = b"".join(data[start : start + length] for start, length in ranges)
+            assert bytes(pool.read(key, ranges, timeout=PATIENCE)) == wanted
+        assert metric(cluster, "disk_read_bytes_total") < 300 * 4 * 4096
+        assert all(bytes(pool.read(key, timeout=PATIENCE)) == data for key, data in objects.items())
+        assert metric(cluster, "evictions_total") == 0
+
+        def promoted() -> bool:
+            assert bytes(pool.read("key0", timeout=PATIENCE)) == objects["key0"]
+            return metric(cluster, "disk_promotions_total") > 0
+
+        eventually(promoted)
+        assert pool.remove("key1", timeout=PATIENCE)
+        with pytest.raises(rangewell.Miss):
+            pool.read("key1", timeout=PATIENCE)
+
+
+def test_objects_on_disk_outlive_their_meta_servers_and_are_copied_by_a_drain(start_pool, disks):
+    cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
+    with cluster.connect() as pool:
+        objects = fill(cluster, pool, 150)
+    cluster.kill(*cluster.names("meta"))
+    cluster.restart(*cluster.names("meta"))
+    argv = cluster.processes["node:0"]["argv"]
+    del argv[argv.index("--disk") :]
+    cluster.add_node("node:1", memory=256 * MIB)
+    cluster.await_ready(nodes=2)
+    assert cluster.run("drain", cluster.processes["node:0"]["listen"]).returncode == 0
+    cluster.kill("node:0")
+    with cluster.connect() as pool:
+        for key, data in objects.items():
+            assert bytes(eventually(lambda key=key: pool.read(key), despite=TRANSIENT)) == data
+
+
+def test_a_restart_keeps_memory_and_what_was_only_on_disk_is_a_miss(start_pool, disks):
+    cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
+    with cluster.connect() as pool:
+        objects = fill(cluster, pool, 150)
+        cluster.terminate("node:0")
+        cluster.restart("node:0")
+        cluster.await_page("node:0", "/readyz")
+        assert bytes(eventually(lambda: pool.read("key149"), despite=TRANSIENT)) == objects["key149"]
+        await_miss(pool, "key0")
+
+
+@pytest.mark.parametrize("fault", ["rotten", "truncated", "swapped"])
+def test_what_a_bad_disk_held_becomes_a_miss_and_can_be_put_again(start_pool, disks, fault):
+    cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
+    with cluster.connect() as pool:
+        objects = fill(cluster, pool, 150)
+        bad, other = (disks / f"node:0-{drive}" / "rangewell.disk" for drive in "ab")
+        with bad.open("r+b") as file:
+            if fault == "truncated":
+                file.truncate(0)
+            else:
+                file.write(os.urandom(64 * MIB) if fault == "rotten" else other.read_bytes())
+            os.fsync(file.fileno())
+        missed = []
+        for key, data in objects.items():
+            try:
+                assert bytes(pool.read(key, timeout=PATIENCE)) == data
+            except rangewell.Miss:
+                missed.append(key)
+        assert 0 < len(missed) < len(objects) * 2 / 3
+        assert pool.put(missed[0], b"again", timeout=PATIENCE)
+        assert bytes(pool.read(missed[0], timeout=PATIENCE)) == b"again"
+
+
+def test_reads_are_right_or_miss_while_the_logs_are_overwritten(start_pool, disks):
+    cluster = with_disks(start_pool, disks, nodes=2, size="16MiB")
+    written = 0
+
+    def data_of(number: int) -> bytes:
+        return contents(random.Random(number).randrange(1, MIB), number)
+
+    def read_until_done() -> None:
+        with cluster.connect() as pool:
+            while not writer.done():
+                number = written - random.randrange(260)
+                with contextlib.suppress(rangewell.Miss):
+                    assert bytes(pool.read(f"key{number}", timeout=PATIENCE)) == data_of(number)
+
+    def write() -> None:
+        nonlocal written
+        with cluster.connect() as pool:
+            for written in range(1200):
+                eventually(lambda n=written: [pool.put(f"key{n}", data_of(n))], despite=TRANSIENT)
+
+    with ThreadPoolExecutor(4) as threads:
+        writer = threads.submit(write)
+        for task in [writer, *(threads.submit(read_until_done) for _ in range(3))]:
+            task.result()
+    assert metric(cluster, "disk_reads_total") > 0 and metric(cluster, "disk_evictions_total") > 0
+    assert metric(cluster, "disk_errors_total") == 0
+
+
+@pytest.mark.parametrize(
+    ("flags", "complaint"),
+    [
+        (["--disk", "{}/a"], "--disk-size"),
+        (["--disk-size", "1GB"], "--disk"),
+        (["--disk", "{}/a", "--disk-size", "1MB"], "too small"),
+        (["--disk", "{0}/a,{0}/a", "--disk-size", "16MiB"], "in use already"),
+        (["--disk", "{}/no/such", "--disk-size", "16MiB"], "No such file"),
+    ],
+)
+def test_a_node_says_what_is_wrong_with_its_disks(disks, flags, complaint):
+    arguments = ["node", "--pool", free_address(), "--listen", "127.0.0.1:0", "--memory", "16MiB"]
+    result = run_program(*arguments, *(flag.format(disks) for flag in flags))
+    assert result.returncode != 0 and complaint in result.stderr.decode()

@@ -1,0 +1,341 @@
+// A Store with drives. The drives do nothing until a test runs them, so each test decides how far they lag.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/part_checker.h"
+#include "node/store.h"
+#include "storage/disk/disk_read.h"
+#include "storage/disk/disk_tier.h"
+#include "storage/disk/scan.h"
+#include "storage/fake_drive.h"
+
+namespace rangewell::node {
+namespace {
+
+using storage::DiskRead;
+using storage::FakeDrive;
+using Bytes = std::vector<std::byte>;
+
+class StoreWithDisk : public testing::Test {
+ protected:
+  static constexpr uint64_t kSize = 100'000;
+
+  void Start(uint64_t memory, uint64_t drive_bytes, int drives = 1, double writes_per_day = 1e9) {
+    arena_ = std::move(*Arena::Reserve(memory));
+    store_.emplace(arena_,
+                   Store::Hooks{.on_loss = [] {}, .now = [this] { return now_; }, .on_offer = [](auto&) {}});
+    while (std::ssize(drives_) < drives) drives_.push_back(std::make_shared<FakeDrive>(drive_bytes));
+    store_->AddDrives({{drives_.begin(), drives_.end()}, writes_per_day}, /*log_id=*/1);
+  }
+
+  static std::string KeyFor(uint64_t number) { return fmt::format("space/{}", number); }
+  static Version VersionFor(uint64_t number) { return NewVersion(KeyFor(number), {0, Scramble(number)}); }
+  static Bytes DataFor(uint64_t number, uint64_t size) {
+    std::vector<uint64_t> words(size / 8 + 1);
+    for (size_t i = 0; i < words.size(); ++i) words[i] = Scramble(number << 32 | i);
+    const ConstBuffer bytes = std::as_bytes(std::span(words)).first(size);
+    return {bytes.begin(), bytes.end()};
+  }
+
+  uint64_t PutAlone(uint64_t size = kSize, const std::string& attributes = "") {
+    const uint64_t number = puts_++;
+    RW_CHECK(number < 10'000);  // What a test is waiting for will not happen.
+    const Version version = VersionFor(number);
+    const Pin object = store_->Begin(KeyFor(number), version, size);
+    RW_CHECK(object && store_->Grow(version, *object, size));
+    const Bytes data = DataFor(number, size);
+    const std::byte* next = data.data();
+    object->ForEachBuffer(0, size, [&](Buffer room) {
+      std::copy_n(std::exchange(next, next + room.size()), room.size(), room.data());
+    });
+    std::vector<uint32_t> checksums;
+    for (size_t part = 0; part < object->parts().count(); ++part) checksums.push_back(object->Mark(part));
+    const Manifest::Ptr manifest = Manifest::Make(size, checksums, attributes);
+    RW_CHECK(store_->Seal(version, *object, manifest) &&
+             store_->Publish(KeyFor(number), version, manifest->Digest(), {number}, {{1, 2}, 1, true}));
+    return number;
+  }
+
+  // With drives that keep up.
+  uint64_t Put(uint64_t size = kSize, const std::string& attributes = "") {
+    const uint64_t number = PutAlone(size, attributes);
+    RunDrives();
+    return number;
+  }
+
+  void RunDrives() {
+    for (bool busy = true; std::exchange(busy, false);) {
+      for (const auto& drive : drives_) {
+        if (drive->pending.empty() || drive == stalled_) continue;
+        drive->RunOne(random_() % drive->pending.size());
+        busy = true;
+      }
+    }
+  }
+
+  void PushOut(uint64_t number, uint64_t size = kSize) {
+    while (store_->Peek(VersionFor(number))) Put(size);
+  }
+  storage::DiskPin OnDisk(uint64_t number) { return store_->Open(VersionFor(number), Store::kNoUse).on_disk; }
+  bool Has(uint64_t number) { return store_->Find(VersionFor(number)).has_value(); }
+
+  // Checks the answer as a reader would, and against what was put. False if the read failed.
+  bool Finish(DiskRead& read, uint64_t number, const Manifest& manifest, const std::vector<Extent>& extents) {
+    const Bytes data = DataFor(number, manifest.size());
+    PartChecker checker(manifest);
+    for (SpanWalk<Extent> walk(manifest.parts(), extents); !walk.done();) {
+      if (!read.ready()) read.Release(), RunDrives();
+      if (read.failed()) return false;
+      const Span span = walk.Next();
+      const auto [bytes, residue] = read.Next();
+      RW_CHECK(std::ranges::equal(bytes, ConstBuffer(data).subspan(span.offset, span.length)));
+      RW_CHECK(checker.Check(span, bytes.data(), residue));
+    }
+    return true;
+  }
+
+  bool ReadFromDisk(uint64_t number, std::vector<Extent> extents = {}) {
+    const storage::DiskPin copy = OnDisk(number);
+    if (!copy) return false;
+    if (extents.empty()) extents = {{0, copy->manifest->size()}};
+    DiskRead read(copy, extents);
+    return Finish(read, number, *copy->manifest, extents);
+  }
+
+  uint64_t OffsetOf(uint64_t number) {
+    const storage::Fragment first = OnDisk(number)->fragments[0];
+    return OnDisk(number)->log.geometry().OffsetOf(first.sequence, first.block);
+  }
+
+  Time now_;
+  std::mt19937 random_{1};
+  uint64_t puts_ = 0;
+  std::vector<std::shared_ptr<FakeDrive>> drives_;
+  std::shared_ptr<FakeDrive> stalled_;
+  std::shared_ptr<Arena> arena_;
+  std::optional<Store> store_;
+};
+
+TEST_F(StoreWithDisk, KeepsWhatMemoryEvictsUntilTheLogComesRound) {
+  Start(4 * kMiB, 16 * kMiB, /*drives=*/2);
+  while (store_->stats().evictions == 0) Put(4096 + random_() % (2 * kSize));
+  EXPECT_GT(store_->stats().object_bytes, 28 * kMiB);
+  EXPECT_LT(store_->disk_counters()->bytes_written, store_->stats().disk_bytes * 112 / 100);
+  while (puts_ < 1500) Put(4096 + random_() % (2 * kSize));
+  std::set<Version> lost;
+  for (const Loss& loss : store_->TakeLosses()) EXPECT_TRUE(loss.evicted && lost.insert(loss.version).second);
+  for (uint64_t i = 0; i < puts_; ++i) {
+    ASSERT_NE(Has(i), lost.contains(VersionFor(i)));
+    ASSERT_TRUE(Has(i) || i < puts_ - 200) << i;
+    ASSERT_TRUE(!Has(i) || store_->Peek(VersionFor(i)) || ReadFromDisk(i)) << i;
+  }
+  store_->Clear();
+  EXPECT_EQ(store_->stats().used + store_->stats().disk_bytes + store_->stats().object_bytes, 0U);
+}
+
+TEST_F(StoreWithDisk, AnyRangesPassTheReadersCheckAndCostOnlyTheirBlocks) {
+  Start(96 * kMiB, 320 * kMiB);
+  const std::vector<uint64_t> sizes = {4096, 4097, 300'001, 8 * kMiB, 9 * kMiB + 5, 64 * kMiB + 4096 + 7};
+  for (const uint64_t size : sizes) Put(size);
+  while (!OnDisk(sizes.size() - 1)) Put(kMiB);
+  for (uint64_t i = 0; i < sizes.size(); ++i) {
+    ASSERT_TRUE(ReadFromDisk(i)) << i;
+    for (int round = 0; round < 12; ++round) {
+      std::vector<Extent> extents;
+      const auto up_to = [&](uint64_t bits) { return 1 + random_() % (uint64_t{1} << random_() % bits); };
+      uint64_t at = round % 2 == 0 ? 0 : sizes[i] - std::min(sizes[i], up_to(22));
+      for (; at < sizes[i] && extents.size() < 2000; at += extents.back().length + up_to(8 + round))
+        extents.push_back({at, std::min(sizes[i] - at, up_to(6 + round))});
+      ASSERT_TRUE(ReadFromDisk(i, extents)) << i;
+    }
+  }
+  const uint64_t before = store_->disk_counters()->bytes_read;
+  ASSERT_TRUE(ReadFromDisk(5, {{5 * kMiB + 100, 10}, {6 * kMiB + 4090, 10}}));
+  EXPECT_EQ(store_->disk_counters()->bytes_read - before, (3 + 1) * 4096U);
+}
+
+TEST_F(StoreWithDisk, ARottenBlockOrMarkIsNeverGivenOutAndCostsOnlyItsObject) {
+  Start(32 * kMiB, 256 * kMiB);
+  constexpr uint64_t kLarge = 8 * kMiB;
+  for (int i = 0; i < 3; ++i) Put(kLarge);
+  PushOut(2);
+  drives_[0]->bytes[OffsetOf(0) + 5000] ^= std::byte{1};
+  EXPECT_TRUE(ReadFromDisk(0, {{0, 4096}}));
+  EXPECT_FALSE(ReadFromDisk(0, {{4096, 1}}));
+  const storage::Fragment last = OnDisk(1)->fragments.back();
+  drives_[0]->bytes[OnDisk(1)->log.geometry().OffsetOf(last.sequence, last.block + last.blocks - 2)] ^=
+      std::byte{1};
+  EXPECT_FALSE(ReadFromDisk(1, {{10, 1}}));
+  EXPECT_TRUE(ReadFromDisk(2));
+  const std::vector<Loss> losses = store_->TakeLosses();
+  ASSERT_EQ(losses.size(), 2U);
+  EXPECT_FALSE(losses[0].evicted || losses[1].evicted || Has(0) || Has(1));
+}
+
+// Objects of one size lie in the same places in each round, so the old blocks and marks agree with each
+// other.
+TEST_F(StoreWithDisk, ADriveThatLosesWritesGivesOutNoEarlierObjectsBytes) {
+  Start(32 * kMiB, 64 * kMiB);
+  Put(8 * kMiB);
+  while (puts_ < 6) Put(8 * kMiB);
+  ASSERT_TRUE(OnDisk(0) && OnDisk(1));
+  const auto blocks_of = [&](uint64_t number) {
+    std::vector<std::byte*> blocks;
+    for (const auto& [sequence, first, count] : OnDisk(number)->fragments) {
+      for (uint32_t i = 0; i < count; ++i)
+        blocks.push_back(&drives_[0]->bytes[OnDisk(number)->log.geometry().OffsetOf(sequence, first + i)]);
+    }
+    return blocks;
+  };
+  const auto from = blocks_of(0), to = blocks_of(1);
+  for (size_t i = 0; i < from.size(); ++i) std::copy_n(from[i], 4096, to[i]);
+  EXPECT_FALSE(ReadFromDisk(1, {{10, 1}}));
+
+  drives_[0]->loses_writes = true;
+  const uint64_t lost = Put();
+  PushOut(lost);
+  EXPECT_FALSE(ReadFromDisk(lost));
+  EXPECT_FALSE(Has(lost));
+}
+
+TEST_F(StoreWithDisk, AReadThatTheLogOvertakesFailsAndHoldsNothingUp) {
+  Start(4 * kMiB, 16 * kMiB);
+  PushOut(Put());
+  const storage::DiskPin copy = OnDisk(0);
+  DiskRead read(copy, {{0, kSize}});
+  auto slow = std::move(drives_[0]->pending);
+  drives_[0]->pending.clear();
+  while (Has(0)) Put();
+  drives_[0]->pending = std::move(slow);
+  EXPECT_FALSE(Finish(read, 0, *copy->manifest, {{0, kSize}}));
+  EXPECT_EQ(store_->disk_counters()->errors, 0U);
+}
+
+TEST_F(StoreWithDisk, AStalledDriveKeepsNoPutOutAndLeavesTheWorkToAnother) {
+  Start(8 * kMiB, 64 * kMiB, /*drives=*/2);
+  while (store_->stats().demotions == 0) Put();
+  PutAlone();
+  while (!drives_[0]->pending.empty() && drives_[0]->pending[0].first.empty()) drives_[0]->RunOne(0);
+  stalled_ = drives_[0];
+  while (puts_ < 400) Put();
+  EXPECT_LE(store_->stats().evictions, 1U);
+  PutAlone(8 * kMiB);
+  stalled_ = nullptr;
+  RunDrives();
+  for (uint64_t i = 0; i < puts_ - 1; ++i) ASSERT_TRUE(!Has(i) || ReadFromDisk(i)) << i;
+}
+
+TEST_F(StoreWithDisk, FailedWritesAndReadsCostOnlyHits) {
+  Start(4 * kMiB, 64 * kMiB);
+  PushOut(Put());
+  drives_[0]->write_error = ENOSPC;
+  const uint64_t unsaved = Put();
+  PushOut(unsaved);
+  EXPECT_FALSE(Has(unsaved));
+  EXPECT_EQ(store_->disk_counters()->errors, 1U);
+  drives_[0]->write_error = 0;
+  now_ += 1min;
+  const uint64_t saved = Put();
+  PushOut(saved);
+  EXPECT_TRUE(ReadFromDisk(0) && ReadFromDisk(saved));
+  drives_[0]->read_error = EIO;
+  EXPECT_FALSE(ReadFromDisk(0) || Has(0));
+}
+
+TEST_F(StoreWithDisk, AVersionThatIsDroppedAndPutAgainInMidSaveGetsNoneOfTheOldBytes) {
+  Start(4 * kMiB, 64 * kMiB);
+  while (drives_[0]->pending.empty()) PutAlone();
+  drives_[0]->RunOne(0);  // It has copied object 0, and not yet written it.
+  store_->Drop(KeyFor(0), VersionFor(0));
+  const uint64_t next = std::exchange(puts_, 0);
+  PutAlone(kSize / 2);
+  puts_ = next;
+  RunDrives();
+  PushOut(0);
+  ASSERT_EQ(OnDisk(0)->manifest->size(), kSize / 2);
+  EXPECT_TRUE(ReadFromDisk(0));
+  store_->Drop(KeyFor(0), VersionFor(0));
+  EXPECT_FALSE(OnDisk(0));
+}
+
+TEST_F(StoreWithDisk, WritesKeepToTheBudgetAndObjectsThatWereReadGoFirst) {
+  Start(4 * kMiB, 64 * kMiB, 1, /*writes_per_day=*/0.25);
+  while (puts_ < 500) Put();
+  EXPECT_NEAR(store_->disk_counters()->bytes_written, 12 * kMiB, 2 * kSize);
+  const uint64_t read = Put(), unread = Put();
+  store_->Use(VersionFor(read));
+  PushOut(read), PushOut(unread);
+  EXPECT_TRUE(Has(read) && !Has(unread));
+  now_ += 6h;
+  while (puts_ < 1000) Put();
+  EXPECT_NEAR(store_->disk_counters()->bytes_written, 16 * kMiB, 2 * kSize);
+}
+
+TEST_F(StoreWithDisk, AnObjectThatIsReadAgainAndAgainReturnsToMemoryAndEvictsNothing) {
+  Start(4 * kMiB, 64 * kMiB);
+  PushOut(Put(kSize, "attributes"));
+  for (int i = 0; i < 3; ++i) {
+    ASSERT_TRUE(store_->Open(VersionFor(0), Store::kRead).on_disk);
+    RunDrives();
+  }
+  const Pin object = store_->Peek(VersionFor(0));
+  ASSERT_TRUE(object && object->ManifestIntact());
+  for (size_t part = 0; part < object->parts().count(); ++part) ASSERT_TRUE(object->Intact(part));
+  EXPECT_EQ(object->manifest()->attributes(), "attributes");
+  EXPECT_EQ(store_->stats().evictions, 0U);
+}
+
+TEST_F(StoreWithDisk, AnObjectThatIsReadNowAndThenOutlivesTheLog) {
+  Start(4 * kMiB, 32 * kMiB);
+  for (Put(); puts_ < 2000; Put(), now_ += 1s) {
+    if (puts_ % 60 == 0) store_->Open(VersionFor(0), Store::kRead);
+  }
+  EXPECT_TRUE(Has(0));
+  EXPECT_FALSE(Has(1));
+}
+
+TEST_F(StoreWithDisk, SparesAreShedAndNotSavedAndTheDiskMayBeAKeeper) {
+  Start(4 * kMiB, 64 * kMiB);
+  const uint64_t kept = Put(), spare = Put();
+  ASSERT_TRUE(store_->MakeSpare(VersionFor(spare), "keeper"));
+  PushOut(kept);
+  const std::vector<Spare> offers = store_->TakeOffers("keeper");
+  ASSERT_EQ(offers.size(), 1U);
+  store_->Shed("keeper", {VersionFor(spare)}, kNever);
+  EXPECT_FALSE(Has(spare));
+  const Holding holding = *store_->Find(VersionFor(kept));
+  EXPECT_TRUE(store_->WillKeep({holding.version, holding.key_hash ^ StableHash(holding.digest)}));
+}
+
+TEST_F(StoreWithDisk, AScanListsWhatIsInWholeSegmentsAndNothingThatWasOverwritten) {
+  Start(8 * kMiB, 16 * kMiB);
+  while (puts_ < 300) Put(4096 + random_() % (random_() % 10 == 0 ? 900'000 : kSize), std::to_string(puts_));
+  drives_[0]->runs_by_itself = true;
+  const std::vector<storage::Listing> listings = storage::ScanDrive(*drives_[0]).value();
+  uint64_t bytes = 0;
+  for (const auto& [holding, manifest, fragments] : listings) {
+    const uint64_t number = holding.replica_set.at(0);
+    EXPECT_EQ(holding.key, KeyFor(number));
+    EXPECT_EQ(holding.digest, store_->Find(holding.version).value().digest);
+    EXPECT_EQ(holding.origin.stamp, (Stamp{1, 2}));
+    EXPECT_EQ(manifest->attributes(), std::to_string(number));
+    EXPECT_TRUE(!OnDisk(number) || OnDisk(number)->fragments == fragments);
+    bytes += holding.size;
+  }
+  EXPECT_GT(bytes + 2 * kMiB, store_->stats().disk_bytes);
+
+  const storage::Geometry geometry = storage::Geometry::For(16 * kMiB, 1);
+  const uint64_t torn = listings[listings.size() / 2].fragments.back().sequence;
+  drives_[0]->bytes[geometry.OffsetOf(torn, geometry.segment_blocks) - 20] ^= std::byte{1};
+  const auto elsewhere = [&](const storage::Listing& each) { return each.fragments.back().sequence != torn; };
+  EXPECT_EQ(std::ssize(*storage::ScanDrive(*drives_[0])), std::ranges::count_if(listings, elsewhere));
+  std::ranges::copy(EncodeHeader(storage::Geometry::For(16 * kMiB, 2)).bytes(), drives_[0]->bytes.begin());
+  EXPECT_TRUE(storage::ScanDrive(*drives_[0])->empty());
+  drives_[0]->bytes[4090] ^= std::byte{1};
+  EXPECT_FALSE(storage::ScanDrive(*drives_[0]));
+}
+
+}  // namespace
+}  // namespace rangewell::node

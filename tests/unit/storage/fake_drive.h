@@ -1,0 +1,51 @@
+// A Drive in memory, which does its work only when it is told to.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+
+#include "storage/disk/drive.h"
+
+namespace rangewell::storage {
+
+class FakeDrive final : public Drive {
+ public:
+  explicit FakeDrive(size_t size) : bytes(size) {}
+
+  std::string name() const override { return "a fake drive"; }
+  uint64_t size() const override { return bytes.size(); }
+  void Stop() override { pending.clear(); }
+  void Submit(std::vector<Transfer> transfers, Done done) override {
+    pending.emplace_back(std::move(transfers), std::move(done));
+    if (runs_by_itself) Run();
+  }
+
+  void Run() {
+    while (!pending.empty()) RunOne(0);
+  }
+
+  void RunOne(size_t index) {
+    const auto [transfers, done] = std::move(pending[index]);
+    pending.erase(pending.begin() + static_cast<ptrdiff_t>(index));
+    int error = 0;
+    for (const auto& [direction, offset, memory] : transfers) {
+      RW_CHECK((offset | memory.size() | reinterpret_cast<uintptr_t>(memory.data())) % kBlockBytes == 0);
+      RW_CHECK(!memory.empty() && offset + memory.size() <= bytes.size());
+      const Buffer place = Buffer(bytes).subspan(offset, memory.size());
+      error = direction == Transfer::kRead ? read_error : write_error;
+      if (direction == Transfer::kRead) std::ranges::copy(place, memory.begin());
+      if (direction == Transfer::kWrite && error == 0 && !loses_writes)
+        std::ranges::copy(memory, place.begin());
+    }
+    done(error);
+  }
+
+  std::vector<std::byte> bytes;
+  std::deque<std::pair<std::vector<Transfer>, Done>> pending;
+  int read_error = 0;
+  int write_error = 0;
+  bool loses_writes = false;
+  bool runs_by_itself = false;  // Only for a caller that can be called back from inside its call.
+};
+
+}  // namespace rangewell::storage

@@ -1,0 +1,96 @@
+#include "storage/disk/file_drive.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <future>
+
+#include "base/limits.h"
+
+namespace rangewell::storage {
+namespace {
+
+using testing::HasSubstr;
+
+// In the working folder, since /tmp may have no direct I/O.
+class DriveFolder : public testing::Test {
+ protected:
+  DriveFolder() { RW_CHECK(mkdtemp(folder_.data()) != nullptr); }
+  ~DriveFolder() override { std::filesystem::remove_all(folder_); }
+
+  std::string folder_ = "drive-XXXXXX";
+};
+
+TEST_F(DriveFolder, TheFileIsThisUsersAloneAndOneNodesAtATime) {
+  auto file = OpenDriveFile(folder_ + "/new", 16 * kMiB);
+  ASSERT_TRUE(file.ok()) << file.status().message();
+  const std::string path = file->path;
+  EXPECT_EQ(std::filesystem::status(path).permissions(),
+            std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
+  EXPECT_THAT(OpenDriveFile(folder_ + "/new", kMiB).status().message(), HasSubstr("in use"));
+  EXPECT_EQ(std::filesystem::file_size(path), 16 * kMiB);
+  file->descriptor = io::Descriptor();
+
+  std::filesystem::create_symlink("new/rangewell.disk", folder_ + "/rangewell.disk");
+  EXPECT_FALSE(OpenDriveFile(folder_, kMiB).ok());
+  ASSERT_EQ(chmod(path.c_str(), 0644), 0);
+  EXPECT_THAT(OpenDriveFile(folder_ + "/new", kMiB).status().message(), HasSubstr("only this user"));
+  EXPECT_EQ(std::filesystem::file_size(path), 16 * kMiB);
+}
+
+class Drives : public DriveFolder, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    DriveFile file = std::move(*OpenDriveFile(folder_, 16 * kMiB));
+    drive_ = GetParam() ? UringDriveOn(file) : ThreadDriveOn(std::move(file));
+    if (!drive_) GTEST_SKIP() << "io_uring is not allowed here";
+  }
+
+  int Await(std::vector<Drive::Transfer> transfers) {
+    const auto done = std::make_shared<std::promise<int>>();
+    drive_->Submit(std::move(transfers), [done](int error) { done->set_value(error); });
+    return done->get_future().get();
+  }
+
+  std::unique_ptr<Drive> drive_;
+};
+
+TEST_P(Drives, ABatchOfMoreThanFitsInFlightReadsWhatWasWritten) {
+  constexpr size_t kBlocks = 1000;
+  const BlockBuffer written(kBlocks), read(kBlocks);
+  for (size_t i = 0; i < written.bytes().size(); ++i) written.bytes()[i] = static_cast<std::byte>(i % 251);
+  ASSERT_EQ(Await({{Drive::Transfer::kWrite, kMiB, written.bytes()}}), 0);
+  std::vector<Drive::Transfer> reads;
+  for (size_t at = 0; at < read.bytes().size(); at += kBlockBytes)
+    reads.push_back({Drive::Transfer::kRead, kMiB + at, read.bytes().subspan(at, kBlockBytes)});
+  ASSERT_EQ(Await(reads), 0);
+  EXPECT_TRUE(std::ranges::equal(read.bytes(), written.bytes()));
+  std::filesystem::resize_file(drive_->name(), 2 * kMiB);
+  EXPECT_EQ(Await(reads), EIO);
+}
+
+TEST_P(Drives, CallbacksRunOneAtATimeAndNoneAfterAStop) {
+  const BlockBuffer buffer(1);
+  int count = 0;
+  std::promise<void> enough;
+  std::function<void()> next = [&] {
+    if (++count == 5000) enough.set_value();
+    count % 2 == 0 ? drive_->Post(next)
+                   : drive_->Submit({{Drive::Transfer::kWrite, 0, buffer.bytes()}}, [&](int) { next(); });
+  };
+  std::ranges::fill(buffer.bytes(), std::byte{1});
+  for (int i = 0; i < 20; ++i) drive_->Post(next);
+  enough.get_future().wait();
+  drive_->Stop();
+  const int at_stop = count;
+  drive_->Post(next);
+  drive_.reset();
+  EXPECT_EQ(count, at_stop);
+}
+
+INSTANTIATE_TEST_SUITE_P(UringAndThreads, Drives, testing::Bool());
+
+}  // namespace
+}  // namespace rangewell::storage
