@@ -39,6 +39,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [small-puts.md](small-puts.md) | Why small puts waited for each other, and `put_many` |
 | [small-objects.md](small-objects.md) | Small pages in blocks, an allowance that borrows slabs, and what a `put_many` costs |
 | [small-puts-in-batches.md](small-puts-in-batches.md) | Many small replicas in one message, and why a wide pool gains less from that |
+| [store-split.md](store-split.md) | An index by shard, pages of 128 bytes, and a replica in 400 bytes of heap |
+| [disk-tier.md](disk-tier.md) | A log on SSDs: saving ahead of eviction, marks on the drive, and reads that pin nothing |
 | [eviction.md](eviction.md) | LRU, SIEVE and S3-FIFO, before there was shedding |
 | [what-to-keep.md](what-to-keep.md) | Back to LRU, with chains kept whole and use counted at every copy |
 | [replica-sets.md](replica-sets.md) | Telling a failure from an eviction, after every meta server has forgotten |

@@ -1,5 +1,7 @@
 # Small objects
 
+[store-split.md](store-split.md) has since replaced these pages with runs of smaller ones, and raised the loans to half of the slabs.
+
 ## The problem
 
 A page grew with its node, to 64 KiB at 8 GiB, and a replica took a whole one. The allowance for keys and tables, a 32nd of the
