@@ -28,6 +28,7 @@ Time Roster::informed_since() const {
 void Roster::RenewalsWereRead() {
   informed_since_ = informed_since();
   renewals_read_ = loop_.Now();
+  std::erase_if(heard_elsewhere_, [&](const auto& heard) { return renewals_read_ >= heard.second + kLease; });
 }
 
 Time Roster::SilentForALeaseAt(const NodeInfo& node) const {
@@ -43,24 +44,26 @@ Time Roster::UnheardForALeaseAt(const NodeInfo& node) const {
 }
 
 // It ends a second before the node counts as down, so that the other servers' word is in by then.
-bool Roster::Hears(const NodeInfo& node) const {
-  return node.up() && loop_.Now() < node.channel->last_heard() + 2 * kHeartbeatInterval;
+bool Roster::Hears(const NodeInfo& node, Time now) {
+  const Time since = now - 2 * kHeartbeatInterval;
+  return node.up() && (node.heartbeat_at > since || node.channel->last_heard() > since);
 }
 
 wire::Heard Roster::Heard() const {
+  const Time now = loop_.Now();
   wire::Heard heard;
   for (const NodeInfo& node : nodes_) {
-    if (Hears(node)) heard.add_nodes(node.name_hash);
+    if (Hears(node, now)) heard.add_nodes(node.name_hash);
   }
+  std::ranges::sort(*heard.mutable_nodes());
   return heard;
 }
 
 void Roster::HeardElsewhere(const wire::Heard& nodes) {
   const Time now = loop_.Now();
-  std::erase_if(heard_elsewhere_, [&](const auto& heard) { return now >= heard.second + kLease; });
   for (uint64_t name : nodes.nodes()) {
     const auto known = by_name_hash_.find(name);
-    if ((known == by_name_hash_.end() || !Hears(nodes_[known->second])) &&
+    if ((known == by_name_hash_.end() || !Hears(nodes_[known->second], now)) &&
         heard_elsewhere_.size() < kMaxNodes)
       heard_elsewhere_[name] = now;
   }
@@ -189,6 +192,7 @@ void Roster::Connected(NodeInfo& node, wire::Channel& channel, const std::string
   EndRestartAt(node.address());
   ++node.stream;
   ++count_up_;
+  ++changes_;
   node.host = host;
   by_host_[host].push_back(&node);
   AwardAddress(node.address());
@@ -198,6 +202,7 @@ void Roster::TakeHeartbeat(NodeInfo& node, wire::NodeHeartbeat heartbeat) {
   connected_since_ = std::min(connected_since(), loop_.Now());
   last_heartbeat_ = node.heartbeat_at = loop_.Now();
   if (heartbeat.incarnation() != node.incarnation()) {
+    ++changes_;
     by_incarnation_.erase(node.incarnation());
     by_incarnation_[heartbeat.incarnation()] = node.id;
     node.reach = NodeInfo::kUntried;
@@ -217,6 +222,7 @@ void Roster::Disconnected(NodeInfo& node) {
   if (by_host_[node.host].empty()) by_host_.erase(node.host);
   node.channel = nullptr;
   --count_up_;
+  ++changes_;
   node.down_since = loop_.Now();
   node.pending_uses = {};
   AwardAddress(node.address());
@@ -256,17 +262,18 @@ void Roster::Send(NodeInfo& node, wire::Message& order, NodeInfo::OnResponse on_
   if (on_response) node.orders.emplace_hint(node.orders.end(), order.id(), std::move(on_response));
 }
 
-void Roster::Repaired(NodeInfo& node, wire::Answer answer, Time ordered) {
+void Roster::Repaired(NodeInfo& node, wire::Answer answer) {
   const Time now = loop_.Now();
   if (answer == wire::OK) {
-    node.repairs_failed = 0;
-    if (now < ordered + kRepairPatience) node.doubted_at = kLongAgo;
+    // One copy shows that it can reach the others again, but not that it has ceased to be slow.
+    if (std::exchange(node.repairs_failed, 0) == kMaxRepairsFailed) node.doubted_at = kLongAgo;
     return;
   }
+  if (answer == wire::RETRY) return;
   if (answer != wire::BUSY) {  // Which means that it handed the repair back untried.
     node.repairs_failed = std::min(node.repairs_failed + 1, kMaxRepairsFailed);
     if (node.repairs_failed < kMaxRepairsFailed) return;
-    if (!node.doubted(now)) {
+    if (answer == wire::UNAVAILABLE && !node.doubted(now)) {
       spdlog::warn(
           "the node {} keeps failing to copy replicas, so others are preferred. Can it reach the other "
           "nodes?",

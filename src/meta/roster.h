@@ -131,6 +131,7 @@ class Roster {
 
   const std::vector<NodeInfo*>& OnHost(const std::string& host) const;
   size_t count_up() const { return count_up_; }
+  uint64_t changes() const { return changes_; }  // Nodes have come up, gone down or restarted so often.
   uint64_t goodbyes() const { return goodbyes_; }
   size_t hosts() const { return by_host_.size(); }
   uint64_t max_memory() const { return max_memory_; }  // That any node has had.
@@ -144,7 +145,7 @@ class Roster {
   void Checked(NodeInfo& node, bool answered);
   // The repair counts against the node for as long as the result is kept.
   static std::shared_ptr<void> CountRepair(NodeInfo& node, uint64_t size);
-  void Repaired(NodeInfo& node, wire::Answer answer, Time ordered);
+  void Repaired(NodeInfo& node, wire::Answer answer);
 
   // The node is up. It sends no response unless there is an `on_response`.
   void Send(NodeInfo& node, wire::Order order, NodeInfo::OnResponse on_response);
@@ -153,7 +154,7 @@ class Roster {
   void Answered(NodeInfo& node, uint64_t order, wire::Response& response);
 
  private:
-  bool Hears(const NodeInfo& node) const;
+  static bool Hears(const NodeInfo& node, Time now);
   Time informed_since() const;
   void AwardAddress(const std::string& address);
 
@@ -171,6 +172,7 @@ class Roster {
   uint64_t answers_ = 0;                                             // To the checks of all nodes' addresses.
   std::unordered_map<std::string, std::vector<NodeInfo*>> by_host_;  // Those that are up.
   size_t count_up_ = 0;
+  uint64_t changes_ = 0;
   uint64_t goodbyes_ = 0;
   uint64_t max_memory_ = 0;
   uint64_t last_order_ = 0;

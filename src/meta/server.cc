@@ -163,7 +163,6 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
       *answer.mutable_description() = Describe();
       return respond(std::move(answer));
     case wire::Message::kSync:
-      roster_.HeardElsewhere(message.sync().heard());
       return shards_->feed().Sync(peer, message.sync(), respond);
     case wire::Message::kNodeHeartbeat:
       return HandleHeartbeat(peer, *message.mutable_node_heartbeat());
@@ -373,34 +372,52 @@ void Server::HeartbeatSoon(NodeId node) {
   });
 }
 
+// What is the same for every node. Making that anew for each would be most of a heartbeat's cost.
+void Server::RefreshHeartbeat() {
+  const wire::PoolMap& map = membership_->map();
+  heartbeat_.set_map_version(wire::Fingerprint(map));
+  wire::MetaHeartbeat& common = *heartbeat_.mutable_meta_heartbeat();
+  common.Clear();
+  common.set_pool_id(map.pool_id());
+  common.set_generation(map.generation());
+  common.set_shard_count(map.shards_size());
+  for (const std::string& place : ledger_.vetted_addresses()) common.add_ledger(StableHash(place));
+  if (roster_.young()) *common.mutable_stopped() = map.stopped();
+  common.add_metas(address());
+  for (const wire::Member& member : map.members()) {
+    common.add_members(member.id());
+    if (member.address() != address()) common.add_metas(member.address());
+  }
+  heartbeat_refreshed_ = loop_.Now();
+}
+
 void Server::SendHeartbeat(uint64_t peer) {
   const wire::PoolMap& map = membership_->map();
-  wire::Message answer;
-  wire::MetaHeartbeat& reply = *answer.mutable_meta_heartbeat();
-  reply.set_pool_id(map.pool_id());
-  reply.set_generation(map.generation());
-  reply.set_shard_count(map.shards_size());
+  const Peer& to = peers_.at(peer);
+  const Time now = loop_.Now();
+  if (now >= heartbeat_refreshed_ + kRenewalInterval || heartbeat_.map_version() != wire::Fingerprint(map))
+    RefreshHeartbeat();
+  wire::MetaHeartbeat& reply = *heartbeat_.mutable_meta_heartbeat();
   reply.set_member(membership_->id());
-  reply.set_confirmed_for_us(wire::ToMicros(membership_->confirmed_until() - loop_.Now()));
-  reply.set_node_clock_ns(peers_.at(peer).node_clock_ns.value_or(0));
-  for (const std::string& place : ledger_.vetted_addresses()) reply.add_ledger(StableHash(place));
+  reply.set_confirmed_for_us(wire::ToMicros(membership_->confirmed_until() - now));
+  reply.set_node_clock_ns(to.node_clock_ns.value_or(0));
   reply.set_nodes(static_cast<uint32_t>(membership_->nodes_of_pool()));
   reply.set_nodes_served(static_cast<uint32_t>(membership_->nodes_served()));
-  if (roster_.young()) *reply.mutable_stopped() = map.stopped();
-  reply.add_metas(address());
-  for (const wire::Member& member : map.members()) {
-    reply.add_members(member.id());
-    if (member.address() != address()) reply.add_metas(member.address());
-  }
-  if (const NodeInfo* node = peers_.at(peer).node; node != nullptr && !reception_.IsStranger(peer, map)) {
+  if (const NodeInfo* node = to.node; node != nullptr && !reception_.IsStranger(peer, map)) {
     reply.set_unreachable(node->reach == NodeInfo::kUnreachable);
     reply.set_clock_ns(node->heartbeat_at.time_since_epoch().count());
     // A node stays with the first pool that attaches it, so the others get time to say that it is the wrong
     // one.
-    if (node->heartbeat.pool_id() != 0 || loop_.Now() >= membership_->listening_since() + kGatherNodesFor)
+    if (node->heartbeat.pool_id() != 0 || now >= membership_->listening_since() + kGatherNodesFor)
       shards_->FillHeartbeat(*node, reply);
   }
-  Send(peer, 0, std::move(answer));
+  to.channel->Send(heartbeat_);
+  reply.clear_unreachable();
+  reply.clear_clock_ns();
+  reply.clear_shards();
+  reply.clear_news();
+  reply.clear_leased();
+  reply.clear_extended();
 }
 
 void Server::HandleReport(NodeInfo& node, wire::Message& message) {

@@ -66,6 +66,7 @@ class Server {
   wire::Message Drain(const wire::Drain& drain);
   void Forget(const wire::Forget& forget, const Respond& respond);
   void HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat);
+  void RefreshHeartbeat();
   void SendHeartbeat(uint64_t peer);
   void HeartbeatSoon(NodeId node);
   void HandleReport(NodeInfo& node, wire::Message& message);
@@ -81,6 +82,8 @@ class Server {
   std::map<uint64_t, Peer> peers_;
   std::map<NodeId, uint64_t> node_peers_;
   uint64_t last_peer_ = 0;
+  wire::Message heartbeat_;  // Without what is for one node.
+  Time heartbeat_refreshed_ = kLongAgo;
   std::set<NodeId> heartbeats_due_;
   std::unique_ptr<io::Timer> heartbeat_timer_ = loop_.NewTimer();
   Reception reception_;

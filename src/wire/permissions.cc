@@ -105,10 +105,8 @@ constexpr FieldLimit kResponse[] = {
     Bytes(Response::kIncarnationsFieldNumber, sizeof(uint64_t) * kMaxReplicas),
     Repeated(kMaxReplicas, Address(Response::kNodesFieldNumber)),
     ManifestBytes(Response::kManifestFieldNumber)};
-constexpr FieldLimit kHeard[] = {Bytes(Heard::kNodesFieldNumber, sizeof(uint64_t) * kMaxNodes)};
 constexpr FieldLimit kSync[] = {Bytes(Sync::kShardsFieldNumber, size_t{2} * kMaxShards),
-                                Bytes(Sync::kFollowingFieldNumber, size_t{2} * kMaxShards),
-                                Nested(Sync::kHeardFieldNumber, kHeard)};
+                                Bytes(Sync::kFollowingFieldNumber, size_t{2} * kMaxShards)};
 
 // --- Scopes
 

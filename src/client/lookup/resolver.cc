@@ -149,8 +149,10 @@ void Resolver::Answered(Entry& entry, const wire::Caller& server, wire::Placemen
     search.standby = std::exchange(search.former_standby, nullptr);
   AskStandby(entry);
   if (search.unanswered > 0 && !probably_absent) return;  // Any answer also says whether the map has changed.
-  router_.Refresh();
-  if (!search.no_ledger) return RetryLater(entry, answer.reason());
+  if (!search.no_ledger) {
+    router_.Refresh();
+    return RetryLater(entry, answer.reason());
+  }
   search.round = 0;
   search.timer->Cancel();
   router_.CheckForNewOwner(entry.first, search.owner, [this, &entry](bool moved) {

@@ -206,12 +206,19 @@ void Router::CheckForNewOwner(const std::string& key, const wire::Caller* owner,
   waiting_for_all_.emplace_back(
       [this, key, owner, done = std::move(done)] { done(RouteFor(key).owner != owner); });
   if (unanswered_by_all_ > 0) return;
+  const auto conclude = [this] {
+    if (--unanswered_by_all_ > 0) return;
+    for (const io::Callback& waiting : std::exchange(waiting_for_all_, {})) waiting();
+  };
+  // While the ledger is down, every put and every absent key leads here.
+  if (loop_.Now() < asked_all_ + kRenewalInterval) {
+    ++unanswered_by_all_;
+    return loop_.Post(conclude);
+  }
+  asked_all_ = loop_.Now();
   for (const std::string& address : KnownServers()) {
     ++unanswered_by_all_;
-    FetchMap(CallerFor(address), kSecondOpinionTimeout, [this](bool) {
-      if (--unanswered_by_all_ > 0) return;
-      for (const io::Callback& waiting : std::exchange(waiting_for_all_, {})) waiting();
-    });
+    FetchMap(CallerFor(address), kSecondOpinionTimeout, [conclude](bool) { conclude(); });
   }
 }
 

@@ -91,6 +91,7 @@ class Router {
   std::unique_ptr<io::Timer> in_touch_timer_;
   std::set<const wire::Caller*> probing_;  // Whether they can be reached again.
   size_t next_server_ = 0;
+  Time asked_all_ = kLongAgo;
   int unanswered_by_all_ = 0;
   std::vector<io::Callback> waiting_for_all_;
   std::vector<io::Callback> waiting_for_change_;

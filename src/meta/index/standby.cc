@@ -92,10 +92,6 @@ void Standby::Ask(uint64_t owner) {
     sync.add_shards(shard);
     if (mirrors_[shard].following) sync.add_following(shard);
   }
-  if (Time& told = links_.at(owner).told_of_nodes; loop_.Now() >= told + kHeartbeatInterval) {
-    told = loop_.Now();
-    *sync.mutable_heard() = roster_.Heard();
-  }
 
   links_.at(owner).caller->Call(call, kSyncTimeout, [this, owner](wire::Message* answer) {
     Link& link = links_.at(owner);

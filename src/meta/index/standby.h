@@ -46,7 +46,6 @@ class Standby {
   struct Link {
     std::unique_ptr<wire::Caller> caller;
     std::unique_ptr<io::Timer> retry;
-    Time told_of_nodes = kLongAgo;
     std::vector<NodeId> nodes = {};  // By the owner's numbers for them.
   };
 

@@ -1,6 +1,5 @@
 // Tells the other members, in this server's renewals, which nodes it hears, and takes in theirs.
 //
-// A standby tells its owners too, but the cut that hides a node from an owner may hide the standby as well.
 // Every server that may say "miss" reaches the ledger. Mostly all hear the same nodes, and a digest shows
 // that.
 #pragma once
@@ -19,35 +18,36 @@ class Gossip {
  public:
   explicit Gossip(Roster& roster) : roster_(roster) {}
 
-  void AddTo(wire::MemberRenewal& renewal) const {
-    wire::Heard heard = roster_.Heard();
-    const uint64_t digest = std::accumulate(heard.nodes().begin(), heard.nodes().end(), uint64_t{0});
+  void AddTo(wire::MemberRenewal& renewal) {
+    heard_ = roster_.Heard();
+    const uint64_t digest = std::accumulate(heard_.nodes().begin(), heard_.nodes().end(), uint64_t{0});
     renewal.set_heard_digest(digest);
     if (std::ranges::any_of(digests_, [&](uint64_t other) { return other != digest; }))
-      *renewal.mutable_heard() = std::move(heard);
+      *renewal.mutable_heard() = heard_;
   }
 
-  // Whether that renewal's server hears every node that this one does, and some other.
+  // Whether that renewal's server hears every node that this one did at its own last, and some other.
   bool HearsMore(const wire::MemberRenewal& renewal) const {
-    if (renewal.heard().nodes().empty()) return false;
-    const std::set<uint64_t> theirs(renewal.heard().nodes().begin(), renewal.heard().nodes().end());
-    const wire::Heard ours = roster_.Heard();
-    return std::cmp_greater(theirs.size(), ours.nodes_size()) &&
-           std::ranges::all_of(ours.nodes(), [&](uint64_t node) { return theirs.contains(node); });
+    return renewal.heard().nodes_size() > heard_.nodes_size() &&
+           std::ranges::includes(renewal.heard().nodes(), heard_.nodes());
   }
 
   // The other members' renewals, as a poll has just found them.
   void Take(const std::vector<wire::MemberRenewal>& renewals) {
     digests_.clear();
+    std::set<uint64_t> taken;
     for (const wire::MemberRenewal& renewal : renewals) {
       digests_.push_back(renewal.heard_digest());
-      roster_.HeardElsewhere(renewal.heard());
+      // Mostly they list the same nodes.
+      if (renewal.has_heard() && taken.insert(renewal.heard_digest()).second)
+        roster_.HeardElsewhere(renewal.heard());
     }
     roster_.RenewalsWereRead();
   }
 
  private:
   Roster& roster_;
+  wire::Heard heard_;
   std::vector<uint64_t> digests_;
 };
 

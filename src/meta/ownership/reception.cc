@@ -18,23 +18,31 @@ bool Reception::Note(uint64_t peer, const wire::NodeHeartbeat& heartbeat) {
                  heartbeat.orphaned() && heartbeat.shard_count() > 0 && heartbeat.shard_count() <= kMaxShards,
                  heartbeat.stance_to(),
                  heartbeat.stance()};
-  const auto [known, added] = peers_.try_emplace(peer);
-  return std::exchange(known->second, now) != now || added;
+  if (const auto known = peers_.find(peer); known != peers_.end() && known->second == now) return false;
+  Forget(peer);
+  ++alike_[peers_[peer] = now];
+  return true;
+}
+
+bool Reception::Forget(uint64_t peer) {
+  const auto known = peers_.extract(peer);
+  if (known && --alike_[known.mapped()] == 0) alike_.erase(known.mapped());
+  return !known.empty();
 }
 
 Reception::Count Reception::Of(const wire::PoolMap& map) const {
   Count count;
   if (map.pool_id() == 0) return count;
   std::map<Identity, size_t> orphans;
-  for (const auto& [id, peer] : peers_) {
+  for (const auto& [peer, nodes] : alike_) {
     const bool own = peer.pool.id == map.pool_id();
     const wire::NodeHeartbeat::Stance stance = peer.StanceTo(map);
-    if (stance == wire::NodeHeartbeat::WILLING) ++(own ? count.joined : count.willing);
+    if (stance == wire::NodeHeartbeat::WILLING) (own ? count.joined : count.willing) += nodes;
     const bool later = stance == wire::NodeHeartbeat::SUPERSEDES || stance == wire::NodeHeartbeat::HAS_LEFT;
-    if (stance == wire::NodeHeartbeat::REFUSES || later) ++(own ? count.rivals : count.refusing);
-    count.later += later ? 1 : 0;
+    if (stance == wire::NodeHeartbeat::REFUSES || later) (own ? count.rivals : count.refusing) += nodes;
+    count.later += later ? nodes : 0;
     if (stance == wire::NodeHeartbeat::HAS_LEFT && peer.orphaned) count.successor = peer.pool;
-    if (peer.orphaned && !own) ++orphans[peer.pool];
+    if (peer.orphaned && !own) orphans[peer.pool] += nodes;
   }
   const auto most = std::ranges::max_element(orphans, {}, [](const auto& pool) { return pool.second; });
   if (most != orphans.end()) count.orphaned = most->first;

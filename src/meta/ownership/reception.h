@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <unordered_map>
 
 #include "meta/ownership/founding.h"
 #include "wire/messages.pb.h"
@@ -33,7 +34,7 @@ class Reception {
 
   // These two say whether anything has changed.
   bool Note(uint64_t peer, const wire::NodeHeartbeat& heartbeat);
-  bool Forget(uint64_t peer) { return peers_.erase(peer) > 0; }
+  bool Forget(uint64_t peer);
 
   Count Of(const wire::PoolMap& map) const;
   // It would not obey this server.
@@ -46,11 +47,12 @@ class Reception {
     uint64_t stance_to = 0;
     wire::NodeHeartbeat::Stance stance = wire::NodeHeartbeat::UNDECIDED;
 
-    bool operator==(const Peer&) const = default;
+    auto operator<=>(const Peer&) const = default;
     wire::NodeHeartbeat::Stance StanceTo(const wire::PoolMap& map) const;
   };
 
-  std::map<uint64_t, Peer> peers_;
+  std::unordered_map<uint64_t, Peer> peers_;
+  std::map<Peer, size_t> alike_;  // How many of them say each thing.
 };
 
 }  // namespace rangewell::meta

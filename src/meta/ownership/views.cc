@@ -64,6 +64,7 @@ void Views::Recount() {
   for (NodeId node = 0; node < places_.size(); ++node)
     changes_ += places_[node].place != (node < before.size() ? before[node].place : kStranger) ? 1 : 0;
   changes_ += unnamed_ != unnamed_before ? 1 : 0;
+  retire_at_ = kLongAgo;
   on_change_();
 }
 
@@ -124,13 +125,21 @@ bool Views::Propose() {
   const Time now = services_.loop.Now();
   const wire::View::Server* standby = standby_.Choose();
   const uint32_t outage_limit = wire::OutageLimitOf(services_.membership.map()) / 1s;
+  const wire::View* last = log_.CurrentView(log_.draft());
+  const bool had_standby = last != nullptr && last->servers_size() > 1;
+  const bool same_terms =
+      last != nullptr && had_standby == (standby != nullptr) && last->outage_limit_s() == outage_limit;
+  if (same_terms && complete_at_ == services_.roster.changes()) {
+    standby_.Logged();
+    return true;
+  }
+
   NodeList::Members members = WantedMembers();
   const bool all_attached = members.size() == attachments_.CountFrom(Attachment::kReported);
-
-  if (const wire::View* last = log_.CurrentView(log_.draft())) {
-    const bool had_standby = last->servers_size() > 1;
-    if (had_standby == (standby != nullptr) && last->outage_limit_s() == outage_limit &&
-        last->size() == members.size() && log_.draft().Nodes(last->members()) == members) {
+  if (last != nullptr) {
+    if (same_terms && last->size() == members.size() && log_.draft().Nodes(last->members()) == members) {
+      if (all_attached && members.size() == services_.roster.count_up())
+        complete_at_ = services_.roster.changes();
       standby_.Logged();
       return all_attached;
     }
@@ -229,8 +238,13 @@ bool Views::HasRunOut(int place, bool leaves_any, Time last_lease) {
   const Duration waited = std::chrono::seconds(view.waited_s());
   Closing& closing = closings_.try_emplace(wire::TagOf(view), Closing{now - waited}).first->second;
   if (closing.closed == kNever && IsClosed(view, closing.superseded)) closing.closed = now;
-  if (closing.closed != kNever)
-    return now >= closing.closed + kRenewalWait && (!leaves_any || now >= last_lease + kLeaseWait);
+  if (closing.closed != kNever) {
+    const Time runs_out =
+        std::max(closing.closed + kRenewalWait, leaves_any ? last_lease + kLeaseWait : kLongAgo);
+    retire_at_ = std::min(retire_at_, runs_out);
+    return now >= runs_out;
+  }
+  retire_at_ = kLongAgo;
 
   // So that a takeover does not begin the count again.
   if (now >= closing.superseded + waited + kLogProgressEvery)
@@ -245,6 +259,7 @@ bool Views::HasRunOut(int place, bool leaves_any, Time last_lease) {
 
 // A member that has resigned has no lease to wait for, so it is absent as soon as no view would give it one.
 void Views::Release(const wire::View& current) {
+  if (log_.draft().head.views_size() == 1) return;
   const auto may_get_lease = [&](NodeId node) {
     return std::ranges::any_of(log_.draft().head.views(), [&](const wire::View& view) {
       return !IsBefore(view, current.id().index()) &&
@@ -277,6 +292,8 @@ bool Views::HasResigned(NodeId node) const {
 }
 
 void Views::Retire(const wire::View& current) {
+  if (services_.loop.Now() < retire_at_) return;
+  retire_at_ = kNever;
   awaited_servers_.clear();
   if (log_.draft().head.views_size() == 1) return;
   std::vector<bool> in_later_view(places_.size());
@@ -384,15 +401,19 @@ void Views::Trim() {
   if (before < began_) return;
   const LogState& log = log_.draft();
   Stamp limit = StampAt(log_.epoch(), before);
-  for (const Attachment& attachment : attachments_.all()) {
-    if (attachment.state == Attachment::kListing && attachment.synced < log.floor())
-      limit = std::min(limit, attachment.synced);
+  const auto wanted_base = [&] {
+    const bool too_many =
+        CountAbsent(log) > std::max<size_t>(kAbsentNodesKept, log.head.views().rbegin()->size());
+    return std::max(tombstones_.BaseToFit(limit),
+                    too_many && EarliestAbsence(log) <= limit ? EarliestAbsence(log) : Stamp());
+  };
+  if (wanted_base() > log.base()) {
+    for (const Attachment& attachment : attachments_.all()) {
+      if (attachment.state == Attachment::kListing && attachment.synced < log.floor())
+        limit = std::min(limit, attachment.synced);
+    }
   }
-
-  Stamp base = tombstones_.BaseToFit(limit);
-  const size_t members = log.head.views().rbegin()->size();
-  if (CountAbsent(log) > std::max(kAbsentNodesKept, members) && EarliestAbsence(log) <= limit)
-    base = std::max(base, EarliestAbsence(log));
+  const Stamp base = wanted_base();
   if (base > log.base()) log_.Amend().RaiseBase(base);
   tombstones_.DropUpToBase();
   if (log.head.absences().empty() || EarliestAbsence(log) > log.base()) return;

@@ -80,7 +80,11 @@ class Views {
   Place unnamed_ = kStranger;
   uint64_t changes_ = 0;
   Time proposed_ = kLongAgo;
-  uint64_t goodbyes_ = 0;                                  // Those of the server's that have been looked at.
+  // These two spare Advance its passes over the nodes.
+  std::optional<uint64_t>
+      complete_at_;            // The roster's changes, when the view had just the nodes that are up.
+  Time retire_at_ = kLongAgo;  // No view can be retired before then, unless the log changes.
+  uint64_t goodbyes_ = 0;      // Those of the server's that have been looked at.
   std::map<uint64_t, Closing> closings_;                   // By the view's tag, as is the next.
   std::map<uint64_t, std::set<NodeId>> self_named_;        // Nodes whose marks show that they are members.
   std::map<std::string, uint64_t> adopted_;                // The index of the latest view, by server.

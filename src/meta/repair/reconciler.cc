@@ -10,11 +10,6 @@ namespace {
 // are made again elsewhere. A closed stream looks the same whether the node has died or the network has
 // blinked, and a needless repair takes memory and other objects' spares.
 constexpr Duration kGrace = Roster::kReconnectTime;
-// In a large pool every repair would find an idle node, and they would all run in the same instant. So those
-// that one node's loss causes begin at scattered times.
-constexpr Duration kScatterPerReplica = 5ms;
-constexpr Duration kMaxScatter = 3s;
-static_assert(kGrace + kMaxScatter < kLease);
 constexpr Duration kRetryRepairAfter = 500ms;
 constexpr size_t kLostEntriesKept = 4096;  // Or half of all, if that is more.
 constexpr Duration kAwaitInventories = 50ms;
@@ -24,11 +19,10 @@ constexpr Duration kRetryCongestedAfter = 100ms;
 constexpr Duration kRetriesApart = 5ms;
 constexpr Duration kLongestRetryRound = 5s;
 
-// When the entry's replica on `node`, which is down, stops counting.
-Time GraceEnds(const Entry& entry, const NodeInfo& node) {
-  const auto replicas = static_cast<int64_t>(std::min<uint64_t>(node.heartbeat.replicas(), UINT32_MAX));
-  const Duration scatter = std::min(kMaxScatter, kScatterPerReplica * replicas);
-  return node.down_since + kGrace + Duration(entry.version.low % (scatter.count() + 1));
+// When the replicas on `node`, which is down, stop counting. The time that it took to notice its silence is
+// part of the grace, since the node has been noticing the same.
+Time GraceEnds(const NodeInfo& node) {
+  return std::min(node.down_since, node.heartbeat_at + kHeartbeatInterval) + kGrace;
 }
 
 }  // namespace
@@ -132,7 +126,7 @@ Time Reconciler::NoteAbsences(Entry& entry) {
     if (const Time away_at = catalog_.SilentAt(node); now >= away_at) {
       catalog_.Set(entry, copy.node, Copy::kAway);
     } else {
-      Time grace_ends = GraceEnds(entry, node);
+      Time grace_ends = GraceEnds(node);
       next = std::min(next, now < grace_ends ? grace_ends : away_at);
     }
   }
@@ -146,7 +140,7 @@ std::vector<NodeInfo*> Reconciler::Counted(const Entry& entry) const {
   std::vector<NodeInfo*> counted;
   for (const Copy& copy : entry.copies) {
     NodeInfo& node = services_.roster[copy.node];
-    const bool present = node.up() || services_.loop.Now() < GraceEnds(entry, node);
+    const bool present = node.up() || services_.loop.Now() < GraceEnds(node);
     if (copy.expected() && present && node.stays()) counted.push_back(&node);
   }
   return counted;
@@ -171,7 +165,7 @@ Time Reconciler::FailuresCertainAt(const Entry& entry) const {
     if (node != nullptr ? catalog_.attached(node->id) : all_known) continue;
     if (node != nullptr && node->up()) return kNever;  // The end of its inventory leads to a review.
     certain = std::max(certain, SilenceCountsFrom());
-    if (node != nullptr) certain = std::max({certain, node->down_since + kGrace, node->back_by});
+    if (node != nullptr) certain = std::max({certain, GraceEnds(*node), node->back_by});
   }
   return certain;
 }
@@ -230,9 +224,9 @@ void Reconciler::OrderRepair(Entry& entry, NodeId target) {
     }
   }
 
-  const Time ordered = services_.loop.Now();
-  auto answered = [this, target, ordered, load = Roster::CountRepair(services_.roster[target], entry.size)](
-                      Entry* repaired, wire::Response* response) {
+  const std::shared_ptr<void> load = Roster::CountRepair(services_.roster[target], entry.size);
+  services_.repairs.NoteOrdered(load, services_.membership.map().members_size());
+  auto answered = [this, target, load](Entry* repaired, wire::Response* response) {
     services_.repairs.Wake();
     if (repaired == nullptr || repaired->phase != Entry::kLive) return;  // Its retirement drops the copy.
     // The copy may have been made. The node's next inventory will say, or else its absence.
@@ -241,7 +235,7 @@ void Reconciler::OrderRepair(Entry& entry, NodeId target) {
     bool made = Confirms(response);
     NodeInfo& node = services_.roster[target];
     if (made && node.doubted(services_.loop.Now())) services_.repairs.RetrySoon();  // Some stepped aside.
-    services_.roster.Repaired(node, response->answer(), ordered);
+    services_.roster.Repaired(node, response->answer());
     if (made || (copy != nullptr && copy->state == Copy::kOrdered))
       catalog_.Set(*repaired, target, made ? Copy::kHeld : Copy::kGone);
     repaired->holders_out_of_date |= made;  // The set may have changed since the order.

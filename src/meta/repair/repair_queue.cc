@@ -12,6 +12,11 @@ constexpr Duration kRetryAfter = 500ms;
 // So that a million objects without room cost no more of each second than ten thousand.
 constexpr Duration kRetryLaterPerObject = 100us;
 constexpr int kAttemptsPerTurn = 64;
+// Beginning a copy takes connections and processor time, and thousands at once would starve reads. So the
+// whole pool has only so many that are new. An older one is waiting for a link, where it gives way to reads.
+constexpr size_t kMaxNewCopies = 64;
+constexpr size_t kMinNewCopiesPerServer = 4;
+constexpr Duration kNewFor = 100ms;
 
 }  // namespace
 
@@ -20,6 +25,11 @@ void RepairQueue::Add(Ticket& ticket, Time last_used) {
   ticket.last_used = last_used;
   ready_.insert(ticket);
   ServeBy(loop_.Now() + kGatherFor);
+}
+
+void RepairQueue::NoteOrdered(const std::shared_ptr<void>& copy, int servers) {
+  new_copies_.emplace_back(loop_.Now() + kNewFor, copy);
+  max_new_copies_ = std::max(kMinNewCopiesPerServer, kMaxNewCopies / std::max(servers, 1));
 }
 
 void RepairQueue::Wake() {
@@ -46,7 +56,9 @@ void RepairQueue::Serve() {
     retry_at_ = kNever;
     ++round_;
   }
+  std::erase_if(new_copies_, [&](const auto& copy) { return now >= copy.first || copy.second.expired(); });
   for (int i = 0; i < kAttemptsPerTurn && !ready_.empty(); ++i) {
+    if (new_copies_.size() >= max_new_copies_) return ServeBy(new_copies_.front().first);
     Ticket& ticket = *ready_.begin();
     const Outcome outcome = ticket.attempt();
     if (outcome == Outcome::kBusy) return ServeBy(now + kRetryBusyAfter);

@@ -1,7 +1,7 @@
 // The objects that wait for another replica, in all of a server's shards.
 //
 // A copy never evicts, so there may be room for only some of them. The most recently used go first, and the
-// rest are tried again now and then.
+// rest are tried again now and then. They are ordered only as fast as the nodes make them.
 #pragma once
 
 #include <boost/intrusive/set.hpp>
@@ -33,6 +33,9 @@ class RepairQueue {
   // The ticket may be in the queue already.
   void Add(Ticket& ticket, Time last_used);
 
+  // A copy is under way for as long as `copy` is kept. The pool has so many meta servers.
+  void NoteOrdered(const std::shared_ptr<void>& copy, int servers);
+
   // A node has finished a copy, and may take another.
   void Wake();
 
@@ -50,6 +53,8 @@ class RepairQueue {
   void Serve();
 
   io::Loop& loop_;
+  std::vector<std::pair<Time, std::weak_ptr<void>>> new_copies_;  // With when they cease to be new.
+  size_t max_new_copies_ = 1;
   Tickets ready_;
   Tickets without_room_;
   Time retry_at_ = kNever;  // For those without room.

@@ -451,19 +451,16 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
       // The owner now notes the repair instead, and a copy that no owner knows of must not exist.
       relay_puller_.Drop(version);
       if (store_.draining()) return answer(false);
-      return repairer_.Add(
-          {.key = order.key(),
-           .version = version,
-           .digest = order.digest(),
-           .replica_set = replica_set,
-           .origin = origin,
-           .sources = {order.sources().begin(), order.sources().end()},
-           .done =
-               [this, answer](bool published) {
-                 traffic_.repairs += published ? 1 : 0;
-                 answer(published);
-               },
-           .hand_back = [this, &link, id] { Answer(link, id, wire::ResponseMessage(wire::BUSY)); }});
+      return repairer_.Add({.key = order.key(),
+                            .version = version,
+                            .digest = order.digest(),
+                            .replica_set = replica_set,
+                            .origin = origin,
+                            .sources = {order.sources().begin(), order.sources().end()},
+                            .done = [this, &link, id](wire::Answer outcome) {
+                              traffic_.repairs += outcome == wire::OK ? 1 : 0;
+                              Answer(link, id, wire::ResponseMessage(outcome));
+                            }});
     case wire::Order::VACATE:
       if (!store_.draining()) return answer(false);
       return repairer_.Add({.key = order.key(),
@@ -471,7 +468,7 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
                             .digest = order.digest(),
                             .replica_set = replica_set,
                             .sources = {order.sources().begin(), order.sources().end()},
-                            .done = answer,
+                            .done = [answer](wire::Answer outcome) { answer(outcome == wire::OK); },
                             .vacate = true});
     case wire::Order::SEND_ITEM:
       return Answer(link, id, AnswerSendItem(store_, order.key(), version, loop_.Now()));

@@ -20,32 +20,37 @@ Repairer::Repairer(transfer::ConnectionPool& connections, transfer::Dispatcher& 
       hand_back_timer_(connections.loop().NewTimer()) {}
 
 void Repairer::Add(Job job) {
-  if (jobs_.size() >= kMaxJobs || job.sources.empty()) return job.done(false);
+  if (jobs_.size() >= kMaxJobs || job.sources.empty()) return job.done(wire::MISS);
   job.added = connections_.loop().Now();
   jobs_.push_back(std::move(job));
   if (!hand_back_timer_->pending()) HandBackOverdue();
   if (!copy_ && !next_timer_->pending()) StartNext();
 }
 
-// If this node is the slow one, another will make them sooner.
+// If this node is the slow one, another will make them sooner, and those behind the overdue one too.
 void Repairer::HandBackOverdue() {
   const Time now = connections_.loop().Now();
-  for (auto job = jobs_.begin() + (copy_ ? 1 : 0);
-       job != jobs_.end() && now >= job->added + kRepairPatience;) {
-    if (job->hand_back) job->hand_back();
-    job = job->hand_back ? jobs_.erase(job) : std::next(job);
+  bool overdue = false;
+  for (auto job = jobs_.begin() + (copy_ ? 1 : 0); job != jobs_.end();) {
+    overdue |= !job->vacate && now >= job->added + kRepairPatience;
+    if (!overdue || job->vacate) {
+      ++job;
+      continue;
+    }
+    job->done(wire::BUSY);
+    job = jobs_.erase(job);
   }
   if (!jobs_.empty()) hand_back_timer_->Set(now + kHandBackEvery, [this] { HandBackOverdue(); });
 }
 
-void Repairer::Cancel(const std::function<bool(const Job&)>& matches) {
-  if (copy_ && matches(jobs_.front())) Finish(false);
+void Repairer::Cancel(const std::function<bool(const Job&)>& matches, wire::Answer outcome) {
+  if (copy_ && matches(jobs_.front())) Finish(outcome);
   for (auto job = jobs_.begin(); job != jobs_.end();) {
     if (!matches(*job)) {
       ++job;
       continue;
     }
-    job->done(false);
+    job->done(outcome);
     job = jobs_.erase(job);
   }
 }
@@ -66,15 +71,15 @@ void Repairer::Vacate() {
   copy_->roll_call.emplace(connections_, job.version, job.digest, job.sources, [this](bool all_present) {
     if (!all_present) return GiveUpOnSources();
     store_.Drop(jobs_.front().key, jobs_.front().version);  // Cancel may have moved `job`.
-    Finish(true);
+    Finish(wire::OK);
   });
 }
 
 void Repairer::Allocate(Manifest::Ptr manifest) {
   const Job& job = jobs_.front();
   if (store_.Publish(job.key, job.version, job.digest, job.replica_set, job.origin))
-    return Finish(true);  // It was here all along.
-  if (!manifest) return GiveUpOnSources();
+    return Finish(wire::OK);  // It was here all along.
+  if (!manifest) return copy_->search->all_lack_it() ? Finish(wire::MISS) : GiveUpOnSources();
   copy_->manifest = std::move(manifest);
   copy_->found = connections_.loop().Now();
   MakeRoom();
@@ -83,7 +88,7 @@ void Repairer::Allocate(Manifest::Ptr manifest) {
 void Repairer::MakeRoom() {
   const uint64_t needed = std::max<uint64_t>(copy_->manifest->size(), 1);
   copy_->awaits_room = store_.OfferForRepair(jobs_.front().version, needed);
-  if (!copy_->awaits_room) store_.room().free >= needed ? Fill() : Finish(false);
+  if (!copy_->awaits_room) store_.room().free >= needed ? Fill() : Finish(wire::MISS);
 }
 
 void Repairer::OffersEnded() {
@@ -95,7 +100,7 @@ void Repairer::Fill() {
   const uint64_t size = copy_->manifest->size();
   copy_->object = store_.Begin(job.key, job.version, size, Arrival::kRepair);
   if (!copy_->object || !store_.Grow(job.version, *copy_->object, size, Arrival::kRepair))
-    return Finish(false);
+    return Finish(wire::MISS);
   uint64_t offset = 0;
   copy_->object->ForEachBuffer(0, copy_->object->size(), [&](Buffer page) {
     copy_->pieces.push_back({offset, page.size(), page.data()});
@@ -122,9 +127,10 @@ void Repairer::OnEnd(transfer::Download::Ending ending) {
   const Job& job = jobs_.front();
   Age age = copy_->search->age();
   age.unused_for += connections_.loop().Now() - copy_->found;
-  Finish(ending == transfer::Download::Ending::kComplete &&
-         store_.Seal(job.version, *copy_->object, copy_->manifest) &&
-         store_.Publish(job.key, job.version, job.digest, job.replica_set, job.origin, age));
+  if (ending != transfer::Download::Ending::kComplete) return Finish(wire::UNAVAILABLE);
+  const bool published = store_.Seal(job.version, *copy_->object, copy_->manifest) &&
+                         store_.Publish(job.key, job.version, job.digest, job.replica_set, job.origin, age);
+  Finish(published ? wire::OK : wire::MISS);
 }
 
 void Repairer::OnVerified(uint64_t offset) {
@@ -136,17 +142,18 @@ void Repairer::OnVerified(uint64_t offset) {
 
 // Otherwise each job that needs a silent node would wait for it in turn, and hold up those that do not.
 void Repairer::GiveUpOnSources() {
-  if (connections_.loop().Now() < copy_->began + kIdleLimit) return Finish(false);
-  Cancel([sources = jobs_.front().sources](const Job& job) { return job.sources == sources; });
+  if (connections_.loop().Now() < copy_->began + kIdleLimit) return Finish(wire::UNAVAILABLE);
+  Cancel([sources = jobs_.front().sources](const Job& job) { return job.sources == sources; },
+         wire::UNAVAILABLE);
 }
 
-void Repairer::Finish(bool succeeded) {
+void Repairer::Finish(wire::Answer outcome) {
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
   if (copy_->object) store_.Withdraw(job.version, copy_->object);
   copy_.reset();
   next_timer_->Set(connections_.loop().Now(), [this] { StartNext(); });
-  job.done(succeeded);
+  job.done(outcome);
 }
 
 }  // namespace rangewell::node

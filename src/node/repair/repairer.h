@@ -22,10 +22,10 @@ class Repairer final : transfer::Download::Observer {
     ReplicaSet replica_set;
     Origin origin = {};
     std::vector<std::string> sources;
-    std::function<void(bool succeeded)> done;
+    // Is told OK; UNAVAILABLE if the sources could not be read; MISS if they lack it, or there is no room;
+    // RETRY if it was cancelled; or BUSY if it, or a copy before it, has waited for kRepairPatience.
+    std::function<void(wire::Answer)> done;
     bool vacate = false;  // The replica here is to be dropped, if all the sources have theirs.
-    // If set, it is called in place of `done` when the job has waited for kRepairPatience without beginning.
-    std::function<void()> hand_back = nullptr;
     Time added = {};
   };
 
@@ -33,8 +33,7 @@ class Repairer final : transfer::Download::Observer {
 
   void Add(Job job);
 
-  // Ends the jobs that `matches`, as failed.
-  void Cancel(const std::function<bool(const Job&)>& matches);
+  void Cancel(const std::function<bool(const Job&)>& matches, wire::Answer outcome = wire::RETRY);
 
   // Some spares have been shed, or will not be. A copy may be waiting for their memory.
   void OffersEnded();
@@ -60,7 +59,7 @@ class Repairer final : transfer::Download::Observer {
   void MakeRoom();
   void Fill();
   void GiveUpOnSources();
-  void Finish(bool succeeded);
+  void Finish(wire::Answer outcome);
 
   void OnFetched(const std::string&, const transfer::FetchResult&) override {}
   void OnOutOfSources() override { copy_->download->Stop(); }
