@@ -54,7 +54,7 @@ struct Scenario {
 };
 
 extern const Scenario kKestrel, kFleet, kCrowd, kFailover, kMixed, kChaos;
-extern const Scenario kZones, kLimp, kStarved, kOutage, kMany, kWide, kUpgrade;
+extern const Scenario kZones, kLimp, kStarved, kOutage, kMany, kWide, kUpgrade, kRack;
 
 // A workload with no operations yet: a pool on three etcd members with clients on each host, measured for
 // 60 s. The arguments are the scenario's own figures, which `options` and `tuning` override.

@@ -308,6 +308,17 @@ def test_reads_of_objects_that_outlive_the_kills_are_counted_apart(scenario: str
     assert ("put_resume_s" if scenario == "outage" else "cores_per_meta") in report
 
 
+@needs_namespaces
+def test_a_rack_takes_a_quarter_of_the_nodes_with_a_meta_server_and_an_etcd_member() -> None:
+    shrunken = ("--scale", 0.01, "--hosts", 8, "--node-bytes", "8MB", "--link-mbit", 0, "--rate", 100)
+    report = finish(start("rack", *shrunken, "--seconds", 6, "--warm-up", 0.5, *PATIENT))
+    assert report["broken_promises"] == {}
+    killed = sorted(fault["target"] for fault in report["faults"] if fault["action"] == "kill")
+    assert killed == ["etcd:0", "meta:0", "node:0", "node:4"]
+    assert 0 < report["survivor_reads"] - report["survivor_failures"] <= report["hits"]
+    assert report["survivor_worst_second_p99_ms"] > 0
+
+
 def test_many_reads_each_object_once_from_another_client(tmp_path: Path) -> None:
     record = tmp_path / "record.jsonl"
     shrunken = ("--scale", 0.001, "--rate", 100, "--seconds", 3, "--warm-up", 0)
