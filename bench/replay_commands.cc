@@ -14,7 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::array kScenarios = {&kKestrel, &kCrowd,  &kFailover, &kMixed, &kFleet,   &kZones, &kLimp,
-                                   &kStarved, &kOutage, &kMany,     &kWide,  &kUpgrade, &kRack, &kChaos};
+                                   &kStarved, &kOutage, &kMany,     &kWide,  &kUpgrade, &kRack,  &kChaos};
 
 // Where the options of these commands land. Only one command runs.
 struct Arguments {

@@ -67,7 +67,8 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
     if (server.target.role == Role::kMeta) {
       add({"--ledger", ledger, "--replicas", std::to_string(shape.replicas)});
       if (!shape.shedding) add({"--shedding", "off"});
-      if (shape.zones.are_domains) add({"--domain", fmt::format("zone:{}", shape.zones.Of(IndexOf(server.target)))});
+      if (shape.zones.are_domains)
+        add({"--domain", fmt::format("zone:{}", shape.zones.Of(IndexOf(server.target)))});
     } else {
       add({"--pool", address_, "--memory", std::to_string(shape.node_bytes)});
       add({"--domain", shape.zones.are_domains ? fmt::format("zone:{}", shape.zones.Of(server.target.index))

@@ -11,9 +11,9 @@ constexpr double kGoes = 15, kReturns = 45, kClientsReturn = 50, kFullLength = 6
 constexpr uint32_t kDomains = 4;
 
 Workload Plan(const Options& options, const Tuning& tuning) {
-  Workload workload = EmptyWorkload(options, tuning,
-                                    {.nodes = 96, .node_bytes = 200'000'000, .metas = kDomains, .link_mbit = 100},
-                                    2 * kDomains);
+  Workload workload = EmptyWorkload(
+      options, tuning, {.nodes = 96, .node_bytes = 200'000'000, .metas = kDomains, .link_mbit = 100},
+      2 * kDomains);
   PoolShape& pool = workload.pool;
   pool.zones = {.count = kDomains, .are_domains = true};
   const double pace = options.seconds.value_or(kFullLength) / kFullLength;

@@ -11,7 +11,6 @@ namespace {
 constexpr size_t kMaxPeers = wire::ConnectionBudgets::kMaxConnections;
 constexpr Duration kMaxIdleTime = 120s;
 constexpr Duration kListDownNodesFor = 10min;
-constexpr int kReuseDescriptionPerWork = 20;
 constexpr size_t kMaxQueuedToForward = 2 * wire::kLargeFrameBytes;
 // Manifests beyond this are left out of an answer, and the client gets them from the holders.
 constexpr size_t kMaxManifestBytesPerAnswer = kMaxFrameBytes / 2;
@@ -136,7 +135,6 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
   // While the ledger is away nobody replaces a dead owner, and this server's own answer says so.
   if (message.forward_to() != 0 && !membership_->ledger_lost()) return Forward(peer, message, respond);
   const std::string host = message.forwarded() ? "" : peers_.at(peer).host;
-  wire::Message answer;
   switch (message.body_case()) {
     case wire::Message::kLookup:
       return respond(Lookup(message.lookup(), host, message.forwarded() ? nullptr : channel));
@@ -160,8 +158,11 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
       peers_.at(peer).follows_map = true;
       return respond(MapMessage());
     case wire::Message::kDescribe:
-      *answer.mutable_description() = Describe();
-      return respond(std::move(answer));
+      return RefreshCensus([this, respond] {
+        wire::Message answer;
+        *answer.mutable_description() = Describe();
+        respond(std::move(answer));
+      });
     case wire::Message::kSync:
       return shards_->feed().Sync(peer, message.sync(), respond);
     case wire::Message::kNodeHeartbeat:
@@ -434,21 +435,11 @@ void Server::HandleReport(NodeInfo& node, wire::Message& message) {
   if (message.has_uses()) node.pending_uses.SendTo(*node.channel);
 }
 
-// It takes a pass over every entry, and anyone may ask for it. So it is reused for long enough to keep those
-// passes to a small share of the loop's time.
-wire::Description Server::Describe() {
-  if (const Time began = loop_.Now(); began >= description_good_until_) {
-    description_ = DescribeAfresh();
-    description_good_until_ =
-        began + std::min(kReuseDescriptionPerWork * (loop_.Now() - began), kHeartbeatInterval);
-  }
-  return description_;
-}
-
 // One that is down stays for as long as it costs every change a tombstone, so that it can be forgotten.
 bool Server::IsListed(const NodeInfo& node) const {
   if (node.displaced || node.forgotten) return false;
-  bool listed = node.up() || loop_.Now() < node.down_since + kListDownNodesFor;
+  if (node.up() || loop_.Now() < node.down_since + kListDownNodesFor) return true;
+  bool listed = false;
   shards_->ForEach([&](Shard& shard) {
     listed = listed || (shard.open() && shard.tenure().views().PlaceOf(node.id) != Views::kStranger &&
                         !shard.tenure().index()->Knows(node.id));
@@ -456,13 +447,13 @@ bool Server::IsListed(const NodeInfo& node) const {
   return listed;
 }
 
-wire::Description Server::DescribeAfresh() {
+wire::Description Server::Describe() {
   wire::Description description;
   *description.mutable_map() = membership_->map();
   description.set_default_replicas(wire::ReplicasOf(membership_->map()));
   description.set_repairs(stats_.repairs);
   description.set_lookups(stats_.lookups);
-  shards_->RefreshCensuses();
+  RefreshCensus([] {});
   std::map<NodeId, uint64_t> stranded;
   std::set<std::string> awaited;
   shards_->ForEach([&](Shard& shard) {
@@ -481,7 +472,7 @@ wire::Description Server::DescribeAfresh() {
     wire::Description::Node& listed = *description.add_nodes();
     *listed.mutable_heartbeat() = node.heartbeat;
     listed.mutable_heartbeat()->clear_hot();  // The caller may have no right to those keys.
-    listed.set_stranded(stranded[node.id]);
+    if (node.draining()) listed.set_stranded(stranded[node.id]);
     listed.set_up(node.up());
     listed.set_reached(node.answering());
     listed.set_restarting(loop_.Now() < node.back_by);

@@ -36,7 +36,9 @@ class Server {
   bool logs_stalled() const { return shards_->logs_stalled(); }
   uint64_t lease_renewals() { return shards_->polls().renewals(); }
   bool mirrors_caught_up() const { return shards_->mirrors_caught_up(); }
+  // Its counts of objects are those of the latest census. It begins another, but does not wait for that.
   wire::Description Describe();
+  void RefreshCensus(io::Callback done) { shards_->RefreshCensuses(std::move(done)); }
 
  private:
   struct Peer {
@@ -51,7 +53,6 @@ class Server {
       : loop_(loop), ledger_(ledger), config_(std::move(config)), roster_(loop) {}
 
   bool IsListed(const NodeInfo& node) const;
-  wire::Description DescribeAfresh();
   void FollowMap();
   wire::Message MapMessage() const;
   void CountReception();
@@ -89,8 +90,6 @@ class Server {
   Reception reception_;
   uint64_t announced_pool_ = 0;
   std::vector<std::string> announced_members_;
-  wire::Description description_;
-  Time description_good_until_ = kLongAgo;
   Roster roster_;
   AddressChecks address_checks_{loop_, config_.credentials, roster_, [this] { shards_->ReviewAll(); }};
   Forwarder forwarder_{loop_, config_.credentials};

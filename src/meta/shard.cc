@@ -8,6 +8,7 @@ namespace {
 // Until then a put that is being prepared may count as one that has yet to happen. After it, the writer
 // may have given up, and the object will be there all the same.
 constexpr Duration kPutOverdueAfter = 50ms;
+constexpr size_t kEntriesPerCensusStep = 256;
 
 void Refuse(wire::Placement& placement, wire::Answer answer, const char* reason) {
   placement.set_answer(answer);
@@ -187,18 +188,19 @@ void Shard::Touch(const wire::Touch::Key& touched) {
   }
 }
 
-void Shard::TakeCensus() {
-  census_ = {};
-  if (!open()) return;
-  catalog_.ForEach([&](const Entry& entry) {
-    census_.lost += std::ranges::none_of(entry.copies, &Copy::expected) ? 1 : 0;
-    census_.under_replicated += reconciler_.UnderReplicated(entry) ? 1 : 0;
-    census_.single_copies += entry.Count(Copy::kHeld) == 1 ? 1 : 0;
+bool Shard::ContinueCensus() {
+  const auto count = [&](const Entry& entry) {
+    counting_.lost += std::ranges::none_of(entry.copies, &Copy::expected) ? 1 : 0;
+    counting_.under_replicated += reconciler_.UnderReplicated(entry) ? 1 : 0;
+    counting_.single_copies += entry.Count(Copy::kHeld) == 1 ? 1 : 0;
     for (const Copy& copy : entry.copies) {
       bool leaving = copy.state == Copy::kHeld && services_.roster[copy.node].draining();
-      if (leaving && reconciler_.Stranded(entry)) ++census_.stranded[copy.node];
+      if (leaving && reconciler_.Stranded(entry)) ++counting_.stranded[copy.node];
     }
-  });
+  };
+  if (open()) counted_to_ = tenure_.index()->ForSome(counted_to_, kEntriesPerCensusStep, count);
+  if (!counted_to_) census_ = std::exchange(counting_, {});
+  return !counted_to_;
 }
 
 }  // namespace rangewell::meta

@@ -71,7 +71,7 @@ class Shard {
     size_t single_copies = 0;
     std::map<NodeId, uint64_t> stranded;  // Replicas on each draining node that no other node can take.
   };
-  void TakeCensus();
+  bool ContinueCensus();  // Says whether it is complete.
   const Census& census() const { return census_; }
 
  private:
@@ -88,6 +88,8 @@ class Shard {
   std::map<uint64_t, Respond> unanswered_;
   uint64_t last_change_ = 0;
   Census census_;
+  Census counting_;
+  std::optional<std::string> counted_to_;
   Tenure tenure_;
   Catalog catalog_{services_, tenure_};
   Retirements retirements_{catalog_};

@@ -25,6 +25,11 @@ constexpr Duration kHandoverCheckInterval = 5ms;
 constexpr Duration kLongestTurn = 20ms;
 // So that two owners on copies of a ledger do not keep outbidding each other.
 constexpr Duration kLongestRest = 50ms;
+// Anyone may ask for a census, so it gets a small share of the loop's time, in steps that hold up no lookup.
+constexpr Duration kCensusStep = 500us;
+constexpr Duration kLongestCensus = 20ms;
+constexpr int kCensusRestPerWork = 20;
+constexpr size_t kMaxCensusWaiters = 8;
 
 }  // namespace
 
@@ -221,11 +226,28 @@ void ShardSet::Lookup(const wire::Lookup::Key& wanted, const std::string& reader
   }
 }
 
-void ShardSet::RefreshCensuses() {
-  const Time turn_ends = loop_.Now() + kLongestTurn;
-  for (size_t left = slots_.size(); left > 0 && loop_.Now() < turn_ends; --left) {
-    if (Shard* shard = Find(next_census_++ % slots_.size())) shard->TakeCensus();
+void ShardSet::RefreshCensuses(io::Callback done) {
+  if (census_waiters_.size() == kMaxCensusWaiters || loop_.Now() < census_rests_until_) return done();
+  census_waiters_.push_back(std::move(done));
+  if (census_waiters_.size() == 1) ContinueCensuses(slots_.size(), 0s);
+}
+
+void ShardSet::ContinueCensuses(size_t shards_left, Duration worked) {
+  const Time began = loop_.Now();
+  while (shards_left > 0 && !slots_.empty() && loop_.Now() < began + kCensusStep) {
+    Shard* shard = Find(next_census_ % slots_.size());
+    if (shard != nullptr && !shard->ContinueCensus()) continue;
+    ++next_census_;
+    --shards_left;
   }
+  worked += loop_.Now() - began;
+  if (shards_left > 0 && !slots_.empty() && worked < kLongestCensus) {
+    // Later than now, so that the loop looks at its sockets first.
+    return census_timer_->Set(loop_.Now() + kCensusStep,
+                              [=, this] { ContinueCensuses(shards_left, worked); });
+  }
+  census_rests_until_ = loop_.Now() + kCensusRestPerWork * worked;
+  for (const io::Callback& done : std::exchange(census_waiters_, {})) done();
 }
 
 void ShardSet::FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat) const {

@@ -33,8 +33,8 @@ class ShardSet {
   // From the shard if this server serves it, and otherwise from any index that it has.
   void Lookup(const wire::Lookup::Key& wanted, const std::string& reader_host, bool with_manifest,
               wire::Placement& placement);
-  // As many as there is time for in one turn of the loop, beginning with the oldest.
-  void RefreshCensuses();
+  // As many as there is time for, beginning with the oldest. `done` may be called at once.
+  void RefreshCensuses(io::Callback done);
   void ReviewAll() const {
     ForEach([](Shard& shard) { shard.ReviewAll(); });
   }
@@ -66,6 +66,7 @@ class ShardSet {
   };
 
   uint32_t IndexOf(const std::string& key) const;
+  void ContinueCensuses(size_t shards_left, Duration worked);
   void StartEpochs();
   void EndEpoch(uint32_t index);
   void GiveUp(uint32_t index);
@@ -81,6 +82,9 @@ class ShardSet {
   std::vector<Slot> slots_;
   Time confirmed_since_ = kNever;  // When the epochs under way began.
   size_t next_census_ = 0;
+  Time census_rests_until_ = kLongAgo;
+  std::vector<io::Callback> census_waiters_;
+  std::unique_ptr<io::Timer> census_timer_ = loop_.NewTimer();
   uint64_t followed_map_ = 0;  // Its fingerprint.
   std::unique_ptr<io::Timer> start_timer_;
   std::unique_ptr<io::Timer> handover_timer_;

@@ -126,12 +126,18 @@ Site MetaSite(meta::Server& server, io::Loop& loop, access::CredentialsPtr crede
   auto on_loop = [&loop](const auto& look) {
     return [&loop, look](const Request& request) { return OnLoop(loop, [=] { return look(request); }); };
   };
+  auto after_census = [&loop, &server](const auto& look) {
+    return [&loop, &server, look](const Request& request) {
+      return OnLoop(
+          loop, [=] { return look(request); }, std::bind_front(&meta::Server::RefreshCensus, &server));
+    };
+  };
   auto report = [&server, credentials = std::move(credentials)](const Request& request) {
     return StatusReport(server, GrantOf(request, credentials));
   };
   return {{"/", [](const Request&) { return StatusPage(); }},
-          {"/status.json", on_loop(report)},
-          {"/metrics", on_loop([&server](const Request&) { return Scrape(server); })},
+          {"/status.json", after_census(report)},
+          {"/metrics", after_census([&server](const Request&) { return Scrape(server); })},
           {"/healthz", on_loop([](const Request&) { return CheckResult(""); })},
           {"/readyz", on_loop([&server](const Request&) { return CheckResult(WhyNotReady(server)); })}};
 }
