@@ -44,6 +44,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [eviction.md](eviction.md) | LRU, SIEVE and S3-FIFO, before there was shedding |
 | [what-to-keep.md](what-to-keep.md) | Back to LRU, with chains kept whole and use counted at every copy |
 | [replica-sets.md](replica-sets.md) | Telling a failure from an eviction, after every meta server has forgotten |
+| [wide-pools-and-paced-repairs.md](wide-pools-and-paced-repairs.md) | What a heartbeat costs, and repairs that begin only as fast as they end |
 | [measuring-the-metadata.md](measuring-the-metadata.md) | The first runs of `many`, `outage` and `wide`, once the ledger had no records |
 | [metadata-old-against-new.md](metadata-old-against-new.md) | `fleet`, `lookups` and `kestrel`, timed in turns before and after the records went |
 | [many-objects.md](many-objects.md) | A streamed inventory, a budget for records, and five million keys |
