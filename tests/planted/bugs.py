@@ -138,8 +138,8 @@ BUGS = [
     Bug(
         "a view that is retired while a member's lease runs",
         "src/meta/ownership/views.cc",
-        "(!leaves_any || now >= last_lease + kLeaseWait)",
-        "true",
+        "leaves_any ? last_lease + kLeaseWait : kLongAgo",
+        "kLongAgo",
     ),
     Bug(
         "a remove that doesn't wait for relays",
