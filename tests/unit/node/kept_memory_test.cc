@@ -261,7 +261,7 @@ TEST(KeptMemory, AnotherFormatOrAddressIsRefusedWithTheReason) {
   EXPECT_EQ(successor.Restore(old.Save(), "10.0.0.2:7410").status().message(),
             "the pool knows it as 10.0.0.1:7410, and this node as 10.0.0.2:7410");
   KeptMemory memory = old.Save();
-  memory.front() = MemoryWith(BytesOf(memory.front()).replace(8, 1, "\x63"));
+  memory.front() = MemoryWith(BytesOf(memory.front()).replace(8, 1, 1, char{99}));
   EXPECT_EQ(successor.Restore(std::move(memory)).status().message(),
             "its index has format 99, and this release reads 1");
   EXPECT_TRUE(successor.Sound().empty());
