@@ -59,3 +59,22 @@ The node keeps its incarnation, marks and allegiance, and has no lease. That is 
 Replicas that were not yet committed are dropped, and reported as failures. Keeping the prepared ones would save a put now and then, and add a stage to the format.
 
 A restart with another `--pool` used to move a node. It still does, but only after 10 s in which every server named is a stranger, or 60 s if some are silent. The one server that answers may have the wrong ledger.
+
+## Figures
+
+All are from four cores of a virtual machine whose other cores, and at times these, were overloaded. None is from a quiet one.
+
+| Run | Result |
+| --- | --- |
+| The six nodes above | 702 of 702 objects kept. The six restarts took 1.8 s |
+| `bench/scaling/one_restart.py`, a full node of 32 GiB, once | 0.41 s from SIGTERM to a read. The copy then took 77 s, in which none of 868 puts of 16 MiB was refused |
+| The same with 2 GiB, three times | 0.17 to 0.33 s away. 6 of 155 puts were refused during the copies |
+| The same with 200,000 objects of 2 KB, three times | 4.4 to 4.9 s away: in a further run 0.5 s went to writing the index, 2.4 s to reading it, and 1.6 s to the inventory |
+| `rangewell-bench upgrade --no-idle --hosts 8 --scale 0.5 --node-bytes 30MB --seconds 15` | 809 of 809 kept, and 0.15% of reads failed |
+| `upgrade --no-idle --node-bytes 40MB`, on 24 hosts | 3,527 of 3,527 kept. The cores could not carry the load, and 58% of reads failed, nearly all refused by their own clients |
+| The same again, for 45 s | A node crashed as it started, and 3.7% were lost: see below |
+
+So the time away follows the number of objects, and not their bytes.
+
+The successor serves `/healthz` while it takes its memory back, so its port is open. In the last run a write came in just then, and took a page of a slab that was about to be adopted. The simulator cannot see that,
+since it restores in one step. The store now refuses writes until the memory is back.

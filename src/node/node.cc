@@ -80,6 +80,7 @@ void Node::Join(KeptMemory memory) {
       spdlog::warn("starting empty, and freeing the memory that was kept: {}", result.status().message());
     }
   }
+  store_.SetAdopting(false);
   first_loop_.Post([this, restored = std::move(restored)] {
     if (restored) owner_links_->Resume(restored->control, restored->damaged > 0);
     owner_links_->Start();
@@ -88,7 +89,9 @@ void Node::Join(KeptMemory memory) {
 
 Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config config) {
   Result<std::unique_ptr<Node>> node = Open(std::move(loops), std::move(config));
-  if (node.ok()) (*node)->owner_links_->Start();
+  if (!node.ok()) return node;
+  (*node)->store_.SetAdopting(false);
+  (*node)->owner_links_->Start();
   return node;
 }
 
@@ -101,6 +104,7 @@ Result<std::unique_ptr<Node>> Node::Open(std::vector<io::Loop*> loops, Config co
   std::unique_ptr<Node> node(new Node(first_loop, std::move(*arena), config));
   node->store_.leases().Set(std::array{kLongAgo});
   if (!config.disks.drives.empty()) node->store_.AddDrives(config.disks, first_loop.Random());
+  node->store_.SetAdopting(true);
   auto listener = first_loop.Listen(config.listen, loops,
                                     [self = node.get()](size_t worker, std::unique_ptr<io::Stream> stream) {
                                       self->workers_[worker]->Serve(std::move(stream));

@@ -23,8 +23,8 @@ class Node {
  public:
   // Every loop serves transfers. The first also accepts connections and talks to the meta servers.
   static Result<std::unique_ptr<Node>> Start(std::vector<io::Loop*> loops, Config config);
-  // The same in two steps, between which it has its port, refuses reads, and dials nobody. Join may be called
-  // on any thread but the loops', with what the process before this one left, if anything.
+  // The same in two steps, between which it has its port, refuses reads and writes, and dials nobody. Join
+  // may be called on any thread but the loops', with what the process before this one left, if anything.
   static Result<std::unique_ptr<Node>> Open(std::vector<io::Loop*> loops, Config config);
   void Join(KeptMemory memory);
   ~Node();

@@ -60,6 +60,7 @@ void Store::AbandonDrives() {
 }
 
 Pin Store::Begin(const std::string& key, const Version& version, uint64_t size, Arrival::Cause cause) {
+  if (adopting_) return nullptr;
   SettleLoans();
   const size_t page_count = arena_->PagesFor(size);
   if (!CouldFit(page_count)) {

@@ -197,6 +197,8 @@ class Store {
   // For what the process before this one held. Replicas come complete, the least recently used first.
   void Adopt(const Holding& holding, Pin object, uint32_t followers);
   void AdoptFailures(std::vector<Holding> failures);  // As RecentFailures gave them.
+  // Until that is over, Begin must give null, since any page may turn out to be taken.
+  void SetAdopting(bool adopting) { adopting_ = adopting; }
 
   // While it is draining, Begin gives null. So stats() that show it draining and empty are final.
   void SetDraining(bool draining);
@@ -297,6 +299,7 @@ class Store {
   std::vector<Loss> losses_;
   StoreStats stats_;
   std::atomic<bool> draining_ = false;
+  std::atomic<bool> adopting_ = false;
   std::atomic<uint64_t> drains_begun_ = 0;
   std::vector<Version> unreported_;  // Those with unreported reads.
   size_t pages_since_report_ = 0;

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 import rangewell
+from cluster.raw_peer import RawPeer, greeting
 from cluster.secured import logs, make_token, replace
 from cluster.workload import Objects, assert_readable, await_miss, fill, reading, writing
 from local_pool import (
@@ -25,6 +26,7 @@ from local_pool import (
     run_python,
     thread_states,
 )
+from security.attacker import new_version, write_header
 
 StartPool = Callable[..., LocalPool]
 MIB = 1 << 20
@@ -171,6 +173,23 @@ def test_with_other_memory_it_keeps_the_newest_that_fit(start_pool: StartPool, m
     assert metric(cluster, "abandoned_replicas") == len(objects) - fitting
     assert ("do not fit" in logs(cluster)[NODE]) == (fitting < len(objects))
     assert_readable(cluster, dict(list(objects.items())[-fitting:]))
+
+
+def test_a_write_that_comes_before_the_memory_is_back_takes_none_of_it(start_pool: StartPool) -> None:
+    cluster = start_pool(**ONE_NODE)
+    objects = fill(cluster)
+    cluster.terminate(NODE)
+    os.kill(cluster.custodian["pid"], signal.SIGSTOP)
+    cluster.restart(NODE)
+    cluster.await_page(NODE, "/healthz")
+    with RawPeer(cluster.processes[NODE]["listen"]) as writer:
+        writer.send(greeting() + write_header("early", new_version(), 100) + b"x")
+        eventually(lambda: metric(cluster, "used_bytes") + metric(cluster, 'refusals_total{answer="busy"}'))
+        os.kill(cluster.custodian["pid"], signal.SIGCONT)
+        eventually(lambda: "kept 24 of 24" in logs(cluster)[NODE] or not cluster.alive(NODE))
+        assert cluster.alive(NODE)
+    cluster.await_page(NODE, "/readyz")
+    assert_readable(cluster, objects)
 
 
 def test_a_start_that_fails_leaves_the_memory_for_the_next(start_pool: StartPool) -> None:
