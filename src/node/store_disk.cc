@@ -122,7 +122,7 @@ void Store::Disk::BeginPromotion(const DiskPin& copy) {
   PageRuns pages;
   if (!TakePagesToPromote(*copy, pages)) return EndPromotion(false);
   const uint64_t size = copy->manifest->size();
-  promotion_.emplace();
+  promotion_ = std::make_unique<Promotion>();
   promotion_->copy = copy;
   promotion_->object = std::make_shared<StoredObject>(store_.arena_, pages, size, copy->name_space);
   promotion_->read.emplace(copy, std::vector<Extent>{{0, size}});

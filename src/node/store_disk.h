@@ -45,9 +45,9 @@ class Store::Disk final : private storage::DiskLog::Owner {
   void EndPromotion(bool filled);
 
   Store& store_;
-  storage::DiskTier tier_;              // Guarded by the store's lock, as is the next.
-  bool promoting_ = false;              // One at a time.
-  std::optional<Promotion> promotion_;  // Only the callbacks of its drive use it.
+  storage::DiskTier tier_;                // Guarded by the store's lock, as is the next.
+  bool promoting_ = false;                // One at a time.
+  std::unique_ptr<Promotion> promotion_;  // Only the callbacks of its drive use it.
 };
 
 }  // namespace rangewell::node

@@ -124,7 +124,7 @@ void DiskLog::CopySome(Write& write, size_t most) {
   current_->blocks_copied += blocks;
   next_block_ += blocks;
   write.blocks += blocks;
-  write.objects.push_back({current_, blocks == left});
+  write.objects.emplace_back(current_, blocks == left);
   if (blocks < left) return;
   summary_bytes_ += SummaryBytesFor(current_->job.holding, *copy.manifest, copy.fragments.size());
   current_.reset();

@@ -145,7 +145,7 @@ void DiskTier::Saved(Replica& replica) {
 
 // Of those that wait, the last is the least likely to be saved in time.
 Replica* DiskTier::NextToLeave(Among among, absl::FunctionRef<bool(const Replica&)> must_stay) const {
-  const auto first_in = [&](auto begin, auto end) {
+  const auto first_in = [&](const auto& begin, const auto& end) {
     const auto found =
         std::find_if(begin, end, [&](const Entry& entry) { return !must_stay(*entry.replica); });
     return found != end ? found->replica : nullptr;
