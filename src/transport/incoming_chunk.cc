@@ -8,9 +8,10 @@
 namespace rangewell::transport {
 namespace {
 
+// Bytes are checked while they are still in the processor's cache, so few are received at a time.
 constexpr size_t kBatchBytes = 256 * kKiB;
 constexpr size_t kBatchSpans = io::Stream::kMaxBuffers / 2 - 1;
-constexpr size_t kMaxBatchBytes = kBatchBytes + 64 * kKiB + sizeof(uint32_t);  // With one more span.
+constexpr char kBytesAfterRefusal[] = "it sent bytes after a refusal";
 
 // A small read is likely to be used while it is in the cache. A larger one would only push other data out.
 constexpr uint64_t kBypassCacheFrom = 256 * kKiB;
@@ -70,24 +71,43 @@ bool IncomingChunk::BeginStep() {
   return !options_.memory.MustPutOff(places_.next());
 }
 
-// There is a place for every byte that is wanted, so that a copier needs only one call for them all.
+// There is a place for every byte that is wanted, so that one call can move them all.
 void IncomingChunk::ListPlaces() {
-  static thread_local std::array<std::byte, sizeof(wire::ReadHeader)> discarded;
+  static thread_local std::array<std::byte, sizeof(wire::ReadHeader) + kBatchSpans * sizeof residue_> fields;
+  std::byte* next_field = fields.data();
+  const auto add_field = [&](size_t bytes) {
+    places_.Add(std::exchange(next_field, next_field + bytes), bytes);
+  };
   places_.Consume(places_.bytes());
-  if (!header_) places_.Add(discarded.data(), sizeof arriving_header_ - bytes_);
+  if (!header_) add_field(sizeof arriving_header_ - bytes_);
   const auto add = [&](const Span& span, size_t residue_bytes) {
     places_.Add(PlaceOf(span), span.length);
-    if (span.needs_residue) places_.Add(discarded.data(), sizeof residue_ - residue_bytes);
+    if (span.needs_residue) add_field(sizeof residue_ - residue_bytes);
   };
   if (in_span_) add(span_, residue_bytes_);
   for (SpanWalk ahead = walk_; places_.bytes() < wanted_;) add(ahead.Next(), 0);
 }
 
 io::Moved IncomingChunk::ReadFrom(io::Stream& stream) {
-  static thread_local const auto buffer = std::make_unique_for_overwrite<std::byte[]>(kMaxBatchBytes);
-  const iovec room{buffer.get(), wanted_};
-  const io::Moved moved = stream.Read({&room, 1});
-  if (moved.bytes > 0) Absorb({buffer.get(), moved.bytes});
+  if (copier_ != nullptr) {
+    const Buffer scratch = copier_->Scratch(wanted_);
+    const iovec room{scratch.data(), scratch.size()};
+    const io::Moved moved = stream.Read({&room, 1});
+    if (moved.bytes > 0) Absorb(scratch.first(moved.bytes));
+    return moved;
+  }
+  const Revocable::Use use = options_.memory.Use();
+  if (!use) return {};
+  ListPlaces();
+  const io::Moved moved = stream.Read(places_.next());
+  if (moved.bytes == 0) return moved;
+  for (const iovec& place : places_.next(moved.bytes)) {
+    if (!ended()) {
+      Absorb({static_cast<const std::byte*>(place.iov_base), place.iov_len});
+    } else if (nonsense_ == nullptr) {
+      GiveUp(kBytesAfterRefusal);
+    }
+  }
   return moved;
 }
 
@@ -102,8 +122,7 @@ void IncomingChunk::Absorb(ConstBuffer bytes, const std::shared_ptr<const Mappin
   const size_t of_header = header_ ? 0 : AbsorbHeader(bytes);
   bytes_ += bytes.size();
   if (nonsense_ != nullptr) return;
-  if (refused())
-    return of_header < bytes.size() ? GiveUp("it sent bytes after a refusal") : void(wanted_ = 0);
+  if (refused()) return of_header < bytes.size() ? GiveUp(kBytesAfterRefusal) : void(wanted_ = 0);
   AbsorbBody(bytes.subspan(of_header), mapping);
   if (stores_ == crc::Stores::kBypassCache) crc::FinishStores();
 }
@@ -132,7 +151,7 @@ void IncomingChunk::AbsorbBody(ConstBuffer bytes, const std::shared_ptr<const Ma
     } else {
       if (options_.view != nullptr && !mapping) return GiveUp("it could not share the object's pages");
       if (options_.view != nullptr) Append(some, mapping, *options_.view);
-      const bool copies = options_.view == nullptr && copier_ == nullptr;
+      const bool copies = options_.view == nullptr && copier_ == nullptr && some.data() != PlaceOf(span_);
       copies ? checker_.CopyAndAdd(span_, some, PlaceOf(span_), stores_) : checker_.Add(span_, some);
       span_.offset += some.size();
       span_.length -= static_cast<uint32_t>(some.size());

@@ -32,12 +32,11 @@ class IncomingChunk {
   // False if nothing may be absorbed for now, or if the memory has been `revoked`, ever again.
   bool BeginStep();
   size_t wanted() const { return wanted_; }
-  // The stream copies to a buffer that stays in the cache. The pass that checksums the bytes then places
-  // them.
+  // The stream puts the bytes straight into their places, unless a copier is to.
   io::Moved ReadFrom(io::Stream& stream);
   // Whether the step is the kernel's to make, which it does best in one call, by ReadFrom.
   bool wants_one_copy() const { return copier_ != nullptr; }
-  // `mapping` is that of bytes which lie in the node's own memory.
+  // Copies and checksums in one pass. `mapping` is that of bytes which lie in the node's own memory.
   void Absorb(ConstBuffer bytes, const std::shared_ptr<const Mapping>& mapping = nullptr);
   // The transport knows that the node was still holding the pages when all bytes so far were taken from them.
   // Checksums cannot show that, since a writer can choose bytes that match.
