@@ -17,6 +17,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [copies-beside-readers.md](copies-beside-readers.md) | Relays of exact bytes, made for what the whole pool reads |
 | [event-loop.md](event-loop.md) | From Asio to epoll |
 | [sending.md](sending.md) | Copying against lending pages |
+| [send-and-confirm.md](send-and-confirm.md) | Lending pages again, safely, and to whom |
+| [transport.md](transport.md) | One seam for transports, one pass over the bytes, and Reno |
 | [shared-memory.md](shared-memory.md) | The same host, and a guard on reused pages that costs nothing |
 | [broken-connections.md](broken-connections.md) | Lent pages wait for the reader's deadline when its connection breaks |
 | [unmapping.md](unmapping.md) | Giving back a dead node's memory without holding up calls |

@@ -27,7 +27,7 @@ The cost is that such a node has at least 16 slabs, and always lists each slab's
 
 ## Figures
 
-`916dc58` and the trial commit on the branch `path-trial` (its `turns.sh`) took turns three times on 32 AMD EPYC cores, for 2.5 s each, 5 s in `slice` and 1.5 s in `local`. The host was busy in the first turn and in part of the third, and several runs warned that the benchmark lagged.
+`916dc58` and the trial commit `a83369b` (its `turns.sh`) took turns three times on 32 AMD EPYC cores, for 2.5 s each, 5 s in `slice` and 1.5 s in `local`. The host was busy in the first turn and in part of the third, and several runs warned that the benchmark lagged.
 No answer was wrong. All of these received through a buffer in the cache, which [was then dropped](transport.md).
 
 | | Before | After | Floor, in the candidate's turns |

@@ -1,6 +1,6 @@
 # Copying sends against page-lending sends
 
-**Pages are [no longer lent to sockets](bugs/loans-outlasted-their-connections.md).** This page says what that had gained.
+**Pages are [no longer lent to sockets](bugs/loans-outlasted-their-connections.md).** This page says what that had gained. They were later [lent again, in another way](send-and-confirm.md).
 
 ## The problem
 
