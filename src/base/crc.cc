@@ -15,6 +15,8 @@
 #define RANGEWELL_WIDE_CRC __attribute__((target("avx512f,avx512vl,avx512bw,vpclmulqdq,pclmul,sse4.2")))
 #endif
 
+#include "base/trial.h"
+
 namespace rangewell::crc {
 namespace {
 
@@ -155,8 +157,8 @@ uint32_t CopyAndExtendPortably(uint32_t state, ConstBuffer bytes, std::byte* int
 
 uint32_t CopyAndExtend(uint32_t state, ConstBuffer bytes, std::byte* into, [[maybe_unused]] Stores stores) {
 #ifdef RANGEWELL_WIDE_CRC
-  if (HasWideInstructions()) {
-    return stores == Stores::kBypassCache ? CopyLines<Stores::kBypassCache>(state, bytes, into)
+  if (HasWideInstructions() && !RW_TRIAL(PORTABLE, 0)) {
+    return stores == Stores::kBypassCache && !RW_TRIAL(CACHED, 0) ? CopyLines<Stores::kBypassCache>(state, bytes, into)
                                           : CopyLines<Stores::kCached>(state, bytes, into);
   }
 #endif

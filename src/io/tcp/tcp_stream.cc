@@ -13,6 +13,8 @@
 #include "io/tcp/page_lender.h"
 #include "io/tcp/socket_owner.h"
 
+#include "base/trial.h"
+
 namespace rangewell::io {
 namespace {
 
@@ -42,6 +44,8 @@ void AvoidBbr(int socket) {
   const auto choose = [&](std::string_view name) {
     return setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
   };
+  if (RW_TRIAL(CC, 0) == 1) return void(choose("reno"));
+  if (RW_TRIAL(CC, 0) == 2) return void(choose("bbr"));
   if (choose("cubic")) return;
   std::array<char, 16> name{};
   socklen_t size = name.size();
@@ -136,8 +140,8 @@ Moved TcpStream::Write(std::span<const iovec> from) {
 // A loan costs its reader a round trip, and the kernel some work for each run. journal/sending.md has the
 // trials.
 Lending TcpStream::HowToLend(uint64_t bytes, size_t runs) const {
-  constexpr uint64_t kMinBytes = 512 * kKiB;
-  constexpr uint64_t kMinBytesPerRun = 32 * kKiB;
+  const uint64_t kMinBytes = RW_TRIAL(LEND, 512) * kKiB;
+  const uint64_t kMinBytesPerRun = RW_TRIAL(RUN, 32) * kKiB;
   const bool pays = bytes >= std::max(kMinBytes, runs * kMinBytesPerRun);
   return pays && ThisThreadsLender().usable() ? Lending::kToKernel : Lending::kNone;
 }

@@ -6,6 +6,8 @@
 
 #include "base/limits.h"
 
+#include "base/trial.h"
+
 namespace rangewell::transfer {
 namespace {
 
@@ -57,7 +59,7 @@ void Scheduler::Cancel(Job& job, Time now) {
 // that stopped it, or else waits for one of its own chunks to end.
 void Scheduler::Dispatch(Job& job, Time now) {
   job.unlink();
-  while (!job.queue.empty() && !job.sources.empty() && job.in_flight.size() < kMaxChunksPerJob) {
+  while (!job.queue.empty() && !job.sources.empty() && job.in_flight.size() < size_t(RW_TRIAL(CHUNKS, 6))) {
     const Candidate& source = BestSource(job, now);
     if (Credit& credit = CreditFor(job, source, now); !credit.Admits(job))
       return void(credit.queue.insert(job));
