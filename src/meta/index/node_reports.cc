@@ -109,7 +109,7 @@ void NodeReports::RecallFailures(Entry& entry) {
 void NodeReports::TakeFailure(NodeId node, const wire::Inventory::Item& item) {
   const Version version = wire::VersionOf(item.version());
   Entry* entry = catalog_.Find(item.key(), version);
-  if (entry == nullptr || entry->phase != Entry::kLive || entry->digest != item.digest()) {
+  if (entry == nullptr || entry->phase == Entry::kRetiring || entry->digest != item.digest()) {
     Failures& failures = failures_[node];
     const uint32_t attachment = catalog_.tenure().attachments()[node].serial;
     if (failures.attachment != attachment) failures = {attachment};

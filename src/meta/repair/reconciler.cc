@@ -247,7 +247,10 @@ void Reconciler::OrderRepair(Entry& entry, NodeId target) {
 
 // An entry stays for as long as an absent node may hold it, so that only its key's changes need tombstones.
 void Reconciler::TidyAway(Entry& entry) {
-  if (entry.Count(Copy::kGone) == entry.copies.size()) return catalog_.Erase(entry);
+  // Without the entry, a failure would look like an eviction once an unknown holder has come back.
+  const bool failure_matters = entry.described && std::ranges::any_of(entry.copies, &Copy::failed) &&
+                               catalog_.UnheardOf(nullptr).passed_by;
+  if (entry.Count(Copy::kGone) == entry.copies.size() && !failure_matters) return catalog_.Erase(entry);
   ++lost_;
   catalog_.KeepManifest(entry, "");
   entry.manifest_asked = false;

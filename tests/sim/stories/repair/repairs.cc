@@ -238,6 +238,37 @@ TEST_P(Story, AReplicaThatIsFoundDamagedAsEveryMetaServerDiesIsMadeAgain) {
   Until([&] { return Holders("k").size() == 2; });
 }
 
+// For a while the owner knows of no replica at all.
+TEST_P(Story, ADamagedReplicaIsMadeAgainWhenTheOnlyOtherComesBack) {
+  Begin({.nodes = 2, .shards = 1});
+  Put("k");
+  Program &damaged = sim->nodes()[0], &sleeper = sim->nodes()[1];
+  MakeAbsentAndUnknown(sleeper);
+  ASSERT_TRUE(sim->DamageReplica(damaged, Latest("k").version, 100));
+  damaged.node->store().ReportDamage(Latest("k").version);
+  sim->RunFor(3s);
+  sim->Resume(sleeper);
+  sim->RunFor(15s);
+  EXPECT_EQ(Holders("k").size(), 2);
+}
+
+// The holder's new inventory arrives while the put waits for its tombstone, and no writer is left to help.
+TEST_P(Story, AReplicaThatIsLostWhileItsPutIsBeingLoggedIsMadeAgain) {
+  Begin({.shards = 1});
+  Program& sleeper = sim->nodes()[3];
+  MakeAbsentAndUnknown(sleeper);
+  NextLogWrite("k", LedgerService::Mishap::kDropped);
+  sim->Put(0, "k", 100, 5s);
+  Program& holder = UntilHalfPrepared("k");
+  UntilDecided("k");
+  sim->Pause(Client(0));
+  sim->network().ResetConnections(holder.id(), 100);
+  sim->RunFor(15s);
+  EXPECT_EQ(Holders("k").size(), 2);
+  sim->Resume(Client(0));
+  sim->Resume(sleeper);
+}
+
 // The repair is held up until there is another owner.
 TEST_P(Story, ADamagedReplicaIsNotForgottenAmongManyRemoves) {
   Begin({.nodes = 2});
