@@ -70,6 +70,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [two-more-false-alarms.md](two-more-false-alarms.md) | A put that timed out before its owner heard from the ledger, and a very short drain |
 | [needless-repairs.md](needless-repairs.md) | A repair that evicts needs a real loss, and a last copy may be a spare for 3 s |
 | [unexplained-broken-promises.md](unexplained-broken-promises.md) | A step of the wall clock, and logs that were read from a pool at work |
+| [seeds.md](seeds.md) | What the simulator's seeds found once the nodes were the truth, and where its checks were wrong |
 | [changed-tests.md](changed-tests.md) | Which changed fault tests were as strict as before, and which were not |
 | [audit.md](audit.md) | An audit made without the source |
 | [reading-as-a-maintainer.md](reading-as-a-maintainer.md) | What a fresh reader split up, and what clang-tidy is good for |
@@ -338,4 +339,5 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [huge-put-beside-views.md](bugs/huge-put-beside-views.md): A put that could not fit beside views evicted the rest, and was refused late
 - [first-match-after-a-restart.md](bugs/first-match-after-a-restart.md): An engine's first match after the pool came back could miss
 - [named-by-its-draft.md](bugs/named-by-its-draft.md): A vLLM engine could be named by its draft model alone
+- [failure-taken-for-eviction.md](bugs/failure-taken-for-eviction.md): A lost replica was taken for an evicted one, and never rebuilt
 - [reused-process-id.md](bugs/reused-process-id.md): Tests took a stranger for the server that they had killed

@@ -435,6 +435,13 @@ void Server::HandleReport(NodeInfo& node, wire::Message& message) {
   if (message.has_uses()) node.pending_uses.SendTo(*node.channel);
 }
 
+bool Server::HasInventory(const std::string& key, Incarnation node) {
+  Shard* shard = shards_->ForKey(key);
+  const NodeInfo* known = roster_.FindIncarnation(node);
+  return shard != nullptr && known != nullptr &&
+         shard->tenure().attachments().StateOf(known->id) == Attachment::kSynced;
+}
+
 // One that is down stays for as long as it costs every change a tombstone, so that it can be forgotten.
 bool Server::IsListed(const NodeInfo& node) const {
   if (node.displaced || node.forgotten) return false;

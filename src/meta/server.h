@@ -32,6 +32,8 @@ class Server {
   const std::deque<NodeInfo>& nodes() { return roster_.nodes(); }
   // False from when it gives the key's shard up, which may be long before the map says so.
   bool Owns(const std::string& key) const { return shards_->Owns(key); }
+  // Whether it owns the key's shard, and has taken that node's whole inventory of it.
+  bool HasInventory(const std::string& key, Incarnation node);
   // The ledger takes no entry of this server's logs, although it takes its renewals.
   bool logs_stalled() const { return shards_->logs_stalled(); }
   uint64_t lease_renewals() { return shards_->polls().renewals(); }

@@ -286,6 +286,12 @@ BUGS = [
     LOST_OBJECT,
     NEEDLESS_REPAIR,
     Bug(
+        "a needless repair: the other holders are not told of an eviction",
+        "src/meta/placement/replica_sets.cc",
+        "false) && members == before) return;",
+        "false) && members == before) return; if (members.size() < before.size()) return;",
+    ),
+    Bug(
         "a repair that evicts any replica in place of a spare",
         "src/node/store_room.cc",
         "if (before.free >= bytes || before.with_spares < bytes) return false;",
@@ -529,6 +535,12 @@ BUGS = [
         "src/meta/log/log_state.cc",
         "RaiseBase(wire::StampOf(mark->floor()));",
         "RaiseFloor(wire::StampOf(mark->floor()));",
+    ),
+    Bug(
+        "the log: a repair empties nodes that have missed no change",
+        "src/meta/log/log_state.cc",
+        "RaiseBase(wire::StampOf(mark->floor()));",
+        "RaiseBase({epoch, 0});",
     ),
     Bug(
         "the log: a repair leaves out the views in the nodes' marks",

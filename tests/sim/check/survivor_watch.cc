@@ -79,6 +79,8 @@ void SurvivorWatch::Observe(Program& node, const Event& event) {
 void SurvivorWatch::CheckDrop(const Replica& dropped, const Tenure& tenure) {
   const Instant now = pool_.now();
   if (tenure.damaged_on.contains(dropped.process) || !SoundThroughout(tenure, now).empty()) return;
+  const auto excused = tenure.lost_with_the_log.find(dropped.process);
+  if (excused != tenure.lost_with_the_log.end() && excused->second == now) return;
   const Duration trouble = TroubleOf(*dropped.node, dropped.from, now);
   if (trouble >= kLongTrouble && history_.MayBeReplaced(tenure)) return;
   // A drain rests on another holder's word, which may be on its way, and which says nothing of damage.
