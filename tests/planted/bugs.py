@@ -289,7 +289,7 @@ BUGS = [
         "a needless repair: the other holders are not told of an eviction",
         "src/meta/placement/replica_sets.cc",
         "false) && members == before) return;",
-        "false) && members == before) return; if (members.size() < before.size()) return;",
+        "false) && members == before) return;\nif (members.size() < before.size()) return;",
     ),
     Bug(
         "a repair that evicts any replica in place of a spare",

@@ -255,6 +255,7 @@ TEST_P(Story, ADamagedReplicaIsMadeAgainWhenTheOnlyOtherComesBack) {
 // The holder's new inventory arrives while the put waits for its tombstone, and no writer is left to help.
 TEST_P(Story, AReplicaThatIsLostWhileItsPutIsBeingLoggedIsMadeAgain) {
   Begin({.shards = 1});
+  Put("other", /*replicas=*/4);  // An empty node would not keep its incarnation.
   Program& sleeper = sim->nodes()[3];
   MakeAbsentAndUnknown(sleeper);
   NextLogWrite("k", LedgerService::Mishap::kDropped);
@@ -262,7 +263,9 @@ TEST_P(Story, AReplicaThatIsLostWhileItsPutIsBeingLoggedIsMadeAgain) {
   Program& holder = UntilHalfPrepared("k");
   UntilDecided("k");
   sim->Pause(Client(0));
-  sim->network().ResetConnections(holder.id(), 100);
+  sim->StopToRestart(holder);
+  sim->RunFor(10ms);
+  sim->Resume(holder);
   sim->RunFor(15s);
   EXPECT_EQ(Holders("k").size(), 2);
   sim->Resume(Client(0));
