@@ -48,3 +48,14 @@ These fail the checks, which were left as they are. The seeds are those of `1cd2
 | `1cd2ffd`, with the first two checks mended | 1 to 750, and 10000000 to 10000269 | 1 | 10000148 |
 | The same | 100000 to 110999. The first 3,000 had only the first check mended | 3 | 105739, 106793, 110218 |
 | The same | 10100000 to 10102999. The first 1,500 likewise | 5 | 10100114, 10100487, 10100488, 10101530, 10102037 |
+
+## That the checks can still fail
+
+Both are in `tests/planted/bugs.py`, and were run on seeds 1 to 750 with the mended checks.
+
+| Planted bug | Seeds that fail |
+| --- | --- |
+| A repair of the log empties nodes that have missed no change | 2 |
+| The other holders are not told of an eviction | 7 |
+
+Nothing was planted against the other two exceptions. Their seeds had been reshuffled by the time that they were built, so they were not seen to turn those very runs either.
