@@ -31,13 +31,14 @@ The check now agrees, but only while all those servers are down, and the owner h
 
 [A lost replica was taken for an evicted one](bugs/failure-taken-for-eviction.md), in two ways.
 
+**A put was acknowledged although its replicas were never readable at one time** (seeds 105739 and 10101530 of `1cd2ffd`). One holder committed and evicted while the other was paused or cut off.
+After slow commits the owner asks the holders again, and since `d5cdec2` it took any answer for a yes. It again needs a real yes, and otherwise the writer makes good the replica.
+Story: `APutWritesAgainAReplicaThatWasEvictedBeforeTheOtherWasPublished`, which fails on all 8 seeds without the fix.
+
 ## Still open
 
 These fail the checks, which were left as they are. The seeds are those of `1cd2ffd`.
 
-- **105739 and 10101530: a put was acknowledged although its replicas were never readable at one time.** One holder committed and evicted while the other was paused or cut off. `Puts::ConfirmAll` takes any answer for a yes, on purpose.
-  Taking only `Confirms(response)` sends the writer to make good the replica. With that, a story of this case passes, which otherwise fails on all 8 seeds, and so do the seeds that `make test` runs.
-  It came too late to be tried on real processes, and is not in.
 - **10102037: a removed version came back.** Only one node had the tombstone's mark. It lost power, the ledger was wiped, and an old holder returned. By the run's narration this is
   [a case that cannot be won](nodes-are-the-truth.md#what-cannot-be-won), but the checks cannot yet tell it from a bug.
 - **110218: a needless repair.** A node shed its spare, and 6 s later it and the keeper were both drained, while the owner changed. The cause was not found.
@@ -49,7 +50,7 @@ These fail the checks, which were left as they are. The seeds are those of `1cd2
 | `1cd2ffd`, with the first two checks mended | 1 to 750, and 10000000 to 10000269 | 1 | 10000148 |
 | The same | 100000 to 110999. The first 3,000 had only the first check mended | 3 | 105739, 106793, 110218 |
 | The same | 10100000 to 10102999. The first 1,500 likewise | 5 | 10100114, 10100487, 10100488, 10101530, 10102037 |
-| `6f3cc56` | 1 to 750, 10000000 to 10000269, and 20000000 to 20000149 | 0 | |
+| `6f3cc56`, and again with the put's fix | 1 to 750, 10000000 to 10000269, and 20000000 to 20000149 | 0 | |
 
 ## That the checks can still fail
 

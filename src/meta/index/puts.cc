@@ -268,14 +268,14 @@ void Puts::CommitAll(const PutPtr& put) {
   }
 }
 
-// Any answer shows that the holder still runs. It may have evicted its replica since, as after any put.
+// One holder may have failed, or evicted its replica, before another had committed.
 void Puts::ConfirmAll(const PutPtr& put) {
   const Entry* entry = catalog_.Find(put->key, put->serial);
   if (entry == nullptr || AttachmentsOf(put->holders) != put->attachments) return GoLive(put, false);
   const auto count = WhenAll(put->holders.size(), [this, put](bool present) { GoLive(put, present); });
   for (NodeId node : put->holders) {
     catalog_.Order(node, wire::Order::CONFIRM, *entry,
-                   [count](Entry*, wire::Response* response) { count(response != nullptr); });
+                   [count](Entry*, wire::Response* response) { count(Confirms(response)); });
   }
 }
 

@@ -291,6 +291,25 @@ TEST_P(Story, APutIsNotAcknowledgedWithAReplicaThatDiedBeforeTheOtherWasPublishe
   EXPECT_FALSE(sim->Await(put).yes);
 }
 
+TEST_P(Story, APutWritesAgainAReplicaThatWasEvictedBeforeTheOtherWasPublished) {
+  Begin({.nodes = 2});
+  const Call& put = sim->Put(0, "k", kSize, 20s);
+  Program& slow = UntilHalfCommitted("k");
+  sim->Pause(slow);
+  node::Store& store = NodeOtherThan(slow).node->store();
+  {
+    const node::Pin flood = store.Begin("sim/flood", {1, 1}, store.capacity());
+    store.Grow({1, 1}, *flood, flood->size(), node::Arrival::kPut);
+    store.Withdraw({1, 1}, flood);
+  }
+  ASSERT_TRUE(Holders("k").empty());
+  sim->RunFor(100ms);
+  sim->Resume(slow);
+
+  EXPECT_TRUE(sim->Await(put).yes) << put.ToString();
+  EXPECT_EQ(Holders("k").size(), 2);
+}
+
 TEST_P(Story, AKeyWithNoReplicaLeftCanBePutStraightAfterATakeover) {
   Begin({.nodes = 2});
   Put("k");

@@ -433,8 +433,7 @@ TEST_P(ForgetfulLedger, ALongInventoryThatMustBeginAgainCostsNoObject) {
   sim->network().ResetConnections(node.id(), 100);
   sim->RunFor(75s);
   Heal();
-  sim->RunFor(3s);  // Dialing over such a link can outlast the lease, and a read is then refused at once.
-  EXPECT_CODE(Read("k", 1, 17s), kOk);
+  EXPECT_CODE(Read("k", 1, 20s), kOk);
   for (uint64_t i = 1; i <= kFillers; ++i) node.node->store().Drop("other/k", {0, i});
 }
 
