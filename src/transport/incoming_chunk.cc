@@ -73,7 +73,8 @@ bool IncomingChunk::BeginStep() {
 
 // There is a place for every byte that is wanted, so that one call can move them all.
 void IncomingChunk::ListPlaces() {
-  static thread_local std::array<std::byte, sizeof(wire::ReadHeader) + kBatchSpans * sizeof residue_> fields;
+  // On the heap, since a library that is loaded late may get little thread-local memory.
+  static thread_local std::vector<std::byte> fields(sizeof(wire::ReadHeader) + kBatchSpans * sizeof residue_);
   std::byte* next_field = fields.data();
   const auto add_field = [&](size_t bytes) {
     places_.Add(std::exchange(next_field, next_field + bytes), bytes);
