@@ -40,7 +40,8 @@ void Caller::TimedOut(uint64_t id) {
       silent_since_ != kNever) {
     return HangUp("it does not answer");
   }
-  last_error_ = "it does not answer";
+  // A call that its deadline cut short says less than the failure before it.
+  if (last_error_.empty()) last_error_ = "it does not answer";
   denied_ = false;
   waiting_.extract(id).mapped().done(nullptr);
 }

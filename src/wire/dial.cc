@@ -48,7 +48,9 @@ class AnonymousStream final : public HandshakeStream {
 
   // No event says that a server has accepted a connection.
   Need AskAgainSoon() {
-    if (Hear(1)) return Fail({Code::kUnavailable, "the peer is not a Rangewell process"});
+    // It may have accepted, and spoken, since the kernel was asked.
+    if (Gather(1) && !socket().peer_user())
+      return Fail({Code::kUnavailable, "the peer is not a Rangewell process"});
     if (!retry_) retry_ = loop().NewTimer();
     if (!failed() && !retry_->pending()) {
       retry_->Set(loop().Now() + pause_, [this] { Open(); });

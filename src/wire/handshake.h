@@ -49,13 +49,12 @@ class HandshakeStream : public io::OpeningStream {
   // These give nothing while bytes are missing, or if they fail the stream. They never read too far.
   std::optional<Hello> ReadHandshake();
   std::optional<std::string> Hear(size_t length);
+  bool Gather(size_t length);  // Says whether that many have come, and leaves them to be heard.
 
   // The peer is of no use, for a reason that it can work out too if it is shown our handshake.
   virtual void Mismatch(Status why) { Fail(std::move(why)); }
 
  private:
-  bool Gather(size_t length);
-
   std::string unsaid_;
   std::string heard_;
 };
