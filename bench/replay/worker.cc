@@ -68,8 +68,13 @@ void Worker::Run() {
   own_threads_.push_back(start(&Worker::PrepareAll));
 
   Await([&] { return control_.zero != kForever; }, 0.01);
-  SleepUntil(control_.zero + job_.workload.warm_up);
-  AddUsage(-1);
+  // Without a warm-up, the load must not begin before the counters are read, however late this thread runs.
+  if (job_.workload.warm_up == 0) AddUsage(-1);
+  may_begin_ = true;
+  if (job_.workload.warm_up > 0) {
+    SleepUntil(control_.zero + job_.workload.warm_up);
+    AddUsage(-1);
+  }
   Await([&] { return control_.phase == Phase::kOver; }, 0.02);
   AddUsage(+1);
   state_.resident_bytes = ResidentBytes(getpid());
@@ -139,7 +144,7 @@ void Worker::DispatchAll() {
 
 void Worker::AwaitTurn(OpId id) const {
   if (!job_.workload.ops[id].set_up()) {
-    Await([&] { return control_.zero != kForever; });
+    Await([&] { return may_begin_.load(); });
     return SleepUntil(control_.zero + job_.workload.ops[id].t);
   }
   if (const auto pace = job_.set_up_pace) {

@@ -65,6 +65,7 @@ class Worker {
   std::vector<OpId> ids_;     // Of the operations that start this worker's calls.
   std::vector<Call*> calls_;  // One for each id, once prepared. Whoever checks a call deletes it.
   std::atomic<size_t> prepared_ = 0;
+  std::atomic<bool> may_begin_ = false;
   BufferArena buffers_;
   std::vector<std::thread> own_threads_;  // Those whose processor time is not the system's.
 
