@@ -80,6 +80,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | Measuring | |
 | --- | --- |
 | [baseline.md](baseline.md) | What later versions are compared with |
+| [round-figures-06aa7d1.md](round-figures-06aa7d1.md) | `kestrel` and `many` in turns with `8291244`, `upgrade`, and a large run that did not finish |
 | [peers.md](peers.md) | The floor, Redis and Mooncake |
 | [capped-links.md](capped-links.md) | Hundreds of hosts on one machine |
 | [distance-and-sickness.md](distance-and-sickness.md) | Delay, loss and scarce processors, without `netem` |

@@ -26,6 +26,25 @@ Reading the code gave three causes, each of which makes a call wait for work tha
 - **Two inventory messages at a time,** for the whole server. The first has only 32 items, since it cannot be put off.
 - **A smaller entry:** the digest is inline, the manifest is its bytes, and the tree holds 16 bytes for each and not 32.
 
+## What was measured
+
+These figures are of all the day's changes together, from `8291244` to `06aa7d1`, so they do not say what this design gains by itself.
+`many --objects 1000000 --rate 10000 --seconds 40` ran three times on each, in turns, on 32 cores. [Every run](round-figures-06aa7d1.md) is recorded.
+
+| | Before | After |
+| --- | --- | --- |
+| Put outage after the kill, s | 3.13, 3.83, 2.60 | 2.82, 2.55, 2.61 |
+| Put outage after the return | none | none |
+| Failed puts | 2, 2, 0 | 1, 1, 0 |
+| Failed reads, of 400,000 | 0, 663, 0 | 0, 0, 0 |
+| The worst second's p99, ms | 57, 250, 55 | 40, 23, 29 |
+| Puts a second, closed loop | 23,760, 22,640, 27,140 | 44,820, 41,470, 40,580 |
+| Bytes for each object beyond its own | 6,732, 6,729, 6,713 | 2,217, 2,200, 2,214 |
+| Objects held at the end | 0.68 million | 1.45 million |
+
+The old build had no stall at the return either, so this run does not reproduce the 7 s above, which came from 8 shared cores.
+That the outage no longer grows with the objects is not shown: a run with 5 million was stopped after 300 s with no result, and 30 million were not tried.
+
 ## A node that can never finish its inventory
 
 After a cold takeover such a node may hold any key, so it blocked its shard for good. The old design had not had this fault.
