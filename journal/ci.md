@@ -53,3 +53,17 @@ its source file takes 218 s.
 
 With most objects in the compiler's cache, every stage but one passed by 16:25. `test-tsan` was stopped at 20 minutes, in its last test. Each Ctrl-C of
 `test_ctrl_c_at_every_bytecode` made asyncio log a task, and with it whole arrays. Under ASan that case took 145 s, and alone it takes 5 s with arrays abbreviated.
+
+## A cold run on a starved host
+
+A run of `06aa7d1` with an empty compiler cache, on a host that took 25 to 45% of the processors' time, was not over after 40 minutes. Builds at the lowest priority wait for the tests, so the one with ASan took 23 minutes. It found three faults.
+
+- **No sanitized build of the Python package could be imported.** A 2 KB `thread_local` array was more than a library that is loaded late may have. It is on the heap now.
+- **`test_a_dialer_names_both_versions` failed 7 times in 96.** The error of the last attempt, which the deadline had cut short, seems to have replaced the one that named the versions. There was also a race with a server that speaks first. With both mended it failed 0 times in 112.
+- **`test_a_capped_link_is_no_faster_than_its_cap` failed 3 times in 30,** in a run beside it. A load generator read its counters as the load began, and not before. With that mended, 0 in 36.
+
+The cluster tests were then run under both sanitizers by hand, with twice CI's workers, and stopped at about 93% and 96%. No sanitizer reported anything but the thread that the stop left behind. Five tests failed:
+
+- Three in `test_kv.py` counted more lookups than they allow.
+- One meta server could not get its logs into a starved etcd for 60 s after a wipe.
+- One read did not wait for a restarting holder. A guess: the reader waits for a lease only on a confirmed owner's word, and a starved owner is often not confirmed.
