@@ -37,6 +37,7 @@ struct Services {
   uint32_t last_attachment = 0;
   // For the manifests that no stored bytes pay for: see Catalog::KeepManifest.
   Budget unbacked_manifests{64 * kMiB};
+  ScanTurns tombstone_scans{};
   RepairQueue repairs{loop};
   wire::FairQueue reconciler_turns{loop};
 };

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kPageTimeout = 1500ms;
 constexpr Duration kRetryAfter = 50ms;
+constexpr size_t kMaxRunning = 4;
 
 }  // namespace
 
@@ -29,6 +30,25 @@ void LedgerScan::ReadPage() {
     rest_.begin = page->cells.back().key + '\0';
     ReadPage();
   }));
+}
+
+void ScanTurns::Take(std::function<void(Turn)> start) {
+  waiting_.push_back(std::move(start));
+  StartNext();
+}
+
+void ScanTurns::StartNext() {
+  if (std::exchange(starting_, true)) return;
+  while (running_ < kMaxRunning && !waiting_.empty()) {
+    const auto start = std::move(waiting_.front());
+    waiting_.pop_front();
+    ++running_;
+    start(Turn(this, [](ScanTurns* turns) {
+      --turns->running_;
+      turns->StartNext();
+    }));
+  }
+  starting_ = false;
 }
 
 }  // namespace rangewell::meta

@@ -1,6 +1,7 @@
 // Reads a range of the ledger a page at a time, and keeps trying while the ledger does not answer.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 
@@ -26,6 +27,21 @@ class LedgerScan {
   io::Callback done_;
   std::unique_ptr<io::Timer> retry_timer_;
   Lifetime lifetime_;
+};
+
+// Lets a few scans run at a time. Each has a connection of its own, and with one for every shard the TLS
+// handshakes can all time out, again and again.
+class ScanTurns {
+ public:
+  using Turn = std::shared_ptr<void>;  // It ends when it is destroyed.
+  void Take(std::function<void(Turn)> start);
+
+ private:
+  void StartNext();
+
+  std::deque<std::function<void(Turn)>> waiting_;
+  size_t running_ = 0;
+  bool starting_ = false;
 };
 
 }  // namespace rangewell::meta

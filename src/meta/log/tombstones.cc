@@ -80,16 +80,23 @@ void Tombstones::Load(bool leftovers, io::Callback on_loaded) {
     for (const wire::Tombstone& tombstone : stored.tombstones()) Note(tombstone, number);
     found->push_back(Summarize(number, stored));
   };
-  scan_.emplace(services_.loop, services_.ledger, keys::Under(keys::Tombstones(log_.shard())), take,
-                [this, head, found, on_loaded = std::move(on_loaded)] {
-                  Loaded(*head, std::move(*found));
-                  on_loaded();
-                });
+  auto done = [this, head, found, on_loaded = std::move(on_loaded)] {
+    Loaded(*head, std::move(*found));
+    on_loaded();
+  };
+  loading_ = true;
+  services_.tombstone_scans.Take([this, take, done, alive = lifetime_.Watch()](ScanTurns::Turn turn) {
+    if (alive.expired()) return;
+    turn_ = std::move(turn);
+    scan_.emplace(services_.loop, services_.ledger, keys::Under(keys::Tombstones(log_.shard())), take, done);
+  });
 }
 
 // `head` is as it was when the load began.
 void Tombstones::Loaded(const wire::LogHead& head, std::deque<Batch> found) {
   scan_.reset();
+  turn_.reset();
+  loading_ = false;
   uint64_t missing = head.batch_tokens();
   for (const Batch& batch : found) missing ^= batch.token;
   batches_.insert(batches_.begin(), std::make_move_iterator(found.begin()),

@@ -20,7 +20,7 @@ class Tombstones {
 
   // Once the log has begun. `leftovers` says that an earlier log's may be in the ledger.
   void Load(bool leftovers, io::Callback on_loaded);
-  bool loaded() const { return !scan_; }
+  bool loaded() const { return !loading_; }
 
   bool Ends(std::string_view key, Stamp version) const;
   // Whether the put with this very stamp has ended the key's older versions, and so must take effect.
@@ -60,7 +60,10 @@ class Tombstones {
   ShardLog& log_;
   absl::btree_map<KeyHash, Latest> by_key_;
   std::deque<Batch> batches_;
+  bool loading_ = false;
+  ScanTurns::Turn turn_;
   std::optional<LedgerScan> scan_;
+  Lifetime lifetime_;
 };
 
 }  // namespace rangewell::meta
