@@ -67,3 +67,6 @@ The cluster tests were then run under both sanitizers by hand, with twice CI's w
 - Three in `test_kv.py` counted more lookups than they allow.
 - One meta server could not get its logs into a starved etcd for 60 s after a wipe.
 - One read did not wait for a restarting holder. A guess: the reader waits for a lease only on a confirmed owner's word, and a starved owner is often not confirmed.
+
+Run again with CI's number of workers, four of those passed, and the wipe failed again. So it was no starvation: the server opened a TLS connection for each of 256 shards' tombstones at once, all timed out, and all were retried.
+A tester had seen the same with 4,096 shards. Four now load at a time, and the test takes 11 s under TSan.
