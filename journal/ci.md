@@ -70,3 +70,10 @@ The cluster tests were then run under both sanitizers by hand, with twice CI's w
 
 Run again with CI's number of workers, four of those passed, and the wipe failed again. So it was no starvation: the server opened a TLS connection for each of 256 shards' tombstones at once, all timed out, and all were retried.
 A tester had seen the same with 4,096 shards. Four now load at a time, and the test takes 11 s under TSan.
+
+## A test that counted a look into the client's own cache
+
+`test_random_conversations_find_exactly_what_an_ideal_cache_finds` then failed in the release build too: 6 lookups for 4 objects, where it allows 5.
+We first guessed that the standby lacked a fresh object. It cannot, since a put waits for the mirror. The owner had only been 20 ms late with a miss.
+A match then gives up, as it is meant to, and looks into the client's cache with a stat that has no time and sends nothing. The test counted that as a lookup.
+Its counter now leaves such stats out, and its limits are unchanged.

@@ -69,7 +69,9 @@ def record_lookups(pool: rangewell.Pool, monkeypatch) -> list[int]:
     batches, stat_each = [], pool.stat_each
 
     def recording(keys, **options):
-        batches.append(len(keys))
+        # A stat that is given no time sends nothing. A match reads the client's cache so after any failure.
+        if options["timeout"] > 0:
+            batches.append(len(keys))
         return stat_each(keys, **options)
 
     monkeypatch.setattr(pool, "stat_each", recording)
