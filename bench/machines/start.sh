@@ -1,0 +1,31 @@
+#!/usr/bin/env bash
+# start.sh etcd|meta|node ADDRESS SERVERS [FLAG...]: runs one process of a pool, in the foreground.
+# ADDRESS is this machine's. SERVERS lists those that have a meta server and an etcd member, with commas.
+set -euo pipefail
+usage="usage: start.sh etcd|meta|node ADDRESS SERVER,SERVER,... [FLAG...]"
+role=${1:?$usage} address=${2:?$usage} servers=${3:?$usage}
+shift 3
+
+# The list of servers, each put in place of the & in a pattern.
+each() { sed -E "s|[^,]+|$1|g" <<<"$servers"; }
+
+case $role in
+etcd)
+  exec etcd --name "$address" --initial-cluster "$(each '&=http://&:2380')" \
+    --listen-client-urls "http://$address:2379" --advertise-client-urls "http://$address:2379" \
+    --listen-peer-urls "http://$address:2380" --initial-advertise-peer-urls "http://$address:2380" \
+    --heartbeat-interval 50 --election-timeout 500 --pre-vote --logger zap "$@"
+  ;;
+meta)
+  ledger=etcd:$(each '&:2379')
+  [ "$address" != "${servers%%,*}" ] || rangewell init --ledger "$ledger"
+  exec rangewell meta --listen "$address:7400" --http "$address:7401" --ledger "$ledger" "$@"
+  ;;
+node)
+  exec rangewell node --listen "$address:7410" --http "$address:7411" --pool "$(each '&:7400')" "$@"
+  ;;
+*)
+  echo "$usage" >&2
+  exit 2
+  ;;
+esac
