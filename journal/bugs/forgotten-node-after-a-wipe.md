@@ -13,3 +13,11 @@
 - A node that a stray had synced could list before the tombstones were loaded.
 - A node that reconnected while its `forget` was being logged was let in without dropping its shard.
 - A later repair brought the nameless nodes back, and a forgotten node with them. The head now says from when on they can have been synced (`NorIfItWasForgottenAfterTheWipe`).
+
+**Still open.** A node that fell asleep before the forgotten one left is below the raised floor too, and loses its shards after a wipe. Three cures were weighed, and none is built:
+
+| Cure | Why not |
+| --- | --- |
+| Raise the floor only at the first change after the `forget` | Any put is such a change, so it would help only an idle pool |
+| Marks name the forgotten nodes, and the floor stays | A list in every mark, which must follow a node across restarts and disks |
+| While an earlier sleeper is away, keep the forgotten node as an absent one | The best of the three. A member must then become absent without its view closing, which the model has to check first |

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/ids.h"
+#include "wire/absent_nodes.h"
 #include "wire/fields.h"
 
 namespace rangewell::meta {
@@ -304,7 +305,9 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
   if (forget.dry_run()) return respond(wire::ResponseMessage(known ? wire::OK : wire::MISS));
   if (listed != nullptr) listed->forgotten = true;
 
-  roster_.EndRestartAt(dead);
+  for (const NodeInfo& node : roster_.nodes()) {
+    if (dead == wire::kAbsentNodes || node.address() == dead) roster_.EndRestartAt(node.address());
+  }
   const auto waiting = std::make_shared<size_t>(1);
   const auto done = std::make_shared<bool>(true);
   const auto counted = [waiting, done, respond] {

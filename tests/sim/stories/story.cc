@@ -26,6 +26,7 @@ void Story::Begin(PoolShape shape) {
 }
 
 void Story::TearDown() {
+  if (!sim) return;  // The story of a known issue has checked its violation, and ended the simulation.
   Heal();
   for (auto* group : {&sim->nodes(), &sim->metas(), &sim->clients()}) {
     for (Program& program : *group) {

@@ -332,6 +332,39 @@ TEST_P(Leases, NorDoesItAfterTheLedgerIsWiped) {
   ExpectNeverServed();
 }
 
+// A known issue: only a floor shuts the forgotten node out, and the sleeper is below it too.
+TEST_P(Leases, ButAnEarlierSleeperThenWronglyLosesItsObjects) {
+  BeginWithOneReplica({.nodes = 6});
+  Program& dead = NodeOtherThan(*holder);
+  MakeAbsent(*holder);
+  sim->Pause(dead);
+  sim->RunFor(20s);
+  EXPECT_EQ(Forget(dead), wire::OK);
+  sim->RunFor(2s);
+  for (Program& meta : sim->metas()) sim->Kill(meta);
+  sim->ReplaceLedger({});
+  RestartMetas();
+  sim->RunFor(20s);
+  sim->Resume(*holder);
+  sim->RunFor(20s);
+  EXPECT_NE(sim->violations().first().find("dropped the last sound replica of k"), std::string::npos);
+  sim.reset();
+}
+
+TEST_P(Leases, ForgettingTheAbsentEndsTheWaitForARestart) {
+  Begin({.shards = 1});
+  Put("k");
+  sim->RunFor(12s);
+  sim->StopToRestart(*Holders("k").at(0));
+  sim->RunFor(15s);
+  const auto repaired = [&] {
+    return std::ranges::any_of(sim->nodes(), [](const Program& n) { return n.node->traffic().repairs > 0; });
+  };
+  EXPECT_FALSE(repaired());
+  EXPECT_EQ(Forget("absent"), wire::OK);
+  EXPECT_TRUE(sim->RunUntil(repaired, 10s));
+}
+
 // Its mark is later than the repaired log, and so causes a second repair.
 TEST_P(Leases, NorIfItWasForgottenAfterTheWipe) {
   BeginWithOneReplica();
