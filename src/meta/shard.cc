@@ -37,6 +37,7 @@ bool Shard::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
 }
 
 void Shard::EndInventory(NodeId node) {
+  last_inventory_ = services_.loop.Now();
   tenure_.EndInventory(node);
   ReviewAll();
 }

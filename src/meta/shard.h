@@ -19,6 +19,7 @@ class Shard {
   Tenure& tenure() { return tenure_; }
   bool open() const { return tenure_.open(); }
   bool HeardFromAllNodes();
+  Time last_inventory() const { return last_inventory_; }  // When it ended.
 
   // Answers RETRY if it cannot say, in which case a mirror of the shard may be able to.
   void Lookup(const wire::Lookup::Key& wanted, const std::string& reader_host, bool with_manifest,
@@ -85,6 +86,7 @@ class Shard {
 
   Services& services_;
   bool closing_ = false;
+  Time last_inventory_ = kLongAgo;
   std::map<uint64_t, Respond> unanswered_;
   uint64_t last_change_ = 0;
   Census census_;

@@ -19,6 +19,8 @@ constexpr Duration kLongestWaitForHeir = 2s;
 constexpr Duration kLongestWaitForMirror = 5min;
 // A change that is cut off leaves its client waiting and in doubt. But one may be waiting for a silent node.
 constexpr Duration kLongestWaitForChanges = 250ms;
+// The calls that have waited for one takeover get this long to come back and finish, before another begins.
+constexpr Duration kServeBeforeHandover = 1s;
 constexpr Duration kHandoverCheckInterval = 5ms;
 // Work on every entry of every shard could take seconds, in which this server would neither answer nor
 // renewal.
@@ -176,8 +178,9 @@ bool ShardSet::HeirIsReady(const Slot& slot, const wire::Member* heir) {
   const auto silent_member = [&](const NodeInfo& node) {
     return !node.up() && shard.tenure().views().PlaceOf(node.id) == Views::kMember;
   };
+  const bool backlogged = slot.assignment > 1 && loop_.Now() < shard.last_inventory() + kServeBeforeHandover;
   return !may_wait || waited >= kSilenceLimit + kLeaseWait ||
-         std::ranges::none_of(services_.roster.nodes(), silent_member);
+         (!backlogged && std::ranges::none_of(services_.roster.nodes(), silent_member));
 }
 
 // Says whether it can now be given up.

@@ -155,8 +155,9 @@ void Resolver::Answered(Entry& entry, const wire::Caller& server, wire::Placemen
   }
   search.round = 0;
   search.timer->Cancel();
-  router_.CheckForNewOwner(entry.first, search.owner, [this, &entry](bool moved) {
-    if (moved) return StartRound(entry);
+  router_.CheckForNewOwner(entry.first, search.owner, [this, &entry](Router::NewOwner next) {
+    if (next == Router::NewOwner::kFound) return StartRound(entry);
+    if (next == Router::NewOwner::kExpected) return RetryLater(entry, "its owner cannot reach the ledger");
     Settle(entry,
            Status(Code::kUnavailable, "the pool's ledger has lost its quorum or is too slow to reach"));
   });

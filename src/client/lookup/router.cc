@@ -150,8 +150,9 @@ void Router::AskOwner(const std::string& key, wire::Message& call, Answered done
     }
     if (answer->response().answer() != wire::NO_LEDGER)
       return done(std::move(*answer->mutable_response()), true);
-    CheckForNewOwner(key, server, [done, response = answer->response()](bool moved) mutable {
-      if (moved) response.set_answer(wire::RETRY);
+    CheckForNewOwner(key, server, [done, response = answer->response()](NewOwner next) mutable {
+      if (next != NewOwner::kNone)
+        response = wire::ResponseMessage(wire::RETRY, "the key's owner cannot reach the ledger").response();
       done(std::move(response), true);
     });
   });
@@ -202,9 +203,11 @@ bool Router::MayFetchMap() {
 }
 
 void Router::CheckForNewOwner(const std::string& key, const wire::Caller* owner,
-                              std::function<void(bool)> done) {
-  waiting_for_all_.emplace_back(
-      [this, key, owner, done = std::move(done)] { done(RouteFor(key).owner != owner); });
+                              std::function<void(NewOwner)> done) {
+  waiting_for_all_.emplace_back([this, key, owner, done = std::move(done)] {
+    if (RouteFor(key).owner != owner) return done(NewOwner::kFound);
+    done(ledger_seen_ >= asked_all_ ? NewOwner::kExpected : NewOwner::kNone);
+  });
   if (unanswered_by_all_ > 0) return;
   const auto conclude = [this] {
     if (--unanswered_by_all_ > 0) return;
@@ -293,13 +296,15 @@ std::vector<std::string> Router::KnownServers() const {
 void Router::FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done) {
   wire::Message call;
   call.mutable_get_map();
-  server.Call(call, timeout, [this, &server, done = std::move(done)](wire::Message* answer) {
+  const Time asked = loop_.Now();
+  server.Call(call, timeout, [this, &server, asked, done = std::move(done)](wire::Message* answer) {
     bool answered = answer != nullptr && answer->has_map();
     // Even if this fetch failed, since the server that had the newer map may be gone.
     newer_map_exists_ = false;
     if (!answered) return done(false);
     NoteSeed(server.address(), *answer);
     if (!proven_ || SamePool(answer->map(), map_)) {
+      if (!answer->unconfirmed() && !answer->unproven()) ledger_seen_ = std::max(ledger_seen_, asked);
       Adopt(*answer);
     } else if (!answer->unconfirmed() && !answer->unproven()) {
       return ChangePool(*answer, [done] { done(true); });

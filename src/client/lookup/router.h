@@ -38,9 +38,14 @@ class Router {
   void AskOwner(const std::string& key, wire::Message& call, Answered done);
 
   // For when a server says that the ledger is away. It may be just that server which is cut off, and then the
-  // others have moved its shards, so this asks them all.
+  // others take its shards, so this asks them all.
+  enum class NewOwner {
+    kFound,
+    kExpected,  // Some server is in touch with the ledger.
+    kNone,
+  };
   void CheckForNewOwner(const std::string& key, const wire::Caller* owner,
-                        std::function<void(bool moved)> done);
+                        std::function<void(NewOwner)> done);
 
   // Fetches the map soon, from the next server in turn. Cheap to call often.
   void Refresh();
@@ -92,6 +97,7 @@ class Router {
   std::set<const wire::Caller*> probing_;  // Whether they can be reached again.
   size_t next_server_ = 0;
   Time asked_all_ = kLongAgo;
+  Time ledger_seen_ = kLongAgo;  // A server that was asked for its map then was confirmed.
   int unanswered_by_all_ = 0;
   std::vector<io::Callback> waiting_for_all_;
   std::vector<io::Callback> waiting_for_change_;

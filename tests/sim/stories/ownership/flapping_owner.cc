@@ -122,4 +122,18 @@ TEST_P(Story, AnOwnerWhoseLinkBeginsToFlapHoldsNoPutUpForFiveSeconds) {
   EXPECT_CODE(sim->Await(sim->Put(0, "k", 100, 900ms)), kOk);
 }
 
+// The other server has yet to see enough of its silence, since its own polls are lost for a while.
+TEST_P(Story, OneServersLostLedgerEndsNoCallWhileAnotherIsConfirmed) {
+  Begin();
+  Put("k");
+  Program& owner = Owner("new");
+  sim->ledger().loses_read = [this, until = sim->now() + 6s] { return sim->now() < until; };
+  Cut(owner.id(), sim->ledger().place().id);
+  Until([&] { return owner.meta->membership().ledger_lost(); });
+  ASSERT_EQ(&Owner("new"), &owner);
+  const Call& put = sim->Put(0, "new", 100, 20s);
+  EXPECT_NE(sim->Await(sim->Stat(1, "new", 20s)).status.code(), Code::kUnavailable);
+  EXPECT_CODE(sim->Await(put), kOk);
+}
+
 }  // namespace rangewell::sim

@@ -58,4 +58,16 @@ TEST_P(Story, AServerThatJoinsJustAfterTheOnlyOtherHasLeftIsNotDisowned) {
   EXPECT_CODE(Read("k", 1), kOk);
 }
 
+TEST_P(Story, PutsThatHaveWaitedForATakeoverAreServedBeforeTheShardMovesBack) {
+  Begin({.shards = 1});
+  Program& owner = Owner("k");
+  sim->RunFor(5s);
+  Restart(owner);
+  std::vector<const Call*> puts;
+  for (int i = 0; i < 8; ++i) puts.push_back(&sim->Put(0, std::to_string(i), 100, 20s));
+  Until([&] { return &Owner("k") != &owner; });
+  Until([&] { return &Owner("k") == &owner; });
+  for (const Call* put : puts) EXPECT_CODE(*put, kOk);
+}
+
 }  // namespace rangewell::sim
