@@ -92,6 +92,21 @@ class Client {
   Result<bool> Remove(std::string_view key, Duration timeout = std::chrono::seconds(15));
   void RemoveAsync(std::string_view key, Duration timeout, Done<Result<bool>> done);
 
+  // A Stat that gives false for a miss.
+  Result<bool> Contains(std::string_view key, StatOptions options = {});
+
+  // One page of this namespace's objects, in no useful order. An object that exists from the first page to
+  // the last is listed exactly once. One that is put, removed or evicted meanwhile may or may not be.
+  Result<ListPage> List(const ListOptions& options = {});
+  void ListAsync(const ListOptions& options, Done<Result<ListPage>> done);
+
+  // Removes every object of this namespace, and says how many. Once it has succeeded, no read that starts
+  // returns an object whose put had returned before the call. Puts may go on meanwhile. It waits for a silent
+  // holder as Remove does. After a failure, any of the objects may be gone, or go later: call it again. The
+  // count may be short if a server failed meanwhile, or another clear was under way.
+  Result<uint64_t> Clear(ClearOptions options = {});
+  void ClearAsync(ClearOptions options, Done<Result<uint64_t>> done);
+
   // Counts up to 4,096 objects as just used, without reading them. They are taken to be a chain in which each
   // is useless without those before it, so the earlier ones are kept longer. It returns at once, ignores
   // absent keys, and may have no effect while a server is failing, or far behind with earlier touches.

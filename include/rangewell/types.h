@@ -75,6 +75,10 @@ struct PutOptions {
 
   // Called, on a library thread, with how many of the object's bytes have been sent to every replica.
   std::function<void(uint64_t bytes)> on_progress = {};
+
+  // The object is a miss once this long has passed since it was stored. It is above zero, and at most 3,650
+  // days. Without it, the object stays until it is removed or evicted.
+  std::optional<Duration> ttl = {};
 };
 
 // One object of a PutMany: the concatenation of `data`, and attributes as in PutOptions.
@@ -87,6 +91,7 @@ struct ObjectPut {
 struct PutManyOptions {
   Duration timeout = std::chrono::seconds(30);  // For the whole call.
   uint32_t replicas = 0;                        // 0 means the pool's default.
+  std::optional<Duration> ttl = {};             // For each object, as in PutOptions.
 };
 
 struct StatOptions {
@@ -106,6 +111,34 @@ struct ObjectInfo {
   std::vector<std::string> holders;
   std::string attributes;
   std::string owner;  // The meta server that answers for the key, as far as this client knows.
+};
+
+struct ListOptions {
+  std::string prefix = {};                      // Only keys that begin with it are listed.
+  std::string cursor = {};                      // The `next` of the page before, or empty for the first page.
+  Duration timeout = std::chrono::seconds(30);  // For this page.
+};
+
+struct ListedObject {
+  std::string key;
+  uint64_t size = 0;
+  std::optional<Duration> ttl = {};  // The time until it expires, if it does.
+};
+
+struct ListPage {
+  std::vector<ListedObject> objects;  // About a thousand at most. There may be none, and yet more pages.
+  std::string next = {};              // Empty after the last page.
+};
+
+struct ClearProgress {
+  uint32_t shards = 0;
+  uint32_t shards_cleared = 0;
+  uint64_t objects = 0;  // Removed so far.
+};
+
+struct ClearOptions {
+  Duration timeout = std::chrono::minutes(10);
+  std::function<void(const ClearProgress&)> on_progress = {};  // Called on a library thread.
 };
 
 struct DrainProgress {

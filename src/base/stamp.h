@@ -20,8 +20,9 @@ inline Stamp StampAt(uint64_t epoch, Time time) { return {epoch, time.time_since
 // What a put settles about its object. Every replica carries it, so that an owner needs no other record.
 struct Origin {
   Stamp stamp;
-  uint8_t replicas = 0;   // As written.
-  bool may_shed = false;  // The put left the number of replicas to the pool.
+  uint8_t replicas = 0;     // As written.
+  bool may_shed = false;    // The put left the number of replicas to the pool.
+  uint64_t expires_ms = 0;  // Unix time, as the shard's owner tells it. 0 means never.
 };
 
 }  // namespace rangewell

@@ -28,6 +28,7 @@ class EpollLoop final : public Loop {
   std::map<std::string, Time>& last_connected() { return last_connected_; }
 
   Time Now() const override;
+  Duration UnixTime() const override { return std::chrono::system_clock::now().time_since_epoch(); }
   void Post(Callback callback) override;
   void YieldFirst() override;
   Duration longest_round() const override;

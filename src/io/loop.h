@@ -153,6 +153,9 @@ class Loop {
   virtual Time Now() const = 0;
   virtual void Post(Callback callback) = 0;
 
+  // The time since 1970. It may jump, and differ between hosts, so only the expiry of objects depends on it.
+  virtual Duration UnixTime() const { return Now().time_since_epoch(); }
+
   // For just before a short step in which this thread had better not lose its processor. If it has had that
   // for a while and others are waiting, they get it first.
   virtual void YieldFirst() {}

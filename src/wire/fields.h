@@ -27,13 +27,15 @@ inline void SetStamp(StampId* id, const Stamp& stamp) {
 }
 
 inline Origin OriginOf(const PutOrigin& origin) {
-  return {StampOf(origin.stamp()), static_cast<uint8_t>(origin.replicas()), origin.may_shed()};
+  return {StampOf(origin.stamp()), static_cast<uint8_t>(origin.replicas()), origin.may_shed(),
+          origin.expires_ms()};
 }
 
 inline void SetOrigin(PutOrigin* message, const Origin& origin) {
   SetStamp(message->mutable_stamp(), origin.stamp);
   message->set_replicas(origin.replicas);
   message->set_may_shed(origin.may_shed);
+  message->set_expires_ms(origin.expires_ms);
 }
 
 // Tells the view from any other. Terms are random, and so far apart.

@@ -54,6 +54,10 @@ constexpr FieldLimit kCommit[] = {Key(Commit::kKeyFieldNumber), Nested(Commit::k
                                   Bytes(Commit::kIncarnationsFieldNumber, sizeof(uint64_t) * kMaxReplicas)};
 constexpr FieldLimit kRemove[] = {Key(Remove::kKeyFieldNumber), Nested(Remove::kVersionFieldNumber),
                                   Nested(Remove::kFoundAtFieldNumber)};
+constexpr FieldLimit kListCursor[] = {Key(ListCursor::kKeyFieldNumber)};
+constexpr FieldLimit kList[] = {Key(List::kPrefixFieldNumber), Nested(List::kFromFieldNumber, kListCursor)};
+constexpr FieldLimit kClearShard[] = {Key(ClearShard::kPrefixFieldNumber),
+                                      Nested(ClearShard::kBeforeFieldNumber)};
 constexpr FieldLimit kTouchKey[] = {Key(Touch::Key::kKeyFieldNumber)};
 constexpr FieldLimit kTouch[] = {Repeated(kMaxKeysPerLookup, Nested(Touch::kKeysFieldNumber, kTouchKey))};
 constexpr FieldLimit kDrain[] = {Address(Drain::kNodeFieldNumber)};
@@ -151,6 +155,8 @@ const Rule* RuleFor(Message::BodyCase type) {
               }))
     case Message::kSpread:
       RW_RULE(Right::kRead, kSpread, MayRead(grant, message.spread().key()))
+    case Message::kList:
+      RW_RULE(Right::kRead, kList, MayRead(grant, message.list().prefix()))
     case Message::kAck:
     case Message::kListSlabs:
     case Message::kGetMap:
@@ -173,6 +179,8 @@ const Rule* RuleFor(Message::BodyCase type) {
       RW_RULE(Right::kWrite, kCommit, MayCreate(grant, message.commit()))
     case Message::kRemove:
       RW_RULE(Right::kWrite, kRemove, MayWrite(grant, message.remove().key()))
+    case Message::kClearShard:
+      RW_RULE(Right::kWrite, kClearShard, MayWrite(grant, message.clear_shard().prefix()))
 
     case Message::kDrain:
       RW_RULE(Right::kAdmin, kDrain, Unscoped(grant, message))
@@ -205,6 +213,7 @@ const Rule* RuleFor(Message::BodyCase type) {
     // These go only from a server to a dialer, which has checked the server's proof.
     case Message::kSlabs:
     case Message::kPlacements:
+    case Message::kListing:
     case Message::kMap:
     case Message::kDescription:
     case Message::kMetaHeartbeat:
