@@ -13,8 +13,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array kScenarios = {&kKestrel, &kCrowd,  &kFailover, &kMixed, &kFleet,   &kZones, &kLimp,
-                                   &kStarved, &kOutage, &kMany,     &kWide,  &kUpgrade, &kRack,  &kChaos};
+constexpr std::array kScenarios = {&kKestrel, &kCrowd,   &kFailover, &kMixed, &kFleet, &kZones,
+                                   &kLimp,    &kStarved, &kOutage,   &kMany,  &kWide,  &kUpgrade,
+                                   &kRack,    &kChains,  &kFresh,    &kChaos};
 
 // Where the options of these commands land. Only one command runs.
 struct Arguments {
@@ -187,6 +188,7 @@ void AddTuningOptions(CLI::App& command, const Scenario& scenario, Tuning& tunin
     command.add_flag("--empty", tuning.empty_objects, "Objects have no bytes, so only metadata takes memory")
         ->needs("--node-bytes");
   }
+  if (&scenario == &kFleet) command.add_flag("--no-puts", tuning.no_puts, "Put nothing after the set-up");
   if (&scenario == &kMixed)
     command.add_flag("--chains", tuning.chains, "Each large read is of 100 objects, in one call");
   if (&scenario == &kKestrel) {

@@ -18,6 +18,7 @@ double Midway(const Workload& workload) { return (workload.warm_up + workload.en
 uint32_t AddPeakLoad(const Options& options, const Tuning& tuning, Workload& workload) {
   Traffic traffic = PeakTraffic(workload, tuning.rate);
   traffic.vary_prefix = tuning.vary_prefix;
+  if (tuning.no_puts) traffic.puts_per_s = 0;
   Random random(options.seed);
   return AddTraffic(traffic, random, workload, Midway(workload));
 }

@@ -20,6 +20,8 @@ struct Tuning {
   // prescribed. Each changes what is measured, and gains nothing unless a figure is given.
   // Turn it on to see what the faults cost (journal/shedding.md).
   bool no_faults = false;
+  // Turn it on to see what a read costs by itself (journal/small-reads.md).
+  bool no_puts = false;
   // Turn it on to see what keeping every replica costs in hits, which has no usable run
   // (journal/shedding.md).
   bool no_shedding = false;
@@ -55,6 +57,7 @@ struct Scenario {
 
 extern const Scenario kKestrel, kFleet, kCrowd, kFailover, kMixed, kChaos;
 extern const Scenario kZones, kLimp, kStarved, kOutage, kMany, kWide, kUpgrade, kRack;
+extern const Scenario kChains, kFresh;
 
 // A workload with no operations yet: a pool on three etcd members with clients on each host, measured for
 // 60 s. The arguments are the scenario's own figures, which `options` and `tuning` override.
