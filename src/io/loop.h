@@ -159,6 +159,8 @@ class Loop {
   // For just before a short step in which this thread had better not lose its processor. If it has had that
   // for a while and others are waiting, they get it first.
   virtual void YieldFirst() {}
+  // Whether the last such wait was so long that another, this soon, would noticeably slow the thread.
+  virtual bool contended() const { return false; }
   // The longest that a thread of this process has lately waited to get its processor back from that.
   virtual Duration longest_round() const { return {}; }
   // The same as it is just now, which takes a few more yields to find out. They stop at one of `enough`.
