@@ -66,6 +66,8 @@ class Stream {
   static constexpr size_t kMaxBuffers = 1024;
   virtual Moved Read(std::span<const iovec> into) = 0;
   virtual Moved Write(std::span<const iovec> from) = 0;
+  // For a caller that writes again at once if all of `from` is taken. The last packet waits to be filled.
+  virtual Moved WriteWithMoreToCome(std::span<const iovec> from) { return Write(from); }
 
   // What Lend would do with so many bytes in so many runs, or kNone if Write would cost less.
   virtual Lending HowToLend(uint64_t /*bytes*/, size_t /*runs*/) const { return Lending::kNone; }
