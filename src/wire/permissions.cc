@@ -70,7 +70,8 @@ constexpr FieldLimit kView[] = {Nested(View::kIdFieldNumber),
 constexpr FieldLimit kMark[] = {Nested(Mark::kPositionFieldNumber), Nested(Mark::kFloorFieldNumber),
                                 Repeated(kMaxViews, Nested(Mark::kViewsFieldNumber, kView))};
 constexpr FieldLimit kShardReport[] = {Nested(ShardReport::kMarkFieldNumber, kMark),
-                                       Nested(ShardReport::kSyncedFieldNumber)};
+                                       Nested(ShardReport::kSyncedFieldNumber),
+                                       Nested(ShardReport::kLabelFieldNumber)};
 constexpr FieldLimit kShardReports[] = {
     Repeated(size_t{2} * kMaxShards, Nested(ShardReports::kReportsFieldNumber, kShardReport))};
 constexpr FieldLimit kVote[] = {Bytes(Vote::kViewsFieldNumber, sizeof(uint64_t) * kMaxShards)};
