@@ -125,7 +125,7 @@ void Engine::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOp
   options.timeout = Bounded(options.timeout);
   IoThread& io_thread = context_->IoThreadForPut(IsSmallObject(*size, options.attributes));
   const auto ticket =
-      io_thread.full() ? std::nullopt : context_->put_admission.Admit(*size, options.timeout, began);
+      io_thread.full() ? std::nullopt : context_->admission.AdmitPut(*size, options.timeout, began);
   if (!ticket) return Reject(Overloaded("puts"), std::move(done));
   const auto call = NewCall<Result<bool>>(began + options.timeout, ChangeTimedOut(), std::move(done));
   call->Guard(options.on_progress);

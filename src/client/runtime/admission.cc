@@ -37,41 +37,53 @@ Duration StepTowards(Duration typical, Duration sample) {
 
 }  // namespace
 
-void Admission::Advance(Time now) {
-  const Duration passed = std::max(now, advanced_) - advanced_;
-  advanced_ += passed;
-  if (reads_ > 0) recent_seconds_ += Seconds(passed);
+void Admission::Queue::Advance(Time now) {
+  const Duration passed = std::max(now, advanced) - advanced;
+  advanced += passed;
+  if (calls > 0) recent_seconds += Seconds(passed);
 }
 
-Duration Admission::ExpectedWait(uint64_t cost) const {
+Duration Admission::Queue::ExpectedWait(uint64_t cost) const {
   // A small read passes large ones, so it does not wait for all their bytes.
-  const auto ahead = static_cast<double>(std::min(costs_, reads_ * cost));
-  return FromSeconds(std::min(ahead * recent_seconds_ / std::max(recent_costs_, 1.0), Seconds(24h)));
+  const auto ahead = static_cast<double>(std::min(costs, calls * cost));
+  return FromSeconds(std::min(ahead * recent_seconds / std::max(recent_costs, 1.0), Seconds(24h)));
 }
 
 std::optional<Admission::Ticket> Admission::Admit(uint64_t bytes, Duration timeout, Time now) {
-  const uint64_t cost = std::min(bytes, kMaxObjectBytes) + kCostOfAsking;
   const std::lock_guard lock(mutex_);
-  const bool refusing = now < refused_ + timeout && timeout <= 2 * refused_timeout_;
+  return Join(reads_, bytes, timeout, now);
+}
+
+std::optional<Admission::Ticket> Admission::AdmitPut(uint64_t bytes, Duration timeout, Time now) {
+  const std::lock_guard lock(mutex_);
+  return Join(puts_, bytes, timeout, now);
+}
+
+std::optional<Admission::Ticket> Admission::Join(Queue& queue, uint64_t bytes, Duration timeout, Time now) {
+  const uint64_t cost = std::min(bytes, kMaxObjectBytes) + kCostOfAsking;
+  const bool refusing = now < queue.refused + timeout && timeout <= 2 * queue.refused_timeout;
   const Caution& caution = refusing ? kWhileRefusing : kOnShortage;
   const bool shortage = caution.timeouts_per_lag * Seconds(typical_lag_) > Seconds(timeout);
-  const bool cautious = shortage || (refusing && share_refused_ > kShareRefusedInOverload);
+  const bool cautious = shortage || (refusing && queue.share_refused > kShareRefusedInOverload);
   const double limit = Seconds(timeout) / (cautious ? caution.timeouts_per_wait : kTimeoutsPerWait);
   const bool starved = kOnShortage.timeouts_per_lag * Seconds(typical_lag_) > Seconds(timeout);
   const Duration longest_wait =
-      FromSeconds(starved ? limit : std::max(limit, kRoomAboveUnqueued * Seconds(unqueued_wait_)));
-  share_refused_ *= 1 - kWeightOfOneCall;
-  Advance(now);
-  // The prediction is believed only if the reads that have just finished bear it out.
-  if (reads_ >= kAlwaysAdmitted && typical_wait_ > longest_wait / 2 && ExpectedWait(cost) > longest_wait) {
-    share_refused_ += kWeightOfOneCall;
-    refused_ = now;
-    refused_timeout_ = timeout;
+      FromSeconds(starved ? limit : std::max(limit, kRoomAboveUnqueued * Seconds(queue.unqueued_wait)));
+  queue.share_refused *= 1 - kWeightOfOneCall;
+  queue.Advance(now);
+  // The prediction is believed only if the calls that have just finished bear it out.
+  if (queue.calls >= kAlwaysAdmitted && queue.typical_wait > longest_wait / 2 &&
+      queue.ExpectedWait(cost) > longest_wait) {
+    queue.share_refused += kWeightOfOneCall;
+    queue.refused = now;
+    queue.refused_timeout = timeout;
+    if (cautious) queue.overloaded = now;
     return std::nullopt;
   }
-  ++reads_;
-  costs_ += cost;
-  return Ticket{.issued = now, .cost = cost, .unqueued = reads_ <= kAlwaysAdmitted};
+  ++queue.calls;
+  queue.costs += cost;
+  return Ticket{
+      .issued = now, .cost = cost, .unqueued = queue.calls <= kAlwaysAdmitted, .put = &queue == &puts_};
 }
 
 void Admission::Started(const Ticket& ticket, Time now) {
@@ -80,22 +92,24 @@ void Admission::Started(const Ticket& ticket, Time now) {
 
 void Admission::Finished(const Ticket& ticket, bool served, Time now) {
   const std::lock_guard lock(mutex_);
-  Advance(now);
+  Queue& queue = QueueOf(ticket);
+  queue.Advance(now);
   // The rate is that of the last few times through the queue.
-  const double kept = 1 - 1 / (4 * static_cast<double>(reads_ + 1));
-  recent_seconds_ *= kept;
-  recent_costs_ = recent_costs_ * kept + (served ? static_cast<double>(ticket.cost) : 0);
-  typical_wait_ = StepTowards(typical_wait_, now - ticket.issued);
-  if (served && ticket.unqueued) unqueued_wait_ = StepTowards(unqueued_wait_, now - ticket.issued);
-  --reads_;
-  costs_ -= ticket.cost;
+  const double kept = 1 - 1 / (4 * static_cast<double>(queue.calls + 1));
+  queue.recent_seconds *= kept;
+  queue.recent_costs = queue.recent_costs * kept + (served ? static_cast<double>(ticket.cost) : 0);
+  queue.typical_wait = StepTowards(queue.typical_wait, now - ticket.issued);
+  if (served && ticket.unqueued) queue.unqueued_wait = StepTowards(queue.unqueued_wait, now - ticket.issued);
+  --queue.calls;
+  queue.costs -= ticket.cost;
 }
 
 void Admission::Withdraw(const Ticket& ticket, Time now) {
   const std::lock_guard lock(mutex_);
-  Advance(now);
-  --reads_;
-  costs_ -= ticket.cost;
+  Queue& queue = QueueOf(ticket);
+  queue.Advance(now);
+  --queue.calls;
+  queue.costs -= ticket.cost;
 }
 
 }  // namespace rangewell::client

@@ -1,6 +1,5 @@
-// Refuses a read at once if, behind all that the client has taken on, it would probably miss its deadline.
-// Without this, every read of an overloaded client gets part of the way and then times out. Puts are admitted
-// by the same rule.
+// Refuses a read or a put at once if, behind all that the client has taken on, it would probably miss its
+// deadline. Without this, every call of an overloaded client gets part of the way and then times out.
 #pragma once
 
 #include <atomic>
@@ -12,21 +11,27 @@
 
 namespace rangewell::client {
 
-// It measures how fast whole reads finish, lookups included. So it does not matter whether the limit is the
+// It measures how fast whole calls finish, lookups included. So it does not matter whether the limit is the
 // client's threads, its link, the nodes, or a shortage of processors everywhere. Safe to use from any thread.
 class Admission {
  public:
-  // With fewer reads in flight nothing is refused, so the client always finds out when an overload has ended.
+  // With fewer calls in a queue it is never too long, so the client always finds out when an overload has
+  // ended.
   static constexpr uint64_t kAlwaysAdmitted = 2;
 
   struct Ticket {
     Time issued;
     uint64_t cost = 0;
     bool unqueued = false;
+    bool put = false;
   };
 
-  // Every ticket must be given to Finished or to Withdraw.
+  // For a read. Every ticket must be given to Finished or to Withdraw.
   std::optional<Ticket> Admit(uint64_t bytes, Duration timeout, Time now);
+  std::optional<Ticket> AdmitPut(uint64_t bytes, Duration timeout, Time now);
+  // For a batch of puts, which limits its own queue, and so needs no ticket.
+  bool AdmitBatch(Time now);
+
   // Tells it that a library thread has taken the read up.
   void Started(const Ticket& ticket, Time now);
   void Finished(const Ticket& ticket, bool served, Time now);
@@ -34,25 +39,38 @@ class Admission {
   void Withdraw(const Ticket& ticket, Time now);
 
  private:
-  void Advance(Time now);
-  Duration ExpectedWait(uint64_t cost) const;
+  // The calls of one kind that are in flight, and how the latest went.
+  struct Queue {
+    void Advance(Time now);
+    Duration ExpectedWait(uint64_t cost) const;
 
-  std::mutex mutex_;
-  uint64_t reads_ = 0;
-  uint64_t costs_ = 0;
-  Time advanced_ = kLongAgo;
-  Time refused_ = kLongAgo;
-  Duration refused_timeout_{};  // A queue too long for that read says nothing of far more patient ones.
-  double share_refused_ = 0;    // Of the latest calls.
+    uint64_t calls = 0;
+    uint64_t costs = 0;
+    Time advanced = kLongAgo;
+    Time refused = kLongAgo;
+    Time overloaded = kLongAgo;  // The latest refusal that was for more than a burst.
+    Duration refused_timeout{};  // A queue too long for that call says nothing of far more patient ones.
+    double share_refused = 0;    // Of the latest calls.
 
-  // Fading sums: the time in which some read was in flight, and the costs of the reads served in it.
-  double recent_seconds_ = 0;
-  double recent_costs_ = 0;
-  // Follows the median wait of the latest reads. A few reads that are stuck at a silent node, and are in
-  // nobody's way, do not move it.
-  Duration typical_wait_{};
-  Duration unqueued_wait_{};  // The same, of the reads that had next to none ahead of them.
-  // Likewise for the time until a thread takes a read up. An update that is lost in a race does no harm.
+    // Fading sums: the time in which some call was in flight, and the costs of the calls served in it.
+    double recent_seconds = 0;
+    double recent_costs = 0;
+    // Follows the median wait of the latest calls. A few that are stuck at a silent node, and are in nobody's
+    // way, do not move it.
+    Duration typical_wait{};
+    Duration unqueued_wait{};  // The same, of the calls that had next to none ahead of them.
+  };
+
+  // These need `mutex_`.
+  Queue& QueueOf(const Ticket& ticket) { return ticket.put ? puts_ : reads_; }
+  std::optional<Ticket> Join(Queue& queue, uint64_t bytes, Duration timeout, Time now);
+  bool WithinShareOfPuts(Time now);
+
+  std::mutex mutex_;  // Guards the next three.
+  Queue reads_;
+  Queue puts_;              // They give way to reads on a link, so their queue is another.
+  double put_turns_ = 0.5;  // Each put in an overload earns part of a turn, and takes a whole one.
+  // Follows the median time until a thread takes a read up. An update that is lost in a race does no harm.
   std::atomic<Duration> typical_lag_{};
 };
 

@@ -51,7 +51,6 @@ struct Context {
   const access::CredentialsPtr credentials;
   Tallies tallies;
   Admission admission;
-  Admission put_admission;  // Puts give way to reads, so they have a queue of their own.
   CallTable calls;
   transfer::Dispatcher dispatcher;
   std::unique_ptr<transport::LocalNodes> local_nodes;  // Null if it shares no memory.

@@ -68,7 +68,8 @@ int main(int argc, char** argv) {
   app.add_option("--jitter", conditions.jitter, "As a share of each packet's latency");
   app.add_option("--sick", conditions.sickness, "What befalls the first node after the warm-up")
       ->check(CLI::IsMember({"nothing", "throttle", "lose", "starve", "pause"}));
-  app.add_option("--kill-at", conditions.kill_at, "Seconds after the warm-up at which the first node is killed");
+  app.add_option("--kill-at", conditions.kill_at,
+                 "Seconds after the warm-up at which the first node is killed");
   app.add_option("--warm-up", workload.warm_up);
   app.add_option("--seconds", seconds);
   app.add_option("--seed", conditions.seed);

@@ -177,7 +177,8 @@ bench::Report Player::Play() {
   }
   for (auto& [bytes, waits] : waits_by_size_)
     report["p99_ms_up_to_kib"][std::to_string(bytes >> 10)] = PercentileMs(waits, 99);
-  for (auto& [second, waits] : waits_by_second_) report["p99_ms_by_second"].push_back(PercentileMs(waits, 99));
+  for (auto& [second, waits] : waits_by_second_)
+    report["p99_ms_by_second"].push_back(PercentileMs(waits, 99));
   for (const auto& [name, count] : Count()) {
     const double growth = count - before.value().at(name);
     if (name == "wire_bytes") {

@@ -25,7 +25,7 @@ PutOperation::PutOperation(Context& context, std::string key, std::vector<ConstB
 
 PutOperation::~PutOperation() {
   const Time now = loop().Now();
-  if (ticket_) context_.put_admission.Finished(*ticket_, /*served=*/now < deadline_, now);
+  if (ticket_) context_.admission.Finished(*ticket_, /*served=*/now < deadline_, now);
 }
 
 void PutOperation::Begin() {
