@@ -126,6 +126,16 @@ class Client {
   // been away for longer than a lease.
   Result<bool> Forget(std::string_view address, ForgetOptions options = {});
 
+  // Limits the memory that a namespace's replicas take, in all the nodes together. Past it, the namespace's
+  // least recently used ones are evicted. No value takes the limit away. It needs an admin's token.
+  Status SetQuota(std::string_view name_space, std::optional<uint64_t> bytes,
+                  Duration timeout = std::chrono::seconds(15));
+  void SetQuotaAsync(std::string_view name_space, std::optional<uint64_t> bytes, Duration timeout,
+                     Done<Status> done);
+  Result<std::optional<uint64_t>> Quota(std::string_view name_space,
+                                        Duration timeout = std::chrono::seconds(15));
+  void QuotaAsync(std::string_view name_space, Duration timeout, Done<Result<std::optional<uint64_t>>> done);
+
   Result<PoolStatus> Describe(Duration timeout = std::chrono::seconds(2));
   void DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done);
   Counters counters() const;

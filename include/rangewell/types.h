@@ -202,6 +202,8 @@ struct NodeStatus {
   uint64_t kept_replicas = 0;
   uint64_t kept_bytes = 0;
   uint64_t abandoned_replicas = 0;  // and what was left for it that it could not keep.
+  uint64_t disk = 0;                // Room on its drives,
+  uint64_t disk_used = 0;           // and the sizes of the replicas there.
 
   // A meta server's word can be seconds old. With these, a drain tells a report from an earlier one.
   uint64_t incarnation = 0;  // New for every run of the node.
@@ -220,6 +222,31 @@ struct MetaStatus {
   uint64_t lookups = 0;
 };
 
+// These two add up the nodes that are up. Each counts hits and evictions from its own start.
+struct NamespaceStatus {
+  std::string name;
+  uint64_t bytes = 0;         // The sizes of its replicas, in memory or on disk.
+  uint64_t memory_bytes = 0;  // Those that count against its quota.
+  uint64_t quota = 0;         // 0 if it has none.
+  uint64_t replicas = 0;
+  uint64_t hits = 0;       // A read counts once at each node that serves some of it.
+  uint64_t evictions = 0;  // Of replicas, for room or for its quota.
+};
+
+struct TierStatus {
+  std::string name;  // "memory" or "disk"
+  uint64_t capacity = 0;
+  uint64_t bytes = 0;
+  uint64_t hits = 0;
+  uint64_t evictions = 0;  // Those from memory may have stayed on a disk.
+  // The rest are recent, and 0 until there is something to go by.
+  double wait_p50_s = 0;            // Of read requests: at the median node,
+  double wait_p99_s = 0;            // and at the worst.
+  double eviction_age_s = 0;        // How long the median replica had gone unused when it was evicted.
+  double writes_per_day = 0;        // Wear: how often the drives are written over,
+  double writes_per_day_limit = 0;  // and their budget for that.
+};
+
 struct PoolStatus {
   std::string pool_id;
   uint32_t shards = 0;
@@ -231,6 +258,9 @@ struct PoolStatus {
   std::vector<NodeStatus> nodes;
   // Silent meta servers that removes and puts of earlier keys wait for. See Client::Forget.
   std::vector<std::string> awaited;
+  std::vector<NamespaceStatus> namespaces;  // Those that the token names, the largest first.
+  std::vector<TierStatus> tiers;
+  std::vector<std::string> advice;  // On sizing, for people.
 };
 
 }  // namespace rangewell

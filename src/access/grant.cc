@@ -8,7 +8,7 @@
 namespace rangewell::access {
 namespace {
 
-constexpr std::array<std::string_view, 5> kRightNames = {"none", "read", "write", "admin", "server"};
+constexpr std::array<std::string_view, 6> kRightNames = {"none", "watch", "read", "write", "admin", "server"};
 
 }  // namespace
 

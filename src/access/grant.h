@@ -10,8 +10,9 @@
 
 namespace rangewell::access {
 
-// Each includes those before it. kAdmin may drain nodes, and kServer is what nodes and meta servers have.
-enum class Right { kNone, kRead, kWrite, kAdmin, kServer };
+// Each includes those before it. kWatch sees figures and no object, kAdmin may drain nodes and set quotas,
+// and kServer is what nodes and meta servers have.
+enum class Right { kNone, kWatch, kRead, kWrite, kAdmin, kServer };
 
 std::string_view ToString(Right right);
 std::optional<Right> ParseRight(std::string_view text);
@@ -25,7 +26,7 @@ class Grant {
   static Grant Everything() { return {Right::kServer, {std::string(kEveryNamespace)}}; }
 
   bool Allows(Right right) const { return right_ >= right; }
-  bool Allows(Right right, std::string_view qualified_key) const;
+  bool Allows(Right right, std::string_view qualified_key) const;  // Or a namespace alone.
   bool AllowsReadingIn(std::string_view name_space) const;
   // Only a first check, since two names can be made to have one mark. Whoever finds the object checks its
   // name.

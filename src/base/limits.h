@@ -24,6 +24,8 @@ inline constexpr uint32_t kMaxShards = 4096;
 inline constexpr size_t kMaxNodes = 65536;
 inline constexpr size_t kMaxAddressBytes = 300;
 inline constexpr std::chrono::days kMaxTtl{3650};
+inline constexpr size_t kMaxQuotas = 1000;
+inline constexpr uint64_t kMinQuota = 4 * kKiB;  // Less is probably a size without its unit.
 
 // These bound the one part of a call that its deadline cannot cut short, which is freeing its memory.
 inline constexpr size_t kMaxRangesPerRead = size_t{1} << 22;

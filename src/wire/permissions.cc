@@ -62,6 +62,8 @@ constexpr FieldLimit kTouchKey[] = {Key(Touch::Key::kKeyFieldNumber)};
 constexpr FieldLimit kTouch[] = {Repeated(kMaxKeysPerLookup, Nested(Touch::kKeysFieldNumber, kTouchKey))};
 constexpr FieldLimit kDrain[] = {Address(Drain::kNodeFieldNumber)};
 constexpr FieldLimit kForget[] = {Address(Forget::kAddressFieldNumber)};
+constexpr FieldLimit kQuotaCall[] = {Bytes(QuotaCall::kNameSpaceFieldNumber, kMaxNamespaceBytes)};
+constexpr FieldLimit kQuotaUses[] = {Repeated(kMaxQuotas, Nested(QuotaUses::kUsesFieldNumber))};
 
 constexpr size_t kMaxViews = 4096;
 constexpr FieldLimit kServer[] = {Address(View::Server::kAddressFieldNumber)};
@@ -82,9 +84,15 @@ constexpr FieldLimit kOrigin[] = {Nested(PutOrigin::kStampFieldNumber)};
 
 constexpr FieldLimit kHot[] = {Key(NodeHeartbeat::Hot::kKeyFieldNumber),
                                Nested(NodeHeartbeat::Hot::kVersionFieldNumber)};
+constexpr FieldLimit kFigures[] = {Bytes(NamespaceFigures::kNameFieldNumber, kMaxNamespaceBytes)};
 constexpr FieldLimit kNodeHeartbeat[] = {
-    Address(NodeHeartbeat::kAddressFieldNumber), Text(NodeHeartbeat::kDomainFieldNumber),
-    Nested(NodeHeartbeat::kRoomFieldNumber), Address(NodeHeartbeat::kDialedFieldNumber),
+    Repeated(kMaxItemsPerReport, Nested(NodeHeartbeat::kNameSpacesFieldNumber, kFigures)),
+    Nested(NodeHeartbeat::kMemoryTierFieldNumber),
+    Nested(NodeHeartbeat::kDiskTierFieldNumber),
+    Address(NodeHeartbeat::kAddressFieldNumber),
+    Text(NodeHeartbeat::kDomainFieldNumber),
+    Nested(NodeHeartbeat::kRoomFieldNumber),
+    Address(NodeHeartbeat::kDialedFieldNumber),
     Repeated(kMaxItemsPerReport, Nested(NodeHeartbeat::kHotFieldNumber, kHot))};
 constexpr FieldLimit kItem[] = {
     Key(Inventory::Item::kKeyFieldNumber), Nested(Inventory::Item::kVersionFieldNumber),
@@ -160,9 +168,14 @@ const Rule* RuleFor(Message::BodyCase type) {
       RW_RULE(Right::kRead, kList, MayRead(grant, message.list().prefix()))
     case Message::kAck:
     case Message::kListSlabs:
+      RW_RULE(Right::kRead, {}, Unscoped(grant, message))
     case Message::kGetMap:
     case Message::kDescribe:
-      RW_RULE(Right::kRead, {}, Unscoped(grant, message))
+      RW_RULE(Right::kWatch, {}, Unscoped(grant, message))
+    case Message::kQuotaCall:
+      RW_RULE(Right::kWatch, kQuotaCall,
+              grant.Allows(message.quota_call().set() ? Right::kAdmin : Right::kWatch,
+                           message.quota_call().name_space()))
 
     case Message::kWrite:
       RW_RULE(Right::kWrite, kWrite, MayCreate(grant, message.write()))
@@ -202,6 +215,8 @@ const Rule* RuleFor(Message::BodyCase type) {
       RW_RULE(Right::kServer, kLosses, Unscoped(grant, message))
     case Message::kUses:
       RW_RULE(Right::kServer, kUses, Unscoped(grant, message))
+    case Message::kQuotaUses:
+      RW_RULE(Right::kServer, kQuotaUses, Unscoped(grant, message))
     case Message::kResponse:
       RW_RULE(Right::kServer, kResponse, Unscoped(grant, message))
     case Message::kIdentify:
@@ -220,6 +235,7 @@ const Rule* RuleFor(Message::BodyCase type) {
     case Message::kMetaHeartbeat:
     case Message::kPoll:
     case Message::kRenewal:
+    case Message::kTrim:
     case Message::kOrder:
     case Message::kChanges:
     case Message::BODY_NOT_SET:
@@ -229,10 +245,12 @@ const Rule* RuleFor(Message::BodyCase type) {
 }
 
 Status Denial(Message::BodyCase type) {
+  if (type == Message::kQuotaCall)
+    return {Code::kDenied, "the token must name that namespace, and needs `--allow admin` to set its quota"};
   const Rule* rule = RuleFor(type);
   const Right right = rule != nullptr ? rule->right : Right::kServer;
   return {Code::kDenied, std::string("the token does not allow its holder to ") +
-                             (right == Right::kRead    ? "read in that namespace"
+                             (right <= Right::kRead    ? "read in that namespace"
                               : right == Right::kWrite ? "write in that namespace"
                               : right == Right::kAdmin ? "drain a node or forget a process"
                                                        : "act as a node or a meta server")};
