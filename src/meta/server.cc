@@ -191,10 +191,12 @@ wire::Message Server::Lookup(const wire::Lookup& lookup, const std::string& read
                              wire::Channel* reader) {
   wire::Message answer;
   wire::Placements& placements = *answer.mutable_placements();
+  const bool without_ledger = membership_->ledger_lost();
   size_t manifest_bytes = 0;
   for (const wire::Lookup::Key& wanted : lookup.keys()) {
     wire::Placement& placement = *placements.add_placements();
     shards_->Lookup(wanted, reader_host, /*with_manifest=*/reader != nullptr, placement);
+    placement.set_without_ledger(without_ledger);
     for (const auto* sources : {&placement.holders(), &placement.relays()}) {
       for (const std::string& source : *sources) {
         const NodeInfo* node = roster_.Find(source);

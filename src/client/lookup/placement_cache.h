@@ -30,6 +30,7 @@ struct Placement {
   bool more_holders = false;       // May exist than are among the sources.
   bool holders_down = false;       // As in wire::Placement.
   bool holder_restarting = false;  // The same.
+  bool without_ledger = false;     // The same.
   uint32_t relay_count = 0;
   float demand = 0;  // As in wire::Placement.
   Time asked;

@@ -223,6 +223,7 @@ PlacementPtr Resolver::Keep(const std::string& key, const wire::Placement& answe
                                                          .more_holders = answer.more_holders(),
                                                          .holders_down = answer.holders_down(),
                                                          .holder_restarting = answer.holder_restarting(),
+                                                         .without_ledger = answer.without_ledger(),
                                                          .relay_count = answer.relay_count(),
                                                          .demand = answer.demand(),
                                                          .asked = asked,

@@ -55,7 +55,8 @@ Status SourceFailures::StartOver(const Placement& placement, bool fail_fast, Tim
   if (Any(FetchResult::kBusy)) return Status(Code::kBusy, "its holders are too busy to answer in time");
   // Its owner will hear of that, and then say "miss" or name another holder. And it grants a lease
   // to a holder that it hears, as soon as that has listed what it holds.
-  if (placement.latest) lease_is_coming_ = !placement.holders_down;
+  if (placement.latest) lease_is_coming_ = !placement.holders_down || placement.holder_restarting;
+  if (placement.without_ledger) lease_is_coming_ = false;
   const bool all_lack_it = rechecks_.empty() && std::ranges::all_of(by_node_, [&](const auto& failure) {
                              return failure.second == FetchResult::kLacks ||
                                     (failure.second == FetchResult::kNoLease && lease_is_coming_);

@@ -45,7 +45,7 @@ class SourceFailures {
   std::map<std::string, transfer::FetchResult::Outcome> by_node_;
   std::string last_error_;
   int refreshes_ = 0;
-  bool lease_is_coming_ = false;             // By the owner's last word. Its standby may answer in between.
+  bool lease_is_coming_ = true;              // Until a server knows that it is not.
   std::map<std::string, Recheck> rechecks_;  // Of those whose bytes have failed a check.
 };
 

@@ -93,6 +93,17 @@ TEST_P(Restarts, AlsoIfTheStandbyAnswersForASlowOwner) {
   EXPECT_CODE(sim->Await(read), kOk);
 }
 
+TEST_P(Restarts, AndThenForTheTakeoverThatGivesItALease) {
+  BeginWithOneReplica();
+  if (GetParam() % 4 < 2) Read("k", 1);
+  Stop(*holder);
+  sim->RunFor(4500ms);
+  GetParam() > 4 ? sim->Kill(Owner("k")) : sim->Pause(Owner("k"));
+  sim->Resume(*holder);
+  sim->RunFor(100ms);
+  EXPECT_CODE(sim->Await(sim->Read(1, {{"k", {{0, 100}}}}, 10s)), kOk);
+}
+
 TEST_P(Restarts, RepairsWaitForAMinute) {
   Begin();
   Put("k");
