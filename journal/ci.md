@@ -77,3 +77,8 @@ A tester had seen the same with 4,096 shards. Four now load at a time, and the t
 We first guessed that the standby lacked a fresh object. It cannot, since a put waits for the mirror. The owner had only been 20 ms late with a miss.
 A match then gives up, as it is meant to, and looks into the client's cache with a stat that has no time and sends nothing. The test counted that as a lookup.
 Its counter now leaves such stats out, and its limits are unchanged.
+
+## A rolling replacement that did not wait
+
+Under ASan, `test_replacing_every_process_gracefully_needs_no_operator[in turn]` left its nodes with no meta server. It went on as soon as the pool served, which the other old server
+saw to. So it stopped that one 0.2 s before the first replacement had begun to listen, and nobody could tell the nodes a new address. It now also waits for the replacement's `/readyz`, as a rolling update does.

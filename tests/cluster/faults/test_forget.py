@@ -99,6 +99,7 @@ def test_replacing_every_process_gracefully_needs_no_operator(start_pool, order:
         for name in metas + nodes:
             cluster.terminate(name)
             move(cluster, name)
+            cluster.await_page(name, "/readyz")
             cluster.await_ready()
     else:
         for names in {"nodes first": [nodes, metas], "servers first": [metas, nodes]}.get(
