@@ -21,3 +21,6 @@
 | Raise the floor only at the first change after the `forget` | Any put is such a change, so it would help only an idle pool |
 | Marks name the forgotten nodes, and the floor stays | A list in every mark, which must follow a node across restarts and disks |
 | While an earlier sleeper is away, keep the forgotten node as an absent one | The best of the three. A member must then become absent without its view closing, which the model has to check first |
+
+**A node that still had its lease.** A tester forgot a node after 4 s of a pause, removed keys, and woke it. It served 34 to 42 of them until its lease ended. The promises assume that a forgotten process is dead,
+but this case is cheap to win: `forget` now waits until the server has not heard the node for a lease. Test: `NorIfItStillHadItsLease`.

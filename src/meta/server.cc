@@ -305,6 +305,10 @@ void Server::Forget(const wire::Forget& forget, const Respond& respond) {
   NodeInfo* listed = roster_.Find(dead);
   const bool known = shards_->Names(dead) || (listed != nullptr && IsListed(*listed));
   if (forget.dry_run()) return respond(wire::ResponseMessage(known ? wire::OK : wire::MISS));
+  // The operator may be wrong, and a node that is only paused would serve on when it wakes.
+  if (listed != nullptr && listed->stopped_run != listed->incarnation() &&
+      loop_.Now() < listed->heartbeat_at + kLeaseWait)
+    return respond(wire::ResponseMessage(wire::RETRY, "the node's last lease has yet to run out"));
   if (listed != nullptr) listed->forgotten = true;
 
   for (const NodeInfo& node : roster_.nodes()) {

@@ -321,6 +321,16 @@ TEST_P(Leases, ANodeThatWasForgottenByMistakeBringsNothingBack) {
   EXPECT_TRUE(HasLease(*holder));
 }
 
+TEST_P(Leases, NorIfItStillHadItsLease) {
+  BeginWithOneReplica();
+  sim->Pause(*holder);
+  sim->RunFor(5s);
+  for (int tries = 0; Forget(*holder) != wire::OK; sim->RunFor(200ms)) ASSERT_LT(++tries, 40);
+  EXPECT_CODE(Remove("k"), kOk);
+  sim->Resume(*holder);
+  ExpectNeverServed();
+}
+
 TEST_P(Leases, NorDoesItAfterTheLedgerIsWiped) {
   BeginWithOneReplica();
   MakeAbsent(*holder);
