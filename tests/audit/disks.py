@@ -1,0 +1,99 @@
+"""Scenarios in which nodes have drives."""
+
+from random import Random
+from time import sleep
+
+import workloads as work
+from cluster import Cluster, Remote
+from scenarios import QUIET, chaos, finish, hold, require, scenario
+
+SMALL = {"nodes": 3, "metas": 2, "etcds": 1, "memory": "32MiB", "full": True}
+
+
+def _fill(pool: Cluster, client: Remote, name: str, count: int, replicas: int | None = None) -> list[str]:
+    """Slowly, since no put waits for a drive. Returns the keys that stayed."""
+    keys = [f"fill/{name}.{number}" for number in range(count)]
+    for key in keys:
+        client.run("put", key, 15.0, replicas)
+        sleep(0.005)
+    sleep(1.5)
+    require(all(pool.metric([node], "node_disk_demotions_total") for node in pool.nodes), "objects have left memory")
+    return sorted(client.run(work.stat_all, keys))
+
+
+@scenario("chaos_disks", cores=2, seconds=150, memory="16MiB", disk="16MiB", full=True, custodians=True)
+def chaos_disks(pool: Cluster, rng: Random) -> None:
+    chaos(pool, rng)
+
+
+@scenario("disks_idle", cores=1, seconds=110, disk="128MiB", custodians=True, **SMALL)
+def disks_idle(pool: Cluster, rng: Random) -> None:
+    """The pool holds over twice its memory. No fault but a node's restart may cost an object, or bring one back."""
+    client, reader = pool.client(), pool.client("node0")
+    keys = _fill(pool, client, "idle", 1000)
+    pool.writer.probe("disks_keep", f"over nine tenths of the objects stay ({len(keys)})", True, len(keys) > 900)
+    rng.shuffle(keys)
+    reader.run("repeat", work.read_one_of, 50, keys, (0.002, 0.25, 1.0))
+    reader.run("repeat", work.read_one_of, 30, keys[:90], (0.25,))
+    with pool.paused("node0"):
+        client.run(work.remove_all, keys[:30], 20.0)
+        hold(pool.killed(*pool.metas), 0)
+    sleep(QUIET + 4)
+    with pool.cut("node1"):
+        client.run(work.remove_all, keys[30:60], 20.0)
+    sleep(QUIET)
+    pool.writer.probe("disks_keep", "objects after faults", len(keys) - 60, len(client.run(work.read_all, keys, 8.0)))
+    with pool.restarted("node2"):
+        client.run(work.remove_all, keys[60:90], 20.0)
+    finish(pool, calm=15)
+
+
+@scenario("disks_turn_over", cores=1, seconds=60, disk="16MiB", **SMALL)
+def disks_turn_over(pool: Cluster, rng: Random) -> None:
+    """The drives are overwritten many times under readers, one slow and one often paused, while keys are replaced."""
+    writer, local, slow = pool.client("node0"), pool.client("node1"), pool.client()
+    keys = [f"{kind}/{number}" for kind in ("wide", "fill", "keep") for number in range(110)]
+    pool.network.cap("outside", 40)
+    with pool.fault("overload", pool.hosts, ["D16"]):
+        for _ in range(2):
+            writer.run("repeat", work.replace_one_of, 40, keys)
+            pool.everywhere("repeat", work.read_one_of, 50, keys, (0.002, 0.25, 15.0), clients=[local, slow])
+        for _ in range(6):
+            sleep(3)
+            hold(pool.paused(rng.choice([local, slow]).name), rng.uniform(1, 5))
+        pool.everywhere("stop")
+    pool.network.uncap("outside")
+    for metric in "reads", "evictions", "promotions":
+        require(pool.metric(pool.nodes, f"node_disk_{metric}_total"), f"the drives had {metric}")
+    finish(pool, calm=0)
+
+
+@scenario("bad_drives", cores=1, seconds=70, disk="64MiB", **SMALL)
+def bad_drives(pool: Cluster, rng: Random) -> None:
+    """One drive after another is damaged under its node. That may cost only objects with no other replica."""
+    client, reader = pool.client(), pool.client("node0")
+    keys = _fill(pool, client, "pair", 400, 2) + _fill(pool, client, "plain", 400)
+    reader.run("repeat", work.read_one_of, 50, keys, (0.25, 1.0))
+    for node, how in zip(pool.nodes, rng.sample(["bits", "misplaced", "truncated"], 3)):
+        pool.damage_drive(node, how, rng)
+        sleep(2)
+        readable = client.run(work.read_all, keys, 8.0)
+    require(len(readable) < len(keys), "some objects were damaged")
+    sleep(2)
+    client.run(work.put_all, sorted(set(keys) - set(readable)), None, 1)
+    finish(pool, calm=QUIET)
+
+
+@scenario("disks_drain", cores=1, seconds=70, disk="256MiB", **SMALL)
+def disks_drain(pool: Cluster, rng: Random) -> None:
+    """The steps for rebooting a host. Then a node dies. The drives have room for all, though memory has not."""
+    client = pool.client()
+    keys = _fill(pool, client, "pair", 500, 2)
+    client.run("repeat", work.read_one_of, 20, keys, (1.0,))
+    pool.add_node()
+    pool.restart_as_planned("node0", 20)
+    with pool.killed("node1"):
+        sleep(25)
+        short = sum(len(set(holders) - {pool.listen("node1")}) < 2 for holders in client.run(work.stat_all, keys).values())
+        pool.writer.probe("rebuilt_in_time", "objects with one replica 25 s after a death", 0, short)
+    finish(pool, calm=0)
