@@ -1,11 +1,13 @@
 """A pool of real processes, driven only as a user could: through `rangewell` and cluster.json."""
 
 import contextlib
+import http.client
 import itertools
 import json
 import os
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import time
@@ -203,11 +205,24 @@ class LocalPool:
 
         eventually(ready, despite=TRANSIENT)
 
+    def etcd_tls(self) -> ssl.SSLContext:
+        """What etcd asks of its clients and peers, unless the pool is `insecure`."""
+        flags = dict(word.partition("=")[::2] for word in self.processes["etcd:0"]["argv"])
+        context = ssl.create_default_context(cafile=flags["--trusted-ca-file"])
+        context.load_cert_chain(flags["--cert-file"], flags["--key-file"])
+        return context
+
+    def ask_etcd(self, address: str, path: str, body: bytes | None = None) -> http.client.HTTPResponse:
+        handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.etcd_tls())
+        return urllib.request.build_opener(*handlers).open(f"https://{address}{path}", body, PATIENCE)
+
     def get(self, name: str, path: str, **headers: str) -> tuple[int, str]:
         """The status and text of a page at a server's HTTP address."""
-        request = urllib.request.Request(f"http://{self.processes[name]['http']}{path}", headers=headers)
+        address = self.processes[name]["http"]
+        is_tls = any(word.startswith("--cert-file=") for word in map(str, self.processes[name]["argv"]))
+        request = urllib.request.Request(f"http://{address}{path}", headers=headers)
         try:
-            with DIRECT.open(request, timeout=PATIENCE) as answer:
+            with self.ask_etcd(address, path) if is_tls else DIRECT.open(request, None, PATIENCE) as answer:
                 return answer.status, answer.read().decode()
         except urllib.error.HTTPError as answer:
             return answer.code, answer.read().decode()

@@ -10,14 +10,14 @@ import urllib.error
 from collections.abc import Iterator
 from pathlib import Path
 
-from local_pool import DIRECT, LocalPool, eventually
+from local_pool import LocalPool, eventually
 
 QUOTA = 48 << 20  # For `filled_by_snapshots`.
 
 
 def call(cluster: LocalPool, member: str, path: str, **request) -> dict:
-    url = f"http://{cluster.processes[member]['listen']}/v3/{path}"
-    with DIRECT.open(url, json.dumps(request).encode()) as answer:
+    address = cluster.processes[member]["listen"]
+    with cluster.ask_etcd(address, f"/v3/{path}", json.dumps(request).encode()) as answer:
         return json.load(answer)
 
 
@@ -67,11 +67,12 @@ def filled_by_snapshots(cluster: LocalPool, *members: str) -> Iterator[None]:
         def stall(member: str) -> None:
             eventually(lambda: int(status(member)["dbSizeInUse"]) > 12 << 20)
             host, port = cluster.processes[member]["listen"].split(":")
-            snapshot = snapshots.enter_context(socket.create_connection((host, int(port))))
+            plain = socket.create_connection((host, int(port)))
+            snapshot = snapshots.enter_context(cluster.etcd_tls().wrap_socket(plain, server_hostname=host))
             snapshot.sendall(
                 b"POST /v3/maintenance/snapshot HTTP/1.1\r\nHost: etcd\r\nContent-Length: 2\r\n\r\n{}"
             )
-            assert snapshot.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
+            assert snapshot.recv(12) == b"HTTP/1.1 200"
 
         # Those buffers grow with the machine's load, and may take a whole snapshot after all.
         def fills() -> bool:

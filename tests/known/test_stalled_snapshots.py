@@ -14,7 +14,7 @@ CLEARING_AND_MORE = 15
 @known_issue(certain=False)  # One member may raise the alarm while another still has a little room.
 def test_writes_resume_though_no_guard_ends_the_stalled_snapshots(start_pool, monkeypatch):
     monkeypatch.setitem(NATIVE_ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(QUOTA))
-    cluster = start_pool(ledger="etcd", insecure=True, metas=1)
+    cluster = start_pool(ledger="etcd", metas=1)
     cluster.kill("meta:0")
     with filled_by_snapshots(cluster, *cluster.names("etcd")):
         cluster.restart("meta:0")

@@ -5,7 +5,7 @@ import json
 import urllib.error
 
 from cluster.raw_peer import OK, field, frame, version_id
-from local_pool import DIRECT, NATIVE_ENVIRONMENT, PATIENCE, TRANSIENT, eventually
+from local_pool import NATIVE_ENVIRONMENT, PATIENCE, TRANSIENT, eventually
 from security.attacker import (
     GET_MANIFEST,
     MISS,
@@ -78,7 +78,7 @@ def test_objects_whose_keys_outweigh_the_ledgers_quota_are_all_kept_even_after_a
 
 def test_the_pool_serves_again_after_etcd_has_run_out_of_space(start_pool, monkeypatch):
     monkeypatch.setitem(NATIVE_ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(16 << 20))
-    cluster = start_pool(ledger="etcd", insecure=True, metas=1)
+    cluster = start_pool(ledger="etcd", metas=1)
     with cluster.connect() as client:
         client.put("old", b"x", timeout=PATIENCE)
     cluster.kill("meta:0")
@@ -86,7 +86,7 @@ def test_the_pool_serves_again_after_etcd_has_run_out_of_space(start_pool, monke
 
     def out_of_space() -> bool:
         try:
-            DIRECT.open(f"http://{cluster.processes['etcd:0']['listen']}/v3/kv/put", filler).close()
+            cluster.ask_etcd(cluster.processes["etcd:0"]["listen"], "/v3/kv/put", filler).close()
         except urllib.error.HTTPError as error:
             return b"space exceeded" in error.read()
         return False

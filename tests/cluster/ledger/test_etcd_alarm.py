@@ -5,11 +5,11 @@ import signal
 
 from cluster.full_etcd import QUOTA, filled_by_snapshots, overfill, signal_snapshot_watches
 from cluster.workload import assert_readable_again, fill
-from local_pool import DIRECT, NATIVE_ENVIRONMENT, TRANSIENT, eventually
+from local_pool import NATIVE_ENVIRONMENT, TRANSIENT, eventually
 
 
 def test_several_meta_servers_clear_the_alarm_and_lose_nothing(start_pool):
-    cluster = start_pool(ledger="etcd", insecure=True, metas=3)
+    cluster = start_pool(ledger="etcd", metas=3)
     objects = fill(cluster)
     metas, members = cluster.names("meta"), cluster.names("etcd")
     cluster.kill(*metas)  # Or they would compact the history in time.
@@ -27,7 +27,7 @@ def test_several_meta_servers_clear_the_alarm_and_lose_nothing(start_pool):
 
 def test_writes_resume_though_a_stalled_snapshot_keeps_one_member_full(start_pool, monkeypatch):
     monkeypatch.setitem(NATIVE_ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(QUOTA))
-    cluster = start_pool(ledger="etcd", insecure=True, metas=1)
+    cluster = start_pool(ledger="etcd", metas=1)
     objects = fill(cluster, count=2)
     cluster.kill("meta:0")  # So that the alarm stands until it is seen.
     with filled_by_snapshots(cluster, "etcd:1"):
@@ -39,11 +39,11 @@ def test_writes_resume_though_a_stalled_snapshot_keeps_one_member_full(start_poo
 
 def test_writes_resume_though_snapshots_of_all_members_have_stalled(start_pool, monkeypatch):
     monkeypatch.setitem(NATIVE_ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(QUOTA))
-    cluster = start_pool(ledger="etcd", insecure=True, metas=1)
+    cluster = start_pool(ledger="etcd", metas=1)
     objects, members = fill(cluster, count=2), cluster.names("etcd")
 
     def snapshot_has_ended(member: str) -> bool:
-        metrics = DIRECT.open(f"http://{cluster.processes[member]['listen']}/metrics").read().decode()
+        metrics = cluster.get(member, "/metrics")[1]
         return bool(re.search('^grpc_server_handled_total.*"Snapshot".* 1$', metrics, re.M))
 
     cluster.kill("meta:0")

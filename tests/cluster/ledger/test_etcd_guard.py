@@ -6,7 +6,7 @@ import urllib.error
 import pytest
 
 from cluster.workload import assert_readable_again, fill, outlast_confirmations
-from local_pool import DIRECT, PATIENCE, TRANSIENT, LocalPool, eventually
+from local_pool import PATIENCE, TRANSIENT, LocalPool, eventually
 
 
 def disk(cluster: LocalPool, member: str):
@@ -111,15 +111,15 @@ def test_files_that_were_put_back_while_etcd_ran_are_not_trusted(start_pool, tmp
 
 
 def test_a_disk_that_is_replaced_while_the_guard_waits_is_judged_afresh(start_pool):
-    cluster = start_pool(ledger="etcd", insecure=True, metas=1)
+    cluster = start_pool(ledger="etcd", metas=1)
     eventually((disk(cluster, "etcd:1") / "member" / "wal").exists)
     cluster.kill("etcd:0", "etcd:1")
     reboot(cluster, "etcd:1")
-    [peer] = [word.partition("=")[2] for word in cluster.processes["etcd:1"]["argv"] if "listen-peer" in word]
+    [peer] = [word.split("//")[1] for word in cluster.processes["etcd:1"]["argv"] if "listen-peer" in word]
 
     def claim() -> bytes:
         with pytest.raises(urllib.error.HTTPError) as refusal:
-            DIRECT.open(f"{peer}/members", timeout=PATIENCE)
+            cluster.ask_etcd(peer, "/members")
         return refusal.value.read()
 
     assert eventually(claim, despite=(OSError,)).startswith(b"held-back")

@@ -43,7 +43,7 @@ def restart_on_the_old_ledger(cluster: LocalPool) -> None:
 def test_an_old_ledger_keeps_its_settings_and_loses_its_records(
     start_pool: Callable[..., LocalPool], ledger: str
 ) -> None:
-    cluster = start_pool(ledger=ledger, insecure=True, nodes=4, memory="16MiB")
+    cluster = start_pool(ledger=ledger, nodes=4, memory="16MiB")
     restart_on_the_old_ledger(cluster)
     cluster.await_ready()
     with cluster.connect() as pool:

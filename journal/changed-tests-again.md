@@ -1,0 +1,74 @@
+# More changed tests, checked by someone who did not change them
+
+**The problem.** Five groups of tests were changed after [the last such check](changed-tests.md). They were checked at `e734e1f`, by a model that wrote none of them.
+
+| Change | Was the old form wrong? | Is the new one as strict? | Done |
+| --- | --- | --- | --- |
+| A drop after the ledger lost a missed change (`79a3f42`) | Yes | Yes | |
+| An eviction that could not be reported (`79a3f42`) | **No**: the product changed | **No** | It is a known issue |
+| A node that knows no live meta server (`79a3f42`) | Yes | **No**: wider than its reason | Open |
+| A lost `init --replace` (`79a3f42`) | Yes | Yes, by reading. Nothing reaches it | Open: a story |
+| The wait of 60 s for a restarting node (`76d0427`) | There was none | Yes | |
+| The tests of the eviction policy, slabs and loans (`3088886`, `360be47`) | Their types changed | Yes | |
+| The test of long runs (`360be47`) | No | **No** | Open |
+| The engines' time limits (`24a2319`) | Yes | Yes | |
+| The engines' test of preemption under stuck saves (`24a2319`) | Yes | **No** | Open |
+| etcd without TLS (`8ee02a7`, `12d4c78`) | No | As before, but no longer of the default | All but one use TLS now |
+
+## The simulator's four exceptions
+
+A copy of the checks counted each use of each exception, on seeds 1 to 600 and 10000000 to 10000199. The seeds that used one were then run without it, and all still passed. So on these seeds no exception hides anything.
+
+| Exception | Uses | In seeds |
+| --- | --- | --- |
+| A missed change | 0 | 0 |
+| An unreported eviction | 49, of 9,190 times that an evicted replica's node failed or drained | 21 |
+| No live meta server | 305 | 4 |
+| A lost replacement | 0 | 0 |
+
+**A missed change** states promise 10's own exception. It needs that very tombstone gone, the same shard, the same run of the node, and no lease since. It reads none of the log's logic, and [a planted bug](seeds.md#that-the-checks-can-still-fail) is caught.
+
+**An unreported eviction** is a real widening. Promise 11 says that evicted replicas are not rebuilt, and the sentence that [seeds.md](seeds.md) relies on is in `docs/benchmarks.md`, where it describes a benchmark's count.
+The check also asks the server under test whether it has the inventory, and sets no limit on how long that takes, so a slower takeover widens its own excuse.
+It costs only a needless copy, and is listed among the known issues, but has no story that records it. It should end a fixed time after the ledger and the link both work.
+
+**No live meta server** needs no time to pass. In the four seeds, the given server was back within 0.5, 0.8, 1.2 and 2.5 s of the newcomer's takeover. A repair may not begin for 6 s, yet every replica was credited with a loss, which a needless repair can use up at any later time.
+It should count only once the newcomer has owned the shard for as long as other silences must last.
+
+**A lost replacement** is narrow: the ledger must name that version's own pool again, and nothing else may have ended the version. But no seed here reached it, and it was never seen to turn the seed for which it was written.
+
+## The wait for a restarting node
+
+`KillForGood` puts off the end of the faults until 60 s, with the clocks' margin, after the node said that it was restarting. For a node that never said so, nothing has changed.
+It takes the 60 s from the product, so it would follow a wrong constant. But `RepairsWaitForAMinute` holds that between 55 and 65 s, and two more stories demand repairs at once if the node returns empty.
+It did not notice that `forget absent` left the wait in force, which the audit's `late_restart` did.
+
+## The store's split
+
+Every test of the eviction order survives, with the same expectations, and two are new. The loans' count rose from 100,000 to 180,000 objects, and the test still asserts that exactly one slab is lent.
+
+The old test of long runs demanded that **every** run in a large object's whole MiBs have 64 KiB. The new one demands a **mean** of 256 KiB, on a harder workload.
+
+| On today's arena | Runs under 64 KiB | The shortest | The mean |
+| --- | --- | --- | --- |
+| The old workload | 0 of 134 | 1 MiB | |
+| The new one, 97% full | 7 of 1,682 | 17 KiB | 4.4 MiB |
+
+So the old test was not wrong, and still passes. The new one would pass with runs 17 times shorter than today's. Both should stay, and the mean's limit should be about 2 MiB. Only speed is at stake.
+
+## The engines
+
+These were read, and not run.
+
+A start, and a request that hangs, still fail by the test's limit of 900 s, and no old limit stood for a promise. `handoff_timeout` of 900 s is stricter than 20 s, since a prefill can no longer end by that timeout and pass.
+The prefill's test must now see `saved 384`, where it took either outcome. The check that a stuck load holds up no other request has a test of its own.
+
+The test of preemption was split. With saves held *in the engine* it demands 10 hits, but those saves have not begun. With saves stuck *in the pool*, which are the ones that may be reading a page as it is reused, it demands no hit at all, and with none it compares a recomputation with a recomputation.
+So no variant is sure to check a save that was under way during a preemption. A hold inside the transfer, after it has begun, would restore that.
+
+## etcd's TLS
+
+`rangewell up` gave etcd certificates, and nine tests that spoke plain HTTP to it were given `insecure=True`. Their assertions stayed. But clearing an alarm, defragmenting, ending a stalled snapshot, an old ledger and the rolling restart then had no test of the default.
+
+`LocalPool.ask_etcd` now presents etcd's own certificate, and eight of the nine have lost the flag. They gave the same results in seven runs of seven, on three cores that the audit and other pools shared.
+The test of a hanging name server keeps it, since the certificates do not have its made-up names.
