@@ -102,6 +102,17 @@ Duration ToTimeout(nb::handle seconds) {
   return FromSeconds(std::min(value, kLongestTimeout));
 }
 
+std::optional<Duration> ToTtl(nb::handle seconds) {
+  if (seconds.is_none()) return std::nullopt;
+  const double value = PyBool_Check(seconds.ptr()) ? 0 : PyFloat_AsDouble(seconds.ptr());
+  if (!(value > 0 && value <= Seconds(kMaxTtl))) {
+    PyErr_Clear();
+    RaiseInvalid("a ttl must be None, or seconds above 0 and up to " + std::to_string(kMaxTtl.count()) +
+                 " days, not " + nb::repr(seconds).c_str());
+  }
+  return std::max<Duration>(FromSeconds(value), 1ns);
+}
+
 std::optional<Version> ToVersion(nb::handle version) {
   if (version.is_none()) return std::nullopt;
   const auto parsed = nb::isinstance<nb::str>(version) ? Version::Parse(ToKey(version)) : std::nullopt;

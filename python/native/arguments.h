@@ -15,6 +15,7 @@ std::string ToKey(nb::handle key);
 std::string ToAttributes(nb::handle attributes);
 uint32_t ToReplicas(nb::handle replicas);
 Duration ToTimeout(nb::handle seconds);
+std::optional<Duration> ToTtl(nb::handle seconds);
 std::optional<Version> ToVersion(nb::handle version);
 std::vector<Range> ToRanges(nb::handle ranges, Pace& pace);
 std::string ToKey(nb::handle key, Pace& pace);  // For one of many.

@@ -63,7 +63,12 @@ void Mailbox::AwaitEnd() {
 }
 
 Call::~Call() {
-  if (mailbox_) birthplace_.forked() ? Abandon(std::move(mailbox_)) : mailbox_->AwaitEnd();
+  if (!mailbox_) return;
+  if (birthplace_.forked()) {
+    Abandon(std::move(mailbox_));
+  } else if (!detached_) {
+    mailbox_->AwaitEnd();
+  }
 }
 
 std::shared_ptr<Mailbox> Call::Start() {

@@ -75,6 +75,9 @@ class Call {
   // What result() returns if the outcome is None.
   void set_result(nb::object result) { result_ = std::move(result); }
 
+  // For a long call that borrows no memory: the destructor does not wait for it.
+  void Detach() { detached_ = true; }
+
   // It ended as it was being made, on its caller's thread.
   void set_refused() { refused_ = true; }
   bool refused() const { return refused_; }
@@ -93,6 +96,7 @@ class Call {
   Loans loans_;
   nb::object result_;
   bool refused_ = false;
+  bool detached_ = false;
   std::shared_ptr<Mailbox> mailbox_;
 };
 

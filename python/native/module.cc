@@ -36,6 +36,23 @@ nb::object ToPython(const Result<bool>& result) {
   return nb::bool_(*result);
 }
 
+nb::object ToPython(const Result<uint64_t>& result) {
+  if (!result.ok()) return ToException(result.status());
+  return nb::int_(*result);
+}
+
+nb::object ToPython(const Result<ListPage>& page) {
+  if (!page.ok()) return ToException(page.status());
+  nb::list keys;
+  for (const ListedObject& object : page->objects) {
+    const std::string& key = object.key;
+    const nb::object text = nb::steal(PyUnicode_FromStringAndSize(key.data(), std::ssize(key)));
+    PyErr_Clear();
+    text.is_valid() ? keys.append(text) : keys.append(nb::bytes(key.data(), key.size()));
+  }
+  return nb::make_tuple(keys, nb::bytes(page->next.data(), page->next.size()));
+}
+
 // Only a call that was invalid as a whole, and so changed nothing, raises.
 nb::object ToPython(const std::vector<Result<bool>>& results) {
   const auto invalid = [](const Result<bool>& result) { return result.status().code() == Code::kInvalid; };
@@ -221,12 +238,13 @@ class Caller {
   explicit Caller(const Scope& scope) : connection_(scope.connection()), borrowers_(scope.borrowers()) {}
 
   std::unique_ptr<Call> Put(nb::handle key, nb::handle data, nb::handle replicas, nb::handle attributes,
-                            bool progress, nb::handle timeout, bool large) {
+                            nb::handle ttl, bool progress, nb::handle timeout, bool large) {
     return NewCall(timeout, large, [&](Call& call, Pace& pace) {
       const std::string name = ToKey(key);
       call.loans().AcceptDevices();
       std::vector<ConstBuffer> buffers = call.loans().BorrowToRead(data, pace);
       PutOptions options{pace.time_left(), ToReplicas(replicas), ToAttributes(attributes)};
+      options.ttl = ToTtl(ttl);
       const std::optional<Fence> fence = call.loans().TakeFence();
       options.timeout = pace.time_left();
       Launch(call, pace,
@@ -242,10 +260,11 @@ class Caller {
     });
   }
 
-  std::unique_ptr<Call> PutMany(nb::handle items, nb::handle replicas, nb::handle timeout, bool large) {
+  std::unique_ptr<Call> PutMany(nb::handle items, nb::handle replicas, nb::handle ttl, nb::handle timeout,
+                                bool large) {
     return NewCall(timeout, large, [&](Call& call, Pace& pace) {
       std::vector<ObjectPut> puts = ToPuts(items, call, pace);
-      const PutManyOptions options{pace.time_left(), ToReplicas(replicas)};
+      const PutManyOptions options{pace.time_left(), ToReplicas(replicas), ToTtl(ttl)};
       Launch(call, pace, [&](Client& client, const std::shared_ptr<Mailbox>& mailbox) {
         client.PutManyAsync(std::move(puts), options, DeliverTo<std::vector<Result<bool>>>(mailbox));
       });
@@ -316,6 +335,26 @@ class Caller {
     const Duration limit = ToTimeout(timeout);
     const std::shared_ptr<Client>& client = Open();
     client->RemoveAsync(name, limit, DeliverTo<Result<bool>>(call->Start()));
+    return call;
+  }
+
+  std::unique_ptr<Call> List(nb::handle prefix, nb::handle cursor, nb::handle timeout) {
+    auto call = std::make_unique<Call>();
+    const ListOptions options{ToKey(prefix), ToKey(cursor), ToTimeout(timeout)};
+    const std::shared_ptr<Client>& client = Open();
+    client->ListAsync(options, DeliverTo<Result<ListPage>>(call->Start()));
+    return call;
+  }
+
+  std::unique_ptr<Call> Clear(nb::handle timeout) {
+    auto call = std::make_unique<Call>();
+    const Duration limit = ToTimeout(timeout);
+    const std::shared_ptr<Client>& client = Open();
+    const std::shared_ptr<Mailbox> mailbox = call->Start();
+    call->Detach();
+    client->ClearAsync(
+        {limit, [mailbox](const ClearProgress& progress) { mailbox->Progress(0, progress.objects); }},
+        DeliverTo<Result<uint64_t>>(mailbox));
     return call;
   }
 
@@ -395,11 +434,13 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
           "__exit__", [](Scope& self, nb::handle, nb::handle, nb::handle) { self.End(); }, any, any, any);
 
   nb::class_<Caller>(module, "Caller")
-      .def("put", &Caller::Put, any, any, any, any, flag, any, flag)
-      .def("put_many", &Caller::PutMany, any, any, any, flag)
+      .def("put", &Caller::Put, any, any, any, any, any, flag, any, flag)
+      .def("put_many", &Caller::PutMany, any, any, any, any, flag)
       .def("read", &Caller::Read, any, flag, flag, flag, any, flag)
       .def("stat", &Caller::Stat, any, flag, flag, flag, any, flag)
       .def("view", &Caller::OpenView, any, any, any, flag, flag, any, flag)
+      .def("list_keys", &Caller::List, any, any, any)
+      .def("clear", &Caller::Clear, any)
       .def("remove", &Caller::Remove, any, any);
 }
 

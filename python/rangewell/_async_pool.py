@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import os
 import weakref
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Concatenate
 
@@ -87,6 +87,22 @@ class AsyncPool:
     stat_many = _awaitable(_operations.stat_many)
     stat_each = _awaitable(_operations.stat_each)
     remove = _awaitable(_operations.remove)
+    contains = _awaitable(_operations.contains)
+    clear = _awaitable(_operations.clear)
+    _list_keys = _awaitable(_operations.list_keys)
+
+    def __contains__(self, key: Key) -> bool:
+        raise TypeError("`in` would block the event loop: write `await pool.contains(key)`")
+
+    async def keys(self, prefix: Key = "", timeout: float = 30.0) -> AsyncIterator[Key]:
+        """`Pool.keys`, for `async for`."""
+        cursor = b""
+        while True:
+            page, cursor = await self._list_keys(prefix, cursor, timeout)
+            for key in page:
+                yield key
+            if not cursor:
+                return
 
     def touch(self, chain: Iterable[Key]) -> None:
         self._pool.touch(chain)

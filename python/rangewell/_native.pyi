@@ -112,12 +112,13 @@ class Caller:
         data: Buffers,
         replicas: int | None,
         attributes: bytes,
+        ttl: float | None,
         progress: bool,
         timeout: float,
         large: bool,
     ) -> Call[bool] | None: ...
     def put_many(
-        self, items: Iterable[ObjectPut], replicas: int | None, timeout: float, large: bool
+        self, items: Iterable[ObjectPut], replicas: int | None, ttl: float | None, timeout: float, large: bool
     ) -> Call[list[bool | Exception]] | None: ...
     def read(
         self,
@@ -149,6 +150,9 @@ class Caller:
         large: bool,
     ) -> Call[View] | None: ...
     def remove(self, key: Key, timeout: float) -> Call[bool]: ...
+    def list_keys(self, prefix: Key, cursor: bytes, timeout: float) -> Call[tuple[list[Key], bytes]]:
+        """One page, and the cursor for the next. That is empty before the first page and after the last."""
+    def clear(self, timeout: float) -> Call[int]: ...
 
 def variable(name: str, /) -> str:
     """Its value in the environment, without blanks or quotes around it."""

@@ -89,13 +89,15 @@ def put(
     *,
     replicas: int | None = None,
     attributes: bytes = b"",
+    ttl: float | None = None,
     on_progress: Callable[[int], object] | None = None,
     on_copied: Callable[[], object] | None = None,
 ) -> Operation[bool]:
     """Stores `data`, or the concatenation of a list of buffers, without copying it first.
 
     True means that every replica is complete. False means that the key exists, and nothing changed.
-    `replicas` defaults to the pool's count. `attributes` (up to 256 KiB) comes back from `stat`.
+    `replicas` defaults to the pool's count. `attributes` (up to 256 KiB) comes back from `stat`. With a
+    `ttl`, the object is a miss once that many seconds have passed.
 
     Data on a GPU is first copied to the host. If that succeeds, `on_copied()` says that it may be changed.
     """
@@ -106,7 +108,7 @@ def put(
         elif what != _COPIED and on_progress is not None:
             on_progress(count)
 
-    arguments = (key, data, replicas, attributes, on_progress is not None)
+    arguments = (key, data, replicas, attributes, ttl, on_progress is not None)
     call = client.put(*arguments, timeout, False) or (yield from _start_large(client.put, arguments, timeout))
     yield Wait(call, True, report if on_progress or on_copied else None)
     return call.result()
@@ -118,6 +120,7 @@ def put_many(
     timeout: float = 30.0,
     *,
     replicas: int | None = None,
+    ttl: float | None = None,
 ) -> Operation[list[bool | Exception]]:
     """Stores up to 65,536 objects side by side, so that they are committed together.
 
@@ -126,7 +129,7 @@ def put_many(
     with `is True`. The call is not atomic, and of a repeated key the first wins. A malformed item raises
     ValueError before anything is stored.
     """
-    arguments = (list(items.items()) if isinstance(items, Mapping) else items, replicas)
+    arguments = (list(items.items()) if isinstance(items, Mapping) else items, replicas, ttl)
     try:
         call = client.put_many(*arguments, timeout, False) or (
             yield from _start_large(client.put_many, arguments, timeout)
@@ -312,6 +315,11 @@ def stat(
     return answer
 
 
+def contains(client: _native.Caller, key: Key, timeout: float = 5.0) -> Operation[bool]:
+    """Whether the object exists. If the pool cannot say, this raises as `stat` does."""
+    return (yield from stat_many(client, [key], timeout)) != [None]
+
+
 def stat_many(
     client: _native.Caller,
     keys: Iterable[Key],
@@ -372,4 +380,29 @@ def remove(client: _native.Caller, key: Key, timeout: float = 15.0) -> Operation
     """
     call = client.remove(key, timeout)
     yield Wait(call)
+    return call.result()
+
+
+def list_keys(
+    client: _native.Caller, prefix: Key, cursor: bytes, timeout: float
+) -> Operation[tuple[list[Key], bytes]]:
+    call = client.list_keys(prefix, cursor, timeout)
+    yield Wait(call)
+    return call.result()
+
+
+def clear(
+    client: _native.Caller, *, timeout: float = 600.0, on_progress: Callable[[int], object] | None = None
+) -> Operation[int]:
+    """Removes every object of this connection's namespace, and says how many.
+
+    Once it has returned, nothing that was put before the call can be read. Puts may go on meanwhile. It waits
+    for a silent holder as `remove` does. `on_progress(n)` says that n objects have been removed so far.
+
+    After a failure, any of the objects may be gone, or go later: call it again. Ctrl-C or a cancellation ends
+    the wait, but the clear goes on while the connection is open.
+    """
+    call = client.clear(timeout)
+    # Python looks for Ctrl-C whenever there is progress to report.
+    yield Wait(call, on_progress=_for_one_object(on_progress or (lambda _count: None)))
     return call.result()

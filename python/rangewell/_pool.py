@@ -2,7 +2,7 @@
 
 import json
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, Concatenate
 
@@ -110,6 +110,28 @@ class Pool:
     stat_many = _blocking(_operations.stat_many)
     stat_each = _blocking(_operations.stat_each)
     remove = _blocking(_operations.remove)
+    contains = _blocking(_operations.contains)
+    clear = _blocking(_operations.clear)
+    _list_keys = _blocking(_operations.list_keys)
+
+    def __contains__(self, key: Key) -> bool:
+        return self.contains(key)
+
+    def keys(self, prefix: Key = "", timeout: float = 30.0) -> Iterator[Key]:
+        """The keys of this namespace that begin with `prefix`, in no order.
+
+        They are fetched a page at a time, and `timeout` is for each page. A key that exists throughout comes
+        exactly once. One that is put or removed meanwhile may or may not come. Each is a `str`, unless it
+        was put as `bytes` that are not UTF-8.
+        """
+        page, cursor = self._list_keys(prefix, b"", timeout)  # Now, so that bad input raises at the call.
+        return self._keys_from(page, prefix, cursor, timeout)
+
+    def _keys_from(self, page: list[Key], prefix: Key, cursor: bytes, timeout: float) -> Iterator[Key]:
+        yield from page
+        while cursor:
+            page, cursor = self._list_keys(prefix, cursor, timeout)
+            yield from page
 
     def touch(self, chain: Iterable[Key]) -> None:
         """Counts up to 4,096 objects as just used, without reading them, and returns at once.

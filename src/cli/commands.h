@@ -146,6 +146,7 @@ struct PutCommand {
   std::string key;
   std::string file;
   uint32_t replicas = 0;
+  std::optional<Duration> ttl;
   bool progress = false;
 };
 Status Put(const PoolOptions& pool, const PutCommand& command);
@@ -160,6 +161,16 @@ Status Read(const PoolOptions& pool, const ReadCommand& command);
 
 Status Stat(const PoolOptions& pool, const std::string& key, bool json);
 Status Remove(const PoolOptions& pool, const std::string& key);
+
+// namespaces.cc
+
+Status List(const PoolOptions& pool, const std::string& prefix, bool json);
+
+struct ClearCommand {
+  bool yes = false;
+  double timeout = 600;
+};
+Status Clear(const PoolOptions& pool, const ClearCommand& command);
 
 // status.cc
 

@@ -176,6 +176,12 @@ class CommandLine {
     put->add_option("--replicas", put_.replicas, "Copies to keep")
         ->transform(kCount)
         ->default_str("the pool's");
+    put->add_option_function<double>(
+           "--ttl", [this](double seconds) { put_.ttl = FromSeconds(seconds); },
+           "Seconds after which the object is a miss")
+        ->transform(Kind(ParseSeconds, 0.001, Seconds(kMaxTtl)))
+        ->type_name("SECONDS")
+        ->default_str("never");
     put->add_flag("--progress", put_.progress, progress_help);
 
     CLI::App* read = add("read", "Fetch byte ranges of an object", [this] { return Read(pool_, read_); });
@@ -195,6 +201,19 @@ class CommandLine {
     add("rm", "Remove an object", [this] { return Remove(pool_, key_); })
         ->add_option("KEY", key_)
         ->required();
+
+    CLI::App* ls =
+        add("ls", "List a namespace's keys, in no order", [this] { return List(pool_, key_, json_); });
+    ls->add_option("PREFIX", key_, "Only the keys that begin with this");
+    ls->add_flag("--json", json_, "Print JSON, with each object's size and the seconds until it expires");
+
+    CLI::App* clear =
+        add("clear", "Remove every object of a namespace", [this] { return Clear(pool_, clear_); });
+    for (const char* replaced : {"--namespace", "--timeout"})
+      clear->remove_option(clear->get_option(replaced));
+    clear->add_option("NAMESPACE", pool_.name_space)->required()->default_str("");
+    clear->add_flag("--yes", clear_.yes, "Do not ask for confirmation");
+    clear->add_option("--timeout", clear_.timeout, "Seconds to wait at most")->transform(kSeconds);
 
     CLI::App* status =
         add("status", "Show the meta servers and nodes", [this] { return ShowStatus(pool_, json_, watch_); });
@@ -435,6 +454,7 @@ class CommandLine {
   PoolOptions pool_;
   PutCommand put_;
   ReadCommand read_;
+  ClearCommand clear_;
   TokenCommand token_;
   std::vector<std::string> hosts_ = {"127.0.0.1", "localhost"};
   std::string key_;

@@ -298,6 +298,27 @@ void Client::RemoveAsync(std::string_view key, Duration timeout, Done<Result<boo
   impl_->engine.RemoveAsync(key, timeout, std::move(done));
 }
 
+Result<bool> Client::Contains(std::string_view key, StatOptions options) {
+  const Status status = Stat(key, options).status();
+  return status.ok() || status.code() == Code::kMiss ? Result<bool>(status.ok()) : status;
+}
+
+Result<ListPage> Client::List(const ListOptions& options) {
+  return Await<Result<ListPage>>([&](auto done) { ListAsync(options, done); });
+}
+
+void Client::ListAsync(const ListOptions& options, Done<Result<ListPage>> done) {
+  impl_->engine.ListAsync(options, std::move(done));
+}
+
+Result<uint64_t> Client::Clear(ClearOptions options) {
+  return Await<Result<uint64_t>>([&](auto done) { ClearAsync(std::move(options), done); });
+}
+
+void Client::ClearAsync(ClearOptions options, Done<Result<uint64_t>> done) {
+  impl_->engine.ClearAsync(std::move(options), std::move(done));
+}
+
 Status Client::Touch(const std::vector<std::string>& chain) { return impl_->engine.Touch(chain); }
 
 Status Client::Drain(std::string_view node, DrainOptions options) {

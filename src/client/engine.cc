@@ -8,6 +8,7 @@
 #include "client/operations/describe_operation.h"
 #include "client/operations/drain_operation.h"
 #include "client/operations/forget_operation.h"
+#include "client/operations/namespace_operations.h"
 #include "client/operations/put/put_many_operation.h"
 #include "client/operations/put/put_operation.h"
 #include "client/operations/read_operation.h"
@@ -43,6 +44,13 @@ void CountRead(Tallies& tallies, const Status& status) {
 
 // So that adding it to a time cannot overflow.
 Duration Bounded(Duration timeout) { return std::clamp<Duration>(timeout, 0s, 24h); }
+
+Status CheckTtl(std::optional<Duration> ttl) {
+  if (!ttl || (*ttl > 0s && *ttl <= kMaxTtl)) return {};
+  return {Code::kInvalid,
+          fmt::format("a ttl is above 0 and at most {} days: leave it out for an object that never expires",
+                      kMaxTtl.count())};
+}
 
 // Returns the object's size. It drops empty buffers, since a run of them would be stepped over in one turn of
 // a loop.
@@ -122,6 +130,7 @@ void Engine::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOp
   if (!qualified.ok()) return Reject(qualified.status(), std::move(done));
   const Result<uint64_t> size = CheckObject(data, options.attributes);
   if (!size.ok()) return Reject(size.status(), std::move(done));
+  if (Status ttl = CheckTtl(options.ttl); !ttl.ok()) return Reject(std::move(ttl), std::move(done));
   options.timeout = Bounded(options.timeout);
   IoThread& io_thread = context_->IoThreadForPut(IsSmallObject(*size, options.attributes));
   const auto ticket =
@@ -142,6 +151,8 @@ void Engine::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options
   auto items = CheckObjects(name_space_, std::move(objects));
   using Outcomes = PutManyOperation::Outcomes;
   if (!items.ok()) return Reject(Outcomes(count, items.status()), std::move(done));
+  if (const Status ttl = CheckTtl(options.ttl); !ttl.ok())
+    return Reject(Outcomes(count, ttl), std::move(done));
   options.timeout = Bounded(options.timeout);
   const Status too_late(Code::kTimeout, "the call's time ran out before this put began");
   const auto call = NewCall<Outcomes>(began + options.timeout, Outcomes(count, too_late), std::move(done));
@@ -226,6 +237,24 @@ void Engine::RemoveAsync(std::string_view key, Duration timeout, Done<Result<boo
   const auto call = NewCall<Result<bool>>(Now() + Bounded(timeout), ChangeTimedOut(), std::move(done));
   Launch(*context_, call, *context_->io_threads.front(),
          [&] { return std::make_unique<RemoveOperation>(*context_, std::move(*qualified), call); });
+}
+
+void Engine::ListAsync(const ListOptions& options, Done<Result<ListPage>> done) {
+  Result<wire::List> request = ListOperation::FirstRequest(name_space_, options);
+  if (!request.ok()) return Reject(request.status(), std::move(done));
+  const auto call =
+      NewCall<Result<ListPage>>(Now() + Bounded(options.timeout),
+                                Status(Code::kTimeout, "no meta server answered in time"), std::move(done));
+  Launch(*context_, call, *context_->io_threads.front(),
+         [&] { return std::make_unique<ListOperation>(*context_, std::move(*request), call); });
+}
+
+void Engine::ClearAsync(ClearOptions options, Done<Result<uint64_t>> done) {
+  const auto call = NewCall<Result<uint64_t>>(Now() + Bounded(options.timeout), ClearOperation::TimedOut(),
+                                              std::move(done));
+  call->Guard(options.on_progress);
+  Launch(*context_, call, *context_->io_threads.front(),
+         [&] { return std::make_unique<ClearOperation>(*context_, name_space_, std::move(options), call); });
 }
 
 Status Engine::Touch(const std::vector<std::string>& chain) {

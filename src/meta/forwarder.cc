@@ -37,6 +37,19 @@ wire::Message CopyOf(const wire::Message& call) {
     *commit.mutable_incarnations() = call.commit().incarnations();
     commit.set_exact_replicas(call.commit().exact_replicas());
     commit.set_completes(call.commit().completes());
+    commit.set_ttl_ms(call.commit().ttl_ms());
+  } else if (call.has_list()) {
+    wire::List& list = *copy.mutable_list();
+    list.set_shard(call.list().shard());
+    list.set_prefix(call.list().prefix());
+    list.mutable_from()->set_hash(call.list().from().hash());
+    list.mutable_from()->set_key(call.list().from().key());
+  } else if (call.has_clear_shard()) {
+    wire::ClearShard& clear = *copy.mutable_clear_shard();
+    clear.set_shard(call.clear_shard().shard());
+    clear.set_prefix(call.clear_shard().prefix());
+    clear.set_term(call.clear_shard().term());
+    wire::SetStamp(clear.mutable_before(), wire::StampOf(call.clear_shard().before()));
   } else if (call.has_remove()) {
     copy.mutable_remove()->set_key(call.remove().key());
     wire::SetStamp(copy.mutable_remove()->mutable_found_at(), wire::StampOf(call.remove().found_at()));

@@ -145,6 +145,9 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
     case wire::Message::kCommit:
     case wire::Message::kRemove:
       return HandleChange(message, host, Measured(message, respond));
+    case wire::Message::kList:
+    case wire::Message::kClearShard:
+      return HandleNamespaceCall(message, respond);
     case wire::Message::kTouch:
       for (const wire::Touch::Key& touched : message.touch().keys()) {
         if (Shard* shard = shards_->ForKey(touched.key())) shard->Touch(touched);
@@ -253,6 +256,22 @@ void Server::HandleChange(wire::Message& message, const std::string& writer_host
   if (message.has_place()) return respond(shard->Place(message.place(), writer_host));
   if (message.has_commit()) return shard->Commit(*message.mutable_commit(), writer_host, respond);
   shard->Remove(message.remove(), respond);
+}
+
+void Server::HandleNamespaceCall(const wire::Message& call, const Respond& respond) {
+  const std::string& prefix = call.has_list() ? call.list().prefix() : call.clear_shard().prefix();
+  const uint32_t index = call.has_list() ? call.list().shard() : call.clear_shard().shard();
+  const bool whole_namespace = prefix.size() == NamespaceOf(prefix).size() + 1;
+  if (!whole_namespace && !(call.has_list() && IsQualifiedKey(prefix)))
+    return respond(wire::ResponseMessage(wire::INVALID, "the prefix is malformed"));
+  if (membership_->ledger_lost()) return respond(wire::ResponseMessage(wire::NO_LEDGER));
+  if (const uint32_t count = membership_->map().shards_size(); count > 0 && index >= count)
+    return respond(wire::ResponseMessage(wire::INVALID, "the pool has no such shard: begin again"));
+  Shard* shard = shards_->Find(index);
+  if (shard == nullptr || !shard->open() || shard->closing() || !membership_->confirmed())
+    return respond(wire::ResponseMessage(
+        wire::RETRY, membership_->unproven() ? Membership::kUnproven : "a shard has no confirmed owner"));
+  call.has_list() ? respond(shard->List(call.list())) : shard->Clear(call.clear_shard(), respond);
 }
 
 Respond Server::Measured(const wire::Message& change, Respond respond) {
@@ -411,6 +430,7 @@ void Server::SendHeartbeat(uint64_t peer) {
   reply.set_member(membership_->id());
   reply.set_confirmed_for_us(wire::ToMicros(membership_->confirmed_until() - now));
   reply.set_node_clock_ns(to.node_clock_ns.value_or(0));
+  reply.set_unix_ms(loop_.UnixTime() / 1ms);
   reply.set_nodes(static_cast<uint32_t>(membership_->nodes_of_pool()));
   reply.set_nodes_served(static_cast<uint32_t>(membership_->nodes_served()));
   if (const NodeInfo* node = to.node; node != nullptr && !reception_.IsStranger(peer, map)) {

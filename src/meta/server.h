@@ -64,6 +64,7 @@ class Server {
   void Handle(uint64_t peer, wire::Request& request);
   void Forward(uint64_t peer, const wire::Message& call, const Respond& respond);
   void HandleChange(wire::Message& message, const std::string& writer_host, const Respond& respond);
+  void HandleNamespaceCall(const wire::Message& call, const Respond& respond);
   Respond Measured(const wire::Message& change, Respond respond);
   void CheckDrain(const wire::Drain& drain, const Respond& respond);
   wire::Message Drain(const wire::Drain& drain);

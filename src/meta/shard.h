@@ -4,6 +4,8 @@
 #include <map>
 
 #include "meta/index/catalog.h"
+#include "meta/index/clears.h"
+#include "meta/index/listing.h"
 #include "meta/index/node_reports.h"
 #include "meta/index/puts.h"
 #include "meta/index/retirements.h"
@@ -37,7 +39,7 @@ class Shard {
   // Tells their callers that they may or may not take effect.
   void AbandonChanges();
 
-  // These three are called only while the shard is open and not closing, and the owner is confirmed.
+  // These five are called only while the shard is open and not closing, and the owner is confirmed.
   wire::Message Place(const wire::Place& place, const std::string& writer_host) {
     AskAbout(place.key());
     return puts_.Place(place, writer_host);
@@ -50,6 +52,10 @@ class Shard {
     AskAbout(remove.key());
     retirements_.Remove(remove, Counted(respond));
   }
+  void Clear(const wire::ClearShard& clear, const Respond& respond) {
+    clears_.Clear(clear, Counted(respond));
+  }
+  wire::Message List(const wire::List& list) { return ListObjects(catalog_, list); }
 
   [[nodiscard]] bool TakeReport(const NodeInfo& node, const wire::ShardReport& report);  // As in Tenure.
   // These two are called only while the node is listing what it holds.
@@ -95,6 +101,7 @@ class Shard {
   Tenure tenure_;
   Catalog catalog_{services_, tenure_};
   Retirements retirements_{catalog_};
+  Clears clears_{catalog_, retirements_};
   Reconciler reconciler_{catalog_, retirements_};
   Puts puts_{catalog_, retirements_, reconciler_};
   Relays relays_{catalog_};

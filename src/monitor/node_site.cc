@@ -73,6 +73,7 @@ Response Scrape(node::Node& node) {
   metrics.Gauge("views", "Views that clients on this host have open.", node.sharing().views);
 
   metrics.Counter("evictions_total", "Replicas evicted to make room, not counting spares.", store.evictions);
+  metrics.Counter("expirations_total", "Replicas dropped because their ttl had passed.", store.expirations);
   metrics.Counter("preemptions_total",
                   "Objects taken from transfers, since their namespace held over its share.",
                   store.preemptions);

@@ -53,7 +53,9 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& con
               .on_offer =
                   [this, &first_loop](const std::string& keeper) {
                     first_loop.Post([this, keeper] { owner_links_->shedder().Ask(keeper); });
-                  }},
+                  },
+              .on_earlier_expiry =
+                  [this, &first_loop] { first_loop.Post([this] { owner_links_->SweepExpired(); }); }},
              config.eviction_policy),
       egress_(first_loop) {}
 

@@ -18,6 +18,7 @@ struct ReplicaEvent {
     kEvicted,  // It was not a spare, and went to make room.
     kDamaged,
     kDropped,  // A meta server said so: the object was removed or replaced, or the node is being drained.
+    kExpired,
   };
 
   Kind kind;

@@ -173,8 +173,12 @@ bool Store::Publish(const std::string& key, const Version& version, std::string_
   if (found == nullptr) return false;
   Replica& replica = *found;
   replica.replica_set = replica_set;
+  expiries_.Remove(replica);  // A writer can give the version to a later put.
   replica.set_origin(origin);
-  if (replica.published()) return true;
+  if (replica.published()) {
+    ExpectExpiry(replica);
+    return true;
+  }
 
   const Time now = hooks_.now();
   replica.last_used = now - of_copy.value_or(Age()).unused_for;
@@ -191,6 +195,7 @@ bool Store::Publish(const std::string& key, const Version& version, std::string_
 
 void Store::MakeReadable(Replica& replica, Time now) {
   replica.stage = Stage::kPublished;
+  ExpectExpiry(replica);
   allowance_.Publish(replica, memory_.Settle(replica));
   failures_.Forget(replica.version);
   policy_->Add(replica, now);
@@ -297,10 +302,11 @@ Pin Store::Evict(Replica& replica, const Arrival& room_for) {
 
 Pin Store::Unlist(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_for) {
   const bool made_room = why == ReplicaEvent::kShed || why == ReplicaEvent::kEvicted;
-  if (replica.stage != Stage::kFilling && !made_room)
+  if (replica.stage != Stage::kFilling && !made_room && why != ReplicaEvent::kExpired)
     failures_.Add(replica.ToHolding(), why == ReplicaEvent::kDamaged);
   if (replica.published()) {
     Observe(why, replica, room_for);
+    expiries_.Remove(replica);
     stats_.object_bytes -= replica.size;
   }
   LeavePolicy(replica);

@@ -12,6 +12,7 @@
 
 #include "base/histogram.h"
 #include "base/limits.h"
+#include "node/control/expiries.h"
 #include "node/control/leases.h"
 #include "node/relay/relay_cache.h"
 #include "node/replica_event.h"
@@ -68,6 +69,7 @@ struct StoreStats {
   uint64_t sheds = 0;      // Spares given up to make room,
   uint64_t evictions = 0;  // and other replicas.
   uint64_t preemptions = 0;
+  uint64_t expirations = 0;
   uint64_t damaged = 0;
   uint64_t moved_bytes = 0;  // To pass memory from one namespace to another.
   uint64_t relay_bytes = 0;
@@ -97,6 +99,7 @@ class Store {
     std::function<Time()> now = [] { return Time(); };
     std::function<void(const std::string& keeper)> on_offer = {};  // TakeOffers has something new.
     std::function<size_t()> trim_heap = storage::TrimHeap;
+    std::function<void()> on_earlier_expiry = [] {};  // SweepExpired may be due sooner than it said.
   };
   // Without a policy, it has a storage::RecencyPolicy.
   Store(std::shared_ptr<Arena> arena, Hooks hooks, const storage::MakePolicy& policy = {});
@@ -194,6 +197,13 @@ class Store {
   void ReportDamage(const Version& version);
   void Clear();
 
+  // These three are for the thread that sets the leases and publishes replicas. A sweep follows SetClocks. It
+  // drops some of the replicas and relays that have expired, and says when to sweep again, or kNever.
+  void SetClocks(std::span<const uint32_t> shards, const ClockReading& reading);
+  Time SweepExpired();
+  void ExpectRelay(std::string_view key, uint64_t expires_ms);  // Before it is opened.
+  bool HasExpired(const Version& version, Time now);
+
   // For what the process before this one held. Replicas come complete, the least recently used first.
   void Adopt(const Holding& holding, Pin object, uint32_t followers);
   void AdoptFailures(std::vector<Holding> failures);  // As RecentFailures gave them.
@@ -245,6 +255,8 @@ class Store {
   Replica* FindComplete(const std::string& key, const Version& version, std::string_view digest) const;
   Replica* FindFilledBy(const Version& version, const StoredObject* object) const;
   void MakeReadable(Replica& replica, Time now);
+  void ExpectExpiry(const Replica& replica);  // For each that is published.
+  void NoteExpiry(std::string_view key, uint64_t expires_ms);
   void NoteReads(Replica& replica, uint32_t reads);
   void NoteLoss(Loss loss);
   void Observe(ReplicaEvent::Kind kind, const Replica& replica, const Arrival& arrival) const;
@@ -294,6 +306,8 @@ class Store {
   const std::unique_ptr<storage::EvictionPolicy> policy_;  // It has what is published and stays in memory.
   storage::Spares spares_;
   storage::FailureLog failures_;
+  Expiries expiries_;  // It has every published replica that expires.
+  Time next_expiry_ = kNever;
   size_t published_pages_ = 0;
   Time next_trim_ = kLongAgo;
   std::vector<Loss> losses_;

@@ -6,6 +6,10 @@ namespace rangewell::node {
 void Store::SetShardCount(size_t count) {
   std::lock_guard lock(mutex_);
   index_.SetShardCount(count);
+  expiries_.Reset(count);
+  index_.ForEach([&](const Replica& replica) {
+    if (replica.published()) expiries_.Add(replica);
+  });
 }
 
 size_t Store::shard_count() const {

@@ -21,7 +21,8 @@ LOST_OBJECT = Bug(
     "a lost object: once a spare is shed, the owner has the last copy dropped",
     "src/meta/index/node_reports.cc",
     "copy->failed |= !loss.relay() && !loss.evicted();",
-    """if (loss.evicted() && entry->phase == Entry::kLive) return retirements_.Retire(*entry, [] {});""",
+    "if (loss.evicted() && entry->phase == Entry::kLive) return retirements_.Retire(*entry, entry->key,\n"
+    "catalog_.tenure().NextStamp(), [] {});",
 )
 NEEDLESS_REPAIR = Bug(
     "a needless repair: a new owner takes every missing replica for a failure",
@@ -256,7 +257,8 @@ BUGS = [
         "an absent holder: a put retires the lost version before it has stored anything",
         "src/meta/index/puts.cc",
         "if (entry != nullptr) retirements_.SendDrops(*entry);",
-        "if (entry) return retirements_.Retire(*entry, [] {}), wire::ResponseMessage(wire::RETRY);",
+        "if (entry) return retirements_.Retire(*entry, entry->key,\n"
+        "catalog_.tenure().NextStamp(), [] {}), wire::ResponseMessage(wire::RETRY);",
     ),
     Bug(
         "an absent holder: a change goes on without a member whose lease may be renewed",
@@ -643,5 +645,71 @@ BUGS = [
         "src/meta/ownership/views.cc",
         "closing.closed + kRenewalWait",
         "closing.closed",
+    ),
+    Bug(
+        "expiry: a read does not notice that the sweep is overdue",
+        "src/node/serve/short_requests.cc",
+        "if (store.HasExpired(version, now)) return wire::MISS;",
+        "",
+    ),
+    Bug(
+        "expiry: a relay is not told of it",
+        "src/meta/placement/relays.cc",
+        "wire::SetOrigin(order.mutable_origin(), entry.origin);",
+        "",
+    ),
+    Bug(
+        "expiry: the standby does not keep it",
+        "src/meta/index/standby.cc",
+        "entry->origin.expires_ms = change.expires_ms();",
+        "",
+    ),
+    Bug(
+        "expiry: a node follows any server's clock",
+        "src/node/control/owner_links.cc",
+        "shards_.ServerOf(shard) == link.number || shards_.ServerOf(shard) == 0",
+        "true",
+    ),
+    Bug(
+        "clear: no tombstone before the pass",
+        "src/meta/index/clears.cc",
+        "tenure.tombstones().Add(job.prefix, before, /*of_put=*/false, [] {});",
+        "",
+    ),
+    Bug(
+        "clear: no tombstone after the pass",
+        "src/meta/index/clears.cc",
+        "catalog_.tenure().tombstones().Add(job.prefix, job.before, /*of_put=*/false,",
+        "catalog_.tenure().log().WhenCounted(",
+    ),
+    Bug(
+        "clear: it does not wait for a node that may hold any key",
+        "src/meta/index/clears.cc",
+        "catalog_.UnheardOf(nullptr).leased ?",
+        "false ?",
+    ),
+    Bug(
+        "clear: it passes over a put that is under way",
+        "src/meta/index/clears.cc",
+        "if (entry.phase < Entry::kLive) return false;",
+        "if (entry.phase < Entry::kLive) return true;",
+    ),
+    Bug(
+        "clear: it passes over a mirror's entries",
+        "src/meta/index/clears.cc",
+        ": entry.inherited;",
+        ": false;",
+    ),
+    Bug(
+        "clear: a request that was held up takes what has been put since",
+        "src/meta/index/clears.cc",
+        "std::min(now, wire::StampOf(call.before()))",
+        "now",
+    ),
+    Bug(
+        "listing: it does not wait for unknown inventories",
+        "src/meta/index/listing.cc",
+        "unknown.awaited || unknown.stuck",
+        "unknown.stuck",
     ),
 ]

@@ -18,6 +18,7 @@ from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.outputs import KVConnectorOutput
 from vllm.v1.request import Request
 
+import rangewell
 from rangewell.vllm import events, in_process, metrics, pauses, releases
 from rangewell.vllm.identity import model_of
 from rangewell.vllm.media import Media
@@ -29,6 +30,8 @@ from rangewell.vllm.watch import watched_weights
 from rangewell.vllm.worker import WorkerSide
 
 _log = init_logger("vllm.rangewell")
+
+_CLEAR_TIMEOUT = 30.0  # Enough to wait out a silent node.
 
 
 class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
@@ -153,11 +156,27 @@ class RangewellConnector(KVConnectorBase_V1, SupportsHMA):
         # they do, and what the pool holds stays right for the other engines.
         if pauses.is_pausing(self._kv_cache_manager):
             return True
-        _log.warning(
-            "Rangewell did not reset the pool, since other engines share it. For requests that must find "
-            'nothing there, send a new cache_salt, or start the engine with a new "namespace"'
-        )
-        return False
+        obstacle = self._clear_namespace()
+        if obstacle:
+            _log.warning("Rangewell did not reset the pool: %s", obstacle)
+        return not obstacle
+
+    def _clear_namespace(self) -> str | None:
+        """Says why not, if it did not. The engine stands still meanwhile."""
+        namespace = self._settings.namespace
+        if namespace == "default":
+            return 'anyone may be using its default namespace. Give these engines their own "namespace"'
+        if not self._kv_transfer_config.is_kv_producer:
+            return "this engine only loads. Reset one that saves"
+        if self._scheduler is not None and self._scheduler.is_transferring:
+            return "loads or saves are under way. Try again when the engine is idle"
+        try:
+            with rangewell.connect(self._settings.pool, namespace, threads=1) as pool:
+                count = pool.clear(timeout=_CLEAR_TIMEOUT)
+        except rangewell.Error as error:
+            return repr(error)
+        _log.info("Rangewell removed %d objects from the namespace %s", count, namespace)
+        return None
 
     def _start_scheduler(self, reports: Reports) -> None:
         config, parallel = self._vllm_config, self._vllm_config.parallel_config

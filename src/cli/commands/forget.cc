@@ -1,30 +1,13 @@
 // `rangewell forget`.
 
 #include <fmt/format.h>
-#include <unistd.h>
-
-#include <iostream>
 
 #include "base/time.h"
 #include "cli/commands.h"
+#include "cli/confirm.h"
 #include "cli/connect.h"
-#include "cli/remark.h"
 
 namespace rangewell::cli {
-namespace {
-
-Status Confirm(const std::vector<std::string>& addresses) {
-  if (isatty(STDIN_FILENO) == 0) return {Code::kInvalid, "there is no terminal to confirm on: add --yes"};
-  Remark(
-      "If a forgotten process still runs beyond a partition, readers there may see removed objects.\n"
-      "Declare {} dead? [y/N] ",
-      fmt::join(addresses, ", "));
-  std::string answer;
-  std::getline(std::cin, answer);
-  return answer == "y" || answer == "yes" ? Status() : Status(Code::kInvalid, "nothing was forgotten");
-}
-
-}  // namespace
 
 Status Forget(const PoolOptions& pool, const ForgetCommand& command) {
   const auto client = Connect(pool);
@@ -42,7 +25,11 @@ Status Forget(const PoolOptions& pool, const ForgetCommand& command) {
     }
   }
   if (!known.empty() && !command.yes) {
-    if (Status confirmed = Confirm(known); !confirmed.ok()) return confirmed;
+    const std::string question = fmt::format(
+        "If a forgotten process still runs beyond a partition, readers there may see removed objects.\n"
+        "Declare {} dead?",
+        fmt::join(known, ", "));
+    if (Status confirmed = Confirm(question, "nothing was forgotten"); !confirmed.ok()) return confirmed;
   }
   for (const std::string& address : known) {
     if (const auto forgotten = (*client)->Forget(address, {.timeout = timeout}); !forgotten.ok())

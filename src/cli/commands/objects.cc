@@ -83,7 +83,8 @@ Status Put(const PoolOptions& pool, const PutCommand& command) {
   Progress<Result<bool>> progress(input->size, command.progress);
   const PutOptions options{.timeout = FromSeconds(pool.timeout),
                            .replicas = command.replicas,
-                           .on_progress = [&](uint64_t bytes) { progress.Update(bytes); }};
+                           .on_progress = [&](uint64_t bytes) { progress.Update(bytes); },
+                           .ttl = command.ttl};
   (*client)->PutAsync(command.key, input->buffers, options, progress.done());
   const Result<bool> stored = progress.Wait();
   if (!stored.ok()) return stored.status();

@@ -93,6 +93,15 @@ void PlacementCache::Forget(const std::string& key) {
   Erase(key);
 }
 
+void PlacementCache::ForgetAll() {
+  decltype(slots_) slots;  // Both are freed after the lock is released.
+  decltype(by_key_) by_key;
+  std::lock_guard lock(mutex_);
+  slots.swap(slots_);
+  by_key.swap(by_key_);
+  bytes_ = 0;
+}
+
 void PlacementCache::Erase(std::string_view key) {
   auto found = by_key_.find(key);
   if (found == by_key_.end()) return;

@@ -60,6 +60,7 @@ class PlacementCache {
   // Takes a source that has refused off the cached placement of that version, unless it is the last.
   void Strike(const std::string& key, const Version& version, const std::string& source);
   void Forget(const std::string& key);
+  void ForgetAll();
 
  private:
   struct Slot {

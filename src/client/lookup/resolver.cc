@@ -155,7 +155,7 @@ void Resolver::Answered(Entry& entry, const wire::Caller& server, wire::Placemen
   }
   search.round = 0;
   search.timer->Cancel();
-  router_.CheckForNewOwner(entry.first, search.owner, [this, &entry](Router::NewOwner next) {
+  router_.CheckForNewOwner(StableHash(entry.first), search.owner, [this, &entry](Router::NewOwner next) {
     if (next == Router::NewOwner::kFound) return StartRound(entry);
     if (next == Router::NewOwner::kExpected) return RetryLater(entry, "its owner cannot reach the ledger");
     Settle(entry,

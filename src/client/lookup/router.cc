@@ -37,9 +37,9 @@ Router::Router(io::Loop& loop, access::CredentialsPtr credentials, std::vector<s
   for (const std::string& seed : seeds_) doubtful_seeds_[seed] = Seed::kUnheard;
 }
 
-Router::Route Router::RouteFor(const std::string& key) const {
+Router::Route Router::RouteFor(uint64_t key_hash) const {
   if (routes_.empty() || given_two_pools()) return {};
-  return routes_[ShardOf(StableHash(key), routes_.size())];
+  return routes_[ShardOf(key_hash, routes_.size())];
 }
 
 std::string Router::TwoPoolsMessage() const {
@@ -60,7 +60,8 @@ wire::Caller& Router::CallerFor(const std::string& address) {
 wire::Caller& Router::WayTo(wire::Caller& server, wire::Message& call) {
   const Time now = loop_.Now();
   const bool unreachable = server.silent_since() < now - kForwardAfter && !server.denied();
-  if (!unreachable || !(call.has_lookup() || call.has_place() || call.has_commit() || call.has_remove()))
+  if (!unreachable || !(call.has_lookup() || call.has_place() || call.has_commit() || call.has_remove() ||
+                        call.has_list() || call.has_clear_shard()))
     return server;
   uint64_t target = 0;
   std::vector<wire::Caller*> others;
@@ -97,16 +98,16 @@ struct Router::Commit {
     if (done) std::exchange(done, nullptr)(answer);
   }
 
-  std::string key;
+  uint64_t key_hash;
   wire::Caller& server;
   wire::Caller::Done done;
   std::unique_ptr<io::Timer> timer;
 };
 
-void Router::CallAboutKey(const std::string& key, wire::Caller& server, wire::Message& call,
+void Router::CallAboutKey(uint64_t key_hash, wire::Caller& server, wire::Message& call,
                           wire::Caller::Done done) {
   if (!call.has_commit()) return Call(server, call, kCallTimeout, std::move(done));
-  auto commit = std::make_shared<Commit>(Commit{key, server, std::move(done), loop_.NewTimer()});
+  auto commit = std::make_shared<Commit>(Commit{key_hash, server, std::move(done), loop_.NewTimer()});
   Call(server, call, kCommitTimeout, [commit](wire::Message* answer) { commit->Finish(answer); });
   WatchOwner(commit);
 }
@@ -117,7 +118,7 @@ void Router::WatchOwner(const std::shared_ptr<Commit>& commit) {
     if (!commit || !commit->done) return;
     if (answer != nullptr && SamePool(answer->map(), map_) && !answer->unconfirmed()) {
       Adopt(*answer);
-      if (RouteFor(commit->key).owner == &commit->server) return WatchOwner(commit);
+      if (RouteFor(commit->key_hash).owner == &commit->server) return WatchOwner(commit);
     }
     commit->Finish(nullptr);
   };
@@ -135,27 +136,31 @@ void Router::Unheard(std::string reason, const Answered& done) {
   done(std::move(response), false);
 }
 
-void Router::AskOwner(const std::string& key, wire::Message& call, Answered done) {
+void Router::AskOwner(uint64_t key_hash, wire::Message& call, Answered done, Listed listed) {
   if (given_two_pools())
     return done(wire::ResponseMessage(wire::UNAVAILABLE, TwoPoolsMessage()).response(), true);
-  wire::Caller* server = RouteFor(key).owner;
+  wire::Caller* server = RouteFor(key_hash).owner;
   if (server == nullptr) return Unheard("no meta server is known to own the key", done);
-  CallAboutKey(key, *server, call, [this, key, server, done = std::move(done)](wire::Message* answer) {
-    if (answer == nullptr) {
-      const std::string& error = server->last_error();
-      std::string reason = "the meta server " + server->address() + ": " +
-                           (error.empty() ? "it may no longer own the key" : error);
-      return server->denied() ? done(wire::ResponseMessage(wire::DENIED, reason).response(), true)
-                              : Unheard(reason, done);
-    }
-    if (answer->response().answer() != wire::NO_LEDGER)
-      return done(std::move(*answer->mutable_response()), true);
-    CheckForNewOwner(key, server, [done, response = answer->response()](NewOwner next) mutable {
-      if (next != NewOwner::kNone)
-        response = wire::ResponseMessage(wire::RETRY, "the key's owner cannot reach the ledger").response();
-      done(std::move(response), true);
-    });
-  });
+  CallAboutKey(
+      key_hash, *server, call,
+      [this, key_hash, server, done = std::move(done), listed = std::move(listed)](wire::Message* answer) {
+        if (answer == nullptr) {
+          const std::string& error = server->last_error();
+          std::string reason = "the meta server " + server->address() + ": " +
+                               (error.empty() ? "it may no longer own the key" : error);
+          return server->denied() ? done(wire::ResponseMessage(wire::DENIED, reason).response(), true)
+                                  : Unheard(reason, done);
+        }
+        if (listed && answer->has_listing()) return listed(std::move(*answer->mutable_listing()));
+        if (answer->response().answer() != wire::NO_LEDGER)
+          return done(std::move(*answer->mutable_response()), true);
+        CheckForNewOwner(key_hash, server, [done, response = answer->response()](NewOwner next) mutable {
+          if (next != NewOwner::kNone)
+            response =
+                wire::ResponseMessage(wire::RETRY, "the key's owner cannot reach the ledger").response();
+          done(std::move(response), true);
+        });
+      });
 }
 
 // The pool that answered first may be the wrong one, so a silent seed is asked until it says where it
@@ -202,10 +207,10 @@ bool Router::MayFetchMap() {
   return true;
 }
 
-void Router::CheckForNewOwner(const std::string& key, const wire::Caller* owner,
+void Router::CheckForNewOwner(uint64_t key_hash, const wire::Caller* owner,
                               std::function<void(NewOwner)> done) {
-  waiting_for_all_.emplace_back([this, key, owner, done = std::move(done)] {
-    if (RouteFor(key).owner != owner) return done(NewOwner::kFound);
+  waiting_for_all_.emplace_back([this, key_hash, owner, done = std::move(done)] {
+    if (RouteFor(key_hash).owner != owner) return done(NewOwner::kFound);
     done(ledger_seen_ >= asked_all_ ? NewOwner::kExpected : NewOwner::kNone);
   });
   if (unanswered_by_all_ > 0) return;

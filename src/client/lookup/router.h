@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "base/ids.h"
 #include "rangewell/status.h"
 #include "wire/caller.h"
 
@@ -22,7 +23,9 @@ class Router {
     wire::Caller* standby = nullptr;
     wire::Caller* former_standby = nullptr;
   };
-  Route RouteFor(const std::string& key) const;
+  // Here and below, a shard's number will do for the hash of a key in it.
+  Route RouteFor(uint64_t key_hash) const;
+  Route RouteFor(const std::string& key) const { return RouteFor(StableHash(key)); }
 
   // Whether the servers that the client was given have turned out to be of two pools. It cannot tell which
   // was meant, so there is no route, and nothing cached may be used. Any thread may ask.
@@ -35,7 +38,12 @@ class Router {
 
   // Calls the key's owner once. If no response comes, `done` is given one that says RETRY and is not `heard`.
   using Answered = std::function<void(wire::Response, bool heard)>;
-  void AskOwner(const std::string& key, wire::Message& call, Answered done);
+  void AskOwner(const std::string& key, wire::Message& call, Answered done) {
+    AskOwner(StableHash(key), call, std::move(done));
+  }
+  // An answer that is a Listing goes to `listed` instead.
+  using Listed = std::function<void(wire::Listing)>;
+  void AskOwner(uint64_t key_hash, wire::Message& call, Answered done, Listed listed = nullptr);
 
   // For when a server says that the ledger is away. It may be just that server which is cut off, and then the
   // others take its shards, so this asks them all.
@@ -44,8 +52,7 @@ class Router {
     kExpected,  // Some server is in touch with the ledger.
     kNone,
   };
-  void CheckForNewOwner(const std::string& key, const wire::Caller* owner,
-                        std::function<void(NewOwner)> done);
+  void CheckForNewOwner(uint64_t key_hash, const wire::Caller* owner, std::function<void(NewOwner)> done);
 
   // Fetches the map soon, from the next server in turn. Cheap to call often.
   void Refresh();
@@ -64,8 +71,7 @@ class Router {
 
   void Unheard(std::string reason, const Answered& done);
   wire::Caller& WayTo(wire::Caller& server, wire::Message& call);
-  void CallAboutKey(const std::string& key, wire::Caller& server, wire::Message& call,
-                    wire::Caller::Done done);
+  void CallAboutKey(uint64_t key_hash, wire::Caller& server, wire::Message& call, wire::Caller::Done done);
   void WatchOwner(const std::shared_ptr<Commit>& commit);
   std::vector<std::string> KnownServers() const;
   void FetchMap(wire::Caller& server, Duration timeout, std::function<void(bool)> done);

@@ -133,6 +133,9 @@ void Catalog::KeepManifest(Entry& entry, std::string manifest) {
 
 Catalog::Standing Catalog::StandingOf(const Entry& entry) const {
   if (entry.phase == Entry::kRetiring) return entry.was_lost ? Standing::kLost : Standing::kUnknown;
+  if (HasExpired(entry))  // A node that is away may have another version.
+    return UnheardOf(entry.Count(Copy::kAway) > 0 ? &entry : nullptr).awaited ? Standing::kUnknown
+                                                                              : Standing::kLost;
   if (entry.Count(Copy::kHeld) > 0) return Standing::kReadable;
   return entry.Count(Copy::kOrdered) > 0 || UnheardOf(&entry).awaited ? Standing::kUnknown : Standing::kLost;
 }

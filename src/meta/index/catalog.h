@@ -58,6 +58,11 @@ class Catalog {
   // Caches the manifest in the entry, if there is room. Without it, readers get the manifest from a holder.
   void KeepManifest(Entry& entry, std::string manifest);
 
+  uint64_t UnixMillis() const { return services_.loop.UnixTime() / 1ms; }
+  // Its nodes drop it by themselves, but a silent one cannot say so.
+  bool HasExpired(const Entry& entry) const {
+    return entry.origin.expires_ms != 0 && UnixMillis() >= entry.origin.expires_ms;
+  }
   Standing StandingOf(const Entry& entry) const;
   Unheard UnheardOf(const Entry* entry) const;  // Null stands for a key that has no entry.
   Time SilentAt(const NodeInfo& node) const;    // From when on the node holds up no miss, at the earliest.

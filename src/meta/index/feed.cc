@@ -20,6 +20,7 @@ constexpr size_t kMaxQueuedChanges = size_t{1} << 22;
 void DescribeEntry(const Entry& entry, wire::Changes::Change& message) {
   wire::SetVersion(message.mutable_version(), entry.version);
   message.set_digest(entry.digest.str());
+  message.set_expires_ms(entry.origin.expires_ms);
   for (const Copy& copy : entry.copies) {
     if (copy.state == Copy::kGone) continue;
     message.add_nodes(copy.node);

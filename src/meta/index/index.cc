@@ -19,6 +19,11 @@ Entry* Index::Next(const std::optional<std::string>& key) const {
   return found != entries_.end() ? found->entry.get() : nullptr;
 }
 
+Entry* Index::Seek(uint64_t hash, std::string_view key) const {
+  const auto found = entries_.lower_bound(Wanted(hash, key));
+  return found != entries_.end() ? found->entry.get() : nullptr;
+}
+
 Entry& Index::Add(const std::string& key) {
   auto entry = std::make_unique<Entry>();
   entry->key = key;

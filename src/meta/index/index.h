@@ -18,6 +18,8 @@ class Index {
   Entry* Find(std::string_view key) const;
   // The entry that follows `key` in the order of ForEach, or the first if there is no key. Null at the end.
   Entry* Next(const std::optional<std::string>& key) const;
+  // The first entry whose hash and key, compared in that order, are not less than these.
+  Entry* Seek(uint64_t hash, std::string_view key) const;
   Entry& Add(const std::string& key);
   void Erase(Entry& entry);
 
@@ -57,6 +59,7 @@ class Index {
   };
   struct Wanted {
     explicit Wanted(std::string_view of) : hash(StableHash(of)), key(of) {}
+    Wanted(uint64_t of_hash, std::string_view of) : hash(of_hash), key(of) {}
 
     uint64_t hash;
     std::string_view key;

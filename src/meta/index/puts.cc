@@ -36,7 +36,8 @@ std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
   Entry* entry = catalog_.Find(key);
   if (entry != nullptr && entry->phase != Entry::kLive)
     return wire::ResponseMessage(wire::RETRY, "the key is being written or removed");
-  if (entry != nullptr && catalog_.StandingOf(*entry) != Catalog::Standing::kLost) {
+  if (entry != nullptr && !catalog_.HasExpired(*entry) &&
+      catalog_.StandingOf(*entry) != Catalog::Standing::kLost) {
     if (catalog_.IsVouchedFor(*entry) && catalog_.Holders(*entry).front()->up()) return Exists(*entry);
     return wire::ResponseMessage(wire::RETRY, "the key exists, but its holders are silent");
   }
@@ -44,7 +45,10 @@ std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
   const Catalog::Unheard unheard = catalog_.UnheardOf(entry);
   if (auto refusal = catalog_.Refusal(unheard)) return refusal;
   if (entry != nullptr) retirements_.SendDrops(*entry);
-  if (unheard.awaited || unheard.leased || (entry != nullptr && entry->Count(Copy::kRelay) > 0))
+  const auto served = [&](const Copy& copy) {
+    return copy.state == Copy::kRelay || (copy.expected() && catalog_.Reaches(copy));
+  };
+  if (unheard.awaited || unheard.leased || (entry != nullptr && std::ranges::any_of(entry->copies, served)))
     return wire::ResponseMessage(wire::RETRY, "a node that may hold the key has not been heard from");
   return std::nullopt;
 }
@@ -146,7 +150,7 @@ wire::Message Puts::WhyTooFewNodes(const wire::Place& place, size_t replicas) {
 
 void Puts::Commit(wire::Commit& commit, const std::string& writer_host, Respond respond) {
   Manifest::Ptr manifest = Manifest::Parse(std::move(*commit.mutable_manifest()));
-  if (!manifest || commit.holders().empty()) {
+  if (!manifest || commit.holders().empty() || std::cmp_greater(commit.ttl_ms(), kMaxTtl / 1ms)) {
     return respond(wire::ResponseMessage(wire::INVALID, "the commit is malformed"));
   }
   if (commit.completes()) return AddReplicas(commit, respond);
@@ -177,6 +181,8 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, Respond 
   entry.phase = Entry::kPreparing;
   entry.origin = {catalog_.tenure().NextStamp(), static_cast<uint8_t>(holders.size()),
                   !commit.exact_replicas()};
+  // The clock is rounded down, and no object may go early.
+  if (commit.ttl_ms() != 0) entry.origin.expires_ms = catalog_.UnixMillis() + 1 + commit.ttl_ms();
   entry.size = manifest->size();
   entry.digest = manifest->Digest();
   entry.replica_set = std::move(replica_set);
@@ -233,6 +239,7 @@ void Puts::Abort(const Put& put) {
   if (entry != nullptr) {
     entry->phase = Entry::kLive;
     entry->described = false;
+    entry->origin.expires_ms = 0;
     reconciler_.Review(*entry);
   }
   if (aborted_.size() == kAbortsRemembered) aborted_.pop_front();

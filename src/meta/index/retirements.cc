@@ -49,18 +49,19 @@ void Retirements::Remove(const wire::Remove& remove, const Respond& respond) {
                                 [respond, answer] { respond(wire::ResponseMessage(answer)); });
   };
   if (entry != nullptr && (!remove.has_version() || entry->version == wire::VersionOf(remove.version())))
-    return Retire(*entry, std::move(done));
+    return Retire(*entry, entry->key, catalog_.tenure().NextStamp(), std::move(done));
   if (unheard.leased) return wait();
   if (!unheard.passed_by) return done();
   catalog_.tenure().tombstones().Add(remove.key(), before, /*of_put=*/false, std::move(done));
 }
 
-void Retirements::Retire(Entry& entry, io::Callback done) {
+void Retirements::Retire(Entry& entry, std::string key, Stamp before, io::Callback done) {
   Retirement& retirement = retirements_[entry.key];
   retirement.waiting.push_back(std::move(done));
   if (std::exchange(retirement.entry, &entry) != nullptr) return;
 
-  retirement.before = catalog_.tenure().NextStamp();
+  retirement.key = std::move(key);
+  retirement.before = before;
   entry.was_lost = catalog_.StandingOf(entry) == Catalog::Standing::kLost;
   entry.phase = Entry::kRetiring;
   for (const Copy& copy : entry.copies) {
@@ -87,7 +88,7 @@ void Retirements::Advance(Retirement& retirement) {
   retirement.decided = true;
   auto finish = lifetime_.Guard([this, key = entry.key] { Finish(key); });
   if (!unheard.passed_by) return finish();
-  catalog_.tenure().tombstones().Add(entry.key, retirement.before, /*of_put=*/false, std::move(finish));
+  catalog_.tenure().tombstones().Add(retirement.key, retirement.before, /*of_put=*/false, std::move(finish));
 }
 
 void Retirements::SendDrops(Entry& entry) {

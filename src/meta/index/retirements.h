@@ -17,6 +17,9 @@ class Retirements {
 
   // Is called only while the owner is confirmed.
   void Remove(const wire::Remove& remove, const Respond& respond);
+  // The entry is live or retiring. If a tombstone is needed, it is for `key` and `before`, which must end the
+  // entry's version. `done` may be called at once, and the entry is then gone.
+  void Retire(Entry& entry, std::string key, Stamp before, io::Callback done);
   // Has the nodes that an order reaches drop their copies. Those of an entry that is lost can only be relays.
   void SendDrops(Entry& entry);
   // For when more is known about the nodes.
@@ -25,12 +28,12 @@ class Retirements {
  private:
   struct Retirement {
     Entry* entry = nullptr;
+    std::string key;  // Of its tombstone, as is the next.
     Stamp before;
     std::vector<io::Callback> waiting;
     bool decided = false;
   };
 
-  void Retire(Entry& entry, io::Callback done);
   void Advance(Retirement& retirement);
   void Finish(const std::string& key);
 

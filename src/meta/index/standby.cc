@@ -159,6 +159,7 @@ bool Standby::Apply(const Link& link, const wire::Changes::Change& change, Index
   if (entry == nullptr) entry = &index.Add(change.key());
   entry->version = wire::VersionOf(change.version());
   entry->digest = change.digest();
+  entry->origin.expires_ms = change.expires_ms();
   entry->copies.clear();
   for (int i = 0; i < change.nodes_size(); ++i) {
     const auto state = static_cast<Copy::State>(change.states()[i]);

@@ -35,8 +35,15 @@ const Tombstones::Latest* Tombstones::Find(std::string_view key) const {
 }
 
 bool Tombstones::Ends(std::string_view key, Stamp version) const {
-  const Latest* latest = Find(key);
-  return latest != nullptr && version < latest->stamp;
+  if (version >= newest_) return false;
+  const std::string_view prefix = key.substr(0, NamespaceOf(key).size() + 1);
+  if (last_namespace_.first != prefix) last_namespace_ = {std::string(prefix), HashOf(prefix)};
+  return Ends(last_namespace_.second, version) || Ends(HashOf(key), version);
+}
+
+bool Tombstones::Ends(KeyHash hash, Stamp version) const {
+  const auto found = by_key_.find(hash);
+  return found != by_key_.end() && version < found->second.stamp;
 }
 
 bool Tombstones::Commits(std::string_view key, Stamp version) const {
@@ -48,6 +55,7 @@ bool Tombstones::Commits(std::string_view key, Stamp version) const {
 void Tombstones::Note(const wire::Tombstone& tombstone, uint64_t batch) {
   Latest& latest = by_key_[{tombstone.key_high(), tombstone.key_low()}];
   const Stamp stamp = wire::StampOf(tombstone.stamp());
+  newest_ = std::max(newest_, stamp);
   if (std::pair(stamp, batch) > std::pair(latest.stamp, latest.batch))
     latest = {stamp, tombstone.of_put(), batch};
 }
@@ -130,8 +138,15 @@ void Tombstones::Add(std::string_view key, Stamp stamp, bool of_put, io::Callbac
   LogState& log = log_.Amend();
   for (const auto& absence : log.head.absences()) log.RaiseFloor(wire::StampOf(absence.left()));
 
-  wire::Tombstone& tombstone = *log.head.add_tombstones();
+  // A clear adds its tombstone for each object that an absent node holds, and the head needs it only once.
   const KeyHash hash = HashOf(key);
+  auto& latest = *log.head.mutable_tombstones();
+  const auto same =
+      IsQualifiedKey(key) ? latest.end() : std::ranges::find(latest, hash, [](const auto& each) {
+        return KeyHash(each.key_high(), each.key_low());
+      });
+  wire::Tombstone& tombstone = same != latest.end() ? *same : *latest.Add();
+  stamp = std::max(stamp, wire::StampOf(tombstone.stamp()));
   tombstone.set_key_high(hash.first);
   tombstone.set_key_low(hash.second);
   wire::SetStamp(tombstone.mutable_stamp(), stamp);

@@ -1,4 +1,5 @@
 // What a shard's absent nodes have missed. A tombstone ends the versions of a key that are older than it.
+// One for a namespace and its slash, which is no key, does so for every key of that namespace.
 //
 // The latest few are in the log's head, and the rest in cells of their own, which a new owner reads in the
 // background. When they outgrow their budget the oldest go, and the log's base rises past them.
@@ -50,6 +51,7 @@ class Tombstones {
 
   static KeyHash HashOf(std::string_view key);
   const Latest* Find(std::string_view key) const;
+  bool Ends(KeyHash hash, Stamp version) const;
   void Note(const wire::Tombstone& tombstone, uint64_t batch);
   static Batch Summarize(uint64_t number, const wire::TombstoneBatch& stored);
   void Loaded(const wire::LogHead& head, std::deque<Batch> found);
@@ -59,6 +61,9 @@ class Tombstones {
   Services& services_;
   ShardLog& log_;
   absl::btree_map<KeyHash, Latest> by_key_;
+  // These two save most of the hashing in an inventory.
+  Stamp newest_;
+  mutable std::pair<std::string, KeyHash> last_namespace_;
   std::deque<Batch> batches_;
   bool loading_ = false;
   ScanTurns::Turn turn_;

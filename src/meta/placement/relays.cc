@@ -39,6 +39,7 @@ void Relays::Spread(Entry& entry, const std::string& reader_host, const wire::Sp
 
   wire::Order order = Catalog::OrderFor(wire::Order::RELAY, entry.key, entry.version);
   order.set_manifest(entry.manifest);
+  wire::SetOrigin(order.mutable_origin(), entry.origin);
   order.set_depth(parent->depth + 1);
   order.set_reason(spread.reason());
   extents->resize(std::min(extents->size(), kMaxFirstExtents));

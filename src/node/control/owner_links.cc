@@ -340,10 +340,27 @@ void OwnerLinks::HandleShards(Link& link) {
       for (const Holding& holding : store_.ListShard(shard)) Drop(holding.key, holding.version);
     }
   }
+  FollowClock(link);
   store_.leases().Set(shards_.LeaseEnds());
   SendReports(std::move(effects.reports));
   if (const auto* first = link.inventory.Add(effects.to_list, store_, shards_.size(), now))
     link.channel->Send(*first);
+}
+
+// A shard that has no owner goes by any server's clock, since polls may renew its lease for hours.
+void OwnerLinks::FollowClock(const Link& link) {
+  std::vector<uint32_t> followers;
+  for (uint32_t shard = 0; shard < shards_.size(); ++shard) {
+    if (shards_.ServerOf(shard) == link.number || shards_.ServerOf(shard) == 0) followers.push_back(shard);
+  }
+  store_.SetClocks(followers,
+                   {link.heartbeat.unix_ms(), Time(Duration(link.heartbeat.node_clock_ns())), loop_.Now()});
+  SweepExpired();
+}
+
+void OwnerLinks::SweepExpired() {
+  const Time next = store_.SweepExpired();
+  next != kNever ? sweep_timer_->Set(next, [this] { SweepExpired(); }) : sweep_timer_->Cancel();
 }
 
 void OwnerLinks::SendReports(std::map<uint64_t, std::vector<wire::ShardReport>> reports) {
@@ -446,6 +463,7 @@ void OwnerLinks::HandleOrder(Link& link, uint64_t id, const wire::Order& order) 
     case wire::Order::KEEP:
       return answer(store_.Keep(version));
     case wire::Order::RELAY:
+      store_.ExpectRelay(order.key(), origin.expires_ms);
       return answer(!store_.draining() && relay_puller_.Open(order));
     case wire::Order::REPAIR:
       // The owner now notes the repair instead, and a copy that no owner knows of must not exist.

@@ -37,6 +37,7 @@ class OwnerLinks {
   kept::Control Save() const;
 
   void ReportLosses();
+  void SweepExpired();
   // Each server answers with the uses of this node's objects that it has heard of from elsewhere.
   void ReportUses();
   RelayPuller& relay_puller() { return relay_puller_; }
@@ -77,6 +78,7 @@ class OwnerLinks {
   void Detach(const std::set<uint32_t>& shards);
   void Drop(const std::string& key, const Version& version);
   void HandleShards(Link& link);
+  void FollowClock(const Link& link);
   void SendReports(std::map<uint64_t, std::vector<wire::ShardReport>> reports);
   void JoinPool(const wire::MetaHeartbeat& heartbeat);
   void DropEverything();
@@ -96,6 +98,7 @@ class OwnerLinks {
   uint64_t last_number_ = 0;
   Time metas_last_listed_ = kLongAgo;
   std::unique_ptr<io::Timer> heartbeat_timer_;
+  std::unique_ptr<io::Timer> sweep_timer_ = loop_.NewTimer();
 
   Incarnation incarnation_;
   Time started_;

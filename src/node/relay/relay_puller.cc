@@ -37,7 +37,8 @@ bool RelayPuller::Open(const wire::Order& order) {
                             version,
                             std::move(manifest),
                             {order.sources().begin(), order.sources().end()},
-                            order.depth()},
+                            order.depth(),
+                            order.origin().expires_ms()},
                            loop_.Now(), idle_since);
   if (!relay) return false;
   if (!cool_timer_->pending()) Cool();

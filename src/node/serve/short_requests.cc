@@ -8,6 +8,7 @@ namespace rangewell::node {
 
 wire::Answer CheckLease(Store& store, const Version& version, Time now) {
   if (store.leases().CoverAll(now)) return wire::OK;
+  if (store.HasExpired(version, now)) return wire::MISS;
   const std::optional<std::string> key = store.KeyOf(version);
   const auto relay = store.relays().Peek(version);
   if (!key && !relay) return wire::MISS;

@@ -47,6 +47,7 @@ void Replica::set_origin(const Origin& origin) {
   stamp_ = origin.stamp;
   replicas_ = origin.replicas;
   may_shed_ = origin.may_shed;
+  expires_ms_ = origin.expires_ms;
 }
 
 Holding Replica::ToHolding() const {

@@ -72,7 +72,7 @@ class Replica {
 
   std::string_view digest() const { return {digest_.data(), digest_.size()}; }  // Once sealed.
   void set_digest(std::string_view digest);
-  Origin origin() const { return {stamp_, replicas_, may_shed_}; }  // Once prepared.
+  Origin origin() const { return {stamp_, replicas_, may_shed_, expires_ms_}; }  // Once prepared.
   void set_origin(const Origin& origin);
   Age age(Time now) const { return {now - last_used, followers}; }
   Holding ToHolding() const;
@@ -127,6 +127,7 @@ class Replica {
   uint8_t replicas_ = 0;
   const uint16_t key_bytes_;
   Stamp stamp_;
+  uint64_t expires_ms_ = 0;
   std::array<char, 16> digest_ = {};
   std::unique_ptr<ReadHistory> reads_;
 };

@@ -13,17 +13,18 @@ bool Call::refused() const {
 }
 
 const char* Call::verb() const {
-  constexpr const char* kVerbs[] = {"put", "read", "stat", "remove"};
+  constexpr const char* kVerbs[] = {"put", "read", "stat", "remove", "clear", "listing"};
   return kVerbs[static_cast<int>(kind)];
 }
 
 std::string Call::ToString() const {
-  std::string text = fmt::format("client {}'s {} of {}", client, verb(), key);
+  std::string text = fmt::format("client {}'s {} of {}", client, verb(), key.empty() ? "all keys" : key);
+  if (ttl) text += " for " + sim::ToString(*ttl);
   for (size_t i = 1; i < pieces.size(); ++i) text += "+" + pieces[i].key;
   text += fmt::format(" (from {}, timeout {})", sim::ToString(start), sim::ToString(timeout));
   if (!ended()) return text;
   if (!status.ok()) return text + " = " + status.ToString();
-  return text + (kind == Kind::kRead || kind == Kind::kStat ? " = ok" : yes ? " = true" : " = false");
+  return text + (kind != Kind::kPut && kind != Kind::kRemove ? " = ok" : yes ? " = true" : " = false");
 }
 
 }  // namespace rangewell::sim

@@ -14,7 +14,7 @@
 namespace rangewell::sim {
 
 struct Call {
-  enum class Kind { kPut, kRead, kStat, kRemove };
+  enum class Kind { kPut, kRead, kStat, kRemove, kClear, kList };
 
   // One object of a read.
   struct Piece {
@@ -27,12 +27,13 @@ struct Call {
 
   Kind kind;
   int client = 0;
-  std::string key;  // Of a read's first piece.
+  std::string key;  // Of a read's first piece. A clear or a listing has none.
   Duration timeout{};
 
-  std::string data;        // Put.
-  std::string attributes;  // Put.
-  uint32_t replicas = 0;   // Put.
+  std::string data;                  // Put.
+  std::string attributes;            // Put.
+  uint32_t replicas = 0;             // Put.
+  std::optional<Duration> ttl = {};  // Put. It may be set until time passes.
   std::vector<Piece> pieces;
   bool accept_expired = false;
   bool fail_fast = false;  // Read and stat. It may be set until time passes.
@@ -43,6 +44,8 @@ struct Call {
   Status status;
   bool yes = false;  // The put stored the object, or the remove found it.
   ObjectInfo info;
+  std::vector<ListedObject> listed = {};  // From all pages.
+  uint64_t cleared = 0;
   std::function<void()> then = [] {};  // Runs once the answer has been checked.
 
   bool ended() const { return end != kForever; }

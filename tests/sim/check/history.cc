@@ -45,8 +45,15 @@ Tenure* History::Committed(const std::string& key, const Version& version) {
   versions.uploads.erase(upload);
   tenure.from = pool_.now();
   // A remove names the version that it found, so one that had ended cannot touch this one.
+  const auto may_touch = [&](const Call* remove) { return remove->end >= tenure.ready; };
   tenure.remove_asked =
-      std::ranges::any_of(versions.removes, [&](const Call* remove) { return remove->end >= tenure.ready; });
+      std::ranges::any_of(versions.removes, may_touch) || std::ranges::any_of(clears_, may_touch);
+  if (const std::optional<Duration> ttl = tenure.put->ttl) {
+    // A node that hears no meta server counts on its own clock, which may be fast.
+    tenure.may_expire = tenure.ready + *ttl - *ttl * pool_.shape().drift_ppm / 1'000'000;
+    tenure.Excuse(tenure.may_expire);
+    tenure.readable_until = tenure.from + *ttl + 2s;
+  }
   pool_.Tell(fmt::format("{} is committed for {}", version.ToString(), tenure.put->ToString()));
 
   // A writer starts again only if its last attempt was never readable.
@@ -73,12 +80,25 @@ void History::Logged(const wire::Tombstone& tombstone) {
 
 void History::Started(const Call& call) {
   if (call.kind == Call::Kind::kPut) puts_by_digest_[DigestOf(call)] = &call;
-  if (call.kind != Call::Kind::kRemove) return;
-  keys_[call.key].removes.push_back(&call);
-  for (Tenure& tenure : TenuresOf(call.key)) {
-    if (tenure.until != kForever) continue;
-    tenure.remove_asked = true;
-    tenure.Excuse(call.start);
+  const bool clear = call.kind == Call::Kind::kClear;
+  if (!clear && call.kind != Call::Kind::kRemove) return;
+  (clear ? clears_ : keys_[call.key].removes).push_back(&call);
+  const auto doom = [&](Key& key) {
+    for (Tenure& tenure : key.tenures) {
+      if (tenure.until != kForever) continue;
+      tenure.remove_asked = true;
+      tenure.Excuse(call.start);
+    }
+  };
+  if (!clear) return doom(keys_[call.key]);
+  for (auto& [name, key] : keys_) doom(key);
+}
+
+void History::Cleared(const Call& clear) {
+  for (auto& [name, key] : keys_) {
+    for (Tenure& tenure : key.tenures) {
+      if (tenure.from < clear.start) tenure.End(clear.end);
+    }
   }
 }
 

@@ -28,8 +28,9 @@ struct Tenure {
   Instant until = kForever;           // It is known to be removed, replaced or given up, or its pool is over.
   Instant readable_until = kForever;  // No read that starts later may return it.
   Instant last_seen = -kForever;      // The start of the latest call that showed it to exist.
-  bool given_up = false;              // Its writer started again with another version.
-  bool intruder = false;              // It was committed while another version had to be kept.
+  Instant may_expire = kForever;
+  bool given_up = false;  // Its writer started again with another version.
+  bool intruder = false;  // It was committed while another version had to be kept.
 
   // In this stretch the pool had no excuse to lose it, or to call it a miss: the put had been acknowledged,
   // nobody had asked to remove it, and at every moment some node in `keepers` held it.
@@ -69,6 +70,7 @@ class History {
   void Started(const Call& call);
   void Seen(Tenure& tenure, const Call& call);
   void Removed(const Call& remove);
+  void Cleared(const Call& clear);
 
   // Ends every version so far. Each stays readable until the new pool changes its key. Nor need the new pool
   // keep a version that is ready by `overlap_until`, which an owner of the old one may yet acknowledge.
@@ -97,6 +99,7 @@ class History {
   Pool& pool_;
   Violations& violations_;
   std::map<std::string, Key> keys_;
+  std::vector<const Call*> clears_;
   std::map<std::string, const Call*> puts_by_digest_;
   // When each put's tombstone was first logged, by the first half of its key's hash.
   std::map<uint64_t, std::map<Stamp, Instant>> put_tombstones_;

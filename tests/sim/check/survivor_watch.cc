@@ -35,11 +35,12 @@ bool SurvivorWatch::LostSince(const Program& node, const Version& version, Insta
   });
 }
 
-// The tenure, if its put was acknowledged and nobody has asked to remove it.
+// The tenure, if its put was acknowledged, nobody has asked to remove it, and it is too young to expire.
 const Tenure* SurvivorWatch::Kept(const std::string& key, const Version& version) {
   const Tenure* tenure = history_.Find(key, version);
   if (tenure == nullptr || !tenure->put->ok() || !tenure->put->yes) return nullptr;
   if (tenure->remove_asked || history_.OfAnEarlierPool(*tenure)) return nullptr;
+  if (pool_.now() >= tenure->may_expire) return nullptr;
   // A put whose first version was aborted has been acknowledged for a later one.
   return tenure == history_.TenureOf(*tenure->put) ? tenure : nullptr;
 }

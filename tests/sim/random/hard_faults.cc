@@ -86,6 +86,7 @@ void Faults::Aim(int count) {
     const auto& calls = simulation_.calls();
     if (!calls.empty() && dice_.Percent(at_changes / 2)) {
       const std::string& key = calls[dice_.Below(calls.size())].key;
+      if (key.empty()) return before(transaction);
       const uint32_t shard = ShardOf(StableHash(*QualifiedKey(kNamespace, key)), simulation_.shape().shards);
       if (std::ranges::count(transaction.writes, meta::keys::Head(shard), &ledger::Cell::key) > 0)
         StrikeAround(key, nullptr);

@@ -19,12 +19,20 @@ struct Variant {
   bool for_good = false;     // Some servers never return.
   bool one_fault = false;    // And then every read of a survivor must succeed.
   bool disks = false;        // Nodes have drives.
+  bool managed = false;      // Objects expire, and the namespace is listed and cleared.
 };
 
 inline constexpr uint64_t kFirstHardSeed = 10'000'000;
 inline constexpr uint64_t kFirstSeedWithDisks = 20'000'000;
+inline constexpr uint64_t kFirstManagedSeed = 40'000'000;
 
 inline Variant VariantOf(uint64_t seed) {
+  if (seed >= kFirstManagedSeed) {
+    constexpr std::array<uint64_t, 5> kLike = {0, kFirstHardSeed, 0, kFirstHardSeed, kFirstSeedWithDisks};
+    Variant variant = VariantOf(kLike[seed % kLike.size()] + (seed - kFirstManagedSeed) / kLike.size());
+    variant.managed = true;
+    return variant;
+  }
   constexpr std::array<Variant, 9> kVariants = {{
       {.full = true, .aim = true},
       {.plain = true, .aim = true},

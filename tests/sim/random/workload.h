@@ -39,6 +39,8 @@ class Workload {
   const Call& PutFiller();
   void Put(const std::string& key);
   void Remove(const std::string& key);
+  void Clear();
+  void ReadEverywhere(const std::string& key, uint64_t percent);
   void Read(const std::string& key);
   Call::Piece PieceOf(const std::string& key);
   int Client();
@@ -48,6 +50,7 @@ class Workload {
   Dice& dice_;
   const Theme theme_;
   const Variant variant_;
+  Instant planned_until_{};
   // Every version of a key has at least this many bytes, so reads within them are always valid.
   std::map<std::string, size_t> least_sizes_;
   std::map<std::string, size_t> fillers_;

@@ -36,6 +36,7 @@ void Story::TearDown() {
   }
   std::map<std::string, size_t> sizes;
   for (const Call& call : sim->calls()) sizes[call.key] = 1;
+  sizes.erase("");
   sim->AwaitCalls();
   CheckRecovery(*sim, sizes);
   EXPECT_EQ(sim->violations().first(), "");

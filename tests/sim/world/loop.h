@@ -17,6 +17,7 @@ class Loop final : public io::Loop {
   ~Loop() override;
 
   Time Now() const override { return process_.Now(); }
+  Duration UnixTime() const override { return process_.UnixTime(); }
   void Post(io::Callback callback) override;
   uint64_t Random() override { return process_.scheduler().dice().Next(); }
   std::unique_ptr<io::Timer> NewTimer() override;

@@ -32,6 +32,9 @@ class Process {
   bool lost_power() const { return lost_power_; }
 
   Time Now() const;
+  // It does not drift, as if a time service kept it, but a story may set it wrong.
+  Duration UnixTime() const { return 500'000h + scheduler_.now() + date_error_; }
+  void set_date_error(Duration error) { date_error_ = error; }
   Duration TrueLength(Duration on_its_clock) const;  // Rounded up.
 
   // Runs `event` after `delay`; or later, if the process is paused then; or never, if it is dead.
@@ -55,6 +58,7 @@ class Process {
   Place place_;
   int64_t drift_ppm_;
   Duration clock_offset_;
+  Duration date_error_{};
   bool alive_ = true;
   bool paused_ = false;
   bool unstarted_ = false;

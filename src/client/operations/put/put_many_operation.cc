@@ -58,8 +58,10 @@ void PutManyOperation::StartPut(size_t index) {
       call_->deadline(), timed_out_, [&home = loop(), ended = std::move(ended)](Result<bool> outcome) {
         home.Post([ended, outcome = std::move(outcome)]() mutable { ended(std::move(outcome)); });
       });
-  PutOptions options{
-      .timeout = options_.timeout, .replicas = options_.replicas, .attributes = object.attributes};
+  PutOptions options{.timeout = options_.timeout,
+                     .replicas = options_.replicas,
+                     .attributes = object.attributes,
+                     .ttl = options_.ttl};
   context_.IoThreadForPut(IsSmallObject(size, object.attributes))
       .Launch(std::make_unique<PutOperation>(context_, object.key, object.data, size, std::move(options), put,
                                              /*data_access=*/call_, std::nullopt),

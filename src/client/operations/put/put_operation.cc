@@ -184,6 +184,7 @@ void PutOperation::Commit() {
   commit.set_manifest(source_->manifest().Finish()->bytes());
   commit.set_exact_replicas(options_.replicas != 0);
   commit.set_completes(doubt_.has_value());
+  if (options_.ttl) commit.set_ttl_ms(std::chrono::ceil<std::chrono::milliseconds>(*options_.ttl).count());
   for (const Replica& replica : replicas_) {
     commit.add_holders(replica.upload->node());
     commit.add_incarnations(replica.incarnation);

@@ -1,0 +1,112 @@
+#include "meta/index/clears.h"
+
+#include <utility>
+
+#include "wire/fields.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr size_t kMaxJobs = 64;
+constexpr size_t kMaxWaiting = 64;  // For each job.
+// Lookups wait for a step, and for the nodes' answers to its orders.
+constexpr size_t kEntriesPerStep = 256;
+constexpr size_t kMaxRetiring = 64;
+constexpr Duration kLookAgainAfter = 20ms;
+constexpr Duration kAnswerWithin = 400ms;  // A client gives its call a second.
+
+}  // namespace
+
+void Clears::Clear(const wire::ClearShard& call, const Respond& respond) {
+  Tenure& tenure = catalog_.tenure();
+  const Stamp now = tenure.NextStamp();
+  const Stamp before = std::min(now, wire::StampOf(call.before()));
+  // A mirror has no stamps, so its entries can be compared only with one of this epoch.
+  if (call.term() != tenure.term() || before.epoch != now.epoch) {
+    wire::Message stamped = wire::ResponseMessage(wire::EXISTS);
+    stamped.mutable_response()->set_term(tenure.term());
+    wire::SetStamp(stamped.mutable_response()->mutable_found_at(), now);
+    return respond(std::move(stamped));
+  }
+
+  const auto running = jobs_.find(call.prefix());
+  const bool begins = running == jobs_.end();
+  if (begins ? jobs_.size() == kMaxJobs
+             : running->second.before < before || running->second.waiting.size() == kMaxWaiting)
+    return respond(wire::ResponseMessage(wire::RETRY, "other clears are under way"));
+  if (auto refusal = catalog_.Refusal({.leased = !begins, .passed_by = begins}))
+    return respond(std::move(*refusal));
+
+  Job& job = jobs_[call.prefix()];
+  if (begins) {
+    job.prefix = call.prefix();
+    job.before = before;
+    job.step_timer = services_.loop.NewTimer();
+    job.answer_timer = services_.loop.NewTimer();
+    tenure.tombstones().Add(job.prefix, before, /*of_put=*/false, [] {});
+    StepSoon(job);
+  }
+  job.waiting.push_back(respond);
+  if (job.answer_timer->pending()) return;
+  job.answer_timer->Set(services_.loop.Now() + kAnswerWithin, [&job] {
+    Answer(job, wire::ResponseMessage(wire::QUEUED,
+                                      job.removed > 0 ? "" : "it waits for a node or for the ledger"));
+  });
+}
+
+void Clears::StepSoon(Job& job, Duration delay) {
+  if (std::exchange(job.step_due, true)) return;
+  job.step_timer->Set(services_.loop.Now() + delay, [this, &job] {
+    services_.reconciler_turns.Run(0, lifetime_.Guard([this, &job] { Step(job); }));
+  });
+}
+
+void Clears::Step(Job& job) {
+  job.step_due = false;
+  if (!services_.membership.confirmed()) return StepSoon(job, kLookAgainAfter);
+  for (size_t left = kEntriesPerStep; Entry* entry = catalog_.Next(job.passed); --left) {
+    if (job.retiring == kMaxRetiring) return;
+    if (left == 0) return StepSoon(job);
+    std::string key = entry->key;
+    if (key.starts_with(job.prefix) && !Pass(job, *entry)) return StepSoon(job, kLookAgainAfter);
+    job.passed = std::move(key);
+  }
+  if (job.retiring > 0 || job.step_due) return;
+  catalog_.UnheardOf(nullptr).leased ? StepSoon(job, kLookAgainAfter) : Finish(job);
+}
+
+// False if the entry must be looked at again.
+bool Clears::Pass(Job& job, Entry& entry) {
+  // One that has no stamp is from a mirror, or else is what an aborted put has left.
+  const bool older = entry.described ? entry.origin.stamp < job.before : entry.inherited;
+  // A node that was away may be back with an older version than the entry's.
+  if (!older) return entry.Count(Copy::kAway) == 0 || !catalog_.UnheardOf(&entry).leased;
+  if (entry.phase < Entry::kLive) return false;
+
+  const bool existed = catalog_.StandingOf(entry) == Catalog::Standing::kReadable;
+  ++job.retiring;
+  retirements_.Retire(entry, job.prefix, job.before, [this, &job, existed] {
+    job.removed += existed ? 1 : 0;
+    if (--job.retiring <= kMaxRetiring / 2) StepSoon(job);
+  });
+  return true;
+}
+
+// The standby hears first, or else after a takeover it would list what is gone.
+void Clears::Finish(Job& job) {
+  auto answer = lifetime_.Guard([this, prefix = job.prefix] {
+    Answer(jobs_.extract(prefix).mapped(), wire::ResponseMessage(wire::OK));
+  });
+  catalog_.tenure().tombstones().Add(
+      job.prefix, job.before, /*of_put=*/false,
+      lifetime_.Guard([this, answer] { services_.feed.WhenMirrored(catalog_.shard(), answer); }));
+}
+
+void Clears::Answer(Job& job, wire::Message answer) {
+  for (const Respond& respond : std::exchange(job.waiting, {})) {
+    answer.mutable_response()->set_removed(std::exchange(job.removed, 0));
+    respond(answer);
+  }
+}
+
+}  // namespace rangewell::meta

@@ -1,0 +1,65 @@
+#include "node/control/expiries.h"
+
+#include <algorithm>
+
+#include "base/limits.h"
+
+namespace rangewell::node {
+namespace {
+
+// What this node's clock may have gained since the last heartbeat before the put.
+constexpr Duration kMargin = WithClockMargin(kSilenceLimit) - kSilenceLimit;
+
+// Past the year 2109, a sum of times could overflow.
+Duration SinceEpoch(uint64_t unix_ms) {
+  return std::chrono::milliseconds(std::min(unix_ms, uint64_t{1} << 42));
+}
+
+}  // namespace
+
+// A heartbeat that was held up says little, and so changes nothing.
+void Expiries::SetClock(uint32_t shard, const ClockReading& reading) {
+  const Duration least = SinceEpoch(reading.unix_ms) - reading.heard.time_since_epoch();
+  const Duration most = least + (reading.heard - std::clamp(reading.asked, kLongAgo, reading.heard)) + 1ms;
+  std::optional<Duration>& offset = shards_.at(shard).to_unix_time;
+  offset = std::clamp(offset.value_or(least), least, most);
+}
+
+Time Expiries::Shard::TimeOf(uint64_t expires_ms) const {
+  return to_unix_time ? std::min(kNever, Time(SinceEpoch(expires_ms) - *to_unix_time + kMargin)) : kNever;
+}
+
+Time Expiries::TimeOf(std::string_view key, uint64_t expires_ms) const {
+  return expires_ms != 0 ? shards_[ShardOfKey(key)].TimeOf(expires_ms) : kNever;
+}
+
+void Expiries::Add(const storage::Replica& replica) {
+  if (const uint64_t expires_ms = replica.origin().expires_ms)
+    shards_[ShardOfKey(replica.key())].replicas.emplace(expires_ms, replica.version);
+}
+
+void Expiries::Remove(const storage::Replica& replica) {
+  if (const uint64_t expires_ms = replica.origin().expires_ms)
+    shards_[ShardOfKey(replica.key())].replicas.erase({expires_ms, replica.version});
+}
+
+std::vector<Version> Expiries::Due(Time now, size_t most) const {
+  std::vector<Version> due;
+  for (const Shard& shard : shards_) {
+    for (const auto& [expires_ms, version] : shard.replicas) {
+      if (due.size() == most || now < shard.TimeOf(expires_ms)) break;
+      due.push_back(version);
+    }
+  }
+  return due;
+}
+
+Time Expiries::next() const {
+  Time earliest = kNever;
+  for (const Shard& shard : shards_) {
+    if (!shard.replicas.empty()) earliest = std::min(earliest, shard.TimeOf(shard.replicas.begin()->first));
+  }
+  return earliest;
+}
+
+}  // namespace rangewell::node

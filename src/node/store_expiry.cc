@@ -1,0 +1,74 @@
+// How a Store drops what has expired. Reads look at no expiry unless a sweep is overdue, as after a pause or
+// when a million objects expire together. See journal/expiry.md.
+#include "node/store.h"
+
+namespace rangewell::node {
+namespace {
+
+constexpr size_t kReplicasPerSweep = 256;  // Readers wait meanwhile.
+// Each loss is reported, and the heartbeats must not queue behind a flood of those.
+constexpr Duration kBetweenFullSweeps = 5ms;
+constexpr Duration kBetweenSweeps = 50ms;
+constexpr Duration kOverdueAfter = 4 * kBetweenSweeps;
+
+}  // namespace
+
+void Store::SetClocks(std::span<const uint32_t> shards, const ClockReading& reading) {
+  std::lock_guard lock(mutex_);
+  for (const uint32_t shard : shards) expiries_.SetClock(shard, reading);
+}
+
+void Store::ExpectExpiry(const Replica& replica) {
+  expiries_.Add(replica);
+  NoteExpiry(replica.key(), replica.origin().expires_ms);
+}
+
+void Store::ExpectRelay(std::string_view key, uint64_t expires_ms) {
+  std::lock_guard lock(mutex_);
+  NoteExpiry(key, expires_ms);
+}
+
+void Store::NoteExpiry(std::string_view key, uint64_t expires_ms) {
+  const Time expires = expiries_.TimeOf(key, expires_ms);
+  if (expires >= next_expiry_) return;
+  next_expiry_ = expires;
+  leases_.SetSweepOverdueAt(expires + kOverdueAfter);
+  hooks_.on_earlier_expiry();
+}
+
+bool Store::HasExpired(const Version& version, Time now) {
+  const auto relay = relays_.Peek(version);
+  std::lock_guard lock(mutex_);
+  if (const Replica* replica = FindPublished(version))
+    return now >= expiries_.TimeOf(replica->key(), replica->origin().expires_ms);
+  return relay && now >= expiries_.TimeOf(relay->options().key, relay->options().expires_ms);
+}
+
+Time Store::SweepExpired() {
+  const auto relays = relays_.List();
+  std::vector<Relay*> expired_relays;
+  std::vector<Pin> expired;  // Freed after the lock is released.
+  std::unique_lock lock(mutex_);
+  const Time now = hooks_.now();
+  for (const Version& version : expiries_.Due(now, kReplicasPerSweep)) {
+    ++stats_.expirations;
+    expired.push_back(Lose(*FindPublished(version), ReplicaEvent::kExpired));
+  }
+  Time next = expiries_.next();
+  for (const auto& relay : relays) {
+    const Time expires = expiries_.TimeOf(relay->options().key, relay->options().expires_ms);
+    if (now >= expires) {
+      expired_relays.push_back(relay.get());
+    } else {
+      next = std::min(next, expires);
+    }
+  }
+  next_expiry_ = next;
+  lock.unlock();
+  for (Relay* relay : expired_relays) relays_.Lose(*relay);
+  lock.lock();
+  leases_.SetSweepOverdueAt(next_expiry_ + kOverdueAfter);
+  return std::max(next, now + (next <= now ? kBetweenFullSweeps : kBetweenSweeps));
+}
+
+}  // namespace rangewell::node
