@@ -18,6 +18,11 @@ void CallerMemory::FaultLimit::Touch(const void* place) {
 
 bool CallerMemory::FaultLimit::reached() const { return covered_ >= 3 * io::kHugePageBytes; }
 
+bool CallerMemory::DeadlineIsNear() const {
+  constexpr Duration kLongRound = 200ms;
+  return deadline_ - loop_.Now() < kLongRound;
+}
+
 // If a round of the host's other work is no longer than this, waiting for one makes no call late.
 Duration CallerMemory::HarmlessRound() const {
   constexpr Duration kGrace = 50ms;
@@ -26,16 +31,22 @@ Duration CallerMemory::HarmlessRound() const {
 }
 
 io::KernelCopier* CallerMemory::PrepareStep() const {
-  constexpr Duration kLongRound = 200ms;
   if (!guarded()) return nullptr;
-  const Duration harmless = HarmlessRound();
-  if (deadline_ - loop_.Now() < kLongRound) loop_.YieldFirst();
-  return loop_.longest_round() > harmless ? loop_.copier() : nullptr;
+  io::KernelCopier* const copier = loop_.copier();
+  if (DeadlineIsNear()) {
+    if (copier != nullptr && loop_.contended()) return copier;
+    loop_.YieldFirst();
+  }
+  return loop_.longest_round() > HarmlessRound() ? copier : nullptr;
+}
+
+void CallerMemory::PrepareOwnStep() const {
+  if (guarded() && DeadlineIsNear()) loop_.YieldFirst();
 }
 
 // It measures afresh, since a shortage that has passed must put nothing off.
 bool CallerMemory::MustPutOff(std::span<const iovec> into) const {
-  if (!io::MayBeUntouchedHugePages(into)) return false;
+  if (loop_.longest_round() <= HarmlessRound() || !io::MayBeUntouchedHugePages(into)) return false;
   const Duration round = loop_.MeasureRound(HarmlessRound());
   return round > HarmlessRound();
 }
