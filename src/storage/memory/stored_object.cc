@@ -77,7 +77,7 @@ bool StoredObject::Intact(size_t part) const {
 void StoredObject::PrefetchEdges(const Extent& extent) const {
   constexpr size_t kCacheLine = 64;
   // The copy of such an extent is over before the processor would have begun to read ahead by itself.
-  static const uint64_t kMaxShortExtent = getenv("RW_PF") ? atoi(getenv("RW_PF")) : 2 * kKiB;
+  constexpr uint64_t kMaxShortExtent = 2 * kKiB;
   auto prefetch = [](Buffer bytes) {
     for (size_t i = 0; i < bytes.size(); i += kCacheLine) {
       __builtin_prefetch(&bytes[i]);
