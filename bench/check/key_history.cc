@@ -307,7 +307,10 @@ bool KeyHistory::MayBeGone(const Version& version, OpId call, bool read_later) c
     };
     const bool by_relay =
         version.exists_after <= End(call) + kLease && std::ranges::any_of(*replicas, killed);
-    question.read_later = read_later && !by_relay;
+    const auto comes_back = [&](const Replica& replica) {
+      return replica.recovered && replica.held.from + kLogError >= Start(call);
+    };
+    question.read_later = read_later && !by_relay && std::ranges::none_of(*replicas, comes_back);
     return MayHaveLost(question) && replicas_->AccountsFor(*replicas, in_logs);
   });
 }

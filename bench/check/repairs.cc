@@ -63,7 +63,7 @@ size_t Repairs::LossesToMakeGood(const Replicas& replicas, uint32_t wanted, doub
     size_t unpublished = wanted, lost = 0;
     for (const Replica& replica : replicas) {
       if (replica.held.from >= when) continue;
-      unpublished -= !replica.repair && unpublished > 0;
+      unpublished -= !replica.repair && !replica.recovered && unpublished > 0;
       lost += LossesBy(replica, when);
     }
     return unpublished + lost;

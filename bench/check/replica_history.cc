@@ -16,8 +16,12 @@ ReplicaHistory::ReplicaHistory(std::span<const ReplicaEvent* const> events, cons
     : outages_(outages) {
   for (const ReplicaEvent* event : events) {
     Replicas& replicas = versions_[event->version];
-    if (event->kind == ReplicaEvent::kPublished) {
-      replicas.push_back({.node = event->node, .held = {event->t, kForever}, .repair = event->repair});
+    const bool recovered = event->kind == ReplicaEvent::kRecovered;
+    if (event->kind == ReplicaEvent::kPublished || recovered) {
+      replicas.push_back({.node = event->node,
+                          .held = {event->t, kForever},
+                          .repair = event->repair,
+                          .recovered = recovered});
       continue;
     }
     const auto last = std::ranges::find(replicas.rbegin(), replicas.rend(), event->node, &Replica::node);

@@ -14,7 +14,8 @@ struct Replica {
   uint32_t node = 0;
   Interval held = {0, kForever};  // It has no end if the node logged none, as when it was killed.
   std::optional<ReplicaEvent::Kind> fate;
-  bool repair = false;  // Otherwise the put made it.
+  bool repair = false;
+  bool recovered = false;  // From a disk. With neither, the put made it.
 
   bool EvictedBy(double t) const {
     return held.to <= t && (fate == ReplicaEvent::kEvicted || fate == ReplicaEvent::kShed);

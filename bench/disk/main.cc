@@ -4,9 +4,11 @@
 
 #include <CLI/CLI.hpp>
 #include <cstring>
+#include <future>
 #include <latch>
 #include <nlohmann/json.hpp>
 #include <random>
+#include <thread>
 
 #include "storage/disk/disk_read.h"
 #include "storage/disk/file_drive.h"
@@ -53,6 +55,11 @@ class Measurement final : private DiskLog::Owner {
     const auto bytes = static_cast<double>(copies_.size() * options_.object_bytes);
     report["write_mb_per_s"] = bytes / 1e6 / Seconds(Now() - began);
     report["write_amplification"] = static_cast<double>(counters_.bytes_written) / bytes;
+
+    Label label{1, "", {}};
+    for (const auto& copy : copies_) label.live.Add(copy->id);
+    log_.WriteLabel([&] { return label; });
+    while (log_.label_tried() == 0) std::this_thread::sleep_for(1ms);
   }
 
   void Read(nlohmann::json& report) {
@@ -86,9 +93,9 @@ class Measurement final : private DiskLog::Owner {
                         Replica::Make("bench/" + version.ToString(), version)->ToHolding()};
   }
   Pin PinToSave(const DiskCopy&) override { return object_; }
-  void Saved(const DiskCopy& copy, bool succeeded) override {
+  void Saved(const DiskLog::Job& job, bool succeeded) override {
     RW_CHECK(succeeded);
-    if (copy.version.low + 1 == object_count()) written_.count_down();
+    if (job.copy->version.low + 1 == object_count()) written_.count_down();
   }
   void SegmentReused(DiskLog&, const Version&) override { RW_CHECK(false); }
   void Unreadable(const DiskCopy&) override { RW_CHECK(false); }
@@ -146,7 +153,10 @@ int Run(const Options& options) {
   measurement.Write(report);
   measurement.Read(report);
   const Time began = Now();
-  report["objects_listed"] = ScanDrive(*drive).value().size();
+  std::promise<size_t> listed;
+  ScanDrive(
+      *drive, [] {}, [&](const Scanned& found) { listed.set_value(found.listings.size()); });
+  report["objects_listed"] = listed.get_future().get();
   report["listing_s"] = Seconds(Now() - began);
   fmt::print("{}\n", report.dump());
   return 0;

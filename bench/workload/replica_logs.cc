@@ -12,7 +12,8 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::array<std::string_view, 5> kEvents = {"published", "shed", "evicted", "damaged", "dropped"};
+constexpr std::array<std::string_view, 6> kEvents = {"published", "shed",    "evicted",
+                                                     "damaged",   "dropped", "recovered"};
 
 // Gives the lines of a log their times by the node's monotonic clock, since Unix time can step. Another
 // machine's has to be set against Unix time, which is done once, at the run's first line, and after a reboot.

@@ -356,8 +356,10 @@ void Server::HandleHeartbeat(uint64_t peer, wire::NodeHeartbeat& heartbeat) {
   }
   if (heartbeat.restarting()) {
     if (NodeInfo* node = self.node) {
-      node->restart_began = loop_.Now();
-      node->back_by = loop_.Now() + NodeInfo::kRestartAllowance;
+      if (!heartbeat.only_disks()) {
+        node->restart_began = loop_.Now();
+        node->back_by = loop_.Now() + NodeInfo::kRestartAllowance;
+      }
       shards_->ForEach([&](Shard& shard) { shard.tenure().attachments().NoteResignation(node->id); });
     }
     return Close(peer, "it is restarting");

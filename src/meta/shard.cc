@@ -37,9 +37,16 @@ bool Shard::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
 }
 
 void Shard::EndInventory(NodeId node) {
-  last_inventory_ = services_.loop.Now();
-  tenure_.EndInventory(node);
-  ReviewAll();
+  const auto end = [this, node, serial = tenure_.attachments()[node].serial] {
+    const Attachment& attachment = tenure_.attachments()[node];
+    if (attachment.serial != serial || attachment.state != Attachment::kListing) return;
+    last_inventory_ = services_.loop.Now();
+    tenure_.EndInventory(node);
+    ReviewAll();
+  };
+  // The standby may take it for a node whose copies it knows, so it must hear of them before they are served.
+  tenure_.attachments()[node].from_disk ? services_.feed.WhenMirrored(tenure_.shard(), lifetime_.Guard(end))
+                                        : end();
 }
 
 void Shard::NodeDown(NodeId node) {

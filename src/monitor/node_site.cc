@@ -20,6 +20,8 @@ void AddDisk(Metrics& metrics, node::Node& node, const node::StoreStats& store) 
                     disk->read_waits);
   metrics.Counter("disk_errors_total", "Reads and writes that failed, and blocks that were damaged.",
                   disk->errors);
+  metrics.Gauge("disk_unlabelled_replicas",
+                "Replicas saved since their drive's last label, which a crash would lose.", disk->unlabelled);
   metrics.Counter("disk_demotions_total", "Replicas that left memory and stayed on a drive.",
                   store.demotions);
   metrics.Counter("disk_promotions_total", "Replicas brought back from a drive to memory.", store.promotions);

@@ -14,14 +14,14 @@ namespace rangewell::monitor {
 namespace {
 
 // In the order of ReplicaEvent::Kind.
-constexpr std::array kEventNames = {"published", "shed", "evicted", "damaged", "dropped", "expired"};
+constexpr std::array kEventNames = {"published", "shed", "evicted", "damaged", "dropped", "expired", "recovered"};
 
 // In the order of Arrival::Cause.
 constexpr std::array kCauseNames = {"put", "repair"};
 
 std::string ArrivalFields(const node::ReplicaEvent& event) {
   using enum node::ReplicaEvent::Kind;
-  if (event.kind == kDamaged || event.kind == kDropped || event.kind == kExpired) return "";
+  if (event.kind >= kDamaged) return "";
   const std::string cause = fmt::format(R"(,"cause":"{}")", kCauseNames.at(event.arrival.cause));
   if (event.kind == kPublished) return cause;
   return fmt::format(R"({},"room_for":"{}")", cause, event.arrival.version.ToString());

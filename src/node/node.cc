@@ -61,7 +61,12 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& con
 
 Node::~Node() = default;
 
-void Node::SayGoodbye() { owner_links_->Stop(OwnerLinks::Farewell::kForGood); }
+void Node::SayGoodbye() {
+  owner_links_->Stop(store_.stats().disk_replicas > 0 ? OwnerLinks::Farewell::kLeavingDisks
+                                                      : OwnerLinks::Farewell::kForGood);
+}
+
+void Node::CloseDisks(std::function<void(bool)> done) { owner_links_->CloseDisks(std::move(done)); }
 
 bool Node::SayRestarting() {
   const bool has_replicas = store_.stats().replicas > 0;
@@ -83,6 +88,7 @@ void Node::Join(KeptMemory memory) {
     }
   }
   store_.SetAdopting(false);
+  owner_links_->RecoverDisks();
   first_loop_.Post([this, restored = std::move(restored)] {
     if (restored) owner_links_->Resume(restored->control, restored->damaged > 0);
     owner_links_->Start();
@@ -93,6 +99,7 @@ Result<std::unique_ptr<Node>> Node::Start(std::vector<io::Loop*> loops, Config c
   Result<std::unique_ptr<Node>> node = Open(std::move(loops), std::move(config));
   if (!node.ok()) return node;
   (*node)->store_.SetAdopting(false);
+  (*node)->owner_links_->RecoverDisks();
   (*node)->owner_links_->Start();
   return node;
 }

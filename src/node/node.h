@@ -34,11 +34,13 @@ class Node {
   bool Thaw() { return arena_->ThawOne(); }
 
   // On the first loop, just before the process ends. It serves nothing more, and the pool does not wait for
-  // it.
+  // it, though it expects what is on its drives to come back.
   void SayGoodbye();
   // The same, but it tells the pool that it will be back. False if it is empty, and has said goodbye instead.
   bool SayRestarting();
-  // After SayRestarting, once its loops have stopped for good.
+  // After either, on the same loop. It labels its drives, and says whether they have all answered.
+  void CloseDisks(std::function<void(bool)> done);
+  // After SayRestarting and CloseDisks, once its loops have stopped for good.
   Result<KeptMemory> Save();
 
   // These may be used from any thread.

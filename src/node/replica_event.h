@@ -19,6 +19,7 @@ struct ReplicaEvent {
     kDamaged,
     kDropped,  // A meta server said so: the object was removed or replaced, or the node is being drained.
     kExpired,
+    kRecovered,  // It was found on a disk at the start, and is now readable. Before this it can only go.
   };
 
   Kind kind;

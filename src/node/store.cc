@@ -45,20 +45,6 @@ void Store::AddDrives(const storage::DiskOptions& options, uint64_t log_id) {
   disk_ = std::make_unique<Disk>(*this, options, log_id);
 }
 
-void Store::AbandonDrives() {
-  if (!disk_) return;
-  disk_->tier().Stop();
-  while (true) {
-    std::lock_guard lock(mutex_);
-    Replica* replica = disk_->tier().OldestOn(nullptr);
-    if (replica == nullptr) return;
-    disk_->tier().EraseCopy(*replica);
-    if (replica->memory != nullptr) continue;
-    ++stats_.evictions;
-    Unlist(*replica, ReplicaEvent::kEvicted);
-  }
-}
-
 Pin Store::Begin(const std::string& key, const Version& version, uint64_t size, Arrival::Cause cause) {
   if (adopting_) return nullptr;
   SettleLoans();
@@ -275,6 +261,7 @@ bool Store::InPolicy(const Replica& replica) {
 
 // For one that has just been used.
 void Store::ReturnToPolicy(Replica& replica) {
+  if (replica.memory == nullptr) disk_->tier().NoteUse(replica);
   if (!replica.outgoing) return;
   disk_->tier().Recall(replica);
   policy_->Add(replica, replica.last_used);
@@ -378,12 +365,7 @@ void Store::Adopt(const Holding& holding, Pin object, uint32_t followers) {
   SettleLoans();
   Awaited nothing;
   MakeAllowance({holding.version}, nothing);
-  Replica::Ptr record = Replica::Make(holding.key, holding.version);
-  record->size = holding.size;
-  record->set_digest(holding.digest);
-  record->replica_set = holding.replica_set;
-  record->set_origin(holding.origin);
-  record->last_used = holding.last_used;
+  Replica::Ptr record = Replica::From(holding);
   record->NoteFollowers(followers);
   std::lock_guard lock(mutex_);
   Replica* replica = index_.Add(std::move(record));

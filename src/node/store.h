@@ -106,8 +106,8 @@ class Store {
   ~Store();
   // Once, before any other call. What memory evicts then goes to the drives.
   void AddDrives(const storage::DiskOptions& options, uint64_t log_id);
-  // For a node that is stopping. What is only on the drives is evicted, and no read of it ends.
-  void AbandonDrives();
+  class Disk;
+  Disk* disk() { return disk_.get(); }  // Null without drives.
 
   RelayCache& relays() { return relays_; }
   Leases& leases() { return leases_; }
@@ -206,6 +206,7 @@ class Store {
 
   // For what the process before this one held. Replicas come complete, the least recently used first.
   void Adopt(const Holding& holding, Pin object, uint32_t followers);
+  void ObserveRecovery(uint32_t shard) const;         // Tells the observer of each of its replicas.
   void AdoptFailures(std::vector<Holding> failures);  // As RecentFailures gave them.
   // Until that is over, Begin must give null, since any page may turn out to be taken.
   void SetAdopting(bool adopting) { adopting_ = adopting; }
@@ -244,7 +245,6 @@ class Store {
   uint64_t capacity() const { return arena_->page_count() * arena_->page_size(); }
 
  private:
-  class Disk;
   using InTheWay = storage::MemoryTier::InTheWay;
   enum class Lacking { kPages, kAllowance };
   enum class Step { kNone, kDone, kUnfinished };    // The last is as in EvictionPolicy::Choice.

@@ -27,10 +27,83 @@ void Store::Disk::SaveAhead(const Arrival& arrival, size_t page_count) {
     const auto [replica, unfinished] =
         store_.policy_->ChooseVictim({std::bind_front(&Store::MustStay, &store_), Now()});
     if (replica == nullptr && !unfinished) return;
-    if (replica == nullptr || store_.spares_.Offer(*replica, arrival)) continue;
+    if (replica == nullptr) continue;
+    if (arrival.cause == Arrival::kRepair) {
+      if (tier_.FreeBytes(store_.arena_->page_size()) < replica->size) return;
+    } else if (store_.spares_.Offer(*replica, arrival)) {
+      continue;
+    }
     store_.LeavePolicy(*replica);
     tier_.Admit(*replica);
   }
+}
+
+void Store::Disk::Recover(const std::function<void()>& scanned) {
+  recovered_.emplace();
+  for (DiskLog* log : tier_.logs()) {
+    log->Recover([this, log, scanned](storage::Scanned found) {
+      if (std::lock_guard lock(store_.mutex_); recovered_ && found.label)
+        recovered_->push_back(
+            {log, found.label->number, std::move(found.label->control), found.listings.size()});
+      for (storage::Listing& listing : found.listings) {
+        if (!Adopt(*log, listing)) break;
+      }
+      scanned();
+    });
+  }
+}
+
+// False once it is too late.
+bool Store::Disk::Adopt(DiskLog& log, storage::Listing& listing) {
+  auto& [holding, manifest, fragments, id] = listing;
+  holding.last_used = Now();
+  auto copy = std::make_shared<DiskCopy>(DiskCopy{log, holding.version, std::string(NamespaceOf(holding.key)),
+                                                  manifest, storage::ChecksumOf(*manifest),
+                                                  std::move(fragments), id});
+  std::lock_guard lock(store_.mutex_);
+  if (!recovered_) return false;
+  Replica* replica = store_.index_.Find(holding.version);
+  if (replica == nullptr) {
+    replica = store_.index_.Add(Replica::From(holding));
+    replica->stage = Stage::kPublished;
+    store_.stats_.object_bytes += replica->size;
+  } else if (!replica->published() || replica->key() != holding.key || replica->digest() != holding.digest ||
+             replica->origin().stamp != holding.origin.stamp) {
+    return true;
+  }
+  tier_.Adopt(*replica, std::move(copy));
+  KeepToAllowance(holding.version);
+  return true;
+}
+
+std::vector<Store::Disk::Recovered> Store::Disk::EndRecovery() {
+  std::lock_guard lock(store_.mutex_);
+  return *std::exchange(recovered_, std::nullopt);
+}
+
+// They were never readable in this run, so no owner is told.
+void Store::Disk::Disown(const DiskLog& log) {
+  while (true) {
+    std::lock_guard lock(store_.mutex_);
+    Replica* replica = tier_.OldestOn(&log);
+    if (replica == nullptr) return;
+    tier_.EraseCopy(*replica);
+    if (replica->memory == nullptr) store_.Unlist(*replica, ReplicaEvent::kEvicted);
+  }
+}
+
+void Store::Disk::WriteLabels(uint64_t number, const std::string& control) {
+  for (DiskLog* log : tier_.logs()) {
+    log->WriteLabel([&] {
+      std::lock_guard lock(store_.mutex_);
+      return storage::Label{number, control, tier_.LiveOn(*log)};
+    });
+  }
+}
+
+size_t Store::Disk::PagesForRepairs() const {
+  const uint64_t page_size = store_.arena_->page_size();
+  return std::min<uint64_t>(tier_.saved_pages(), tier_.FreeBytes(page_size) / page_size);
 }
 
 Pin Store::Disk::Demote(Replica& replica) {
@@ -44,10 +117,17 @@ std::optional<DiskLog::Job> Store::Disk::NextToSave(DiskLog& log) {
   while (!log.resting()) {
     std::lock_guard lock(store_.mutex_);
     Replica* replica = tier_.NextFor(log);
-    if (replica == nullptr) break;
-    const Pin object = store_.memory_.Open(*replica);
-    if (log.Accepts(*replica, *object->manifest())) return tier_.BeginSaving(*replica, *object, log);
-    tier_.Decline(*replica);
+    const Pin object = replica != nullptr ? store_.memory_.Open(*replica) : nullptr;
+    if (object && !log.Accepts(*replica, *object->manifest())) {
+      tier_.Decline(*replica);
+    } else if (Replica* used = tier_.NextToMove(log, replica)) {
+      if (!InPolicy(*used) && log.Accepts(*used, *tier_.Open(*used)->manifest))
+        return tier_.BeginMoving(*used);
+    } else if (object) {
+      return tier_.BeginSaving(*replica, *object, log);
+    } else {
+      break;
+    }
   }
   return std::nullopt;
 }
@@ -58,15 +138,20 @@ Pin Store::Disk::PinToSave(const DiskCopy& copy) {
   return replica != nullptr ? store_.memory_.Open(*replica) : nullptr;
 }
 
-// The records and manifests of what is on the drives have an allowance of their own, as large as memory's.
-void Store::Disk::Saved(const DiskCopy& copy, bool succeeded) {
+void Store::Disk::Saved(const DiskLog::Job& job, bool succeeded) {
   std::lock_guard lock(store_.mutex_);
-  Replica* replica = tier_.Find(copy);
-  if (replica == nullptr) return;
+  Replica* replica = tier_.Find(job.from ? *job.from : *job.copy);
+  if (replica == nullptr || (job.from && !succeeded)) return;
+  if (job.from) return tier_.Moved(*replica, job.copy);
   if (!succeeded) return tier_.EraseCopy(*replica);
   tier_.Saved(*replica);
+  KeepToAllowance(job.copy->version);
+}
+
+// The records and manifests of what is on the drives have an allowance of their own, as large as memory's.
+void Store::Disk::KeepToAllowance(Version for_version) {
   while (tier_.heap_bytes() > storage::Allowance::BaseFor(store_.capacity()))
-    LoseCopy(*tier_.OldestOn(nullptr), copy.version);
+    LoseCopy(*tier_.OldestOn(nullptr), for_version);
 }
 
 void Store::Disk::SegmentReused(DiskLog& log, const Version& for_version) {
@@ -94,10 +179,9 @@ void Store::Disk::Unreadable(const DiskCopy& copy) {
   store_.Lose(*replica, ReplicaEvent::kDamaged);
 }
 
-// The log is reused in the order of writing, so one read near a copy's end is what keeps the object.
 void Store::Disk::ConsiderPromoting(const Replica& replica, const DiskPin& copy) {
   if (promoting_ || replica.size > store_.capacity() / kLargestPromotionOneIn) return;
-  if (replica.reads()->recent(Now()) < kPromoteFromReads && !DiskTier::IsNearItsEnd(*copy, 4)) return;
+  if (replica.reads()->recent(Now()) < kPromoteFromReads) return;
   promoting_ = true;
   copy->log.Post([this, copy] { BeginPromotion(copy); });
 }

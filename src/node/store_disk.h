@@ -16,10 +16,25 @@ class Store::Disk final : private storage::DiskLog::Owner {
   // Without the store's lock. Has enough be outgoing for this many pages and for the puts that follow.
   void SaveAhead(const Arrival& arrival, size_t page_count);
 
+  // These four are for DiskLabels, and are without the lock too.
+  struct Recovered {
+    storage::DiskLog* log = nullptr;
+    uint64_t number = 0;  // This and the next are its label's.
+    std::string control;
+    size_t replicas = 0;
+  };
+  // Lists what the drives' labels name. `scanned` is called once for each drive, on any thread.
+  void Recover(const std::function<void()>& scanned);
+  std::vector<Recovered> EndRecovery();      // A drive that has not answered by now counts as empty.
+  void Disown(const storage::DiskLog& log);  // Takes all its copies off the list.
+  void WriteLabels(uint64_t number, const std::string& control);
+
   // The rest are called with the store's lock held.
   storage::DiskTier& tier() { return tier_; }
   // For a replica that is in memory and has been saved. It stays listed.
   Pin Demote(Replica& replica);
+  // Those of saved replicas that a repair may take, since others can be saved in their place at no loss.
+  size_t PagesForRepairs() const;
   // A replica that is not in memory has been read.
   void ConsiderPromoting(const Replica& replica, const storage::DiskPin& copy);
 
@@ -34,9 +49,11 @@ class Store::Disk final : private storage::DiskLog::Owner {
   Time Now() const override { return store_.hooks_.now(); }
   std::optional<storage::DiskLog::Job> NextToSave(storage::DiskLog& log) override;
   Pin PinToSave(const storage::DiskCopy& copy) override;
-  void Saved(const storage::DiskCopy& copy, bool succeeded) override;
+  void Saved(const storage::DiskLog::Job& job, bool succeeded) override;
   void SegmentReused(storage::DiskLog& log, const Version& for_version) override;
   void Unreadable(const storage::DiskCopy& copy) override;
+  bool Adopt(storage::DiskLog& log, storage::Listing& listing);
+  void KeepToAllowance(Version for_version);
   void LoseCopy(Replica& replica, const Version& for_version);
 
   bool TakePagesToPromote(const storage::DiskCopy& copy, PageRuns& pages);
@@ -45,9 +62,10 @@ class Store::Disk final : private storage::DiskLog::Owner {
   void EndPromotion(bool filled);
 
   Store& store_;
-  storage::DiskTier tier_;                // Guarded by the store's lock, as is the next.
-  bool promoting_ = false;                // One at a time.
-  std::unique_ptr<Promotion> promotion_;  // Only the callbacks of its drive use it.
+  storage::DiskTier tier_;                           // Guarded by the store's lock, as are the next two.
+  std::optional<std::vector<Recovered>> recovered_;  // Until the recovery ends.
+  bool promoting_ = false;                           // One at a time.
+  std::unique_ptr<Promotion> promotion_;             // Only the callbacks of its drive use it.
 };
 
 }  // namespace rangewell::node

@@ -38,6 +38,15 @@ std::vector<Holding> Store::ListShard(uint32_t shard) const {
   return holdings;
 }
 
+void Store::ObserveRecovery(uint32_t shard) const {
+  for (std::optional next = Version(); next && hooks_.observer;) {
+    size_t budget = kReplicasPerLock;
+    next = VisitShard(shard, *next, budget, [&](const Replica& replica) {
+      if (replica.published()) Observe(ReplicaEvent::kRecovered, replica, {});
+    });
+  }
+}
+
 std::vector<Holding> Store::List() const {
   std::vector<Holding> holdings;
   for (uint32_t shard = 0, count = shard_count(); shard < count; ++shard)

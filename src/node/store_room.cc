@@ -1,5 +1,5 @@
 // How a Store makes room. A put takes it from relays, spares and at last any replica. A repair takes only
-// free memory and that of old spares.
+// free memory, and that of old spares and of replicas that a drive has.
 #include "node/store_disk.h"
 
 namespace rangewell::node {
@@ -28,7 +28,7 @@ bool Store::MakeRoom(const Arrival& arrival, std::string_view name_space, size_t
   if (!CouldFit(page_count)) return false;
   if (arrival.cause == Arrival::kRepair && room().free < page_count * arena_->page_size()) return false;
   if (!MakeAllowance(arrival, awaited)) return false;
-  if (disk_ && arrival.cause != Arrival::kRepair) disk_->SaveAhead(arrival, page_count);
+  if (disk_) disk_->SaveAhead(arrival, page_count);
   // The reserve is kept if it can be, but is no reason to refuse an object.
   while (!WillHaveRoomFor(page_count)) {
     bool shed = relays_.pages() > relays_.reserve() && relays_.Shed();
@@ -74,7 +74,6 @@ bool Store::MustStay(const Replica& replica) const { return replica.leaving || m
 
 // Offers a spare, or else evicts, or at least gets nearer to one of them.
 bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, bool may_offer) {
-  if (arrival.cause == Arrival::kRepair) return false;
   Pin victim;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
   const Time now = hooks_.now();
@@ -84,6 +83,7 @@ bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, bool may_offer) {
     if (replica != nullptr) victim = Evict(*replica, arrival);
     return replica != nullptr;
   };
+  if (arrival.cause == Arrival::kRepair) return take_outgoing(Among::kSaved);
   const auto give_up = [&](std::optional<uint64_t> mark) {
     if (may_offer && OfferOldSpare(arrival, mark) != Step::kNone) return true;
     if (!mark && take_outgoing(Among::kAllButSaving)) return true;
@@ -122,7 +122,8 @@ Room Store::room() {
   std::lock_guard lock(mutex_);
   // The next put would evict to get the relays' reserve back.
   const size_t reserve = index_.size() > allowance_.unpublished() ? relays_.reserve() : 0;
-  const size_t unused = WithinAllowance() ? arena_->free_pages() + relays_.pages() : reserve;
+  const size_t saved = disk_ ? disk_->PagesForRepairs() : 0;
+  const size_t unused = WithinAllowance() ? arena_->free_pages() + relays_.pages() + saved : reserve;
   const size_t spares = policy_->PagesOfOldSpares() + spares_.leaving_pages();
   const auto bytes_in = [&](size_t pages) {
     return (pages - std::min(pages, reserve)) * arena_->page_size();

@@ -138,6 +138,10 @@ Status RunNode(const NodeOptions& options) {
 
   for (const std::string& folder : options.disks) {
     auto file = storage::OpenDriveFile(folder, options.disk_size);
+    if (file.status().code() == Code::kUnavailable) {
+      spdlog::error("{}. This node goes on without it", file.status().message());
+      continue;
+    }
     if (!file.ok()) return file.status();
     config.disks.drives.push_back(storage::DriveOn(std::move(*file)));
   }
@@ -155,12 +159,15 @@ Status RunNode(const NodeOptions& options) {
 
   const bool may_restart = AwaitStop(**node, process->stop) == SIGTERM && !options.custodian.empty() &&
                            HasCustodian(options.custodian);
-  std::promise<bool> said;
+  std::promise<bool> said, closed;
   threads.loops().front()->Post([&] {
     if (!may_restart) (*node)->SayGoodbye();
     said.set_value(may_restart && (*node)->SayRestarting());
+    (*node)->CloseDisks([&](bool answered) { closed.set_value(answered); });
   });
   const bool restarting = said.get_future().get();
+  // A drive that has stalled would keep the process for ever.
+  if (!closed.get_future().get() && !restarting) ExitAfter(kTidyingLimit);
   (*http).reset();
   threads.Stop();
   if (!restarting) return {};

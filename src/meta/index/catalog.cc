@@ -62,6 +62,7 @@ Entry& Catalog::Begin(const std::string& key, const Version& version) {
 
 void Catalog::Erase(Entry& entry) {
   ++services_.stats.retirements;
+  tenure_.checkpoints().NoteDrop(entry.key);
   services_.feed.Changed(shard(), entry.key, /*urgent=*/false);
   index().Erase(entry);
 }
@@ -198,6 +199,13 @@ Catalog::Unheard Catalog::UnheardOf(const Entry* entry) const {
       Count(copy.node, unheard);
     }
   }
+  return unheard;
+}
+
+Catalog::Unheard Catalog::UnheardForChange(std::string_view key, const Entry* entry) const {
+  Unheard unheard = UnheardOf(entry);
+  unheard.passed_by |=
+      tenure_.checkpoints().MayBeOnADisk(key, entry != nullptr && entry->phase >= Entry::kLive);
   return unheard;
 }
 

@@ -66,6 +66,8 @@ class Catalog {
   Standing StandingOf(const Entry& entry) const;
   Unheard UnheardOf(const Entry* entry) const;  // Null stands for a key that has no entry.
   Time SilentAt(const NodeInfo& node) const;    // From when on the node holds up no miss, at the earliest.
+  // As UnheardOf, for a change, which also passes by the disks that may name an earlier version.
+  Unheard UnheardForChange(std::string_view key, const Entry* entry) const;
   // Why a change cannot begin, if waiting a moment will not help.
   std::optional<wire::Message> Refusal(const Unheard& unheard) const;
   // The holders that are up, or if none is, those that a client might still reach.

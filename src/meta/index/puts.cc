@@ -42,7 +42,7 @@ std::optional<wire::Message> Puts::ObstacleTo(const std::string& key) {
     return wire::ResponseMessage(wire::RETRY, "the key exists, but its holders are silent");
   }
 
-  const Catalog::Unheard unheard = catalog_.UnheardOf(entry);
+  const Catalog::Unheard unheard = catalog_.UnheardForChange(key, entry);
   if (auto refusal = catalog_.Refusal(unheard)) return refusal;
   if (entry != nullptr) retirements_.SendDrops(*entry);
   const auto served = [&](const Copy& copy) {
@@ -219,7 +219,7 @@ void Puts::Prepare(Entry& entry, const PutPtr& put) {
 
 void Puts::Decide(const PutPtr& put, bool prepared) {
   const Entry* entry = catalog_.Find(put->key, put->serial);  // Null if the lost version has come back.
-  const Catalog::Unheard unheard = catalog_.UnheardOf(entry);
+  const Catalog::Unheard unheard = catalog_.UnheardForChange(put->key, entry);
   if (entry == nullptr || !prepared || AttachmentsOf(put->holders) != put->attachments || unheard.awaited ||
       unheard.leased || !services_.membership.confirmed())
     return Abort(*put);

@@ -16,7 +16,7 @@ void Retirements::Remove(const wire::Remove& remove, const Respond& respond) {
   Entry* entry = catalog_.Find(remove.key());
   if (entry != nullptr && entry->phase < Entry::kLive)
     return respond(wire::ResponseMessage(wire::RETRY, "the key is being written"));
-  const Catalog::Unheard unheard = catalog_.UnheardOf(entry);
+  const Catalog::Unheard unheard = catalog_.UnheardForChange(remove.key(), entry);
   if (auto refusal = catalog_.Refusal(unheard)) return respond(std::move(*refusal));
   const auto wait = [&] {
     respond(wire::ResponseMessage(wire::RETRY, "a node that may hold the key has not been heard from"));
@@ -82,7 +82,7 @@ void Retirements::Advance(Retirement& retirement) {
   SendDrops(entry);
   const bool dropping = std::ranges::any_of(
       entry.copies, [&](const Copy& copy) { return copy.state != Copy::kGone && catalog_.Reaches(copy); });
-  const Catalog::Unheard unheard = catalog_.UnheardOf(&entry);
+  const Catalog::Unheard unheard = catalog_.UnheardForChange(entry.key, &entry);
   if (dropping || unheard.leased || !services_.membership.confirmed()) return;
 
   retirement.decided = true;

@@ -30,6 +30,11 @@ const wire::Position& LogState::position() const {
   return head.history().empty() ? wire::Position::default_instance() : *head.history().rbegin();
 }
 
+// No floor tells what a disk has missed, so a repair bars them all.
+Stamp LogState::oldest_label() const {
+  return std::max({wire::StampOf(head.checkpoint()), base(), StampAt(head.trusted_from(), kLongAgo)});
+}
+
 void LogState::RaiseFloor(Stamp to) { wire::SetStamp(head.mutable_floor(), std::max(floor(), to)); }
 
 void LogState::RaiseBase(Stamp to) {

@@ -18,6 +18,7 @@ struct LogState {
   const wire::Position& position() const;
   Stamp base() const { return wire::StampOf(head.base()); }
   Stamp floor() const { return wire::StampOf(head.floor()); }
+  Stamp oldest_label() const;  // That is believed, if it has a checkpoint.
   void RaiseFloor(Stamp to);
   void RaiseBase(Stamp to);
 

@@ -81,9 +81,10 @@ void Attachments::FillHeartbeat(const NodeInfo& node, bool open, wire::MetaHeart
 }
 
 void Attachments::AskForInventory(Attachment& attachment, wire::ShardNews& news) const {
-  wire::SetStamp(news.mutable_list_from(), log_.draft().base());
-  if (!attachment.empty && attachment.synced < log_.draft().base()) attachment.emptied_in = log_.epoch();
-  attachment.synced = std::max(attachment.synced, log_.draft().base());
+  const Stamp base = attachment.from_disk ? log_.draft().oldest_label() : log_.draft().base();
+  wire::SetStamp(news.mutable_list_from(), base);
+  if (!attachment.empty && attachment.synced < base) attachment.emptied_in = log_.epoch();
+  attachment.synced = std::max(attachment.synced, base);
 }
 
 bool Attachments::MayList(const Attachment& attachment) const {
@@ -91,7 +92,7 @@ bool Attachments::MayList(const Attachment& attachment) const {
   const LogState& log = log_.draft();
   return tombstones_.loaded() ||
          (attachment.synced >= log.floor() && attachment.synced.epoch >= log.head.trusted_from() &&
-          !attachment.has_prepared);
+          !attachment.has_prepared && !attachment.from_disk);
 }
 
 void Attachments::AddMark(const NodeInfo& node, Attachment& attachment, wire::Mark& mark) const {

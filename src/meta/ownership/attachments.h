@@ -4,6 +4,7 @@
 // whose lease is still running has missed nothing, so it has that extended as soon as it is in the view.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "meta/log/shard_log.h"
@@ -22,12 +23,14 @@ struct Attachment {
   };
 
   State state = kDetached;
-  // These four are as it reported them.
+  // These six are as it reported them.
   bool empty = false;
   uint64_t emptied_in = 0;
   bool has_prepared = false;
   Stamp synced;
-  bool leased = false;  // It has said that it has a lease from this attachment.
+  bool from_disk = false;
+  std::optional<Stamp> label = Stamp();  // Until it has said, its disks may be of any age.
+  bool leased = false;                   // It has said that it has a lease from this attachment.
   // It gave up its leases while it was attached. Having accepted this epoch, and forgotten its view, it can
   // get another only by being attached again.
   bool resigned = false;

@@ -58,6 +58,7 @@ void Tenure::FillHeartbeat(const NodeInfo& node, wire::MetaHeartbeat& heartbeat)
 bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
   Attachment& attachment = attachments_[node.id];
   if (report.term() != term() || attachment.state == Attachment::kDetached) return true;
+  const auto label = report.has_label() ? std::optional(wire::StampOf(report.label())) : std::nullopt;
   switch (report.kind()) {
     case wire::ShardReport::SUPERSEDED:
       return false;
@@ -69,6 +70,8 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
       attachment.state = Attachment::kReported;
       attachment.synced = wire::StampOf(report.synced());
       attachment.has_prepared = report.has_prepared();
+      attachment.from_disk = report.from_disk();
+      attachment.label = label;
       attachment.empty = report.empty();
       attachment.emptied_in = report.emptied_in();
       if (phase_ == Phase::kAttaching) {
@@ -81,6 +84,7 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
       }
       break;
     default:
+      attachment.label = label;
       attachment.mark_held = report.mark_held();
       attachment.leased = attachment.state >= Attachment::kReported && report.view_held() != 0;
       attachment.view_held = std::max(attachment.view_held, report.view_held());
@@ -92,7 +96,14 @@ bool Tenure::TakeReport(const NodeInfo& node, const wire::ShardReport& report) {
 
 void Tenure::Admit(const NodeInfo& node, const wire::ShardReport& report) {
   views_.NoteMark(node.id, report.mark());
+  checkpoints_.Admit(node);
   if (report.empty()) return NoteKnown(node.id);
+  if (report.from_disk()) {
+    // Changes leave tombstones for it, on the roster or not. What the index lacks has been a miss already,
+    // unless the whole pool has just started, so no call need wait for its inventory.
+    if (services_.loop.Now() >= views_.began() + kLeaseWait) NoteKnown(node.id);
+    return;
+  }
   // Changes have left no tombstones for it.
   if (!views_.IsOnRoster(node, wire::StampOf(report.synced())))
     attachments_[node.id].state = Attachment::kToReset;
@@ -146,6 +157,7 @@ void Tenure::Advance() {
   if (!open()) attachments_.Prompt(Attachment::kDetached);
   if (phase_ == Phase::kAttaching && HeardEveryone()) JudgeLog();
   if (log_.awaits_witnesses()) GatherWitnesses();
+  if (open()) checkpoints_.Advance();
   const bool waiting = !open() || views_.Advance() || log_.awaits_witnesses();
   if (open() && std::exchange(places_changes_, views_.changes()) != views_.changes()) on_places_changed_();
   AdvanceSoon(waiting ? kLookAgainAfter : kHeartbeatInterval);

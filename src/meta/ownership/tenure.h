@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 
+#include "meta/ownership/checkpoints.h"
 #include "meta/ownership/views.h"
 
 namespace rangewell::meta {
@@ -28,6 +29,7 @@ class Tenure {
   Attachments& attachments() { return attachments_; }
   Views& views() { return views_; }
   Tombstones& tombstones() { return tombstones_; }
+  Checkpoints& checkpoints() { return checkpoints_; }
   ShardLog& log() { return log_; }
 
   Stamp NextStamp();  // Later than any before.
@@ -65,6 +67,7 @@ class Tenure {
   Tombstones tombstones_{services_, log_};
   Attachments attachments_{services_, log_, tombstones_};
   Views views_{services_, log_, attachments_, tombstones_, [this] { AdvanceSoon(); }};
+  Checkpoints checkpoints_{services_, log_, attachments_, views_};
   std::shared_ptr<Index> index_;
 
   // These two last until the log has been judged.

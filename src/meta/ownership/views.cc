@@ -76,7 +76,7 @@ void Views::Changed() {
 // One that the draft has struck off will soon get no tombstones.
 bool Views::IsOnRoster(const NodeInfo& node, Stamp synced) const {
   // Another run in its seat has proved it gone, so changes since then have left no tombstones for it.
-  if (node.heartbeat.kept_replicas() > 0 && PlaceOf(node.id) != kStranger &&
+  if ((node.heartbeat.kept_replicas() > 0 || node.heartbeat.kept_disks()) && PlaceOf(node.id) != kStranger &&
       places_[node.id].incarnation != node.incarnation())
     return false;
   const wire::LogHead& head = log_.draft().head;
@@ -409,7 +409,8 @@ void Views::Trim() {
   };
   if (wanted_base() > log.base()) {
     for (const Attachment& attachment : attachments_.all()) {
-      if (attachment.state == Attachment::kListing && attachment.synced < log.floor())
+      if (attachment.state == Attachment::kListing &&
+          (attachment.synced < log.floor() || attachment.from_disk))
         limit = std::min(limit, attachment.synced);
     }
   }

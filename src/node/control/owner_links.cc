@@ -47,7 +47,14 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
       repairer_(connections_, dispatcher_, store),
       relay_puller_(connections_, dispatcher_, store.relays()),
       shedder_(loop, config_.credentials, config_.max_connections, store,
-               [this] { repairer_.OffersEnded(); }) {}
+               [this] { repairer_.OffersEnded(); }) {
+  if (store.disk() == nullptr) return;
+  const auto labelled = [this](const kept::Control* oldest) {
+    if (oldest == nullptr || oldest->allegiance().pool_id() == allegiance_.pool_id())
+      shards_.NoteLabel(oldest);
+  };
+  disk_labels_.emplace(loop, *store.disk(), DiskLabels::Hooks{[this] { return Save(); }, labelled});
+}
 
 void OwnerLinks::Resume(kept::Control saved, bool damaged) {
   // In another time namespace, a claim could seem to last for years.
@@ -59,6 +66,8 @@ void OwnerLinks::Resume(kept::Control saved, bool damaged) {
   resumed_ = loop_.Now();
   allegiance_ = Allegiance(saved.allegiance());
   shards_ = ShardTable(saved, damaged);
+  saved.clear_shards();
+  kept_ = std::move(saved);
 }
 
 kept::Control OwnerLinks::Save() const {
@@ -67,12 +76,40 @@ kept::Control OwnerLinks::Save() const {
   saved.set_started_ns(started_.time_since_epoch().count());
   *saved.mutable_allegiance() = allegiance_.Save();
   shards_.Save(saved);
+  if (disk_labels_) saved.set_last_label(std::max(kept_.last_label(), disk_labels_->last_number()));
+  saved.set_disk_replicas(store_.stats().disk_replicas);
   return saved;
 }
 
 void OwnerLinks::Start() {
   traffic_.incarnation = incarnation_;
-  store_.leases().Set(shards_.LeaseEnds());
+  SetLeases();
+  if (!disk_labels_) return BeginDialing();
+  disk_labels_->WhenRecovered([this] {
+    if (resumed_ != kNever) {
+      resumed_ = loop_.Now();
+      disk_labels_->Resume(kept_);
+    }
+    BeginDialing();
+  });
+}
+
+void OwnerLinks::RecoverDisks() {
+  if (disk_labels_) disk_labels_->Recover();
+}
+
+void OwnerLinks::CloseDisks(std::function<void(bool)> done) {
+  disk_labels_ ? disk_labels_->Close(std::move(done)) : done(true);
+}
+
+// A node that has no pool yet may have replicas from its drives.
+void OwnerLinks::SetLeases() {
+  store_.leases().Set(disk_labels_ && shards_.size() == 0 ? std::vector{kLongAgo} : shards_.LeaseEnds());
+}
+
+void OwnerLinks::BeginDialing() {
+  // What a drive has lost meanwhile was not evicted, so it should be made good.
+  if (store_.stats().disk_replicas < kept_.disk_replicas()) shards_ = ShardTable(Save(), /*damaged=*/true);
   for (const std::string& address : config_.metas) AddLink(address);
   heartbeat_timer_->Set(loop_.Now() + kHeartbeatInterval, [this] { Heartbeat(); });
 }
@@ -178,6 +215,8 @@ void OwnerLinks::SendHeartbeat(Link& link) {
   heartbeat.set_relay_bytes(stats.relay_bytes);
   heartbeat.set_evictions(stats.evictions);
   heartbeat.set_sheds(stats.sheds);
+  heartbeat.set_has_disks(disk_labels_.has_value());
+  heartbeat.set_kept_disks(kept_.last_label() != 0);
   heartbeat.set_kept_replicas(traffic_.kept_replicas);
   heartbeat.set_kept_bytes(traffic_.kept_bytes);
   heartbeat.set_abandoned_replicas(traffic_.abandoned_replicas);
@@ -208,7 +247,7 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
   }
   if (message.has_renewal()) {
     shards_.TakeRenewal(message.renewal());
-    store_.leases().Set(shards_.LeaseEnds());
+    SetLeases();
   }
   if (message.has_response()) {
     if (const auto* next = link.inventory.Answered(store_, shards_.size(), loop_.Now()))
@@ -341,7 +380,8 @@ void OwnerLinks::HandleShards(Link& link) {
     }
   }
   FollowClock(link);
-  store_.leases().Set(shards_.LeaseEnds());
+  for (const uint32_t shard : effects.recovered) store_.ObserveRecovery(shard);
+  SetLeases();
   SendReports(std::move(effects.reports));
   if (const auto* first = link.inventory.Add(effects.to_list, store_, shards_.size(), now))
     link.channel->Send(*first);
@@ -381,7 +421,10 @@ void OwnerLinks::JoinPool(const wire::MetaHeartbeat& heartbeat) {
     DropEverything();
   }
   allegiance_.Join(heartbeat, loop_.Now());
-  shards_ = ShardTable(heartbeat.shard_count());
+  const auto inherited =
+      disk_labels_ ? disk_labels_->Inherit(heartbeat.pool_id(), static_cast<int>(heartbeat.shard_count()))
+                   : std::nullopt;
+  shards_ = inherited ? ShardTable(*inherited, /*damaged=*/false) : ShardTable(heartbeat.shard_count());
   store_.SetShardCount(shards_.size());
   Choose();
 }
@@ -415,11 +458,12 @@ void OwnerLinks::MoveIfOnlyStrangersAnswer() {
 
 void OwnerLinks::Stop(Farewell farewell) {
   shards_.EndLeases();
-  store_.leases().Set(shards_.LeaseEnds());
+  SetLeases();
   heartbeat_timer_->Cancel();
   wire::Message goodbye;
   goodbye.mutable_node_heartbeat()->set_goodbye(farewell == Farewell::kForGood);
-  goodbye.mutable_node_heartbeat()->set_restarting(farewell == Farewell::kRestarting);
+  goodbye.mutable_node_heartbeat()->set_restarting(farewell != Farewell::kForGood);
+  goodbye.mutable_node_heartbeat()->set_only_disks(farewell == Farewell::kLeavingDisks);
   for (auto& [address, link] : links_) {
     link.redial->Cancel();
     if (!link.channel) continue;

@@ -12,6 +12,7 @@
 #include "node/relay/relay_puller.h"
 #include "node/repair/repairer.h"
 #include "node/repair/shedder.h"
+#include "node/restart/disk_labels.h"
 #include "node/store.h"
 #include "node/traffic.h"
 #include "wire/channel.h"
@@ -30,10 +31,12 @@ class OwnerLinks {
 
   // It dials nobody until Start, before which it may take the place of the process before this one.
   void Resume(kept::Control saved, bool damaged);
+  void RecoverDisks();  // On any thread, and always before Start.
   void Start();
   // Gives up its leases, and closes its streams.
-  enum class Farewell { kForGood, kRestarting };
+  enum class Farewell { kForGood, kRestarting, kLeavingDisks };
   void Stop(Farewell farewell);
+  void CloseDisks(std::function<void(bool)> done);  // As DiskLabels::Close.
   kept::Control Save() const;
 
   void ReportLosses();
@@ -59,6 +62,8 @@ class OwnerLinks {
     wire::MetaHeartbeat heartbeat;                   // The latest.
     std::pair<uint64_t, Allegiance::Stance> told{};  // What it was last told about its pool.
   };
+  void BeginDialing();
+  void SetLeases();
   void AddLink(const std::string& address);
   void Dial(Link& link);
   void Closed(Link& link, const std::string& why);
@@ -107,6 +112,8 @@ class OwnerLinks {
   bool choosing_ = true;                 // Its first pool.
   Allegiance allegiance_;
   ShardTable shards_;
+  std::optional<DiskLabels> disk_labels_;            // If it has drives.
+  kept::Control kept_;                               // Its predecessor's, but for the shards.
   std::set<std::pair<uint32_t, Version>> prepared_;  // With their shards.
 
   transfer::ConnectionPool connections_;

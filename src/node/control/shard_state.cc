@@ -20,6 +20,8 @@ ShardState::ShardState(const kept::Shard& saved, bool damaged)
       listed_(saved.listed()),
       emptied_in_(damaged ? epoch_ : saved.emptied_in()),
       synced_(wire::StampOf(saved.synced())),
+      last_lease_(wire::StampOf(saved.last_lease())),
+      from_disk_(saved.from_disk()),
       mark_(saved.mark()) {}
 
 kept::Shard ShardState::Save() const {
@@ -30,6 +32,8 @@ kept::Shard ShardState::Save() const {
   saved.set_listed(listed_);
   saved.set_emptied_in(emptied_in_);
   wire::SetStamp(saved.mutable_synced(), synced_);
+  wire::SetStamp(saved.mutable_last_lease(), last_lease_);
+  saved.set_from_disk(from_disk_);
   *saved.mutable_mark() = mark_;
   return saved;
 }
@@ -61,6 +65,8 @@ wire::ShardReport ShardState::Attach(uint64_t server, const wire::ShardNews& new
       EndLease();
     }
     report.set_kind(wire::ShardReport::ATTACHED);
+    report.set_from_disk(from_disk_);
+    if (label_) wire::SetStamp(report.mutable_label(), *label_);
     report.set_empty(!listed_);
     report.set_emptied_in(emptied_in_);
     wire::SetStamp(report.mutable_synced(), synced_);
@@ -95,7 +101,8 @@ void ShardState::TakeNews(const wire::ShardNews& news) {
 
 void ShardState::TakeLease(Time asked, int64_t owner_clock_ns) {
   Grant(asked);
-  synced_ = {epoch_, owner_clock_ns};
+  synced_ = last_lease_ = {epoch_, owner_clock_ns};
+  from_disk_ = false;
 }
 
 void ShardState::ExtendLease(Time asked, Time now) {
@@ -119,6 +126,7 @@ std::optional<wire::ShardReport> ShardState::TakeProgress() {
   wire::ShardReport report;
   report.set_term(term_);
   report.set_mark_held(mark_.position().term() == term_ ? mark_.position().index() : 0);
+  if (label_) wire::SetStamp(report.mutable_label(), *label_);
   report.set_view_held(held_view_);
   return report;
 }

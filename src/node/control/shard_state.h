@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/stamp.h"
 #include "node/restart/kept.pb.h"
@@ -19,6 +20,7 @@ class ShardState {
   uint64_t epoch() const { return epoch_; }
   uint64_t term() const { return term_; }
   uint64_t view() const { return view_; }  // Its tag.
+  bool from_disk() const { return from_disk_; }
   Time lease_ends() const;
   bool LeaseIsOverdue(Time now) const;
 
@@ -38,6 +40,8 @@ class ShardState {
 
   // The node is about to list what it holds. Says whether it may have missed changes that the log has lost.
   bool BeginInventory(Stamp base, Time now);
+  // Of the oldest label on the drives that take labels, if there are any.
+  void NoteLabel(std::optional<Stamp> label) { unreported_ |= std::exchange(label_, label) != label; }
   void EndLease() { granted_ = renewed_until_ = kLongAgo; }
 
  private:
@@ -50,6 +54,9 @@ class ShardState {
   bool listed_ = false;  // Until then no owner has given it anything.
   uint64_t emptied_in_ = 0;
   Stamp synced_;
+  Stamp last_lease_;        // The same, but it is never raised to a base.
+  bool from_disk_ = false;  // As in a ShardReport.
+  std::optional<Stamp> label_ = Stamp();
   wire::Mark mark_;
 
   uint64_t view_ = 0;

@@ -36,7 +36,10 @@ ShardTable::Effects ShardTable::TakeHeartbeat(uint64_t server, const wire::MetaH
 
   const Time asked{Duration(heartbeat.node_clock_ns())};
   for (uint32_t index : heartbeat.leased()) {
-    if (ShardState* state = AttachedTo(server, index)) state->TakeLease(asked, heartbeat.clock_ns());
+    ShardState* state = AttachedTo(server, index);
+    if (state == nullptr) continue;
+    if (state->from_disk()) effects.recovered.insert(index);
+    state->TakeLease(asked, heartbeat.clock_ns());
   }
   for (uint32_t index : heartbeat.extended()) {
     if (ShardState* state = AttachedTo(server, index)) state->ExtendLease(asked, now);
@@ -102,6 +105,13 @@ void ShardTable::TakeRenewal(const wire::Renewal& renewal) {
     if (renewal.shards(i) < shards_.size())
       shards_[renewal.shards(i)].state.TakeRenewal(renewal.views(i), Time(Duration(renewal.node_clock_ns())));
   }
+}
+
+void ShardTable::NoteLabel(const kept::Control* oldest) {
+  if (oldest != nullptr && oldest->shards_size() != std::ssize(shards_)) return;
+  for (int i = 0; Shard & shard : shards_)
+    shard.state.NoteLabel(oldest != nullptr ? std::optional(wire::StampOf(oldest->shards(i++).last_lease()))
+                                            : std::nullopt);
 }
 
 void ShardTable::EndLeases() {

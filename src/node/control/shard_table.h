@@ -17,6 +17,7 @@ class ShardTable {
     std::set<uint32_t> detached;
     std::set<uint32_t> without_relays;  // No tombstone ends a relay, so they go once a lease has run out.
     std::set<uint32_t> emptied;
+    std::set<uint32_t> recovered;  // What it found of these on its disks becomes readable.
     std::map<uint64_t, std::vector<wire::ShardReport>> reports;  // By server.
     std::map<uint32_t, uint64_t> to_list;                        // With their terms.
   };
@@ -34,6 +35,7 @@ class ShardTable {
 
   wire::Vote Vote(const wire::Poll& poll) const;
   void TakeRenewal(const wire::Renewal& renewal);
+  void NoteLabel(const kept::Control* oldest);  // As in DiskLabels::Hooks.
   void EndLeases();
   std::vector<Time> LeaseEnds() const;
   bool AnyLeaseIsOverdue(Time now) const;

@@ -1,5 +1,6 @@
 #include "node/restart/index_file.h"
 #include "node/restart/kept_memory.h"
+#include "node/store_disk.h"
 #include "wire/fields.h"
 
 namespace rangewell::node {
@@ -34,8 +35,8 @@ void Describe(const Holding& holding, const StoredObject& object, const storage:
 Result<KeptMemory> SaveMemory(Store& store, const storage::Arena& arena, const std::string& advertise,
                               kept::Control control) {
   kept::Header header;
+  if (store.disk() != nullptr) store.disk()->tier().Stop();
   // Their puts have not been acknowledged. As failures, they are made good if another holder has committed.
-  store.AbandonDrives();
   if (store.stats().unpublished > 0) {
     ForEachHolding(store, [&](const Holding& holding) {
       if (holding.stage != Stage::kPublished) store.Drop(holding.key, holding.version);
@@ -48,7 +49,11 @@ Result<KeptMemory> SaveMemory(Store& store, const storage::Arena& arena, const s
     failure.set_digest(holding.digest);
   }
   header.set_advertise(advertise);
-  header.set_replicas(store.stats().replicas);
+  uint64_t only_on_disk = 0;
+  if (store.disk() != nullptr)
+    ForEachHolding(store,
+                   [&](const Holding& holding) { only_on_disk += store.Peek(holding.version) ? 0 : 1; });
+  header.set_replicas(store.stats().replicas - only_on_disk);
   header.set_slab_bytes(arena.slab_bytes());
   *header.mutable_control() = std::move(control);
 
@@ -65,7 +70,9 @@ Result<KeptMemory> SaveMemory(Store& store, const storage::Arena& arena, const s
   index.Add(header);
   kept::Replica replica;
   ForEachHolding(store, [&](const Holding& holding) {
-    Describe(holding, *store.Peek(holding.version), arena, replica);
+    const Pin object = store.Peek(holding.version);
+    if (!object) return;
+    Describe(holding, *object, arena, replica);
     replica.set_followers(store.AgeOf(holding.version).followers);
     index.Add(replica);
   });

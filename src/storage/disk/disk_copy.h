@@ -8,6 +8,7 @@
 
 #include "base/histogram.h"
 #include "base/limits.h"
+#include "storage/disk/live_set.h"
 #include "storage/memory/stored_object.h"
 
 namespace rangewell::storage {
@@ -41,6 +42,7 @@ struct DiskCopy {
   Manifest::Ptr manifest;
   uint32_t manifest_checksum = 0;  // As in StoredObject.
   std::vector<Fragment> fragments = {};
+  ListingId id = {};
 
   bool ManifestIntact() const { return manifest_checksum == ChecksumOf(*manifest); }
 };
@@ -51,6 +53,7 @@ struct DiskCounters {
   std::atomic<uint64_t> bytes_written = 0;  // With the marks, the summaries and what fills blocks up.
   std::atomic<uint64_t> bytes_read = 0;     // The same.
   std::atomic<uint64_t> errors = 0;         // Reads and writes that failed, and reads that failed a check.
+  std::atomic<uint64_t> unlabelled = 0;     // Objects that have been saved since their drives' last labels.
   Histogram read_waits;
 };
 

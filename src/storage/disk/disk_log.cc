@@ -37,6 +37,7 @@ DiskLog::DiskLog(std::shared_ptr<Drive> drive, uint64_t log_id, double writes_pe
                  DiskCounters& counters)
     : owner_(owner),
       counters_(counters),
+      run_(log_id),
       geometry_(Geometry::For(drive->size(), log_id)),
       wear_(writes_per_day * static_cast<double>(drive->size()), owner.Now()),
       drive_(std::move(drive)) {}
@@ -50,6 +51,22 @@ bool DiskLog::Accepts(const Replica& replica, const Manifest& manifest) {
          wear_.Allows(bytes, replica.reads() != nullptr, owner_.Now());
 }
 
+void DiskLog::Recover(std::function<void(Scanned)> done) {
+  recovering_ = true;
+  ScanDrive(
+      *drive_, [this] { still_ = 0; },
+      [this, done = std::move(done)](Scanned found) {
+        if (found.label) {
+          geometry_.log_id = found.label->log_id;
+          label_slot_ = 1 - found.label_slot;
+          segments_begun_ = found.segments_begun;
+        }
+        done(std::move(found));
+        recovering_ = false;
+        Pump();
+      });
+}
+
 void DiskLog::Wake() {
   if (idle_.exchange(false)) drive_->Post([this] { Pump(); });
 }
@@ -57,24 +74,36 @@ void DiskLog::Wake() {
 // Small objects that come while every write is under way share the next.
 void DiskLog::Pump() {
   while (writes_.size() < kMaxWritesAtOnce && (current_ || TakeNext())) {
-    if (next_block_ == 0) {
-      const uint64_t sequence = segments_begun_++;
-      if (sequence >= geometry_.segment_count) owner_.SegmentReused(*this, current_->job.copy->version);
-      if (sequence == 0) Submit(std::make_shared<Write>(Write{0, EncodeHeader(geometry_), 1}));
-    }
-    const uint64_t sequence = segments_begun_ - 1;
+    if (next_block_ == 0) return BeginSegment();
     auto write = std::make_shared<Write>(
-        Write{geometry_.OffsetOf(sequence, next_block_), BlockBuffer(kBlocksPerWrite)});
-    if (next_block_ == 0) {
-      std::ranges::copy(EncodeSegmentStart(geometry_, sequence).bytes(), write->buffer.bytes().begin());
-      write->blocks = next_block_ = 1;
-    }
+        Write{geometry_.OffsetOf(segments_begun_ - 1, next_block_), BlockBuffer(kBlocksPerWrite)});
     const bool segment_full = Fill(*write);
     if (write->blocks > 0) Submit(std::move(write));
     if (!segment_full) continue;
     if (!writes_.empty()) return;  // Its summary lists only what has been written.
-    EndSegment();
+    WriteSummary();
+    summary_.clear();
+    summary_bytes_ = kEmptySummaryBytes;
+    next_block_ = summarized_ = 0;
   }
+}
+
+// The last label still names what the segment held. So its start must be durable before any of that is
+// overwritten, or after a loss of power only checksums would tell another object's bytes from the old one's.
+void DiskLog::BeginSegment() {
+  const auto before = std::exchange(next_segment_, kBeginning);
+  if (before == kBeginning) return;
+  if (before == kNotBegun) ++segments_begun_, ++segments_of_this_run_;
+  const uint64_t sequence = segments_begun_ - 1;
+  const bool reused = sequence >= geometry_.segment_count;
+  if (reused) owner_.SegmentReused(*this, current_->job.copy->version);
+  const Drive::Done begun = [this](int error) {
+    next_segment_ = error == 0 ? kNotBegun : kFailedToBegin;
+    next_block_ = error == 0 ? 1 : 0;
+    if (error != 0) owner_.Saved(std::exchange(current_, nullptr)->job, false);
+  };
+  WriteFrame(geometry_.OffsetOf(sequence, 1), EncodeSegmentStart(geometry_, {sequence, run_}),
+             reused ? FlushAnd(begun) : begun);
 }
 
 bool DiskLog::TakeNext() {
@@ -109,15 +138,17 @@ size_t DiskLog::SummaryBytesOf(const Job& job) {
 
 void DiskLog::CopySome(Write& write, size_t most) {
   DiskCopy& copy = *current_->job.copy;
-  const Pin object = current_->failed ? nullptr : owner_.PinToSave(copy);
-  if (!object) {
+  const DiskPin& from = current_->job.from;
+  const Pin object = current_->failed || from ? nullptr : owner_.PinToSave(copy);
+  if (from ? current_->failed || !StillHas(*from) : !object) {
     current_->failed = true;
-    return owner_.Saved(*std::exchange(current_, nullptr)->job.copy, false);
+    return owner_.Saved(std::exchange(current_, nullptr)->job, false);
   }
-  const uint64_t left = BlocksOf(object->parts()) - current_->blocks_copied;
+  const uint64_t left = BlocksOf(copy.manifest->parts()) - current_->blocks_copied;
   const size_t blocks = std::min<uint64_t>(most, left);
-  CopyBlocks(*object, current_->blocks_copied,
-             write.buffer.bytes().subspan(write.blocks * kBlockBytes, blocks * kBlockBytes));
+  const Buffer into = write.buffer.bytes().subspan(write.blocks * kBlockBytes, blocks * kBlockBytes);
+  from ? ReadToMove(*from, current_->blocks_copied, into, write)
+       : CopyBlocks(*object, current_->blocks_copied, into);
   if (copy.fragments.empty() || copy.fragments.back().sequence != segments_begun_ - 1)
     copy.fragments.push_back({segments_begun_ - 1, static_cast<uint32_t>(next_block_)});
   copy.fragments.back().blocks += blocks;
@@ -130,50 +161,134 @@ void DiskLog::CopySome(Write& write, size_t most) {
   current_.reset();
 }
 
-void DiskLog::EndSegment() {
-  const uint64_t sequence = segments_begun_ - 1;
-  BlockBuffer frame = EncodeSummary(geometry_, sequence, summary_);
-  const size_t blocks = frame.bytes().size() / kBlockBytes;
-  RW_CHECK(next_block_ + blocks <= geometry_.segment_blocks);
-  summary_.clear();
-  summary_bytes_ = kEmptySummaryBytes;
-  next_block_ = 0;
-  Submit(std::make_shared<Write>(
-      Write{geometry_.OffsetOf(sequence, geometry_.segment_blocks - blocks), std::move(frame), blocks}));
+// They are moved unchecked, since whoever reads them checks. No segment is begun until every write has ended.
+void DiskLog::ReadToMove(const DiskCopy& from, uint64_t first, Buffer into, Write& write) const {
+  for (const auto& [sequence, block, blocks] : from.fragments) {
+    const uint64_t skipped = std::min<uint64_t>(first, blocks);
+    const size_t bytes = std::min<uint64_t>(into.size(), (blocks - skipped) * kBlockBytes);
+    if (bytes > 0)
+      write.reads.push_back(
+          {Drive::Transfer::kRead, geometry_.OffsetOf(sequence, block + skipped), into.first(bytes)});
+    counters_.bytes_read += bytes;
+    first -= skipped;
+    into = into.subspan(bytes);
+  }
 }
 
-void DiskLog::Submit(std::shared_ptr<Write> write) {
+void DiskLog::WriteSummary(Drive::Done then) {
+  const uint64_t sequence = segments_begun_ - 1;
+  BlockBuffer frame = EncodeSummary(geometry_, {sequence, run_}, summary_);
+  RW_CHECK(next_block_ + frame.bytes().size() / kBlockBytes <= geometry_.segment_blocks);
+  summarized_ = summary_.size();
+  WriteFrame(geometry_.OffsetOf(sequence, geometry_.segment_blocks), std::move(frame), std::move(then));
+}
+
+void DiskLog::WriteLabel(const std::function<Label()>& make) {
+  const uint64_t saves = saves_;
+  drive_->Post([this, saves, label = make()]() mutable {
+    if (recovering_) return void(label_tried_ = label.number);
+    next_label_ = std::move(label);
+    saves_in_next_label_ = saves;
+    ContinueLabels();
+  });
+}
+
+void DiskLog::ContinueLabels() {
+  if (!next_label_ || std::exchange(labelling_, true)) return;
+  const auto label = std::make_shared<Label>(*std::exchange(next_label_, std::nullopt));
+  const Drive::Done end = std::bind_front(&DiskLog::EndLabel, this, label->number, saves_in_next_label_);
+  const Drive::Done write = FlushAnd([this, label, end](int error) {
+    if (error != 0) return end(error);
+    std::optional<BlockBuffer> frame = EncodeLabel(geometry_, *label);
+    if (frame) return WriteFrame(geometry_.EndOfLabel(label_slot_), std::move(*frame), FlushAnd(end));
+    if (label_tried_ == labelled_)
+      spdlog::error("{} is too small to keep its objects through a restart in a pool with so many shards",
+                    name());
+    end(EFBIG);
+  });
+  if (summarized_ < summary_.size()) return WriteSummary(write);
+  Submit(std::make_shared<Write>(
+      Write{.buffer = BlockBuffer(1), .then = write}));  // A summary may be on its way.
+}
+
+void DiskLog::EndLabel(uint64_t number, uint64_t saves, int error) {
+  if (error == 0) {
+    label_slot_ = 1 - label_slot_;
+    labelled_ = number;
+    counters_.unlabelled -= saves - std::exchange(saves_labelled_, saves);
+  } else {
+    summarized_ = 0;
+  }
+  label_tried_ = number;
+  labelling_ = false;
+  ContinueLabels();
+}
+
+void DiskLog::WriteFrame(uint64_t end, BlockBuffer frame, Drive::Done then) {
+  const size_t bytes = frame.bytes().size();
+  Submit(std::make_shared<Write>(Write{.offset = end - bytes,
+                                       .buffer = std::move(frame),
+                                       .blocks = bytes / kBlockBytes,
+                                       .then = std::move(then)}));
+}
+
+// Gives what a write should call when it ends. It flushes only after one that succeeded.
+Drive::Done DiskLog::FlushAnd(Drive::Done then) {
+  return [this, then = std::move(then)](int write_error) {
+    if (write_error != 0) return then(write_error);
+    drive_->Submit({{Drive::Transfer::kFlush}}, [this, then](int error) {
+      if (error != 0) NoteWriteError(error);
+      then(error);
+      Pump();
+    });
+  };
+}
+
+void DiskLog::Submit(const std::shared_ptr<Write>& write) {
   const Buffer bytes = write->buffer.bytes().first(write->blocks * kBlockBytes);
-  const uint64_t offset = write->offset;
-  wear_.Spend(bytes.size());
+  std::vector<Drive::Transfer> transfers;
+  if (!bytes.empty()) transfers.push_back({Drive::Transfer::kWrite, write->offset, bytes});
+  // Labels cannot be declined, and would leave a small drive no budget for objects.
+  if (write->offset >= geometry_.EndOfLabel(1)) wear_.Spend(bytes.size());
   counters_.bytes_written += bytes.size();
   writes_.push_back(write);
-  drive_->Submit({{Drive::Transfer::kWrite, offset, bytes}}, [this, write = std::move(write)](int error) {
+  const Drive::Done end = [this, write](int error) {
     write->error = error;
     Retire();
     Pump();
+  };
+  if (write->reads.empty()) return drive_->Submit(std::move(transfers), end);
+  drive_->Submit(write->reads, [this, transfers, end](int error) {
+    error != 0 ? end(error) : drive_->Submit(transfers, end);
   });
+}
+
+void DiskLog::NoteWriteError(int error) {
+  ++counters_.errors;
+  if (!resting())
+    spdlog::error("cannot write to {}: {}. What is evicted meanwhile is lost", name(), std::strerror(error));
+  resting_until_ = owner_.Now() + kRestAfterFailure;
 }
 
 // In order, so that an object's last write is the last to be looked at.
 void DiskLog::Retire() {
-  for (; !writes_.empty() && writes_.front()->error; writes_.pop_front()) {
-    const int error = *writes_.front()->error;
-    if (error != 0) {
-      ++counters_.errors;
-      if (!resting())
-        spdlog::error("cannot write to {}: {}. What is evicted meanwhile is lost", drive_->name(),
-                      std::strerror(error));
-      resting_until_ = owner_.Now() + kRestAfterFailure;
-    }
-    for (const auto& [saving, ends_here] : writes_.front()->objects) {
+  while (!writes_.empty() && writes_.front()->error) {
+    const std::shared_ptr<Write> write = std::move(writes_.front());
+    writes_.pop_front();
+    const int error = *write->error;
+    if (error != 0) NoteWriteError(error);
+    for (const auto& [saving, ends_here] : write->objects) {
       saving->failed |= error != 0;
       if (!ends_here) continue;
-      const DiskCopy& copy = *saving->job.copy;
+      DiskCopy& copy = *saving->job.copy;
+      copy.id = {run_, saves_};
       if (!saving->failed)
-        summary_.push_back({std::move(saving->job.holding), copy.manifest, copy.fragments});
-      owner_.Saved(copy, !saving->failed);
+        summary_.push_back({std::move(saving->job.holding), copy.manifest, copy.fragments, copy.id});
+      ++counters_.unlabelled;
+      owner_.Saved(saving->job, !saving->failed);
+      ++saves_;
     }
+    if (write->then) write->then(error);
   }
 }
 
@@ -185,18 +300,55 @@ void DiskLog::Read(DiskPin copy, std::vector<Drive::Transfer> transfers, std::fu
   for (const Drive::Transfer& transfer : transfers) bytes += transfer.bytes.size();
   bytes_being_read_ += bytes;
   counters_.bytes_read += bytes;
-  drive_->Submit(std::move(transfers), [this, copy = std::move(copy), check = std::move(check),
-                                        done = std::move(done), bytes, began = owner_.Now()](int error) {
-    bytes_being_read_ -= bytes;
-    counters_.read_waits.Add(owner_.Now() - began);
-    if (!StillHas(*copy)) return done(false);
-    if (error == 0 && check()) return done(true);
+  std::unique_lock lock(reads_mutex_);
+  const uint64_t number = ++last_read_;
+  reads_.emplace(number, Reading{std::move(copy), std::move(done)});
+  lock.unlock();
+  drive_->Submit(std::move(transfers),
+                 [this, number, check = std::move(check), bytes, began = owner_.Now()](int error) {
+                   bytes_being_read_ -= bytes;
+                   counters_.read_waits.Add(owner_.Now() - began);
+                   EndRead(number, error, check);
+                 });
+}
+
+void DiskLog::EndRead(uint64_t number, int error, const std::function<bool()>& check) {
+  std::unique_lock lock(reads_mutex_);
+  still_ = 0;
+  const bool was_stalled = stalled_.exchange(false);
+  const auto reading = reads_.extract(number);
+  lock.unlock();
+  if (was_stalled) spdlog::info("{} answers again", name());
+  if (!reading) return;
+  const auto& [copy, done] = reading.mapped();
+  if (!StillHas(*copy)) return done(false);
+  if (error == 0 && check()) return done(true);
+  ++counters_.errors;
+  spdlog::error("version {} is dropped, since it {} {}", copy->version.ToString(),
+                error != 0 ? "cannot be read from" : "is damaged on", drive_->name());
+  owner_.Unreadable(*copy);
+  done(false);
+}
+
+int DiskLog::CountStill() {
+  std::lock_guard lock(reads_mutex_);
+  return still_ = recovering_ || stalled_ || !reads_.empty() ? still_ + 1 : 0;
+}
+
+void DiskLog::GiveUpReads() {
+  std::unique_lock lock(reads_mutex_);
+  if (reads_.empty()) return;
+  const bool was_stalled = stalled_.exchange(true);
+  const auto given_up = std::exchange(reads_, {});
+  lock.unlock();
+  if (!was_stalled)
+    spdlog::error("{} has stalled. Until it answers, each of its objects that is asked for is dropped",
+                  name());
+  for (const auto& [number, reading] : given_up) {
     ++counters_.errors;
-    spdlog::error("version {} is dropped, since it {} {}", copy->version.ToString(),
-                  error != 0 ? "cannot be read from" : "is damaged on", drive_->name());
-    owner_.Unreadable(*copy);
-    done(false);
-  });
+    owner_.Unreadable(*reading.copy);
+    reading.done(false);
+  }
 }
 
 }  // namespace rangewell::storage

@@ -6,9 +6,11 @@
 
 #include <atomic>
 #include <deque>
+#include <map>
+#include <mutex>
 
 #include "storage/disk/disk_copy.h"
-#include "storage/disk/format.h"
+#include "storage/disk/scan.h"
 #include "storage/disk/wear_budget.h"
 #include "storage/memory/stored_object.h"
 
@@ -19,9 +21,10 @@ class DiskLog {
   struct Job {
     std::shared_ptr<DiskCopy> copy;  // The log fills in its fragments.
     Holding holding;
+    DiskPin from = nullptr;  // If it is moved from this drive's oldest segments, and not saved from memory.
   };
 
-  // The log calls it from the drive's callbacks.
+  // The log calls it from the drive's callbacks, and Unreadable from GiveUpReads too.
   class Owner {
    public:
     virtual ~Owner() = default;
@@ -31,7 +34,7 @@ class DiskLog {
     // Null if it is no longer wanted.
     virtual Pin PinToSave(const DiskCopy& copy) = 0;
     // Follows every job.
-    virtual void Saved(const DiskCopy& copy, bool succeeded) = 0;
+    virtual void Saved(const Job& job, bool succeeded) = 0;
     // Some objects are no longer among those that the log StillHas.
     virtual void SegmentReused(DiskLog& log, const Version& for_version) = 0;
     virtual void Unreadable(const DiskCopy& copy) = 0;
@@ -44,11 +47,22 @@ class DiskLog {
   bool Accepts(const Replica& replica, const Manifest& manifest);
 
   // The rest are for any thread.
+  // Before anything is saved. The log goes on from where the drive's last one ended, and not from its start.
+  void Recover(std::function<void(Scanned)> done);
+  bool recovering() const { return recovering_; }
   void Wake();
-  bool resting() const { return owner_.Now() < resting_until_.load(); }  // For a while after a failed write.
+  // It then takes no object. That is also so for a while after a failed write.
+  bool resting() const { return recovering_ || stalled_ || closed_ || owner_.Now() < resting_until_.load(); }
+  // Makes all that has been saved durable, and then the label. One that is still waiting for the drive is
+  // skipped.
+  void WriteLabel(const std::function<Label()>& make);
+  uint64_t labelled() const { return labelled_; }  // The number of the last that this run has made durable,
+  uint64_t label_tried() const { return label_tried_; }  // and of the last that has ended in any way.
+  void Close() { closed_ = true; }
+  std::string name() const { return drive_->name(); }
   void Stop() { drive_->Stop(); }  // It must be, before it is destroyed.
   const Geometry& geometry() const { return geometry_; }
-  uint64_t segments_begun() const { return segments_begun_; }
+  uint64_t segments_of_this_run() const { return segments_of_this_run_; }
   // This becomes false before any of its blocks is written again. So bytes that were read before it was last
   // true are the object's.
   bool StillHas(const DiskCopy& copy) const { return SegmentsLeftFor(copy) > 0; }
@@ -64,6 +78,11 @@ class DiskLog {
             std::function<void(bool)> done);
   // Whether so much is waiting to be read that no further read should begin.
   bool overloaded() const;
+  // For one thread. Says how many calls in a row have found reads waiting, and none ended since the last.
+  int CountStill();
+  // Fails the reads that are waiting. The drive is then stalled until one of them ends after all.
+  void GiveUpReads();
+  bool stalled() const { return stalled_; }
   void Post(std::function<void()> callback) { drive_->Post(std::move(callback)); }
 
  private:
@@ -79,34 +98,68 @@ class DiskLog {
     BlockBuffer buffer;
     size_t blocks = 0;
     std::vector<std::pair<std::shared_ptr<Saving>, bool>> objects = {};  // And whether each ends here.
-    std::optional<int> error = {};                                       // Once it has ended.
+    std::vector<Drive::Transfer> reads = {};  // They fill parts of the buffer first.
+    std::optional<int> error = {};            // Once it has ended.
+    Drive::Done then = {};                    // Once those before it have too.
+  };
+  struct Reading {
+    DiskPin copy;
+    std::function<void(bool)> done;
   };
 
   void Pump();
+  void BeginSegment();
   bool Fill(Write& write);
   bool TakeNext();
   void CopySome(Write& write, size_t most);
+  void ReadToMove(const DiskCopy& from, uint64_t first, Buffer into, Write& write) const;
   static size_t SummaryBytesOf(const Job& job);
   uint64_t BlocksLeftInSegment() const;
-  void EndSegment();
-  void Submit(std::shared_ptr<Write> write);
+  void WriteSummary(Drive::Done then = {});
+  void ContinueLabels();
+  void EndLabel(uint64_t number, uint64_t saves, int error);
+  void WriteFrame(uint64_t end, BlockBuffer frame, Drive::Done then);
+  Drive::Done FlushAnd(Drive::Done then);
+  void NoteWriteError(int error);
+  void Submit(const std::shared_ptr<Write>& write);
   void Retire();
+  void EndRead(uint64_t number, int error, const std::function<bool()>& check);
 
   Owner& owner_;
   DiskCounters& counters_;
-  const Geometry geometry_;
+  const uint64_t run_;
+  Geometry geometry_;  // Only its `log_id` changes, which only the drive's callbacks use.
+  std::atomic<bool> recovering_ = false;
+  std::atomic<bool> stalled_ = false;
+  std::atomic<bool> closed_ = false;
+  std::atomic<uint64_t> saves_ = 0;  // Those whose end the owner has heard of.
+  std::atomic<uint64_t> labelled_ = 0;
+  std::atomic<uint64_t> label_tried_ = 0;
   std::atomic<bool> idle_ = true;
   std::atomic<Time> resting_until_ = kLongAgo;
   std::atomic<uint64_t> segments_begun_ = 0;
+  std::atomic<uint64_t> segments_of_this_run_ = 0;
   std::atomic<uint64_t> bytes_being_read_ = 0;
+  std::atomic<int> still_ = 0;
+
+  std::mutex reads_mutex_;  // Guards the next two, and changes of `stalled_`.
+  std::map<uint64_t, Reading> reads_;
+  uint64_t last_read_ = 0;
 
   // Only the drive's callbacks use these.
   WearBudget wear_;
   uint64_t next_block_ = 0;  // In the last segment that was begun. 0 once that has ended.
+  enum { kNotBegun, kBeginning, kFailedToBegin } next_segment_ = kNotBegun;
   std::shared_ptr<Saving> current_;
   std::deque<std::shared_ptr<Write>> writes_;  // Those under way, in order.
   std::vector<Listing> summary_;
   size_t summary_bytes_ = kEmptySummaryBytes;  // With those of the objects that are being written.
+  size_t summarized_ = 0;                      // The listings that are on the drive.
+  uint64_t saves_labelled_ = 0;
+  uint64_t saves_in_next_label_ = 0;
+  std::optional<Label> next_label_;
+  bool labelling_ = false;
+  int label_slot_ = 0;  // For the next.
 
   const std::shared_ptr<Drive> drive_;
 };

@@ -14,6 +14,13 @@ size_t HeapBytesOf(const Replica& replica, const DiskCopy& copy) {
          copy.fragments.size() * sizeof(Fragment) + kBytesBesideRecord;
 }
 
+// Whether writing that much more could overwrite it.
+bool IsWithin(const DiskCopy& copy, uint64_t bytes) {
+  const uint64_t with_overhead = bytes + bytes / 64;
+  return copy.log.SegmentsLeftFor(copy) <=
+         1 + with_overhead / (copy.log.geometry().segment_blocks * kBlockBytes);
+}
+
 }  // namespace
 
 DiskTier::DiskTier(const DiskOptions& options, uint64_t log_id, DiskLog::Owner& owner) {
@@ -31,8 +38,21 @@ uint64_t DiskTier::capacity() const {
   return bytes;
 }
 
-DiskTier::OnDrive& DiskTier::DriveOf(const DiskCopy& copy) {
-  return *std::ranges::find(drives_, &copy.log, [](const OnDrive& drive) { return drive.log.get(); });
+DiskTier::OnDrive& DiskTier::DriveOf(const DiskLog& log) {
+  return *std::ranges::find(drives_, &log, [](const OnDrive& drive) { return drive.log.get(); });
+}
+
+std::vector<DiskLog*> DiskTier::logs() const {
+  std::vector<DiskLog*> logs;
+  logs.reserve(drives_.size());
+  for (const OnDrive& drive : drives_) logs.push_back(drive.log.get());
+  return logs;
+}
+
+LiveSet DiskTier::LiveOn(const DiskLog& log) {
+  LiveSet& live = DriveOf(log).live;
+  live.Trim();
+  return live;
 }
 
 bool DiskTier::IsNearItsEnd(const DiskCopy& copy, uint64_t one_in) {
@@ -41,16 +61,16 @@ bool DiskTier::IsNearItsEnd(const DiskCopy& copy, uint64_t one_in) {
 
 void DiskTier::Unqueue(Entry& entry) {
   entry.in_queue.unlink();
-  if (std::exchange(entry.waiting, false)) waiting_pages_ -= entry.replica->pages;
+  if (size_t* pages = std::exchange(entry.counted_in, nullptr)) *pages -= entry.replica->pages;
 }
 
 void DiskTier::Requeue(Entry& entry, Queue& queue) {
   Unqueue(entry);
   if (!entry.replica->outgoing) return;
   queue.push_back(entry);
+  entry.counted_in = &queue == &waiting_ ? &waiting_pages_ : &queue == &saved_ ? &saved_pages_ : nullptr;
+  if (entry.counted_in != nullptr) *entry.counted_in += entry.replica->pages;
   if (&queue != &waiting_) return;
-  entry.waiting = true;
-  waiting_pages_ += entry.replica->pages;
   for (const OnDrive& drive : drives_) drive.log->Wake();
 }
 
@@ -60,7 +80,8 @@ void DiskTier::Admit(Replica& replica) {
   replica.outgoing = true;
   outgoing_pages_ += replica.pages;
   // It has been used since it was saved, and deserves more time than that copy has left.
-  if (entry.saved() && IsNearItsEnd(*entry.copy, 4)) DropCopy(entry);
+  if (entry.saved() && IsWithin(*entry.copy, replica.size)) DropCopy(entry);  // It is too late to move it.
+  NoteUse(replica);
   Requeue(entry, entry.saved() ? saved_ : entry.copy ? saving_ : waiting_);
 }
 
@@ -85,7 +106,10 @@ DiskPin DiskTier::Open(const Replica& replica) const {
 void DiskTier::DropCopy(Entry& entry) {
   if (entry.saved()) {
     entry.on_drive.unlink();
-    --DriveOf(*entry.copy).count;
+    OnDrive& drive = DriveOf(entry.copy->log);
+    --drive.count;
+    drive.live.Remove(entry.copy->id);
+    drive.used.erase({entry.copy->fragments.front().sequence, entry.copy->version});
     --copies_;
     bytes_ -= entry.replica->size;
     heap_bytes_ -= HeapBytesOf(*entry.replica, *entry.copy);
@@ -112,7 +136,7 @@ Replica* DiskTier::NextFor(const DiskLog& log) const {
   if (waiting_.empty()) return nullptr;
   Replica* next = waiting_.front().replica;
   const bool ahead = std::ranges::any_of(drives_, [&](const OnDrive& other) {
-    return other.log->segments_begun() < log.segments_begun() && !other.log->resting();
+    return other.log->segments_of_this_run() < log.segments_of_this_run() && !other.log->resting();
   });
   return ahead && waiting_pages_ - next->pages < outgoing_pages_ / 4 ? nullptr : next;
 }
@@ -124,6 +148,8 @@ DiskLog::Job DiskTier::BeginSaving(Replica& replica, const StoredObject& object,
   entry.copy = std::make_shared<DiskCopy>(
       DiskCopy{log, replica.version, object.name_space(), object.manifest(), object.manifest_checksum()});
   Requeue(entry, saving_);
+  OnDrive& drive = DriveOf(log);
+  drive.moved_ahead -= std::min(drive.moved_ahead, replica.size);
   return {entry.copy, replica.ToHolding()};
 }
 
@@ -134,13 +160,73 @@ Replica* DiskTier::Find(const DiskCopy& copy) const {
 
 void DiskTier::Saved(Replica& replica) {
   Entry& entry = entries_.at(replica.version);
-  OnDrive& drive = DriveOf(*entry.copy);
+  OnDrive& drive = DriveOf(entry.copy->log);
   drive.entries.push_back(entry);
   ++drive.count;
+  drive.live.Add(entry.copy->id);
   ++copies_;
   bytes_ += replica.size;
   heap_bytes_ += HeapBytesOf(replica, *entry.copy);
   Requeue(entry, saved_);
+}
+
+void DiskTier::Adopt(Replica& replica, std::shared_ptr<DiskCopy> copy) {
+  Entry& entry = entries_[replica.version];
+  if (entry.copy) return;
+  entry.replica = &replica;
+  entry.copy = std::move(copy);
+  Saved(replica);
+}
+
+void DiskTier::NoteUse(const Replica& replica) {
+  const DiskPin copy = Open(replica);
+  if (!copy) return;
+  OnDrive& drive = DriveOf(copy->log);
+  drive.largest_used = std::max(drive.used.empty() ? 0 : drive.largest_used, replica.size);
+  drive.used.emplace(copy->fragments.front().sequence, replica.version);
+}
+
+// A move overwrites other copies early, so only a save sets moves off. A drive that cannot keep up gives them
+// half of its time.
+Replica* DiskTier::NextToMove(const DiskLog& log, const Replica* next_to_save) {
+  OnDrive& drive = DriveOf(log);
+  if (!std::exchange(drive.moving, false) && next_to_save == nullptr) return nullptr;
+  if (next_to_save == nullptr) drive.moved_ahead = 0;
+  // The largest must still have room for its own move after the save, and the moves of those before it.
+  const uint64_t lead = 2 * drive.largest_used + (next_to_save != nullptr ? next_to_save->size : 0) +
+                        log.geometry().segment_blocks * kBlockBytes;
+  if (drive.used.empty() || drive.moved_ahead > 2 * lead) return nullptr;
+  const Entry& oldest = entries_.at(drive.used.begin()->second);
+  if (!IsWithin(*oldest.copy, lead)) return nullptr;
+  drive.used.erase(drive.used.begin());
+  drive.moving = true;
+  return oldest.replica;
+}
+
+DiskLog::Job DiskTier::BeginMoving(const Replica& replica) {
+  DiskPin from = Open(replica);
+  DriveOf(from->log).moved_ahead += replica.size;
+  auto copy = std::make_shared<DiskCopy>(*from);
+  copy->fragments.clear();
+  return {std::move(copy), replica.ToHolding(), std::move(from)};
+}
+
+void DiskTier::Moved(Replica& replica, std::shared_ptr<DiskCopy> copy) {
+  DropCopy(entries_.at(replica.version));
+  Adopt(replica, std::move(copy));
+}
+
+// A little is left for what fills blocks up, and for moves.
+uint64_t DiskTier::FreeBytes(uint64_t page_size) const {
+  uint64_t bytes = 0;
+  for (const OnDrive& drive : drives_) {
+    if (drive.log->resting()) continue;
+    const Geometry& geometry = drive.log->geometry();
+    const uint64_t left = drive.entries.empty() ? geometry.segment_count
+                                                : drive.log->SegmentsLeftFor(*drive.entries.front().copy);
+    bytes += (left - std::min(left, 2 + geometry.segment_count / 32)) * geometry.segment_blocks * kBlockBytes;
+  }
+  return bytes - std::min(bytes, 2 * (outgoing_pages_ - saved_pages_) * page_size);
 }
 
 // Of those that wait, the last is the least likely to be saved in time.

@@ -9,6 +9,7 @@
 
 #include <boost/intrusive/list.hpp>
 #include <map>
+#include <set>
 
 #include "storage/disk/disk_log.h"
 
@@ -35,6 +36,20 @@ class DiskTier {
   DiskLog::Job BeginSaving(Replica& replica, const StoredObject& object, DiskLog& log);
   Replica* Find(const DiskCopy& copy) const;  // Null if that is no longer its replica's copy.
   void Saved(Replica& replica);
+  // For a copy that an earlier run saved. Those of a drive come oldest first. A replica keeps any that it
+  // has.
+  void Adopt(Replica& replica, std::shared_ptr<DiskCopy> copy);
+
+  // A copy that has been used since it was written is moved to the head of its log, just before saves reach
+  // it.
+  void NoteUse(const Replica& replica);
+  Replica* NextToMove(const DiskLog& log,
+                      const Replica* next_to_save);  // That may be null. It gives each once.
+  DiskLog::Job BeginMoving(const Replica& replica);
+  void Moved(Replica& replica, std::shared_ptr<DiskCopy> copy);
+
+  std::vector<DiskLog*> logs() const;  // Needs no lock.
+  LiveSet LiveOn(const DiskLog& log);
 
   // The outgoing replica whose memory should be taken next, or null.
   enum class Among { kSaved, kAllButSaving, kSaving };
@@ -45,6 +60,9 @@ class DiskTier {
   static bool IsNearItsEnd(const DiskCopy& copy, uint64_t one_in);
 
   uint64_t capacity() const;
+  // What more could become outgoing, and be saved without overwriting a copy.
+  uint64_t FreeBytes(uint64_t page_size) const;
+  size_t saved_pages() const { return saved_pages_; }  // Of those that are outgoing.
   size_t outgoing_pages() const { return outgoing_pages_; }
   // Of the replicas that have been saved.
   size_t copies() const { return copies_; }
@@ -57,9 +75,9 @@ class DiskTier {
   struct Entry {
     Replica* replica = nullptr;
     std::shared_ptr<DiskCopy> copy;
-    Hook in_queue;  // While it is outgoing.
-    bool waiting = false;
-    Hook on_drive;  // Once it has been saved.
+    Hook in_queue;                 // While it is outgoing.
+    size_t* counted_in = nullptr;  // The pages of that queue, if they are counted.
+    Hook on_drive;                 // Once it has been saved.
 
     bool saved() const { return on_drive.is_linked(); }
   };
@@ -71,9 +89,14 @@ class DiskTier {
     std::unique_ptr<DiskLog> log;
     ListBy<& Entry::on_drive> entries = {};  // The oldest first.
     size_t count = 0;
+    LiveSet live = {};
+    std::set<std::pair<uint64_t, Version>> used = {};  // With their first segments.
+    uint64_t largest_used = 0;                         // Since there were none.
+    uint64_t moved_ahead = 0;  // The bytes that have been moved, less those that have been saved since.
+    bool moving = false;
   };
 
-  OnDrive& DriveOf(const DiskCopy& copy);
+  OnDrive& DriveOf(const DiskLog& log);
   void Unqueue(Entry& entry);
   void Requeue(Entry& entry, Queue& queue);
   void DropCopy(Entry& entry);
@@ -85,6 +108,7 @@ class DiskTier {
   std::map<Version, Entry> entries_;  // Those that are outgoing or have a copy.
   size_t outgoing_pages_ = 0;
   size_t waiting_pages_ = 0;
+  size_t saved_pages_ = 0;
   size_t copies_ = 0;
   uint64_t bytes_ = 0;
   size_t heap_bytes_ = 0;

@@ -41,18 +41,19 @@ class BlockBuffer {
 class Drive {
  public:
   struct Transfer {
-    enum Direction { kRead, kWrite };
+    // A flush has no bytes. It makes the writes that had ended before it outlast a loss of power.
+    enum Direction { kRead, kWrite, kFlush };
 
     Direction direction = kRead;
     uint64_t offset = 0;
-    Buffer bytes;  // They stay valid for as long as `done` exists.
+    Buffer bytes = {};  // They stay valid for as long as `done` exists.
   };
   // Is given 0, or the errno of one transfer that failed.
   using Done = std::function<void(int error)>;
 
-  virtual ~Drive() = default;
+  virtual ~Drive() = default;  // Waits for the transfers that have begun.
 
-  // Waits for the transfers that have begun. No callback runs afterwards.
+  // No callback runs afterwards. It waits for no transfer, since the device may have stalled.
   virtual void Stop() = 0;
 
   virtual std::string name() const = 0;

@@ -6,19 +6,42 @@
 #include <sys/stat.h>
 
 #include <cstring>
+#include <thread>
+
+#include "base/time.h"
 
 namespace rangewell::storage {
+namespace {
+
+// A process that was killed keeps its lock until its last transfers have ended.
+bool Lock(int descriptor) {
+  for (int tries = 0; tries < 100; ++tries) {
+    if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return true;
+    std::this_thread::sleep_for(20ms);
+  }
+  return false;
+}
+
+Code CodeFor(int error) {
+  return error == EROFS || error == EIO || error == ENODEV || error == ENXIO || error == EUCLEAN
+             ? Code::kUnavailable
+             : Code::kInvalid;
+}
+
+}  // namespace
 
 Result<DriveFile> OpenDriveFile(const std::string& folder, uint64_t size) {
   DriveFile file{folder + "/rangewell.disk", io::Descriptor(), size / kBlockBytes * kBlockBytes};
-  const auto refusal = [&](std::string_view why) {
-    return Status(Code::kInvalid, fmt::format("cannot use {} as a disk: {}", file.path, why));
+  const auto refusal = [&](std::string_view why, Code code = Code::kInvalid) {
+    return Status(code, fmt::format("cannot use {} as a disk: {}", file.path, why));
   };
-  if (mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) return refusal(std::strerror(errno));
+  if (mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST)
+    return refusal(std::strerror(errno), CodeFor(errno));
   const int number =
       open(file.path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR);
   if (number < 0)
-    return refusal(errno == EINVAL ? "its file system has no direct I/O" : std::strerror(errno));
+    return refusal(errno == EINVAL ? "its file system has no direct I/O" : std::strerror(errno),
+                   CodeFor(errno));
   file.descriptor = io::Descriptor(number);
 
   // Another user who made the file, or could once open it, may still have it open.
@@ -26,13 +49,17 @@ Result<DriveFile> OpenDriveFile(const std::string& folder, uint64_t size) {
   if (fstat(number, &status) != 0 || !S_ISREG(status.st_mode) || status.st_nlink != 1 ||
       status.st_uid != geteuid() || (status.st_mode & (S_IRWXG | S_IRWXO)) != 0)
     return refusal("it is not a plain file that only this user can open. Remove it");
-  if (flock(number, LOCK_EX | LOCK_NB) != 0)
+  if (!Lock(number))
     return refusal("it is in use already. Give each node, and each --disk, a folder of its own");
 
-  if (ftruncate(number, 0) != 0 || fallocate(number, 0, 0, static_cast<off_t>(file.size)) != 0) {
+  const auto length = static_cast<off_t>(file.size);
+  const bool reserved = status.st_size == length && status.st_blocks * S_BLKSIZE >= length;
+  if (!reserved && (fallocate(number, 0, 0, length) != 0 || ftruncate(number, length) != 0)) {
     const int error = errno;
-    unlink(file.path.c_str());  // It may have taken all the space that there was.
-    return refusal(fmt::format("{} bytes could not be reserved: {}", file.size, std::strerror(error)));
+    // It may have taken all the space that there was.
+    if (status.st_size == 0 || ftruncate(number, status.st_size) != 0) unlink(file.path.c_str());
+    return refusal(fmt::format("{} bytes could not be reserved: {}", file.size, std::strerror(error)),
+                   status.st_size == length ? Code::kUnavailable : CodeFor(error));
   }
   return file;
 }

@@ -13,8 +13,8 @@ struct DriveFile {
   uint64_t size = 0;
 };
 
-// Makes the folder and the file if need be, for this user alone, and reserves the space. What the file held
-// before is discarded.
+// Makes the folder and the file if need be, for this user alone, and reserves the space. Unavailable means
+// that the drive has gone bad, and Invalid that the settings are wrong.
 Result<DriveFile> OpenDriveFile(const std::string& folder, uint64_t size);
 
 // Through io_uring, or through threads where that is forbidden, as it is in most containers.

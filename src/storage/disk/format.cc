@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <ranges>
 
 #include "base/crc.h"
 #include "storage/disk/disk.pb.h"
@@ -14,10 +15,11 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr uint32_t kMagic = 0x6b645752;  // "RWdk"
 
 // Large segments make few summaries to read at a start. But a whole one is lost each time that one is reused.
-constexpr uint64_t kMinSegments = 8;
 constexpr uint64_t kUsualSegments = 64;
 constexpr uint64_t kMinSegmentBytes = 1 * kMiB;
 constexpr uint64_t kMaxSegmentBytes = 256 * kMiB;
+constexpr uint64_t kMinLabelBytes = 512 * kKiB;
+constexpr uint64_t kMaxLabelBytes = 16 * kMiB;
 
 struct Trailer {
   uint32_t length;
@@ -43,15 +45,19 @@ bool Parse(ConstBuffer frame, google::protobuf::MessageLite& message) {
          message.ParseFromArray(checked.data(), static_cast<int>(trailer->length));
 }
 
-disk::SegmentStart StartOf(const Geometry& geometry, uint64_t sequence) {
-  disk::SegmentStart start;
-  start.set_log_id(geometry.log_id);
-  start.set_sequence(sequence);
-  return start;
+disk::SegmentStart StartOf(const Geometry& geometry, const SegmentStart& start) {
+  disk::SegmentStart stored;
+  stored.set_log_id(geometry.log_id);
+  stored.set_sequence(start.sequence);
+  stored.set_run(start.run);
+  return stored;
 }
 
-std::optional<Listing> ListingOf(disk::Summary::Object& object, const Geometry& geometry, uint64_t sequence) {
-  Listing listing{.manifest = Manifest::Parse(std::move(*object.mutable_manifest()))};
+std::optional<Listing> ListingOf(disk::Summary::Object& object, const Geometry& geometry,
+                                 const SegmentStart& start) {
+  const uint64_t sequence = start.sequence;
+  Listing listing{.manifest = Manifest::Parse(std::move(*object.mutable_manifest())),
+                  .id = {start.run, object.serial()}};
   if (!listing.manifest || !IsQualifiedKey(object.key()) || object.replicas() > kMaxReplicas ||
       static_cast<size_t>(object.replica_set_size()) > kMaxReplicas || object.fragments().empty() ||
       static_cast<uint64_t>(object.fragments_size()) > std::min(geometry.segment_count - 1, sequence) + 1)
@@ -68,16 +74,17 @@ std::optional<Listing> ListingOf(disk::Summary::Object& object, const Geometry& 
     blocks += fragment.blocks();
   }
   if (blocks != BlocksOf(listing.manifest->parts())) return std::nullopt;
-  listing.holding = {
-      .key = object.key(),
-      .key_hash = StableHash(object.key()),
-      .version = {object.version_high(), object.version_low()},
-      .stage = Stage::kPublished,
-      .digest = listing.manifest->Digest(),
-      .replica_set = {object.replica_set().begin(), object.replica_set().end()},
-      .size = listing.manifest->size(),
-      .origin = {
-          {object.epoch(), object.time()}, static_cast<uint8_t>(object.replicas()), object.may_shed()}};
+  listing.holding = {.key = object.key(),
+                     .key_hash = StableHash(object.key()),
+                     .version = {object.version_high(), object.version_low()},
+                     .stage = Stage::kPublished,
+                     .digest = listing.manifest->Digest(),
+                     .replica_set = {object.replica_set().begin(), object.replica_set().end()},
+                     .size = listing.manifest->size(),
+                     .origin = {{object.epoch(), object.time()},
+                                static_cast<uint8_t>(object.replicas()),
+                                object.may_shed(),
+                                object.expires_ms()}};
   return listing;
 }
 
@@ -85,10 +92,11 @@ std::optional<Listing> ListingOf(disk::Summary::Object& object, const Geometry& 
 
 Geometry Geometry::For(uint64_t drive_bytes, uint64_t log_id) {
   RW_CHECK(drive_bytes >= kMinDriveBytes);
-  const uint64_t usable = drive_bytes / kBlockBytes - kFirstSegmentBlock;
+  const uint64_t label_blocks = std::clamp(drive_bytes / 1024, kMinLabelBytes, kMaxLabelBytes) / kBlockBytes;
+  const uint64_t usable = drive_bytes / kBlockBytes - 2 * label_blocks;
   const uint64_t blocks =
       std::clamp(usable / kUsualSegments, kMinSegmentBytes / kBlockBytes, kMaxSegmentBytes / kBlockBytes);
-  return {log_id, blocks, usable / blocks};
+  return {log_id, blocks, usable / blocks, label_blocks};
 }
 
 BlockBuffer Frame(std::string_view message) {
@@ -108,45 +116,63 @@ std::optional<uint64_t> BlocksOfFrame(ConstBuffer end) {
   return trailer ? std::optional(BlocksFor(trailer->length + sizeof(Trailer))) : std::nullopt;
 }
 
-BlockBuffer EncodeHeader(const Geometry& geometry) {
-  disk::Header header;
-  header.set_log_id(geometry.log_id);
-  header.set_segment_blocks(geometry.segment_blocks);
-  header.set_segment_count(geometry.segment_count);
-  return Frame(header.SerializeAsString());
+std::optional<BlockBuffer> EncodeLabel(const Geometry& geometry, const Label& label) {
+  constexpr size_t kBytesBesideBits = 32;
+  disk::Label stored;
+  stored.set_log_id(geometry.log_id);
+  stored.set_segment_blocks(geometry.segment_blocks);
+  stored.set_segment_count(geometry.segment_count);
+  stored.set_number(label.number);
+  stored.set_control(label.control);
+  const size_t limit = geometry.label_blocks * kBlockBytes - sizeof(Trailer);
+  size_t used = stored.ByteSizeLong();
+  if (used > limit) return std::nullopt;
+  for (const LiveSet::Run& run : std::views::reverse(label.live.runs())) {
+    used += kBytesBesideBits;
+    if (used >= limit) break;
+    const size_t left_out = run.bits.size() - std::min(run.bits.size(), limit - used);
+    disk::Label::Run& added = *stored.add_runs();
+    added.set_id(run.id);
+    added.set_first_byte(run.first_byte + left_out);
+    added.set_bits(run.bits.substr(left_out));
+    used += added.bits().size();
+  }
+  return Frame(stored.SerializeAsString());
 }
 
-std::optional<Geometry> DecodeHeader(ConstBuffer frame, uint64_t drive_bytes) {
-  disk::Header header;
-  if (!Parse(frame, header) || drive_bytes < kMinDriveBytes) return std::nullopt;
-  const Geometry geometry{header.log_id(), header.segment_blocks(), header.segment_count()};
-  const bool fits = geometry.segment_blocks >= kMinSegmentBytes / kBlockBytes &&
-                    geometry.segment_blocks <= kMaxSegmentBytes / kBlockBytes &&
-                    geometry.segment_count >= kMinSegments &&
-                    geometry.segment_count <=
-                        (drive_bytes / kBlockBytes - Geometry::kFirstSegmentBlock) / geometry.segment_blocks;
-  return fits ? std::optional(geometry) : std::nullopt;
+std::optional<Label> DecodeLabel(ConstBuffer frame, const Geometry& geometry) {
+  disk::Label stored;
+  if (!Parse(frame, stored) || stored.segment_blocks() != geometry.segment_blocks ||
+      stored.segment_count() != geometry.segment_count || stored.number() > INT64_MAX)
+    return std::nullopt;
+  std::vector<LiveSet::Run> runs;
+  for (disk::Label::Run& run : std::views::reverse(*stored.mutable_runs()))
+    runs.push_back({run.id(), run.first_byte(), std::move(*run.mutable_bits())});
+  return Label{stored.number(), std::move(*stored.mutable_control()), LiveSet(std::move(runs)),
+               stored.log_id()};
 }
 
-BlockBuffer EncodeSegmentStart(const Geometry& geometry, uint64_t sequence) {
-  return Frame(StartOf(geometry, sequence).SerializeAsString());
+BlockBuffer EncodeSegmentStart(const Geometry& geometry, const SegmentStart& start) {
+  return Frame(StartOf(geometry, start).SerializeAsString());
 }
 
-std::optional<uint64_t> DecodeSegmentStart(ConstBuffer frame, const Geometry& geometry) {
+std::optional<SegmentStart> DecodeSegmentStart(ConstBuffer frame, const Geometry& geometry) {
   disk::SegmentStart start;
   const bool ours = Parse(frame, start) && start.log_id() == geometry.log_id && start.sequence() <= INT64_MAX;
-  return ours ? std::optional(start.sequence()) : std::nullopt;
+  return ours ? std::optional(SegmentStart{start.sequence(), start.run()}) : std::nullopt;
 }
 
 size_t SummaryBytesFor(const Holding& holding, const Manifest& manifest, size_t fragments) {
-  return 72 + holding.key.size() + manifest.bytes().size() + 8 * holding.replica_set.size() + 24 * fragments;
+  return 96 + holding.key.size() + manifest.bytes().size() + 8 * holding.replica_set.size() + 24 * fragments;
 }
 
-BlockBuffer EncodeSummary(const Geometry& geometry, uint64_t sequence, std::span<const Listing> listings) {
+BlockBuffer EncodeSummary(const Geometry& geometry, const SegmentStart& start,
+                          std::span<const Listing> listings) {
   disk::Summary summary;
-  *summary.mutable_start() = StartOf(geometry, sequence);
-  for (const auto& [holding, manifest, fragments] : listings) {
+  *summary.mutable_start() = StartOf(geometry, start);
+  for (const auto& [holding, manifest, fragments, id] : listings) {
     disk::Summary::Object& object = *summary.add_objects();
+    object.set_serial(id.serial);
     object.set_key(holding.key);
     object.set_version_high(holding.version.high);
     object.set_version_low(holding.version.low);
@@ -154,6 +180,7 @@ BlockBuffer EncodeSummary(const Geometry& geometry, uint64_t sequence, std::span
     object.set_epoch(holding.origin.stamp.epoch);
     object.set_time(holding.origin.stamp.time);
     object.set_replicas(holding.origin.replicas);
+    object.set_expires_ms(holding.origin.expires_ms);
     object.set_may_shed(holding.origin.may_shed);
     object.mutable_replica_set()->Assign(holding.replica_set.begin(), holding.replica_set.end());
     for (const Fragment& fragment : fragments) {
@@ -167,14 +194,14 @@ BlockBuffer EncodeSummary(const Geometry& geometry, uint64_t sequence, std::span
 }
 
 std::optional<std::vector<Listing>> DecodeSummary(ConstBuffer frame, const Geometry& geometry,
-                                                  uint64_t sequence) {
+                                                  const SegmentStart& start) {
   disk::Summary summary;
   if (!Parse(frame, summary) || summary.start().log_id() != geometry.log_id ||
-      summary.start().sequence() != sequence)
+      summary.start().sequence() != start.sequence || summary.start().run() != start.run)
     return std::nullopt;
   std::vector<Listing> listings;
   for (disk::Summary::Object& object : *summary.mutable_objects()) {
-    std::optional<Listing> listing = ListingOf(object, geometry, sequence);
+    std::optional<Listing> listing = ListingOf(object, geometry, start);
     if (!listing) return std::nullopt;
     listings.push_back(std::move(*listing));
   }

@@ -1,11 +1,14 @@
-// How a drive is laid out. A node starts with an empty drive, so this may still change between releases.
+// How a drive is laid out. Every later release must open it: see tests/unit/node/disk-1. Fields may be added
+// under the same version if a reader that ignores them stays correct.
 //
-//   The drive:   | Header | room for the shards' labels | segment | segment | ... |
+//   The drive:   | Label | Label | segment | segment | ... |
 //   A segment:   | SegmentStart | objects' blocks ... | unused | Summary |
 //   An object:   | its bytes, in whole blocks | its marks, in whole blocks |
 //
 // Segments are written from start to end, and reused oldest first. An object that does not fit in one goes on
 // in the next. It has a mark for each block (see storage/residues.h), unless its parts are single blocks.
+// The segment that is being written has a summary of what it held at the last label. Labels go to the two
+// places in turn, so one that is torn leaves the other.
 // The three messages of disk.proto are each in a *frame*: whole blocks that end with the message, its length,
 // the format's version, a checksum and a magic number.
 #pragma once
@@ -21,17 +24,17 @@
 namespace rangewell::storage {
 
 struct Geometry {
-  static constexpr uint64_t kFirstSegmentBlock = 256;
-
   // For a drive of at least kMinDriveBytes.
   static Geometry For(uint64_t drive_bytes, uint64_t log_id);
 
   uint64_t log_id = 0;
   uint64_t segment_blocks = 0;
   uint64_t segment_count = 0;
+  uint64_t label_blocks = 0;
 
+  uint64_t EndOfLabel(int slot) const { return (slot + 1) * label_blocks * kBlockBytes; }
   uint64_t OffsetOf(uint64_t sequence, uint64_t block) const {
-    return (kFirstSegmentBlock + sequence % segment_count * segment_blocks + block) * kBlockBytes;
+    return (2 * label_blocks + sequence % segment_count * segment_blocks + block) * kBlockBytes;
   }
   uint64_t bytes() const { return segment_count * segment_blocks * kBlockBytes; }
   // A summary is kept in memory until its segment is full.
@@ -48,22 +51,39 @@ struct Listing {
   Holding holding;
   Manifest::Ptr manifest;
   std::vector<Fragment> fragments;
+  ListingId id = {};
 };
 
-// Each of these gives a frame.
-BlockBuffer EncodeHeader(const Geometry& geometry);
-BlockBuffer EncodeSegmentStart(const Geometry& geometry, uint64_t sequence);
-BlockBuffer EncodeSummary(const Geometry& geometry, uint64_t sequence, std::span<const Listing> listings);
+// What a node held on the drive at one moment, and how far it had then followed its pool. Nothing else on
+// the drive is believed.
+struct Label {
+  uint64_t number = 0;  // A later one has a higher number.
+  std::string control;  // The node's own.
+  LiveSet live;
+  uint64_t log_id = 0;  // Only of one that has been read.
+};
+
+struct SegmentStart {
+  uint64_t sequence = 0;
+  uint64_t run = 0;
+};
+
+// Each of these gives a frame. A label leaves out its oldest objects if it must, and may be too long even so.
+std::optional<BlockBuffer> EncodeLabel(const Geometry& geometry, const Label& label);
+BlockBuffer EncodeSegmentStart(const Geometry& geometry, const SegmentStart& start);
+BlockBuffer EncodeSummary(const Geometry& geometry, const SegmentStart& start,
+                          std::span<const Listing> listings);
 // No less than a listing adds to a summary, if it has that many fragments.
 size_t SummaryBytesFor(const Holding& holding, const Manifest& manifest, size_t fragments);
 inline constexpr size_t kEmptySummaryBytes = 64;
 
 // A drive may hold anything at all. Each of these is given bytes that end where a frame should, and gives
 // nothing unless that is whole, of this version and this log, and names only places inside the log.
-std::optional<Geometry> DecodeHeader(ConstBuffer frame, uint64_t drive_bytes);
-std::optional<uint64_t> DecodeSegmentStart(ConstBuffer frame, const Geometry& geometry);
+// A label may be of any log that has this size.
+std::optional<Label> DecodeLabel(ConstBuffer frame, const Geometry& geometry);
+std::optional<SegmentStart> DecodeSegmentStart(ConstBuffer frame, const Geometry& geometry);
 std::optional<std::vector<Listing>> DecodeSummary(ConstBuffer frame, const Geometry& geometry,
-                                                  uint64_t sequence);
+                                                  const SegmentStart& start);
 // How many blocks the frame that ends here claims to have.
 std::optional<uint64_t> BlocksOfFrame(ConstBuffer end);
 

@@ -1,4 +1,5 @@
 // Each thread makes one blocking transfer at a time.
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -18,7 +19,10 @@ class ThreadDrive final : public Drive {
     for (int i = 0; i < kThreads; ++i) threads_.emplace_back([this] { Run(); });
   }
 
-  ~ThreadDrive() override { Stop(); }
+  ~ThreadDrive() override {
+    Stop();
+    for (std::thread& thread : threads_) thread.join();
+  }
 
   void Stop() override {
     {
@@ -26,8 +30,7 @@ class ThreadDrive final : public Drive {
       stopping_ = true;
     }
     news_.notify_all();
-    for (std::thread& thread : threads_) thread.join();
-    threads_.clear();
+    std::lock_guard last_callback_has_ended(callback_mutex_);
   }
 
   std::string name() const override { return file_.path; }
@@ -59,14 +62,14 @@ class ThreadDrive final : public Drive {
       const auto [transfer, batch] = std::move(queue_.front());
       queue_.pop_front();
       lock.unlock();
-      const int error = transfer.bytes.empty() ? 0 : Make(transfer);
+      const int error = Make(transfer);
       lock.lock();
       if (error != 0) batch->error = error;
       if (--batch->left > 0 || stopping_) continue;
       lock.unlock();
       {
         std::lock_guard one_at_a_time(callback_mutex_);
-        std::exchange(batch->done, nullptr)(batch->error);
+        if (!stopping_) std::exchange(batch->done, nullptr)(batch->error);
       }
       lock.lock();
     }
@@ -74,6 +77,8 @@ class ThreadDrive final : public Drive {
 
   int Make(const Transfer& transfer) const {
     const int number = file_.descriptor.number();
+    if (transfer.direction == Transfer::kFlush) return fdatasync(number) == 0 ? 0 : errno;
+    if (transfer.bytes.empty()) return 0;
     const auto offset = static_cast<off_t>(transfer.offset);
     const ssize_t moved = transfer.direction == Transfer::kRead
                               ? pread(number, transfer.bytes.data(), transfer.bytes.size(), offset)
@@ -85,7 +90,7 @@ class ThreadDrive final : public Drive {
   std::mutex callback_mutex_;
   std::mutex mutex_;  // Guards the next two.
   std::deque<std::pair<Transfer, std::shared_ptr<Batch>>> queue_;
-  bool stopping_ = false;
+  std::atomic<bool> stopping_ = false;  // It may be read without it.
   std::condition_variable news_;
   std::vector<std::thread> threads_;
 };

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 
+#include <atomic>
 #include <list>
 #include <mutex>
 #include <thread>
@@ -21,6 +22,7 @@ class UringDrive final : public Drive {
 
   ~UringDrive() override {
     Stop();
+    thread_.join();
     io_uring_queue_exit(ring_.get());
   }
 
@@ -30,7 +32,7 @@ class UringDrive final : public Drive {
       stopping_ = true;
     }
     eventfd_write(news_.number(), 1);
-    if (thread_.joinable()) thread_.join();
+    std::lock_guard last_callback_has_ended(callback_mutex_);
   }
 
   std::string name() const override { return file_.path; }
@@ -86,7 +88,8 @@ class UringDrive final : public Drive {
         io_uring_cqe_seen(ring_.get(), entry);
       }
       // One at a time, since a callback may be long, and the device should not run dry meanwhile.
-      if (!stopping && !finished_.empty()) {
+      std::lock_guard calling(callback_mutex_);
+      if (!stopping_ && !finished_.empty()) {
         finished_.front().done(finished_.front().error);
         finished_.pop_front();
       }
@@ -106,8 +109,13 @@ class UringDrive final : public Drive {
         if (in_flight_ == kMaxInFlight) return;
         Operation& operation = batch.operations[batch.begun];
         io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
-        io_uring_prep_rw(operation.transfer.direction == Transfer::kRead ? IORING_OP_READV : IORING_OP_WRITEV,
-                         entry, file_.descriptor.number(), &operation.buffer, 1, operation.transfer.offset);
+        const Transfer& transfer = operation.transfer;
+        if (transfer.direction == Transfer::kFlush) {
+          io_uring_prep_fsync(entry, file_.descriptor.number(), IORING_FSYNC_DATASYNC);
+        } else {
+          io_uring_prep_rw(transfer.direction == Transfer::kRead ? IORING_OP_READV : IORING_OP_WRITEV, entry,
+                           file_.descriptor.number(), &operation.buffer, 1, transfer.offset);
+        }
         io_uring_sqe_set_data(entry, &operation);
       }
       std::list<Batch>& next = batch.operations.empty() ? finished_ : running_;
@@ -131,10 +139,11 @@ class UringDrive final : public Drive {
   const std::unique_ptr<io_uring> ring_;
   const io::Descriptor news_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
 
-  std::mutex mutex_;  // Guards the next three.
+  std::mutex callback_mutex_;  // Held while one runs.
+  std::mutex mutex_;           // Guards the next three.
   std::list<Batch> submitted_;
   bool asleep_ = false;
-  bool stopping_ = false;
+  std::atomic<bool> stopping_ = false;  // It may be read without it.
 
   // These are the thread's own.
   std::list<Batch> waiting_;  // For room in the ring.

@@ -50,6 +50,16 @@ void Replica::set_origin(const Origin& origin) {
   expires_ms_ = origin.expires_ms;
 }
 
+Replica::Ptr Replica::From(const Holding& holding) {
+  Ptr record = Make(holding.key, holding.version);
+  record->size = holding.size;
+  record->set_digest(holding.digest);
+  record->replica_set = holding.replica_set;
+  record->set_origin(holding.origin);
+  record->last_used = holding.last_used;
+  return record;
+}
+
 Holding Replica::ToHolding() const {
   return {.key = std::string(key()),
           .key_hash = key_hash(),

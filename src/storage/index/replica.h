@@ -64,6 +64,7 @@ class Replica {
   };
   using Ptr = std::unique_ptr<Replica, Deleter>;
   static Ptr Make(std::string_view key, const Version& version);
+  static Ptr From(const Holding& holding);  // But for its stage.
 
   std::string_view key() const { return {reinterpret_cast<const char*>(this + 1), key_bytes_}; }
   uint64_t key_hash() const { return StableHash(key()); }

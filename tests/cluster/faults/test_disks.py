@@ -3,7 +3,9 @@
 import contextlib
 import os
 import random
+import re
 import shutil
+import signal
 import tempfile
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +14,6 @@ from pathlib import Path
 import pytest
 
 import rangewell
-from cluster.workload import await_miss
 from local_pool import (
     PATIENCE,
     PROGRAM,
@@ -109,15 +110,99 @@ def test_objects_on_disk_outlive_their_meta_servers_and_are_copied_by_a_drain(st
             assert bytes(eventually(lambda key=key: pool.read(key), despite=TRANSIENT)) == data
 
 
-def test_a_restart_keeps_memory_and_what_was_only_on_disk_is_a_miss(start_pool, disks):
+def log_of(cluster: LocalPool, name: str) -> str:
+    return (cluster.directory / f"{name.replace(':', '-')}.log").read_text()
+
+
+def await_labels(cluster: LocalPool) -> None:
+    eventually(lambda: metric(cluster, "disk_unlabelled_replicas") == 0)
+
+
+def start_again(cluster: LocalPool, name: str = "node:0") -> None:
+    cluster.restart(name)
+    cluster.await_page(name, "/readyz")
+
+
+def hits(pool: rangewell.Pool, objects: dict[str, bytes]) -> set[str]:
+    def read(key: str) -> list[bytes | None]:
+        try:
+            return [bytes(pool.read(key, timeout=PATIENCE))]
+        except rangewell.Miss:
+            return [None]
+
+    answers = {key: eventually(lambda key=key: read(key), despite=TRANSIENT)[0] for key in objects}
+    assert all(answer in (None, objects[key]) for key, answer in answers.items())
+    return {key for key, answer in answers.items() if answer is not None}
+
+
+def await_hits(pool: rangewell.Pool, objects: dict[str, bytes], at_least: float) -> None:
+    """What the pool had forgotten is a miss until the node has listed it."""
+    eventually(lambda: len(hits(pool, objects)) >= at_least)
+
+
+def test_a_restart_keeps_memory_and_disks(start_pool, disks):
     cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
     with cluster.connect() as pool:
         objects = fill(cluster, pool, 150)
         cluster.terminate("node:0")
-        cluster.restart("node:0")
-        cluster.await_page("node:0", "/readyz")
-        assert bytes(eventually(lambda: pool.read("key149"), despite=TRANSIENT)) == objects["key149"]
-        await_miss(pool, "key0")
+        start_again(cluster)
+        assert hits(pool, objects) == set(objects)
+        assert metric(cluster, "disk_reads_total") > 0
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGINT])
+def test_disks_outlive_every_process_and_bring_back_nothing_removed(start_pool, disks, number):
+    cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
+    with cluster.connect() as pool:
+        objects = fill(cluster, pool, 150)
+        saved = metric(cluster, "disk_replicas")
+        if number == signal.SIGKILL:
+            await_labels(cluster)
+        assert pool.remove("key0", timeout=PATIENCE) and pool.remove("key1", timeout=PATIENCE)
+        assert pool.put("key1", b"only in memory", timeout=PATIENCE)
+    cluster.send(number, "node:0")
+    eventually(lambda: not cluster.alive("node:0"))
+    cluster.kill(*cluster.names("meta"))
+    cluster.restart(*cluster.names("meta"))
+    start_again(cluster)
+    with cluster.connect() as pool:
+        await_hits(pool, objects, saved - 2)
+        assert not hits(pool, objects) & {"key0", "key1"}
+    assert metric(cluster, "disk_errors_total") == 0
+
+
+def test_an_old_copy_and_a_clone_bring_back_nothing_removed(start_pool, disks):
+    cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
+    with cluster.connect() as pool:
+        objects = fill(cluster, pool, 100)
+        await_labels(cluster)
+        for copy in ("old", "clone"):
+            shutil.copytree(disks / "node:0-a", disks / copy)
+        for key in objects:
+            assert pool.remove(key, timeout=PATIENCE)
+        cluster.kill("node:0")
+        argv = cluster.processes["node:0"]["argv"]
+        argv[argv.index("--disk") + 1] = str(disks / "old")
+        start_again(cluster)
+        argv[argv.index("--disk") + 1] = str(disks / "clone")
+        cluster.add_node("node:1")
+        cluster.await_ready(nodes=2)
+        assert not hits(pool, objects)
+        eventually(lambda: metric(cluster, "disk_replicas") == 0)
+    for name in cluster.names("node"):
+        assert re.search(r"found [1-9]\d* replicas", log_of(cluster, name))
+
+
+def test_another_pools_disks_are_emptied_and_used(start_pool, disks):
+    cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
+    with cluster.connect() as pool:
+        objects = fill(cluster, pool, 100)
+    cluster.terminate("node:0")
+    other = with_disks(start_pool, disks, nodes=1, size="64MiB")
+    assert "they are of another pool" in log_of(other, "node:0")
+    with other.connect() as pool:
+        assert not hits(pool, objects)
+        assert hits(pool, fill(other, pool, 100)) == set(objects)
 
 
 @pytest.mark.parametrize("fault", ["rotten", "truncated", "swapped"])

@@ -18,12 +18,14 @@ struct Variant {
   bool long_faults = false;  // Of up to 12 minutes.
   bool for_good = false;     // Some servers never return.
   bool one_fault = false;    // And then every read of a survivor must succeed.
-  bool disks = false;        // Nodes have drives.
+  bool disks = false;        // Nodes have drives,
+  bool bad_disks = false;    // and often crash, and start from copies of any node's.
   bool managed = false;      // Objects expire, and the namespace is listed and cleared.
 };
 
 inline constexpr uint64_t kFirstHardSeed = 10'000'000;
 inline constexpr uint64_t kFirstSeedWithDisks = 20'000'000;
+inline constexpr uint64_t kFirstSeedWithBadDisks = 25'000'000;
 inline constexpr uint64_t kFirstManagedSeed = 40'000'000;
 
 inline Variant VariantOf(uint64_t seed) {
@@ -45,8 +47,12 @@ inline Variant VariantOf(uint64_t seed) {
       {.one_fault = true},
   }};
   if (seed >= kFirstSeedWithDisks)
-    return {
-        .full = true, .aim = seed % 3 == 1, .dense = seed % 3 == 2, .drains = seed % 3 == 2, .disks = true};
+    return {.full = true,
+            .aim = seed % 3 == 1,
+            .dense = seed % 3 == 2,
+            .drains = seed % 3 == 2,
+            .disks = true,
+            .bad_disks = seed >= kFirstSeedWithBadDisks};
   return seed < kFirstHardSeed ? Variant() : kVariants[(seed - kFirstHardSeed) % kVariants.size()];
 }
 

@@ -1,8 +1,7 @@
 // A drive of a simulated process. Its transfers land in any order, some are very slow, and a few writes fail.
 #pragma once
 
-#include <algorithm>
-#include <cerrno>
+#include <array>
 #include <map>
 
 #include "storage/disk/drive.h"
@@ -11,45 +10,54 @@
 
 namespace rangewell::sim {
 
+// What a drive holds. It outlives the processes that use it, and is cheap to copy.
+class Medium {
+ public:
+  void Read(uint64_t offset, Buffer bytes) const;
+  void Write(uint64_t offset, ConstBuffer bytes);
+  void Flush() { unflushed_.clear(); }
+  // Each block that has been written since the last flush is left as after any of those writes, or none.
+  void LosePower(Dice& dice);
+  // Flips a bit in a label, a summary or a segment's start.
+  void RotAFrame(Dice& dice);
+
+  uint64_t one_write_fails_in = 500;  // Or 0, for none.
+  uint64_t failed_writes = 0;
+  bool stalled = false;
+
+ private:
+  using Block = std::array<std::byte, storage::kBlockBytes>;
+  using BlockPtr = std::shared_ptr<const Block>;
+
+  std::map<uint64_t, BlockPtr> blocks_;                  // By offset, as is the next.
+  std::map<uint64_t, std::vector<BlockPtr>> unflushed_;  // What each held before.
+};
+
 class Drive final : public storage::Drive, public std::enable_shared_from_this<Drive> {
  public:
-  Drive(Process& process, Dice& dice, uint64_t size)
-      : process_(process), dice_(dice), size_(size), usual_delay_(dice.Magnitude(20us, 5ms)) {}
+  Drive(Process& process, Dice& dice, Medium& medium, uint64_t size)
+      : process_(process),
+        dice_(dice),
+        medium_(medium),
+        size_(size),
+        usual_delay_(dice.Magnitude(20us, 5ms)) {}
 
   std::string name() const override { return "a simulated drive"; }
   uint64_t size() const override { return size_; }
-  void Stop() override { stopped_ = true, batches_.clear(); }
+  void Stop() override;  // Any blocks of the writes under way may land.
+  void Submit(std::vector<Transfer> transfers, Done done) override;
 
-  void Submit(std::vector<Transfer> transfers, Done done) override {
-    if (stopped_) return;
-    const Duration delay = transfers.empty()  ? dice_.Magnitude(1us, 100us)
-                           : dice_.Percent(1) ? dice_.Magnitude(usual_delay_, 50ms)
-                                              : dice_.Magnitude(usual_delay_ / 4, usual_delay_);
-    batches_.emplace(++last_batch_, std::pair(std::move(transfers), std::move(done)));
-    process_.After(delay, [weak = weak_from_this(), number = last_batch_] {
-      if (const auto self = weak.lock(); self && !self->stopped_) self->Run(number);
-    });
-  }
+  void RunAll();  // In no time, unless it has stalled.
 
  private:
-  void Run(uint64_t number) {
-    const auto [transfers, done] = std::move(batches_.extract(number).mapped());
-    for (const auto& [direction, offset, bytes] : transfers) {
-      if (direction == Transfer::kWrite && dice_.Below(500) == 0) return done(EIO);
-      for (size_t at = 0; at < bytes.size(); at += storage::kBlockBytes) {
-        auto& block = blocks_[offset + at];
-        direction == Transfer::kWrite ? std::copy_n(&bytes[at], block.size(), block.data())
-                                      : std::copy_n(block.data(), block.size(), &bytes[at]);
-      }
-    }
-    done(0);
-  }
+  void RunAfter(Duration delay, uint64_t number);
+  void Run(uint64_t number);
 
   Process& process_;
   Dice& dice_;
+  Medium& medium_;
   const uint64_t size_;
   const Duration usual_delay_;
-  std::map<uint64_t, std::array<std::byte, storage::kBlockBytes>> blocks_;  // By offset.
   std::map<uint64_t, std::pair<std::vector<Transfer>, Done>> batches_;
   uint64_t last_batch_ = 0;
   bool stopped_ = false;

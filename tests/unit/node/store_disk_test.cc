@@ -1,14 +1,17 @@
 // A Store with drives. The drives do nothing until a test runs them, so each test decides how far they lag.
+#include "node/store_disk.h"
+
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <filesystem>
+#include <fstream>
 #include <random>
 
 #include "base/part_checker.h"
-#include "node/store.h"
+#include "node/restart/kept.pb.h"
 #include "storage/disk/disk_read.h"
 #include "storage/disk/disk_tier.h"
-#include "storage/disk/scan.h"
 #include "storage/fake_drive.h"
 
 namespace rangewell::node {
@@ -21,20 +24,50 @@ using Bytes = std::vector<std::byte>;
 class StoreWithDisk : public testing::Test {
  protected:
   static constexpr uint64_t kSize = 100'000;
+  static constexpr uint64_t kSizeOfZeros = 9'000'001;  // Such an object takes no room in the sample.
 
   void Start(uint64_t memory, uint64_t drive_bytes, int drives = 1, double writes_per_day = 1e9) {
     arena_ = std::move(*Arena::Reserve(memory));
     store_.emplace(arena_,
                    Store::Hooks{.on_loss = [] {}, .now = [this] { return now_; }, .on_offer = [](auto&) {}});
     while (std::ssize(drives_) < drives) drives_.push_back(std::make_shared<FakeDrive>(drive_bytes));
-    store_->AddDrives({{drives_.begin(), drives_.end()}, writes_per_day}, /*log_id=*/1);
+    store_->AddDrives({{drives_.begin(), drives_.end()}, writes_per_day}, /*log_id=*/100 * ++runs_);
+  }
+
+  void Label(const std::string& control = "") {
+    store_->disk()->WriteLabels(++labels_, control);
+    RunDrives();
+  }
+
+  // As after a crash.
+  std::vector<Store::Disk::Recovered> Restart() {
+    const uint64_t memory = store_->capacity();
+    store_.reset();
+    Start(memory, /*drive_bytes=*/0, /*drives=*/0);
+    store_->disk()->Recover([] {});
+    RunDrives();
+    return store_->disk()->EndRecovery();
+  }
+
+  std::set<uint64_t> Saved() {
+    std::set<uint64_t> saved;
+    for (uint64_t i = 0; i < puts_; ++i) {
+      store_->Visit(VersionFor(i), [&](const Replica& replica) {
+        if (store_->disk()->tier().Open(replica)) saved.insert(i);
+      });
+    }
+    return saved;
+  }
+
+  bool AllAreSound() {
+    return std::ranges::all_of(Saved(), [&](uint64_t number) { return ReadFromDisk(number); });
   }
 
   static std::string KeyFor(uint64_t number) { return fmt::format("space/{}", number); }
   static Version VersionFor(uint64_t number) { return NewVersion(KeyFor(number), {0, Scramble(number)}); }
   static Bytes DataFor(uint64_t number, uint64_t size) {
     std::vector<uint64_t> words(size / 8 + 1);
-    for (size_t i = 0; i < words.size(); ++i) words[i] = Scramble(number << 32 | i);
+    for (size_t i = 0; i < words.size() && size != kSizeOfZeros; ++i) words[i] = Scramble(number << 32 | i);
     const ConstBuffer bytes = std::as_bytes(std::span(words)).first(size);
     return {bytes.begin(), bytes.end()};
   }
@@ -43,8 +76,8 @@ class StoreWithDisk : public testing::Test {
     const uint64_t number = puts_++;
     RW_CHECK(number < 10'000);  // What a test is waiting for will not happen.
     const Version version = VersionFor(number);
-    const Pin object = store_->Begin(KeyFor(number), version, size);
-    RW_CHECK(object && store_->Grow(version, *object, size));
+    const Pin object = store_->Begin(KeyFor(number), version, size, cause_);
+    RW_CHECK(object && store_->Grow(version, *object, size, cause_));
     const Bytes data = DataFor(number, size);
     const std::byte* next = data.data();
     object->ForEachBuffer(0, size, [&](Buffer room) {
@@ -54,7 +87,7 @@ class StoreWithDisk : public testing::Test {
     for (size_t part = 0; part < object->parts().count(); ++part) checksums.push_back(object->Mark(part));
     const Manifest::Ptr manifest = Manifest::Make(size, checksums, attributes);
     RW_CHECK(store_->Seal(version, *object, manifest) &&
-             store_->Publish(KeyFor(number), version, manifest->Digest(), {number}, {{1, 2}, 1, true}));
+             store_->Publish(KeyFor(number), version, manifest->Digest(), {number}, origin_));
     return number;
   }
 
@@ -112,6 +145,10 @@ class StoreWithDisk : public testing::Test {
   Time now_;
   std::mt19937 random_{1};
   uint64_t puts_ = 0;
+  Arrival::Cause cause_ = Arrival::kPut;
+  uint64_t runs_ = 0;
+  uint64_t labels_ = 0;
+  Origin origin_{{1, 2}, 1, true};
   std::vector<std::shared_ptr<FakeDrive>> drives_;
   std::shared_ptr<FakeDrive> stalled_;
   std::shared_ptr<Arena> arena_;
@@ -309,32 +346,197 @@ TEST_F(StoreWithDisk, SparesAreShedAndNotSavedAndTheDiskMayBeAKeeper) {
   EXPECT_TRUE(store_->WillKeep({holding.version, holding.key_hash ^ StableHash(holding.digest)}));
 }
 
-TEST_F(StoreWithDisk, AScanListsWhatIsInWholeSegmentsAndNothingThatWasOverwritten) {
-  Start(8 * kMiB, 16 * kMiB);
-  while (puts_ < 300) Put(4096 + random_() % (random_() % 10 == 0 ? 900'000 : kSize), std::to_string(puts_));
-  drives_[0]->runs_by_itself = true;
-  const std::vector<storage::Listing> listings = storage::ScanDrive(*drives_[0]).value();
-  uint64_t bytes = 0;
-  for (const auto& [holding, manifest, fragments] : listings) {
-    const uint64_t number = holding.replica_set.at(0);
-    EXPECT_EQ(holding.key, KeyFor(number));
-    EXPECT_EQ(holding.digest, store_->Find(holding.version).value().digest);
-    EXPECT_EQ(holding.origin.stamp, (Stamp{1, 2}));
-    EXPECT_EQ(manifest->attributes(), std::to_string(number));
-    EXPECT_TRUE(!OnDisk(number) || OnDisk(number)->fragments == fragments);
-    bytes += holding.size;
+TEST_F(StoreWithDisk, ObjectsOfAnySizeThatAreUsedInAnyWayOutliveTheLog) {
+  Start(16 * kMiB, 64 * kMiB);
+  const uint64_t touched = Put(), large = Put(5 * kMiB), read_elsewhere = Put(), unused = Put();
+  PushOut(unused);
+  for (; puts_ < 2000; Put()) {
+    store_->Open(VersionFor(large), Store::kRead);
+    store_->NoteUseElsewhere(VersionFor(touched), 0, 0);
+    store_->NoteUseElsewhere(VersionFor(read_elsewhere), 1, std::nullopt);
   }
-  EXPECT_GT(bytes + 2 * kMiB, store_->stats().disk_bytes);
+  EXPECT_FALSE(Has(unused));
+  Label();
+  Restart();
+  EXPECT_TRUE(ReadFromDisk(touched) && ReadFromDisk(large) && ReadFromDisk(read_elsewhere));
+}
 
+TEST_F(StoreWithDisk, ReadingAFullDriveThroughEvictsNothingAndKeepsNoNewObjectOff) {
+  Start(4 * kMiB, 32 * kMiB);
+  while (puts_ < 500) Put();
+  const uint64_t evictions = store_->stats().evictions;
+  for (int pass = 0; pass < 4; ++pass, now_ += 1min) {
+    for (uint64_t i = 0; i < puts_; ++i) store_->Open(VersionFor(i), Store::kRead), RunDrives();
+  }
+  EXPECT_EQ(store_->stats().evictions, evictions);
+  while (puts_ < 700) Put();
+  for (uint64_t i = 500; i < puts_; ++i) EXPECT_TRUE(Has(i)) << i;
+}
+
+TEST_F(StoreWithDisk, RepairsFillTheDriveAndEvictNothing) {
+  Start(4 * kMiB, 64 * kMiB);
+  while (puts_ < 100) Put();
+  for (cause_ = Arrival::kRepair; store_->room().free >= kSize + 4096;) Put();
+  EXPECT_GT(store_->stats().object_bytes, 56 * kMiB);
+  EXPECT_EQ(store_->stats().evictions, 0U);
+}
+
+TEST_F(StoreWithDisk, ARestartFindsJustWhatTheLastLabelNamed) {
+  Start(8 * kMiB, 16 * kMiB, /*drives=*/2);
+  for (int round = 0; round < 6; ++round) {
+    for (int i = 0; i < 200; ++i)
+      Put(4096 + random_() % (random_() % 10 == 0 ? 900'000 : kSize), std::to_string(puts_));
+    for (uint64_t i = round; i < puts_; i += 7) store_->Drop(KeyFor(i), VersionFor(i));
+    Label("round " + std::to_string(round));
+    const std::set<uint64_t> saved = Saved();
+    ASSERT_GT(saved.size(), 50U);
+    EXPECT_EQ(store_->disk_counters()->unlabelled, 0U);
+    EXPECT_EQ(Restart().at(1).control, "round " + std::to_string(round));
+    ASSERT_EQ(Saved(), saved);
+    ASSERT_TRUE(AllAreSound());
+    EXPECT_EQ(OnDisk(*saved.begin())->manifest->attributes(), std::to_string(*saved.begin()));
+  }
+}
+
+TEST_F(StoreWithDisk, ACrashAtAnyMomentLeavesNothingListedThatWasOverwrittenOrDroppedBeforeALabel) {
+  Start(2 * kMiB, 16 * kMiB);
+  std::set<uint64_t> dropped;
+  for (int round = 0; round < 40; ++round) {
+    for (int i = 0; i < 40; ++i) Put();
+    const uint64_t victim = *dropped.insert(*Saved().rbegin()).first;
+    store_->Drop(KeyFor(victim), VersionFor(victim));
+    Label();
+    const std::set<uint64_t> labelled = Saved();
+    for (uint64_t left = random_() % 30; left > 0; --left) Put();
+    PutAlone(), PutAlone();
+    store_->disk()->WriteLabels(++labels_, "");
+    for (uint64_t left = random_() % 12; left > 0 && !drives_[0]->pending.empty(); --left)
+      drives_[0]->RunOne(random_() % drives_[0]->pending.size());
+    const std::set<uint64_t> at_crash = Saved();
+    Restart();
+    ASSERT_TRUE(AllAreSound());
+    for (const uint64_t number : labelled) ASSERT_TRUE(Has(number) || !at_crash.contains(number));
+    for (const uint64_t number : dropped) ASSERT_FALSE(Has(number));
+  }
+}
+
+TEST_F(StoreWithDisk, ATornLabelLeavesTheOneBeforeAndATornSummaryCostsItsSegment) {
+  Start(4 * kMiB, 16 * kMiB);
+  while (puts_ < 100) Put();
+  Label("first");
+  std::set<uint64_t> expected = Saved();
+  while (puts_ < 150) Put();
+  Label("second");
+  const storage::Geometry geometry = OnDisk(0)->log.geometry();
+  drives_[0]->bytes[geometry.EndOfLabel(1) - 20] ^= std::byte{1};
+  EXPECT_EQ(Restart().at(0).control, "first");
+  EXPECT_EQ(Saved(), expected);
+
+  ASSERT_GT(std::erase_if(expected, [&](uint64_t i) { return OnDisk(i)->fragments.back().sequence == 2; }),
+            0U);
+  drives_[0]->bytes[geometry.OffsetOf(2, geometry.segment_blocks) - 20] ^= std::byte{1};
+  Restart();
+  EXPECT_EQ(Saved(), expected);
+  EXPECT_TRUE(AllAreSound());
+
+  drives_[0]->read_error = EIO;
+  EXPECT_TRUE(Restart().empty());
+  drives_[0]->read_error = 0;
+  drives_[0]->bytes.resize(32 * kMiB);
+  EXPECT_TRUE(Restart().empty());
+  const uint64_t next = Put();
+  PushOut(next);
+  EXPECT_TRUE(ReadFromDisk(next));
+}
+
+// Two copies of a drive go their own ways, and put objects in the same places.
+TEST_F(StoreWithDisk, ALabelNamesNothingThatAnotherCopyOfItsDriveWasGiven) {
+  Start(4 * kMiB, 32 * kMiB);
+  while (puts_ < 60) Put();
+  Label();
+  const std::set<uint64_t> common = Saved();
+  const Bytes copy = drives_[0]->bytes;
+  Restart();
+  while (puts_ < 120) Put();
+  Label();
+  const Bytes labels(drives_[0]->bytes.begin(), drives_[0]->bytes.begin() + kMiB);
+  drives_[0]->bytes = copy;
+  Restart();
+  while (puts_ < 180) Put();
+  Label();
+  std::ranges::copy(labels, drives_[0]->bytes.begin());
+  Restart();
+  EXPECT_EQ(Saved(), common);
+}
+
+TEST_F(StoreWithDisk, AReadOnlyDriveGoesOnServingWhatItHas) {
+  Start(4 * kMiB, 16 * kMiB);
+  while (puts_ < 300) Put();
+  Label();
+  drives_[0]->write_error = EROFS;
+  const size_t found = Restart().at(0).replicas;
+  for (; puts_ < 600; now_ += 1s) Put(), Label();
+  EXPECT_GE(Saved().size(), found - 12);  // Those of the one segment that it has tried to begin.
+  EXPECT_TRUE(AllAreSound());
+  EXPECT_EQ(store_->disk()->tier().logs()[0]->labelled(), 0U);
+}
+
+TEST_F(StoreWithDisk, GivingUpOnAStalledDriveCostsOnlyWhatWasBeingRead) {
+  Start(4 * kMiB, 16 * kMiB);
+  Put(), PushOut(Put());
+  storage::DiskLog& log = OnDisk(0)->log;
+  EXPECT_EQ(log.CountStill(), 0);
+  std::optional<DiskRead> read(std::in_place, OnDisk(0), std::vector<Extent>{{0, kSize}});
+  EXPECT_EQ(log.CountStill() + log.CountStill(), 1 + 2);
+  log.GiveUpReads();
+  EXPECT_TRUE(read->failed() && log.stalled() && !Has(0));
+  read.reset();
+  RunDrives();
+  EXPECT_TRUE(!log.stalled() && log.CountStill() == 0 && ReadFromDisk(1));
+}
+
+// Never write the sample again. A new version gets a new one. It has each block that is not all zeros, after
+// its offset. One run saved objects 0 to 2, and dropped 1, and the next saved 3.
+TEST_F(StoreWithDisk, TheSampleOfVersion1Opens) {
+  Start(4 * kMiB, 48 * kMiB);
+  std::ifstream file(std::filesystem::path(RANGEWELL_SAMPLES) / "disk-1", std::ios::binary);
+  for (uint64_t offset = 0; file.read(reinterpret_cast<char*>(&offset), sizeof offset);)
+    file.read(reinterpret_cast<char*>(&drives_[0]->bytes.at(offset)), storage::kBlockBytes);
+  kept::Control control;
+  ASSERT_TRUE(control.ParseFromString(Restart().at(0).control));
+  EXPECT_EQ(control.allegiance().pool_id(), 77U);
+  EXPECT_EQ(control.shards(0).term(), 5U);
+  EXPECT_EQ(control.shards(0).last_lease().time(), 1000);
+  EXPECT_EQ(control.shards(0).mark().position().index(), 12U);
+
+  puts_ = 4;
+  ASSERT_EQ(Saved(), (std::set<uint64_t>{0, 2, 3}));
+  EXPECT_TRUE(AllAreSound() && ReadFromDisk(2, {{5 * kMiB + 1, 10}}));
+  EXPECT_EQ(OnDisk(0)->manifest->attributes(), "attributes");
+  const Holding last = *store_->Find(VersionFor(3));
+  EXPECT_TRUE(last.key == KeyFor(3) && last.replica_set == ReplicaSet{3});
+  EXPECT_TRUE(last.origin.stamp == (Stamp{3, -4}) && last.origin.replicas == 2 && last.origin.may_shed);
+}
+
+TEST(DiskFormat, ALabelThatIsTooLongLeavesOutItsOldestObjects) {
   const storage::Geometry geometry = storage::Geometry::For(16 * kMiB, 1);
-  const uint64_t torn = listings[listings.size() / 2].fragments.back().sequence;
-  drives_[0]->bytes[geometry.OffsetOf(torn, geometry.segment_blocks) - 20] ^= std::byte{1};
-  const auto elsewhere = [&](const storage::Listing& each) { return each.fragments.back().sequence != torn; };
-  EXPECT_EQ(std::ssize(*storage::ScanDrive(*drives_[0])), std::ranges::count_if(listings, elsewhere));
-  std::ranges::copy(EncodeHeader(storage::Geometry::For(16 * kMiB, 2)).bytes(), drives_[0]->bytes.begin());
-  EXPECT_TRUE(storage::ScanDrive(*drives_[0])->empty());
-  drives_[0]->bytes[4090] ^= std::byte{1};
-  EXPECT_FALSE(storage::ScanDrive(*drives_[0]));
+  storage::Label label{1, "", storage::LiveSet({{1, 0, "\xff"}, {2, 0, std::string(kMiB, '\xff')}})};
+  const storage::LiveSet read =
+      DecodeLabel(EncodeLabel(geometry, label).value().bytes(), geometry).value().live;
+  EXPECT_FALSE(read.Contains({1, 0}) || read.Contains({2, 4 * kMiB}) || read.Contains({2, 8 * kMiB}));
+  EXPECT_TRUE(read.Contains({2, 5 * kMiB}) && read.Contains({2, 8 * kMiB - 1}));
+  label.control.resize(kMiB);
+  EXPECT_FALSE(EncodeLabel(geometry, label));
+}
+
+// The labels are looked for where the drive's size says.
+TEST(DiskFormat, DrivesOfVersion1KeepTheirGeometry) {
+  const auto of = [](uint64_t bytes) {
+    const storage::Geometry geometry = storage::Geometry::For(bytes, 0);
+    return std::array{geometry.label_blocks, geometry.segment_blocks, geometry.segment_count};
+  };
+  EXPECT_EQ(of(kGiB), (std::array<uint64_t, 3>{256, 4088, 64}));
+  EXPECT_EQ(of(8'000'000'000'000), (std::array<uint64_t, 3>{4096, 65536, 29802}));
 }
 
 }  // namespace

@@ -17,7 +17,6 @@ class FakeDrive final : public Drive {
   void Stop() override { pending.clear(); }
   void Submit(std::vector<Transfer> transfers, Done done) override {
     pending.emplace_back(std::move(transfers), std::move(done));
-    if (runs_by_itself) Run();
   }
 
   void Run() {
@@ -29,6 +28,7 @@ class FakeDrive final : public Drive {
     pending.erase(pending.begin() + static_cast<ptrdiff_t>(index));
     int error = 0;
     for (const auto& [direction, offset, memory] : transfers) {
+      if (direction == Transfer::kFlush) continue;
       RW_CHECK((offset | memory.size() | reinterpret_cast<uintptr_t>(memory.data())) % kBlockBytes == 0);
       RW_CHECK(!memory.empty() && offset + memory.size() <= bytes.size());
       const Buffer place = Buffer(bytes).subspan(offset, memory.size());
@@ -45,7 +45,6 @@ class FakeDrive final : public Drive {
   int read_error = 0;
   int write_error = 0;
   bool loses_writes = false;
-  bool runs_by_itself = false;  // Only for a caller that can be called back from inside its call.
 };
 
 }  // namespace rangewell::storage

@@ -2,9 +2,12 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
+#include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <future>
 
 #include "base/limits.h"
@@ -40,6 +43,26 @@ TEST_F(DriveFolder, TheFileIsThisUsersAloneAndOneNodesAtATime) {
   EXPECT_EQ(std::filesystem::file_size(path), 16 * kMiB);
 }
 
+TEST_F(DriveFolder, ASizeThatCannotBeHadLeavesTheFileAsItWas) {
+  const std::string path = OpenDriveFile(folder_, 16 * kMiB)->path;
+  std::fstream(path) << "kept ";
+  rlimit before{};
+  getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit lower{24 * kMiB, before.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &lower), 0);
+  const Status refusal = OpenDriveFile(folder_, 32 * kMiB).status();
+  setrlimit(RLIMIT_FSIZE, &before);
+  std::signal(SIGXFSZ, handler);
+  EXPECT_THAT(refusal.message(), HasSubstr("could not be reserved"));
+  EXPECT_EQ(std::filesystem::file_size(path), 16 * kMiB);
+
+  ASSERT_TRUE(OpenDriveFile(folder_, 16 * kMiB).ok());
+  std::string word;
+  std::ifstream(path) >> word;
+  EXPECT_EQ(word, "kept");
+}
+
 class Drives : public DriveFolder, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
@@ -62,6 +85,7 @@ TEST_P(Drives, ABatchOfMoreThanFitsInFlightReadsWhatWasWritten) {
   const BlockBuffer written(kBlocks), read(kBlocks);
   for (size_t i = 0; i < written.bytes().size(); ++i) written.bytes()[i] = static_cast<std::byte>(i % 251);
   ASSERT_EQ(Await({{Drive::Transfer::kWrite, kMiB, written.bytes()}}), 0);
+  ASSERT_EQ(Await({{Drive::Transfer::kFlush}}), 0);
   std::vector<Drive::Transfer> reads;
   for (size_t at = 0; at < read.bytes().size(); at += kBlockBytes)
     reads.push_back({Drive::Transfer::kRead, kMiB + at, read.bytes().subspan(at, kBlockBytes)});

@@ -1,0 +1,90 @@
+#include "meta/ownership/checkpoints.h"
+
+#include "base/ids.h"
+
+namespace rangewell::meta {
+namespace {
+
+constexpr Duration kCheckpointEvery = 15s;
+// In all shards together, at about 30 bytes each. There are so many only while a node with disks is away.
+constexpr size_t kMaxNotes = size_t{8} << 20;
+
+}  // namespace
+
+// Of a node that has never dialed this server, nothing is known.
+bool Checkpoints::MayHaveDisks(const NodeInfo& node) const {
+  return node.stream == 0 || node.heartbeat.has_disks() || attachments_[node.id].from_disk;
+}
+
+// No node with disks has had a lease since the last checkpoint ended, so no label from then on is from before
+// now.
+void Checkpoints::Admit(const NodeInfo& node) {
+  if (MayHaveDisks(node) && !log_.draft().head.has_checkpoint())
+    wire::SetStamp(log_.Amend().head.mutable_checkpoint(), At(ended_at_));
+}
+
+// Nothing if no node has disks. One that is away counts until it leaves the roster, or another has its
+// address.
+std::optional<Stamp> Checkpoints::OldestLabel() const {
+  std::optional<Stamp> oldest;
+  for (const NodeInfo& node : services_.roster.nodes()) {
+    if (!MayHaveDisks(node)) continue;
+    if (!node.up() && (views_.PlaceOf(node.id) == Views::kStranger || services_.roster.IsReplaced(node)))
+      continue;
+    const Attachment& attachment = attachments_[node.id];
+    if (!oldest) oldest = At(services_.loop.Now());
+    if (attachment.label) oldest = std::min(*oldest, *attachment.label);
+    // The index does not yet have all that it brought.
+    if (attachment.from_disk && attachment.state == Attachment::kListing)
+      oldest = std::min(*oldest, attachment.synced);
+  }
+  return oldest;
+}
+
+void Checkpoints::Advance() {
+  const Time now = services_.loop.Now();
+  if (!log_.draft().head.has_checkpoint() || now < next_) return;
+  next_ = now + kHeartbeatInterval;
+  const Stamp believed = log_.draft().oldest_label();
+  const std::optional<Stamp> oldest = OldestLabel();
+  if (!oldest) {
+    log_.Amend().head.clear_checkpoint();
+    ended_at_ = now + 1ns;
+  } else {
+    const bool spares_tombstones =
+        believed < At(noted_since_) ? *oldest >= At(noted_since_) : !notes_.empty();
+    if (*oldest <= believed || !spares_tombstones) return;
+    wire::SetStamp(log_.Amend().head.mutable_checkpoint(), *oldest);
+  }
+  next_ = now + kCheckpointEvery;
+  log_.WhenCounted(lifetime_.Guard([this] { ForgetOldNotes(); }));
+}
+
+// A later owner may find the log in any of these states.
+std::optional<Stamp> Checkpoints::OldestBelieved() const {
+  for (const LogState* log : {&log_.counted(), &log_.landed(), &log_.draft()}) {
+    if (log->head.has_checkpoint()) return log->oldest_label();
+  }
+  return std::nullopt;
+}
+
+void Checkpoints::ForgetOldNotes() {
+  const std::optional<Stamp> believed = OldestBelieved();
+  absl::erase_if(notes_, [&](const auto& note) { return !believed || At(note.second) < *believed; });
+  notes_.rehash(0);
+}
+
+void Checkpoints::NoteDrop(std::string_view key) {
+  if (!OldestBelieved()) return;
+  notes_[StableHash(key)] = services_.loop.Now();
+  if (notes_.size() <= kMaxNotes / services_.membership.map().shards_size()) return;
+  notes_ = {};
+  noted_since_ = services_.loop.Now() + 1ns;
+}
+
+bool Checkpoints::MayBeOnADisk(std::string_view key, bool indexed) const {
+  const std::optional<Stamp> believed = OldestBelieved();
+  return believed && (indexed || *believed < At(noted_since_) || notes_.contains(StableHash(key)));
+}
+
+}  // namespace rangewell::meta

@@ -1,0 +1,300 @@
+// A node that starts from a disk keeps its objects, and no disk brings back one that was removed or replaced.
+#include "stories/story.h"
+#include "wire/fields.h"
+
+namespace rangewell::sim {
+namespace {
+
+using meta::Stats;
+
+class Disks : public Story {
+ protected:
+  static constexpr Duration kLabelled = 7s;
+  static constexpr Duration kCheckpointed = 30s;
+
+  // Leaves "k" on one node's disk, and nowhere else.
+  void BeginWithOneCopy(std::optional<int> drives = {}) {
+    Begin({.nodes = 3,
+           .shards = 1,
+           .node_memory = 2 << 20,
+           .drives = drives.value_or(1 + GetParam() % 2),
+           .drift_ppm = 40'000});
+    for (Program& node : sim->nodes()) {
+      for (Medium& medium : node.media) medium.one_write_fails_in = 0;
+    }
+    sim->RunFor(12s);  // The first views are retired.
+    Put("k", /*replicas=*/1);
+    holder = Holders("k").at(0);
+    version = Latest("k").version;
+    PutUntil([&] { return !holder->node->store().Peek(version); });
+    ASSERT_TRUE(holder->Holds(version));
+    sim->RunFor(kLabelled);
+    backup = holder->media;
+  }
+
+  void PutUntil(const std::function<bool()>& enough) {
+    while (!enough() && puts < 1000 && !sim->violations().any()) {
+      Put("other " + std::to_string(puts++), /*replicas=*/1);
+      sim->RunFor(100ms);
+    }
+    ASSERT_TRUE(enough());
+  }
+
+  void Lose(const std::string& key) {
+    for (Program* node : Holders(key)) {
+      sim->on_damage(*node, Latest(key).version);
+      node->node->store().ReportDamage(Latest(key).version);
+    }
+  }
+
+  void Stall() {
+    holder->media[0].stalled = true;
+    for (const node::Holding& holding : holder->node->store().List()) {
+      if (!holder->node->store().Peek(holding.version)) sim->on_damage(*holder, holding.version);
+    }
+  }
+
+  // The pool forgets the key, and then forgets a second version too.
+  void LoseAndReplace(const std::function<void()>& between) {
+    Lose("k");
+    sim->RunFor(100ms);
+    between();
+    EXPECT_TRUE(Put("k", /*replicas=*/1).yes);
+    Lose("k");
+    sim->RunFor(100ms);
+  }
+
+  void StartFromBackup(Program& node) {
+    sim->Kill(node, /*lose_power=*/GetParam() % 4 < 2);
+    node.media = backup;
+    sim->Start(node);
+    ASSERT_TRUE(node.unjudged.contains(version));
+  }
+
+  static bool HasLease(Program& node) { return node.node->store().leases().CoverAll(node.process->Now()); }
+  void AwaitLease(Program& node) {
+    Until([&] { return HasLease(node); });
+  }
+
+  void ExpectServed(Program& node) {
+    AwaitLease(node);
+    EXPECT_CODE(Read("k", 0, 5s), kOk);
+    EXPECT_TRUE(node.node->store().Find(version));
+  }
+
+  void ExpectNeverServed(Program& node) {
+    AwaitLease(node);
+    EXPECT_FALSE(node.node->store().Find(version));
+  }
+
+  Program* holder = nullptr;
+  Version version;
+  std::vector<Medium> backup;
+  int puts = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(, Disks, testing::Range(1, 5), testing::PrintToStringParamName());
+
+TEST_P(Disks, OutliveEveryKindOfRestart) {
+  BeginWithOneCopy();
+  Restart(*holder);
+  Restart(*holder);
+  ExpectServed(*holder);
+  sim->Kill(*holder, /*lose_power=*/true);
+  sim->Start(*holder);
+  ExpectServed(*holder);
+  sim->StopToRestart(*holder);
+  Until([&] { return holder->paused(); });
+  sim->Resume(*holder);
+  ExpectServed(*holder);
+}
+
+TEST_P(Disks, AreAwaitedThroughChangesAndTakeovers) {
+  BeginWithOneCopy();
+  GetParam() % 4 < 2 ? sim->Stop(*holder) : sim->Kill(*holder, /*lose_power=*/true);
+  for (int i = 0; i < 4; ++i) {
+    sim->RunFor(kCheckpointed);
+    EXPECT_CODE(Put("changing"), kOk);
+    EXPECT_CODE(Remove("changing"), kOk);
+    if (i == 1) RestartMetas();
+  }
+  sim->Start(*holder);
+  ExpectServed(*holder);
+}
+
+TEST_P(Disks, OutliveALossOfPowerToTheWholePoolWithNoMissBetween) {
+  BeginWithOneCopy();
+  for (auto* group : {&sim->nodes(), &sim->metas()}) {
+    for (Program& program : *group) sim->Kill(program, /*lose_power=*/true), sim->Start(program);
+  }
+  while (!HasLease(*holder)) ASSERT_NE(Read("k", 0, 100ms).status.code(), Code::kMiss);
+  ExpectServed(*holder);
+}
+
+TEST_P(Disks, MayBeMovedToAnotherNode) {
+  BeginWithOneCopy();
+  sim->Kill(*holder);
+  StartFromBackup(NodeOtherThan(*holder));
+  ExpectServed(NodeOtherThan(*holder));
+}
+
+TEST_P(Disks, ARemoveJustBeforeTheCrashHolds) {
+  BeginWithOneCopy();
+  EXPECT_TRUE(Remove("k").yes);
+  StartFromBackup(*holder);
+  ExpectNeverServed(*holder);
+}
+
+TEST_P(Disks, WhatWasDroppedBeforeALabelIsNotFound) {
+  BeginWithOneCopy();
+  LoseAndReplace([&] { sim->RunFor(kCheckpointed); });
+  Restart(*holder);
+  ExpectNeverServed(*holder);
+}
+
+TEST_P(Disks, ARemoveHoldsThoughItsTombstoneIsYetToBeLoaded) {
+  BeginWithOneCopy();
+  EXPECT_TRUE(Remove("k").yes);
+  for (int i = 0; i < 40; ++i) Put("changing"), Remove("changing");
+  RestartMetas();
+  StartFromBackup(*holder);
+  sim->ledger().loses_read = [&] { return Head("k").history_size() > 0 && sim->dice().Percent(50); };
+  ExpectNeverServed(*holder);
+  sim->ledger().loses_read = [] { return false; };
+}
+
+TEST_P(Disks, ACloneIsServedBesideItsOriginalAndARemoveEndsBoth) {
+  BeginWithOneCopy();
+  Program& clone = NodeOtherThan(*holder);
+  StartFromBackup(clone);
+  ExpectServed(clone);
+  EXPECT_TRUE(Remove("k").yes);
+  EXPECT_FALSE(holder->Holds(version) || clone.Holds(version));
+  StartFromBackup(clone);
+  ExpectNeverServed(clone);
+}
+
+TEST_P(Disks, AStandbyKnowsOfADisksObjectsBeforeTheyAreServed) {
+  BeginWithOneCopy();
+  Lose("k");
+  sim->RunFor(1s);
+  Program& owner = Owner("k");
+  Slow(owner.id(), Standby("k").id(), 1s);
+  StartFromBackup(*holder);
+  AwaitLease(*holder);
+  const bool served = holder->node->store().Find(version).has_value();
+  sim->Kill(owner, /*lose_power=*/true);
+  Cut(owner.id());
+  CutFromMetas(*holder);
+  EXPECT_CODE(Remove("k"), kOk);
+  EXPECT_FALSE(served && HasLease(*holder));
+}
+
+TEST_P(Disks, ARecentCopyBringsBackNoVersionThatWasLostAndReplaced) {
+  BeginWithOneCopy();
+  LoseAndReplace([] {});
+  StartFromBackup(*holder);
+  ExpectNeverServed(*holder);
+}
+
+TEST_P(Disks, NorIfItWasReplacedUnderTheNextOwner) {
+  BeginWithOneCopy();
+  LoseAndReplace([&] {
+    sim->Pause(NodeOtherThan(*holder));  // It holds the checkpoint back.
+    sim->RunFor(1s);
+    sim->Kill(Owner("k"));
+    sim->RunFor(20s);
+  });
+  StartFromBackup(*holder);
+  ExpectNeverServed(*holder);
+}
+
+TEST_P(Disks, AnOldCopyIsRefusedOnceTheLogHasComeRound) {
+  BeginWithOneCopy(/*drives=*/1);
+  PutUntil([&] { return !holder->Holds(version); });
+  sim->RunFor(kCheckpointed);
+  const uint64_t tombstones = Total(&Stats::tombstones);
+  LoseAndReplace([] {});
+  EXPECT_EQ(Total(&Stats::tombstones), tombstones);
+  StartFromBackup(*holder);
+  ExpectNeverServed(*holder);
+}
+
+TEST_P(Disks, PutsNeedNoTombstonesSoonAfterATakeoverOrAReboot) {
+  BeginWithOneCopy();
+  sim->Kill(*holder, /*lose_power=*/true);
+  RestartMetas();
+  sim->Start(*holder);
+  sim->RunFor(2 * kCheckpointed);
+  EXPECT_EQ(Head("k").checkpoint().epoch(), Head("k").history().rbegin()->epoch());
+  ExpectServed(*holder);
+}
+
+TEST_P(Disks, NoneIsBelievedByALogThatHasLostItsTombstones) {
+  BeginWithOneCopy();
+  const LedgerService::Contents before = sim->ledger().contents();
+  EXPECT_TRUE(Remove("k").yes);
+  sim->RunFor(1s);
+  sim->ReplaceLedger(GetParam() % 4 < 2 ? before : LedgerService::Contents());
+  RestartMetas();
+  StartFromBackup(*holder);
+  ExpectNeverServed(*holder);
+}
+
+TEST_P(Disks, AnotherPoolsAreEmptiedAndUsed) {
+  BeginWithOneCopy();
+  sim->Kill(*holder);
+  sim->RestoreLedger(sim->ledger().contents());
+  sim->RunFor(30s);
+  StartFromBackup(*holder);
+  ExpectNeverServed(*holder);
+  EXPECT_EQ(holder->node->stats().replicas, 0U);
+  PutUntil([&] { return holder->node->stats().demotions > 0; });
+}
+
+TEST_P(Disks, KeptMemoryTakesNoOtherDiskThanItLeft) {
+  BeginWithOneCopy();
+  LoseAndReplace([&] { sim->RunFor(kCheckpointed); });
+  for (int i = 0; i < puts; ++i) Remove("other " + std::to_string(i));
+  Put("in memory", /*replicas=*/3);
+  sim->StopToRestart(*holder, [&](node::KeptMemory&) { std::ranges::copy(backup, holder->media.begin()); });
+  Until([&] { return holder->paused(); });
+  for (const node::Holding& found : holder->node->store().List()) {
+    if (!holder->node->store().Peek(found.version)) holder->unjudged[found.version] = found.key;
+  }
+  ASSERT_TRUE(holder->unjudged.contains(version));
+  sim->Resume(*holder);
+  ExpectNeverServed(*holder);
+}
+
+TEST_P(Disks, AStalledOneCostsOnlyTheObjectsThatAreAskedFor) {
+  BeginWithOneCopy(/*drives=*/1);
+  PutUntil([&] { return holder->node->stats().demotions >= 5; });
+  const uint64_t replicas = holder->node->stats().replicas;
+  Stall();
+  const Instant stalled_at = sim->now();
+  while (Read("k").status.code() != Code::kMiss) ASSERT_LT(sim->now(), stalled_at + 8s);
+  EXPECT_EQ(holder->node->stats().replicas, replicas - 1);
+  EXPECT_TRUE(Put("k").yes);
+
+  const Stamp checkpoint = wire::StampOf(Head("k").checkpoint());
+  sim->RunFor(2min);
+  EXPECT_GT(Duration(Head("k").checkpoint().time() - checkpoint.time), 30s);
+  holder->media[0].stalled = false;
+  const uint64_t demotions = holder->node->stats().demotions;
+  PutUntil([&] { return holder->node->stats().demotions >= demotions + 10; });
+}
+
+TEST_P(Disks, AStalledOneKeepsNoNodeFromStoppingOrStarting) {
+  BeginWithOneCopy();
+  Stall();
+  Put("in memory", /*replicas=*/3);
+  sim->StopToRestart(*holder);
+  Until([&] { return holder->paused(); });
+  sim->Resume(*holder);
+  AwaitLease(*holder);
+  EXPECT_TRUE(holder->Holds(Latest("in memory").version));
+}
+
+}  // namespace
+}  // namespace rangewell::sim
