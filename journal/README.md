@@ -42,6 +42,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [small-objects.md](small-objects.md) | Small pages in blocks, an allowance that borrows slabs, and what a `put_many` costs |
 | [small-puts-in-batches.md](small-puts-in-batches.md) | Many small replicas in one message, and why a wide pool gains less from that |
 | [store-split.md](store-split.md) | An index by shard, pages of 128 bytes, and a replica in 400 bytes of heap |
+| [disk-restarts.md](disk-restarts.md) | Disks outlive a crash: labels, one checkpoint for each shard, and stalled drives |
 | [disk-tier.md](disk-tier.md) | A log on SSDs: saving ahead of eviction, marks on the drive, and reads that pin nothing |
 | [eviction.md](eviction.md) | LRU, SIEVE and S3-FIFO, before there was shedding |
 | [what-to-keep.md](what-to-keep.md) | Back to LRU, with chains kept whole and use counted at every copy |

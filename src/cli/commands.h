@@ -35,6 +35,7 @@ struct UpOptions {
   bool secure = false;
   bool insecure = false;      // As in ServerOptions.
   bool share_memory = false;  // As in node::Config.
+  uint64_t disk_size = 0;     // For each node, if it is to have a disk.
   // Encrypts every connection. It is off because a local pool's bytes cross no network, and reads took three
   // times the processor time when it was added. Turn it on to try clients with TLS. See journal/access.md,
   // and journal/costs-of-the-fixes.md for today's cost.

@@ -134,6 +134,10 @@ class CommandLine {
     up->add_option("--nodes", up_.nodes, "How many nodes hold the objects")->transform(kCount);
     up->add_option("--metas", up_.metas, "How many meta servers share the keys")->transform(kCount);
     AddMemory(up, up_.memory, up_.overcommit)->default_str("256MiB");
+    up->add_option("--disk-size", up_.disk_size, "Give each node a disk of this size, in the pool's folder")
+        ->transform(Kind(ParseSize, storage::kMinDriveBytes, INT64_MAX))
+        ->type_name("SIZE")
+        ->default_str("");
     up->add_option("--replicas", up_.replicas, "Copies of each object, unless a put says")->transform(kCount);
     AddShedding(up, up_.shedding);
     up->add_option("--ledger", up_.ledger, "A SQLite file, or three etcd members")

@@ -113,6 +113,10 @@ Result<PoolPlan> PlanPool(const UpOptions& options, const fs::path& folder, cons
                  node.http,  "--pool",  address,       "--memory",  std::to_string(options.memory),
                  "--domain", node.name, "--custodian", name};
     if (options.overcommit) node.argv.emplace_back("--overcommit");
+    if (options.disk_size > 0) {
+      const auto disk = std::filesystem::path(node.log).replace_extension("disk");
+      node.argv.insert(node.argv.end(), {"--disk", disk, "--disk-size", std::to_string(options.disk_size)});
+    }
     if (options.share_memory) node.argv.emplace_back("--share-memory");
     std::ranges::copy(access_flags, std::back_inserter(node.argv));
   }

@@ -67,6 +67,7 @@ bool Store::Disk::Adopt(DiskLog& log, storage::Listing& listing) {
     replica = store_.index_.Add(Replica::From(holding));
     replica->stage = Stage::kPublished;
     store_.stats_.object_bytes += replica->size;
+    store_.ExpectExpiry(*replica);
   } else if (!replica->published() || replica->key() != holding.key || replica->digest() != holding.digest ||
              replica->origin().stamp != holding.origin.stamp) {
     return true;

@@ -82,7 +82,9 @@ void Retirements::Advance(Retirement& retirement) {
   SendDrops(entry);
   const bool dropping = std::ranges::any_of(
       entry.copies, [&](const Copy& copy) { return copy.state != Copy::kGone && catalog_.Reaches(copy); });
-  const Catalog::Unheard unheard = catalog_.UnheardForChange(entry.key, &entry);
+  // For disks, a clear has one tombstone at its end.
+  const Catalog::Unheard unheard =
+      retirement.key == entry.key ? catalog_.UnheardForChange(entry.key, &entry) : catalog_.UnheardOf(&entry);
   if (dropping || unheard.leased || !services_.membership.confirmed()) return;
 
   retirement.decided = true;

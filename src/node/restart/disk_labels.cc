@@ -10,8 +10,9 @@ namespace {
 
 constexpr Duration kTick = 250ms;
 constexpr Duration kLabelEvery = 5s;
+constexpr Duration kLabelSavesEvery = 1s;
 // A drive that is further behind no longer holds the pool's checkpoints back, nor its fellows with it.
-constexpr uint64_t kMaxLabelsBehind = 12;
+constexpr Duration kMaxBehind = 60s;
 // These two are counted in ticks, since the clock runs on while the node is paused.
 constexpr Duration kStalledAfter = 5s;
 constexpr Duration kScanStalledAfter = 30s;
@@ -100,7 +101,7 @@ std::optional<kept::Control> DiskLabels::Inherit(uint64_t pool_id, int shard_cou
       "they are of another pool");
   if (found_.empty()) return std::nullopt;
   const uint64_t latest = std::ranges::max_element(found_, {}, &Found::number)->number;
-  Disbelieve([&](const Found& found) { return found.number + kMaxLabelsBehind < latest; },
+  Disbelieve([&](const Found& found) { return found.number + kMaxBehind / kLabelSavesEvery < latest; },
              "it is older than this node's other disks");
 
   kept::Control inherited = found_.front().control;
@@ -122,26 +123,30 @@ void DiskLabels::Tick() {
       spdlog::error("{} has stalled, so this node starts without what it held", log->name());
   }
   if (on_recovered_ && !scanning) EndRecovery();
-  if (loop_.Now() >= next_label_) Write();
-  if (!recent_.empty()) ReportOldest();
+  if (!recent_.empty() && loop_.Now() >= next_report_) ReportOldest();
+  const bool saved = std::ranges::any_of(logs_, &storage::DiskLog::has_unlabelled);
+  if (loop_.Now() + (saved ? kLabelEvery - kLabelSavesEvery : 0s) >= next_label_) Write();
 }
 
 // The shards' state is taken first. So the label names nothing that was dropped before the leases in that.
 void DiskLabels::Write() {
   next_label_ = loop_.Now() + kLabelEvery;
   last_number_ = std::max(first_number_, last_number_ + 1);
-  if (recent_.size() > kMaxLabelsBehind) recent_.pop_front();
-  disk_.WriteLabels(last_number_, recent_.emplace_back(hooks_.control()).SerializeAsString());
+  while (!recent_.empty() && recent_.front().first + kMaxBehind < loop_.Now()) recent_.pop_front();
+  kept::Control& control = recent_.emplace_back(loop_.Now(), hooks_.control()).second;
+  disk_.WriteLabels(last_number_, control.SerializeAsString());
+  for (kept::Shard& shard : *control.mutable_shards()) shard.clear_mark();
 }
 
 void DiskLabels::ReportOldest() {
   std::optional<uint64_t> furthest_behind;
   for (const storage::DiskLog* log : logs_) {
     const uint64_t behind = last_number_ - std::max(log->labelled(), first_number_ - 1);
-    if (behind <= kMaxLabelsBehind) furthest_behind = std::max(behind, furthest_behind.value_or(0));
+    if (behind <= recent_.size()) furthest_behind = std::max(behind, furthest_behind.value_or(0));
   }
-  if (!furthest_behind) return hooks_.labelled(nullptr);
-  if (*furthest_behind < recent_.size()) hooks_.labelled(&recent_[recent_.size() - 1 - *furthest_behind]);
+  if (furthest_behind == recent_.size()) return;  // What was last reported still holds.
+  next_report_ = loop_.Now() + kLabelEvery;       // Each costs a report on every shard.
+  hooks_.labelled(furthest_behind ? &recent_[recent_.size() - 1 - *furthest_behind].second : nullptr);
 }
 
 void DiskLabels::Close(std::function<void(bool)> done) {

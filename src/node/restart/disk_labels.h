@@ -1,7 +1,7 @@
 // Lets what is on a node's drives outlive its process. journal/disk-restarts.md has the reasons.
 //
-// Every few seconds each drive gets a *label*, which names its replicas, and has the state of each shard as
-// kept memory does. A node that starts from labels is a new incarnation. It serves nothing until each
+// Every second or few, each drive gets a *label*, which names its replicas, and has the state of each shard
+// as kept memory does. A node that starts from labels is a new incarnation. It serves nothing until each
 // shard's owner has judged the label, and had it drop what tombstones end.
 #pragma once
 
@@ -61,8 +61,9 @@ class DiskLabels {
   std::vector<Found> found_;
   uint64_t first_number_ = 1;
   uint64_t last_number_ = 0;
-  Time next_label_ = kNever;
-  std::deque<kept::Control> recent_;  // Of the last few labels.
+  Time next_label_ = kNever;  // Even if nothing is saved.
+  Time next_report_ = kLongAgo;
+  std::deque<std::pair<Time, kept::Control>> recent_;  // Of the last labels, without the marks.
 };
 
 }  // namespace rangewell::node

@@ -215,7 +215,7 @@ void DiskLog::EndLabel(uint64_t number, uint64_t saves, int error) {
   if (error == 0) {
     label_slot_ = 1 - label_slot_;
     labelled_ = number;
-    counters_.unlabelled -= saves - std::exchange(saves_labelled_, saves);
+    counters_.unlabelled -= saves - saves_labelled_.exchange(saves);
   } else {
     summarized_ = 0;
   }

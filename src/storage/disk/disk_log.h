@@ -58,6 +58,7 @@ class DiskLog {
   void WriteLabel(const std::function<Label()>& make);
   uint64_t labelled() const { return labelled_; }  // The number of the last that this run has made durable,
   uint64_t label_tried() const { return label_tried_; }  // and of the last that has ended in any way.
+  bool has_unlabelled() const { return saves_labelled_ < saves_; }
   void Close() { closed_ = true; }
   std::string name() const { return drive_->name(); }
   void Stop() { drive_->Stop(); }  // It must be, before it is destroyed.
@@ -133,6 +134,7 @@ class DiskLog {
   std::atomic<bool> stalled_ = false;
   std::atomic<bool> closed_ = false;
   std::atomic<uint64_t> saves_ = 0;  // Those whose end the owner has heard of.
+  std::atomic<uint64_t> saves_labelled_ = 0;
   std::atomic<uint64_t> labelled_ = 0;
   std::atomic<uint64_t> label_tried_ = 0;
   std::atomic<bool> idle_ = true;
@@ -155,7 +157,6 @@ class DiskLog {
   std::vector<Listing> summary_;
   size_t summary_bytes_ = kEmptySummaryBytes;  // With those of the objects that are being written.
   size_t summarized_ = 0;                      // The listings that are on the drive.
-  uint64_t saves_labelled_ = 0;
   uint64_t saves_in_next_label_ = 0;
   std::optional<Label> next_label_;
   bool labelling_ = false;

@@ -22,10 +22,11 @@ bool Lock(int descriptor) {
   return false;
 }
 
-Code CodeFor(int error) {
-  return error == EROFS || error == EIO || error == ENODEV || error == ENXIO || error == EUCLEAN
-             ? Code::kUnavailable
-             : Code::kInvalid;
+// A folder that has never been writable is a wrong setting.
+Code CodeFor(int error, const std::string& path) {
+  const bool gone_bad = error == EIO || error == ENODEV || error == ENXIO || error == EUCLEAN ||
+                        (error == EROFS && access(path.c_str(), F_OK) == 0);
+  return gone_bad ? Code::kUnavailable : Code::kInvalid;
 }
 
 }  // namespace
@@ -35,13 +36,11 @@ Result<DriveFile> OpenDriveFile(const std::string& folder, uint64_t size) {
   const auto refusal = [&](std::string_view why, Code code = Code::kInvalid) {
     return Status(code, fmt::format("cannot use {} as a disk: {}", file.path, why));
   };
-  if (mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST)
-    return refusal(std::strerror(errno), CodeFor(errno));
+  const auto failure = [&](int error) { return refusal(std::strerror(error), CodeFor(error, file.path)); };
+  if (mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) return failure(errno);
   const int number =
       open(file.path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR);
-  if (number < 0)
-    return refusal(errno == EINVAL ? "its file system has no direct I/O" : std::strerror(errno),
-                   CodeFor(errno));
+  if (number < 0) return errno == EINVAL ? refusal("its file system has no direct I/O") : failure(errno);
   file.descriptor = io::Descriptor(number);
 
   // Another user who made the file, or could once open it, may still have it open.
@@ -59,7 +58,7 @@ Result<DriveFile> OpenDriveFile(const std::string& folder, uint64_t size) {
     // It may have taken all the space that there was.
     if (status.st_size == 0 || ftruncate(number, status.st_size) != 0) unlink(file.path.c_str());
     return refusal(fmt::format("{} bytes could not be reserved: {}", file.size, std::strerror(error)),
-                   status.st_size == length ? Code::kUnavailable : CodeFor(error));
+                   status.st_size == length ? Code::kUnavailable : CodeFor(error, file.path));
   }
   return file;
 }

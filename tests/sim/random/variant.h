@@ -52,7 +52,8 @@ inline Variant VariantOf(uint64_t seed) {
             .dense = seed % 3 == 2,
             .drains = seed % 3 == 2,
             .disks = true,
-            .bad_disks = seed >= kFirstSeedWithBadDisks};
+            .bad_disks = seed >= kFirstSeedWithBadDisks,
+            .managed = seed >= kFirstSeedWithBadDisks && seed % 4 == 3};
   return seed < kFirstHardSeed ? Variant() : kVariants[(seed - kFirstHardSeed) % kVariants.size()];
 }
 
