@@ -56,7 +56,27 @@ TEST_F(FullArena, LargeObjectsStayInLongRunsAmongSmallOnes) {
   EXPECT_EQ(arena_->PagesFor(300) * arena_->page_size(), 384U);
   for (int i = 0; i < 200'000; ++i)
     Put(i % 20 == 0 ? kMiB + random_() % (30 * kMiB) : 1 + random_() % (i % 2 == 0 ? kKiB : 100 * kKiB));
-  EXPECT_GE(MeanRunBytes(kMiB), 256 * kKiB);
+  EXPECT_GE(MeanRunBytes(kMiB), 2 * kMiB);
+  ExpectNoPageGivenTwiceOrLost();
+}
+
+using RoomyArena = FullArena;
+
+TEST_F(RoomyArena, EveryRunOfALargeObjectIsLong) {
+  arena_ = std::move(*Arena::Reserve(8 * kGiB));
+  EXPECT_EQ(arena_->PagesFor(4000) * arena_->page_size(), 4 * kKiB);
+  objects_.resize(500);
+  for (int i = 0; i < 20'000; ++i) {
+    const uint64_t size = i % 4 == 0 ? kMiB + random_() % kMiB : 1 + random_() % (100 * kKiB);
+    PageRuns runs;
+    ASSERT_TRUE(arena_->Allocate("", arena_->PagesFor(size), runs));
+    ASSERT_EQ(PagesIn(runs), arena_->PagesFor(size));
+    objects_[random_() % objects_.size()] = std::make_unique<PagedBytes>(arena_, runs, size);
+  }
+  for (const auto& object : objects_) {
+    object->ForEachBuffer(0, object->size() / kMiB * kMiB,
+                          [](Buffer run) { EXPECT_GE(run.size(), 64 * kKiB); });
+  }
   ExpectNoPageGivenTwiceOrLost();
 }
 
