@@ -61,6 +61,7 @@ class VllmServer(Server):
         self._folder = tempfile.TemporaryDirectory()  # A socket's path must be short.
         socket = f"{self._folder.name}/http"
         self._hold = Path(self._folder.name, "hold")
+        self._put_hold = Path(self._folder.name, "hold-puts")
         plugins = ["vllm_holds"] if holdable else []
         command = [
             *("-m", _SERVE, "--model", model),
@@ -79,6 +80,7 @@ class VllmServer(Server):
             "TORCHDYNAMO_DISABLE": "1",  # Or the first request for logprobs compiles for half a minute.
             "VLLM_HOST_IP": "127.0.0.1",
             "HOLD_TRANSFERS": str(self._hold),
+            "HOLD_PUTS": str(self._put_hold),
             **environment_for(release, Path(self._folder.name), *plugins, interpreted=interpreted),
             **(variables or {}),
         }
@@ -111,6 +113,10 @@ class VllmServer(Server):
     def transfers_held(self) -> contextlib.AbstractContextManager[None]:
         """For a server that is `holdable`. No load or save begins meanwhile, or uses up its time."""
         return existing(self._hold)
+
+    def puts_held(self) -> contextlib.AbstractContextManager[None]:
+        """Likewise, but a save begins, and stops just before it reads its pages."""
+        return existing(self._put_hold)
 
     def is_paused(self) -> bool:
         """This is true before the pause has waited for what is under way."""

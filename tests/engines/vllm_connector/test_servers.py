@@ -171,6 +171,26 @@ def test_requests_that_are_preempted_while_their_saves_are_stuck_leave_only_righ
         assert sum(bool(each.loaded()) for each in hits) >= 10  # So many prompts fit in half of the pages.
 
 
+def test_a_save_that_is_under_way_when_its_request_is_preempted_stores_the_right_state(site):
+    prompt = random_tokens("under way", 500)
+    site.fill(prompt[:200])  # So that its arrival is logged.
+    # These have no block to save until they end. They grow from 40 pages to 80, and so take every free one.
+    elders = [random_tokens(f"elder {index}", 100) for index in range(40)]
+    with site.first.puts_held():
+        site.first.post("/pause?mode=keep&clear_cache=false")  # So that all begin together.
+        try:
+            batch = site.first.send("/v1/completions", prompt=[*elders, prompt], max_tokens=60)
+            batch.wait_for("matched")
+        finally:
+            site.first.post("/resume")
+        assert len(batch.body["choices"]) == 41
+    assert "40" in batch.logged(r"was still saving at the preemption of cmpl-\w+-(\d+)")
+    site.first.empty_own_cache()  # So its saves have ended.
+
+    hit = site.second.submit(prompt)
+    assert (hit.tokens, hit.loaded()) == (site.first.submit(prompt, cache_salt="apart").tokens, [384])
+
+
 def test_an_object_lost_after_the_match_is_recomputed_and_those_before_it_are_kept(site):
     prompt = random_tokens("two objects", 900)
     site.fill(prompt[:400])
