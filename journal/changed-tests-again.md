@@ -10,9 +10,9 @@
 | A lost `init --replace` (`79a3f42`) | Yes | Yes, by reading. Nothing reaches it | Open: a story |
 | The wait of 60 s for a restarting node (`76d0427`) | There was none | Yes | |
 | The tests of the eviction policy, slabs and loans (`3088886`, `360be47`) | Their types changed | Yes | |
-| The test of long runs (`360be47`) | No | **No** | Open |
+| The test of long runs (`360be47`) | No | **No** | [Restored](#made-strict-again) |
 | The engines' time limits (`24a2319`) | Yes | Yes | |
-| The engines' test of preemption under stuck saves (`24a2319`) | Yes | **No** | Open |
+| The engines' test of preemption under stuck saves (`24a2319`) | Yes | **No** | [A new test](#made-strict-again) |
 | etcd without TLS (`8ee02a7`, `12d4c78`) | No | As before, but no longer of the default | All but one use TLS now |
 
 ## The simulator's four exceptions
@@ -72,3 +72,33 @@ So no variant is sure to check a save that was under way during a preemption. A 
 
 `LocalPool.ask_etcd` now presents etcd's own certificate, and eight of the nine have lost the flag. They gave the same results in seven runs of seven, on three cores that the audit and other pools shared.
 The test of a hanging name server keeps it, since the certificates do not have its made-up names.
+
+## Made strict again
+
+By a model that wrote neither those tests nor the review above. Nobody else has checked these changes yet.
+
+**Long runs.** The old workload and its minimum are back, as `RoomyArena.EveryRunOfALargeObjectIsLong`. The mean's limit rose from 256 KiB to 2 MiB.
+
+**Preemption.** A new test holds one request's save just before its put reads the pages, and the model does not step on until it is held. Forty older requests then outgrow the engine.
+It demands that this very request is preempted, and that a second engine then loads all 384 tokens and gives the right answer. It passed five times of five on each release, beside a build.
+No bug was planted against it. The two older variants are unchanged.
+
+## Three later changes
+
+These were read, and not run, by a model that wrote none of them.
+
+| Change | Was the old form wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The audit's `Client.put_at_once` (`7203155`) | Yes, by its description. It was never committed | Yes |
+| Only stats that have time count as lookups (`3497b41`) | Yes | Yes |
+| A rolling replacement waits for `/readyz` (`6c5c26b`) | Yes | Yes, for what is documented |
+
+**`put_at_once`** timed the harness's own work on the event loop, and the promise assumes a free interpreter. Each put is still timed from its call to its return, recorded before it begins,
+and has its source poisoned as soon as it ends. Two things are a little less exact. A client killed in mid-batch leaves up to 29 ended puts recorded as unfinished, so their survival is not demanded.
+And a put that is cancelled before its task starts would stay so, but the `sleep` lets every task start.
+
+**The lookups.** `Engine::StatAsync` answers a timeout of 0 from the cache and returns before it starts any operation. A real lookup cannot have that timeout, since `_left` raises first.
+The limits are the same, and the lower one would fail if real lookups went uncounted.
+
+**The rolling replacement** now does what `docs/operations.md` tells an operator to do. The old one could leave the nodes with no live address, which the assumptions exclude.
+No assertion or limit changed, it now also demands that each replacement become ready, and the other three orders still stop everything without waiting.
