@@ -198,9 +198,9 @@ class Store {
   void Clear();
 
   // These three are for the thread that sets the leases and publishes replicas. A sweep follows SetClocks. It
-  // drops some of the replicas and relays that have expired, and says when to sweep again, or kNever.
+  // drops the relays and up to `most` replicas that have expired, and says when the next does, or kNever.
   void SetClocks(std::span<const uint32_t> shards, const ClockReading& reading);
-  Time SweepExpired();
+  Time SweepExpired(size_t most);
   void ExpectRelay(std::string_view key, uint64_t expires_ms);  // Before it is opened.
   bool HasExpired(const Version& version, Time now);
 

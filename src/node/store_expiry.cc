@@ -5,11 +5,7 @@
 namespace rangewell::node {
 namespace {
 
-constexpr size_t kReplicasPerSweep = 256;  // Readers wait meanwhile.
-// Each loss is reported, and the heartbeats must not queue behind a flood of those.
-constexpr Duration kBetweenFullSweeps = 5ms;
-constexpr Duration kBetweenSweeps = 50ms;
-constexpr Duration kOverdueAfter = 4 * kBetweenSweeps;
+constexpr Duration kOverdueAfter = 200ms;
 
 }  // namespace
 
@@ -44,13 +40,13 @@ bool Store::HasExpired(const Version& version, Time now) {
   return relay && now >= expiries_.TimeOf(relay->options().key, relay->options().expires_ms);
 }
 
-Time Store::SweepExpired() {
+Time Store::SweepExpired(size_t most) {
   const auto relays = relays_.List();
   std::vector<Relay*> expired_relays;
   std::vector<Pin> expired;  // Freed after the lock is released.
   std::unique_lock lock(mutex_);
   const Time now = hooks_.now();
-  for (const Version& version : expiries_.Due(now, kReplicasPerSweep)) {
+  for (const Version& version : expiries_.Due(now, most)) {
     ++stats_.expirations;
     expired.push_back(Lose(*FindPublished(version), ReplicaEvent::kExpired));
   }
@@ -68,7 +64,7 @@ Time Store::SweepExpired() {
   for (Relay* relay : expired_relays) relays_.Lose(*relay);
   lock.lock();
   leases_.SetSweepOverdueAt(next_expiry_ + kOverdueAfter);
-  return std::max(next, now + (next <= now ? kBetweenFullSweeps : kBetweenSweeps));
+  return next;
 }
 
 }  // namespace rangewell::node

@@ -11,7 +11,7 @@ constexpr size_t kMaxJobs = 64;
 constexpr size_t kMaxWaiting = 64;  // For each job.
 // Lookups wait for a step, and for the nodes' answers to its orders.
 constexpr size_t kEntriesPerStep = 256;
-constexpr size_t kMaxRetiring = 64;
+constexpr size_t kMaxRetiring = 16;
 constexpr Duration kLookAgainAfter = 20ms;
 constexpr Duration kAnswerWithin = 400ms;  // A client gives its call a second.
 

@@ -20,6 +20,9 @@ constexpr Duration kScatterRenewalsOver = 500ms;
 constexpr Duration kForgetMetaAfter = 60s;
 constexpr size_t kMaxLinks = 1024;
 constexpr size_t kMaxIdleConnections = 16;
+constexpr size_t kReplicasPerSweep = 128;  // Readers wait meanwhile.
+constexpr Duration kBetweenSweeps = 50ms;
+constexpr int kRestPerRoundTrip = 3;
 
 // A new pool serves nothing until every server of the old one has been unconfirmed for longer than this.
 // So a heartbeat that is known to be younger cannot be a leftover, and may make the node drop everything.
@@ -398,9 +401,27 @@ void OwnerLinks::FollowClock(const Link& link) {
   SweepExpired();
 }
 
+// All of a pool's objects may expire together, and its lookups and heartbeats must not queue behind the news.
+// So after a full sweep the node waits until the owners have read its losses, and then rests for longer.
 void OwnerLinks::SweepExpired() {
-  const Time next = store_.SweepExpired();
-  next != kNever ? sweep_timer_->Set(next, [this] { SweepExpired(); }) : sweep_timer_->Cancel();
+  const Time now = loop_.Now();
+  const auto behind = [](const Link& link) {
+    return link.channel && Time(Duration(link.heartbeat.node_clock_ns())) < link.swept_at;
+  };
+  if (swept_at_ != kNever && std::ranges::none_of(std::views::values(links_), behind))
+    sweeps_rest_until_ =
+        now + std::min(kRestPerRoundTrip * (now - std::exchange(swept_at_, kNever)), kHeartbeatInterval);
+  const bool may_drop = swept_at_ == kNever && now >= sweeps_rest_until_;
+  const Time next = store_.SweepExpired(may_drop ? kReplicasPerSweep : 0);
+  if (next == kNever) return sweep_timer_->Cancel();
+  if (may_drop && next <= now) {
+    for (Link* link : SendLosses()) {
+      swept_at_ = link->swept_at = now;
+      SendHeartbeat(*link);
+    }
+  }
+  const Time earliest = now < sweeps_rest_until_ ? sweeps_rest_until_ : now + kBetweenSweeps;
+  sweep_timer_->Set(std::max(next, earliest), [this] { SweepExpired(); });
 }
 
 void OwnerLinks::SendReports(std::map<uint64_t, std::vector<wire::ShardReport>> reports) {
@@ -552,7 +573,7 @@ void OwnerLinks::Answer(Link& link, uint64_t id, wire::Message response) {
 }
 
 // A loss that no stream is attached for needs no report: the next inventory will lack it.
-void OwnerLinks::ReportLosses() {
+std::vector<OwnerLinks::Link*> OwnerLinks::SendLosses() {
   std::map<std::string, wire::Message> reports;
   for (Loss& loss : store_.TakeLosses()) {
     Link* link = LinkFor(loss.key);
@@ -565,7 +586,9 @@ void OwnerLinks::ReportLosses() {
     item.set_relay(loss.relay);
     if (report.losses().losses_size() == kMaxItemsPerReport) link->channel->Send(std::exchange(report, {}));
   }
-  for (const auto& [address, report] : reports) links_.at(address).channel->Send(report);
+  std::vector<Link*> told;
+  for (const auto& [address, report] : reports) told.emplace_back(&links_.at(address))->channel->Send(report);
+  return told;
 }
 
 void OwnerLinks::ReportUses() {

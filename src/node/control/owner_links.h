@@ -39,7 +39,7 @@ class OwnerLinks {
   void CloseDisks(std::function<void(bool)> done);  // As DiskLabels::Close.
   kept::Control Save() const;
 
-  void ReportLosses();
+  void ReportLosses() { SendLosses(); }
   void SweepExpired();
   // Each server answers with the uses of this node's objects that it has heard of from elsewhere.
   void ReportUses();
@@ -59,7 +59,8 @@ class OwnerLinks {
     std::string claims;        // Those that it was dialed with.
     std::string last_fate;     // Why it closed last time.
     InventoryStream inventory;
-    wire::MetaHeartbeat heartbeat;                   // The latest.
+    Time swept_at = kLongAgo;       // It was then sent the losses of a full sweep, and a heartbeat.
+    wire::MetaHeartbeat heartbeat;  // The latest.
     std::pair<uint64_t, Allegiance::Stance> told{};  // What it was last told about its pool.
   };
   void BeginDialing();
@@ -84,6 +85,7 @@ class OwnerLinks {
   void Drop(const std::string& key, const Version& version);
   void HandleShards(Link& link);
   void FollowClock(const Link& link);
+  std::vector<Link*> SendLosses();  // Says to whom.
   void SendReports(std::map<uint64_t, std::vector<wire::ShardReport>> reports);
   void JoinPool(const wire::MetaHeartbeat& heartbeat);
   void DropEverything();
@@ -104,6 +106,8 @@ class OwnerLinks {
   Time metas_last_listed_ = kLongAgo;
   std::unique_ptr<io::Timer> heartbeat_timer_;
   std::unique_ptr<io::Timer> sweep_timer_ = loop_.NewTimer();
+  Time swept_at_ = kNever;  // As in a Link, until each such heartbeat has been answered.
+  Time sweeps_rest_until_ = kLongAgo;
 
   Incarnation incarnation_;
   Time started_;

@@ -71,6 +71,23 @@ TEST_P(Expiry, AHolderThatWakesServesNothingBeforeItsSweep) {
   EXPECT_FALSE(sim->Await(read).ok());
 }
 
+TEST_P(Expiry, ManyAtOnceGoAtTheOwnersPaceAndAreMissesMeanwhile) {
+  Begin({.nodes = 1, .metas = 1, .replicas = 1});
+  for (int i = 0; i < 600; ++i) sim->Put(0, std::to_string(i), 1, 30s).ttl = 5s;
+  sim->AwaitCalls();
+  PutFor(5s);
+  Put("stays");
+  Read("k", 1), Read("stays", 1);
+  Program& node = sim->nodes()[0];
+  Slow(node.id(), Owner("k").id(), 800ms);
+  sim->RunFor(expires + 2s - sim->now());
+  EXPECT_GT(node.node->stats().replicas, 200);
+  EXPECT_CODE(Read("k", 1), kMiss);
+  EXPECT_CODE(Read("stays", 1), kOk);
+  Heal();
+  EXPECT_TRUE(sim->RunUntil([&] { return node.node->stats().replicas == 1; }, 3s));
+}
+
 TEST_P(Expiry, ASilentHolderDelaysNoMiss) {
   Begin();
   PutFor(4s, /*replicas=*/1);
