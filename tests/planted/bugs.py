@@ -341,7 +341,7 @@ BUGS = [
     Bug(
         "a missing repair: a node forgets what it lost to damage",
         "src/node/store.cc",
-        """if (replica.stage != Stage::kFilling && !made_room)
+        """if (replica.stage != Stage::kFilling && !made_room && why != ReplicaEvent::kExpired)
         failures_.Add(""",
         "if (false && !made_room) failures_.Add(",
     ),

@@ -80,24 +80,28 @@ TEST_P(Clearing, AnAbsentNodeBringsNothingBackAndCostsOneTombstone) {
 
 TEST_P(Clearing, OutlastsAWipeThoughTheNodeFellSilentDuringIt) {
   Begin({.shards = 1});
-  PutKeys(10);
-  sim->Pause(sim->nodes()[0]);
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  sim->Pause(holder);
   if (GetParam() % 2 == 0) RestartMetas();
   Clear();
   sim->ReplaceLedger({});
   RestartMetas();
-  ExpectEmptyBeforeItServes(sim->nodes()[0]);
+  ExpectEmptyBeforeItServes(holder);
 }
 
 TEST_P(Clearing, AnInventoryThatComesAfterThePassBringsNothingBack) {
   Begin({.shards = 1});
-  PutKeys(10);
-  sim->Pause(sim->nodes()[0]);
+  PutKeys(10);  // The pass ends at one of these, and so beyond some of the others.
+  for (int i = 0; i < 10; ++i) Put("single " + std::to_string(i), /*replicas=*/1);
+  Put("k", /*replicas=*/1);
+  Program& holder = *Holders("k")[0];
+  sim->Pause(holder);
   RestartMetas();
   const Call& clear = sim->Clear(1);
   sim->RunFor(8s);
   EXPECT_FALSE(clear.ended());
-  sim->Resume(sim->nodes()[0]);
+  sim->Resume(holder);
   EXPECT_CODE(sim->Await(clear), kOk);
   EXPECT_EQ(Replicas(), 0);
 }
