@@ -82,3 +82,8 @@ Its counter now leaves such stats out, and its limits are unchanged.
 
 Under ASan, `test_replacing_every_process_gracefully_needs_no_operator[in turn]` left its nodes with no meta server. It went on as soon as the pool served, which the other old server
 saw to. So it stopped that one 0.2 s before the first replacement had begun to listen, and nobody could tell the nodes a new address. It now also waits for the replacement's `/readyz`, as a rolling update does.
+
+## A crowd of requests that preempted none
+
+On a machine at a load of 90, `test_requests_that_are_preempted_while_their_saves_are_stuck_leave_only_right_state` saw no preemption, and so never came to what it checks.
+Our guess is that its 15 requests did not all overlap. It now sends up to five such crowds, each to a healed pool, and checks the first in which a request was preempted. It still fails if none was.

@@ -156,13 +156,26 @@ def test_many_requests_at_once_reuse_pages_without_mixing_them(site):
 def test_requests_that_are_preempted_while_their_saves_are_stuck_leave_only_right_state(site, where):
     """The pool gives up on paused nodes after 3 s, so only saves that the engine holds are sure to land."""
     name = "preempted" if where == "in the pool" else "held"
-    prompts = [random_tokens(f"{name} {index}", 500) for index in range(15)]  # 60 pages, growing to 75.
     preemptions = site.first.metric("num_preemptions_total")
-    with site.nodes_paused() if where == "in the pool" else site.first.transfers_held():
-        completions = [site.first.submit(prompt, max_tokens=60) for prompt in prompts]
-        eventually(lambda: site.first.metric("num_preemptions_total") > preemptions)
-    turns = [prompt + completion.tokens for prompt, completion in zip(prompts, completions, strict=True)]
-    site.first.empty_own_cache()  # So its saves have ended.
+
+    def preempted() -> bool:
+        return site.first.metric("num_preemptions_total") > preemptions
+
+    def crowd(numbers: range) -> list[list[int]]:
+        prompts = [random_tokens(f"{name} {index}", 500) for index in numbers]  # 60 pages, growing to 75.
+        with site.nodes_paused() if where == "in the pool" else site.first.transfers_held():
+            completions = [site.first.submit(prompt, max_tokens=60) for prompt in prompts]
+            eventually(lambda: preempted() or all(each.has_ended for each in completions))
+        return [prompt + completion.tokens for prompt, completion in zip(prompts, completions, strict=True)]
+
+    # On a busy machine, the first requests may end before the last arrive, and then none is preempted.
+    for first in range(0, 75, 15):
+        site.heal()
+        turns = crowd(range(first, first + 15))
+        site.first.empty_own_cache()  # So its saves have ended.
+        if preempted():
+            break
+    assert preempted()
 
     hits = [site.second.submit(turn, max_tokens=4) for turn in turns]
     computed = [site.first.submit(turn, max_tokens=4, cache_salt="apart") for turn in turns]
