@@ -5,8 +5,8 @@
 | Change | Was the old form wrong? | Is the new one as strict? | Done |
 | --- | --- | --- | --- |
 | A drop after the ledger lost a missed change (`79a3f42`) | Yes | Yes | |
-| An eviction that could not be reported (`79a3f42`) | **No**: the product changed | **No** | It is a known issue |
-| A node that knows no live meta server (`79a3f42`) | Yes | **No**: wider than its reason | Open |
+| An eviction that could not be reported (`79a3f42`) | **No**: the product changed | **No** | It is a known issue. [Limited in time](#made-strict-again) |
+| A node that knows no live meta server (`79a3f42`) | Yes | **No**: wider than its reason | [Narrowed](#made-strict-again) |
 | A lost `init --replace` (`79a3f42`) | Yes | Yes, by reading. Nothing reaches it | Open: a story |
 | The wait of 60 s for a restarting node (`76d0427`) | There was none | Yes | |
 | The tests of the eviction policy, slabs and loans (`3088886`, `360be47`) | Their types changed | Yes | |
@@ -76,6 +76,15 @@ The test of a hanging name server keeps it, since the certificates do not have i
 ## Made strict again
 
 By a model that wrote neither those tests nor the review above. Nobody else has checked these changes yet.
+
+**An unreported eviction.** The wait for an inventory now ends 6 s after the last thing that could hold it up, by the simulated world's own record: a new, dead or paused owner, a paused or stranded node,
+an obstacle between the owner and the node or the ledger, or a fault of the ledger. That is the time to give up a silent stream and dial again. On CI's seeds, the longest such wait was between 4 and 5 s.
+The server is still asked, but its word can only end the excuse sooner. Not asking it at all would have excused the whole 6 s after every takeover.
+
+**No live meta server** now counts only once the owner has gone 5 s without ever hearing from the node, of the 6 s that a repair must wait. The review proposed the 0.75 s of other silences,
+but that allows for a slow redial, which here is observed directly. The seeds still reach it: the longest spell was between 6 and 7 s.
+
+No seed of CI's fails either check, so neither found a fault in the product. No bug was planted against them.
 
 **Long runs.** The old workload and its minimum are back, as `RoomyArena.EveryRunOfALargeObjectIsLong`. The mean's limit rose from 256 KiB to 2 MiB.
 
