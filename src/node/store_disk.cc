@@ -24,8 +24,7 @@ void Store::Disk::SaveAhead(const Arrival& arrival, size_t page_count) {
     std::lock_guard lock(store_.mutex_);
     if (store_.arena_->free_pages() + store_.spares_.leaving_pages() + tier_.outgoing_pages() >= wanted)
       return;
-    const auto [replica, unfinished] =
-        store_.policy_->ChooseVictim({std::bind_front(&Store::MustStay, &store_), Now()});
+    const auto [replica, unfinished] = store_.ChooseVictim();
     if (replica == nullptr && !unfinished) return;
     if (replica == nullptr) continue;
     if (arrival.cause == Arrival::kRepair) {
@@ -67,6 +66,7 @@ bool Store::Disk::Adopt(DiskLog& log, storage::Listing& listing) {
     replica = store_.index_.Add(Replica::From(holding));
     replica->stage = Stage::kPublished;
     store_.stats_.object_bytes += replica->size;
+    store_.namespaces_.Add(*replica);
     store_.ExpectExpiry(*replica);
   } else if (!replica->published() || replica->key() != holding.key || replica->digest() != holding.digest ||
              replica->origin().stamp != holding.origin.stamp) {
@@ -242,7 +242,7 @@ void Store::Disk::EndPromotion(bool filled) {
   store_.memory_.Admit(*replica, object);
   store_.allowance_.Readmit(*replica, store_.memory_.Settle(*replica));
   store_.published_pages_ += replica->pages;
-  store_.policy_->Add(*replica, Now());
+  store_.EnterPolicy(*replica, Now());
 }
 
 }  // namespace rangewell::node

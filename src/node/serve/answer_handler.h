@@ -51,6 +51,7 @@ class AnswerHandler : public RequestHandler {
 
   Session& session_;
   std::unique_ptr<ReadAnswer> answer_;
+  bool from_disk_ = false;
   Time began_ = kNever;
   Time deadline_ =
       kNever;  // Until the first turn at sending. Only an answer that outlasts that needs a timer.
