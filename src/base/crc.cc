@@ -55,6 +55,26 @@ __attribute__((target("pclmul,sse4.2"))) uint32_t SkipQuickly(uint32_t state, ui
   return Multiply(state, Multiply(kPowers.low[zeros % 256], kPowers.high[zeros / 256]));
 }
 
+template <typename Word>
+Word TakeWord(ConstBuffer& bytes) {
+  Word word = 0;
+  std::memcpy(&word, bytes.data(), sizeof word);
+  bytes = bytes.subspan(sizeof word);
+  return word;
+}
+
+// ISA-L takes longer to begin and end than this takes in all. A small read's residues are hundreds of such
+// runs.
+constexpr size_t kShortRun = 256;
+__attribute__((target("sse4.2"))) uint32_t ExtendShort(uint32_t state, ConstBuffer bytes) {
+  uint64_t wide = state;
+  while (bytes.size() >= 8) wide = _mm_crc32_u64(wide, TakeWord<uint64_t>(bytes));
+  state = static_cast<uint32_t>(wide);
+  if (bytes.size() >= 4) state = _mm_crc32_u32(state, TakeWord<uint32_t>(bytes));
+  if (bytes.size() >= 2) state = _mm_crc32_u16(state, TakeWord<uint16_t>(bytes));
+  return bytes.empty() ? state : _mm_crc32_u8(state, TakeWord<uint8_t>(bytes));
+}
+
 __attribute__((target("avx"))) void ClearWideRegisters() { _mm256_zeroupper(); }
 #endif
 
@@ -171,6 +191,9 @@ void FinishStores() {
 
 uint32_t Extend(uint32_t state, ConstBuffer bytes) {
   if (bytes.empty()) return state;
+#if defined(__x86_64__)
+  if (bytes.size() < kShortRun && __builtin_cpu_supports("sse4.2")) return ExtendShort(state, bytes);
+#endif
   auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
   state = crc32_iscsi(data, static_cast<int>(bytes.size()), state);
 #if defined(__x86_64__)
