@@ -114,6 +114,8 @@ class SocketStream : public Stream {
   virtual void LimitUnsent(size_t /*bytes*/) {}
   // Makes the destructor reset the connection, discarding whatever has not been delivered.
   virtual void DiscardOnClose() = 0;
+  // Whether the kernel still keeps bytes that the peer's host has not acknowledged.
+  virtual bool has_undelivered() const { return false; }
 
   // Numeric addresses without a port. They are known once a byte has been moved.
   virtual std::string local_host() const = 0;
