@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/ids.h"
 #include "io/tls/tls_stream.h"
 #include "wire/fields.h"
 #include "wire/handshake.h"
@@ -68,7 +67,7 @@ class AnonymousStream final : public HandshakeStream {
 std::unique_ptr<io::Stream> WithTls(io::Loop& loop, const access::Keys& keys, const std::string& address,
                                     std::unique_ptr<io::Stream> stream) {
   if (!keys.tls) return stream;
-  return std::make_unique<io::TlsStream>(loop, std::move(stream), *keys.tls, std::string(HostOf(address)));
+  return std::make_unique<io::TlsStream>(loop, std::move(stream), *keys.tls, address);
 }
 
 // Gives its proof only to the server that owns the address which it dialed. Otherwise a stranger who listens

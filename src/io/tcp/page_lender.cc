@@ -48,8 +48,7 @@ PageLender::PageLender()
             splice(pipe_out_.number(), nullptr, null_.number(), nullptr, 1, 0) == 1;
 }
 
-ssize_t PageLender::Send(int socket, std::span<const iovec> from) {
-  const size_t offered = Stage(from);
+ssize_t PageLender::Send(int socket, size_t offered) {
   size_t sent = 0;
   for (std::span<iovec> left = buffers_; sent < offered;) {
     const ssize_t piped = vmsplice(pipe_in_.number(), left.data(), left.size(), SPLICE_F_NONBLOCK);
@@ -67,19 +66,20 @@ ssize_t PageLender::Send(int socket, std::span<const iovec> from) {
   return sent > 0 ? static_cast<ssize_t>(sent) : -1;
 }
 
-// Fills `buffers_`, and gives the number of their bytes.
-size_t PageLender::Stage(std::span<const iovec> from) {
+size_t PageLender::Stage(std::span<const iovec> from, size_t most) {
   size_t to_copy = 0;
   for (const iovec& buffer : from) to_copy += IsShort(buffer) ? buffer.iov_len : 0;
   if (staged_ + to_copy > kStagingBytes) {
     PlacePrivateMemory(staging_->bytes());
     staged_ = 0;
   }
-  buffers_.assign(from.begin(), from.end());
+  buffers_.clear();
   size_t total = 0;
-  for (iovec& buffer : buffers_) {
+  for (const iovec& whole : from) {
+    if (total == most) break;
+    iovec& buffer = buffers_.emplace_back(iovec{whole.iov_base, std::min(whole.iov_len, most - total)});
     total += buffer.iov_len;
-    if (!IsShort(buffer) || buffer.iov_len == 0) continue;
+    if (!IsShort(whole) || buffer.iov_len == 0) continue;
     buffer.iov_base = std::memcpy(&staging_->bytes()[staged_], buffer.iov_base, buffer.iov_len);
     staged_ += buffer.iov_len;
   }

@@ -13,7 +13,7 @@
 
 namespace rangewell::io {
 
-// Belongs to the thread that makes it. It keeps nothing of a socket's between calls.
+// Belongs to the thread that makes it. It keeps nothing of a socket's after a Send.
 class PageLender {
  public:
   PageLender();
@@ -21,11 +21,12 @@ class PageLender {
   // False if the system gave it no large pipe, or forbids the calls.
   bool usable() const { return usable_; }
 
-  // As sendmsg on a socket that does not block, with Stream::Lend's rules for the buffers.
-  ssize_t Send(int socket, std::span<const iovec> from);
+  // Prepares up to `most` bytes, with Stream::Lend's rules for the buffers, and gives their number.
+  size_t Stage(std::span<const iovec> from, size_t most);
+  // Sends those, as sendmsg would on a socket that does not block.
+  ssize_t Send(int socket, size_t offered);
 
  private:
-  size_t Stage(std::span<const iovec> from);
   void Discard(size_t bytes);
 
   Descriptor pipe_out_;

@@ -1,8 +1,10 @@
 #include "io/tcp/tcp_stream.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <atomic>
 #include <climits>
@@ -127,14 +129,18 @@ Duration TcpStream::since_arrival() const {
   return arrival_ ? std::max<Duration>(std::chrono::system_clock::now() - *arrival_, 0s) : 0s;
 }
 
-Moved TcpStream::Write(std::span<const iovec> from) {
+Moved TcpStream::Write(std::span<const iovec> from) { return Send(from, 0); }
+
+Moved TcpStream::WriteWithMoreToCome(std::span<const iovec> from) { return Send(from, MSG_MORE); }
+
+Moved TcpStream::Send(std::span<const iovec> from, int flags) {
   if (!usable()) return {.closed = !error_.empty()};
   const msghdr message = MessageOf(from);
-  return Outcome(sendmsg(socket_.number(), &message, MSG_NOSIGNAL), socket_.output);
+  return Outcome(sendmsg(socket_.number(), &message, MSG_NOSIGNAL | flags), socket_.output);
 }
 
-// A loan costs its reader a round trip, and the kernel some work for each run. journal/sending.md has the
-// trials.
+// A loan costs its reader a round trip, and the kernel some work for each run. journal/send-and-confirm.md
+// has the trials.
 Lending TcpStream::HowToLend(uint64_t bytes, size_t runs) const {
   constexpr uint64_t kMinBytes = 256 * kKiB;
   constexpr uint64_t kMinBytesPerRun = 8 * kKiB;
@@ -144,7 +150,14 @@ Lending TcpStream::HowToLend(uint64_t bytes, size_t runs) const {
 
 Moved TcpStream::Lend(std::span<const iovec> from) {
   if (!usable() || !ThisThreadsLender().usable()) return Write(from);
-  return Outcome(ThisThreadsLender().Send(socket_.number(), from), socket_.output);
+  PageLender& lender = ThisThreadsLender();
+  const size_t offered = lender.Stage(from, most_to_lend_);
+  const Moved moved = Outcome(lender.Send(socket_.number(), offered), socket_.output);
+  // The kernel pins every page that is offered, and a socket whose link is the limit takes few at a time.
+  constexpr size_t kLeastToOffer = 128 * kKiB;
+  if (moved.bytes > 0)
+    most_to_lend_ = std::max(moved.bytes < offered ? kLeastToOffer : most_to_lend_, 2 * moved.bytes);
+  return moved;
 }
 
 Moved TcpStream::Outcome(ssize_t result, Poller::Waiter& direction) {
@@ -191,6 +204,11 @@ void TcpStream::MarkAsBackground(bool marked) {
 void TcpStream::DiscardOnClose() {
   const linger reset{.l_onoff = 1, .l_linger = 0};
   if (socket_.number() >= 0) setsockopt(socket_.number(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
+}
+
+bool TcpStream::has_undelivered() const {
+  int bytes = 0;
+  return ioctl(socket_.number(), SIOCOUTQ, &bytes) != 0 || bytes > 0;
 }
 
 std::string TcpStream::local_host() const {

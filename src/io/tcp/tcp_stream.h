@@ -19,6 +19,7 @@ class TcpStream final : public SocketStream {
 
   Moved Read(std::span<const iovec> into) override;
   Moved Write(std::span<const iovec> from) override;
+  Moved WriteWithMoreToCome(std::span<const iovec> from) override;
   Lending HowToLend(uint64_t bytes, size_t runs) const override;
   Moved Lend(std::span<const iovec> from) override;
   void WhenReadable(Callback callback) override { socket_.input.When(std::move(callback)); }
@@ -27,6 +28,7 @@ class TcpStream final : public SocketStream {
   void MarkAsBackground(bool marked) override;
   void LimitUnsent(size_t bytes) override;
   void DiscardOnClose() override;
+  bool has_undelivered() const override;
   std::string local_host() const override;
   std::string peer_host() const override;
   std::optional<uid_t> peer_user() const override;
@@ -39,6 +41,7 @@ class TcpStream final : public SocketStream {
   void ConnectTo(const Endpoint& endpoint);
   void ConnectToAny(EpollLoop& loop, const std::vector<Endpoint>& endpoints);
   bool usable() const { return socket_.number() >= 0 && error_.empty(); }
+  Moved Send(std::span<const iovec> from, int flags);
   void TakeNotes(msghdr& received);
   Moved Outcome(ssize_t result, Poller::Waiter& direction);
   void FailWithErrno(int error = errno);
@@ -50,6 +53,7 @@ class TcpStream final : public SocketStream {
   bool nobody_listens_ = false;
   std::string error_;                                             // Set once the stream has closed.
   std::optional<std::chrono::system_clock::time_point> arrival_;  // The kernel stamps packets by this clock.
+  size_t most_to_lend_ = SIZE_MAX;                                // In one call.
   int low_water_mark_ = 1;
   bool marked_as_background_ = false;
   Lifetime lifetime_;

@@ -6,6 +6,7 @@
 #include <openssl/x509v3.h>
 
 #include "base/check.h"
+#include "io/tls/session_cache.h"
 
 namespace rangewell::io {
 namespace {
@@ -23,9 +24,17 @@ void ParseExtensions(X509_STORE* authorities) {
   sk_X509_pop_free(all, X509_free);
 }
 
+// A dialer would drop a second ticket, since a session must not outlive the check that began it.
+SSL_TICKET_RETURN UseWithoutRenewing(SSL*, SSL_SESSION*, const unsigned char*, size_t,
+                                     SSL_TICKET_STATUS status, void*) {
+  const bool good = status == SSL_TICKET_SUCCESS || status == SSL_TICKET_SUCCESS_RENEW;
+  return good ? SSL_TICKET_RETURN_USE : SSL_TICKET_RETURN_IGNORE_RENEW;
+}
+
 }  // namespace
 
-TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+TlsContext::TlsContext()
+    : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free), sessions_(std::make_shared<SessionCache>()) {
   SSL_CTX* context = native();
   RW_CHECK(context != nullptr);
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
@@ -33,7 +42,9 @@ TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
                            "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   // Whatever openssl.cnf says. A stranger's hello that asked for a large finite field would cost 140 ms.
   RW_CHECK(SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1);
-  SSL_CTX_set_num_tickets(context, 0);  // Connections are kept, not resumed.
+  SSL_CTX_set_num_tickets(context, 0);                          // Only a TlsStream resumes sessions.
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);  // A server keeps nothing for them.
+  SSL_CTX_set_session_ticket_cb(context, nullptr, UseWithoutRenewing, nullptr);
   // Most of a process's connections are idle at any moment. The chain is sent just as the file has it.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   // An encrypted key fails, instead of asking for its password on a terminal that nobody watches.

@@ -19,13 +19,17 @@ struct TlsFiles {
   bool empty() const { return authority.empty() && certificate.empty() && key.empty(); }
 };
 
-// Never changes, so any thread may use it.
+class SessionCache;
+
+// Any thread may use it.
 class TlsContext {
  public:
   using Ptr = std::shared_ptr<const TlsContext>;
   static Result<Ptr> Load(const TlsFiles& files);
 
   SSL_CTX* native() const { return context_.get(); }
+  // They go with the context, so none outlasts the authorities that it was checked against.
+  const std::shared_ptr<SessionCache>& sessions() const { return sessions_; }
 
   // Whether a peer with the same authorities would now accept its certificate, for `host` if that is not
   // empty. Ask before any other thread has this context, since OpenSSL fills caches as it checks.
@@ -36,6 +40,7 @@ class TlsContext {
   TlsContext();
 
   std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_;
+  const std::shared_ptr<SessionCache> sessions_;
 };
 
 // Makes `session` accept only a certificate that the authority issued for `host`, a name or an IP address.

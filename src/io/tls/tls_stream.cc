@@ -7,6 +7,8 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/ids.h"
+#include "io/tls/session_cache.h"
 
 namespace rangewell::io {
 namespace {
@@ -17,6 +19,8 @@ constexpr std::string_view kWrongProtocolAlert{"\x15\x03\x03\x00\x02\x02\x46", 7
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 // Several records share a system call. A peer that stalls can make a stream keep this much each way.
 constexpr size_t kBatchBytes = 4 * kRecordBytes;
+// And several batches share a turn of the loop, and fill their packets.
+constexpr size_t kBytesPerWrite = 4 * kBatchBytes;
 constexpr size_t kMinRead = 4 * kKiB;
 // Most of a process's connections are idle at any moment, and keep no more than this.
 constexpr size_t kIdleBytes = 1 * kKiB;
@@ -63,7 +67,7 @@ BIO_METHOD* TlsStream::Transport() {
 }
 
 TlsStream::TlsStream(Loop& loop, std::unique_ptr<Stream> inner, const TlsContext& context,
-                     const std::optional<std::string>& host, uint64_t records_per_key)
+                     const std::optional<std::string>& address, uint64_t records_per_key)
     : OpeningStream(loop, std::move(inner)),
       session_(SSL_new(context.native()), SSL_free),
       records_per_key_(records_per_key),
@@ -76,11 +80,15 @@ TlsStream::TlsStream(Loop& loop, std::unique_ptr<Stream> inner, const TlsContext
   BIO_set_init(bio, 1);
   SSL_set_bio(session, bio, bio);
   SSL_set_read_ahead(session, 0);  // So that it never holds a whole record of which HoldsInput does not know.
-  if (host) {
-    ExpectHost(session, *host);
+  if (address) {
+    ExpectHost(session, std::string(HostOf(*address)));
+    address_ = *address;
+    sessions_ = context.sessions();
+    sessions_->Offer(address_, session);
     SSL_set_connect_state(session);
   } else {
     hello_limit_.emplace();
+    SSL_set_num_tickets(session, 1);
     SSL_set_accept_state(session);
   }
 }
@@ -96,9 +104,8 @@ TlsStream::~TlsStream() {
 // The handshake reads just what it needs, so that a stranger is given no buffer.
 size_t TlsStream::GiveToOpenSsl(char* room, size_t length) {
   if (handshake_done_) {
-    const size_t given = received_.copy(room, length, taken_);
-    taken_ += given;
-    if (taken_ == received_.size()) Empty(received_), taken_ = 0;
+    const size_t given = input_.copy(room, length);
+    input_.remove_prefix(given);
     return given;
   }
   const iovec buffer{room, length};
@@ -118,14 +125,22 @@ OpeningStream::Need TlsStream::Shake() {
   if (!Flush()) return Need::kRoom;
   if (result != 1) return Need::kInput;
   handshake_done_ = true;
+  if (resumed()) sessions_.reset();
   binding_ = ExportBinding(session_.get());
   return Need::kNothing;
 }
 
-bool TlsStream::Flush() {
+bool TlsStream::resumed() const { return SSL_session_reused(session_.get()) == 1; }
+
+void TlsStream::KeepSession() {
+  if (!failed() && SSL_SESSION_has_ticket(SSL_get0_session(session_.get())) == 1)
+    std::exchange(sessions_, nullptr)->Keep(address_, session_.get());
+}
+
+bool TlsStream::Flush(bool more_to_come) {
   if (unsent_.empty()) return true;
   const iovec buffer{unsent_.data(), unsent_.size()};
-  const Moved moved = inner().Write({&buffer, 1});
+  const Moved moved = more_to_come ? inner().WriteWithMoreToCome({&buffer, 1}) : inner().Write({&buffer, 1});
   inner_closed_ |= moved.closed;
   if (moved.closed && !handshake_done_) Fail();  // Later on, what has arrived can still be read.
   moved.bytes == unsent_.size() ? Empty(unsent_) : void(unsent_.erase(0, moved.bytes));
@@ -165,19 +180,22 @@ void TlsStream::FailSession(int error) {
 
 Moved TlsStream::Read(std::span<const iovec> into) {
   if (!Open()) return {.closed = failed()};
-  if (!HoldsInput() && !Receive(BytesIn(into))) return {.closed = true};
-  const size_t bytes = Decrypt(into);
-  return {.bytes = bytes, .closed = bytes == 0 && failed()};
-}
-
-// False if the inner stream has closed.
-bool TlsStream::Receive(size_t wanted) {
   std::array<char, kBatchBytes + kKiB> records;
-  const iovec room{records.data(), std::clamp(wanted + kKiB, kMinRead, records.size())};
-  const Moved moved = inner().Read({&room, 1});
-  received_.assign(records.data(), moved.bytes);
-  inner_closed_ |= moved.closed;
-  return !moved.closed;
+  if (!HoldsInput()) {
+    const iovec room{records.data(), std::clamp(BytesIn(into) + kKiB, kMinRead, records.size())};
+    const Moved moved = inner().Read({&room, 1});
+    inner_closed_ |= moved.closed;
+    if (moved.bytes == 0) return moved;
+    input_ = {records.data(), moved.bytes};
+  }
+  const size_t bytes = Decrypt(into);
+  if (sessions_) KeepSession();
+  if (input_.empty()) {
+    Empty(received_);
+  } else if (received_.empty()) {
+    input_ = received_.assign(input_);
+  }
+  return {.bytes = bytes, .closed = bytes == 0 && failed()};
 }
 
 // It stops at a record that has no bytes for the user, so that a flood of those takes turns with other work.
@@ -197,45 +215,55 @@ size_t TlsStream::Decrypt(std::span<const iovec> into) {
   return total;
 }
 
-bool TlsStream::HoldsInput() const { return !received_.empty() || SSL_pending(session_.get()) > 0; }
+bool TlsStream::HoldsInput() const { return !input_.empty() || SSL_pending(session_.get()) > 0; }
 
 // OpenSSL does not say how much it has of the record that is arriving.
 void TlsStream::WakeOnlyFor(size_t bytes) {
-  const size_t may_hold = received_.size() - taken_ + SSL3_RT_MAX_PACKET_SIZE;
+  const size_t may_hold = input_.size() + SSL3_RT_MAX_PACKET_SIZE;
   inner().WakeOnlyFor(bytes - std::min(bytes - 1, may_hold));
 }
 
 Moved TlsStream::Write(std::span<const iovec> from) {
   if (!Open()) return {.closed = failed()};
-  if (unreported_ == 0) Encrypt(from);
-  if (failed() || !Flush()) return {.closed = failed() || inner_closed_};
-  const size_t bytes = std::min(unreported_, BytesIn(from));
-  unreported_ -= bytes;
-  return {.bytes = bytes};
+  const size_t offered = std::min(BytesIn(from), kBytesPerWrite);
+  size_t bytes = 0;
+  while (bytes < offered) {
+    if (unreported_ == 0) Encrypt(from, bytes, std::min(offered - bytes, kBatchBytes));
+    if (failed() || !Flush(/*more_to_come=*/bytes + unreported_ < offered)) break;
+    const size_t more = std::min(unreported_, offered - bytes);
+    unreported_ -= more;
+    bytes += more;
+  }
+  return {.bytes = bytes, .closed = bytes == 0 && (failed() || inner_closed_)};
 }
 
-// Small buffers are joined, since each record costs as much as a kilobyte or so does.
-void TlsStream::Encrypt(std::span<const iovec> from) {
+// Takes the `total` bytes that follow the first `used`. Small buffers are joined, since each record costs as
+// much as a kilobyte or so does.
+void TlsStream::Encrypt(std::span<const iovec> from, size_t used, size_t total) {
   ERR_clear_error();
   if (records_under_key_ >= records_per_key_) {
     if (SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return FailSession(SSL_ERROR_SSL);
     records_under_key_ = 0;
   }
-  const size_t total = std::min(BytesIn(from), kBatchBytes);
   unsent_.reserve(unsent_.size() + total + total / 512 + 64);
   std::array<char, kRecordBytes> record;
-  for (size_t used = 0; unreported_ < total; ++records_under_key_) {
+  const auto next = [&](size_t most) {
+    for (; used >= from.front().iov_len; from = from.subspan(1)) used -= from.front().iov_len;
+    const std::string_view some(static_cast<const char*>(from.front().iov_base) + used,
+                                std::min(most, from.front().iov_len - used));
+    used += some.size();
+    return some;
+  };
+  for (; unreported_ < total; ++records_under_key_) {
     const size_t length = std::min(record.size(), total - unreported_);
-    for (size_t filled = 0; filled < length;) {
-      const size_t more = std::min(length - filled, from.front().iov_len - used);
-      if (more > 0)
-        std::memcpy(&record[filled], static_cast<const char*>(from.front().iov_base) + used, more);
-      filled += more;
-      used += more;
-      if (used == from.front().iov_len) from = from.subspan(1), used = 0;
+    std::string_view plain = next(length);
+    if (plain.size() < length) {
+      for (size_t filled = plain.copy(record.data(), length); filled < length;)
+        filled += next(length - filled).copy(&record[filled], length);
+      plain = {record.data(), length};
     }
     size_t written = 0;
-    if (SSL_write_ex(session_.get(), record.data(), length, &written) != 1) return FailSession(SSL_ERROR_SSL);
+    if (SSL_write_ex(session_.get(), plain.data(), length, &written) != 1) return FailSession(SSL_ERROR_SSL);
     unreported_ += length;
   }
 }

@@ -17,9 +17,9 @@ class TlsStream final : public OpeningStream {
   // RFC 8446, section 5.5, allows 2^24.5.
   static constexpr uint64_t kRecordsPerKey = 1 << 23;
 
-  // The end that connects names the `host` whose certificate it expects.
+  // The end that connects gives the `address` that it dialed, and expects a certificate for its host.
   TlsStream(Loop& loop, std::unique_ptr<Stream> inner, const TlsContext& context,
-            const std::optional<std::string>& host, uint64_t records_per_key = kRecordsPerKey);
+            const std::optional<std::string>& address, uint64_t records_per_key = kRecordsPerKey);
   ~TlsStream() override;
 
   Moved Read(std::span<const iovec> into) override;
@@ -29,6 +29,7 @@ class TlsStream final : public OpeningStream {
   // The inner stream's counts too, since descriptors travel outside the encryption.
   std::string binding() const override { return binding_ + inner().binding(); }
   Duration held_up() const override { return turn_.waited(); }
+  bool resumed() const;
 
  private:
   Need Shake() override;
@@ -36,10 +37,10 @@ class TlsStream final : public OpeningStream {
 
   static BIO_METHOD* Transport();
   size_t GiveToOpenSsl(char* room, size_t length);
-  bool Receive(size_t wanted);
   size_t Decrypt(std::span<const iovec> into);
-  void Encrypt(std::span<const iovec> from);
-  bool Flush();
+  void Encrypt(std::span<const iovec> from, size_t used, size_t total);
+  bool Flush(bool more_to_come = false);
+  void KeepSession();
   Need FailHandshake();
   void FailSession(int error);
 
@@ -51,11 +52,13 @@ class TlsStream final : public OpeningStream {
   bool handshake_done_ = false;
   bool inner_closed_ = false;
   std::string binding_;
+  std::string address_;
+  std::shared_ptr<SessionCache> sessions_;  // While a dialer awaits its ticket.
 
-  std::string received_;   // Records that OpenSSL has not asked for yet,
-  size_t taken_ = 0;       // from this byte on.
-  std::string unsent_;     // Records that the inner stream has not taken yet.
-  size_t unreported_ = 0;  // How many of the user's bytes the latest records stand for.
+  std::string_view input_;  // Records that OpenSSL has not asked for yet.
+  std::string received_;    // Holds them between calls.
+  std::string unsent_;      // Records that the inner stream has not taken yet.
+  size_t unreported_ = 0;   // How many of the user's bytes the latest records stand for.
   uint64_t records_under_key_ = 0;
 };
 

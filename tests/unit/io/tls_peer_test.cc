@@ -51,7 +51,7 @@ class TlsAgainstOpenSsl : public testing::TestWithParam<const char*> {
     loop.Post([this, &loop] {
       const std::string address = Endpoint::LocalOf(listener_.number())->ToString();
       stream_ =
-          std::make_unique<TlsStream>(loop, loop.Connect(address), *context_, "server", records_per_key_);
+          std::make_unique<TlsStream>(loop, loop.Connect(address), *context_, "server:1", records_per_key_);
       Send();
     });
     socket_ = Descriptor(accept(listener_.number(), nullptr, nullptr));

@@ -2,8 +2,10 @@
 #include "io/tls/tls_stream.h"
 
 #include <gtest/gtest.h>
+#include <openssl/ssl.h>
 
 #include <random>
+#include <set>
 
 #include "launch/certificates.h"
 #include "manual_loop.h"
@@ -106,7 +108,7 @@ TEST(TlsStream, CarriesBothWaysHoweverBytesAreCutUp) {
     ManualLoop loop;
     Pipe up, down;
     const uint64_t per_key = seed < 200 ? TlsStream::kRecordsPerKey : 1 + seed % 5;
-    TlsStream client(loop, std::make_unique<ChoppyStream>(loop, random, down, up), **context, "server",
+    TlsStream client(loop, std::make_unique<ChoppyStream>(loop, random, down, up), **context, "server:1",
                      per_key);
     TlsStream server(loop, std::make_unique<ChoppyStream>(loop, random, up, down), **context, std::nullopt,
                      per_key);
@@ -133,12 +135,84 @@ TEST(TlsStream, AcceptsNoCertificateForAnEmptyHost) {
   std::mt19937 random;
   ManualLoop loop;
   Pipe up, down;
-  TlsStream client(loop, std::make_unique<ChoppyStream>(loop, random, down, up), **context, "");
+  TlsStream client(loop, std::make_unique<ChoppyStream>(loop, random, down, up), **context, ":1");
   TlsStream server(loop, std::make_unique<ChoppyStream>(loop, random, up, down), **context, std::nullopt);
   client.WhenWritable([] {});
   server.WhenReadable([] {});
   loop.RunUntilIdle();
   EXPECT_TRUE(client.denied());
+}
+
+class TlsSessions : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_NE(mkdtemp(folder_.data()), nullptr);
+    files_ = *launch::WriteCertificates(folder_, {"server"});
+    dialer_ = Load();
+    server_ = Load();
+  }
+  void TearDown() override { std::filesystem::remove_all(folder_); }
+
+  TlsContext::Ptr Load() const { return *TlsContext::Load(files_); }
+
+  // Each connection ends with a forged record, which makes OpenSSL spoil its session.
+  std::string Dial(const std::string& address) {
+    ManualLoop loop;
+    Pipe up, down;
+    TlsStream client(loop, std::make_unique<ChoppyStream>(loop, random_, down, up), *dialer_, address);
+    TlsStream server(loop, std::make_unique<ChoppyStream>(loop, random_, up, down), *server_, std::nullopt);
+    std::string sent = "hello", received = ".....";
+    Mover movers[] = {{server, random_, sent, true}, {client, random_, received, false}};
+    loop.RunUntilIdle();
+    if (client.denied()) return "denied";
+    EXPECT_EQ(received, sent);
+    EXPECT_EQ(client.binding(), server.binding());
+    EXPECT_TRUE(bindings_.insert(client.binding()).second);
+    down.bytes = std::string("\x17\x03\x03\x00\x20", 5) + std::string(32, 0);
+    Mover last(client, random_, received, false);
+    loop.RunUntilIdle();
+    EXPECT_FALSE(last.done());
+    return client.resumed() ? "resumed" : "new";
+  }
+
+  std::string folder_ = testing::TempDir() + "/tls-XXXXXX";
+  TlsFiles files_;
+  TlsContext::Ptr dialer_;
+  TlsContext::Ptr server_;
+  std::mt19937 random_;
+  std::set<std::string> bindings_;
+};
+
+TEST_F(TlsSessions, AreResumedAgainAndAgainButOnlyAtTheirOwnAddress) {
+  EXPECT_EQ(Dial("server:1"), "new");
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(Dial("server:1"), "resumed");
+  EXPECT_EQ(Dial("server:2"), "new");
+  EXPECT_EQ(Dial("other:1"), "denied");
+}
+
+TEST_F(TlsSessions, EndWhenEitherEndLoadsItsCertificatesAgain) {
+  for (TlsContext::Ptr* end : {&server_, &server_, &dialer_}) {
+    *end = Load();
+    EXPECT_EQ(Dial("server:1"), "new");
+    EXPECT_EQ(Dial("server:1"), "resumed");
+  }
+}
+
+TEST_F(TlsSessions, LetNoImpostorIn) {
+  EXPECT_EQ(Dial("server:1"), "new");
+  std::filesystem::create_directory(folder_ + "/impostor");
+  server_ = *TlsContext::Load(*launch::WriteCertificates(folder_ + "/impostor", {"server"}));
+  EXPECT_EQ(Dial("server:1"), "denied");
+}
+
+TEST_F(TlsSessions, AreNotResumedOnceACertificateHasExpired) {
+  // The dialer checks certificates as of an hour ago, and its authority's expired a minute ago.
+  X509_VERIFY_PARAM_set_time(SSL_CTX_get0_param(dialer_->native()), std::time(nullptr) - 3600);
+  STACK_OF(X509)* authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(dialer_->native()));
+  X509_gmtime_adj(X509_getm_notAfter(sk_X509_value(authorities, 0)), -60);
+  sk_X509_pop_free(authorities, X509_free);
+  EXPECT_EQ(Dial("server:1"), "new");
+  EXPECT_EQ(Dial("server:1"), "new");
 }
 
 }  // namespace

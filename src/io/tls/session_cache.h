@@ -1,0 +1,37 @@
+// A dialer's TLS sessions. A connection that resumes one still makes a key exchange, but no certificate is
+// sent, parsed or checked. A process has several connections to each server, and replaces one whenever it
+// gives up a transfer.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <openssl/ssl.h>
+
+#include <ctime>
+#include <memory>
+#include <mutex>
+#include <string>
+
+namespace rangewell::io {
+
+// Safe to use from any thread.
+class SessionCache {
+ public:
+  // From a connection that has checked the server's certificates, and has been sent a ticket. The session is
+  // good for an hour, or until one of those expires.
+  void Keep(const std::string& address, SSL* connection);
+  // For a connection that has not begun its handshake. A server that has restarted, or has another
+  // certificate by now, ignores the offer.
+  void Offer(const std::string& address, SSL* connection);
+
+ private:
+  using Session = std::unique_ptr<SSL_SESSION, void (*)(SSL_SESSION*)>;
+  struct Kept {
+    Session session;
+    std::time_t expires;
+  };
+
+  std::mutex mutex_;
+  absl::flat_hash_map<std::string, Kept> by_address_;  // Guarded by `mutex_`.
+};
+
+}  // namespace rangewell::io
