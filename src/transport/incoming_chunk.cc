@@ -17,10 +17,14 @@ constexpr char kBytesAfterRefusal[] = "it sent bytes after a refusal";
 constexpr uint64_t kBypassCacheFrom = 256 * kKiB;
 constexpr uint64_t kMinPieceToBypassCache = 2 * kKiB;
 
-crc::Stores StoresFor(std::span<const Piece> pieces) {
+uint64_t BytesOf(std::span<const Piece> pieces) {
   uint64_t bytes = 0;
   for (const Piece& piece : pieces) bytes += piece.length;
-  const bool large = bytes >= std::max(kBypassCacheFrom, pieces.size() * kMinPieceToBypassCache);
+  return bytes;
+}
+
+crc::Stores StoresFor(uint64_t bytes, size_t pieces) {
+  const bool large = bytes >= std::max(kBypassCacheFrom, pieces * kMinPieceToBypassCache);
   return large ? crc::Stores::kBypassCache : crc::Stores::kCached;
 }
 
@@ -40,7 +44,8 @@ void Append(ConstBuffer bytes, const std::shared_ptr<const Mapping>& mapping, Vi
 
 IncomingChunk::IncomingChunk(Options options)
     : options_(std::move(options)),
-      stores_(StoresFor(options_.pieces)),
+      asked_for_(BytesOf(options_.pieces)),
+      stores_(StoresFor(asked_for_, options_.pieces.size())),
       checker_(options_.manifest),
       walk_(options_.manifest.parts(), options_.pieces) {
   PlanBatch();

@@ -47,6 +47,7 @@ class IncomingChunk {
   bool ended() const { return wanted_ == 0 && (nonsense_ != nullptr || refused() || walk_.done()); }
   // All that was asked for has come, whether or not it is good.
   bool complete() const { return ended() && nonsense_ == nullptr && !refused(); }
+  uint64_t least_to_come() const { return ended() ? 0 : asked_for_ - std::min(asked_for_, bytes_); }
   uint64_t bytes() const { return bytes_; }  // Absorbed so far.
   const std::optional<wire::ReadHeader>& header() const { return header_; }
   const char* nonsense() const { return nonsense_; }  // If set, what is wrong with the answer's form.
@@ -68,6 +69,7 @@ class IncomingChunk {
   void GiveUp(const char* nonsense);
 
   const Options options_;
+  const uint64_t asked_for_;
   const crc::Stores stores_;
   PartChecker checker_;
 

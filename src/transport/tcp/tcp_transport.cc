@@ -1,8 +1,21 @@
 #include "transport/tcp/tcp_transport.h"
 
+#include "base/limits.h"
 #include "wire/fields.h"
 
 namespace rangewell::transport {
+namespace {
+
+// A reader that keeps up would be woken for every packet, which costs the sender as much as sending it. Only
+// a fast path is asked for a chunk as large as this.
+constexpr size_t kBytesPerWaking = 512 * kKiB;
+
+size_t BytesWorthWakingFor(const IncomingChunk& chunk) {
+  const bool flowing = chunk.header() && !chunk.header()->filling();
+  return flowing && chunk.least_to_come() >= kBytesPerWaking ? kBytesPerWaking : 1;
+}
+
+}  // namespace
 
 Transport::Progress TcpTransport::Receive(IncomingChunk& chunk) {
   if (chunk.complete()) return AwaitConfirmation(chunk);
@@ -10,6 +23,7 @@ Transport::Progress TcpTransport::Receive(IncomingChunk& chunk) {
   const io::Moved moved = chunk.ReadFrom(stream_);
   if (moved.bytes == 0) return moved.closed ? Progress::kBroken : Progress::kWait;
   if (chunk.revoked()) return Progress::kRevoked;
+  stream_.WakeOnlyFor(BytesWorthWakingFor(chunk));
   // Even a failed check waits to be confirmed, since it may only mean that the node has hung up.
   const bool lent = chunk.header() && chunk.header()->to_be_confirmed();
   if (lent && chunk.complete()) {
