@@ -35,6 +35,9 @@ find_package(OpenSSL REQUIRED)
 find_package(spdlog REQUIRED)
 find_library(ISAL_LIBRARY isal REQUIRED)
 
+# `make openssl` puts a newer OpenSSL there. Libraries do not look, since their process may have its own.
+set(RANGEWELL_PROGRAM_RPATH $ORIGIN/../openssl)
+
 # Each folder of src/ is one library, made of all the sources under it. It may include only those it links.
 function(rangewell_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)

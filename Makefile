@@ -12,13 +12,19 @@ PYTEST := $(VENV_PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal
 export CMAKE_CXX_COMPILER_LAUNCHER ?= $(shell command -v ccache)
 
 .PHONY: all demo bench bench-engines bench-lmcache test test-engines test-large test-sanitizers test-asan test-asan-starved test-tsan test-seeds test-planted fuzz lint tidy format clean help configure test-deps
-.PHONY: test-model audit test-gpu bench-gpu gpu-deps wheel test-wheel test-engines-wheel
+.PHONY: openssl test-model audit test-gpu bench-gpu gpu-deps wheel test-wheel test-engines-wheel
 .PHONY: compile compile-package compile-messages compile-asan compile-asan-starved compile-tsan
 .PHONY: test-asan-real test-asan-simulator test-tsan-real test-tsan-simulator tidy-new
 .NOTPARALLEL:
 
 all: configure ## Build build/bin/rangewell, build/bin/rangewell-bench, and .venv with the Python package
 	cmake --build build -j $(JOBS) --target rangewell_program rangewell_python rangewell_shared bench/all
+	@$(MAKE) --no-print-directory openssl || echo "TLS will use the system's OpenSSL, which may be slower."
+
+openssl: ## Have the programs in build/bin use conda-forge's OpenSSL. Delete build/openssl for the system's
+	@scripts/install-deps.sh openssl
+	@mkdir -p build/openssl
+	@ln -sfr .venv/conda-openssl/lib/libcrypto.so.3 .venv/conda-openssl/lib/libssl.so.3 build/openssl
 
 wheel: ## Build a self-contained wheel in dist/, with the package and the rangewell program
 	@[ -x build-wheel/venv/bin/pip ] || $(or $(PYTHON),python3) -m venv build-wheel/venv
