@@ -113,6 +113,8 @@ Result<std::unique_ptr<Node>> Node::Open(std::vector<io::Loop*> loops, Config co
       !config.sockets_only && (config.share_memory || !access::KeysOf(config.credentials)->secrets);
   auto arena = Arena::Reserve(config.memory, shares ? config.credentials : nullptr);
   if (!arena.ok()) return arena.status();
+  // A tenant on this kernel could keep lent pages for ever. Only --share-memory says that those are trusted.
+  if (!shares && access::KeysOf(config.credentials)->secrets) (*arena)->ForbidLoansToKernel();
   io::Loop& first_loop = *loops.front();
   std::unique_ptr<Node> node(new Node(first_loop, std::move(*arena), config));
   node->store_.leases().Set(std::array{kLongAgo});

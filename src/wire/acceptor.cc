@@ -39,13 +39,10 @@ class Acceptor::CheckingStream final : public HandshakeStream {
     return HandshakeStream::Write(from);
   }
 
-  // A peer on this kernel can keep a lent page for as long as it likes, and so outlast its token, or keep
-  // memory that the server has given up. Without a secret, every peer is trusted with far more.
-  io::Lending HowToLend(uint64_t bytes, size_t runs) const override {
-    return claims_.empty() ? inner().HowToLend(bytes, runs) : io::Lending::kNone;
-  }
+  io::Lending HowToLend(uint64_t bytes, size_t runs) const override { return inner().HowToLend(bytes, runs); }
   io::Moved Lend(std::span<const iovec> from) override {
-    return claims_.empty() && Open() && Flush() ? inner().Lend(from) : Write(from);
+    CheckClaimsAgain();
+    return Open() && Flush() ? inner().Lend(from) : Write(from);
   }
 
   const Principal& principal() const { return principal_; }

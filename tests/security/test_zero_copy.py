@@ -1,6 +1,7 @@
 """A node that sends without a copy shows a socket no other namespace's bytes, and waits for no reader."""
 
 import contextlib
+import errno
 import os
 import socket
 import time
@@ -21,6 +22,7 @@ from security.test_lent_pages import assert_nearly_all_is_to_be_had, await_end_o
 MIB = 1 << 20
 SIZE = 12 * MIB
 TO_BE_CONFIRMED = 128  # A flag in the header of a read's answer.
+ACK = 5  # A type of message.
 WILL_CONFIRM = 30  # A field of a read.
 StartPool = Callable[..., LocalPool]
 
@@ -39,9 +41,13 @@ def lent(cluster: LocalPool) -> float:
     return metric(cluster, "zero_copy_bytes_total")
 
 
-def ask(cluster: LocalPool, version: str, length: int, token: str | None = None) -> tuple[RawPeer, bool]:
+def ask(
+    cluster: LocalPool, version: str, length: int, token: str | None = None, receive_buffer: int = 0
+) -> tuple[RawPeer, bool]:
     """Gives a reader that has read only the header, and whether it was lent the pages."""
     peer = RawPeer(cluster.processes["node:0"]["listen"])
+    if receive_buffer:
+        peer.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, receive_buffer)
     peer.log_in(token) if token else peer.send(greeting())
     extents = b"".join(map(_varint, (0, length, 0, 1)))
     read = field(1, version_id(version)) + field(2, extents) + field(3, TEN_MINUTES_US)
@@ -189,12 +195,9 @@ def test_views_in_lent_slabs_keep_no_other_namespaces_put_out(
             raise Harm("the put was refused") from error
 
 
-@pytest.mark.parametrize("share_memory", [True, False])
 @pytest.mark.parametrize("right", ["read", "admin"])
-def test_a_pool_with_a_secret_lends_no_socket_a_page(
-    start_pool: StartPool, right: str, share_memory: bool
-) -> None:
-    cluster = start_pool(metas=1, nodes=1, replicas=1, memory="32MiB", secure=True, share_memory=share_memory)
+def test_a_pool_with_a_secret_lends_no_socket_a_page(start_pool: StartPool, right: str) -> None:
+    cluster = start_pool(metas=1, nodes=1, replicas=1, memory="32MiB", secure=True, share_memory=False)
     with cluster.connect("ours") as ours:
         ours.put("k", b"A" * SIZE, PATIENCE)
         version = ours.stat("k", PATIENCE).version
@@ -204,6 +207,47 @@ def test_a_pool_with_a_secret_lends_no_socket_a_page(
             await_end_of_answer(cluster)
             assert_nearly_all_is_to_be_had(cluster, b"B" * 30 * MIB)
             assert set(read_pipe()) == set(b"A")
+
+
+@pytest.mark.parametrize("next_namespace", ["ours", "theirs"])
+def test_with_a_secret_and_shared_memory_a_tenant_is_lent_pages_that_show_only_its_namespace(
+    start_pool: StartPool, next_namespace: str
+) -> None:
+    cluster = start_pool(metas=1, nodes=1, replicas=1, memory="32MiB", secure=True, share_memory=True)
+    with cluster.connect("ours") as ours, cluster.connect(next_namespace) as writer:
+        writer.put("first", b"B" * MIB, PATIENCE)
+        ours.put("k", b"A" * SIZE, PATIENCE)
+        eventually(lambda: ours.read("k", timeout=PATIENCE) == b"A" * SIZE and lent(cluster) > 0)
+        version = ours.stat("k", PATIENCE).version
+        reader, was_lent = ask(cluster, version, SIZE, make_token(cluster, "read", "ours"))
+        assert was_lent
+        with kept_in_a_pipe(reader) as read_pipe:
+            await_end_of_answer(cluster)
+            assert ours.remove("k", PATIENCE)
+            for key in range(80):
+                assert writer.put(str(key), b"B" * MIB, PATIENCE)
+            assert writer.put("large", b"B" * 30 * MIB, PATIENCE)
+            assert set(read_pipe()) == set(b"B" if next_namespace == "ours" else b"A")
+
+
+@pytest.mark.parametrize("taken", [True, False])
+def test_a_node_confirms_only_bytes_that_have_left_its_socket(cluster: LocalPool, taken: bool) -> None:
+    """Otherwise a reader on any host could have that socket keep pages whose pin had gone."""
+    with cluster.connect("ours") as ours:
+        ours.put("k", bytes(size := 256 << 10), PATIENCE)
+        reader, was_lent = ask(cluster, ours.stat("k", PATIENCE).version, size, receive_buffer=64 << 10)
+    with reader:
+        assert was_lent
+        while taken and size > 0:
+            size -= len(reader.socket.recv(size))
+        reader.send(frame(field(ACK, b"")))
+        await_end_of_answer(cluster)
+        if taken:
+            assert reader.socket.recv(1)
+        else:
+            eventually(
+                lambda: reader.socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == errno.ECONNRESET
+            )
 
 
 def shared_memory_of(cluster: LocalPool) -> set[int]:

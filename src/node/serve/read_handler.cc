@@ -81,6 +81,9 @@ void ReadHandler::OnSent() {
 }
 
 void ReadHandler::OnAcknowledged(const wire::Ack& ack) {
+  // It cannot have taken them all, and the socket would keep the pages after their pin had gone.
+  if (answer().header().to_be_confirmed() && session().stream().socket().has_undelivered())
+    return session().Reset();
   if (transfer_ && !answer().header().filling()) transfer_->Delivered(wire::FromMicros(ack.held_us()));
   answer().header().to_be_confirmed() ? session().Reply(wire::ResponseMessage(wire::OK))
                                       : session().BecomeIdle();

@@ -86,7 +86,9 @@ void Arena::NoteNamespaceLocked(std::string_view name_space) {
 }
 
 bool Arena::BeginLoanToKernel(std::string_view name_space) {
-  if (credentials_ || has_several_namespaces_) return false;
+  if (!may_lend_to_kernel_) return false;
+  if (keeps_namespaces_apart()) return true;
+  if (has_several_namespaces_) return false;
   std::lock_guard lock(mutex_);
   NoteNamespaceLocked(name_space);
   if (has_several_namespaces_) return false;

@@ -45,9 +45,11 @@ class Arena {
   }
 
   // Whether the kernel may be lent pages of this namespace's, for a socket. It can show their later contents
-  // to that socket's reader, so this is true only while the arena has seen no other namespace. The first
-  // other one acts as a revocation: from then on nothing is put in a slab until that has new memory.
+  // to that socket's reader, so unless the arena keeps namespaces apart, this is true only while it has seen
+  // no other. The first other one acts as a revocation: from then on nothing is put in a slab until that has
+  // new memory.
   bool BeginLoanToKernel(std::string_view name_space);
+  void ForbidLoansToKernel() { may_lend_to_kernel_ = false; }
   void NoteNamespace(std::string_view name_space);  // For an object whose pages were adopted.
 
   // A slab as a client on this host may map it.
@@ -164,6 +166,7 @@ class Arena {
   std::optional<std::string> first_namespace_;  // `mutex_` guards this, and changes to the next two.
   std::atomic<bool> has_several_namespaces_ = false;
   std::atomic<bool> has_lent_to_kernel_ = false;
+  std::atomic<bool> may_lend_to_kernel_ = true;
   std::atomic<size_t> free_pages_;
   std::atomic<size_t> lent_slabs_ = 0;
   std::atomic<size_t> frozen_slabs_ = 0;  // Changed under `mutex_`.
