@@ -35,8 +35,14 @@ find_package(OpenSSL REQUIRED)
 find_package(spdlog REQUIRED)
 find_library(ISAL_LIBRARY isal REQUIRED)
 
-# `make openssl` puts a newer OpenSSL there. Libraries do not look, since their process may have its own.
-set(RANGEWELL_PROGRAM_RPATH $ORIGIN/../openssl)
+# The presets name the folder in which `make openssl` puts a newer OpenSSL. Libraries do not look there, since
+# their process may have its own. CMake would pad a BUILD_RPATH with an entry that means the current folder.
+function(rangewell_prefer_newer_openssl program)
+  if(RANGEWELL_PROGRAM_RPATH)
+    set_target_properties(${program} PROPERTIES INSTALL_RPATH ${RANGEWELL_PROGRAM_RPATH}
+                                                BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH_USE_LINK_PATH ON)
+  endif()
+endfunction()
 
 # Each folder of src/ is one library, made of all the sources under it. It may include only those it links.
 function(rangewell_library name)

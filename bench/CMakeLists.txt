@@ -24,5 +24,5 @@ bench_library(slice bench_closed bench_replay)
 
 add_executable(rangewell-bench main.cc idle_commands.cc replay_commands.cc)
 target_link_libraries(rangewell-bench PRIVATE bench_closed bench_scenarios bench_slice CLI11::CLI11)
-set_target_properties(rangewell-bench PROPERTIES BUILD_RPATH ${RANGEWELL_PROGRAM_RPATH})
+rangewell_prefer_newer_openssl(rangewell-bench)
 add_dependencies(rangewell-bench rangewell_program)
