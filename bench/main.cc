@@ -46,7 +46,7 @@ class Commands {
 
   int RunChosen() const {
     try {
-      ShowProgress(!options_.json);
+      ShowProgress(true);
       Pool::SecureAll({.tokens = options_.tokens, .tls = options_.tls});
       WatchMachine();
       Report report = {{"scenario", chosen_}, {"scale", options_.scale}};

@@ -5,6 +5,7 @@
 
 #include "io/memory/huge_pages.h"
 #include "io/memory/shared_memory.h"
+#include "base/trial.h"
 
 namespace rangewell::transport {
 
@@ -27,7 +28,7 @@ Duration CallerMemory::HarmlessRound() const {
 
 io::KernelCopier* CallerMemory::PrepareStep() const {
   constexpr Duration kLongRound = 200ms;
-  if (!guarded()) return nullptr;
+  if (!guarded() || Knob(NOYIELD, 0)) return nullptr;
   const Duration harmless = HarmlessRound();
   if (deadline_ - loop_.Now() < kLongRound) loop_.YieldFirst();
   return loop_.longest_round() > harmless ? loop_.copier() : nullptr;

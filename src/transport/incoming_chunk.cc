@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/limits.h"
+#include "base/trial.h"
 
 namespace rangewell::transport {
 namespace {
@@ -43,6 +44,7 @@ IncomingChunk::IncomingChunk(Options options)
       stores_(StoresFor(options_.pieces)),
       checker_(options_.manifest),
       walk_(options_.manifest.parts(), options_.pieces) {
+  for (const Piece& piece : options_.pieces) asked_for_ += piece.length;
   PlanBatch();
 }
 
@@ -54,7 +56,7 @@ std::byte* IncomingChunk::PlaceOf(const Span& span) const {
 void IncomingChunk::PlanBatch() {
   SpanWalk ahead = walk_;
   CallerMemory::FaultLimit faults;
-  for (size_t spans = 0; !ahead.done() && wanted_ < kBatchBytes && spans < kBatchSpans && !faults.reached();
+  for (size_t spans = 0; !ahead.done() && wanted_ < Knob(BATCH, 256) * kKiB && spans < kBatchSpans && !faults.reached();
        ++spans) {
     const Span span = ahead.Next();
     wanted_ += span.length + (span.needs_residue ? sizeof residue_ : 0);
@@ -96,6 +98,19 @@ io::Moved IncomingChunk::ReadFrom(io::Stream& stream) {
     const io::Moved moved = stream.Read({&room, 1});
     if (moved.bytes > 0) Absorb(scratch.first(moved.bytes));
     return moved;
+  }
+  if (const size_t bounce = Knob(BOUNCE, 0) * kKiB) {
+    alignas(4096) std::array<std::byte, 256 * kKiB> scratch;
+    io::Moved all;
+    while (wanted_ > 0 && !revoked()) {
+      const iovec room{scratch.data(), std::min(bounce, wanted_)};
+      const io::Moved moved = stream.Read({&room, 1});
+      if (moved.bytes == 0) return all.bytes > 0 ? all : moved;
+      Absorb({scratch.data(), moved.bytes});
+      all.bytes += moved.bytes;
+      if (moved.bytes < room.iov_len) break;
+    }
+    return all;
   }
   const Revocable::Use use = options_.memory.Use();
   if (!use) return {};

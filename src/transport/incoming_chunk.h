@@ -46,6 +46,7 @@ class IncomingChunk {
   bool ended() const { return wanted_ == 0 && (nonsense_ != nullptr || refused() || walk_.done()); }
   // All that was asked for has come, whether or not it is good.
   bool complete() const { return ended() && nonsense_ == nullptr && !refused(); }
+  uint64_t least_to_come() const { return asked_for_ - std::min(asked_for_, bytes_); }
   uint64_t bytes() const { return bytes_; }  // Absorbed so far.
   const std::optional<wire::ReadHeader>& header() const { return header_; }
   const char* nonsense() const { return nonsense_; }  // If set, what is wrong with the answer's form.
@@ -76,6 +77,7 @@ class IncomingChunk {
   uint32_t residue_ = 0;
   size_t residue_bytes_ = 0;
 
+  uint64_t asked_for_ = 0;
   uint64_t bytes_ = 0;
   size_t wanted_ = sizeof arriving_header_;  // What is left of a batch of spans.
   io::KernelCopier* copier_ = nullptr;       // If set, it makes this step's copies,

@@ -12,6 +12,7 @@
 #include "base/limits.h"
 #include "io/tcp/page_lender.h"
 #include "io/tcp/socket_owner.h"
+#include "base/trial.h"
 
 namespace rangewell::io {
 namespace {
@@ -130,7 +131,7 @@ Duration TcpStream::since_arrival() const {
 Moved TcpStream::Write(std::span<const iovec> from) {
   if (!usable()) return {.closed = !error_.empty()};
   const msghdr message = MessageOf(from);
-  return Outcome(sendmsg(socket_.number(), &message, MSG_NOSIGNAL), socket_.output);
+  return Outcome(sendmsg(socket_.number(), &message, MSG_NOSIGNAL | (more_follows ? MSG_MORE : 0)), socket_.output);
 }
 
 // A loan costs its reader a round trip, and the kernel some work for each run. journal/sending.md has the
@@ -138,7 +139,7 @@ Moved TcpStream::Write(std::span<const iovec> from) {
 Lending TcpStream::HowToLend(uint64_t bytes, size_t runs) const {
   constexpr uint64_t kMinBytes = 256 * kKiB;
   constexpr uint64_t kMinBytesPerRun = 8 * kKiB;
-  const bool pays = bytes >= std::max(kMinBytes, runs * kMinBytesPerRun);
+  const bool pays = !Knob(NOLEND, 0) && bytes >= std::max(kMinBytes, runs * kMinBytesPerRun);
   return pays && ThisThreadsLender().usable() ? Lending::kToKernel : Lending::kNone;
 }
 

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/trial.h"
 
 namespace rangewell::io {
 namespace {
@@ -96,9 +97,8 @@ TlsStream::~TlsStream() {
 // The handshake reads just what it needs, so that a stranger is given no buffer.
 size_t TlsStream::GiveToOpenSsl(char* room, size_t length) {
   if (handshake_done_) {
-    const size_t given = received_.copy(room, length, taken_);
-    taken_ += given;
-    if (taken_ == received_.size()) Empty(received_), taken_ = 0;
+    const size_t given = input_.copy(room, length);
+    input_.remove_prefix(given);
     return given;
   }
   const iovec buffer{room, length};
@@ -165,19 +165,22 @@ void TlsStream::FailSession(int error) {
 
 Moved TlsStream::Read(std::span<const iovec> into) {
   if (!Open()) return {.closed = failed()};
-  if (!HoldsInput() && !Receive(BytesIn(into))) return {.closed = true};
+  std::array<char, 257 * kKiB> records;
+  if (!HoldsInput()) {
+    const iovec room{records.data(), std::clamp<size_t>(BytesIn(into) + kKiB, kMinRead, (Knob(TLSIN, 64) + 1) * kKiB)};
+    const Moved moved = inner().Read({&room, 1});
+    inner_closed_ |= moved.closed;
+    if (moved.bytes == 0) return moved;
+    input_ = {records.data(), moved.bytes};
+    if (Knob(TLSCOPY, 0)) input_ = received_.assign(input_);
+  }
   const size_t bytes = Decrypt(into);
+  if (input_.empty()) {
+    Empty(received_);
+  } else if (received_.empty()) {
+    input_ = received_.assign(input_);
+  }
   return {.bytes = bytes, .closed = bytes == 0 && failed()};
-}
-
-// False if the inner stream has closed.
-bool TlsStream::Receive(size_t wanted) {
-  std::array<char, kBatchBytes + kKiB> records;
-  const iovec room{records.data(), std::clamp(wanted + kKiB, kMinRead, records.size())};
-  const Moved moved = inner().Read({&room, 1});
-  received_.assign(records.data(), moved.bytes);
-  inner_closed_ |= moved.closed;
-  return !moved.closed;
 }
 
 // It stops at a record that has no bytes for the user, so that a flood of those takes turns with other work.
@@ -197,45 +200,58 @@ size_t TlsStream::Decrypt(std::span<const iovec> into) {
   return total;
 }
 
-bool TlsStream::HoldsInput() const { return !received_.empty() || SSL_pending(session_.get()) > 0; }
+bool TlsStream::HoldsInput() const { return !input_.empty() || SSL_pending(session_.get()) > 0; }
 
 // OpenSSL does not say how much it has of the record that is arriving.
 void TlsStream::WakeOnlyFor(size_t bytes) {
-  const size_t may_hold = received_.size() - taken_ + SSL3_RT_MAX_PACKET_SIZE;
+  const size_t may_hold = input_.size() + SSL3_RT_MAX_PACKET_SIZE;
   inner().WakeOnlyFor(bytes - std::min(bytes - 1, may_hold));
 }
 
 Moved TlsStream::Write(std::span<const iovec> from) {
   if (!Open()) return {.closed = failed()};
-  if (unreported_ == 0) Encrypt(from);
-  if (failed() || !Flush()) return {.closed = failed() || inner_closed_};
-  const size_t bytes = std::min(unreported_, BytesIn(from));
-  unreported_ -= bytes;
-  return {.bytes = bytes};
+  const size_t batch = Knob(TLSOUT, 64) * kKiB;
+  const size_t offered = std::min<size_t>(BytesIn(from), std::max<size_t>(batch, Knob(TLSLOOP, 256) * kKiB));
+  size_t bytes = 0;
+  while (bytes < offered) {
+    if (unreported_ == 0) Encrypt(from, bytes, std::min(offered - bytes, batch));
+    more_follows = Knob(MORE, 0) && bytes + unreported_ < BytesIn(from);
+    const bool sent = !failed() && Flush();
+    more_follows = false;
+    if (!sent) break;
+    const size_t more = std::min(unreported_, offered - bytes);
+    unreported_ -= more;
+    bytes += more;
+  }
+  return {.bytes = bytes, .closed = bytes == 0 && (failed() || inner_closed_)};
 }
 
 // Small buffers are joined, since each record costs as much as a kilobyte or so does.
-void TlsStream::Encrypt(std::span<const iovec> from) {
+void TlsStream::Encrypt(std::span<const iovec> from, size_t used, size_t total) {
   ERR_clear_error();
   if (records_under_key_ >= records_per_key_) {
     if (SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return FailSession(SSL_ERROR_SSL);
     records_under_key_ = 0;
   }
-  const size_t total = std::min(BytesIn(from), kBatchBytes);
   unsent_.reserve(unsent_.size() + total + total / 512 + 64);
   std::array<char, kRecordBytes> record;
-  for (size_t used = 0; unreported_ < total; ++records_under_key_) {
+  const auto next = [&](size_t most) {
+    for (; used >= from.front().iov_len; from = from.subspan(1)) used -= from.front().iov_len;
+    const std::string_view some(static_cast<const char*>(from.front().iov_base) + used,
+                                std::min(most, from.front().iov_len - used));
+    used += some.size();
+    return some;
+  };
+  for (; unreported_ < total; ++records_under_key_) {
     const size_t length = std::min(record.size(), total - unreported_);
-    for (size_t filled = 0; filled < length;) {
-      const size_t more = std::min(length - filled, from.front().iov_len - used);
-      if (more > 0)
-        std::memcpy(&record[filled], static_cast<const char*>(from.front().iov_base) + used, more);
-      filled += more;
-      used += more;
-      if (used == from.front().iov_len) from = from.subspan(1), used = 0;
+    std::string_view plain = next(length);
+    if (plain.size() < length || Knob(TLSCOPY, 0)) {
+      for (size_t filled = plain.copy(record.data(), length); filled < length;)
+        filled += next(length - filled).copy(&record[filled], length);
+      plain = {record.data(), length};
     }
     size_t written = 0;
-    if (SSL_write_ex(session_.get(), record.data(), length, &written) != 1) return FailSession(SSL_ERROR_SSL);
+    if (SSL_write_ex(session_.get(), plain.data(), length, &written) != 1) return FailSession(SSL_ERROR_SSL);
     unreported_ += length;
   }
 }

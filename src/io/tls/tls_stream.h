@@ -36,9 +36,8 @@ class TlsStream final : public OpeningStream {
 
   static BIO_METHOD* Transport();
   size_t GiveToOpenSsl(char* room, size_t length);
-  bool Receive(size_t wanted);
   size_t Decrypt(std::span<const iovec> into);
-  void Encrypt(std::span<const iovec> from);
+  void Encrypt(std::span<const iovec> from, size_t skip, size_t total);
   bool Flush();
   Need FailHandshake();
   void FailSession(int error);
@@ -52,8 +51,8 @@ class TlsStream final : public OpeningStream {
   bool inner_closed_ = false;
   std::string binding_;
 
-  std::string received_;   // Records that OpenSSL has not asked for yet,
-  size_t taken_ = 0;       // from this byte on.
+  std::string_view input_;  // Records that OpenSSL has not asked for yet.
+  std::string received_;   // Holds them between calls.
   std::string unsent_;     // Records that the inner stream has not taken yet.
   size_t unreported_ = 0;  // How many of the user's bytes the latest records stand for.
   uint64_t records_under_key_ = 0;

@@ -1,6 +1,7 @@
 #include "node/serve/read_answer.h"
 
 #include "base/limits.h"
+#include "base/trial.h"
 
 namespace rangewell::node {
 namespace {
@@ -37,7 +38,7 @@ ReadAnswer::ReadAnswer(wire::ReadHeader header, std::unique_ptr<SpanSource> sour
 void ReadAnswer::Gather() {
   residues_.clear();
   const uint64_t residue_cost = source_->residue_cost();
-  while (!walk_.done() && buffers_.bytes() + residues_.size() * residue_cost < kBytesPerTurn &&
+  while (!walk_.done() && buffers_.bytes() + residues_.size() * residue_cost < Knob(TURN, 1024) * kKiB &&
          buffers_.count() < kBuffersPerTurn) {
     if (header_.filling() && !source_->ready(NextPart())) return;
     Span span = walk_.Next();

@@ -2,6 +2,7 @@
 
 #include "node/serve/short_requests.h"
 #include "wire/fields.h"
+#include "base/trial.h"
 
 namespace rangewell::node {
 namespace {
@@ -47,7 +48,7 @@ void Session::ReceiveMessage() {
 
 void Session::Dispatch(wire::Message& message) {
   writes_.ForgetLastWrite();
-  if (peer_.is_tenant() && !std::exchange(limited_unsent_, true)) stream_->socket().LimitUnsent(kMaxUnsent);
+  stream_->socket().LimitUnsent(Knob(UNSENT, peer_.is_tenant() ? 64 : 0) * kKiB);
   switch (message.body_case()) {
     case wire::Message::kRead:
       return message.read().viewer() != 0 ? views_.Start(message.read()) : reads_.Start(message.read());

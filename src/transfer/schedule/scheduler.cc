@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/limits.h"
+#include "base/trial.h"
 
 namespace rangewell::transfer {
 namespace {
@@ -57,7 +58,7 @@ void Scheduler::Cancel(Job& job, Time now) {
 // that stopped it, or else waits for one of its own chunks to end.
 void Scheduler::Dispatch(Job& job, Time now) {
   job.unlink();
-  while (!job.queue.empty() && !job.sources.empty() && job.in_flight.size() < kMaxChunksPerJob) {
+  while (!job.queue.empty() && !job.sources.empty() && job.in_flight.size() < size_t(Knob(CHUNKS, 6))) {
     const Candidate& source = BestSource(job, now);
     if (Credit& credit = CreditFor(job, source, now); !credit.Admits(job))
       return void(credit.queue.insert(job));
@@ -153,7 +154,7 @@ void Scheduler::Send(Job& job, const Candidate& source, Time now) {
     // A long path is filled by larger chunks, and not by more connections. Bytes on their way over it are in
     // no queue, so they are charged less.
     const double stretch = 1 + Seconds(distance) / Seconds(kLinkTarget);
-    const uint64_t wanted = std::clamp(rate.BytesIn(kChunkTime), kMinChunk, kMaxChunk);
+    const uint64_t wanted = std::clamp(rate.BytesIn(1us * Knob(CHUNKUS, 2000)), kMinChunk, uint64_t(Knob(MAXCHUNK, 8) * kMiB));
     sent.chunk = job.queue.Take(std::max(wanted, rate.BytesIn(distance / 2)));
     sent.charge = static_cast<uint64_t>(static_cast<double>(sent.chunk.bytes) / stretch);
   }

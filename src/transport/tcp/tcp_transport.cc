@@ -1,6 +1,7 @@
 #include "transport/tcp/tcp_transport.h"
 
 #include "wire/fields.h"
+#include "base/trial.h"
 
 namespace rangewell::transport {
 
@@ -10,6 +11,8 @@ Transport::Progress TcpTransport::Receive(IncomingChunk& chunk) {
   const io::Moved moved = chunk.ReadFrom(stream_);
   if (moved.bytes == 0) return moved.closed ? Progress::kBroken : Progress::kWait;
   if (chunk.revoked()) return Progress::kRevoked;
+  const size_t mark = Knob(LOWAT, 0) * kKiB;
+  stream_.WakeOnlyFor(mark > 0 && !chunk.ended() && chunk.least_to_come() >= mark ? mark : 1);
   // Even a failed check waits to be confirmed, since it may only mean that the node has hung up.
   const bool lent = chunk.header() && chunk.header()->to_be_confirmed();
   if (lent && chunk.complete()) {
