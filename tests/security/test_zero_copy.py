@@ -230,6 +230,19 @@ def test_with_a_secret_and_shared_memory_a_tenant_is_lent_pages_that_show_only_i
             assert set(read_pipe()) == set(b"B" if next_namespace == "ours" else b"A")
 
 
+def test_a_namespace_without_slabs_of_its_own_is_lent_nothing(start_pool: StartPool) -> None:
+    cluster = start_pool(metas=1, nodes=1, replicas=1, memory="32MiB", secure=True, share_memory=True)
+    for earlier in "one", "two", "three":
+        with cluster.connect(earlier) as pool:
+            pool.put("k", b"x", PATIENCE)
+    with cluster.connect("ours") as ours:
+        ours.put("k", b"A" * SIZE, PATIENCE)
+        version = ours.stat("k", PATIENCE).version
+    reader, was_lent = ask(cluster, version, SIZE, make_token(cluster, "read", "ours"))
+    with reader:
+        assert not was_lent
+
+
 @pytest.mark.parametrize("taken", [True, False])
 def test_a_node_confirms_only_bytes_that_have_left_its_socket(cluster: LocalPool, taken: bool) -> None:
     """Otherwise a reader on any host could have that socket keep pages whose pin had gone."""

@@ -32,12 +32,25 @@ const Call& PauseInMidRead(Simulation& sim, Duration timeout) {
 
 }  // namespace
 
-TEST_P(Story, OnlyAPoolWithoutASecretLendsPagesToSockets) {
+TEST_P(Story, ASocketIsLentOnlyPagesOfSlabsThatHoldOneNamespace) {
   const bool tokens = GetParam() % 2 == 0;
+  const bool mixed = GetParam() % 4 == 0;  // So small a node has slabs of their own for two namespaces.
   Begin(OneNode(GetParam(), tokens));
+  static constexpr std::array<std::byte, 1> kByte{};
+  std::vector<client::Engine*> earlier;
+  for (int i = 0; mixed && i < 2; ++i) {
+    const std::string name = "earlier" + std::to_string(i);
+    const auto stored = std::make_shared<bool>(false);
+    earlier.push_back(
+        &*sim->StartTenant(name, Pool::CredentialsOfTenant(name, access::Right::kWrite)).client);
+    earlier.back()->PutAsync("k", {kByte}, {}, [stored](const auto& result) { *stored = result.ok(); });
+    ASSERT_TRUE(sim->RunUntil([&] { return *stored; }));
+  }
   EXPECT_TRUE(sim->Await(sim->Put(0, "k", kObject)).yes);
   EXPECT_CODE(sim->Await(sim->Read(1, {{"k", {{100, 3000, 5000, 6}}}}, 1s)), kOk);
-  EXPECT_EQ(Lent(*sim), tokens ? 0U : 18'000U);
+  EXPECT_EQ(Lent(*sim), mixed ? 0U : 18'000U);
+  for (client::Engine* client : earlier) client->RemoveAsync("k", 30s, [](const auto&) {});
+  sim->RunFor(1s);
 }
 
 TEST_P(Story, PagesLentToASocketOutlastTheirObjectsRemoval) {
