@@ -193,6 +193,36 @@ def test_an_old_copy_and_a_clone_bring_back_nothing_removed(start_pool, disks):
         assert re.search(r"found [1-9]\d* replicas", log_of(cluster, name))
 
 
+def test_a_forgotten_nodes_disks_bring_back_nothing_removed(start_pool, disks):
+    cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
+    with cluster.connect() as pool:
+        objects = fill(cluster, pool, 100)
+        await_labels(cluster)
+        argv = cluster.processes["node:0"]["argv"]
+        cluster.processes["node:0"]["argv"] = argv[: argv.index("--disk")]
+        cluster.add_node("node:1")
+        cluster.await_ready(nodes=2)
+        cluster.kill("node:0")
+        address = cluster.processes["node:0"]["listen"]
+        eventually(lambda: cluster.run("forget", address, "--yes").returncode == 0)
+        for key in objects:
+            eventually(lambda key=key: [pool.remove(key)], despite=TRANSIENT)
+        cluster.processes["node:0"]["argv"] = argv
+        start_again(cluster)
+        assert not hits(pool, objects)
+    assert re.search(r"found [1-9]\d* replicas", log_of(cluster, "node:0"))
+
+
+def test_up_gives_each_node_a_disk_that_only_its_user_can_open(disks):
+    cluster = LocalPool(disks / "pool", nodes=2, memory="16MiB", **{"disk-size": "16MiB"})
+    try:
+        assert metric(cluster, "disk_capacity_bytes") == 2 * 15 * MIB
+    finally:
+        cluster.stop()
+    files = list(cluster.directory.glob("*/rangewell.disk"))
+    assert [(file.parent.stat().st_mode | file.stat().st_mode) & 0o77 for file in files] == [0, 0]
+
+
 def test_another_pools_disks_are_emptied_and_used(start_pool, disks):
     cluster = with_disks(start_pool, disks, nodes=1, size="64MiB")
     with cluster.connect() as pool:

@@ -516,6 +516,7 @@ TEST_F(StoreWithDisk, TheSampleOfVersion1Opens) {
   const Holding last = *store_->Find(VersionFor(3));
   EXPECT_TRUE(last.key == KeyFor(3) && last.replica_set == ReplicaSet{3});
   EXPECT_TRUE(last.origin.stamp == (Stamp{3, -4}) && last.origin.replicas == 2 && last.origin.may_shed);
+  EXPECT_EQ(last.origin.expires_ms, 4'102'444'800'000U);
 }
 
 TEST(DiskFormat, ALabelThatIsTooLongLeavesOutItsOldestObjects) {

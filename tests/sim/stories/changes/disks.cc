@@ -23,7 +23,9 @@ class Disks : public Story {
       for (Medium& medium : node.media) medium.one_write_fails_in = 0;
     }
     sim->RunFor(12s);  // The first views are retired.
-    Put("k", /*replicas=*/1);
+    Call& put = sim->Put(0, "k", kSize, 30s, /*replicas=*/1);
+    put.ttl = ttl;
+    sim->Await(put);
     holder = Holders("k").at(0);
     version = Latest("k").version;
     PutUntil([&] { return !holder->node->store().Peek(version); });
@@ -87,6 +89,7 @@ class Disks : public Story {
     EXPECT_FALSE(node.node->store().Find(version));
   }
 
+  decltype(Call::ttl) ttl = Call().ttl;
   Program* holder = nullptr;
   Version version;
   std::vector<Medium> backup;
@@ -142,6 +145,26 @@ TEST_P(Disks, ARemoveJustBeforeTheCrashHolds) {
   BeginWithOneCopy();
   EXPECT_TRUE(Remove("k").yes);
   StartFromBackup(*holder);
+  ExpectNeverServed(*holder);
+}
+
+TEST_P(Disks, AClearWhileTheNodeIsAwayHolds) {
+  BeginWithOneCopy();
+  sim->Kill(*holder);
+  EXPECT_CODE(sim->Await(sim->Clear(0)), kOk);
+  StartFromBackup(*holder);
+  ExpectNeverServed(*holder);
+  EXPECT_EQ(holder->node->stats().replicas, 0U);
+}
+
+TEST_P(Disks, AnObjectExpiresOnTimeThroughACrash) {
+  ttl = 90s;
+  BeginWithOneCopy();
+  StartFromBackup(*holder);
+  ExpectServed(*holder);
+  if (GetParam() % 4 < 2) sim->Kill(*holder, /*lose_power=*/true);
+  sim->RunFor(100s);
+  sim->Start(*holder);
   ExpectNeverServed(*holder);
 }
 
