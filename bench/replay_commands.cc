@@ -169,7 +169,11 @@ void AddChatCommand(const AddCommand& add, Arguments& arguments) {
 
 void AddTuningOptions(CLI::App& command, const Scenario& scenario, Tuning& tuning) {
   AddPoolOptions(command, tuning);
-  if (&scenario == &kChaos) return;
+  if (&scenario == &kChaos) {
+    command.add_flag("--disks", tuning.disks,
+                     "Give each node a small disk, under $TMPDIR, which it restarts from");
+    return;
+  }
   command.add_option("--rate", tuning.rate, "Reads a second in all; puts keep their proportion")
       ->check(CLI::PositiveNumber);
   if (&scenario == &kCrowd) {

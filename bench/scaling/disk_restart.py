@@ -15,7 +15,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--memory", type=int, default=1 << 30)
     parser.add_argument("--disk-size", default="8GiB", help="under $TMPDIR")
-    parser.add_argument("--objects", type=int, default=56)
+    parser.add_argument("--objects", type=int, default=42, help="a new disk takes 3/4 of its size unread")
     parser.add_argument("--bytes", type=int, default=150_000_000)
     options = parser.parse_args()
     data = os.urandom(options.bytes)

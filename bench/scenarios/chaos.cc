@@ -60,7 +60,9 @@ class Planner {
     return workload_.AddKey(fmt::format("{}-{}", sort, workload_.keys.size()));
   }
   Object NewFiller() { return {NewKey("filler"), static_cast<uint64_t>(Between(0.5, 1.5) * kFillerBytes)}; }
-  double PoolBytes() const { return 1.0 * workload_.pool.nodes * workload_.pool.node_bytes; }
+  double PoolBytes() const {
+    return 1.0 * workload_.pool.nodes * (workload_.pool.node_bytes + workload_.pool.disk_bytes);
+  }
   std::vector<double> Times(double rate, double from, double to) {
     return Arrivals(random_, rate * load_, start_ + from, start_ + to);
   }
@@ -277,6 +279,11 @@ Workload Plan(const Options& options, const Tuning& tuning) {
   Workload workload =
       EmptyWorkload(options, tuning, {.nodes = 12, .node_bytes = 64 << 20, .metas = 3, .link_mbit = 100}, 6);
   workload.pool.metas = 3;
+  if (tuning.disks) {
+    // The pool holds about as much as without them, so their logs come round.
+    workload.pool.node_bytes /= 2;
+    workload.pool.disk_bytes = std::max<uint64_t>(workload.pool.node_bytes, 16 << 20);
+  }
   workload.cuts_spare_shared_memory = true;
   const uint32_t rounds = std::ceil(options.seconds.value_or(5 * kRound) / kRound);
   workload.clients = 2 * workload.pool.nodes;

@@ -38,6 +38,8 @@ struct Tuning {
   // Turn it on to load the meta servers with more objects than the machine has pages for
   // (journal/measuring-the-metadata.md).
   bool empty_objects = false;
+  // Turn it on to have the nodes of `chaos` restart from disks (journal/disk-restarts.md).
+  bool disks = false;
   std::optional<uint64_t> objects;
   std::optional<uint32_t> readers;
   uint64_t read_bytes = 4'000'000;  // Of each reader in a crowd.
