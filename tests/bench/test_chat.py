@@ -10,8 +10,8 @@ from local_pool import BUILD
 CHATS, TURNS, FIRST_BLOCKS, BLOCKS_PER_TURN = 30, 6, 25, 3
 
 
-@pytest.mark.parametrize("routed", [False, True])
-def test_later_turns_hit_and_every_answer_is_checked(tmp_path, routed):
+@pytest.mark.parametrize(("routed", "disk"), [(False, False), (True, False), (True, True)])
+def test_later_turns_hit_and_every_answer_is_checked(tmp_path, routed, disk):
     trace = tmp_path / "trace.jsonl"
     requests = [
         {
@@ -25,6 +25,7 @@ def test_later_turns_hit_and_every_answer_is_checked(tmp_path, routed):
     command = [BUILD / "bin" / "rangewell-bench", "chat", "--trace", trace, "--json", "--late-ms", "5000"]
     command += ["--hosts", "4", "--link-mbit", "0", "--node-bytes", "4MB", "--memory-share", "0.6"]
     command += ["--seconds", "5", *(["--routed", "--no-faults"] if routed else [])]
+    command += ["--disk", "10"] if disk else []
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
     report = json.loads(result.stdout.splitlines()[-1])
@@ -34,3 +35,5 @@ def test_later_turns_hit_and_every_answer_is_checked(tmp_path, routed):
     assert 0 < report["memory_use"] <= 1
     assert report["objects_per_hit"] > 1
     assert len(report["faults"]) == (0 if routed else 4)
+    assert report["hit_vs_unbounded"] > 0
+    assert list(report.get("at_writes_per_day", {})) == (["1", "3"] if disk else [])
