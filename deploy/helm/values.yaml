@@ -21,7 +21,7 @@ node:
   cpu: 2
   # Lets engines in the host's network map the node's memory. Only for engines that you trust.
   shareMemory: false
-  # Keeps what memory evicts on the hosts' SSDs. The pod then asks for 9% and 320 MiB more than `memory`.
+  # Keeps what memory evicts on the hosts' SSDs. The pod then asks for 9% and 320 MiB more, and 140 MiB for each.
   disk:
     paths: [] # A folder on each SSD, such as [/mnt/nvme0/rangewell]. It must exist, and belong to user 65532.
     size: "" # To take in each, such as 2Ti.

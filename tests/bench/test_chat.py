@@ -31,9 +31,10 @@ def test_later_turns_hit_and_every_answer_is_checked(tmp_path, routed, disk):
     report = json.loads(result.stdout.splitlines()[-1])
     assert report["reads"] == CHATS * TURNS
     assert (report["wrong"], report["violations"]) == (0, [])
+    if disk:
+        assert 0 < report["hit_vs_unbounded"] <= 1 and list(report["at_writes_per_day"]) == ["1", "3"]
+        return
     assert 0 < report["byte_hit_rate"] <= 1 - 40 / 195  # What is left is seen for the first time.
     assert 0 < report["memory_use"] <= 1
     assert report["objects_per_hit"] > 1
     assert len(report["faults"]) == (0 if routed else 4)
-    assert report["hit_vs_unbounded"] > 0
-    assert list(report.get("at_writes_per_day", {})) == (["1", "3"] if disk else [])

@@ -5,7 +5,7 @@
 {{- end }}
 {{- $limit := printf "%dMi" (divf $bytes 1048576 | mulf 1.05 | ceil | add 128) }}
 {{- if $disk.paths }}
-{{- $limit = printf "%dMi" (divf $bytes 1048576 | mulf 1.09 | ceil | add 320) }}
+{{- $limit = printf "%dMi" (divf $bytes 1048576 | mulf 1.09 | ceil | add 320 (mul 140 (len $disk.paths))) }}
 {{- end }}
 {{- $role := list $ "node" }}
 {{- $labels := include "rangewell.labels" $role }}
