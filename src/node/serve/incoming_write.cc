@@ -61,9 +61,11 @@ wire::Progress IncomingWrite::Start(wire::FrameReader& reader, io::Stream& strea
   return wire::Progress::kDone;
 }
 
-// Each step at most doubles what the write has, so the steps are few, and its pages lie in long runs.
+// Each step at most doubles what the write has, so the steps are few, and its pages lie in long runs. But a
+// writer may stop at any byte, so no step evicts more than a small part of the node.
 bool IncomingWrite::TakePages() {
-  const uint64_t step = std::max({received_, store_.advance(), uint64_t{1}});
+  const uint64_t largest = std::max<uint64_t>(store_.capacity() / 16, 512 * kKiB);
+  const uint64_t step = std::max({std::min(received_, largest), store_.advance(), uint64_t{1}});
   const uint64_t bytes = std::min(object_->size(), received_ + step);
   std::erase_if(awaited_.objects, [](const auto& object) { return object.expired(); });
   // Long enough to ask others after one keeper has been silent.

@@ -53,9 +53,15 @@ TEST_P(Story, AQuotaThatWasHeldUpDoesNotUndoALaterOne) {
   Begin();
   for (int i = 0; i < 5; ++i) Put(std::to_string(i));
   ASSERT_TRUE(SetQuota(*sim, 1, 100 * kSize).ok());
-  for (const Program& meta : sim->metas()) Slow(Client(1).id(), meta.id(), 300ms);
+  // Its question gets through, and the answer is held until the way there has been cut.
+  for (const Program& meta : sim->metas()) Slow(meta.id(), Client(1).id(), kForever);
+  Client(0).process->After(20ms, [&] {
+    Heal();
+    for (const Program& meta : sim->metas()) Slow(Client(1).id(), meta.id(), kForever);
+  });
   EXPECT_EQ(SetQuota(*sim, 1, 2 * kSize, 350ms).code(), Code::kTimeout);
   ASSERT_TRUE(SetQuota(*sim, 0, std::nullopt).ok());
+  Heal();
   sim->RunFor(5s);
   EXPECT_EQ(BytesHeld(*sim), 10 * kSize);
 }
