@@ -1,10 +1,11 @@
 """Scenarios in which nodes have drives."""
 
+import shutil
 from random import Random
 from time import sleep
 
 import workloads as work
-from cluster import Cluster, Remote
+from cluster import Cluster, Remote, wait_until
 from scenarios import QUIET, chaos, finish, hold, require, scenario
 
 SMALL = {"nodes": 3, "metas": 2, "etcds": 1, "memory": "32MiB", "full": True}
@@ -28,7 +29,7 @@ def chaos_disks(pool: Cluster, rng: Random) -> None:
 
 @scenario("disks_idle", cores=1, seconds=110, disk="128MiB", custodians=True, **SMALL)
 def disks_idle(pool: Cluster, rng: Random) -> None:
-    """The pool holds over twice its memory. No fault but a node's restart may cost an object, or bring one back."""
+    """The pool holds over twice its memory. No fault may cost an object, or bring one back."""
     client, reader = pool.client(), pool.client("node0")
     keys = _fill(pool, client, "idle", 1000)
     pool.writer.probe("disks_keep", f"over nine tenths of the objects stay ({len(keys)})", True, len(keys) > 900)
@@ -46,6 +47,52 @@ def disks_idle(pool: Cluster, rng: Random) -> None:
     with pool.restarted("node2"):
         client.run(work.remove_all, keys[60:90], 20.0)
     finish(pool, calm=15)
+
+
+@scenario("disks_crash", cores=1, seconds=100, disk="128MiB", **SMALL)
+def disks_crash(pool: Cluster, rng: Random) -> None:
+    """One node, two that swap drives, and then all servers are killed. The drives must bring back all that they had."""
+    client = pool.client()
+    keys = _fill(pool, client, "single", 1000, 1)
+    client.run("repeat", work.read_one_of, 50, keys, (0.25, 1.0))
+
+    def saved() -> float:
+        return pool.metric(pool.nodes, "node_disk_replicas")
+
+    for names in [rng.choice(pool.nodes)], rng.sample(pool.nodes, 2), pool.nodes + pool.metas:
+        require(wait_until(lambda: not pool.metric(pool.nodes, "node_disk_unlabelled"), 10), "the drives are labelled")
+        before = saved()
+        with pool.killed(*names):
+            for one, other in zip(*map(pool.drives, names)) if len(names) == 2 else []:
+                aside = one.rename(one.with_name("aside"))
+                other.rename(one)
+                aside.rename(other)
+            sleep(rng.choice([0, 4, 15]))
+        sleep(QUIET + 4)
+        short = max(0, before - len(client.run(work.read_all, keys, 8.0)))
+        pool.writer.probe("disks_return", f"saved objects lost by a crash of {names}", 0, short)
+    finish(pool, calm=QUIET)
+
+
+@scenario("disks_copied", cores=1, seconds=110, disk="48MiB", **{**SMALL, "memory": "16MiB"})
+def disks_copied(pool: Cluster, rng: Random) -> None:
+    """Nodes start from old copies of their own and others' drives, made under load, while the keys are replaced."""
+    writer, reader = pool.client(), pool.client("node0")
+    keys = _fill(pool, writer, "pair", 250, 2)
+    for _ in range(4):
+        writer.run("repeat", work.replace_one_of, 3, keys)
+    pool.everywhere("repeat", work.read_one_of, 80, keys, (0.02, 0.25))
+    reader.run("repeat", work.list_one_of, 0.5, [""])
+    for age in rng.sample([0, 2, 5, 9, 20], 5):
+        source, target = rng.choices(pool.nodes, k=2)
+        copies = [shutil.copytree(drive, f"{drive}.old") for drive in pool.drives(source)[: rng.choice([1, 2, 2])]]
+        sleep(age)
+        with pool.killed(target, *rng.sample(pool.metas, rng.randrange(3))):
+            for copy, drive in zip(copies, pool.drives(target)):
+                shutil.rmtree(drive)
+                shutil.move(copy, drive)
+        sleep(QUIET + 2)
+    finish(pool, calm=QUIET)
 
 
 @scenario("disks_turn_over", cores=1, seconds=60, disk="16MiB", **SMALL)
