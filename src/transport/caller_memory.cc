@@ -46,7 +46,8 @@ void CallerMemory::PrepareOwnStep() const {
 
 // It measures afresh, since a shortage that has passed must put nothing off.
 bool CallerMemory::MustPutOff(std::span<const iovec> into) const {
-  if (loop_.longest_round() <= HarmlessRound() || !io::MayBeUntouchedHugePages(into)) return false;
+  const bool on_heap = call_bytes_ <= io::kHugePageBytes / 8;
+  if (loop_.longest_round() <= HarmlessRound() || !io::MayBeUntouchedHugePages(into, on_heap)) return false;
   const Duration round = loop_.MeasureRound(HarmlessRound());
   return round > HarmlessRound();
 }

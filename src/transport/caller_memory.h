@@ -26,8 +26,8 @@ class CallerMemory {
   };
 
   // `access` outlives this. If it is null the memory is the process's own, and nobody waits for it.
-  CallerMemory(io::Loop& loop, Revocable* access, Time deadline)
-      : loop_(loop), access_(access), deadline_(deadline) {}
+  CallerMemory(io::Loop& loop, Revocable* access, Time deadline, uint64_t call_bytes = UINT64_MAX)
+      : loop_(loop), access_(access), deadline_(deadline), call_bytes_(call_bytes) {}
 
   // Comes before each step. A thread that loses its processor in mid-step waits for a whole round of the
   // host's other work. So as the deadline nears it gives the processor up here, before the kernel would take
@@ -58,6 +58,7 @@ class CallerMemory {
   io::Loop& loop_;
   Revocable* const access_;
   const Time deadline_;
+  const uint64_t call_bytes_;
 };
 
 }  // namespace rangewell::transport

@@ -377,6 +377,21 @@ TEST_P(ShortOfProcessors, AStepAsksAboutEachHugePageOnceHoweverManyRangesItHas) 
   EXPECT_TRUE(few) << queries << " queries for " << *copies << " copies";
 }
 
+TEST_P(ShortOfProcessors, ASmallReadNeedNotAskAboutAPageThatAnotherHasJustFoundPresent) {
+  const Buffer into = memory_.subspan(kSize / 2, 8 * kKiB);
+  const auto copies = std::make_shared<std::atomic<int>>(0);
+  hooks_.emplace(
+      memory_, [copies] { return ++*copies, true; }, [] {});
+  const auto read = [&] {
+    *copies = hooks_->page_queries = 0;
+    return client_->Read("k", {{0, into.size()}}, into, {.timeout = 900ms}).ok();
+  };
+  EXPECT_TRUE(Eventually([&] {
+    KernelHooks::ShowShortage();
+    return read() && read() && *copies > 0 && hooks_->page_queries == 0;
+  }));
+}
+
 TEST_P(ShortOfProcessors, BytesAreExactWhetherOrNotTheKernelCopiesThem) {
   constexpr size_t kPiece = 7001, kPieces = 100, kFrom = 3, kRun = 2500;
   const auto calls = std::make_shared<std::atomic<int>>(0);

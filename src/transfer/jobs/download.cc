@@ -17,6 +17,8 @@ JobSpec AlignedToParts(JobSpec job, const Manifest& manifest) {
   return job;
 }
 
+uint64_t CallBytes(const JobSpec& job) { return job.call ? job.call->bytes : job.bytes; }
+
 Reply ReplyOf(const FetchResult& result) {
   Reply reply = result.timing;
   reply.good_to = result.verified_to;
@@ -68,7 +70,7 @@ void Download::Obey(Dispatcher::Orders orders) {
 }
 
 void Download::Start(Permit permit) {
-  const uint64_t call_bytes = options_.job.call ? options_.job.call->bytes : options_.job.bytes;
+  const uint64_t call_bytes = CallBytes(options_.job);
   const auto on_this_loop = [](const Request& other) { return other.fetch.has_value(); };
   const bool loop_has_work = call_bytes > options_.job.bytes || std::ranges::any_of(requests_, on_this_loop);
   const bool share = call_bytes >= kMinCallToShare && permit.chunk.bytes >= kMinChunkToShare && loop_has_work;
@@ -94,6 +96,7 @@ FetchRequest Download::RequestFor(const Permit& permit, std::span<const Piece> p
                        .pieces = pieces,
                        .access = options_.access,
                        .deadline = std::min(options_.job.deadline, loop_.Now() + kLongestRequest),
+                       .call_bytes = CallBytes(options_.job),
                        .read_id = id_,
                        .read_bytes = permit.outlook,
                        .max_delay = permit.max_delay,

@@ -69,7 +69,7 @@ Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(Fetc
       contact_(pool, request_.node),
       chunk_({.manifest = *request_.manifest,
               .pieces = request_.pieces,
-              .memory = {loop_, request_.access, request_.deadline},
+              .memory = {loop_, request_.access, request_.deadline, request_.call_bytes},
               .view = request_.view,
               .on_residue = std::move(request_.on_residue)}),
       timer_(loop_.NewTimer()) {
