@@ -29,11 +29,9 @@ constexpr double kWeightOfOneCall = 1.0 / 64;
 // No refusal makes a call faster than it is with no queue. A limit below that would go on refusing for ever,
 // after the overload had ended. When threads lag badly, even a lone call is in a queue, for a processor.
 constexpr double kRoomAboveUnqueued = 1.25;
-// For this long after a read is refused for overload, a put is several times as likely to be refused as a
-// read. But its chance of admission is at least kShareOfPuts of a read's, which keeps that share of the
-// caller's mix however much is offered.
+// For this long after a read is refused for overload, a put's chance of admission is kShareOfPuts of a
+// read's. So puts keep that share of the caller's mix, however much is offered.
 constexpr Duration kOverloadLasts = 1s;
-constexpr double kPutsRefusedPerRead = 4;
 constexpr double kShareOfPuts = 0.6;
 constexpr double kMaxTurnsOwed = 2;
 constexpr double kMinPutsAdmitted = 1.0 / 16;  // Even beside a caller that retries its reads without a pause.
@@ -75,8 +73,7 @@ bool Admission::AdmitBatch(Time now) {
 // Puts are patient, so they could take all that the pool has before their own queue seemed too long.
 bool Admission::WithinShareOfPuts(Time now) {
   if (now >= reads_.overloaded + kOverloadLasts) return true;
-  const double refused = reads_.share_refused;
-  put_turns_ += std::max({1 - kPutsRefusedPerRead * refused, kShareOfPuts * (1 - refused), kMinPutsAdmitted});
+  put_turns_ += std::max(kShareOfPuts * (1 - reads_.share_refused), kMinPutsAdmitted);
   // With no read in flight the overload may be over. If it is not, later puts make up for this one.
   if (put_turns_ < 1 && reads_.calls > 0) return false;
   put_turns_ = std::max(put_turns_ - 1, -kMaxTurnsOwed);
@@ -101,7 +98,7 @@ std::optional<Admission::Ticket> Admission::Join(Queue& queue, uint64_t bytes, D
     queue.share_refused += kWeightOfOneCall;
     queue.refused = now;
     queue.refused_timeout = timeout;
-    if (cautious) queue.overloaded = now;
+    if (queue.share_refused > kShareRefusedInOverload) queue.overloaded = now;
     return std::nullopt;
   }
   ++queue.calls;

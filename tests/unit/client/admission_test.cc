@@ -98,6 +98,19 @@ TEST(Admission, OneImpatientReadCostsNoPut) {
   EXPECT_EQ(PutsAdmitted(queue, 1), 2000);
 }
 
+// Beside so short a timeout, an ordinary lag passes for a shortage of processors.
+TEST(Admission, ATrickleOfImpatientReadsCostsNoPutEvenIfThreadsLag) {
+  Queue queue;
+  queue.Offer(20, 400ms);
+  for (int i = 0; i < 20; ++i) queue.admission.Started({queue.now - 200us}, queue.now);
+  for (int i = 0; i < 200; ++i) {
+    queue.Run(9, 1, 400ms);
+    queue.Offer(1, 5ms);
+    ASSERT_TRUE(queue.admission.AdmitBatch(queue.now)) << i;
+  }
+  EXPECT_GT(queue.refused, 190);
+}
+
 TEST(Admission, AFullLinkIsNoShortageOfProcessors) {
   Queue queue;
   queue.Run(3000, 3, 400ms);
