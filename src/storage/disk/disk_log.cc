@@ -78,7 +78,7 @@ void DiskLog::Pump() {
     auto write = std::make_shared<Write>(
         Write{geometry_.OffsetOf(segments_begun_ - 1, next_block_), BlockBuffer(kBlocksPerWrite)});
     const bool segment_full = Fill(*write);
-    if (write->blocks > 0) Submit(std::move(write));
+    if (write->blocks > 0) Submit(write);
     if (!segment_full) continue;
     if (!writes_.empty()) return;  // Its summary lists only what has been written.
     WriteSummary();
