@@ -109,7 +109,10 @@ def test_a_client_never_sees_another_namespaces_bytes_old_or_new(cluster):
             spy.send_ack()
         visible = spy.everything_visible()
     assert metric(cluster, "evictions_total") > 0
-    assert contents(2 * MIB, 39) in visible
+    ours, page = contents(2 * MIB, 39), 128  # Its pages need not be adjacent.
+    unseen = {ours[at : at + page] for at in range(0, len(ours), page)}
+    unseen.difference_update(bytes(visible[at : at + page]) for at in range(0, len(visible), page))
+    assert not unseen
     assert SECRET not in visible
 
 

@@ -41,13 +41,16 @@ void Trimmer::Report(uint64_t mark) {
 }
 
 void Trimmer::Run() {
+  // Until then it may hold versions that were removed while it was away, so it says that it holds nothing.
+  const bool caught_up = store_.leases().CoverAll(loop_.Now());
   std::map<uint64_t, wire::Message> reports;
   for (int left = kNamespacesPerTurn; left > 0 && !due_.empty(); --left) {
     const auto found = watches_.find(due_.front());
     due_.pop_front();
     if (found == watches_.end()) continue;
     auto& [mark, watch] = *found;
-    const std::optional<QuotaUse> held = store_.Trim(mark, watch.gone, watch.step);
+    std::optional<QuotaUse> held(std::in_place);
+    if (caught_up) held = store_.Trim(mark, watch.gone, watch.step);
     if (!held) {
       due_.push_back(mark);
       break;
