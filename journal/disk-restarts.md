@@ -48,3 +48,36 @@ Labels are not charged to the budget for wear, since they cannot be declined.
 | **Drop those that are asked for, after 5 s in which no read has ended** | **Chosen.** The time is counted in the node's own ticks, so a paused node blames no drive |
 
 `Drive::Stop` used to wait for its transfers, so a stalled drive would have cost the node its kept memory too.
+
+## How long a start takes
+
+All are from three cores of a busy virtual machine, whose host caches some of its drive. The first two are `bench/scaling/disk_restart.py`, from SIGKILL to the first read, three times each. Every saved object was found.
+
+| On the disk | Seconds |
+| --- | --- |
+| 36 objects of 150 MB, on 8 GiB | 0.16, 0.10, 0.10 |
+| 131,252 objects of 16 KB, on 4 GiB | 1.15, 1.27, 1.11 |
+| 51,375 objects of 40 to 400 MB, on a sparse file of 8 TB, with io_uring | 3.18, 3.77, 2.20 |
+| The same with threads | 4.25, 3.69, 3.76 |
+
+A disk of 8 GiB has only 64 segments, which says little of 29,802. But a start reads no object's bytes. So a throwaway program wrote just the label, the starts and the summaries of a full 8 TB, which took 683 MiB, and timed the store's recovery from that, without a pool.
+At the second row's 9 µs for each object, the inventory would add under 0.5 s. So about 5 s is projected, against a target of 60. Six million small objects would take about a minute.
+
+## How it was checked
+
+**The model** was changed to this design, which gives its seeds other runs. Without one rule at a time, among seeds 1 to 8,000:
+
+| Rule | First counterexample |
+| --- | --- |
+| `KeepDisk`, `AwayHoldBack` | 5 and 1,635: objects are lost |
+| `NoteDrop`, `NotesStartOver`, `DiskCheckpoint`, `DiskBase`, `DistrustDisks`, `SyncBeforeLabel`, `HeirAwaitsLoad` | 84, 2,988, 1,274, 3,165, 374, 3,254 and 84: a dead version is back |
+| `HeirAfterMirror` | None. The story `AStandbyKnowsOfADisksObjectsBeforeTheyAreServed` fails without it |
+| `MarkInLabel` | None, and no test shows that it is needed |
+
+With every rule, 15,000 seeds of each of the four kinds kept 10,065 disks and refused 9,266. Two early violations were the model's own: it turned disks off in mid-run, and left a label on one.
+**Seed 10,010,015 still fails, and has no disk in it.** The ledger is wiped, then restored while every node is away, then loses its tombstones, and a remove made under the restored log is undone. That has not been looked into.
+
+**The simulator** passed 1,650 seeds from 25,000,000. Few of them fill a log, so the stories do that. Each of the twelve planted bugs for disks failed a story. They were put in one build behind a switch, not through `plant.py`.
+
+**`chaos --disks`** passed 135 s on six nodes, which recovered 158 replicas. Eight runs of 45 s were then made five at a time, on three cores that were also compiling or simulating.
+Four of them broke `recovers`: clients refused their own puts as *busy* after the pool had settled. Two runs without disks beside them passed. The guess is that this is admission on starved processors, but that is unconfirmed, so it is not among the tests.

@@ -51,7 +51,23 @@ Our ranges begin at any byte and `fio`'s on a block, which accounts for 1.2 of t
 
 Listing the 64 segments of such a file took 13-60 ms. A drive of 8 TB has 30,000 segments, which would be 6-28 s at that pace. That is a projection from 4 GiB, not from the 32 that were asked for.
 
-## Not done
+## Objects that are in use, and repairs
+
+The audit found four faults in the first version.
+
+- One read near a copy's end promoted it, which had others saved. So reading a full node through, with no put, took it from 721 objects to 603.
+- An object too large to promote was evicted in its turn, though it was read 50 times a second.
+- So was one that was only touched, or read at another replica.
+- A node with disks has no free memory, so it took no repair, and a drain moved 0 of 334.
+
+For the first three, a use now only marks the copy. Just before a save would reach it, the log moves it from its tail to its head, on the drive and without the arena. Only a save sets that off, and a drive that is behind gives moves half of its time.
+Promotion remains for objects that are hot. On a full node it still pushes out up to one memory's worth, since what it brings back is held twice.
+
+A repair may take the memory of saved replicas, while the drives have room to save others in their place. In the unit test, repairs fill a node of 4 MiB with a drive of 64 to over 56 MiB, and evict nothing.
+
+## Not done in the first version
+
+[disk-restarts.md](disk-restarts.md) has the first two.
 
 - Labels, checkpoints and drop notes. The format has room for labels, and `ScanDrive` lists a drive, but a node starts empty. The log never
   calls `fsync`, and its last segment has no summary until it is full.
