@@ -18,6 +18,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [event-loop.md](event-loop.md) | From Asio to epoll |
 | [sending.md](sending.md) | Copying against lending pages |
 | [send-and-confirm.md](send-and-confirm.md) | Lending pages again, safely, and to whom |
+| [large-reads.md](large-reads.md) | What is left of a large read's cost, lending to tenants, and cheaper TLS |
 | [transport.md](transport.md) | One seam for transports, one pass over the bytes, and Reno |
 | [shared-memory.md](shared-memory.md) | The same host, and a guard on reused pages that costs nothing |
 | [broken-connections.md](broken-connections.md) | Lent pages wait for the reader's deadline when its connection breaks |

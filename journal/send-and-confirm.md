@@ -56,4 +56,6 @@ An earlier prototype had found no gain for `storm`'s ranges of 10 KB, so I began
 
 ## Where to go on
 
+[The next page](large-reads.md) has what came of this, and lends to some tenants too.
+
 Repeat the turns on today's receiver. Then profile the node: a `splice` that the socket takes only in part has pinned a whole megabyte, and is tried again at once. `full` with two chunks at once cost 1.03, 0.92 and 0.96, which is no gain, and `single` then took 16 to 22 ms, so six stay.
