@@ -81,3 +81,4 @@ With every rule, 15,000 seeds of each of the four kinds kept 10,065 disks and re
 
 **`chaos --disks`** passed 135 s on six nodes, which recovered 158 replicas. Eight runs of 45 s were then made five at a time, on three cores that were also compiling or simulating.
 Four of them broke `recovers`: clients refused their own puts as *busy* after the pool had settled. Two runs without disks beside them passed. The guess is that this is admission on starved processors, but that is unconfirmed, so it is not among the tests.
+Admission was then found to take one refused read for an overload, and was mended in `37a83b14`. Of six more runs at once, beside three spinning processes, four passed, with the generator 110 ms late at its p99. The two in which it was 600 ms late failed as before.
