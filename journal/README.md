@@ -25,6 +25,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [unmapping.md](unmapping.md) | Giving back a dead node's memory without holding up calls |
 | [handshakes.md](handshakes.md) | A burst shares a few connections, instead of opening thousands |
 | [overload.md](overload.md) | Refusing early |
+| [reads-first.md](reads-first.md) | In an overload puts are refused more than reads, but keep a share |
+| [where-the-peak-goes.md](where-the-peak-goes.md) | What each cost adds to the p99 at peak, and after a rack's loss |
 | [admission.md](admission.md) | Refusing by measured waits: tried, and not yet kept |
 | [deadlines.md](deadlines.md) | A call that ends without its I/O thread: tried, and not yet kept |
 | [failing-fast.md](failing-fast.md) | Not waiting for a takeover, and why `failover` still has a failed read |
