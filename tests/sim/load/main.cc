@@ -1,6 +1,7 @@
 // rangewell-model: Kestrel's load on the real roles, in virtual time, with links that queue. It shows what
 // happens on more hosts than any one machine can carry. Processors are free in it.
 #include <fmt/format.h>
+#include <sys/prctl.h>
 
 #include <CLI/CLI.hpp>
 
@@ -67,6 +68,7 @@ int main(int argc, char** argv) {
   app.add_option("--jitter", conditions.jitter, "As a share of each packet's latency");
   app.add_option("--sick", conditions.sickness, "What befalls the first node after the warm-up")
       ->check(CLI::IsMember({"nothing", "throttle", "lose", "starve", "pause"}));
+  app.add_option("--kill-at", conditions.kill_at, "Seconds after the warm-up at which the first node is killed");
   app.add_option("--warm-up", workload.warm_up);
   app.add_option("--seconds", seconds);
   app.add_option("--seed", conditions.seed);
@@ -98,6 +100,8 @@ int main(int argc, char** argv) {
   if (bulk.read_bytes > 0) bench::AddTraffic(bulk, random, workload);
   workload.Sort();
 
+  // Each node would fill its arena with huge pages, just before the player replaces it.
+  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   sim::Player player(workload, conditions);
   fmt::print("{}\n", player.Play().dump());
   std::fflush(stdout);

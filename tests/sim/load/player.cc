@@ -76,9 +76,12 @@ void Player::Sicken() {
   if (sickness == "starve") pool_.Starve(node, pool_.now() + 1h);
   if (sickness == "pause") pool_.Pause(node);
   if (!sickness.empty()) WatchSickNode();
+  if (conditions_.kill_at)
+    pool_.scheduler().After(FromSeconds(*conditions_.kill_at), [this, &node] { pool_.Kill(node); });
 }
 
 void Player::WatchSickNode() {
+  if (!pool_.nodes().front().running()) return;
   for (const auto& holding : pool_.nodes().front().node->store().List())
     keys_on_sick_node_.insert(holding.key);
   pool_.scheduler().After(1s, [this] { WatchSickNode(); });
@@ -106,6 +109,9 @@ void Player::Issue(const bench::Op& op) {
       other_waits_["affected_" + sort].push_back(wait);
     if (sort != "read") return other_waits_[sort].push_back(wait);
     read_waits_.push_back(wait);
+    waits_by_second_[static_cast<int>(op.t - workload_.warm_up)].push_back(wait);
+    if (!pool_.nodes()[pool_.clients()[op.client].place.host].running())
+      other_waits_["nodeless_read"].push_back(wait);
     waits_by_size_[std::bit_ceil(op.bytes)].push_back(wait);
   };
   if (op.kind == bench::Kind::kPut) {
@@ -133,6 +139,7 @@ Player::Counts Player::Count() {
     add("busy", counters.busy);
   }
   for (const Program& program : pool_.nodes()) {
+    if (conditions_.kill_at && program.place.host == 0) continue;
     const node::Traffic& traffic = program.node->traffic();
     add("relay_reads", traffic.relay_reads);
     add("lacking", traffic.refusals[wire::MISS]);
@@ -170,6 +177,7 @@ bench::Report Player::Play() {
   }
   for (auto& [bytes, waits] : waits_by_size_)
     report["p99_ms_up_to_kib"][std::to_string(bytes >> 10)] = PercentileMs(waits, 99);
+  for (auto& [second, waits] : waits_by_second_) report["p99_ms_by_second"].push_back(PercentileMs(waits, 99));
   for (const auto& [name, count] : Count()) {
     const double growth = count - before.value().at(name);
     if (name == "wire_bytes") {

@@ -17,6 +17,7 @@ struct Conditions {
   double jitter = 0;
   // If set, the calls of the first node's host are left out, and reads of its objects are also timed apart.
   std::string sickness;
+  std::optional<double> kill_at;  // Its host's calls go on, as in `kestrel`.
   uint64_t seed = 1;
 };
 
@@ -48,6 +49,7 @@ class Player {
   uint64_t failures_ = 0;
   std::vector<double> read_waits_;
   std::map<uint64_t, std::vector<double>> waits_by_size_;
+  std::map<int, std::vector<double>> waits_by_second_;
   std::map<std::string, std::vector<double>> other_waits_;
 };
 
