@@ -27,6 +27,7 @@ class Relay {
     std::vector<std::string> sources;  // The best first.
     // Its distance from the holders. It feeds only deeper relays, so none can wait on another in a circle.
     uint32_t depth = 0;
+    int reason = 0;
     Budget::Reservation attributes_charge = {};  // Set by the relay cache.
   };
 

@@ -1,6 +1,7 @@
 #include "node/relay/relay_cache.h"
 
 #include "base/ids.h"
+#include "base/knob.h"
 
 namespace rangewell::node {
 namespace {
@@ -19,7 +20,7 @@ std::shared_ptr<Relay> RelayCache::Open(Relay::Options options, Time now, Time d
       const bool same = held.key == options.key && held.manifest->bytes() == options.manifest->bytes();
       return same ? found->second.relay : nullptr;
     }
-    if (relays_.size() < kMaxRelays) {
+    if (relays_.size() < KNOB(MAX_RELAYS, 256)) {
       options.attributes_charge = {attributes_, MarkOf(options.version)};
       if (!options.attributes_charge.Grow(options.manifest->attributes().size())) return nullptr;
       auto relay = std::make_shared<Relay>(*this, std::move(options));

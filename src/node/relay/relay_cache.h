@@ -6,6 +6,7 @@
 
 #include "base/limits.h"
 #include "node/relay/relay.h"
+#include "base/knob.h"
 
 namespace rangewell::node {
 
@@ -49,7 +50,7 @@ class RelayCache {
   bool MakeRoomToStay(size_t count, Time idle_since);
 
   size_t pages() const { return pages_; }
-  size_t reserve() const { return arena_->InWholeBlocks(arena_->page_count() * 3 / 100); }
+  size_t reserve() const { return arena_->InWholeBlocks(arena_->page_count() * size_t(KNOB(RESERVE, 3)) / 100); }
 
   // For relays.
   // An empty partial copy for each batch of extents, or none if there is no room for all. Unless the time is

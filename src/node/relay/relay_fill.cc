@@ -1,4 +1,5 @@
 #include "node/relay/relay_fill.h"
+#include "base/knob.h"
 
 namespace rangewell::node {
 namespace {
@@ -40,7 +41,7 @@ void RelayFill::Fill(std::shared_ptr<PartialCopy> partial_copy) {
   download_.emplace(connections_, dispatcher_,
                     Download::Options{.version = options.version,
                                       .manifest = options.manifest,
-                                      .job = {.pieces = pieces_, .bytes = bytes, .min_timeout = kMinTimeout},
+                                      .job = {.pieces = pieces_, .bytes = bytes, .kind = options.reason >= KNOB(GENTLE_FROM, 9) ? transfer::JobKind::kRepair : transfer::JobKind::kRead, .min_timeout = kMinTimeout},
                                       .idle_limit = kIdleLimit,
                                       .relay_depth = options.depth,
                                       .copy = true,

@@ -1,6 +1,7 @@
 #include "node/relay/relay_puller.h"
 
 #include "wire/fields.h"
+#include "base/knob.h"
 
 namespace rangewell::node {
 namespace {
@@ -13,7 +14,7 @@ constexpr Duration kHotDisplacesAfter = 3s;
 
 Time DisplacesIdleSince(wire::Spread::Reason reason, Time now) {
   if (reason == wire::Spread::CROWDED) return kNever;
-  return now - (reason == wire::Spread::HOT ? kHotDisplacesAfter : RelayCache::kIdleAfter);
+  return now - (reason == wire::Spread::HOT ? kHotDisplacesAfter : KNOB_MS(IDLE, 8000));
 }
 
 }  // namespace
@@ -37,7 +38,7 @@ bool RelayPuller::Open(const wire::Order& order) {
                             version,
                             std::move(manifest),
                             {order.sources().begin(), order.sources().end()},
-                            order.depth()},
+                            order.depth(), order.reason()},
                            loop_.Now(), idle_since);
   if (!relay) return false;
   if (!cool_timer_->pending()) Cool();

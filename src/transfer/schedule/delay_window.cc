@@ -4,12 +4,13 @@
 #include <utility>
 
 #include "base/limits.h"
+#include "base/knob.h"
 
 namespace rangewell::transfer {
 namespace {
 
 // A few packets. A smaller chunk would cost more processor time than it spared the link.
-constexpr double kMinWindow = 4 * kKiB;
+#define kMinWindow (KNOB(MIN_WINDOW, 4) * kKiB)
 constexpr double kChunksPerWindow = 4;
 constexpr double kMaxGrowthPerTrip = 2;
 constexpr Duration kTargetQueue = 300us;

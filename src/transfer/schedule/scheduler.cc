@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/limits.h"
+#include "base/knob.h"
 
 namespace rangewell::transfer {
 namespace {
@@ -35,7 +36,7 @@ constexpr Duration kMaxDelay = 8ms;
 
 void Scheduler::SetSources(Job& job, std::span<const Provider> sources, Time now) {
   job.unlink();
-  job.urgency = job.call.issued + LinkTime(job.call.bytes);
+  job.urgency = job.call.issued + LinkTime(job.call.bytes * KNOB(SIZE_X, 1));
   job.sources.clear();
   for (const Provider& source : sources) {
     // The least of such draws falls to each source in proportion to its weight (the Gumbel trick).
@@ -89,7 +90,7 @@ Credit& Scheduler::CreditFor(const Job& job, const Candidate& source, Time now) 
     return flow->credit;
   }
   Path& path = PathTo(source);
-  path.credit.max_bytes = std::max(path.capacity().BytesIn(kLinkTarget), 2 * kMinChunk);
+  path.credit.max_bytes = std::max<uint64_t>(path.capacity().BytesIn(KNOB_MS(CREDIT, 12) + FromSeconds(KNOB(LATE_X, 0) * Seconds(path.usual_lateness))), KNOB(MIN_CREDIT, 64) * kKiB);
   return path.credit;
 }
 
@@ -153,7 +154,7 @@ void Scheduler::Send(Job& job, const Candidate& source, Time now) {
     // A long path is filled by larger chunks, and not by more connections. Bytes on their way over it are in
     // no queue, so they are charged less.
     const double stretch = 1 + Seconds(distance) / Seconds(kLinkTarget);
-    const uint64_t wanted = std::clamp(rate.BytesIn(kChunkTime), kMinChunk, kMaxChunk);
+    const uint64_t wanted = std::clamp<uint64_t>(rate.BytesIn(KNOB_MS(CHUNK_MS, 2)), KNOB(CHUNK, 32) * kKiB, kMaxChunk);
     sent.chunk = job.queue.Take(std::max(wanted, rate.BytesIn(distance / 2)));
     sent.charge = static_cast<uint64_t>(static_cast<double>(sent.chunk.bytes) / stretch);
   }
@@ -164,7 +165,7 @@ void Scheduler::Send(Job& job, const Candidate& source, Time now) {
   const bool may_decline = sent.flow == nullptr && MayDecline(job, source, now);
   orders_.push_back({&job, Permit{sent.id, peer.address, sent.chunk, sent.expected + Timeout(job, sent),
                                   std::max(outlook, sent.chunk.bytes),
-                                  may_decline ? kMaxDelay + 2 * distance : 0s, distance}});
+                                  may_decline ? KNOB_MS(DECLINE, 8) + 2 * distance : 0s, distance}});
 }
 
 }  // namespace rangewell::transfer

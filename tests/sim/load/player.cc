@@ -41,6 +41,8 @@ double PercentileMs(std::vector<double>& waits, double percent) {
 
 }  // namespace
 
+extern int roles[4096];
+extern uint64_t kind_bytes[9];
 Player::Player(const bench::Workload& workload, Conditions conditions)
     : workload_(workload),
       conditions_(std::move(conditions)),
@@ -59,6 +61,8 @@ void Player::ShareOneArena() {
 
 void Player::SetUp() {
   ShareOneArena();
+  for (auto& p : pool_.metas()) roles[p.place.id] = 1;
+  for (auto& p : pool_.clients()) roles[p.place.id] = 2;
   pool_.scheduler().RunFor(10s);
   for (const bench::Op& op : std::span(workload_.ops).first(workload_.SetUpCount())) {
     pool_.scheduler().RunUntil([this] { return in_flight_ < kSetUpPutsInFlight; }, 60s);
@@ -148,6 +152,11 @@ Player::Counts Player::Count() {
   }
   for (const Program& program : pool_.metas()) add("relays_made", program.meta->stats().relays);
   add("wire_bytes", pool_.network().ShapedBytes());
+  add("b_fill", kind_bytes[0]);
+  add("b_read", kind_bytes[2]);
+  add("b_put", kind_bytes[6]);
+  add("b_meta", kind_bytes[3] + kind_bytes[5]);
+  add("b_useful", useful_bytes_);
   return counts;
 }
 

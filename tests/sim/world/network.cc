@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "world/socket.h"
+#include "base/knob.h"
 
 namespace rangewell::sim {
 namespace {
@@ -20,6 +21,7 @@ bool InTheWay(const Obstacle& obstacle, int from, int to) {
 
 }  // namespace
 
+bool free_traffic = false;
 class Network::Listener final : public io::Listener {
  public:
   Listener(Port& port, std::string address) : port_(port), address_(std::move(address)) {}
@@ -190,12 +192,22 @@ uint64_t Network::ShapedBytes() const {
 
 Instant Network::Carry(Place place, Link Duplex::*direction, size_t bytes) {
   if (place.host >= std::ssize(shaped_)) return scheduler_.now();
-  const uint64_t rate = shaped_rate_ / SicknessOf(place.host).slowdown;
+  const bool in = direction == &Duplex::in;
+  const uint64_t rate = shaped_rate_ / SicknessOf(place.host).slowdown * (in ? KNOB(IN_X, 1) : KNOB(OUT_X, 1));
+  if (bytes < (in ? KNOB(SMALL_IN, 0) : KNOB(SMALL_OUT, 0))) {
+    (shaped_[place.host].*direction).Carry(scheduler_.now(), bytes, rate, kBurst);
+    return scheduler_.now();
+  }
   return (shaped_[place.host].*direction).Carry(scheduler_.now(), bytes, rate, kBurst);
 }
 
 Instant Network::SendShaped(Place from, Place to, size_t bytes, Scheduler::Event arrive) {
   bytes += kHeaderBytes * std::max<size_t>(1, (bytes + kPacketBytes - 1) / kPacketBytes);
+  const int hosts = shaped_.size();
+  if ((KNOB(FREE_META, 0) && std::max(from.host, to.host) >= hosts) || free_traffic) {
+    scheduler_.At(Propagate(from, to, scheduler_.now()), std::move(arrive));
+    return scheduler_.now();
+  }
   const Instant sent = Carry(from, &Duplex::out, bytes);
   scheduler_.At(Propagate(from, to, sent), [this, to, bytes, arrive = std::move(arrive)]() mutable {
     scheduler_.At(Carry(to, &Duplex::in, bytes), std::move(arrive));

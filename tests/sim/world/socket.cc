@@ -2,6 +2,7 @@
 
 #include <cstring>
 #include <stdexcept>
+#include "base/knob.h"
 
 namespace rangewell::sim {
 namespace {
@@ -26,6 +27,9 @@ size_t TotalBytes(std::span<const iovec> buffers) {
 
 }  // namespace
 
+extern bool free_traffic;
+int roles[4096];
+uint64_t kind_bytes[9];
 class Stream final : public io::SocketStream {
  public:
   explicit Stream(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {}
@@ -203,7 +207,7 @@ void Socket::SendWritten(const std::shared_ptr<Socket>& peer) {
 void Socket::SendSegments() {
   Scheduler& scheduler = process_.scheduler();
   if (sent_ == acknowledged_ && scheduler.now() - last_sent_ > kForgetWindowAfter) {
-    window_ = kFirstWindow;
+    window_ = kFirstWindow * KNOB(WINDOW_X, 1);
     lossy_ = false;
   }
   while (peer_ && sent_ < peer_->written_by_peer_ && sent_ - acknowledged_ < window_ &&
@@ -217,7 +221,11 @@ void Socket::SendSegments() {
       if (self->repaired_at_ == clock.now()) return self->Deliver(*peer, up_to, bytes);
       clock.At(self->repaired_at_, [=] { self->Deliver(*peer, up_to, bytes); });
     };
+    const int kind = roles[place().id % 4096] * 3 + roles[peer_place_.id % 4096];
+    kind_bytes[kind] += bytes;
+    free_traffic = (kind == 0 && KNOB(FREE_FILLS, 0)) || (kind == 6 && bytes > 1000 && KNOB(FREE_PUTS, 0));
     last_sent_ = network_.Send(place(), peer_place_, bytes, std::move(arrive));
+    free_traffic = false;
     if (last_sent_ == scheduler.now()) continue;
     ++segments_in_host_;
     scheduler.At(last_sent_, [self = shared_from_this()] {
