@@ -142,6 +142,8 @@ void Engine::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options
   auto items = CheckObjects(name_space_, std::move(objects));
   using Outcomes = PutManyOperation::Outcomes;
   if (!items.ok()) return Reject(Outcomes(count, items.status()), std::move(done));
+  if (!context_->admission.AdmitBatch(began))
+    return Reject(Outcomes(count, Overloaded("calls")), std::move(done));
   options.timeout = Bounded(options.timeout);
   const Status too_late(Code::kTimeout, "the call's time ran out before this put began");
   const auto call = NewCall<Outcomes>(began + options.timeout, Outcomes(count, too_late), std::move(done));

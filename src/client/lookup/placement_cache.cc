@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/limits.h"
+#include "base/knob.h"
 
 namespace rangewell::client {
 namespace {
@@ -73,8 +74,8 @@ bool PlacementCache::ReadOften(const std::string& key, Time now, double demand) 
   auto found = by_key_.find(key);
   if (found == by_key_.end()) return false;
   Slot& slot = *found->second;
-  const double reads = slot.reads.Add(now, kReadsFadeOver) + demand * Seconds(kDemandCountsFor);
-  if (reads < kOftenReads || now < slot.called_often + kOftenAgainAfter) return false;
+  const double reads = slot.reads.Add(now, kReadsFadeOver) + demand * KNOB(DEMAND, Seconds(kDemandCountsFor));
+  if (reads < KNOB(OFTEN, kOftenReads) || now < slot.called_often + kOftenAgainAfter) return false;
   slot.called_often = now;
   return true;
 }

@@ -5,6 +5,7 @@
 
 #include "transport/caller_memory.h"
 #include "wire/fields.h"
+#include "base/knob.h"
 
 namespace rangewell::client {
 namespace {
@@ -95,7 +96,7 @@ void ObjectReader::Begin() {
   failures_.Clear();
   download_.reset();
   if (object_.plan.pieces().empty()) return OnEnd(Download::Ending::kComplete);
-  if (!spread_asked_ && WorthKeepingNearby()) Spread(wire::Spread::OFTEN);
+  if (!KNOB(AFTER, 1) && !spread_asked_ && WorthKeepingNearby()) Spread(wire::Spread::OFTEN);
   download_.emplace(home_.connections(), context_.dispatcher,
                     Download::Options{.version = placement_->version,
                                       .manifest = placement_->manifest,
@@ -193,6 +194,8 @@ void ObjectReader::OnVerified(uint64_t offset) {
 void ObjectReader::OnEnd(Download::Ending ending) {
   download_.reset();
   if (!ending_ && ending == Download::Ending::kStopped) return Begin();
+  // Only now, or the relay's pull would share the link with this very read.
+  if (KNOB(AFTER, 1) && !ending_ && WorthKeepingNearby()) Spread(wire::Spread::OFTEN);
   if (!ending_) ending_ = SettleVersion() ? Status() : Status(Code::kMiss, "it was replaced during the read");
   Deliver();
 }
@@ -222,7 +225,7 @@ void ObjectReader::Stop(Status why) {
 // it.
 bool ObjectReader::WorthKeepingNearby() {
   if (std::ranges::any_of(placement_->sources, &Source::nearby)) return false;
-  const bool long_read = context_.dispatcher.LinkTime(object_.plan.fetched_bytes()) > kLongReadFrom;
+  const bool long_read = context_.dispatcher.LinkTime(object_.plan.fetched_bytes()) > KNOB_MS(LONG, 1);
   if (!long_read && placement_->relay_count == 0) return false;
   return context_.resolver.cache().ReadOften(object_.key, options_.began, long_read ? placement_->demand : 0);
 }

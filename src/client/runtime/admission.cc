@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/limits.h"
+#include "base/knob.h"
 
 namespace rangewell::client {
 namespace {
@@ -30,6 +31,9 @@ constexpr double kWeightOfOneCall = 1.0 / 64;
 // after the overload had ended. When threads lag badly, even a lone call is in a queue, for a processor.
 constexpr double kRoomAboveUnqueued = 1.25;
 
+constexpr Duration kOverloadLasts = 1s;
+constexpr double kMinShareOfPuts = 1.0 / 16;
+
 Duration StepTowards(Duration typical, Duration sample) {
   const double from = Seconds(std::max(typical, kMinTypicalWait));
   return std::clamp(sample, FromSeconds(from / kStepOfTypicalWait), FromSeconds(from * kStepOfTypicalWait));
@@ -56,7 +60,22 @@ std::optional<Admission::Ticket> Admission::Admit(uint64_t bytes, Duration timeo
 
 std::optional<Admission::Ticket> Admission::AdmitPut(uint64_t bytes, Duration timeout, Time now) {
   const std::lock_guard lock(mutex_);
-  return Join(puts_, bytes, timeout, now);
+  return WithinShareOfPuts(now) ? Join(puts_, bytes, timeout, now) : std::nullopt;
+}
+
+bool Admission::AdmitBatch(Time now) {
+  const std::lock_guard lock(mutex_);
+  return WithinShareOfPuts(now);
+}
+
+// Puts are patient, so their own queue would let them take all that the pool has before it seemed too long.
+bool Admission::WithinShareOfPuts(Time now) {
+  if (now >= reads_.overloaded + kOverloadLasts) return true;
+  const double refused = reads_.share_refused;
+  put_turns_ += std::max({1 - KNOB(SLOPE, 4) * refused, KNOB(SHARE, 0.6) * (1 - refused), kMinShareOfPuts});
+  if (put_turns_ < 1) return false;
+  put_turns_ -= 1;
+  return true;
 }
 
 std::optional<Admission::Ticket> Admission::Join(Queue& queue, uint64_t bytes, Duration timeout, Time now) {
@@ -65,14 +84,14 @@ std::optional<Admission::Ticket> Admission::Join(Queue& queue, uint64_t bytes, D
   const Caution& caution = refusing ? kWhileRefusing : kOnShortage;
   const bool shortage = caution.timeouts_per_lag * Seconds(typical_lag_) > Seconds(timeout);
   const bool cautious = shortage || (refusing && queue.share_refused > kShareRefusedInOverload);
-  const double limit = Seconds(timeout) / (cautious ? caution.timeouts_per_wait : kTimeoutsPerWait);
+  const double limit = Seconds(timeout) / (cautious ? std::min(KNOB(PER_WAIT, 10), caution.timeouts_per_wait) : kTimeoutsPerWait);
   const bool starved = kOnShortage.timeouts_per_lag * Seconds(typical_lag_) > Seconds(timeout);
   const Duration longest_wait =
       FromSeconds(starved ? limit : std::max(limit, kRoomAboveUnqueued * Seconds(queue.unqueued_wait)));
   queue.share_refused *= 1 - kWeightOfOneCall;
   queue.Advance(now);
   // The prediction is believed only if the calls that have just finished bear it out.
-  if (queue.calls >= kAlwaysAdmitted && queue.typical_wait > longest_wait / 2 &&
+  if (queue.calls >= (starved ? KNOB(ALWAYS, 2) : kAlwaysAdmitted) && queue.typical_wait > longest_wait / 2 &&
       queue.ExpectedWait(cost) > longest_wait) {
     queue.share_refused += kWeightOfOneCall;
     queue.refused = now;

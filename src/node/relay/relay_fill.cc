@@ -40,7 +40,7 @@ void RelayFill::Fill(std::shared_ptr<PartialCopy> partial_copy) {
   download_.emplace(connections_, dispatcher_,
                     Download::Options{.version = options.version,
                                       .manifest = options.manifest,
-                                      .job = {.pieces = pieces_, .bytes = bytes, .min_timeout = kMinTimeout},
+                                      .job = {.pieces = pieces_, .bytes = bytes, .min_timeout = kMinTimeout, .awaited = &relay_->awaited()},
                                       .idle_limit = kIdleLimit,
                                       .relay_depth = options.depth,
                                       .copy = true,

@@ -1,6 +1,7 @@
 #include "node/relay/relay_puller.h"
 
 #include "wire/fields.h"
+#include "base/knob.h"
 
 namespace rangewell::node {
 namespace {
@@ -41,6 +42,7 @@ bool RelayPuller::Open(const wire::Order& order) {
                            loop_.Now(), idle_since);
   if (!relay) return false;
   if (!cool_timer_->pending()) Cool();
+  if (order.reason() < KNOB(GENTLE_FROM, 1)) relay->NoteAwaited();
   if (relay->Want(*extents, idle_since)) return true;
   Drop(version);
   return false;

@@ -60,6 +60,7 @@ std::unique_ptr<SpanSource> ReadHandler::SupplyFrom(std::shared_ptr<Relay> relay
     // A pull gives way to reads, so it is worth waiting only for the last of one, and only on this host.
     if (!read.insist() && (session().remote() || supply->bytes_to_come > BytesIn(extents) / 4))
       return nullptr;
+    relay->NoteAwaited();
     header.flags |= wire::ReadHeader::kFilling;
   }
   session().worker().store().relays().NoteUse(relay->options().version, now);

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/limits.h"
+#include "base/knob.h"
 
 namespace rangewell::transfer {
 namespace {
@@ -73,7 +74,8 @@ void Scheduler::Serve(Credit& credit, Time now) {
 Flow* Scheduler::FlowFor(const Job& job, const Candidate& source, Time now) {
   const Duration length = LinkTime(job.call.bytes);
   const Duration spare = job.spec.deadline - now - kTimeToSpare * length;
-  const bool can_wait = length > kLongFrom && spare > now - job.call.issued;
+  const bool ahead_of_need = job.spec.awaited != nullptr && !*job.spec.awaited;
+  const bool can_wait = ahead_of_need || (length > kLongFrom && spare > now - job.call.issued);
   if (source.local || (job.spec.kind == JobKind::kRead && !can_wait)) return nullptr;
   Flow& flow = job.spec.upload() ? source.peer->out : source.peer->in;
   if (flow.credit.chunks == 0 && now - flow.last_active > kRestartFlowAfter)
@@ -89,7 +91,7 @@ Credit& Scheduler::CreditFor(const Job& job, const Candidate& source, Time now) 
     return flow->credit;
   }
   Path& path = PathTo(source);
-  path.credit.max_bytes = std::max(path.capacity().BytesIn(kLinkTarget), 2 * kMinChunk);
+  path.credit.max_bytes = std::max<uint64_t>(path.capacity().BytesIn(std::min(KNOB_MS(CAP, 24), KNOB_MS(CREDIT, 8) + FromSeconds(KNOB(LATE_X, 2) * Seconds(path.usual_lateness)))), 2 * kMinChunk);
   return path.credit;
 }
 
@@ -164,7 +166,7 @@ void Scheduler::Send(Job& job, const Candidate& source, Time now) {
   const bool may_decline = sent.flow == nullptr && MayDecline(job, source, now);
   orders_.push_back({&job, Permit{sent.id, peer.address, sent.chunk, sent.expected + Timeout(job, sent),
                                   std::max(outlook, sent.chunk.bytes),
-                                  may_decline ? kMaxDelay + 2 * distance : 0s, distance}});
+                                  may_decline ? KNOB_MS(DECLINE, 8) + 2 * distance : 0s, distance}});
 }
 
 }  // namespace rangewell::transfer
