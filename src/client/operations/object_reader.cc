@@ -225,13 +225,15 @@ void ObjectReader::Stop(Status why) {
 // it.
 bool ObjectReader::WorthKeepingNearby() {
   if (std::ranges::any_of(placement_->sources, &Source::nearby)) return false;
-  const bool long_read = context_.dispatcher.LinkTime(object_.plan.fetched_bytes()) > KNOB_MS(LONG, 1);
+  const bool long_read = context_.dispatcher.LinkTime(object_.plan.fetched_bytes()) > KNOB_MS(LONG, 2.5);
   if (!long_read && placement_->relay_count == 0) return false;
   return context_.resolver.cache().ReadOften(object_.key, options_.began, long_read ? placement_->demand : 0);
 }
 
 void ObjectReader::Spread(wire::Spread::Reason reason) {
   spread_asked_ = true;
+  // A relay spares links at the cost of processors. Their shortage makes every link seem slow.
+  if (reason != wire::Spread::CROWDED && KNOB(SPARE, 1) && context_.admission.ShortOfProcessors(loop_.Now())) return;
   wire::Spread spread;
   spread.set_key(object_.key);
   spread.set_reason(reason);

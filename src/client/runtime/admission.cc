@@ -131,4 +131,10 @@ void Admission::Withdraw(const Ticket& ticket, Time now) {
   queue.costs -= ticket.cost;
 }
 
+bool Admission::ShortOfProcessors(Time now) {
+  const std::lock_guard lock(mutex_);
+  return now < reads_.overloaded + kOverloadLasts &&
+         kWhileRefusing.timeouts_per_lag * Seconds(typical_lag_) > Seconds(reads_.refused_timeout);
+}
+
 }  // namespace rangewell::client

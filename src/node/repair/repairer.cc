@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "wire/fields.h"
+#include "base/knob.h"
 
 namespace rangewell::node {
 namespace {
@@ -151,8 +152,9 @@ void Repairer::Finish(wire::Answer outcome) {
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
   if (copy_->object) store_.Withdraw(job.version, copy_->object);
+  const Duration rest = FromSeconds(KNOB(REST, 0) * Seconds(connections_.loop().Now() - copy_->began));
   copy_.reset();
-  next_timer_->Set(connections_.loop().Now(), [this] { StartNext(); });
+  next_timer_->Set(connections_.loop().Now() + rest, [this] { StartNext(); });
   job.done(outcome);
 }
 

@@ -91,7 +91,7 @@ Credit& Scheduler::CreditFor(const Job& job, const Candidate& source, Time now) 
     return flow->credit;
   }
   Path& path = PathTo(source);
-  path.credit.max_bytes = std::max<uint64_t>(path.capacity().BytesIn(std::min(KNOB_MS(CAP, 24), KNOB_MS(CREDIT, 8) + FromSeconds(KNOB(LATE_X, 2) * Seconds(path.usual_lateness)))), 2 * kMinChunk);
+  path.credit.max_bytes = std::max<uint64_t>(path.capacity().BytesIn(std::min(KNOB_MS(CAP, 36), KNOB_MS(CREDIT, 12) + FromSeconds(KNOB(LATE_X, 0) * Seconds(path.usual_lateness) + KNOB(AGE_X, 0) * Seconds(now - job.submitted)))), 2 * kMinChunk);
   return path.credit;
 }
 

@@ -7,6 +7,7 @@
 
 #include "load/player.h"
 #include "scenarios/traffic.h"
+#include "base/knob.h"
 
 namespace rangewell::bench {
 namespace {
@@ -100,6 +101,10 @@ int main(int argc, char** argv) {
   }
   if (bulk.read_bytes > 0) bench::AddTraffic(bulk, random, workload);
   workload.Sort();
+  if (KNOB(RACK, 0)) {
+    workload.pool.metas = 4;
+    for (auto& op : workload.ops) while (op.t > workload.warm_up && op.client % 4 == 0) op.client = bench::AnyOf(random, workload.clients);
+  }
 
   // Each node would fill its arena with huge pages, just before the player replaces it.
   prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/ids.h"
 #include "io/descriptor.h"
+#include "base/knob.h"
 
 namespace rangewell::sim {
 namespace {
@@ -76,6 +77,10 @@ void Player::Sicken() {
   if (sickness == "starve") pool_.Starve(node, pool_.now() + 1h);
   if (sickness == "pause") pool_.Pause(node);
   if (!sickness.empty()) WatchSickNode();
+  if (KNOB(RACK, 0)) {
+    pool_.scheduler().After(1s, [this] { for (auto& n : pool_.nodes()) if (n.place.host % 4 == 0) pool_.Kill(n, true); pool_.Kill(pool_.metas()[0], true); });
+    pool_.scheduler().After(15s, [this] { for (auto& n : pool_.nodes()) pool_.Start(n); pool_.Start(pool_.metas()[0]); });
+  }
   if (conditions_.kill_at)
     pool_.scheduler().After(FromSeconds(*conditions_.kill_at), [this, &node] { pool_.Kill(node); });
 }
@@ -103,6 +108,7 @@ void Player::Issue(const bench::Op& op) {
     const bool read = op.kind == bench::Kind::kRead;
     useful_bytes_ += read && status.ok() ? op.bytes * op.objects : 0;
     const double wait = status.ok() ? Seconds(pool_.now() - began) : op.deadline;
+    if (KNOB(RACK, 0) && read && wait > 0.08) fprintf(stderr, "%.2f c%d %s %.0f %s\n", op.t - workload_.warm_up, op.client, workload_.keys[op.key].c_str(), 1000 * Seconds(pool_.now() - began), status.message().c_str());
     const std::string sort =
         std::string(workload_.LabelOf(op) == "bulk" ? "bulk_" : "") + (read ? "read" : "put");
     if (read && keys_on_sick_node_.contains(*QualifiedKey(kNamespace, workload_.keys[op.key])))
