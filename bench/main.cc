@@ -17,6 +17,7 @@
 #include "pool/pool.h"
 #include "pool/warnings.h"
 #include "replay_commands.h"
+#include "scenarios/overload_with_puts.h"
 #include "slice/slice.h"
 
 namespace rangewell::bench {
@@ -84,11 +85,23 @@ void AddClosedLoop(CLI::App& app, Commands& commands) {
         ->check(CLI::PositiveNumber);
     command->add_option("--node-threads", closed->node_threads,
                         "For every system (default: as a node picks)");
+    return command;
   };
   add("full", "16 readers take 50 MB each, in 80 ranges. Also runs --against python", Full);
   add("storm", "200 readers take 786 KB each, in 80 ranges. Also runs --against whole,blocks", Storm);
   add("single", "As full, with one reader", Single);
-  add("overload", "The reads of storm, at three times the rate that the pool can serve", Overload);
+  static bool with_puts = false;
+  static std::optional<double> capacity;
+  CLI::App* overload =
+      add("overload", "The reads of storm, at three times the rate that the pool can serve",
+          [](const Options& options, const ClosedOptions& closed) {
+            return with_puts ? OverloadWithPuts(options, capacity) : Overload(options, closed);
+          });
+  overload->add_flag("--puts", with_puts,
+                     "Instead, fleet's reads and puts at 1, 2 and 4 times what 4 cores serve");
+  overload->add_option("--capacity", capacity, "Take them to serve so many reads a second, without measuring")
+      ->check(CLI::PositiveNumber)
+      ->needs("--puts");
   add("write", "Two-replica puts into a full pool, against sending the bytes twice", Write);
   add("cold", "As full, but each object is put into a full pool and read once", Cold);
   add("local", "Reads and puts on the node's own host, with shared memory and without", Local);

@@ -49,7 +49,8 @@ Confinement Confine(Confinement plan, double zero, const PoolThreads& pool) {
   SleepUntil(zero + plan.from);
   const double ended = Now();
   plan.cores_before = (CpuSecondsOf(pool) - spent) / (ended - began);
-  plan.cores = std::clamp<int64_t>(std::llround(plan.share * plan.cores_before), 1, std::ssize(all) - 1);
+  const int64_t wanted = plan.cores > 0 ? plan.cores : std::llround(plan.share * plan.cores_before);
+  plan.cores = std::clamp<int64_t>(wanted, 1, std::ssize(all) - 1);
 
   PinAll(pool, std::span(all).first(plan.cores), std::span(all).subspan(plan.cores));
   const double length = plan.to - plan.from;
