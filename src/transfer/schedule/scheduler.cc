@@ -13,6 +13,10 @@ namespace {
 // the link idle while chunks wait at their sources. More would move the queue into the network, where lookups
 // and small reads would wait in it.
 constexpr Duration kLinkTarget = 12ms;
+// But sources with long queues can leave the link idle even so, and reads then pile up behind the credit. So
+// it grows while the first in line falls behind (journal/where-the-peak-goes.md).
+constexpr int kWaitPerExtraCredit = 2;
+constexpr Duration kMaxLinkTarget = 3 * kLinkTarget;
 constexpr size_t kMaxChunksPerJob = 6;
 constexpr Duration kChunkTime = kLinkTarget / kMaxChunksPerJob;
 // These two bounds come from processors and not from links. A request costs about as much as copying the
@@ -89,7 +93,11 @@ Credit& Scheduler::CreditFor(const Job& job, const Candidate& source, Time now) 
     return flow->credit;
   }
   Path& path = PathTo(source);
-  path.credit.max_bytes = std::max(path.capacity().BytesIn(kLinkTarget), 2 * kMinChunk);
+  const Time first =
+      path.credit.queue.empty() ? job.urgency : std::min(job.urgency, path.credit.queue.begin()->urgency);
+  const Duration target =
+      std::clamp(kLinkTarget + (now - first) / kWaitPerExtraCredit, kLinkTarget, kMaxLinkTarget);
+  path.credit.max_bytes = std::max(path.capacity().BytesIn(target), 2 * kMinChunk);
   return path.credit;
 }
 

@@ -94,6 +94,15 @@ TEST_F(Credits, ABurstAsksForOnlyALittleOfTheLinkAndGoesInOrder) {
   for (int i = 100; i < 200; ++i, DeliverNext()) ASSERT_EQ(in_flight.front().job, std::to_string(i));
 }
 
+TEST_F(Credits, ABacklogFillsTheLinkThoughItsSourcesHaveQueuesButNeverFloodsIt) {
+  WarmUp(kTwo);
+  paths["a"].queue = paths["b"].queue = 25ms;
+  for (int i = 0; i < 300; ++i, now += 1us) Submit(std::to_string(i), 40 * kKiB, kTwo);
+  const Time began = now;
+  for (; !in_flight.empty(); DeliverNext()) ASSERT_LT(in_flight.size(), 13u);
+  EXPECT_LT(Seconds(now - began), 1.15 * 300 * 40 * kKiB / paths["a"].rate);
+}
+
 TEST_F(Credits, AShortReadPassesALongOne) {
   WarmUp(kTwo);
   Submit("long", 4 * kMiB, kTwo);
