@@ -135,7 +135,7 @@ void Engine::PutAsync(std::string_view key, std::vector<ConstBuffer> data, PutOp
   IoThread& io_thread = context_->IoThreadForPut(IsSmallObject(*size, options.attributes));
   const auto ticket =
       io_thread.full() ? std::nullopt : context_->admission.AdmitPut(*size, options.timeout, began);
-  if (!ticket) return Reject(Overloaded("puts"), std::move(done));
+  if (!ticket) return Reject(Overloaded(), std::move(done));
   const auto call = NewCall<Result<bool>>(began + options.timeout, ChangeTimedOut(), std::move(done));
   call->Guard(options.on_progress);
   context_->calls.Add(call);
@@ -151,6 +151,7 @@ void Engine::PutManyAsync(std::vector<ObjectPut> objects, PutManyOptions options
   auto items = CheckObjects(name_space_, std::move(objects));
   using Outcomes = PutManyOperation::Outcomes;
   if (!items.ok()) return Reject(Outcomes(count, items.status()), std::move(done));
+  if (!context_->admission.AdmitBatch(began)) return Reject(Outcomes(count, Overloaded()), std::move(done));
   if (const Status ttl = CheckTtl(options.ttl); !ttl.ok())
     return Reject(Outcomes(count, ttl), std::move(done));
   options.timeout = Bounded(options.timeout);

@@ -110,7 +110,7 @@ void ObjectReader::Begin() {
   failures_.Clear();
   download_.reset();
   if (object_.plan.pieces().empty()) return OnEnd(Download::Ending::kComplete);
-  if (!spread_asked_ && WorthKeepingNearby()) Spread(wire::Spread::OFTEN);
+  keep_nearby_ = WorthKeepingNearby();
   download_.emplace(home_.connections(), context_.dispatcher,
                     Download::Options{.version = placement_->version,
                                       .manifest = placement_->manifest,
@@ -208,6 +208,8 @@ void ObjectReader::OnVerified(uint64_t offset) {
 void ObjectReader::OnEnd(Download::Ending ending) {
   download_.reset();
   if (!ending_ && ending == Download::Ending::kStopped) return Begin();
+  // Only now, or the relay's pull would share the link with this very read.
+  if (!ending_ && keep_nearby_) Spread(wire::Spread::OFTEN);
   if (!ending_) ending_ = SettleVersion() ? Status() : Status(Code::kMiss, "it was replaced during the read");
   Deliver();
 }
@@ -244,6 +246,8 @@ bool ObjectReader::WorthKeepingNearby() {
 
 void ObjectReader::Spread(wire::Spread::Reason reason) {
   spread_asked_ = true;
+  // A relay spares links at the cost of processors, whose shortage makes every link seem slow.
+  if (reason != wire::Spread::CROWDED && context_.admission.ShortOfProcessors(loop_.Now())) return;
   wire::Spread spread;
   spread.set_key(object_.key);
   spread.set_reason(reason);

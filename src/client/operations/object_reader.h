@@ -85,6 +85,7 @@ class ObjectReader final : transfer::Download::Observer {
   uint64_t announced_ = 0;
   std::optional<Status> ending_;  // OK once all has been fetched. From then on a lookup changes nothing.
 
+  bool keep_nearby_ = false;
   bool spread_asked_ = false;
   Relief relief_ = Relief::kNotNeeded;
   Backoff backoff_;

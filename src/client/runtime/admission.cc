@@ -29,6 +29,14 @@ constexpr double kWeightOfOneCall = 1.0 / 64;
 // No refusal makes a call faster than it is with no queue. A limit below that would go on refusing for ever,
 // after the overload had ended. When threads lag badly, even a lone call is in a queue, for a processor.
 constexpr double kRoomAboveUnqueued = 1.25;
+// For this long after a read is refused for overload, a put is several times as likely to be refused as a
+// read. But its chance of admission is at least kShareOfPuts of a read's, which keeps that share of the
+// caller's mix however much is offered.
+constexpr Duration kOverloadLasts = 1s;
+constexpr double kPutsRefusedPerRead = 4;
+constexpr double kShareOfPuts = 0.6;
+constexpr double kMaxTurnsOwed = 2;
+constexpr double kMinPutsAdmitted = 1.0 / 16;  // Even beside a caller that retries its reads without a pause.
 
 Duration StepTowards(Duration typical, Duration sample) {
   const double from = Seconds(std::max(typical, kMinTypicalWait));
@@ -56,7 +64,23 @@ std::optional<Admission::Ticket> Admission::Admit(uint64_t bytes, Duration timeo
 
 std::optional<Admission::Ticket> Admission::AdmitPut(uint64_t bytes, Duration timeout, Time now) {
   const std::lock_guard lock(mutex_);
-  return Join(puts_, bytes, timeout, now);
+  return WithinShareOfPuts(now) ? Join(puts_, bytes, timeout, now) : std::nullopt;
+}
+
+bool Admission::AdmitBatch(Time now) {
+  const std::lock_guard lock(mutex_);
+  return WithinShareOfPuts(now);
+}
+
+// Puts are patient, so they could take all that the pool has before their own queue seemed too long.
+bool Admission::WithinShareOfPuts(Time now) {
+  if (now >= reads_.overloaded + kOverloadLasts) return true;
+  const double refused = reads_.share_refused;
+  put_turns_ += std::max({1 - kPutsRefusedPerRead * refused, kShareOfPuts * (1 - refused), kMinPutsAdmitted});
+  // With no read in flight the overload may be over. If it is not, later puts make up for this one.
+  if (put_turns_ < 1 && reads_.calls > 0) return false;
+  put_turns_ = std::max(put_turns_ - 1, -kMaxTurnsOwed);
+  return true;
 }
 
 std::optional<Admission::Ticket> Admission::Join(Queue& queue, uint64_t bytes, Duration timeout, Time now) {
@@ -110,6 +134,12 @@ void Admission::Withdraw(const Ticket& ticket, Time now) {
   queue.Advance(now);
   --queue.calls;
   queue.costs -= ticket.cost;
+}
+
+bool Admission::ShortOfProcessors(Time now) {
+  const std::lock_guard lock(mutex_);
+  return now < reads_.overloaded + kOverloadLasts &&
+         kWhileRefusing.timeouts_per_lag * Seconds(typical_lag_) > Seconds(reads_.refused_timeout);
 }
 
 }  // namespace rangewell::client

@@ -58,6 +58,55 @@ TEST(Admission, NothingIsRefusedOnceTheOverloadEnds) {
   EXPECT_EQ(queue.refused, 0);
 }
 
+// Offers a put each millisecond for two seconds, beside the reads. Each ends at once, so puts have no queue.
+int PutsAdmitted(Queue& queue, int reads_each) {
+  int admitted = 0;
+  for (int ms = 0; ms < 2000; ++ms) {
+    queue.Run(1, reads_each, 400ms);
+    const auto ticket = queue.admission.AdmitPut(kMiB, 10s, queue.now);
+    if (ticket) queue.admission.Finished(*ticket, /*served=*/true, queue.now);
+    admitted += ticket ? 1 : 0;
+  }
+  return admitted;
+}
+
+TEST(Admission, PutsGiveWayToAnOverloadOfReadsButKeepTheirShare) {
+  for (const int overload : {2, 4, 8}) {
+    Queue queue;
+    EXPECT_EQ(PutsAdmitted(queue, 1), 2000);
+    queue.Run(3000, overload, 400ms);
+    EXPECT_NEAR(PutsAdmitted(queue, overload) * overload, 1200, 150) << overload;
+    queue.Run(1000, 0, 400ms);
+    EXPECT_EQ(PutsAdmitted(queue, 1), 2000);
+  }
+}
+
+TEST(Admission, AFloodOfRefusedReadsShutsOutNeitherPutsNorBatches) {
+  Queue queue;
+  queue.Run(3000, 500, 400ms);
+  EXPECT_NEAR(PutsAdmitted(queue, 500), 125, 1);
+  int batches = 0;
+  for (int i = 0; i < 160; ++i) batches += queue.admission.AdmitBatch(queue.now) ? 1 : 0;
+  EXPECT_EQ(batches, 10);
+}
+
+TEST(Admission, OneImpatientReadCostsNoPut) {
+  Queue queue;
+  queue.Offer(100, 400ms);
+  queue.Run(500, 1, 400ms);
+  EXPECT_FALSE(queue.admission.Admit(kMiB, 20ms, queue.now));
+  EXPECT_EQ(PutsAdmitted(queue, 1), 2000);
+}
+
+TEST(Admission, AFullLinkIsNoShortageOfProcessors) {
+  Queue queue;
+  queue.Run(3000, 3, 400ms);
+  EXPECT_FALSE(queue.admission.ShortOfProcessors(queue.now));
+  for (int i = 0; i < 20; ++i) queue.admission.Started({queue.now - 5ms}, queue.now);
+  EXPECT_TRUE(queue.admission.ShortOfProcessors(queue.now));
+  EXPECT_FALSE(queue.admission.ShortOfProcessors(queue.now + 1s));
+}
+
 TEST(Admission, ALongQueueIsFineForPatientReadsAndForSmallOnes) {
   Queue queue;
   queue.Offer(1000, 5s);
