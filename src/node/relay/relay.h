@@ -52,10 +52,6 @@ class Relay {
   // Has whatever `extents` lack pulled. Gives nothing if there is no room for that: see RelayCache::Allocate.
   std::optional<Supply> Want(std::span<const Extent> extents, Time displace_idle_since);
 
-  // Its pulls give way to reads, until some reader is waiting for one.
-  void NoteAwaited() { awaited_ = true; }
-  const std::atomic<bool>& awaited() const { return awaited_; }
-
   // What has arrived of that part, or null.
   std::shared_ptr<PartialCopy> Arrived(size_t part);
   bool ended() const { return ended_; }
@@ -90,7 +86,6 @@ class Relay {
   RelayCache& cache_;
   const Options options_;
   std::atomic<bool> ended_ = false;
-  std::atomic<bool> awaited_ = false;
 
   std::mutex mutex_;
   std::vector<Held> held_;  // By part.

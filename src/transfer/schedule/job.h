@@ -2,7 +2,6 @@
 // bytes: a read, a relay's fill, a repair, or the sending of one replica.
 #pragma once
 
-#include <atomic>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -34,8 +33,6 @@ struct JobSpec {
   std::optional<Call> call{};  // Without one, the job stands alone.
   Time deadline = kNever;
   Duration min_timeout{};  // A chunk is not overdue before it is this late.
-  // For a read that is made ahead of need. It stays in the background until this is set.
-  const std::atomic<bool>* awaited = nullptr;
 };
 
 // A node that may be asked for a job's chunks.
