@@ -14,7 +14,8 @@ namespace rangewell::wire {
 
 class FairQueue {
  public:
-  // How long one tenant's work may run before the loop gets to everything else.
+  // How long one tenant's work may run before the loop gets to everything else. A round gives the
+  // tenants, on top of that, as long as everything else has just taken.
   static constexpr Duration kSlice = 1ms;
 
   explicit FairQueue(io::Loop& loop) : loop_(loop), next_round_(loop.NewTimer()) {}
@@ -37,6 +38,8 @@ class FairQueue {
   io::Loop& loop_;
   std::map<uint64_t, Tenant> tenants_;  // Those that have worked since the last round began.
   std::unique_ptr<io::Timer> next_round_;
+  // When the next round was asked for, put off by all that tenants have run since.
+  Time others_began_;
 };
 
 }  // namespace rangewell::wire

@@ -28,5 +28,23 @@ TEST(FairQueue, ATenantWithMuchWorkDelaysAnotherByOneSlice) {
   EXPECT_EQ(order.back(), 'b');
 }
 
+TEST(FairQueue, TenantsGetAsMuchOfABusyLoopAsItsOtherWorkDoes) {
+  for (const auto& [others, slices] : {std::pair(10ms, 6), std::pair(5000ms, 11)}) {
+    ManualLoop loop;
+    FairQueue queue(loop);
+    std::string order;
+    for (int i = 0; i < 100; ++i) {
+      queue.Run(i % 2, [&, i] {
+        order += "ab"[i % 2];
+        loop.now += FairQueue::kSlice;
+      });
+    }
+    loop.now += others;
+    loop.RunFor(1s);
+    EXPECT_TRUE(order.starts_with("ab" + std::string(slices, 'a') + std::string(slices, 'b') + "abab"))
+        << order;
+  }
+}
+
 }  // namespace
 }  // namespace rangewell::wire
