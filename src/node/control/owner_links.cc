@@ -44,7 +44,7 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
       started_(loop.Now()),
       connections_(loop, config_.credentials, kMaxIdleConnections),
       dispatcher_(loop.Random()),
-      repairer_(connections_, dispatcher_, store),
+      repairer_(connections_, dispatcher_, store, traffic),
       relay_puller_(connections_, dispatcher_, store.relays()),
       shedder_(loop, config_.credentials, config_.max_connections, store,
                [this] { repairer_.OffersEnded(); }) {

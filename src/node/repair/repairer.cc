@@ -9,13 +9,19 @@ namespace {
 constexpr size_t kMaxJobs = 4096;
 constexpr Duration kIdleLimit = 1s;
 constexpr Duration kHandBackEvery = 500ms;
+// A copy gives way on a link, but never wholly. A node that declines reads because of its queue shows that
+// the pool has little to spare, so it rests between copies (journal/where-the-peak-goes.md).
+constexpr Duration kRestPerDeclinedRead = 25ms;
+constexpr int64_t kMaxDeclinesCounted = 20;
 
 }  // namespace
 
-Repairer::Repairer(transfer::ConnectionPool& connections, transfer::Dispatcher& dispatcher, Store& store)
+Repairer::Repairer(transfer::ConnectionPool& connections, transfer::Dispatcher& dispatcher, Store& store,
+                   const Traffic& traffic)
     : connections_(connections),
       dispatcher_(dispatcher),
       store_(store),
+      traffic_(traffic),
       next_timer_(connections.loop().NewTimer()),
       hand_back_timer_(connections.loop().NewTimer()) {}
 
@@ -60,6 +66,7 @@ void Repairer::StartNext() {
   const Job& job = jobs_.front();
   copy_ = std::make_unique<Copy>();
   copy_->began = connections_.loop().Now();
+  copy_->declined_before = traffic_.refusals[wire::QUEUED];
   if (job.vacate) return Vacate();
   copy_->search = std::make_unique<transfer::ManifestSearch>(
       connections_, job.version, job.digest, job.sources, kIdleLimit,
@@ -151,8 +158,10 @@ void Repairer::Finish(wire::Answer outcome) {
   Job job = std::move(jobs_.front());
   jobs_.pop_front();
   if (copy_->object) store_.Withdraw(job.version, copy_->object);
+  const auto declined = static_cast<int64_t>(traffic_.refusals[wire::QUEUED] - copy_->declined_before);
+  const Duration rest = kRestPerDeclinedRead * std::min(declined, kMaxDeclinesCounted);
   copy_.reset();
-  next_timer_->Set(connections_.loop().Now(), [this] { StartNext(); });
+  next_timer_->Set(connections_.loop().Now() + rest, [this] { StartNext(); });
   job.done(outcome);
 }
 

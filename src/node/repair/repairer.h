@@ -7,6 +7,7 @@
 
 #include "node/repair/roll_call.h"
 #include "node/store.h"
+#include "node/traffic.h"
 #include "transfer/jobs/download.h"
 #include "transfer/jobs/manifest_search.h"
 
@@ -29,7 +30,8 @@ class Repairer final : transfer::Download::Observer {
     Time added = {};
   };
 
-  Repairer(transfer::ConnectionPool& connections, transfer::Dispatcher& dispatcher, Store& store);
+  Repairer(transfer::ConnectionPool& connections, transfer::Dispatcher& dispatcher, Store& store,
+           const Traffic& traffic);
 
   void Add(Job job);
 
@@ -41,6 +43,7 @@ class Repairer final : transfer::Download::Observer {
  private:
   struct Copy {
     Time began;
+    uint64_t declined_before = 0;  // Reads, by this node.
     std::unique_ptr<transfer::ManifestSearch> search;
     std::optional<RollCall> roll_call;
     Manifest::Ptr manifest;
@@ -69,6 +72,7 @@ class Repairer final : transfer::Download::Observer {
   transfer::ConnectionPool& connections_;
   transfer::Dispatcher& dispatcher_;
   Store& store_;
+  const Traffic& traffic_;
   std::deque<Job> jobs_;
   std::unique_ptr<Copy> copy_;  // Of the first job.
   std::unique_ptr<io::Timer> next_timer_;
