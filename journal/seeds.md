@@ -43,6 +43,16 @@ These fail the checks, which were left as they are. The seeds are those of `1cd2
   [a case that cannot be won](nodes-are-the-truth.md#what-cannot-be-won), but the checks cannot yet tell it from a bug.
 - **110218: a needless repair.** A node shed its spare, and 6 s later it and the keeper were both drained, while the owner changed. The cause was not found.
 
+- **40000197 at `d751cb55`: a put failed after every fault was over.** Its commit took over 50 ms, so the owner asked both holders again, and other puts had evicted both replicas meanwhile.
+  The version had been readable, so the writer may not start again. We first blamed a handover that waits only 250 ms for changes, but 96 runs of real processes never cut one off.
+  It is among the [known issues](../docs/known-issues.md). A cure needs nodes to spare a replica until its put is answered.
+
+## An eviction that no live process knew of
+
+Seed 40000283 at `d751cb55` was called a needless repair. Two nodes shed their spares 30 ms after the owner had been cut off. The next owner could not write its log, and so took no inventory,
+until one of the two had been killed. Nobody could tell that replica from a lost one. The check had ended its wait for an inventory on the word of the owner that was cut off.
+It now takes no word from an owner while that is cut off from the node. The limit of 6 s stays.
+
 ## The runs
 
 | Commit | Seeds | Failed | Which |
