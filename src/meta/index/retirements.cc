@@ -58,10 +58,13 @@ void Retirements::Remove(const wire::Remove& remove, const Respond& respond) {
 void Retirements::Retire(Entry& entry, std::string key, Stamp before, io::Callback done) {
   Retirement& retirement = retirements_[entry.key];
   retirement.waiting.push_back(std::move(done));
+  // A remove that joins a clear needs its own tombstone, since the clear may never get to its last.
+  if (retirement.key != entry.key) {
+    retirement.key = std::move(key);
+    retirement.before = before;
+  }
   if (std::exchange(retirement.entry, &entry) != nullptr) return;
 
-  retirement.key = std::move(key);
-  retirement.before = before;
   entry.was_lost = catalog_.StandingOf(entry) == Catalog::Standing::kLost;
   entry.phase = Entry::kRetiring;
   for (const Copy& copy : entry.copies) {

@@ -89,7 +89,7 @@ class Disks : public Story {
     EXPECT_FALSE(node.node->store().Find(version));
   }
 
-  decltype(Call::ttl) ttl = Call().ttl;
+  std::optional<Duration> ttl;  // Of "k".
   Program* holder = nullptr;
   Version version;
   std::vector<Medium> backup;
@@ -132,6 +132,44 @@ TEST_P(Disks, OutliveALossOfPowerToTheWholePoolWithNoMissBetween) {
   }
   while (!HasLease(*holder)) ASSERT_NE(Read("k", 0, 100ms).status.code(), Code::kMiss);
   ExpectServed(*holder);
+}
+
+TEST_P(Disks, KeepAnObjectsExpiryThroughALossOfPower) {
+  ttl = 30s;
+  BeginWithOneCopy();
+  StartFromBackup(*holder);
+  ExpectServed(*holder);
+  const bool down = GetParam() % 2 == 0;
+  if (down) sim->Kill(*holder, /*lose_power=*/true);
+  sim->RunFor(Latest("k").readable_until - sim->now());
+  if (down) sim->Start(*holder);
+  ExpectNeverServed(*holder);
+}
+
+TEST_P(Disks, BringBackNothingThatWasCleared) {
+  BeginWithOneCopy();
+  if (GetParam() == 1) sim->Kill(*holder);
+  if (GetParam() == 2) Lose("k"), sim->RunFor(100ms);
+  EXPECT_CODE(sim->Await(sim->Clear(0)), kOk);
+  if (GetParam() == 3) RestartMetas();
+  StartFromBackup(*holder);
+  ExpectNeverServed(*holder);
+}
+
+TEST_P(Disks, ARemoveDoesNotRelyOnAClearThatFails) {
+  BeginWithOneCopy();
+  Program& owner = Owner("k");
+  Slow(owner.id(), holder->id(), 100ms);
+  NextLogWrite("k", LedgerService::Mishap::kNone, 400ms);
+  sim->Clear(1, 50ms);
+  sim->RunFor(30ms);
+  const Call& remove = sim->Remove(0, "k");
+  sim->RunFor(200ms);
+  EXPECT_FALSE(holder->Holds(version));
+  EXPECT_FALSE(remove.ended());  // No tombstone is in the ledger yet, and the disk still names the version.
+  EXPECT_CODE(sim->Await(remove), kOk);
+  StartFromBackup(*holder);
+  ExpectNeverServed(*holder);
 }
 
 TEST_P(Disks, MayBeMovedToAnotherNode) {
