@@ -91,3 +91,9 @@ Four other failures were mistakes in the model: a reset that looped, a relay's d
 - Batches of tombstones, and a lost batch that is noticed only after the shard has opened.
 - Goodbyes, restarts that keep their memory, and a `forget` of a server, or of a member that is still alive.
 - Clock drift, drains, shedding, clients' retries, puts in doubt, and every figure for time or size.
+
+## An open seed: 10010015
+
+Since the rules for disks changed, this seed undoes a remove. No disk takes part. The ledger is wiped, and a node is synced by the repaired log. The ledger is then restored from an older backup while no node is in touch,
+which is the first case that cannot be won. A key is removed, and the restored log then loses its tombstones. The base rises only to that log's floor. By our reading the node is above it, because of the sync that this log never knew of.
+The model demands more here than the README promises: that a remove holds for every log that descends from its own. We have not changed the model or the product.
