@@ -96,6 +96,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 
 | Using and running it | |
 | --- | --- |
+| [expiry.md](expiry.md) | Whose clock tells when an object expires, and a million expiring together |
+| [listing-and-clearing.md](listing-and-clearing.md) | Listing without a sorted index, and one tombstone for a namespace |
 | [python-binding.md](python-binding.md), [local-pools.md](local-pools.md) | The Python package, and `rangewell up` |
 | [wheel.md](wheel.md), [helm-chart.md](helm-chart.md) | Installing with pip, and with Helm |
 | [interrupts.md](interrupts.md) | Ctrl-C at any bytecode, and arrays that outlive their view |
@@ -347,3 +349,4 @@ One file for each bug that was found at `d553a18` or in its fixes. [costs-of-the
 - [named-by-its-draft.md](bugs/named-by-its-draft.md): A vLLM engine could be named by its draft model alone
 - [failure-taken-for-eviction.md](bugs/failure-taken-for-eviction.md): A lost replica was taken for an evicted one, and never rebuilt
 - [reused-process-id.md](bugs/reused-process-id.md): Tests took a stranger for the server that they had killed
+- [remove-joined-a-clear.md](bugs/remove-joined-a-clear.md): A remove that joined a clear was acknowledged with no tombstone for disks
