@@ -151,14 +151,16 @@ class ChatRun {
   // The kernel's counts and the nodes' both leave out what a node did before it was killed.
   Report DiskFields() {
     SleepFor(2);  // Until the nodes have reported.
-    const std::vector<TierStatus> tiers = Must(observer_->Describe(std::chrono::seconds(30))).tiers;
-    const TierStatus &memory = tiers.at(0), &disk = tiers.at(1);
+    const PoolStatus status = Must(observer_->Describe(std::chrono::seconds(30)));
+    const TierStatus &memory = status.tiers.at(0), &disk = status.tiers.at(1);
+    double saved = disk.bytes;  // What has been written over is taken to be of the mean size.
+    for (const NamespaceStatus& own : status.namespaces)
+      saved += disk.evictions * Ratio(own.bytes, own.replicas);
     const uint64_t written = pool_.DiskTraffic().written;
     return {{"disk_bytes", shape_.disk_bytes},
             {"disk_written_bytes", written},
             {"disk_share", Ratio(disk.hits, disk.hits + memory.hits)},
-            // Once a disk has been written over, it no longer shows what was saved.
-            {"write_amplification", disk.evictions == 0 ? Report(Ratio(written, disk.bytes)) : Report()}};
+            {"write_amplification", Ratio(written, saved)}};
   }
 
  private:
