@@ -47,6 +47,8 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [store-split.md](store-split.md) | An index by shard, pages of 128 bytes, and a replica in 400 bytes of heap |
 | [disk-restarts.md](disk-restarts.md) | Disks outlive a crash: labels, one checkpoint for each shard, and stalled drives |
 | [disk-tier.md](disk-tier.md) | A log on SSDs: saving ahead of eviction, marks on the drive, and reads that pin nothing |
+| [disk-speed.md](disk-speed.md) | Huge buffers, and where to check what a drive has read |
+| [quotas.md](quotas.md) | Sharing memory among namespaces, and a quota that no node has a part of |
 | [eviction.md](eviction.md) | LRU, SIEVE and S3-FIFO, before there was shedding |
 | [what-to-keep.md](what-to-keep.md) | Back to LRU, with chains kept whole and use counted at every copy |
 | [replica-sets.md](replica-sets.md) | Telling a failure from an eviction, after every meta server has forgotten |
