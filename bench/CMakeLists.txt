@@ -25,6 +25,3 @@ bench_library(slice bench_closed bench_replay)
 add_executable(rangewell-bench main.cc idle_commands.cc replay_commands.cc)
 target_link_libraries(rangewell-bench PRIVATE bench_closed bench_scenarios bench_slice CLI11::CLI11)
 add_dependencies(rangewell-bench rangewell_program)
-
-add_executable(rangewell-bench-disk disk/main.cc)
-target_link_libraries(rangewell-bench-disk PRIVATE rangewell_storage CLI11::CLI11 nlohmann_json::nlohmann_json)

@@ -5,6 +5,7 @@
 
 #include "closed/cold.h"
 #include "closed/comparison.h"
+#include "closed/disk.h"
 #include "closed/local.h"
 #include "closed/lookups.h"
 #include "closed/overload.h"
@@ -84,6 +85,7 @@ void AddClosedLoop(CLI::App& app, Commands& commands) {
         ->check(CLI::PositiveNumber);
     command->add_option("--node-threads", closed->node_threads,
                         "For every system (default: as a node picks)");
+    return command;
   };
   add("full", "16 readers take 50 MB each, in 80 ranges. Also runs --against python", Full);
   add("storm", "200 readers take 786 KB each, in 80 ranges. Also runs --against whole,blocks", Storm);
@@ -93,6 +95,17 @@ void AddClosedLoop(CLI::App& app, Commands& commands) {
   add("cold", "As full, but each object is put into a full pool and read once", Cold);
   add("local", "Reads and puts on the node's own host, with shared memory and without", Local);
   add("lookups", "Uncached, batched lookups from one meta server and from four", Lookups);
+  const auto disk = std::make_shared<DiskOptions>();
+  CLI::App* from_disk = add(
+      "disk", "As full, from 16 GiB on a disk under $TMPDIR, beside fio",
+      [disk](const Options& options, const ClosedOptions& closed) { return Disk(options, closed, *disk); });
+  from_disk->add_option("--range", disk->range_bytes, "Read this much of each layer (default 30%)")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
+      ->check(CLI::PositiveNumber);
+  from_disk
+      ->add_option("--layer", disk->layer_bytes, "The size of each of an object's 80 layers (default 2MiB)")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
+      ->check(CLI::Range(32 << 10, 64 << 20));
 
   CLI::App* floor = app.add_subcommand("floor-server")->group("");
   floor->add_option("host");

@@ -151,6 +151,15 @@ void AddChatCommand(const AddCommand& add, Arguments& arguments) {
       ->check(CLI::Range(0.001, 10.0));
   command->add_option("--link-share", chat.link_share, "Sets the pace: how full the links are (default 0.4)")
       ->check(CLI::Range(0.001, 1.0));
+  CLI::Option* disk =
+      command
+          ->add_option("--disk", chat.disk, "Give each node a disk this many times its memory, under $TMPDIR")
+          ->check(CLI::Range(0.1, 1000.0));
+  command
+      ->add_flag_callback(
+          "--no-budgets", [&chat] { chat.budgets.clear(); },
+          "Leave out the two further runs with budgets for wear")
+      ->needs(disk);
   command->add_flag("--no-faults", arguments.tuning.no_faults, "Leave the kills out");
   command->add_option("--record", chat.record_to, "Save every operation and its outcome, as JSON Lines");
   command->add_option("--late-ms", arguments.late_ms,

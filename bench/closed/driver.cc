@@ -19,7 +19,7 @@ constexpr double kTickSeconds = 200e-6;  // An open loop starts all the reads th
 }  // namespace
 
 Costs CostsSoFar(const System& system) {
-  static std::ifstream devices = OpenWireCounters();
+  thread_local std::ifstream devices = OpenWireCounters();
   Costs costs{.seconds = Now(), .wire_bytes = WireBytes(devices)};
   for (const pid_t pid : system.processes()) costs.cpu_seconds += CpuSeconds(pid);
   if (const auto counters = system.counters()) {

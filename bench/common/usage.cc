@@ -63,4 +63,14 @@ uint64_t WireBytes(std::istream& devices) {
   return total;
 }
 
+DiskBytes DiskBytesOf(pid_t pid) {
+  std::ifstream counters("/proc/" + std::to_string(pid) + "/io");
+  DiskBytes bytes;
+  for (std::string name; counters >> name;) {
+    if (name == "read_bytes:") counters >> bytes.read;
+    if (name == "write_bytes:") counters >> bytes.written;
+  }
+  return bytes;
+}
+
 }  // namespace rangewell::bench

@@ -31,4 +31,11 @@ inline uint64_t SharedBytes(const Counters& counters) {
   return counters.shared_bytes_received + counters.shared_bytes_sent;
 }
 
+// What a process has had block devices move, by the kernel's count.
+struct DiskBytes {
+  uint64_t read = 0;
+  uint64_t written = 0;
+};
+DiskBytes DiskBytesOf(pid_t pid);
+
 }  // namespace rangewell::bench

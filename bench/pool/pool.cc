@@ -76,6 +76,10 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
       if (shape.replica_logs) add({"--replica-log", ReplicaLogOf(server.log)});
       add({shape.sockets_only ? "--sockets-only" : "--share-memory"});
       if (shape.node_threads > 0) add({"--threads", std::to_string(shape.node_threads)});
+      if (shape.disk_bytes > 0) {
+        add({"--disk", DiskFolder(server.target.index), "--disk-size", std::to_string(shape.disk_bytes),
+             "--disk-writes-per-day", std::to_string(shape.disk_writes_per_day)});
+      }
       if (!shape.custodians) continue;
       add({"--custodian", server.listen});
       const auto visit = VisitHost(server.target.index);
@@ -94,6 +98,18 @@ Pool::Pool(const PoolShape& shape, const std::string& name_space) : shape_(shape
   }
   for (uint32_t i = 0; i < shape.metas; ++i) Start(servers_[IndexOf({Role::kMeta, i})]);
   for (uint32_t i = 0; i < shape.nodes; ++i) Start(servers_[i]);
+}
+
+fs::path Pool::DiskFolder(uint32_t node) const { return folder_ / fmt::format("disk-{}", node); }
+
+DiskBytes Pool::DiskTraffic() const {
+  DiskBytes total;
+  for (const pid_t node : Pids(Role::kNode)) {
+    const DiskBytes bytes = DiskBytesOf(node);
+    total.read += bytes.read;
+    total.written += bytes.written;
+  }
+  return total;
 }
 
 void Pool::WriteKeys(const std::string& name_space) {

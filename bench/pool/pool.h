@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/usage.h"
 #include "launch/keys.h"
 #include "launch/ports.h"
 #include "launch/process.h"
@@ -79,6 +80,8 @@ class Pool {
   std::vector<std::string> Crashes();
 
   std::vector<std::filesystem::path> ReplicaLogs() const;  // By node.
+  std::filesystem::path DiskFolder(uint32_t node) const;
+  DiskBytes DiskTraffic() const;  // Of the live nodes.
 
   void CopyLogs(const std::filesystem::path& folder) const;
 

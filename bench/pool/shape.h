@@ -22,6 +22,8 @@ struct Zones {
 struct PoolShape {
   uint32_t nodes = 4;
   uint64_t node_bytes = 256 << 20;
+  uint64_t disk_bytes = 0;           // For each node, under $TMPDIR.
+  double disk_writes_per_day = 1e6;  // The default is as good as no budget for wear.
   uint32_t replicas = 2;
   bool shedding = true;
   uint32_t metas = 2;

@@ -21,6 +21,11 @@ node:
   cpu: 2
   # Lets engines in the host's network map the node's memory. Only for engines that you trust.
   shareMemory: false
+  # Keeps what memory evicts on the hosts' SSDs. The pod then asks for 9% and 320 MiB more than `memory`.
+  disk:
+    paths: [] # A folder on each SSD, such as [/mnt/nvme0/rangewell]. It must exist, and belong to user 65532.
+    size: "" # To take in each, such as 2Ti.
+    writesPerDay: 1 # What the SSDs are rated for.
   port: 7410
   httpPort: 7510
   extraArgs: [] # See `rangewell node --help`.

@@ -10,5 +10,7 @@ rule_files:
 
 scrape_configs:
   - job_name: rangewell
+    # A pool with a secret shows its namespaces only to a token: rangewell token --allow watch '*' -o token
+    # authorization: {credentials_file: token}
     file_sd_configs:
       - files: [targets.json]

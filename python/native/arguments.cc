@@ -94,6 +94,10 @@ uint32_t ToReplicas(nb::handle replicas) {
   return static_cast<uint32_t>(std::min<uint64_t>(count, std::numeric_limits<uint32_t>::max()));
 }
 
+std::optional<uint64_t> ToQuota(nb::handle size) {
+  return size.is_none() ? std::nullopt : std::optional(ToCount(size, "a quota in bytes"));
+}
+
 Duration ToTimeout(nb::handle seconds) {
   double value = 0;
   if (!nb::try_cast(seconds, value) || !(value >= 0)) {

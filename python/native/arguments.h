@@ -14,6 +14,7 @@ namespace rangewell::python {
 std::string ToKey(nb::handle key);
 std::string ToAttributes(nb::handle attributes);
 uint32_t ToReplicas(nb::handle replicas);
+std::optional<uint64_t> ToQuota(nb::handle size);
 Duration ToTimeout(nb::handle seconds);
 std::optional<Duration> ToTtl(nb::handle seconds);
 std::optional<Version> ToVersion(nb::handle version);

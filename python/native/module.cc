@@ -218,6 +218,22 @@ class Connection {
     if (!status.ok()) Raise(status);
   }
 
+  nb::object Quota(const std::string& name_space, nb::handle timeout) {
+    const Duration limit = ToTimeout(timeout);
+    const auto quota = Await<Result<std::optional<uint64_t>>>(
+        [&](auto done) { Open()->QuotaAsync(name_space, limit, done); });
+    if (!quota.ok()) Raise(quota.status());
+    return *quota ? nb::cast(**quota) : nb::none();
+  }
+
+  void SetQuota(const std::string& name_space, nb::handle size, nb::handle timeout) {
+    const std::optional<uint64_t> bytes = ToQuota(size);
+    const Duration limit = ToTimeout(timeout);
+    const auto status =
+        Await<Status>([&](auto done) { Open()->SetQuotaAsync(name_space, bytes, limit, done); });
+    if (!status.ok()) Raise(status);
+  }
+
   std::string CountersJson() { return JsonText(Open()->counters()); }
 
   const std::shared_ptr<Client>& Open() const {
@@ -423,6 +439,8 @@ NB_MODULE(_native, module) {     // NOLINT(performance-unnecessary-value-param)
                     const std::string&, const std::string&>())
       .def("close", &Connection::Close)
       .def("touch", &Connection::Touch, any)
+      .def("quota", &Connection::Quota, nb::arg(), any)
+      .def("set_quota", &Connection::SetQuota, nb::arg(), any, any)
       .def("drain", &Connection::Drain, nb::arg(), any, flag)
       .def("status_json", &Connection::StatusJson, any)
       .def("counters_json", &Connection::CountersJson);

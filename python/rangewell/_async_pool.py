@@ -113,6 +113,12 @@ class AsyncPool:
     async def cancel_drain(self, node: str, timeout: float = 15.0) -> None:
         await _on_own_thread(self._pool.cancel_drain, node, timeout)
 
+    async def quota(self, namespace: str, *, timeout: float = 15.0) -> int | None:
+        return await _on_own_thread(lambda: self._pool.quota(namespace, timeout=timeout))
+
+    async def set_quota(self, namespace: str, size: int | None, *, timeout: float = 15.0) -> None:
+        await _on_own_thread(lambda: self._pool.set_quota(namespace, size, timeout=timeout))
+
     async def status(self, timeout: float = 2.0) -> dict[str, Any]:
         return await _on_own_thread(self._pool.status, timeout)
 

@@ -55,6 +55,12 @@ def _local_pool_address() -> str:
     )
 
 
+def _checked_namespace(namespace: object) -> str:
+    if not isinstance(namespace, str):
+        raise ValueError(f"a namespace is a str, not {type(namespace).__name__}")
+    return namespace
+
+
 def _run(operation: Operation[T]) -> T:
     while True:
         try:
@@ -154,8 +160,19 @@ class Pool:
         """Puts a draining or drained node back in service."""
         self._connection.drain(node, timeout, True)
 
+    def quota(self, namespace: str, *, timeout: float = 15.0) -> int | None:
+        """The namespace's quota in bytes, if it has one."""
+        return self._connection.quota(_checked_namespace(namespace), timeout)
+
+    def set_quota(self, namespace: str, size: int | None, *, timeout: float = 15.0) -> None:
+        """Limits the bytes of memory that all the namespace's replicas take. None takes the limit away.
+
+        Past it, the namespace's least recently used objects are evicted. It needs an admin's token.
+        """
+        self._connection.set_quota(_checked_namespace(namespace), size, timeout)
+
     def status(self, timeout: float = 2.0) -> dict[str, Any]:
-        """The pool's meta servers and nodes, as `rangewell status --json` prints them."""
+        """The pool's servers, tiers and namespaces, as `rangewell status --json` prints them."""
         return dict(json.loads(self._connection.status_json(timeout)))
 
     def counters(self) -> dict[str, int]:

@@ -11,6 +11,7 @@
 #include <cmath>
 
 #include "base/ids.h"
+#include "base/limits.h"
 #include "base/text.h"
 
 namespace rangewell {
@@ -79,6 +80,17 @@ Status CheckNamespace(std::string_view name) {
     return {Code::kInvalid,
             fmt::format("the namespace '{}' has whitespace or quotes around it; take them off", name)};
   return QualifiedKey(name, "key").status();
+}
+
+Status CheckQuota(std::string_view name_space, std::optional<uint64_t> bytes) {
+  if (name_space == "*") return {Code::kInvalid, "a quota is for one namespace: name it"};
+  if (bytes && *bytes < kMinQuota) {
+    return {
+        Code::kInvalid,
+        fmt::format("a quota of {} bytes is too small: the least is {}. Give a unit, or none for no limit",
+                    *bytes, kMinQuota)};
+  }
+  return CheckNamespace(name_space);
 }
 
 std::string HostAndPort::ToString() const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -20,6 +21,7 @@ Result<std::string> ParseDomain(std::string_view text);
 
 // A namespace is refused and not tidied, since that could merge two tenants.
 Status CheckNamespace(std::string_view name);
+Status CheckQuota(std::string_view name_space, std::optional<uint64_t> bytes);
 
 struct HostAndPort {
   std::string host;  // Without brackets.

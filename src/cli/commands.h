@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -175,6 +176,14 @@ Status Clear(const PoolOptions& pool, const ClearCommand& command);
 // status.cc
 
 Status ShowStatus(const PoolOptions& pool, bool json, bool watch);
+
+// quota.cc
+
+struct QuotaCommand {
+  std::string name_space;
+  std::optional<std::string> size;  // Or "none". Without it, the quota is shown.
+};
+Status Quota(const PoolOptions& pool, const QuotaCommand& command, bool json);
 
 // drain.cc
 

@@ -215,10 +215,19 @@ class CommandLine {
     clear->add_flag("--yes", clear_.yes, "Do not ask for confirmation");
     clear->add_option("--timeout", clear_.timeout, "Seconds to wait at most")->transform(kSeconds);
 
-    CLI::App* status =
-        add("status", "Show the meta servers and nodes", [this] { return ShowStatus(pool_, json_, watch_); });
+    CLI::App* status = add("status", "Show the servers, tiers and namespaces",
+                           [this] { return ShowStatus(pool_, json_, watch_); });
     status->add_flag("--json", json_, "Print JSON");
     status->add_flag("--watch", watch_, "Show it afresh every second, until Ctrl-C");
+
+    CLI::App* quota = add("quota", "Show or set the memory that a namespace may take",
+                          [this] { return Quota(pool_, quota_, json_); });
+    quota->remove_option(quota->get_option("--namespace"));
+    quota->add_option("NAMESPACE", quota_.name_space)->required();
+    quota->add_option_function<std::string>(
+        "SIZE", [this](const std::string& size) { quota_.size = size; },
+        "For all its replicas in the pool, or none. Past it, its least recently used objects are evicted");
+    quota->add_flag("--json", json_, "Print JSON");
 
     CLI::App* drain = add("drain", "Move a node's replicas away, so that it can be stopped",
                           [this] { return Drain(pool_, drain_); });
@@ -345,9 +354,12 @@ class CommandLine {
     token->add_option("NAMESPACE", token_.name_spaces, "Those that it opens. '*' is all")
         ->required()
         ->default_str("");
-    token->add_option("--allow", token_.right, "Each includes the last. admin may also drain nodes")
+    token
+        ->add_option(
+            "--allow", token_.right,
+            "Each includes the last. watch sees only figures, and admin may also drain nodes and set quotas")
         ->transform(kText)
-        ->check(CLI::IsMember({"read", "write", "admin"}));
+        ->check(CLI::IsMember({"watch", "read", "write", "admin"}));
     token->add_option("--name", token_.name, "By which it can be revoked (default: random)")
         ->transform(kText);
     AddSecret(token, token_.secret_file)->envname("RANGEWELL_SECRET_FILE");
@@ -461,6 +473,7 @@ class CommandLine {
   bool json_ = false;
   bool watch_ = false;
   bool replace_ = false;
+  QuotaCommand quota_;
   DrainCommand drain_;
   ForgetCommand forget_;
 };

@@ -341,6 +341,24 @@ void Client::CancelDrainAsync(std::string_view node, Duration timeout, Done<Stat
   impl_->engine.DrainAsync(node, /*cancel=*/true, {timeout}, std::move(done));
 }
 
+Status Client::SetQuota(std::string_view name_space, std::optional<uint64_t> bytes, Duration timeout) {
+  return Await<Status>([&](auto done) { SetQuotaAsync(name_space, bytes, timeout, done); });
+}
+
+void Client::SetQuotaAsync(std::string_view name_space, std::optional<uint64_t> bytes, Duration timeout,
+                           Done<Status> done) {
+  impl_->engine.SetQuotaAsync(name_space, bytes, timeout, std::move(done));
+}
+
+Result<std::optional<uint64_t>> Client::Quota(std::string_view name_space, Duration timeout) {
+  return Await<Result<std::optional<uint64_t>>>([&](auto done) { QuotaAsync(name_space, timeout, done); });
+}
+
+void Client::QuotaAsync(std::string_view name_space, Duration timeout,
+                        Done<Result<std::optional<uint64_t>>> done) {
+  impl_->engine.QuotaAsync(name_space, timeout, std::move(done));
+}
+
 Result<PoolStatus> Client::Describe(Duration timeout) {
   return Await<Result<PoolStatus>>([&](auto done) { DescribeAsync(timeout, done); });
 }

@@ -11,6 +11,7 @@
 #include "client/operations/namespace_operations.h"
 #include "client/operations/put/put_many_operation.h"
 #include "client/operations/put/put_operation.h"
+#include "client/operations/quota_operation.h"
 #include "client/operations/read_operation.h"
 #include "client/operations/remove_operation.h"
 #include "client/operations/stat_operation.h"
@@ -294,6 +295,34 @@ void Engine::ForgetAsync(std::string_view process, ForgetOptions options, Done<R
     return std::make_unique<ForgetOperation>(*context_, absent ? std::string(process) : address->ToString(),
                                              options.dry_run, call);
   });
+}
+
+void Engine::CallAboutQuota(std::string_view name_space, bool set, std::optional<uint64_t> bytes,
+                            Duration timeout, Done<Result<std::optional<uint64_t>>> done) {
+  if (const Status valid = CheckQuota(name_space, bytes); !valid.ok()) return Reject(valid, std::move(done));
+  wire::QuotaCall wanted;
+  wanted.set_name_space(std::string(name_space));
+  wanted.set_set(set);
+  wanted.set_bytes(bytes.value_or(0));
+  const auto quota = std::make_shared<uint64_t>();
+  const auto call = NewCall<Result<bool>>(Now() + Bounded(timeout), ChangeTimedOut(),
+                                          [quota, done = std::move(done)](const Result<bool>& outcome) {
+                                            if (!outcome.ok()) return done(outcome.status());
+                                            done(*quota != 0 ? std::optional(*quota) : std::nullopt);
+                                          });
+  Launch(*context_, call, *context_->io_threads.front(),
+         [&] { return std::make_unique<QuotaOperation>(*context_, wanted, quota, call); });
+}
+
+void Engine::SetQuotaAsync(std::string_view name_space, std::optional<uint64_t> bytes, Duration timeout,
+                           Done<Status> done) {
+  CallAboutQuota(name_space, /*set=*/true, bytes, timeout,
+                 [done = std::move(done)](const auto& quota) { done(quota.status()); });
+}
+
+void Engine::QuotaAsync(std::string_view name_space, Duration timeout,
+                        Done<Result<std::optional<uint64_t>>> done) {
+  CallAboutQuota(name_space, /*set=*/false, std::nullopt, timeout, std::move(done));
 }
 
 void Engine::DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done) {

@@ -48,10 +48,15 @@ class Engine {
   Status Touch(const std::vector<std::string>& chain);
   void ForgetAsync(std::string_view process, ForgetOptions options, Done<Result<bool>> done);
   void DrainAsync(std::string_view node, bool cancel, DrainOptions options, Done<Status> done);
+  void SetQuotaAsync(std::string_view name_space, std::optional<uint64_t> bytes, Duration timeout,
+                     Done<Status> done);
+  void QuotaAsync(std::string_view name_space, Duration timeout, Done<Result<std::optional<uint64_t>>> done);
   void DescribeAsync(Duration timeout, Done<Result<PoolStatus>> done);
   Counters counters() const;
 
  private:
+  void CallAboutQuota(std::string_view name_space, bool set, std::optional<uint64_t> bytes, Duration timeout,
+                      Done<Result<std::optional<uint64_t>>> done);
   template <typename T>
   void Reject(std::type_identity_t<T> answer, Done<T> done);
   Time Now() const;

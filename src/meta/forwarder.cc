@@ -50,6 +50,12 @@ wire::Message CopyOf(const wire::Message& call) {
     clear.set_prefix(call.clear_shard().prefix());
     clear.set_term(call.clear_shard().term());
     wire::SetStamp(clear.mutable_before(), wire::StampOf(call.clear_shard().before()));
+  } else if (call.has_quota_call()) {
+    wire::QuotaCall& quota = *copy.mutable_quota_call();
+    quota.set_name_space(call.quota_call().name_space());
+    quota.set_set(call.quota_call().set());
+    quota.set_bytes(call.quota_call().bytes());
+    quota.set_follows(call.quota_call().follows());
   } else if (call.has_remove()) {
     copy.mutable_remove()->set_key(call.remove().key());
     wire::SetStamp(copy.mutable_remove()->mutable_found_at(), wire::StampOf(call.remove().found_at()));

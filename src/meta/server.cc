@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/ids.h"
+#include "meta/figures.h"
 #include "wire/absent_nodes.h"
 #include "wire/fields.h"
 
@@ -37,6 +38,7 @@ Result<std::unique_ptr<Server>> Server::Start(io::Loop& loop, ledger::Ledger& le
                          wire::ConnectionBudgets(std::min(self.config_.max_connections, kMaxPeers)),
                          [&self] { ++self.stats_.turned_away; });
   self.membership_.emplace(loop, ledger, self.config_, self.roster_, [&self] { self.FollowMap(); });
+  self.quotas_.emplace(loop, *self.membership_, self.roster_);
   self.shards_.emplace(loop, self.config_.credentials, ledger, *self.membership_, self.roster_, self.stats_,
                        [&self](NodeId node) { self.HeartbeatSoon(node); });
   return server;
@@ -47,6 +49,9 @@ void Server::FollowMap() {
   const bool new_pool = std::exchange(announced_pool_, pool) != pool;
   if (new_pool) membership_->set_reception(reception_.Of(membership_->map()));
   shards_->FollowMap();
+  if (quotas_->FollowMap()) {
+    for (const auto& [node, peer] : node_peers_) HeartbeatSoon(node);
+  }
   // Nodes and clients hear of a new server at once. By the time they ask, all the servers they know may have
   // left.
   std::vector<std::string> members;
@@ -58,9 +63,15 @@ void Server::FollowMap() {
   }
 }
 
+wire::PoolMap Server::PublicMap() const {
+  wire::PoolMap map = membership_->map();
+  if (map.has_settings()) map.mutable_settings()->clear_quotas();
+  return map;
+}
+
 wire::Message Server::MapMessage() const {
   wire::Message message;
-  *message.mutable_map() = membership_->map();
+  *message.mutable_map() = PublicMap();
   for (const std::string& place : ledger_.vetted_addresses())
     message.mutable_map()->add_ledger(StableHash(place));
   message.set_unconfirmed(!membership_->confirmed());
@@ -95,6 +106,7 @@ void Server::Close(uint64_t peer, const std::string& why) {
     node_peers_.erase(node->id);
     membership_->set_nodes_up(node_peers_.size());
     shards_->NodeDown(node->id);
+    quotas_->NodeDown(node->id);
     roster_.Disconnected(*node);
   }
   if (reception_.Forget(peer)) CountReception();
@@ -158,13 +170,15 @@ void Server::Handle(uint64_t peer, wire::Request& request) {
                                        : respond(Drain(message.drain()));
     case wire::Message::kForget:
       return Forget(message.forget(), respond);
+    case wire::Message::kQuotaCall:
+      return respond(quotas_->Answer(message.quota_call()));
     case wire::Message::kGetMap:
       peers_.at(peer).follows_map = true;
       return respond(MapMessage());
     case wire::Message::kDescribe:
-      return RefreshCensus([this, respond] {
+      return RefreshCensus([this, respond, grant = channel->grant()] {
         wire::Message answer;
-        *answer.mutable_description() = Describe();
+        *answer.mutable_description() = DescribeTo(grant);
         respond(std::move(answer));
       });
     case wire::Message::kSync:
@@ -440,6 +454,7 @@ void Server::SendHeartbeat(uint64_t peer) {
     // one.
     if (node->heartbeat.pool_id() != 0 || now >= membership_->listening_since() + kGatherNodesFor)
       shards_->FillHeartbeat(*node, reply);
+    quotas_->FillHeartbeat(reply);
   }
   to.channel->Send(heartbeat_);
   reply.clear_unreachable();
@@ -448,6 +463,7 @@ void Server::SendHeartbeat(uint64_t peer) {
   reply.clear_news();
   reply.clear_leased();
   reply.clear_extended();
+  reply.clear_quotas();
 }
 
 void Server::HandleReport(NodeInfo& node, wire::Message& message) {
@@ -461,6 +477,7 @@ void Server::HandleReport(NodeInfo& node, wire::Message& message) {
   for (const wire::Uses::Use& use : message.uses().uses()) {
     if (Shard* shard = shards_->ForKey(use.key())) shard->TakeUse(node.id, use);
   }
+  for (const wire::QuotaUses::Use& use : message.quota_uses().uses()) quotas_->TakeUse(node, use);
   if (message.has_uses()) node.pending_uses.SendTo(*node.channel);
 }
 
@@ -483,9 +500,15 @@ bool Server::IsListed(const NodeInfo& node) const {
   return listed;
 }
 
+wire::Description Server::DescribeTo(const access::Grant& grant) {
+  wire::Description description = Describe();
+  AddFigures(roster_.nodes(), membership_->map(), grant, description);
+  return description;
+}
+
 wire::Description Server::Describe() {
   wire::Description description;
-  *description.mutable_map() = membership_->map();
+  *description.mutable_map() = PublicMap();
   description.set_default_replicas(wire::ReplicasOf(membership_->map()));
   description.set_repairs(stats_.repairs);
   description.set_lookups(stats_.lookups);

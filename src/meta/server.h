@@ -11,6 +11,7 @@
 #include "meta/address_checks.h"
 #include "meta/config.h"
 #include "meta/forwarder.h"
+#include "meta/placement/quotas.h"
 #include "meta/shard_set.h"
 #include "rangewell/status.h"
 #include "wire/acceptor.h"
@@ -40,6 +41,8 @@ class Server {
   bool mirrors_caught_up() const { return shards_->mirrors_caught_up(); }
   // Its counts of objects are those of the latest census. It begins another, but does not wait for that.
   wire::Description Describe();
+  // The same, with the figures of the tiers, and of the namespaces that `grant` names.
+  wire::Description DescribeTo(const access::Grant& grant);
   void RefreshCensus(io::Callback done) { shards_->RefreshCensuses(std::move(done)); }
 
  private:
@@ -57,6 +60,7 @@ class Server {
   bool IsListed(const NodeInfo& node) const;
   void FollowMap();
   wire::Message MapMessage() const;
+  wire::PoolMap PublicMap() const;
   void CountReception();
   void Accept(std::unique_ptr<io::Stream> stream);
   void Close(uint64_t peer, const std::string& why);
@@ -97,6 +101,7 @@ class Server {
   AddressChecks address_checks_{loop_, config_.credentials, roster_, [this] { shards_->ReviewAll(); }};
   Forwarder forwarder_{loop_, config_.credentials};
   std::optional<Membership> membership_;
+  std::optional<Quotas> quotas_;
   std::optional<ShardSet> shards_;
   std::unique_ptr<io::Listener> listener_;
 };

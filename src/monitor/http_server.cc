@@ -13,6 +13,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "io/tcp/socket_owner.h"
 
 namespace rangewell::monitor {
 namespace {
@@ -43,14 +44,15 @@ class Visit : public std::enable_shared_from_this<Visit> {
   void Close() { stream_.close(); }
 
  private:
-  Response Answer() const {
+  Response Answer() {
     const auto& request = parser_.get();
     if (request.method() != http::verb::get && request.method() != http::verb::head) {
       return {.status = 405, .body = "nothing can be changed here: use GET\n"};
     }
     const std::string_view target = request.target();
     if (auto page = site_.find(target.substr(0, target.find('?'))); page != site_.end()) {
-      return page->second({.authorization = request[http::field::authorization]});
+      return page->second({.authorization = request[http::field::authorization],
+                           .user = io::UserAtOtherEnd(stream_.socket().native_handle())});
     }
     Response missing{.status = 404, .body = "no such page; this server has"};
     for (const auto& [path, handler] : site_) missing.body += " " + path;

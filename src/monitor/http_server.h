@@ -1,9 +1,12 @@
 // A small read-only HTTP server on a thread of its own, so that no visitor can delay a read.
 #pragma once
 
+#include <sys/types.h>
+
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "rangewell/status.h"
@@ -12,6 +15,7 @@ namespace rangewell::monitor {
 
 struct Request {
   std::string authorization;  // The header of that name.
+  std::optional<uid_t> user;  // If it came from this host.
 };
 
 struct Response {

@@ -4,6 +4,8 @@
 #include "monitor/on_loop.h"
 #include "monitor/sites.h"
 #include "monitor/status_page.h"
+#include "monitor/visitor.h"
+#include "wire/figures.h"
 #include "wire/pool_map.h"
 
 namespace rangewell::monitor {
@@ -43,7 +45,7 @@ void AddNodes(const wire::Description& description, Metrics& metrics) {
   metrics.Gauge("stranded_replicas", "Replicas on draining nodes that no other node can take.", stranded);
 }
 
-Response Scrape(meta::Server& server) {
+Response Scrape(meta::Server& server, const access::Grant& visitor) {
   const wire::Description description = server.Describe();
   const meta::Membership& membership = server.membership();
   const meta::Stats& stats = server.stats();
@@ -93,6 +95,11 @@ Response Scrape(meta::Server& server) {
   metrics.Durations("remove_wait_seconds", "From a remove of a version to its answer.", stats.remove_waits);
   metrics.Durations("ledger_wait_seconds", "How long the ledger took over a renewal.",
                     membership.renewal_waits());
+  for (const auto& quota : membership.map().settings().quotas()) {
+    if (!visitor.Allows(access::Right::kWatch, quota.name_space())) continue;
+    metrics.Gauge("namespace_quota_bytes", "The memory that a namespace may take in the whole pool.",
+                  quota.bytes(), {{"namespace", wire::PrintableName(quota.name_space())}});
+  }
   return metrics.Render();
 }
 
@@ -112,14 +119,6 @@ std::string WhyNotReady(meta::Server& server) {
   return server.mirrors_caught_up() ? "" : "it is still copying the shards that it stands by for";
 }
 
-std::optional<access::Grant> GrantOf(const Request& request, const access::CredentialsPtr& credentials) {
-  constexpr std::string_view kScheme = "Bearer ";
-  if (!access::KeysOf(credentials)->secrets) return std::nullopt;
-  if (!request.authorization.starts_with(kScheme)) return access::Grant();
-  auto grant = access::CheckToken(credentials, request.authorization.substr(kScheme.size()));
-  return grant.ok() ? *grant : access::Grant();
-}
-
 }  // namespace
 
 Site MetaSite(meta::Server& server, io::Loop& loop, access::CredentialsPtr credentials) {
@@ -132,12 +131,16 @@ Site MetaSite(meta::Server& server, io::Loop& loop, access::CredentialsPtr crede
           loop, [=] { return look(request); }, std::bind_front(&meta::Server::RefreshCensus, &server));
     };
   };
-  auto report = [&server, credentials = std::move(credentials)](const Request& request) {
-    return StatusReport(server, GrantOf(request, credentials));
+  auto report = [&server, credentials](const Request& request) {
+    return StatusReport(server, GrantOf(request, credentials),
+                        access::KeysOf(credentials)->secrets.has_value());
+  };
+  auto scrape = [&server, credentials = std::move(credentials)](const Request& request) {
+    return Scrape(server, GrantOf(request, credentials));
   };
   return {{"/", [](const Request&) { return StatusPage(); }},
           {"/status.json", after_census(report)},
-          {"/metrics", after_census([&server](const Request&) { return Scrape(server); })},
+          {"/metrics", after_census(scrape)},
           {"/healthz", on_loop([](const Request&) { return CheckResult(""); })},
           {"/readyz", on_loop([&server](const Request&) { return CheckResult(WhyNotReady(server)); })}};
 }

@@ -3,6 +3,7 @@
 #include <prometheus/text_serializer.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <ctime>
 #include <fstream>
 #include <limits>
@@ -38,16 +39,17 @@ void Metrics::Counter(const std::string& name, const std::string& help, uint64_t
   Add(name, help, MetricType::Counter, std::move(labels)).counter.value = static_cast<double>(value);
 }
 
-void Metrics::Durations(const std::string& name, const std::string& help, const Histogram& histogram,
-                        Duration least, Duration most) {
-  auto& series = Add(name, help, MetricType::Histogram, {}).histogram;
+void Metrics::Durations(const std::string& name, const std::string& help,
+                        std::initializer_list<const Histogram*> histograms, Labels labels, Duration least,
+                        Duration most) {
+  auto& series = Add(name, help, MetricType::Histogram, std::move(labels)).histogram;
   for (size_t bucket = 0; bucket < Histogram::kBuckets; ++bucket) {
-    series.sample_count += histogram.count(bucket);
+    for (const Histogram* histogram : histograms) series.sample_count += histogram->count(bucket);
     const Duration bound = Histogram::UpperBound(bucket);
     if (bound >= least && bound <= most) series.bucket.push_back({series.sample_count, Seconds(bound)});
   }
   series.bucket.push_back({series.sample_count, std::numeric_limits<double>::infinity()});
-  series.sample_sum = histogram.total_seconds();
+  for (const Histogram* histogram : histograms) series.sample_sum += histogram->total_seconds();
 }
 
 Response Metrics::Render() const {
@@ -63,10 +65,9 @@ std::string Metrics::NameOf(wire::Answer answer) {
 
 prometheus::ClientMetric& Metrics::Add(const std::string& name, const std::string& help, MetricType type,
                                        Labels labels) {
-  if (families_.empty() || families_.back().name != prefix_ + name) {
-    families_.push_back({prefix_ + name, help, type});
-  }
-  return families_.back().metric.emplace_back(prometheus::ClientMetric{.label = std::move(labels)});
+  auto family = std::ranges::find(families_, prefix_ + name, &prometheus::MetricFamily::name);
+  if (family == families_.end()) family = families_.insert(family, {prefix_ + name, help, type});
+  return family->metric.emplace_back(prometheus::ClientMetric{.label = std::move(labels)});
 }
 
 }  // namespace rangewell::monitor

@@ -20,13 +20,17 @@ class Metrics {
   // Every name is given without its beginning, which is "rangewell_" and `role`.
   explicit Metrics(const std::string& role);
 
-  // Series that differ only in their labels are added one after the other.
   void Gauge(const std::string& name, const std::string& help, double value, Labels labels = {});
   void Counter(const std::string& name, const std::string& help, uint64_t value, Labels labels = {});
 
-  // Has the buckets whose bounds lie from `least` to `most`.
+  // Has the buckets whose bounds lie from `least` to `most`. The second adds some histograms up.
   void Durations(const std::string& name, const std::string& help, const Histogram& histogram,
-                 Duration least = 50us, Duration most = 20s);
+                 Duration least = 50us, Duration most = 20s) {
+    Durations(name, help, {&histogram}, {}, least, most);
+  }
+  void Durations(const std::string& name, const std::string& help,
+                 std::initializer_list<const Histogram*> histograms, Labels labels, Duration least = 50us,
+                 Duration most = 20s);
 
   // One series for each of `answers`, labelled with its name. `counts` is indexed by answer.
   void ByAnswer(const std::string& name, const std::string& help, const auto& counts,

@@ -1,6 +1,8 @@
 #include "monitor/metrics.h"
 #include "monitor/on_loop.h"
 #include "monitor/sites.h"
+#include "monitor/visitor.h"
+#include "wire/figures.h"
 
 namespace rangewell::monitor {
 namespace {
@@ -27,7 +29,58 @@ void AddDisk(Metrics& metrics, node::Node& node, const node::StoreStats& store) 
                   store.disk_evictions);
 }
 
-Response Scrape(node::Node& node) {
+void AddTiers(Metrics& metrics, node::Node& node, const node::StoreStats& store) {
+  struct Tier {
+    Metrics::Labels label;
+    uint64_t capacity, bytes, hits, evictions;
+    const Histogram *waits, *ages;
+  };
+  std::vector<Tier> tiers = {{{{"tier", "memory"}},
+                              node.store().capacity(),
+                              store.used,
+                              store.memory_hits,
+                              store.memory_evictions(),
+                              &node.traffic().read_waits,
+                              &node.store().memory_eviction_ages()}};
+  if (node.store().disk_counters() != nullptr) {
+    tiers.push_back({{{"tier", "disk"}},
+                     store.disk_capacity,
+                     store.disk_bytes,
+                     store.disk_hits,
+                     store.disk_evictions,
+                     &node.traffic().disk_read_waits,
+                     &node.store().disk_eviction_ages()});
+  }
+  for (const Tier& tier : tiers) {
+    metrics.Gauge("tier_capacity_bytes", "A tier's room for objects.", tier.capacity, tier.label);
+    metrics.Gauge("tier_bytes", "How much of a tier is in use.", tier.bytes, tier.label);
+    metrics.Counter("tier_hits_total", "Reads that a tier served, wholly or in part.", tier.hits, tier.label);
+    metrics.Counter("tier_evictions_total",
+                    "Replicas evicted from a tier. A drive may still have those from memory.", tier.evictions,
+                    tier.label);
+    metrics.Durations("tier_wait_seconds", "From taking up a read request to the end of its answer.",
+                      {tier.waits}, tier.label);
+    metrics.Durations("tier_eviction_age_seconds",
+                      "How long replicas had gone unused when a tier needed their room.", {tier.ages},
+                      tier.label, 1s, 48h);
+  }
+}
+
+void AddNamespaces(Metrics& metrics, node::Node& node, const access::Grant& visitor) {
+  for (const NamespaceStatus& each : node.store().ListNamespaces()) {
+    if (!visitor.Allows(access::Right::kWatch, each.name)) continue;
+    const Metrics::Labels label = {{"namespace", wire::PrintableName(each.name)}};
+    metrics.Gauge("namespace_bytes", "The sizes of a namespace's replicas, in any tier.", each.bytes, label);
+    metrics.Gauge("namespace_memory_bytes", "Those that count against its quota.", each.memory_bytes, label);
+    metrics.Gauge("namespace_replicas", "A namespace's replicas.", each.replicas, label);
+    metrics.Counter("namespace_hits_total", "A namespace's reads that were served here, wholly or in part.",
+                    each.hits, label);
+    metrics.Counter("namespace_evictions_total", "A namespace's replicas evicted for room, or for its quota.",
+                    each.evictions, label);
+  }
+}
+
+Response Scrape(node::Node& node, const access::Grant& visitor) {
   const node::StoreStats store = node.stats();
   const node::Traffic& traffic = node.traffic();
   Metrics metrics("node");
@@ -55,7 +108,7 @@ Response Scrape(node::Node& node) {
   metrics.Counter("read_bytes_total", "Bytes asked for by accepted read requests.", traffic.bytes_read);
   metrics.Counter("written_bytes_total", "Bytes of replicas written by clients.", traffic.bytes_written);
   metrics.Durations("read_wait_seconds", "From taking up a read request to the end of its answer.",
-                    traffic.read_waits);
+                    {&traffic.read_waits, &traffic.disk_read_waits}, {});
   metrics.Durations("write_wait_seconds", "From a write's request to its replica being complete.",
                     traffic.write_waits);
   metrics.ByAnswer("refusals_total", "Reads and writes refused.", traffic.refusals,
@@ -92,6 +145,8 @@ Response Scrape(node::Node& node) {
   metrics.Counter("repairs_total", "Replicas copied here, for a repair or a drain.", traffic.repairs);
   metrics.Counter("relay_reads_total", "Read requests answered from a relay.", traffic.relay_reads);
   AddDisk(metrics, node, store);
+  AddTiers(metrics, node, store);
+  AddNamespaces(metrics, node, visitor);
   return metrics.Render();
 }
 
@@ -104,7 +159,10 @@ Response Health(const std::vector<io::Loop*>& loops) {
 
 }  // namespace
 
-Site NodeSite(node::Node& node, std::vector<io::Loop*> loops) {
+Site NodeSite(node::Node& node, std::vector<io::Loop*> loops, access::CredentialsPtr credentials) {
+  auto scrape = [&node, credentials = std::move(credentials)](const Request& request) {
+    return Scrape(node, GrantOf(request, credentials));
+  };
   auto ready = [&node, &clock = *loops.front()](const Request&) {
     if (node.stats().draining) return CheckResult("it is being drained, or has been");
     if (node.traffic().unreachable)
@@ -114,7 +172,7 @@ Site NodeSite(node::Node& node, std::vector<io::Loop*> loops) {
     return CheckResult(node.traffic().unattached_shards > 0 ? "it is not in touch with every shard's owner"
                                                             : "");
   };
-  return {{"/metrics", [&node](const Request&) { return Scrape(node); }},
+  return {{"/metrics", scrape},
           {"/healthz", [loops = std::move(loops)](const Request&) { return Health(loops); }},
           {"/readyz", ready}};
 }

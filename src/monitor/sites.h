@@ -13,10 +13,10 @@
 
 namespace rangewell::monitor {
 
-// `loops` are those that the node was started on.
-Site NodeSite(node::Node& node, std::vector<io::Loop*> loops);
+// `loops` are those that the node was started on. Visitors' tokens are checked against `credentials`.
+Site NodeSite(node::Node& node, std::vector<io::Loop*> loops, access::CredentialsPtr credentials);
 
-// Also has the status page, at /. Visitors' tokens are checked against `credentials`.
+// Also has the status page, at /.
 Site MetaSite(meta::Server& server, io::Loop& loop, access::CredentialsPtr credentials);
 
 }  // namespace rangewell::monitor

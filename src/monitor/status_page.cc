@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
+#include "base/json.h"
 #include "wire/fields.h"
+#include "wire/figures.h"
 #include "wire/pool_map.h"
 
 namespace rangewell::monitor {
@@ -27,6 +28,8 @@ json Nodes(const wire::Description& description) {
                                                    : "down"},
                      {"memory", heartbeat.memory()},
                      {"used", heartbeat.used()},
+                     {"disk", heartbeat.disk_tier().capacity()},
+                     {"disk_used", heartbeat.disk_tier().bytes()},
                      {"replicas", heartbeat.replicas()},
                      {"evictions", heartbeat.evictions()},
                      {"read_rate", heartbeat.read_rate()},
@@ -76,8 +79,10 @@ Response StatusPage() {
   return {.content_type = "text/html; charset=utf-8", .body = std::string(kPage)};
 }
 
-Response StatusReport(meta::Server& server, const std::optional<access::Grant>& visitor) {
-  const wire::Description description = server.Describe();
+Response StatusReport(meta::Server& server, const access::Grant& visitor, bool has_tokens) {
+  const wire::Description description = server.DescribeTo(visitor);
+  PoolStatus figures;
+  wire::TakeFigures(description, figures);
   const wire::PoolMap& map = description.map();
   json report = {{"pool_id", fmt::format("{:016x}", map.pool_id())},
                  {"server", server.address()},
@@ -87,7 +92,10 @@ Response StatusReport(meta::Server& server, const std::optional<access::Grant>& 
                  {"awaited", json(std::vector<std::string>(description.awaited_servers().begin(),
                                                            description.awaited_servers().end()))},
                  {"nodes", Nodes(description)},
-                 {"hot", HotObjects(server.nodes(), visitor)},
+                 {"hot", HotObjects(server.nodes(), has_tokens ? std::optional(visitor) : std::nullopt)},
+                 {"namespaces", figures.namespaces},
+                 {"tiers", figures.tiers},
+                 {"advice", figures.advice},
                  {"metas", json::array()},
                  {"owners", json::array()}};
   for (const wire::Member& member : map.members()) {

@@ -55,7 +55,11 @@ Node::Node(io::Loop& first_loop, std::shared_ptr<Arena> arena, const Config& con
                     first_loop.Post([this, keeper] { owner_links_->shedder().Ask(keeper); });
                   },
               .on_earlier_expiry =
-                  [this, &first_loop] { first_loop.Post([this] { owner_links_->SweepExpired(); }); }},
+                  [this, &first_loop] { first_loop.Post([this] { owner_links_->SweepExpired(); }); },
+              .on_quota_step =
+                  [this, &first_loop](uint64_t mark) {
+                    first_loop.Post([this, mark] { owner_links_->trimmer().Report(mark); });
+                  }},
              config.eviction_policy),
       egress_(first_loop) {}
 

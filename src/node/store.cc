@@ -198,7 +198,8 @@ void Store::MakeReadable(Replica& replica, Time now) {
   ExpectExpiry(replica);
   allowance_.Publish(replica, memory_.Settle(replica));
   failures_.Forget(replica.version);
-  policy_->Add(replica, now);
+  namespaces_.Add(replica);
+  EnterPolicy(replica, now);
   published_pages_ += replica.pages;
   stats_.object_bytes += replica.size;
 }
@@ -213,6 +214,7 @@ Store::Opened Store::Open(const Version& version, Purpose purpose) {
   if (first && replica->unreported_reads++ == 0) unreported_.push_back(version);
   if (replica->memory != nullptr) return {.in_memory = memory_.Open(*replica)};
   storage::DiskPin copy = disk_->tier().Open(*replica);
+  stats_.disk_hits += first ? 1 : 0;
   if (first) disk_->ConsiderPromoting(*replica, copy);
   return {.on_disk = std::move(copy)};
 }
@@ -223,20 +225,28 @@ Age Store::AgeOf(const Version& version) {
   return replica != nullptr ? replica->age(hooks_.now()) : Age();
 }
 
+// Hits are counted as they are reported to the owners, so that a read has nothing more to do.
+void Store::CountHits(std::string_view key, const Version& version, uint32_t hits) {
+  hits_ += hits;
+  if (hits > 0) namespaces_.CountHits(key, version, hits);
+}
+
 std::vector<Usage> Store::TakeUsage() {
   std::vector<Usage> usage;
   for (const auto& [relay, reads] : relays_.TakeReads())
     usage.push_back({relay->options().key, relay->options().version, reads});
   std::unique_lock lock(mutex_);
+  for (const Usage& relay : usage) CountHits(relay.key, relay.version, relay.reads);
   pages_since_report_ = 0;
   const std::vector<Version> versions = std::exchange(unreported_, {});
   for (size_t i = 0; i < versions.size(); ++i) {
     if (i % kReplicasPerLock == kReplicasPerLock - 1) lock.unlock(), lock.lock();
     Replica* replica = FindPublished(versions[i]);
-    if (replica != nullptr)
-      usage.push_back(
-          {std::string(replica->key()), versions[i], std::exchange(replica->unreported_reads, 0)});
+    if (replica == nullptr) continue;
+    CountHits(replica->key(), versions[i], replica->unreported_reads);
+    usage.push_back({std::string(replica->key()), versions[i], std::exchange(replica->unreported_reads, 0)});
   }
+  stats_.memory_hits = std::max(stats_.memory_hits, hits_ - std::min(hits_, stats_.disk_hits));
   return usage;
 }
 
@@ -273,17 +283,23 @@ bool Store::InPolicy(const Replica& replica) {
   return replica.published() && replica.memory != nullptr && !replica.outgoing;
 }
 
+void Store::EnterPolicy(Replica& replica, Time now) {
+  policy_->Add(replica, now);
+  namespaces_.SetEvictable(replica, true);
+}
+
 // For one that has just been used.
 void Store::ReturnToPolicy(Replica& replica) {
   if (!replica.outgoing) return;
   disk_->tier().Recall(replica);
-  policy_->Add(replica, replica.last_used);
+  EnterPolicy(replica, replica.last_used);
 }
 
 void Store::LeavePolicy(Replica& replica) {
   if (!InPolicy(replica)) return;
   spares_.Keep(replica);
   policy_->Remove(replica);
+  namespaces_.SetEvictable(replica, false);
 }
 
 Pin Store::LeaveMemory(Replica& replica) {
@@ -292,11 +308,18 @@ Pin Store::LeaveMemory(Replica& replica) {
   return memory_.Erase(replica);
 }
 
-// One that a drive has loses only its memory.
 Pin Store::Evict(Replica& replica, const Arrival& room_for) {
+  const Duration age = hooks_.now() - replica.last_used;
+  (replica.memory != nullptr ? memory_eviction_ages_ : disk_eviction_ages_).Add(age);
+  if (!disk_ || !disk_->tier().Open(replica)) eviction_ages_.Add(age);
+  return DemoteOrLose(replica, room_for);
+}
+
+// One that a drive has loses only its memory.
+Pin Store::DemoteOrLose(Replica& replica, const Arrival& room_for) {
   if (disk_ && disk_->tier().Open(replica)) return disk_->Demote(replica);
   ++stats_.evictions;
-  eviction_ages_.Add(hooks_.now() - replica.last_used);
+  namespaces_.CountEviction(replica);
   return Lose(replica, ReplicaEvent::kEvicted, room_for);
 }
 
@@ -304,12 +327,14 @@ Pin Store::Unlist(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_
   const bool made_room = why == ReplicaEvent::kShed || why == ReplicaEvent::kEvicted;
   if (replica.stage != Stage::kFilling && !made_room && why != ReplicaEvent::kExpired)
     failures_.Add(replica.ToHolding(), why == ReplicaEvent::kDamaged);
+  LeavePolicy(replica);
   if (replica.published()) {
     Observe(why, replica, room_for);
     expiries_.Remove(replica);
     stats_.object_bytes -= replica.size;
+    CountHits(replica.key(), replica.version, replica.unreported_reads);
+    namespaces_.Remove(replica);
   }
-  LeavePolicy(replica);
   if (disk_) disk_->tier().Erase(replica);
   Pin object = replica.memory != nullptr ? LeaveMemory(replica) : nullptr;
   index_.Erase(replica);

@@ -23,6 +23,7 @@
 #include "storage/eviction/spares.h"
 #include "storage/index/failure_log.h"
 #include "storage/index/index.h"
+#include "storage/index/namespaces.h"
 #include "storage/memory/allowance.h"
 #include "storage/memory/memory_tier.h"
 
@@ -60,14 +61,26 @@ struct Spare {
   uint64_t fingerprint = 0;  // Of its key and manifest.
 };
 
+// What a namespace holds against its quota.
+struct QuotaUse {
+  struct Victim {
+    uint64_t bytes = 0;
+    Duration unused_for{};
+  };
+  uint64_t bytes = 0;
+  uint64_t gone = 0;  // What has left so far.
+  std::optional<Victim> next = {};
+};
+
 struct StoreStats {
   uint64_t used = 0;  // Whether or not it is still listed: a pin keeps memory in use.
   uint64_t object_bytes = 0;
   uint64_t replicas = 0;  // Those published.
   uint64_t unpublished = 0;
   uint64_t spare_bytes = 0;
-  uint64_t sheds = 0;      // Spares given up to make room,
-  uint64_t evictions = 0;  // and other replicas.
+  uint64_t memory_hits = 0;  // As of the last TakeUsage.
+  uint64_t sheds = 0;        // Spares given up to make room,
+  uint64_t evictions = 0;    // and other replicas.
   uint64_t preemptions = 0;
   uint64_t expirations = 0;
   uint64_t damaged = 0;
@@ -78,9 +91,12 @@ struct StoreStats {
   uint64_t disk_capacity = 0;
   uint64_t disk_replicas = 0;
   uint64_t disk_bytes = 0;
+  uint64_t disk_hits = 0;
   uint64_t demotions = 0;       // Replicas that left memory, and stayed on a drive.
   uint64_t promotions = 0;      // Those that came back.
   uint64_t disk_evictions = 0;  // The evictions of replicas that were only on a drive.
+
+  uint64_t memory_evictions() const { return evictions - disk_evictions + demotions; }
 };
 
 // Safe to use from any thread.
@@ -100,6 +116,7 @@ class Store {
     std::function<void(const std::string& keeper)> on_offer = {};  // TakeOffers has something new.
     std::function<size_t()> trim_heap = storage::TrimHeap;
     std::function<void()> on_earlier_expiry = [] {};  // SweepExpired may be due sooner than it said.
+    std::function<void(uint64_t mark)> on_quota_step = [](uint64_t) {};  // See Trim.
   };
   // Without a policy, it has a storage::RecencyPolicy.
   Store(std::shared_ptr<Arena> arena, Hooks hooks, const storage::MakePolicy& policy = {});
@@ -188,6 +205,11 @@ class Store {
   bool OfferForRepair(const Version& repaired,
                       uint64_t bytes);  // Says whether there are answers to wait for.
 
+  // Evicts a namespace's replicas while that takes its bytes no further than `gone`, and gives nothing if it
+  // must be called again to finish. `on_quota_step` is called when the bytes that it gives have changed by
+  // `step`.
+  std::optional<QuotaUse> Trim(uint64_t mark, uint64_t gone, uint64_t step);
+
   // These take a version off the list. Its memory is free once the last Pin has gone.
   void Drop(const std::string& key, const Version& version);
   void Withdraw(const Version& version,
@@ -218,7 +240,10 @@ class Store {
 
   // The versions used most since the last call.
   std::vector<HeavyHitters::Count> TakeMostUsed();
+  // For how long replicas had gone unused when room was needed, and they left the node, or just one tier.
   const Histogram& eviction_ages() const { return eviction_ages_; }
+  const Histogram& memory_eviction_ages() const { return memory_eviction_ages_; }
+  const Histogram& disk_eviction_ages() const { return disk_eviction_ages_; }
   bool IsUnpublished(const Version& version, const std::weak_ptr<StoredObject>& object) const;
   std::optional<std::string> KeyOf(const Version& version) const;
 
@@ -240,7 +265,8 @@ class Store {
   std::vector<Holding> RecentFailures() const;  // As storage::FailureLog has them.
 
   StoreStats stats() const;
-  const storage::DiskCounters* disk_counters() const;  // Null without drives.
+  std::vector<NamespaceStatus> ListNamespaces() const;  // The largest. Hits are as of the last TakeUsage.
+  const storage::DiskCounters* disk_counters() const;   // Null without drives.
   uint64_t capacity() const { return arena_->page_count() * arena_->page_size(); }
 
  private:
@@ -263,11 +289,15 @@ class Store {
   Pin Unlist(Replica& replica, ReplicaEvent::Kind why = ReplicaEvent::kDropped, const Arrival& room_for = {});
   Pin Lose(Replica& replica, ReplicaEvent::Kind why, const Arrival& room_for = {});
   Pin Evict(Replica& replica, const Arrival& room_for);
+  Pin DemoteOrLose(Replica& replica, const Arrival& room_for);
+  void CountHits(std::string_view key, const Version& version, uint32_t hits);
   static bool InPolicy(const Replica& replica);
+  void EnterPolicy(Replica& replica, Time now);
   void ReturnToPolicy(Replica& replica);
   void LeavePolicy(Replica& replica);
   Pin LeaveMemory(Replica& replica);
   bool MustStay(const Replica& replica) const;
+  storage::EvictionPolicy::Choice ChooseVictim(std::optional<uint64_t> mark = {});
   Step OfferOldSpare(const Arrival& arrival, std::optional<uint64_t> mark = {});
   bool WithinAllowance(size_t extra = 0);
 
@@ -308,6 +338,8 @@ class Store {
   storage::FailureLog failures_;
   Expiries expiries_;  // It has every published replica that expires.
   Time next_expiry_ = kNever;
+  storage::Namespaces namespaces_{arena_->page_size(), hooks_.on_quota_step};
+  uint64_t hits_ = 0;
   size_t published_pages_ = 0;
   Time next_trim_ = kLongAgo;
   std::vector<Loss> losses_;
@@ -319,6 +351,8 @@ class Store {
   size_t pages_since_report_ = 0;
   HeavyHitters most_used_;
   Histogram eviction_ages_;
+  Histogram memory_eviction_ages_;
+  Histogram disk_eviction_ages_;
 
   RelayCache relays_;
   Leases leases_;

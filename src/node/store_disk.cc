@@ -24,8 +24,7 @@ void Store::Disk::SaveAhead(const Arrival& arrival, size_t page_count) {
     std::lock_guard lock(store_.mutex_);
     if (store_.arena_->free_pages() + store_.spares_.leaving_pages() + tier_.outgoing_pages() >= wanted)
       return;
-    const auto [replica, unfinished] =
-        store_.policy_->ChooseVictim({std::bind_front(&Store::MustStay, &store_), Now()});
+    const auto [replica, unfinished] = store_.ChooseVictim();
     if (replica == nullptr && !unfinished) return;
     if (replica == nullptr || store_.spares_.Offer(*replica, arrival)) continue;
     store_.LeavePolicy(*replica);
@@ -157,7 +156,7 @@ void Store::Disk::EndPromotion(bool filled) {
   store_.memory_.Admit(*replica, object);
   store_.allowance_.Readmit(*replica, store_.memory_.Settle(*replica));
   store_.published_pages_ += replica->pages;
-  store_.policy_->Add(*replica, Now());
+  store_.EnterPolicy(*replica, Now());
 }
 
 }  // namespace rangewell::node

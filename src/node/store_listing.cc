@@ -94,6 +94,11 @@ StoreStats Store::stats() const {
   return stats;
 }
 
+std::vector<NamespaceStatus> Store::ListNamespaces() const {
+  std::lock_guard lock(mutex_);
+  return namespaces_.List();
+}
+
 const storage::DiskCounters* Store::disk_counters() const {
   return disk_ ? &disk_->tier().counters() : nullptr;
 }

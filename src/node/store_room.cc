@@ -1,6 +1,7 @@
 // How a Store makes room. A put takes it from relays, spares and at last any replica. A repair takes only
 // free memory and that of old spares.
 #include "node/store_disk.h"
+#include "storage/eviction/fair_share.h"
 
 namespace rangewell::node {
 namespace {
@@ -72,12 +73,38 @@ bool Store::MakeAllowance(const Arrival& arrival, Awaited& awaited) {
 // Evicting what is being sent would free nothing.
 bool Store::MustStay(const Replica& replica) const { return replica.leaving || memory_.IsPinned(replica); }
 
+storage::EvictionPolicy::Choice Store::ChooseVictim(std::optional<uint64_t> mark) {
+  const auto must_stay = std::bind_front(&Store::MustStay, this);
+  const storage::EvictionPolicy::Search search{must_stay, hooks_.now(), mark};
+  return mark ? policy_->ChooseVictim(search) : storage::ChooseFairly(*policy_, namespaces_, search);
+}
+
+// Its victims are not saved to a drive, where they would take others' room. Nor do their ages count, since
+// those say whether the pool is too small.
+std::optional<QuotaUse> Store::Trim(uint64_t mark, uint64_t gone, uint64_t step) {
+  for (size_t left = kReplicasPerLock; left > 0; --left) {
+    Pin victim;  // Freed after the lock is released.
+    std::lock_guard lock(mutex_);
+    const auto [replica, unfinished] = ChooseVictim(mark);
+    if (unfinished) break;
+    const Time now = hooks_.now();
+    QuotaUse use{namespaces_.EvictableBytes(mark), namespaces_.BytesGone(mark)};
+    if (replica == nullptr || use.gone >= gone || use.gone + replica->size > gone) {
+      if (replica != nullptr) use.next = {replica->size, now - replica->last_used};
+      namespaces_.SetAlarm(mark, step);
+      return use;
+    }
+    if (replica->BeingRead(now)) left = 1;  // Choosing it took a pass over all the others.
+    victim = DemoteOrLose(*replica, {});
+  }
+  return std::nullopt;
+}
+
 // Offers a spare, or else evicts, or at least gets nearer to one of them.
 bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, bool may_offer) {
   if (arrival.cause == Arrival::kRepair) return false;
   Pin victim;  // Freed after the lock is released.
   std::lock_guard lock(mutex_);
-  const Time now = hooks_.now();
   const auto must_stay = std::bind_front(&Store::MustStay, this);
   const auto take_outgoing = [&](Among among) {
     Replica* replica = disk_ ? disk_->tier().NextToLeave(among, must_stay) : nullptr;
@@ -87,7 +114,7 @@ bool Store::GiveUpOne(const Arrival& arrival, Lacking lacking, bool may_offer) {
   const auto give_up = [&](std::optional<uint64_t> mark) {
     if (may_offer && OfferOldSpare(arrival, mark) != Step::kNone) return true;
     if (!mark && take_outgoing(Among::kAllButSaving)) return true;
-    const auto [replica, unfinished] = policy_->ChooseVictim({must_stay, now, mark});
+    const auto [replica, unfinished] = ChooseVictim(mark);
     if (replica == nullptr) return unfinished;
     if (!may_offer || !spares_.Offer(*replica, arrival)) victim = Evict(*replica, arrival);
     return true;

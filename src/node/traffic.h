@@ -24,7 +24,8 @@ struct Traffic {
   std::atomic<uint64_t> corrupt_writes = 0;
   std::atomic<uint64_t> corrupt_reads = 0;   // As told by readers.
   std::atomic<uint64_t> corrupt_copies = 0;  // Those of them that were this node's memory's fault.
-  Histogram read_waits;
+  Histogram read_waits;                      // From memory.
+  Histogram disk_read_waits;
   Histogram write_waits;
   std::atomic<uint32_t> unattached_shards = 1;  // Never 0 before the node has joined a pool.
   std::atomic<bool> unreachable = false;        // Some meta server cannot reach it at its advertised address.

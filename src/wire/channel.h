@@ -40,7 +40,8 @@ class Channel {
   // Closes the channel whenever nothing has arrived for this long.
   void LimitSilence(Duration limit);
 
-  uint64_t tenant() const { return peer_->tenant; }  // At the end that accepted.
+  uint64_t tenant() const { return peer_->tenant; }            // At the end that accepted.
+  const access::Grant& grant() const { return peer_->grant; }  // The same.
   Time last_heard() const { return last_heard_; }
   size_t queued_bytes() const { return writer_.queued(); }
   const io::Stream& stream() const { return *stream_; }

@@ -36,6 +36,12 @@ def test_cold_moves_two_copies_of_what_it_reads_once() -> None:
         assert fields["wire_ratio"] >= 1
 
 
+def test_disk_reads_from_the_disk_beside_fio() -> None:
+    report = run("disk", "--scale", "0.001", "--layer", "64KiB", "--seconds", "0.3", "--rounds", "1")
+    assert report["hits"] > 0 and report["wrong"] == 0
+    assert report["disk_over_fio"] > 0 and report["memory_p99_ratio"] > 0
+
+
 def test_local_checks_both_sides() -> None:
     report = run("local", "--scale", "0.02", "--seconds", "0.2", "--rounds", "1")
     for fields in report, report["against"]["sockets"]:

@@ -9,7 +9,16 @@ import pytest
 
 import rangewell
 from cluster.secured import output_of
-from local_pool import NATIVE_ENVIRONMENT, PATIENCE, PROGRAM, ROOT, TRANSIENT, eventually, free_address
+from local_pool import (
+    DIRECT,
+    NATIVE_ENVIRONMENT,
+    PATIENCE,
+    PROGRAM,
+    ROOT,
+    TRANSIENT,
+    eventually,
+    free_address,
+)
 
 DEPLOY = ROOT / "deploy"
 
@@ -38,6 +47,14 @@ class Host:
         variables = {name: self.localise(value) for name, value in variables.items()}
         self.processes.append(subprocess.Popen(command, env=NATIVE_ENVIRONMENT | path | variables, **options))
         return self.processes[-1]
+
+    def disk_capacity(self, flags: list[str], variables: dict[str, str]) -> float:
+        """Of a node that is started with these, and has no pool."""
+        http = free_address()
+        addresses = [f"--listen={free_address()}", f"--pool={free_address()}", f"--http={http}"]
+        self.start([str(PROGRAM), "node", "--memory=8MiB", *addresses, *flags], variables)
+        metrics = eventually(lambda: DIRECT.open(f"http://{http}/metrics").read(), despite=(OSError,))
+        return float(metrics.split(b"\nrangewell_node_disk_capacity_bytes ")[1].split()[0])
 
     def stop(self) -> None:
         for process in self.processes:

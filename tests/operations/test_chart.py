@@ -50,11 +50,36 @@ def test_a_nodes_limit_follows_its_memory(memory: str, size: int, limit: str) ->
 
 
 @pytest.mark.parametrize(
-    "setting", ["node.memory=16", "node.memory=lots", "node.memroy=1Gi", "etcd.replicas=2"]
+    "setting",
+    [
+        "node.memory=16",
+        "node.memory=lots",
+        "node.memroy=1Gi",
+        "node.disk.size=1Ti",
+        "node.disk.paths={/a}",
+        "etcd.replicas=2",
+    ],
 )
 def test_a_bad_value_is_refused_by_name(setting: str) -> None:
     with pytest.raises(RuntimeError, match=setting.split("=")[0].split(".")[1]):
         rendered(setting)
+
+
+def test_a_node_gets_its_hosts_disks(host: Host) -> None:
+    settings = "node.disk.paths={/mnt/a,/mnt/b}", "node.disk.size=32Mi"
+    manifest = rendered(*settings)["DaemonSet/pool-node"]
+    kubernetes_validate.validate(manifest, kubernetes_validate.latest_version(), strict=True)
+    spec = pod_spec("node", *settings)
+    (container,) = spec["containers"]
+    paths = {each["name"]: each["hostPath"]["path"] for each in spec["volumes"] if "hostPath" in each}
+    mounts = [each["mountPath"] for each in container["volumeMounts"] if each["name"] in paths]
+    assert list(paths.values()) == ["/mnt/a", "/mnt/b"] and f"--disk={','.join(mounts)}" in container["args"]
+    flags = [
+        word.replace("/var/cache/rangewell", str(host.folder))
+        for word in container["args"]
+        if "--disk" in word
+    ]
+    assert 32 << 20 < host.disk_capacity(flags, {}) <= 64 << 20
 
 
 def test_an_upgrade_keeps_the_keys_and_renews_the_certificate(api: ApiServer, tmp_path: Path) -> None:

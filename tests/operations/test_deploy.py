@@ -53,6 +53,18 @@ def test_the_systemd_units_start_a_pool(host, monkeypatch, sharing):
         assert eventually(lambda: pool.read("k"), despite=TRANSIENT) == b"data"
 
 
+def test_the_drop_in_gives_a_node_disks(host):
+    text = (DEPLOY / "systemd" / "disk.conf").read_text().replace("2TB", "32MiB")
+    text = re.sub(r"/mnt/(\w+)/rangewell", rf"{host.folder}/\1", text)
+    unit = host.folder / "rangewell-node.service"
+    unit.write_text(host.localise((DEPLOY / "systemd" / unit.name).read_text()) + text)
+    verdict = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
+    assert verdict.returncode == 0 and unit.name not in verdict.stderr, verdict.stderr
+    variables = dict(re.findall(r"^Environment=(\w+)=(.*)", text, re.M))
+    assert f"ReadWritePaths={variables['RANGEWELL_DISK'].replace(',', ' ')}\n" in text
+    assert 32 << 20 < host.disk_capacity([], variables) <= 64 << 20
+
+
 @pytest.mark.parametrize("role", ["meta", "node", "custodian"])
 def test_systemd_restarts_a_server_whatever_its_exit_code(role):
     unit = (DEPLOY / "systemd" / f"rangewell-{role}.service").read_text()

@@ -102,7 +102,13 @@ def test_prometheus_scrapes_a_pool_and_notices_trouble(start_pool, start_prometh
 
 
 def test_prometheus_answers_every_query_of_the_dashboard(start_pool, start_prometheus) -> None:
-    query = start_prometheus(start_pool(nodes=2))
+    cluster = start_pool(nodes=2)
+    fill(cluster)  # A namespace has series only once it has objects, or a quota.
+    cluster.run("quota", "default", "1GiB", check=True)
+    eventually(
+        lambda: all(scrape(cluster, name)["meta_namespace_quota_bytes"] for name in cluster.names("meta"))
+    )
+    query = start_prometheus(cluster)
     panels = json.loads((ROOT / "deploy/grafana/dashboard.json").read_text())["panels"]
     expressions = [
         target["expr"] for panel in panels if panel["type"] != "row" for target in panel["targets"]

@@ -86,6 +86,21 @@ def test_the_page_shows_a_key_only_for_a_token_that_may_read_it(start_pool, brow
         eventually(lambda: "default/<b>private0" in text("#hot"))
 
 
+def test_the_page_shows_tiers_and_the_namespaces_of_its_token(start_pool, browser):
+    cluster = start_pool(secure=True)
+    cluster.add_node("node:3", flags=(f"--disk={cluster.directory}/disk", "--disk-size=32MiB"))
+    for name in "<b>ours", "theirs":
+        with cluster.connect(name) as pool:
+            pool.put("k", bytes(1 << 20), timeout=PATIENCE)
+            pool.set_quota(name, 5 << 20, timeout=PATIENCE)
+    text = visit(browser, cluster)
+    eventually(lambda: "disk" in text("#tiers") and "None that you may see" in text("#namespaces"))
+    assert "memory" in text("#tiers") and "No object has lately been evicted" in text("#advice")
+    browser.find_element("id", "token").send_keys(make_token(cluster, "watch", "<b>ours") + "\n")
+    eventually(lambda: " ".join(text("#namespaces").split()) == "<b>ours 2.0 MiB 2.0 MiB 5.0 MiB 2 0 0")
+    assert not browser.get_log("browser")
+
+
 def test_watch_follows_the_pool_through_an_outage(start_pool):
     cluster = start_pool(metas=1)
     command = ["setpriv", "--pdeathsig=KILL", PROGRAM, "status", "--watch", "--pool", cluster.address]

@@ -81,12 +81,14 @@ Rangewell::Rangewell(const Deployment& deployment, uint64_t node_bytes)
     : deployment_(deployment),
       pool_({.nodes = static_cast<uint32_t>(deployment.nodes),
              .node_bytes = node_bytes,
+             .disk_bytes = deployment.disk_bytes,
              .replicas = static_cast<uint32_t>(deployment.replicas),
              .node_threads = static_cast<uint32_t>(deployment.node_threads)}) {
   // Clients read this when they connect, and so do those in Python.
   setenv("RANGEWELL_SHARED_MEMORY", deployment.on_nodes_host ? "1" : "0", 1);
   pool_.AwaitServing();
-  for (int i = 0; i < deployment.nodes; ++i) clients_.push_back(Must(Client::Connect(pool_.address())));
+  for (int i = 0; i < std::max(deployment.nodes, deployment.clients); ++i)
+    clients_.push_back(Must(Client::Connect(pool_.address())));
 }
 
 uint64_t Rangewell::RoomyNodeBytes(const Deployment& deployment) {

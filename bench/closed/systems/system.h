@@ -38,6 +38,8 @@ struct Deployment {
   int replicas = 2;                            // Of Rangewell's.
   int copies = 1;  // That the others store. Where puts are measured, they store as many as Rangewell.
   bool on_nodes_host = false;  // Otherwise clients stand for hosts with no node, and share no memory.
+  uint64_t disk_bytes = 0;     // Of each of Rangewell's nodes.
+  int clients = 0;             // Of Rangewell's, if more than one for each node.
 };
 
 // Constructors and Load throw std::runtime_error if the system can't be started or filled.

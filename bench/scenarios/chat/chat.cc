@@ -31,6 +31,9 @@ constexpr double kRequestDeadline = 2;
 constexpr double kNodeDiesAt = 0.3, kMetaDiesAt = 0.65, kDeadFor = 3;
 constexpr double kAfterKill = 5;
 constexpr size_t kMaxThreads = 4096;
+// How often a day a real host's chats would write over 8 TB, if nothing limited that.
+constexpr double kUnlimitedWritesPerDay = 5.5;
+constexpr uint64_t kMinDiskBytes = 16 << 20;
 
 // What became of one request.
 struct Served {
@@ -103,6 +106,11 @@ class ChatRun {
     if (routed) router_.emplace(shape_.nodes, shape_.node_bytes / kChatBlockBytes / 2);
     pool_.CapLinks();
   }
+  ~ChatRun() {
+    std::error_code ignored;
+    for (uint32_t node = 0; node < shape_.nodes; ++node)
+      std::filesystem::remove_all(pool_.DiskFolder(node), ignored);
+  }
 
   std::vector<Served> Play(const ChatTrace& trace, double seconds, std::vector<Fault> faults, uint64_t seed) {
     std::vector<Served> served(trace.requests.size());
@@ -138,6 +146,19 @@ class ChatRun {
     record_.crashes = pool_.Crashes();
     AddReplicaLogs(pool_.ReplicaLogs(), record_, log_.zero());
     return served;
+  }
+
+  // The kernel's counts and the nodes' both leave out what a node did before it was killed.
+  Report DiskFields() {
+    SleepFor(2);  // Until the nodes have reported.
+    const std::vector<TierStatus> tiers = Must(observer_->Describe(std::chrono::seconds(30))).tiers;
+    const TierStatus &memory = tiers.at(0), &disk = tiers.at(1);
+    const uint64_t written = pool_.DiskTraffic().written;
+    return {{"disk_bytes", shape_.disk_bytes},
+            {"disk_written_bytes", written},
+            {"disk_share", Ratio(disk.hits, disk.hits + memory.hits)},
+            // Once a disk has been written over, it no longer shows what was saved.
+            {"write_amplification", disk.evictions == 0 ? Report(Ratio(written, disk.bytes)) : Report()}};
   }
 
  private:
@@ -307,9 +328,9 @@ double ShareLostWith(const Record& record, const Fault& kill) {
   return Ratio(std::ranges::count_if(holders, lost), holders.size());
 }
 
-}  // namespace
-
-Report Chat(const Options& options, const Tuning& tuning, const ChatOptions& chat, Tolerances tolerances) {
+// `may_write` is the budget for wear of all the disks together, in bytes.
+Report PlayOnce(const Options& options, const Tuning& tuning, const ChatOptions& chat, Tolerances tolerances,
+                std::optional<double> may_write) {
   Record record{.workload = EmptyWorkload(options, tuning, {.nodes = 16, .metas = 4, .link_mbit = kLinkMbit}),
                 .nonce = NewNonce()};
   record.workload.warm_up = 0;
@@ -319,6 +340,11 @@ Report Chat(const Options& options, const Tuning& tuning, const ChatOptions& cha
       ReadChatTrace(chat.trace, shape.nodes * node_blocks / chat.memory_share, options.seed);
   const auto memory_blocks = static_cast<uint64_t>(chat.memory_share * trace.distinct_blocks);
   shape.node_bytes = memory_blocks * kChatBlockBytes / shape.nodes;
+  shape.disk_bytes = static_cast<uint64_t>(chat.disk * shape.node_bytes);
+  if (chat.disk > 0 && shape.disk_bytes < kMinDiskBytes)
+    throw std::invalid_argument("a disk has at least 16 MiB: raise --disk or --node-bytes");
+  // A node starts with a day's budget, and gains next to nothing during a run.
+  if (may_write) shape.disk_writes_per_day = std::max(0.001, *may_write / shape.nodes / shape.disk_bytes);
   shape.replica_logs = true;
   shape.hosts = EnterNewNetwork();
   if (!shape.hosts && shape.link_mbit > 0)
@@ -341,8 +367,10 @@ Report Chat(const Options& options, const Tuning& tuning, const ChatOptions& cha
   const double lru_hit_rate = IdealLruHitRate(trace, memory_blocks / shape.replicas);
   Progress(fmt::format("{} requests in {:.0f} s, on {} nodes of {} MB", trace.requests.size(), seconds,
                        shape.nodes, shape.node_bytes / 1'000'000));
-  const std::vector<Served> served =
-      ChatRun(record, chat.routed).Play(trace, seconds, std::move(faults), options.seed);
+  std::optional<ChatRun> run(std::in_place, record, chat.routed);
+  const std::vector<Served> served = run->Play(trace, seconds, std::move(faults), options.seed);
+  const Report of_disks = chat.disk > 0 ? run->DiskFields() : Report::object();
+  run.reset();
   Progress("checking the record");
   const Findings findings(std::move(record), tolerances);
   const Workload& workload = findings.workload();
@@ -361,6 +389,25 @@ Report Chat(const Options& options, const Tuning& tuning, const ChatOptions& cha
   report["hit_vs_lru"] = Ratio(report["byte_hit_rate"], lru_hit_rate);
   if (!workload.faults.empty())
     report["share_lost_with_node"] = ShareLostWith(findings.record(), workload.faults.front());
+  report["hit_vs_unbounded"] = Ratio(report["byte_hit_rate"], IdealLruHitRate(trace, UINT64_MAX));
+  report.update(of_disks);
+  return report;
+}
+
+}  // namespace
+
+Report Chat(const Options& options, const Tuning& tuning, const ChatOptions& chat, Tolerances tolerances) {
+  Report report = PlayOnce(options, tuning, chat, tolerances, std::nullopt);
+  if (chat.disk == 0) return report;
+  ChatOptions again = chat;
+  again.record_to.clear();
+  for (const double budget : chat.budgets) {
+    const double may_write = report["disk_written_bytes"].get<double>() * budget / kUnlimitedWritesPerDay;
+    Report limited = PlayOnce(options, tuning, again, tolerances, may_write);
+    if (!limited.value("passed", true)) return limited;
+    for (const char* field : {"byte_hit_rate", "hit_vs_unbounded", "disk_written_bytes", "failures"})
+      report["at_writes_per_day"][fmt::to_string(budget)][field] = limited[field];
+  }
   return report;
 }
 

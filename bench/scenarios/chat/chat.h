@@ -13,6 +13,9 @@ struct ChatOptions {
   bool routed = false;
   double memory_share = 0.08;  // Of the distinct bytes.
   double link_share = 0.4;     // What the hits and writes of an ideal cache with one replica would use.
+  double disk = 0;             // Each node's, as a multiple of its memory.
+  // With a disk, the trace is played again with each of these budgets for wear, in writes a day of 8 TB.
+  std::vector<double> budgets = {1, 3};
 };
 
 Report Chat(const Options& options, const Tuning& tuning, const ChatOptions& chat, Tolerances tolerances);

@@ -56,8 +56,8 @@ volumes:
 {{ .Release.Name }}.{{ .Release.Namespace }}.node
 {{- end }}
 
-{{- define "rangewell.nodeBytes" -}}
+{{/* This takes a size, as Kubernetes writes them. */}}
+{{- define "rangewell.bytes" -}}
 {{- $units := dict "M" 1e6 "G" 1e9 "T" 1e12 "Mi" 1048576 "Gi" 1073741824 "Ti" 1099511627776 -}}
-{{- $size := .Values.node.memory -}}
-{{ mulf (regexFind "[0-9.]+" $size) (get $units (regexFind "[MGT]i?" $size)) | int64 }}
+{{ mulf (regexFind "[0-9.]+" .) (get $units (regexFind "[MGT]i?" .)) | int64 }}
 {{- end }}

@@ -1,5 +1,12 @@
-{{- $bytes := include "rangewell.nodeBytes" . }}
+{{- $bytes := include "rangewell.bytes" .Values.node.memory }}
+{{- $disk := .Values.node.disk }}
+{{- if ne (empty $disk.paths) (empty $disk.size) }}
+{{- fail "set both node.disk.paths and node.disk.size, or neither" }}
+{{- end }}
 {{- $limit := printf "%dMi" (divf $bytes 1048576 | mulf 1.05 | ceil | add 128) }}
+{{- if $disk.paths }}
+{{- $limit = printf "%dMi" (divf $bytes 1048576 | mulf 1.09 | ceil | add 320) }}
+{{- end }}
 {{- $role := list $ "node" }}
 {{- $labels := include "rangewell.labels" $role }}
 apiVersion: apps/v1
@@ -16,6 +23,9 @@ spec:
       annotations: {prometheus.io/scrape: "true", prometheus.io/port: "{{ .Values.node.httpPort }}"}
     spec:
       {{- include "rangewell.pod" $role | nindent 6 }}
+        {{- range $i, $path := $disk.paths }}
+        - {name: disk-{{ $i }}, hostPath: {path: {{ quote $path }}, type: Directory}}
+        {{- end }}
       # A client finds its own host's node by having the same IP address, and shares its memory by being in the
       # same network namespace. So engines should use this too.
       hostNetwork: true
@@ -30,6 +40,11 @@ spec:
             - --secret-file=/etc/rangewell/secret
             {{- if .Values.node.shareMemory }}
             - --share-memory
+            {{- end }}
+            {{- if $disk.paths }}
+            - --disk={{ range $i, $path := $disk.paths }}{{ if $i }},{{ end }}/var/cache/rangewell/{{ $i }}{{ end }}
+            - --disk-size={{ include "rangewell.bytes" $disk.size }}
+            - --disk-writes-per-day={{ $disk.writesPerDay }}
             {{- end }}
             {{- range .Values.node.extraArgs }}
             - {{ quote . }}
@@ -80,3 +95,6 @@ spec:
             readOnlyRootFilesystem: true
           volumeMounts:
             - {name: secret, mountPath: /etc/rangewell, readOnly: true}
+            {{- range $i, $path := $disk.paths }}
+            - {name: disk-{{ $i }}, mountPath: /var/cache/rangewell/{{ $i }}}
+            {{- end }}

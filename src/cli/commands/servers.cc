@@ -146,7 +146,7 @@ Status RunNode(const NodeOptions& options) {
   io::LoopThreads threads(thread_count, "node");
   auto node = node::Node::Open(threads.loops(), config);
   if (!node.ok()) return node.status();
-  auto http = ServeHttp(options.server.http, monitor::NodeSite(**node, threads.loops()));
+  auto http = ServeHttp(options.server.http, monitor::NodeSite(**node, threads.loops(), config.credentials));
   if (!http.ok()) return http.status();
   spdlog::info("node on {} with {} and {} threads", (*node)->address(), FormatSize(config.memory),
                thread_count);

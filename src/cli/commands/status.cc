@@ -13,6 +13,7 @@
 #include "cli/settings/units.h"
 #include "cli/stop_signals.h"
 #include "wire/fields.h"
+#include "wire/figures.h"
 
 namespace rangewell::cli {
 namespace {
@@ -21,6 +22,7 @@ using Table = std::vector<std::vector<std::string>>;
 
 // A silent server should show as down soon, not hold the report up for the whole timeout.
 constexpr Duration kLongestWait = 2s;
+constexpr size_t kNamespacesShown = 20;
 
 std::string Format(const Table& table) {
   std::vector<size_t> widths(table.front().size());
@@ -57,6 +59,37 @@ std::string Kept(const NodeStatus& node) {
   return left == 0 ? "-" : fmt::format("{}/{}", node.kept_replicas, left);
 }
 
+std::string Tiers(const PoolStatus& pool) {
+  const auto time = [](double seconds) { return seconds > 0 ? wire::FormatSeconds(seconds) : "-"; };
+  Table tiers = {{"TIER", "USED", "CAPACITY", "HITS", "WAIT P50", "WAIT P99", "EVICTIONS", "AT AGE", "WEAR"}};
+  for (const TierStatus& tier : pool.tiers) {
+    tiers.push_back(
+        {tier.name, FormatSize(tier.bytes), FormatSize(tier.capacity), std::to_string(tier.hits),
+         time(tier.wait_p50_s), time(tier.wait_p99_s), std::to_string(tier.evictions),
+         time(tier.eviction_age_s),
+         tier.writes_per_day_limit > 0
+             ? fmt::format("{:.2f} of {:.3g} writes a day", tier.writes_per_day, tier.writes_per_day_limit)
+             : "-"});
+  }
+  std::string text = Format(tiers);
+  for (const std::string& advice : pool.advice) text += advice + "\n";
+  return text;
+}
+
+std::string Namespaces(const PoolStatus& pool) {
+  if (pool.namespaces.empty()) return "";
+  Table table = {{"NAMESPACE", "BYTES", "IN MEMORY", "QUOTA", "REPLICAS", "HITS", "EVICTIONS"}};
+  for (const NamespaceStatus& each : pool.namespaces) {
+    if (table.size() > kNamespacesShown)
+      return Format(table) +
+             fmt::format("--json shows {} more.\n", pool.namespaces.size() - kNamespacesShown);
+    table.push_back({wire::PrintableName(each.name), FormatSize(each.bytes), FormatSize(each.memory_bytes),
+                     each.quota != 0 ? FormatSize(each.quota) : "none", std::to_string(each.replicas),
+                     std::to_string(each.hits), std::to_string(each.evictions)});
+  }
+  return Format(table);
+}
+
 std::string Format(PoolStatus pool) {
   using std::to_string;
   Table metas = {{"META SERVER", "STATE", "SHARDS", "OBJECTS", "TO REPAIR", "REPAIRS", "LOOKUPS"}};
@@ -68,14 +101,15 @@ std::string Format(PoolStatus pool) {
   // Those that need attention come first, since a large pool does not fit on a screen.
   std::ranges::stable_sort(pool.nodes, {},
                            [](const NodeStatus& node) { return std::pair(node.up, !node.draining); });
-  Table nodes = {
-      {"NODE", "STATE", "DOMAIN", "USED", "MEMORY", "REPLICAS", "EVICTIONS", "READ/S", "WRITTEN/S", "KEPT"}};
+  Table nodes = {{"NODE", "STATE", "DOMAIN", "USED", "MEMORY", "REPLICAS", "EVICTIONS", "READ/S", "WRITTEN/S",
+                  "DISK", "KEPT"}};
   for (const NodeStatus& node : pool.nodes) {
     const char* const up = !node.draining ? "up" : node.replicas + node.incoming > 0 ? "draining" : "drained";
     const char* const down = node.restarting ? "restarting" : "down";
     nodes.push_back({node.address, node.up ? up : down, node.domain, FormatSize(node.used),
                      FormatSize(node.memory), to_string(node.replicas), to_string(node.evictions),
                      node.up ? FormatSize(node.read_rate) : "-", node.up ? FormatSize(node.write_rate) : "-",
+                     node.disk != 0 ? FormatSize(node.disk_used) + " of " + FormatSize(node.disk) : "-",
                      Kept(node)});
   }
   const bool serving = pool.serving && std::ranges::any_of(pool.nodes, &NodeStatus::up);
@@ -83,7 +117,7 @@ std::string Format(PoolStatus pool) {
                      serving ? "serving" : "not fully serving", pool.shards, pool.replicas) +
          Totals(pool) +
          (pool.awaited.empty() ? "" : "\nChanges wait: " + wire::AdviceToForget(pool.awaited) + "\n") +
-         Format(metas) + Format(nodes) + "\nNodes report once a second.\n";
+         Tiers(pool) + Namespaces(pool) + Format(metas) + Format(nodes) + "\nNodes report once a second.\n";
 }
 
 // On a terminal it replaces the last report, and is cut to fit. Elsewhere it follows it.

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "wire/figures.h"
 #include "wire/pool_map.h"
 
 namespace rangewell::client {
@@ -31,6 +32,8 @@ NodeStatus StatusOf(const wire::Description::Node& node) {
           .kept_replicas = heartbeat.kept_replicas(),
           .kept_bytes = heartbeat.kept_bytes(),
           .abandoned_replicas = heartbeat.abandoned_replicas(),
+          .disk = heartbeat.disk_tier().capacity(),
+          .disk_used = heartbeat.disk_tier().bytes(),
           .incarnation = heartbeat.incarnation(),
           .clock_ns = heartbeat.clock_ns(),
           .drain_order = heartbeat.drain_order()};
@@ -94,6 +97,7 @@ PoolStatus DescribeOperation::Combine() const {
   std::set<std::set<std::string_view>> views_of_nodes_up;
   std::set<std::string> awaited;
   uint32_t served = 0;
+  std::pair<size_t, uint64_t> best_informed;
   for (int index = 0; index < map_.members_size(); ++index) {
     MetaStatus& meta = status.metas.emplace_back(MetaStatus{.address = map_.members(index).address()});
     const auto& description = descriptions_[index];
@@ -117,6 +121,10 @@ PoolStatus DescribeOperation::Combine() const {
       known.reached = reached;
       known.stranded = stranded;
       if (node.up()) up.insert(node.heartbeat().address());
+    }
+    if (const std::pair informed(up.size(), description->map().version()); informed >= best_informed) {
+      best_informed = informed;
+      wire::TakeFigures(*description, status);
     }
     views_of_nodes_up.insert(std::move(up));
   }

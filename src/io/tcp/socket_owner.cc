@@ -7,6 +7,7 @@
 #include <netinet/in.h>
 
 #include <algorithm>
+#include <atomic>
 #include <fstream>
 #include <span>
 #include <sstream>
@@ -73,6 +74,16 @@ std::optional<uid_t> OwnerByProc(const Endpoint& from, const Endpoint& to) {
     return IfOpen(user, inode);
   }
   return std::nullopt;
+}
+
+std::optional<uid_t> UserAtOtherEnd(int socket) {
+  const auto local = Endpoint::LocalOf(socket);
+  const auto peer = Endpoint::PeerOf(socket);
+  if (!local || !peer) return std::nullopt;
+  const std::optional<uid_t> user = OwnerBySockDiag(*peer, *local);
+  static std::atomic<bool> has_sock_diag = false;
+  if (!has_sock_diag && (user || OwnerBySockDiag(*local, *peer))) has_sock_diag = true;
+  return has_sock_diag ? user : OwnerByProc(*peer, *local);
 }
 
 }  // namespace rangewell::io

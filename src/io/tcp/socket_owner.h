@@ -11,5 +11,7 @@ namespace rangewell::io {
 // open. The second is slow, and is for kernels without sock_diag, such as gVisor's.
 std::optional<uid_t> OwnerBySockDiag(const Endpoint& from, const Endpoint& to);
 std::optional<uid_t> OwnerByProc(const Endpoint& from, const Endpoint& to);
+// By whichever of those works here.
+std::optional<uid_t> UserAtOtherEnd(int socket);
 
 }  // namespace rangewell::io

@@ -203,14 +203,6 @@ std::string TcpStream::peer_host() const {
   return endpoint ? endpoint->host() : "";
 }
 
-std::optional<uid_t> TcpStream::peer_user() const {
-  const auto local = Endpoint::LocalOf(socket_.number());
-  const auto peer = Endpoint::PeerOf(socket_.number());
-  if (!local || !peer) return std::nullopt;
-  const std::optional<uid_t> user = OwnerBySockDiag(*peer, *local);
-  static std::atomic<bool> has_sock_diag = false;
-  if (!has_sock_diag && (user || OwnerBySockDiag(*local, *peer))) has_sock_diag = true;
-  return has_sock_diag ? user : OwnerByProc(*peer, *local);
-}
+std::optional<uid_t> TcpStream::peer_user() const { return UserAtOtherEnd(socket_.number()); }
 
 }  // namespace rangewell::io

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/ids.h"
 #include "meta/placement/placement.h"
 #include "wire/fields.h"
 
@@ -64,6 +65,13 @@ wire::Message Puts::Place(const wire::Place& place, const std::string& writer_ho
   if (own != nullptr && own->phase == Entry::kLive && own->described)
     return PlaceMissing(*own, place, writer_host);
   if (auto obstacle = ObstacleTo(place.key())) return std::move(*obstacle);
+  if (const uint64_t quota = QuotaOf(services_.membership.map(), NamespaceOf(place.key()));
+      quota != 0 && place.size() > quota / replicas) {
+    return wire::ResponseMessage(wire::INVALID,
+                                 fmt::format("{} replicas of {} bytes exceed the namespace's quota of {} "
+                                             "bytes: raise it with `rangewell quota`",
+                                             replicas, place.size(), quota));
+  }
   wire::Message targets = Choose(place, replicas, writer_host);
   targets.mutable_response()->set_aborted(place.has_in_doubt() && std::ranges::count(aborted_, in_doubt) > 0);
   return targets;

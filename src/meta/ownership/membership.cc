@@ -221,6 +221,7 @@ void Membership::StartOver() {
   confirmed_until_ = kLongAgo;
   groups_landed_ = 0;
   released_.clear();
+  proposed_quota_.reset();
   on_change_();
 }
 
@@ -375,6 +376,9 @@ void Membership::Amend(const StoredMap& stored) {
   ExpelSilent(next, transaction);
   UpdateSelf(next, transaction);
   if (next.members_size() > 0) GrantSaferWishes(next);
+  if (proposed_quota_ && proposed_quota_->follows() != next.settings().quotas_revision())
+    proposed_quota_.reset();
+  if (proposed_quota_) SetQuota(next, proposed_quota_->name_space(), proposed_quota_->bytes());
   AssignShards(next);
   // It also differs if it was damaged, and is then written again.
   if (const StoredMap wanted = StoredMap::Of(next);
@@ -488,6 +492,11 @@ void Membership::Swap(ledger::Transaction transaction) {
 
 void Membership::Release(uint32_t shard, uint64_t assignment) {
   released_[shard] = assignment;
+  PollNow();
+}
+
+void Membership::ProposeQuota(const wire::QuotaCall& call) {
+  proposed_quota_ = call;
   PollNow();
 }
 

@@ -63,6 +63,9 @@ class Membership {
   void NoteLogged(uint32_t shard);
   void ComplainOfLostLogs();
 
+  // Tries to write it into the map, until the revision that it follows has passed or another is proposed.
+  void ProposeQuota(const wire::QuotaCall& call);
+
   // Asks for no shards from now on, and leaves the map once it has none. `done` is called then.
   void Leave(io::Callback done);
   bool leaving() const { return leaving_; }
@@ -169,6 +172,7 @@ class Membership {
 
   wire::PoolMap map_;
   wire::PoolMap last_with_settings_;  // They outlast a wipe.
+  std::optional<wire::QuotaCall> proposed_quota_;
   DepartureClock departures_;
   Time pool_first_seen_;
   uint64_t revision_ = 0;

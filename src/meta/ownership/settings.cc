@@ -45,6 +45,26 @@ void GrantSaferWishes(wire::PoolMap& map) {
   if (!wire::Sheds(map)) map.mutable_settings()->set_shedding(Settings::OFF);
 }
 
+uint64_t QuotaOf(const wire::PoolMap& map, std::string_view name_space) {
+  const auto& quotas = map.settings().quotas();
+  const auto found = std::ranges::lower_bound(quotas, name_space, {}, &Settings::Quota::name_space);
+  return found != quotas.end() && found->name_space() == name_space ? found->bytes() : 0;
+}
+
+void SetQuota(wire::PoolMap& map, const std::string& name_space, uint64_t bytes) {
+  Settings& settings = *map.mutable_settings();
+  std::map<std::string, uint64_t> quotas = {{name_space, bytes}};
+  for (const Settings::Quota& quota : settings.quotas()) quotas.emplace(quota.name_space(), quota.bytes());
+  if (bytes == 0) quotas.erase(name_space);
+  settings.clear_quotas();
+  for (const auto& [name, limit] : quotas) {
+    Settings::Quota& quota = *settings.add_quotas();
+    quota.set_name_space(name);
+    quota.set_bytes(limit);
+  }
+  settings.set_quotas_revision(settings.quotas_revision() + 1);
+}
+
 void InheritSettings(wire::PoolMap& map, const wire::PoolMap& earlier) {
   *map.mutable_settings() = earlier.settings();
   *map.mutable_departed() = earlier.departed();

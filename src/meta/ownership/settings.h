@@ -24,6 +24,10 @@ void GrantCommonWishes(wire::PoolMap& map);
 // Only those for more replicas, or no shedding.
 void GrantSaferWishes(wire::PoolMap& map);
 
+// Quotas are among the settings, but are set by a call. 0 means none.
+uint64_t QuotaOf(const wire::PoolMap& map, std::string_view name_space);
+void SetQuota(wire::PoolMap& map, const std::string& name_space, uint64_t bytes);
+
 // For a pool that replaces `earlier`, whose servers keep their say.
 void InheritSettings(wire::PoolMap& map, const wire::PoolMap& earlier);
 

@@ -38,7 +38,7 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
       config_(std::move(config)),
       store_(store),
       traffic_(traffic),
-      activity_(store, traffic, loop.Now()),
+      activity_(store, traffic, config_.disks.writes_per_day, loop.Now()),
       heartbeat_timer_(loop.NewTimer()),
       incarnation_(loop.Random()),
       started_(loop.Now()),
@@ -47,7 +47,12 @@ OwnerLinks::OwnerLinks(io::Loop& loop, Config config, Store& store, Traffic& tra
       repairer_(connections_, dispatcher_, store),
       relay_puller_(connections_, dispatcher_, store.relays()),
       shedder_(loop, config_.credentials, config_.max_connections, store,
-               [this] { repairer_.OffersEnded(); }) {}
+               [this] { repairer_.OffersEnded(); }),
+      trimmer_(loop, store, [this](uint64_t server, const wire::Message& report) {
+        const auto link = by_number_.find(server);
+        if (link != by_number_.end() && link->second->answered && link->second->channel)
+          link->second->channel->Send(report);
+      }) {}
 
 void OwnerLinks::Resume(kept::Control saved, bool damaged) {
   // In another time namespace, a claim could seem to last for years.
@@ -132,10 +137,10 @@ void OwnerLinks::Closed(Link& link, const std::string& why) {
 }
 
 void OwnerLinks::Heartbeat() {
-  activity_.Tick(loop_.Now());
   if (resumed_ != kNever) MoveIfOnlyStrangersAnswer();
   if (choosing_) Choose();
   ReportUses();
+  activity_.Tick(loop_.Now());
   for (auto& [address, link] : links_) {
     if (!link.channel) continue;
     SendHeartbeat(link);
@@ -215,6 +220,7 @@ void OwnerLinks::Handle(Link& link, wire::Message& message) {
       link.channel->Send(*next);
   }
   if (message.has_uses()) HandleUses(message.uses());
+  if (message.has_trim()) trimmer_.TakeOrder(link.number, message.trim());
   if (message.has_drain()) HandleDrain(message.drain());
   if (message.has_order()) HandleOrder(link, message.id(), message.order());
 }
@@ -325,6 +331,7 @@ void OwnerLinks::HandleShards(Link& link) {
   }
   if (heartbeat.pool_id() != allegiance_.pool_id()) return Detach(shards_.StreamClosed(link.number));
 
+  trimmer_.TakeHeartbeat(link.number, heartbeat);
   ShardTable::Effects effects = shards_.TakeHeartbeat(link.number, heartbeat, now);
   Detach(effects.detached);
   if (!effects.without_relays.empty()) {

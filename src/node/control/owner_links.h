@@ -9,6 +9,7 @@
 #include "node/control/allegiance.h"
 #include "node/control/inventory.h"
 #include "node/control/shard_table.h"
+#include "node/control/trimmer.h"
 #include "node/relay/relay_puller.h"
 #include "node/repair/repairer.h"
 #include "node/repair/shedder.h"
@@ -41,6 +42,7 @@ class OwnerLinks {
   // Each server answers with the uses of this node's objects that it has heard of from elsewhere.
   void ReportUses();
   RelayPuller& relay_puller() { return relay_puller_; }
+  Trimmer& trimmer() { return trimmer_; }
   Shedder& shedder() { return shedder_; }
 
  private:
@@ -114,6 +116,7 @@ class OwnerLinks {
   Repairer repairer_;
   RelayPuller relay_puller_;
   Shedder shedder_;
+  Trimmer trimmer_;
 };
 
 }  // namespace rangewell::node

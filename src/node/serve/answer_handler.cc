@@ -51,6 +51,7 @@ AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
   if (!session_.Charge(extents->capacity() * sizeof(Extent) + buffers) ||
       (on_disk && on_disk->log.overloaded()))
     return {wire::BUSY};
+  from_disk_ = on_disk != nullptr;
   return {wire::OK, std::move(replica), std::move(on_disk), std::move(relay), std::move(*extents)};
 }
 
@@ -94,8 +95,10 @@ void AnswerHandler::OnForbiddenMessage(const wire::Request& /*request*/) { sessi
 void AnswerHandler::OnConnectionEnded() { session_.Close(); }
 
 void AnswerHandler::CountWait() {
-  if (began_ != kNever)
-    session_.worker().traffic().read_waits.Add(session_.loop().Now() - std::exchange(began_, kNever));
+  if (began_ == kNever) return;
+  Traffic& traffic = session_.worker().traffic();
+  (from_disk_ ? traffic.disk_read_waits : traffic.read_waits)
+      .Add(session_.loop().Now() - std::exchange(began_, kNever));
 }
 
 void AnswerHandler::OnEnd(bool closing) {

@@ -51,6 +51,7 @@ class AnswerHandler : public RequestHandler {
 
   Session& session_;
   std::unique_ptr<ReadAnswer> answer_;
+  bool from_disk_ = false;
   Time began_ = kNever;
 };
 

@@ -25,6 +25,7 @@ class EvictionPolicy {
     absl::FunctionRef<bool(const Replica&)> must_stay;
     Time now;
     std::optional<uint64_t> mark = {};  // Only that namespace's replicas will do. It may have none.
+    bool in_place_of_oldest = false;    // That namespace gives way, and others' replicas before its own stay.
   };
   struct Choice {
     Replica* replica = nullptr;

@@ -124,9 +124,11 @@ void RecencyPolicy::RequeueSpare(Entry& entry, Time now) {
   if (spare) spares_.insert(spares_.end(), entry);
 }
 
+uint64_t RecencyPolicy::FrontRank() const { return std::max(all_.begin()->place.rank, giving_way_at_); }
+
 uint64_t RecencyPolicy::PagesAhead(const Replica& replica) const {
   const uint64_t rank = replica.policy_state<Entry>().place.rank;
-  return rank - std::min(rank, all_.begin()->place.rank);
+  return rank - std::min(rank, FrontRank());
 }
 
 // It looks only at the spares that have become old, or young again, since the last call.
@@ -156,7 +158,7 @@ size_t RecencyPolicy::PagesOfOldSpares() {
 uint64_t RecencyPolicy::YouthOfSpares() const {
   const uint64_t least = ShareOf(capacity_, kMinYouth);
   const uint64_t oldest_read = std::max(oldest_read_, oldest_read_before_);
-  const uint64_t oldest_held = written_ - std::min(written_, all_.begin()->place.rank);
+  const uint64_t oldest_held = written_ - std::min(written_, FrontRank());
   return oldest_read > oldest_held * 2 / 3 ? least : std::max(least, oldest_read + oldest_read / 10);
 }
 
@@ -203,6 +205,9 @@ EvictionPolicy::Choice RecencyPolicy::ChooseVictim(const Search& search) {
     passed_over.push_back(&*next);
     if (group != nullptr && passed_over.size() == group->entries) break;
   }
+  if (group == nullptr) giving_way_at_ = 0;
+  if (search.in_place_of_oldest && coldest.replica != nullptr)
+    giving_way_at_ = coldest.replica->policy_state<Entry>().place.rank;
   for (Entry* entry : passed_over) Requeue(*entry, search.now);
   return coldest;
 }

@@ -68,14 +68,15 @@ class RecencyPolicy final : public EvictionPolicy {
   // None of a namespace's entries lies before these, so a search passes over each of the others only once.
   struct Group {
     size_t entries = 0;
-    Place first;
-    SparePlace first_spare = {0, kLongAgo};
+    Place first = {.young_since = UINT64_MAX};
+    SparePlace first_spare = {UINT64_MAX, kLongAgo};
   };
 
   uint64_t WrittenBy(Time time) const;
   uint64_t Lead(const Replica& replica) const;  // How much longer it is kept, for the sake of its followers.
   bool IsYoung(uint64_t used_at) const;
   uint64_t YouthOfSpares() const;
+  uint64_t FrontRank() const;  // Of the replicas that are being evicted.
   void Insert(Entry& entry, Place place);
   void Move(Entry& entry, Place place);
   void EndYouths();
@@ -83,7 +84,8 @@ class RecencyPolicy final : public EvictionPolicy {
   void RequeueSpare(Entry& entry, Time now);
 
   const uint64_t capacity_;
-  uint64_t written_ = 0;  // Pages, since the start.
+  uint64_t written_ = 0;        // Pages, since the start.
+  uint64_t giving_way_at_ = 0;  // The rank of the last victim, if it went in place of the oldest.
   // The next to go comes first, in both.
   Order<&Entry::among_all, KeyOf<Place, &Entry::place>> all_;
   Order<&Entry::among_spares, KeyOf<SparePlace, &Entry::spare_place>> spares_;

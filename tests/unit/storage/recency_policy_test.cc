@@ -185,9 +185,12 @@ TEST_F(RecencyPolicyTest, AChoiceWithinAGroupFindsItsOldestEvenIfThatCameLast) {
 
 TEST_F(RecencyPolicyTest, ALongSearchWithinAGroupIsMadeInSteps) {
   const auto unpinned = [](const Replica&) { return false; };
+  Replica& gone = Add({.high = 1 << 8, .low = UINT32_MAX});  // The search begins where this was.
+  order_.SetSpare(gone, true);
   for (uint64_t i = 0; i < 10'000; ++i) order_.SetSpare(Add({.low = i}), true);
   Replica& wanted = Add({.high = 1 << 8, .low = 10'000});
   order_.SetSpare(wanted, true);
+  order_.Remove(gone);
   for (uint64_t i = 1; i < kCapacity; ++i) Add({.low = 10'000 + i});
   for (const auto choose : {&RecencyPolicy::ChooseSpare, &RecencyPolicy::ChooseVictim}) {
     int calls = 0;

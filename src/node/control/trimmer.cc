@@ -1,0 +1,69 @@
+#include "node/control/trimmer.h"
+
+#include "wire/fields.h"
+
+namespace rangewell::node {
+namespace {
+
+// Heartbeats and orders share the loop.
+constexpr int kNamespacesPerTurn = 32;
+constexpr Duration kBetweenTurns = 200us;
+
+}  // namespace
+
+void Trimmer::TakeHeartbeat(uint64_t server, const wire::MetaHeartbeat& heartbeat) {
+  // They come in the order of their marks.
+  std::erase_if(watches_, [&](const auto& watch) {
+    return watch.second.server == server &&
+           !std::ranges::binary_search(heartbeat.quotas(), watch.first, {},
+                                       &wire::MetaHeartbeat::QuotaWatch::mark);
+  });
+  for (const wire::MetaHeartbeat::QuotaWatch& quota : heartbeat.quotas()) {
+    Watch& watch = watches_[quota.mark()];
+    watch.server = server;
+    watch.step = quota.step();
+    Report(quota.mark());
+  }
+}
+
+void Trimmer::TakeOrder(uint64_t server, const wire::Trim& trim) {
+  const auto watch = watches_.find(trim.mark());
+  if (watch == watches_.end() || watch->second.server != server) return;
+  watch->second.gone = trim.gone();
+  Report(trim.mark());
+}
+
+void Trimmer::Report(uint64_t mark) {
+  const auto watch = watches_.find(mark);
+  if (watch == watches_.end() || std::exchange(watch->second.due, true)) return;
+  due_.push_back(mark);
+  if (!timer_->pending()) timer_->Set(loop_.Now(), [this] { Run(); });
+}
+
+void Trimmer::Run() {
+  std::map<uint64_t, wire::Message> reports;
+  for (int left = kNamespacesPerTurn; left > 0 && !due_.empty(); --left) {
+    const auto found = watches_.find(due_.front());
+    due_.pop_front();
+    if (found == watches_.end()) continue;
+    auto& [mark, watch] = *found;
+    const std::optional<QuotaUse> held = store_.Trim(mark, watch.gone, watch.step);
+    if (!held) {
+      due_.push_back(mark);
+      break;
+    }
+    watch = {.server = watch.server, .step = watch.step};
+    wire::QuotaUses::Use& use = *reports[watch.server].mutable_quota_uses()->add_uses();
+    use.set_mark(mark);
+    use.set_bytes(held->bytes);
+    use.set_gone(held->gone);
+    if (!held->next) continue;
+    use.set_has_victim(true);
+    use.set_victim_bytes(held->next->bytes);
+    use.set_victim_unused_us(wire::ToMicros(held->next->unused_for));
+  }
+  for (const auto& [server, report] : reports) send_(server, report);
+  if (!due_.empty()) timer_->Set(loop_.Now() + kBetweenTurns, [this] { Run(); });
+}
+
+}  // namespace rangewell::node

@@ -1,0 +1,44 @@
+// A node's part in quotas: it says what it holds of a namespace, and evicts as much as it is told to. See
+// meta/placement/quotas.h.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "io/loop.h"
+#include "node/store.h"
+#include "wire/messages.pb.h"
+
+namespace rangewell::node {
+
+// Meta servers go by the numbers of their links, and namespaces by their marks.
+class Trimmer {
+ public:
+  using Send = std::function<void(uint64_t server, const wire::Message&)>;
+
+  Trimmer(io::Loop& loop, Store& store, Send send) : loop_(loop), store_(store), send_(std::move(send)) {}
+
+  // From a server of the node's own pool.
+  void TakeHeartbeat(uint64_t server, const wire::MetaHeartbeat& heartbeat);
+  void TakeOrder(uint64_t server, const wire::Trim& trim);
+  void Report(uint64_t mark);  // Soon.
+
+ private:
+  struct Watch {
+    uint64_t server = 0;
+    uint64_t step = 0;
+    uint64_t gone = 0;  // As in the order that is being carried out.
+    bool due = false;
+  };
+
+  void Run();
+
+  io::Loop& loop_;
+  Store& store_;
+  const Send send_;
+  std::map<uint64_t, Watch> watches_;
+  std::deque<uint64_t> due_;
+  std::unique_ptr<io::Timer> timer_ = loop_.NewTimer();
+};
+
+}  // namespace rangewell::node

@@ -1,0 +1,64 @@
+#include "storage/index/namespaces.h"
+
+namespace rangewell::storage {
+
+Namespaces::Entry& Namespaces::FindOrAdd(std::string_view key, uint64_t mark) {
+  const auto [found, added] = entries_.try_emplace(mark);
+  if (added) {
+    found->second.figures.name = NamespaceOf(key);
+    by_footprint_.emplace(0, mark);
+  }
+  return found->second;
+}
+
+void Namespaces::Add(const Replica& replica) {
+  NamespaceStatus& figures = FindOrAdd(replica.key(), replica.mark()).figures;
+  ++figures.replicas;
+  figures.bytes += replica.size;
+}
+
+void Namespaces::Remove(const Replica& replica) {
+  NamespaceStatus& figures = At(replica.mark()).figures;
+  figures.bytes -= replica.size;
+  if (--figures.replicas > 0 || (figures.hits + figures.evictions > 0 && entries_.size() <= kMaxListed))
+    return;
+  by_footprint_.erase(std::pair(uint64_t{0}, replica.mark()));
+  entries_.erase(replica.mark());
+}
+
+void Namespaces::SetEvictable(const Replica& replica, bool evictable) {
+  const uint64_t mark = replica.mark(), footprint = replica.pages * page_size_ + replica.overhead;
+  Entry& entry = At(mark);
+  by_footprint_.erase({entry.footprint, mark});
+  entry.footprint += evictable ? footprint : -footprint;
+  by_footprint_.emplace(entry.footprint, mark);
+  const uint64_t bytes = entry.figures.memory_bytes += evictable ? replica.size : -replica.size;
+
+  const auto found = watches_.find(mark);
+  if (found == watches_.end()) return;
+  Watch& watch = found->second;
+  watch.gone += evictable ? 0 : replica.size;
+  if (std::max(bytes, watch.bytes) - std::min(bytes, watch.bytes) < watch.step) return;
+  watch.step = UINT64_MAX;
+  on_alarm_(mark);
+}
+
+// A relay's namespace may have no replica here.
+void Namespaces::CountHits(std::string_view key, const Version& version, uint32_t hits) {
+  if (entries_.size() < kMaxListed || entries_.contains(MarkOf(version)))
+    FindOrAdd(key, MarkOf(version)).figures.hits += hits;
+}
+
+uint64_t Namespaces::EvictableBytes(uint64_t mark) const {
+  const auto found = entries_.find(mark);
+  return found != entries_.end() ? found->second.figures.memory_bytes : 0;
+}
+
+std::vector<NamespaceStatus> Namespaces::List() const {
+  std::vector<NamespaceStatus> list;
+  for (const uint64_t mark : LargestFirst() | std::views::take(kMaxListed))
+    list.push_back(entries_.at(mark).figures);
+  return list;
+}
+
+}  // namespace rangewell::storage

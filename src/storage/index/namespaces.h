@@ -1,0 +1,66 @@
+// What each namespace holds on a node, and what has become of its replicas.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <ranges>
+#include <vector>
+
+#include "storage/index/replica.h"
+
+namespace rangewell::storage {
+
+// Its user has a lock around it. Namespaces go by their marks.
+class Namespaces {
+ public:
+  // So many are reported, and an empty one keeps its counts only while there are no more.
+  static constexpr size_t kMaxListed = 256;
+
+  struct Entry {
+    NamespaceStatus figures;
+    uint64_t footprint = 0;                // The pages and the heap of its evictable replicas, in bytes.
+    Time all_being_read_until = kLongAgo;  // For ChooseFairly.
+  };
+
+  Namespaces(size_t page_size, std::function<void(uint64_t mark)> on_alarm)
+      : page_size_(page_size), on_alarm_(std::move(on_alarm)) {}
+
+  // For every published replica, in whichever tier.
+  void Add(const Replica& replica);
+  void Remove(const Replica& replica);
+  // Whether it is among those that memory's eviction policy has.
+  void SetEvictable(const Replica& replica, bool evictable);
+  void CountHits(std::string_view key, const Version& version, uint32_t hits);
+  void CountEviction(const Replica& replica) { ++At(replica.mark()).figures.evictions; }
+
+  Entry& At(uint64_t mark) { return entries_.at(mark); }
+  uint64_t EvictableBytes(uint64_t mark) const;
+  auto LargestFirst() const { return by_footprint_ | std::views::reverse | std::views::values; }
+  std::vector<NamespaceStatus> List() const;
+
+  // The bytes that have ceased to be evictable, since this was first asked of the namespace.
+  uint64_t BytesGone(uint64_t mark) { return watches_[mark].gone; }
+  // Has `on_alarm` called once, when the namespace's evictable bytes have changed by `step`.
+  void SetAlarm(uint64_t mark, uint64_t step) {
+    watches_[mark] = {BytesGone(mark), EvictableBytes(mark), step};
+  }
+
+ private:
+  struct Watch {
+    uint64_t gone = 0;
+    uint64_t bytes = 0;
+    uint64_t step = UINT64_MAX;
+  };
+
+  Entry& FindOrAdd(std::string_view key, uint64_t mark);
+
+  const size_t page_size_;
+  const std::function<void(uint64_t)> on_alarm_;
+  absl::btree_map<uint64_t, Entry> entries_;
+  absl::btree_set<std::pair<uint64_t, uint64_t>> by_footprint_;
+  absl::btree_map<uint64_t, Watch> watches_;
+};
+
+}  // namespace rangewell::storage
