@@ -8,6 +8,7 @@
 namespace rangewell::storage {
 namespace {
 
+const bool kTrial = getenv("RW_TRIAL_CHECK") != nullptr;
 constexpr uint64_t kBlocksPerWindow = 128;
 constexpr size_t kMaxWindows = 4;
 constexpr uint64_t kMaxBlocksInPart = 16;
@@ -16,9 +17,9 @@ constexpr uint64_t kMarksPerBlock = kBlockBytes / sizeof(uint32_t);
 }  // namespace
 
 // The spans of some parts, and the blocks that hold them. Blocks are numbered from the object's first.
-class DiskRead::Window {
+class DiskRead::Window : public std::enable_shared_from_this<Window> {
  public:
-  enum State { kReading, kReady, kFailed };
+  enum State { kReading, kUnchecked, kReady, kFailed };
 
   Window(DiskPin copy, SpanWalk<Extent>& walk) : copy_(std::move(copy)) {
     std::vector<Run> marks;
@@ -67,7 +68,7 @@ class DiskRead::Window {
 
   void End(bool succeeded) {
     std::lock_guard lock(mutex_);
-    state_ = succeeded ? kReady : kFailed;
+    state_ = !succeeded ? kFailed : kTrial ? kUnchecked : kReady;
     if (on_end_) std::exchange(on_end_, nullptr)();
   }
 
@@ -77,7 +78,16 @@ class DiskRead::Window {
     if (on_end_ && state_ != kReading) std::exchange(on_end_, nullptr)();
   }
 
-  State state() const { return state_; }
+  // The blocks are checked by whoever sends them on, since one thread for each drive could not keep up. The
+  // log hears of damage by a read that has no blocks, and fails its check.
+  State state() {
+    if (state_ != kUnchecked) return state_;
+    if (Check()) return state_ = kReady;
+    state_ = kReading;
+    copy_->log.Read(
+        copy_, {}, [] { return false; }, [self = shared_from_this()](bool) { self->End(false); });
+    return kReading;
+  }
   const std::vector<Piece>& pieces() const { return pieces_; }
 
   // For ResiduesOf, and the part that was checked last.
@@ -193,7 +203,7 @@ void DiskRead::Release() {
   while (windows_.size() < kMaxWindows && !walk_.done()) {
     const auto window = windows_.emplace_back(std::make_shared<Window>(copy_, walk_));
     copy_->log.Read(
-        copy_, window->Transfers(), [window] { return window->Check(); },
+        copy_, window->Transfers(), [window] { return kTrial || window->Check(); },
         [window](bool succeeded) { window->End(succeeded); });
   }
 }

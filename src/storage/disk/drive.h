@@ -1,7 +1,6 @@
 // The one seam between the disk tier and a device. Tests have a drive that they can stall, fail and corrupt.
 #pragma once
 
-#include <cstdlib>
 #include <functional>
 #include <memory>
 #include <string>
@@ -20,16 +19,13 @@ constexpr uint64_t BlocksFor(uint64_t bytes) { return (bytes + kBlockBytes - 1) 
 // Memory for direct I/O. It is not cleared.
 class BlockBuffer {
  public:
-  explicit BlockBuffer(size_t blocks)
-      : size_(blocks * kBlockBytes), data_(static_cast<std::byte*>(std::aligned_alloc(kBlockBytes, size_))) {
-    RW_CHECK(data_ != nullptr);
-  }
+  explicit BlockBuffer(size_t blocks);
 
   Buffer bytes() const { return {data_.get(), size_}; }
 
  private:
   struct Free {
-    void operator()(std::byte* data) const { std::free(data); }
+    void operator()(std::byte* data) const;
   };
 
   size_t size_;
