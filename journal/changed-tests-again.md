@@ -75,7 +75,7 @@ The test of a hanging name server keeps it, since the certificates do not have i
 
 ## Made strict again
 
-By a model that wrote neither those tests nor the review above. Nobody else has checked these changes yet.
+By a model that wrote neither those tests nor the review above. The first two were [checked later](#the-last-changes).
 
 **An unreported eviction.** The wait for an inventory now ends 6 s after the last thing that could hold it up, by the simulated world's own record: a new, dead or paused owner, a paused or stranded node,
 an obstacle between the owner and the node or the ledger, or a fault of the ledger. That is the time to give up a silent stream and dial again. On CI's seeds, the longest such wait was between 4 and 5 s.
@@ -111,3 +111,31 @@ The limits are the same, and the lower one would fail if real lookups went uncou
 
 **The rolling replacement** now does what `docs/operations.md` tells an operator to do. The old one could leave the nodes with no live address, which the assumptions exclude.
 No assertion or limit changed, it now also demands that each replacement become ready, and the other three orders still stop everything without waiting.
+
+## The last changes
+
+These too were read, and not run, by a model that wrote none of them.
+
+| Change | Was the old form wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| Time limits on two excuses for a repair (`27e6e21`) | It was too loose | Stricter, but for a node that is still dialing just after a given server returns |
+| No word on an eviction from an owner that is cut off (`3839a4c`) | Yes, given the known issue | **No**: a little wider than its reason |
+| Up to five crowds of requests (`eeff637`) | Yes | Yes |
+| Loans in a pool with a secret (`4bc61a7`, `3686d2d`) | No: the product changed | Yes, for what is now documented |
+| The status page, the dashboard and a long search (`3947a97`) | No: the product changed | Yes, for what is now documented |
+| A quota's call is held up by a cut (`ab1ee5e`) | Yes | Yes |
+| A client's own object is looked for page by page (`34e13c2`) | Yes | Yes. The check for the other namespace's bytes is the same |
+
+**An owner that is cut off** cannot learn of an eviction, so its old inventory proves nothing. The excuse still ends 6 s after the obstacle does, and never begins again once an owner has been informed.
+But it counts any obstacle, either way. One that only delays, or only lies on the way from the owner to the node, lets the news through. What it can hide is a needless copy, and no loss.
+
+**The crowds** repeat only the premise. The comparison of tokens is made once, on the first crowd with a preemption, and the test fails if there is none.
+
+**Loans.** The simulator no longer has a node with a secret that lends nothing. `test_a_pool_with_a_secret_lends_no_socket_a_page` still demands that of the default.
+
+Three changes to the audit came with its new scenarios. **Nobody else has checked them.**
+
+- With drives, a restarted node must take back as many replicas in memory and on its drives together as its log lists. One that is in both counts twice, so a small loss could pass this probe, though not `holders_listed` or `kept`.
+  Before, the count was exact for memory, and all that was only on a drive was excused.
+- `rollout` took the new `deploy/systemd/disk.conf` for a server's settings, and wanted tokens and TLS in it. It now skips a unit's drop-ins, and judges the same files as before.
+- A node's replica log was read once for each restart with kept memory, so a dropped or shed replica could stand in for itself as a survivor. It is now read once.
