@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/budget.h"
+#include "meta/index/begun_puts.h"
 #include "meta/index/feed.h"
 #include "meta/index/standby.h"
 #include "meta/log/log_reader.h"
@@ -37,6 +38,7 @@ struct Services {
   uint32_t last_attachment = 0;
   // For the manifests that no stored bytes pay for: see Catalog::KeepManifest.
   Budget unbacked_manifests{64 * kMiB};
+  BegunPuts begun_puts{};
   ScanTurns tombstone_scans{};
   RepairQueue repairs{loop};
   wire::FairQueue reconciler_turns{loop};

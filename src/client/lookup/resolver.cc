@@ -133,7 +133,7 @@ void Resolver::Answered(Entry& entry, const wire::Caller& server, wire::Placemen
       return Granted(entry, answer);
     case wire::MISS:
       cache_.Forget(entry.first);
-      return Settle(entry, Status(Code::kMiss, answer.reason()));
+      return Settle(entry, answer.being_put() ? BeingPut() : Status(Code::kMiss, answer.reason()));
     case wire::UNAVAILABLE:
       return Unavailable(entry, answer.reason());
     case wire::DENIED:

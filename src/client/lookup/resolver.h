@@ -12,6 +12,8 @@ namespace rangewell::client {
 
 // What a call that fails fast is told when the owner has lost touch with all of the object's holders.
 inline Status HoldersDown() { return {Code::kUnavailable, "every node that holds it is down"}; }
+// The miss of a key whose put is under way.
+inline Status BeingPut() { return {Code::kMiss, "it is still being written"}; }
 
 // The public calls may be made on any loop. The work is done on the first.
 class Resolver {

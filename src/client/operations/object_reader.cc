@@ -14,6 +14,9 @@ using transfer::FetchResult;
 
 // A read that takes this long on the link is worth a copy on the reader's own host.
 constexpr Duration kLongReadFrom = 2500us;
+// A reader is often sent for an object as its put begins. Waiting this long costs less than recomputing it.
+constexpr Duration kLongestWaitForPut = 125ms;
+constexpr Duration kAskAboutPutEvery = 10ms;
 constexpr uint64_t kRepeatBytesPerTurn = 1 * kMiB;
 
 }  // namespace
@@ -64,6 +67,13 @@ Status ObjectReader::Unsuitable(const Placement& placement) const {
   return {};
 }
 
+// It leaves half of its time for the bytes.
+bool ObjectReader::AwaitsPut(const Status& miss) const {
+  const Duration longest = std::min(kLongestWaitForPut, (options_.deadline - options_.began) / 2);
+  return miss.message() == BeingPut().message() && !options_.fail_fast && !object_.version &&
+         loop_.Now() + kAskAboutPutEvery <= options_.began + longest;
+}
+
 void ObjectReader::Resolved(Result<PlacementPtr> placement) {
   resolving_ = false;
   if (ending_) return;
@@ -75,7 +85,8 @@ void ObjectReader::Resolved(Result<PlacementPtr> placement) {
     if (failures_.AwaitsRecheck()) return LookUpAgainAfter(backoff_.Next(loop_));
     if (failures_.AllDamaged(*placement_, loop_.Now())) return Stop(Corrupt());
   }
-  if (!placement.ok()) return Stop(placement.status());
+  if (!placement.ok())
+    return AwaitsPut(placement.status()) ? LookUpAgainAfter(kAskAboutPutEvery) : Stop(placement.status());
   if (options_.fail_fast && (*placement)->holders_down) return Stop(HoldersDown());
   if ((*placement)->holders_down) options_.on_stranded();
   if (Status unsuitable = Unsuitable(**placement); !unsuitable.ok()) {

@@ -42,6 +42,7 @@ class ObjectReader final : transfer::Download::Observer {
  private:
   Resolver::Request LookupRequest(bool fresh);
   void LookUpAgainAfter(Duration pause);
+  bool AwaitsPut(const Status& miss) const;
   void Resolved(Result<PlacementPtr> placement);
   Status Unsuitable(const Placement& placement) const;
   void Begin();

@@ -61,6 +61,7 @@ wire::Message Puts::Place(const wire::Place& place, const std::string& writer_ho
     return PlaceMissing(*own, place, writer_host);
   if (auto obstacle = ObstacleTo(place.key())) return std::move(*obstacle);
   wire::Message targets = Choose(place, replicas, writer_host);
+  if (targets.response().answer() == wire::OK) services_.begun_puts.Add(place.key(), services_.loop.Now());
   targets.mutable_response()->set_aborted(place.has_in_doubt() && std::ranges::count(aborted_, in_doubt) > 0);
   return targets;
 }
@@ -149,6 +150,7 @@ void Puts::Commit(wire::Commit& commit, const std::string& writer_host, Respond 
   if (!manifest || commit.holders().empty()) {
     return respond(wire::ResponseMessage(wire::INVALID, "the commit is malformed"));
   }
+  services_.begun_puts.Remove(commit.key());
   if (commit.completes()) return AddReplicas(commit, respond);
   if (auto obstacle = ObstacleTo(commit.key())) return respond(std::move(*obstacle));
 
