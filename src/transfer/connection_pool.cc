@@ -110,8 +110,8 @@ void ConnectionPool::Tell(const std::string& node, wire::Message message,
 }
 
 bool ConnectionPool::HasIdle(const std::string& node) const {
-  auto found = by_node_.find(node);
-  return found != by_node_.end() && !found->second.empty();
+  auto found = idle_.find(node);
+  return found != idle_.end() && !found->second.empty();
 }
 
 bool ConnectionPool::MustWait(const std::string& node) const {
@@ -146,20 +146,20 @@ void ConnectionPool::ServeWaiting() {
 }
 
 std::unique_ptr<Connection> ConnectionPool::Take(const std::string& node) {
-  auto found = by_node_.find(node);
-  if (found == by_node_.end() || found->second.empty()) return TakeNew(node);
-  auto idle = found->second.back();
+  auto found = idle_.find(node);
+  if (found == idle_.end() || found->second.empty()) return TakeNew(node);
+  auto connection = std::move(found->second.back().connection);
   found->second.pop_back();
-  auto connection = std::move(idle->connection);
-  idle_.erase(idle);
+  --idle_count_;
   connection->NewlyHeldUp();
   return connection;
 }
 
 void ConnectionPool::CloseIdle(const std::string& node) {
-  if (auto stale = by_node_.extract(node)) {
-    for (auto idle : stale.mapped()) idle_.erase(idle);
-  }
+  const auto stale = idle_.find(node);
+  if (stale == idle_.end()) return;
+  idle_count_ -= stale->second.size();
+  idle_.erase(stale);
 }
 
 std::unique_ptr<Connection> ConnectionPool::TakeNew(const std::string& node) {
@@ -174,31 +174,45 @@ void ConnectionPool::GiveBack(std::unique_ptr<Connection> connection) {
     if (!connection->stream->opening()) line->second.last_heard = loop_.Now();
     LineChanged(line);
   }
-  if (connection->writer.queued() > 0 && !flush_timer_->pending())
-    flush_timer_->Set(loop_.Now() + kFlushIdleAfter, [this] { FlushIdle(); });
-  auto& of_node = by_node_[connection->node];
-  of_node.push_back(idle_.insert(idle_.end(), {std::move(connection), loop_.Now()}));
-  if (idle_.size() > max_idle_) CloseOldest();
+  if (connection->writer.queued() > 0 && std::ranges::count(unflushed_, connection->node) == 0) {
+    if (unflushed_.empty()) flush_timer_->Set(loop_.Now() + kFlushIdleAfter, [this] { FlushIdle(); });
+    unflushed_.push_back(connection->node);
+  }
+  auto& of_node = idle_[connection->node];
+  of_node.push_back({std::move(connection), loop_.Now()});
+  if (++idle_count_ > max_idle_) CloseOldest();
   if (!timer_->pending()) CloseUnused();
 }
 
 // What a full socket does not take leaves with the next request.
 void ConnectionPool::FlushIdle() {
-  for (Idle& idle : idle_) {
-    if (idle.connection->writer.queued() > 0) idle.connection->writer.Flush(*idle.connection->stream);
+  for (const std::string& node : unflushed_) {
+    for (Idle& idle : idle_[node]) idle.connection->writer.Flush(*idle.connection->stream);
   }
+  unflushed_.clear();
 }
 
+// The search costs far less than the new connection that has made it necessary.
 void ConnectionPool::CloseOldest() {
-  auto of_node = by_node_.find(idle_.front().connection->node);
-  of_node->second.erase(of_node->second.begin());
-  if (of_node->second.empty()) by_node_.erase(of_node);
-  idle_.pop_front();
+  const auto oldest = std::ranges::min_element(idle_, {}, [](const auto& entry) {
+    return entry.second.empty() ? kNever : entry.second.front().since;
+  });
+  oldest->second.erase(oldest->second.begin());
+  if (oldest->second.empty()) idle_.erase(oldest);
+  --idle_count_;
 }
 
 void ConnectionPool::CloseUnused() {
-  while (!idle_.empty() && loop_.Now() - idle_.front().since >= kMaxIdleTime) CloseOldest();
-  if (!idle_.empty()) timer_->Set(idle_.front().since + kMaxIdleTime + 1s, [this] { CloseUnused(); });
+  const Time unused = loop_.Now() - kMaxIdleTime;
+  Time oldest = kNever;
+  for (auto& [node, idle] : idle_) {
+    const auto kept = std::ranges::upper_bound(idle, unused, {}, &Idle::since);
+    idle_count_ -= kept - idle.begin();
+    idle.erase(idle.begin(), kept);
+    if (!idle.empty()) oldest = std::min(oldest, idle.front().since);
+  }
+  erase_if(idle_, [](const auto& entry) { return entry.second.empty(); });
+  if (oldest < kNever) timer_->Set(oldest + kMaxIdleTime + 1s, [this] { CloseUnused(); });
 }
 
 }  // namespace rangewell::transfer

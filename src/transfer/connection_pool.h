@@ -2,12 +2,14 @@
 // and giving a transfer up is just closing its connection.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <list>
 #include <map>
 #include <memory>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "access/credentials.h"
@@ -137,8 +139,11 @@ class ConnectionPool {
   transport::LocalNodes* local_nodes_;
   Lines lines_;
   std::unique_ptr<io::Timer> serve_timer_;
-  std::list<Idle> idle_;  // Oldest first, here and in `by_node_`.
-  std::unordered_map<std::string, std::vector<std::list<Idle>::iterator>> by_node_;
+  // By node, and oldest first. Taking one or giving it back touches no other, since those are out of the
+  // cache.
+  boost::unordered_flat_map<std::string, absl::InlinedVector<Idle, 1>> idle_;
+  size_t idle_count_ = 0;
+  std::vector<std::string> unflushed_;  // Nodes whose idle connections may have bytes queued.
   std::unique_ptr<io::Timer> flush_timer_;
   std::unique_ptr<io::Timer> timer_;
   std::list<std::unique_ptr<NodeRequest>> told_;  // Last, since they hold connections.

@@ -80,6 +80,7 @@ void IncomingChunk::ListPlaces() {
     places_.Add(std::exchange(next_field, next_field + bytes), bytes);
   };
   places_.Consume(places_.bytes());
+  places_.Reserve(2 * std::min(options_.pieces.size() + 1, kBatchSpans));
   if (!header_) add_field(sizeof arriving_header_ - bytes_);
   const auto add = [&](const Span& span, size_t residue_bytes) {
     places_.Add(PlaceOf(span), span.length);

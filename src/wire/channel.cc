@@ -13,13 +13,14 @@ constexpr int kMessagesPerTurn = 64;
 Channel::Channel(io::Loop& loop, std::unique_ptr<io::Stream> stream, OnMessage on_message, OnClosed on_closed)
     : loop_(loop),
       stream_(std::move(stream)),
-      on_request_([on_message = std::move(on_message)](Request& request) { on_message(request.message); }),
+      on_request_(std::make_shared<OnRequest>(
+          [on_message = std::move(on_message)](Request& request) { on_message(request.message); })),
       on_closed_(std::move(on_closed)),
       reader_(kLargeFrameBytes),
       last_heard_(loop.Now()),
       flush_timer_(loop.NewTimer()),
       silence_timer_(loop.NewTimer()) {
-  stream_->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+  stream_->WhenReadable([this] { Receive(); });
 }
 
 Channel::Channel(io::Loop& loop, Acceptor::Entrant entrant, FairQueue& clients, OnRequest on_request,
@@ -27,7 +28,7 @@ Channel::Channel(io::Loop& loop, Acceptor::Entrant entrant, FairQueue& clients, 
     : Channel(loop, std::move(entrant.stream), nullptr, std::move(on_closed)) {
   peer_ = entrant.principal;
   clients_ = &clients;
-  on_request_ = std::move(on_request);
+  *on_request_ = std::move(on_request);
 }
 
 bool Channel::ReserveForAnswer(size_t bytes) {
@@ -61,13 +62,15 @@ void Channel::Flush() {
 }
 
 void Channel::Receive() {
+  if (closed_) return;
   if (!from_client()) return ReceiveNow();
-  clients_->Run(peer_->tenant, lifetime_.Guard([this] { ReceiveNow(); }));
+  const auto receive = [this] { ReceiveNow(); };
+  if (!clients_->RunNow(peer_->tenant, receive)) clients_->Run(peer_->tenant, lifetime_.Guard(receive));
 }
 
 void Channel::ReceiveNow() {
   auto alive = lifetime_.Watch();
-  OnRequest on_request = on_request_;  // It may destroy the channel.
+  const auto on_request = on_request_;  // It may destroy the channel.
   Request request;
   const Time turn_ends = from_client() ? loop_.Now() + FairQueue::kSlice : kNever;
   for (int handled = 0; handled < kMessagesPerTurn && last_heard_ < turn_ends; ++handled) {
@@ -81,11 +84,11 @@ void Channel::ReceiveNow() {
     }
     if (progress == Progress::kDone) {
       last_heard_ = loop_.Now();
-      on_request(request);
+      (*on_request)(request);
       if (alive.expired()) return;
     }
     if (progress == Progress::kWait || !reader_.has_buffered()) {
-      return stream_->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+      return stream_->WhenReadable([this] { Receive(); });
     }
   }
   loop_.Post(lifetime_.Guard([this] { Receive(); }));
@@ -109,7 +112,7 @@ void Channel::CheckSilence() {
 void Channel::Close(const std::string& why) {
   if (!on_closed_) return;
   lifetime_.Renew();
-  flushing_ = true;
+  closed_ = flushing_ = true;
   flush_timer_->Cancel();
   silence_timer_->Cancel();
   stream_->socket().DiscardOnClose();

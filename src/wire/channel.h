@@ -57,11 +57,12 @@ class Channel {
   std::unique_ptr<io::Stream> stream_;
   const Principal* peer_ = nullptr;  // Part of `stream_`. Null at the end that dialed.
   FairQueue* clients_ = nullptr;
-  OnRequest on_request_;
+  const std::shared_ptr<OnRequest> on_request_;
   OnClosed on_closed_;
   FrameReader reader_;
   FrameWriter writer_;
   Budget::Reservation answers_;
+  bool closed_ = false;
   bool flushing_ = false;
   bool paused_ = false;  // Until the answers have left.
   Time last_heard_;

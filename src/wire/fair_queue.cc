@@ -3,9 +3,14 @@
 namespace rangewell::wire {
 
 void FairQueue::Run(uint64_t id, io::Callback work) {
+  if (!RunNow(id, work)) tenants_[id].waiting.push_back(std::move(work));
+}
+
+bool FairQueue::RunNow(uint64_t id, const io::Callback& work) {
   Tenant& tenant = tenants_[id];
-  if (tenant.used < kSlice && tenant.waiting.empty()) return RunTimed(tenant, work);
-  tenant.waiting.push_back(std::move(work));
+  if (tenant.used >= kSlice || !tenant.waiting.empty()) return false;
+  RunTimed(tenant, work);
+  return true;
 }
 
 void FairQueue::RunTimed(Tenant& tenant, const io::Callback& work) {

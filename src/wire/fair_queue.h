@@ -22,6 +22,8 @@ class FairQueue {
   // Runs `work` inside this call if the tenant has time left, and otherwise in a later round, in order. A
   // tenant that is alone is therefore never held back while the loop has nothing else to do.
   void Run(uint64_t tenant, io::Callback work);
+  // The first half of that. False if the work would have to wait, and has not been taken.
+  bool RunNow(uint64_t tenant, const io::Callback& work);
 
  private:
   struct Tenant {

@@ -44,6 +44,7 @@ std::optional<std::vector<Extent>> DecodeExtents(const Read& read, uint64_t obje
         count > kMaxExtentsPerRequest - extents.size() || (count > 1 && stride < length)) {
       return std::nullopt;
     }
+    if (extents.empty()) extents.reserve(count);
     for (uint64_t n = 0; n < count; ++n) extents.push_back({end + gap + n * stride, length});
     end = extents.back().end();
     if (end > object_size) return std::nullopt;

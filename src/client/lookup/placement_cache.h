@@ -1,11 +1,11 @@
 // The placements that a client has been granted. Safe to use from any thread.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 #include <memory>
 #include <mutex>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "base/fading_count.h"
@@ -75,7 +75,7 @@ class PlacementCache {
 
   std::mutex mutex_;
   std::list<Slot> slots_;  // Least recently used first.
-  std::unordered_map<std::string_view, std::list<Slot>::iterator> by_key_;
+  boost::unordered_flat_map<std::string_view, std::list<Slot>::iterator> by_key_;
   size_t bytes_ = 0;
 };
 

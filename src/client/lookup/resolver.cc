@@ -233,6 +233,7 @@ PlacementPtr Resolver::Keep(const std::string& key, const wire::Placement& answe
     placement->sources.push_back(
         {address, relay, nearby, address == answer.assigned(), relay ? relay_weight : 1});
   };
+  placement->sources.reserve(answer.holders_size() + answer.relays_size());
   for (const std::string& holder : answer.holders()) add(holder, false);
   for (const std::string& relay : answer.relays()) add(relay, true);
   auto& sources = placement->sources;

@@ -26,8 +26,12 @@ ObjectReader::ObjectReader(Context& context, IoThread& home, ObjectPlan object, 
       home_(home),
       loop_(home.loop()),
       object_(std::move(object)),
-      options_(std::move(options)),
-      timer_(loop_.NewTimer()) {}
+      options_(std::move(options)) {}
+
+io::Timer& ObjectReader::timer() {
+  if (!timer_) timer_ = loop_.NewTimer();
+  return *timer_;
+}
 
 void ObjectReader::Start(std::vector<Resolver::Request>& lookups) {
   // A read of no bytes asks no node, so only a fresh lookup can tell it that the object is gone.
@@ -53,7 +57,7 @@ Resolver::Request ObjectReader::LookupRequest(bool fresh) {
 
 void ObjectReader::LookUpAgainAfter(Duration pause) {
   resolving_ = true;
-  timer_->Set(loop_.Now() + pause, [this] { context_.resolver.Resolve({LookupRequest(true)}); });
+  timer().Set(loop_.Now() + pause, [this] { context_.resolver.Resolve({LookupRequest(true)}); });
 }
 
 Status ObjectReader::Unsuitable(const Placement& placement) const {
@@ -215,7 +219,7 @@ void ObjectReader::Deliver() {
   if (const Revocable::Use use = memory.Use(); !use) {
     ending_ = {Code::kTimeout, ""};
   } else if (ending_->ok() && !object_.plan.FillRepeats(kRepeatBytesPerTurn)) {
-    return timer_->Set(loop_.Now(), [this] { Deliver(); });
+    return timer().Set(loop_.Now(), [this] { Deliver(); });
   }
   if (ending_->ok() && options_.on_progress && announced_ < object_.plan.delivered_bytes())
     options_.on_progress(object_.plan.delivered_bytes());
@@ -225,8 +229,8 @@ void ObjectReader::Deliver() {
 void ObjectReader::Stop(Status why) {
   if (ending_ && !ending_->ok()) return;
   ending_ = std::move(why);
-  timer_->Cancel();
-  download_ ? download_->Stop() : timer_->Set(loop_.Now(), [this] { Deliver(); });
+  timer().Cancel();
+  download_ ? download_->Stop() : timer().Set(loop_.Now(), [this] { Deliver(); });
 }
 
 // A short read spares little of the link, so for that the object must be hot, and this client keep reading

@@ -40,6 +40,7 @@ class ObjectReader final : transfer::Download::Observer {
   Duration Silence() const;
 
  private:
+  io::Timer& timer();  // Most reads need none.
   Resolver::Request LookupRequest(bool fresh);
   void LookUpAgainAfter(Duration pause);
   bool AwaitsPut(const Status& miss) const;

@@ -8,8 +8,6 @@ namespace {
 // Every object that is under way may take a turn of the loop before another call gets one.
 constexpr size_t kMaxObjectsAtOnce = 32;
 constexpr size_t kMaxPiecesAtOnce = kMaxExtentsPerRequest;
-// Most reads are over before they first look for silent nodes.
-constexpr Duration kFirstLookForSilence = 20ms;
 // A node that is overloaded or short of processors is seldom silent for this long.
 constexpr Duration kStrandedAfter = 500ms;
 
@@ -20,8 +18,6 @@ void ReadOperation::Start() {
   if (objects_.empty()) return End(Status());
   if (loop().Now() >= call_->deadline()) return End(ReadTimedOut());
   for (const ObjectPlan& object : objects_) bytes_ += object.plan.fetched_bytes();
-  silence_timer_ = loop().NewTimer();
-  WatchForSilence(kFirstLookForSilence);
   StartMore();
 }
 
@@ -63,13 +59,13 @@ void ReadOperation::Fail(const Status& why) {
 }
 
 // A silent node counts as down only after seconds, and a read that waits for its turn there makes no lookup.
-void ReadOperation::WatchForSilence(Duration pause) {
+Time ReadOperation::CheckProgress() {
   const Duration patience = std::min(kStrandedAfter, (call_->deadline() - ticket_.issued) / 2);
-  silence_timer_->Set(loop().Now() + std::min(pause, patience), [this, patience] {
-    Duration longest{};
-    for (const auto& reader : readers_) longest = std::max(longest, reader->Silence());
-    longest >= patience ? Withdraw() : WatchForSilence(std::max(patience - longest, patience / 4));
-  });
+  Duration longest{};
+  for (const auto& reader : readers_) longest = std::max(longest, reader->Silence());
+  if (longest < patience) return loop().Now() + std::max(patience - longest, patience / 4);
+  Withdraw();
+  return kNever;
 }
 
 void ReadOperation::Withdraw() {

@@ -22,6 +22,7 @@ class ReadOperation final : public Operation {
   void Start() override;
   void End(Status status) override;
   void Abandon() override { Fail(ReadTimedOut()); }
+  Time CheckProgress() override;
 
  private:
   using Readers = std::list<std::optional<ObjectReader>>;  // Optional, so that each can be told its place.
@@ -29,7 +30,6 @@ class ReadOperation final : public Operation {
   void StartMore();
   void ObjectDone(Readers::iterator reader, const Status& status);
   void Fail(const Status& why);
-  void WatchForSilence(Duration pause);
   void Withdraw();
 
   Context& context_;
@@ -38,7 +38,6 @@ class ReadOperation final : public Operation {
   const Admission::Ticket ticket_;
   const CallPtr<Status> call_;
   bool withdrawn_ = false;  // It no longer counts as load.
-  std::unique_ptr<io::Timer> silence_timer_;
   uint64_t bytes_ = 0;
   size_t started_ = 0;
   Readers readers_;          // Those that are under way,

@@ -11,12 +11,20 @@ constexpr int kMaxLoad = 16384;
 void Operation::Finish() {
   const std::shared_ptr<Call> call = call_;
   {
-    std::unique_ptr<Operation> self;  // Goes after the lock is released.
+    const std::unique_ptr<Operation> self(this);  // Goes after the lock is released.
     std::lock_guard lock(io_thread_->mutex_);
-    self = std::move(io_thread_->operations_.extract(id_).mapped());
+    io_thread_->operations_.erase(io_thread_->operations_.iterator_to(*this));
     --io_thread_->load_;
   }
   if (call) call->Revoke();
+}
+
+void Operation::CheckOrEndAt(Time when) {
+  timer_->Set(std::min(when, call_->deadline()), [this] {
+    if (loop().Now() < call_->deadline()) return CheckOrEndAt(CheckProgress());
+    call_->Revoke();
+    Abandon();
+  });
 }
 
 IoThread::IoThread(io::Loop& loop, access::CredentialsPtr credentials, transfer::Dispatcher& dispatcher,
@@ -29,23 +37,20 @@ bool IoThread::full() const { return load_ >= kMaxLoad; }
 bool IoThread::crowded() const { return load_ >= kMaxLoad / 4; }
 
 void IoThread::Launch(std::unique_ptr<Operation> operation, std::shared_ptr<Call> call) {
-  Operation& launched = *operation;
+  Operation& launched = *operation.release();
   launched.call_ = std::move(call);
   launched.io_thread_ = this;
-  launched.id_ = ++last_id_;
   bool room = ++load_ <= kMaxLoad;
   {
     std::lock_guard lock(mutex_);
-    operations_.emplace(launched.id_, std::move(operation));
+    operations_.push_back(launched);
   }
   loop().Post([&launched, room] {
     if (!room) return launched.End({Code::kBusy, "this client has too many calls in flight"});
     if (launched.call_) {
-      launched.deadline_ = launched.loop().NewTimer();
-      launched.deadline_->Set(launched.call_->deadline(), [&launched] {
-        launched.call_->Revoke();
-        launched.Abandon();
-      });
+      launched.timer_ = launched.loop().NewTimer();
+      const Time now = launched.loop().Now();
+      launched.CheckOrEndAt(now + std::min(Operation::kFirstCheck, (launched.call_->deadline() - now) / 2));
     }
     launched.Start();
   });
@@ -73,8 +78,7 @@ void IoThread::CancelFetch(uint64_t id) {
 }
 
 void IoThread::EndOperations() {
-  while (!operations_.empty())
-    operations_.begin()->second->End({Code::kUnavailable, "the client was closed"});
+  while (!operations_.empty()) operations_.front().End({Code::kUnavailable, "the client was closed"});
 }
 
 }  // namespace rangewell::client

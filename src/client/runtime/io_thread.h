@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/intrusive/list.hpp>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -17,7 +18,7 @@ class IoThread;
 
 // The work for one call of the public API. It is made on the caller's thread, and lives on an I/O thread from
 // Start.
-class Operation {
+class Operation : public boost::intrusive::list_base_hook<> {
  public:
   virtual ~Operation() = default;
   virtual void Start() = 0;
@@ -25,6 +26,11 @@ class Operation {
   virtual void End(Status status) = 0;
   // The deadline has ended its call, so it is to stop and tidy up.
   virtual void Abandon() { End({Code::kTimeout, ""}); }
+
+  // For an operation that watches its own progress. This is called once it has run for kFirstCheck or half of
+  // its time, and then at the time that it returns.
+  virtual Time CheckProgress() { return kNever; }
+  static constexpr Duration kFirstCheck = 20ms;  // Most calls are over by then.
 
  protected:
   IoThread& io_thread() const { return *io_thread_; }
@@ -41,10 +47,11 @@ class Operation {
  private:
   friend class IoThread;
 
+  void CheckOrEndAt(Time when);
+
   std::shared_ptr<Call> call_;  // Null if it only helps another operation.
-  std::unique_ptr<io::Timer> deadline_;
+  std::unique_ptr<io::Timer> timer_;
   IoThread* io_thread_ = nullptr;
-  uint64_t id_ = 0;
 };
 
 class IoThread final : public transfer::FetchThread {
@@ -80,7 +87,7 @@ class IoThread final : public transfer::FetchThread {
   std::atomic<int> load_ = 0;
   std::map<uint64_t, std::unique_ptr<transfer::Fetch>> fetches_;
   std::mutex mutex_;
-  std::map<uint64_t, std::unique_ptr<Operation>> operations_;
+  boost::intrusive::list<Operation> operations_;  // Guarded by `mutex_`. It owns them.
 };
 
 inline io::Loop& Operation::loop() const { return io_thread_->loop(); }

@@ -18,7 +18,7 @@ AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
   const access::Grant& grant = session_.peer().grant;
   const Time now = session_.loop().Now();
   const Duration time_left = wire::FromMicros(read.time_left_us());
-  session_.CloseAt(now + time_left);
+  deadline_ = now + time_left;
   // The reader has already given up on a request that waited this long for a processor.
   if (session_.stream().socket().since_arrival() >= time_left) return {wire::BUSY};
   const Version version = wire::VersionOf(read.version());
@@ -74,7 +74,11 @@ void AnswerHandler::Refuse(wire::Answer answer) {
 
 void AnswerHandler::Send() {
   if (!refusing()) OnSending();
-  switch (answer_->Send(session_.stream())) {
+  const wire::Progress progress = answer_->Send(session_.stream());
+  const Time deadline = std::exchange(deadline_, kNever);
+  if (deadline != kNever && (progress == wire::Progress::kWait || answer_->header().wants_ack()))
+    session_.CloseAt(deadline);
+  switch (progress) {
     case wire::Progress::kWait:
       return answer_->WhenSendable(session_.loop(), session_.stream(), session_.InTurn([this] { Send(); }));
     case wire::Progress::kFailed:

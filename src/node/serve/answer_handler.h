@@ -52,6 +52,8 @@ class AnswerHandler : public RequestHandler {
   Session& session_;
   std::unique_ptr<ReadAnswer> answer_;
   Time began_ = kNever;
+  Time deadline_ =
+      kNever;  // Until the first turn at sending. Only an answer that outlasts that needs a timer.
 };
 
 }  // namespace rangewell::node

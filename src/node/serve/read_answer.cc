@@ -31,6 +31,7 @@ ReadAnswer::ReadAnswer(wire::ReadHeader header, std::unique_ptr<SpanSource> sour
       walk_(source_->parts(), extents_) {
   buffers_.Reserve(std::min(3 * extents_.size() + 1, io::Stream::kMaxBuffers));
   buffers_.Add(&header_, sizeof header_);
+  for (size_t i = 0; i < std::min(kPrefetchExtents, extents_.size()); ++i) source_->Expect(extents_[i]);
   Gather();
 }
 

@@ -1,7 +1,7 @@
 // Sends the answer to one read, by gathered writes straight from the arena.
 #pragma once
 
-#include <deque>
+#include <boost/container/static_vector.hpp>
 
 #include "io/buffer_list.h"
 #include "node/serve/span_source.h"
@@ -36,7 +36,7 @@ class ReadAnswer {
   std::vector<Extent> extents_;
   SpanWalk<Extent> walk_;
   io::BufferList buffers_;
-  std::deque<uint32_t> residues_;  // Those in `buffers_`.
+  boost::container::static_vector<uint32_t, io::Stream::kMaxBuffers / 2> residues_;  // Those in `buffers_`.
 };
 
 }  // namespace rangewell::node

@@ -24,15 +24,23 @@ Session::Session(Worker& worker, uint64_t id, wire::Acceptor::Entrant entrant, i
 }
 
 void Session::AwaitMessage() {
-  io::Callback receive = InTurn([this] { ReceiveMessage(); });
-  reader_.has_buffered() ? loop().Post(std::move(receive)) : stream_->WhenReadable(std::move(receive));
+  reader_.has_buffered() ? loop().Post(InTurn([this] { ReceiveMessage(); })) : AwaitInput();
+}
+
+// As InTurn would have it, but with nothing allocated unless the token must wait.
+void Session::AwaitInput() {
+  stream_->WhenReadable([this, cancellations = cancellations_] {
+    if (cancellations != cancellations_) return;
+    const auto receive = [this] { ReceiveMessage(); };
+    if (!worker_.turns().RunNow(peer_.tenant, receive)) InTurn(receive)();
+  });
 }
 
 void Session::ReceiveMessage() {
   wire::Request request;
   switch (reader_.Next(*stream_, peer_, request)) {
     case wire::Progress::kWait:
-      return stream_->WhenReadable(InTurn([this] { ReceiveMessage(); }));
+      return AwaitInput();
     case wire::Progress::kFailed:
       return handler_ != nullptr ? handler_->OnConnectionEnded() : Close();
     case wire::Progress::kDone:
@@ -145,11 +153,24 @@ void Session::BecomeIdle() {
     writer_.FreeBufferOver(0);
   }
   charge_.Release();
-  CloseAt(loop().Now() + kMaxIdleTime);
+  idle_since_ = loop().Now();
+  if (!std::exchange(timing_idleness_, true)) CloseOnceUnused();
   AwaitMessage();
 }
 
+// A request that is answered at once leaves the timer as it is.
+void Session::CloseOnceUnused() {
+  const Time unused = idle_since_ + kMaxIdleTime;
+  loop().Now() >= unused ? Reset() : deadline_->Set(unused, [this] { CloseOnceUnused(); });
+}
+
+void Session::CancelDeadline() {
+  timing_idleness_ = false;
+  deadline_->Cancel();
+}
+
 void Session::CloseAt(Time deadline) {
+  timing_idleness_ = false;
   deadline_->Set(deadline, [this] {
     if (handler_ != nullptr) ++worker_.traffic().overdue;
     Reset();

@@ -41,10 +41,10 @@ class Session {
   io::Callback InTurn(Step step) {
     return lifetime_.Guard([this, step] { worker_.turns().Run(peer_.tenant, lifetime_.Guard(step)); });
   }
-  void CancelSteps() { lifetime_.Renew(); }
+  void CancelSteps() { lifetime_.Renew(), ++cancellations_; }
   // This is what stops a stalled peer from holding a pin.
   void CloseAt(Time deadline);
-  void CancelDeadline() { deadline_->Cancel(); }
+  void CancelDeadline();
   // For memory that a request keeps outside the arena until the session is idle. False if the token has too
   // much.
   bool Charge(size_t bytes);
@@ -61,11 +61,13 @@ class Session {
   void Reset();  // Closes, and discards what has not been delivered.
 
  private:
+  void AwaitInput();
   void ReceiveMessage();
   void Dispatch(wire::Message& message);
   wire::Message AnswerShortRequest(const wire::Message& message);
   void DiscardInput();
   void FinishReply();
+  void CloseOnceUnused();
 
   Worker& worker_;
   const uint64_t id_;
@@ -79,6 +81,9 @@ class Session {
   wire::FrameWriter writer_;
   Budget::Reservation charge_;
   std::unique_ptr<io::Timer> deadline_;
+  Time idle_since_;
+  bool timing_idleness_ = false;  // That is what `deadline_` is set for.
+  uint32_t cancellations_ = 0;
   std::optional<bool> remote_;
   bool limited_unsent_ = false;
   WriteHandler writes_{*this, worker_};

@@ -76,6 +76,8 @@ bool StoredObject::Intact(size_t part) const {
 
 void StoredObject::PrefetchEdges(const Extent& extent) const {
   constexpr size_t kCacheLine = 64;
+  // The copy of such an extent is over before the processor would have begun to read ahead by itself.
+  static const uint64_t kMaxShortExtent = getenv("RW_PF") ? atoi(getenv("RW_PF")) : 2 * kKiB;
   auto prefetch = [](Buffer bytes) {
     for (size_t i = 0; i < bytes.size(); i += kCacheLine) {
       __builtin_prefetch(&bytes[i]);
@@ -83,8 +85,9 @@ void StoredObject::PrefetchEdges(const Extent& extent) const {
     }
   };
   uint64_t next_mark = MarkAfter(extent.end());
-  ForEachBuffer(MarkBefore(extent.offset), extent.offset, prefetch);
-  ForEachBuffer(extent.end(), std::min(size(), next_mark), prefetch);
+  if (extent.length > kMaxShortExtent) ForEachBuffer(MarkBefore(extent.offset), extent.offset, prefetch);
+  ForEachBuffer(extent.length > kMaxShortExtent ? extent.end() : MarkBefore(extent.offset),
+                std::min(size(), next_mark), prefetch);
   __builtin_prefetch(&marks_[(next_mark >> mark_shift_) - 1]);
 }
 

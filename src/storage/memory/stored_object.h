@@ -45,7 +45,7 @@ class StoredObject : public PagedBytes {
   int mark_shift() const { return mark_shift_; }
   uint32_t mark(size_t block) const { return marks_[block]; }
 
-  // Starts to bring into the cache what Fold will read on either side of `extent`.
+  // Starts to bring into the cache what Fold will read on either side of `extent`, and a short extent itself.
   void PrefetchEdges(const Extent& extent) const;
 
   const Manifest::Ptr& manifest() const { return manifest_; }

@@ -69,26 +69,29 @@ void Download::Obey(Dispatcher::Orders orders) {
 
 void Download::Start(Permit permit) {
   const uint64_t call_bytes = options_.job.call ? options_.job.call->bytes : options_.job.bytes;
-  const auto on_this_loop = [](const Request& other) { return other.fetch != nullptr; };
+  const auto on_this_loop = [](const Request& other) { return other.fetch.has_value(); };
   const bool loop_has_work = call_bytes > options_.job.bytes || std::ranges::any_of(requests_, on_this_loop);
   const bool share = call_bytes >= kMinCallToShare && permit.chunk.bytes >= kMinChunkToShare && loop_has_work;
-  const auto request = requests_.insert(requests_.end(), {std::move(permit)});
+  const auto request = requests_.emplace(requests_.end(), std::move(permit));
+  std::span<const Piece> pieces = options_.job.pieces;
+  if (const Chunk& chunk = request->permit.chunk; chunk.bytes < options_.job.bytes)
+    pieces = request->pieces = PiecesBetween(pieces, chunk.begin, chunk.end);
   auto done = [this, request](const FetchResult& result) { Fetched(request, result); };
   request->thread = share ? observer_.SpareThread() : nullptr;
-  FetchRequest fetch = RequestFor(request->permit, request->thread == nullptr);
+  FetchRequest fetch = RequestFor(request->permit, pieces, request->thread == nullptr);
   if (request->thread != nullptr) {
     request->id_on_thread = request->thread->StartFetch(std::move(fetch), loop_, done);
   } else {
-    request->fetch = std::make_unique<Fetch>(connections_, std::move(fetch), done);
+    request->fetch.emplace(connections_, std::move(fetch), done);
   }
 }
 
 // The download outlives a fetch on another thread, and what that posts arrives before its result.
-FetchRequest Download::RequestFor(const Permit& permit, bool on_this_loop) {
+FetchRequest Download::RequestFor(const Permit& permit, std::span<const Piece> pieces, bool on_this_loop) {
   FetchRequest request{.node = permit.node,
                        .version = options_.version,
                        .manifest = options_.manifest,
-                       .pieces = PiecesBetween(options_.job.pieces, permit.chunk.begin, permit.chunk.end),
+                       .pieces = pieces,
                        .access = options_.access,
                        .deadline = std::min(options_.job.deadline, loop_.Now() + kLongestRequest),
                        .read_id = id_,
@@ -178,7 +181,7 @@ void Download::Stop(Ending ending) {
   }
   loop_.Post(lifetime_.Guard([this] {
     const auto alive = lifetime_.Watch();
-    const auto on_this_loop = [](const Request& request) { return request.fetch != nullptr; };
+    const auto on_this_loop = [](const Request& request) { return request.fetch.has_value(); };
     if (requests_.empty()) return EndOnceQuiet();
     for (Requests::iterator request;
          !alive.expired() && (request = std::ranges::find_if(requests_, on_this_loop)) != requests_.end();)

@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 
+#include "base/lifetime.h"
 #include "transfer/jobs/fetch.h"
 #include "transfer/schedule/dispatcher.h"
 
@@ -80,8 +81,11 @@ class Download {
 
  private:
   struct Request {
+    explicit Request(Permit permit) : permit(std::move(permit)) {}
+
     Permit permit;
-    std::unique_ptr<Fetch> fetch;   // If it runs on this loop,
+    std::vector<Piece> pieces;      // Unless the chunk has all of the job's.
+    std::optional<Fetch> fetch;     // If it runs on this loop,
     FetchThread* thread = nullptr;  // and if not.
     uint64_t id_on_thread = 0;
   };
@@ -89,7 +93,7 @@ class Download {
 
   void Obey(Dispatcher::Orders orders);
   void Start(Permit permit);
-  FetchRequest RequestFor(const Permit& permit, bool on_this_loop);
+  FetchRequest RequestFor(const Permit& permit, std::span<const Piece> pieces, bool on_this_loop);
   void Fetched(Requests::iterator request, const FetchResult& result);
   void NoteVerified(uint64_t begin, uint64_t end);
   void WatchForIdleness();

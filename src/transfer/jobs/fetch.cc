@@ -1,5 +1,7 @@
 #include "transfer/jobs/fetch.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/limits.h"
 #include "wire/fields.h"
 
@@ -15,9 +17,8 @@ constexpr Duration kDeadConnectionAfter = 200ms;
 constexpr Duration kLongestHandshake = 1s;
 constexpr Duration kTimerPrecision = 1ms;
 
-std::vector<Extent> ExtentsOf(std::span<const Piece> pieces) {
-  std::vector<Extent> extents;
-  extents.reserve(pieces.size());
+void AskFor(const Version& version, std::span<const Piece> pieces, wire::Read& read) {
+  absl::InlinedVector<Extent, 128> extents;
   for (const Piece& piece : pieces) {
     if (!extents.empty() && extents.back().end() == piece.offset) {
       extents.back().length += piece.length;
@@ -25,7 +26,9 @@ std::vector<Extent> ExtentsOf(std::span<const Piece> pieces) {
       extents.push_back({piece.offset, piece.length});
     }
   }
-  return extents;
+  wire::SetVersion(read.mutable_version(), version);
+  read.clear_patterns();
+  wire::EncodeExtents(extents, read);
 }
 
 std::pair<FetchResult::Outcome, const char*> RefusalOf(uint8_t answer) {
@@ -55,8 +58,7 @@ std::pair<FetchResult::Outcome, const char*> RefusalOf(uint8_t answer) {
 
 wire::Read ReadOf(const Version& version, std::span<const Piece> pieces) {
   wire::Read read;
-  wire::SetVersion(read.mutable_version(), version);
-  wire::EncodeExtents(ExtentsOf(pieces), read);
+  AskFor(version, pieces, read);
   return read;
 }
 
@@ -72,18 +74,19 @@ Fetch::Fetch(ConnectionPool& pool, FetchRequest request, std::function<void(Fetc
               .on_residue = std::move(request_.on_residue)}),
       timer_(loop_.NewTimer()) {
   contact_.Heard(began_ = loop_.Now());
-  contact_.Open([this] { Ask(); });
   CheckAt(request_.check_at);
+  contact_.Open([this] { Ask(); });
 }
 
 void Fetch::Ask() {
   if (request_.view != nullptr && !contact_->transport->maps_memory()) {
     contact_.GiveBack();
-    return loop_.Post(lifetime_.Guard([this] { Finish(FetchResult::kNotShared); }));
+    return timer_->Set(loop_.Now(), [this] { Finish(FetchResult::kNotShared); });
   }
-  shaking_hands_ = asked_ = false;
-  wire::Message message;
-  wire::Read& read = *message.mutable_read() = ReadOf(request_.version, request_.pieces);
+  shaking_hands_ = asked_ = awaits_input_ = awaits_room_ = false;
+  static thread_local wire::Message message;  // Kept for its memory, so every field is set each time.
+  wire::Read& read = *message.mutable_read();
+  AskFor(request_.version, request_.pieces, read);
   read.set_read_id(request_.read_id);
   read.set_read_bytes(request_.read_bytes);
   read.set_max_delay_us(wire::ToMicros(request_.max_delay));
@@ -101,10 +104,18 @@ void Fetch::Ask() {
 // A stream that failed is readable, so Receive deals with that.
 void Fetch::SendAndWait() {
   if (contact_->writer.Flush(*contact_->stream) == wire::Progress::kWait) {
-    contact_->stream->WhenWritable(lifetime_.Guard([this] { SendAndWait(); }));
+    awaits_room_ = true;
+    contact_->stream->WhenWritable([this] {
+      awaits_room_ = false;
+      SendAndWait();
+    });
   } else {
     if (!std::exchange(asked_, true)) result_.timing.sent = loop_.Now();
-    contact_->stream->WhenReadable(lifetime_.Guard([this] { Receive(); }));
+    awaits_input_ = true;
+    contact_->stream->WhenReadable([this] {
+      awaits_input_ = false;
+      Receive();
+    });
     contact_->CheckOpened();
   }
   if (std::exchange(shaking_hands_, contact_->stream->opening()) && !shaking_hands_ &&
@@ -112,7 +123,7 @@ void Fetch::SendAndWait() {
     contact_.ShookHands(loop_.Now());
 }
 
-void Fetch::Receive() {
+bool Fetch::Receive() {
   using Step = transport::Transport::Progress;
   if (chunk_.bytes() == 0) {
     result_.timing.first_byte = loop_.Now();
@@ -121,14 +132,16 @@ void Fetch::Receive() {
   Step step = Step::kMore;
   for (const uint64_t end = chunk_.bytes() + kBytesPerTurn; step == Step::kMore && chunk_.bytes() < end;) {
     step = contact_->transport->Receive(chunk_);
-    if (step == Step::kRevoked) return;
+    if (step == Step::kRevoked) return true;
     if (chunk_.bytes() > result_.timing.bytes) NoteArrival();
     if (chunk_.verified_to() == result_.verified_to) continue;
     result_.verified_to = chunk_.verified_to();
     if (request_.on_verified) request_.on_verified(result_.verified_to);
   }
-  if (step == Step::kBroken) return Broke();
-  step == Step::kEnded ? Ended() : SendAndWait();
+  if (step == Step::kBroken && result_.timing.bytes == 0 && contact_.Reopen()) return Ask(), true;
+  if (step == Step::kMore || step == Step::kWait) return SendAndWait(), true;
+  step == Step::kEnded ? Ended() : Broke();
+  return false;
 }
 
 void Fetch::NoteArrival() {
@@ -160,7 +173,6 @@ void Fetch::Ended() {
 }
 
 void Fetch::Broke() {
-  if (result_.timing.bytes == 0 && contact_.Reopen()) return Ask();
   result_.error = contact_->stream->error();
   Finish(contact_->stream->denied() ? FetchResult::kDenied : FetchResult::kBroken);
 }
@@ -173,9 +185,7 @@ void Fetch::Check(Time due) {
   // The delay may be ours: this thread could have been too busy to look.
   held_up_ += std::max<Duration>(0s, loop_.Now() - due - kTimerPrecision);
   contact_.CatchUp();
-  const auto alive = lifetime_.Watch();
-  if (contact_.open() && contact_->writer.queued() == 0) Receive();
-  if (alive.expired()) return;
+  if (contact_.open() && contact_->writer.queued() == 0 && !Receive()) return;
   if (result_.timing.bytes == 0) opening_took_ = contact_.last_heard() - began_;
   const Decision decision = request_.on_late({.bytes = result_.timing.bytes,
                                               .last_byte = contact_.last_heard(),
@@ -216,7 +226,8 @@ void Fetch::ReleaseConnection(FetchResult::Outcome outcome) {
 void Fetch::EndView() { ReleaseConnection(FetchResult::kDone); }
 
 void Fetch::Finish(FetchResult::Outcome outcome) {
-  lifetime_.Renew();
+  if (contact_.open() && awaits_input_) contact_->stream->WhenReadable([] {});
+  if (contact_.open() && awaits_room_) contact_->stream->WhenWritable([] {});
   timer_->Cancel();
   if (request_.view == nullptr || outcome != FetchResult::kDone) {
     if (contact_.open()) ReleaseConnection(outcome);

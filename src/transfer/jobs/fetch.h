@@ -5,7 +5,6 @@
 #include <functional>
 #include <optional>
 
-#include "base/lifetime.h"
 #include "base/revocable.h"
 #include "transfer/contact.h"
 #include "transfer/schedule/job.h"
@@ -20,7 +19,7 @@ struct FetchRequest {
   std::string node;
   Version version;
   Manifest::Ptr manifest;
-  std::vector<Piece> pieces;  // Sorted and disjoint.
+  std::span<const Piece> pieces;  // Sorted and disjoint. They outlive the Fetch.
   // If set, the pieces may be touched only under this, which outlives the Fetch. Once it has been revoked
   // the Fetch receives nothing more, and waits to be cancelled.
   Revocable* access = nullptr;
@@ -89,7 +88,7 @@ class Fetch {
  private:
   void Ask();
   void SendAndWait();
-  void Receive();
+  bool Receive();  // False if the fetch has ended, and so may be gone.
   void NoteArrival();
   void Ended();
   void Broke();
@@ -109,11 +108,13 @@ class Fetch {
 
   bool shaking_hands_ = false;
   bool asked_ = false;  // The whole request has been written.
+  // Whether the stream has a callback that refers to this.
+  bool awaits_input_ = false;
+  bool awaits_room_ = false;
   Time began_;
   Duration opening_took_{};  // Until the first byte, the time in which the connection was getting ready.
   Duration held_up_{};       // By which this thread has been late to look.
   std::unique_ptr<io::Timer> timer_;
-  Lifetime lifetime_;
 };
 
 }  // namespace rangewell::transfer

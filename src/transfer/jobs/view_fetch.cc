@@ -3,17 +3,17 @@
 namespace rangewell::transfer {
 namespace {
 
-FetchRequest RequestFor(const ViewRequest& request, View& view) {
-  FetchRequest fetch{.node = request.node,
-                     .version = request.version,
-                     .manifest = request.manifest,
-                     .deadline = request.deadline,
-                     .accept_expired = request.accept_expired,
-                     .view = &view,
-                     .viewer = request.viewer};
-  fetch.pieces.reserve(request.extents.size());
-  for (const Extent& extent : request.extents) fetch.pieces.push_back({extent.offset, extent.length});
-  return fetch;
+FetchRequest RequestFor(const ViewRequest& request, std::vector<Piece>& pieces, View& view) {
+  pieces.reserve(request.extents.size());
+  for (const Extent& extent : request.extents) pieces.push_back({extent.offset, extent.length});
+  return {.node = request.node,
+          .version = request.version,
+          .manifest = request.manifest,
+          .pieces = pieces,
+          .deadline = request.deadline,
+          .accept_expired = request.accept_expired,
+          .view = &view,
+          .viewer = request.viewer};
 }
 
 }  // namespace
@@ -22,7 +22,7 @@ ViewFetch::ViewFetch(ConnectionPool& pool, const ViewRequest& request, Done done
     : loop_(pool.loop()),
       deadline_(request.deadline),
       view_{.version = request.version},
-      fetch_(pool, RequestFor(request, view_),
+      fetch_(pool, RequestFor(request, pieces_, view_),
              [this, done = std::move(done)](const FetchResult& result) { done(ResultOf(result)); }) {}
 
 Result<View> ViewFetch::ResultOf(const FetchResult& result) {

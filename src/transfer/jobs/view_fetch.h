@@ -39,6 +39,7 @@ class ViewFetch {
 
   io::Loop& loop_;
   const Time deadline_;
+  std::vector<Piece> pieces_;
   View view_;
   size_t failed_part_ = 0;
   Fetch fetch_;

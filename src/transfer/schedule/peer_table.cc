@@ -15,7 +15,7 @@ Peer::Peer(std::string_view address) : address(address), probation{.max_chunks =
 std::shared_ptr<Peer> PeerTable::Find(std::string_view address) {
   if (const auto found = peers_.find(address); found != peers_.end()) return found->second;
   if (peers_.size() >= kMaxPeers)
-    std::erase_if(peers_, [](const auto& entry) { return entry.second.use_count() == 1; });
+    erase_if(peers_, [](const auto& entry) { return entry.second.use_count() == 1; });
   auto peer = std::make_shared<Peer>(address);
   peers_.emplace(peer->address, peer);
   return peer;
@@ -35,15 +35,30 @@ Duration PeerTable::Distance(const Peer& peer) const {
   return std::min(measured.least(), usual_distance_.value_or(Duration::max()));
 }
 
-Duration PeerTable::Silence(std::string_view address, Time now) const {
+const CircuitBreaker* PeerTable::SuspectAt(std::string_view address) const {
   const auto found = peers_.find(address);
-  return found == peers_.end() ? 0s : found->second->breaker.Silence(now);
+  return found != peers_.end() && found->second->breaker.suspect() ? &found->second->breaker : nullptr;
+}
+
+void PeerTable::NoteLate(Peer& peer, Time sent, Time now) {
+  if (!peer.breaker.suspect()) {
+    std::erase_if(suspects_, [&](const std::string& address) { return SuspectAt(address) == nullptr; });
+    suspects_.insert(peer.address);
+  }
+  peer.breaker.OnLate(sent, now);
+}
+
+Duration PeerTable::Silence(std::string_view address, Time now) const {
+  const CircuitBreaker* suspect = SuspectAt(address);
+  return suspect == nullptr ? 0s : suspect->Silence(now);
 }
 
 std::vector<std::string> PeerTable::Distrusted(size_t most, Time now) const {
   std::vector<std::string> addresses;
-  for (const auto& [address, peer] : peers_) {
-    if (addresses.size() < most && peer->breaker.Distrusted(now)) addresses.push_back(peer->address);
+  for (const std::string& address : suspects_) {
+    const CircuitBreaker* suspect = SuspectAt(address);
+    if (addresses.size() < most && suspect != nullptr && suspect->Distrusted(now))
+      addresses.push_back(address);
   }
   return addresses;
 }

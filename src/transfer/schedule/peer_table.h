@@ -1,9 +1,10 @@
 // All that a process has measured about the nodes that it exchanges bytes with.
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -42,6 +43,7 @@ class PeerTable {
   std::shared_ptr<Peer> Find(std::string_view address);
 
   void AddRoundTrip(Peer& peer, Duration sample, bool behind_own_bytes, Time now);
+  void NoteLate(Peer& peer, Time sent, Time now);  // As in CircuitBreaker.
 
   // The round trip when no queue is in the way. A peer that has seldom been met may have been met behind a
   // queue, so it is taken to be no further than the others.
@@ -54,7 +56,10 @@ class PeerTable {
   std::vector<std::string> Distrusted(size_t most, Time now) const;
 
  private:
-  std::map<std::string_view, std::shared_ptr<Peer>> peers_;
+  const CircuitBreaker* SuspectAt(std::string_view address) const;  // Or null.
+
+  boost::unordered_flat_map<std::string_view, std::shared_ptr<Peer>> peers_;
+  std::set<std::string> suspects_;          // And some that no longer are. Every put asks about them.
   std::optional<Duration> usual_distance_;  // Of the peers that have been met several times.
 };
 

@@ -43,7 +43,7 @@ void Scheduler::OnReply(Job& job, uint64_t permit, const Reply& reply, Time now)
     peer.breaker.OnHeard(reply.last_byte);
     Learn(job, chunk, reply, now);
   }
-  if (reply.outcome == Reply::kUnreachable) peer.breaker.OnLate(chunk.granted, now);
+  if (reply.outcome == Reply::kUnreachable) peers_.NoteLate(peer, chunk.granted, now);
   if (reply.outcome == Reply::kUnreachable || reply.outcome == Reply::kRefused) {
     const auto failed = [&](const Candidate& source) { return source.peer.get() == &peer; };
     job.sources.erase(std::remove_if(job.sources.begin(), job.sources.end(), failed), job.sources.end());
@@ -125,7 +125,7 @@ Decision Scheduler::RuleOnUpload(const Job& job, const InFlight& chunk, const Pr
   const bool slow = taken > afresh && Seconds(taken) * left > 2 * Seconds(afresh) * done;
   const bool silent = now - progress.last_byte - progress.excused > afresh;
   if (!slow && !silent) return {.check_at = now + timeout / 2};
-  chunk.source.peer->breaker.OnLate(job.submitted, now);
+  peers_.NoteLate(*chunk.source.peer, job.submitted, now);
   return {.abort = true};
 }
 
@@ -144,7 +144,7 @@ Decision Scheduler::OnTick(Job& job, uint64_t permit, const Progress& progress, 
   if (progress.filling && time_left > now - job.submitted) {
     decision.abort = silence > timeout + std::min(kAskFillingRelayAfter, time_left / 4);
   } else {
-    peer.breaker.OnLate(chunk.granted, now);
+    peers_.NoteLate(peer, chunk.granted, now);
     const auto shunned = [&](const Candidate& source) { return source.peer->breaker.Open(now); };
     // Every abandoned answer still crosses the link. If chunks kept moving between silent sources, those
     // answers alone could keep it jammed, and the sources silent.
