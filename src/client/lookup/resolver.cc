@@ -51,6 +51,16 @@ void Resolver::Resolve(std::vector<Request> requests) {
   });
 }
 
+void Resolver::Prefetch(std::vector<std::string> keys, bool fail_fast) {
+  loop_.Post([this, keys = std::move(keys), fail_fast] {
+    for (const std::string& key : keys) {
+      auto [entry, added] = SearchesFor(fail_fast).try_emplace(key);
+      entry->second.fail_fast = fail_fast;
+      if (added) StartRound(*entry);
+    }
+  });
+}
+
 void Resolver::Join(Request request) {
   // It may have arrived while the request was on its way here.
   PlacementPtr cached = request.fresh ? nullptr : Cached(request.key, request.began);

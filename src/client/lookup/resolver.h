@@ -36,6 +36,8 @@ class Resolver {
   // Also sees to it that a placement in use is looked up again now and then.
   PlacementPtr Cached(const std::string& key, Time began);
   void Resolve(std::vector<Request> requests);
+  // Has the placements cached, or on their way, by the time that they are asked for.
+  void Prefetch(std::vector<std::string> keys, bool fail_fast);
   PlacementCache& cache() { return cache_; }
 
   // Asks the owner for a further source of a hot object. `done` is given a placement of the same version, or

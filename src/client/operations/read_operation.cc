@@ -8,6 +8,8 @@ namespace {
 // Every object that is under way may take a turn of the loop before another call gets one.
 constexpr size_t kMaxObjectsAtOnce = 32;
 constexpr size_t kMaxPiecesAtOnce = kMaxExtentsPerRequest;
+// Objects that end one by one would otherwise each wait for a lookup of its own, with a message of its own.
+constexpr size_t kObjectsPerPrefetch = 128;
 // A node that is overloaded or short of processors is seldom silent for this long.
 constexpr Duration kStrandedAfter = 500ms;
 
@@ -42,6 +44,17 @@ void ReadOperation::StartMore() {
     reader->emplace(context_, io_thread(), std::move(objects_[index]), std::move(options)).Start(lookups);
   }
   if (!lookups.empty()) context_.resolver.Resolve(std::move(lookups));
+  if (prefetched_ < started_ + kMaxObjectsAtOnce) PrefetchPlacements();
+}
+
+void ReadOperation::PrefetchPlacements() {
+  const size_t from = std::max(prefetched_, started_);
+  prefetched_ = std::min(from + kObjectsPerPrefetch, objects_.size());
+  std::vector<std::string> keys;
+  for (size_t index = from; index < prefetched_; ++index) {
+    if (!context_.resolver.cache().Peek(objects_[index].key)) keys.push_back(objects_[index].key);
+  }
+  if (!keys.empty()) context_.resolver.Prefetch(std::move(keys), options_.fail_fast);
 }
 
 void ReadOperation::ObjectDone(Readers::iterator reader, const Status& status) {

@@ -28,6 +28,7 @@ class ReadOperation final : public Operation {
   using Readers = std::list<std::optional<ObjectReader>>;  // Optional, so that each can be told its place.
 
   void StartMore();
+  void PrefetchPlacements();
   void ObjectDone(Readers::iterator reader, const Status& status);
   void Fail(const Status& why);
   void Withdraw();
@@ -40,6 +41,7 @@ class ReadOperation final : public Operation {
   bool withdrawn_ = false;  // It no longer counts as load.
   uint64_t bytes_ = 0;
   size_t started_ = 0;
+  size_t prefetched_ = 0;
   Readers readers_;          // Those that are under way,
   size_t their_pieces_ = 0;  // and how many pieces they have.
   Status status_;
