@@ -19,6 +19,9 @@ namespace {
 constexpr Duration kLongestFollowUp = 100us;
 // Well within the kernel's shortest time slice, which is 0.7 ms.
 constexpr Duration kYieldEvery = 500us;
+// Each yield on a busy processor gives a whole time slice away. This keeps that to a small share of the time.
+constexpr int kWorkPerYield = 16;
+constexpr Duration kLongestWithoutYield = 500ms;
 constexpr Duration kHalfLifeOfRound = 5s;
 // A thread that has lately had less than its share gets the processor back early from its first few.
 constexpr int kYieldsToMeasure = 4;
@@ -99,15 +102,21 @@ Duration EpollLoop::Yield() {
   const Time before = Now();
   sched_yield();
   yielded_ = Now();
-  if (yielded_ - before > longest_round()) {
-    longest_yield = yielded_ - before;
+  last_yield_ = yielded_ - before;
+  if (last_yield_ > longest_round()) {
+    longest_yield = last_yield_;
     longest_yield_ended = yielded_;
   }
-  return yielded_ - before;
+  return last_yield_;
 }
 
 void EpollLoop::YieldFirst() {
   if (Now() - yielded_ >= kYieldEvery) Yield();
+}
+
+bool EpollLoop::contended() const {
+  const Duration pause = std::min(kWorkPerYield * last_yield_, kLongestWithoutYield);
+  return pause > kYieldEvery && Now() < yielded_ + pause;
 }
 
 Duration EpollLoop::MeasureRound(Duration enough) {

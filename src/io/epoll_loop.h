@@ -31,6 +31,7 @@ class EpollLoop final : public Loop {
   Duration UnixTime() const override { return std::chrono::system_clock::now().time_since_epoch(); }
   void Post(Callback callback) override;
   void YieldFirst() override;
+  bool contended() const override;
   Duration longest_round() const override;
   Duration MeasureRound(Duration enough) override;
   KernelCopier* copier() override { return KernelCopier::kSupported ? &copier_ : nullptr; }
@@ -64,6 +65,7 @@ class EpollLoop final : public Loop {
 
   std::array<uint64_t, 32> random_{};
   Time yielded_ = kLongAgo;
+  Duration last_yield_{};
   size_t random_left_ = 0;
 };
 

@@ -26,16 +26,25 @@ Duration CallerMemory::HarmlessRound() const {
 }
 
 io::KernelCopier* CallerMemory::PrepareStep() const {
-  constexpr Duration kLongRound = 200ms;
+  static const Duration kLastMoments = 1ms * (getenv("RW_LAST") ? atoi(getenv("RW_LAST")) : 50);
+  static const bool no_copier = getenv("RW_NO_COPIER");
   if (!guarded()) return nullptr;
-  const Duration harmless = HarmlessRound();
-  if (deadline_ - loop_.Now() < kLongRound) loop_.YieldFirst();
-  return loop_.longest_round() > harmless ? loop_.copier() : nullptr;
+  io::KernelCopier* const copier = loop_.copier();
+  const bool yields = copier == nullptr || !loop_.contended();
+  if (yields) PrepareOwnStep();
+  if (no_copier) return nullptr;
+  const bool exposed = !yields && deadline_ - loop_.Now() < kLastMoments;
+  return exposed || loop_.longest_round() > HarmlessRound() ? copier : nullptr;
+}
+
+void CallerMemory::PrepareOwnStep() const {
+  constexpr Duration kLongRound = 200ms;
+  if (guarded() && deadline_ - loop_.Now() < kLongRound) loop_.YieldFirst();
 }
 
 // It measures afresh, since a shortage that has passed must put nothing off.
 bool CallerMemory::MustPutOff(std::span<const iovec> into) const {
-  if (!io::MayBeUntouchedHugePages(into)) return false;
+  if (loop_.longest_round() <= HarmlessRound() || !io::MayBeUntouchedHugePages(into)) return false;
   const Duration round = loop_.MeasureRound(HarmlessRound());
   return round > HarmlessRound();
 }

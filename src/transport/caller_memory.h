@@ -34,6 +34,8 @@ class CallerMemory {
   // it. If a round could still make the call late, this returns a copier, which is to make the step's only
   // use of the memory. That costs two more copies.
   io::KernelCopier* PrepareStep() const;
+  // The same for a step that no copier can make.
+  void PrepareOwnStep() const;
 
   // For a step without a copier. The memory may be touched while the result exists and is true.
   Revocable::Use Use() const { return Revocable::Use(access_); }

@@ -215,7 +215,7 @@ void ObjectReader::OnEnd(Download::Ending ending) {
 // There may be gigabytes of repeats, so other reads get turns.
 void ObjectReader::Deliver() {
   const transport::CallerMemory memory(loop_, options_.access, options_.deadline);
-  memory.PrepareStep();
+  if (object_.plan.delivered_bytes() > object_.plan.fetched_bytes()) memory.PrepareOwnStep();
   if (const Revocable::Use use = memory.Use(); !use) {
     ending_ = {Code::kTimeout, ""};
   } else if (ending_->ok() && !object_.plan.FillRepeats(kRepeatBytesPerTurn)) {

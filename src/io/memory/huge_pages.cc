@@ -14,10 +14,12 @@
 namespace rangewell::io {
 namespace {
 
-bool IsWhollyAbsent(uintptr_t huge_page) {
-  std::array<unsigned char, kHugePageBytes / (4 * kKiB)> pages{};
+constexpr size_t kPageBytes = 4 * kKiB;
+
+bool IsAbsent(uintptr_t begin, size_t bytes) {
+  std::array<unsigned char, kHugePageBytes / kPageBytes> pages{};
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  return mincore(reinterpret_cast<void*>(huge_page * kHugePageBytes), kHugePageBytes, pages.data()) == 0 &&
+  return mincore(reinterpret_cast<void*>(begin), bytes, pages.data()) == 0 &&
          std::ranges::none_of(pages, [](unsigned char page) { return (page & 1) != 0; });
 }
 
@@ -31,7 +33,8 @@ bool MayBeUntouchedHugePages(std::span<const iovec> buffers) {
     const auto begin = reinterpret_cast<uintptr_t>(buffer.iov_base);
     for (uintptr_t page = begin / kHugePageBytes; page * kHugePageBytes < begin + buffer.iov_len; ++page) {
       if (std::ranges::find(present, page) != present.end()) continue;
-      if (IsWhollyAbsent(page)) return true;
+      const uintptr_t first = std::max(begin / kPageBytes * kPageBytes, page * kHugePageBytes);
+      if (IsAbsent(first, kPageBytes) && IsAbsent(page * kHugePageBytes, kHugePageBytes)) return true;
       present.push_back(page);
     }
   }

@@ -13,6 +13,9 @@ namespace {
 // busy host may make a healthy node.
 constexpr int kTimeoutsPerLateness = 8;
 constexpr Duration kMinTimeout = 15ms;
+// A call for many objects is sure to meet a node that is silent, so it must have time to wait for several.
+constexpr int kTimeoutsInAChain = 6;
+constexpr int kMinTimeoutsPerLateness = 2;
 // After a silence as long as this, the connection may be dead although the node is not.
 constexpr Duration kMaxTimeout = 500ms;
 // The background expects to be held up, and would otherwise make suspects of healthy peers.
@@ -106,7 +109,11 @@ void Scheduler::NoteLateness(const Job& job, const InFlight& chunk, Duration lat
 // everything twice, and doubles while a job gets nothing. The round trips allow for a new connection and for
 // TCP's slow start.
 Duration Scheduler::Timeout(const Job& job, const InFlight& chunk) {
-  const Duration usual = kTimeoutsPerLateness * PathTo(chunk.source).usual_lateness;
+  const Duration lateness = PathTo(chunk.source).usual_lateness;
+  Duration usual = kTimeoutsPerLateness * lateness;
+  static const bool off = getenv("RW_NOCAP");
+  if (job.call.bytes > job.spec.bytes && !off)
+    usual = std::clamp((job.spec.deadline - chunk.granted) / kTimeoutsInAChain, kMinTimeoutsPerLateness * lateness, usual);
   const Duration timeout = std::max(std::min(usual, kMaxTimeout), kMinTimeout * (1 << chunk.aborts_before));
   return std::max(timeout * (chunk.flow != nullptr ? kLongerInBackground : 1), job.spec.min_timeout) +
          3 * peers_.Distance(*chunk.source.peer);
