@@ -18,6 +18,11 @@ void CallerMemory::FaultLimit::Touch(const void* place) {
 
 bool CallerMemory::FaultLimit::reached() const { return covered_ >= 3 * io::kHugePageBytes; }
 
+bool CallerMemory::DeadlineIsNear() const {
+  constexpr Duration kLongRound = 200ms;
+  return deadline_ - loop_.Now() < kLongRound;
+}
+
 // If a round of the host's other work is no longer than this, waiting for one makes no call late.
 Duration CallerMemory::HarmlessRound() const {
   constexpr Duration kGrace = 50ms;
@@ -26,20 +31,17 @@ Duration CallerMemory::HarmlessRound() const {
 }
 
 io::KernelCopier* CallerMemory::PrepareStep() const {
-  static const Duration kLastMoments = 1ms * (getenv("RW_LAST") ? atoi(getenv("RW_LAST")) : 50);
-  static const bool no_copier = getenv("RW_NO_COPIER");
   if (!guarded()) return nullptr;
   io::KernelCopier* const copier = loop_.copier();
-  const bool yields = copier == nullptr || !loop_.contended();
-  if (yields) PrepareOwnStep();
-  if (no_copier) return nullptr;
-  const bool exposed = !yields && deadline_ - loop_.Now() < kLastMoments;
-  return exposed || loop_.longest_round() > HarmlessRound() ? copier : nullptr;
+  if (DeadlineIsNear()) {
+    if (copier != nullptr && loop_.contended()) return copier;
+    loop_.YieldFirst();
+  }
+  return loop_.longest_round() > HarmlessRound() ? copier : nullptr;
 }
 
 void CallerMemory::PrepareOwnStep() const {
-  constexpr Duration kLongRound = 200ms;
-  if (guarded() && deadline_ - loop_.Now() < kLongRound) loop_.YieldFirst();
+  if (guarded() && DeadlineIsNear()) loop_.YieldFirst();
 }
 
 // It measures afresh, since a shortage that has passed must put nothing off.

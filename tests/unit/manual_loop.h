@@ -15,6 +15,7 @@ class ManualLoop final : public io::Loop {
   Time now{1h};
   std::vector<io::Callback> posted;
   int yields = 0;
+  bool others_wait = false;
   Duration round{};
   io::KernelCopier* own_copier = nullptr;
   std::function<std::unique_ptr<io::Stream>()> connect;
@@ -37,6 +38,7 @@ class ManualLoop final : public io::Loop {
   Time Now() const override { return now; }
   void Post(io::Callback callback) override { posted.push_back(std::move(callback)); }
   void YieldFirst() override { ++yields; }
+  bool contended() const override { return others_wait; }
   Duration longest_round() const override { return round; }
   io::KernelCopier* copier() override { return own_copier; }
   uint64_t Random() override { return 0; }

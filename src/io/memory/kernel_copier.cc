@@ -1,7 +1,11 @@
 #include "io/memory/kernel_copier.h"
 
+#include <fcntl.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
+#include <array>
 #include <cstring>
 
 #include "base/limits.h"
@@ -32,11 +36,11 @@ bool KernelCopier::Gather(std::span<const iovec> theirs, Buffer ours, Revocable&
 bool KernelCopier::Copy(Way way, Buffer ours, std::span<const iovec> theirs, Revocable& access) {
   BufferList rest;
   for (const iovec& buffer : theirs) rest.Add(buffer.iov_base, buffer.iov_len);
-  while (!ours.empty() && Open()) {
+  while (!ours.empty()) {
     const Buffer some = ours.first(std::min(ours.size(), kBytesPerCall));
-    const ssize_t copied = CopySome(way, some, rest.next(some.size()), access);
-    if (copied <= 0) {
-      sender_ = Descriptor();  // Bytes may be left between the two.
+    const size_t copied = way == Way::kToTheirs ? ScatterSome(some, rest.next(), access) : GatherSome(some, rest.next(some.size()), access);
+    if (copied == 0) {
+      (way == Way::kToTheirs ? pipe_ : sockets_) = {};  // Bytes may be left between the two.
       break;
     }
     ours = ours.subspan(copied);
@@ -54,36 +58,63 @@ bool KernelCopier::Copy(Way way, Buffer ours, std::span<const iovec> theirs, Rev
   return true;
 }
 
-bool KernelCopier::Open() {
-  if (sender_) return true;
-  int ends[2];
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends) != 0) return false;
-  sender_ = Descriptor(ends[0]);
-  receiver_ = Descriptor(ends[1]);
+bool KernelCopier::OpenPipe() {
+  if (pipe_.in) return true;
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_NONBLOCK | O_CLOEXEC) != 0) return false;
+  pipe_ = {Descriptor(ends[0]), Descriptor(ends[1])};
+  fcntl(ends[1], F_SETPIPE_SZ, 2 * kBytesPerCall);
+  // A pipe holds so many pages. The bytes may begin in the middle of one, and the mark takes another.
+  const int room = fcntl(ends[1], F_GETPIPE_SZ) - 2 * getpagesize();
+  pipe_room_ = std::max(room, 0);
+  return room > 0;
+}
+
+bool KernelCopier::OpenSockets() {
+  if (sockets_.in) return true;
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) != 0) return false;
+  sockets_ = {Descriptor(ends[0]), Descriptor(ends[1])};
   return true;
 }
 
-ssize_t KernelCopier::CopySome(Way way, Buffer ours, std::span<const iovec> theirs, Revocable& access) {
-  if (way == Way::kToTheirs) {
-    const ssize_t sent = send(sender_.number(), ours.data(), ours.size(), MSG_NOSIGNAL);
-    return sent > 0 && Touch(way, theirs, access) == sent ? sent : -1;
-  }
-  const ssize_t sent = Touch(way, theirs, access);
-  return sent > 0 && recv(receiver_.number(), ours.data(), sent, 0) == sent ? sent : -1;
-}
-
-ssize_t KernelCopier::Touch(Way way, std::span<const iovec> theirs, Revocable& access) {
-  message_.msg_hdr = {.msg_iov = const_cast<iovec*>(theirs.data()), .msg_iovlen = theirs.size()};
-  const std::atomic_ref result(message_.msg_len);
-  result = kNoResult;
+// The calls are not libc's wrappers: a sanitizer's would look at the memory afterwards, when it may be gone.
+template <typename SystemCall>
+long KernelCopier::Touch(Revocable& access, SystemCall call) {
+  std::atomic_ref(message_.msg_len).store(kNoResult);
   if (!access.Acquire()) return -1;
   in_use_ = &access;
-  // Not libc's wrappers: a sanitizer's would look at the memory afterwards, when it may be gone.
-  const long messages = way == Way::kToTheirs
-                            ? syscall(SYS_recvmmsg, receiver_.number(), &message_, 1, 0, nullptr)
-                            : syscall(SYS_sendmmsg, sender_.number(), &message_, 1, MSG_NOSIGNAL);
+  const long result = call();
   if (in_use_.exchange(nullptr) != nullptr) access.Release();
-  return messages == 1 ? ssize_t{result} : -1;
+  return result;
+}
+
+// The pipe is lent our pages, so reading it makes the only copy. The last bytes in it are the mark.
+size_t KernelCopier::ScatterSome(Buffer ours, std::span<const iovec> theirs, Revocable& access) {
+  if (!OpenPipe()) return 0;
+  const size_t most = std::min(ours.size(), pipe_room_);
+  size_t bytes = 0;
+  places_.clear();
+  for (const iovec& place : theirs) {
+    bytes += places_.emplace_back(iovec{place.iov_base, std::min(place.iov_len, most - bytes)}).iov_len;
+    if (bytes == most || places_.size() == Stream::kMaxBuffers - 1) break;
+  }
+  unsigned mark = 0;
+  places_.push_back({&message_.msg_len, sizeof mark});
+  const std::array<iovec, 2> from = {{{ours.data(), bytes}, {&mark, sizeof mark}}};
+  const ssize_t piped = prctl(PR_GET_SECCOMP) > 0  // A filter may kill whoever lends.
+                            ? writev(pipe_.in.number(), from.data(), from.size())
+                            : vmsplice(pipe_.in.number(), from.data(), from.size(), SPLICE_F_NONBLOCK);
+  const auto read = [&] { return syscall(SYS_readv, pipe_.out.number(), places_.data(), places_.size()); };
+  return std::cmp_equal(piped, bytes + sizeof mark) && Touch(access, read) == piped ? bytes : 0;
+}
+
+size_t KernelCopier::GatherSome(Buffer ours, std::span<const iovec> theirs, Revocable& access) {
+  message_.msg_hdr = {.msg_iov = const_cast<iovec*>(theirs.data()), .msg_iovlen = theirs.size()};
+  const auto send = [&] { return syscall(SYS_sendmmsg, sockets_.in.number(), &message_, 1, MSG_NOSIGNAL); };
+  if (!OpenSockets() || Touch(access, send) != 1) return 0;
+  const size_t sent = std::atomic_ref(message_.msg_len);
+  return std::cmp_equal(recv(sockets_.out.number(), ours.data(), sent, 0), sent) ? sent : 0;
 }
 
 // No new use of `access` can begin. So if `in_use_` names it both before and after, the result is that use's.

@@ -1,8 +1,8 @@
 // Copies to and from a caller's memory, so that a thread which loses its processor holds up no call.
 //
 // A thread that copies for itself may be stopped at any instruction, and its call must then wait for it. In a
-// system call it is seldom stopped before the return. So the bytes go through a pair of sockets, by calls
-// that store their result in memory when they are done. Any thread that sees the result can end the use.
+// system call it is seldom stopped before the return. So the bytes go through a pipe or a pair of sockets, by calls
+// that leave a mark in memory when they are done. Any thread that sees the mark can end the use.
 #pragma once
 
 #include <sys/socket.h>
@@ -40,15 +40,25 @@ class KernelCopier {
   enum class Way { kToTheirs, kFromTheirs };
 
   bool Copy(Way way, Buffer ours, std::span<const iovec> theirs, Revocable& access);
-  bool Open();
-  ssize_t CopySome(Way way, Buffer ours, std::span<const iovec> theirs, Revocable& access);
-  ssize_t Touch(Way way, std::span<const iovec> theirs, Revocable& access);
+  // These two give the number of bytes that they have copied, or 0 if the kernel refuses.
+  size_t ScatterSome(Buffer ours, std::span<const iovec> theirs, Revocable& access);
+  size_t GatherSome(Buffer ours, std::span<const iovec> theirs, Revocable& access);
+  bool OpenPipe();
+  bool OpenSockets();
+  template <typename SystemCall>
+  long Touch(Revocable& access, SystemCall call);
 
-  Descriptor sender_;
-  Descriptor receiver_;
+  struct Ends {
+    Descriptor out;
+    Descriptor in;
+  };
+  Ends pipe_;
+  size_t pipe_room_ = 0;
+  Ends sockets_;
   std::vector<std::byte> scratch_;
+  std::vector<iovec> places_;
 
-  mmsghdr message_{};
+  mmsghdr message_{};  // Its `msg_len` is the mark, either way.
   std::atomic<Revocable*> in_use_ = nullptr;  // Whoever takes it from here ends the use.
 };
 

@@ -35,5 +35,21 @@ TEST(CallerMemory, PaysForTheKernelsCopyOnlyIfARoundCouldMakeTheCallLate) {
   EXPECT_EQ(CallerMemory(loop, nullptr, loop.now + 100ms).PrepareStep(), nullptr);
 }
 
+TEST(CallerMemory, OnABusyProcessorTheKernelCopiesInPlaceOfAYield) {
+  ManualLoop loop;
+  Permission permission;
+  io::KernelCopier copier;
+  loop.others_wait = true;
+  const CallerMemory near(loop, &permission, loop.now + 190ms);
+  EXPECT_EQ(near.PrepareStep(), nullptr);
+  EXPECT_EQ(loop.yields, 1) << "without a copier, only a yield protects the call";
+  loop.own_copier = &copier;
+  EXPECT_EQ(near.PrepareStep(), &copier);
+  EXPECT_EQ(CallerMemory(loop, &permission, loop.now + 1s).PrepareStep(), nullptr);
+  EXPECT_EQ(loop.yields, 1);
+  near.PrepareOwnStep();
+  EXPECT_EQ(loop.yields, 2);
+}
+
 }  // namespace
 }  // namespace rangewell::transport
