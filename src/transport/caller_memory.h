@@ -31,8 +31,9 @@ class CallerMemory {
 
   // Comes before each step. A thread that loses its processor in mid-step waits for a whole round of the
   // host's other work. So as the deadline nears it gives the processor up here, before the kernel would take
-  // it, unless others are waiting and that would be dear. Then, or if a round could still make the call late, this
-  // returns a copier, which is to make the step's only use of the memory. That costs a read one more copy, and a put two.
+  // it, unless others are waiting and that would be dear. Then, or if a round could still make the call late,
+  // this returns a copier, which is to make the step's only use of the memory. That costs a read one more
+  // copy, and a put two.
   io::KernelCopier* PrepareStep() const;
   // The same for a step that no copier can make.
   void PrepareOwnStep() const;

@@ -34,8 +34,9 @@ class IncomingChunk {
   size_t wanted() const { return wanted_; }
   // The stream puts the bytes straight into their places, unless a copier is to.
   io::Moved ReadFrom(io::Stream& stream);
-  // Whether the step is the kernel's to make, which it does best in one call, by ReadFrom.
-  bool wants_one_copy() const { return copier_ != nullptr; }
+  // Whether the step is the kernel's to make, and has so many places that it is best made in one call, by
+  // ReadFrom.
+  bool wants_one_copy() const { return copier_ != nullptr && places_.count() > kMaxPlacesCopiedSingly; }
   // Copies and checksums in one pass. `mapping` is that of bytes which lie in the node's own memory.
   void Absorb(ConstBuffer bytes, const std::shared_ptr<const Mapping>& mapping = nullptr);
   // The transport knows that the node was still holding the pages when all bytes so far were taken from them.
@@ -55,6 +56,8 @@ class IncomingChunk {
   std::optional<size_t> damaged_part() const { return damaged_part_; }
 
  private:
+  static constexpr size_t kMaxPlacesCopiedSingly = 8;
+
   bool refused() const { return header_ && header_->answer != wire::OK; }
   std::byte* PlaceOf(const Span& span) const;
   void PlanBatch();

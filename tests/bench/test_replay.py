@@ -341,6 +341,13 @@ def test_a_large_read_of_mixed_can_be_a_chain_of_objects(tmp_path):
     assert "hit" in {line["verdict"] for line in reads if "objects" in line}
 
 
+def test_fresh_reads_each_new_object_once_and_misses_none_that_was_acknowledged():
+    shrunken = ("--hosts", 4, "--link-mbit", 0, "--seconds", 2, "--warm-up", 0, "--node-bytes", "32MB")
+    report = finish(start("fresh", *shrunken, *PATIENT))
+    assert report["wrong"] == report["missed_after_put"] == 0
+    assert 0 < report["fresh_reads"] <= report["puts"]
+
+
 def test_a_run_during_which_everything_stopped_warns_of_a_stall():
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]

@@ -65,7 +65,8 @@ int __wrap_sched_yield() {
 
 long __wrap_syscall(long number, long a, long b, long c, long d, long e, long f) {
   const auto call = [&] { return __real_syscall(number, a, b, c, d, e, f); };
-  if (number == SYS_readv) return Hooked({.msg_iov = reinterpret_cast<iovec*>(b), .msg_iovlen = static_cast<size_t>(c)}, call);
+  if (number == SYS_readv)
+    return Hooked({.msg_iov = reinterpret_cast<iovec*>(b), .msg_iovlen = static_cast<size_t>(c)}, call);
   if (number != SYS_sendmmsg) return call();
   return Hooked(reinterpret_cast<mmsghdr*>(b)->msg_hdr, call);
 }

@@ -38,9 +38,10 @@ bool KernelCopier::Copy(Way way, Buffer ours, std::span<const iovec> theirs, Rev
   for (const iovec& buffer : theirs) rest.Add(buffer.iov_base, buffer.iov_len);
   while (!ours.empty()) {
     const Buffer some = ours.first(std::min(ours.size(), kBytesPerCall));
-    const size_t copied = way == Way::kToTheirs ? ScatterSome(some, rest.next(), access) : GatherSome(some, rest.next(some.size()), access);
+    const size_t copied = way == Way::kToTheirs ? ScatterSome(some, rest.next(), access)
+                                                : GatherSome(some, rest.next(some.size()), access);
     if (copied == 0) {
-      (way == Way::kToTheirs ? pipe_ : sockets_) = {};  // Bytes may be left between the two.
+      (way == Way::kToTheirs ? pipe_ : sockets_) = Ends();  // Bytes may be left between the two.
       break;
     }
     ours = ours.subspan(copied);

@@ -1,8 +1,8 @@
 // Copies to and from a caller's memory, so that a thread which loses its processor holds up no call.
 //
 // A thread that copies for itself may be stopped at any instruction, and its call must then wait for it. In a
-// system call it is seldom stopped before the return. So the bytes go through a pipe or a pair of sockets, by calls
-// that leave a mark in memory when they are done. Any thread that sees the mark can end the use.
+// system call it is seldom stopped before the return. So the bytes go through a pipe or a pair of sockets, by
+// calls that leave a mark in memory when they are done. Any thread that sees the mark can end the use.
 #pragma once
 
 #include <sys/socket.h>
@@ -58,7 +58,7 @@ class KernelCopier {
   std::vector<std::byte> scratch_;
   std::vector<iovec> places_;
 
-  mmsghdr message_{};  // Its `msg_len` is the mark, either way.
+  mmsghdr message_{};                         // Its `msg_len` is the mark, either way.
   std::atomic<Revocable*> in_use_ = nullptr;  // Whoever takes it from here ends the use.
 };
 

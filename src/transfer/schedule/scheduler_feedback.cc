@@ -113,7 +113,8 @@ Duration Scheduler::Timeout(const Job& job, const InFlight& chunk) {
   Duration usual = kTimeoutsPerLateness * lateness;
   static const bool off = getenv("RW_NOCAP");
   if (job.call.bytes > job.spec.bytes && !off)
-    usual = std::clamp((job.spec.deadline - chunk.granted) / kTimeoutsInAChain, kMinTimeoutsPerLateness * lateness, usual);
+    usual = std::clamp((job.spec.deadline - chunk.granted) / kTimeoutsInAChain,
+                       kMinTimeoutsPerLateness * lateness, usual);
   const Duration timeout = std::max(std::min(usual, kMaxTimeout), kMinTimeout * (1 << chunk.aborts_before));
   return std::max(timeout * (chunk.flow != nullptr ? kLongerInBackground : 1), job.spec.min_timeout) +
          3 * peers_.Distance(*chunk.source.peer);

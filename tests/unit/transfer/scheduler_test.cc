@@ -260,6 +260,17 @@ TEST_F(Recovery, ANodeThatStaysSickIsTriedEverMoreRarely) {
   EXPECT_LE(trials, 10);
 }
 
+TEST_F(Recovery, AChainLeavesASilentNodeInGoodTimeEvenInASlowPool) {
+  WarmUp(kTwo);
+  paths["a"].held = paths["b"].held = 25ms;
+  for (int i = 0; i < 5; ++i) WarmUp(kTwo, 20 * kKiB);
+  const Time began = now;
+  Submit("link", 20 * kKiB, kTwo, {.call = Call{now, 200 * kKiB}, .deadline = now + 250ms});
+  EXPECT_TRUE(Tick(in_flight.begin()).abort);
+  EXPECT_GT(now - began, 35ms);
+  EXPECT_LT(now - began, 70ms);
+}
+
 TEST_F(Recovery, APoolThatIsSlowAllOverIsNotAskedForEverythingTwice) {
   WarmUp(kTwo);
   int aborts = 0;
