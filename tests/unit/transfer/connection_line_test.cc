@@ -108,10 +108,11 @@ TEST_F(ConnectionLine, ManyReadsAndPutsForAHostThatDoesNotAnswerTakeAFewConnecti
   int dialed = 0;
   loop_.connect = [&] { return ++dialed, std::make_unique<UnansweredStream>(); };
   std::byte into{};
+  const Piece piece{0, 1, &into};
   const FetchRequest request{.node = "node:2",
                              .version = {},
                              .manifest = Manifest::Make(1, std::vector<uint32_t>(1), ""),
-                             .pieces = {{0, 1, &into}},
+                             .pieces = {&piece, 1},
                              .deadline = loop_.now + kPatience};
   std::list<Fetch> fetches;
   for (int i = 0; i < 100; ++i) fetches.emplace_back(pool_, request, [](const FetchResult&) {});
