@@ -269,7 +269,7 @@ BUGS = [
     Bug(
         "an early acknowledgement, although the replicas were never there at one time",
         "src/meta/index/puts.cc",
-        "committed && slow ?",
+        "committed&& slow ?",
         "committed && slow && false ?",
     ),
     Bug(
@@ -679,7 +679,7 @@ BUGS = [
     Bug(
         "clear: no tombstone after the pass",
         "src/meta/index/clears.cc",
-        "catalog_.tenure().tombstones().Add(job.prefix, job.before, /*of_put=*/false,",
+        "catalog_.tenure().tombstones().Add( job.prefix, job.before, /*of_put=*/false,",
         "catalog_.tenure().log().WhenCounted(",
     ),
     Bug(

@@ -11,6 +11,13 @@ namespace {
 // What an answer keeps in the socket and in TLS, more or less, if its reader stalls.
 constexpr size_t kStalledAnswerBytes = 2 * Session::kMaxUnsent;
 
+// A read counts once, however many requests it makes. A repair is no use of the object, since it copies that
+// whether or not anybody wants it.
+Store::Purpose PurposeOf(const wire::Read& read, RecentReads& recent_reads) {
+  if (read.copy() && read.relay_depth() == 0) return Store::kNoUse;
+  return recent_reads.Contains(read.read_id()) ? Store::kFurtherRequest : Store::kRead;
+}
+
 }  // namespace
 
 AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
@@ -26,14 +33,8 @@ AnswerHandler::Found AnswerHandler::Find(const wire::Read& read) {
   const wire::Answer lease =
       read.copy() || read.accept_expired() ? wire::OK : CheckLease(store, version, now);
   if (lease != wire::OK) return {IsOfAnotherNamespace(store, version, grant) ? wire::MISS : lease};
-  // A read counts once, however many requests it makes. A repair is no use of the object, since it copies
-  // that whether or not anybody wants it.
-  RecentReads& recent_reads = session_.worker().egress().reads();
-  const bool for_repair = read.copy() && read.relay_depth() == 0;
-  session_.stream().socket().MarkAsBackground(for_repair);
-  const Store::Purpose purpose = for_repair                              ? Store::kNoUse
-                                 : recent_reads.Contains(read.read_id()) ? Store::kFurtherRequest
-                                                                         : Store::kRead;
+  const Store::Purpose purpose = PurposeOf(read, session_.worker().egress().reads());
+  session_.stream().socket().MarkAsBackground(purpose == Store::kNoUse);
   auto [replica, on_disk] = store.Open(version, purpose);
   auto relay = replica || on_disk ? nullptr : store.relays().Peek(version);
   if (relay && read.relay_depth() != 0 && read.relay_depth() <= relay->options().depth) relay.reset();

@@ -24,6 +24,10 @@ uint64_t ShareOf(uint64_t whole, double share) {
   return static_cast<uint64_t>(static_cast<double>(whole) * share);
 }
 
+double RecentReads(const Replica& replica, Time now) {
+  return replica.reads() != nullptr ? replica.reads()->recent(now) : 0;
+}
+
 }  // namespace
 
 void RecencyPolicy::Add(Replica& replica, Time now) {
@@ -196,9 +200,7 @@ EvictionPolicy::Choice RecencyPolicy::ChooseVictim(const Search& search) {
       if (steps >= kMaxStepsPerCall && group->first != began) return {.unfinished = true};
     }
     if (group != nullptr && replica.mark() != search.mark) continue;
-    const double reads = search.must_stay(replica)    ? INFINITY
-                         : replica.reads() != nullptr ? replica.reads()->recent(search.now)
-                                                      : 0;
+    const double reads = search.must_stay(replica) ? INFINITY : RecentReads(replica, search.now);
     const bool idle = reads < INFINITY && !replica.BeingRead(search.now);
     if (idle || reads < fewest_reads) coldest = {&replica}, fewest_reads = reads;
     if (idle) break;
