@@ -94,6 +94,8 @@ void Engine::EndCalls() {
   context_->views.LoopsStopped();
 }
 
+void Engine::UseRingsFrom(uint64_t object_size) { context_->ring_from = object_size; }
+
 Time Engine::Now() const { return context_->meta_loop().Now(); }
 
 Counters Engine::counters() const {

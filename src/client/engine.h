@@ -28,6 +28,9 @@ class Engine {
   // released, which must be before it is destroyed.
   void EndCalls();
 
+  // For the simulator, whose objects are small. It comes before any put. See transport/send_ring.h.
+  void UseRingsFrom(uint64_t object_size);
+
   // Succeeds as soon as one meta server has answered.
   void Reach(Duration timeout, Done<Status> done);
 

@@ -22,7 +22,7 @@ constexpr Duration kTellTimeout = 1s;
 Connection::Connection(ConnectionPool& pool, std::string node)
     : node(std::move(node)), dialed(pool.loop_.Now()), pool_(pool) {
   if (auto local = pool.local_nodes_ != nullptr ? pool.local_nodes_->Dial(pool.loop_, this->node) : nullptr) {
-    transport = std::make_unique<transport::ShmTransport>(*local);
+    transport = std::make_unique<transport::ShmTransport>(*local, writer);
     stream = std::move(local);
   } else {
     stream = wire::Dial(pool.loop_, pool.credentials_, this->node);

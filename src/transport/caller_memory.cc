@@ -40,4 +40,14 @@ bool CallerMemory::MustPutOff(std::span<const iovec> into) const {
   return round > HarmlessRound();
 }
 
+bool CallerMemory::Gather(io::KernelCopier* copier, std::span<const iovec> from, Buffer into) const {
+  if (copier != nullptr) return copier->Gather(from, into, *access_);
+  const Revocable::Use use = Use();
+  if (!use) return false;
+  std::byte* next = into.data();
+  for (const iovec& buffer : from)
+    next = std::copy_n(static_cast<const std::byte*>(buffer.iov_base), buffer.iov_len, next);
+  return true;
+}
+
 }  // namespace rangewell::transport

@@ -45,6 +45,9 @@ class CallerMemory {
     return copier.Scatter(bytes, into, *access_);
   }
 
+  // Copies from the caller's buffers, with a copier or without. False if they have been taken back.
+  bool Gather(io::KernelCopier* copier, std::span<const iovec> from, Buffer into) const;
+
   bool guarded() const { return access_ != nullptr; }
   bool revoked() const { return guarded() && access_->revoked(); }
 

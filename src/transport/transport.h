@@ -1,4 +1,4 @@
-// The seam between a fetch and the way in which a node's bytes reach this process.
+// The seam between a fetch or an upload, and the way in which bytes move between a node and this process.
 //
 // A fetch decides whom to ask, and for how long to wait. A transport moves the answer into an IncomingChunk,
 // and says when its bytes are known to have come from memory that the node had not yet reused. tcp/ does that
@@ -6,6 +6,7 @@
 #pragma once
 
 #include "transport/incoming_chunk.h"
+#include "transport/outgoing_object.h"
 
 namespace rangewell::transport {
 
@@ -27,6 +28,8 @@ class Transport {
   virtual bool maps_memory() const = 0;
   // Takes one step of the answer to the request that the connection has sent.
   virtual Progress Receive(IncomingChunk& chunk) = 0;
+  // Sends the frames that the connection has queued, and then up to `most` of the object's bytes.
+  virtual OutgoingObject::Step Send(OutgoingObject& object, size_t most) = 0;
 };
 
 }  // namespace rangewell::transport

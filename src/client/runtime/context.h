@@ -49,6 +49,7 @@ struct Context {
   io::Loop& meta_loop() const { return io_threads.front()->loop(); }
 
   const access::CredentialsPtr credentials;
+  uint64_t ring_from = transport::SendRing::kPaysFrom;  // The least object that is sent through one.
   Tallies tallies;
   Admission admission;
   CallTable calls;

@@ -1,7 +1,9 @@
 #include "node/serve/incoming_write.h"
 
+#include "base/crc.h"
 #include "base/limits.h"
 #include "node/repair/shedder.h"
+#include "transport/shm/record_stream.h"
 
 namespace rangewell::node {
 namespace {
@@ -18,29 +20,47 @@ wire::Progress IncomingWrite::Receive(wire::FrameReader& reader, io::Stream& str
   }
   for (uint64_t turn_end = received_ + kBytesPerTurn; !complete();) {
     if (received_ >= turn_end && !reader.has_buffered()) return wire::Progress::kWait;
-    if (buffers_.empty()) {
-      if (received_ == object_->bytes_with_pages() && !TakePages()) return wire::Progress::kFailed;
-      object_->ForEachBuffer(received_, std::min(object_->bytes_with_pages(), received_ + kBatchBytes),
-                             [&](Buffer room) { buffers_.Add(room.data(), room.size()); });
-    }
-    io::Moved moved = reader.ReadRaw(stream, buffers_.next());
+    if (received_ == object_->bytes_with_pages() && !TakePages()) return wire::Progress::kFailed;
+    const io::Moved moved = ReadSome(reader, stream);
     if (moved.bytes == 0) return moved.closed ? wire::Progress::kFailed : wire::Progress::kWait;
-    buffers_.Consume(moved.bytes);
-    Arrived(moved.bytes);
   }
   return wire::Progress::kDone;
+}
+
+// The kernel copies from a socket. From shared memory this thread does, and checksums in the same pass.
+io::Moved IncomingWrite::ReadSome(wire::FrameReader& reader, io::Stream& stream) {
+  const uint64_t end = std::min(object_->bytes_with_pages(), (received_ / kBatchBytes + 1) * kBatchBytes);
+  auto* const shared = dynamic_cast<transport::RecordStream*>(&stream);
+  if (shared != nullptr && !reader.has_buffered())
+    return shared->ReadWith(end - received_, [this](ConstBuffer bytes) { Absorb(bytes); });
+  if (buffers_.empty())
+    object_->ForEachBuffer(received_, end, [&](Buffer room) { buffers_.Add(room.data(), room.size()); });
+  const io::Moved moved = reader.ReadRaw(stream, buffers_.next());
+  buffers_.Consume(moved.bytes);
+  Arrived(moved.bytes);
+  return moved;
+}
+
+void IncomingWrite::Absorb(ConstBuffer bytes) {
+  const Parts& parts = object_->parts();
+  while (!bytes.empty()) {
+    const size_t part = parts.Containing(received_);
+    const size_t length = std::min(bytes.size(), parts.End(part) - received_);
+    if (length == parts.End(part) - parts.Begin(part)) {
+      checksums_.push_back(object_->FillAndMark(part, bytes.data()));
+    } else {
+      object_->Fill(received_, bytes.first(length));
+    }
+    Arrived(length);
+    bytes = bytes.subspan(length);
+  }
+  crc::FinishStores();
 }
 
 bool IncomingWrite::Fill(ConstBuffer whole) {
   do {
     if (!TakePages()) return false;
-    ConstBuffer rest = whole.subspan(received_);
-    object_->ForEachBuffer(received_, std::min<uint64_t>(object_->bytes_with_pages(), whole.size()),
-                           [&](Buffer room) {
-                             std::memcpy(room.data(), rest.data(), room.size());
-                             rest = rest.subspan(room.size());
-                           });
-    Arrived(whole.size() - rest.size() - received_);
+    Absorb(whole.first(object_->bytes_with_pages()).subspan(received_));
   } while (!complete());
   return true;
 }

@@ -37,6 +37,8 @@ class IncomingWrite {
 
   wire::Progress Start(wire::FrameReader& reader, io::Stream& stream);
   bool TakePages();
+  io::Moved ReadSome(wire::FrameReader& reader, io::Stream& stream);
+  void Absorb(ConstBuffer bytes);
   void Arrived(size_t bytes);
 
   Store& store_;

@@ -122,6 +122,7 @@ void WriteHandler::Start(const wire::Write& write) {
     return Refuse(refusal->answer, refusal->reason);
   // Even a writer with no window needs signs of life, since its kernel may take the bytes long before we do.
   ack_interval_ = write.windowed() ? 0s : kAckInterval;
+  acknowledged_ = 0;
   timed_ = write.timed();
   step_ = std::clamp<uint64_t>(write.step(), 1, kMaxWriteStep);
   last_ack_ = began_ = worker_.loop().Now();
@@ -131,7 +132,6 @@ void WriteHandler::Start(const wire::Write& write) {
 
 void WriteHandler::Receive() {
   io::Stream& stream = session_.stream();
-  const uint64_t before = write_->received();
   const wire::Progress progress = write_->Receive(session_.reader(), stream);
   stream.WakeOnlyFor(progress == wire::Progress::kWait ? BytesToNextStep() : 1);
   const Time now = worker_.loop().Now();
@@ -141,10 +141,10 @@ void WriteHandler::Receive() {
   }
   if (progress == wire::Progress::kDone) return session_.AwaitMessage();
   // A writer that reads no acknowledgements gets no more of them.
-  if (write_->received() / step_ != before / step_ && session_.writer().queued() < 4 * kKiB &&
+  if (write_->received() / step_ != acknowledged_ / step_ && session_.writer().queued() < 4 * kKiB &&
       now - last_ack_ >= ack_interval_) {
     last_ack_ = now;
-    AddAck(write_->received());
+    AddAck(acknowledged_ = write_->received());
     session_.SendWhileReading();
   }
   stream.WhenReadable(session_.InTurn([this] { Receive(); }));

@@ -68,6 +68,7 @@ class WriteHandler final : public RequestHandler {
   std::unique_ptr<io::Timer> wait_for_room_;
   Time began_;
   uint64_t step_ = 1;  // As in wire::Write.
+  uint64_t acknowledged_ = 0;
   bool timed_ = false;
   Duration ack_interval_{};
   Time last_ack_;

@@ -7,10 +7,12 @@
 namespace rangewell::storage {
 namespace {
 
+constexpr uint64_t kLargeFrom = 1 * kMiB;
+
 // An extent's residue costs reading about one mark's worth of bytes. A small object has short extents, which
 // would otherwise cost more beside them than in them.
 // In a large one, fewer marks make a write cheaper, since each takes a call to checksum its bytes.
-int MarkShift(uint64_t size) { return size < 1 * kMiB ? 8 : size < 16 * kMiB ? 10 : 12; }
+int MarkShift(uint64_t size) { return size < kLargeFrom ? 8 : size < 16 * kMiB ? 10 : 12; }
 
 }  // namespace
 
@@ -55,6 +57,36 @@ uint32_t StoredObject::Mark(size_t part) {
   for (uint64_t offset = parts_.Begin(part), end = parts_.End(part); offset < end; offset += mark_bytes()) {
     state = marks_[offset >> mark_shift_] = Extend(state, offset, std::min(end, offset + mark_bytes()));
   }
+  return ~state;
+}
+
+void StoredObject::Fill(uint64_t offset, ConstBuffer bytes) {
+  ForEachBuffer(offset, offset + bytes.size(), [&](Buffer room) {
+    std::memcpy(room.data(), bytes.data(), room.size());
+    bytes = bytes.subspan(room.size());
+  });
+}
+
+uint32_t StoredObject::FillAndMark(size_t part, const std::byte* from) {
+  const uint64_t begin = parts_.Begin(part);
+  const uint64_t end = parts_.End(part);
+  static const bool off = getenv("RW_NO_FUSE");
+  if (off || size() < kLargeFrom) {
+    Fill(begin, {from, end - begin});
+    return Mark(part);
+  }
+  uint32_t state = crc::kStart;
+  for (uint64_t offset = begin; offset < end;) {
+    for (Buffer room = At(offset, end); !room.empty();) {
+      const size_t length = std::min(room.size(), MarkAfter(offset + 1) - offset);
+      state = crc::CopyAndExtend(state, {from + (offset - begin), length}, room.data(),
+                                 crc::Stores::kBypassCache);
+      marks_[offset >> mark_shift_] = state;
+      room = room.subspan(length);
+      offset += length;
+    }
+  }
+  NoteFilled(begin);
   return ~state;
 }
 

@@ -37,6 +37,9 @@ class StoredObject : public PagedBytes {
 
   // Notes the running checksum through a part that has been filled, and returns the part's checksum.
   uint32_t Mark(size_t part);
+  // Fills the part and marks it, in one pass if it is large. crc::FinishStores must follow.
+  uint32_t FillAndMark(size_t part, const std::byte* from);
+  void Fill(uint64_t offset, ConstBuffer bytes);
 
   // Whether a part's bytes and marks still agree with the manifest.
   bool Intact(size_t part) const;

@@ -3,19 +3,19 @@
 #include <bit>
 
 #include "base/limits.h"
-#include "transport/caller_memory.h"
 #include "wire/fields.h"
 
 namespace rangewell::transfer {
 namespace {
 
-// Checksummed and then sent while still in the processor's cache. Other transfers get a turn in between.
-constexpr size_t kBatchBytes = 512 * kKiB;
-constexpr size_t kCopiedBatchBytes = 128 * kKiB;  // Each upload keeps one in memory.
 // Chunks end on multiples of a step that takes about this long to send. On a fast link the node then wakes,
 // and sends an acknowledgement, once for each step instead of for each packet.
 constexpr Duration kStepTime = 200us;
 constexpr uint64_t kMinStep = 1 * kKiB;
+// A put ends with its slowest upload, so the others lose nothing by keeping to its pace. But they must not
+// pass for slow themselves. So one waits only this long in all, and a third of its time, and then copies for
+// itself.
+constexpr Duration kPatienceWithSiblings = 20ms;
 
 }  // namespace
 
@@ -33,8 +33,9 @@ Upload::Upload(ConnectionPool& pool, Dispatcher& dispatcher, UploadRequest reque
 }
 
 void Upload::Begin() {
-  buffers_ = {};
-  queued_ = next_buffer_ = next_offset_ = granted_ = acknowledged_ = 0;
+  object_.emplace(transport::CallerMemory(loop_, request_.data_access, request_.deadline), request_.data,
+                  request_.manifest);
+  granted_ = acknowledged_ = 0;
   sealed_ = announced_ = false;
   lifetime_.Renew();
   job_.reset();
@@ -47,10 +48,18 @@ void Upload::Begin() {
 
 void Upload::Announce() {
   // A node acknowledges no part of a frame, so that is one chunk.
-  const uint64_t step =
+  uint64_t step =
       framed() ? request_.size
                : std::clamp(std::bit_floor(dispatcher_.UploadedIn(kStepTime)), kMinStep, kMaxWriteStep);
-  if (request_.size > 0 && contact_->stream->socket().crosses_link()) {
+  announced_at_ = loop_.Now();
+  const bool remote = contact_->stream->socket().crosses_link();
+  if (auto ring = std::move(request_.ring);
+      ring && contact_->stream->HowToLend(request_.size, 1) == io::Lending::kToKernel) {
+    step = std::min<uint64_t>(remote ? step : kMaxWriteStep, ring->max_step());
+    object_->UseRing(std::move(ring),
+                     [&loop = loop_, send = lifetime_.Guard([this] { Send(); })] { loop.Post(send); });
+  }
+  if (request_.size > 0 && remote) {
     contact_->stream->socket().MarkAsBackground(true);
     const JobSpec spec{.pieces = {&whole_, 1},
                        .bytes = request_.size,
@@ -73,9 +82,9 @@ void Upload::Announce() {
   wire::SetVersion(write.mutable_version(), request_.version);
   write.set_size(request_.size);
   write.set_time_left_us(wire::ToMicros(request_.deadline - loop_.Now()));
-  write.set_windowed(granted_ < request_.size);
+  write.set_windowed(granted_ < request_.size || object_->in_ring());
   write.set_timed(job_.has_value());
-  if (job_) write.set_step(static_cast<uint32_t>(step));
+  if (job_ || object_->in_ring()) write.set_step(static_cast<uint32_t>(step));
   contact_->writer.Add(message);
 }
 
@@ -99,85 +108,61 @@ void Upload::Obey(Dispatcher::Orders orders) {
 void Upload::Send() {
   if (request_.data_access != nullptr && request_.data_access->revoked())
     return;  // It is about to be destroyed.
-  io::Stream& stream = *contact_->stream;
   contact_->CheckOpened();
   if (!std::exchange(announced_, true)) Announce();
-  wire::Progress progress = wire::Progress::kDone;
-  if (sent() < request_.size) {
-    const size_t room = granted_ - sent();
-    if (room == 0) {  // The next grant brings it back here. The header goes now, or the node would hang up.
-      if (request_.waits_for_credit && contact_->writer.Flush(stream) == wire::Progress::kWait)
-        stream.WhenWritable(lifetime_.Guard([this] { Send(); }));
-      return;
-    }
-    const std::optional<io::Moved> moved = SendData(room);
-    if (!moved || moved->closed) return;
-    if (moved->bytes > 0) {
-      buffers_.Consume(moved->bytes);
-      contact_.Heard(loop_.Now());
-      // A chunk is timed from its last byte, so that this thread's copying does not pass for a queue.
-      for (Unacknowledged& chunk : chunks_) {
-        if (chunk.permit.chunk.end <= sent() && !std::exchange(chunk.sent, true))
-          chunk.timing.sent = loop_.Now();
-      }
-      if (request_.on_progress) request_.on_progress();
-    }
-    if (sent() < request_.size) {
-      if (moved->bytes == room) return;
-      progress = wire::Progress::kWait;
-    }
+  if (sent() < request_.size && !SendData()) return;
+  if (!std::exchange(sealed_, true) && !framed()) {
+    const Manifest* manifest = object_->FinishManifest();
+    if (manifest == nullptr) return;
+    wire::Message seal;
+    seal.mutable_seal()->set_manifest(manifest->bytes());
+    contact_->writer.Add(seal);
   }
-  if (progress == wire::Progress::kDone) {
-    if (!std::exchange(sealed_, true) && !framed()) {
-      const Revocable::Use use(request_.data_access);  // The checksums may have some way to catch up.
-      if (!use) return;
-      wire::Message seal;
-      seal.mutable_seal()->set_manifest(request_.manifest->Finish()->bytes());
-      contact_->writer.Add(seal);
-    }
-    progress = contact_->writer.Flush(stream);
-  }
-  if (progress == wire::Progress::kWait) stream.WhenWritable(lifetime_.Guard([this] { Send(); }));
+  if (contact_->writer.Flush(*contact_->stream) == wire::Progress::kWait) SendWhenWritable();
 }
 
-// Null if the data may no longer be read.
-std::optional<io::Moved> Upload::SendData(size_t most) {
-  io::KernelCopier* const copier =
-      transport::CallerMemory(loop_, request_.data_access, request_.deadline).PrepareStep();
-  const bool new_batch = buffers_.empty();
-  if (new_batch) {
-    QueueMore(copier != nullptr ? kCopiedBatchBytes : kBatchBytes);
-    copy_.resize(copier != nullptr ? buffers_.bytes() : 0);
-    if (copier != nullptr && !CopyBatch(*copier)) return std::nullopt;
+void Upload::SendWhenWritable() {
+  contact_->stream->WhenWritable(lifetime_.Guard([this] { Send(); }));
+}
+
+// Takes one step, and says whether all the bytes have gone. If not, something will bring it back to Send.
+bool Upload::SendData() {
+  using Step = transport::OutgoingObject::Step;
+  const uint64_t before = sent();
+  if (before == granted_) {  // The header goes now, or the node would hang up.
+    if (request_.waits_for_credit && contact_->writer.Flush(*contact_->stream) == wire::Progress::kWait)
+      SendWhenWritable();
+    return false;
   }
-  const Revocable::Use use(copy_.empty() ? request_.data_access : nullptr);
-  if (!use) return std::nullopt;
-  if (new_batch && copy_.empty() && !framed()) request_.manifest->AdvanceTo(queued_);
-  return contact_->writer.FlushBefore(*contact_->stream, buffers_.next(most));
-}
-
-bool Upload::CopyBatch(io::KernelCopier& copier) {
-  if (!copier.Gather(buffers_.next(), copy_, *request_.data_access)) return false;
-  buffers_ = {};
-  buffers_.Add(copy_.data(), copy_.size());
-  if (request_.manifest->AdvanceThrough(sent(), copy_)) return true;
-  const Revocable::Use use(request_.data_access);
-  if (use) request_.manifest->AdvanceTo(queued_);
-  return static_cast<bool>(use);
-}
-
-void Upload::QueueMore(size_t most) {
-  while (queued_ < request_.size && buffers_.bytes() < most && buffers_.count() < io::Stream::kMaxBuffers) {
-    ConstBuffer rest = request_.data[next_buffer_].subspan(next_offset_);
-    size_t length = std::min(rest.size(), most - buffers_.bytes());
-    buffers_.Add(rest.data(), length);
-    queued_ += length;
-    next_offset_ += length;
-    if (length == rest.size()) {
-      ++next_buffer_;
-      next_offset_ = 0;
+  if (held_up_since_ != kNever) {
+    held_up_ += loop_.Now() - std::exchange(held_up_since_, kNever);
+    patience_->Cancel();
+  }
+  const Step step = contact_->transport->Send(*object_, granted_ - before);
+  if (step == Step::kBroken || step == Step::kRevoked) return false;
+  if (sent() > before) {
+    contact_.Heard(loop_.Now());
+    // A chunk is timed from its last byte, so that this thread's copying does not pass for a queue.
+    for (Unacknowledged& chunk : chunks_) {
+      if (chunk.permit.chunk.end <= sent() && !std::exchange(chunk.sent, true))
+        chunk.timing.sent = loop_.Now();
     }
+    if (request_.on_progress) request_.on_progress();
   }
+  if (step == Step::kWaitForSibling) AwaitSibling();
+  if (step == Step::kWait && sent() < granted_) SendWhenWritable();
+  return sent() == request_.size;
+}
+
+void Upload::AwaitSibling() {
+  held_up_since_ = loop_.Now();
+  if (!patience_) patience_ = loop_.NewTimer();
+  const Duration left = kPatienceWithSiblings + (held_up_since_ - announced_at_) / 3 - held_up_;
+  patience_->Set(held_up_since_ + left, lifetime_.Guard([this] {
+    if (getenv("RW_TELL")) fprintf(stderr, "LEFT at %.2f\n", 1.0 * sent() / request_.size);
+    object_->LeaveRing();
+    Send();
+  }));
 }
 
 void Upload::Receive() {
@@ -205,6 +190,7 @@ void Upload::Acknowledged(const wire::Ack& ack) {
   const Time now = loop_.Now();
   contact_.Heard(now);
   acknowledged_ = framed() ? sent() : std::clamp(ack.bytes(), acknowledged_, sent());
+  object_->Acknowledged(acknowledged_);
   while (!chunks_.empty() && chunks_.front().permit.chunk.end <= acknowledged_) {
     auto [permit, reply, sent] = std::move(chunks_.front());
     chunks_.pop_front();

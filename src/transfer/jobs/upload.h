@@ -1,4 +1,4 @@
-// Sends one replica of a new object to one node, straight from the caller's buffers.
+// Sends one replica of a new object to one node.
 #pragma once
 
 #include <deque>
@@ -8,8 +8,6 @@
 #include "base/lifetime.h"
 #include "base/manifest.h"
 #include "base/revocable.h"
-#include "io/buffer_list.h"
-#include "io/memory/kernel_copier.h"
 #include "transfer/contact.h"
 #include "transfer/schedule/dispatcher.h"
 
@@ -25,6 +23,8 @@ struct UploadRequest {
   ManifestBuilder* manifest = nullptr;
   // If set, the bytes of `data` may be read only under this, which outlives the Upload.
   Revocable* data_access = nullptr;
+  // If set, it shares one copy of the bytes with the put's other uploads, where its connection allows that.
+  std::shared_ptr<transport::SendRing::Reader> ring = {};
   Time deadline;
   Duration idle_timeout;  // How long the node may take nothing and say nothing.
   // Otherwise a wait for this process's own credit ends it with RETRY, and the put is placed again.
@@ -49,7 +49,7 @@ class Upload {
   void Release();
 
   const std::string& node() const { return request_.node; }
-  uint64_t sent() const { return queued_ - buffers_.bytes(); }
+  uint64_t sent() const { return object_ ? object_->sent() : 0; }
 
  private:
   // A chunk that the scheduler has granted, and the node has not yet acknowledged.
@@ -63,9 +63,9 @@ class Upload {
   void Announce();
   void Obey(Dispatcher::Orders orders);
   void Send();
-  std::optional<io::Moved> SendData(size_t most);
-  void QueueMore(size_t most);
-  bool CopyBatch(io::KernelCopier& copier);
+  bool SendData();
+  void SendWhenWritable();
+  void AwaitSibling();
   void Receive();
   void Acknowledged(const wire::Ack& ack);
   void CheckAt(Time when);
@@ -78,13 +78,14 @@ class Upload {
   Dispatcher& dispatcher_;
   UploadRequest request_;
   Done done_;
+  std::optional<transport::OutgoingObject>
+      object_;  // It outlives the connection, which may refer to its ring.
   Contact contact_;
 
-  io::BufferList buffers_;
-  std::vector<std::byte> copy_;  // Unless it is empty, `buffers_` is in here and not in the data.
-  uint64_t queued_ = 0;          // How much of the object has been put in `buffers_`,
-  size_t next_buffer_ = 0;       // which is up to this buffer of the data,
-  size_t next_offset_ = 0;       // and this far into it.
+  Time announced_at_;
+  Time held_up_since_ = kNever;  // By another upload of the put,
+  Duration held_up_{};           // and for how long it had been before.
+  std::unique_ptr<io::Timer> patience_;
   bool sealed_ = false;
   bool announced_ = false;
 

@@ -20,7 +20,7 @@ io::Moved MappingStream::Write(std::span<const iovec> from) {
   for (const iovec& buffer : from) offered += buffer.iov_len;
   if (offered < kMinBytesForRing || ring_state_ == Ring::kRefused)
     return Wrote(QueueInline(from, kMaxInlinePerWrite));
-  if (ring_state_ == Ring::kOpen) return Wrote(QueueInRing(from, offered));
+  if (ring_state_ == Ring::kOpen) return WriteToRing(from, offered);
   ring_state_ = Ring::kAskedFor;
   Queue({.kind = StreamRecord::kWantRing});
   return Wrote(0);
@@ -30,20 +30,31 @@ bool MappingStream::AwaitsRecord() const {
   return ring_state_ == Ring::kAskedFor || (ring_state_ == Ring::kOpen && ring_room_ == 0);
 }
 
-size_t MappingStream::QueueInRing(std::span<const iovec> from, size_t offered) {
-  const Buffer ring = ring_->bytes();
-  const size_t total = std::min({offered, ring_room_, ring.size() - ring_position_});
-  Buffer room = ring.subspan(ring_position_, total);
+Buffer MappingStream::RoomInRing() {
+  if (ring_state_ != Ring::kOpen || !MayWrite()) return {};
+  if (AwaitsRecord()) Receive();
+  const Buffer rest = ring_->bytes().subspan(ring_position_);
+  return rest.first(std::min(rest.size(), ring_room_));
+}
+
+io::Moved MappingStream::WroteInRing(size_t bytes) {
+  Queue({.kind = StreamRecord::kReference, .length = static_cast<uint32_t>(bytes), .offset = ring_position_});
+  ring_position_ = (ring_position_ + bytes) % ring_->bytes().size();
+  ring_room_ -= bytes;
+  nodes_.bytes_sent += bytes;
+  return Wrote(bytes);
+}
+
+io::Moved MappingStream::WriteToRing(std::span<const iovec> from, size_t offered) {
+  Buffer room = RoomInRing();
+  const size_t total = std::min(offered, room.size());
+  room = room.first(total);
   for (const iovec* buffer = from.data(); !room.empty(); ++buffer) {
     const size_t length = std::min(room.size(), buffer->iov_len);
     if (length > 0) std::memcpy(room.data(), buffer->iov_base, length);
     room = room.subspan(length);
   }
-  Queue({.kind = StreamRecord::kReference, .length = static_cast<uint32_t>(total), .offset = ring_position_});
-  ring_position_ = (ring_position_ + total) % ring.size();
-  ring_room_ -= total;
-  nodes_.bytes_sent += total;
-  return total;
+  return WroteInRing(total);
 }
 
 ConstBuffer MappingStream::Handle(const StreamRecord& record) {

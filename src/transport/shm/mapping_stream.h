@@ -19,6 +19,11 @@ class MappingStream final : public RecordStream {
 
   io::Moved Write(std::span<const iovec> from) override;
 
+  // In place of Write, for bytes that the user copies to the ring itself. If there is no room, Write sees to
+  // it.
+  Buffer RoomInRing();
+  io::Moved WroteInRing(size_t bytes);
+
   // As Read, but leaves the bytes where they are until the next call. It gives none if it has failed, or has
   // none for now. Those that have a mapping count only if FailIfReferencesEnded then lets them.
   struct InPlace {
@@ -36,7 +41,7 @@ class MappingStream final : public RecordStream {
   bool AwaitsRecord() const override;
   ConstBuffer Locate(const StreamRecord& reference);
   void OpenRing(size_t bytes);
-  size_t QueueInRing(std::span<const iovec> from, size_t offered);
+  io::Moved WriteToRing(std::span<const iovec> from, size_t offered);
 
   LocalNodes& nodes_;
   const std::shared_ptr<MappedSlabs> slabs_;

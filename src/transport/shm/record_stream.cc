@@ -91,11 +91,22 @@ io::Moved RecordStream::Read(std::span<const iovec> into) {
     }
     if (!room.empty()) break;
   }
+  return EndRead(total, by_reference);
+}
+
+io::Moved RecordStream::EndRead(size_t total, bool by_reference) {
   if (by_reference) FailIfReferencesEnded();
   if (by_reference && failed()) total = 0;
   Flush();
   Await();
   return {.bytes = total, .closed = total == 0 && failed()};
+}
+
+io::Moved RecordStream::ReadWith(size_t most, absl::FunctionRef<void(ConstBuffer)> take) {
+  const auto [bytes, referenced] = Receive() ? Take(most) : Taken{};
+  take(bytes);
+  if (referenced) Consumed(bytes.size());
+  return EndRead(bytes.size(), referenced);
 }
 
 bool RecordStream::MayWrite() { return !inner().opening() && Flush(); }

@@ -8,6 +8,8 @@
 // It lies above TLS and the handshake, so records are authenticated, and bulk bytes are never encrypted.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string>
 
 #include "base/limits.h"
@@ -35,6 +37,8 @@ static_assert(sizeof(StreamRecord) == 24);
 class RecordStream : public io::OpeningStream {
  public:
   io::Moved Read(std::span<const iovec> into) final;
+  // As Read, but `take` is given the bytes where they lie, and must copy them before it looks at them.
+  io::Moved ReadWith(size_t most, absl::FunctionRef<void(ConstBuffer)> take);
   void WhenReadable(io::Callback callback) final;
   void WhenWritable(io::Callback callback) final;
   // Whether a Read might give bytes without asking the socket.
@@ -80,6 +84,7 @@ class RecordStream : public io::OpeningStream {
 
   bool HasBytes() const { return !referenced_.empty() || (inline_left_ > 0 && input_begin_ < input_end_); }
   bool ReadMore();
+  io::Moved EndRead(size_t total, bool by_reference);
   bool Flush();
   void Await();
   void InputCame();

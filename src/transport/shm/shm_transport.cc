@@ -23,4 +23,13 @@ void ShmTransport::AbsorbInPlace(IncomingChunk& chunk) {
   if (by_reference) stream_.FailIfReferencesEnded();
 }
 
+OutgoingObject::Step ShmTransport::Send(OutgoingObject& object, size_t most) {
+  using Step = OutgoingObject::Step;
+  const Buffer room = writer_.queued() == 0 && !getenv("RW_NO_INPLACE") ? stream_.RoomInRing() : Buffer();
+  if (room.empty()) return object.Write(stream_, writer_, most);
+  const size_t copied = object.CopyTo(room.first(std::min(room.size(), most)));
+  if (copied == 0) return Step::kRevoked;
+  return stream_.WroteInRing(copied).closed ? Step::kBroken : Step::kWait;
+}
+
 }  // namespace rangewell::transport

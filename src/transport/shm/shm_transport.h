@@ -8,15 +8,17 @@ namespace rangewell::transport {
 
 class ShmTransport final : public Transport {
  public:
-  explicit ShmTransport(MappingStream& stream) : stream_(stream) {}
+  ShmTransport(MappingStream& stream, wire::FrameWriter& writer) : stream_(stream), writer_(writer) {}
 
   bool maps_memory() const override { return true; }
   Progress Receive(IncomingChunk& chunk) override;
+  OutgoingObject::Step Send(OutgoingObject& object, size_t most) override;
 
  private:
   void AbsorbInPlace(IncomingChunk& chunk);
 
   MappingStream& stream_;
+  wire::FrameWriter& writer_;
 };
 
 }  // namespace rangewell::transport

@@ -17,6 +17,9 @@ class TcpTransport final : public Transport {
 
   bool maps_memory() const override { return false; }
   Progress Receive(IncomingChunk& chunk) override;
+  OutgoingObject::Step Send(OutgoingObject& object, size_t most) override {
+    return object.in_ring() ? object.Lend(stream_, writer_, most) : object.Write(stream_, writer_, most);
+  }
 
  private:
   Progress AwaitConfirmation(IncomingChunk& chunk);

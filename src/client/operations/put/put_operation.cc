@@ -1,5 +1,7 @@
 #include "client/operations/put/put_operation.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/ids.h"
 #include "base/limits.h"
 #include "wire/fields.h"
@@ -120,9 +122,21 @@ void PutOperation::Placed(const wire::Response& response) {
   }
   if (!source_->Prepare(loop())) return;  // The operation is about to be abandoned.
   placing_ = false;
-  for (int i = 0; i < std::min(response.nodes_size(), response.incarnations_size()); ++i)
-    StartUpload(response.nodes(i), response.incarnations(i));
+  StartUploads(response);
   Proceed();
+}
+
+// All have their places in the ring before the first starts, which may be on another thread.
+void PutOperation::StartUploads(const wire::Response& placement) {
+  const int count = std::min(placement.nodes_size(), placement.incarnations_size());
+  absl::InlinedVector<std::shared_ptr<transport::SendRing::Reader>, 4> readers(count);
+  static const int least = getenv("RW_SHARE") ? atoi(getenv("RW_SHARE")) : 1;
+  if (source_->size() >= context_.ring_from && count >= least) {
+    const auto ring = std::make_shared<transport::SendRing>(source_->size());
+    for (auto& reader : readers) reader = std::make_shared<transport::SendRing::Reader>(ring);
+  }
+  for (int i = 0; i < count; ++i)
+    StartUpload(placement.nodes(i), placement.incarnations(i), std::move(readers[i]));
 }
 
 IoThread& PutOperation::IoThreadForUpload() const {
@@ -131,7 +145,8 @@ IoThread& PutOperation::IoThreadForUpload() const {
   return idlest.load() == 0 ? idlest : io_thread();
 }
 
-void PutOperation::StartUpload(const std::string& node, uint64_t incarnation) {
+void PutOperation::StartUpload(const std::string& node, uint64_t incarnation,
+                               std::shared_ptr<transport::SendRing::Reader> ring) {
   transfer::UploadRequest request{.node = node,
                                   .key = key_,
                                   .version = version_,
@@ -139,6 +154,7 @@ void PutOperation::StartUpload(const std::string& node, uint64_t incarnation) {
                                   .size = source_->size(),
                                   .manifest = &source_->manifest(),
                                   .data_access = source_->access(),
+                                  .ring = std::move(ring),
                                   .deadline = deadline_,
                                   .idle_timeout = retries_.idle_timeout(),
                                   .waits_for_credit = retries_.any_failed()};

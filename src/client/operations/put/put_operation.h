@@ -37,7 +37,9 @@ class PutOperation final : public ChangeOperation {
   void LookAgain();
   void Placed(const wire::Response& response);
   IoThread& IoThreadForUpload() const;
-  void StartUpload(const std::string& node, uint64_t incarnation);
+  void StartUploads(const wire::Response& placement);
+  void StartUpload(const std::string& node, uint64_t incarnation,
+                   std::shared_ptr<transport::SendRing::Reader> ring);
   void Uploaded(std::list<Replica>::iterator replica, const wire::Response& response);
   void Proceed();
   void Commit();
