@@ -45,7 +45,7 @@ class Acceptor::CheckingStream final : public HandshakeStream {
     return claims_.empty() ? inner().HowToLend(bytes, runs) : io::Lending::kNone;
   }
   io::Moved Lend(std::span<const iovec> from) override {
-    return claims_.empty() && Open() && Flush() ? inner().Lend(from) : Write(from);
+    return claims_.empty() ? HandshakeStream::Lend(from) : Write(from);
   }
 
   const Principal& principal() const { return principal_; }

@@ -32,6 +32,10 @@ Proofs MakeProofs(std::string_view key, std::string_view binding, const Hello& d
 class HandshakeStream : public io::OpeningStream {
  public:
   io::Moved Write(std::span<const iovec> from) override;
+  io::Lending HowToLend(uint64_t bytes, size_t runs) const override { return inner().HowToLend(bytes, runs); }
+  io::Moved Lend(std::span<const iovec> from) override {
+    return Open() && Flush() ? inner().Lend(from) : Write(from);
+  }
   void WakeOnlyFor(size_t bytes) override { inner().WakeOnlyFor(bytes); }
 
  protected:
