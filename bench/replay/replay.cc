@@ -84,7 +84,7 @@ class Driver {
  private:
   void StartPool() {
     PoolShape& shape = record_.workload.pool;
-    shape.replica_logs = true;
+    shape.replica_logs = !getenv("RW_NO_LOG");
     shape.hosts = EnterNewNetwork() && !options_.loopback;
     const auto planned = [&](Action action) {
       return std::ranges::count(faults_, action, &Fault::action) > 0;
@@ -199,6 +199,15 @@ class Driver {
       if (fault.t != kSetUp) break;
       AwaitOps(control_.set_up_limit = fault.after_ops);
       CarryOut(fault);
+    }
+    if (getenv("RW_FILL")) {
+      control_.set_up_limit = count;
+      SleepFor(1.5);
+      const auto cpu = [&] { double c = 0; for (pid_t w : workers_) c += CpuSeconds(w); return std::array{c, pool_->CpuSeconds(Role::kNode), pool_->CpuSeconds(Role::kMeta)}; };
+      const auto c0 = cpu(); const double n0 = control_.finished, t0 = Now();
+      if (system(getenv("RW_FILL"))) {}
+      const auto c1 = cpu(); const double n = control_.finished - n0, t = Now() - t0;
+      throw std::runtime_error(fmt::format("FILL {:.0f}/s us client {:.0f} node {:.0f} meta {:.0f}", n / t, (c1[0]-c0[0])/n*1e6, (c1[1]-c0[1])/n*1e6, (c1[2]-c0[2])/n*1e6));
     }
     AwaitOps(control_.set_up_limit = count);
     if (pool_) pool_->CapLinks();

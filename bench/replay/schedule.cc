@@ -17,7 +17,7 @@ Schedule::Schedule(const Workload& workload, Share share)
   const uint64_t max_bytes =
       std::min<uint64_t>(pool.nodes * pool.node_bytes / pool.replicas / 16, 2ull << 30);
   // Millions of puts need more at once, or their round trips would set the pace.
-  const size_t at_once =
+  const size_t at_once = getenv("RW_AT_ONCE") ? atoi(getenv("RW_AT_ONCE")) :
       std::max(std::clamp<size_t>(16 * pool.nodes, 64, 512), std::min<size_t>(gates.size() / 1000, 2048));
   const size_t max_ops = std::max<size_t>(at_once / share.count, 8);
   std::vector<OpId> last_on_key(workload.keys.size(), kNoOp);

@@ -37,6 +37,12 @@ EpollLoop::~EpollLoop() {
 
 void EpollLoop::Run() {
   while (!stopped_) {
+    static const int nap = getenv("RW_NAP") ? atoi(getenv("RW_NAP")) : 0;
+    if (nap) {
+      thread_local Time last = Now();
+      if (const Duration left = last + nap * 1us - Now(); left > 60us) usleep(left / 1us - 50);
+      last = Now();
+    }
     Sleep();
     const ForkGuard guard;
     poller_.RunReady();

@@ -41,7 +41,11 @@ void Channel::Send(const Message& message) {
     return;
   }
   writer_.Add(message);
-  if (!std::exchange(flushing_, true)) flush_timer_->Set(loop_.Now(), [this] { Flush(); });
+  if (!std::exchange(flushing_, true)) {
+    static const int64_t grid = getenv("RW_HOLD") ? atoi(getenv("RW_HOLD")) * 1000 : 0;
+    const Time now = loop_.Now();
+    flush_timer_->Set(grid ? now + Duration(grid - now.time_since_epoch().count() % grid) : now, [this] { Flush(); });
+  }
 }
 
 void Channel::Flush() {

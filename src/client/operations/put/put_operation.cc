@@ -9,6 +9,7 @@
 namespace rangewell::client {
 namespace {
 
+thread_local double sums[4], puts;
 constexpr size_t kMaxSlowAvoided = 16;
 // Sending this much takes a thread many times as long as waking another does.
 constexpr uint64_t kWorthAnotherThread = 2 * kMiB;
@@ -32,6 +33,7 @@ PutOperation::~PutOperation() {
 
 void PutOperation::Begin() {
   replicas_.clear();
+  sums[0] += Seconds(loop().Now() - (deadline_ - options_.timeout));
   version_ = NewVersion(key_, {loop().Random(), loop().Random()});
   Place();
 }
@@ -122,6 +124,7 @@ void PutOperation::Placed(const wire::Response& response) {
   }
   if (!source_->Prepare(loop())) return;  // The operation is about to be abandoned.
   placing_ = false;
+  sums[1] += Seconds(loop().Now() - (deadline_ - options_.timeout));
   StartUploads(response);
   Proceed();
 }
@@ -194,6 +197,7 @@ void PutOperation::Proceed() {
 
 void PutOperation::Commit() {
   wire::Message call;
+  sums[2] += Seconds(loop().Now() - (deadline_ - options_.timeout));
   wire::Commit& commit = *call.mutable_commit();
   commit.set_key(key_);
   wire::SetVersion(commit.mutable_version(), version_);
@@ -209,6 +213,8 @@ void PutOperation::Commit() {
 }
 
 void PutOperation::Committed(const wire::Response& response, bool heard) {
+  sums[3] += Seconds(loop().Now() - (deadline_ - options_.timeout));
+  if (++puts == 10000) { if (getenv("RW_FILL")) fprintf(stderr, "STAGES %.1f %.1f %.1f %.1f\n", sums[0]/10, sums[1]/10, sums[2]/10, sums[3]/10); }
   bool stored = response.answer() == wire::OK;
   const bool aborted = response.answer() == wire::MISS;
   const bool incomplete =
