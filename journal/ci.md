@@ -87,3 +87,8 @@ saw to. So it stopped that one 0.2 s before the first replacement had begun to l
 
 On a machine at a load of 90, `test_requests_that_are_preempted_while_their_saves_are_stuck_leave_only_right_state` saw no preemption, and so never came to what it checks.
 Our guess is that its 15 requests did not all overlap. It now sends up to five such crowds, each to a healed pool, and checks the first in which a request was preempted. It still fails if none was.
+
+## A thread that had no time to be joined
+
+TSan reported a leak of a drive's thread in two restarts. A node that has left its memory with the custodian gives itself 50 ms to tidy up, and then ends at once. Under TSan that fell between the thread's end and its join.
+The timer now ends the process by the system call, which skips the checks at exit for that case alone. Races are still written to the reports as they are found, and an orderly exit is still checked.

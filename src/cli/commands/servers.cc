@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <unistd.h>
 
@@ -37,7 +38,8 @@ constexpr Duration kExitLimit = kHandoverLimit + 100ms;
 constexpr Duration kTidyingLimit = 50ms;
 
 void ExitAfter(Duration limit) {
-  std::signal(SIGALRM, [](int) { _exit(0); });
+  // Not by _exit, at which TSan takes a thread that was about to be joined for a leak.
+  std::signal(SIGALRM, [](int) { syscall(SYS_exit_group, 0); });
   const itimerval timer{.it_value = {.tv_sec = limit / 1s, .tv_usec = limit % 1s / 1us}};
   setitimer(ITIMER_REAL, &timer, nullptr);
 }
