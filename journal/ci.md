@@ -92,3 +92,10 @@ Our guess is that its 15 requests did not all overlap. It now sends up to five s
 
 TSan reported a leak of a drive's thread in two restarts. A node that has left its memory with the custodian gives itself 50 ms to tidy up, and then ends at once. Under TSan that fell between the thread's end and its join.
 The timer now ends the process by the system call, which skips the checks at exit for that case alone. Races are still written to the reports as they are found, and an orderly exit is still checked.
+
+## Four failures under TSan at `074b2fc8`
+
+`test_certificates_are_replaced_without_a_restart` waited for each server to log that it used the new files. A meta server logs that twice, once for its ledger, and the test went on after the first. It now waits for both.
+
+Three others failed with a ledger that did not answer in time: `test_meta_servers_join_and_leave[sqlite]`, `test_one_etcd_member_is_never_missed` and the rolling restart of every process.
+We had put the audit on four of that stage's five cores, and etcd logged reads of 100 to 800 ms. Those tests are unchanged.
