@@ -49,6 +49,9 @@ We had not expected relays to matter. A shortage of processors makes the link se
 The late reads were those of three clients in one process, half a second into the shortage, by up to 231 ms. A sleeping thread was only 4 ms late. The cause is not known.
 On quiet cores `574b19c`, which had the share but made more relays, gave 0.40 at `--scale 0.4`.
 
+On 32 AMD cores whose host was busy, `986d80af` gave 0.58 there, but took 3.5 s to recover, with a warning. **The whole of `overload --puts` then missed its target,** with no warning: `goodput_ratio` was 0.99, 0.97 and 0.82,
+and `put_share` 0.52 at the worst. That run measured its own capacity, so it is the one to go by.
+
 ## Wrong guesses
 
 - **Puts gave way from the first refused read,** four for each, if threads lagged. But beside a timeout of 2 ms any lag is a shortage, and `chaos` has such reads. It now takes a quarter of the reads.

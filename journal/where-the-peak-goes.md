@@ -83,10 +83,24 @@ and we had no run to show what resting would add to that.
 The model, in which processors are free, has no such seconds on 32 hosts. Reading the code, we found that a meta server gave its clients 1 ms of each turn of its loop, however long the nodes' messages made the turn.
 They now get as long as the other work took, up to 20 ms. That this was the cause is a guess from those two facts.
 
-## Not measured
+## The result
 
-The rules as they were kept have not run on quiet cores, in `kestrel` or in `rack`. At the usual load `e734e1f` gave 22.4 ms in 20 s, on a machine whose host was busy, and the sketch expects a gain of about 1 ms from 19.5.
-So every target of these two scenarios is still missed, as far as anything shows.
+One run each, on 32 quiet cores ([every run](../bench/results/peak-986d80af.txt)). The builds differ by other changes too.
+
+| | `e734e1f` | `986d80af` | Target |
+| --- | --- | --- | --- |
+| Peak, 24 s: p99 | 75.8, and 62.8 earlier | 53.0 | 45, **missed** |
+| After the kill | 114.5, and 81.9 | 61.1 | 50, **missed** |
+| Failures, of 287,530 | 1,197, and 278 | 80 | 28, **missed** |
+| Usual load, 12 s: p99; after the kill | 21.6; 22.8 | 21.2; 23.3 | 17, **missed** |
+| `zones`, 8 s: p99 | 27.1 | 26.6 | |
+| `storm`, 2 s: reads a second | 22,680 | **20,880** | |
+
+The host took 4% of the processors in the old build's run at peak, so its earlier run is the fairer one. The two seconds of repairs still have a p99 of 83 and 88 ms, and the steady ones 38 to 44.
+At the usual load both builds had one second of 33 to 36 ms, two seconds after the kill, which we have not explained. The others had 19 to 22.
+
+**No run of full length counts.** Those that we made had warnings, since the host took 18 to 46% of the processors. In them `kestrel` failed 4 to 10% of its reads, and `rack` 36%, with one late call. The old build did not run beside them.
+So what the meta server's change gains in `rack` is not known.
 
 Small runs of `crowd`, `limp` and `chat` on a busy machine, one each, were within a tenth of `e734e1f` on their main figures. `mixed --chains` had a ratio of 7.9 against 5.6 there, but a p99 of 4.3 ms against 4.7 in the model.
 In the model `zones` was unchanged, and with a paused node the affected p99 was 43 ms against 38. Those builds differ by other changes too (`bench/results/reads-first.txt`).
