@@ -125,12 +125,14 @@ These too were read, and not run, by a model that wrote none of them.
 | The status page, the dashboard and a long search (`3947a97`) | No: the product changed | Yes, for what is now documented |
 | A quota's call is held up by a cut (`ab1ee5e`) | Yes | Yes |
 | A client's own object is looked for page by page (`34e13c2`) | Yes | Yes. The check for the other namespace's bytes is the same |
-| The tests of a restart with disks, and of a scan (`04621be`) | No: the product changed | Stricter: they demand the exact set of objects. But none now gives a drive another log's header, or a damaged one |
+| The tests of a restart with disks, and of a scan (`04621be`) | No: the product changed | Stricter: they demand the exact set of objects. A torn label takes the place of the damaged header |
 | A failed drive's objects may go in a restart with kept memory (`04621be`) | There was none | **Wider than its reason** |
 | A version that was damaged counts as damaged wherever a disk brings it back (`04621be`) | There was none | **Wider than its reason** |
 | `chaos --disks` (`d751cb5`) | There was none | It adds no excuse, and changes nothing without the flag |
 | A run of the model without disks starts with none (`f40d86d`) | Yes | Yes. It changes the set-up, and no check |
 | The hooks on the kernel's copy follow `readv` (`42dc45b`) | No: the product changed | Yes. That is now the call that writes to the caller's memory |
+| New certificates are awaited twice from a meta server (`9e9ff1e`) | Yes | Stricter |
+| An overdue server skips the sanitizer's checks at exit (`15794ec`) | Yes: that thread was no leak | Yes for races, which are written as they are found. A real leak of a thread goes unseen in such an exit |
 
 **An owner that is cut off** cannot learn of an eviction, so its old inventory proves nothing. The excuse still ends 6 s after the obstacle does, and never begins again once an owner has been informed.
 But it counts any obstacle, either way. One that only delays, or only lies on the way from the owner to the node, lets the news through. What it can hide is a needless copy, and no loss.
