@@ -67,4 +67,4 @@ That would explain them, but it is no pass. Without any replica logs the same re
 - Compress records before fetching them, and fetch in groups.
 - Note each host's stolen time beside its figures.
 
-The reports are `bench/results/dozen-*-8e6ac66c.json`.
+The reports are `bench/results/dozen-*-8e6ac66c.json`, with the machines' addresses changed.
