@@ -35,3 +35,4 @@ def licences(prefix: Path, spec: str) -> tuple[str, Path]:
 
 if __name__ == "__main__":
     install(Path(sys.argv[1]).resolve(), [spec for path in sys.argv[2:] for spec in entries(Path(path))])
+    os._exit(0)  # A thread of rattler that asks for the interpreter while it shuts down aborts the process.
