@@ -83,6 +83,7 @@ at the time and are not kept up to date; [docs/](../docs/) is.
 | [audit.md](audit.md) | An audit made without the source |
 | [reading-as-a-maintainer.md](reading-as-a-maintainer.md) | What a fresh reader split up, and what clang-tidy is good for |
 | [ci.md](ci.md) | Stages side by side, with cores of their own for tests that have deadlines |
+| [steady-tests.md](steady-tests.md) | Why tests failed on a starved machine, and what replaced them |
 | [fuzzing.md](fuzzing.md) | Decoders and the planner |
 
 | Measuring | |

@@ -127,12 +127,14 @@ def test_a_read_of_several_objects_is_one_call_and_each_object_is_checked(tmp_pa
 def test_on_a_pool_that_evicts_each_miss_is_held_against_the_nodes_logs(tmp_path):
     keys = [f"k{i}" for i in range(60)]
     workload = [header(node_bytes=4 << 20)]
-    workload += [put(key, 400_000, t=i / 100, client=i % 3) for i, key in enumerate(keys)]
-    workload += [read(key, [[0, 100]], t=1.5) for key in keys]
+    # In the set-up, so that every put is acknowledged before its read. Otherwise a miss needs no eviction.
+    workload += [put(key, 400_000, client=i % 3) for i, key in enumerate(keys)]
+    workload += [read(key, [[0, 100]], t=0) for key in keys]
     record = tmp_path / "record.jsonl"
     options = ("--record", record, "--logs", tmp_path, *PATIENT)
     report = finish(start("run", write(tmp_path / "workload.jsonl", workload), *options))
     assert report["replica_logs"]
+    assert report["set_up_failures"] == 0
     assert report["misses"] > 0
 
     lines = load(record)
