@@ -74,6 +74,11 @@ T Await(Start start) {
 // What to say of an attempt to connect that does not end in time. It may outlive the wait for it.
 class LatestObstacle {
  public:
+  explicit LatestObstacle(std::string_view address) : address_(address) {}
+
+  void NoteDialing() {
+    Set({Code::kUnavailable, "no pool answers in time at " + address_ + ". Check the address"});
+  }
   void Set(Status status) {
     const std::lock_guard lock(mutex_);
     status_ = std::move(status);
@@ -84,11 +89,12 @@ class LatestObstacle {
   }
 
  private:
+  const std::string address_;
   std::mutex mutex_;
-  Status status_{
-      Code::kUnavailable,
-      "connecting is stuck, on a token or certificate file or on a lock. If this process was forked "
-      "while another thread was using OpenSSL, spawn it instead"};
+  Status status_{Code::kUnavailable,
+                 "connecting to " + address_ +
+                     " is stuck, on a token or certificate file or on a lock. If this process was forked "
+                     "while another thread was using OpenSSL, spawn it instead"};
 };
 
 }  // namespace
@@ -156,7 +162,7 @@ Result<std::shared_ptr<Client::Impl>> Client::Impl::Start(std::vector<std::strin
 // A refusal is not final: clients are often started together with the pool, or while it restarts.
 Status Client::Impl::Reach(Deadline deadline, Duration first_wait, LatestObstacle& obstacle) {
   const auto time_left = [&] { return deadline - Deadline::clock::now(); };
-  obstacle.Set({Code::kUnavailable, "no pool answers in time. Check the address"});
+  obstacle.NoteDialing();
   for (Duration wait = first_wait;;) {
     const Deadline began = Deadline::clock::now();
     auto reached =
@@ -189,7 +195,7 @@ Result<std::unique_ptr<Client>> Client::Connect(std::string_view address, const 
   // On a thread that can be left behind, since it may wait for a file or a lock that has no timeout.
   const Deadline deadline =
       Deadline::clock::now() + std::clamp<Duration>(options.connect_timeout, 0s, kMaxCallTime);
-  const auto obstacle = std::make_shared<LatestObstacle>();
+  const auto obstacle = std::make_shared<LatestObstacle>(address);
   std::packaged_task attempt([=, metas = std::move(*metas)]() -> Result<std::unique_ptr<Client>> {
     auto impl = Impl::Start(metas, options);
     io::FreeOpenSslThreadState();

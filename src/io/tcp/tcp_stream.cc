@@ -102,6 +102,7 @@ void TcpStream::ConnectToAny(EpollLoop& loop, const std::vector<Endpoint>& endpo
 }
 
 Moved TcpStream::Read(std::span<const iovec> into) {
+  if (out_of_descriptors_ && usable()) FailWithErrno(EMFILE);
   if (!usable()) return {.closed = !error_.empty()};
   msghdr message = MessageOf(into);
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> notes{};
@@ -221,6 +222,11 @@ std::string TcpStream::peer_host() const {
   return endpoint ? endpoint->host() : "";
 }
 
-std::optional<uid_t> TcpStream::peer_user() const { return UserAtOtherEnd(socket_.number()); }
+std::optional<uid_t> TcpStream::peer_user() const {
+  errno = 0;
+  const std::optional<uid_t> user = UserAtOtherEnd(socket_.number());
+  out_of_descriptors_ = !user && errno == EMFILE;
+  return user;
+}
 
 }  // namespace rangewell::io

@@ -51,7 +51,8 @@ class TcpStream final : public SocketStream {
   std::unique_ptr<ConnectionRace> race_;
   std::optional<bool> dialed_loopback_;
   bool nobody_listens_ = false;
-  std::string error_;                                             // Set once the stream has closed.
+  mutable bool out_of_descriptors_ = false;  // Asking who the peer is takes one. The next read fails for it.
+  std::string error_;                        // Set once the stream has closed.
   std::optional<std::chrono::system_clock::time_point> arrival_;  // The kernel stamps packets by this clock.
   size_t most_to_lend_ = SIZE_MAX;                                // In one call.
   int low_water_mark_ = 1;

@@ -23,7 +23,7 @@ def attempt(call):
         print(error)
 
 pool = rangewell.connect(sys.argv[1], sys.argv[2], timeout=60, threads=1)
-pool.stat("k", timeout=60)
+pool.stat_many(["k", "new"], timeout=60)
 resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128))
 hoard = []
 try:
@@ -31,10 +31,10 @@ try:
         hoard.append(os.dup(1))
 except OSError:
     pass
-attempt(lambda: pool.read("k", timeout=2))
-attempt(lambda: pool.put("new", b"x", timeout=2))
+attempt(lambda: pool.read("k", timeout=60))
+attempt(lambda: pool.put("new", b"x", timeout=60))
 for _ in range(8):  # Connecting takes several descriptors, and any of them may be the one too many.
-    attempt(lambda: rangewell.connect(sys.argv[1], timeout=0.5, threads=2).close())
+    attempt(lambda: rangewell.connect(sys.argv[1].split(",")[0], timeout=5, threads=2).close())
     os.close(hoard.pop())
 for descriptor in hoard:
     os.close(descriptor)
